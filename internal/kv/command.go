@@ -1,0 +1,190 @@
+// Package kv is the vocabulary of the store: the commands that clients send,
+// the results that they get, and the encodings of both.
+//
+// Every request is a Command: a list of operations on one tag that takes
+// effect whole or not at all. A plain get or put is a list of one.
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+)
+
+// Limits on one command. They bound what a single request can cost a node.
+const (
+	MaxKeySize     = 1 << 10
+	MaxValueSize   = 1 << 20
+	MaxOps         = 128
+	MaxCommandSize = 2 << 20 // Keys and values together; a result has the same limit.
+	MaxScanLimit   = 1000
+	MaxTTL         = 100 * 365 * 24 * time.Hour
+)
+
+// A Timestamp is a reading of a hybrid clock, in microseconds since 1970. It
+// stays below 2^53, so JSON carries it exactly.
+type Timestamp int64
+
+// TimestampOf converts a wall time.
+func TimestampOf(t time.Time) Timestamp { return Timestamp(t.UnixMicro()) }
+
+// Add returns t moved by d.
+func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d.Microseconds()) }
+
+// A Version is the timestamp of the write that made a value. A key's versions
+// only rise, even across a delete.
+type Version = Timestamp
+
+// An OpKind says what an operation does.
+type OpKind uint8
+
+// The values are part of the wire format.
+const (
+	Get    OpKind = iota + 1 // Read Key.
+	Check                    // Only test the condition.
+	Put                      // Set Key to Value.
+	Delete                   // Remove Key, if it is there.
+	Add                      // Add By to the decimal number in Key; a missing key is 0.
+	Scan                     // Read up to Limit keys that start with Key and sort after After.
+)
+
+// A Test is a question about a key's present state.
+type Test uint8
+
+// The values are part of the wire format.
+const (
+	Always Test = iota
+	IfAbsent
+	IfPresent
+	IfVersion
+	IfValue
+)
+
+// A Condition must hold for the whole command to take effect.
+type Condition struct {
+	Test    Test
+	Version Version // For IfVersion.
+	Value   []byte  // For IfValue.
+}
+
+// A Guard bounds the sum that an Add may leave. It fails like a condition.
+type Guard struct {
+	HasMin, HasMax bool
+	Min, Max       int64
+}
+
+// Allows reports whether n is within the guard.
+func (g Guard) Allows(n int64) bool {
+	return (!g.HasMin || n >= g.Min) && (!g.HasMax || n <= g.Max)
+}
+
+// An Op is one step of a command. It sees the writes of the steps before it.
+type Op struct {
+	Kind  OpKind
+	Key   []byte
+	If    Condition
+	Value []byte        // Put.
+	TTL   time.Duration // Put and Add. Zero is forever for Put, and no change for Add.
+	By    int64         // Add.
+	Guard Guard         // Add.
+	After []byte        // Scan.
+	Limit int           // Scan.
+}
+
+// Writes reports whether the operation can change its key.
+func (op *Op) Writes() bool { return op.Kind == Put || op.Kind == Delete || op.Kind == Add }
+
+// A Command is one request.
+type Command struct {
+	Table keyspace.TableID
+	ID    RequestID // Zero if a retry may be applied again. Reads need none.
+	Ops   []Op
+}
+
+// Position returns where a valid command runs.
+func (c *Command) Position() keyspace.Position { return keyspace.PositionOf(c.Ops[0].Key) }
+
+// Writes reports whether any operation can change a key.
+func (c *Command) Writes() bool {
+	for i := range c.Ops {
+		if c.Ops[i].Writes() {
+			return true
+		}
+	}
+	return false
+}
+
+// Size returns the bytes of keys and values that the command carries.
+func (c *Command) Size() (n int) {
+	for i := range c.Ops {
+		op := &c.Ops[i]
+		n += len(op.Key) + len(op.Value) + len(op.If.Value) + len(op.After)
+	}
+	return n
+}
+
+// Validate finds whatever is wrong with a command that can be seen without
+// reading a key. The error is fit to show a user.
+func (c *Command) Validate() error {
+	if len(c.Ops) == 0 || len(c.Ops) > MaxOps {
+		return fmt.Errorf("a request takes 1 to %d operations, not %d", MaxOps, len(c.Ops))
+	}
+	for i := range c.Ops {
+		op := &c.Ops[i]
+		if err := op.validate(); err != nil {
+			return err
+		}
+		if op.Kind == Scan && len(c.Ops) > 1 {
+			return errors.New("a scan cannot be part of a transaction")
+		}
+		if first := c.Ops[0].Key; i > 0 && !bytes.Equal(keyspace.Tag(first), keyspace.Tag(op.Key)) {
+			return fmt.Errorf("a transaction stays within one {tag}, but %q and %q have different tags", first, op.Key)
+		}
+	}
+	if size := c.Size(); size > MaxCommandSize {
+		return fmt.Errorf("the request holds %d bytes; the limit is %d", size, MaxCommandSize)
+	}
+	return nil
+}
+
+func (op *Op) validate() error {
+	switch {
+	case op.Kind < Get || op.Kind > Scan || op.If.Test > IfValue:
+		return errors.New("unknown operation or condition")
+	case len(op.Key) == 0:
+		return errors.New("the key is empty")
+	case max(len(op.Key), len(op.After)) > MaxKeySize:
+		return fmt.Errorf("the key has %d bytes; the limit is %d", max(len(op.Key), len(op.After)), MaxKeySize)
+	case op.Kind == Put && len(op.Value) == 0:
+		return errors.New("the value is empty")
+	case len(op.Value) > MaxValueSize:
+		return fmt.Errorf("the value has %d bytes; the limit is %d", len(op.Value), MaxValueSize)
+	case op.TTL < 0 || op.TTL > MaxTTL:
+		return fmt.Errorf("a ttl is between 0 and 100 years, not %v", op.TTL)
+	case op.TTL != 0 && op.Kind != Put && op.Kind != Add:
+		return errors.New("only put and add take a ttl")
+	case op.Guard != Guard{} && op.Kind != Add:
+		return errors.New("only add takes a min or a max")
+	case op.Guard.HasMin && op.Guard.HasMax && op.Guard.Min > op.Guard.Max:
+		return fmt.Errorf("min %d is above max %d", op.Guard.Min, op.Guard.Max)
+	case op.Kind == Scan:
+		return op.validateScan()
+	}
+	return nil
+}
+
+func (op *Op) validateScan() error {
+	if _, ok := keyspace.BracedTag(op.Key); !ok {
+		return fmt.Errorf("a scan stays within one tag, so its prefix must hold a whole {tag}; %q does not", op.Key)
+	}
+	if op.Limit < 1 || op.Limit > MaxScanLimit {
+		return fmt.Errorf("a scan returns 1 to %d keys a page, not %d", MaxScanLimit, op.Limit)
+	}
+	if op.If.Test != Always {
+		return errors.New("a scan takes no condition")
+	}
+	return nil
+}

@@ -1,0 +1,236 @@
+package kv
+
+import (
+	"math"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/keyspace"
+)
+
+// Each record starts with a varint of flags that says which fields follow. A
+// new field takes a new flag, and a decoder rejects flags that it does not
+// know. Decoded byte slices alias the input.
+
+const (
+	commandHasID = 1 << iota
+	commandFlags = 1<<iota - 1
+)
+
+// AppendCommand appends the encoding of c.
+func AppendCommand(b []byte, c *Command) []byte {
+	b = codec.AppendUint(b, flag(!c.ID.IsZero(), commandHasID))
+	b = codec.AppendUint(b, c.Table)
+	if !c.ID.IsZero() {
+		b = AppendRequestID(b, c.ID)
+	}
+	return AppendOps(b, c.Ops)
+}
+
+// ReadCommand decodes a command. It may still fail Validate.
+func ReadCommand(r *codec.Reader) Command {
+	flags := r.UintUpTo(commandFlags)
+	c := Command{Table: keyspace.TableID(r.UintUpTo(math.MaxUint32))}
+	if flags&commandHasID != 0 {
+		c.ID = ReadRequestID(r)
+	}
+	c.Ops = make([]Op, r.UintUpTo(MaxOps))
+	for i := range c.Ops {
+		readOp(r, &c.Ops[i])
+	}
+	return c
+}
+
+// AppendRequestID appends the encoding of id.
+func AppendRequestID(b []byte, id RequestID) []byte {
+	return codec.AppendUint(codec.AppendWord(codec.AppendInt(b, id.Born), id.Session), id.Seq)
+}
+
+// ReadRequestID decodes a request ID.
+func ReadRequestID(r *codec.Reader) RequestID {
+	return RequestID{Born: Timestamp(r.Int()), Session: r.Word(), Seq: r.Uint()}
+}
+
+const (
+	opHasValue = 1 << iota
+	opHasBy
+	opHasMin
+	opHasCondition
+	opHasTTL
+	opHasMax
+	opHasPage
+	opFlags = 1<<iota - 1
+)
+
+// AppendOps appends the encoding of ops. Equal requests encode equally.
+func AppendOps(b []byte, ops []Op) []byte {
+	b = codec.AppendUint(b, len(ops))
+	for i := range ops {
+		b = appendOp(b, &ops[i])
+	}
+	return b
+}
+
+func appendOp(b []byte, op *Op) []byte {
+	flags := flag(len(op.Value) > 0, opHasValue) | flag(op.By != 0, opHasBy) |
+		flag(op.Guard.HasMin, opHasMin) | flag(op.If.Test != Always, opHasCondition) |
+		flag(op.TTL != 0, opHasTTL) | flag(op.Guard.HasMax, opHasMax) | flag(op.Kind == Scan, opHasPage)
+	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, flags), op.Kind), op.Key)
+	if flags&opHasValue != 0 {
+		b = codec.AppendBytes(b, op.Value)
+	}
+	if flags&opHasBy != 0 {
+		b = codec.AppendInt(b, op.By)
+	}
+	if flags&opHasMin != 0 {
+		b = codec.AppendInt(b, op.Guard.Min)
+	}
+	if flags&opHasCondition != 0 {
+		b = codec.AppendBytes(codec.AppendInt(codec.AppendUint(b, op.If.Test), op.If.Version), op.If.Value)
+	}
+	if flags&opHasTTL != 0 {
+		b = codec.AppendInt(b, op.TTL)
+	}
+	if flags&opHasMax != 0 {
+		b = codec.AppendInt(b, op.Guard.Max)
+	}
+	if flags&opHasPage != 0 {
+		b = codec.AppendUint(codec.AppendBytes(b, op.After), op.Limit)
+	}
+	return b
+}
+
+func readOp(r *codec.Reader, op *Op) {
+	flags := r.UintUpTo(opFlags)
+	op.Kind, op.Key = OpKind(r.UintUpTo(math.MaxUint8)), r.Bytes()
+	if flags&opHasValue != 0 {
+		op.Value = r.Bytes()
+	}
+	if flags&opHasBy != 0 {
+		op.By = r.Int()
+	}
+	if flags&opHasMin != 0 {
+		op.Guard.HasMin, op.Guard.Min = true, r.Int()
+	}
+	if flags&opHasCondition != 0 {
+		op.If = Condition{Test: Test(r.UintUpTo(math.MaxUint8)), Version: Version(r.Int()), Value: r.Bytes()}
+	}
+	if flags&opHasTTL != 0 {
+		op.TTL = time.Duration(r.Int())
+	}
+	if flags&opHasMax != 0 {
+		op.Guard.HasMax, op.Guard.Max = true, r.Int()
+	}
+	if flags&opHasPage != 0 {
+		op.After, op.Limit = r.Bytes(), int(r.UintUpTo(math.MaxInt32))
+	}
+}
+
+const (
+	resultMore = 1 << iota
+	resultDuplicate
+	resultHasFailedOp
+	resultHasNow
+	resultHasDetail
+	resultFlags = 1<<iota - 1
+)
+
+// AppendResult appends the encoding of res.
+func AppendResult(b []byte, res *Result) []byte {
+	flags := flag(res.More, resultMore) | flag(res.Duplicate, resultDuplicate) |
+		flag(res.FailedOp != 0, resultHasFailedOp) | flag(res.Now != 0, resultHasNow) |
+		flag(res.Detail != "", resultHasDetail)
+	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
+	if flags&resultHasFailedOp != 0 {
+		b = codec.AppendUint(b, res.FailedOp)
+	}
+	if flags&resultHasNow != 0 {
+		b = codec.AppendInt(b, res.Now)
+	}
+	if flags&resultHasDetail != 0 {
+		b = codec.AppendBytes(b, res.Detail)
+	}
+	b = codec.AppendUint(b, len(res.Items))
+	for i := range res.Items {
+		b = appendItem(b, &res.Items[i])
+	}
+	return b
+}
+
+// ReadResult decodes a result.
+func ReadResult(r *codec.Reader) Result {
+	flags := r.UintUpTo(resultFlags)
+	res := Result{
+		Code:      Code(r.UintUpTo(uint64(codeCount - 1))),
+		More:      flags&resultMore != 0,
+		Duplicate: flags&resultDuplicate != 0,
+	}
+	if flags&resultHasFailedOp != 0 {
+		res.FailedOp = int(r.UintUpTo(MaxOps))
+	}
+	if flags&resultHasNow != 0 {
+		res.Now = Timestamp(r.Int())
+	}
+	if flags&resultHasDetail != 0 {
+		res.Detail = string(r.Bytes())
+	}
+	if n := r.UintUpTo(MaxScanLimit); n > 0 {
+		res.Items = make([]Item, n)
+	}
+	for i := range res.Items {
+		readItem(r, &res.Items[i])
+	}
+	return res
+}
+
+const (
+	itemFound = 1 << iota
+	itemHasKey
+	itemHasValue
+	itemHasVersion
+	itemHasExpiry
+	itemFlags = 1<<iota - 1
+)
+
+func appendItem(b []byte, it *Item) []byte {
+	flags := flag(it.Found, itemFound) | flag(len(it.Key) > 0, itemHasKey) | flag(len(it.Value) > 0, itemHasValue) |
+		flag(it.Version != 0, itemHasVersion) | flag(it.Expires != 0, itemHasExpiry)
+	b = codec.AppendUint(b, flags)
+	if flags&itemHasKey != 0 {
+		b = codec.AppendBytes(b, it.Key)
+	}
+	if flags&itemHasValue != 0 {
+		b = codec.AppendBytes(b, it.Value)
+	}
+	if flags&itemHasVersion != 0 {
+		b = codec.AppendInt(b, it.Version)
+	}
+	if flags&itemHasExpiry != 0 {
+		b = codec.AppendInt(b, it.Expires)
+	}
+	return b
+}
+
+func readItem(r *codec.Reader, it *Item) {
+	flags := r.UintUpTo(itemFlags)
+	it.Found = flags&itemFound != 0
+	if flags&itemHasKey != 0 {
+		it.Key = r.Bytes()
+	}
+	if flags&itemHasValue != 0 {
+		it.Value = r.Bytes()
+	}
+	if flags&itemHasVersion != 0 {
+		it.Version = Version(r.Int())
+	}
+	if flags&itemHasExpiry != 0 {
+		it.Expires = Timestamp(r.Int())
+	}
+}
+
+func flag(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}

@@ -1,0 +1,101 @@
+package kv
+
+import "fmt"
+
+// A Code says how one attempt at a command ended.
+type Code uint8
+
+// The values are part of the wire and disk formats.
+const (
+	OK              Code = iota
+	ConditionFailed      // A condition or guard did not hold.
+
+	BadRequest   // Command.Validate failed.
+	UnknownTable // No table has that name.
+	NotANumber   // Add met a value that is not a decimal integer.
+	Overflow     // Add would leave 64 bits.
+	IDReused     // The request ID was first used for a different request.
+
+	Moved      // This node does not lead the key's range; ask for routes.
+	NoQuorum   // The range cannot reach a majority.
+	Overloaded // The range's queue is full.
+	DiskFull   // The range's disks are nearly full.
+	ClockSkew  // The request ID was born in the future; see Result.Now.
+
+	Interrupted // The command was proposed, and this node lost sight of it.
+	TooOld      // The request ID's record, if it had one, is gone; see Result.Now.
+
+	codeCount
+)
+
+// An Outcome is what a Code tells a caller about the attempt.
+type Outcome uint8
+
+const (
+	Answered Outcome = iota // The store ran the command, and this is its answer.
+	Invalid                 // Nothing changed, and the same request would fail again.
+	Refused                 // This attempt never takes effect; another might.
+	Unknown                 // It may take effect, once. Retry with the same ID.
+)
+
+var codes = [codeCount]struct {
+	name    string
+	outcome Outcome
+}{
+	OK:              {"ok", Answered},
+	ConditionFailed: {"condition_failed", Answered},
+	BadRequest:      {"bad_request", Invalid},
+	UnknownTable:    {"unknown_table", Invalid},
+	NotANumber:      {"not_a_number", Invalid},
+	Overflow:        {"overflow", Invalid},
+	IDReused:        {"request_id_reused", Invalid},
+	Moved:           {"moved", Refused},
+	NoQuorum:        {"no_quorum", Refused},
+	Overloaded:      {"overloaded", Refused},
+	DiskFull:        {"disk_full", Refused},
+	ClockSkew:       {"clock_skew", Refused},
+	Interrupted:     {"interrupted", Unknown},
+	TooOld:          {"request_id_too_old", Unknown},
+}
+
+// String returns the name that programs match.
+func (c Code) String() string { return codes[c].name }
+
+// Outcome classifies the code.
+func (c Code) Outcome() Outcome { return codes[c].outcome }
+
+// An Item is what an operation found or left.
+//
+//	Get, Check  the key as found; Check leaves out the value
+//	Put         the new version
+//	Add         the new version, and the sum as Value
+//	Delete      whether the key was there
+//	Scan        one Item, with its Key, for each key in the page
+type Item struct {
+	Found   bool
+	Key     []byte
+	Value   []byte
+	Version Version
+	Expires Timestamp // Zero for never.
+}
+
+// A Result answers a command.
+type Result struct {
+	Code Code
+
+	// Items has one Item for each operation, or a scan's page. After
+	// ConditionFailed it has only the key of the operation that failed, as
+	// found, with its value if that operation was an Add.
+	Items []Item
+
+	FailedOp  int       // The index of the operation that failed.
+	More      bool      // A scan has more keys after this page.
+	Duplicate bool      // This is the first answer again; nothing ran this time.
+	Now       Timestamp // After ClockSkew or TooOld: a birth time that would be accepted.
+	Detail    string    // For people.
+}
+
+// Failure returns a result that carries only a code and an explanation.
+func Failure(code Code, format string, args ...any) Result {
+	return Result{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
