@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"time"
+)
+
+// Magic opens every connection. No HTTP request or TLS record starts with its
+// first byte.
+const Magic = "\xceLLS"
+
+// Version is the protocol that this build speaks.
+const Version = 1
+
+const maxHelloSize = 16 << 10
+
+// A DialFunc opens a connection. It is the seam for TLS and for the faults of
+// a local fleet.
+type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
+
+// DialTCP is the plain DialFunc.
+func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+// A Purpose says what a connection will carry.
+type Purpose string
+
+// The purposes that a node serves.
+const (
+	ForClient   Purpose = "client"
+	ForPeer     Purpose = "peer"
+	ForSnapshot Purpose = "snapshot"
+)
+
+// Hello is the dialer's first frame.
+type Hello struct {
+	Version int     `json:"version"`
+	Purpose Purpose `json:"purpose"`
+	Token   string  `json:"token,omitempty"`
+
+	// CellID, if set, is the cell that the dialer expects. Ports get reused,
+	// and another cell's node must not answer for this one.
+	CellID string `json:"cell_id,omitempty"`
+
+	// Between nodes only.
+	From uint32 `json:"from,omitempty"`
+	To   uint32 `json:"to,omitempty"`
+	Addr string `json:"addr,omitempty"` // Where the dialer listens.
+}
+
+// A Rejection is why a node hung up.
+type Rejection struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// The codes of a Rejection. Only RejectNotReady passes by itself.
+const (
+	RejectVersion   = "unsupported_version"
+	RejectToken     = "unauthenticated"
+	RejectWrongNode = "wrong_node"
+	RejectNotReady  = "not_ready"
+	RejectMalformed = "malformed_frame"
+)
+
+func (r *Rejection) Error() string { return fmt.Sprintf("%s (%s)", r.Message, r.Code) }
+
+// ParseRejection returns the error in the body of a KindError frame.
+func ParseRejection(body []byte) error {
+	rejection := new(Rejection)
+	if json.Unmarshal(body, rejection) != nil {
+		return ErrMalformed
+	}
+	return rejection
+}
+
+// Connect dials addr and says hello. It returns once the node has accepted;
+// if the node declines, the error is a *Rejection.
+func Connect(ctx context.Context, dial DialFunc, addr string, hello Hello) (net.Conn, error) {
+	conn, err := dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	disarm := context.AfterFunc(ctx, func() { conn.Close() })
+	err = greet(conn, hello)
+	if !disarm() {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func greet(conn net.Conn, hello Hello) error {
+	hello.Version = Version
+	if _, err := conn.Write(append([]byte(Magic), JSONFrame(KindHello, hello)...)); err != nil {
+		return err
+	}
+	switch kind, body, err := readFrame(conn, maxHelloSize); {
+	case err != nil:
+		return err
+	case kind == KindError:
+		return ParseRejection(body)
+	case kind != KindWelcome:
+		return ErrMalformed
+	}
+	return nil
+}
+
+// ReadHello reads the opening of a connection, Magic included. The caller then
+// answers with Welcome or Reject.
+func ReadHello(r io.Reader) (Hello, error) {
+	var magic [len(Magic)]byte
+	if _, err := io.ReadFull(r, magic[:]); err != nil {
+		return Hello{}, err
+	}
+	if string(magic[:]) != Magic {
+		return Hello{}, fmt.Errorf("%w: not Cellstone's protocol", ErrMalformed)
+	}
+	kind, body, err := readFrame(r, maxHelloSize)
+	if err != nil {
+		return Hello{}, err
+	}
+	var hello Hello
+	if kind != KindHello || json.Unmarshal(body, &hello) != nil {
+		return Hello{}, fmt.Errorf("%w: expected a hello", ErrMalformed)
+	}
+	return hello, nil
+}
+
+// Welcome accepts a hello.
+func Welcome(conn net.Conn) error {
+	_, err := conn.Write(Frame(KindWelcome, nil))
+	return err
+}
+
+// Reject tells the other end why, if it will listen, and hangs up.
+func Reject(conn net.Conn, code, message string) {
+	conn.SetWriteDeadline(time.Now().Add(time.Second))
+	conn.Write(JSONFrame(KindError, Rejection{Code: code, Message: message}))
+	conn.Close()
+}
