@@ -1,0 +1,92 @@
+// Package admin defines what an operator can ask of a cell, and a client that
+// asks it. The protocol is JSON over HTTP, and any node answers.
+package admin
+
+// A NodeState is the cell's judgment of a node.
+type NodeState string
+
+// A suspect node has lost its leaderships and nothing else. Only a dead node's
+// replicas are rebuilt.
+const (
+	Live    NodeState = "live"
+	Suspect NodeState = "suspect"
+	Dead    NodeState = "dead"
+)
+
+// Status is the state of a fleet. Scripts rely on its JSON names.
+type Status struct {
+	Verdict     string       `json:"verdict"` // One sentence.
+	Settled     bool         `json:"settled"` // Every range is led, whole, and where it should be.
+	Cells       []CellStatus `json:"cells"`
+	Nodes       []NodeStatus `json:"nodes"`
+	RepairBytes uint64       `json:"repair_bytes"` // Cumulative; leaves out balancing.
+	Elections   uint64       `json:"elections"`    // Cumulative; leaves out hand-overs.
+	Problems    []Problem    `json:"problems"`
+}
+
+// CellStatus sums up one cell.
+type CellStatus struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Ranges int    `json:"ranges"`
+
+	// Quorum is false when the cell group did not answer, and the status is
+	// what one node could find out by itself.
+	Quorum bool `json:"quorum"`
+
+	// CanLose is how many more nodes can fail, in the worst case, before a
+	// range loses its majority. It is negative once one has.
+	CanLose int `json:"can_lose"`
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	Name     string    `json:"name"`
+	Cell     string    `json:"cell"`
+	Domain   string    `json:"domain"`
+	Pool     string    `json:"pool"`
+	Addr     string    `json:"addr"`
+	State    NodeState `json:"state"`
+	Draining bool      `json:"draining,omitempty"`
+	Replicas int       `json:"replicas"`
+	Leaders  int       `json:"leaders"`
+	Bytes    uint64    `json:"bytes"`
+
+	// The command line fills these in for a local fleet.
+	PID     int    `json:"pid,omitempty"`
+	DataDir string `json:"data_dir,omitempty"`
+}
+
+// A Problem is something that is stuck or at risk.
+type Problem struct {
+	Code     string   `json:"code"`
+	Message  string   `json:"message"`
+	Range    uint64   `json:"range,omitempty"`
+	WaitsFor []string `json:"waits_for,omitempty"` // Node names.
+}
+
+// RangeStatus describes one range.
+type RangeStatus struct {
+	ID       uint64   `json:"id"`
+	Table    string   `json:"table"` // Empty for the cell group.
+	First    string   `json:"first"` // Positions, in hexadecimal.
+	Last     string   `json:"last"`
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	Learners []string `json:"learners,omitempty"`
+	Bytes    uint64   `json:"bytes"`
+}
+
+// TableSpec describes a table.
+type TableSpec struct {
+	Name     string `json:"name"`
+	Replicas int    `json:"replicas"` // 3 or 5.
+}
+
+// Usage is what one node's process has consumed since it started.
+type Usage struct {
+	Node       string  `json:"node"`
+	PID        int     `json:"pid"`
+	CPUSeconds float64 `json:"cpu_seconds"`
+	RSSBytes   uint64  `json:"rss_bytes"`
+}

@@ -1,0 +1,150 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// PathPrefix starts the URL path of every method. A call is a POST of one JSON
+// object, answered by another, or by an Error with a status other than 200.
+const PathPrefix = "/admin/v1/"
+
+// An Error is a node's reason for not doing what was asked.
+type Error struct {
+	Kind    ErrorKind `json:"kind"`
+	Code    string    `json:"code"`
+	Message string    `json:"message"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }
+
+// An ErrorKind says what became of a failed call.
+type ErrorKind string
+
+// Only after Unknown can anything have changed.
+const (
+	NotFound ErrorKind = "not_found"
+	Invalid  ErrorKind = "invalid"
+	Refused  ErrorKind = "refused"
+	Unknown  ErrorKind = "unknown"
+)
+
+// A Client calls one node. Every call is safe to repeat.
+type Client struct {
+	Addr  string
+	Token string
+	HTTP  *http.Client // Nil for the default.
+}
+
+// Init founds a cell on this node, unless the node is already in one.
+func (c Client) Init(ctx context.Context) error { return c.Call(ctx, "init", nil, nil) }
+
+// Status answers even when the cell has no quorum.
+func (c Client) Status(ctx context.Context) (status Status, err error) {
+	err = c.Call(ctx, "status", nil, &status)
+	return status, err
+}
+
+// Ranges lists every range.
+func (c Client) Ranges(ctx context.Context) (ranges []RangeStatus, err error) {
+	err = c.Call(ctx, "ranges", nil, &ranges)
+	return ranges, err
+}
+
+// Tables lists every table.
+func (c Client) Tables(ctx context.Context) (tables []TableSpec, err error) {
+	err = c.Call(ctx, "tables", nil, &tables)
+	return tables, err
+}
+
+// CreateTable returns once the table serves. It succeeds if the same table
+// exists already.
+func (c Client) CreateTable(ctx context.Context, spec TableSpec) error {
+	return c.Call(ctx, "create-table", spec, nil)
+}
+
+// Usage describes the process that answers.
+func (c Client) Usage(ctx context.Context) (usage Usage, err error) {
+	err = c.Call(ctx, "usage", nil, &usage)
+	return usage, err
+}
+
+// DrainRequest starts or ends the draining of a node.
+type DrainRequest struct {
+	Node   string `json:"node"`
+	Cancel bool   `json:"cancel,omitempty"`
+}
+
+// Drain starts to move every replica off a node. Status shows the progress.
+func (c Client) Drain(ctx context.Context, req DrainRequest) error {
+	return c.Call(ctx, "drain", req, nil)
+}
+
+// RemoveRequest names a node to forget.
+type RemoveRequest struct {
+	Node string `json:"node"`
+}
+
+// Remove forgets a node for good. It is refused while the node has replicas.
+func (c Client) Remove(ctx context.Context, req RemoveRequest) error {
+	return c.Call(ctx, "remove", req, nil)
+}
+
+// MaintenanceRequest announces that a domain will be away.
+type MaintenanceRequest struct {
+	Domain string        `json:"domain"`
+	For    time.Duration `json:"for_ns"` // Zero ends the maintenance.
+}
+
+// Maintain moves leaders off a domain, and holds back the repair of its nodes.
+func (c Client) Maintain(ctx context.Context, req MaintenanceRequest) error {
+	return c.Call(ctx, "maintain", req, nil)
+}
+
+// Trust tells this node's waiting replicas to trust their disk without the
+// word of the peers that they wait for. If the disk is old, writes are lost.
+func (c Client) Trust(ctx context.Context) error { return c.Call(ctx, "trust", nil, nil) }
+
+// Call posts request to a method, and decodes the reply unless it is nil.
+func (c Client) Call(ctx context.Context, method string, request, reply any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+PathPrefix+method, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if c.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	client := c.HTTP
+	if client == nil {
+		client = http.DefaultClient
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return decodeReply(resp, reply)
+}
+
+func decodeReply(resp *http.Response, reply any) error {
+	if resp.StatusCode != http.StatusOK {
+		failure := new(Error)
+		if json.NewDecoder(resp.Body).Decode(failure) != nil || failure.Kind == "" {
+			return fmt.Errorf("%s answered %s", resp.Request.URL.Host, resp.Status)
+		}
+		return failure
+	}
+	if reply == nil {
+		return nil
+	}
+	return json.NewDecoder(resp.Body).Decode(reply)
+}

@@ -1,0 +1,62 @@
+package cell
+
+import "github.com/cellstone/cellstone/internal/keyspace"
+
+// A Survey is what a node's replicas look like from inside, right now. All of
+// it can be recomputed, so the cell never waits for one.
+type Survey struct {
+	Replicas []ReplicaSurvey `json:"replicas"`
+	Silent   []NodeID        `json:"silent,omitempty"` // Peers that this node cannot hear.
+	DiskFull bool            `json:"disk_full,omitempty"`
+	Counters Counters        `json:"counters"`
+}
+
+// Counters count from the start of a node's process.
+type Counters struct {
+	Elections    uint64 `json:"elections"`     // Won, other than by a hand-over or for a new range.
+	RepairBytes  uint64 `json:"repair_bytes"`  // Snapshots sent to rebuild a lost or lagging replica.
+	BalanceBytes uint64 `json:"balance_bytes"` // Snapshots sent for any other move.
+}
+
+// A ReplicaSurvey describes one replica.
+type ReplicaSurvey struct {
+	Range   Range  `json:"range"`
+	Leader  NodeID `json:"leader,omitempty"` // Zero if it knows of none.
+	Term    uint64 `json:"term"`
+	Applied uint64 `json:"applied"`
+	Bytes   uint64 `json:"bytes"` // An estimate of its size on disk.
+
+	// WaitsFor names the nodes that a restarted replica must hear from before
+	// it can trust its own disk.
+	WaitsFor []NodeID `json:"waits_for,omitempty"`
+
+	// Only a leader fills in the rest.
+	Commands   uint64            `json:"commands,omitempty"`    // Run since it began to lead.
+	LoadMiddle keyspace.Position `json:"load_middle,omitempty"` // Halves its recent load; zero if no position does.
+	Behind     []NodeID          `json:"behind,omitempty"`      // Replicas that have not caught up.
+}
+
+// An Order asks a range's leader for one change. Orders are not stored: the
+// steward repeats an order until a survey shows it done, and a range ignores
+// one that was meant for another generation. Exactly one of Voters, Split and
+// Lead is set.
+type Order struct {
+	Range      RangeID    `json:"range"`
+	Generation Generation `json:"generation"`
+
+	// Voters are the nodes that the range should end up on. The leader adds
+	// them as learners, waits for them to catch up, and swaps them in at once.
+	// Naming the present voters calls off a move that is under way.
+	Voters []NodeID `json:"voters,omitempty"`
+	Repair bool     `json:"repair,omitempty"` // The move replaces a lost replica.
+
+	Split *Split `json:"split,omitempty"`
+
+	Lead NodeID `json:"lead,omitempty"` // Hand leadership to this voter.
+}
+
+// A Split gives the positions from At upward to a new range.
+type Split struct {
+	At    keyspace.Position `json:"at"`
+	Right RangeID           `json:"right"`
+}
