@@ -1,0 +1,114 @@
+// Package fault injects network and disk faults into the processes of a local
+// fleet, without root and without a proxy between them.
+//
+// The fleet's owner writes Rules to a file. Each process wraps its dialer and
+// its file system with an Injector, which obeys that file. A change is in force
+// in every process by the time Write returns, even in one that is paused.
+package fault
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+)
+
+const formatVersion = 1
+
+// Rules are the faults in force. The zero Rules inject none.
+type Rules struct {
+	Names map[string]string `json:"names,omitempty"` // The node at each address.
+	Cuts  []Cut             `json:"cuts,omitempty"`
+	Disks map[string]Disk   `json:"disks,omitempty"` // By node name.
+}
+
+// A Cut silently stops the traffic between some nodes and others.
+type Cut struct {
+	Nodes  []string `json:"nodes"`
+	From   []string `json:"from,omitempty"`    // Empty for everyone else.
+	OneWay bool     `json:"one_way,omitempty"` // Nodes are not heard, but still hear.
+}
+
+func (c Cut) stops(sender, receiver string) bool {
+	return c.separates(sender, receiver) || !c.OneWay && c.separates(receiver, sender)
+}
+
+func (c Cut) separates(near, far string) bool {
+	if near == far || !slices.Contains(c.Nodes, near) {
+		return false
+	}
+	if len(c.From) == 0 {
+		return !slices.Contains(c.Nodes, far)
+	}
+	return slices.Contains(c.From, far)
+}
+
+// A Disk is what is wrong with one node's disk. Reads always work, as if they
+// came from the page cache.
+type Disk struct {
+	Hang      bool          `json:"hang,omitempty"`          // Writes and syncs wait until this is lifted.
+	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"` // Added to every sync.
+	FailSyncs bool          `json:"fail_syncs,omitempty"`    // Syncs return EIO.
+
+	// Full leaves no free space, whatever the node deletes. Capacity bounds the
+	// total size of the files under Dir, so deleting helps.
+	Full     bool   `json:"full,omitempty"`
+	Capacity uint64 `json:"capacity_bytes,omitempty"`
+	Dir      string `json:"dir,omitempty"`
+}
+
+// A link is what the rules do to the bytes that go one way between two places.
+type link struct {
+	cut bool
+}
+
+func (r *Rules) link(sender, receiver string) link {
+	return link{cut: slices.ContainsFunc(r.Cuts, func(c Cut) bool { return c.stops(sender, receiver) })}
+}
+
+type rulesFile struct {
+	Version int `json:"version"`
+	Rules
+}
+
+// Read returns the rules in a file. A missing file holds none.
+func Read(path string) (Rules, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Rules{}, nil
+	} else if err != nil {
+		return Rules{}, err
+	}
+	var file rulesFile
+	if err := json.Unmarshal(data, &file); err != nil {
+		return Rules{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if file.Version != formatVersion {
+		return Rules{}, fmt.Errorf("%s has format %d, and this build reads %d", path, file.Version, formatVersion)
+	}
+	return file.Rules, nil
+}
+
+// Write replaces the rules in a file, and puts them in force. Writers must take
+// turns.
+func Write(path string, rules Rules) error {
+	data, err := json.MarshalIndent(rulesFile{formatVersion, rules}, "", "  ")
+	if err != nil {
+		return err
+	}
+	changes, err := openCounter(path)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	changes.raise()
+	return nil
+}
