@@ -19,12 +19,17 @@ const (
 
 // AppendCommand appends the encoding of c.
 func AppendCommand(b []byte, c *Command) []byte {
-	b = codec.AppendUint(b, flag(!c.ID.IsZero(), commandHasID))
-	b = codec.AppendUint(b, c.Table)
-	if !c.ID.IsZero() {
-		b = AppendRequestID(b, c.ID)
+	return AppendOps(AppendCommandHead(b, c.Table, c.ID), c.Ops)
+}
+
+// AppendCommandHead appends the part of a command that comes before AppendOps.
+func AppendCommandHead(b []byte, table keyspace.TableID, id RequestID) []byte {
+	b = codec.AppendUint(b, flag(!id.IsZero(), commandHasID))
+	b = codec.AppendUint(b, table)
+	if !id.IsZero() {
+		b = AppendRequestID(b, id)
 	}
-	return AppendOps(b, c.Ops)
+	return b
 }
 
 // ReadCommand decodes a command. It may still fail Validate.

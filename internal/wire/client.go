@@ -15,6 +15,11 @@ func AppendCall(b []byte, id CallID, cmd *kv.Command) []byte {
 	return kv.AppendCommand(codec.AppendUint(b, id), cmd)
 }
 
+// AppendEncodedCall is AppendCall for ops that kv.AppendOps has already encoded.
+func AppendEncodedCall(b []byte, call CallID, table keyspace.TableID, id kv.RequestID, ops []byte) []byte {
+	return append(kv.AppendCommandHead(codec.AppendUint(b, call), table, id), ops...)
+}
+
 // ReadCall decodes the next command of a KindCommands frame.
 func ReadCall(r *codec.Reader) (CallID, kv.Command) { return CallID(r.Uint()), kv.ReadCommand(r) }
 
