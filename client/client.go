@@ -1,0 +1,130 @@
+// Package client is the Go client of Cellstone.
+//
+// A Client sends each request straight to the leader of its key's range,
+// batches whatever requests are waiting, and follows leaders and splits by
+// itself. Share one Client among all goroutines.
+//
+// # Outcomes
+//
+// Every write carries a request ID, so the client's own retries apply it at
+// most once. A call ends with nil or an [*Error], which [errors.Is] matches to
+// exactly one of these:
+//
+//	ErrConditionFailed  a condition or guard did not hold; nothing changed
+//	ErrInvalid          the request is wrong; nothing changed
+//	ErrRefused          the call did not take effect, and never will
+//	ErrUnknown          the write may take effect, once, even later
+//
+// After ErrUnknown, repeat the call with [RequestID] set to [Error.RequestID]
+// to learn the answer.
+//
+// # Tags
+//
+// The part of a key in {braces} is its tag, and a key without braces is its
+// own tag. A transaction or a scan stays within one tag.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// The defaults of a Config.
+const (
+	DefaultTimeout         = 10 * time.Second
+	DefaultMaxPendingBytes = 512 << 20
+)
+
+// Config says how to reach a fleet. Only Addrs is required.
+type Config struct {
+	// Addrs holds the host:port of one or more nodes. The client learns of
+	// the others, and goes on working when these are gone.
+	Addrs []string
+
+	// Token is the fleet's shared secret, if it has one.
+	Token string
+
+	// Dial opens a connection. The default is plain TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+
+	// Timeout bounds each call whose context has no deadline.
+	Timeout time.Duration
+
+	// MaxPendingBytes bounds the memory of the requests that have not ended.
+	// Beyond it, new ones are refused at once. A range that is stuck can fill
+	// only half of what the others leave free.
+	MaxPendingBytes int
+}
+
+func (cfg Config) withDefaults() (Config, error) {
+	if len(cfg.Addrs) == 0 {
+		return cfg, errors.New("no node's address was given")
+	}
+	if cfg.Timeout < 0 || cfg.MaxPendingBytes < 0 {
+		return cfg, errors.New("the timeout and the limit on pending bytes cannot be negative")
+	}
+	for _, addr := range cfg.Addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil && cfg.Dial == nil {
+			return cfg, fmt.Errorf("%q is not a host:port", addr)
+		}
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = wire.DialTCP
+	}
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.MaxPendingBytes = cmp.Or(cfg.MaxPendingBytes, DefaultMaxPendingBytes)
+	return cfg, nil
+}
+
+// A Client is a set of connections to a fleet. It is safe for concurrent use.
+type Client struct {
+	dispatcher *dispatcher
+	ids        *idSource
+}
+
+// New returns a Client without waiting for any node. It connects when it is
+// first used.
+func New(cfg Config) (*Client, error) {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return nil, invalid(err)
+	}
+	clock := new(cellClock)
+	// Callers send their IDs in any order. A session of their own keeps that
+	// from spoiling the order of the dispatcher's.
+	return &Client{dispatcher: newDispatcher(cfg, newIDSource(clock)), ids: newIDSource(clock)}, nil
+}
+
+// Dial is New, but returns only once some node has accepted a connection.
+func Dial(ctx context.Context, cfg Config) (*Client, error) {
+	c, err := New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.dispatcher.awaitWelcome(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close ends every pending request, as refused or unknown, and closes the
+// connections. A callback of [Table.Start] must not call it.
+func (c *Client) Close() error {
+	c.dispatcher.close()
+	return nil
+}
+
+// Table returns a handle on a table. It does not check that the table exists.
+func (c *Client) Table(name string) *Table { return &Table{name: name, dispatcher: c.dispatcher} }
+
+// NewRequestID returns an ID for [RequestID], for a caller that wants to store
+// it before the write is sent. The ID carries its age: a retry within 10
+// minutes gets the first answer, and a later one is never applied again.
+func (c *Client) NewRequestID() string { return c.ids.next(time.Now()).String() }

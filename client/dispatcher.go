@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// A dispatcher sees each request from its start to its end.
+//
+// One lock guards it and all that it points to. Nothing waits while holding the
+// lock, and the links take it once for each batch, not for each request.
+type dispatcher struct {
+	ids      *idSource
+	maxBytes int
+	links    sync.WaitGroup
+
+	mu       sync.Mutex
+	closed   bool
+	serial   uint64 // The last given to a request or a question.
+	requests map[uint64]*request
+	bytes    int // Of all requests.
+	tables   map[string]*tableState
+	nodes    *nodeBook
+	cohorts  cohorts
+	alarm    *time.Timer
+	alarmAt  time.Time // Zero if the alarm is not set.
+	endings  []ending  // Callbacks that are owed once the lock is free.
+}
+
+type ending struct {
+	done   func(Result, error)
+	result Result
+	err    error
+}
+
+func newDispatcher(cfg Config, ids *idSource) *dispatcher {
+	d := &dispatcher{
+		ids: ids, maxBytes: cfg.MaxPendingBytes,
+		requests: map[uint64]*request{}, tables: map[string]*tableState{}, nodes: newNodeBook(cfg),
+	}
+	d.cohorts = cohorts{timeout: cfg.Timeout, expire: d.expire, open: map[<-chan struct{}]*cohort{}}
+	d.alarm = time.AfterFunc(time.Hour, d.ring)
+	d.alarm.Stop()
+	return d
+}
+
+// unlock frees the lock, and then runs the callbacks that are owed.
+func (d *dispatcher) unlock() {
+	endings := d.endings
+	d.endings = nil
+	d.mu.Unlock()
+	for i := range endings {
+		endings[i].done(endings[i].result, endings[i].err)
+	}
+}
+
+func (d *dispatcher) start(ctx context.Context, table string, req *request) {
+	if err := ctx.Err(); err != nil {
+		req.done(Result{}, reasonSilence.until(err).as(ErrRefused))
+		return
+	}
+	now := time.Now()
+	d.mu.Lock()
+	defer d.unlock()
+	if d.closed {
+		d.endings = append(d.endings, ending{done: req.done, err: reasonClosed.as(ErrRefused)})
+		return
+	}
+	t := d.table(table, now)
+	l := t.lanes[t.routes.find(req.position)]
+	// A lane may hold no more than is left, so a stuck one leaves room for the rest.
+	if l.bytes()+req.size() > d.maxBytes-d.bytes {
+		d.endings = append(d.endings, ending{done: req.done, err: reasonFull.as(ErrRefused)})
+		return
+	}
+	d.cohorts.join(ctx, req, now)
+	d.enqueue(req, l, now)
+}
+
+func (d *dispatcher) table(name string, now time.Time) *tableState {
+	t := d.tables[name]
+	if t == nil {
+		t = newTableState(name)
+		d.tables[name] = t
+		d.ringBy(now.Add(maxPause), now) // To drop it, if it stays unused.
+	}
+	return t
+}
+
+func (d *dispatcher) enqueue(req *request, l *lane, now time.Time) {
+	d.serial++
+	req.serial, req.lane = d.serial, l
+	d.requests[req.serial] = req
+	d.bytes += req.size()
+	wasIdle := l.idle()
+	l.fresh.push(req)
+	if wasIdle {
+		l.pace.begin(now)
+		d.tend(l, now)
+	} else {
+		l.offer()
+	}
+}
+
+// end removes every trace of a request, so that it cannot be sent again.
+func (d *dispatcher) end(req *request, result Result, err error) {
+	req.queue.remove(req)
+	req.lane.offer()
+	d.cohorts.leave(req)
+	delete(d.requests, req.serial)
+	d.bytes -= req.size()
+	d.endings = append(d.endings, ending{req.done, result, err})
+}
+
+func (d *dispatcher) endAll(why reason) {
+	for _, req := range d.requests {
+		d.end(req, Result{}, req.failure(why))
+	}
+}
+
+// settle acts on a node's answer to one attempt.
+func (d *dispatcher) settle(call wire.CallID, res *kv.Result, now time.Time) {
+	req := d.requests[serialOf(call)]
+	if req == nil {
+		return
+	}
+	if !req.fits(res) {
+		*res = kv.Failure(kv.Interrupted, "a node's answer did not fit the request")
+	}
+	if res.Now != 0 {
+		d.ids.clock.set(now, res.Now)
+	}
+	step := req.ledger.answer(res.Code)
+	if req.awaits(call) && (step == deliver || step == reject) {
+		req.lane.pace.answered(now)
+	}
+	switch step {
+	case deliver:
+		d.deliver(req, res)
+	case reject:
+		d.end(req, Result{}, reasonOfResult(res).as(ErrInvalid))
+	case giveUp:
+		d.end(req, Result{}, req.failure(reasonOfResult(res)))
+	case renew:
+		req.id = kv.RequestID{}
+		fallthrough
+	case retry:
+		if req.awaits(call) {
+			d.setBack(req, res, now)
+		}
+	}
+}
+
+func (d *dispatcher) deliver(req *request, res *kv.Result) {
+	result := resultOf(res, req.lane.table.home)
+	// The client's own retries are not the caller's business.
+	result.Duplicate = result.Duplicate && !req.ledger.ownID
+	if res.Code == kv.ConditionFailed {
+		d.end(req, result, reasonOfResult(res).as(ErrConditionFailed))
+	} else {
+		d.end(req, result, nil)
+	}
+}
+
+func (d *dispatcher) setBack(req *request, res *kv.Result, now time.Time) {
+	l := req.lane
+	l.again.push(req)
+	l.trouble = reasonOfResult(res)
+	if res.Code == kv.Overloaded {
+		l.pace.overloaded(now, l.sent.len)
+	} else {
+		l.pace.lost(now)
+	}
+	d.tend(l, now)
+}
+
+// expire ends the requests of a cohort whose time is up.
+func (d *dispatcher) expire(c *cohort, ctxErr error) {
+	d.mu.Lock()
+	defer d.unlock()
+	for len(c.members) > 0 {
+		req := c.members[len(c.members)-1]
+		d.end(req, Result{}, req.failure(d.holdUp(req.lane).until(ctxErr)))
+	}
+}
+
+// holdUp returns the best explanation of why a lane is not being answered.
+func (d *dispatcher) holdUp(l *lane) reason {
+	switch {
+	case !l.pace.setback.IsZero() && l.trouble.code != "":
+		return l.trouble
+	case !l.known():
+		return d.nodes.trouble
+	case l.leader == nil:
+		return reasonNoLeader
+	}
+	return reasonSilence
+}
+
+func (d *dispatcher) close() {
+	d.mu.Lock()
+	d.closed = true
+	d.alarm.Stop()
+	d.endAll(reasonClosed)
+	for _, n := range d.nodes.all {
+		n.hangUp()
+	}
+	d.unlock()
+	d.links.Wait()
+}

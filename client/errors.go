@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// The outcomes of a call that did not succeed. Test for them with [errors.Is].
+var (
+	// ErrConditionFailed means that a condition or guard did not hold, so
+	// nothing changed. The Result that comes with it says what was found.
+	ErrConditionFailed = errors.New("condition failed")
+
+	// ErrInvalid means that the request is wrong. Nothing changed.
+	ErrInvalid = errors.New("invalid request")
+
+	// ErrRefused means that this call has changed nothing and never will. It
+	// says nothing of earlier calls with the same request ID.
+	ErrRefused = errors.New("refused")
+
+	// ErrUnknown means that a write may have taken effect, or may yet.
+	ErrUnknown = errors.New("outcome unknown")
+)
+
+// The codes that the client adds to those of the nodes.
+const (
+	codeTimeout     = "timeout"
+	codeCanceled    = "canceled"
+	codeUnreachable = "unreachable"
+	codeClientFull  = "client_full"
+	codeClosed      = "client_closed"
+)
+
+// An Error says why a call did not succeed, and whether anything changed.
+type Error struct {
+	Outcome   error  // ErrConditionFailed, ErrInvalid, ErrRefused or ErrUnknown.
+	Code      string // For programs, such as "no_quorum". docs/api.md lists them.
+	Message   string // For people.
+	RequestID string // After ErrUnknown: the ID with which to retry.
+
+	cause error // The context's error, if that ended the call.
+}
+
+func (e *Error) Error() string {
+	if e.Outcome == ErrUnknown {
+		return fmt.Sprintf("%s (%s); the write may take effect, once: retry with request id %s", e.Message, e.Code, e.RequestID)
+	}
+	return fmt.Sprintf("%s (%s); nothing was changed", e.Message, e.Code)
+}
+
+// Unwrap returns the outcome, and the context's error if that ended the call.
+func (e *Error) Unwrap() []error {
+	if e.cause == nil {
+		return []error{e.Outcome}
+	}
+	return []error{e.Outcome, e.cause}
+}
+
+func invalid(err error) *Error {
+	return &Error{Outcome: ErrInvalid, Code: kv.BadRequest.String(), Message: err.Error()}
+}
+
+// A reason is why a call is ending, or is being held up. The outcome is not
+// part of it: that depends on all of a request's attempts.
+type reason struct {
+	code, message string
+	cause         error
+}
+
+var (
+	reasonClosed   = reason{code: codeClosed, message: "the client is closed"}
+	reasonFull     = reason{code: codeClientFull, message: "too many requests are pending in this client"}
+	reasonSilence  = reason{code: codeTimeout, message: "no answer came"}
+	reasonNoLeader = reason{code: kv.NoQuorum.String(), message: "the range has no leader"}
+)
+
+func (r reason) as(outcome error) *Error {
+	return &Error{Outcome: outcome, Code: r.code, Message: r.message, cause: r.cause}
+}
+
+// until returns the reason for a call that r held up until its context ended.
+func (r reason) until(ctxErr error) reason {
+	if errors.Is(ctxErr, context.Canceled) {
+		return reason{codeCanceled, "the call was canceled", ctxErr}
+	}
+	return reason{r.code, "timed out: " + r.message, ctxErr}
+}
+
+// usualDetail stands in when a node sends a code without an explanation.
+var usualDetail = map[kv.Code]string{
+	kv.ConditionFailed: "a condition did not hold",
+	kv.NotANumber:      "the value is not a decimal integer",
+	kv.Overflow:        "the sum does not fit in 64 bits",
+	kv.IDReused:        "the request id was first used for a different request",
+	kv.Moved:           "the range's leader has changed, and no new one was found",
+	kv.NoQuorum:        "the range cannot reach a majority of its replicas",
+	kv.Overloaded:      "the range is overloaded",
+	kv.DiskFull:        "the range's disks are nearly full",
+	kv.ClockSkew:       "the request id was made by a clock that is ahead of the cell's",
+	kv.Interrupted:     "the range's leader lost sight of the request",
+	kv.TooOld:          "the request id is too old to check",
+}
+
+func reasonOfResult(res *kv.Result) reason {
+	message := res.Detail
+	if message == "" {
+		message = usualDetail[res.Code]
+	}
+	return reason{code: res.Code.String(), message: message}
+}
+
+func reasonOfLinkFailure(addr string, err error) reason {
+	if rejection, ok := errors.AsType[*wire.Rejection](err); ok {
+		return reason{code: rejection.Code, message: fmt.Sprintf("%s said: %s", addr, rejection.Message)}
+	}
+	return reason{code: codeUnreachable, message: fmt.Sprintf("cannot reach %s: %v", addr, err)}
+}

@@ -1,0 +1,285 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// story runs a test against a fake cell. Its durations are in simulated time,
+// so they measure the client's design and not the machine.
+func story(t *testing.T, run func(*testing.T, *fakeCell)) {
+	synctest.Test(t, func(t *testing.T) { run(t, newFakeCell(t)) })
+}
+
+const (
+	half = keyspace.Position(1) << 63
+	end  = ^keyspace.Position(0)
+)
+
+// keyIn returns a key whose position is in a run.
+func keyIn(first, last keyspace.Position) string {
+	for i := 0; ; i++ {
+		if key := fmt.Sprint("k", i); uint64(first) <= Position(key) && Position(key) <= uint64(last) {
+			return key
+		}
+	}
+}
+
+func TestNewLeaderIsFoundSoonAfterItsElection(t *testing.T) {
+	for _, tc := range []struct {
+		name          string
+		fault         func(*fakeCell)
+		election, lag time.Duration
+	}{
+		{"killed", func(f *fakeCell) { f.kill("a") }, 15 * time.Millisecond, 2 * time.Millisecond},
+		{"handing over", func(f *fakeCell) { f.elect("") }, 5 * time.Millisecond, 2 * time.Millisecond},
+		{"paused", func(f *fakeCell) { f.pause("a") }, 175 * time.Millisecond, 11 * time.Millisecond},
+		{"losing replies", func(f *fakeCell) { f.script("a", loseReply) }, 175 * time.Millisecond, 11 * time.Millisecond},
+		{"down for a minute", func(f *fakeCell) { f.kill("a") }, time.Minute, maxPause},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			story(t, func(t *testing.T, f *fakeCell) {
+				table := f.table(Config{Timeout: time.Hour})
+				tc.fault(f)
+				b := startBurst(t.Context(), table, "k", 1000)
+				time.Sleep(tc.election)
+				f.elect("b")
+				elected := time.Now()
+				b.mustSucceed(t)
+				t.Logf("found after %v, with %d questions to b", b.last.Sub(elected), f.node("b").locates)
+				wantAtMost(t, "time after the election", b.last.Sub(elected), tc.lag)
+				want(t, "adds applied", f.counter("k"), 1000)
+				want(t, "commands sent to the new leader", len(f.node("b").commands), 1000)
+				want(t, "commands sent to the other follower", len(f.node("c").commands), 0)
+			})
+		})
+	}
+}
+
+func TestSilenceAloneNeverCausesAResend(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.pause("a")
+		b := startBurst(t.Context(), table, "k", 1000)
+		time.Sleep(2 * time.Second)
+		f.resume("a")
+		b.mustSucceed(t)
+		want(t, "commands sent", len(f.node("a").commands), 1000)
+		wantAtMost(t, "questions to the paused node", f.node("a").locates, 2)
+		wantAtMost(t, "questions to a follower", f.node("b").locates, 70)
+	})
+}
+
+func TestLeaderlessRangeIsProbedByOneRequestAtATime(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.script("a", always(kv.NoQuorum))
+		b := startBurst(t.Context(), table, "k", 1000)
+		time.Sleep(5 * time.Second)
+		wantAtMost(t, "commands sent in five seconds", len(f.node("a").commands), 1000+150)
+
+		f.script("a", nil) // The same node serves again, and no route says so.
+		b.mustSucceed(t)
+		want(t, "adds applied", f.counter("k"), 1000)
+	})
+}
+
+func TestResetConnectionToALeaderThatStays(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.script("a", loseReply)
+		b := startBurst(t.Context(), table, "k", 100)
+		synctest.Wait()
+		f.script("a", nil)
+		f.hangUp("a")
+		b.mustSucceed(t)
+		want(t, "adds applied", f.counter("k"), 100)
+	})
+}
+
+func TestConnectionThatDiedSilentlyIsReplaced(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.pause("a")
+		b := startBurst(t.Context(), table, "k", 10)
+		synctest.Wait()
+		// The old connection stays frozen, but new ones work.
+		thaw := f.node("a").thaw
+		defer close(thaw)
+		f.with("a", func(n *fakeNode) { n.thaw = nil })
+		b.mustSucceed(t)
+	})
+}
+
+func TestPausedNodeHoldsUpNoOtherRange(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.setRoutes(testRoute(2, 1, 0, half-1, "abc", "a", 1), testRoute(3, 1, half, end-half/2, "abc", "b", 1), testRoute(4, 1, end-half/2+1, end, "abc", "c", 1))
+		table := f.table(Config{})
+		f.pause("a") // In a write.
+		f.pause("b") // In the handshake.
+		startBurst(t.Context(), table, keyIn(0, half-1), 50_000)
+		startBurst(t.Context(), table, keyIn(half, end-half/2), 10)
+		start := time.Now()
+		b := startBurst(t.Context(), table, keyIn(end-half/2+1, end), 10)
+		b.mustSucceed(t)
+		want(t, "delay", b.last.Sub(start), 0)
+	})
+}
+
+func TestSplitIsFollowed(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.setRoutes(testRoute(2, 2, 0, half-1, "abc", "a", 1), testRoute(3, 2, half, end, "abc", "b", 1))
+		left, right := keyIn(0, half-1), keyIn(half, end)
+		bursts := []*burst{startBurst(t.Context(), table, left, 500), startBurst(t.Context(), table, right, 500)}
+		for _, b := range bursts {
+			b.mustSucceed(t)
+		}
+		want(t, "adds on the left", f.counter(left), 500)
+		want(t, "adds on the right", f.counter(right), 500)
+		want(t, "commands sent to the right side's leader", len(f.node("b").commands), 500)
+	})
+}
+
+func TestRangeStuckBehindAChattyOneIsFound(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		// The client has not heard of the split, and a has lost the right side without knowing.
+		f.with("a", func(n *fakeNode) { n.routes = f.routes })
+		f.setRoutes(testRoute(2, 2, 0, half-1, "abc", "a", 1), testRoute(3, 2, half, end, "abc", "b", 2))
+		f.script("a", func(cmd kv.Command, run func() *kv.Result) *kv.Result {
+			if cmd.Position() >= half {
+				return nil
+			}
+			return run()
+		})
+		start := time.Now()
+		stuck := startBurst(t.Context(), table, keyIn(half, end), 1)
+		for range 100 {
+			startBurst(t.Context(), table, keyIn(0, half-1), 1).mustSucceed(t)
+			time.Sleep(5 * time.Millisecond)
+		}
+		stuck.mustSucceed(t)
+		wantAtMost(t, "stall", stuck.last.Sub(start), stuckAfter)
+	})
+}
+
+func TestShortDeadlinesDoNotHideADeadLeader(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.pause("a")
+		f.elect("b")
+		for range 5 {
+			ctx, cancel := context.WithTimeout(t.Context(), doubtAfter/3)
+			defer cancel()
+			if _, err := table.Get(ctx, "k"); err == nil {
+				return
+			}
+		}
+		t.Fatal("the client never looked for another leader")
+	})
+}
+
+func TestStaleAnswersDoNotUndoANewLeader(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		for _, name := range []string{"a", "c"} {
+			f.with(name, func(n *fakeNode) { n.routes = f.routes })
+		}
+		f.elect("b")
+		startBurst(t.Context(), table, "k", 1).mustSucceed(t)
+		where, err := table.Locate(t.Context(), "k")
+		want(t, "error", err, nil)
+		want(t, "leader", where.Leader, "b")
+	})
+}
+
+func TestSeedAndAllKnownReplicasCanDie(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.setRoutes(testRoute(2, 1, 0, half-1, "abc", "a", 1), testRoute(3, 1, half, end, "def", "d", 1))
+		table := f.table(Config{})
+		f.setRoutes(testRoute(2, 9, 0, half-1, "def", "e", 5), testRoute(3, 1, half, end, "def", "d", 1))
+		for _, name := range []string{"a", "b", "c"} {
+			f.kill(name)
+		}
+		startBurst(t.Context(), table, keyIn(0, half-1), 10).mustSucceed(t)
+	})
+}
+
+func TestGapInRoutesIsWaitedOut(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		left := testRoute(2, 2, 0, half-1, "abc", "a", 1)
+		f.setRoutes(left)
+		table := f.client(Config{}).Table("default")
+		b := startBurst(t.Context(), table, keyIn(half, end), 10)
+		time.AfterFunc(time.Second, func() { f.setRoutes(left, testRoute(3, 2, half, end, "abc", "c", 1)) })
+		ranges, err := table.Ranges(t.Context())
+		want(t, "error", err, nil)
+		want(t, "ranges", len(ranges), 2)
+		b.mustSucceed(t)
+	})
+}
+
+func TestAnotherCellOnAReusedPortGetsNoCommand(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.with("a", func(n *fakeNode) { n.cellID = "cell-2" })
+		f.hangUp("a")
+		synctest.Wait()
+		_, err := table.Add(t.Context(), "k", 1)
+		wantError(t, err, ErrRefused, wire.RejectWrongNode)
+		want(t, "commands sent", len(f.node("a").commands), 0)
+	})
+}
+
+func TestGarbageEndsOnlyTheConnection(t *testing.T) {
+	damaged := wire.Frame(wire.KindResults, []byte{1, 0, 0, 0})
+	damaged[len(damaged)-1]++
+	for name, frame := range map[string][]byte{
+		"wrong checksum":    damaged,
+		"enormous length":   {0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0, byte(wire.KindResults)},
+		"malformed results": wire.Frame(wire.KindResults, []byte{0xff}),
+		"malformed routes":  wire.Frame(wire.KindRoutes, []byte("{")),
+		"wrong kind":        wire.Frame(wire.KindPeer, nil),
+		"rejection":         wire.JSONFrame(wire.KindError, wire.Rejection{Code: wire.RejectMalformed}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(t *testing.T, f *fakeCell) {
+				table := f.table(Config{})
+				f.script("a", loseReply)
+				b := startBurst(t.Context(), table, "k", 10)
+				synctest.Wait()
+				f.script("a", nil)
+				f.node("a").conns[0].Write(frame)
+				b.mustSucceed(t)
+				want(t, "connections", f.node("a").dials, 2)
+				want(t, "adds applied", f.counter("k"), 10)
+			})
+		})
+	}
+}
+
+func TestIdleClientSetsNoTimerAndKeepsNoRequest(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{})
+		f.kill("a")
+		f.elect("b")
+		startBurst(t.Context(), table, "k", 100).mustSucceed(t)
+		(&Table{"missing", table.dispatcher}).Get(t.Context(), "k")
+		time.Sleep(time.Second)
+
+		d := table.dispatcher
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		want(t, "alarm is off", d.alarmAt.IsZero(), true)
+		want(t, "requests, bytes and cohorts", len(d.requests)+d.bytes+len(d.cohorts.open), 0)
+		want(t, "tables", len(d.tables), 1)
+	})
+}

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+const (
+	frameTarget    = 256 << 10 // A frame is closed once it has passed this size.
+	readBufferSize = 64 << 10
+	connectTimeout = 2 * time.Second
+)
+
+// A link is one connection to a node, from before it is dialled. It has its own
+// writer and reader, so a node that is paused or cut off blocks nothing else.
+type link struct {
+	node   *node
+	cancel context.CancelCauseFunc // Ends the link.
+	wake   chan struct{}           // Tells the writer that there is work.
+
+	// The dispatcher's lock guards the rest.
+	lanes      []*lane // Those with something to send, in turn.
+	locates    []wire.Locate
+	questions  map[wire.CallID]question
+	owingSince time.Time // The last answer to a question, or the first question after it.
+}
+
+func (k *link) list(l *lane) {
+	l.listed, k.lanes = k, append(k.lanes, l)
+	k.wakeWriter()
+}
+
+func (k *link) ask(q question) {
+	k.questions[q.locate.Call], k.locates = q, append(k.locates, q.locate)
+	k.wakeWriter()
+}
+
+func (k *link) wakeWriter() {
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+// appendFrames appends the questions that wait, and one frame of requests.
+func (k *link) appendFrames(b []byte, ids *idSource, now time.Time) []byte {
+	for _, locate := range k.locates {
+		b = append(b, wire.JSONFrame(wire.KindLocate, locate)...)
+	}
+	k.locates = nil
+
+	start := len(b)
+	b = wire.StartFrame(b, wire.KindCommands)
+	empty, served := len(b), 0
+	for ; served < len(k.lanes) && len(b) < frameTarget; served++ {
+		if l := k.lanes[served]; l.listed == k {
+			b = appendRequests(b, l, ids, now)
+			l.listed = nil
+			l.offer() // What did not fit goes to the back.
+		}
+	}
+	if k.lanes = slices.Delete(k.lanes, 0, served); len(k.lanes) > 0 {
+		k.wakeWriter()
+	}
+	if len(b) == empty {
+		return b[:start]
+	}
+	wire.SealFrame(b[start:])
+	return b
+}
+
+func appendRequests(b []byte, l *lane, ids *idSource, now time.Time) []byte {
+	for req := l.next(); req != nil && len(b) < frameTarget; req = l.next() {
+		b = req.appendAttempt(b, l.route.Bounds.Table, ids, now)
+		l.sent.push(req)
+	}
+	return b
+}
+
+// connect returns a node's link, which may still be dialling. It returns nil
+// if there is no node, or the node failed a moment ago.
+func (d *dispatcher) connect(n *node, now time.Time) *link {
+	if n == nil {
+		return nil
+	}
+	if n.link == nil && !d.closed && !now.Before(n.redialAt) {
+		ctx, cancel := context.WithCancelCause(context.Background())
+		k := &link{node: n, cancel: cancel, wake: make(chan struct{}, 1), questions: map[wire.CallID]question{}}
+		n.link = k
+		hello := d.nodes.hello
+		d.links.Go(func() { d.linkFailed(k, d.runLink(ctx, k, hello)) })
+	}
+	return n.link
+}
+
+// runLink returns why the link ended.
+func (d *dispatcher) runLink(ctx context.Context, k *link, hello wire.Hello) error {
+	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	conn, err := wire.Connect(dialCtx, d.nodes.dial, k.node.addr, hello)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	d.nodes.noteWelcome()
+	d.links.Go(func() { k.cancel(d.read(k, conn)) })
+	d.links.Go(func() { k.cancel(d.write(ctx, k, conn)) })
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+// write sends whatever has gathered while it was sending the last batch.
+func (d *dispatcher) write(ctx context.Context, k *link, conn net.Conn) error {
+	var buf []byte
+	for {
+		select {
+		case <-k.wake:
+		case <-ctx.Done():
+			return nil
+		}
+		buf = buf[:0]
+		now := time.Now()
+		d.mu.Lock()
+		if k.node.link == k {
+			buf = k.appendFrames(buf, d.ids, now)
+		}
+		d.unlock()
+		if len(buf) == 0 {
+			continue
+		}
+		if _, err := conn.Write(buf); err != nil {
+			return err
+		}
+	}
+}
+
+type answer struct {
+	call   wire.CallID
+	result kv.Result
+}
+
+func (d *dispatcher) read(k *link, conn net.Conn) error {
+	r := bufio.NewReaderSize(conn, readBufferSize)
+	var answers []answer
+	for {
+		kind, body, err := wire.ReadFrame(r)
+		switch {
+		case err != nil:
+		case kind == wire.KindResults:
+			if answers, err = decodeAnswers(answers[:0], body); err == nil {
+				d.receiveAnswers(k, answers)
+			}
+			clear(answers)
+		case kind == wire.KindRoutes:
+			err = d.receiveRoutes(k, body)
+		case kind == wire.KindError:
+			err = wire.ParseRejection(body)
+		default:
+			err = wire.ErrMalformed
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func decodeAnswers(answers []answer, body []byte) ([]answer, error) {
+	r := codec.NewReader(body)
+	for r.More() {
+		call, result := wire.ReadAnswer(r)
+		answers = append(answers, answer{call, result})
+	}
+	return answers, r.Err()
+}
+
+func (d *dispatcher) receiveAnswers(k *link, answers []answer) {
+	endings, now := make([]ending, 0, len(answers)), time.Now()
+	d.mu.Lock()
+	defer d.unlock()
+	k.node.heard()
+	d.endings = endings
+	for i := range answers {
+		d.settle(answers[i].call, &answers[i].result, now)
+	}
+}
+
+func (d *dispatcher) receiveRoutes(k *link, body []byte) error {
+	var routes wire.Routes
+	if json.Unmarshal(body, &routes) != nil {
+		return wire.ErrMalformed
+	}
+	d.mu.Lock()
+	defer d.unlock()
+	if k.node.link != k {
+		return nil
+	}
+	k.node.heard()
+	return d.learn(k, &routes, time.Now())
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// The limits on one request.
+const (
+	MaxKeySize     = kv.MaxKeySize
+	MaxValueSize   = kv.MaxValueSize
+	MaxOps         = kv.MaxOps
+	MaxRequestSize = kv.MaxCommandSize // Keys and values together.
+	MaxScanLimit   = kv.MaxScanLimit
+)
+
+const defaultScanLimit = 100
+
+// An Op is one step of a transaction. It sees the writes of the steps before
+// it. A mistake in an Op is reported when it is used.
+type Op struct {
+	op  kv.Op
+	err error
+}
+
+// Get reads a key.
+func Get(key string, opts ...Option) Op { return newOp(kv.Op{Kind: kv.Get}, key, opts) }
+
+// Check only tests a condition, such as [IfAbsent], on a key.
+func Check(key string, condition Option) Op {
+	return newOp(kv.Op{Kind: kv.Check}, key, []Option{condition})
+}
+
+// Put sets a key. It takes a condition and [TTL].
+func Put(key string, value []byte, opts ...Option) Op {
+	return newOp(kv.Op{Kind: kv.Put, Value: value}, key, opts)
+}
+
+// Delete removes a key, if it is there. It takes a condition.
+func Delete(key string, opts ...Option) Op { return newOp(kv.Op{Kind: kv.Delete}, key, opts) }
+
+// Add adds to the decimal number in a key; a missing key counts as 0. It takes
+// a condition, [Min], [Max] and [TTL].
+func Add(key string, by int64, opts ...Option) Op {
+	return newOp(kv.Op{Kind: kv.Add, By: by}, key, opts)
+}
+
+// Scan reads one page of the keys that start with prefix, which must hold a
+// whole {tag}. It takes [After] and [Limit], and must be a request's only Op.
+func Scan(prefix string, opts ...Option) Op {
+	return newOp(kv.Op{Kind: kv.Scan, Limit: defaultScanLimit}, prefix, opts)
+}
+
+func newOp(op kv.Op, key string, opts []Option) Op {
+	op.Key = []byte(key)
+	for _, opt := range opts {
+		if err := opt.applyTo(&op); err != nil {
+			return Op{err: err}
+		}
+	}
+	return Op{op: op}
+}
+
+// An Option adjusts an operation or a request. The zero Option does nothing.
+type Option struct {
+	kind   optionKind
+	test   kv.Test
+	number int64
+	text   string
+}
+
+type optionKind uint8
+
+const (
+	optionCondition optionKind = iota + 1
+	optionTTL
+	optionMin
+	optionMax
+	optionAfter
+	optionLimit
+	optionRequestID
+)
+
+// IfAbsent is the condition that the key does not exist.
+func IfAbsent() Option { return Option{kind: optionCondition, test: kv.IfAbsent} }
+
+// IfPresent is the condition that the key exists.
+func IfPresent() Option { return Option{kind: optionCondition, test: kv.IfPresent} }
+
+// IfVersion is the condition that the key exists and has a version.
+func IfVersion(v Version) Option {
+	return Option{kind: optionCondition, test: kv.IfVersion, number: int64(v)}
+}
+
+// IfValue is the condition that the key exists and has a value.
+func IfValue(value []byte) Option {
+	return Option{kind: optionCondition, test: kv.IfValue, text: string(value)}
+}
+
+// TTL makes the key expire after d. Without it, a put never expires and an add
+// keeps the expiry that the key had.
+func TTL(d time.Duration) Option { return Option{kind: optionTTL, number: int64(d)} }
+
+// Min makes an add fail, like a condition, if the sum would be below n.
+func Min(n int64) Option { return Option{kind: optionMin, number: n} }
+
+// Max makes an add fail, like a condition, if the sum would be above n.
+func Max(n int64) Option { return Option{kind: optionMax, number: n} }
+
+// After makes a scan start with the first key that sorts after key.
+func After(key string) Option { return Option{kind: optionAfter, text: key} }
+
+// Limit sets the most keys in a page of a scan. The default is 100.
+func Limit(n int) Option { return Option{kind: optionLimit, number: int64(n)} }
+
+// RequestID names a write, so that repeating the call gets the first answer and
+// changes nothing. Any string protects for at least 10 minutes, after which a
+// repeat may be applied again. One from [Client.NewRequestID] never is.
+//
+// An ID belongs to a whole request: give it to a method of [Table], not to an
+// [Op]. With an empty ID, or none, the client makes one for the call.
+func RequestID(id string) Option { return Option{kind: optionRequestID, text: id} }
+
+func (o Option) applyTo(op *kv.Op) error {
+	switch {
+	case o.kind == optionRequestID:
+		return errors.New("a request id belongs to a whole request, not to one of its operations")
+	case o.kind == optionCondition && op.If.Test != kv.Always:
+		return errors.New("an operation takes one condition; add a check for another")
+	case (o.kind == optionAfter || o.kind == optionLimit) && op.Kind != kv.Scan:
+		return errors.New("only a scan takes a limit or a key to start after")
+	}
+	switch o.kind {
+	case optionCondition:
+		op.If = kv.Condition{Test: o.test, Version: kv.Version(o.number), Value: []byte(o.text)}
+	case optionTTL:
+		op.TTL = time.Duration(o.number)
+	case optionMin:
+		op.Guard.HasMin, op.Guard.Min = true, o.number
+	case optionMax:
+		op.Guard.HasMax, op.Guard.Max = true, o.number
+	case optionAfter:
+		op.After = []byte(o.text)
+	case optionLimit:
+		op.Limit = int(o.number)
+	}
+	return nil
+}
+
+// splitOptions sorts options into an operation's and a request's.
+func splitOptions(opts []Option) (ofOp, ofRequest []Option) {
+	for _, opt := range opts {
+		if opt.kind == optionRequestID {
+			ofRequest = append(ofRequest, opt)
+		} else {
+			ofOp = append(ofOp, opt)
+		}
+	}
+	return ofOp, ofRequest
+}
+
+// requestIDOf reads the options of a whole request.
+func requestIDOf(opts []Option) (id string, err error) {
+	for _, opt := range opts {
+		if opt.kind == optionRequestID {
+			id = opt.text
+		} else if opt != (Option{}) {
+			return "", errors.New("a transaction takes only a request id; other options belong to its operations")
+		}
+	}
+	return id, nil
+}

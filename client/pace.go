@@ -1,0 +1,141 @@
+package client
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A range that has answered nothing for doubtAfter may have lost its
+	// leader. Nodes elect after 150 ms or more, so the client is already
+	// asking by then, at first every doubtPause.
+	doubtAfter = 60 * time.Millisecond
+	doubtPause = 10 * time.Millisecond
+
+	// A request that has waited for stuckAfter, while others are answered, may
+	// belong to a range that has split off.
+	stuckAfter = 250 * time.Millisecond
+
+	// After widenAfter without an answer, the replicas that the client knows
+	// may all be gone. It then also asks another node, every widenPause.
+	widenAfter = 250 * time.Millisecond
+	widenPause = 20 * time.Millisecond
+
+	minPause = 2 * time.Millisecond
+	maxPause = 100 * time.Millisecond
+)
+
+// pauseAfter returns how long to wait between tries at something that has been
+// failing for some time. Waiting adds at most a sixteenth to a stall.
+func pauseAfter(failing time.Duration) time.Duration {
+	return min(max(failing/16, minPause), maxPause)
+}
+
+// A pace decides when one range's requests may be sent, and when to ask who
+// leads it. Asking is cheap and sending again is not, so mere silence only ever
+// leads to asking.
+type pace struct {
+	progress time.Time // When the range last answered, got a new leader, or ceased to be idle.
+	owed     bool      // No answer has come since it ceased to be idle.
+	setback  time.Time // The first refusal since the last answer; zero if none.
+	resume   time.Time // Nothing is sent until then; zero if not paused.
+	window   int       // The most requests to have unanswered; zero for no limit.
+	crowded  bool      // The last refusal was for overload, so the leader is not in doubt.
+
+	asked, widened time.Time
+}
+
+// restart forgets the troubles of an earlier leader.
+func (p *pace) restart(now time.Time) { *p = pace{progress: now, asked: p.asked} }
+
+// begin records that an idle range has a request. The silence counts from now,
+// unless earlier callers gave up unanswered: a run of short deadlines must not
+// hide a dead leader.
+func (p *pace) begin(now time.Time) {
+	if !p.owed {
+		p.progress, p.owed = now, true
+	}
+}
+
+// answered records that the leader ran a request. After overload the window
+// opens by one for each answer, which doubles it each round trip.
+func (p *pace) answered(now time.Time) {
+	p.progress, p.owed, p.setback = now, false, time.Time{}
+	if p.crowded && p.window < math.MaxInt32 {
+		p.window++
+	} else {
+		p.window = 0
+	}
+}
+
+// lost records that the leader is unknown, unreachable or not leading. After a
+// pause, a single request will find out whether that has passed.
+func (p *pace) lost(now time.Time) {
+	p.window, p.crowded = 1, false
+	p.pause(now)
+}
+
+// overloaded records that the leader had no room beyond what it is holding.
+func (p *pace) overloaded(now time.Time, holding int) {
+	p.window, p.crowded = max(holding, 1), true
+	p.pause(now)
+}
+
+func (p *pace) pause(now time.Time) {
+	if p.setback.IsZero() {
+		p.setback = now
+	}
+	if p.resume.IsZero() {
+		p.resume = now.Add(pauseAfter(now.Sub(p.setback)))
+	}
+}
+
+// advance ends a pause whose time is up.
+func (p *pace) advance(now time.Time) {
+	if !now.Before(p.resume) {
+		p.resume = time.Time{}
+	}
+}
+
+// allows reports whether another request may join those that are unanswered.
+func (p *pace) allows(unanswered int) bool {
+	return p.resume.IsZero() && (p.window == 0 || unanswered < p.window)
+}
+
+// askAt returns when next to ask who leads. oldest is when the oldest
+// unanswered request was sent, or zero.
+func (p *pace) askAt(oldest time.Time) time.Time {
+	if !p.setback.IsZero() && !p.crowded {
+		return p.asked.Add(pauseAfter(p.asked.Sub(p.setback)))
+	}
+	at := later(p.progress.Add(doubtAfter), p.asked.Add(max(doubtPause, pauseAfter(p.asked.Sub(p.progress)))))
+	if oldest.IsZero() {
+		return at
+	}
+	return earlier(at, later(oldest.Add(stuckAfter), p.asked.Add(maxPause)))
+}
+
+// ask records a round of asking, and reports whether it should reach beyond
+// the range's replicas.
+func (p *pace) ask(now time.Time, knowsReplicas bool) (widen bool) {
+	p.asked = now
+	if knowsReplicas && now.Sub(p.progress) < widenAfter || now.Sub(p.widened) < widenPause {
+		return false
+	}
+	p.widened = now
+	return true
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+)
+
+// A Table is a named set of keys. It is safe for concurrent use.
+//
+// Reads are linearizable. A write that returns nil is on the disks of a
+// majority of its range's replicas. Each write takes [RequestID], as well as
+// the options of the [Op] with the same name.
+type Table struct {
+	name       string
+	dispatcher *dispatcher
+}
+
+// Name returns the table's name.
+func (t *Table) Name() string { return t.name }
+
+// Get reads a key. A missing key is no error: the Result is not Found.
+func (t *Table) Get(ctx context.Context, key string) (Result, error) {
+	return t.Txn(ctx, []Op{Get(key)})
+}
+
+// Put sets a key, and returns its new version.
+func (t *Table) Put(ctx context.Context, key string, value []byte, opts ...Option) (Result, error) {
+	ofOp, ofRequest := splitOptions(opts)
+	return t.Txn(ctx, []Op{Put(key, value, ofOp...)}, ofRequest...)
+}
+
+// Delete removes a key. The Result is Found if the key was there.
+func (t *Table) Delete(ctx context.Context, key string, opts ...Option) (Result, error) {
+	ofOp, ofRequest := splitOptions(opts)
+	return t.Txn(ctx, []Op{Delete(key, ofOp...)}, ofRequest...)
+}
+
+// Add adds to the number in a key. The Result's [Item.Int] is the sum, or with
+// ErrConditionFailed the number that was there.
+func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (Result, error) {
+	ofOp, ofRequest := splitOptions(opts)
+	return t.Txn(ctx, []Op{Add(key, by, ofOp...)}, ofRequest...)
+}
+
+// Scan reads one page of the keys that start with prefix, in order. If the
+// Result has More, pass its last key to [After] for the next page.
+func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
+	return t.Txn(ctx, []Op{Scan(prefix, opts...)})
+}
+
+// ScanAll yields every key that starts with prefix, in order, and stops after
+// an error. Each page is a read of its own, so the whole is not a snapshot.
+func (t *Table) ScanAll(ctx context.Context, prefix string, opts ...Option) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		var after Option
+		for {
+			page, err := t.Scan(ctx, prefix, append(slices.Clip(opts), after)...)
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+				after = After(item.Key)
+			}
+			if !page.More {
+				return
+			}
+		}
+	}
+}
+
+// Txn runs ops in order, on keys of one tag. If every condition holds they all
+// take effect at once, and otherwise none does. The only option is [RequestID].
+func (t *Table) Txn(ctx context.Context, ops []Op, opts ...Option) (res Result, err error) {
+	done := make(chan struct{})
+	t.Start(ctx, ops, opts, func(r Result, e error) {
+		res, err = r, e
+		close(done)
+	})
+	<-done
+	// Callers keep values, and a small one must not keep its batch in memory.
+	for i := range slices.Backward(res.Items) {
+		res.Items[i].Value = bytes.Clone(res.Items[i].Value)
+		res.Item = res.Items[i]
+	}
+	return res, err
+}
+
+// Start is Txn without the wait. It never blocks, and requests that share a
+// context cost no goroutine, channel or timer of their own. It keeps no
+// reference to ops or their values. Requests may take effect in any order.
+//
+// Start calls done exactly once, perhaps before it returns. Calls of done may
+// be concurrent. They hold up other answers, so done must not block; it may
+// call Start. The Result's values share memory with the rest of their batch.
+func (t *Table) Start(ctx context.Context, ops []Op, opts []Option, done func(Result, error)) {
+	req, err := newRequest(ops, opts, done)
+	if err != nil {
+		done(Result{}, invalid(err))
+		return
+	}
+	t.dispatcher.start(ctx, t.name, req)
+}
