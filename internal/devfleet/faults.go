@@ -1,0 +1,79 @@
+package devfleet
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/fault"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// Cut silently parts some targets from others, or with no From, from all other
+// nodes. Cuts add up.
+func (f *Fleet) Cut(cut fault.Cut) error {
+	return f.updateTargets(cut.Nodes, func(s *state, nodes []Node) error {
+		cut.Nodes = Names(nodes)
+		if len(cut.From) > 0 {
+			others, err := resolve(s.Nodes, cut.From)
+			if err != nil {
+				return err
+			}
+			cut.From = Names(others)
+		}
+		return f.editRules(s, func(rules *fault.Rules) { rules.Cuts = append(rules.Cuts, cut) })
+	})
+}
+
+// SetDisk says what is wrong with the disks of nodes, in place of whatever was.
+// The fault outlasts a restart. The zero Disk repairs them.
+func (f *Fleet) SetDisk(disk fault.Disk, targets ...string) error {
+	return f.updateTargets(targets, func(s *state, nodes []Node) error {
+		return f.editRules(s, func(rules *fault.Rules) {
+			for _, node := range nodes {
+				disk.Dir = node.DataDir
+				rules.Disks[node.Name] = disk
+			}
+		})
+	})
+}
+
+// Heal ends every cut and disk fault. It starts and resumes nothing.
+func (f *Fleet) Heal() error {
+	return f.update(func(s *state) error { return f.editRules(s, liftAll) })
+}
+
+// DialFrom returns a dial for a client that sits beside a node, and so is on
+// that node's side of every cut.
+func (f *Fleet) DialFrom(ctx context.Context, node string) (wire.DialFunc, error) {
+	injector, err := fault.Watch(ctx, f.FaultsFile())
+	if err != nil {
+		return nil, err
+	}
+	return injector.Dialer(node, wire.DialTCP), nil
+}
+
+// DiskUsed returns what counts against a fault.Disk's Capacity.
+func (n Node) DiskUsed() uint64 { return fault.SizeOf(vfs.Default, n.DataDir) }
+
+func liftAll(rules *fault.Rules) { rules.Cuts, rules.Disks = nil, nil }
+
+func keepAll(*fault.Rules) {}
+
+// editRules also brings the nodes' addresses up to date. The caller holds the
+// fleet's lock.
+func (f *Fleet) editRules(s *state, edit func(*fault.Rules)) error {
+	rules, err := fault.Read(f.FaultsFile())
+	if err != nil {
+		return err
+	}
+	rules.Names = map[string]string{}
+	for _, node := range s.Nodes {
+		rules.Names[node.Addr] = node.Name
+	}
+	if rules.Disks == nil {
+		rules.Disks = map[string]fault.Disk{}
+	}
+	edit(&rules)
+	return fault.Write(f.FaultsFile(), rules)
+}

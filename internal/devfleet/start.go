@@ -1,0 +1,115 @@
+package devfleet
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// joinAddrs is how many nodes each node is told of. They are the first in
+	// the fleet, which lie in different domains.
+	joinAddrs = 5
+
+	// listenPatience is how long a new process is watched for an early death.
+	listenPatience = 10 * time.Second
+
+	logTailLines = 5
+)
+
+// start starts those of the nodes that have no process, and returns all of the
+// nodes as they now are.
+func (f *Fleet) start(s *state, nodes []Node) (started []Node, err error) {
+	names := Names(nodes)
+	for i := range s.Nodes {
+		node := &s.Nodes[i]
+		if !slices.Contains(names, node.Name) {
+			continue
+		}
+		if node.Process.exited() {
+			if err := f.startOne(s, node); err != nil {
+				return nil, fmt.Errorf("cannot start %s: %w", node.Name, err)
+			}
+		}
+		started = append(started, *node)
+	}
+	return started, nil
+}
+
+func (f *Fleet) startOne(s *state, node *Node) (err error) {
+	binary := s.Binary
+	if binary == "" {
+		if binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	for _, dir := range []string{node.DataDir, filepath.Dir(node.LogFile)} {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+	}
+	log, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(binary, f.arguments(s, *node)...)
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = f.dir, environment(s), log, log
+	node.Process, err = launch(cmd, f.tethered)
+	return err
+}
+
+func (f *Fleet) arguments(s *state, node Node) []string {
+	args := []string{
+		"node", "run", "--name", node.Name, "--cell", node.Cell, "--region", node.Region, "--domain", node.Domain,
+		"--pool", node.Pool, "--listen", node.Addr, "--data-dir", node.DataDir, "--faults-file", f.FaultsFile(),
+	}
+	for _, peer := range s.Nodes[:min(joinAddrs, len(s.Nodes))] {
+		if peer.Name != node.Name {
+			args = append(args, "--join", peer.Addr)
+		}
+	}
+	return append(args, s.NodeFlags...)
+}
+
+// environment drops the caller's own settings, which would configure the nodes
+// by accident. The token goes here because arguments are public.
+func environment(s *state) []string {
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
+	return append(env, "CELLSTONE_TOKEN="+s.Token)
+}
+
+// awaitListening returns once the nodes take connections, or explains why one
+// of them died instead. A node that is only slow is no error.
+func awaitListening(nodes []Node) error {
+	awaitAll(nodes, listenPatience, func(node Node) bool { return node.Process.State() != Running || node.listens() })
+	return firstDeath(nodes)
+}
+
+func (n Node) listens() bool {
+	conn, err := net.DialTimeout("tcp", n.Addr, time.Second)
+	return err == nil && conn.Close() == nil
+}
+
+func firstDeath(nodes []Node) error {
+	for _, node := range nodes {
+		if node.Process.exited() {
+			return fmt.Errorf("%s has exited; %s ends with:\n%s", node.Name, node.LogFile, node.logTail())
+		}
+	}
+	return nil
+}
+
+func (n Node) logTail() string {
+	text, err := os.ReadFile(n.LogFile)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	return strings.Join(lines[max(len(lines)-logTailLines, 0):], "\n")
+}
