@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+)
+
+// settleTimeout is how long a new cell is given to form.
+const settleTimeout = 5 * time.Minute
+
+func (a *app) cellCommand() *cobra.Command { return noun("cell", "Found a cell", a.cellInitCommand()) }
+
+func (a *app) cellInitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "init", Short: "Found a cell on nodes that have been started", Args: cobra.NoArgs,
+		Long: `Found a cell on the first node in --addr, wait for the others to join it, and
+create the table "default". No node founds a cell by itself. This is safe to
+repeat, and waits up to 5 minutes unless --timeout says otherwise.`,
+	}
+	nodes := cmd.Flags().Int("nodes", 0, "wait for this many nodes (default: as many as --replicas)")
+	replicas := replicasFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return cannot("found the cell", a.initCell(cmd.Context(), *nodes, *replicas))
+	}
+	return cmd
+}
+
+func (a *app) initCell(ctx context.Context, nodes, replicas int) error {
+	if replicas != 3 && replicas != 5 {
+		return badUsage("a table has 3 or 5 replicas, not %d", replicas)
+	}
+	if nodes != 0 && nodes < replicas {
+		return badUsage("%d replicas need at least %[1]d nodes, not %d", replicas, nodes)
+	}
+	finder, err := a.finder()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := a.within(ctx, settleTimeout)
+	defer cancel()
+	if err := admin.Retry(ctx, a.progress, func(ctx context.Context) error { return foundOnce(ctx, finder) }); err != nil {
+		return err
+	}
+	status, err := finder.Furnish(ctx, max(nodes, replicas), admin.TableSpec{Name: cell.DefaultTable, Replicas: replicas}, a.progress)
+	if err != nil {
+		return err
+	}
+	name := status.Cells[0].Name
+	return a.say(fields{"cell": name, "nodes": status.Live()}, "Cell %s is ready, with %s.", name, count(status.Live(), "node"))
+}
+
+// foundOnce founds a cell unless some node knows of one. It always asks the
+// first node, since asking another after a lost reply could found two.
+func foundOnce(ctx context.Context, finder admin.Finder) error {
+	if _, status, err := finder.Find(ctx); err == nil && status.Live() > 1 {
+		return nil
+	}
+	return admin.Client{Addr: finder.Addrs[0], Token: finder.Token}.Init(ctx)
+}
+
+func replicasFlag(cmd *cobra.Command) *int {
+	return cmd.Flags().Int("replicas", 3, "copies of each key, 3 or 5, with no majority in one domain")
+}
+
+func (a *app) tableCommand() *cobra.Command {
+	create := &cobra.Command{Use: "create NAME", Short: "Create a table, unless the same one exists", Args: cobra.ExactArgs(1)}
+	replicas := replicasFlag(create)
+	create.RunE = func(cmd *cobra.Command, args []string) error {
+		spec := admin.TableSpec{Name: args[0], Replicas: *replicas}
+		if err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error { return node.CreateTable(ctx, spec) }); err != nil {
+			return cannot("create table "+brief(spec.Name), err)
+		}
+		return a.say(spec, "Table %s is ready, with %d replicas.", spec.Name, spec.Replicas)
+	}
+	return noun("table", "Create and list tables", create, a.askCommand("list", "List the tables", "list the tables", a.listTables))
+}
+
+func (a *app) listTables(ctx context.Context, node contact) error {
+	tables, err := node.Tables(ctx)
+	if err != nil {
+		return err
+	}
+	return a.print(fields{"tables": list(tables)}, func(w io.Writer) {
+		columns(w, "TABLE REPLICAS", tables, func(t admin.TableSpec) []any { return []any{t.Name, t.Replicas} })
+	})
+}
+
+func (a *app) maintenanceCommand() *cobra.Command {
+	start := &cobra.Command{
+		Use: "start [CELL/]DOMAIN --for DURATION", Short: "Move leaders off a domain, and hold back the repair of its nodes",
+		Args: cobra.ExactArgs(1),
+	}
+	period := start.Flags().Duration("for", 0, "when the maintenance ends by itself")
+	start.MarkFlagRequired("for")
+	start.RunE = func(cmd *cobra.Command, args []string) error {
+		if *period <= 0 {
+			return badUsage("--for must be above zero")
+		}
+		return cannot("start the maintenance of "+args[0], a.maintain(cmd.Context(), args[0], *period))
+	}
+	end := &cobra.Command{
+		Use: "end [CELL/]DOMAIN", Short: "End a domain's maintenance early", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return cannot("end the maintenance of "+args[0], a.maintain(cmd.Context(), args[0], 0))
+		},
+	}
+	return noun("maintenance", "Take a domain away for a while", start, end)
+}
+
+func (a *app) maintain(ctx context.Context, domain string, period time.Duration) error {
+	err := a.ask(ctx, func(ctx context.Context, node contact) error {
+		for _, c := range node.status.Cells {
+			domain = strings.TrimPrefix(domain, c.Name+"/")
+		}
+		return node.Maintain(ctx, admin.MaintenanceRequest{Domain: domain, For: period})
+	})
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Domain %s is under maintenance for %v.", domain, period)
+	if period == 0 {
+		text = fmt.Sprintf("Domain %s is back in service.", domain)
+	}
+	return a.say(fields{"domain": domain, "for_ms": period.Milliseconds()}, "%s", text)
+}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/devfleet"
+)
+
+func (a *app) devCommand() *cobra.Command {
+	cmd := noun("dev", "Run a fleet on this machine, and make it fail")
+	cmd.Long = `Run a fleet of real processes on this machine, and make it fail. No root is needed.
+
+A TARGET is a node (east-1-n1), a domain (east-1/rack-1), a cell (east-1) or a
+region (east). All of the nodes that a command names are hit at once.`
+	section(cmd, "The fleet", a.upCommand(), a.downCommand(), a.listCommand(), a.addNodesCommand())
+	section(cmd, "Processes",
+		a.targetCommand("kill", "End processes as a crash would", "Killed", (*devfleet.Fleet).Kill),
+		a.targetCommand("stop", "Stop nodes in a planned way, handing leadership over", "Stopped", (*devfleet.Fleet).Stop),
+		a.targetCommand("pause", "Freeze processes", "Paused", (*devfleet.Fleet).Pause),
+		a.targetCommand("resume", "Wake paused processes", "Resumed", (*devfleet.Fleet).Resume),
+		a.targetCommand("restart", "Start nodes, killing them first if they run", "Restarted", (*devfleet.Fleet).Restart))
+	section(cmd, "Networks and disks", a.cutCommand(), a.diskCommand(), a.healCommand(),
+		a.targetCommand("wipe", "Empty disks; nodes that were running restart", "Wiped", (*devfleet.Fleet).Wipe),
+		a.copyCommand("save-disk", "Copy whole disks", "Saved the disk of", (*devfleet.Fleet).SaveDisk),
+		a.copyCommand("restore-disk", "Put old copies of disks back; nodes that were running restart", "Restored the disk of", (*devfleet.Fleet).RestoreDisk))
+	return cmd
+}
+
+func (a *app) upCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "up", Short: "Start the local fleet, or make it whole again", Args: cobra.NoArgs,
+		Long: `Start the local fleet, and wait until every node is live and placement has
+settled. A fleet that exists keeps its shape and its data, and its faults end.
+Without --detach this stays in the foreground, and Ctrl-C takes the fleet down.`,
+	}
+	var spec devfleet.Spec
+	usual, flags := devfleet.DefaultShape, cmd.Flags()
+	flags.IntVar(&spec.Cells, "cells", usual.Cells, "cells in the fleet")
+	flags.IntVar(&spec.Nodes, "nodes", usual.Nodes, "storage nodes in each cell, in pool checkout")
+	flags.IntVar(&spec.Batch, "batch", usual.Batch, "nodes in each cell's batch pool")
+	flags.IntVar(&spec.Domains, "domains", usual.Domains, "failure domains in each cell")
+	flags.StringVar(&spec.Binary, "binary", "", "the cellstone `program` that the nodes run (default: this one)")
+	flags.StringArrayVar(&spec.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--dead-after=10s")
+	detach := flags.Bool("detach", false, "return, and leave the fleet running")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		spec.Shape = mergeShape(flags, spec.Shape, devfleet.ShapeOf(a.dir))
+		spec.Tethered, spec.Progress = !*detach, a.progress
+		return cannot("start the local fleet", a.up(cmd.Context(), spec))
+	}
+	return cmd
+}
+
+// mergeShape keeps what a fleet has wherever no flag says otherwise.
+func mergeShape(flags *pflag.FlagSet, asked, has devfleet.Shape) devfleet.Shape {
+	pick := func(flag string, asked, has int) int {
+		if flags.Changed(flag) {
+			return asked
+		}
+		return has
+	}
+	return devfleet.Shape{
+		Cells: pick("cells", asked.Cells, has.Cells), Nodes: pick("nodes", asked.Nodes, has.Nodes),
+		Batch: pick("batch", asked.Batch, has.Batch), Domains: pick("domains", asked.Domains, has.Domains),
+	}
+}
+
+func (a *app) up(ctx context.Context, spec devfleet.Spec) error {
+	starting, cancel := a.within(ctx, settleTimeout)
+	defer cancel()
+	fleet, err := devfleet.Up(starting, a.dir, spec)
+	if err != nil {
+		return err
+	}
+	nodes, err := fleet.Nodes()
+	if err != nil {
+		return err
+	}
+	err = a.say(fleetFields(fleet, nodes), "The local fleet is up: %s in cell %s, with data and logs in %s.",
+		count(len(nodes), "node"), nodes[0].Cell, fleet.Dir())
+	if !spec.Tethered {
+		a.progress("Try `cellstone status`. Stop the fleet with `cellstone dev down`.")
+		return err
+	}
+	a.progress("Try `cellstone status` in another terminal. Ctrl-C takes the fleet down.")
+	return errors.Join(err, a.stay(ctx, fleet))
+}
+
+// stay waits for Ctrl-C, or for `dev down` in another terminal.
+func (a *app) stay(ctx context.Context, fleet *devfleet.Fleet) error {
+	defer a.progress("The local fleet is down. Its data is kept.")
+	for fleet.IsUp() {
+		select {
+		case <-ctx.Done():
+			return fleet.Down()
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+func (a *app) downCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "down", Short: "End every process of the local fleet, and keep its data", Args: cobra.NoArgs}
+	destroy := cmd.Flags().Bool("destroy", false, "delete its data too")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		fleet, err := devfleet.Open(a.dir)
+		text := "The local fleet is down. Its data is kept."
+		switch {
+		case errors.Is(err, devfleet.ErrNoFleet):
+			text, err = sentence(err.Error()), nil
+		case err != nil:
+		case *destroy:
+			text, err = "The local fleet and its data are gone.", fleet.Destroy()
+		default:
+			err = fleet.Down()
+		}
+		if err != nil {
+			return cannot("take the local fleet down", err)
+		}
+		return a.say(fields{"down": true}, "%s", text)
+	}
+	return cmd
+}
+
+// fleetCommand completes a command that works on the local fleet.
+func (a *app) fleetCommand(cmd *cobra.Command, run func(*devfleet.Fleet, []string) error) *cobra.Command {
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		fleet, err := devfleet.Open(a.dir)
+		if err != nil {
+			return classify(err).advise("Start one with `cellstone dev up`.")
+		}
+		return run(fleet, args)
+	}
+	return cmd
+}
+
+func (a *app) listCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list [TARGET...]", Short: "List processes, without asking any node"}
+	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, targets []string) error {
+		nodes, err := fleet.Nodes(targets...)
+		if err != nil {
+			return err
+		}
+		return a.print(fleetFields(fleet, nodes), func(w io.Writer) {
+			columns(w, "NODE DOMAIN POOL ADDR PROCESS LOG", nodes, func(n devfleet.Node) []any {
+				return []any{n.Name, n.Cell + "/" + n.Domain, n.Pool, n.Addr, fmt.Sprint(n.Process.PID, " ", n.Process.State()), n.LogFile}
+			})
+		})
+	})
+}
+
+func fleetFields(fleet *devfleet.Fleet, nodes []devfleet.Node) fields {
+	objects := make([]fields, len(nodes))
+	for i, n := range nodes {
+		objects[i] = fields{
+			"name": n.Name, "cell": n.Cell, "domain": n.Domain, "pool": n.Pool, "addr": n.Addr,
+			"pid": n.Process.PID, "process": n.Process.State(), "data_dir": n.DataDir, "log": n.LogFile,
+		}
+	}
+	return fields{"dir": fleet.Dir(), "nodes": objects}
+}
+
+func (a *app) addNodesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "add", Short: "Start more nodes", Args: cobra.NoArgs}
+	nodes := cmd.Flags().Int("nodes", 1, "how many")
+	pool := cmd.Flags().String("pool", cell.PoolCheckout, "their `pool`: checkout or batch")
+	domain := cmd.Flags().String("domain", "", "their `domain`, old or new (default: spread them)")
+	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, _ []string) error {
+		added, err := fleet.Add(*nodes, *pool, *domain)
+		if err != nil {
+			return err
+		}
+		return a.sayDone("Started", added)
+	})
+}

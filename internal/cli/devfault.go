@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/internal/devfleet"
+	"github.com/cellstone/cellstone/internal/fault"
+)
+
+// targetCommand returns a command that does something to the nodes it names.
+func (a *app) targetCommand(name, short, done string, act func(*devfleet.Fleet, ...string) error) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " TARGET...", Short: short, Args: cobra.MinimumNArgs(1)}
+	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, targets []string) error {
+		nodes, err := fleet.Nodes(targets...)
+		if err != nil {
+			return err
+		}
+		if err := act(fleet, targets...); err != nil {
+			return err
+		}
+		return a.sayDone(done, nodes)
+	})
+}
+
+func (a *app) sayDone(done string, nodes []devfleet.Node) error {
+	names := devfleet.Names(nodes)
+	return a.say(fields{"nodes": names}, "%s %s.", done, strings.Join(names, ", "))
+}
+
+func (a *app) copyCommand(name, short, done string, act func(*devfleet.Fleet, string, ...string) error) *cobra.Command {
+	var copyName string
+	cmd := a.targetCommand(name, short, done, func(fleet *devfleet.Fleet, targets ...string) error {
+		return act(fleet, copyName, targets...)
+	})
+	cmd.Flags().StringVar(&copyName, "copy", "old", "the copy's `name`")
+	return cmd
+}
+
+func (a *app) cutCommand() *cobra.Command {
+	var cut fault.Cut
+	cmd := a.targetCommand("cut", "Silently cut nodes off the network", "Cut off", func(fleet *devfleet.Fleet, targets ...string) error {
+		cut.Nodes = targets
+		return fleet.Cut(cut)
+	})
+	cmd.Long = `Silently cut nodes off from all the others, or from those in --from. They still
+reach each other, and the command line reaches both sides. Cuts add up, and
+outlast restarts, until "dev heal".`
+	cmd.Flags().StringSliceVar(&cut.From, "from", nil, "cut them off only from this `TARGET`")
+	cmd.Flags().BoolVar(&cut.OneWay, "one-way", false, "they are not heard, but still hear")
+	return cmd
+}
+
+func (a *app) diskCommand() *cobra.Command {
+	var disk fault.Disk
+	var free byteSize
+	cmd := a.targetCommand("disk", "Make disks hang, crawl, fail or fill", "Set the disk faults of", func(fleet *devfleet.Fleet, targets ...string) error {
+		if free == 0 {
+			return fleet.SetDisk(disk, targets...)
+		}
+		return leaveFree(fleet, disk, uint64(free), targets)
+	})
+	cmd.Long = `Say what is wrong with the disks of nodes, in place of whatever was. With no
+flag they work again. Faults outlast restarts, until "dev heal".`
+	cmd.Flags().BoolVar(&disk.Hang, "hang", false, "writes and syncs never return")
+	cmd.Flags().DurationVar(&disk.SyncDelay, "sync-delay", 0, "every sync takes this much longer")
+	cmd.Flags().BoolVar(&disk.FailSyncs, "fail-syncs", false, "every sync fails")
+	cmd.Flags().BoolVar(&disk.Full, "full", false, "no space is free, whatever is deleted")
+	cmd.Flags().Var((*byteSize)(&disk.Capacity), "capacity", "the disk holds this much in all, as in 512MiB")
+	cmd.Flags().Var(&free, "free", "the disk has room for this much more")
+	cmd.MarkFlagsMutuallyExclusive("full", "capacity", "free")
+	return cmd
+}
+
+func leaveFree(fleet *devfleet.Fleet, disk fault.Disk, free uint64, targets []string) error {
+	nodes, err := fleet.Nodes(targets...)
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		disk.Capacity = nodes[i].DiskUsed() + free
+		err = fleet.SetDisk(disk, nodes[i].Name)
+	}
+	return err
+}
+
+func (a *app) healCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "heal", Short: "End every cut and disk fault", Args: cobra.NoArgs}
+	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, _ []string) error {
+		if err := fleet.Heal(); err != nil {
+			return err
+		}
+		return a.say(fields{"healed": true}, "Every cut and disk fault has ended.")
+	})
+}
+
+// A byteSize is a flag for a size above zero.
+type byteSize uint64
+
+var byteUnits = map[string]uint64{"": 1, "B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "KIB": 1 << 10, "MIB": 1 << 20, "GIB": 1 << 30}
+
+func (b *byteSize) Set(text string) error {
+	suffix := strings.TrimLeft(text, "0123456789")
+	n, err := strconv.ParseUint(strings.TrimSuffix(text, suffix), 10, 64)
+	unit, ok := byteUnits[strings.ToUpper(suffix)]
+	if err != nil || !ok || n == 0 || n > math.MaxInt64/unit {
+		return fmt.Errorf("not a size above zero, such as 4096, 64MiB or 1GB")
+	}
+	*b = byteSize(n * unit)
+	return nil
+}
+
+func (b *byteSize) String() string { return strconv.FormatUint(uint64(*b), 10) }
+func (b *byteSize) Type() string   { return "size" }

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/internal/admin"
+)
+
+// drainTimeout is long enough to move a full disk under the repair budget.
+const drainTimeout = 24 * time.Hour
+
+func (a *app) nodeCommand() *cobra.Command {
+	return noun("node", "Run, drain and remove nodes", a.drainCommand(), a.removeCommand(), a.trustCommand())
+}
+
+func (a *app) drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "drain NODE", Short: "Move every replica off a node", Args: cobra.ExactArgs(1),
+		Long: `Move every replica off a node, and wait until it holds none. The cell does the
+work, so Ctrl-C and --timeout end only the waiting. Run it again to watch.`,
+	}
+	cancel := cmd.Flags().Bool("cancel", false, "call the drain off, and let the node take replicas again")
+	detach := cmd.Flags().Bool("detach", false, "do not wait")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		req := admin.DrainRequest{Node: args[0], Cancel: *cancel}
+		err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error { return node.Drain(ctx, req) })
+		switch {
+		case err != nil:
+		case *cancel:
+			err = a.say(fields{"node": req.Node, "draining": false}, "%s is no longer draining.", req.Node)
+		case *detach:
+			err = a.say(fields{"node": req.Node, "draining": true}, "%s is draining.", req.Node)
+		default:
+			err = a.awaitDrain(cmd.Context(), req.Node)
+		}
+		return cannot("drain "+req.Node, err)
+	}
+	return cmd
+}
+
+func (a *app) awaitDrain(ctx context.Context, name string) error {
+	finder, err := a.finder()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := a.within(ctx, drainTimeout)
+	defer cancel()
+	if _, err := finder.Await(ctx, drained(name), a.progress); err != nil {
+		return classify(err).advise("The drain goes on. Run this again to watch it, or add --cancel.")
+	}
+	return a.say(fields{"node": name, "draining": true, "replicas": 0}, "%s holds no replicas. It can be stopped and removed.", name)
+}
+
+func drained(name string) admin.Goal {
+	return func(status admin.Status) string {
+		if !status.HasQuorum() {
+			return "waiting for the cell group"
+		}
+		node, _ := findNode(status, name)
+		if node.Replicas == 0 {
+			return ""
+		}
+		line := fmt.Sprintf("%s still holds %s", name, count(node.Replicas, "replica"))
+		if !node.Draining {
+			return line + ", and is not draining"
+		}
+		if len(status.Problems) > 0 {
+			line += ": " + status.Problems[0].Message
+		}
+		return line
+	}
+}
+
+func findNode(status admin.Status, name string) (admin.NodeStatus, bool) {
+	i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
+	if i < 0 {
+		return admin.NodeStatus{}, false
+	}
+	return status.Nodes[i], true
+}
+
+func (a *app) removeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "remove NODE", Short: "Forget a node that holds no replicas", Args: cobra.ExactArgs(1),
+		Long: "Forget a node for good. Drain it first. In a local fleet, this also ends its process.",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return cannot("remove "+args[0], a.remove(cmd.Context(), args[0]))
+		},
+	}
+}
+
+func (a *app) remove(ctx context.Context, name string) error {
+	err := a.ask(ctx, func(ctx context.Context, node contact) error {
+		return node.Remove(ctx, admin.RemoveRequest{Node: name})
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.retire(name); err != nil {
+		return err
+	}
+	return a.say(fields{"node": name, "removed": true}, "%s is no longer part of the cell.", name)
+}
+
+// retire keeps a local fleet from starting a removed node again.
+func (a *app) retire(name string) error {
+	local, err := a.localNodes()
+	if _, ok := local[name]; !ok {
+		return err
+	}
+	fleet, err := a.localFleet()
+	if err != nil {
+		return err
+	}
+	return fleet.Retire(name)
+}
+
+func (a *app) trustCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "trust NODE --accept-loss", Short: "DANGEROUS: let a restarted node vote without proof that its disk is current",
+		Long: `A restarted node waits for its peers to show that its disk is not an old copy.
+If those peers are gone for good, its ranges wait for ever. This command ends
+the wait. If the disk is old after all, acknowledged writes are lost.`,
+		Args: cobra.ExactArgs(1),
+	}
+	accept := cmd.Flags().Bool("accept-loss", false, "accept that acknowledged writes may be lost")
+	dryRun := cmd.Flags().Bool("dry-run", false, "only show what is waiting")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return cannot("trust the disk of "+args[0], a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
+			return a.trust(ctx, node, args[0], *accept, *dryRun)
+		}))
+	}
+	return cmd
+}
+
+func (a *app) trust(ctx context.Context, via contact, name string, accept, dryRun bool) error {
+	node, ok := findNode(via.status, name)
+	if !ok {
+		return fail(exitFailed, "unknown_node", "the cell has no node %q", name)
+	}
+	waiting := slices.DeleteFunc(via.status.Problems, func(p admin.Problem) bool { return len(p.WaitsFor) == 0 })
+	object := fields{"node": name, "trusted": accept && !dryRun, "waiting": list(waiting)}
+	if dryRun {
+		lines := []string{count(len(waiting), "thing") + " in the cell waiting for a node. Nothing was changed."}
+		for _, problem := range waiting {
+			lines = append(lines, "  "+problem.Message)
+		}
+		return a.say(object, "%s", strings.Join(lines, "\n"))
+	}
+	if !accept {
+		return fail(exitRefused, "loss_not_accepted", "if the disk of %s is an old copy, trusting it loses acknowledged writes", name).
+			advise("Bring back the nodes that --dry-run names, or if they are gone for good, add --accept-loss.")
+	}
+	if err := (admin.Client{Addr: node.Addr, Token: via.Token}).Trust(ctx); err != nil {
+		return err
+	}
+	return a.say(object, "%s now trusts its disk. If that disk was old, acknowledged writes have been lost.", name)
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/client"
+)
+
+func (a *app) scanCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "scan PREFIX", Short: "List the keys of one {tag} that start with a prefix", Args: cobra.ExactArgs(1),
+		Example: "  cellstone scan '{cart-7}:' --limit 50\n  cellstone scan '{cart-7}:' --limit 50 --after '{cart-7}:line-50'",
+	}
+	limit := cmd.Flags().Uint("limit", 0, "stop after this many keys (default: list them all)")
+	after := cmd.Flags().String("after", "", "start with the first key after this `key`")
+	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
+		items, last := []fields{}, ""
+		more, err := scan(ctx, table, args[0], *after, *limit, func(item client.Item) {
+			if last = item.Key; a.json {
+				items = append(items, keyedFields(item.Key, item))
+			} else {
+				fmt.Fprintf(a.stdout, "%s\t%s\n", item.Key, item.Value)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		return a.print(fields{"items": items, "more": more}, func(io.Writer) {
+			if more {
+				a.progress(fmt.Sprintf("There are more. Go on with --after %q.", last))
+			}
+		})
+	})
+}
+
+// scan visits up to limit keys, or all of them if limit is 0, a page at a time.
+func scan(ctx context.Context, table *client.Table, prefix, after string, limit uint, visit func(client.Item)) (more bool, err error) {
+	for seen := uint(0); limit == 0 || seen < limit; {
+		size := uint(client.MaxScanLimit)
+		if limit > 0 {
+			size = min(size, limit-seen)
+		}
+		page, err := table.Scan(ctx, prefix, client.After(after), client.Limit(int(size)))
+		if err != nil {
+			return false, err
+		}
+		for _, item := range page.Items {
+			visit(item)
+			after, seen = item.Key, seen+1
+		}
+		if !page.More {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func keyedFields(key string, item client.Item) fields {
+	object := itemFields(item)
+	setText(object, "key", []byte(key))
+	return object
+}
