@@ -1,0 +1,53 @@
+package checkout
+
+import (
+	"context"
+	"time"
+)
+
+// A cpuMeter adds up the CPU time of servers that come and go. It reads them
+// every second, so a process that dies takes at most its last second with it.
+type cpuMeter struct {
+	target  Target
+	last    map[string]Usage
+	seconds float64
+}
+
+const usageTimeout = 500 * time.Millisecond
+
+// newCPUMeter takes the first reading.
+func newCPUMeter(ctx context.Context, target Target) *cpuMeter {
+	m := &cpuMeter{target: target, last: map[string]Usage{}}
+	m.read(ctx)
+	return m
+}
+
+// run takes a last reading when closed is closed, and returns.
+func (m *cpuMeter) run(ctx context.Context, closed <-chan struct{}) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			m.read(ctx)
+		case <-closed:
+			m.read(ctx)
+			return
+		}
+	}
+}
+
+func (m *cpuMeter) read(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	for _, now := range m.target.Usage(ctx) {
+		switch before, seen := m.last[now.Node]; {
+		case !seen: // What it used so far may be from before the sale.
+		case before.PID != now.PID || now.CPUSeconds < before.CPUSeconds:
+			m.seconds += now.CPUSeconds // It restarted.
+		default:
+			m.seconds += now.CPUSeconds - before.CPUSeconds
+		}
+		m.last[now.Node] = now
+	}
+}

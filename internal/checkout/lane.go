@@ -1,0 +1,237 @@
+package checkout
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/checkout/stall"
+)
+
+const (
+	retryPause     = 25 * time.Millisecond
+	duplicatePause = 500 * time.Millisecond // Long enough for a leader to change in between.
+	longestSleep   = 50 * time.Millisecond  // How soon a lane notices an early close.
+	cartsPerTurn   = 64                     // A lane that is behind still hears its answers.
+)
+
+// A lane is one goroutine that serves every nth cart of a sale. It owns its
+// errands, so the only locks on a request's path are its inbox and its meter.
+// This file moves errands about; shopper.go decides what they mean.
+type lane struct {
+	*sale
+	ctx    context.Context
+	client Client
+	meter  *meter
+	dice   rand.PCG
+
+	nextCart, stride int64
+	maxBacklog       int
+
+	errands, idle      []*errand
+	retries, repeats   waitingLine
+	inbox              inbox
+	tracks             map[uint64]*stall.Track
+	expected           []byte // Scratch space for an order.
+	backlog, repeating int    // Errands under way, apart from duplicates; and duplicates.
+}
+
+// An errand is one request, through all its attempts.
+type errand struct {
+	Request
+	purpose purpose
+	shopper *shopper
+	item    item
+	before  glance
+	track   *stall.Track
+
+	due, answered, resend time.Duration // Since the sale's start.
+	answer                Answer
+	first                 Answer // Of a duplicate: what it must be told again.
+
+	busy     bool
+	doubtful bool // An attempt ended unknown, so a refusal settles nothing.
+}
+
+func newLane(ctx context.Context, s *sale, index, lanes int) *lane {
+	l := &lane{
+		sale: s, ctx: ctx, client: s.target.Client(index), meter: s.recorder.newMeter(),
+		nextCart: int64(index), stride: int64(lanes), maxBacklog: max(s.cfg.MaxBacklog/lanes, 1),
+		inbox:  inbox{wake: make(chan struct{}, 1)},
+		tracks: map[uint64]*stall.Track{},
+	}
+	l.dice.Seed(s.catalog.seed, uint64(index))
+	return l
+}
+
+// run returns when the sale has closed and every errand is done, or when the
+// context ends.
+func (l *lane) run() {
+	timer := time.NewTimer(longestSleep)
+	defer timer.Stop()
+	for l.turn(); l.expectsCarts() || l.backlog+l.repeating > 0; l.turn() {
+		timer.Reset(l.nextTurn() - l.now())
+		select {
+		case <-timer.C:
+		case <-l.inbox.wake:
+		case <-l.ctx.Done():
+			l.abandon()
+			return
+		}
+	}
+}
+
+func (l *lane) turn() {
+	for _, e := range l.inbox.take() {
+		l.hear(e)
+	}
+	now := l.now()
+	for i := 0; i < cartsPerTurn && l.expectsCarts() && l.arrival(l.nextCart) <= now; i++ {
+		l.admit(l.nextCart)
+		l.nextCart += l.stride
+	}
+	for e := l.retries.pop(now); e != nil; e = l.retries.pop(now) {
+		l.send(e)
+	}
+	if !l.expectsCarts() {
+		now += duplicatePause // Nothing is gained by keeping the sale waiting.
+	}
+	for e := l.repeats.pop(now); e != nil; e = l.repeats.pop(now) {
+		l.send(e)
+	}
+	l.meter.setBacklog(l.backlog)
+}
+
+func (l *lane) expectsCarts() bool { return l.nextCart < l.carts.Load() }
+
+func (l *lane) nextTurn() time.Duration {
+	next := l.repeats.earlier(l.retries.earlier(l.now() + longestSleep))
+	if l.expectsCarts() {
+		next = min(next, l.arrival(l.nextCart))
+	}
+	return next
+}
+
+func (l *lane) admit(n int64) {
+	if l.backlog+l.repeating >= l.maxBacklog {
+		l.meter.note(func(t *tally) { t.Dropped++ })
+		return
+	}
+	late := l.now() - l.arrival(n)
+	l.meter.note(func(t *tally) { t.Late.record(late) })
+	l.arrive(n)
+}
+
+// newErrand returns an errand whose buffers are empty, and likely large enough.
+func (l *lane) newErrand(purpose purpose, op Op, due time.Duration) *errand {
+	if len(l.idle) == 0 {
+		e := new(errand)
+		e.Done = func(a Answer) {
+			e.answered = l.now()
+			e.answer.keep(a)
+			l.inbox.put(e)
+		}
+		l.errands, l.idle = append(l.errands, e), append(l.idle, e)
+	}
+	e := l.idle[len(l.idle)-1]
+	l.idle = l.idle[:len(l.idle)-1]
+	e.Op, e.Key, e.Value, e.By, e.ID = op, e.Key[:0], e.Value[:0], 0, ""
+	e.purpose, e.due, e.track, e.busy, e.doubtful = purpose, due, nil, true, false
+	l.backlog++
+	return e
+}
+
+// send looks the range up for each attempt, because it may have split.
+func (l *lane) send(e *errand) {
+	if e.purpose.writes() {
+		id := l.target.RangeOf(e.Key)
+		if e.track = l.tracks[id]; e.track == nil {
+			e.track = l.stalls.track(id)
+			l.tracks[id] = e.track
+		}
+	}
+	l.client.Send(l.ctx, &e.Request)
+}
+
+func (l *lane) retry(e *errand) {
+	e.resend = e.answered + retryPause
+	l.retries.push(e)
+}
+
+// repeat sends an answered write again, as a caller who lost the answer would.
+func (l *lane) repeat(e *errand) {
+	e.purpose, e.resend = repeatWrite, e.answered+duplicatePause
+	e.first.keep(e.answer)
+	l.backlog, l.repeating = l.backlog-1, l.repeating+1
+	l.repeats.push(e)
+}
+
+func (l *lane) retire(e *errand) {
+	if e.purpose == repeatWrite {
+		l.repeating--
+	} else {
+		l.backlog--
+	}
+	e.busy, e.shopper = false, nil
+	l.idle = append(l.idle, e)
+}
+
+// abandon counts the wait of the writes that never ended.
+func (l *lane) abandon() {
+	for _, e := range l.errands {
+		if e.busy && e.purpose.writes() {
+			e.track.Failed(e.due, l.now())
+			l.unresolved.Add(1)
+		}
+	}
+}
+
+// An inbox carries answered errands from the target's goroutines to their lane.
+type inbox struct {
+	mu           sync.Mutex
+	filling, out []*errand
+	wake         chan struct{}
+}
+
+func (b *inbox) put(e *errand) {
+	b.mu.Lock()
+	b.filling = append(b.filling, e)
+	wasEmpty := len(b.filling) == 1
+	b.mu.Unlock()
+	if wasEmpty {
+		select {
+		case b.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// take returns what has arrived, which is valid until the next call.
+func (b *inbox) take() []*errand {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.filling, b.out = b.out[:0], b.filling
+	return b.out
+}
+
+// A waitingLine holds errands that all pause equally long, so the first in is
+// the first due.
+type waitingLine []*errand
+
+func (w *waitingLine) push(e *errand) { *w = append(*w, e) }
+
+func (w *waitingLine) pop(now time.Duration) (e *errand) {
+	if len(*w) > 0 && (*w)[0].resend <= now {
+		e, *w = (*w)[0], (*w)[1:]
+	}
+	return e
+}
+
+// earlier returns the earlier of t and the time at which the line next moves.
+func (w waitingLine) earlier(t time.Duration) time.Duration {
+	if len(w) == 0 {
+		return t
+	}
+	return min(t, w[0].resend)
+}

@@ -1,0 +1,190 @@
+package checkout
+
+import (
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Counts say what became of the requests in some stretch of a run.
+type Counts struct {
+	Writes     int64 `json:"writes"`      // Applied for the first time: takes, releases and orders.
+	Reads      int64 `json:"reads"`       // Answered.
+	Orders     int64 `json:"orders"`      // Of the writes.
+	Releases   int64 `json:"releases"`    // Of the writes.
+	SlowWrites int64 `json:"slow_writes"` // Of the writes: later than the p99 limit.
+	SoldOut    int64 `json:"sold_out"`    // Takes that found too little stock.
+	Duplicates int64 `json:"duplicates"`  // Writes sent again, and answered again.
+	Refused    int64 `json:"refused"`     // Writes that never take effect.
+	Unknown    int64 `json:"unknown"`     // Attempts at a write that had to be retried.
+	LostReads  int64 `json:"lost_reads"`  // Reads that got no answer.
+	Dropped    int64 `json:"dropped"`     // Carts never begun, because the backlog was full.
+}
+
+func (c *Counts) add(o Counts) {
+	*c = Counts{
+		c.Writes + o.Writes, c.Reads + o.Reads, c.Orders + o.Orders, c.Releases + o.Releases,
+		c.SlowWrites + o.SlowWrites, c.SoldOut + o.SoldOut, c.Duplicates + o.Duplicates,
+		c.Refused + o.Refused, c.Unknown + o.Unknown, c.LostReads + o.LostReads, c.Dropped + o.Dropped,
+	}
+}
+
+func (c *Counts) failed() int64 { return c.Refused + c.Unknown + c.LostReads + c.Dropped }
+
+// A Histogram holds latencies of up to an hour, to within 1%.
+type Histogram struct{ micros *hdrhistogram.Histogram }
+
+func newHistogram() Histogram { return Histogram{hdrhistogram.New(1, time.Hour.Microseconds(), 2)} }
+
+func (h Histogram) record(d time.Duration) {
+	_ = h.micros.RecordValue(min(max(d, 0), time.Hour).Microseconds()) // It fails only out of range.
+}
+
+// Ms returns a percentile, from 0 to 100, in milliseconds. It errs upward.
+func (h Histogram) Ms(percentile float64) float64 {
+	return float64(h.micros.ValueAtPercentile(percentile)) / 1000
+}
+
+// MarshalText returns HdrHistogram's compressed encoding, of microseconds.
+func (h Histogram) MarshalText() ([]byte, error) { return h.micros.EncodeV2() }
+
+// UnmarshalText reads what MarshalText wrote.
+func (h *Histogram) UnmarshalText(text []byte) (err error) {
+	h.micros, err = hdrhistogram.Decode(text)
+	return err
+}
+
+// Latencies are all timed from when the request was due.
+type Latencies struct {
+	Write    Histogram `json:"write"`
+	Read     Histogram `json:"read"`
+	Checkout Histogram `json:"checkout"` // From a cart's arrival to its order's acknowledgment.
+	Late     Histogram `json:"late"`     // From a cart's arrival until it was sent: the generator's own share.
+}
+
+func (l *Latencies) each() [4]Histogram { return [4]Histogram{l.Write, l.Read, l.Checkout, l.Late} }
+
+// A tally is everything measured in some stretch of a run.
+type tally struct {
+	Counts
+	Latencies
+}
+
+func newTally() *tally {
+	return &tally{Latencies: Latencies{newHistogram(), newHistogram(), newHistogram(), newHistogram()}}
+}
+
+func (t *tally) add(other *tally) {
+	t.Counts.add(other.Counts)
+	for i, h := range t.each() {
+		h.micros.Merge(other.each()[i].micros)
+	}
+}
+
+func (t *tally) reset() {
+	t.Counts = Counts{}
+	for _, h := range t.each() {
+		h.micros.Reset()
+	}
+}
+
+// A Sample sums up the answers that came in a short stretch of time.
+type Sample struct {
+	End        time.Time `json:"end"`
+	WritesPerS float64   `json:"writes_per_s"`
+	ReadsPerS  float64   `json:"reads_per_s"`
+	P50Ms      float64   `json:"p50_ms"` // Of writes, like the next two.
+	P99Ms      float64   `json:"p99_ms"`
+	MaxMs      float64   `json:"max_ms"`
+	ReadP99Ms  float64   `json:"read_p99_ms"`
+	Failed     int64     `json:"failed"`  // Refused, unknown, lost or dropped.
+	Backlog    int       `json:"backlog"` // Requests unanswered at the end.
+}
+
+func (t *tally) sample(start, end time.Time, backlog int) Sample {
+	seconds := max(end.Sub(start), time.Millisecond).Seconds()
+	return Sample{
+		End:        end,
+		WritesPerS: float64(t.Writes) / seconds,
+		ReadsPerS:  float64(t.Reads) / seconds,
+		P50Ms:      t.Write.Ms(50),
+		P99Ms:      t.Write.Ms(99),
+		MaxMs:      t.Write.Ms(100),
+		ReadP99Ms:  t.Read.Ms(99),
+		Failed:     t.failed(),
+		Backlog:    backlog,
+	}
+}
+
+// A meter is one lane's tally since it was last collected.
+type meter struct {
+	mu      sync.Mutex
+	tally   *tally
+	backlog int
+}
+
+func (m *meter) note(change func(*tally)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(m.tally)
+}
+
+func (m *meter) setBacklog(n int) { m.note(func(*tally) { m.backlog = n }) }
+
+// swap trades the meter's tally for an empty one.
+func (m *meter) swap(empty *tally) (full *tally, backlog int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	full, m.tally = m.tally, empty
+	return full, m.backlog
+}
+
+// A recorder gathers the lanes' meters into a timeline, seconds and a total.
+type recorder struct {
+	meters   []*meter
+	timeline []Sample
+	total    *tally
+
+	tick, second, spare    *tally
+	tickStart, secondStart time.Time
+}
+
+func newRecorder(start time.Time) *recorder {
+	return &recorder{
+		total: newTally(), tick: newTally(), second: newTally(), spare: newTally(),
+		tickStart: start, secondStart: start,
+	}
+}
+
+func (r *recorder) newMeter() *meter {
+	m := &meter{tally: newTally()}
+	r.meters = append(r.meters, m)
+	return m
+}
+
+// collect adds a sample to the timeline.
+func (r *recorder) collect(now time.Time) {
+	backlog := 0
+	for _, m := range r.meters {
+		full, waiting := m.swap(r.spare)
+		r.tick.add(full)
+		full.reset()
+		r.spare, backlog = full, backlog+waiting
+	}
+	r.timeline = append(r.timeline, r.tick.sample(r.tickStart, now, backlog))
+	r.total.add(r.tick)
+	r.second.add(r.tick)
+	r.tick.reset()
+	r.tickStart = now
+}
+
+func (r *recorder) backlog() int { return r.timeline[len(r.timeline)-1].Backlog }
+
+// endSecond sums up what was collected since it was last called.
+func (r *recorder) endSecond() Sample {
+	sample := r.second.sample(r.secondStart, r.tickStart, r.backlog())
+	r.second.reset()
+	r.secondStart = r.tickStart
+	return sample
+}

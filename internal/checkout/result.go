@@ -1,0 +1,137 @@
+package checkout
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// A Report is the summary of a run. Scripts rely on its JSON names. After a
+// search, the measurements are those of the last rate tried.
+type Report struct {
+	WritesPerS     float64 `json:"writes_per_s"` // Applied for the first time.
+	P50Ms          float64 `json:"p50_ms"`       // Of those writes, from when each was due.
+	P99Ms          float64 `json:"p99_ms"`
+	P999Ms         float64 `json:"p999_ms"`
+	LongestStallMs float64 `json:"longest_stall_ms"`
+	WritesPerCoreS float64 `json:"writes_per_core_s"` // Zero if no server reported its CPU.
+	Correct        bool    `json:"correct"`           // There are no Findings.
+
+	// Held is set if, for the whole duration, no request failed, p99 met its
+	// limit and the backlog did not grow. Otherwise NotHeld says why not.
+	Held    bool   `json:"held"`
+	NotHeld string `json:"not_held,omitempty"`
+
+	OfferedPerS   float64 `json:"offered_per_s"`
+	ReadsPerS     float64 `json:"reads_per_s"`
+	MaxMs         float64 `json:"max_ms"`
+	ReadP50Ms     float64 `json:"read_p50_ms"`
+	ReadP99Ms     float64 `json:"read_p99_ms"`
+	CheckoutP99Ms float64 `json:"checkout_p99_ms"`
+	LateP99Ms     float64 `json:"late_p99_ms"` // If this nears P99Ms, the generator was the limit.
+	ServerCores   float64 `json:"server_cores"`
+
+	Run       string    `json:"run"`
+	Seed      uint64    `json:"seed"`
+	Copy      int       `json:"copy"` // Zero once merged.
+	Copies    int       `json:"copies"`
+	Start     time.Time `json:"start"`
+	DurationS float64   `json:"duration_s"`
+
+	Counts   Counts    `json:"counts"`
+	Books    Books     `json:"books"`
+	Findings []Finding `json:"findings"`
+	Ranges   []Stall   `json:"ranges"`          // Each range's longest stall, the longest first.
+	Tries    []Try     `json:"tries,omitempty"` // Every rate that a search offered.
+}
+
+// A Try is one step of a search.
+type Try struct {
+	Stage       Stage   `json:"stage"`
+	OfferedPerS float64 `json:"offered_per_s"`
+	WritesPerS  float64 `json:"writes_per_s"`
+	P99Ms       float64 `json:"p99_ms"`
+	DurationS   float64 `json:"duration_s"`
+	Held        bool    `json:"held"`
+}
+
+// A Result is a Report with the detail that a plot or a Merge needs.
+type Result struct {
+	Report
+	Timeline  []Sample  `json:"timeline"` // One for each Tick, until the last answer.
+	Stalls    []Stall   `json:"stalls"`   // All that reach NotableStall, in order of time.
+	Latencies Latencies `json:"latencies"`
+	Ledger    Ledger    `json:"ledger"` // Empty if the audit did not finish.
+}
+
+// derive fills in the figures that follow from others.
+func (r *Result) derive() {
+	l := &r.Latencies
+	r.P50Ms, r.P99Ms, r.P999Ms, r.MaxMs = l.Write.Ms(50), l.Write.Ms(99), l.Write.Ms(99.9), l.Write.Ms(100)
+	r.ReadP50Ms, r.ReadP99Ms = l.Read.Ms(50), l.Read.Ms(99)
+	r.CheckoutP99Ms, r.LateP99Ms = l.Checkout.Ms(99), l.Late.Ms(99)
+	if len(r.Ranges) > 0 {
+		r.LongestStallMs = r.Ranges[0].Ms
+	}
+	if r.ServerCores > 0 {
+		r.WritesPerCoreS = r.WritesPerS / r.ServerCores
+	}
+}
+
+func (r *Report) conclude(found *findings) {
+	r.Findings = found.all()
+	r.Correct = len(r.Findings) == 0
+}
+
+// String returns the report as a few lines for a terminal.
+func (r *Report) String() string {
+	var b strings.Builder
+	row := func(name, format string, args ...any) {
+		fmt.Fprintf(&b, "%-9s"+format+"\n", append([]any{name}, args...)...)
+	}
+	c := r.Counts
+	row("run", "%s, seed %d%s", r.Run, r.Seed, r.describeCopies())
+	row("rate", "%.0f writes/s and %.0f reads/s for %.1f s, of %.0f offered", r.WritesPerS, r.ReadsPerS, r.DurationS, r.OfferedPerS)
+	row("writes", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", r.P50Ms, r.P99Ms, r.P999Ms, r.MaxMs)
+	row("reads", "p50 %.1f ms, p99 %.1f ms", r.ReadP50Ms, r.ReadP99Ms)
+	row("stall", "%.0f ms, the longest of %d ranges", r.LongestStallMs, len(r.Ranges))
+	if r.ServerCores > 0 {
+		row("cost", "%.0f writes per core-second, on %.2f server cores", r.WritesPerCoreS, r.ServerCores)
+	}
+	row("answers", "%d orders, %d sold out, %d released, %d duplicates, %d refused, %d unknown, %d carts dropped",
+		c.Orders, c.SoldOut, c.Releases, c.Duplicates, c.Refused, c.Unknown, c.Dropped)
+	row("held", "%s", r.describeHeld())
+	row("correct", "%s", r.describeVerdict())
+	return b.String()
+}
+
+func (r *Report) describeCopies() string {
+	switch {
+	case r.Copies == 1:
+		return ""
+	case r.Copy == 0:
+		return fmt.Sprintf(", %d copies merged", r.Copies)
+	}
+	return fmt.Sprintf(", copy %d of %d", r.Copy, r.Copies)
+}
+
+func (r *Report) describeHeld() string {
+	if r.Held {
+		return "yes"
+	}
+	return "no: " + r.NotHeld
+}
+
+func (r *Report) describeVerdict() string {
+	switch {
+	case r.Correct && r.Copy > 0 && r.Copies > 1:
+		return fmt.Sprintf("so far: %d orders read back intact; merge the copies to balance the stock", r.Books.Orders)
+	case r.Correct:
+		return fmt.Sprintf("yes: %d orders read back intact, and their %d units are just what left the shelves", r.Books.Orders, r.Books.Sold)
+	}
+	text := "NO"
+	for _, f := range r.Findings {
+		text += fmt.Sprintf("\n  %s (%d): %s", f.Check, f.Count, strings.Join(f.Examples, "; "))
+	}
+	return text
+}
