@@ -1,0 +1,63 @@
+package client
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+func TestLedgerSteps(t *testing.T) {
+	for _, tc := range []struct {
+		code                kv.Code
+		own, ownInDoubt     step
+		given, givenInDoubt step
+	}{
+		{kv.OK, deliver, deliver, deliver, deliver},
+		{kv.ConditionFailed, deliver, deliver, deliver, deliver},
+		{kv.BadRequest, reject, giveUp, reject, giveUp},
+		{kv.UnknownTable, reject, giveUp, reject, giveUp},
+		{kv.NotANumber, reject, reject, reject, reject},
+		{kv.Overflow, reject, reject, reject, reject},
+		{kv.IDReused, reject, reject, reject, reject},
+		{kv.Moved, retry, retry, retry, retry},
+		{kv.NoQuorum, retry, retry, retry, retry},
+		{kv.Overloaded, retry, retry, retry, retry},
+		{kv.DiskFull, giveUp, giveUp, giveUp, giveUp},
+		{kv.ClockSkew, renew, retry, giveUp, giveUp},
+		{kv.Interrupted, retry, retry, retry, retry},
+		{kv.TooOld, renew, giveUp, giveUp, giveUp},
+	} {
+		after := func(ownID bool, attempts int) step {
+			return (&ledger{writes: true, ownID: ownID, open: attempts}).answer(tc.code)
+		}
+		got := [...]step{after(true, 1), after(true, 2), after(false, 1), after(false, 2)}
+		want(t, tc.code.String(), got, [...]step{tc.own, tc.ownInDoubt, tc.given, tc.givenInDoubt})
+	}
+}
+
+// A write is refused exactly when a node has ruled out each of its attempts.
+func TestLedgerOutcomeIsExact(t *testing.T) {
+	codes := []kv.Code{kv.Moved, kv.NoQuorum, kv.Overloaded, kv.DiskFull, kv.ClockSkew, kv.Interrupted, kv.TooOld}
+	rapid.Check(t, func(t *rapid.T) {
+		l := ledger{writes: true, ownID: rapid.Bool().Draw(t, "own ID")}
+		unanswered, mayHaveRun := 0, false
+		for range rapid.IntRange(0, 12).Draw(t, "events") {
+			if unanswered == 0 || rapid.Bool().Draw(t, "send") {
+				l.attempt()
+				unanswered++
+				continue
+			}
+			code := rapid.SampledFrom(codes).Draw(t, "code")
+			unanswered--
+			mayHaveRun = mayHaveRun || code == kv.Interrupted || code == kv.TooOld && !l.ownID
+			if l.answer(code) == renew && (mayHaveRun || unanswered > 0) {
+				t.Fatal("the ID was replaced while an attempt could take effect")
+			}
+		}
+		if (l.outcome() == ErrUnknown) != (mayHaveRun || unanswered > 0) {
+			t.Fatalf("got %v, with %d unanswered and mayHaveRun=%v", l.outcome(), unanswered, mayHaveRun)
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+func (m routeMap) String() string {
+	var parts []string
+	for _, s := range m {
+		parts = append(parts, fmt.Sprintf("%d:r%d@%s", s.first, s.route.Range, s.leaderAddr()))
+	}
+	return strings.Join(parts, " ")
+}
+
+func TestRouteMapStory(t *testing.T) {
+	m := newRouteMap()
+	for _, tc := range []struct {
+		story string
+		heard wire.Route
+		news  bool
+		want  string
+	}{
+		{"the first route", testRoute(2, 1, 0, end, "abc", "a", 1), true, "0:r2@a"},
+		{"the same again", testRoute(2, 1, 0, end, "abc", "a", 1), false, "0:r2@a"},
+		{"an election under way", testRoute(2, 1, 0, end, "abc", "", 2), false, "0:r2@a"},
+		{"its winner", testRoute(2, 1, 0, end, "abc", "b", 2), true, "0:r2@b"},
+		{"the deposed leader's view", testRoute(2, 1, 0, end, "abc", "a", 1), false, "0:r2@b"},
+		{"the middle of two splits", testRoute(3, 3, 10, 19, "abc", "c", 1), true, "0:r2@b 10:r3@c 20:r2@b"},
+		{"a new leader, from a lagging follower", testRoute(2, 1, 0, end, "abc", "a", 3), true, "0:r2@a 10:r3@c 20:r2@a"},
+		{"the left side, with an old leader", testRoute(2, 2, 0, 9, "abc", "b", 2), true, "0:r2@a 10:r3@c 20:r2@a"},
+		{"the leader leaves its range", testRoute(3, 5, 10, 19, "abd", "", 1), true, "0:r2@a 10:r3@ 20:r2@a"},
+		{"backward bounds", testRoute(9, 9, 5, 4, "abc", "a", 9), false, "0:r2@a 10:r3@ 20:r2@a"},
+		{"no replicas", testRoute(9, 9, 0, end, "", "a", 9), false, "0:r2@a 10:r3@ 20:r2@a"},
+	} {
+		want(t, tc.story+": news", m.learn(tc.heard), tc.news)
+		want(t, tc.story, m.String(), tc.want)
+	}
+}
+
+// drawHistory returns every route that a table has had, and the present ones.
+func drawHistory(t *rapid.T) (history, present []wire.Route) {
+	present = []wire.Route{testRoute(2, 1, 0, end, "abc", "a", 1)}
+	history = slices.Clone(present)
+	for range rapid.IntRange(0, 20).Draw(t, "changes") {
+		i := rapid.IntRange(0, len(present)-1).Draw(t, "range")
+		route := &present[i]
+		if at := keyspace.Position(rapid.Uint64().Draw(t, "at")); route.Bounds.CanSplitAt(at) {
+			route.Generation++
+			right := *route
+			right.Range, right.Term = uint64(len(history))+2, 1
+			route.Bounds, right.Bounds = route.Bounds.SplitAt(at)
+			history = append(history, *route, right)
+			present = slices.Insert(present, i+1, right)
+		} else {
+			route.Leader, route.Term = rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "leader"), route.Term+1
+			history = append(history, *route)
+		}
+	}
+	return history, present
+}
+
+func TestRouteMapIgnoresTheOrderOfAnswers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		history, present := drawHistory(t)
+		got, want := newRouteMap(), routeMap{}
+		for _, route := range rapid.Permutation(history).Draw(t, "order") {
+			got.learn(route)
+		}
+		for _, route := range present {
+			want = append(want, stretch{route.Bounds.First, route.Bounds.Last, route})
+		}
+		if got.String() != want.String() || slices.ContainsFunc(got, func(s stretch) bool { return !s.exact() }) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	})
+}
