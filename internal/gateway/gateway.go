@@ -1,0 +1,119 @@
+// Package gateway serves the public gRPC and JSON API.
+//
+// It holds no state. It forwards each call through the Go client, so any node
+// can answer for any key, with the client's batching, retries and outcomes.
+// Checking the token is the job of whoever mounts it.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
+	"github.com/cellstone/cellstone/client"
+)
+
+// maxMessageSize fits the largest valid request in base64, with its field names.
+const maxMessageSize = 2 * client.MaxRequestSize
+
+// The metadata of an error. HTTP has them as headers, and gRPC as trailers.
+const (
+	outcomeHeader   = "Cellstone-Outcome"
+	codeHeader      = "Cellstone-Code"
+	requestIDHeader = "Cellstone-Request-Id"
+)
+
+// New returns the API's handler, and the path under which to mount it.
+func New(c *client.Client) (path string, h http.Handler) {
+	return cellstonev1connect.NewStoreServiceHandler(service{c},
+		connect.WithReadMaxBytes(maxMessageSize),
+		connect.WithCompressMinBytes(4<<10),
+		connect.WithCodec(strictJSON{"json"}),
+		connect.WithCodec(strictJSON{"json; charset=utf-8"}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(guard)),
+	)
+}
+
+// Reflection returns, by path, the handlers with which tools such as grpcurl
+// discover the API.
+func Reflection() map[string]http.Handler {
+	reflector := grpcreflect.NewStaticReflector(cellstonev1connect.StoreServiceName)
+	limit := connect.WithReadMaxBytes(64 << 10)
+	path, handler := grpcreflect.NewHandlerV1(reflector, limit)
+	oldPath, oldHandler := grpcreflect.NewHandlerV1Alpha(reflector, limit)
+	return map[string]http.Handler{path: handler, oldPath: oldHandler}
+}
+
+// guard wraps every call.
+func guard(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := rejectUnknownFields(req.Any()); err != nil {
+			return nil, toStatus(err)
+		}
+		ctx, cancel := endEarly(ctx)
+		defer cancel()
+		resp, err := next(ctx, req)
+		if err != nil {
+			return nil, toStatus(err)
+		}
+		return resp, nil
+	}
+}
+
+// endEarly gives up a little before the caller does. A caller that times out by
+// itself must assume "unknown", where we might have told it "refused".
+func endEarly(ctx context.Context) (context.Context, context.CancelFunc) {
+	const longestCall, margin = time.Minute, 250 * time.Millisecond
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return ctx, func() {} // The client has a default.
+	}
+	left := time.Until(deadline)
+	return context.WithTimeout(ctx, min(left-min(left/10, margin), longestCall))
+}
+
+func invalid(message string) error {
+	return &client.Error{Outcome: client.ErrInvalid, Code: "bad_request", Message: message}
+}
+
+// toStatus maps an outcome to a gRPC code.
+//
+// "Refused" must have a code that no library or proxy makes up when a reply is
+// lost, which rules out UNAVAILABLE. Nor may "unknown" have that one, as proxies
+// retry it, and a write without a request ID would then be applied twice.
+func toStatus(err error) error {
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok {
+		return err
+	}
+	code, outcome := connect.CodeUnknown, "unknown"
+	switch failure.Outcome {
+	case client.ErrInvalid:
+		code, outcome = connect.CodeInvalidArgument, "invalid"
+	case client.ErrRefused:
+		code, outcome = connect.CodeAborted, "refused"
+	}
+	status := connect.NewError(code, errors.New(failure.Error()))
+	status.Meta().Set(outcomeHeader, outcome)
+	status.Meta().Set(codeHeader, failure.Code)
+	if isPrintable(failure.RequestID) {
+		status.Meta().Set(requestIDHeader, failure.RequestID)
+	}
+	return status
+}
+
+// isPrintable reports whether an ID is fit for a header. One that is not came
+// from the caller, who has no need of it.
+func isPrintable(id string) bool {
+	for i := range len(id) {
+		if id[i] <= ' ' || id[i] > '~' {
+			return false
+		}
+	}
+	return id != "" && len(id) <= 256
+}

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	pb "github.com/cellstone/cellstone/api/cellstone/v1"
+	"github.com/cellstone/cellstone/client"
+)
+
+const defaultTable = "default"
+
+type service struct{ client *client.Client }
+
+// run sends the ops that t has translated. A failed condition is no error.
+func (s service) run(ctx context.Context, t *translator, table, requestID string, ops ...client.Op) (res client.Result, applied bool, err error) {
+	if t.err != nil {
+		return res, false, t.err
+	}
+	res, err = s.client.Table(cmp.Or(table, defaultTable)).Txn(ctx, ops, client.RequestID(requestID))
+	if errors.Is(err, client.ErrConditionFailed) {
+		return res, false, nil
+	}
+	return res, err == nil, err
+}
+
+func (s service) Get(ctx context.Context, req *pb.GetRequest) (*pb.GetResponse, error) {
+	t := new(translator)
+	res, _, err := s.run(ctx, t, req.Table, "", t.get(req))
+	if err != nil {
+		return nil, err
+	}
+	item := itemOf(res.Item)
+	return &pb.GetResponse{
+		Found: item.Found, Value: item.Value, ValueBytes: item.ValueBytes, Version: item.Version, Expires: item.Expires,
+		Cell: res.Cell, Epoch: res.Epoch,
+	}, nil
+}
+
+func (s service) Put(ctx context.Context, req *pb.PutRequest) (*pb.PutResponse, error) {
+	t := new(translator)
+	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.put(req))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.PutResponse{
+		Applied: applied, Version: int64(res.Version),
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+	}, nil
+}
+
+func (s service) Delete(ctx context.Context, req *pb.DeleteRequest) (*pb.DeleteResponse, error) {
+	t := new(translator)
+	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.delete(req))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.DeleteResponse{
+		Applied: applied, Found: res.Found,
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+	}, nil
+}
+
+func (s service) Add(ctx context.Context, req *pb.AddRequest) (*pb.AddResponse, error) {
+	t := new(translator)
+	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.add(req))
+	if err != nil {
+		return nil, err
+	}
+	value, err := res.Int()
+	if err != nil {
+		value = 0 // The condition failed, on a key that holds no number.
+	}
+	return &pb.AddResponse{
+		Applied: applied, Value: value, Version: int64(res.Version),
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+	}, nil
+}
+
+func (s service) Scan(ctx context.Context, req *pb.ScanRequest) (*pb.ScanResponse, error) {
+	t := new(translator)
+	res, _, err := s.run(ctx, t, req.Table, "", t.scan(req))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ScanResponse{Items: itemsOf(res), More: res.More, Cell: res.Cell, Epoch: res.Epoch}, nil
+}
+
+func (s service) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	t := new(translator)
+	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.steps(req.Ops)...)
+	if err != nil {
+		return nil, err
+	}
+	resp := &pb.TxnResponse{
+		Applied: applied, Items: itemsOf(res),
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+	}
+	if !applied {
+		resp.FailedOp = new(int32(res.FailedOp))
+	}
+	return resp, nil
+}

@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"fmt"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/cellstone/cellstone/api/cellstone/v1"
+	"github.com/cellstone/cellstone/client"
+)
+
+// A translator turns messages into the client's ops, and keeps the first
+// mistake that it meets. What the client can find wrong is left to the client.
+type translator struct{ err error }
+
+func (t *translator) fail(format string, args ...any) {
+	if t.err == nil {
+		t.err = invalid(fmt.Sprintf(format, args...))
+	}
+}
+
+func (t *translator) get(req *pb.GetRequest) client.Op {
+	return client.Get(t.either("key", req.Key, req.KeyBytes))
+}
+
+func (t *translator) check(req *pb.Check) client.Op {
+	if req.Condition == nil {
+		t.fail("a check needs a condition")
+	}
+	return client.Check(t.either("key", req.Key, req.KeyBytes), t.condition(req.Condition))
+}
+
+func (t *translator) put(req *pb.PutRequest) client.Op {
+	key, value := t.either("key", req.Key, req.KeyBytes), t.either("value", req.Value, req.ValueBytes)
+	return client.Put(key, []byte(value), t.condition(req.Condition), t.ttl(req.Ttl))
+}
+
+func (t *translator) delete(req *pb.DeleteRequest) client.Op {
+	return client.Delete(t.either("key", req.Key, req.KeyBytes), t.condition(req.Condition))
+}
+
+func (t *translator) add(req *pb.AddRequest) client.Op {
+	opts := []client.Option{t.condition(req.Condition), t.ttl(req.Ttl)}
+	if req.Min != nil {
+		opts = append(opts, client.Min(*req.Min))
+	}
+	if req.Max != nil {
+		opts = append(opts, client.Max(*req.Max))
+	}
+	return client.Add(t.either("key", req.Key, req.KeyBytes), req.By, opts...)
+}
+
+func (t *translator) scan(req *pb.ScanRequest) client.Op {
+	opts := []client.Option{client.After(t.either("after", req.After, req.AfterBytes))}
+	if req.Limit != 0 {
+		opts = append(opts, client.Limit(int(req.Limit)))
+	}
+	return client.Scan(t.either("prefix", req.Prefix, req.PrefixBytes), opts...)
+}
+
+func (t *translator) steps(ops []*pb.Op) (steps []client.Op) {
+	if len(ops) > client.MaxOps {
+		t.fail("a request takes 1 to %d operations, not %d", client.MaxOps, len(ops))
+		return nil
+	}
+	for _, op := range ops {
+		steps = append(steps, t.step(op))
+	}
+	return steps
+}
+
+func (t *translator) step(op *pb.Op) client.Op {
+	switch kind := op.Kind.(type) {
+	case *pb.Op_Get:
+		t.mustInherit(kind.Get.Table, "")
+		return t.get(kind.Get)
+	case *pb.Op_Check:
+		return t.check(kind.Check)
+	case *pb.Op_Put:
+		t.mustInherit(kind.Put.Table, kind.Put.RequestId)
+		return t.put(kind.Put)
+	case *pb.Op_Delete:
+		t.mustInherit(kind.Delete.Table, kind.Delete.RequestId)
+		return t.delete(kind.Delete)
+	case *pb.Op_Add:
+		t.mustInherit(kind.Add.Table, kind.Add.RequestId)
+		return t.add(kind.Add)
+	}
+	t.fail("an op needs one of get, check, put, delete and add")
+	return client.Op{}
+}
+
+func (t *translator) mustInherit(table, requestID string) {
+	if table != "" || requestID != "" {
+		t.fail("table and request_id belong to the transaction, not to its ops")
+	}
+}
+
+func (t *translator) condition(c *pb.Condition) client.Option {
+	switch test := c.GetTest().(type) {
+	case *pb.Condition_Exists:
+		if test.Exists {
+			return client.IfPresent()
+		}
+		return client.IfAbsent()
+	case *pb.Condition_Version:
+		return client.IfVersion(client.Version(test.Version))
+	case *pb.Condition_Value:
+		return client.IfValue([]byte(test.Value))
+	case *pb.Condition_ValueBytes:
+		return client.IfValue(test.ValueBytes)
+	}
+	if c != nil {
+		t.fail("a condition needs one of exists, version, value and value_bytes")
+	}
+	return client.Option{}
+}
+
+func (t *translator) ttl(ttl *durationpb.Duration) client.Option {
+	if ttl != nil && !ttl.IsValid() {
+		t.fail("the ttl is not a valid duration")
+	}
+	return client.TTL(ttl.AsDuration())
+}
+
+// either returns whichever of a text field and its _bytes twin is set.
+func (t *translator) either(field, text string, binary []byte) string {
+	if len(binary) == 0 {
+		return text
+	}
+	if text != "" {
+		t.fail("set %s or %s_bytes, not both", field, field)
+	}
+	return string(binary)
+}
+
+func itemsOf(res client.Result) (items []*pb.Item) {
+	for _, it := range res.Items {
+		items = append(items, itemOf(it))
+	}
+	return items
+}
+
+func itemOf(it client.Item) *pb.Item {
+	item := &pb.Item{Found: it.Found, Version: int64(it.Version)}
+	item.Key, item.KeyBytes = textOrBytes([]byte(it.Key))
+	item.Value, item.ValueBytes = textOrBytes(it.Value)
+	if !it.Expires.IsZero() {
+		item.Expires = timestamppb.New(it.Expires)
+	}
+	return item
+}
+
+func textOrBytes(b []byte) (*string, []byte) {
+	switch {
+	case len(b) == 0:
+		return nil, nil
+	case utf8.Valid(b):
+		return new(string(b)), nil
+	}
+	return nil, b
+}
