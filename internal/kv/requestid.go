@@ -58,7 +58,8 @@ func ParseRequestID(text string) RequestID {
 
 func parseDated(text string) (RequestID, bool) {
 	encoded, ok := strings.CutPrefix(text, datedPrefix)
-	if !ok {
+	// The decoder skips line breaks, so the length is checked before it too.
+	if !ok || len(encoded) != base64.RawURLEncoding.EncodedLen(datedSize) {
 		return RequestID{}, false
 	}
 	b, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
