@@ -22,6 +22,18 @@ type Error struct {
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }
 
+// Errorf returns an Error with a formatted message.
+func Errorf(kind ErrorKind, code, format string, args ...any) *Error {
+	return &Error{Kind: kind, Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// The codes of refusals that pass by themselves.
+const (
+	CodeNotJoined = "not_joined" // The node is in no cell yet.
+	CodeNoSteward = "no_steward" // The cell group does not answer.
+	CodeNotReady  = "not_ready"  // The cell group is still forming.
+)
+
 // An ErrorKind says what became of a failed call.
 type ErrorKind string
 

@@ -6,6 +6,7 @@ package cell
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
 )
@@ -23,6 +24,9 @@ const (
 // DefaultTable is the table that every cell starts with.
 const DefaultTable = "default"
 
+// A Boot names one run of a node's process. A later run has a higher Boot.
+type Boot int64
+
 // A Node is a member of the cell.
 type Node struct {
 	ID     NodeID `json:"id"`
@@ -30,6 +34,25 @@ type Node struct {
 	Addr   string `json:"addr"`
 	Domain string `json:"domain"`
 	Pool   string `json:"pool"`
+
+	Draining bool `json:"draining,omitempty"`
+
+	// Boot is the run that listens at Addr, and Counted is how much of that
+	// run's counters the ledger's totals include.
+	Boot    Boot     `json:"boot,omitempty"`
+	Counted Counters `json:"counted,omitzero"`
+
+	// Silence is how long stewards have listened for the node in vain, rounded
+	// down. Without it, stewards that came and went would never find it dead.
+	Silence time.Duration `json:"silence,omitempty"`
+
+	Changed uint64 `json:"changed,omitempty"` // The version that last changed this row.
+}
+
+// A Removal records that a node has left for good. Its ID is never used again.
+type Removal struct {
+	Node    NodeID `json:"node"`
+	Changed uint64 `json:"changed"`
 }
 
 // A Table is a named set of keys.
@@ -37,6 +60,7 @@ type Table struct {
 	ID       keyspace.TableID `json:"id"`
 	Name     string           `json:"name"`
 	Replicas int              `json:"replicas"`
+	Changed  uint64           `json:"changed,omitempty"`
 }
 
 // A Placement is the map's record of a range.
@@ -50,7 +74,29 @@ type Placement struct {
 
 	// Leader is a hint, and may be stale or zero.
 	Leader NodeID `json:"leader,omitempty"`
+
+	Changed uint64 `json:"changed,omitempty"`
 }
+
+// A Ledger holds what is true of the cell as a whole.
+type Ledger struct {
+	LastNode    NodeID      `json:"last_node"`  // The highest ID given out.
+	LastRange   RangeID     `json:"last_range"` // The highest ID given out or set aside.
+	Totals      Counters    `json:"totals"`     // Over every run of every node.
+	Maintenance Maintenance `json:"maintenance,omitzero"`
+}
+
+// Maintenance excuses one domain's absence for a while.
+type Maintenance struct {
+	Domain string    `json:"domain"`
+	Until  time.Time `json:"until"`
+}
+
+// Active reports whether the maintenance is still going on.
+func (m Maintenance) Active(now time.Time) bool { return m.Domain != "" && now.Before(m.Until) }
+
+// Covers reports whether a node is under maintenance.
+func (m Maintenance) Covers(n Node, now time.Time) bool { return n.Domain == m.Domain && m.Active(now) }
 
 // A Map is the cell group's record of the cell, at one version. Every node
 // keeps a copy. A Map is never changed once it is shared.
@@ -63,6 +109,9 @@ type Map struct {
 	Nodes  []Node      `json:"nodes"`  // In order of ID.
 	Tables []Table     `json:"tables"` // In order of ID, without GroupTable.
 	Ranges []Placement `json:"ranges"` // In order of table and position.
+
+	Removed []Removal `json:"removed,omitempty"`
+	Ledger  Ledger    `json:"ledger"`
 }
 
 // Node finds a node by its ID.
@@ -81,4 +130,39 @@ func (m *Map) Table(name string) (Table, bool) {
 		return Table{}, false
 	}
 	return m.Tables[i], true
+}
+
+// NodeNamed finds a node by its name.
+func (m *Map) NodeNamed(name string) (Node, bool) {
+	i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return Node{}, false
+	}
+	return m.Nodes[i], true
+}
+
+// WasRemoved reports whether a node has left the cell for good.
+func (m *Map) WasRemoved(id NodeID) bool {
+	return slices.ContainsFunc(m.Removed, func(r Removal) bool { return r.Node == id })
+}
+
+// Group returns the cell group's own range, whose table sorts first.
+func (m *Map) Group() Placement {
+	if len(m.Ranges) == 0 {
+		return Placement{}
+	}
+	return m.Ranges[0]
+}
+
+// Founding returns the first map of a cell, in which one node is the whole
+// cell group.
+func Founding(cellID, name, region string, founder Node) *Map {
+	founder.ID, founder.Changed = 1, 1
+	group := NewRange(GroupRange, keyspace.Whole(GroupTable), []NodeID{founder.ID})
+	return &Map{
+		CellID: cellID, Name: name, Region: region, Version: 1,
+		Nodes:  []Node{founder},
+		Ranges: []Placement{{Range: group, Changed: 1}},
+		Ledger: Ledger{LastNode: founder.ID, LastRange: GroupRange},
+	}
 }
