@@ -1,0 +1,225 @@
+// Package steward looks after a cell from whichever node leads the cell group:
+// it judges the nodes' health, keeps the map, and gives placement's orders.
+//
+// A Core makes every decision. It is given the time and the nodes' reports, and
+// does no I/O. A Steward is the shell that runs one against the cell group.
+// Nothing that a Core holds beyond the map needs to outlive it, and it changes
+// the map only by a write that fails if anyone else has, so two stewards at
+// once do no harm.
+package steward
+
+import (
+	"log/slog"
+	"reflect"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/placement"
+)
+
+// A Report is what a node tells the steward, about once a second.
+type Report struct {
+	Node    cell.NodeID `json:"node"`
+	Boot    cell.Boot   `json:"boot"`
+	Addr    string      `json:"addr"`
+	Version uint64      `json:"version"` // Of its map.
+	Leaving bool        `json:"leaving,omitempty"`
+
+	// Stuck says why there is no Survey. A stuck node counts as silent.
+	Stuck  string      `json:"stuck,omitempty"`
+	Survey cell.Survey `json:"survey"`
+}
+
+// A Reply answers a Report.
+type Reply struct {
+	Delta  *cell.Delta   `json:"delta,omitempty"`
+	Orders []cell.Order  `json:"orders,omitempty"`
+	Next   time.Duration `json:"next"` // Until the next report is due.
+}
+
+// A Core is one steward's mind. Its caller passes on every Report, calls Step at
+// least once in each report interval, and writes each delta that a method
+// returns before asking for another. It calls Commit if the write succeeded,
+// carries on if the write surely failed, and otherwise starts a new Core.
+type Core struct {
+	policy  placement.Policy
+	log     *slog.Logger
+	m       *cell.Map
+	health  *health
+	ranges  *watches
+	planner *placement.Planner
+
+	reports map[cell.NodeID]*Report // The latest that has a survey.
+	plan    placement.Plan
+	orders  map[cell.NodeID][]cell.Order
+	deltas  map[uint64]*cell.Delta // To the present version, by the version that they start from.
+
+	opened     time.Time
+	lastJoin   time.Time
+	lastChange time.Time // Of the map or the plan.
+	lastCommit time.Time
+}
+
+// NewCore returns the Core of a steward that has just read the map.
+func NewCore(now time.Time, m *cell.Map, policy placement.Policy, log *slog.Logger) *Core {
+	policy = policy.WithDefaults()
+	return &Core{
+		policy:  policy,
+		log:     log,
+		m:       m,
+		health:  newHealth(now, m, policy),
+		ranges:  newWatches(m, policy),
+		planner: placement.NewPlanner(policy),
+		reports: map[cell.NodeID]*Report{},
+		deltas:  map[uint64]*cell.Delta{},
+		opened:  now, lastJoin: now, lastChange: now,
+	}
+}
+
+// Map returns the map as last committed.
+func (c *Core) Map() *cell.Map { return c.m }
+
+// Report takes in a node's report. It also says whether the report holds news
+// that is worth a Step before the next is due.
+func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
+	c.health.wake(now, c.m)
+	reply = Reply{Delta: c.Since(r.Version), Next: c.nextReport(now, r.Node)}
+	n, member := c.m.Node(r.Node)
+	if !member || r.Boot < n.Boot {
+		return reply, false // The map will tell it that it was removed or replaced.
+	}
+	news = c.health.observe(now, &r)
+	if r.Stuck != "" {
+		return reply, news
+	}
+	c.reports[r.Node] = &r
+	for i := range r.Survey.Replicas {
+		news = c.ranges.observe(now, r.Node, &r.Survey.Replicas[i]) || news
+	}
+	reply.Orders = c.orders[r.Node]
+	return reply, news
+}
+
+// Since is Map().Since, but cheap when many nodes ask for the same.
+func (c *Core) Since(version uint64) *cell.Delta {
+	const mostCached = 8
+	d, ok := c.deltas[version]
+	if !ok {
+		if d = c.m.Since(version); len(c.deltas) < mostCached {
+			c.deltas[version] = d
+		}
+	}
+	return d
+}
+
+// pace returns the time between reports. While things are changing, a small
+// cell reports faster, because orders travel only in replies.
+func (c *Core) pace(now time.Time) time.Duration {
+	const perReport = 4 * time.Millisecond
+	usual := c.policy.ReportInterval
+	if now.Sub(c.lastChange) > 2*usual {
+		return usual
+	}
+	return min(usual, max(usual/8, time.Duration(len(c.m.Nodes))*perReport))
+}
+
+// nextReport brings reports in by the burst, since waking for each one would
+// cost an idle steward more than reading it.
+func (c *Core) nextReport(now time.Time, id cell.NodeID) time.Duration {
+	const burst = 64
+	period := c.pace(now)
+	bursts := time.Duration(1 + len(c.m.Nodes)/burst)
+	offset := time.Duration(id) % bursts * period / bursts
+	return period - (now.Sub(c.opened)+offset)%period
+}
+
+// Step decides what to order, and returns the next change to the map, if any.
+func (c *Core) Step(now time.Time) *cell.Delta {
+	c.health.wake(now, c.m)
+	c.health.review(now, c.m, c.log)
+	view := c.view(now)
+	if c.health.informed(now) {
+		c.adopt(now, view, c.planner.Plan(now, view))
+	}
+	if d := c.record(now); d != nil {
+		return d
+	}
+	if c.plan.NeedsIDs {
+		d := c.m.Next()
+		d.Rows.Ledger.LastRange += idsPerGrant
+		return d
+	}
+	return c.firstTable(now, view)
+}
+
+// A split's range ID is committed before it is ordered, or a later steward
+// could give it out again. Those that a steward leaves unused are skipped.
+const idsPerGrant = 16
+
+// Commit tells the Core that a delta has been written.
+func (c *Core) Commit(now time.Time, d *cell.Delta) {
+	before, after := c.m.Ledger, d.Rows.Ledger
+	if after.LastRange > before.LastRange && len(d.Rows.Tables) == 0 {
+		c.planner.Grant(before.LastRange+1, after.LastRange)
+		c.plan.NeedsIDs = false
+	}
+	if after.LastNode > before.LastNode {
+		c.health.welcome(now, after.LastNode)
+		c.lastJoin = now
+	}
+	for _, removal := range d.Rows.Removed {
+		c.health.forget(removal.Node)
+		delete(c.reports, removal.Node)
+	}
+	c.ranges.commit(d)
+	c.m, c.lastChange, c.lastCommit = c.m.Apply(d), now, now
+	clear(c.deltas)
+}
+
+func (c *Core) view(now time.Time) placement.View {
+	v := placement.View{Tables: c.m.Tables, Nodes: make([]placement.Node, len(c.m.Nodes)), Ranges: make([]placement.Range, len(c.m.Ranges))}
+	for i, n := range c.m.Nodes {
+		node := placement.Node{Node: n, Health: c.health.of(now, n.ID), Resting: c.m.Ledger.Maintenance.Covers(n, now)}
+		if r := c.reports[n.ID]; r != nil && node.Health.Live() {
+			node.Resting, node.DiskFull = node.Resting || r.Leaving, r.Survey.DiskFull
+		}
+		v.Nodes[i] = node
+	}
+	for i := range c.m.Ranges {
+		v.Ranges[i] = c.ranges.view(now, c.m.Ranges[i].Range)
+	}
+	return v
+}
+
+// adopt addresses a plan's orders to the ranges' leaders.
+func (c *Core) adopt(now time.Time, view placement.View, plan placement.Plan) {
+	earlier := make(map[cell.RangeID]cell.Order, len(c.plan.Orders))
+	for _, order := range c.plan.Orders {
+		earlier[order.Range] = order
+	}
+	c.plan, c.orders = plan, map[cell.NodeID][]cell.Order{}
+	orders := plan.Orders
+	for i := 0; len(orders) > 0; i++ {
+		rng, order := &view.Ranges[i], orders[0]
+		if rng.ID != order.Range {
+			continue
+		}
+		c.orders[rng.Leader], orders = append(c.orders[rng.Leader], order), orders[1:]
+		repeat := earlier[order.Range]
+		if repeat.Generation = order.Generation; !reflect.DeepEqual(repeat, order) {
+			c.logOrder(order)
+			c.lastChange = now
+		}
+	}
+}
+
+func (c *Core) logOrder(order cell.Order) {
+	switch {
+	case order.Split != nil:
+		c.log.Info("splitting a range", "range", order.Range, "right", order.Split.Right)
+	case order.Lead != 0:
+		c.log.Info("moving a leader", "range", order.Range, "to", c.name(order.Lead))
+	default:
+		c.log.Info("moving a range", "range", order.Range, "to", c.names(order.Voters), "repair", order.Repair)
+	}
+}

@@ -1,0 +1,183 @@
+package steward
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/placement"
+)
+
+// The codes of problems, besides placement's Reasons. docs/operations.md says
+// what to do about each.
+const (
+	codeNoQuorum    = "no_quorum"
+	codeNoLeader    = "no_leader"
+	codeNotStarted  = "not_started"
+	codeDistrusted  = "waiting_for_peers"
+	codeNoTable     = "no_table"
+	codeNodeAway    = "node_away"
+	codeNodeStuck   = "node_stuck"
+	codeDiskFull    = "disk_full"
+	codeBraked      = "repair_braked"
+	codeDraining    = "draining"
+	codeMoving      = "moving"
+	codeCatchingUp  = "catching_up"
+	codeMaintenance = "maintenance"
+)
+
+// problems collects a status's problems, and only so many of each kind.
+type problems struct {
+	found     []admin.Problem
+	count     map[string]int
+	unsettled bool
+}
+
+const mostOfAKind = 16
+
+// note records something that an operator should know.
+func (ps *problems) note(code string, rng cell.RangeID, waitsFor []string, format string, args ...any) {
+	if ps.count == nil {
+		ps.count = map[string]int{}
+	}
+	if ps.count[code]++; ps.count[code] <= mostOfAKind {
+		ps.found = append(ps.found, admin.Problem{Code: code, Message: fmt.Sprintf(format, args...), Range: uint64(rng), WaitsFor: waitsFor})
+	}
+}
+
+// add records something that keeps the cell from being settled.
+func (ps *problems) add(code string, rng cell.RangeID, waitsFor []string, format string, args ...any) {
+	ps.unsettled = true
+	ps.note(code, rng, waitsFor, format, args...)
+}
+
+func (ps *problems) list() []admin.Problem {
+	list, seen := []admin.Problem{}, map[string]int{}
+	for _, p := range ps.found {
+		list = append(list, p)
+		if seen[p.Code]++; seen[p.Code] == mostOfAKind && ps.count[p.Code] > mostOfAKind {
+			list = append(list, admin.Problem{Code: p.Code, Message: fmt.Sprintf("and %d more like this", ps.count[p.Code]-mostOfAKind)})
+		}
+	}
+	return list
+}
+
+// findProblems looks for everything that is stuck or at risk, the worst first.
+func (s *inspection) findProblems(quorum bool) {
+	if !quorum {
+		s.problems.add(admin.CodeNoSteward, 0, s.names(s.absent(s.m.Group().Range)),
+			"the cell group does not answer, so this is one node's view; ranges with a majority serve on, but nothing is repaired")
+	}
+	for i := range s.View.Ranges {
+		s.checkService(&s.View.Ranges[i])
+	}
+	s.checkTables()
+	for _, n := range s.nodes() {
+		s.checkNode(n)
+	}
+	s.checkRepair()
+	for i := range s.View.Ranges {
+		s.checkProgress(&s.View.Ranges[i])
+	}
+	if m := s.m.Ledger.Maintenance; m.Active(s.now) {
+		s.problems.note(codeMaintenance, 0, nil, "domain %s is under maintenance for another %v", m.Domain, m.Until.Sub(s.now).Round(time.Second))
+	}
+}
+
+func (s *inspection) absent(r cell.Range) []cell.NodeID {
+	return slices.DeleteFunc(nodesOf(r.Voters()), s.live)
+}
+
+func (s *inspection) checkService(r *placement.Range) {
+	absent := s.names(s.absent(r.Range))
+	switch {
+	case !s.ranges.byID[r.ID].started:
+		s.problems.add(codeNotStarted, r.ID, absent, "range %d is new, and starts once all its nodes are up", r.ID)
+	case !r.HasQuorum(s.live):
+		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %s", r.ID, strings.Join(absent, " or "))
+	case r.Leader == 0:
+		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
+	}
+	for _, id := range nodesOf(r.Voters()) {
+		if peers := s.names(s.waiting[r.ID][id]); peers != nil {
+			s.problems.add(codeDistrusted, r.ID, peers, "range %d: %s has restarted, and waits for %s to show that its disk is not old",
+				r.ID, s.name(id), strings.Join(peers, " and "))
+		}
+	}
+}
+
+func (s *inspection) checkTables() {
+	if _, ok := s.m.Table(cell.DefaultTable); ok {
+		return
+	}
+	if s.Fits(3, func(n *placement.Node) bool { return n.Stores() && n.Health.Live() }) {
+		s.problems.add(codeNoTable, 0, nil, "table %s is created once nodes stop joining and the cell group has three voters", cell.DefaultTable)
+	} else {
+		s.problems.add(codeNoTable, 0, nil, "table %s waits for live checkout nodes in three domains", cell.DefaultTable)
+	}
+}
+
+func (s *inspection) checkNode(status admin.NodeStatus) {
+	n, _ := s.m.NodeNamed(status.Name)
+	pulse, self, replicas := s.health.pulses[n.ID], []string{n.Name}, counted(status.Replicas, "replica")
+	if r := s.reports[n.ID]; r != nil && r.Survey.DiskFull && status.State == admin.Live {
+		s.problems.note(codeDiskFull, 0, self, "the disk of %s is nearly full; free some space, or drain it", n.Name)
+	}
+	if pulse.stuck != "" {
+		s.problems.note(codeNodeStuck, 0, self, "%s is running, but stuck: %s", n.Name, pulse.stuck)
+	}
+	switch silence := s.now.Sub(pulse.heard); {
+	case status.Replicas == 0:
+	case status.State == admin.Dead:
+		s.problems.add(codeNodeAway, 0, self, "%s is dead, with %s still to rebuild", n.Name, replicas)
+	case status.State == admin.Suspect && s.m.Ledger.Maintenance.Covers(n, s.now):
+		s.problems.add(codeNodeAway, 0, self, "%s is away for maintenance, with %s", n.Name, replicas)
+	case status.State == admin.Suspect:
+		s.problems.add(codeNodeAway, 0, self, "%s is suspect; if nobody hears it for another %v, the cell rebuilds its %s",
+			n.Name, (s.policy.DeadAfter - silence).Round(time.Second), replicas)
+	case n.Draining:
+		s.problems.add(codeDraining, 0, self, "%s is draining, with %s left", n.Name, replicas)
+	}
+}
+
+// checkRepair sums up, for each node and reason, the replicas that wait to be replaced.
+func (s *inspection) checkRepair() {
+	if brake := s.plan.Brake; brake.Level == placement.Slowed && len(s.plan.Orders) > 0 {
+		s.problems.note(codeBraked, 0, nil, "%d of %d storage nodes are missing, so repair runs at a quarter of its pace", brake.Missing, brake.Storage)
+	}
+	var kinds []placement.Wait
+	count := map[placement.Wait]int{}
+	for _, wait := range s.plan.Waits {
+		wait.Range = 0
+		if count[wait]++; count[wait] == 1 {
+			kinds = append(kinds, wait)
+		}
+	}
+	for _, wait := range kinds {
+		name := s.name(wait.Node)
+		s.problems.add(string(wait.Reason), 0, []string{name}, "%s of %s: %s", counted(count[wait], "replica"), name, s.explain(wait.Reason))
+	}
+}
+
+func (s *inspection) explain(reason placement.Reason) string {
+	switch reason {
+	case placement.NoSpareDomain:
+		return "no live node with room is in a spare domain; bring the node back, or add one"
+	case placement.Held:
+		return fmt.Sprintf("repair is held while %d of %d storage nodes are missing; drain those that are gone for good", s.plan.Brake.Missing, s.plan.Brake.Storage)
+	}
+	return "queued behind other moves"
+}
+
+func (s *inspection) checkProgress(r *placement.Range) {
+	behind := slices.DeleteFunc(slices.Clone(s.ranges.byID[r.ID].behind), func(id cell.NodeID) bool { return !s.live(id) })
+	if !r.Settled() {
+		arriving := s.names(nodesOf(r.With(cell.Learner, cell.Incoming)))
+		s.problems.add(codeMoving, r.ID, arriving, "range %d is moving a replica", r.ID)
+	} else if names := s.names(behind); names != nil {
+		s.problems.add(codeCatchingUp, r.ID, names, "range %d is bringing %s up to date", r.ID, strings.Join(names, " and "))
+	}
+}

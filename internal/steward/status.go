@@ -1,0 +1,207 @@
+package steward
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/placement"
+)
+
+// Guess returns a Core that is good only for Status and Ranges, for when there
+// is no steward: it knows a cached map, and what the nodes that answered said.
+func Guess(now time.Time, m *cell.Map, policy placement.Policy, reports []Report) *Core {
+	c := NewCore(now, m, policy, slog.New(slog.DiscardHandler))
+	for _, p := range c.health.pulses {
+		p.due = time.Time{}
+	}
+	for _, r := range reports {
+		c.Report(now, r)
+	}
+	return c
+}
+
+// Status describes the cell. Quorum says whether the cell group has just
+// confirmed the map.
+func (c *Core) Status(now time.Time, quorum bool) admin.Status {
+	c.health.wake(now, c.m)
+	s := c.inspect(now)
+	s.findProblems(quorum)
+	status := admin.Status{
+		Settled:     quorum && s.settled(),
+		Cells:       []admin.CellStatus{{Name: c.m.Name, Region: c.m.Region, Ranges: len(c.m.Ranges), Quorum: quorum, CanLose: s.canLose()}},
+		Nodes:       s.nodes(),
+		RepairBytes: c.m.Ledger.Totals.RepairBytes,
+		Elections:   c.m.Ledger.Totals.Elections,
+		Problems:    s.problems.list(),
+	}
+	status.Verdict = s.verdict(status)
+	return status
+}
+
+// An inspection is the making of one status.
+type inspection struct {
+	*Core
+	placement.View
+	now      time.Time
+	waiting  map[cell.RangeID]map[cell.NodeID][]cell.NodeID // Whom each restarted replica waits for.
+	problems problems
+}
+
+func (c *Core) inspect(now time.Time) *inspection {
+	s := &inspection{Core: c, View: c.view(now), now: now, waiting: map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}}
+	for i := range s.View.Ranges {
+		s.View.Ranges[i].Range = c.ranges.byID[s.View.Ranges[i].ID].newest
+	}
+	for id, r := range c.reports {
+		for _, replica := range r.Survey.Replicas {
+			if len(replica.WaitsFor) == 0 || !s.live(id) {
+				continue
+			}
+			if s.waiting[replica.Range.ID] == nil {
+				s.waiting[replica.Range.ID] = map[cell.NodeID][]cell.NodeID{}
+			}
+			s.waiting[replica.Range.ID][id] = replica.WaitsFor
+		}
+	}
+	return s
+}
+
+func (s *inspection) live(id cell.NodeID) bool { return s.health.of(s.now, id).Live() }
+
+// margin is how many voters a range can lose and keep its majority.
+func (s *inspection) margin(r *placement.Range) int {
+	margin := math.MaxInt
+	for _, voters := range r.Electorates() {
+		up := 0
+		for _, id := range voters {
+			if s.live(id.Node()) && s.waiting[r.ID][id.Node()] == nil {
+				up++
+			}
+		}
+		margin = min(margin, up-len(voters)/2-1)
+	}
+	return margin
+}
+
+func (s *inspection) canLose() int {
+	least := math.MaxInt
+	for i := range s.View.Ranges {
+		least = min(least, s.margin(&s.View.Ranges[i]))
+	}
+	return least
+}
+
+func (s *inspection) settled() bool {
+	recorded := !slices.ContainsFunc(s.m.Ranges, func(p cell.Placement) bool { return s.ranges.byID[p.ID].outdated(&p) })
+	return !s.problems.unsettled && recorded && len(s.ranges.unmapped) == 0 && len(s.plan.Orders) == 0 &&
+		s.health.informed(s.now) && placement.Even(s.View, s.policy)
+}
+
+func (s *inspection) nodes() []admin.NodeStatus {
+	nodes := make([]admin.NodeStatus, len(s.Nodes))
+	byID := map[cell.NodeID]*admin.NodeStatus{}
+	for i, n := range s.Nodes {
+		nodes[i] = admin.NodeStatus{Name: n.Name, Cell: s.m.Name, Domain: n.Domain, Pool: n.Pool, Addr: n.Addr, State: stateOf(n.Health), Draining: n.Draining}
+		byID[n.ID] = &nodes[i]
+	}
+	for _, r := range s.View.Ranges {
+		for _, replica := range r.Replicas {
+			if n := byID[replica.ID.Node()]; n != nil {
+				n.Replicas++
+				n.Bytes += r.Bytes
+			}
+		}
+		if n := byID[r.Leader]; n != nil {
+			n.Leaders++
+		}
+	}
+	slices.SortFunc(nodes, func(a, b admin.NodeStatus) int { return compareNames(a.Name, b.Name) })
+	return nodes
+}
+
+// compareNames puts n9 before n10.
+func compareNames(a, b string) int {
+	const digits = "0123456789"
+	if len(a) != len(b) && strings.TrimRight(a, digits) == strings.TrimRight(b, digits) {
+		return len(a) - len(b)
+	}
+	return strings.Compare(a, b)
+}
+
+func stateOf(h placement.Health) admin.NodeState {
+	switch h {
+	case placement.Dead:
+		return admin.Dead
+	case placement.Suspect:
+		return admin.Suspect
+	}
+	return admin.Live
+}
+
+func (s *inspection) verdict(status admin.Status) string {
+	summary := status.Cells[0]
+	spare := fmt.Sprintf("can lose %s", counted(summary.CanLose, "more node"))
+	if summary.CanLose == 0 {
+		spare = "cannot lose another node"
+	}
+	switch stopped := s.problems.count[codeNoQuorum] + s.problems.count[codeNoLeader] + s.problems.count[codeNotStarted]; {
+	case stopped > 0:
+		return fmt.Sprintf("Cell %s is not serving %d of its %s.", summary.Name, stopped, counted(summary.Ranges, "range"))
+	case len(s.m.Tables) == 0:
+		return fmt.Sprintf("Cell %s has no table yet.", summary.Name)
+	case !summary.Quorum:
+		return fmt.Sprintf("Cell %s is serving, but its steward does not answer.", summary.Name)
+	case status.Settled:
+		return fmt.Sprintf("Cell %s is healthy, and %s.", summary.Name, spare)
+	}
+	return fmt.Sprintf("Cell %s is serving but not settled, and %s.", summary.Name, spare)
+}
+
+// Ranges describes every range.
+func (c *Core) Ranges(now time.Time) []admin.RangeStatus {
+	tables := map[uint32]string{}
+	for _, t := range c.m.Tables {
+		tables[uint32(t.ID)] = t.Name
+	}
+	var ranges []admin.RangeStatus
+	for _, p := range c.m.Ranges {
+		r := c.ranges.view(now, p.Range)
+		status := admin.RangeStatus{
+			ID: uint64(r.ID), Table: tables[uint32(r.Bounds.Table)], Bytes: r.Bytes,
+			First: fmt.Sprintf("%016x", uint64(r.Bounds.First)), Last: fmt.Sprintf("%016x", uint64(r.Bounds.Last)),
+			Replicas: c.names(nodesOf(r.Voters())), Learners: c.names(nodesOf(r.With(cell.Learner))),
+		}
+		if r.Leader != 0 {
+			status.Leader = c.name(r.Leader)
+		}
+		ranges = append(ranges, status)
+	}
+	return ranges
+}
+
+func nodesOf(replicas []cell.ReplicaID) (nodes []cell.NodeID) {
+	for _, id := range replicas {
+		nodes = append(nodes, id.Node())
+	}
+	return nodes
+}
+
+func (c *Core) name(id cell.NodeID) string {
+	if n, ok := c.m.Node(id); ok {
+		return n.Name
+	}
+	return fmt.Sprintf("node #%d", id)
+}
+
+func (c *Core) names(ids []cell.NodeID) (names []string) {
+	for _, id := range ids {
+		names = append(names, c.name(id))
+	}
+	return names
+}

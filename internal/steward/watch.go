@@ -1,0 +1,139 @@
+package steward
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/placement"
+)
+
+// watches piece together the state of each range from its replicas' surveys.
+type watches struct {
+	policy   placement.Policy
+	byID     map[cell.RangeID]*watch
+	unmapped map[cell.RangeID]bool // The right sides of splits, until the map has them.
+}
+
+type watch struct {
+	newest  cell.Range // Whatever a replica has applied is committed, so the highest generation is true.
+	started bool
+
+	leader    cell.NodeID
+	term      uint64
+	confirmed time.Time // When a replica last named that leader.
+
+	// As its leader tells it.
+	bytes  uint64
+	behind []cell.NodeID
+	lagged map[cell.NodeID]time.Time
+	meter  meter
+}
+
+func newWatches(m *cell.Map, policy placement.Policy) *watches {
+	ws := &watches{policy: policy, byID: map[cell.RangeID]*watch{}, unmapped: map[cell.RangeID]bool{}}
+	for _, p := range m.Ranges {
+		ws.byID[p.ID] = &watch{newest: p.Range, started: p.Started}
+	}
+	return ws
+}
+
+func (ws *watches) commit(d *cell.Delta) {
+	for _, p := range d.Rows.Ranges {
+		delete(ws.unmapped, p.ID)
+		if ws.byID[p.ID] == nil {
+			ws.byID[p.ID] = &watch{newest: p.Range}
+		}
+	}
+}
+
+// observe takes in one replica's survey, and says whether it holds news.
+func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey) (news bool) {
+	w := ws.byID[s.Range.ID]
+	if w == nil {
+		if s.Range.Generation < 2 {
+			return false // No split made it: the replica is still waiting for its copy.
+		}
+		w = new(watch)
+		ws.byID[s.Range.ID], ws.unmapped[s.Range.ID] = w, true
+	}
+	if s.Range.Generation > w.newest.Generation {
+		w.newest, news = s.Range, true
+	}
+	w.started = w.started || s.Leader != 0 || s.Range.Generation > 1
+	leader := ws.leaderOf(now, w)
+	w.follow(now, from, s, leader == 0)
+	if s.Leader == from && w.leader == from {
+		w.measure(now, s, ws.policy)
+	}
+	return news || ws.leaderOf(now, w) != leader
+}
+
+// follow keeps track of who leads.
+func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey, leaderless bool) {
+	switch {
+	case s.Leader != 0 && (s.Term >= w.term || leaderless):
+		w.leader, w.term, w.confirmed = s.Leader, s.Term, now
+	case s.Leader == 0 && from == w.leader && s.Term >= w.term:
+		w.leader = 0
+	}
+}
+
+func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.Policy) {
+	w.bytes, w.behind = s.Bytes, s.Behind
+	maps.DeleteFunc(w.lagged, func(_ cell.NodeID, at time.Time) bool { return now.Sub(at) >= policy.SteadyAfter/2 })
+	for _, id := range s.Behind {
+		if w.lagged == nil {
+			w.lagged = map[cell.NodeID]time.Time{}
+		}
+		w.lagged[id] = now
+	}
+	w.meter.read(now, s, policy.SteadyAfter)
+}
+
+func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
+	if now.Sub(w.confirmed) > ws.policy.SuspectAfter() {
+		return 0
+	}
+	return w.leader
+}
+
+func (ws *watches) view(now time.Time, r cell.Range) placement.Range {
+	w := ws.byID[r.ID]
+	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Bytes: w.bytes}
+	if len(w.lagged) > 0 {
+		view.Lagging = slices.Sorted(maps.Keys(w.lagged))
+	}
+	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
+		view.Age, view.Load, view.LoadMiddle = w.meter.age, w.meter.load, w.meter.middle
+	}
+	return view
+}
+
+// A meter measures a range's load over whole windows, so that the burst after a
+// stall is not taken for a trend. It starts afresh with each leader and split.
+type meter struct {
+	bounds  keyspace.Bounds
+	term    uint64
+	started time.Time
+	age     time.Duration
+
+	opened   time.Time // The present window.
+	commands uint64    // At that time.
+
+	load   int
+	middle keyspace.Position
+}
+
+func (m *meter) read(now time.Time, s *cell.ReplicaSurvey, window time.Duration) {
+	if m.bounds != s.Range.Bounds || m.term != s.Term || s.Commands < m.commands {
+		*m = meter{bounds: s.Range.Bounds, term: s.Term, started: now, opened: now, commands: s.Commands}
+	}
+	m.age, m.middle = now.Sub(m.started), s.LoadMiddle
+	if elapsed := now.Sub(m.opened); elapsed >= window {
+		m.load = int(float64(s.Commands-m.commands) / elapsed.Seconds())
+		m.opened, m.commands = now, s.Commands
+	}
+}
