@@ -1,0 +1,105 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/steward"
+)
+
+func (m *Member) status(ctx context.Context, _ none) (status admin.Status, _ error) {
+	if m.askSteward(ctx, briefly, "status", nil, &status) != nil {
+		status = m.guess(ctx).Status(time.Now(), false)
+	}
+	return status, nil
+}
+
+func (m *Member) ranges(ctx context.Context, _ none) (ranges []admin.RangeStatus, _ error) {
+	if m.askSteward(ctx, briefly, "ranges", nil, &ranges) != nil {
+		ranges = m.guess(ctx).Ranges(time.Now())
+	}
+	return ranges, nil
+}
+
+// guess does without a steward, by asking the nodes themselves. Those that do
+// not answer in time are shown as suspect.
+func (m *Member) guess(ctx context.Context) *steward.Core {
+	ctx, cancel := context.WithTimeout(ctx, 3*greetTimeout)
+	defer cancel()
+	current := m.Map()
+	addrs := []string{m.cfg.Addr}
+	for _, n := range current.Nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	reports := slices.Collect(gather(ctx, addrs, func(ctx context.Context, addr string) (r steward.Report, err error) {
+		err = m.peers.call(ctx, greetTimeout, addr, inCell(current.CellID, "survey"), nil, &r)
+		return r, err
+	}))
+	return steward.Guess(time.Now(), current, m.cfg.Policy, reports)
+}
+
+// tables answers from the cached map if the cell group cannot confirm it.
+func (m *Member) tables(ctx context.Context, _ none) ([]admin.TableSpec, error) {
+	current, err := m.Refresh(ctx)
+	if err != nil {
+		current = m.Map()
+	}
+	tables := []admin.TableSpec{}
+	for _, t := range current.Tables {
+		tables = append(tables, admin.TableSpec{Name: t.Name, Replicas: t.Replicas})
+	}
+	return tables, nil
+}
+
+// createTable returns once the table serves.
+func (m *Member) createTable(ctx context.Context, spec admin.TableSpec) (none, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	err := m.askSteward(ctx, patiently, "create-table", spec, nil)
+	for hasCode(err, admin.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
+		err = m.askSteward(ctx, patiently, "create-table", spec, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for m.askSteward(ctx, patiently, "await-table", spec.Name, nil) != nil {
+		if ctx.Err() != nil {
+			return nil, admin.Errorf(admin.Unknown, "not_started", "table %s exists, but does not serve yet; `cellstone status` says what it waits for", spec.Name)
+		}
+	}
+	return nil, nil
+}
+
+func hasCode(err error, code string) bool {
+	var failure *admin.Error
+	return errors.As(err, &failure) && failure.Code == code
+}
+
+func (m *Member) trust(context.Context, none) (none, error) {
+	m.log.Warn("an operator has told this node to trust its disk")
+	m.plane.Trust()
+	return nil, nil
+}
+
+func (m *Member) usage(context.Context, none) (admin.Usage, error) {
+	var used syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &used); err != nil {
+		return admin.Usage{}, err
+	}
+	cpu := time.Duration(used.Utime.Nano() + used.Stime.Nano())
+	return admin.Usage{Node: m.cfg.Name, PID: os.Getpid(), CPUSeconds: cpu.Seconds(), RSSBytes: residentBytes()}, nil
+}
+
+// residentBytes returns zero where there is no /proc.
+func residentBytes() uint64 {
+	var size, resident uint64
+	statm, _ := os.ReadFile("/proc/self/statm")
+	fmt.Sscan(string(statm), &size, &resident)
+	return resident * uint64(os.Getpagesize())
+}
