@@ -77,7 +77,7 @@ input; 3 refused, and nothing changed; 4 outcome unknown.`,
 	flags.StringVar(&a.token, "token", "", "the fleet's shared secret [CELLSTONE_TOKEN]")
 	flags.StringVar(&a.dir, "dir", "", "the local fleet's `folder` [CELLSTONE_DIR] (default "+defaultDir+")")
 
-	section(root, "Local fleets", a.devCommand())
+	section(root, "Local fleets", a.demoCommand(), a.devCommand())
 	section(root, "Keys", a.getCommand(), a.putCommand(), a.addCommand(), a.deleteCommand(), a.scanCommand(), a.txnCommand(), a.locateCommand())
 	section(root, "Operating a fleet", a.statusCommand(), a.rangesCommand(), a.endpointsCommand(),
 		a.tableCommand(), a.nodeCommand(), a.cellCommand(), a.maintenanceCommand())
