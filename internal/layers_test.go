@@ -1,0 +1,148 @@
+// Package internal_test keeps the architecture true: imports point down, the
+// public client stays small, and the cores stay pure.
+package internal_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/cellstone/cellstone/"
+
+// A layer is a set of packages, and the other layers that they may import. A
+// package's subfolders are in its layer unless they are listed themselves.
+type layer struct {
+	name     string
+	packages string // Under internal/, or under the root if they start with /.
+	imports  string
+
+	// Pure packages are given their time, randomness, messages and file system,
+	// so that the same code can run in a seeded simulation.
+	pure bool
+}
+
+// The layers, from the top down.
+var layers = []layer{
+	{name: "commands", packages: "/cmd cli", imports: "tools wiring faults doors core client operations cell protocol values"},
+	{name: "tools", packages: "devfleet checkout drill history", imports: "faults client operations cell protocol values"},
+	{name: "simulation", packages: "sim", imports: "tools core operations cell protocol values"},
+	{name: "examples", packages: "/examples", imports: "client"},
+	{name: "wiring", packages: "node", imports: "faults doors core client operations cell protocol values"},
+	{name: "faults", packages: "fault", imports: "protocol"},
+	{name: "doors", packages: "gateway membership transport", imports: "core client operations cell protocol values"},
+	{name: "core", packages: "audit eval host liveness peer placement raftlog rejoin replica snapshot steward store",
+		imports: "operations cell protocol values", pure: true},
+	{name: "client", packages: "/client /api", imports: "protocol values"},
+	{name: "operations", packages: "admin", imports: "protocol"},
+	{name: "cell", packages: "cell", imports: "values", pure: true},
+	{name: "protocol", packages: "wire", imports: "values"},
+	{name: "values", packages: "codec keyspace kv", pure: true},
+}
+
+// impure lists the packages and functions that a pure package may not use.
+var impure = strings.Fields(`net net/http os os/exec os/signal crypto/rand math/rand
+	time.Now time.Since time.Until time.Sleep time.After time.AfterFunc time.NewTimer time.NewTicker time.Tick`)
+
+// shells are the files of pure packages that give their core a real clock.
+var shells = []string{"internal/steward/steward.go"}
+
+func layerOf(dir string) (layer, bool) {
+	for ; dir != "."; dir = path.Dir(dir) {
+		name, ok := strings.CutPrefix(dir, "internal/")
+		if !ok {
+			name = "/" + dir
+		}
+		for _, l := range layers {
+			if slices.Contains(strings.Fields(l.packages), name) {
+				return l, true
+			}
+		}
+	}
+	return layer{}, false
+}
+
+// violations returns what is wrong with one source file.
+func violations(name string, source []byte) (found []string) {
+	own, ok := layerOf(path.Dir(name))
+	if !ok {
+		return []string{"its package is in no layer; add it to internal/layers_test.go"}
+	}
+	file, err := parser.ParseFile(token.NewFileSet(), name, source, parser.SkipObjectResolution)
+	if err != nil {
+		return []string{err.Error()}
+	}
+	for _, used := range uses(file) {
+		if dir, ours := strings.CutPrefix(used, module); ours {
+			if other, _ := layerOf(dir); other.name != own.name && !slices.Contains(strings.Fields(own.imports), other.name) {
+				found = append(found, "layer "+own.name+" may not import "+dir)
+			}
+		} else if own.pure && slices.Contains(impure, used) && !slices.Contains(shells, name) {
+			found = append(found, "layer "+own.name+" is pure, and may not use "+used)
+		}
+	}
+	return found
+}
+
+// uses lists a file's imports, and what it takes from package time.
+func uses(file *ast.File) (used []string) {
+	for node := range ast.Preorder(file) {
+		switch node := node.(type) {
+		case *ast.ImportSpec:
+			name, _ := strconv.Unquote(node.Path.Value)
+			used = append(used, name)
+		case *ast.SelectorExpr:
+			if pkg, ok := node.X.(*ast.Ident); ok && pkg.Name == "time" {
+				used = append(used, "time."+node.Sel.Name)
+			}
+		}
+	}
+	return used
+}
+
+func TestImportsPointDown(t *testing.T) {
+	root := os.DirFS("..")
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && name != "." && isForeign(root, name) {
+			return fs.SkipDir
+		}
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, name)
+		for _, violation := range violations(name, source) {
+			t.Errorf("%s: %s", name, violation)
+		}
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// isForeign reports whether a folder is hidden, or a module of its own.
+func isForeign(root fs.FS, dir string) bool {
+	_, err := fs.Stat(root, dir+"/go.mod")
+	return err == nil || strings.HasPrefix(dir, ".")
+}
+
+func TestViolationsAreCaught(t *testing.T) {
+	for name, code := range map[string]string{
+		"client/x.go":             `import "` + module + `internal/store"`,
+		"internal/gateway/x.go":   `import "` + module + `internal/node"`,
+		"internal/replica/x.go":   `import "os"`,
+		"internal/placement/x.go": `var now = time.Now()`,
+		"internal/stranger/x.go":  ``,
+	} {
+		if len(violations(name, []byte("package x\n"+code))) != 1 {
+			t.Errorf("%s got away with: %s", name, code)
+		}
+	}
+}
