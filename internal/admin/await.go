@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/wire"
 )
 
 const (
@@ -28,7 +30,8 @@ func AllLive(n int) Goal {
 	}
 }
 
-// Settled is reached when n nodes are live and every range is in its place.
+// Settled is reached when n nodes are live and every range is in its place. A
+// cell makes its default table by itself, and is not settled until it has.
 func Settled(n int) Goal {
 	return func(s Status) string {
 		if waitsFor := AllLive(n)(s); waitsFor != "" || s.Settled {
@@ -56,7 +59,7 @@ func (f Finder) Await(ctx context.Context, goal Goal, progress func(string)) (st
 	return status, err
 }
 
-// Retry repeats a call until it succeeds, is found invalid, or ctx ends. It
+// Retry repeats a call until it succeeds, cannot succeed, or ctx ends. It
 // tells progress each new reason for trying again.
 func Retry(ctx context.Context, progress func(string), call func(context.Context) error) error {
 	last := "no node has answered"
@@ -64,7 +67,7 @@ func Retry(ctx context.Context, progress func(string), call func(context.Context
 		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
 		err := call(attempt)
 		cancel()
-		if failure, ok := errors.AsType[*Error](err); err == nil || ok && (failure.Kind == Invalid || failure.Kind == NotFound) {
+		if err == nil || isFinal(err) {
 			return err
 		}
 		if ctx.Err() == nil && err.Error() != last {
@@ -79,22 +82,8 @@ func Retry(ctx context.Context, progress func(string), call func(context.Context
 	}
 }
 
-// Furnish makes a cell that has been founded ready for use: it waits for its
-// nodes, creates its first table, and waits for placement to settle. It is safe
-// to repeat.
-func (f Finder) Furnish(ctx context.Context, nodes int, table TableSpec, progress func(string)) (Status, error) {
-	if _, err := f.Await(ctx, AllLive(nodes), progress); err != nil {
-		return Status{}, err
-	}
-	err := Retry(ctx, progress, func(ctx context.Context) error {
-		node, _, err := f.Find(ctx)
-		if err != nil {
-			return err
-		}
-		return node.CreateTable(ctx, table)
-	})
-	if err != nil {
-		return Status{}, err
-	}
-	return f.Await(ctx, Settled(nodes), progress)
+// isFinal reports whether asking again cannot help.
+func isFinal(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && (failure.Kind == Invalid || failure.Kind == NotFound || failure.Code == wire.RejectToken)
 }

@@ -10,35 +10,32 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/internal/admin"
-	"github.com/cellstone/cellstone/internal/cell"
 )
 
-// settleTimeout is how long a new cell is given to form.
-const settleTimeout = 5 * time.Minute
+const (
+	settleTimeout   = 5 * time.Minute // For a cell to form.
+	defaultReplicas = 3
+)
 
 func (a *app) cellCommand() *cobra.Command { return noun("cell", "Found a cell", a.cellInitCommand()) }
 
 func (a *app) cellInitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "init", Short: "Found a cell on nodes that have been started", Args: cobra.NoArgs,
-		Long: `Found a cell on the first node in --addr, wait for the others to join it, and
-create the table "default". No node founds a cell by itself. This is safe to
+		Long: `Found a cell on the first node in --addr, and wait until the others have joined
+and the table "default" serves. No node founds a cell by itself. This is safe to
 repeat, and waits up to 5 minutes unless --timeout says otherwise.`,
 	}
-	nodes := cmd.Flags().Int("nodes", 0, "wait for this many nodes (default: as many as --replicas)")
-	replicas := replicasFlag(cmd)
+	nodes := cmd.Flags().Int("nodes", defaultReplicas, "wait for this many nodes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return cannot("found the cell", a.initCell(cmd.Context(), *nodes, *replicas))
+		return cannot("found the cell", a.initCell(cmd.Context(), *nodes))
 	}
 	return cmd
 }
 
-func (a *app) initCell(ctx context.Context, nodes, replicas int) error {
-	if replicas != 3 && replicas != 5 {
-		return badUsage("a table has 3 or 5 replicas, not %d", replicas)
-	}
-	if nodes != 0 && nodes < replicas {
-		return badUsage("%d replicas need at least %[1]d nodes, not %d", replicas, nodes)
+func (a *app) initCell(ctx context.Context, nodes int) error {
+	if nodes < defaultReplicas {
+		return badUsage("a cell needs at least %d nodes, not %d", defaultReplicas, nodes)
 	}
 	finder, err := a.finder()
 	if err != nil {
@@ -49,7 +46,7 @@ func (a *app) initCell(ctx context.Context, nodes, replicas int) error {
 	if err := admin.Retry(ctx, a.progress, func(ctx context.Context) error { return foundOnce(ctx, finder) }); err != nil {
 		return err
 	}
-	status, err := finder.Furnish(ctx, max(nodes, replicas), admin.TableSpec{Name: cell.DefaultTable, Replicas: replicas}, a.progress)
+	status, err := finder.Await(ctx, admin.Settled(nodes), a.progress)
 	if err != nil {
 		return err
 	}
@@ -60,19 +57,15 @@ func (a *app) initCell(ctx context.Context, nodes, replicas int) error {
 // foundOnce founds a cell unless some node knows of one. It always asks the
 // first node, since asking another after a lost reply could found two.
 func foundOnce(ctx context.Context, finder admin.Finder) error {
-	if _, status, err := finder.Find(ctx); err == nil && status.Live() > 1 {
+	if _, _, err := finder.Find(ctx); err == nil {
 		return nil
 	}
 	return admin.Client{Addr: finder.Addrs[0], Token: finder.Token}.Init(ctx)
 }
 
-func replicasFlag(cmd *cobra.Command) *int {
-	return cmd.Flags().Int("replicas", 3, "copies of each key, 3 or 5, with no majority in one domain")
-}
-
 func (a *app) tableCommand() *cobra.Command {
 	create := &cobra.Command{Use: "create NAME", Short: "Create a table, unless the same one exists", Args: cobra.ExactArgs(1)}
-	replicas := replicasFlag(create)
+	replicas := create.Flags().Int("replicas", defaultReplicas, "copies of each key, 3 or 5, with no majority in one domain")
 	create.RunE = func(cmd *cobra.Command, args []string) error {
 		spec := admin.TableSpec{Name: args[0], Replicas: *replicas}
 		if err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error { return node.CreateTable(ctx, spec) }); err != nil {

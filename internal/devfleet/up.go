@@ -139,7 +139,7 @@ func (f *Fleet) settle(ctx context.Context, nodes []Node, progress func(string))
 	if err != nil {
 		return err
 	}
-	_, err = finder.Furnish(ctx, len(nodes), admin.TableSpec{Name: cell.DefaultTable, Replicas: replicas}, progress)
+	_, err = finder.Await(ctx, admin.Settled(len(nodes)), progress)
 	return err
 }
 
