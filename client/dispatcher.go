@@ -18,29 +18,46 @@ type dispatcher struct {
 	maxBytes int
 	links    sync.WaitGroup
 
-	mu       sync.Mutex
-	closed   bool
-	serial   uint64 // The last given to a request or a question.
-	requests map[uint64]*request
-	bytes    int // Of all requests.
-	tables   map[string]*tableState
-	nodes    *nodeBook
-	cohorts  cohorts
-	alarm    *time.Timer
-	alarmAt  time.Time // Zero if the alarm is not set.
-	endings  []ending  // Callbacks that are owed once the lock is free.
+	mu           sync.Mutex
+	closed       bool
+	requests     roster
+	lastQuestion wire.CallID
+	bytes        int // Of all requests.
+	tables       map[string]*tableState
+	nodes        *nodeBook
+	cohorts      cohorts
+	alarm        *time.Timer
+	alarmAt      time.Time // Zero if the alarm is not set.
+	endings      []ending  // Callbacks that are owed once the lock is free.
 }
 
+// An ending is a callback that is owed. Making the Result waits until then too,
+// as the time that the lock is held limits the rate.
 type ending struct {
-	done   func(Result, error)
-	result Result
+	req    *request
+	answer *kv.Result // Nil if the request ends without one.
+	home   home
 	err    error
+}
+
+func (e *ending) report() {
+	if e.answer == nil {
+		e.req.done(Result{}, e.err)
+		return
+	}
+	result := resultOf(e.answer, e.home)
+	// The client's own retries are not the caller's business.
+	result.Duplicate = result.Duplicate && !e.req.ledger.ownID
+	if e.answer.Code == kv.ConditionFailed {
+		e.err = reasonOfResult(e.answer).as(ErrConditionFailed)
+	}
+	e.req.done(result, e.err)
 }
 
 func newDispatcher(cfg Config, ids *idSource) *dispatcher {
 	d := &dispatcher{
 		ids: ids, maxBytes: cfg.MaxPendingBytes,
-		requests: map[uint64]*request{}, tables: map[string]*tableState{}, nodes: newNodeBook(cfg),
+		tables: map[string]*tableState{}, nodes: newNodeBook(cfg),
 	}
 	d.cohorts = cohorts{timeout: cfg.Timeout, expire: d.expire, open: map[<-chan struct{}]*cohort{}}
 	d.alarm = time.AfterFunc(time.Hour, d.ring)
@@ -54,7 +71,7 @@ func (d *dispatcher) unlock() {
 	d.endings = nil
 	d.mu.Unlock()
 	for i := range endings {
-		endings[i].done(endings[i].result, endings[i].err)
+		endings[i].report()
 	}
 }
 
@@ -67,14 +84,14 @@ func (d *dispatcher) start(ctx context.Context, table string, req *request) {
 	d.mu.Lock()
 	defer d.unlock()
 	if d.closed {
-		d.endings = append(d.endings, ending{done: req.done, err: reasonClosed.as(ErrRefused)})
+		d.endings = append(d.endings, ending{req: req, err: reasonClosed.as(ErrRefused)})
 		return
 	}
 	t := d.table(table, now)
 	l := t.lanes[t.routes.find(req.position)]
 	// A lane may hold no more than is left, so a stuck one leaves room for the rest.
 	if l.bytes()+req.size() > d.maxBytes-d.bytes {
-		d.endings = append(d.endings, ending{done: req.done, err: reasonFull.as(ErrRefused)})
+		d.endings = append(d.endings, ending{req: req, err: reasonFull.as(ErrRefused)})
 		return
 	}
 	d.cohorts.join(ctx, req, now)
@@ -92,9 +109,8 @@ func (d *dispatcher) table(name string, now time.Time) *tableState {
 }
 
 func (d *dispatcher) enqueue(req *request, l *lane, now time.Time) {
-	d.serial++
-	req.serial, req.lane = d.serial, l
-	d.requests[req.serial] = req
+	req.lane = l
+	d.requests.add(req)
 	d.bytes += req.size()
 	wasIdle := l.idle()
 	l.fresh.push(req)
@@ -107,24 +123,24 @@ func (d *dispatcher) enqueue(req *request, l *lane, now time.Time) {
 }
 
 // end removes every trace of a request, so that it cannot be sent again.
-func (d *dispatcher) end(req *request, result Result, err error) {
+func (d *dispatcher) end(req *request, answer *kv.Result, err error) {
 	req.queue.remove(req)
 	req.lane.offer()
 	d.cohorts.leave(req)
-	delete(d.requests, req.serial)
+	d.requests.remove(req)
 	d.bytes -= req.size()
-	d.endings = append(d.endings, ending{req.done, result, err})
+	d.endings = append(d.endings, ending{req, answer, req.lane.table.home, err})
 }
 
 func (d *dispatcher) endAll(why reason) {
-	for _, req := range d.requests {
-		d.end(req, Result{}, req.failure(why))
+	for req := range d.requests.all {
+		d.end(req, nil, req.failure(why))
 	}
 }
 
 // settle acts on a node's answer to one attempt.
 func (d *dispatcher) settle(call wire.CallID, res *kv.Result, now time.Time) {
-	req := d.requests[serialOf(call)]
+	req := d.requests.find(serialOf(call))
 	if req == nil {
 		return
 	}
@@ -140,11 +156,11 @@ func (d *dispatcher) settle(call wire.CallID, res *kv.Result, now time.Time) {
 	}
 	switch step {
 	case deliver:
-		d.deliver(req, res)
+		d.end(req, res, nil)
 	case reject:
-		d.end(req, Result{}, reasonOfResult(res).as(ErrInvalid))
+		d.end(req, nil, reasonOfResult(res).as(ErrInvalid))
 	case giveUp:
-		d.end(req, Result{}, req.failure(reasonOfResult(res)))
+		d.end(req, nil, req.failure(reasonOfResult(res)))
 	case renew:
 		req.id = kv.RequestID{}
 		fallthrough
@@ -152,17 +168,6 @@ func (d *dispatcher) settle(call wire.CallID, res *kv.Result, now time.Time) {
 		if req.awaits(call) {
 			d.setBack(req, res, now)
 		}
-	}
-}
-
-func (d *dispatcher) deliver(req *request, res *kv.Result) {
-	result := resultOf(res, req.lane.table.home)
-	// The client's own retries are not the caller's business.
-	result.Duplicate = result.Duplicate && !req.ledger.ownID
-	if res.Code == kv.ConditionFailed {
-		d.end(req, result, reasonOfResult(res).as(ErrConditionFailed))
-	} else {
-		d.end(req, result, nil)
 	}
 }
 
@@ -184,7 +189,7 @@ func (d *dispatcher) expire(c *cohort, ctxErr error) {
 	defer d.unlock()
 	for len(c.members) > 0 {
 		req := c.members[len(c.members)-1]
-		d.end(req, Result{}, req.failure(d.holdUp(req.lane).until(ctxErr)))
+		d.end(req, nil, req.failure(d.holdUp(req.lane).until(ctxErr)))
 	}
 }
 

@@ -279,7 +279,7 @@ func TestIdleClientSetsNoTimerAndKeepsNoRequest(t *testing.T) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		want(t, "alarm is off", d.alarmAt.IsZero(), true)
-		want(t, "requests, bytes and cohorts", len(d.requests)+d.bytes+len(d.cohorts.open), 0)
+		want(t, "requests, bytes and cohorts", d.requests.len+d.bytes+len(d.cohorts.open), 0)
 		want(t, "tables", len(d.tables), 1)
 	})
 }

@@ -147,18 +147,36 @@ type answer struct {
 	result kv.Result
 }
 
+// A batch is a reader's space for one frame of answers, kept for the next.
+type batch struct {
+	answers []answer
+	endings []ending
+}
+
+func (b *batch) decode(body []byte) error {
+	r := codec.NewReader(body)
+	for r.More() {
+		call, result := wire.ReadAnswer(r)
+		b.answers = append(b.answers, answer{call, result})
+	}
+	return r.Err()
+}
+
+func (b *batch) reset() {
+	clear(b.answers)
+	clear(b.endings)
+	b.answers, b.endings = b.answers[:0], b.endings[:0]
+}
+
 func (d *dispatcher) read(k *link, conn net.Conn) error {
 	r := bufio.NewReaderSize(conn, readBufferSize)
-	var answers []answer
+	var scratch batch
 	for {
 		kind, body, err := wire.ReadFrame(r)
 		switch {
 		case err != nil:
 		case kind == wire.KindResults:
-			if answers, err = decodeAnswers(answers[:0], body); err == nil {
-				d.receiveAnswers(k, answers)
-			}
-			clear(answers)
+			err = d.receiveAnswers(k, body, &scratch)
 		case kind == wire.KindRoutes:
 			err = d.receiveRoutes(k, body)
 		case kind == wire.KindError:
@@ -172,24 +190,21 @@ func (d *dispatcher) read(k *link, conn net.Conn) error {
 	}
 }
 
-func decodeAnswers(answers []answer, body []byte) ([]answer, error) {
-	r := codec.NewReader(body)
-	for r.More() {
-		call, result := wire.ReadAnswer(r)
-		answers = append(answers, answer{call, result})
+func (d *dispatcher) receiveAnswers(k *link, body []byte, b *batch) error {
+	defer b.reset()
+	if err := b.decode(body); err != nil {
+		return err
 	}
-	return answers, r.Err()
-}
-
-func (d *dispatcher) receiveAnswers(k *link, answers []answer) {
-	endings, now := make([]ending, 0, len(answers)), time.Now()
+	now := time.Now()
 	d.mu.Lock()
 	defer d.unlock()
 	k.node.heard()
-	d.endings = endings
-	for i := range answers {
-		d.settle(answers[i].call, &answers[i].result, now)
+	d.endings = b.endings
+	for i := range b.answers {
+		d.settle(b.answers[i].call, &b.answers[i].result, now)
 	}
+	b.endings = d.endings
+	return nil
 }
 
 func (d *dispatcher) receiveRoutes(k *link, body []byte) error {

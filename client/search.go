@@ -93,8 +93,8 @@ func (d *dispatcher) search(l *lane, now time.Time) {
 }
 
 func (d *dispatcher) nextCall() wire.CallID {
-	d.serial++
-	return wire.CallID(d.serial << attemptBits)
+	d.lastQuestion++
+	return d.lastQuestion
 }
 
 // ask puts a question to a node, unless the node still owes the answer to it.
@@ -109,7 +109,7 @@ func (d *dispatcher) ask(n *node, q question, now time.Time) {
 		k.cancel(errSilent)
 	}
 	if _, owed := k.questions[q.locate.Call]; !owed {
-		q.serial = d.serial
+		q.serial = d.requests.last
 		k.ask(q)
 	}
 }
@@ -173,7 +173,7 @@ func reasonNoTable(name string) reason {
 func (d *dispatcher) endUnknownTable(t *tableState, upTo uint64) {
 	if l := t.lanes[0]; len(t.lanes) == 1 && !l.known() {
 		for l.fresh.front != nil && l.fresh.front.serial <= upTo {
-			d.end(l.fresh.front, Result{}, reasonNoTable(t.name).as(ErrInvalid))
+			d.end(l.fresh.front, nil, reasonNoTable(t.name).as(ErrInvalid))
 		}
 	}
 }
