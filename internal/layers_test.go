@@ -37,14 +37,14 @@ var layers = []layer{
 	{name: "examples", packages: "/examples", imports: "client"},
 	{name: "wiring", packages: "node", imports: "faults doors core client operations cell protocol values"},
 	{name: "faults", packages: "fault", imports: "protocol"},
-	{name: "doors", packages: "gateway membership transport", imports: "core client operations cell protocol values"},
+	{name: "doors", packages: "gateway membership session transport", imports: "core client operations cell protocol values"},
 	{name: "core", packages: "audit eval host liveness peer placement raftlog rejoin replica snapshot steward store",
 		imports: "operations cell protocol values", pure: true},
 	{name: "client", packages: "/client /api", imports: "protocol values"},
 	{name: "operations", packages: "admin", imports: "protocol"},
 	{name: "cell", packages: "cell", imports: "values", pure: true},
 	{name: "protocol", packages: "wire", imports: "values"},
-	{name: "values", packages: "codec keyspace kv", pure: true},
+	{name: "values", packages: "bytesize codec keyspace kv", pure: true},
 }
 
 // impure lists the packages and functions that a pure package may not use.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/cellstone/cellstone/internal/bytesize"
 )
 
 // A Policy holds the settings by which a cell looks after itself. The steward
@@ -49,7 +51,7 @@ func (p *Policy) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&p.DeadAfter, "dead-after", p.DeadAfter, "how long a node is silent before its replicas are rebuilt")
 	flags.DurationVar(&p.SteadyAfter, "steady-after", p.SteadyAfter, "how long a node that was suspect or restarted must be well before it gets leaders back")
 	flags.IntVar(&p.RangesPerNode, "ranges-per-node", p.RangesPerNode, "the fewest ranges that a table has for each storage node")
-	flags.Var((*byteSize)(&p.SplitSize), "split-size", "split a range that is larger than this")
+	flags.Var((*bytesize.Size)(&p.SplitSize), "split-size", "split a range that is larger than this")
 	flags.IntVar(&p.SplitLoad, "split-load", p.SplitLoad, "split a range that runs more commands a second than this")
 	flags.IntVar(&p.MovesPerCell, "moves-per-cell", p.MovesPerCell, "the most replicas that the cell copies at once (default: one for every 8 storage nodes, and at least 4)")
 	flags.IntVar(&p.MovesPerNode, "moves-per-node", p.MovesPerNode, "the most replicas that a node sends or receives at once")
