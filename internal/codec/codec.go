@@ -62,6 +62,9 @@ func (r *Reader) Fail() { r.rest, r.failed = nil, true }
 // More reports whether any input is left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
+// Len returns how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // Err returns ErrMalformed if any read has failed.
 func (r *Reader) Err() error {
 	if r.failed {

@@ -1,0 +1,122 @@
+package eval
+
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// A Row is what a key holds.
+type Row struct {
+	Value   []byte
+	Version kv.Version
+	Expires kv.Timestamp // Zero for never.
+}
+
+func (r Row) expiredAt(now kv.Timestamp) bool { return r.Expires != 0 && r.Expires <= now }
+
+// A Change sets or removes one key.
+type Change struct {
+	Position keyspace.Position
+	Key      []byte
+	Row      Row // Only its Version, if Deleted.
+	Deleted  bool
+
+	// WasExpiring says that the row being replaced had an expiry, so that a
+	// replica can keep its index of expiries without reading anything.
+	WasExpiring bool
+}
+
+// A Retry is the record of one answered write.
+type Retry struct {
+	Position keyspace.Position
+	ID       kv.RequestID
+	Record   []byte
+}
+
+// Meta is a range's replicated state, other than its rows and retry records.
+type Meta struct {
+	Clock      kv.Timestamp // No earlier than any version given or expiry seen.
+	NextExpiry kv.Timestamp // When a sweep would next find work; zero for never.
+	Window     Window
+}
+
+// Effects are what one batch of commands did. They are the body of a log
+// entry, and a replica applies them blindly: first ClearSlot, then the rest.
+type Effects struct {
+	Meta      Meta // After the batch.
+	ClearSlot bool // Empty Meta.Window.Slot, which has just been reused.
+	Changes   []Change
+	Retries   []Retry // They go in Meta.Window.Slot.
+}
+
+// AppendRow appends the encoding of a row. It must come last in its buffer.
+func AppendRow(b []byte, row Row) []byte {
+	return append(codec.AppendInt(codec.AppendInt(b, row.Version), row.Expires), row.Value...)
+}
+
+// ParseRow decodes a row. Its value aliases b.
+func ParseRow(b []byte) (Row, error) {
+	r := codec.NewReader(b)
+	row := Row{Version: kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Rest()}
+	return row, r.Err()
+}
+
+// AppendMeta appends the encoding of m.
+func AppendMeta(b []byte, m Meta) []byte {
+	b = codec.AppendInt(codec.AppendInt(b, m.Clock), m.NextExpiry)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Window.Slot), m.Window.Age), m.Window.Forgotten)
+	for _, born := range m.Window.Newest {
+		b = codec.AppendInt(b, born)
+	}
+	return b
+}
+
+// ReadMeta decodes a Meta. Encoded effects start with theirs.
+func ReadMeta(r *codec.Reader) Meta {
+	m := Meta{Clock: kv.Timestamp(r.Int()), NextExpiry: kv.Timestamp(r.Int())}
+	m.Window = Window{Slot: int(r.UintUpTo(Slots - 1)), Age: time.Duration(r.Int()), Forgotten: kv.Timestamp(r.Int())}
+	for i := range m.Window.Newest {
+		m.Window.Newest[i] = kv.Timestamp(r.Int())
+	}
+	return m
+}
+
+// AppendEffects appends the encoding of e.
+func AppendEffects(b []byte, e *Effects) []byte {
+	b = codec.AppendBool(AppendMeta(b, e.Meta), e.ClearSlot)
+	b = codec.AppendUint(b, len(e.Changes))
+	for i := range e.Changes {
+		c := &e.Changes[i]
+		b = codec.AppendBytes(codec.AppendWord(b, c.Position), c.Key)
+		b = codec.AppendBool(codec.AppendBool(b, c.Deleted), c.WasExpiring)
+		b = codec.AppendInt(codec.AppendInt(b, e.Meta.Clock-c.Row.Version), c.Row.Expires)
+		b = codec.AppendBytes(b, c.Row.Value)
+	}
+	b = codec.AppendUint(b, len(e.Retries))
+	for i := range e.Retries {
+		retry := &e.Retries[i]
+		b = codec.AppendBytes(kv.AppendRequestID(codec.AppendWord(b, retry.Position), retry.ID), retry.Record)
+	}
+	return b
+}
+
+// Parse decodes b into e, reusing e's lists. Keys and values alias b.
+func (e *Effects) Parse(b []byte) error {
+	const smallestItem = 8
+	r := codec.NewReader(b)
+	e.Meta, e.ClearSlot = ReadMeta(r), r.Bool()
+	e.Changes, e.Retries = e.Changes[:0], e.Retries[:0]
+	for range r.Count(smallestItem) {
+		e.Changes = append(e.Changes, Change{
+			Position: keyspace.Position(r.Word()), Key: r.Bytes(), Deleted: r.Bool(), WasExpiring: r.Bool(),
+			Row: Row{Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
+		})
+	}
+	for range r.Count(smallestItem) {
+		e.Retries = append(e.Retries, Retry{Position: keyspace.Position(r.Word()), ID: kv.ReadRequestID(r), Record: r.Bytes()})
+	}
+	return r.Finish()
+}

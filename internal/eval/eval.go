@@ -1,0 +1,178 @@
+// Package eval runs commands on a range's leader, and turns them into effects.
+//
+// Only the leader reads, tests conditions and looks at the clock. What goes in
+// the log is the outcome, so no input can make replicas disagree or fail while
+// applying it, and a batch of decrements on a hot item is a single change.
+//
+// An Evaluator lives for one term. It sees the store through the effects that
+// it has sealed and the store has not yet taken in. That is sound because a
+// leader's entries commit in order or not at all. The caller's side of the
+// deal: propose every sealed batch, in order, and release a result only once
+// the entries up to it have committed and leadership has been confirmed.
+package eval
+
+import (
+	"iter"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// A Reader is the applied state. What it returns belongs to the caller.
+type Reader interface {
+	Row(table keyspace.TableID, p keyspace.Position, key []byte) (Row, bool, error)
+	Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error)
+
+	// Rows yields the rows at p whose keys are from or after start, in order.
+	Rows(table keyspace.TableID, p keyspace.Position, start []byte) iter.Seq2[Keyed, error]
+
+	// Expiring yields the rows in bounds that have an expiry, in order, from
+	// key start of the first position. It leaves out values and versions.
+	Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[Keyed, error]
+}
+
+// Keyed is a row with its place.
+type Keyed struct {
+	Position keyspace.Position
+	Key      []byte
+	Row
+}
+
+// Time is a node's two clocks, read together.
+type Time struct {
+	Wall kv.Timestamp  // May step either way.
+	Mono time.Duration // Since an arbitrary start; never steps.
+}
+
+// An Evaluator runs one range's commands, one batch after another.
+type Evaluator struct {
+	bounds      keyspace.Bounds
+	retryWindow time.Duration
+	view        view
+	fresh       freshness
+	sweep       sweep
+	now         Time
+
+	batch Effects // Its Meta is always current.
+	size  int
+
+	// stamp forces an entry for a batch that wrote nothing. Once a read has
+	// seen a key expire, a later leader with a slower clock must agree.
+	stamp bool
+
+	staged  []Change // The writes of the command being run.
+	scratch []byte
+}
+
+// New returns an Evaluator for a range whose whole log is in reader. Retry
+// records are kept for at least retryWindow.
+func New(reader Reader, bounds keyspace.Bounds, meta Meta, retryWindow time.Duration, now Time) *Evaluator {
+	return &Evaluator{
+		bounds:      bounds,
+		retryWindow: retryWindow,
+		view:        newView(reader, bounds.Table),
+		fresh:       newFreshness(meta.Window),
+		now:         now,
+		batch:       Effects{Meta: meta},
+	}
+}
+
+// Shrink follows a split.
+func (e *Evaluator) Shrink(bounds keyspace.Bounds) { e.bounds, e.sweep = bounds, sweep{} }
+
+// Begin starts a batch.
+func (e *Evaluator) Begin(now Time) {
+	// The range's clock also follows the monotonic one. After a wall clock has
+	// stepped forward and back, it stays ahead but keeps the right pace.
+	elapsed := now.Mono.Truncate(time.Microsecond) - e.now.Mono.Truncate(time.Microsecond)
+	meta := &e.batch.Meta
+	meta.Clock = max(now.Wall, meta.Clock.Add(elapsed))
+	meta.Window.Age += elapsed
+	e.now = now
+}
+
+// Size estimates the bytes in the batch so far.
+func (e *Evaluator) Size() int { return e.size }
+
+// Seal ends a batch. If it has effects, Seal appends them to b, and they must
+// become the entry at index.
+func (e *Evaluator) Seal(b []byte, index uint64) (entry []byte, ok bool) {
+	if e.size == 0 && !e.stamp {
+		return nil, false
+	}
+	if e.batch.ClearSlot = e.batch.Meta.Window.Age >= e.retryWindow/(Slots-1); e.batch.ClearSlot {
+		e.batch.Meta.Window.turn()
+	}
+	for _, retry := range e.batch.Retries {
+		e.batch.Meta.Window.note(retry.ID)
+	}
+	entry = AppendEffects(b, &e.batch)
+	e.view.seal(index)
+	clear(e.batch.Changes)
+	clear(e.batch.Retries)
+	e.batch.Changes, e.batch.Retries = e.batch.Changes[:0], e.batch.Retries[:0]
+	e.size, e.stamp = 0, false
+	return entry, true
+}
+
+// Stored says that the reader now shows every entry up to index.
+func (e *Evaluator) Stored(index uint64) { e.view.release(index) }
+
+// Run runs a valid command at its position p. If full is set, a command that
+// would take more space is refused. An error comes from the reader, and leaves
+// the Evaluator unusable.
+func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Result, error) {
+	if cmd.Ops[0].Kind == kv.Scan {
+		return e.scan(&cmd.Ops[0], p)
+	}
+	once := !cmd.ID.IsZero() && cmd.Writes()
+	var print fingerprint
+	if once {
+		print = e.fingerprint(cmd)
+		if result, settled, err := e.recall(cmd.ID, p, print); settled || err != nil {
+			return result, err
+		}
+	}
+	if full && grows(cmd) {
+		return kv.Failure(kv.DiskFull, "the disks that hold this key are nearly full"), nil
+	}
+	result, err := e.transact(cmd.Ops, p)
+	if once && err == nil {
+		e.remember(cmd.ID, p, print, &result)
+	}
+	return result, err
+}
+
+func grows(cmd *kv.Command) bool {
+	for i := range cmd.Ops {
+		if kind := cmd.Ops[i].Kind; kind == kv.Put || kind == kv.Add {
+			return true
+		}
+	}
+	return false
+}
+
+// write adds a change to the batch, in place of any earlier one to its key.
+func (e *Evaluator) write(c Change) {
+	const overhead = 24
+	e.size += len(c.Key) + len(c.Row.Value) + overhead
+	if c.Row.Expires != 0 {
+		e.batch.Meta.NextExpiry = earliest(e.batch.Meta.NextExpiry, c.Row.Expires)
+		e.sweep.next = earliest(e.sweep.next, c.Row.Expires)
+	}
+	if i := e.view.write(c, len(e.batch.Changes)); i < len(e.batch.Changes) {
+		c.WasExpiring = e.batch.Changes[i].WasExpiring
+		e.batch.Changes[i] = c
+		return
+	}
+	e.batch.Changes = append(e.batch.Changes, c)
+}
+
+// earliest is min for expiries, where zero means never.
+func earliest(a, b kv.Timestamp) kv.Timestamp {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
