@@ -1,0 +1,60 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
+)
+
+// An Export reads one replica as it was at an instant, a chunk at a time.
+type Export struct {
+	State State
+
+	snapshot *pebble.Snapshot
+	left     []extent
+	digest   *xxhash.Digest
+}
+
+// Export starts to read a replica. It returns nil if the store has none.
+func (s *Store) Export(id cell.RangeID) (*Export, error) {
+	snapshot := s.db.NewSnapshot()
+	state, held, err := readState(snapshot, id)
+	if !held || err != nil {
+		return nil, errors.Join(err, snapshot.Close())
+	}
+	return &Export{State: state, snapshot: snapshot, left: extentsOf(state.Range.Bounds), digest: xxhash.New()}, nil
+}
+
+// Next returns the next keys and values: at least size bytes, or all the rest.
+func (e *Export) Next(size int) (chunk []byte, err error) {
+	for len(e.left) > 0 && len(chunk) < size && err == nil {
+		finished := true
+		err = walk(e.snapshot, e.left[0], func(key, value []byte) bool {
+			if finished = len(chunk) < size; finished {
+				chunk = codec.AppendBytes(codec.AppendBytes(chunk, key), value)
+			} else {
+				e.left[0].start = append([]byte(nil), key...)
+			}
+			return finished
+		})
+		if finished {
+			e.left = e.left[1:]
+		}
+	}
+	e.digest.Write(chunk)
+	return chunk, err
+}
+
+// Done reports whether Next has returned everything.
+func (e *Export) Done() bool { return len(e.left) == 0 }
+
+// Digest sums up all that Next has returned. Two replicas that have applied
+// the same entries end with the same digest.
+func (e *Export) Digest() uint64 { return e.digest.Sum64() }
+
+// Close lets the store reclaim what the export has held on to.
+func (e *Export) Close() error { return e.snapshot.Close() }

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// A section is the first byte of every key.
+//
+//	sectionApplied     range            → index, term, eval.Meta
+//	sectionRange       range            → cell.Range as JSON; alone, it is a tombstone
+//	sectionRows        table, position, key → eval.Row
+//	sectionExpiries    table, position, key → when
+//	sectionRetries + n table, position, id  → the retry record, in slot n
+//
+// Data keys name no range, so a split moves nothing.
+type section byte
+
+const (
+	sectionApplied  section = 0x01
+	sectionRange    section = 0x02
+	sectionRows     section = 0x10
+	sectionExpiries section = 0x11
+	sectionRetries  section = 0x20
+)
+
+const dataPrefixSize = 1 + 4 + 8
+
+func retrySection(slot int) section { return sectionRetries + section(slot) }
+
+func rangeKey(s section, id cell.RangeID) []byte { return codec.AppendWord([]byte{byte(s)}, id) }
+
+func dataKey(b []byte, s section, table keyspace.TableID, p keyspace.Position, key []byte) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, byte(s)), uint32(table))
+	return append(codec.AppendWord(b, p), key...)
+}
+
+func retryKey(b []byte, slot int, table keyspace.TableID, p keyspace.Position, id kv.RequestID) []byte {
+	return kv.AppendRequestID(dataKey(b, retrySection(slot), table, p, nil), id)
+}
+
+func splitDataKey(key []byte) (keyspace.Position, []byte) {
+	return keyspace.Position(binary.BigEndian.Uint64(key[dataPrefixSize-8:])), key[dataPrefixSize:]
+}
+
+// An extent is the keys from start up to, but without, end.
+type extent struct{ start, end []byte }
+
+func extentOf(s section, b keyspace.Bounds) extent {
+	start := dataKey(nil, s, b.Table, b.First, nil)
+	if b.Last == math.MaxUint64 {
+		return extent{start, dataKey(nil, s, b.Table+1, 0, nil)[:1+4]}
+	}
+	return extent{start, dataKey(nil, s, b.Table, b.Last+1, nil)}
+}
+
+// extentsOf returns all the data within bounds, in key order.
+func extentsOf(b keyspace.Bounds) []extent {
+	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b)}
+	for slot := range eval.Slots {
+		extents = append(extents, extentOf(retrySection(slot), b))
+	}
+	return extents
+}

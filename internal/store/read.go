@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+var _ eval.Reader = (*Store)(nil)
+
+// Row implements eval.Reader.
+func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (eval.Row, bool, error) {
+	value, found, err := get(s.db, dataKey(make([]byte, 0, dataPrefixSize+len(key)), sectionRows, table, p, key))
+	if !found {
+		return eval.Row{}, false, err
+	}
+	row, err := eval.ParseRow(value)
+	return row, err == nil, corrupt(err)
+}
+
+// Retry implements eval.Reader.
+func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
+	for slot := range eval.Slots {
+		if record, found, err := get(s.db, retryKey(nil, slot, table, p, id)); found || err != nil {
+			return record, found, err
+		}
+	}
+	return nil, false, nil
+}
+
+// Rows implements eval.Reader.
+func (s *Store) Rows(table keyspace.TableID, p keyspace.Position, start []byte) iter.Seq2[eval.Keyed, error] {
+	return s.keyed(sectionRows, keyspace.Bounds{Table: table, First: p, Last: p}, start, eval.ParseRow)
+}
+
+// Expiring implements eval.Reader.
+func (s *Store) Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
+	return s.keyed(sectionExpiries, bounds, start, func(value []byte) (eval.Row, error) {
+		r := codec.NewReader(value)
+		return eval.Row{Expires: kv.Timestamp(r.Int())}, r.Finish()
+	})
+}
+
+func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
+	keys := extentOf(sec, bounds)
+	keys.start = append(keys.start, start...)
+	return func(yield func(eval.Keyed, error) bool) {
+		for pair, err := range s.pairs(keys) {
+			if err != nil {
+				yield(eval.Keyed{}, err)
+				return
+			}
+			p, key := splitDataKey(pair.key)
+			row, err := parse(pair.value)
+			if !yield(eval.Keyed{Position: p, Key: key, Row: row}, corrupt(err)) {
+				return
+			}
+		}
+	}
+}
+
+type pair struct{ key, value []byte }
+
+// pairs yields a copy of each key in e, with its value.
+func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
+	return func(yield func(pair, error) bool) {
+		wanted := true
+		err := walk(s.db, e, func(key, value []byte) bool {
+			wanted = yield(pair{bytes.Clone(key), bytes.Clone(value)}, nil)
+			return wanted
+		})
+		if err != nil && wanted {
+			yield(pair{}, err)
+		}
+	}
+}
+
+// walk lends each key in e to visit, until it returns false.
+func walk(r pebble.Reader, e extent, visit func(key, value []byte) bool) error {
+	it, err := r.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
+	if err != nil {
+		return classify(err)
+	}
+	for it.First(); it.Valid(); it.Next() {
+		if value, err := it.ValueAndErr(); err != nil || !visit(it.Key(), value) {
+			break
+		}
+	}
+	return classify(it.Close())
+}
+
+func get(r pebble.Reader, key []byte) (value []byte, found bool, err error) {
+	lent, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, classify(err)
+	}
+	value = bytes.Clone(lent)
+	return value, true, closer.Close()
+}

@@ -1,0 +1,175 @@
+// Package store keeps the applied state of all of a node's replicas in one
+// Pebble database.
+//
+// Pebble's own log is off, because the Raft log already holds every update.
+// After a crash the store is as it was at some flush: a prefix of the updates,
+// each whole, and each with its replica's applied index. The rest is replayed.
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+)
+
+var (
+	// ErrCorrupt marks an error after which the store's files cannot be trusted.
+	ErrCorrupt = errors.New("the store is corrupt")
+
+	// ErrFailed marks one after which Pebble will not go on, though its files are sound.
+	ErrFailed = errors.New("the store has failed")
+)
+
+// Options configure a Store.
+type Options struct {
+	FS           vfs.FS
+	Dir          string
+	CacheSize    int64
+	MemTableSize uint64
+	Logger       *slog.Logger
+
+	// Failed is called, on any goroutine, when a flush or a compaction fails or
+	// finds corruption. The node must stop: Pebble would only try again.
+	Failed func(error)
+}
+
+// A Store is safe for concurrent use, but calls to Apply must not overlap.
+type Store struct {
+	db      *pebble.DB
+	options *pebble.Options
+	staging string // Where snapshots gather before they are installed.
+
+	effects eval.Effects // Scratch for Apply.
+	key     []byte
+	value   []byte
+}
+
+// State is how far a replica has applied its log, and what it found there.
+type State struct {
+	Range cell.Range
+	Index uint64
+	Term  uint64
+	Meta  eval.Meta
+}
+
+// Open opens the store in a folder, or creates it.
+func Open(o Options) (*Store, error) {
+	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging")}
+	var err error
+	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
+		return nil, classifyOpen(err)
+	}
+	if err := errors.Join(o.FS.RemoveAll(s.staging), o.FS.MkdirAll(s.staging, 0o700)); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func pebbleOptions(o Options) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          o.FS,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   o.CacheSize,
+		MemTableSize:                o.MemTableSize,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		Logger:                      pebbleLogger{o.Logger, o.Failed},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					o.Failed(classify(err))
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// A flushable ingest relies on the log that we have turned off.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
+	return options
+}
+
+// Close closes the store without flushing it.
+func (s *Store) Close() error { return s.db.Close() }
+
+// Flush makes every update applied so far durable.
+func (s *Store) Flush() error { return classify(s.db.Flush()) }
+
+// Size estimates the bytes that a range's flushed data takes on disk.
+func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
+	for _, e := range extentsOf(bounds) {
+		size, err := s.db.EstimateDiskUsage(e.start, e.end)
+		if err != nil {
+			return 0, classify(err)
+		}
+		total += size
+	}
+	return total, nil
+}
+
+// Replicas returns the state of every replica, and for each range that has
+// left this node, the generation that dropped it.
+func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) {
+	for pair, err := range s.pairs(extent{[]byte{byte(sectionRange)}, []byte{byte(sectionRange + 1)}}) {
+		if err != nil {
+			return nil, nil, err
+		}
+		id := cell.RangeID(codec.NewReader(pair.key[1:]).Word())
+		switch state, held, err := readState(s.db, id); {
+		case err != nil:
+			return nil, nil, err
+		case held:
+			states = append(states, state)
+		default:
+			tombstones = append(tombstones, state.Range)
+		}
+	}
+	return states, tombstones, nil
+}
+
+func readState(r pebble.Reader, id cell.RangeID) (state State, held bool, err error) {
+	described, found, err := get(r, rangeKey(sectionRange, id))
+	if !found {
+		return state, false, err
+	}
+	if err := json.Unmarshal(described, &state.Range); err != nil {
+		return state, false, corrupt(err)
+	}
+	applied, found, err := get(r, rangeKey(sectionApplied, id))
+	if !found {
+		return state, false, err
+	}
+	fields := codec.NewReader(applied)
+	state.Index, state.Term, state.Meta = fields.Uint(), fields.Uint(), eval.ReadMeta(fields)
+	return state, true, corrupt(fields.Finish())
+}
+
+func encodeApplied(state *State) []byte {
+	return eval.AppendMeta(codec.AppendUint(codec.AppendUint(nil, state.Index), state.Term), state.Meta)
+}
+
+func encodeRange(r cell.Range) []byte {
+	b, err := json.Marshal(r)
+	if err != nil {
+		panic(fmt.Sprintf("store: a range is plain data: %v", err))
+	}
+	return b
+}
