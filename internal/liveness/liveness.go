@@ -1,0 +1,233 @@
+// Package liveness tells a node which of its peers it can work with.
+//
+// Each pair of nodes that share a range exchange one beat, which speaks for all
+// their ranges: it lists those that the sender leads. An idle range therefore
+// sends nothing and runs no timer. A verdict here only ever starts an election,
+// so a wrong one costs milliseconds and may be reached eagerly.
+//
+// The package reads no clock and does no I/O.
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+)
+
+// A Claim says that a node leads a range in a term.
+type Claim struct {
+	Range cell.RangeID
+	Term  uint64
+}
+
+// Fitness is what a node says of itself.
+type Fitness struct {
+	Unfit bool // It should not lead: it is stopping, or its disk is slow or full.
+	Full  bool // Its disk is nearly full.
+}
+
+// A Beat is what one node tells another, again and again.
+type Beat struct {
+	Fitness
+	Hears  bool    // The sender hears the receiver. This exposes a one-way cut.
+	Needs  bool    // The sender wants beats in return, even from a node that has lost its disk.
+	Claims []Claim // Among the ranges that the two share, in order.
+}
+
+// A Peer is the verdict on one node.
+type Peer struct {
+	Fitness
+	Up bool // Each hears the other.
+}
+
+// linger is how long beats go on to a node that shares no range with this one,
+// after either last had a use for the other.
+const linger = 2 * time.Second
+
+// A Monitor is one node's view of its peers.
+type Monitor struct {
+	self     cell.NodeID
+	fitness  Fitness
+	patience patience
+	now      time.Duration
+	nextBeat time.Duration
+	links    []*link // In order of node.
+	changed  []cell.NodeID
+}
+
+type link struct {
+	node     cell.NodeID
+	hearing  bool
+	heardAt  time.Duration
+	theirs   Beat
+	claims   []Claim
+	shared   bool
+	wantedTo time.Duration // We need it until then, shared or not.
+	neededTo time.Duration // It needs us until then.
+	urgent   bool          // It has news that should not wait for the next beat.
+}
+
+// NewMonitor returns a Monitor that gives up on a peer after silence.
+func NewMonitor(self cell.NodeID, silence time.Duration) *Monitor {
+	return &Monitor{self: self, patience: patience{base: silence}}
+}
+
+// Interval is the time between beats.
+func (m *Monitor) Interval() time.Duration { return m.patience.base / 3 }
+
+// Silence is how long a peer may be quiet, at present.
+func (m *Monitor) Silence() time.Duration { return m.patience.limit() }
+
+func (m *Monitor) find(node cell.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(m.links, node, func(l *link, node cell.NodeID) int { return cmp.Compare(l.node, node) })
+}
+
+func (m *Monitor) link(node cell.NodeID) *link {
+	i, ok := m.find(node)
+	if !ok {
+		m.links = slices.Insert(m.links, i, &link{node: node, urgent: true})
+	}
+	return m.links[i]
+}
+
+// Advance moves time on. Late is by how much this node missed the moment that
+// it meant to wake; it was not listening then, so no peer is blamed for it.
+func (m *Monitor) Advance(now, late time.Duration) {
+	m.patience.note(now-m.now, late)
+	m.now = now
+	for _, l := range m.links {
+		l.heardAt += late
+	}
+}
+
+// Heard notes that anything at all arrived from a node.
+func (m *Monitor) Heard(node cell.NodeID) {
+	l := m.link(node)
+	l.heardAt = m.now
+	m.setHearing(l, true)
+}
+
+// Lost notes that a node's connection has ended.
+func (m *Monitor) Lost(node cell.NodeID) {
+	l := m.link(node)
+	l.theirs = Beat{}
+	m.setHearing(l, false)
+}
+
+func (m *Monitor) setHearing(l *link, hearing bool) {
+	if l.hearing != hearing {
+		l.hearing, l.urgent = hearing, true
+		m.changed = append(m.changed, l.node)
+	}
+}
+
+// Observe takes a beat.
+func (m *Monitor) Observe(node cell.NodeID, beat Beat) {
+	l := m.link(node)
+	if beat.Hears != l.theirs.Hears || beat.Fitness != l.theirs.Fitness || !slices.Equal(beat.Claims, l.theirs.Claims) {
+		m.changed = append(m.changed, node)
+	}
+	if l.theirs = beat; beat.Needs {
+		l.neededTo = m.now + linger
+	}
+}
+
+// Judge gives up on the peers that have been silent for too long, and returns
+// every node about which something has changed since the last call.
+func (m *Monitor) Judge() (changed []cell.NodeID) {
+	for _, l := range m.links {
+		if m.now-l.heardAt >= m.Silence() {
+			m.setHearing(l, false)
+		}
+	}
+	changed, m.changed = m.changed, nil
+	return changed
+}
+
+// Peer returns the verdict on a node, which may be this one.
+func (m *Monitor) Peer(node cell.NodeID) Peer {
+	if node == m.self {
+		return Peer{Fitness: m.fitness, Up: true}
+	}
+	i, ok := m.find(node)
+	if !ok {
+		return Peer{}
+	}
+	l := m.links[i]
+	return Peer{Fitness: l.theirs.Fitness, Up: l.hearing && l.theirs.Hears}
+}
+
+// Up reports whether this node and another hear each other.
+func (m *Monitor) Up(node cell.NodeID) bool { return m.Peer(node).Up }
+
+// Claims reports whether a node's last beat made a claim.
+func (m *Monitor) Claims(node cell.NodeID, claim Claim) bool {
+	i, ok := m.find(node)
+	return ok && slices.Contains(m.links[i].theirs.Claims, claim)
+}
+
+// Silent returns the nodes that share a range with this one and are not heard.
+func (m *Monitor) Silent() (nodes []cell.NodeID) {
+	for _, l := range m.links {
+		if l.shared && !l.hearing {
+			nodes = append(nodes, l.node)
+		}
+	}
+	return nodes
+}
+
+// Reach reports whether a message to a node is worth sending. If not, beats
+// will go to it for a while, so that a later one may be.
+func (m *Monitor) Reach(node cell.NodeID) bool {
+	l := m.link(node)
+	l.wantedTo = m.now + linger
+	return l.hearing
+}
+
+// SetFitness changes what this node says of itself.
+func (m *Monitor) SetFitness(fitness Fitness) {
+	if fitness == m.fitness {
+		return
+	}
+	m.fitness, m.changed = fitness, append(m.changed, m.self)
+	for _, l := range m.links {
+		l.urgent = true
+	}
+}
+
+// Share lists every node that shares a range with this one, and what this one
+// leads among those ranges.
+func (m *Monitor) Share(claims map[cell.NodeID][]Claim) {
+	for node := range claims {
+		m.link(node)
+	}
+	for _, l := range m.links {
+		latest, shared := claims[l.node]
+		l.urgent = l.urgent || !slices.Equal(latest, l.claims)
+		l.claims, l.shared = latest, shared
+	}
+}
+
+// Beat sends the beats that are due, and returns when to call Judge and Beat next.
+func (m *Monitor) Beat(send func(cell.NodeID, Beat)) (next time.Duration) {
+	due := m.now >= m.nextBeat
+	if due {
+		m.nextBeat = m.now + m.Interval()
+		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return !l.hearing && !m.beatsTo(l) })
+	}
+	next = m.nextBeat
+	for _, l := range m.links {
+		if (due || l.urgent) && m.beatsTo(l) {
+			send(l.node, Beat{Fitness: m.fitness, Hears: l.hearing, Needs: l.shared || m.now < l.wantedTo, Claims: l.claims})
+			l.urgent = false
+		}
+		if l.hearing {
+			next = min(next, l.heardAt+m.Silence())
+		}
+	}
+	return next
+}
+
+func (m *Monitor) beatsTo(l *link) bool { return l.shared || m.now < max(l.wantedTo, l.neededTo) }

@@ -1,0 +1,30 @@
+package liveness
+
+import "time"
+
+const (
+	// A delay this long is a pause of this node alone, and says nothing of how
+	// busy the machine is.
+	pause = time.Second
+
+	// patienceFades is the time in which extra patience falls to about a third.
+	patienceFades = 10 * time.Second
+)
+
+// patience is how long a peer may be silent. A node that is itself kept
+// waiting for a processor expects as much of its peers, which is what keeps a
+// crowded machine from an election storm.
+type patience struct {
+	base  time.Duration
+	worst time.Duration // This node's own recent lateness.
+}
+
+func (p *patience) note(elapsed, late time.Duration) {
+	p.worst -= time.Duration(float64(p.worst) * min(1, float64(elapsed)/float64(patienceFades)))
+	if late < pause {
+		p.worst = max(p.worst, late)
+	}
+}
+
+// limit allows for a beat's interval, and for delays on both sides.
+func (p *patience) limit() time.Duration { return max(p.base, p.base/3+3*p.worst) }
