@@ -37,7 +37,6 @@ const (
 	KindLocate                   // Locate, as JSON.
 	KindRoutes                   // Routes, as JSON.
 	KindPeer                     // Messages between two nodes' replicas.
-	KindSnapshot                 // A part of a snapshot.
 )
 
 // StartFrame appends the header of a frame to b. The caller appends the body,

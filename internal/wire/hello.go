@@ -32,9 +32,8 @@ type Purpose string
 
 // The purposes that a node serves.
 const (
-	ForClient   Purpose = "client"
-	ForPeer     Purpose = "peer"
-	ForSnapshot Purpose = "snapshot"
+	ForClient Purpose = "client"
+	ForPeer   Purpose = "peer"
 )
 
 // Hello is the dialer's first frame.

@@ -1,0 +1,147 @@
+// Package peer defines what the nodes of a cell say to each other, and its
+// encoding. A frame holds any number of messages, for any ranges.
+//
+// What flows all the time is binary. What is rare is JSON, which can grow.
+package peer
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+
+	"github.com/cellstone/cellstone/internal/audit"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/liveness"
+	"github.com/cellstone/cellstone/internal/rejoin"
+	"github.com/cellstone/cellstone/internal/snapshot"
+	"github.com/cellstone/cellstone/internal/store"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A Message has exactly one of its pointers set.
+type Message struct {
+	Range cell.RangeID // For Raft and Notice.
+
+	Raft     *pb.Message
+	Beat     *liveness.Beat
+	Snapshot *snapshot.Message
+	Notice   *Notice
+}
+
+// A Notice is a rare message about one range. It has one field set.
+type Notice struct {
+	Question  *rejoin.Question  `json:"question,omitempty"`
+	Testimony *rejoin.Testimony `json:"testimony,omitempty"`
+	Digest    *audit.Digest     `json:"digest,omitempty"`
+
+	// Missing answers a Raft message for a replica that the node does not have.
+	Missing cell.ReplicaID `json:"missing,omitempty"`
+
+	// Dropped answers a Raft message from a replica that has been removed, with
+	// the generation that shows it.
+	Dropped *cell.Range `json:"dropped,omitempty"`
+}
+
+// The first byte of a message.
+const (
+	kindRaft byte = iota + 1
+	kindBeat
+	kindSnapshot
+	kindNotice
+)
+
+// Append appends the encoding of m.
+func Append(b []byte, m Message) []byte {
+	switch {
+	case m.Raft != nil:
+		return appendRaft(codec.AppendUint(append(b, kindRaft), m.Range), m.Raft)
+	case m.Beat != nil:
+		return appendBeat(append(b, kindBeat), m.Beat)
+	case m.Snapshot != nil:
+		return appendSnapshot(append(b, kindSnapshot), m.Snapshot)
+	}
+	return appendJSON(codec.AppendUint(append(b, kindNotice), m.Range), m.Notice)
+}
+
+// Parse decodes the body of a frame. Entries and chunks alias it.
+func Parse(body []byte) (messages []Message, err error) {
+	r := codec.NewReader(body)
+	for r.More() {
+		var m Message
+		switch byte(r.UintUpTo(math.MaxUint8)) {
+		case kindRaft:
+			m.Range, m.Raft = cell.RangeID(r.Uint()), readRaft(r)
+		case kindBeat:
+			m.Beat = readBeat(r)
+		case kindSnapshot:
+			m.Snapshot = readSnapshot(r)
+		case kindNotice:
+			m.Range, m.Notice = cell.RangeID(r.Uint()), readJSON[Notice](r)
+		default:
+			r.Fail()
+		}
+		messages = append(messages, m)
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return messages, nil
+}
+
+func appendBeat(b []byte, beat *liveness.Beat) []byte {
+	for _, flag := range [...]bool{beat.Unfit, beat.Full, beat.Hears, beat.Needs} {
+		b = codec.AppendBool(b, flag)
+	}
+	b = codec.AppendUint(b, len(beat.Claims))
+	for _, claim := range beat.Claims {
+		b = codec.AppendUint(codec.AppendUint(b, claim.Range), claim.Term)
+	}
+	return b
+}
+
+func readBeat(r *codec.Reader) *liveness.Beat {
+	beat := &liveness.Beat{Fitness: liveness.Fitness{Unfit: r.Bool(), Full: r.Bool()}, Hears: r.Bool(), Needs: r.Bool()}
+	for range r.Count(2) {
+		beat.Claims = append(beat.Claims, liveness.Claim{Range: cell.RangeID(r.Uint()), Term: r.Uint()})
+	}
+	return beat
+}
+
+func appendSnapshot(b []byte, m *snapshot.Message) []byte {
+	b = codec.AppendUint(codec.AppendWord(codec.AppendUint(b, m.Step), m.Transfer), m.Seq)
+	if m.Step == snapshot.Offer {
+		return appendJSON(b, m.State)
+	}
+	return codec.AppendBytes(codec.AppendWord(b, m.Digest), m.Data)
+}
+
+func readSnapshot(r *codec.Reader) *snapshot.Message {
+	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Declined))), Transfer: r.Word(), Seq: r.Uint()}
+	switch m.Step {
+	case 0:
+		r.Fail()
+	case snapshot.Offer:
+		m.State = readJSON[store.State](r)
+	default:
+		m.Digest, m.Data = r.Word(), r.Bytes()
+	}
+	return m
+}
+
+func appendJSON(b []byte, v any) []byte {
+	encoded, err := json.Marshal(v)
+	if err != nil {
+		panic(fmt.Sprintf("peer: %T is not plain data: %v", v, err))
+	}
+	return codec.AppendBytes(b, encoded)
+}
+
+func readJSON[T any](r *codec.Reader) *T {
+	v := new(T)
+	if json.Unmarshal(r.Bytes(), v) != nil {
+		r.Fail()
+	}
+	return v
+}
