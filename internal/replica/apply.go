@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/store"
+)
+
+// The first byte of a normal entry. One with no bytes opens a term.
+const (
+	entryEffects byte = iota + 1 // eval.Effects.
+	entrySplit                   // The position, and the new range.
+	entryAudit                   // Nothing more.
+)
+
+func encodeSplit(s cell.Split) []byte {
+	return codec.AppendUint(codec.AppendWord([]byte{entrySplit}, s.At), s.Right)
+}
+
+// apply takes in committed entries. Clients are answered at once: the leader
+// reads through its evaluator, so nothing has to wait for the store.
+func (r *Replica) apply(entries []*pb.Entry, done func()) {
+	var update store.Update
+	for i, entry := range entries {
+		r.state.Index, r.state.Term = entry.GetIndex(), entry.GetTerm()
+		r.proposals.decide(entry.GetIndex(), entry.GetTerm())
+		audited := r.applyEntry(entry, &update)
+		if r.stopped {
+			return
+		}
+		// An update ends where the bounds change or an audit looks.
+		if last := i == len(entries)-1; last || audited || update.Reshaped {
+			r.store(update, audited, last, done)
+			update = store.Update{}
+		}
+	}
+}
+
+func (r *Replica) store(update store.Update, audited, last bool, done func()) {
+	update.State = r.state
+	index := r.state.Index
+	r.env.Host.Apply(r, update, audited, func() {
+		r.stored = index
+		r.log.Release(index)
+		if last {
+			done()
+		}
+	})
+}
+
+func (r *Replica) applyEntry(entry *pb.Entry, update *store.Update) (audited bool) {
+	if entry.GetType() != pb.EntryNormal {
+		r.applyConfChange(entry, update)
+		return false
+	}
+	if len(entry.Data) == 0 {
+		return false
+	}
+	fields := codec.NewReader(entry.Data[1:])
+	switch entry.Data[0] {
+	case entryEffects:
+		r.state.Meta = eval.ReadMeta(fields)
+		update.Effects = append(update.Effects, entry.Data[1:])
+	case entrySplit:
+		r.applySplit(cell.Split{At: keyspace.Position(fields.Word()), Right: cell.RangeID(fields.Uint())}, update)
+	case entryAudit:
+		r.audited, audited = r.now(), true
+	default:
+		fields.Fail()
+	}
+	r.mustParse(entry, fields.Err())
+	return audited
+}
+
+func (r *Replica) mustParse(entry *pb.Entry, err error) {
+	if err != nil {
+		r.env.Host.Halt(fmt.Errorf("range %d cannot read entry %d, which a newer version may have written: %w", r.state.Range.ID, entry.GetIndex(), err))
+	}
+}
+
+func (r *Replica) applySplit(split cell.Split, update *store.Update) {
+	left, right := r.state.Range.SplitBy(split)
+	r.logger.Info("split", "at", fmt.Sprintf("%016x", split.At), "right", split.Right)
+	r.reshape(left, update)
+	if r.tenure != nil && r.tenure.eval != nil {
+		r.tenure.eval.Shrink(left.Bounds)
+	}
+	update.Right = new(Initial(right, r.state.Meta))
+	r.env.Host.Split(*update.Right, r.inquiry.Postdates(r.state.Index), r.Leads())
+}
+
+func (r *Replica) applyConfChange(entry *pb.Entry, update *store.Update) {
+	change, next := r.parseConfChange(entry)
+	if r.Learn(next); r.stopped {
+		return
+	}
+	r.raft.ApplyConfChange(change)
+	r.logger.Info("members changed", "generation", next.Generation, "replicas", next.Replicas)
+	r.reshape(next, update)
+}
+
+func (r *Replica) parseConfChange(entry *pb.Entry) (change *pb.ConfChangeV2, next cell.Range) {
+	change = new(pb.ConfChangeV2)
+	r.mustParse(entry, errors.Join(proto.Unmarshal(entry.Data, change), json.Unmarshal(change.Context, &next)))
+	return change, next
+}
+
+func (r *Replica) reshape(next cell.Range, update *store.Update) {
+	// Whatever the replica does under its new shape must be replayed under it.
+	r.log.SaveCommit()
+	r.state.Range, update.Reshaped = next, true
+	r.env.Host.Changed()
+	r.wakeBy(0)
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/peer"
+	"github.com/cellstone/cellstone/internal/raftlog"
+	"github.com/cellstone/cellstone/internal/rejoin"
+)
+
+// askAgain is the time between a rejoining replica's questions.
+const askAgain = 100 * time.Millisecond
+
+// Step takes a Raft message that is addressed to this replica.
+func (r *Replica) Step(m *pb.Message) {
+	from := cell.ReplicaID(m.GetFrom())
+	switch {
+	case r.state.Range.Dropped(from):
+		r.notify(from.Node(), peer.Notice{Dropped: new(r.state.Range)})
+	case r.inquiry.Mute():
+		r.inquiry.Hint(from.Node())
+	case r.admit(m):
+		r.raft.Step(m)
+	}
+}
+
+// admit applies the rules that the library lacks, because it trusts every disk.
+func (r *Replica) admit(m *pb.Message) bool {
+	if r.tenure != nil && m.GetType() != pb.MsgHeartbeatResp {
+		r.tenure.stir()
+	}
+	switch m.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		return r.admitCandidate(m)
+	case pb.MsgTimeoutNow:
+		r.election.handedOver = m.GetTerm() + 1
+		return r.inquiry.Sound()
+	case pb.MsgApp:
+		r.election.heardAt = r.now()
+	case pb.MsgHeartbeat:
+		r.election.heardAt = r.now()
+		// The leader takes what we once acknowledged to be here still. Only an
+		// entry of its own term shows that our log is a prefix of its log.
+		if last := r.log.Last(); last.Term != m.GetTerm() || last.Index < m.GetCommit() {
+			m.Commit = nil
+		}
+	case pb.MsgAppResp:
+		if r.tenure != nil && m.GetReject() && m.GetTerm() == r.term {
+			r.tenure.checkAmnesia(m)
+		}
+	}
+	return true
+}
+
+func (r *Replica) admitCandidate(m *pb.Message) bool {
+	candidate := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	if m.GetType() == pb.MsgPreVote && r.raft.BasicStatus().Lead == raft.None {
+		r.raiseTerm(m.GetTerm() - 1) // See package rejoin.
+		if candidate.Compare(r.log.Last()) >= 0 {
+			r.election.yield(r.now(), r.env.Host.Random())
+		}
+	}
+	if m.GetType() == pb.MsgPreVote && m.GetTerm() <= r.term {
+		return true // It promises nothing, and the answer is how its sender learns the term.
+	}
+	return r.inquiry.MayVote(m.GetTerm(), candidate)
+}
+
+// Notice takes a rare message about the range.
+func (r *Replica) Notice(from cell.NodeID, n *peer.Notice) {
+	switch {
+	case n.Question != nil:
+		r.testify(from, *n.Question)
+	case n.Testimony != nil:
+		r.inquiry.Hear(from, *n.Testimony)
+		if n.Testimony.Range != nil {
+			r.Learn(*n.Testimony.Range)
+		}
+	case n.Dropped != nil:
+		r.Learn(*n.Dropped)
+	case n.Missing != 0:
+		r.sendSnapshot(n.Missing)
+	}
+}
+
+// Learn takes a generation of the range that somebody has applied.
+func (r *Replica) Learn(latest cell.Range) {
+	if !r.stopped && latest.ID == r.state.Range.ID && latest.Dropped(r.id) {
+		r.env.Host.Dropped(r, latest)
+	}
+}
+
+// PeerChanged says that the verdict on a node, or its claims, have changed.
+func (r *Replica) PeerChanged(node cell.NodeID) {
+	r.nextAsk = 0
+	if r.tenure == nil {
+		return
+	}
+	r.tenure.stir()
+	if member, ok := r.state.Range.ReplicaOn(node); ok && !r.env.Peers.Up(node) {
+		r.raft.ReportUnreachable(uint64(member.ID))
+	}
+}
+
+// Trust ends the replica's wait for witnesses, on an operator's word.
+func (r *Replica) Trust() {
+	if !r.inquiry.Sound() {
+		r.logger.Warn("trusting the disk on an operator's word")
+		r.inquiry.Trust(r.testimony())
+	}
+}
+
+func (r *Replica) notify(to cell.NodeID, n peer.Notice) {
+	r.env.Host.Send(to, peer.Message{Range: r.state.Range.ID, Notice: &n})
+}
+
+func (r *Replica) inquire() {
+	own, wasMute := r.testimony(), r.inquiry.Mute()
+	if r.inquiry.Judge(own, r.now()); wasMute && !r.inquiry.Mute() {
+		r.raiseTerm(r.inquiry.Term())
+	}
+	if r.inquiry.Sound() {
+		r.logger.Debug("rejoined", "term", r.inquiry.Term())
+		return
+	}
+	if r.now() >= r.nextAsk {
+		r.nextAsk = r.now() + askAgain
+		for _, node := range r.inquiry.Witnesses(own) {
+			r.notify(node, peer.Notice{Question: new(r.inquiry.Question())})
+		}
+	}
+	r.wakeBy(r.nextAsk)
+}
+
+func (r *Replica) testify(to cell.NodeID, q rejoin.Question) {
+	r.raiseTerm(q.Fence)
+	r.drain()
+	testimony := r.testimony()
+	testimony.Nonce = q.Nonce
+	r.env.Host.AfterSync(r, func() { r.notify(to, peer.Notice{Testimony: &testimony}) })
+
+	// What the asker has acknowledged may be gone, so find out.
+	if member, ok := r.state.Range.ReplicaOn(to); ok && r.tenure != nil {
+		r.tenure.stir()
+		r.raft.ReportUnreachable(uint64(member.ID))
+	}
+}
+
+func (r *Replica) testimony() rejoin.Testimony {
+	t := rejoin.Testimony{Range: new(r.state.Range), Term: r.term, Last: r.log.Last(), Sound: r.inquiry.Sound()}
+	changes, err := r.log.ConfChanges(r.state.Index)
+	if err != nil {
+		r.env.Host.Halt(err)
+	}
+	for _, entry := range changes {
+		_, next := r.parseConfChange(entry)
+		t.Proposed = append(t.Proposed, next)
+	}
+	return t
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// A Request is a valid command on its way through a node. It is answered once.
+type Request struct {
+	Command  kv.Command
+	Position keyspace.Position
+	Caller   Caller
+	Call     uint64 // The caller's own.
+
+	arrived time.Duration
+	result  kv.Result // Evaluated, and not yet safe to give.
+}
+
+// A Caller receives answers, on the replica's goroutine. It must not block.
+type Caller interface {
+	Answer(call uint64, result *kv.Result)
+}
+
+// End answers a request with a bare code.
+func (req *Request) End(code kv.Code) {
+	req.result = kv.Result{Code: code}
+	req.Caller.Answer(req.Call, &req.result)
+}
+
+// A batch is the requests that were evaluated together.
+type batch []*Request
+
+func (b batch) release() {
+	for _, req := range b {
+		req.Caller.Answer(req.Call, &req.result)
+	}
+}
+
+func (b batch) end(code kv.Code) {
+	for _, req := range b {
+		req.End(code)
+	}
+}
+
+// giveUp is how long a request waits in a queue or for its entry to commit.
+const giveUp = 2 * time.Second
+
+// proposals are the batches that wait for their entries, oldest first. They
+// outlive a tenure, because the next leader may yet commit those entries.
+//
+// A batch's reads need no other proof of leadership: its entry committed after
+// they arrived, so every write acknowledged before then is ahead of it in the log.
+type proposals []proposal
+
+type proposal struct {
+	index, term uint64
+	deadline    time.Duration
+	batch       batch
+}
+
+// decide answers the batches whose fate a committed entry shows.
+func (ps *proposals) decide(index, term uint64) {
+	for len(*ps) > 0 {
+		switch p := (*ps)[0]; {
+		case p.index == index && p.term == term:
+			p.batch.release()
+		case p.index <= index || p.term < term:
+			p.batch.end(kv.Moved) // Terms never fall along a log, so it can never commit.
+		default:
+			return
+		}
+		ps.pop()
+	}
+}
+
+// abandon gives up on the batches that are overdue, and returns the next deadline.
+func (ps *proposals) abandon(now time.Duration) time.Duration {
+	for len(*ps) > 0 {
+		p := (*ps)[0]
+		if now < p.deadline {
+			return p.deadline
+		}
+		p.batch.end(kv.Interrupted)
+		ps.pop()
+	}
+	return Never
+}
+
+func (ps *proposals) pop() {
+	(*ps)[0] = proposal{}
+	*ps = (*ps)[1:]
+}

@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/snapshot"
+)
+
+// slowDisk is how long a majority may have had an entry on disk, while the
+// leader has not, before the leader's disk is to blame. Measuring against peers
+// keeps a disk that they all share from moving leaders in circles.
+const slowDisk = 100 * time.Millisecond
+
+// A tenure is one term of leadership. It makes every proposal of that term.
+type tenure struct {
+	replica *Replica
+	opening uint64 // The index of the term's first entry.
+	last    uint64 // And of its latest.
+
+	// Serving; see serve.go.
+	eval       *eval.Evaluator // Nil until the store has the opening entry.
+	queue      []*Request
+	queuedSize int
+	readings   []reading
+	readNumber uint64
+	entry      []byte
+	sweep      bool
+	load       load
+
+	// Changes of shape and of leader; see reshape.go.
+	goal       *cell.Order
+	reshaping  uint64 // The index of the latest split or change of members.
+	splitting  uint64 // And of the latest split.
+	successor  cell.ReplicaID
+	handOverBy time.Duration
+
+	asleep    bool
+	stirred   bool // Something has happened since the last tick.
+	nextTick  time.Duration
+	committed uint64 // At the last tick.
+	overdue   struct {
+		index uint64
+		since time.Duration
+	}
+}
+
+func (r *Replica) takeOffice() {
+	last := r.log.Last().Index
+	r.tenure = &tenure{replica: r, opening: last, last: last, stirred: true, nextTick: r.now() + r.env.Peers.Interval()}
+	r.env.Host.Changed()
+	previous, _ := r.log.Term(last - 1)
+	afterFailure := previous > initialTerm && r.election.handedOver != r.term
+	if afterFailure {
+		r.env.Host.Elected()
+	}
+	r.logger.Info("leading", "term", r.term, "elected", afterFailure)
+}
+
+// resign ends the tenure, if there is one. Nothing that is answered here has
+// been proposed.
+func (r *Replica) resign() {
+	t := r.tenure
+	if t == nil {
+		return
+	}
+	r.tenure = nil
+	r.env.Host.Changed()
+	batch(t.queue).end(kv.Moved)
+	for _, reading := range t.readings {
+		reading.batch.end(kv.Moved)
+	}
+	if t.overdue.index != 0 && r.now()-t.overdue.since >= slowDisk {
+		r.proposals.abandon(Never) // This disk will not show their fate soon.
+	}
+}
+
+// stir keeps the leader awake for another tick.
+func (t *tenure) stir() {
+	if t.asleep {
+		t.nextTick = t.replica.now() + t.replica.env.Peers.Interval()
+	}
+	t.asleep, t.stirred = false, true
+}
+
+func (t *tenure) work() {
+	r := t.replica
+	t.confirm(nil)
+	t.steer()
+	if !t.asleep && r.now() >= t.nextTick {
+		if t.tick(); r.tenure != t {
+			return
+		}
+	}
+	t.serve()
+	if !t.asleep {
+		r.wakeBy(t.nextTick)
+	}
+}
+
+// tick sends heartbeats, which repair whatever was lost, and does the chores.
+func (t *tenure) tick() {
+	r := t.replica
+	if t.asleep = !t.stirred && t.settled(); t.asleep {
+		return
+	}
+	t.stirred, t.nextTick = false, r.now()+r.env.Peers.Interval()
+	r.raft.Tick()
+	if r.drain(); r.tenure != t {
+		return
+	}
+	for len(t.queue) > 0 && r.now()-t.queue[0].arrived >= giveUp {
+		t.dequeue().End(kv.Overloaded)
+	}
+	t.watchDisk()
+	t.sweep = t.eval != nil && t.eval.SweepDue()
+	t.move()
+	t.committed = r.raft.BasicStatus().GetCommit()
+}
+
+// settled reports whether only a new event could give the leader work.
+func (t *tenure) settled() bool {
+	r := t.replica
+	settled := t.eval != nil && !t.eval.SweepDue() && len(t.queue)+len(t.readings) == 0 && r.state.Index == t.last &&
+		t.goal == nil && t.successor == 0 && !r.state.Range.Joint() && r.state.Range.HasQuorum(r.env.Peers.Up)
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if r.env.Peers.Up(cell.ReplicaID(id).Node()) && (p.Match < t.last || p.State != tracker.StateReplicate) {
+			settled = false
+		}
+	})
+	return settled
+}
+
+// Chores gives a leader, asleep or not, the chance to sweep and to audit. The
+// host calls it every few seconds.
+func (r *Replica) Chores() {
+	t := r.tenure
+	if t == nil || t.eval == nil {
+		return
+	}
+	if t.eval.Begin(r.env.Host.Time()); t.eval.SweepDue() {
+		t.stir()
+	}
+	if r.drain(); r.tenure == t && r.now()-r.audited >= r.env.AuditEvery && t.successor == 0 {
+		r.audited = r.now()
+		t.proposed(r.raft.Propose([]byte{entryAudit}))
+		t.stir()
+	}
+}
+
+func (t *tenure) progress(id cell.ReplicaID) (progress tracker.Progress) {
+	t.replica.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
+		if other == uint64(id) {
+			progress = p
+		}
+	})
+	return progress
+}
+
+// caughtUp reports whether a replica has what was committed a tick ago.
+func (t *tenure) caughtUp(id cell.ReplicaID) bool {
+	p := t.progress(id)
+	return t.replica.env.Peers.Up(id.Node()) && p.State == tracker.StateReplicate && p.Match >= max(t.committed, t.opening)
+}
+
+func (t *tenure) watchDisk() {
+	r := t.replica
+	synced, committed := t.progress(r.id).Match, r.raft.BasicStatus().GetCommit()
+	if synced >= t.overdue.index {
+		t.overdue.index = 0
+	}
+	switch {
+	case t.overdue.index == 0 && committed > synced:
+		t.overdue.index, t.overdue.since = committed, r.now()
+	case t.overdue.index != 0 && r.now()-t.overdue.since >= slowDisk:
+		r.env.Host.SlowDisk()
+	}
+}
+
+// checkAmnesia looks for a rejection that contradicts an acknowledgment. The
+// library never takes one back within a term, so it needs a new term before it
+// will send that replica what it has lost.
+func (t *tenure) checkAmnesia(rejection *pb.Message) {
+	r, from := t.replica, cell.ReplicaID(rejection.GetFrom())
+	match := t.progress(from).Match
+	term, _ := r.log.Term(match)
+	if match > 0 && (rejection.GetRejectHint() < match || rejection.GetLogTerm() < term) {
+		r.logger.Warn("a replica has lost entries that it acknowledged", "replica", from, "acknowledged", match)
+		r.raiseTerm(r.term + 1)
+	}
+}
+
+func (r *Replica) sendSnapshot(to cell.ReplicaID) {
+	if t := r.tenure; t != nil && slices.Contains(r.state.Range.Members(), to) {
+		repair := slices.Contains(r.state.Range.Voters(), to) || t.goal != nil && t.goal.Repair
+		r.env.Host.SendSnapshot(snapshot.Request{Range: r.state.Range.ID, To: to, Repair: repair})
+	}
+}
+
+// SnapshotSent says how a transfer to a replica ended.
+func (r *Replica) SnapshotSent(to cell.ReplicaID, installed bool) {
+	if r.tenure == nil {
+		return
+	}
+	status := raft.SnapshotFailure
+	if installed {
+		status = raft.SnapshotFinish
+	}
+	r.raft.ReportSnapshot(uint64(to), status)
+	r.raft.ReportUnreachable(uint64(to)) // Makes Raft probe for where its log now ends.
+	r.tenure.stir()
+}
+
+func (t *tenure) survey(s *cell.ReplicaSurvey) {
+	s.Commands, s.LoadMiddle = t.load.commands, t.load.middle(t.replica.state.Range.Bounds)
+	for _, id := range t.replica.state.Range.Members() {
+		if id != t.replica.id && !t.caughtUp(id) {
+			s.Behind = append(s.Behind, id.Node())
+		}
+	}
+}
