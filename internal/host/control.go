@@ -1,0 +1,62 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/replica"
+)
+
+// Order passes an order to the range that it is for.
+func (h *Host) Order(order cell.Order) {
+	if s := h.roster.byID[order.Range]; s != nil {
+		s.Order(order)
+		s.wake = 0
+	}
+}
+
+// Trust ends every replica's wait for witnesses, on an operator's word.
+func (h *Host) Trust() { h.each((*replica.Replica).Trust) }
+
+// SetSpace tells the host how full its disk is.
+func (h *Host) SetSpace(space Space) { h.fitness.space = space }
+
+// Leave starts to hand over every leadership, before a planned stop.
+func (h *Host) Leave() { h.fitness.leaving = true }
+
+// Busy reports whether stopping now would stall a range or a client.
+func (h *Host) Busy() bool {
+	return slices.ContainsFunc(h.roster.seats, func(s *seat) bool { return s.Busy() })
+}
+
+// Survey describes the node's replicas, all but their sizes.
+func (h *Host) Survey() cell.Survey {
+	survey := cell.Survey{
+		Silent:   h.peers.Silent(),
+		DiskFull: h.fitness.space != Roomy,
+		Counters: cell.Counters{Elections: h.elections, RepairBytes: h.sender.RepairBytes, BalanceBytes: h.sender.BalanceBytes},
+	}
+	for _, s := range h.roster.seats {
+		survey.Replicas = append(survey.Replicas, s.Survey())
+	}
+	return survey
+}
+
+// A Lead is a range, and who leads it as far as its replica here knows.
+type Lead struct {
+	Range  cell.Range
+	Leader cell.NodeID // Zero for nobody.
+	Term   uint64
+}
+
+// Leads describes every range that has a replica here within bounds, in order.
+func (h *Host) Leads(bounds keyspace.Bounds) (leads []Lead) {
+	for _, s := range h.roster.seats {
+		if s.Range().Bounds.Overlaps(bounds) {
+			leader, term := s.Leader()
+			leads = append(leads, Lead{Range: s.Range(), Leader: leader, Term: term})
+		}
+	}
+	return leads
+}

@@ -1,0 +1,44 @@
+package host
+
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/liveness"
+)
+
+// Space is how much room is left on the node's disk.
+type Space int
+
+// With Low space a node stops leading and counts against new writes. Once it
+// is Exhausted it also stops taking entries.
+const (
+	Roomy Space = iota
+	Low
+	Exhausted
+)
+
+const (
+	// hungDisk is how long one write may take before the node is unfit,
+	// whatever its peers' disks are doing.
+	hungDisk = time.Second
+
+	// convalescence is how long a node stays unfit after its disk was slow.
+	convalescence = 5 * time.Second
+)
+
+// fitness decides whether this node should lead.
+type fitness struct {
+	space       Space
+	leaving     bool
+	ailingUntil time.Duration
+}
+
+func (f *fitness) slowDisk(now time.Duration) { f.ailingUntil = now + convalescence }
+
+func (f *fitness) at(now, stuckSince time.Duration) liveness.Fitness {
+	if stuckSince <= now-hungDisk {
+		f.slowDisk(now)
+	}
+	full := f.space != Roomy
+	return liveness.Fitness{Unfit: full || f.leaving || now < f.ailingUntil, Full: full}
+}

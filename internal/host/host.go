@@ -1,0 +1,206 @@
+// Package host runs all the replicas of one node, as a single state machine.
+//
+// Its shell calls Begin, then hands it whatever has arrived, then calls End,
+// which does the work, sends one frame to each peer, starts one write to the log
+// and one to the store, and says when to begin again. The host has no
+// goroutines, sockets or clocks of its own, so a real node and the seeded
+// simulation run the same code.
+package host
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/audit"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/liveness"
+	"github.com/cellstone/cellstone/internal/raftlog"
+	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/snapshot"
+	"github.com/cellstone/cellstone/internal/store"
+)
+
+// A Shell connects a host to the world.
+type Shell interface {
+	// Send queues a sealed frame for a node, and owns it from then on. Frames
+	// arrive in order. If one is lost, the receiver is told: see Host.Lost.
+	Send(to cell.NodeID, frame []byte)
+
+	// Background runs work off the host's goroutine, and afterwards runs then
+	// between a Begin and an End. If work fails, the node must stop.
+	Background(work func() error, then func())
+
+	// Changed says that the ranges here, or their leaders, have changed.
+	Changed()
+
+	// Halt stops the node. It must not return.
+	Halt(error)
+}
+
+// Config is what a Host is made from.
+type Config struct {
+	Self   cell.NodeID
+	Log    *raftlog.Log
+	Store  *store.Store
+	Shell  Shell
+	Rand   *rand.Rand
+	Logger *slog.Logger
+
+	Silence      time.Duration // After which a peer's ranges elect other leaders.
+	RetryWindow  time.Duration // For which a request ID gets its first answer.
+	AuditEvery   time.Duration
+	SnapshotRate int64 // Bytes a second.
+}
+
+const choresEvery = 2 * time.Second
+
+// A Host is not safe for concurrent use.
+type Host struct {
+	config Config
+	env    *replica.Env
+	now    eval.Time
+	wake   time.Duration
+
+	roster   roster
+	peers    *liveness.Monitor
+	outbox   outbox
+	disk     disk
+	fitness  fitness
+	sender   *snapshot.Sender
+	receiver *snapshot.Receiver
+	auditor  *audit.Auditor
+
+	// replaying lasts until every replica has applied what it knew to be
+	// committed. Till then a range may be hidden in its parent's log.
+	replaying  bool
+	changed    bool
+	nextChores time.Duration
+	elections  uint64
+}
+
+// New starts the replicas that are in the store.
+func New(config Config, now eval.Time) (*Host, error) {
+	states, tombstones, err := config.Store.Replicas()
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{config: config, now: now, wake: now.Mono, replaying: true}
+	h.roster = newRoster(tombstones)
+	h.peers = liveness.NewMonitor(config.Self, config.Silence)
+	h.outbox = outbox{shell: config.Shell}
+	h.disk = newDisk(config)
+	h.sender = snapshot.NewSender(services{h}, config.Store, config.SnapshotRate, h.snapshotSent)
+	h.receiver = snapshot.NewReceiver(services{h}, config.Store, services{h})
+	h.auditor = audit.New(config.Self, services{h})
+	h.env = &replica.Env{
+		Host: services{h}, Self: config.Self, Log: config.Log, Reader: config.Store, Peers: h.peers,
+		Logger: config.Logger, RetryWindow: config.RetryWindow, AuditEvery: config.AuditEvery,
+	}
+	for _, state := range states {
+		h.start(state, nil)
+		h.disk.applied[state.Range.ID] = state.Index
+	}
+	return h, nil
+}
+
+// Close releases the store. No background work may be running.
+func (h *Host) Close() {
+	h.sender.Close()
+	h.auditor.Close()
+}
+
+// Begin starts a turn.
+func (h *Host) Begin(now eval.Time) {
+	h.peers.Advance(now.Mono, max(0, now.Mono-max(h.wake, h.now.Mono)))
+	h.now = now
+}
+
+// Submit takes a valid request.
+func (h *Host) Submit(req *replica.Request) {
+	s := h.roster.at(req.Command.Table, req.Position)
+	if s == nil {
+		req.End(kv.Moved)
+		return
+	}
+	s.Submit(req)
+	s.wake = 0
+}
+
+// End finishes a turn, and returns the latest time at which the next must begin.
+func (h *Host) End() time.Duration {
+	h.peers.SetFitness(h.fitness.at(h.now.Mono, h.disk.stuckSince()))
+	for _, node := range h.peers.Judge() {
+		h.peerChanged(node)
+	}
+	if h.now.Mono >= h.nextChores {
+		h.nextChores = h.now.Mono + choresEvery
+		h.each((*replica.Replica).Chores)
+	}
+	h.roster.work(h.now.Mono)
+	h.receiver.Work()
+	h.wake = h.roster.nextWake(h.auditor.Work(h.sender.Work(replica.Never)))
+	h.finishReplay()
+	h.announce()
+
+	h.disk.flush(h.now.Mono)
+	h.wake = min(h.wake, h.peers.Beat(h.outbox.beat))
+	h.outbox.flush()
+	return h.wake
+}
+
+// each calls f on every replica, and gives each a turn.
+func (h *Host) each(f func(*replica.Replica)) {
+	for _, s := range h.roster.snapshot() {
+		if h.roster.holds(s.Replica) {
+			f(s.Replica)
+			s.wake = 0
+		}
+	}
+}
+
+func (h *Host) peerChanged(node cell.NodeID) {
+	for _, s := range h.roster.seats {
+		if _, shared := s.Range().ReplicaOn(node); shared || s.Follows(node) {
+			s.PeerChanged(node)
+			s.wake = 0
+		}
+	}
+}
+
+func (h *Host) finishReplay() {
+	if !h.replaying {
+		return
+	}
+	for _, s := range h.roster.seats {
+		if s.Replaying() {
+			return
+		}
+	}
+	h.replaying = false
+	h.config.Log.Prune(func(id cell.RangeID) bool { return h.roster.byID[id] != nil })
+}
+
+// announce tells the peers and the shell of any change in who leads what.
+func (h *Host) announce() {
+	if !h.changed {
+		return
+	}
+	h.changed = false
+	claims := map[cell.NodeID][]liveness.Claim{}
+	for _, s := range h.roster.seats {
+		_, term := s.Leader()
+		for _, id := range s.Range().Members() {
+			shared := claims[id.Node()]
+			if s.Leads() {
+				shared = append(shared, liveness.Claim{Range: s.Range().ID, Term: term})
+			}
+			claims[id.Node()] = shared
+		}
+	}
+	delete(claims, h.config.Self)
+	h.peers.Share(claims)
+	h.config.Shell.Changed()
+}

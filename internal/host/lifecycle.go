@@ -1,0 +1,120 @@
+package host
+
+import (
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/raftlog"
+	"github.com/cellstone/cellstone/internal/rejoin"
+	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/snapshot"
+	"github.com/cellstone/cellstone/internal/store"
+)
+
+// A replica comes to be in one of three ways: created empty, split from a
+// parent, or installed from a snapshot. It ends when its range drops it, or
+// when an audit finds it wrong.
+
+func (h *Host) start(state store.State, inquiry *rejoin.Inquiry) *replica.Replica {
+	r := replica.New(h.env, state, inquiry)
+	h.roster.add(r)
+	h.changed = true
+	return r
+}
+
+func (h *Host) stop(r *replica.Replica) *rejoin.Inquiry {
+	inquiry := r.Stop()
+	h.roster.remove(r.Range().ID)
+	h.changed = true
+	return inquiry
+}
+
+// Learn follows the cell's map: it creates the new ranges that are placed here,
+// and drops the replicas that have been moved away. It may be called again.
+func (h *Host) Learn(m *cell.Map) {
+	for _, placement := range m.Ranges {
+		if s := h.roster.byID[placement.ID]; s != nil {
+			s.Learn(placement.Range)
+		} else if !placement.Started && placement.Generation == 1 && placement.ID != cell.GroupRange {
+			h.Create(placement.Range)
+		}
+	}
+}
+
+// Create starts an empty replica of a new range, unless this node has known it.
+func (h *Host) Create(r cell.Range) {
+	_, placed := r.ReplicaOn(h.config.Self)
+	_, dropped := h.roster.tombstones[r.ID]
+	if !placed || dropped || h.roster.byID[r.ID] != nil || !h.roster.vacant(r.ID, r.Bounds) {
+		return
+	}
+	h.roster.reserved[r.ID] = r.Bounds
+	state := replica.Initial(r, eval.Meta{})
+	// Its log would mean nothing after a crash without this state to start from.
+	h.disk.apply(store.Update{State: state, Reshaped: true}, false, func() {
+		h.config.Shell.Background(h.config.Store.Flush, func() { h.start(state, nil) })
+	})
+}
+
+func (h *Host) split(right store.State, newborn, leads bool) {
+	var inquiry *rejoin.Inquiry
+	if newborn {
+		inquiry = new(rejoin.Inquiry)
+	}
+	h.start(right, inquiry).Succeed(leads)
+}
+
+// erase deletes a replica. With a tombstone, it can never come back.
+func (h *Host) erase(r *replica.Replica, tombstone *cell.Range) {
+	h.stop(r)
+	gone := r.Range()
+	if tombstone != nil {
+		h.config.Logger.Info("dropped from the range", "range", gone.ID, "generation", tombstone.Generation)
+		h.roster.tombstones[gone.ID] = *tombstone
+	}
+	h.config.Log.Prune(func(id cell.RangeID) bool { return id != gone.ID })
+	h.disk.apply(store.Update{State: store.State{Range: gone}, Erase: true, Tombstone: tombstone}, false, func() {})
+}
+
+func (h *Host) wants(state *store.State) bool {
+	offered := state.Range
+	member, ok := offered.ReplicaOn(h.config.Self)
+	if !ok || h.replaying || h.fitness.space != Roomy && offered.ID != cell.GroupRange {
+		return false
+	}
+	if s := h.roster.byID[offered.ID]; s != nil {
+		s.Learn(offered) // It may be an earlier replica of this node's.
+	}
+	if tombstone, ok := h.roster.tombstones[offered.ID]; ok && tombstone.Dropped(member.ID) {
+		return false
+	}
+	s := h.roster.byID[offered.ID]
+	needed := s == nil || s.ID() == member.ID && s.Needs(raftlog.Position{Term: state.Term, Index: state.Index})
+	return needed && h.roster.vacant(offered.ID, offered.Bounds)
+}
+
+// install replaces the replica, if there is one, by a new one over the same
+// log, which keeps its term and its vote.
+func (h *Host) install(state *store.State, im *store.Import, done func()) {
+	id, replaces := state.Range.ID, state.Range.Bounds
+	var inquiry *rejoin.Inquiry
+	if s := h.roster.byID[id]; s != nil {
+		inquiry = h.stop(s.Replica)
+		replaces = s.Range().Bounds
+	}
+	h.roster.reserved[id] = replaces
+	h.disk.afterApplied(func() {
+		h.config.Shell.Background(func() error { return im.Install(replaces) }, func() {
+			h.config.Logger.Info("installed a snapshot", "range", id, "index", state.Index)
+			h.disk.applied[id] = state.Index
+			h.start(*state, inquiry)
+			done()
+		})
+	})
+}
+
+func (h *Host) snapshotSent(req snapshot.Request, installed bool) {
+	if s := h.roster.byID[req.Range]; s != nil {
+		s.SnapshotSent(req.To, installed)
+		s.wake = 0
+	}
+}

@@ -1,0 +1,97 @@
+package host
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/peer"
+	"github.com/cellstone/cellstone/internal/rejoin"
+	"github.com/cellstone/cellstone/internal/snapshot"
+)
+
+// Receive takes the messages of one frame.
+func (h *Host) Receive(from cell.NodeID, messages []peer.Message) {
+	h.peers.Heard(from)
+	for _, m := range messages {
+		_, reserved := h.roster.reserved[m.Range]
+		switch {
+		case m.Beat != nil:
+			h.peers.Observe(from, *m.Beat)
+		case m.Snapshot != nil:
+			h.receiveSnapshot(from, m.Snapshot)
+		case reserved || h.replaying:
+			// This node cannot yet say what it has, and the sender will try again.
+		case m.Raft != nil:
+			h.receiveRaft(from, m.Range, m.Raft)
+		default:
+			h.receiveNotice(from, m.Range, m.Notice)
+		}
+	}
+}
+
+// Lost says that the connection from a node has ended. It must be called
+// between the last frame of one connection and the first of the next.
+func (h *Host) Lost(node cell.NodeID) {
+	h.peers.Lost(node)
+	h.peerChanged(node)
+	h.sender.Lost(node)
+	h.receiver.Lost(node)
+}
+
+func (h *Host) receiveSnapshot(from cell.NodeID, m *snapshot.Message) {
+	switch m.Step {
+	case snapshot.Offer, snapshot.Chunk, snapshot.LastChunk:
+		h.receiver.Receive(from, m)
+	default:
+		h.sender.Receive(m)
+	}
+}
+
+func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
+	sender, to := cell.ReplicaID(m.GetFrom()), cell.ReplicaID(m.GetTo())
+	if sender.Node() != from || to.Node() != h.config.Self {
+		return
+	}
+	s := h.roster.byID[id]
+	tombstone, buried := h.roster.tombstones[id]
+	switch {
+	case s != nil && s.ID() == to:
+		if h.fitness.space == Exhausted && len(m.Entries) > 0 && id != cell.GroupRange {
+			return // Falling behind is better than a failed write.
+		}
+		s.Step(m)
+		s.wake = 0
+	case buried && tombstone.Dropped(sender):
+		h.notify(from, id, peer.Notice{Dropped: &tombstone})
+	case m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat:
+		h.notify(from, id, peer.Notice{Missing: to})
+	}
+}
+
+func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *peer.Notice) {
+	switch s := h.roster.byID[id]; {
+	case s != nil && n.Digest != nil:
+		h.auditor.Hear(from, id, *n.Digest)
+	case s != nil:
+		s.Notice(from, n)
+		s.wake = 0
+	case n.Question != nil:
+		testimony := rejoin.Testimony{Nonce: n.Question.Nonce}
+		if tombstone, ok := h.roster.tombstones[id]; ok {
+			testimony.Range = &tombstone
+		}
+		h.notify(from, id, peer.Notice{Testimony: &testimony})
+	}
+}
+
+func (h *Host) notify(to cell.NodeID, id cell.RangeID, n peer.Notice) {
+	h.send(to, peer.Message{Range: id, Notice: &n})
+}
+
+// send drops what is meant for a silent node. It would be stale by the time
+// that it was read, and whoever sent it is woken when the node is heard again.
+func (h *Host) send(to cell.NodeID, m peer.Message) {
+	if h.peers.Reach(to) {
+		h.outbox.add(to, m)
+	}
+}

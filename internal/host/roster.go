@@ -1,0 +1,103 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/replica"
+)
+
+// A roster knows which ranges this node holds, is about to hold, and once held.
+// No two of the first two kinds overlap.
+type roster struct {
+	seats      []*seat // In order of table and position.
+	byID       map[cell.RangeID]*seat
+	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
+	tombstones map[cell.RangeID]cell.Range
+}
+
+// A seat is a running replica, and when it next needs a turn.
+type seat struct {
+	*replica.Replica
+	start keyspace.Bounds // Its table and first position never change.
+	wake  time.Duration
+}
+
+func newRoster(tombstones []cell.Range) roster {
+	r := roster{byID: map[cell.RangeID]*seat{}, reserved: map[cell.RangeID]keyspace.Bounds{}, tombstones: map[cell.RangeID]cell.Range{}}
+	for _, tombstone := range tombstones {
+		r.tombstones[tombstone.ID] = tombstone
+	}
+	return r
+}
+
+func (r *roster) search(table keyspace.TableID, p keyspace.Position) (int, bool) {
+	return slices.BinarySearchFunc(r.seats, p, func(s *seat, p keyspace.Position) int {
+		return cmp.Or(cmp.Compare(s.start.Table, table), cmp.Compare(s.start.First, p))
+	})
+}
+
+// at returns the replica that holds a position, or nil.
+func (r *roster) at(table keyspace.TableID, p keyspace.Position) *seat {
+	i, exact := r.search(table, p)
+	if !exact {
+		i--
+	}
+	if i < 0 || !r.seats[i].Range().Bounds.Contains(table, p) {
+		return nil
+	}
+	return r.seats[i]
+}
+
+func (r *roster) add(rep *replica.Replica) {
+	id, bounds := rep.Range().ID, rep.Range().Bounds
+	i, _ := r.search(bounds.Table, bounds.First)
+	r.byID[id] = &seat{Replica: rep, start: bounds}
+	r.seats = slices.Insert(slices.Clip(r.seats), i, r.byID[id])
+	delete(r.reserved, id)
+	delete(r.tombstones, id)
+}
+
+func (r *roster) remove(id cell.RangeID) {
+	r.seats = slices.DeleteFunc(slices.Clone(r.seats), func(s *seat) bool { return s == r.byID[id] })
+	delete(r.byID, id)
+}
+
+// snapshot returns the seats as they are now. Adding and removing copy the
+// list, so a replica may split or go while a caller ranges over it.
+func (r *roster) snapshot() []*seat { return r.seats }
+
+func (r *roster) holds(rep *replica.Replica) bool {
+	s := r.byID[rep.Range().ID]
+	return s != nil && s.Replica == rep
+}
+
+// vacant reports whether a range could take bounds without meeting another.
+func (r *roster) vacant(id cell.RangeID, bounds keyspace.Bounds) bool {
+	for _, other := range r.reserved {
+		if other.Overlaps(bounds) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(r.seats, func(s *seat) bool { return s.Range().ID != id && s.Range().Bounds.Overlaps(bounds) })
+}
+
+// work gives a turn to each replica that is due one.
+func (r *roster) work(now time.Duration) {
+	for _, s := range r.snapshot() {
+		if s.wake <= now {
+			s.wake = s.Work()
+		}
+	}
+}
+
+// nextWake returns the sooner of wake and the next replica's turn.
+func (r *roster) nextWake(wake time.Duration) time.Duration {
+	for _, s := range r.seats {
+		wake = min(wake, s.wake)
+	}
+	return wake
+}
