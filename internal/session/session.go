@@ -1,0 +1,218 @@
+// Package session serves one Go client's connection to a node.
+//
+// Commands are decoded and checked on the connection's own goroutine, so bad
+// input never reaches the node's, and all the answers of one turn of the node
+// leave in one frame.
+package session
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"sync"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+const (
+	fullFrame  = 256 << 10
+	maxHandOff = 512 // Requests given to the node at a time.
+	maxLocates = 16  // Being answered at a time.
+
+	// With this much unsent, the session stops reading until the client does.
+	slowReader = 4 << 20
+	// And with this much, results that carry keys are replaced by
+	// kv.Interrupted, so that what is already queued cannot fill memory.
+	deafReader = 64 << 20
+)
+
+// A Node runs a session's requests.
+type Node interface {
+	// Submit may block, until ctx ends.
+	Submit(ctx context.Context, requests []replica.Request)
+	Locate(ctx context.Context, q wire.Locate) (wire.Routes, error)
+
+	// AfterTurn is called on the node's goroutine, and calls f there once the
+	// present turn is over.
+	AfterTurn(f func())
+}
+
+type session struct {
+	node    Node
+	conn    net.Conn
+	open    []byte // The frame being filled; only the node's goroutine touches it.
+	locates chan struct{}
+
+	mu      sync.Mutex
+	changed sync.Cond
+	queue   net.Buffers
+	unsent  int
+	closed  bool
+}
+
+// Serve answers a client, whose hello has been checked, until the connection ends.
+func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, node Node) {
+	s := &session{node: node, conn: conn, locates: make(chan struct{}, maxLocates)}
+	s.changed.L = &s.mu
+	ctx, cancel := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	helpers.Go(s.write)
+
+	err := wire.Welcome(conn)
+	for err == nil {
+		err = s.read(ctx, reader, &helpers)
+	}
+	cancel()
+	s.close()
+	if errors.Is(err, wire.ErrMalformed) {
+		wire.Reject(conn, wire.RejectMalformed, err.Error())
+	}
+	conn.Close()
+	helpers.Wait()
+}
+
+func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.WaitGroup) error {
+	if !s.waitForRoom() {
+		return net.ErrClosed
+	}
+	kind, body, err := wire.ReadFrame(reader)
+	var q wire.Locate
+	switch {
+	case err != nil:
+		return err
+	case kind == wire.KindCommands:
+		return s.submit(ctx, body)
+	case kind != wire.KindLocate || json.Unmarshal(body, &q) != nil:
+		return wire.ErrMalformed
+	}
+	s.locates <- struct{}{}
+	helpers.Go(func() {
+		if routes, err := s.node.Locate(ctx, q); err == nil {
+			s.send(wire.JSONFrame(wire.KindRoutes, routes))
+		}
+		<-s.locates
+	})
+	return nil
+}
+
+// maxOpsInFrame bounds what decoding one frame can allocate.
+const maxOpsInFrame = 1 << 17
+
+// submit hands on a frame's commands. If any is malformed, none runs.
+func (s *session) submit(ctx context.Context, body []byte) error {
+	var requests []replica.Request
+	r := codec.NewReader(body)
+	for ops := 0; r.More(); {
+		call, cmd := wire.ReadCall(r)
+		if ops += max(1, len(cmd.Ops)); r.Err() != nil || ops > maxOpsInFrame {
+			return wire.ErrMalformed
+		}
+		if err := check(&cmd); err != nil {
+			result := kv.Failure(kv.BadRequest, "%v", err)
+			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
+			continue
+		}
+		requests = append(requests, replica.Request{Command: cmd, Position: cmd.Position(), Caller: s, Call: uint64(call)})
+	}
+	for len(requests) > 0 {
+		n := min(len(requests), maxHandOff)
+		s.node.Submit(ctx, requests[:n])
+		requests = requests[n:]
+	}
+	return nil
+}
+
+func check(cmd *kv.Command) error {
+	if cmd.Table == cell.GroupTable {
+		return errors.New("the cell group's table is not open to clients")
+	}
+	return cmd.Validate()
+}
+
+// Answer implements replica.Caller.
+func (s *session) Answer(call uint64, result *kv.Result) {
+	if s.open == nil {
+		s.open = wire.StartFrame(make([]byte, 0, 512), wire.KindResults)
+		s.node.AfterTurn(s.flush)
+	}
+	before := len(s.open)
+	if s.open = wire.AppendAnswer(s.open, wire.CallID(call), result); len(s.open) < fullFrame {
+		return
+	}
+	if s.backlog() >= deafReader {
+		s.open = wire.AppendAnswer(s.open[:before], wire.CallID(call), &kv.Result{Code: kv.Interrupted})
+	}
+	s.flush()
+}
+
+func (s *session) flush() {
+	if s.open != nil {
+		s.send(wire.SealFrame(s.open))
+		s.open = nil
+	}
+}
+
+func (s *session) send(frame []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		s.queue, s.unsent = append(s.queue, frame), s.unsent+len(frame)
+		s.changed.Broadcast()
+	}
+}
+
+func (s *session) backlog() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unsent
+}
+
+func (s *session) waitForRoom() (open bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.unsent >= slowReader && !s.closed {
+		s.changed.Wait()
+	}
+	return !s.closed
+}
+
+func (s *session) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed, s.queue = true, nil
+	s.changed.Broadcast()
+}
+
+func (s *session) write() {
+	defer s.close()
+	for sent := int64(0); ; {
+		frames := s.next(int(sent))
+		if frames == nil {
+			return
+		}
+		var err error
+		if sent, err = frames.WriteTo(s.conn); err != nil {
+			return
+		}
+	}
+}
+
+// next accounts for the bytes just sent, and waits for more. It returns nil
+// once the session is closed.
+func (s *session) next(sent int) (frames net.Buffers) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent -= sent
+	s.changed.Broadcast()
+	for s.queue == nil && !s.closed {
+		s.changed.Wait()
+	}
+	frames, s.queue = s.queue, nil
+	return frames
+}
