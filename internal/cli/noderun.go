@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/cellstone/cellstone/internal/node"
+)
+
+func (a *app) runCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "run", Short: "Run one node, until SIGTERM or Ctrl-C", Args: cobra.NoArgs,
+		Long: `Run one node. On SIGTERM or Ctrl-C it hands its leaderships over and exits.
+
+Each flag can also be given as a variable (--data-dir is CELLSTONE_DATA_DIR), or
+as a line of the --config file (data-dir: /var/lib/cellstone). So can the token.
+Flags beat variables, which beat the file.`,
+		Example: "  cellstone node run --name a1 --cell east-1 --region east --domain rack-1 \\\n" +
+			"    --data-dir /var/lib/cellstone --listen 10.0.0.1:7400 --join 10.0.0.2:7400,10.0.0.3:7400",
+	}
+	var cfg node.Config
+	settings := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	cfg.AddFlags(settings)
+	cmd.Flags().AddFlagSet(settings)
+	file := cmd.Flags().String("config", "", "a YAML or JSON `file` of settings [CELLSTONE_CONFIG]")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		settings.AddFlag(cmd.Flag("token"))
+		err := a.fillSettings(settings, cmp.Or(*file, os.Getenv("CELLSTONE_CONFIG")))
+		if err == nil {
+			cfg.Token = a.token
+			err = node.Run(cmd.Context(), cfg)
+		}
+		if errors.Is(err, node.ErrDisk) {
+			err = startAfresh(cmd.Context(), err)
+		}
+		if errors.Is(err, node.ErrBadConfig) {
+			err = fail(exitInvalid, "bad_config", "%v", err)
+		}
+		if err != nil {
+			return cannot("run the node", err)
+		}
+		return a.say(fields{"node": cfg.Name, "stopped": true}, "%s has stopped.", cfg.Name)
+	}
+	return cmd
+}
+
+// startAfresh replaces this process by a new one with the same pid, so that a
+// node gets over a disk that was full or briefly failing without a supervisor.
+func startAfresh(ctx context.Context, cause error) error {
+	slog.Error("starting afresh in a second", "error", cause)
+	select {
+	case <-ctx.Done():
+		return cause
+	case <-time.After(time.Second):
+		return errors.Join(cause, syscall.Exec("/proc/self/exe", os.Args, os.Environ()))
+	}
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/cellstone/cellstone/internal/bytesize"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/placement"
+)
+
+// ErrBadConfig is wrapped by every error that a person must put right, by
+// changing a setting or the data folder.
+var ErrBadConfig = errors.New("bad configuration")
+
+// Config says who a node is and where it lives. Any other zero field stands
+// for its default.
+type Config struct {
+	Name, Cell, Region, Domain, Pool string
+
+	DataDir    string
+	Listen     string
+	Advertise  string
+	Join       []string
+	Token      string
+	FaultsFile string
+	Logger     *slog.Logger
+
+	Silence     time.Duration
+	StopTimeout time.Duration
+	RetryWindow time.Duration
+	AuditEvery  time.Duration
+
+	LogSize      bytesize.Size
+	CacheSize    bytesize.Size
+	MemTableSize bytesize.Size
+	SnapshotRate bytesize.Size
+	MinFreeSpace bytesize.Size
+
+	Policy placement.Policy
+}
+
+func (c Config) withDefaults() Config {
+	c.Cell = cmp.Or(c.Cell, "east-1")
+	c.Region = cmp.Or(c.Region, "east")
+	c.Pool = cmp.Or(c.Pool, cell.PoolCheckout)
+	c.Listen = cmp.Or(c.Listen, "127.0.0.1:7400")
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Silence = cmp.Or(c.Silence, 150*time.Millisecond)
+	c.StopTimeout = cmp.Or(c.StopTimeout, 2*time.Second)
+	c.RetryWindow = cmp.Or(c.RetryWindow, 10*time.Minute)
+	c.AuditEvery = cmp.Or(c.AuditEvery, 6*time.Hour)
+	c.LogSize = cmp.Or(c.LogSize, 512<<20)
+	c.CacheSize = cmp.Or(c.CacheSize, 512<<20)
+	c.MemTableSize = cmp.Or(c.MemTableSize, 32<<20)
+	c.SnapshotRate = cmp.Or(c.SnapshotRate, 32<<20)
+	c.MinFreeSpace = cmp.Or(c.MinFreeSpace, 512<<20)
+	return c
+}
+
+// AddFlags binds every setting but the token and the logger to a flag.
+func (c *Config) AddFlags(flags *pflag.FlagSet) {
+	*c = c.withDefaults()
+	flags.StringVar(&c.Name, "name", c.Name, "the node's name, unique in the fleet (required)")
+	flags.StringVar(&c.Cell, "cell", c.Cell, "the cell that it belongs to")
+	flags.StringVar(&c.Region, "region", c.Region, "the cell's region")
+	flags.StringVar(&c.Domain, "domain", c.Domain, "its rack or power domain (required)")
+	flags.StringVar(&c.Pool, "pool", c.Pool, "who it works for: checkout or batch; only checkout nodes hold replicas")
+	flags.StringVar(&c.DataDir, "data-dir", c.DataDir, "its data folder (required)")
+	flags.StringVar(&c.Listen, "listen", c.Listen, "the host:port on which it serves everything")
+	flags.StringVar(&c.Advertise, "advertise", c.Advertise, "the host:port at which others reach it (default: --listen)")
+	flags.StringSliceVar(&c.Join, "join", c.Join, "the host:port of other nodes of the cell")
+	flags.StringVar(&c.FaultsFile, "faults-file", c.FaultsFile, "obey the injected faults in this file (for local fleets)")
+
+	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders")
+	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over")
+	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
+	flags.DurationVar(&c.AuditEvery, "audit-every", c.AuditEvery, "how often a range's replicas compare their contents")
+	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")
+	flags.Var(&c.CacheSize, "cache-size", "the most memory for cached and recently written data")
+	flags.Var(&c.MemTableSize, "memtable-size", "how much is written to the store between flushes")
+	flags.Var(&c.SnapshotRate, "snapshot-rate", "the most that it sends in snapshots each second")
+	flags.Var(&c.MinFreeSpace, "min-free-space", "refuse writes when the disk has less free space than this")
+	c.Policy.AddFlags(flags)
+}
+
+func (c Config) validate() error {
+	host, _, err := net.SplitHostPort(cmp.Or(c.Advertise, c.Listen))
+	switch {
+	case c.Name == "" || c.Domain == "" || c.DataDir == "":
+		return errors.New("a node needs --name, --domain and --data-dir")
+	case c.Pool != cell.PoolCheckout && c.Pool != cell.PoolBatch:
+		return fmt.Errorf("--pool is %s or %s, not %q", cell.PoolCheckout, cell.PoolBatch, c.Pool)
+	case err != nil:
+		return err
+	case host == "" || net.ParseIP(host).IsUnspecified():
+		return errors.New("a node that listens on every address needs --advertise, to say which one others should use")
+	case c.Silence < 15*time.Millisecond:
+		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
+	case min(c.StopTimeout, c.RetryWindow, c.AuditEvery) < 0:
+		return errors.New("no duration may be negative")
+	case min(c.LogSize, c.MemTableSize) < 1<<20 || c.LogSize > 64<<30 || c.MemTableSize > 1<<30:
+		return errors.New("--log-size is from 1MiB to 64GiB, and --memtable-size from 1MiB to 1GiB")
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/gateway"
+	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/session"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// helloTimeout is how long a new connection has to say what it is.
+const helloTimeout = 10 * time.Second
+
+// doors are the ways into a node. They share one port.
+type doors struct {
+	cfg    Config
+	dial   wire.DialFunc
+	plane  *plane
+	member *membership.Member
+}
+
+// serve accepts connections until ctx ends, and returns once all are closed.
+func serve(ctx context.Context, listener net.Listener, d *doors) error {
+	forwarder, err := client.New(client.Config{Addrs: []string{d.cfg.Advertise}, Token: d.cfg.Token, Dial: d.dial})
+	if err != nil {
+		return err
+	}
+	defer forwarder.Close()
+	web := newHandoff(ctx, listener.Addr())
+	server := d.httpServer(ctx, forwarder)
+
+	var conns sync.WaitGroup
+	conns.Go(func() { server.Serve(web) })
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for ctx.Err() == nil {
+		if conn, err := listener.Accept(); err == nil {
+			conns.Go(func() { d.admit(ctx, conn, web) })
+		} else if ctx.Err() == nil {
+			d.cfg.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
+		}
+	}
+	server.Close()
+	conns.Wait()
+	return nil
+}
+
+// admit tells our protocol from HTTP by a connection's first byte.
+func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn.SetReadDeadline(time.Now().Add(helloTimeout))
+	reader := bufio.NewReaderSize(conn, 16<<10)
+	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
+		conn.SetReadDeadline(time.Time{})
+		web.give(conn, reader)
+		return
+	}
+	defer conn.Close()
+	hello, err := wire.ReadHello(reader)
+	if errors.Is(err, wire.ErrMalformed) {
+		wire.Reject(conn, wire.RejectMalformed, err.Error())
+	}
+	if err != nil {
+		return
+	}
+	conn.SetReadDeadline(time.Time{})
+	switch code, why := d.check(hello); {
+	case code != "":
+		wire.Reject(conn, code, why)
+	case hello.Purpose == wire.ForPeer:
+		d.plane.mesh.Serve(conn, reader, hello)
+	default:
+		session.Serve(ctx, conn, reader, clientDoor{d.plane, d.member})
+	}
+}
+
+// check returns why a hello must be rejected, if it must.
+func (d *doors) check(hello wire.Hello) (code, why string) {
+	isPeer := hello.Purpose == wire.ForPeer
+	switch {
+	case hello.Version != wire.Version:
+		return wire.RejectVersion, fmt.Sprintf("this node speaks version %d of the protocol, not %d", wire.Version, hello.Version)
+	case !d.authentic(hello.Token):
+		return wire.RejectToken, "the token is missing or wrong"
+	case !isPeer && hello.Purpose != wire.ForClient:
+		return wire.RejectMalformed, fmt.Sprintf("unknown purpose %q", hello.Purpose)
+	case !d.plane.ready.Load() || d.member.Map() == nil:
+		if isPeer {
+			d.member.Suggest(hello.Addr)
+		}
+		return wire.RejectNotReady, "this node has not joined its cell yet"
+	case (isPeer || hello.CellID != "") && hello.CellID != d.plane.cellID:
+		return wire.RejectWrongNode, "this node is in another cell"
+	case isPeer && (hello.To != uint32(d.plane.self) || hello.From == hello.To):
+		return wire.RejectWrongNode, "this is " + d.cfg.Name
+	}
+	return "", ""
+}
+
+func (d *doors) authentic(token string) bool {
+	return d.cfg.Token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(d.cfg.Token)) == 1
+}
+
+func (d *doors) httpServer(ctx context.Context, forwarder *client.Client) *http.Server {
+	mux := http.NewServeMux()
+	mux.Handle(admin.PathPrefix, d.member.Handler())
+	mux.Handle(gateway.New(forwarder))
+	for path, handler := range gateway.Reflection() {
+		mux.Handle(path, handler)
+	}
+	handleProfiles(mux)
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler: d.guard(mux), Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+}
+
+// guard checks the token, and refuses in the terms of the protocol that asked.
+func (d *doors) guard(next http.Handler) http.Handler {
+	const why = "the token is missing or wrong; send it as \"Authorization: Bearer TOKEN\""
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); {
+		case d.authentic(token):
+			next.ServeHTTP(w, r)
+		case strings.HasPrefix(r.URL.Path, admin.PathPrefix):
+			w.WriteHeader(http.StatusUnauthorized)
+			json.NewEncoder(w).Encode(admin.Error{Kind: admin.Invalid, Code: wire.RejectToken, Message: why})
+		default:
+			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New(why)))
+		}
+	})
+}

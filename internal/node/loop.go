@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/host"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/transport"
+)
+
+// A loop is the goroutine that owns the host, and the host's Shell.
+//
+// Clients have a queue of their own, so that however many there are, a peer's
+// message or a finished sync waits for one turn at most. When a queue is full,
+// whoever feeds it waits.
+type loop struct {
+	ctx     context.Context
+	fail    func(error)
+	mesh    *transport.Mesh
+	changed func()
+	started time.Time
+
+	events   chan func()
+	requests chan []replica.Request
+	running  sync.WaitGroup // The loop and its background work.
+
+	host      *host.Host
+	afterTurn []func()
+}
+
+func newLoop(ctx context.Context, fail func(error)) *loop {
+	return &loop{
+		ctx: ctx, fail: fail, started: time.Now(),
+		events: make(chan func(), 256), requests: make(chan []replica.Request, 256),
+	}
+}
+
+func (l *loop) now() eval.Time {
+	now := time.Now()
+	return eval.Time{Wall: kv.TimestampOf(now), Mono: now.Sub(l.started)}
+}
+
+func (l *loop) run() {
+	timer := time.NewTimer(0)
+	for l.ctx.Err() == nil {
+		var event func()
+		var requests []replica.Request
+		select {
+		case <-l.ctx.Done():
+		case <-timer.C:
+		case event = <-l.events:
+		case requests = <-l.requests:
+		}
+		timer.Reset(l.turn(event, requests) - l.now().Mono)
+	}
+}
+
+// turn takes what woke the loop, and all else that had arrived by then.
+func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duration) {
+	l.host.Begin(l.now())
+	if event != nil {
+		event()
+	}
+	for range len(l.events) {
+		(<-l.events)()
+	}
+	l.submit(requests)
+	for range len(l.requests) {
+		l.submit(<-l.requests)
+	}
+	wake = l.host.End()
+	for _, f := range l.afterTurn {
+		f()
+	}
+	clear(l.afterTurn)
+	l.afterTurn = l.afterTurn[:0]
+	return wake
+}
+
+func (l *loop) submit(requests []replica.Request) {
+	for i := range requests {
+		l.host.Submit(&requests[i])
+	}
+}
+
+// post has f run in a turn, unless the node stops first.
+func (l *loop) post(f func()) { put(l.ctx, l, l.events, f) }
+
+func put[T any](ctx context.Context, l *loop, queue chan<- T, v T) {
+	select {
+	case queue <- v:
+	default:
+		select {
+		case queue <- v:
+		case <-ctx.Done():
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+// await waits for the answer to something that was put in a queue.
+func await[T any](ctx context.Context, l *loop, answer <-chan T) (v T, err error) {
+	select {
+	case v = <-answer:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-l.ctx.Done():
+		err = l.ctx.Err()
+	}
+	return v, err
+}
+
+// ask runs f in a turn and returns its answer.
+func ask[T any](ctx context.Context, l *loop, f func(*host.Host) T) (T, error) {
+	answer := make(chan T, 1)
+	put(ctx, l, l.events, func() { answer <- f(l.host) })
+	return await(ctx, l, answer)
+}
+
+// Send implements host.Shell.
+func (l *loop) Send(to cell.NodeID, frame []byte) { l.mesh.Send(to, frame) }
+
+// Changed implements host.Shell.
+func (l *loop) Changed() { l.changed() }
+
+// Background implements host.Shell.
+func (l *loop) Background(work func() error, then func()) {
+	l.running.Go(func() {
+		if err := work(); err != nil {
+			l.fail(err)
+			return
+		}
+		l.post(then)
+	})
+}
+
+// Halt implements host.Shell.
+func (l *loop) Halt(err error) {
+	l.fail(err)
+	runtime.Goexit()
+}

@@ -1,0 +1,114 @@
+// Package node is one cellstone process. It only wires the other packages to
+// sockets, files and clocks, and decides nothing.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/fault"
+	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/transport"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// ErrDisk is wrapped by the error of a node whose disk has failed it. What is
+// in memory can then no longer be trusted to match the disk, and some of it
+// cannot be closed, so the way on is a new process. That one may well succeed:
+// a corrupt store has been set aside, and space may have been freed.
+var ErrDisk = errors.New("the disk failed")
+
+// Run runs a node until ctx ends, when it hands over its leaderships and
+// returns nil.
+func Run(ctx context.Context, cfg Config) error {
+	cfg = cfg.withDefaults()
+	if err := cfg.validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadConfig, err)
+	}
+	// The node outlives ctx by the length of its hand-over.
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer end(nil)
+
+	fs, dial, err := surroundings(life, cfg)
+	if err != nil {
+		return err
+	}
+	lock, err := lockFolder(cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	cfg.Advertise = cmp.Or(cfg.Advertise, listener.Addr().String())
+
+	plane := newPlane(life, end, cfg, fs, dial)
+	member, err := membership.Open(membership.Config{
+		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
+		Addr: cfg.Advertise, Join: cfg.Join, Token: cfg.Token,
+		Dir: cfg.DataDir, FS: fs, Dial: dial, Logger: cfg.Logger, Policy: cfg.Policy,
+	}, plane)
+	if err != nil {
+		return classify(err)
+	}
+
+	var parts sync.WaitGroup
+	parts.Go(func() { end(serve(life, listener, &doors{cfg: cfg, dial: dial, plane: plane, member: member})) })
+	parts.Go(func() { end(member.Run(life)) })
+	cfg.Logger.Info("listening", "node", cfg.Name, "addr", cfg.Advertise)
+
+	select {
+	case <-life.Done():
+	case <-ctx.Done():
+		leave(life, cfg, plane, member)
+		end(nil)
+	}
+	if err := classify(context.Cause(life)); errors.Is(err, ErrDisk) {
+		return errors.Join(err, setAsideIfCorrupt(fs, cfg, err))
+	}
+	parts.Wait()
+	return errors.Join(classify(context.Cause(life)), plane.close())
+}
+
+// surroundings returns the disk and the network, with any injected faults.
+func surroundings(ctx context.Context, cfg Config) (vfs.FS, wire.DialFunc, error) {
+	if cfg.FaultsFile == "" {
+		return vfs.Default, transport.Dial, nil
+	}
+	injector, err := fault.Watch(ctx, cfg.FaultsFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	return injector.FS(cfg.Name, vfs.Default), injector.Dialer(cfg.Name, transport.Dial), nil
+}
+
+func leave(life context.Context, cfg Config, plane *plane, member *membership.Member) {
+	cfg.Logger.Info("stopping")
+	ctx, cancel := context.WithTimeout(life, cfg.StopTimeout)
+	defer cancel()
+	var told sync.WaitGroup
+	told.Go(func() { member.Leaving(ctx) })
+	plane.handOver(ctx)
+	told.Wait()
+}
+
+func classify(err error) error {
+	switch {
+	case errors.Is(err, context.Canceled):
+		return nil
+	case errors.Is(err, membership.ErrMisconfigured):
+		return fmt.Errorf("%w: %w", ErrBadConfig, err)
+	case isDiskFailure(err):
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	return err
+}

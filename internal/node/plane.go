@@ -1,0 +1,190 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/host"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/peer"
+	"github.com/cellstone/cellstone/internal/raftlog"
+	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/store"
+	"github.com/cellstone/cellstone/internal/transport"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// A plane is the node's replicas, as other goroutines reach them.
+type plane struct {
+	*loop
+	cfg  Config
+	fs   vfs.FS
+	dial wire.DialFunc
+
+	// Start sets these, and then ready.
+	self   cell.NodeID
+	cellID string
+	log    *raftlog.Log
+	store  *store.Store
+	ready  atomic.Bool
+
+	group   atomic.Pointer[host.Lead]
+	changes chan struct{}
+
+	surveying sync.Mutex // Held to read the store from outside the loop.
+	closed    bool
+}
+
+var _ membership.Plane = (*plane)(nil)
+
+func newPlane(ctx context.Context, fail func(error), cfg Config, fs vfs.FS, dial wire.DialFunc) *plane {
+	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, changes: make(chan struct{}, 1)}
+	p.loop.changed = p.noteChange
+	p.group.Store(new(host.Lead))
+	return p
+}
+
+func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
+	p.self, p.cellID = self, m.CellID
+	if p.log, p.store, err = openDisk(p.fs, p.cfg, p.fail); err != nil {
+		return err
+	}
+	p.mesh = transport.New(p.ctx, transport.Config{
+		Hello: wire.Hello{Token: p.cfg.Token, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise},
+		Dial:  p.dial, Logger: p.cfg.Logger,
+		Deliver: func(from cell.NodeID, messages []peer.Message) { p.post(func() { p.host.Receive(from, messages) }) },
+		Lost:    func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },
+	})
+	p.Learn(m)
+	if founder {
+		p.post(func() { p.host.Create(m.Group().Range) })
+	}
+	p.running.Go(p.runHost)
+	p.running.Go(p.watchSpace)
+	p.ready.Store(true)
+	return nil
+}
+
+func (p *plane) runHost() {
+	var err error
+	p.host, err = host.New(host.Config{
+		Self: p.self, Log: p.log, Store: p.store, Shell: p.loop, Logger: p.cfg.Logger,
+		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Silence: p.cfg.Silence, RetryWindow: p.cfg.RetryWindow, AuditEvery: p.cfg.AuditEvery,
+		SnapshotRate: int64(p.cfg.SnapshotRate),
+	}, p.now())
+	if err != nil {
+		p.Halt(err)
+	}
+	p.run()
+}
+
+func (p *plane) watchSpace() {
+	ticker := time.NewTicker(500 * time.Millisecond)
+	defer ticker.Stop()
+	for was := host.Roomy; p.ctx.Err() == nil; {
+		usage, err := p.fs.GetDiskUsage(p.cfg.DataDir)
+		if now := space(usage.AvailBytes, uint64(p.cfg.MinFreeSpace), was); err == nil && now != was {
+			p.cfg.Logger.Warn("free space has crossed a limit", "free", usage.AvailBytes, "low", now != host.Roomy)
+			p.post(func() { p.host.SetSpace(now) })
+			was = now
+		}
+		select {
+		case <-p.ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// noteChange runs on the loop.
+func (p *plane) noteChange() {
+	group := append(p.host.Leads(keyspace.Whole(cell.GroupTable)), host.Lead{})[0]
+	p.group.Store(&group)
+	select {
+	case p.changes <- struct{}{}:
+	default:
+	}
+}
+
+func (p *plane) Changed() <-chan struct{} { return p.changes }
+
+func (p *plane) Group() (cell.NodeID, uint64) {
+	group := p.group.Load()
+	return group.Leader, group.Term
+}
+
+func (p *plane) Learn(m *cell.Map) {
+	p.mesh.SetAddresses(m.Nodes)
+	p.post(func() { p.host.Learn(m) })
+}
+
+func (p *plane) Order(order cell.Order) {
+	select {
+	case p.events <- func() { p.host.Order(order) }:
+	default: // The steward will repeat it.
+	}
+}
+
+func (p *plane) Trust() { p.post(func() { p.host.Trust() }) }
+
+func (p *plane) Survey(ctx context.Context) (cell.Survey, error) {
+	survey, err := ask(ctx, p.loop, (*host.Host).Survey)
+	p.surveying.Lock()
+	defer p.surveying.Unlock()
+	for i := 0; i < len(survey.Replicas) && err == nil && !p.closed; i++ {
+		survey.Replicas[i].Bytes, err = p.store.Size(survey.Replicas[i].Range.Bounds)
+	}
+	return survey, err
+}
+
+func (p *plane) Exec(ctx context.Context, cmd kv.Command) kv.Result {
+	if err := cmd.Validate(); err != nil {
+		return kv.Failure(kv.BadRequest, "%v", err)
+	}
+	answer := make(oneAnswer, 1)
+	put(ctx, p.loop, p.requests, []replica.Request{{Command: cmd, Position: cmd.Position(), Caller: answer}})
+	result, err := await(ctx, p.loop, answer)
+	if err != nil {
+		return kv.Failure(kv.Interrupted, "%v", err)
+	}
+	return result
+}
+
+type oneAnswer chan kv.Result
+
+func (c oneAnswer) Answer(_ uint64, result *kv.Result) { c <- *result }
+
+// handOver returns once the node leads nothing and owes no answer, or ctx ends.
+func (p *plane) handOver(ctx context.Context) {
+	const poll = 10 * time.Millisecond
+	for busy := p.ready.Load(); busy; time.Sleep(poll) { // The last sleep lets the answers out.
+		busy, _ = ask(ctx, p.loop, func(h *host.Host) bool {
+			h.Leave()
+			return h.Busy()
+		})
+	}
+}
+
+// close waits for the plane, whose context has ended, and closes its files.
+func (p *plane) close() error {
+	if !p.ready.Load() {
+		return nil
+	}
+	p.running.Wait()
+	p.mesh.Wait()
+	p.surveying.Lock()
+	defer p.surveying.Unlock()
+	if p.closed = true; p.host != nil {
+		p.host.Close()
+	}
+	return errors.Join(p.log.Close(), p.store.Close())
+}
