@@ -35,6 +35,7 @@ var layers = []layer{
 	{name: "tools", packages: "devfleet checkout drill history", imports: "faults client operations cell protocol values"},
 	{name: "simulation", packages: "sim", imports: "tools core operations cell protocol values"},
 	{name: "examples", packages: "/examples", imports: "client"},
+	{name: "test cells", packages: "testcell", imports: "wiring operations"},
 	{name: "wiring", packages: "node", imports: "faults doors core client operations cell protocol values"},
 	{name: "faults", packages: "fault", imports: "protocol"},
 	{name: "doors", packages: "gateway membership session transport", imports: "core client operations cell protocol values"},
