@@ -85,8 +85,10 @@ func newer(have, heard wire.Route) (route wire.Route, news bool) {
 		return heard, len(have.Replicas) == 0 || heard.Generation > have.Generation
 	}
 	route = have
-	// Within a generation only addresses change, when a node restarts elsewhere.
-	if heard.Generation > have.Generation || heard.Generation == have.Generation && !slices.Equal(have.Replicas, heard.Replicas) {
+	// Within a generation, a node can restart at another address, and a node
+	// whose map is behind leaves out the replicas that it cannot name.
+	readdressed := len(heard.Replicas) >= len(have.Replicas) && !slices.Equal(heard.Replicas, have.Replicas)
+	if heard.Generation > have.Generation || heard.Generation == have.Generation && readdressed {
 		route.Bounds, route.Generation, route.Replicas, news = heard.Bounds, heard.Generation, heard.Replicas, true
 	}
 	if heard.Leader != "" && (heard.Term > have.Term || have.Leader == "") {

@@ -33,6 +33,7 @@ func TestRouteMapStory(t *testing.T) {
 		{"an election under way", testRoute(2, 1, 0, end, "abc", "", 2), false, "0:r2@a"},
 		{"its winner", testRoute(2, 1, 0, end, "abc", "b", 2), true, "0:r2@b"},
 		{"the deposed leader's view", testRoute(2, 1, 0, end, "abc", "a", 1), false, "0:r2@b"},
+		{"a node that cannot name the leader", testRoute(2, 1, 0, end, "ac", "", 2), false, "0:r2@b"},
 		{"the middle of two splits", testRoute(3, 3, 10, 19, "abc", "c", 1), true, "0:r2@b 10:r3@c 20:r2@b"},
 		{"a new leader, from a lagging follower", testRoute(2, 1, 0, end, "abc", "a", 3), true, "0:r2@a 10:r3@c 20:r2@a"},
 		{"the left side, with an old leader", testRoute(2, 2, 0, 9, "abc", "b", 2), true, "0:r2@a 10:r3@c 20:r2@a"},
