@@ -34,6 +34,7 @@ var layers = []layer{
 	{name: "commands", packages: "/cmd cli", imports: "tools wiring faults doors core client operations cell protocol values"},
 	{name: "tools", packages: "devfleet checkout drill history", imports: "faults client operations cell protocol values"},
 	{name: "simulation", packages: "sim", imports: "tools core operations cell protocol values"},
+	{name: "planted bugs", packages: "planted"},
 	{name: "examples", packages: "/examples", imports: "client"},
 	{name: "test cells", packages: "testcell", imports: "wiring operations"},
 	{name: "wiring", packages: "node", imports: "faults doors core client operations cell protocol values"},
