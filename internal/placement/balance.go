@@ -32,7 +32,7 @@ func (b *board) evenReplicas(table []Range, movable func(*Range) bool, receives 
 		most = max(most, b.replicas[holding{b.Nodes[i].ID, id}])
 	}
 	for _, n := range b.emptiest(id) {
-		if b.replicas[holding{n.ID, id}]+2 <= most && n.canReceive() && receives(n) {
+		if b.replicas[holding{n.ID, id}]+2 <= most && n.available() && receives(n) {
 			if rng, to := b.donate(table, n, movable); rng != nil {
 				return rng, to
 			}

@@ -49,7 +49,7 @@ func (b *board) indexNodes() {
 	for i := range b.Nodes {
 		n := &b.Nodes[i]
 		b.byID[n.ID] = n
-		if !n.canReceive() {
+		if !n.available() {
 			continue
 		}
 		if _, ok := domains[n.Domain]; !ok {
@@ -110,7 +110,7 @@ func (b *board) canChange(r *Range) bool { return b.live(r.Leader) && r.HasQuoru
 // calm reports whether a range is well enough for work that can wait.
 func (b *board) calm(r *Range) bool {
 	for _, replica := range r.Replicas {
-		if n := b.node(replica.ID.Node()); n.Health != Steady || !n.canLead() {
+		if n := b.node(replica.ID.Node()); n.Health != Steady || !n.available() {
 			return false
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // voters of which two are dead are no worse than three.
 func (b *board) groupSize(present int) int {
 	switch {
-	case present < 5 && b.Fits(present+2, (*Node).canReceive):
+	case present < 5 && b.Fits(present+2, (*Node).available):
 		return present + 2
 	case present == 5 && !b.Fits(5, (*Node).Stores):
 		return 3
@@ -42,7 +42,7 @@ func (r *round) resizeGroup() {
 
 func (b *board) oneFromEachDomain(voters []cell.NodeID, most int) (kept []cell.NodeID) {
 	for _, id := range voters {
-		if n := b.node(id); n.canLead() && b.inDomain(kept, n.Domain) == 0 && len(kept) < most {
+		if n := b.node(id); n.available() && b.inDomain(kept, n.Domain) == 0 && len(kept) < most {
 			kept = append(kept, id)
 		}
 	}

@@ -21,7 +21,7 @@ var ErrTooFewDomains = errors.New("too few domains")
 // The nodes are dealt into disjoint copysets, and each node leads an equal
 // share of its set's ranges. The result is even enough that no plan moves it.
 func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Range, error) {
-	if !v.Fits(table.Replicas, (*Node).canReceive) {
+	if !v.Fits(table.Replicas, (*Node).available) {
 		return nil, ErrTooFewDomains
 	}
 	b := newBoard(v)
@@ -37,7 +37,9 @@ func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Rang
 		b.introduce(voters)
 		ranges[i] = Range{Range: cell.NewRange(first+cell.RangeID(i), slice(table.ID, i, len(seeds)), voters), Leader: voters[0]}
 	}
-	return b.evenOut(ranges), nil
+	b.evenReplicasNow(ranges)
+	b.evenLeadersNow(ranges)
+	return leaderFirst(ranges), nil
 }
 
 // deal returns, for each range of a new table, its leader and then the rest of
@@ -72,14 +74,17 @@ func draw(piles [][]*Node, replicas int) (set []cell.NodeID) {
 	return set
 }
 
-// evenOut makes the moves and hand-overs that a planner would, while they are free.
-func (b *board) evenOut(ranges []Range) (result []cell.Range) {
+// evenReplicasNow makes the moves that a planner would, while they are free.
+func (b *board) evenReplicasNow(ranges []Range) {
 	anyRange := func(*Range) bool { return true }
 	for r, to := b.evenReplicas(ranges, anyRange, anyNode); r != nil; r, to = b.evenReplicas(ranges, anyRange, anyNode) {
 		b.countMove(r, to)
 		b.introduce(to)
 		r.Range, r.Leader = cell.NewRange(r.ID, r.Bounds, to), to[0]
 	}
+}
+
+func (b *board) evenLeadersNow(ranges []Range) {
 	for _, r := range ranges {
 		b.leaders[holding{r.Leader, r.table()}]++
 	}
@@ -92,7 +97,15 @@ func (b *board) evenOut(ranges []Range) (result []cell.Range) {
 				r.Leader, again = to, true
 			}
 		}
+		for _, h := range b.chain(ranges) {
+			b.countHandover(h.rng, h.to)
+			h.rng.Leader, again = h.to, true
+		}
 	}
+}
+
+// leaderFirst returns each range with its leader as its first voter.
+func leaderFirst(ranges []Range) (result []cell.Range) {
 	for _, r := range ranges {
 		result = append(result, cell.NewRange(r.ID, r.Bounds, append([]cell.NodeID{r.Leader}, without(r.voters(), r.Leader)...)))
 	}

@@ -20,7 +20,7 @@ func (r *round) followHandover(rng *Range) {
 		return
 	}
 	age := r.now.Sub(h.ordered)
-	if h.to == rng.Leader || age > 3*r.policy.ReportInterval || !r.node(h.to).canLead() || !rng.Settled() {
+	if h.to == rng.Leader || age > 3*r.policy.ReportInterval || !r.node(h.to).available() || !rng.Settled() {
 		h.to = 0
 	}
 	r.handovers[rng.ID] = h
@@ -37,15 +37,71 @@ func (r *round) lead(rng *Range) {
 		return
 	}
 	var to cell.NodeID
-	if _, recent := r.handovers[rng.ID]; !r.node(rng.Leader).canLead() {
+	if _, recent := r.handovers[rng.ID]; !r.node(rng.Leader).available() {
 		to = r.successor(rng, anyNode)
 	} else if !recent && rng.ID != cell.GroupRange {
 		to = r.evenLeader(rng, func(n *Node) bool { return n.Health == Steady })
 	}
 	if to != 0 {
-		r.handovers[rng.ID] = handover{to: to, ordered: r.now}
-		r.countHandover(rng, to)
+		r.handOver(rng, to)
 	}
+}
+
+func (r *round) handOver(rng *Range, to cell.NodeID) {
+	r.handovers[rng.ID] = handover{to: to, ordered: r.now}
+	r.countHandover(rng, to)
+}
+
+// relay relieves a table's busiest leader when no single hand-over can, because
+// its peers lead only one range fewer. This is the last touch to a calm table.
+func (r *round) relay(table []Range) {
+	for i := range table {
+		if _, recent := r.handovers[table[i].ID]; recent || r.busy(&table[i]) || !r.calm(&table[i]) {
+			return
+		}
+	}
+	for _, h := range r.chain(table) {
+		r.handOver(h.rng, h.to)
+	}
+}
+
+type hop struct {
+	rng *Range
+	to  cell.NodeID
+}
+
+// chain returns the fewest hand-overs that together take one leadership from a
+// node that has the most, and give one to a node that has at least two fewer.
+func (b *board) chain(table []Range) (hops []hop) {
+	leads, most := map[cell.NodeID][]*Range{}, 0
+	for i := range table {
+		leader := table[i].Leader
+		leads[leader] = append(leads[leader], &table[i])
+		most = max(most, len(leads[leader]))
+	}
+	var queue []cell.NodeID
+	reachedBy := map[cell.NodeID]*Range{}
+	for _, n := range b.Nodes {
+		if len(leads[n.ID]) == most {
+			queue, reachedBy[n.ID] = append(queue, n.ID), nil
+		}
+	}
+	for ; len(queue) > 0 && len(leads[queue[0]])+2 > most; queue = queue[1:] {
+		for _, rng := range leads[queue[0]] {
+			for _, replica := range rng.Replicas {
+				if _, reached := reachedBy[replica.ID.Node()]; !reached {
+					queue, reachedBy[replica.ID.Node()] = append(queue, replica.ID.Node()), rng
+				}
+			}
+		}
+	}
+	if len(queue) == 0 {
+		return nil
+	}
+	for id := queue[0]; reachedBy[id] != nil; id = reachedBy[id].Leader {
+		hops = append(hops, hop{reachedBy[id], id})
+	}
+	return hops
 }
 
 // evenLeader returns a voter that leads at least two ranges fewer than the
@@ -60,8 +116,8 @@ func (b *board) successor(rng *Range, test func(*Node) bool) cell.NodeID {
 	var choice best[cell.NodeID]
 	for _, replica := range rng.Replicas {
 		n := b.node(replica.ID.Node())
-		if replica.Role == cell.Voter && n.canLead() && test(n) && !slices.Contains(rng.Lagging, n.ID) {
-			choice.offer(n.ID, cost{-int(n.Health), oneIf(n.DiskFull), b.leaders[holding{n.ID, rng.table()}]})
+		if replica.Role == cell.Voter && n.available() && test(n) && !slices.Contains(rng.Lagging, n.ID) {
+			choice.offer(n.ID, cost{-int(n.Health), b.leaders[holding{n.ID, rng.table()}]})
 		}
 	}
 	return choice.value

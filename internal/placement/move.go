@@ -13,8 +13,6 @@ type move struct {
 	repair   bool
 }
 
-func (m move) arriving() []cell.NodeID { return without(m.to, m.from...) }
-
 // startMove orders a move, in place of any lesser work on the range.
 func (r *round) startMove(rng *Range, to []cell.NodeID) {
 	m := move{from: rng.voters(), to: to}
@@ -48,8 +46,10 @@ func (r *round) followMove(rng *Range) {
 	case ours && sameNodes(voters, m.from) && r.worthwhile(rng, m):
 		r.keepMove(rng, m)
 	case rng.Settled():
+	case ours && sameNodes(voters, m.to):
+		r.keepMove(rng, m) // Only the old replica's removal is left.
 	case ours || rng.Joint():
-		r.startMove(rng, voters) // Only tidying up is left.
+		r.startMove(rng, voters)
 	default:
 		r.startMove(rng, r.resume(rng))
 	}
@@ -58,13 +58,13 @@ func (r *round) followMove(rng *Range) {
 // worthwhile reports whether to go on with a move whose swap is yet to come.
 // Once copying has begun, a short silence is no reason to throw it away.
 func (r *round) worthwhile(rng *Range, m move) bool {
-	arriving, begun := m.arriving(), !rng.Settled()
+	arriving, begun := without(m.to, m.from...), !rng.Settled()
 	if sameNodes(m.from, m.to) {
 		return false
 	}
 	for _, id := range arriving {
 		n := r.node(id)
-		if n.Health == Dead || !n.Stores() || n.DiskFull || !begun && !n.canReceive() {
+		if n.Health == Dead || !n.Stores() || n.DiskFull || !begun && !n.available() {
 			return false
 		}
 	}
@@ -80,7 +80,7 @@ func (r *round) worthwhile(rng *Range, m move) bool {
 // the present voters, which calls the move off.
 func (r *round) resume(rng *Range) []cell.NodeID {
 	voters, learners := rng.voters(), rng.nodesWith(cell.Learner)
-	if slices.ContainsFunc(learners, func(id cell.NodeID) bool { return !r.node(id).canReceive() }) {
+	if slices.ContainsFunc(learners, func(id cell.NodeID) bool { return !r.node(id).available() }) {
 		return voters
 	}
 	if all := slices.Concat(voters, learners); rng.ID == cell.GroupRange && len(all) > len(voters)+1 {

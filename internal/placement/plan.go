@@ -88,6 +88,11 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 	}
 	for i := range v.Ranges {
 		r.lead(&v.Ranges[i])
+	}
+	for _, table := range r.tables {
+		r.relay(table)
+	}
+	for i := range v.Ranges {
 		if order, ok := r.order(&v.Ranges[i]); ok {
 			r.plan.Orders = append(r.plan.Orders, order)
 		}
@@ -125,7 +130,7 @@ func Even(v View, p Policy) bool {
 		}
 	}
 	for i := range v.Ranges {
-		v.Ranges[i].Lagging = nil
+		v.Ranges[i].Lagging, v.Ranges[i].Age = nil, p.WithDefaults().SteadyAfter
 	}
 	plan := NewPlanner(p).Plan(time.Time{}, v)
 	return len(plan.Orders) == 0 && len(plan.Waits) == 0 && !plan.NeedsIDs

@@ -46,8 +46,8 @@ type Node struct {
 // Stores reports whether the node is meant to hold replicas.
 func (n *Node) Stores() bool { return n.Pool == cell.PoolCheckout && !n.Draining }
 
-func (n *Node) canLead() bool    { return n.Stores() && n.Health.Live() && !n.Resting }
-func (n *Node) canReceive() bool { return n.canLead() && !n.DiskFull }
+// available reports whether the node can be given a replica or a leadership.
+func (n *Node) available() bool { return n.Stores() && n.Health.Live() && !n.Resting && !n.DiskFull }
 
 // A Range is a range and its condition.
 type Range struct {

@@ -130,13 +130,14 @@ func (h *health) accuse(now time.Time, accuser cell.NodeID, silent []cell.NodeID
 }
 
 // vouch credits the peers that a node can hear. Only a leader and its followers
-// are sure to be listening to each other.
+// are sure to be listening to each other. A node's own word that it is stuck
+// outweighs theirs.
 func (h *health) vouch(now time.Time, r *Report) {
 	for i := range r.Survey.Replicas {
 		s := &r.Survey.Replicas[i]
 		for _, replica := range s.Range.Replicas {
 			id := replica.ID.Node()
-			if p := h.pulses[id]; p != nil && (s.Leader == r.Node || s.Leader == id) && !slices.Contains(r.Survey.Silent, id) {
+			if p := h.pulses[id]; p != nil && p.stuck == "" && (s.Leader == r.Node || s.Leader == id) && !slices.Contains(r.Survey.Silent, id) {
 				p.heard = now
 			}
 		}

@@ -16,6 +16,7 @@ import (
 const (
 	codeNoQuorum    = "no_quorum"
 	codeNoLeader    = "no_leader"
+	codeUnreachable = "leader_unreachable"
 	codeNotStarted  = "not_started"
 	codeDistrusted  = "waiting_for_peers"
 	codeNoTable     = "no_table"
@@ -97,9 +98,12 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !s.ranges.byID[r.ID].started:
 		s.problems.add(codeNotStarted, r.ID, absent, "range %d is new, and starts once all its nodes are up", r.ID)
 	case !r.HasQuorum(s.live):
-		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %s", r.ID, strings.Join(absent, " or "))
+		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
+			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
 	case r.Leader == 0:
 		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
+	case !s.live(r.Leader):
+		s.problems.add(codeUnreachable, r.ID, []string{s.name(r.Leader)}, "range %d cannot be moved or repaired until its leader, %s, reaches the steward", r.ID, s.name(r.Leader))
 	}
 	for _, id := range nodesOf(r.Voters()) {
 		if peers := s.names(s.waiting[r.ID][id]); peers != nil {

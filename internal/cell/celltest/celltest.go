@@ -30,6 +30,7 @@ type Cell struct {
 type Node struct {
 	Up       bool
 	DiskFull bool
+	Stuck    bool // Its peers hear it, but it gives up what it leads.
 	Counters cell.Counters
 }
 

@@ -35,6 +35,11 @@ func (c *Cell) elect(r *Range) bool {
 	case r.Leader == 0 || !c.up(r.Leader):
 		r.lead(c.firstUp(r.Voters()))
 		c.Node(r.Leader).Counters.Elections++
+	case c.Node(r.Leader).Stuck:
+		fit := slices.DeleteFunc(r.Voters(), func(id cell.ReplicaID) bool { return !c.up(id.Node()) || c.Node(id.Node()).Stuck })
+		if len(fit) > 0 {
+			r.lead(fit[0].Node())
+		}
 	}
 	return r.Leader != 0
 }
@@ -112,9 +117,11 @@ func (c *Cell) leaveJoint(r *Range) {
 		r.lead(c.firstUp(r.With(cell.Voter, cell.Incoming)))
 		return
 	}
-	var replicas []cell.Replica
-	for _, id := range r.With(cell.Voter, cell.Incoming) {
-		replicas = append(replicas, cell.Replica{ID: id, Role: cell.Voter})
+	replicas := slices.Clone(r.Replicas)
+	for i, replica := range replicas {
+		if replicas[i].Role = cell.Voter; replica.Role == cell.Outgoing || replica.Role == cell.Learner {
+			replicas[i].Role = cell.Learner
+		}
 	}
 	r.change(replicas)
 }

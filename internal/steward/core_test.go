@@ -1,0 +1,117 @@
+package steward_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/placement"
+	"github.com/cellstone/cellstone/internal/steward"
+)
+
+func settledWorld(tb testing.TB, nodes, domains int, policy placement.Policy) *world {
+	w := newWorld(tb.Fatalf, policy)
+	for i := range nodes {
+		w.must(w.join(fmt.Sprint("rack", i%domains), cell.PoolCheckout))
+	}
+	w.mustSettle()
+	w.run(15 * time.Second)
+	return w
+}
+
+func TestDeposedStewardCannotWrite(t *testing.T) {
+	w := settledWorld(t, 6, 3, placement.Policy{})
+	old := w.core
+	w.model.Range(cell.GroupRange).Term++ // Its node leads again, so only the condition stands in its way.
+	w.must(w.join("rack0", cell.PoolCheckout))
+	d, err := old.Admit(cell.Node{Name: "late", Addr: "late", Domain: "rack1", Pool: cell.PoolCheckout})
+	w.must(err)
+	if err := steward.Save(context.Background(), w.exec, old.Map(), d); !errors.Is(err, steward.ErrDeposed) {
+		t.Fatalf("it gave out an ID a second time: %v", err)
+	}
+}
+
+func TestPausedStewardWaitsAgain(t *testing.T) {
+	w := settledWorld(t, 10, 5, placement.Policy{})
+	w.now = w.now.Add(10 * time.Minute) // Nobody was heard, because nobody was listening.
+	w.request(func(c *steward.Core) (*cell.Delta, error) { return c.Step(w.now), nil })
+	if slices.ContainsFunc(w.status().Nodes, func(n admin.NodeStatus) bool { return n.State != admin.Live }) {
+		t.Fatalf("it blamed others for its own pause: %+v", w.status())
+	}
+}
+
+func TestStatusNamesWhomAReplicaWaitsFor(t *testing.T) {
+	w := settledWorld(t, 3, 3, placement.Policy{})
+	survey := w.model.Survey(2)
+	survey.Replicas[1].WaitsFor = []cell.NodeID{3}
+	w.core.Report(w.now, steward.Report{Node: 2, Boot: 1, Survey: survey})
+	status := w.status()
+	if len(status.Problems) != 1 || !slices.Equal(status.Problems[0].WaitsFor, []string{"n3"}) || status.Settled || status.Cells[0].CanLose != 0 {
+		t.Fatalf("status is %+v", status)
+	}
+}
+
+// The largest table must fit in one write, and a change must cost each node
+// about as much as the change, not as the map.
+func TestLargeCell(t *testing.T) {
+	w := newWorld(t.Fatalf, placement.Policy{})
+	for i := range 800 {
+		w.must(w.join(fmt.Sprint("rack", i%20), cell.PoolCheckout))
+	}
+	for len(w.core.Map().Tables) == 0 {
+		w.run(tick)
+	}
+	before := w.core.Map()
+	w.must(w.request(func(c *steward.Core) (*cell.Delta, error) { return c.Drain(admin.DrainRequest{Node: "n400"}) }))
+	delta, _ := json.Marshal(w.core.Since(before.Version))
+	if len(before.Ranges) != placement.MaxNewRanges+1 || len(delta) > 1000 {
+		t.Fatalf("%d ranges, and a delta of %d bytes", len(before.Ranges), len(delta))
+	}
+}
+
+// BenchmarkSecond measures one second of an idle steward's decisions: a report
+// from every node, and a step.
+func BenchmarkSecond(b *testing.B) {
+	for _, size := range []struct{ nodes, ranges int }{{38, 76}, {1500, 50_000}} {
+		b.Run(fmt.Sprint(size.nodes, "x", size.ranges), func(b *testing.B) {
+			m, reports := syntheticCell(size.nodes, size.ranges)
+			now := epoch
+			core := steward.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+			for b.Loop() {
+				now = now.Add(time.Second)
+				for _, r := range reports {
+					core.Report(now, r)
+				}
+				core.Step(now)
+			}
+		})
+	}
+}
+
+func syntheticCell(nodes, ranges int) (*cell.Map, []steward.Report) {
+	m := cell.Founding("cell-id", "east-1", "east", cell.Node{})
+	m.Nodes, m.Tables = nil, []cell.Table{{ID: 1, Name: cell.DefaultTable, Replicas: 3}}
+	reports := make([]steward.Report, nodes)
+	for i := range reports {
+		reports[i] = steward.Report{Node: cell.NodeID(i + 1), Version: m.Version}
+		m.Nodes = append(m.Nodes, cell.Node{ID: reports[i].Node, Domain: fmt.Sprint(i % 37), Pool: cell.PoolCheckout})
+	}
+	for i := range ranges {
+		on := []cell.NodeID{cell.NodeID(i%nodes + 1), cell.NodeID((i+1)%nodes + 1), cell.NodeID((i+2)%nodes + 1)}
+		r := cell.NewRange(cell.RangeID(i+2), keyspace.Bounds{Table: 1, First: keyspace.Position(i), Last: keyspace.Position(i)}, on)
+		m.Ranges = append(m.Ranges, cell.Placement{Range: r, Started: true, Leader: on[0]})
+		for _, id := range on {
+			survey := &reports[id-1].Survey
+			survey.Replicas = append(survey.Replicas, cell.ReplicaSurvey{Range: r, Leader: on[0], Term: 1})
+		}
+	}
+	return m, reports
+}
