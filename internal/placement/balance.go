@@ -8,13 +8,17 @@ import (
 	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
+// Choosing a move reads the whole table, so a plan starts only a few.
+const movesPerPlan = 4
+
 // balance starts moves that even out a table's replicas. It leaves half the
 // budget for repair, and yields to any repair that waits.
 func (r *round) balance(table []Range) {
 	queued := slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
 	movable := func(rng *Range) bool { return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader)) }
 	receives := func(n *Node) bool { return n.Health == Steady && r.free(n) }
-	for !queued && r.plan.Brake.Level != Stopped && r.running < (r.budget+1)/2 {
+	limit := min((r.budget+1)/2, r.running+movesPerPlan)
+	for !queued && r.plan.Brake.Level != Stopped && r.running < limit {
 		rng, to := r.evenReplicas(table, movable, receives)
 		if rng == nil {
 			return

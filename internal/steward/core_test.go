@@ -77,10 +77,10 @@ func TestLargeCell(t *testing.T) {
 	}
 }
 
-// BenchmarkSecond measures one second of an idle steward's decisions: a report
-// from every node, and a step.
+// BenchmarkSecond measures one second of a steward's decisions: a report
+// from every node, and a step. The last cell is uneven, so it plans moves too.
 func BenchmarkSecond(b *testing.B) {
-	for _, size := range []struct{ nodes, ranges int }{{38, 76}, {1500, 50_000}} {
+	for _, size := range []struct{ nodes, ranges int }{{38, 76}, {1500, 49_500}, {1500, 50_000}} {
 		b.Run(fmt.Sprint(size.nodes, "x", size.ranges), func(b *testing.B) {
 			m, reports := syntheticCell(size.nodes, size.ranges)
 			now := epoch
