@@ -50,6 +50,16 @@ type Lead struct {
 	Term   uint64
 }
 
+// Locate is Leads for a client, which may be asking because a leader is silent.
+func (h *Host) Locate(bounds keyspace.Bounds) []Lead {
+	for _, s := range h.roster.seats {
+		if s.Range().Bounds.Overlaps(bounds) {
+			s.Doubt()
+		}
+	}
+	return h.Leads(bounds)
+}
+
 // Leads describes every range that has a replica here within bounds, in order.
 func (h *Host) Leads(bounds keyspace.Bounds) (leads []Lead) {
 	for _, s := range h.roster.seats {

@@ -5,6 +5,10 @@
 // sends nothing and runs no timer. A verdict here only ever starts an election,
 // so a wrong one costs milliseconds and may be reached eagerly.
 //
+// Quick beats are only worth their cost while somebody is waiting. A node is
+// alert to a peer for a while after it last had a use for it. It then asks for
+// quick beats and judges by them; otherwise both go at a slow pace.
+//
 // The package reads no clock and does no I/O.
 package liveness
 
@@ -33,6 +37,7 @@ type Beat struct {
 	Fitness
 	Hears  bool    // The sender hears the receiver. This exposes a one-way cut.
 	Needs  bool    // The sender wants beats in return, even from a node that has lost its disk.
+	Alert  bool    // The sender wants them at the quick pace.
 	Claims []Claim // Among the ranges that the two share, in order.
 }
 
@@ -42,9 +47,14 @@ type Peer struct {
 	Up bool // Each hears the other.
 }
 
-// linger is how long beats go on to a node that shares no range with this one,
-// after either last had a use for the other.
-const linger = 2 * time.Second
+const (
+	// linger is how long a node stays alert to a peer, and how long beats go on
+	// between two nodes that share no range.
+	linger = 2 * time.Second
+
+	// slowPace stretches the interval and the silence of a link at rest.
+	slowPace = 8
+)
 
 // A Monitor is one node's view of its peers.
 type Monitor struct {
@@ -52,7 +62,8 @@ type Monitor struct {
 	fitness  Fitness
 	patience patience
 	now      time.Duration
-	nextBeat time.Duration
+	nextBeat time.Duration // At the quick pace.
+	nextSlow time.Duration
 	links    []*link // In order of node.
 	changed  []cell.NodeID
 }
@@ -64,7 +75,8 @@ type link struct {
 	theirs   Beat
 	claims   []Claim
 	shared   bool
-	wantedTo time.Duration // We need it until then, shared or not.
+	alertAt  time.Duration // When we last became alert to it.
+	alertTo  time.Duration // We need it until then, shared or not.
 	neededTo time.Duration // It needs us until then.
 	urgent   bool          // It has news that should not wait for the next beat.
 }
@@ -98,7 +110,7 @@ func (m *Monitor) Advance(now, late time.Duration) {
 	m.patience.note(now-m.now, late)
 	m.now = now
 	for _, l := range m.links {
-		l.heardAt += late
+		l.heardAt, l.alertAt = l.heardAt+late, l.alertAt+late
 	}
 }
 
@@ -129,6 +141,7 @@ func (m *Monitor) Observe(node cell.NodeID, beat Beat) {
 	if beat.Hears != l.theirs.Hears || beat.Fitness != l.theirs.Fitness || !slices.Equal(beat.Claims, l.theirs.Claims) {
 		m.changed = append(m.changed, node)
 	}
+	l.urgent = l.urgent || beat.Alert && !l.theirs.Alert
 	if l.theirs = beat; beat.Needs {
 		l.neededTo = m.now + linger
 	}
@@ -138,13 +151,24 @@ func (m *Monitor) Observe(node cell.NodeID, beat Beat) {
 // every node about which something has changed since the last call.
 func (m *Monitor) Judge() (changed []cell.NodeID) {
 	for _, l := range m.links {
-		if m.now-l.heardAt >= m.Silence() {
+		if m.now >= m.deadline(l) {
 			m.setHearing(l, false)
 		}
 	}
 	changed, m.changed = m.changed, nil
 	return changed
 }
+
+// deadline returns when a peer's silence will have been too long.
+func (m *Monitor) deadline(l *link) time.Duration {
+	atRest := l.heardAt + max(slowPace*m.patience.base, m.Silence())
+	if m.alert(l) {
+		return max(l.heardAt, min(l.alertAt, atRest-m.Silence())) + m.Silence()
+	}
+	return atRest
+}
+
+func (m *Monitor) alert(l *link) bool { return m.now < l.alertTo }
 
 // Peer returns the verdict on a node, which may be this one.
 func (m *Monitor) Peer(node cell.NodeID) Peer {
@@ -178,11 +202,14 @@ func (m *Monitor) Silent() (nodes []cell.NodeID) {
 	return nodes
 }
 
-// Reach reports whether a message to a node is worth sending. If not, beats
-// will go to it for a while, so that a later one may be.
+// Reach makes this node alert to another, and reports whether a message to it
+// is worth sending.
 func (m *Monitor) Reach(node cell.NodeID) bool {
 	l := m.link(node)
-	l.wantedTo = m.now + linger
+	if !m.alert(l) {
+		l.alertAt, l.urgent = m.now, true
+	}
+	l.alertTo = m.now + linger
 	return l.hearing
 }
 
@@ -212,22 +239,30 @@ func (m *Monitor) Share(claims map[cell.NodeID][]Claim) {
 
 // Beat sends the beats that are due, and returns when to call Judge and Beat next.
 func (m *Monitor) Beat(send func(cell.NodeID, Beat)) (next time.Duration) {
-	due := m.now >= m.nextBeat
-	if due {
+	slowDue := m.now >= m.nextSlow
+	quickDue := slowDue || m.now >= m.nextBeat
+	if quickDue {
 		m.nextBeat = m.now + m.Interval()
+	}
+	if slowDue {
+		m.nextSlow = m.now + slowPace*m.Interval()
 		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return !l.hearing && !m.beatsTo(l) })
 	}
-	next = m.nextBeat
+	next = m.nextSlow
 	for _, l := range m.links {
-		if (due || l.urgent) && m.beatsTo(l) {
-			send(l.node, Beat{Fitness: m.fitness, Hears: l.hearing, Needs: l.shared || m.now < l.wantedTo, Claims: l.claims})
+		quick := m.alert(l) || l.hearing && l.theirs.Alert
+		if m.beatsTo(l) && (l.urgent || slowDue || quick && quickDue) {
+			send(l.node, Beat{Fitness: m.fitness, Hears: l.hearing, Needs: l.shared || m.alert(l), Alert: m.alert(l), Claims: l.claims})
 			l.urgent = false
 		}
+		if quick {
+			next = min(next, m.nextBeat)
+		}
 		if l.hearing {
-			next = min(next, l.heardAt+m.Silence())
+			next = min(next, m.deadline(l))
 		}
 	}
 	return next
 }
 
-func (m *Monitor) beatsTo(l *link) bool { return l.shared || m.now < max(l.wantedTo, l.neededTo) }
+func (m *Monitor) beatsTo(l *link) bool { return l.shared || m.alert(l) || m.now < l.neededTo }

@@ -44,7 +44,7 @@ func (d clientDoor) Locate(ctx context.Context, q wire.Locate) (wire.Routes, err
 	if q.Position != nil {
 		bounds.First, bounds.Last = *q.Position, *q.Position
 	}
-	local, err := ask(ctx, d.plane.loop, func(h *host.Host) []host.Lead { return h.Leads(bounds) })
+	local, err := ask(ctx, d.plane.loop, func(h *host.Host) []host.Lead { return h.Locate(bounds) })
 	for _, lead := range freshest(m, bounds, local) {
 		routes.Ranges = append(routes.Ranges, route(m, lead))
 	}

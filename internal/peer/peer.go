@@ -91,7 +91,7 @@ func Parse(body []byte) (messages []Message, err error) {
 }
 
 func appendBeat(b []byte, beat *liveness.Beat) []byte {
-	for _, flag := range [...]bool{beat.Unfit, beat.Full, beat.Hears, beat.Needs} {
+	for _, flag := range [...]bool{beat.Unfit, beat.Full, beat.Hears, beat.Needs, beat.Alert} {
 		b = codec.AppendBool(b, flag)
 	}
 	b = codec.AppendUint(b, len(beat.Claims))
@@ -102,7 +102,7 @@ func appendBeat(b []byte, beat *liveness.Beat) []byte {
 }
 
 func readBeat(r *codec.Reader) *liveness.Beat {
-	beat := &liveness.Beat{Fitness: liveness.Fitness{Unfit: r.Bool(), Full: r.Bool()}, Hears: r.Bool(), Needs: r.Bool()}
+	beat := &liveness.Beat{Fitness: liveness.Fitness{Unfit: r.Bool(), Full: r.Bool()}, Hears: r.Bool(), Needs: r.Bool(), Alert: r.Bool()}
 	for range r.Count(2) {
 		beat.Claims = append(beat.Claims, liveness.Claim{Range: cell.RangeID(r.Uint()), Term: r.Uint()})
 	}

@@ -102,6 +102,14 @@ func (r *Replica) leaderGone() bool {
 	return true
 }
 
+// Doubt says that somebody is looking for the range's leader, so it matters
+// now whether that is there.
+func (r *Replica) Doubt() {
+	if r.lead != 0 && r.lead != r.id {
+		r.env.Peers.Reach(r.lead.Node())
+	}
+}
+
 // rank returns the replica's place among the voters that could lead, or -1 if
 // it is no voter.
 func (r *Replica) rank() int {

@@ -35,6 +35,7 @@ func (r *Replica) admit(m *pb.Message) bool {
 	}
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
+		r.Doubt()
 		return r.admitCandidate(m)
 	case pb.MsgTimeoutNow:
 		r.election.handedOver = m.GetTerm() + 1

@@ -106,6 +106,8 @@ func (s *Sender) Work(wake time.Duration) time.Duration {
 		case t.started && now >= t.deadline:
 			s.end(t, false)
 			continue
+		case t.started:
+			wake = min(wake, t.deadline)
 		}
 		if t.started && !t.failed {
 			active++
