@@ -56,7 +56,7 @@ func TestBadUsage(t *testing.T) {
 		"dev up --cells=3":                "one cell",
 		"dev up --nodes=2":                "3 nodes",
 		"dev up --domains=2":              "3 domains",
-		"dev disk east --free=lots":       "size",
+		"dev disk east --free=lots":       "--free",
 		"dev disk east --full --free=1MB": "full",
 		"maintenance start a --for=0s":    "above zero",
 	} {

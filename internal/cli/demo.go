@@ -163,9 +163,9 @@ func (d *demo) killRack(ctx context.Context) error {
 
 func (o *demoOutcome) write(w io.Writer) {
 	fmt.Fprintf(w, "\nThe shop took %d orders in %.0f s, and lost %d of its %d nodes on the way.\n", o.Counts.Orders, o.DurationS, len(o.Killed), demoShape.Nodes)
-	fmt.Fprintf(w, "  The longest that any key went without a write was %.0f ms.\n", o.LongestStallMs)
+	fmt.Fprintf(w, "  The longest that any part of the store kept a write waiting was %.0f ms.\n", o.LongestStallMs)
 	fmt.Fprintf(w, "  Half of the writes were on two disks within %.1f ms, and 99%% within %.1f ms.\n", o.P50Ms, o.P99Ms)
-	fmt.Fprintf(w, "  %s refused, and %d were sent twice on purpose.\n", count(o.Counts.Refused, "write"), o.Counts.Duplicates)
+	fmt.Fprintf(w, "  Of %d writes, %d were refused, and %d were sent twice on purpose.\n", o.Counts.Writes, o.Counts.Refused, o.Counts.Duplicates)
 	if !o.Correct {
 		fmt.Fprintln(w, "The books DO NOT balance:")
 		for _, finding := range o.Findings {

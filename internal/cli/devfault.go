@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"fmt"
-	"math"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellstone/cellstone/internal/bytesize"
 	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/fault"
 )
@@ -57,12 +55,14 @@ outlast restarts, until "dev heal".`
 
 func (a *app) diskCommand() *cobra.Command {
 	var disk fault.Disk
-	var free byteSize
-	cmd := a.targetCommand("disk", "Make disks hang, crawl, fail or fill", "Set the disk faults of", func(fleet *devfleet.Fleet, targets ...string) error {
-		if free == 0 {
-			return fleet.SetDisk(disk, targets...)
+	var free bytesize.Size
+	var cmd *cobra.Command
+	cmd = a.targetCommand("disk", "Make disks hang, crawl, fail or fill", "Set the disk faults of", func(fleet *devfleet.Fleet, targets ...string) error {
+		if cmd.Flags().Changed("free") {
+			return leaveFree(fleet, disk, uint64(free), targets)
 		}
-		return leaveFree(fleet, disk, uint64(free), targets)
+		disk.Full = disk.Full || cmd.Flags().Changed("capacity") && disk.Capacity == 0
+		return fleet.SetDisk(disk, targets...)
 	})
 	cmd.Long = `Say what is wrong with the disks of nodes, in place of whatever was. With no
 flag they work again. Faults outlast restarts, until "dev heal".`
@@ -70,7 +70,7 @@ flag they work again. Faults outlast restarts, until "dev heal".`
 	cmd.Flags().DurationVar(&disk.SyncDelay, "sync-delay", 0, "every sync takes this much longer")
 	cmd.Flags().BoolVar(&disk.FailSyncs, "fail-syncs", false, "every sync fails")
 	cmd.Flags().BoolVar(&disk.Full, "full", false, "no space is free, whatever is deleted")
-	cmd.Flags().Var((*byteSize)(&disk.Capacity), "capacity", "the disk holds this much in all, as in 512MiB")
+	cmd.Flags().Var((*bytesize.Size)(&disk.Capacity), "capacity", "the disk holds this much in all, as in 2GiB")
 	cmd.Flags().Var(&free, "free", "the disk has room for this much more")
 	cmd.MarkFlagsMutuallyExclusive("full", "capacity", "free")
 	return cmd
@@ -94,22 +94,3 @@ func (a *app) healCommand() *cobra.Command {
 		return a.say(fields{"healed": true}, "Every cut and disk fault has ended.")
 	})
 }
-
-// A byteSize is a flag for a size above zero.
-type byteSize uint64
-
-var byteUnits = map[string]uint64{"": 1, "B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "KIB": 1 << 10, "MIB": 1 << 20, "GIB": 1 << 30}
-
-func (b *byteSize) Set(text string) error {
-	suffix := strings.TrimLeft(text, "0123456789")
-	n, err := strconv.ParseUint(strings.TrimSuffix(text, suffix), 10, 64)
-	unit, ok := byteUnits[strings.ToUpper(suffix)]
-	if err != nil || !ok || n == 0 || n > math.MaxInt64/unit {
-		return fmt.Errorf("not a size above zero, such as 4096, 64MiB or 1GB")
-	}
-	*b = byteSize(n * unit)
-	return nil
-}
-
-func (b *byteSize) String() string { return strconv.FormatUint(uint64(*b), 10) }
-func (b *byteSize) Type() string   { return "size" }

@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/devfleet"
+	"github.com/cellstone/cellstone/internal/wire"
 )
 
 const (
@@ -63,6 +64,9 @@ func classify(err error) *failure {
 		return &failure{exit: exitOfOutcome[e.Outcome], code: e.Code, detail: e.Message, requestID: e.RequestID}
 	}
 	if e, ok := errors.AsType[*admin.Error](err); ok {
+		if e.Code == wire.RejectToken { // The same, whichever door said it.
+			return fail(exitRefused, e.Code, "the token is missing or wrong")
+		}
 		return &failure{exit: cmp.Or(exitOfKind[e.Kind], exitUnknown), code: e.Code, detail: e.Message}
 	}
 	switch {
@@ -98,6 +102,7 @@ var usualAdvice = map[string]string{
 	"unauthenticated": "Give the fleet's token with --token or CELLSTONE_TOKEN.",
 	"unknown_table":   "`cellstone table list` shows the tables.",
 	"no_quorum":       "`cellstone status` shows which nodes are missing.",
+	"moved":           "`cellstone status` shows which nodes are missing.",
 	"timeout":         "`cellstone status` shows what is stuck, and --timeout waits longer.",
 }
 

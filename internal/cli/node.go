@@ -70,8 +70,10 @@ func drained(name string) admin.Goal {
 		if !node.Draining {
 			return line + ", and is not draining"
 		}
-		if len(status.Problems) > 0 {
-			line += ": " + status.Problems[0].Message
+		for _, problem := range status.Problems {
+			if problem.Code != "draining" { // That one only repeats the count.
+				return line + "; " + problem.Message
+			}
 		}
 		return line
 	}
@@ -144,10 +146,10 @@ func (a *app) trust(ctx context.Context, via contact, name string, accept, dryRu
 	if !ok {
 		return fail(exitFailed, "unknown_node", "the cell has no node %q", name)
 	}
-	waiting := slices.DeleteFunc(via.status.Problems, func(p admin.Problem) bool { return len(p.WaitsFor) == 0 })
+	waiting := slices.DeleteFunc(via.status.Problems, func(p admin.Problem) bool { return p.Code != "waiting_for_peers" })
 	object := fields{"node": name, "trusted": accept && !dryRun, "waiting": list(waiting)}
 	if dryRun {
-		lines := []string{count(len(waiting), "thing") + " in the cell waiting for a node. Nothing was changed."}
+		lines := []string{"Nothing was changed. The cell has " + count(len(waiting), "waiting replica") + "."}
 		for _, problem := range waiting {
 			lines = append(lines, "  "+problem.Message)
 		}

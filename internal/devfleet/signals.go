@@ -7,15 +7,9 @@ import (
 	"time"
 )
 
-const (
-	// signalPatience bounds the wait for a signal to take effect. Only a process
-	// that is stuck in the kernel, or on its way out, can take long.
-	signalPatience = 30 * time.Second
-
-	// reapPatience lets a dead process leave the process table. In a container,
-	// its parent may never collect it.
-	reapPatience = 200 * time.Millisecond
-)
+// signalPatience bounds the wait for a signal to take effect. Only a process
+// that is stuck in the kernel, or on its way out, can take long.
+const signalPatience = 30 * time.Second
 
 // Kill ends processes as a crash would, and waits for them to exit. Like every
 // method that takes targets, it hits all of their nodes at once. A target is a
@@ -74,11 +68,7 @@ func end(nodes []Node, signals ...syscall.Signal) error {
 	if err := signal(nodes, signals...); err != nil {
 		return err
 	}
-	if err := awaitEffect(nodes, "exit", Process.exited); err != nil {
-		return err
-	}
-	awaitAll(nodes, reapPatience, func(node Node) bool { return node.Process.reaped() })
-	return nil
+	return awaitEffect(nodes, "exit", Process.exited)
 }
 
 func pause(nodes []Node) error {

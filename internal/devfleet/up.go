@@ -15,6 +15,10 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 )
 
+// reapPatience lets dead processes leave the process table. That is up to init,
+// which is instant on most machines, slow on some, and absent in containers.
+const reapPatience = 3 * time.Second
+
 // A Spec says which fleet Up should start, and how.
 type Spec struct {
 	// Shape must match that of a fleet that exists. The zero Shape matches any,
@@ -175,6 +179,7 @@ func (f *Fleet) foundOnce(ctx context.Context, first Node, progress func(string)
 func (f *Fleet) Down() error {
 	return f.update(func(s *state) error {
 		s.Up = false
+		defer awaitAll(s.Nodes, reapPatience, func(node Node) bool { return node.Process.reaped() })
 		return errors.Join(kill(s.Nodes), f.editRules(s, liftAll))
 	})
 }

@@ -1,0 +1,95 @@
+//go:build e2e
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// TestACellByHand does what an operator does on real machines.
+func TestACellByHand(t *testing.T) {
+	t.Parallel()
+	// A local fleet that is down lends its ports, which nobody else will take.
+	lender := newFleet(t, "--nodes=3", "--batch=0")
+	lender.ok("dev", "down")
+	var addrs []string
+	for _, node := range lender.ok("dev", "list").list("nodes") {
+		addrs = append(addrs, node["addr"].(string))
+	}
+
+	config := filepath.Join(t.TempDir(), "node.yaml")
+	settings := fmt.Sprintf("cell: west-2\nregion: west\ndomain: overridden\ntoken: secret\njoin: [%s]", strings.Join(addrs, ", "))
+	if err := os.WriteFile(config, []byte(settings), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	sh := newShell(t).withEnv("CELLSTONE_ADDR="+strings.Join(addrs, ","), "CELLSTONE_TOKEN=secret")
+	var nodes []*background
+	for i, addr := range addrs {
+		machine := newShell(t).withEnv(fmt.Sprint("CELLSTONE_DOMAIN=hall-", i), "CELLSTONE_NAME=overridden")
+		nodes = append(nodes, machine.start("node", "run", "--config", config, "--name", fmt.Sprint("m", i), "--listen", addr, "--data-dir", t.TempDir()))
+	}
+
+	sh.run("cell", "init", "--token=wrong").fails(3, "unauthenticated")
+	sh.run("put", "k", "too early", "--timeout=1s").exits(3)
+	sh.ok("cell", "init", "--nodes=3").has(`{"cell": "west-2", "nodes": 3}`)
+	sh.ok("put", "k", "v", "--if-absent").has(`{"cell": "west-2"}`)
+	sh.ok("cell", "init", "--addr", addrs[2])
+	sh.ok("status").has(`{"cells": [{"region": "west"}], "nodes": [{"name": "m0", "domain": "hall-0"}, {"name": "m1"}, {"name": "m2"}]}`)
+
+	nodes[0].end(syscall.SIGTERM).exits(0)
+	sh.ok("get", "k").has(`{"value": "v"}`)
+	sh.run("node", "run").fails(2, "bad_config")
+}
+
+func TestReplacingANode(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0")
+	sh.ok("put", "k", "v")
+	sh.run("node", "remove", "east-1-n1").exits(3)
+	sh.run("node", "drain", "east-1-n9").fails(1, "unknown_node")
+
+	stuck := sh.start("node", "drain", "east-1-n1")
+	stuck.awaitOutput("spare domain")
+	stuck.end(syscall.SIGINT).exits(4).says("The drain goes on")
+	sh.ok("node", "drain", "east-1-n1", "--cancel").has(`{"draining": false}`)
+
+	sh.ok("dev", "add", "--domain=rack-1").has(`{"nodes": ["east-1-n4"]}`)
+	sh.ok("node", "drain", "east-1-n1").has(`{"replicas": 0}`)
+	sh.ok("node", "remove", "east-1-n1")
+	sh.ok("dev", "down")
+	sh.ok("dev", "up", "--detach")
+	sh.ok("status").has(`{"nodes": [{"name": "east-1-n2"}, {"name": "east-1-n3"}, {"name": "east-1-n4"}]}`)
+	sh.ok("get", "k").has(`{"value": "v"}`)
+}
+
+func TestMaintenance(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0")
+	sh.ok("maintenance", "start", "east-1/rack-2", "--for=1h").has(`{"domain": "rack-2"}`)
+	sh.eventually("the domain leads nothing", func() bool { return sh.node("east-1-n2")["leaders"] == 0.0 })
+	sh.run("maintenance", "start", "rack-3", "--for=1h").exits(3)
+	sh.run("maintenance", "start", "rack-9", "--for=1h").fails(1, "unknown_domain")
+	sh.ok("maintenance", "end", "rack-2")
+	sh.ok("maintenance", "start", "rack-3", "--for=1h")
+}
+
+func TestTrustEndsTheWaitForALostNode(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0")
+	sh.ok("put", "k", "v")
+	sh.ok("dev", "kill", "east")
+	sh.ok("dev", "restart", "east-1-n1", "east-1-n2")
+	sh.run("get", "k", "--timeout=2s").exits(3, 4)
+	sh.eventually("the wait is shown", func() bool {
+		return strings.Contains(sh.ok("node", "trust", "east-1-n1", "--dry-run").stdout, "east-1-n3")
+	})
+	sh.run("node", "trust", "east-1-n1").fails(3, "loss_not_accepted")
+	sh.ok("node", "trust", "east-1-n1", "--accept-loss").has(`{"trusted": true}`)
+	sh.ok("node", "trust", "east-1-n2", "--accept-loss")
+	sh.ok("get", "k").has(`{"value": "v"}`)
+}
