@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/history"
+)
+
+const recordCallers = 6
+
+// A recording is what `drill record` was asked for.
+type recording struct {
+	history.Config
+	table, out         string
+	duration, patience time.Duration
+}
+
+func (a *app) recordCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "record", Short: "Record clients of a running fleet while you make it fail, and check the record", Args: cobra.NoArgs,
+		Long: `Send requests of every kind to a running fleet, and record what comes back.
+Meanwhile, make the fleet fail in any way that you like, but not this machine.
+At the end it waits for the fleet to return, reads every key back, saves the
+record and checks it. It writes new keys only, and leaves them in the table.`,
+		Example: "  cellstone drill record --addr 10.0.0.1:7400 --duration 2m --out power-cut.jsonl",
+	}
+	var r recording
+	flags := cmd.Flags()
+	flags.StringVar(&r.out, "out", "record.jsonl", "the `file` for the record")
+	flags.StringVar(&r.table, "table", cell.DefaultTable, "the table to write to")
+	flags.DurationVar(&r.duration, "duration", time.Minute, "how long to send new requests")
+	flags.DurationVar(&r.patience, "patience", 5*time.Minute, "how long the fleet then has to answer for all of them")
+	flags.Float64Var(&r.Rate, "rate", history.DefaultRate, "`requests` a second")
+	flags.Uint64Var(&r.Seed, "seed", 0, "decides the requests (default: random)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !(r.Rate >= 1) || r.duration <= 0 || r.patience <= 0 {
+			return badUsage("the rate, the duration and the patience are above zero")
+		}
+		r.Seed = cmp.Or(r.Seed, 1+rand.Uint64N(1<<32))
+		return cannot("pass the checks", a.record(cmd.Context(), r))
+	}
+	return cmd
+}
+
+func (a *app) record(ctx context.Context, r recording) error {
+	if err := checkWritable(r.out); err != nil {
+		return err
+	}
+	cfg, err := a.surveyFor(ctx, &r)
+	if err != nil {
+		return err
+	}
+	for i := range recordCallers {
+		c, err := client.New(cfg)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		r.Callers = append(r.Callers, history.Caller{Name: fmt.Sprint("client-", i+1), Store: history.TableOf(c, r.table)})
+	}
+	record := a.takeRecord(ctx, r)
+	if err := record.Save(r.out); err != nil {
+		return err
+	}
+	return a.judge(record)
+}
+
+// surveyFor counts the table's ranges, and returns the way to every node.
+func (a *app) surveyFor(ctx context.Context, r *recording) (cfg client.Config, err error) {
+	err = a.ask(ctx, func(ctx context.Context, node contact) error {
+		cfg = client.Config{Addrs: []string{node.Addr}, Token: node.Token}
+		for _, n := range node.status.Nodes {
+			cfg.Addrs = append(cfg.Addrs, n.Addr)
+		}
+		ranges, err := node.Ranges(ctx)
+		for _, rng := range ranges {
+			if rng.Table == r.table {
+				r.Ranges++
+			}
+		}
+		if err == nil && r.Ranges == 0 {
+			return admin.Errorf(admin.Invalid, "unknown_table", "there is no table %s", brief(r.table))
+		}
+		return err
+	})
+	return cfg, err
+}
+
+// takeRecord treats Ctrl-C as the end of the load, and still reads back.
+func (a *app) takeRecord(ctx context.Context, r recording) *history.Record {
+	recorder := history.NewRecorder(r.Config)
+	a.progress(fmt.Sprintf("recording for %v, with seed %d", r.duration, r.Seed))
+	loading, cancel := context.WithTimeout(ctx, r.duration)
+	defer cancel()
+	recorder.Run(loading)
+	a.progress("waiting for the last answers, and reading every key back")
+	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.patience)
+	defer cancel()
+	return recorder.Finish(finishing)
+}
+
+func (a *app) checkCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "check FILE", Short: "Check a record against the promises", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			record, err := history.Load(args[0])
+			if err != nil {
+				return cannot("read the record", badUsage("%v", err))
+			}
+			return cannot("pass the checks", a.judge(record))
+		},
+	}
+}
+
+func (a *app) judge(record *history.Record) error {
+	verdict := record.Check()
+	err := a.print(verdict, func(w io.Writer) {
+		fmt.Fprintf(w, "%v\n%v%s, seed %d\n", verdict.Counts, verdict.Findings, passOrFail(verdict.Passed), verdict.Seed)
+	})
+	return cmp.Or(brokenPromise(verdict.Findings), err)
+}
+
+func passOrFail(passed bool) string {
+	if passed {
+		return "PASSED"
+	}
+	return "FAILED"
+}
+
+func brokenPromise(findings history.Findings) error {
+	if len(findings) == 0 {
+		return nil
+	}
+	return fail(exitFailed, "check_failed", "the check %s failed", findings[0].Check)
+}

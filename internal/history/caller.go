@@ -1,0 +1,101 @@
+package history
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cellstone/cellstone/client"
+)
+
+// codeTooOld answers a retry that came after the fleet may have forgotten the ID.
+const codeTooOld = "request_id_too_old"
+
+// A Caller is one client, in one place.
+type Caller struct {
+	Name  string
+	Store Store
+}
+
+// A Store runs requests.
+type Store interface {
+	// NewID returns a request ID that was never used.
+	NewID() string
+
+	// Do makes one call. If id is empty and the outcome is Unknown, it returns
+	// the ID with which to retry.
+	Do(ctx context.Context, ops []Op, id string) (_ Answer, retryID string)
+}
+
+// TableOf returns the Store that is one table of a fleet.
+func TableOf(c *client.Client, name string) Store { return table{c, c.Table(name)} }
+
+type table struct {
+	client *client.Client
+	table  *client.Table
+}
+
+func (t table) NewID() string { return t.client.NewRequestID() }
+
+func (t table) Do(ctx context.Context, ops []Op, id string) (Answer, string) {
+	var request []client.Op
+	for _, op := range ops {
+		request = append(request, op.forClient())
+	}
+	result, err := t.table.Txn(ctx, request, client.RequestID(id))
+	a := Answer{Outcome: outcomeOf(err), FailedOp: result.FailedOp, More: result.More, Cell: result.Cell, Epoch: result.Epoch}
+	for _, item := range result.Items {
+		a.Items = append(a.Items, Item{item.Found, item.Key, string(item.Value), int64(item.Version)})
+	}
+	if failure, ok := errors.AsType[*client.Error](err); ok && !a.settled() {
+		a.Code, id = failure.Code, failure.RequestID
+	}
+	return a, id
+}
+
+func outcomeOf(err error) Outcome {
+	switch {
+	case err == nil:
+		return OK
+	case errors.Is(err, client.ErrConditionFailed):
+		return Failed
+	case errors.Is(err, client.ErrRefused):
+		return Refused
+	case errors.Is(err, client.ErrUnknown):
+		return Unknown
+	}
+	return Invalid
+}
+
+func (op Op) forClient() client.Op {
+	var guard client.Option
+	if op.Guarded {
+		guard = client.Min(0)
+	}
+	switch op.Kind {
+	case Test:
+		return client.Check(op.Key, op.condition())
+	case Put:
+		return client.Put(op.Key, []byte(op.Value), op.condition())
+	case Delete:
+		return client.Delete(op.Key, op.condition())
+	case Add:
+		return client.Add(op.Key, op.By, op.condition(), guard)
+	case Scan:
+		return client.Scan(op.Key, client.After(op.After), client.Limit(op.Limit))
+	}
+	return client.Get(op.Key, op.condition())
+}
+
+func (op Op) condition() client.Option {
+	switch {
+	case op.IfAbsent:
+		return client.IfAbsent()
+	case op.IfPresent:
+		return client.IfPresent()
+	case op.IfVersion != 0:
+		return client.IfVersion(client.Version(op.IfVersion))
+	case op.IfValue != "":
+		return client.IfValue([]byte(op.IfValue))
+	}
+	return client.Option{}
+}

@@ -1,0 +1,77 @@
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+const formatVersion = 1
+
+// A line of a record's file holds one of these. The header comes first.
+type line struct {
+	Header *Header `json:"header,omitempty"`
+	Fault  *Fault  `json:"fault,omitempty"`
+	Call   *Call   `json:"call,omitempty"`
+}
+
+// Save writes the record as lines of JSON, which suit grep and jq.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	// A buffered writer keeps its first error for Flush, and these types always encode.
+	w := bufio.NewWriter(file)
+	encoder := json.NewEncoder(w)
+	_ = encoder.Encode(line{Header: &r.Header})
+	for i := range r.Faults {
+		_ = encoder.Encode(line{Fault: &r.Faults[i]})
+	}
+	for i := range r.Calls {
+		_ = encoder.Encode(line{Call: &r.Calls[i]})
+	}
+	return errors.Join(w.Flush(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	record, decoder := new(Record), json.NewDecoder(file)
+	for number := 1; ; number++ {
+		var l line
+		if err = decoder.Decode(&l); err == io.EOF && number > 1 {
+			return record, nil
+		}
+		if err == nil {
+			err = record.take(l)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s is not a record: line %d: %w", path, number, err)
+		}
+	}
+}
+
+func (r *Record) take(l line) error {
+	switch {
+	case l.Header != nil && r.Version == 0:
+		r.Header = *l.Header
+	case l.Fault != nil:
+		r.Faults = append(r.Faults, *l.Fault)
+	case l.Call != nil && len(l.Call.Ops) > 0 && l.Call.FailedOp >= 0 && l.Call.Sent <= l.Call.Returned:
+		r.Calls = append(r.Calls, *l.Call)
+	default:
+		return errors.New("it is neither a fault nor a call")
+	}
+	if r.Version != formatVersion {
+		return fmt.Errorf("the format is %d, and this build reads %d", r.Version, formatVersion)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package history
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/client"
+)
+
+const (
+	finishers = 64 // Calls at a time.
+
+	// replayWindow is well inside the ten minutes for which an ID gets its first
+	// answer. One write in replayOdds is asked for again at the end.
+	replayWindow = 5 * time.Minute
+	replayOdds   = 4
+)
+
+// Finish waits for every write's answer, reads back every tag that was written,
+// repeats some writes once more, and returns the record. Run must have
+// returned. If ctx ends first, the record is cut short, and will not pass.
+func (r *Recorder) Finish(ctx context.Context) *Record {
+	defer r.end()
+	defer context.AfterFunc(ctx, r.end)()
+	r.flying.Wait()
+	readBacks, replays := r.lastCalls()
+	r.insist(readBacks)
+	r.insist(replays)
+	return &r.record
+}
+
+func (r *Recorder) lastCalls() (readBacks, replays []Call) {
+	written := map[string]bool{}
+	for _, call := range r.record.Calls {
+		if tag := call.tag(); call.Writes() && !written[tag] {
+			written[tag] = true
+			readBacks = append(readBacks, r.readBack(call.Ops[0].Key, "{"+tag+"}"))
+		}
+		if call.ID != "" && call.settled() && call.Request%replayOdds == 0 && r.now()-call.Sent < replayWindow {
+			replays = append(replays, call)
+		}
+	}
+	return readBacks, replays
+}
+
+// readBack returns a read of all of a tag, given one of its keys.
+func (r *Recorder) readBack(key, prefix string) Call {
+	op := Op{Kind: Scan, Key: prefix, Limit: client.MaxScanLimit}
+	if key == prefix {
+		op = Op{Kind: Get, Key: key}
+	}
+	call := r.newCall([]Op{op})
+	call.Final = true
+	return call
+}
+
+// insist makes each call until it is answered, or the recording ends.
+func (r *Recorder) insist(calls []Call) {
+	var working sync.WaitGroup
+	for first := range finishers {
+		dice := rand.New(rand.NewPCG(r.cfg.Seed, uint64(first)))
+		working.Go(func() {
+			for i := first; i < len(calls) && r.life.Err() == nil; i += finishers {
+				for again := true; again; {
+					call := r.send(pick(dice, r.cfg.Callers), calls[i], callTimeout)
+					again = !call.settled() && call.Code != codeTooOld && r.pause(dice, callTimeout/10)
+				}
+			}
+		})
+	}
+	working.Wait()
+}

@@ -1,0 +1,83 @@
+package history
+
+import (
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"golang.org/x/sync/errgroup"
+)
+
+// searchLimit bounds the search of one tag. A recorder's tags take milliseconds.
+const searchLimit = 2 * time.Minute
+
+var tagModel = porcupine.Model{
+	Init: func() any { return tagState(nil) },
+	Step: func(state, call, _ any) (bool, any) {
+		next, ok := state.(tagState).step(call.(*Call))
+		return ok, next
+	},
+	Equal: func(a, b any) bool { return slices.Equal(a.(tagState), b.(tagState)) },
+}
+
+// checkLinearizable looks, in each tag, for one order of the requests that
+// explains every answer and keeps to real time.
+func (c *checker) checkLinearizable() {
+	byTag := map[string][]porcupine.Operation{}
+	for _, r := range c.requests {
+		if r.settled() || r.Outcome == Unknown && r.Writes() {
+			byTag[r.tag()] = append(byTag[r.tag()], operationOf(r))
+		}
+	}
+	tags := slices.Sorted(maps.Keys(byTag))
+	results := make([]porcupine.CheckResult, len(tags))
+	var searches errgroup.Group
+	searches.SetLimit(runtime.GOMAXPROCS(0))
+	for i, tag := range tags {
+		searches.Go(func() error {
+			results[i] = porcupine.CheckOperationsTimeout(tagModel, byTag[tag], searchLimit)
+			return nil
+		})
+	}
+	_ = searches.Wait() // None fails.
+	for i, tag := range tags {
+		switch results[i] {
+		case porcupine.Illegal:
+			c.found.Add(NotLinearizable, "no order of the requests to {%s} explains %v", tag, firstMisfit(byTag[tag]))
+		case porcupine.Unknown:
+			c.found.Add(Unverified, "the search for an order of the requests to {%s} took over %v", tag, searchLimit)
+		}
+	}
+}
+
+// operationOf lets a write with no answer take effect at any later time. After
+// the last read, that is the same as never.
+func operationOf(r *Call) porcupine.Operation {
+	op := porcupine.Operation{Input: r, Call: int64(r.Sent), Return: int64(r.Returned)}
+	if !r.settled() {
+		op.Return = math.MaxInt64
+	}
+	return op
+}
+
+// firstMisfit returns the first request to return, of those that the longest
+// order that could be found leaves out.
+func firstMisfit(ops []porcupine.Operation) (misfit *Call) {
+	_, info := porcupine.CheckOperationsVerbose(tagModel, ops, searchLimit)
+	var longest []int
+	for _, order := range info.PartialLinearizations()[0] {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	earliest := int64(math.MaxInt64)
+	for i, op := range ops {
+		if op.Return <= earliest && !slices.Contains(longest, i) {
+			earliest, misfit = op.Return, op.Input.(*Call)
+		}
+	}
+	return misfit
+}

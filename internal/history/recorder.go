@@ -1,0 +1,178 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// DefaultRate is enough to put a few requests inside any fault of a range.
+	DefaultRate = 2000
+
+	callTimeout = time.Second
+	tick        = time.Millisecond
+	maxBurst    = 50 // Requests drawn at once, after the recorder was held up.
+
+	// One write in hasteOdds hangs up within hastyTimeout, which loses its reply.
+	hasteOdds    = 20
+	hastyTimeout = 2 * time.Millisecond
+
+	// One answered write in repeatOdds is sent again, within longestPause. That
+	// is long enough for other writes and a new leader to come in between.
+	repeatOdds   = 10
+	longestPause = 2 * time.Second
+)
+
+// A Config describes a recording.
+type Config struct {
+	Callers []Caller // The search for an order slows down beyond ten or so.
+	Seed    uint64
+	Rate    float64 // Requests a second, over all callers.
+	Ranges  int     // About how many the table has.
+}
+
+// A Recorder sends requests of every kind, and keeps their record. Call Run,
+// end all faults, and call Finish.
+type Recorder struct {
+	cfg    Config
+	life   context.Context // Of every call.
+	end    context.CancelFunc
+	flying sync.WaitGroup
+
+	mu       sync.Mutex
+	record   Record
+	workload *workload
+	requests int
+	busy     map[seat]bool
+}
+
+// A seat holds one request at a time. That bounds how many overlap in a tag,
+// yet a caller that is stuck keeps no other from it, and still reads it.
+type seat struct {
+	topic
+	caller int
+	writes bool
+}
+
+// NewRecorder starts a record's clock.
+func NewRecorder(cfg Config) *Recorder {
+	header := Header{Version: formatVersion, Run: fmt.Sprintf("%08x", rand.Uint32()), Seed: cfg.Seed, Start: time.Now(), Timeout: callTimeout}
+	r := &Recorder{
+		cfg: cfg, record: Record{Header: header}, busy: map[seat]bool{},
+		workload: newWorkload(header.Run, 2*max(cfg.Ranges, hottest), cfg.Seed),
+	}
+	r.life, r.end = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *Recorder) now() time.Duration { return time.Since(r.record.Start) }
+
+// Run sends new requests until ctx ends. Writes that have no answer yet go on
+// being retried until Finish returns.
+func (r *Recorder) Run(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for last, owed := r.now(), 0.0; ctx.Err() == nil; <-ticker.C {
+		now := r.now()
+		owed, last = min(owed+(now-last).Seconds()*r.cfg.Rate, maxBurst), now
+		for ; owed >= 1; owed-- {
+			r.draw()
+		}
+	}
+}
+
+func (r *Recorder) draw() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	topic, ops := r.workload.next()
+	dice := rand.New(rand.NewPCG(r.workload.dice.Uint64(), 0))
+	call := r.newCall(ops)
+	s := seat{topic, dice.IntN(len(r.cfg.Callers)), call.Writes()}
+	if !r.busy[s] {
+		r.busy[s] = true
+		r.flying.Go(func() { r.attend(s, call, dice) })
+	}
+}
+
+func (r *Recorder) newCall(ops []Op) Call {
+	r.requests++
+	return Call{Request: r.requests, Ops: ops}
+}
+
+// attend sees one request through.
+func (r *Recorder) attend(s seat, call Call, dice *rand.Rand) {
+	if caller := r.cfg.Callers[s.caller]; s.writes {
+		call = r.write(caller, call, dice)
+	} else {
+		call = r.send(caller, call, callTimeout)
+	}
+	r.mu.Lock()
+	if delete(r.busy, s); s.family == hotFamily {
+		r.workload.hear(&call)
+	}
+	r.mu.Unlock()
+	if call.ID != "" && call.settled() && dice.IntN(repeatOdds) == 0 && r.pause(dice, longestPause) {
+		r.send(pick(dice, r.cfg.Callers), call, callTimeout)
+	}
+}
+
+// write retries after an unknown outcome, through any caller. It never retries
+// after a refusal, so that what was refused can be looked for.
+func (r *Recorder) write(caller Caller, call Call, dice *rand.Rand) Call {
+	if dice.IntN(2) == 0 {
+		call.ID = caller.Store.NewID() // Otherwise the client makes its own.
+	}
+	timeout := callTimeout
+	if dice.IntN(hasteOdds) == 0 {
+		timeout = time.Duration(dice.Int64N(int64(hastyTimeout)))
+	}
+	if call = r.send(caller, call, timeout); call.Outcome != Unknown {
+		return call
+	}
+	for !call.settled() && call.Outcome != Invalid && call.Code != codeTooOld && r.pause(dice, callTimeout/2) {
+		call = r.send(pick(dice, r.cfg.Callers), call, callTimeout)
+	}
+	return call
+}
+
+// send makes one call and records it.
+func (r *Recorder) send(caller Caller, call Call, timeout time.Duration) Call {
+	ctx, cancel := context.WithTimeout(r.life, timeout)
+	defer cancel()
+	call.Caller, call.Sent = caller.Name, r.now()
+	answer, id := caller.Store.Do(ctx, call.Ops, call.ID)
+	call.Answer, call.ID, call.Returned = answer, cmp.Or(call.ID, id), r.now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Calls = append(r.record.Calls, call)
+	return call
+}
+
+// pause waits for a random time up to limit, unless the recording ends first.
+func (r *Recorder) pause(dice *rand.Rand, limit time.Duration) bool {
+	select {
+	case <-time.After(time.Duration(dice.Int64N(int64(limit)))):
+		return true
+	case <-r.life.Done():
+		return false
+	}
+}
+
+// Fault notes that a fault begins. Call end just before it is lifted. A fault
+// that strands callers must already be in force.
+func (r *Recorder) Fault(name string, stranded ...string) (end func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i, now := len(r.record.Faults), r.now()
+	r.record.Faults = append(r.record.Faults, Fault{Name: name, Start: now, End: now, Stranded: slices.Clone(stranded)})
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.record.Faults[i].End = r.now()
+	}
+}
