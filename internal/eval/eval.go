@@ -54,6 +54,10 @@ type Evaluator struct {
 	sweep       sweep
 	now         Time
 
+	// paced is the range's clock without the ticks that writes add to it. If it
+	// took them in, a busy range's clock would run fast, and keys expire early.
+	paced kv.Timestamp
+
 	batch Effects // Its Meta is always current.
 	size  int
 
@@ -74,6 +78,7 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, retryWindow time.Dura
 		view:        newView(reader, bounds.Table),
 		fresh:       newFreshness(meta.Window),
 		now:         now,
+		paced:       meta.Clock,
 		batch:       Effects{Meta: meta},
 	}
 }
@@ -86,8 +91,9 @@ func (e *Evaluator) Begin(now Time) {
 	// The range's clock also follows the monotonic one. After a wall clock has
 	// stepped forward and back, it stays ahead but keeps the right pace.
 	elapsed := now.Mono.Truncate(time.Microsecond) - e.now.Mono.Truncate(time.Microsecond)
+	e.paced = max(now.Wall, e.paced.Add(elapsed))
 	meta := &e.batch.Meta
-	meta.Clock = max(now.Wall, meta.Clock.Add(elapsed))
+	meta.Clock = max(meta.Clock, e.paced)
 	meta.Window.Age += elapsed
 	e.now = now
 }

@@ -2,6 +2,7 @@ package eval_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,5 +92,26 @@ func TestSweepGoesAPageAtATime(t *testing.T) {
 			t.Fatalf("the sweep left %s, not %s", left, want)
 		}
 		r.wait(time.Minute)
+	}
+}
+
+// Each write takes a microsecond of the range's clock. Those must not add up.
+func TestWritesDoNotSpeedUpTheClock(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	lease := put("lease", "v")
+	lease.TTL = 110 * time.Millisecond
+	r.run(command(lease))
+	for range 100 { // 200,000 writes a second.
+		r.wait(time.Millisecond)
+		r.run(slices.Repeat([]kv.Command{command(put("hot", "v"))}, 200)...)
+	}
+	r.wait(time.Millisecond)
+	results, _ := r.run(command(get("lease")), command(put("hot", "v")))
+	if !results[0].Items[0].Found {
+		t.Errorf("a ttl of %v ended within %v", lease.TTL, r.now.Mono)
+	}
+	if version := results[1].Items[0].Version; version != r.now.Wall+1 {
+		t.Errorf("a write at %v has the version %v", r.now.Mono, since(version))
 	}
 }
