@@ -140,7 +140,7 @@ func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Res
 			return result, err
 		}
 	}
-	if full && grows(cmd) {
+	if full && grows(cmd, once) {
 		return kv.Failure(kv.DiskFull, "the disks that hold this key are nearly full"), nil
 	}
 	result, err := e.transact(cmd.Ops, p)
@@ -150,9 +150,10 @@ func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Res
 	return result, err
 }
 
-func grows(cmd *kv.Command) bool {
+// grows reports whether a command stores values, in rows or in its retry record.
+func grows(cmd *kv.Command, recorded bool) bool {
 	for i := range cmd.Ops {
-		if kind := cmd.Ops[i].Kind; kind == kv.Put || kind == kv.Add {
+		if kind := cmd.Ops[i].Kind; kind == kv.Put || kind == kv.Add || kind == kv.Get && recorded {
 			return true
 		}
 	}
