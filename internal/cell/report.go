@@ -8,6 +8,8 @@ type Survey struct {
 	Replicas []ReplicaSurvey `json:"replicas"`
 	Silent   []NodeID        `json:"silent,omitempty"` // Peers that this node cannot hear.
 	DiskFull bool            `json:"disk_full,omitempty"`
+	DiskHung bool            `json:"disk_hung,omitempty"` // A write has not returned, though peers may still hear the node.
+	Unfit    bool            `json:"unfit,omitempty"`     // It would give away any leadership that it was given.
 	Counters Counters        `json:"counters"`
 }
 

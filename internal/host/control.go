@@ -35,6 +35,8 @@ func (h *Host) Survey() cell.Survey {
 	survey := cell.Survey{
 		Silent:   h.peers.Silent(),
 		DiskFull: h.fitness.space != Roomy,
+		DiskHung: h.disk.stuckSince() <= h.now.Mono-hungDisk,
+		Unfit:    h.peers.Peer(h.config.Self).Unfit,
 		Counters: cell.Counters{Elections: h.elections, RepairBytes: h.sender.RepairBytes, BalanceBytes: h.sender.BalanceBytes},
 	}
 	for _, s := range h.roster.seats {

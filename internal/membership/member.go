@@ -106,10 +106,11 @@ type Member struct {
 	current  atomic.Pointer[cell.Map]
 	unsaved  signal
 
-	steward atomic.Pointer[steward.Steward] // Nil unless it runs here.
-	finder  finder
-	report  signal // Asks for an early report.
-	recheck signal // Asks whether the steward should run here.
+	steward  atomic.Pointer[steward.Steward] // Nil unless it runs here.
+	finder   finder
+	surveyor surveyor
+	report   signal // Asks for an early report.
+	recheck  signal // Asks whether the steward should run here.
 }
 
 // Open reads the data folder. It calls nobody, and not the plane either.
@@ -125,6 +126,7 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 		instance: rand.Uint64(),
 		inits:    make(chan chan error),
 		joined:   make(chan struct{}),
+		surveyor: surveyor{plane: plane, turn: make(chan struct{}, 1)},
 		unsaved:  newSignal(), report: newSignal(), recheck: newSignal(),
 	}
 	m.boot.Store(time.Now().UnixMicro())

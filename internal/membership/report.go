@@ -46,11 +46,13 @@ func (m *Member) sendReport(ctx context.Context) (time.Duration, error) {
 		return 0, errNoSteward
 	}
 	report := m.makeReport(ctx, m.cfg.Policy.ReportInterval)
+	m.surveyor.abridge(&report)
 	var reply steward.Reply
 	err := m.callSteward(ctx, m.cfg.Policy.ReportInterval*3/4, to, "report", report, &reply)
 	if err != nil {
 		return 0, err
 	}
+	m.surveyor.delivered(reply.Has)
 	m.learn(reply.Delta)
 	for _, order := range reply.Orders {
 		m.plane.Order(order)
@@ -62,10 +64,12 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) steward.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	report := steward.Report{Node: m.self, Boot: cell.Boot(m.boot.Load()), Addr: m.cfg.Addr, Version: m.Map().Version, Leaving: m.leaving.Load()}
-	survey, err := m.plane.Survey(ctx)
-	if err != nil {
+	switch survey, err := m.surveyor.survey(ctx); {
+	case err != nil:
 		report.Stuck = fmt.Sprintf("its replicas do not answer (%v)", err)
-	} else {
+	case survey.DiskHung:
+		report.Stuck = "its disk hangs"
+	default:
 		report.Survey = survey
 	}
 	return report

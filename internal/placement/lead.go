@@ -7,10 +7,10 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 )
 
-// A handover is remembered after it has ended, done or not, so that no range
-// is handed round more often than once in SteadyAfter.
+// A handover that has failed is remembered, so that the range is left alone for
+// SteadyAfter: each try may hold up its requests.
 type handover struct {
-	to      cell.NodeID // Zero once it has ended.
+	to      cell.NodeID // Zero once it has failed.
 	ordered time.Time
 }
 
@@ -19,8 +19,12 @@ func (r *round) followHandover(rng *Range) {
 	if !ok {
 		return
 	}
+	if h.to != 0 && h.to == rng.Leader {
+		delete(r.handovers, rng.ID)
+		return
+	}
 	age := r.now.Sub(h.ordered)
-	if h.to == rng.Leader || age > 3*r.policy.ReportInterval || !r.node(h.to).available() || !rng.Settled() {
+	if age > 3*r.policy.ReportInterval || !r.node(h.to).available() || !rng.Settled() {
 		h.to = 0
 	}
 	r.handovers[rng.ID] = h

@@ -39,7 +39,7 @@ func (h Health) Live() bool { return h >= Recovering }
 type Node struct {
 	cell.Node
 	Health   Health
-	Resting  bool // About to stop, or under maintenance.
+	Resting  bool // About to stop, unfit to lead, or under maintenance.
 	DiskFull bool
 }
 

@@ -27,14 +27,20 @@ type Report struct {
 
 	// Stuck says why there is no Survey. A stuck node counts as silent.
 	Stuck  string      `json:"stuck,omitempty"`
-	Survey cell.Survey `json:"survey"`
+	Survey cell.Survey `json:"survey,omitzero"`
+
+	// Serial numbers a run's distinct surveys. If Same is set, the survey is left
+	// out because the steward has it: reading it is much of an idle steward's work.
+	Serial uint64 `json:"serial,omitempty"`
+	Same   bool   `json:"same,omitempty"`
 }
 
 // A Reply answers a Report.
 type Reply struct {
 	Delta  *cell.Delta   `json:"delta,omitempty"`
 	Orders []cell.Order  `json:"orders,omitempty"`
-	Next   time.Duration `json:"next"` // Until the next report is due.
+	Next   time.Duration `json:"next"`          // Until the next report is due.
+	Has    uint64        `json:"has,omitempty"` // The Serial of the survey that the steward holds.
 }
 
 // A Core is one steward's mind. Its caller passes on every Report, calls Step at
@@ -88,6 +94,13 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	if !member || r.Boot < n.Boot {
 		return reply, false // The map will tell it that it was removed or replaced.
 	}
+	if r.Same {
+		last := c.reports[r.Node]
+		if last == nil || last.Boot != r.Boot || last.Serial != r.Serial {
+			return Reply{Delta: reply.Delta}, false // It will send the whole at once.
+		}
+		r.Survey = last.Survey
+	}
 	news = c.health.observe(now, &r)
 	if r.Stuck != "" {
 		return reply, news
@@ -96,7 +109,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	for i := range r.Survey.Replicas {
 		news = c.ranges.observe(now, r.Node, &r.Survey.Replicas[i]) || news
 	}
-	reply.Orders = c.orders[r.Node]
+	reply.Orders, reply.Has = c.orders[r.Node], r.Serial
 	return reply, news
 }
 
@@ -181,12 +194,12 @@ func (c *Core) view(now time.Time) placement.View {
 	for i, n := range c.m.Nodes {
 		node := placement.Node{Node: n, Health: c.health.of(now, n.ID), Resting: c.m.Ledger.Maintenance.Covers(n, now)}
 		if r := c.reports[n.ID]; r != nil && node.Health.Live() {
-			node.Resting, node.DiskFull = node.Resting || r.Leaving, r.Survey.DiskFull
+			node.Resting, node.DiskFull = node.Resting || r.Leaving || r.Survey.Unfit, r.Survey.DiskFull
 		}
 		v.Nodes[i] = node
 	}
 	for i := range c.m.Ranges {
-		v.Ranges[i] = c.ranges.view(now, c.m.Ranges[i].Range)
+		v.Ranges[i] = c.ranges.view(now, c.m.Ranges[i].Range, c.health)
 	}
 	return v
 }

@@ -103,11 +103,11 @@ func (h *health) observe(now time.Time, r *Report) (news bool) {
 	if p.stuck = r.Stuck; r.Stuck != "" {
 		return false
 	}
-	faltered := !h.of(now, r.Node).Live() || p.boot != 0 && p.boot != r.Boot
-	if faltered {
+	back := !h.of(now, r.Node).Live() || p.boot != 0 && p.boot != r.Boot
+	if back || r.Survey.Unfit {
 		p.faltered = now
 	}
-	news = faltered || !p.known || r.Leaving
+	news = back || !p.known || r.Leaving
 	p.due, p.heard, p.known, p.boot = now.Add(h.policy.SuspectAfter()), now, true, r.Boot
 	h.accuse(now, r.Node, r.Survey.Silent)
 	h.vouch(now, r)

@@ -177,7 +177,7 @@ func (s *inspection) explain(reason placement.Reason) string {
 }
 
 func (s *inspection) checkProgress(r *placement.Range) {
-	behind := slices.DeleteFunc(slices.Clone(s.ranges.byID[r.ID].behind), func(id cell.NodeID) bool { return !s.live(id) })
+	behind := slices.DeleteFunc(s.ranges.lagging(s.now, r.ID, s.health, false), func(id cell.NodeID) bool { return !s.live(id) })
 	if !r.Settled() {
 		arriving := s.names(nodesOf(r.With(cell.Learner, cell.Incoming)))
 		s.problems.add(codeMoving, r.ID, arriving, "range %d is moving a replica", r.ID)

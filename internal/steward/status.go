@@ -171,7 +171,7 @@ func (c *Core) Ranges(now time.Time) []admin.RangeStatus {
 	}
 	var ranges []admin.RangeStatus
 	for _, p := range c.m.Ranges {
-		r := c.ranges.view(now, p.Range)
+		r := c.ranges.view(now, p.Range, c.health)
 		status := admin.RangeStatus{
 			ID: uint64(r.ID), Table: tables[uint32(r.Bounds.Table)], Bytes: r.Bytes,
 			First: fmt.Sprintf("%016x", uint64(r.Bounds.First)), Last: fmt.Sprintf("%016x", uint64(r.Bounds.Last)),

@@ -1,7 +1,6 @@
 package steward
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -26,10 +25,16 @@ type watch struct {
 	confirmed time.Time // When a replica last named that leader.
 
 	// As its leader tells it.
-	bytes  uint64
-	behind []cell.NodeID
-	lagged map[cell.NodeID]time.Time
-	meter  meter
+	bytes uint64
+	lags  []lag
+	meter meter
+}
+
+// A lag is a time during which every survey showed a replica behind.
+type lag struct {
+	node     cell.NodeID
+	from, to time.Time
+	ended    bool
 }
 
 func newWatches(m *cell.Map, policy placement.Policy) *watches {
@@ -82,15 +87,38 @@ func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey, l
 }
 
 func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.Policy) {
-	w.bytes, w.behind = s.Bytes, s.Behind
-	maps.DeleteFunc(w.lagged, func(_ cell.NodeID, at time.Time) bool { return now.Sub(at) >= policy.SteadyAfter/2 })
-	for _, id := range s.Behind {
-		if w.lagged == nil {
-			w.lagged = map[cell.NodeID]time.Time{}
-		}
-		w.lagged[id] = now
-	}
+	w.bytes = s.Bytes
 	w.meter.read(now, s, policy.SteadyAfter)
+	for i := range w.lags {
+		l := &w.lags[i]
+		if l.ended = l.ended || !slices.Contains(s.Behind, l.node); !l.ended {
+			l.to = now
+		}
+	}
+	w.lags = slices.DeleteFunc(w.lags, func(l lag) bool {
+		return l.ended && (!l.lasted(policy) || now.Sub(l.to) >= policy.SteadyAfter/2)
+	})
+	for _, id := range s.Behind {
+		if !slices.ContainsFunc(w.lags, func(l lag) bool { return l.node == id && !l.ended }) {
+			w.lags = append(w.lags, lag{node: id, from: now, to: now})
+		}
+	}
+}
+
+// lasted tells a real lag from the moments for which any follower is behind under load.
+func (l lag) lasted(policy placement.Policy) bool {
+	return l.to.Sub(l.from) >= policy.ReportInterval*3/2
+}
+
+// lagging returns the nodes whose replicas are behind, and with recent, those
+// that were a moment ago. A node that is not steady gets no benefit of the doubt.
+func (ws *watches) lagging(now time.Time, id cell.RangeID, h *health, recent bool) (nodes []cell.NodeID) {
+	for _, l := range ws.byID[id].lags {
+		if (recent || !l.ended) && (l.lasted(ws.policy) || h.of(now, l.node) != placement.Steady) && !slices.Contains(nodes, l.node) {
+			nodes = append(nodes, l.node)
+		}
+	}
+	return nodes
 }
 
 func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
@@ -100,12 +128,9 @@ func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
 	return w.leader
 }
 
-func (ws *watches) view(now time.Time, r cell.Range) placement.Range {
+func (ws *watches) view(now time.Time, r cell.Range, h *health) placement.Range {
 	w := ws.byID[r.ID]
-	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Bytes: w.bytes}
-	if len(w.lagged) > 0 {
-		view.Lagging = slices.Sorted(maps.Keys(w.lagged))
-	}
+	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes}
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
 		view.Age, view.Load, view.LoadMiddle = w.meter.age, w.meter.load, w.meter.middle
 	}
