@@ -123,17 +123,9 @@ func (c Client) Trust(ctx context.Context) error { return c.Call(ctx, "trust", n
 
 // Call posts request to a method, and decodes the reply unless it is nil.
 func (c Client) Call(ctx context.Context, method string, request, reply any) error {
-	body, err := json.Marshal(request)
+	req, err := c.NewRequest(ctx, method, request)
 	if err != nil {
 		return err
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+PathPrefix+method, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	req.Header.Set("Content-Type", "application/json")
-	if c.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	client := c.HTTP
 	if client == nil {
@@ -145,6 +137,23 @@ func (c Client) Call(ctx context.Context, method string, request, reply any) err
 	}
 	defer resp.Body.Close()
 	return decodeReply(resp, reply)
+}
+
+// NewRequest returns what Call would send.
+func (c Client) NewRequest(ctx context.Context, method string, request any) (*http.Request, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+PathPrefix+method, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if c.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	return req, nil
 }
 
 func decodeReply(resp *http.Response, reply any) error {

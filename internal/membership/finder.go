@@ -104,19 +104,23 @@ var errNoSteward = admin.Errorf(admin.Refused, admin.CodeNoSteward, "the cell gr
 
 // callSteward makes one call to the node that is thought to be the steward.
 func (m *Member) callSteward(ctx context.Context, timeout time.Duration, id cell.NodeID, method string, request, reply any) error {
-	current := m.Map()
-	n, ok := current.Node(id)
-	if id == m.self {
-		n.Addr = m.cfg.Addr
-	}
 	var err error = errNoSteward
-	if ok {
-		err = m.peers.call(ctx, timeout, n.Addr, inCell(current.CellID, "steward/"+method), request, reply)
+	if addr := m.addressOf(id); addr != "" {
+		err = m.peers.call(ctx, timeout, addr, inCell(m.Map().CellID, "steward/"+method), request, reply)
 	}
 	if ctx.Err() == nil {
 		m.finder.called(id, answered(err))
 	}
 	return err
+}
+
+// addressOf returns "" for a node that is newer than this node's map.
+func (m *Member) addressOf(id cell.NodeID) string {
+	if id == m.self {
+		return m.cfg.Addr
+	}
+	n, _ := m.Map().Node(id)
+	return n.Addr
 }
 
 // answered reports whether a call's outcome is a steward's own answer.

@@ -12,7 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/steward"
 )
 
-const maxRequestSize = 8 << 20 // A report of thousands of replicas.
+const maxRequestSize = 64 << 10
 
 type none = *struct{}
 

@@ -106,11 +106,12 @@ type Member struct {
 	current  atomic.Pointer[cell.Map]
 	unsaved  signal
 
-	steward  atomic.Pointer[steward.Steward] // Nil unless it runs here.
-	finder   finder
-	surveyor surveyor
-	report   signal // Asks for an early report.
-	recheck  signal // Asks whether the steward should run here.
+	steward   atomic.Pointer[steward.Steward] // Nil unless it runs here.
+	finder    finder
+	surveying chan struct{} // Held while the plane is asked, so a hung one strands only one goroutine.
+	farewell  signal        // The steward knows that this node is leaving.
+	report    signal        // Asks for an early report.
+	recheck   signal        // Asks whether the steward should run here.
 }
 
 // Open reads the data folder. It calls nobody, and not the plane either.
@@ -121,13 +122,13 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	cfg = cfg.withDefaults()
 	m := &Member{
 		cfg: cfg, plane: plane, log: cfg.Logger,
-		folder:   folder{fs: cfg.FS, dir: cfg.Dir},
-		peers:    newPeers(cfg),
-		instance: rand.Uint64(),
-		inits:    make(chan chan error),
-		joined:   make(chan struct{}),
-		surveyor: surveyor{plane: plane, turn: make(chan struct{}, 1)},
-		unsaved:  newSignal(), report: newSignal(), recheck: newSignal(),
+		folder:    folder{fs: cfg.FS, dir: cfg.Dir},
+		peers:     newPeers(cfg),
+		instance:  rand.Uint64(),
+		inits:     make(chan chan error),
+		joined:    make(chan struct{}),
+		surveying: make(chan struct{}, 1),
+		unsaved:   newSignal(), report: newSignal(), recheck: newSignal(), farewell: newSignal(),
 	}
 	m.boot.Store(time.Now().UnixMicro())
 	var err error
@@ -201,7 +202,8 @@ func (m *Member) Leaving(ctx context.Context) {
 	if m.Map() != nil {
 		ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 		defer cancel()
-		m.sendReport(ctx) // If this fails, the next report says the same.
+		m.report.raise()
+		m.farewell.wait(ctx)
 	}
 }
 

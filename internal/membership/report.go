@@ -4,11 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/steward"
 )
+
+// A reporter is the state of keepReporting, and belongs to its goroutine.
+type reporter struct {
+	*Member
+	line   *line
+	last   cell.Survey
+	serial uint64 // Of last.
+	has    uint64 // The serial that the steward holds.
+}
 
 // keepReporting reports when the steward asks, and early if something changes.
 // It ends with an error only if the map shows that this process must stop.
@@ -16,6 +26,8 @@ func (m *Member) keepReporting(ctx context.Context) error {
 	interval := m.cfg.Policy.ReportInterval
 	due, retry := time.NewTimer(0), time.Duration(0)
 	defer due.Stop()
+	r := &reporter{Member: m}
+	defer r.hangUp()
 	for {
 		select {
 		case <-ctx.Done():
@@ -25,7 +37,7 @@ func (m *Member) keepReporting(ctx context.Context) error {
 			sleep(ctx, interval/20) // One event changes many ranges; let them gather.
 		}
 		m.recheck.raise()
-		next, err := m.sendReport(ctx)
+		next, err := r.send(ctx)
 		if err == nil {
 			retry = 0
 		} else {
@@ -39,32 +51,64 @@ func (m *Member) keepReporting(ctx context.Context) error {
 	}
 }
 
-// sendReport returns when the next report is due.
-func (m *Member) sendReport(ctx context.Context) (time.Duration, error) {
-	to := m.whereIsSteward()
-	if to == 0 {
+// send makes a report and acts on the reply. It returns when the next is due.
+func (r *reporter) send(ctx context.Context) (time.Duration, error) {
+	to := r.whereIsSteward()
+	if r.addressOf(to) == "" {
 		return 0, errNoSteward
 	}
-	report := m.makeReport(ctx, m.cfg.Policy.ReportInterval)
-	m.surveyor.abridge(&report)
-	var reply steward.Reply
-	err := m.callSteward(ctx, m.cfg.Policy.ReportInterval*3/4, to, "report", report, &reply)
-	if err != nil {
+	report := r.abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
+	reply, err := r.deliver(ctx, to, report)
+	if r.finder.called(to, err == nil); err != nil {
+		r.hangUp()
 		return 0, err
 	}
-	m.surveyor.delivered(reply.Has)
-	m.learn(reply.Delta)
+	r.has = reply.Has
+	r.learn(reply.Delta)
 	for _, order := range reply.Orders {
-		m.plane.Order(order)
+		r.plane.Order(order)
+	}
+	if report.Leaving {
+		r.farewell.raise()
 	}
 	return reply.Next, nil
+}
+
+func (r *reporter) deliver(ctx context.Context, to cell.NodeID, report steward.Report) (_ steward.Reply, err error) {
+	deadline := time.Now().Add(r.cfg.Policy.ReportInterval * 3 / 4)
+	if r.line == nil || r.line.to != to {
+		r.hangUp()
+		if r.line, err = r.openLine(ctx, to, deadline); err != nil {
+			return steward.Reply{}, err
+		}
+	}
+	return r.line.exchange(report, deadline)
+}
+
+func (r *reporter) hangUp() {
+	r.line.close()
+	r.line, r.has = nil, 0
+}
+
+// abridge numbers a report's survey, and leaves it out if the steward has it.
+func (r *reporter) abridge(report steward.Report) steward.Report {
+	if report.Stuck != "" {
+		return report
+	}
+	if r.serial == 0 || !reflect.DeepEqual(report.Survey, r.last) {
+		r.last, r.serial = report.Survey, r.serial+1
+	}
+	if report.Serial, report.Same = r.serial, r.has == r.serial; report.Same {
+		report.Survey = cell.Survey{}
+	}
+	return report
 }
 
 func (m *Member) makeReport(ctx context.Context, timeout time.Duration) steward.Report {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	report := steward.Report{Node: m.self, Boot: cell.Boot(m.boot.Load()), Addr: m.cfg.Addr, Version: m.Map().Version, Leaving: m.leaving.Load()}
-	switch survey, err := m.surveyor.survey(ctx); {
+	switch survey, err := m.survey(ctx); {
 	case err != nil:
 		report.Stuck = fmt.Sprintf("its replicas do not answer (%v)", err)
 	case survey.DiskHung:
@@ -73,6 +117,30 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) steward.
 		report.Survey = survey
 	}
 	return report
+}
+
+// survey returns when ctx ends, even if the plane is in a system call that does
+// not. The node must go on reporting, to say that it is stuck.
+func (m *Member) survey(ctx context.Context) (cell.Survey, error) {
+	select {
+	case m.surveying <- struct{}{}:
+	case <-ctx.Done():
+		return cell.Survey{}, ctx.Err()
+	}
+	var survey cell.Survey
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		survey, err = m.plane.Survey(ctx)
+		<-m.surveying
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return survey, err
+	case <-ctx.Done():
+		return cell.Survey{}, ctx.Err()
+	}
 }
 
 // checkStanding fails if the node was removed, or a later process has its name.

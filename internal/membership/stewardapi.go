@@ -19,9 +19,7 @@ type admitRequest struct {
 func (m *Member) stewardMethods() map[string]http.Handler {
 	type core = *steward.Core
 	return map[string]http.Handler{
-		"report": atSteward(m, func(_ context.Context, s *steward.Steward, r steward.Report) (steward.Reply, error) {
-			return s.Report(r), nil
-		}),
+		"reports": http.HandlerFunc(m.serveLine),
 		"admit": atSteward(m, func(ctx context.Context, s *steward.Steward, req admitRequest) (*cell.Delta, error) {
 			err := s.Request(ctx, func(c core, _ time.Time) (*cell.Delta, error) { return c.Admit(req.Node) })
 			return m.Map().Since(req.Version), err
