@@ -54,10 +54,11 @@ const grace = 500 * time.Millisecond
 // with no earlier life, which has nothing to prove.
 type Inquiry struct {
 	self    cell.ReplicaID
-	nonce   uint64
+	nonce   uint64 // Of the present round. Each round's is one more than the last's.
 	started time.Duration
 	hints   []cell.NodeID
 	answers map[cell.NodeID]Testimony
+	unsound []cell.NodeID // Each of these has started a round.
 	fence   uint64
 
 	mute   bool
@@ -101,11 +102,21 @@ func (q *Inquiry) Hint(node cell.NodeID) {
 	}
 }
 
-// Hear takes a testimony.
-func (q *Inquiry) Hear(node cell.NodeID, t Testimony) {
-	if q.behind && t.Nonce == q.nonce {
-		q.answers[node] = t
+// Hear takes a testimony, and reports whether the Question has changed.
+//
+// A witness that is not sound may have led, and used a promise of ours after
+// the others answered, and then forgotten it. Their answers count only once they
+// are known to be later than all that it did, so it starts a new round.
+func (q *Inquiry) Hear(node cell.NodeID, t Testimony) (askAgain bool) {
+	if roundsAgo := q.nonce - t.Nonce; !q.behind || roundsAgo > uint64(len(q.unsound)) {
+		return false
 	}
+	q.answers[node] = t
+	if t.Sound || slices.Contains(q.unsound, node) {
+		return false
+	}
+	q.nonce, q.unsound = q.nonce+1, append(q.unsound, node)
+	return true
 }
 
 // Trust ends the waiting on an operator's word that the disk is not old.
@@ -220,11 +231,11 @@ func (q *Inquiry) Witnesses(own Testimony) []cell.NodeID {
 	return distinct(append(q.voters(own), q.hints...))
 }
 
-// WaitsFor returns the voters that have not answered.
+// WaitsFor returns the voters that have not answered in this round.
 func (q *Inquiry) WaitsFor(own Testimony) []cell.NodeID {
 	return distinct(slices.DeleteFunc(q.voters(own), func(node cell.NodeID) bool {
-		_, answered := q.answers[node]
-		return answered
+		t, answered := q.answers[node]
+		return answered && t.Nonce == q.nonce
 	}))
 }
 

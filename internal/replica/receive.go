@@ -77,7 +77,9 @@ func (r *Replica) Notice(from cell.NodeID, n *peer.Notice) {
 	case n.Question != nil:
 		r.testify(from, *n.Question)
 	case n.Testimony != nil:
-		r.inquiry.Hear(from, *n.Testimony)
+		if r.inquiry.Hear(from, *n.Testimony) {
+			r.nextAsk = 0
+		}
 		if n.Testimony.Range != nil {
 			r.Learn(*n.Testimony.Range)
 		}
