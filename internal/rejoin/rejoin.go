@@ -8,7 +8,10 @@
 // holds all that it can have helped to commit. From then on it keeps to that
 // term, and helps to elect nobody, itself included, whose log is below the floor.
 //
-// A range of 2f+1 voters is safe with up to f old or empty disks at a time.
+// A range of 2f+1 voters is safe with up to f old or empty disks at a time. An
+// old disk leads to the present only by way of the voters that it lists, so
+// those count too, even if they have left the range since.
+//
 // The package reads no clock and does no I/O. It relies on two things from its
 // caller. Once a node has read a message from a process, it reads none from
 // that process's predecessor. And a replica grants a pre-vote for a term only
@@ -231,11 +234,20 @@ func (q *Inquiry) Witnesses(own Testimony) []cell.NodeID {
 	return distinct(append(q.voters(own), q.hints...))
 }
 
-// WaitsFor returns the voters that have not answered in this round.
+// WaitsFor returns the voters that have not answered in this round. Those with
+// no trace of the range have not, unless the rest are a majority: the range may
+// have moved on without them, and left nobody to say where.
 func (q *Inquiry) WaitsFor(own Testimony) []cell.NodeID {
+	blank := func(id cell.ReplicaID) bool {
+		t, answered := q.answers[id.Node()]
+		return answered && t.Range == nil
+	}
+	forgotten := slices.ContainsFunc(q.electorates(own), func(voters []cell.ReplicaID) bool {
+		return len(slices.DeleteFunc(slices.Clone(voters), blank)) <= len(voters)/2
+	})
 	return distinct(slices.DeleteFunc(q.voters(own), func(node cell.NodeID) bool {
 		t, answered := q.answers[node]
-		return answered && t.Nonce == q.nonce
+		return answered && t.Nonce == q.nonce && (t.Range != nil || !forgotten)
 	}))
 }
 
