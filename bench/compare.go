@@ -114,7 +114,7 @@ func (c *comparison) run(ctx context.Context) error {
 // takeTurn finds a system's rate, and then tries each fault at two thirds of it.
 func (c *comparison) takeTurn(ctx context.Context, s system) error {
 	report, err := c.measure(ctx, s, c.workload, "")
-	if err != nil || !s.failsOver {
+	if err != nil || !s.failsOver || c.workload.FindMax && !report.Held {
 		return err
 	}
 	cfg := c.workload

@@ -102,43 +102,12 @@ func (s *shop) load(ctx context.Context, first item, count int) error {
 	})
 }
 
-// trade returns the result of the last sale, if there was one, even with an error.
+// trade returns a result if there was a sale, even with an error.
 func (s *shop) trade(ctx context.Context) (*Result, error) {
 	if s.cfg.FindMax {
 		return s.findMax(ctx)
 	}
 	return s.sell(ctx, offer{Selling, s.cfg.Rate, s.cfg.Duration})
-}
-
-func (s *shop) findMax(ctx context.Context) (last *Result, err error) {
-	var tries []Try
-	for find, more := (search{rate: s.cfg.Rate}), true; more && err == nil && !s.stopped(); {
-		o := offer{Probing, find.rate, s.cfg.Probe}
-		if find.holding {
-			o.stage, o.duration = Selling, s.cfg.Duration
-		}
-		var r *Result
-		if r, err = s.sell(ctx, o); r != nil {
-			tries = append(tries, Try{o.stage, r.OfferedPerS, r.WritesPerS, r.P99Ms, r.DurationS, r.Held})
-			more, last, r.Tries = find.record(r.Held), r, tries
-			if r.Held && o.stage == Probing {
-				r.Held, r.NotHeld = false, "it was only a probe"
-			}
-		}
-	}
-	if last == nil && err == nil {
-		err = errors.New("stopped before the first probe")
-	}
-	return last, err
-}
-
-func (s *shop) stopped() bool {
-	select {
-	case <-s.cfg.Stop:
-		return true
-	default:
-		return false
-	}
 }
 
 func (s *shop) sell(ctx context.Context, o offer) (*Result, error) {

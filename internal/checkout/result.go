@@ -7,7 +7,8 @@ import (
 )
 
 // A Report is the summary of a run. Scripts rely on its JSON names. After a
-// search, the measurements are those of the last rate tried.
+// search, the measurements are those of the highest rate that was held, or
+// if none was, of the last one tried.
 type Report struct {
 	WritesPerS     float64 `json:"writes_per_s"` // Applied for the first time.
 	P50Ms          float64 `json:"p50_ms"`       // Of those writes, from when each was due.
@@ -53,6 +54,7 @@ type Try struct {
 	P99Ms       float64 `json:"p99_ms"`
 	DurationS   float64 `json:"duration_s"`
 	Held        bool    `json:"held"`
+	NotHeld     string  `json:"not_held,omitempty"`
 }
 
 // A Result is a Report with the detail that a plot or a Merge needs.

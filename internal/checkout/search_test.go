@@ -12,12 +12,12 @@ func TestSearch(t *testing.T) {
 		holds       func(s search) bool
 		least, most float64 // Of the rate found; zero for none.
 	}{
-		"above the start": {func(s search) bool { return s.rate <= 123_000 }, 123_000 / precision, 123_000},
-		"below the start": {func(s search) bool { return s.rate <= 700 }, 700 / precision, 700},
+		"above the start": {func(s search) bool { return s.rate <= 123_000 }, 123_000 / probePrecision, 123_000},
+		"below the start": {func(s search) bool { return s.rate <= 700 }, 700 / probePrecision, 700},
 		"never":           {func(search) bool { return false }, 0, 0},
 		"always":          {func(search) bool { return true }, maxRate / 2, maxRate},
 		"only in probes":  {func(s search) bool { return !s.holding && s.rate <= 50_000 }, 0, 0},
-		"less when held":  {func(s search) bool { return s.rate <= 30_000 || !s.holding && s.rate <= 50_000 }, 22_500, 30_000},
+		"less when held":  {func(s search) bool { return s.rate <= 30_000 || !s.holding && s.rate <= 50_000 }, 30_000 / holdPrecision, 30_000},
 		"with hiccups":    {func(s search) bool { hiccups++; return s.rate <= 90_000 && hiccups%3 != 0 }, 80_000, 90_000},
 	} {
 		found, tries := 0.0, 0
@@ -41,7 +41,7 @@ func TestFindMax(t *testing.T) {
 		s.limit(5000)
 		r := mustRun(t, s, cfg)
 		mustBeCorrect(t, r)
-		if last := r.Tries[len(r.Tries)-1]; !r.Held || last.Stage != Selling || r.DurationS != 5 || r.P99Ms > 20 {
+		if !r.Held || r.DurationS != 5 || r.P99Ms > 20 {
 			t.Errorf("tried %+v for:\n%v", r.Tries, r)
 		}
 		near(t, "the rate of a store that takes 2,500 writes/s", r.WritesPerS, 2200, 300)

@@ -49,7 +49,7 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 		if cfg.FindMax {
 			cfg.Rate = *startRate
 		}
-		return cannot("pass the benchmark", benchFailure(a.benchCheckout(cmd.Context(), cfg, *table, *out)))
+		return cannot("run the benchmark", benchFailure(a.benchCheckout(cmd.Context(), cfg, *table, *out)))
 	}
 	return cmd
 }
@@ -74,7 +74,7 @@ func (a *app) benchCheckout(ctx context.Context, cfg checkout.Config, table, out
 	if err := a.publish(result, out); err != nil || !cfg.FindMax || result.Held {
 		return err
 	}
-	return fail(exitFailed, "not_held", "no rate was held: at the last one tried, %s", result.NotHeld)
+	return cannot("hold any rate", fail(exitFailed, "not_held", "at the last one tried, %s", result.NotHeld))
 }
 
 func (a *app) dialTarget(ctx context.Context, table string) (*celltarget.Target, error) {
@@ -86,6 +86,9 @@ func (a *app) dialTarget(ctx context.Context, table string) (*celltarget.Target,
 	defer cancel()
 	cfg := client.Config{Addrs: finder.Addrs, Token: finder.Token, Timeout: cmp.Or(a.timeout, defaultTimeout)}
 	target, err := celltarget.Dial(ctx, cfg, table)
+	if _, explained := errors.AsType[*client.Error](err); explained {
+		return nil, err
+	}
 	return target, unanswered(exitRefused, err)
 }
 
@@ -95,7 +98,7 @@ func (a *app) mergeCommand() *cobra.Command {
 	}
 	out := cmd.Flags().String("out", "", outUsage)
 	cmd.RunE = func(_ *cobra.Command, files []string) error {
-		return cannot("pass the benchmark", benchFailure(a.benchMerge(files, *out)))
+		return cannot("merge the results", benchFailure(a.benchMerge(files, *out)))
 	}
 	return cmd
 }
@@ -126,7 +129,7 @@ func (a *app) publish(result *checkout.Result, out string) error {
 		err = errors.Join(err, encodeErr, os.WriteFile(out, text, 0o644))
 	}
 	if !result.Correct {
-		return fail(exitFailed, "not_correct", "the check %s failed", result.Findings[0].Check)
+		return cannot("call the run correct", fail(exitFailed, "not_correct", "the first finding is %s", result.Findings[0].Check))
 	}
 	return err
 }
