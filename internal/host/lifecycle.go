@@ -112,9 +112,9 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 	})
 }
 
-func (h *Host) snapshotSent(req snapshot.Request, installed bool) {
+func (h *Host) snapshotSent(req snapshot.Request) {
 	if s := h.roster.byID[req.Range]; s != nil {
-		s.SnapshotSent(req.To, installed)
+		s.SnapshotSent(req.To)
 		s.wake = 0
 	}
 }

@@ -204,16 +204,14 @@ func (r *Replica) sendSnapshot(to cell.ReplicaID) {
 	}
 }
 
-// SnapshotSent says how a transfer to a replica ended.
-func (r *Replica) SnapshotSent(to cell.ReplicaID, installed bool) {
+// SnapshotSent says that a transfer to a replica has ended, well or not.
+func (r *Replica) SnapshotSent(to cell.ReplicaID) {
 	if r.tenure == nil {
 		return
 	}
-	status := raft.SnapshotFailure
-	if installed {
-		status = raft.SnapshotFinish
-	}
-	r.raft.ReportSnapshot(uint64(to), status)
+	// Told of a failure, Raft would offer again without asking, for ever if the
+	// replica declined because it has all that the snapshot holds.
+	r.raft.ReportSnapshot(uint64(to), raft.SnapshotFinish)
 	r.raft.ReportUnreachable(uint64(to)) // Makes Raft probe for where its log now ends.
 	r.tenure.stir()
 }

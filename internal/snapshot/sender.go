@@ -20,7 +20,7 @@ type Sender struct {
 	node     Node
 	store    *store.Store
 	rate     int64 // Bytes a second, over all transfers.
-	finished func(req Request, installed bool)
+	finished func(Request)
 
 	transfers []*outgoing
 	nextChunk time.Duration
@@ -41,7 +41,7 @@ type outgoing struct {
 }
 
 // NewSender returns a Sender that calls finished once for each transfer.
-func NewSender(node Node, s *store.Store, rate int64, finished func(Request, bool)) *Sender {
+func NewSender(node Node, s *store.Store, rate int64, finished func(Request)) *Sender {
 	return &Sender{node: node, store: s, rate: rate, finished: finished}
 }
 
@@ -63,7 +63,7 @@ func (s *Sender) Receive(m *Message) {
 		s.fail(t)
 	case t.busy || t.export == nil:
 	case m.Step == Installed:
-		s.end(t, true)
+		s.end(t)
 	case m.Seq == t.seq:
 		t.pulled = true
 	}
@@ -82,12 +82,12 @@ func (s *Sender) fail(t *outgoing) {
 	t.started, t.failed, t.pulled, t.deadline = true, true, false, s.node.Now()+coolDown
 }
 
-func (s *Sender) end(t *outgoing, installed bool) {
+func (s *Sender) end(t *outgoing) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(other *outgoing) bool { return other == t })
 	if t.export != nil {
 		s.node.Background(t.export.Close, func() {})
 	}
-	s.finished(t.Request, installed)
+	s.finished(t.Request)
 }
 
 // Work moves every transfer along. It returns the sooner of wake and the time
@@ -104,7 +104,7 @@ func (s *Sender) Work(wake time.Duration) time.Duration {
 		case t.pulled:
 			wake = min(wake, s.nextChunk)
 		case t.started && now >= t.deadline:
-			s.end(t, false)
+			s.end(t)
 			continue
 		case t.started:
 			wake = min(wake, t.deadline)
