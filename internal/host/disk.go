@@ -63,15 +63,16 @@ func (d *disk) afterApplied(then func()) { d.queue = append(d.queue, pendingUpda
 // stuckSince returns when the oldest write that is under way began.
 func (d *disk) stuckSince() time.Duration { return min(d.syncing, d.applying) }
 
-// flush starts whatever writes it can.
-func (d *disk) flush(now time.Duration) {
+// flush starts whatever writes it can. If keepLog is set, the log is trimmed
+// only when it must be.
+func (d *disk) flush(now time.Duration, keepLog bool) {
 	if d.syncing == replica.Never && d.log.Dirty() {
 		d.sync(now)
 	}
 	if d.applying == replica.Never && len(d.queue) > 0 {
 		d.applyQueue(now)
 	}
-	if !d.trimming && d.log.Overgrown() {
+	if !d.trimming && (d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
 		d.trim()
 	}
 }

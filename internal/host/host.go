@@ -145,7 +145,7 @@ func (h *Host) End() time.Duration {
 	h.finishReplay()
 	h.announce()
 
-	h.disk.flush(h.now.Mono)
+	h.disk.flush(h.now.Mono, h.sender.NeedsLog() && h.fitness.space == Roomy)
 	h.wake = min(h.wake, h.peers.Beat(h.outbox.beat))
 	h.outbox.flush()
 	return h.wake

@@ -38,6 +38,9 @@ const (
 	// segmentsKept divides Options.Size. Trim drops a quarter of them at a time.
 	segmentsKept = 32
 
+	// stretch is how many times its size the log may reach for a snapshot's sake.
+	stretch = 8
+
 	// entryWeight is what an entry counts for beyond its bytes. Each has a slot
 	// in memory, so a log of tiny entries must be a shorter one.
 	entryWeight = 256
@@ -149,6 +152,10 @@ func (l *Log) begin(kind byte) {
 
 // Overgrown reports whether it is time to Trim.
 func (l *Log) Overgrown() bool { return l.head.segment-l.oldest >= segmentsKept }
+
+// Overstretched reports whether it is time to Trim even though a replica is
+// catching up from a snapshot, and will have to start again.
+func (l *Log) Overstretched() bool { return l.head.segment-l.oldest >= stretch*segmentsKept }
 
 // Trim drops the oldest segments. Durable gives the index up to which each
 // range's state is on disk without the log; a range that is not in it has none.

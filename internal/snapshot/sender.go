@@ -22,8 +22,9 @@ type Sender struct {
 	rate     int64 // Bytes a second, over all transfers.
 	finished func(Request)
 
-	transfers []*outgoing
-	nextChunk time.Duration
+	transfers    []*outgoing
+	nextChunk    time.Duration
+	catchingUpTo time.Duration
 
 	RepairBytes, BalanceBytes uint64
 }
@@ -68,6 +69,10 @@ func (s *Sender) Receive(m *Message) {
 		t.pulled = true
 	}
 }
+
+// NeedsLog reports whether a receiver has yet to read the entries that follow
+// its snapshot. Under load, trimming those would start it over for ever.
+func (s *Sender) NeedsLog() bool { return s.node.Now() < s.catchingUpTo }
 
 // Lost gives up the transfers to a node whose connection has ended.
 func (s *Sender) Lost(node cell.NodeID) {
@@ -132,7 +137,7 @@ func (s *Sender) offer(t *outgoing) {
 }
 
 func (s *Sender) sendChunk(t *outgoing) {
-	t.pulled = false
+	t.pulled, s.catchingUpTo = false, s.node.Now()+catchUp
 	s.nextChunk = s.node.Now() + time.Duration(chunkSize*int64(time.Second)/s.rate)
 	m := &Message{Step: Chunk, Seq: t.seq}
 	s.read(t, func() (err error) {

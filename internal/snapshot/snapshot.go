@@ -18,6 +18,7 @@ const (
 	maxActive = 2 // Transfers out of a node, and into it.
 
 	stallLimit = 10 * time.Second       // Without a word from the other side.
+	catchUp    = 30 * time.Second       // For a receiver to install, and read the log since.
 	coolDown   = 200 * time.Millisecond // Between a failure and another try.
 )
 
