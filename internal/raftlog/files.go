@@ -112,7 +112,8 @@ func (f *files) start(s segment) (err error) {
 func (f *files) retire(segments []segment) error {
 	for _, s := range segments {
 		var err error
-		if path := f.path(s); len(f.spares) < maxSpares {
+		// A copy of a live folder can hold one file under both names.
+		if path := f.path(s); len(f.spares) < maxSpares && !slices.Contains(f.spares, path+spareSuffix) {
 			f.spares = append(f.spares, path+spareSuffix)
 			err = f.fs.Rename(path, path+spareSuffix)
 		} else {
