@@ -54,10 +54,13 @@ type extent struct{ start, end []byte }
 
 func extentOf(s section, b keyspace.Bounds) extent {
 	start := dataKey(nil, s, b.Table, b.First, nil)
-	if b.Last == math.MaxUint64 {
+	switch {
+	case b.Last < math.MaxUint64:
+		return extent{start, dataKey(nil, s, b.Table, b.Last+1, nil)}
+	case b.Table < math.MaxUint32:
 		return extent{start, dataKey(nil, s, b.Table+1, 0, nil)[:1+4]}
 	}
-	return extent{start, dataKey(nil, s, b.Table, b.Last+1, nil)}
+	return extent{start, []byte{byte(s + 1)}}
 }
 
 // extentsOf returns all the data within bounds, in key order.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -36,7 +37,7 @@ func TestFormatIsStable(t *testing.T) {
 }
 
 func TestEraseKeepsToItsBounds(t *testing.T) {
-	for _, table := range []keyspace.TableID{1, 0xff} {
+	for _, table := range []keyspace.TableID{1, 0xff, math.MaxUint32} {
 		for first := range edges {
 			for last := first; last < len(edges); last++ {
 				checkErase(t, table, first, last)
