@@ -31,7 +31,11 @@ func (h *Host) stop(r *replica.Replica) *rejoin.Inquiry {
 // Learn follows the cell's map: it creates the new ranges that are placed here,
 // and drops the replicas that have been moved away. It may be called again.
 func (h *Host) Learn(m *cell.Map) {
+	h.roster.placed = map[cell.RangeID]cell.ReplicaID{}
 	for _, placement := range m.Ranges {
+		if member, ok := placement.ReplicaOn(h.config.Self); ok {
+			h.roster.placed[placement.ID] = member.ID
+		}
 		if s := h.roster.byID[placement.ID]; s != nil {
 			s.Learn(placement.Range)
 		} else if !placement.Started && placement.Generation == 1 && placement.ID != cell.GroupRange {

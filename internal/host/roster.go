@@ -17,6 +17,7 @@ type roster struct {
 	byID       map[cell.RangeID]*seat
 	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
 	tombstones map[cell.RangeID]cell.Range
+	placed     map[cell.RangeID]cell.ReplicaID // What the cell's map says it holds.
 }
 
 // A seat is a running replica, and when it next needs a turn.

@@ -46,6 +46,10 @@ type Testimony struct {
 	Term  uint64           `json:"term"`
 	Last  raftlog.Position `json:"last"`
 	Sound bool             `json:"sound"` // It has itself rejoined and caught up.
+
+	// Awaits is the replica that a node with no trace of the range should hold,
+	// according to the cell's map.
+	Awaits cell.ReplicaID `json:"awaits,omitempty"`
 }
 
 // grace is how long an inquiry waits for the witnesses that it could do
@@ -236,11 +240,12 @@ func (q *Inquiry) Witnesses(own Testimony) []cell.NodeID {
 
 // WaitsFor returns the voters that have not answered in this round. Those with
 // no trace of the range have not, unless the rest are a majority: the range may
-// have moved on without them, and left nobody to say where.
+// have moved on without them, and left nobody to say where. One that the map
+// still places there is only waiting for its copy, which may never have come.
 func (q *Inquiry) WaitsFor(own Testimony) []cell.NodeID {
 	blank := func(id cell.ReplicaID) bool {
 		t, answered := q.answers[id.Node()]
-		return answered && t.Range == nil
+		return answered && t.Range == nil && t.Awaits != id
 	}
 	forgotten := slices.ContainsFunc(q.electorates(own), func(voters []cell.ReplicaID) bool {
 		return len(slices.DeleteFunc(slices.Clone(voters), blank)) <= len(voters)/2

@@ -197,9 +197,11 @@ func (t *tenure) checkAmnesia(rejection *pb.Message) {
 	}
 }
 
+// sendSnapshot is a leader's job. But a range that most of its nodes lack can
+// elect none until they have it, so without a leader it is anyone's.
 func (r *Replica) sendSnapshot(to cell.ReplicaID) {
-	if t := r.tenure; t != nil && slices.Contains(r.state.Range.Members(), to) {
-		repair := slices.Contains(r.state.Range.Voters(), to) || t.goal != nil && t.goal.Repair
+	if t := r.tenure; (t != nil || r.lead == 0) && slices.Contains(r.state.Range.Members(), to) {
+		repair := slices.Contains(r.state.Range.Voters(), to) || t != nil && t.goal != nil && t.goal.Repair
 		r.env.Host.SendSnapshot(snapshot.Request{Range: r.state.Range.ID, To: to, Repair: repair})
 	}
 }
