@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
@@ -27,6 +28,8 @@ const (
 // A Timestamp is a reading of a hybrid clock, in microseconds since 1970. It
 // stays below 2^53, so JSON carries it exactly.
 type Timestamp int64
+
+const maxTimestamp = 1 << 52
 
 // TimestampOf converts a wall time.
 func TimestampOf(t time.Time) Timestamp { return Timestamp(t.UnixMicro()) }
@@ -49,6 +52,10 @@ const (
 	Delete                   // Remove Key, if it is there.
 	Add                      // Add By to the decimal number in Key; a missing key is 0.
 	Scan                     // Read up to Limit keys that start with Key and sort after After.
+
+	// The rest are for Cellstone's own use; see Internal.
+	Control // Value is for the range's evaluator.
+	Call    // Value is for the agent that runs where the range is led.
 )
 
 // A Test is a question about a key's present state.
@@ -102,10 +109,34 @@ type Command struct {
 	Table keyspace.TableID
 	ID    RequestID // Zero if a retry may be applied again. Reads need none.
 	Ops   []Op
+
+	// Seen is the highest Result.Clock that the sender has had from this cell. A
+	// write is stamped later, so no standby shows it without those before it.
+	Seen Timestamp
+
+	WaitRemote bool          // Answer a write only once the standby has it.
+	Remote     bool          // Read from a standby's copy.
+	MaxLag     time.Duration // With Remote: refuse if it may be staler. Zero for any.
+}
+
+// Internal returns a Control or Call command, which names a position outright.
+func Internal(kind OpKind, table keyspace.TableID, p keyspace.Position, body []byte) Command {
+	return Command{Table: table, Ops: []Op{{Kind: kind, Key: codec.AppendWord(nil, p), Value: body}}}
+}
+
+// IsInternal reports whether Internal made the command. Only Cellstone's own
+// connections may carry one, and Validate rejects it.
+func (c *Command) IsInternal() bool {
+	return len(c.Ops) == 1 && (c.Ops[0].Kind == Control || c.Ops[0].Kind == Call) && len(c.Ops[0].Key) == 8
 }
 
 // Position returns where a valid command runs.
-func (c *Command) Position() keyspace.Position { return keyspace.PositionOf(c.Ops[0].Key) }
+func (c *Command) Position() keyspace.Position {
+	if c.IsInternal() {
+		return keyspace.Position(codec.NewReader(c.Ops[0].Key).Word())
+	}
+	return keyspace.PositionOf(c.Ops[0].Key)
+}
 
 // Writes reports whether any operation can change a key.
 func (c *Command) Writes() bool {
@@ -143,6 +174,12 @@ func (c *Command) Validate() error {
 		if first := c.Ops[0].Key; i > 0 && !bytes.Equal(keyspace.Tag(first), keyspace.Tag(op.Key)) {
 			return fmt.Errorf("a transaction stays within one {tag}, but %q and %q have different tags", first, op.Key)
 		}
+	}
+	if c.Remote && c.Writes() {
+		return errors.New("a standby takes no writes")
+	}
+	if c.MaxLag < 0 || c.Seen > maxTimestamp {
+		return errors.New("the lag limit or the clock is out of range")
 	}
 	if size := c.Size(); size > MaxCommandSize {
 		return fmt.Errorf("the request holds %d bytes; the limit is %d", size, MaxCommandSize)

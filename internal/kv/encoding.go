@@ -14,20 +14,28 @@ import (
 
 const (
 	commandHasID = 1 << iota
+	commandHasSeen
+	commandWaitRemote
+	commandRemote
 	commandFlags = 1<<iota - 1
 )
 
 // AppendCommand appends the encoding of c.
-func AppendCommand(b []byte, c *Command) []byte {
-	return AppendOps(AppendCommandHead(b, c.Table, c.ID), c.Ops)
-}
+func AppendCommand(b []byte, c *Command) []byte { return AppendOps(AppendCommandHead(b, c), c.Ops) }
 
 // AppendCommandHead appends the part of a command that comes before AppendOps.
-func AppendCommandHead(b []byte, table keyspace.TableID, id RequestID) []byte {
-	b = codec.AppendUint(b, flag(!id.IsZero(), commandHasID))
-	b = codec.AppendUint(b, table)
-	if !id.IsZero() {
-		b = AppendRequestID(b, id)
+func AppendCommandHead(b []byte, c *Command) []byte {
+	b = codec.AppendUint(b, flag(!c.ID.IsZero(), commandHasID)|flag(c.Seen != 0, commandHasSeen)|
+		flag(c.WaitRemote, commandWaitRemote)|flag(c.Remote, commandRemote))
+	b = codec.AppendUint(b, c.Table)
+	if !c.ID.IsZero() {
+		b = AppendRequestID(b, c.ID)
+	}
+	if c.Seen != 0 {
+		b = codec.AppendInt(b, c.Seen)
+	}
+	if c.Remote {
+		b = codec.AppendInt(b, c.MaxLag)
 	}
 	return b
 }
@@ -35,9 +43,18 @@ func AppendCommandHead(b []byte, table keyspace.TableID, id RequestID) []byte {
 // ReadCommand decodes a command. It may still fail Validate.
 func ReadCommand(r *codec.Reader) Command {
 	flags := r.UintUpTo(commandFlags)
-	c := Command{Table: keyspace.TableID(r.UintUpTo(math.MaxUint32))}
+	c := Command{
+		Table:      keyspace.TableID(r.UintUpTo(math.MaxUint32)),
+		WaitRemote: flags&commandWaitRemote != 0, Remote: flags&commandRemote != 0,
+	}
 	if flags&commandHasID != 0 {
 		c.ID = ReadRequestID(r)
+	}
+	if flags&commandHasSeen != 0 {
+		c.Seen = Timestamp(r.Int())
+	}
+	if c.Remote {
+		c.MaxLag = time.Duration(r.Int())
 	}
 	c.Ops = make([]Op, r.UintUpTo(MaxOps))
 	for i := range c.Ops {
@@ -137,6 +154,7 @@ const (
 	resultHasFailedOp
 	resultHasNow
 	resultHasDetail
+	resultHasEpoch
 	resultFlags = 1<<iota - 1
 )
 
@@ -144,7 +162,7 @@ const (
 func AppendResult(b []byte, res *Result) []byte {
 	flags := flag(res.More, resultMore) | flag(res.Duplicate, resultDuplicate) |
 		flag(res.FailedOp != 0, resultHasFailedOp) | flag(res.Now != 0, resultHasNow) |
-		flag(res.Detail != "", resultHasDetail)
+		flag(res.Detail != "", resultHasDetail) | flag(res.Epoch != 0, resultHasEpoch)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -154,6 +172,9 @@ func AppendResult(b []byte, res *Result) []byte {
 	}
 	if flags&resultHasDetail != 0 {
 		b = codec.AppendBytes(b, res.Detail)
+	}
+	if flags&resultHasEpoch != 0 {
+		b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, res.Epoch), res.Clock), res.Lag)
 	}
 	b = codec.AppendUint(b, len(res.Items))
 	for i := range res.Items {
@@ -178,6 +199,11 @@ func ReadResult(r *codec.Reader) Result {
 	}
 	if flags&resultHasDetail != 0 {
 		res.Detail = string(r.Bytes())
+	}
+	if flags&resultHasEpoch != 0 {
+		if res.Epoch, res.Clock, res.Lag = r.Uint(), Timestamp(r.Int()), time.Duration(r.Int()); res.Epoch == 0 {
+			r.Fail()
+		}
 	}
 	if n := r.UintUpTo(MaxScanLimit); n > 0 {
 		res.Items = make([]Item, n)

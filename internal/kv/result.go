@@ -1,6 +1,9 @@
 package kv
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // A Code says how one attempt at a command ended.
 type Code uint8
@@ -24,6 +27,11 @@ const (
 
 	Interrupted // The command was proposed, and this node lost sight of it.
 	TooOld      // The request ID's record, if it had one, is gone; see Result.Now.
+
+	NotHome   // This copy does not serve that kind of request; ask for the spans again.
+	NoLease   // The cell cannot be sure that it is still the home.
+	Lagging   // The standby is further behind than the table or the reader allows.
+	NoStandby // The write would wait for a standby, and there is none.
 
 	codeCount
 )
@@ -56,6 +64,10 @@ var codes = [codeCount]struct {
 	ClockSkew:       {"clock_skew", Refused},
 	Interrupted:     {"interrupted", Unknown},
 	TooOld:          {"request_id_too_old", Unknown},
+	NotHome:         {"not_home", Refused},
+	NoLease:         {"no_lease", Refused},
+	Lagging:         {"lag_exceeds_limit", Refused},
+	NoStandby:       {"no_standby", Refused},
 }
 
 // String returns the name that programs match.
@@ -93,7 +105,20 @@ type Result struct {
 	Duplicate bool      // This is the first answer again; nothing ran this time.
 	Now       Timestamp // After ClockSkew or TooOld: a birth time that would be accepted.
 	Detail    string    // For people.
+
+	// The rest are zero in a cell that stands alone, and in a retry record.
+	Epoch uint64
+
+	// Clock is, from a home, what to send as Command.Seen. From a standby it is
+	// the position in the home's log up to which the read saw every write.
+	Clock Timestamp
+
+	// Lag bounds how far the standby is behind. It is zero if there is no standby.
+	Lag time.Duration
 }
+
+// LagUnknown is the Lag of a standby that cannot tell.
+const LagUnknown time.Duration = -1
 
 // Failure returns a result that carries only a code and an explanation.
 func Failure(code Code, format string, args ...any) Result {

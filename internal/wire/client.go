@@ -17,7 +17,7 @@ func AppendCall(b []byte, id CallID, cmd *kv.Command) []byte {
 
 // AppendEncodedCall is AppendCall for ops that kv.AppendOps has already encoded.
 func AppendEncodedCall(b []byte, call CallID, table keyspace.TableID, id kv.RequestID, ops []byte) []byte {
-	return append(kv.AppendCommandHead(codec.AppendUint(b, call), table, id), ops...)
+	return append(kv.AppendCommandHead(codec.AppendUint(b, call), &kv.Command{Table: table, ID: id}), ops...)
 }
 
 // ReadCall decodes the next command of a KindCommands frame.

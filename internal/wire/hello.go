@@ -33,6 +33,7 @@ type Purpose string
 // The purposes that a node serves.
 const (
 	ForClient Purpose = "client"
+	ForAgent  Purpose = "agent" // As ForClient, but with internal commands and system tables.
 	ForPeer   Purpose = "peer"
 )
 
