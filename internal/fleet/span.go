@@ -1,0 +1,127 @@
+package fleet
+
+import (
+	"cmp"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// IDs are random, so that a directory restored from an old disk gives none out twice.
+type (
+	SpanID   uint32
+	StreamID uint32
+)
+
+// An Epoch counts a span's homes, from 1.
+type Epoch uint64
+
+// A Revision counts the changes to a record. Both halves of a span that splits
+// go on from their parent's.
+type Revision uint64
+
+// In each cell, a span's copy is a local table of its own, with an ID from
+// FirstCopy up. A copy that is being seeded, or kept for salvage, therefore
+// never touches the one that serves.
+const FirstCopy keyspace.TableID = 1 << 20
+
+// StreamTable is the local table in which a standby cell logs its streams.
+const StreamTable = FirstCopy - 1
+
+// A Copy is where one cell keeps a span. The halves of a split span share it.
+type Copy struct {
+	Cell  string           `json:"cell"`
+	Table keyspace.TableID `json:"table"`
+}
+
+// A Follower is a copy that a stream keeps up to date.
+type Follower struct {
+	Copy
+	Stream StreamID `json:"stream"`
+
+	// Seed says that the copy started empty when the home was not. Otherwise the
+	// two were equal when the epoch began.
+	Seed bool `json:"seed,omitempty"`
+}
+
+// A Phase is what is happening to a span's home.
+type Phase string
+
+// Either of the last two ends in a new epoch, or is called off.
+const (
+	Serving Phase = "serving"
+	Frozen  Phase = "frozen" // For a planned move: the home stops, and its followers catch up.
+	Fenced  Phase = "fenced" // For a failover: nobody who knows of this renews the home's lease.
+)
+
+// A Span is a run of one table's positions, and the cells that hold it. Treat it
+// as immutable.
+type Span struct {
+	ID       SpanID            `json:"id"`
+	Table    string            `json:"table"`
+	First    keyspace.Position `json:"first"`
+	Last     keyspace.Position `json:"last"`
+	Epoch    Epoch             `json:"epoch"`
+	Revision Revision          `json:"revision"`
+	Phase    Phase             `json:"phase"`
+
+	Home Copy `json:"home"`
+
+	// Standby can be promoted at any moment. Incoming is being seeded, to take
+	// over as the standby or as the home. The home treats the two alike from the
+	// start: it needs both for its lease and for a write that waits. So once
+	// Incoming is seeded, it can become the Standby without the home's knowing.
+	Standby  *Follower `json:"standby,omitempty"`
+	Incoming *Follower `json:"incoming,omitempty"`
+
+	Remnants []Remnant `json:"remnants,omitempty"`
+}
+
+// A Remnant is a home that a failover replaced. It is kept, serving nobody,
+// until an operator has dealt with the writes that were dropped.
+type Remnant struct {
+	Copy
+	Epoch Epoch    `json:"epoch"`
+	Heir  Follower `json:"heir"` // The standby that was promoted.
+
+	// The writes after Cut were dropped. Until the heir has reported it, any
+	// write that the remnant never saw copied may have been.
+	Cut      kv.Timestamp `json:"cut"`
+	CutKnown bool         `json:"cut_known"`
+}
+
+// Bounds returns the span's positions in one of its copies.
+func (s Span) Bounds(c Copy) keyspace.Bounds {
+	return keyspace.Bounds{Table: c.Table, First: s.First, Last: s.Last}
+}
+
+// Followers returns the standby and the incoming copy, where there are any.
+func (s Span) Followers() (followers []Follower) {
+	for _, f := range []*Follower{s.Standby, s.Incoming} {
+		if f != nil {
+			followers = append(followers, *f)
+		}
+	}
+	return followers
+}
+
+// Copies returns every copy that must be kept.
+func (s Span) Copies() []Copy {
+	copies := []Copy{s.Home}
+	for _, f := range s.Followers() {
+		copies = append(copies, f.Copy)
+	}
+	for _, r := range s.Remnants {
+		copies = append(copies, r.Copy)
+	}
+	return copies
+}
+
+func (s Span) overlaps(other Span) bool {
+	return s.Table == other.Table && s.First <= other.Last && other.First <= s.Last
+}
+
+// compareAge orders two records of the same keys, the older first.
+func (s Span) compareAge(other Span) int {
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Revision, other.Revision))
+}
