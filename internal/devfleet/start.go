@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -81,8 +82,15 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 // by accident. The token goes here because arguments are public.
 func environment(s *state) []string {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
+	if os.Getenv("GOMAXPROCS") == "" {
+		env = append(env, fmt.Sprint("GOMAXPROCS=", threadsEach(runtime.GOMAXPROCS(0), len(s.Nodes))))
+	}
 	return append(env, "CELLSTONE_TOKEN="+s.Token)
 }
+
+// threadsEach keeps a crowd of nodes from each believing that it has the whole
+// machine. Four times a fair share leaves room for the node with the hot range.
+func threadsEach(cores, nodes int) int { return max(min(4*cores/nodes, cores), 1) }
 
 // awaitListening returns once the nodes take connections, or explains why one
 // of them died instead. A node that is only slow is no error.
