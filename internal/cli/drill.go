@@ -1,7 +1,77 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/internal/drill"
+)
 
 func (a *app) drillCommand() *cobra.Command {
-	return noun("drill", "Make a fleet fail under load, and check every answer", a.recordCommand(), a.checkCommand())
+	cmd := &cobra.Command{
+		Use: "drill NAME", Short: "Make a fleet fail under load, and check every answer", Args: cobra.ExactArgs(1),
+		Long: `Start a fleet of its own, make it fail under load, and check what its clients saw.
+"cellstone drill list" names the drills. Each has its own defaults for the flags.
+
+It exits with 1 if a promise was broken. A missed target for speed is reported,
+but does not fail the drill.`,
+		Example: `  cellstone drill partition
+  cellstone drill chaos --seed 7 --duration 5m
+  cellstone drill failover --nodes 30 --rate 50000 --rounds 10 --only kill,pause`,
+	}
+	o, flags := drill.Options{Progress: a.progress}, cmd.Flags()
+	flags.Uint64Var(&o.Seed, "seed", 0, "decides the load and the faults (default: random)")
+	flags.StringSliceVar(&o.Only, "only", nil, "play only these `scenes`")
+	flags.IntVar(&o.Rounds, "rounds", 0, "how many times to play each scene")
+	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cell")
+	flags.IntVar(&o.Domains, "domains", 0, "domains in the cell")
+	flags.IntVar(&o.Replicas, "replicas", 0, "replicas of the table under load: 3 or 5")
+	flags.Float64Var(&o.Rate, "rate", 0, "checkout `writes` a second")
+	flags.Float64Var(&o.RecordRate, "record-rate", 0, "recorded `requests` a second")
+	flags.DurationVar(&o.Duration, "duration", 0, "how long each fault is held, or chaos, churn and calm go on")
+	flags.Var(&o.Data, "data", "how much to store on each node first")
+	flags.DurationVar(&o.Patience, "patience", 0, "how long the cell may take over anything that it must do unaided")
+	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--silence=100ms")
+	flags.StringVar(&o.Dir, "out", "", "a new `folder` for the fleet and the results (default: under drills)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return cannot("pass the drill", a.runDrill(cmd.Context(), args[0], o))
+	}
+	cmd.AddCommand(a.listDrillsCommand(), a.recordCommand(), a.checkCommand())
+	return cmd
+}
+
+func (a *app) runDrill(ctx context.Context, name string, o drill.Options) error {
+	d, err := drill.Named(name)
+	var report *drill.Report
+	if err == nil {
+		report, err = d.Run(ctx, o)
+	}
+	switch {
+	case errors.Is(err, drill.ErrBadOptions):
+		return badUsage("%v", err)
+	case ctx.Err() != nil:
+		return fail(exitFailed, "canceled", "it was interrupted, and its fleet has been taken down")
+	case report == nil:
+		return fail(exitFailed, "failed", "%v", err)
+	}
+	return cmp.Or(a.print(report, func(w io.Writer) { fmt.Fprint(w, "\n", report) }), brokenPromise(report.Findings), err)
+}
+
+func (a *app) listDrillsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "Name the drills and their scenes", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return a.print(fields{"drills": drill.All}, func(w io.Writer) {
+				for _, d := range drill.All {
+					fmt.Fprintf(w, "%-12s %s.\n%-12s   scenes: %s\n", d.Name, d.Summary, "", strings.Join(d.SceneNames(), ", "))
+				}
+			})
+		},
+	}
 }

@@ -1,0 +1,134 @@
+package drill
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/cellstone/cellstone/internal/checkout"
+	"github.com/cellstone/cellstone/internal/history"
+)
+
+// A Report is the outcome of a drill. Scripts rely on its JSON names.
+type Report struct {
+	Drill    string           `json:"drill"`
+	Seed     uint64           `json:"seed"`
+	Passed   bool             `json:"passed"` // Safety and progress: there are no Findings.
+	Findings history.Findings `json:"findings"`
+
+	TargetsMet     bool          `json:"targets_met"` // Speed: no scene or figure missed its target.
+	LongestStallMs float64       `json:"longest_stall_ms"`
+	Scenes         []SceneReport `json:"scenes"`
+	Figures        []Figure      `json:"figures"`
+
+	Nodes     int             `json:"nodes"`
+	Domains   int             `json:"domains"`
+	NodeFlags []string        `json:"node_flags"`
+	Recorded  history.Counts  `json:"recorded"`
+	Checkout  checkout.Report `json:"checkout"`
+
+	Dir      string `json:"dir"`
+	Record   string `json:"record"`
+	Timeline string `json:"timeline"`
+}
+
+func (s *stage) judge(record *history.Record, result *checkout.Result) *Report {
+	s.say("checking the record")
+	s.readLogs()
+	verdict := record.Check()
+	if last := len(s.rounds) - 1; last >= 0 && s.rounds[last].ended.After(result.Timeline[len(result.Timeline)-1].End) {
+		s.fail(history.Unverified, "the checkout load ended before the last scene did")
+	}
+	r := &Report{
+		Drill: s.drill.Name, Seed: s.Seed, Findings: append(verdict.Findings, s.findings...),
+		LongestStallMs: result.LongestStallMs, Scenes: sumUp(s.rounds, record, result), Figures: append([]Figure{}, s.figures...),
+		Nodes: s.Nodes, Domains: s.Domains, NodeFlags: append([]string{}, s.NodeFlags...), Recorded: verdict.Counts, Checkout: result.Report,
+		Dir: s.Dir, Record: filepath.Join(s.Dir, "record.jsonl"), Timeline: filepath.Join(s.Dir, "timeline.html"),
+	}
+	for _, f := range result.Findings {
+		r.Findings = append(r.Findings, history.Finding{Check: history.Check("checkout_" + f.Check), Count: f.Count, Examples: f.Examples})
+	}
+	r.Passed = len(r.Findings) == 0
+	r.TargetsMet = !slices.ContainsFunc(r.Figures, Figure.Missed) && !slices.ContainsFunc(r.Scenes, SceneReport.Missed)
+	return r
+}
+
+func (r *Report) save(record *history.Record, result *checkout.Result) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	return errors.Join(err,
+		os.WriteFile(filepath.Join(r.Dir, "report.json"), text, 0o644),
+		record.Save(r.Record),
+		writeTimeline(r, record, result))
+}
+
+// Verdict is the report in one line.
+func (r *Report) Verdict() string {
+	verdict := "PASSED: no wrong answer, no lost write, and the cell came back unaided."
+	if !r.Passed {
+		verdict = "FAILED."
+	}
+	if !r.TargetsMet {
+		verdict += " A target for speed was missed."
+	}
+	return fmt.Sprintf("Drill %s, seed %d, %s", r.Drill, r.Seed, verdict)
+}
+
+// Summary is what was measured and checked, for a terminal.
+func (r *Report) Summary() string {
+	var b strings.Builder
+	r.writeScenes(&b)
+	for _, f := range r.Figures {
+		if fmt.Fprintf(&b, "%s: %.4g", f.Name, f.Value); f.Target != nil {
+			fmt.Fprintf(&b, " (target %.4g: %s)", *f.Target, metOrMissed(f.Missed()))
+		}
+		b.WriteString("\n")
+	}
+	c := r.Checkout
+	fmt.Fprintf(&b, "\ncheckout  %.0f writes/s for %.0f s on %d nodes, p50 %.1f ms, p99 %.1f ms; %d orders read back\n",
+		c.WritesPerS, c.DurationS, r.Nodes, c.P50Ms, c.P99Ms, c.Books.Orders)
+	fmt.Fprintf(&b, "recorded  %v\n%v", r.Recorded, r.Findings)
+	return b.String()
+}
+
+func (r *Report) writeScenes(b *strings.Builder) {
+	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SCENE (times in ms)\tROUNDS\tWORST STALL\tMEDIAN\tUNTIL P99 < 20\tBYSTANDERS' P99\tSTALL ON RETURN")
+	for _, s := range r.Scenes {
+		w := s.Worst
+		fmt.Fprintf(table, "%s\t%d\t%s%s\t%s\t%.0f%s\t%.1f\t%s\n", s.Name, len(s.Rounds),
+			stallText(w.StallMs), against(w.StallMs, s.StallTargetMs), stallText(s.MedianStallMs),
+			w.CalmMs, against(w.CalmMs, s.CalmTargetMs), w.BystanderP99Ms, stallText(w.ReturnStallMs))
+	}
+	table.Flush()
+}
+
+func against(ms, target float64) string {
+	if target == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (%s %.0f)", metOrMissed(ms > target), target)
+}
+
+func stallText(ms float64) string {
+	if ms == 0 {
+		return fmt.Sprintf("<%.0f", millis(checkout.NotableStall))
+	}
+	return fmt.Sprintf("%.0f", ms)
+}
+
+func metOrMissed(missed bool) string {
+	if missed {
+		return "MISSED"
+	}
+	return "met"
+}
+
+// String returns the whole report, for a terminal.
+func (r *Report) String() string {
+	return fmt.Sprintf("%skept      %s, %s\n\n%s\n", r.Summary(), r.Timeline, r.Record, r.Verdict())
+}
