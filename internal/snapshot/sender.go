@@ -104,7 +104,7 @@ func (s *Sender) Work(wake time.Duration) time.Duration {
 		case t.busy:
 		case !t.started && active < maxActive:
 			s.offer(t)
-		case t.pulled && now >= s.nextChunk:
+		case t.pulled && now >= s.nextChunk && s.waitedLongest(t):
 			s.sendChunk(t)
 		case t.pulled:
 			wake = min(wake, s.nextChunk)
@@ -119,6 +119,12 @@ func (s *Sender) Work(wake time.Duration) time.Duration {
 		}
 	}
 	return wake
+}
+
+// waitedLongest makes transfers take turns. One that always lost to another
+// would look stalled to its receiver.
+func (s *Sender) waitedLongest(t *outgoing) bool {
+	return !slices.ContainsFunc(s.transfers, func(other *outgoing) bool { return other.pulled && other.deadline < t.deadline })
 }
 
 func (s *Sender) offer(t *outgoing) {

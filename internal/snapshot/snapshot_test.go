@@ -126,3 +126,13 @@ func TestLossesCostOnlyTime(t *testing.T) {
 		}
 	})
 }
+
+func TestALongTransferDoesNotStarveAnother(t *testing.T) {
+	w := newWorld(t, chunkSize)
+	defer w.close()
+	w.sender.Send(w.fill(1, int(stallLimit/time.Second)+2))
+	w.sender.Send(w.fill(2, 1))
+	if w.runUntil(w.idle); !slices.Equal(w.installed, []cell.RangeID{2, 1}) {
+		t.Errorf("%v were installed, and %d declined", w.installed, w.count(Declined))
+	}
+}
