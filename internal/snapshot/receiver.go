@@ -33,6 +33,7 @@ type incoming struct {
 	staged   *store.Import
 	seq      uint64
 	busy     bool // The import is being written or installed.
+	lost     bool
 	deadline time.Duration
 }
 
@@ -106,7 +107,7 @@ func (r *Receiver) end(t *incoming, step Step) {
 func (r *Receiver) Lost(node cell.NodeID) {
 	for _, t := range r.transfers {
 		if t.from == node {
-			t.deadline = 0
+			t.lost = true
 		}
 	}
 }
@@ -114,7 +115,7 @@ func (r *Receiver) Lost(node cell.NodeID) {
 // Work drops the transfers that have stalled.
 func (r *Receiver) Work() {
 	for _, t := range slices.Clone(r.transfers) {
-		if !t.busy && r.node.Now() >= t.deadline {
+		if !t.busy && (t.lost || r.node.Now() >= t.deadline) {
 			r.discard(t)
 		}
 	}

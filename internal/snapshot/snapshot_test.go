@@ -136,3 +136,16 @@ func TestALongTransferDoesNotStarveAnother(t *testing.T) {
 		t.Errorf("%v were installed, and %d declined", w.installed, w.count(Declined))
 	}
 }
+
+// The range's next leader could not send a copy while the dead one's lingered.
+func TestASenderThatIsLostInMidChunkIsGivenUpAtOnce(t *testing.T) {
+	w := newWorld(t, fast)
+	defer w.close()
+	w.sender.Send(w.fill(1, 2))
+	w.runUntil(func() bool { return len(w.receiver.transfers) > 0 && w.receiver.transfers[0].busy })
+	w.network = func(*Message) bool { return false }
+	w.receiver.Lost(1)
+	if w.runUntil(func() bool { return len(w.receiver.transfers) == 0 }); w.now >= stallLimit {
+		t.Errorf("the receiver waited for %v", w.now)
+	}
+}
