@@ -44,7 +44,7 @@ func (m *Member) keepReporting(ctx context.Context) error {
 			m.search(ctx)
 			next, retry = retry, min(2*retry+interval/20, interval/2)
 		}
-		due.Reset(min(next, interval))
+		due.Reset(next)
 		if err := m.checkStanding(ctx); err != nil {
 			return err
 		}

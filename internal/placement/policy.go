@@ -64,11 +64,8 @@ func (p Policy) Validate() error {
 	case min(p.ReportInterval, p.DeadAfter, p.SteadyAfter) < 0,
 		min(p.RangesPerNode, p.SplitLoad, p.MovesPerCell, p.MovesPerNode) < 0:
 		return errors.New("no interval, count or limit may be negative")
-	case p.DeadAfter < p.SuspectAfter():
-		return fmt.Errorf("--dead-after is %v, but must be at least two report intervals (%v)", p.DeadAfter, p.SuspectAfter())
+	case p.DeadAfter < 2*p.ReportInterval:
+		return fmt.Errorf("--dead-after is %v, but must be at least two report intervals (%v)", p.DeadAfter, 2*p.ReportInterval)
 	}
 	return nil
 }
-
-// SuspectAfter is how long a node may go without reporting and still be live.
-func (p Policy) SuspectAfter() time.Duration { return 2 * p.ReportInterval }

@@ -17,32 +17,6 @@ import (
 	"github.com/cellstone/cellstone/internal/placement"
 )
 
-// A Report is what a node tells the steward, about once a second.
-type Report struct {
-	Node    cell.NodeID `json:"node"`
-	Boot    cell.Boot   `json:"boot"`
-	Addr    string      `json:"addr"`
-	Version uint64      `json:"version"` // Of its map.
-	Leaving bool        `json:"leaving,omitempty"`
-
-	// Stuck says why there is no Survey. A stuck node counts as silent.
-	Stuck  string      `json:"stuck,omitempty"`
-	Survey cell.Survey `json:"survey,omitzero"`
-
-	// Serial numbers a run's distinct surveys. If Same is set, the survey is left
-	// out because the steward has it: reading it is much of an idle steward's work.
-	Serial uint64 `json:"serial,omitempty"`
-	Same   bool   `json:"same,omitempty"`
-}
-
-// A Reply answers a Report.
-type Reply struct {
-	Delta  *cell.Delta   `json:"delta,omitempty"`
-	Orders []cell.Order  `json:"orders,omitempty"`
-	Next   time.Duration `json:"next"`          // Until the next report is due.
-	Has    uint64        `json:"has,omitempty"` // The Serial of the survey that the steward holds.
-}
-
 // A Core is one steward's mind. Its caller passes on every Report, calls Step at
 // least once in each report interval, and writes each delta that a method
 // returns before asking for another. It calls Commit if the write succeeded,
@@ -84,67 +58,6 @@ func NewCore(now time.Time, m *cell.Map, policy placement.Policy, log *slog.Logg
 
 // Map returns the map as last committed.
 func (c *Core) Map() *cell.Map { return c.m }
-
-// Report takes in a node's report. It also says whether the report holds news
-// that is worth a Step before the next is due.
-func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
-	c.health.wake(now, c.m)
-	reply = Reply{Delta: c.Since(r.Version), Next: c.nextReport(now, r.Node)}
-	n, member := c.m.Node(r.Node)
-	if !member || r.Boot < n.Boot {
-		return reply, false // The map will tell it that it was removed or replaced.
-	}
-	if r.Same {
-		last := c.reports[r.Node]
-		if last == nil || last.Boot != r.Boot || last.Serial != r.Serial {
-			return Reply{Delta: reply.Delta}, false // It will send the whole at once.
-		}
-		r.Survey = last.Survey
-	}
-	news = c.health.observe(now, &r)
-	if r.Stuck != "" {
-		return reply, news
-	}
-	c.reports[r.Node] = &r
-	for i := range r.Survey.Replicas {
-		news = c.ranges.observe(now, r.Node, &r.Survey.Replicas[i]) || news
-	}
-	reply.Orders, reply.Has = c.orders[r.Node], r.Serial
-	return reply, news
-}
-
-// Since is Map().Since, but cheap when many nodes ask for the same.
-func (c *Core) Since(version uint64) *cell.Delta {
-	const mostCached = 8
-	d, ok := c.deltas[version]
-	if !ok {
-		if d = c.m.Since(version); len(c.deltas) < mostCached {
-			c.deltas[version] = d
-		}
-	}
-	return d
-}
-
-// pace returns the time between reports. While things are changing, a small
-// cell reports faster, because orders travel only in replies.
-func (c *Core) pace(now time.Time) time.Duration {
-	const perReport = 4 * time.Millisecond
-	usual := c.policy.ReportInterval
-	if now.Sub(c.lastChange) > 2*usual {
-		return usual
-	}
-	return min(usual, max(usual/8, time.Duration(len(c.m.Nodes))*perReport))
-}
-
-// nextReport brings reports in by the burst, since waking for each one would
-// cost an idle steward more than reading it.
-func (c *Core) nextReport(now time.Time, id cell.NodeID) time.Duration {
-	const burst = 64
-	period := c.pace(now)
-	bursts := time.Duration(1 + len(c.m.Nodes)/burst)
-	offset := time.Duration(id) % bursts * period / bursts
-	return period - (now.Sub(c.opened)+offset)%period
-}
 
 // Step decides what to order, and returns the next change to the map, if any.
 func (c *Core) Step(now time.Time) *cell.Delta {

@@ -62,7 +62,10 @@ func (h *health) forget(id cell.NodeID) {
 }
 
 // grace is how long nodes are given to find a new steward.
-func (h *health) grace() time.Duration { return 3 * h.policy.ReportInterval }
+func (h *health) grace() time.Duration { return freshFor(h.policy) + h.policy.ReportInterval }
+
+// freshFor is how long the word of a node holds, if it may be at rest.
+func freshFor(p placement.Policy) time.Duration { return (restFactor + 1) * p.ReportInterval }
 
 // wake notices that the judge has itself been away. Silence in that time says
 // nothing about anyone else.
@@ -98,17 +101,21 @@ func (h *health) informed(now time.Time) bool {
 }
 
 // observe takes in a member's report, and says whether it changes the picture.
-func (h *health) observe(now time.Time, r *Report) (news bool) {
+// The next is expected within period.
+func (h *health) observe(now time.Time, r *Report, period time.Duration) (news bool) {
 	p := h.pulses[r.Node]
 	if p.stuck = r.Stuck; r.Stuck != "" {
 		return false
 	}
-	back := !h.of(now, r.Node).Live() || p.boot != 0 && p.boot != r.Boot
+	back := now.After(p.due) || p.boot != 0 && p.boot != r.Boot
+	if back {
+		clear(p.accusers) // They spoke of its absence, and will say so again if they still cannot hear it.
+	}
 	if back || r.Survey.Unfit {
 		p.faltered = now
 	}
 	news = back || !p.known || r.Leaving
-	p.due, p.heard, p.known, p.boot = now.Add(h.policy.SuspectAfter()), now, true, r.Boot
+	p.due, p.heard, p.known, p.boot = now.Add(period+h.policy.ReportInterval), now, true, r.Boot
 	h.accuse(now, r.Node, r.Survey.Silent)
 	h.vouch(now, r)
 	return news
@@ -158,7 +165,7 @@ func (h *health) of(now time.Time, id cell.NodeID) placement.Health {
 
 func (h *health) accusers(now time.Time, p *pulse) (n int) {
 	for _, at := range p.accusers {
-		if now.Sub(at) <= h.policy.SuspectAfter() {
+		if now.Sub(at) <= freshFor(h.policy) {
 			n++
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 // TestStories runs the scripts in testdata. Their commands are:
 //
-//	policy [ranges-per-node=N] [moves-per-cell=N]   before the first join
+//	policy [ranges-per-node=N] [moves-per-cell=N] [copy-time=D]
 //	join nodes=N domains=LETTERS [pool=P]           nodes go round the domains
 //	kill|restart|cut|mend|hang|leave|fill TARGET... a node, a domain, or "steward"
 //	pause TARGET... for=D [times=N every=D]         each time pauses the next target
@@ -51,6 +51,7 @@ func (s *script) do() string {
 	case "policy":
 		s.policy.RangesPerNode = arg(s, "ranges-per-node", s.policy.RangesPerNode)
 		s.policy.MovesPerCell = arg(s, "moves-per-cell", 0)
+		s.model.CopyTime = arg(s, "copy-time", s.model.CopyTime)
 	case "join":
 		domains := arg(s, "domains", "")
 		for i := range arg(s, "nodes", 1) {

@@ -122,7 +122,7 @@ func (ws *watches) lagging(now time.Time, id cell.RangeID, h *health, recent boo
 }
 
 func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
-	if now.Sub(w.confirmed) > ws.policy.SuspectAfter() {
+	if now.Sub(w.confirmed) > freshFor(ws.policy) {
 		return 0
 	}
 	return w.leader

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,8 @@ type node struct {
 	cell.Node
 	m       *cell.Map
 	due     time.Time
+	sent    steward.Report
+	has     uint64
 	cut     bool // From the steward alone.
 	leaving bool
 }
@@ -152,11 +155,18 @@ func (w *world) report(n *node) {
 	if w.model.Node(n.ID).Stuck {
 		r.Stuck, r.Survey = "its disk hangs", cell.Survey{}
 	}
+	if !reflect.DeepEqual(r.Survey, n.sent.Survey) || n.Boot != n.sent.Boot {
+		n.sent.Serial++
+	}
+	r.Serial, r.Same = n.sent.Serial, r.Stuck == "" && n.has == n.sent.Serial
+	if n.sent = r; r.Same {
+		r.Survey = cell.Survey{}
+	}
 	reply, news := w.core.Report(w.now, r)
 	if news {
 		w.stepDue = w.now
 	}
-	n.m, n.due = n.m.Apply(reply.Delta), w.now.Add(reply.Next)
+	n.m, n.due, n.has = n.m.Apply(reply.Delta), w.now.Add(reply.Next), reply.Has
 	w.model.Learn(n.ID, n.m)
 	for _, order := range reply.Orders {
 		w.model.Order(n.ID, order)
