@@ -88,7 +88,7 @@ func (d *dispatcher) start(ctx context.Context, table string, req *request) {
 		return
 	}
 	t := d.table(table, now)
-	l := t.lanes[t.routes.find(req.position)]
+	l := t.lanes[t.routes.Find(req.position)]
 	// A lane may hold no more than is left, so a stuck one leaves room for the rest.
 	if l.bytes()+req.size() > d.maxBytes-d.bytes {
 		d.endings = append(d.endings, ending{req: req, err: reasonFull.as(ErrRefused)})
@@ -198,7 +198,7 @@ func (d *dispatcher) holdUp(l *lane) reason {
 	switch {
 	case !l.pace.setback.IsZero() && l.trouble.code != "":
 		return l.trouble
-	case !l.known():
+	case !l.Known():
 		return d.nodes.trouble
 	case l.leader == nil:
 		return reasonNoLeader

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/route"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 // is ever stranded behind a dead node, and a request that ends unsent simply
 // leaves its lane.
 type lane struct {
-	stretch
+	route.Stretch
 	table  *tableState
 	leader *node // Nil if none is known.
 	listed *link // The link whose writer will next look here, if any.
@@ -74,12 +75,12 @@ func (l *lane) neediest() keyspace.Position {
 			return q.front.position
 		}
 	}
-	return l.first
+	return l.First
 }
 
 // splitOff returns a new lane with the requests from position first on.
 func (l *lane) splitOff(first keyspace.Position) *lane {
-	right := &lane{stretch: l.stretch, table: l.table, leader: l.leader, pace: l.pace, trouble: l.trouble}
+	right := &lane{Stretch: l.Stretch, table: l.table, leader: l.leader, pace: l.pace, trouble: l.trouble}
 	for i, q := range l.queues() {
 		for req := range q.all {
 			if req.position >= first {
@@ -93,13 +94,13 @@ func (l *lane) splitOff(first keyspace.Position) *lane {
 
 // follow takes up a new route. What was sent is sent again only if the leader
 // is another node: one that is still there answers all that it was given.
-func (l *lane) follow(s stretch, leader *node, now time.Time) {
-	old := l.route
-	l.stretch = s
+func (l *lane) follow(s route.Stretch, leader *node, now time.Time) {
+	old := l.Route
+	l.Stretch = s
 	if leader != l.leader {
 		l.leader, l.listed = leader, nil
 		l.recall()
-	} else if leader == nil || old.Range == s.route.Range && old.Generation == s.route.Generation && old.Term == s.route.Term {
+	} else if leader == nil || old.Range == s.Route.Range && old.Generation == s.Route.Generation && old.Term == s.Route.Term {
 		return
 	}
 	l.pace.restart(now)
@@ -115,19 +116,19 @@ type home struct {
 type tableState struct {
 	name   string
 	home   home
-	routes routeMap
+	routes route.Map
 	lanes  []*lane // One for each of routes.
 }
 
 func newTableState(name string) *tableState {
-	t := &tableState{name: name, routes: newRouteMap()}
-	t.lanes = []*lane{{stretch: t.routes[0], table: t}}
+	t := &tableState{name: name, routes: route.NewMap()}
+	t.lanes = []*lane{{Stretch: t.routes[0], table: t}}
 	return t
 }
 
 // unused reports whether dropping the state would lose nothing.
 func (t *tableState) unused() bool {
-	return len(t.lanes) == 1 && !t.lanes[0].known() && t.lanes[0].idle()
+	return len(t.lanes) == 1 && !t.lanes[0].Known() && t.lanes[0].idle()
 }
 
 // learn takes in a node's answer, and reports whether it held any news.
@@ -135,10 +136,10 @@ func (t *tableState) learn(answer *wire.Routes, nodes *nodeBook, now time.Time) 
 	if answer.Epoch >= t.home.epoch {
 		t.home = home{answer.Cell, answer.Epoch}
 	}
-	for _, route := range answer.Ranges {
-		if t.routes.learn(route) {
+	for _, heard := range answer.Ranges {
+		if t.routes.Learn(heard) {
 			changed = true
-			for _, replica := range route.Replicas {
+			for _, replica := range heard.Replicas {
 				nodes.at(replica.Addr)
 			}
 		}
@@ -153,14 +154,14 @@ func (t *tableState) learn(answer *wire.Routes, nodes *nodeBook, now time.Time) 
 func (t *tableState) alignLanes(nodes *nodeBook, now time.Time) {
 	old, lanes := t.lanes, make([]*lane, 0, len(t.routes))
 	for _, s := range t.routes {
-		if len(old) > 0 && old[0].first == s.first {
+		if len(old) > 0 && old[0].First == s.First {
 			lanes, old = append(lanes, old[0]), old[1:]
 		} else {
-			lanes = append(lanes, lanes[len(lanes)-1].splitOff(s.first))
+			lanes = append(lanes, lanes[len(lanes)-1].splitOff(s.First))
 		}
 	}
 	for i, s := range t.routes {
-		lanes[i].follow(s, nodes.at(s.leaderAddr()), now)
+		lanes[i].follow(s, nodes.at(s.LeaderAddr()), now)
 	}
 	t.lanes = lanes
 }

@@ -79,7 +79,7 @@ func (k *link) appendFrames(b []byte, ids *idSource, now time.Time) []byte {
 
 func appendRequests(b []byte, l *lane, ids *idSource, now time.Time) []byte {
 	for req := l.next(); req != nil && len(b) < frameTarget; req = l.next() {
-		b = req.appendAttempt(b, l.route.Bounds.Table, ids, now)
+		b = req.appendAttempt(b, l.Route.Bounds.Table, ids, now)
 		l.sent.push(req)
 	}
 	return b

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/route"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func (s *survey) askReplicas(ctx context.Context) {
 	replies := make(chan kv.Code, cap(s.replies))
 	s.d.mu.Lock()
 	now := time.Now()
-	replicas := s.stretches(now)[0].route.Replicas
+	replicas := s.stretches(now)[0].Route.Replicas
 	q := question{locate: s.locate, replies: replies}
 	q.locate.Call = s.d.nextCall()
 	for _, replica := range replicas {
@@ -112,12 +113,12 @@ func (s *survey) askReplicas(ctx context.Context) {
 	}
 }
 
-func (s *survey) stretches(now time.Time) []stretch {
+func (s *survey) stretches(now time.Time) []route.Stretch {
 	routes := s.d.table(s.locate.Table, now).routes
 	if s.locate.Position == nil {
 		return routes
 	}
-	return routes[routes.find(*s.locate.Position):][:1]
+	return routes[routes.Find(*s.locate.Position):][:1]
 }
 
 // ranges returns what the client knows, unless that has a gap.
@@ -127,11 +128,11 @@ func (s *survey) ranges() (ranges []Range, ok bool) {
 	now := time.Now()
 	home := s.d.table(s.locate.Table, now).home
 	for _, st := range s.stretches(now) {
-		if !st.exact() {
+		if !st.Exact() {
 			return nil, false
 		}
-		r := Range{ID: st.route.Range, First: uint64(st.first), Last: uint64(st.last), Leader: st.route.Leader, Cell: home.cell, Epoch: home.epoch}
-		for _, replica := range st.route.Replicas {
+		r := Range{ID: st.Route.Range, First: uint64(st.First), Last: uint64(st.Last), Leader: st.Route.Leader, Cell: home.cell, Epoch: home.epoch}
+		for _, replica := range st.Route.Replicas {
 			r.Replicas = append(r.Replicas, replica.Name)
 		}
 		ranges = append(ranges, r)

@@ -80,11 +80,11 @@ func (d *dispatcher) search(l *lane, now time.Time) {
 		l.question = d.nextCall()
 	}
 	q := question{locate: wire.Locate{Call: l.question, Table: l.table.name}}
-	if l.known() {
+	if l.Known() {
 		q.locate.Position = new(l.neediest())
 	}
-	widen := l.pace.ask(now, l.known())
-	for _, replica := range l.route.Replicas {
+	widen := l.pace.ask(now, l.Known())
+	for _, replica := range l.Route.Replicas {
 		d.ask(d.nodes.at(replica.Addr), q, now)
 	}
 	if widen {
@@ -171,7 +171,7 @@ func reasonNoTable(name string) reason {
 // endUnknownTable spares the requests that were started after the question was
 // asked: their table may have been created in between.
 func (d *dispatcher) endUnknownTable(t *tableState, upTo uint64) {
-	if l := t.lanes[0]; len(t.lanes) == 1 && !l.known() {
+	if l := t.lanes[0]; len(t.lanes) == 1 && !l.Known() {
 		for l.fresh.front != nil && l.fresh.front.serial <= upTo {
 			d.end(l.fresh.front, nil, reasonNoTable(t.name).as(ErrInvalid))
 		}

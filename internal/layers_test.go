@@ -45,7 +45,7 @@ var layers = []layer{
 	{name: "client", packages: "/client /api", imports: "protocol values"},
 	{name: "operations", packages: "admin", imports: "protocol"},
 	{name: "cell", packages: "cell fleet", imports: "values", pure: true},
-	{name: "protocol", packages: "wire", imports: "values"},
+	{name: "protocol", packages: "route wire", imports: "values"},
 	{name: "values", packages: "bytesize codec keyspace kv", pure: true},
 }
 

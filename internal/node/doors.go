@@ -85,7 +85,7 @@ func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
 	case hello.Purpose == wire.ForPeer:
 		d.plane.mesh.Serve(conn, reader, hello)
 	default:
-		session.Serve(ctx, conn, reader, clientDoor{d.plane, d.member})
+		session.Serve(ctx, conn, reader, hello.Purpose, clientDoor{d.plane, d.member})
 	}
 }
 
@@ -97,14 +97,14 @@ func (d *doors) check(hello wire.Hello) (code, why string) {
 		return wire.RejectVersion, fmt.Sprintf("this node speaks version %d of the protocol, not %d", wire.Version, hello.Version)
 	case !d.authentic(hello.Token):
 		return wire.RejectToken, "the token is missing or wrong"
-	case !isPeer && hello.Purpose != wire.ForClient:
+	case !isPeer && hello.Purpose != wire.ForClient && hello.Purpose != wire.ForAgent:
 		return wire.RejectMalformed, fmt.Sprintf("unknown purpose %q", hello.Purpose)
 	case !d.plane.ready.Load() || d.member.Map() == nil:
 		if isPeer {
 			d.member.Suggest(hello.Addr)
 		}
 		return wire.RejectNotReady, "this node has not joined its cell yet"
-	case (isPeer || hello.CellID != "") && hello.CellID != d.plane.cellID:
+	case (isPeer || hello.CellID != "") && hello.CellID != d.plane.cellID, hello.Cell != "" && hello.Cell != d.member.Map().Name:
 		return wire.RejectWrongNode, "this node is in another cell"
 	case isPeer && (hello.To != uint32(d.plane.self) || hello.From == hello.To):
 		return wire.RejectWrongNode, "this is " + d.cfg.Name

@@ -35,7 +35,7 @@ func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
 func (d clientDoor) AfterTurn(f func()) { d.plane.afterTurn = append(d.plane.afterTurn, f) }
 
 func (d clientDoor) Locate(ctx context.Context, q wire.Locate) (wire.Routes, error) {
-	m, table, code := d.findTable(ctx, q.Table)
+	m, table, code := d.findTable(ctx, q)
 	routes := wire.Routes{Call: q.Call, Code: code, CellID: m.CellID, Cell: m.Name, Epoch: firstEpoch}
 	if code != kv.OK {
 		return routes, nil
@@ -52,8 +52,11 @@ func (d clientDoor) Locate(ctx context.Context, q wire.Locate) (wire.Routes, err
 }
 
 // findTable calls a table unknown only on the cell group's word.
-func (d clientDoor) findTable(ctx context.Context, name string) (*cell.Map, cell.Table, kv.Code) {
-	cached := d.member.Map()
+func (d clientDoor) findTable(ctx context.Context, q wire.Locate) (*cell.Map, cell.Table, kv.Code) {
+	cached, name := d.member.Map(), q.Table
+	if q.Local != nil {
+		return cached, cell.Table{ID: *q.Local}, kv.OK
+	}
 	if table, ok := cached.Table(name); ok {
 		return cached, table, kv.OK
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/replica"
 	"github.com/cellstone/cellstone/internal/wire"
@@ -46,6 +47,7 @@ type Node interface {
 type session struct {
 	node    Node
 	conn    net.Conn
+	purpose wire.Purpose
 	open    []byte // The frame being filled; only the node's goroutine touches it.
 	locates chan struct{}
 
@@ -57,8 +59,8 @@ type session struct {
 }
 
 // Serve answers a client, whose hello has been checked, until the connection ends.
-func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, node Node) {
-	s := &session{node: node, conn: conn, locates: make(chan struct{}, maxLocates)}
+func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wire.Purpose, node Node) {
+	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates)}
 	s.changed.L = &s.mu
 	ctx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
@@ -88,6 +90,9 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 		return err
 	case kind == wire.KindCommands:
 		return s.submit(ctx, body)
+	case kind == wire.KindPing:
+		s.send(wire.Frame(wire.KindPing, nil))
+		return nil
 	case kind != wire.KindLocate || json.Unmarshal(body, &q) != nil:
 		return wire.ErrMalformed
 	}
@@ -113,7 +118,7 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 		if ops += max(1, len(cmd.Ops)); r.Err() != nil || ops > maxOpsInFrame {
 			return wire.ErrMalformed
 		}
-		if err := check(&cmd); err != nil {
+		if err := s.check(&cmd); err != nil {
 			result := kv.Failure(kv.BadRequest, "%v", err)
 			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
 			continue
@@ -128,9 +133,12 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 	return nil
 }
 
-func check(cmd *kv.Command) error {
-	if cmd.Table == cell.GroupTable {
-		return errors.New("the cell group's table is not open to clients")
+func (s *session) check(cmd *kv.Command) error {
+	switch {
+	case s.purpose == wire.ForAgent && cmd.IsInternal():
+		return nil
+	case s.purpose != wire.ForAgent && (cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable):
+		return errors.New("the cell's own tables are not open to clients")
 	}
 	return cmd.Validate()
 }

@@ -38,6 +38,10 @@ type Locate struct {
 	Call  CallID `json:"call"`
 	Table string `json:"table"`
 
+	// Local, if set, names one of the cell's own tables by its ID, in place of
+	// Table. The node then answers only from what it knows.
+	Local *keyspace.TableID `json:"local,omitempty"`
+
 	// Position, if set, asks only for the range that holds it.
 	Position *keyspace.Position `json:"position,omitempty"`
 }

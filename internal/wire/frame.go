@@ -37,6 +37,7 @@ const (
 	KindLocate                   // Locate, as JSON.
 	KindRoutes                   // Routes, as JSON.
 	KindPeer                     // Messages between two nodes' replicas.
+	KindPing                     // Empty. A node sends a client's back.
 )
 
 // StartFrame appends the header of a frame to b. The caller appends the body,

@@ -46,6 +46,7 @@ type Hello struct {
 	// CellID, if set, is the cell that the dialer expects. Ports get reused,
 	// and another cell's node must not answer for this one.
 	CellID string `json:"cell_id,omitempty"`
+	Cell   string `json:"cell,omitempty"` // Likewise, for a dialer that knows only the name.
 
 	// Between nodes only.
 	From uint32 `json:"from,omitempty"`

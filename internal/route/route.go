@@ -1,4 +1,7 @@
-package client
+// Package route remembers where a table's ranges are, for those who send them
+// commands. Answers come from many nodes, late and out of order; a Map keeps the
+// newest of all that it has heard.
+package route
 
 import (
 	"math"
@@ -9,72 +12,74 @@ import (
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-// A stretch is a run of positions, and the newest route heard for them.
+// A Stretch is a run of positions, and the newest route heard for them.
 //
 // When one side of a split is heard of, the other side keeps the parent's
 // route, whose bounds are then wider than the stretch. That route is still the
 // best guess of where to send, and of whom to ask.
-type stretch struct {
-	first, last keyspace.Position
-	route       wire.Route // Zero until one is heard. Its Term is its Leader's.
+type Stretch struct {
+	First, Last keyspace.Position
+	Route       wire.Route // Zero until one is heard. Its Term is its Leader's.
 }
 
-func (s *stretch) known() bool { return len(s.route.Replicas) > 0 }
+// Known reports whether any route has been heard.
+func (s *Stretch) Known() bool { return len(s.Route.Replicas) > 0 }
 
-// exact reports whether the stretch is all of a range.
-func (s *stretch) exact() bool {
-	return s.known() && s.first == s.route.Bounds.First && s.last == s.route.Bounds.Last
+// Exact reports whether the stretch is all of a range.
+func (s *Stretch) Exact() bool {
+	return s.Known() && s.First == s.Route.Bounds.First && s.Last == s.Route.Bounds.Last
 }
 
-// leaderAddr returns where to send, or "" if that is not known.
-func (s *stretch) leaderAddr() string {
-	for _, replica := range s.route.Replicas {
-		if replica.Name == s.route.Leader {
+// LeaderAddr returns where to send, or "" if that is not known.
+func (s *Stretch) LeaderAddr() string {
+	for _, replica := range s.Route.Replicas {
+		if replica.Name == s.Route.Leader {
 			return replica.Addr
 		}
 	}
 	return ""
 }
 
-// A routeMap covers all of one table's positions, in order and without gaps.
+// A Map covers all of one table's positions, in order and without gaps.
 // Stretches are only ever cut, and their routes only ever get newer, so it does
 // not matter in what order answers arrive.
-type routeMap []stretch
+type Map []Stretch
 
-func newRouteMap() routeMap { return routeMap{{last: math.MaxUint64}} }
+// NewMap returns a Map that has heard nothing.
+func NewMap() Map { return Map{{Last: math.MaxUint64}} }
 
-// find returns the index of the stretch that holds p.
-func (m routeMap) find(p keyspace.Position) int {
-	return sort.Search(len(m), func(i int) bool { return m[i].last >= p })
+// Find returns the index of the stretch that holds p.
+func (m Map) Find(p keyspace.Position) int {
+	return sort.Search(len(m), func(i int) bool { return m[i].Last >= p })
 }
 
-// learn takes whatever is news in a route, and reports whether anything was.
-func (m *routeMap) learn(heard wire.Route) (changed bool) {
+// Learn takes whatever is news in a route, and reports whether anything was.
+func (m *Map) Learn(heard wire.Route) (changed bool) {
 	first, last := heard.Bounds.First, heard.Bounds.Last
 	if first > last || len(heard.Replicas) == 0 {
 		return false
 	}
-	for i := m.find(first); i < len(*m) && (*m)[i].first <= last; i++ {
-		route, news := newer((*m)[i].route, heard)
+	for i := m.Find(first); i < len(*m) && (*m)[i].First <= last; i++ {
+		route, news := newer((*m)[i].Route, heard)
 		if !news {
 			continue
 		}
-		if (*m)[i].first < first {
+		if (*m)[i].First < first {
 			m.cut(i, first)
 			i++
 		}
-		if (*m)[i].last > last {
+		if (*m)[i].Last > last {
 			m.cut(i, last+1)
 		}
-		(*m)[i].route, changed = route, true
+		(*m)[i].Route, changed = route, true
 	}
 	return changed
 }
 
 // cut makes two stretches of the i-th. The second starts at p.
-func (m *routeMap) cut(i int, p keyspace.Position) {
+func (m *Map) cut(i int, p keyspace.Position) {
 	*m = slices.Insert(*m, i, (*m)[i])
-	(*m)[i].last, (*m)[i+1].first = p-1, p
+	(*m)[i].Last, (*m)[i+1].First = p-1, p
 }
 
 // newer combines two routes that overlap, and reports whether heard added

@@ -1,4 +1,4 @@
-package client
+package route
 
 import (
 	"fmt"
@@ -12,16 +12,26 @@ import (
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-func (m routeMap) String() string {
+const end = ^keyspace.Position(0)
+
+func testRoute(id, generation uint64, first, last keyspace.Position, replicas, leader string, term uint64) wire.Route {
+	r := wire.Route{Range: id, Generation: generation, Bounds: keyspace.Bounds{First: first, Last: last}, Leader: leader, Term: term}
+	for _, name := range replicas {
+		r.Replicas = append(r.Replicas, wire.Endpoint{Name: string(name), Addr: string(name)})
+	}
+	return r
+}
+
+func (m Map) String() string {
 	var parts []string
 	for _, s := range m {
-		parts = append(parts, fmt.Sprintf("%d:r%d@%s", s.first, s.route.Range, s.leaderAddr()))
+		parts = append(parts, fmt.Sprintf("%d:r%d@%s", s.First, s.Route.Range, s.LeaderAddr()))
 	}
 	return strings.Join(parts, " ")
 }
 
 func TestRouteMapStory(t *testing.T) {
-	m := newRouteMap()
+	m := NewMap()
 	for _, tc := range []struct {
 		story string
 		heard wire.Route
@@ -41,8 +51,9 @@ func TestRouteMapStory(t *testing.T) {
 		{"backward bounds", testRoute(9, 9, 5, 4, "abc", "a", 9), false, "0:r2@a 10:r3@ 20:r2@a"},
 		{"no replicas", testRoute(9, 9, 0, end, "", "a", 9), false, "0:r2@a 10:r3@ 20:r2@a"},
 	} {
-		want(t, tc.story+": news", m.learn(tc.heard), tc.news)
-		want(t, tc.story, m.String(), tc.want)
+		if news := m.Learn(tc.heard); news != tc.news || m.String() != tc.want {
+			t.Fatalf("%s: got %q and news %v, want %q and %v", tc.story, m, news, tc.want, tc.news)
+		}
 	}
 }
 
@@ -71,14 +82,14 @@ func drawHistory(t *rapid.T) (history, present []wire.Route) {
 func TestRouteMapIgnoresTheOrderOfAnswers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		history, present := drawHistory(t)
-		got, want := newRouteMap(), routeMap{}
+		got, want := NewMap(), Map{}
 		for _, route := range rapid.Permutation(history).Draw(t, "order") {
-			got.learn(route)
+			got.Learn(route)
 		}
 		for _, route := range present {
-			want = append(want, stretch{route.Bounds.First, route.Bounds.Last, route})
+			want = append(want, Stretch{route.Bounds.First, route.Bounds.Last, route})
 		}
-		if got.String() != want.String() || slices.ContainsFunc(got, func(s stretch) bool { return !s.exact() }) {
+		if got.String() != want.String() || slices.ContainsFunc(got, func(s Stretch) bool { return !s.Exact() }) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	})

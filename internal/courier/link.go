@@ -1,0 +1,135 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+const (
+	frameTarget = 256 << 10 // A frame is closed once it has passed this size.
+	redialPause = 50 * time.Millisecond
+
+	// A link that owes answers is pinged after this much silence, and is quiet
+	// once the echo is this much later than a round trip.
+	pingAfter = 60 * time.Millisecond
+)
+
+// deadAfter is how long a link may be quiet before it is dialled again. In bulk,
+// a ping can be behind megabytes that the kernel has yet to send.
+var deadAfter = [classCount]time.Duration{urgent: 10 * time.Second, bulk: 45 * time.Second}
+
+// A line is one class of traffic to one node.
+type line struct {
+	addr  string
+	class class
+}
+
+// A link is one connection on a line, from before it is dialled.
+type link struct {
+	line
+	cancel func()
+	wake   chan struct{} // Tells the writer that there is work.
+	failed time.Time     // Zero until it has ended.
+
+	small     []byte    // Frames of questions and pings, to be written.
+	queue     []*parcel // To be written.
+	sent      map[wire.CallID]*parcel
+	questions map[wire.CallID]topic
+	lastCall  wire.CallID
+
+	heard     time.Time // When any byte last came.
+	answered  time.Time // When a result last came.
+	owing     time.Time // When it last began to owe something.
+	pinged    time.Time // Zero unless an echo is owed.
+	roundTrip time.Duration
+}
+
+func (k *link) owes() bool { return len(k.queue)+len(k.sent)+len(k.questions) > 0 }
+
+func (k *link) addWork(now time.Time) {
+	if !k.owes() {
+		k.owing = now
+	}
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (k *link) carry(p *parcel, now time.Time) {
+	k.addWork(now)
+	p.link, k.queue = k, append(k.queue, p)
+}
+
+func (k *link) drop(p *parcel) {
+	if p.call != 0 {
+		delete(k.sent, p.call)
+	} else {
+		k.queue = slices.DeleteFunc(k.queue, func(other *parcel) bool { return other == p })
+	}
+}
+
+// ask puts a question, unless the node still owes the answer to it.
+func (k *link) ask(about topic, q wire.Locate, now time.Time) {
+	for _, owed := range k.questions {
+		if owed == about {
+			return
+		}
+	}
+	k.addWork(now)
+	k.lastCall++
+	q.Call, k.questions[k.lastCall] = k.lastCall, about
+	k.small = append(k.small, wire.JSONFrame(wire.KindLocate, q)...)
+}
+
+// probe pings a node that owes answers and is sending nothing. That costs nine
+// bytes, however many ranges are waiting for it.
+func (k *link) probe(now time.Time) {
+	if k.owes() && k.pinged.IsZero() && now.Sub(later(k.heard, k.owing)) > pingAfter {
+		k.addWork(now)
+		k.pinged, k.small = now, append(k.small, wire.Frame(wire.KindPing, nil)...)
+	}
+}
+
+// quietFor returns how long the node has been overdue. Part of a reply counts
+// as a sign of life, however slowly it comes.
+func (k *link) quietFor(now time.Time) time.Duration {
+	if k.pinged.IsZero() {
+		return 0
+	}
+	return now.Sub(later(k.heard, k.pinged)) - k.roundTrip - pingAfter
+}
+
+func (k *link) dead(now time.Time) bool { return k.quietFor(now) > deadAfter[k.class] }
+
+// appendFrames appends what is next to be written. From here on it may run.
+func (k *link) appendFrames(b []byte, now time.Time) []byte {
+	b, k.small = append(b, k.small...), nil
+	if len(k.queue) == 0 {
+		return b
+	}
+	start, taken := len(b), 0
+	for b = wire.StartFrame(b, wire.KindCommands); taken < len(k.queue) && len(b)-start < frameTarget; taken++ {
+		k.lastCall++
+		p := k.queue[taken]
+		p.call, p.sentAt, k.sent[k.lastCall] = k.lastCall, now, p
+		b = append(codec.AppendUint(b, p.call), p.command...)
+	}
+	if k.queue = slices.Delete(k.queue, 0, taken); len(k.queue) > 0 {
+		k.addWork(now)
+	}
+	wire.SealFrame(b[start:])
+	return b
+}
+
+// noteEcho keeps the shortest round trip: a longer one was spent in a queue or a pause.
+func (k *link) noteEcho(now time.Time) {
+	const farthest = 300 * time.Millisecond
+	if took := min(now.Sub(k.pinged), farthest); k.roundTrip == 0 || took < k.roundTrip {
+		k.roundTrip = took
+	}
+	k.pinged = time.Time{}
+}
