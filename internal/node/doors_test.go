@@ -1,0 +1,130 @@
+package node_test
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+func opening(hello wire.Hello) []byte {
+	return append([]byte(wire.Magic), wire.JSONFrame(wire.KindHello, hello)...)
+}
+
+// knock sends bytes, and returns the code with which the node hung up, if any.
+func (n *testNode) knock(t *testing.T, data ...[]byte) string {
+	conn, err := net.Dial("tcp", n.addr)
+	must(t, err)
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(patience))
+	conn.Write(slices.Concat(data...)) // The node need not read it all.
+	conn.(*net.TCPConn).CloseWrite()
+	for {
+		kind, body, err := wire.ReadFrame(conn)
+		if err != nil {
+			return ""
+		}
+		if rejection, ok := errors.AsType[*wire.Rejection](wire.ParseRejection(body)); ok && kind == wire.KindError {
+			return rejection.Code
+		}
+	}
+}
+
+func (n *testNode) routes(t *testing.T) (routes wire.Routes) {
+	conn, err := wire.Connect(deadline(t), wire.DialTCP, n.addr, wire.Hello{Purpose: wire.ForClient, Token: token})
+	must(t, err)
+	defer conn.Close()
+	conn.Write(wire.JSONFrame(wire.KindLocate, wire.Locate{Table: cell.DefaultTable}))
+	_, body, err := wire.ReadFrame(conn)
+	must(t, errors.Join(err, json.Unmarshal(body, &routes)))
+	return routes
+}
+
+func TestNothingAtTheDoorStopsANodeOrChangesAKey(t *testing.T) {
+	n, table := startCell(t)
+	routes := n.routes(t)
+	overwrite := wire.Frame(wire.KindCommands, wire.AppendCall(nil, 1, &kv.Command{
+		Table: routes.Ranges[0].Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("key"), Value: []byte("touched")}},
+	}))
+	asClient := wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token}
+	asPeer := wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: token, CellID: routes.CellID, From: 99, To: 1}
+
+	t.Run("hellos", func(t *testing.T) {
+		for name, tc := range map[string]struct {
+			hello wire.Hello
+			spoil func(*wire.Hello)
+			code  string
+		}{
+			"no token":               {asClient, func(h *wire.Hello) { h.Token = "" }, wire.RejectToken},
+			"a peer's wrong token":   {asPeer, func(h *wire.Hello) { h.Token += "x" }, wire.RejectToken},
+			"a later version":        {asClient, func(h *wire.Hello) { h.Version++ }, wire.RejectVersion},
+			"an unknown purpose":     {asClient, func(h *wire.Hello) { h.Purpose = "mischief" }, wire.RejectMalformed},
+			"a client of other cell": {asClient, func(h *wire.Hello) { h.CellID = "other" }, wire.RejectWrongNode},
+			"a peer of other cell":   {asPeer, func(h *wire.Hello) { h.CellID = "other" }, wire.RejectWrongNode},
+			"a peer of no cell":      {asPeer, func(h *wire.Hello) { h.CellID = "" }, wire.RejectWrongNode},
+			"meant for other node":   {asPeer, func(h *wire.Hello) { h.To = 2 }, wire.RejectWrongNode},
+			"from the node itself":   {asPeer, func(h *wire.Hello) { h.From = 1 }, wire.RejectWrongNode},
+		} {
+			if tc.spoil(&tc.hello); n.knock(t, opening(tc.hello), overwrite) != tc.code {
+				t.Errorf("%s was not rejected as %s", name, tc.code)
+			}
+		}
+	})
+	t.Run("frames", func(t *testing.T) {
+		huge := []byte{0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0, byte(wire.KindHello)}
+		for name, data := range map[string][]byte{
+			"no hello":     slices.Concat([]byte(wire.Magic), overwrite),
+			"wrong magic":  slices.Concat([]byte(wire.Magic[:1]+"???"), overwrite),
+			"a huge hello": slices.Concat([]byte(wire.Magic), huge),
+			"a huge frame": slices.Concat(opening(asClient), huge, overwrite),
+			"two hellos":   slices.Concat(opening(asClient), wire.JSONFrame(wire.KindHello, asClient), overwrite),
+		} {
+			if code := n.knock(t, data); code != wire.RejectMalformed {
+				t.Errorf("%s: got %q", name, code)
+			}
+		}
+		n.knock(t, opening(asClient), overwrite[:len(overwrite)-1])
+		n.knock(t, opening(asPeer), overwrite)
+	})
+	t.Run("noise", func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{})
+		for size := range 100 {
+			noise := make([]byte, size)
+			random.Read(noise)
+			n.knock(t, noise)
+			n.knock(t, opening(asClient), wire.Frame(wire.KindCommands, noise))
+			n.knock(t, opening(asPeer), wire.Frame(wire.KindPeer, noise))
+		}
+	})
+	t.Run("http", func(t *testing.T) {
+		for _, path := range []string{admin.PathPrefix + "trust", "/cellstone.v1.Store/Put", "/debug/pprof/"} {
+			resp, err := http.Post("http://"+n.addr+path, "application/json", strings.NewReader("{}"))
+			must(t, err)
+			body, _ := io.ReadAll(resp.Body)
+			if resp.Body.Close(); resp.StatusCode != http.StatusUnauthorized {
+				t.Errorf("%s without a token: %s %s", path, resp.Status, body)
+			}
+		}
+	})
+	checkUntouched(t, table)
+}
+
+func TestANodeOutsideAnyCellServesNobody(t *testing.T) {
+	n := start(t, configOf("a", t.TempDir()))
+	for _, purpose := range []wire.Purpose{wire.ForClient, wire.ForPeer} {
+		if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: purpose, Token: token})); code != wire.RejectNotReady {
+			t.Errorf("a %s got %q", purpose, code)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package session
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// A rig is both ends of a session: a client's connection, which has no buffer,
+// and a node that holds requests until the test gives it a turn.
+type rig struct {
+	t    *testing.T
+	conn net.Conn
+
+	mu        sync.Mutex
+	requests  []replica.Request
+	afterTurn []func()
+}
+
+// run runs a test against a session. No goroutine may outlive the connection.
+func run(t *testing.T, test func(*testing.T, *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		defer ours.Close()
+		r := &rig{t: t, conn: ours}
+		go Serve(context.Background(), theirs, bufio.NewReader(theirs), wire.ForClient, r)
+		r.read(wire.KindWelcome)
+		test(t, r)
+	})
+}
+
+func (r *rig) Submit(_ context.Context, requests []replica.Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.requests = append(r.requests, requests...)
+}
+
+func (r *rig) Locate(ctx context.Context, q wire.Locate) (wire.Routes, error) {
+	if q.Table == "slow" {
+		<-ctx.Done()
+	}
+	return wire.Routes{Call: q.Call}, ctx.Err()
+}
+
+func (r *rig) AfterTurn(f func()) { r.afterTurn = append(r.afterTurn, f) }
+
+// send writes in the background, and returns once the session has read all that it will.
+func (r *rig) send(frames ...[]byte) {
+	go r.conn.Write(slices.Concat(frames...))
+	synctest.Wait()
+}
+
+func (r *rig) take() (requests []replica.Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	requests, r.requests = r.requests, nil
+	return requests
+}
+
+// turn answers requests, each with a value of some size.
+func (r *rig) turn(requests []replica.Request, size int) {
+	result := kv.Result{Items: []kv.Item{{Found: true, Value: make([]byte, size)}}}
+	for _, req := range requests {
+		req.Caller.Answer(req.Call, &result)
+	}
+	for _, f := range r.afterTurn {
+		f()
+	}
+	r.afterTurn = nil
+}
+
+func (r *rig) read(want wire.Kind) []byte {
+	r.t.Helper()
+	kind, body, err := wire.ReadFrame(r.conn)
+	if kind != want || err != nil {
+		r.t.Fatalf("got a frame of kind %d and the error %v, not kind %d", kind, err, want)
+	}
+	return body
+}
+
+// codes reads one frame of results.
+func (r *rig) codes() map[wire.CallID]kv.Code {
+	codes := map[wire.CallID]kv.Code{}
+	for body := codec.NewReader(r.read(wire.KindResults)); body.More(); {
+		call, result := wire.ReadAnswer(body)
+		codes[call] = result.Code
+	}
+	return codes
+}
+
+func get(table keyspace.TableID, key string) kv.Command {
+	return kv.Command{Table: table, Ops: []kv.Op{{Kind: kv.Get, Key: []byte(key)}}}
+}
+
+func calls(commands ...kv.Command) (body []byte) {
+	for i := range commands {
+		body = wire.AppendCall(body, wire.CallID(i), &commands[i])
+	}
+	return body
+}
+
+func gets(count int) []byte {
+	return wire.Frame(wire.KindCommands, calls(slices.Repeat([]kv.Command{get(1, "k")}, count)...))
+}
+
+func TestATurnsAnswersLeaveInOneFrame(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.send(gets(3 * maxHandOff))
+		r.turn(r.take(), 10)
+		if codes := r.codes(); len(codes) != 3*maxHandOff {
+			t.Errorf("the frame has %d answers", len(codes))
+		}
+	})
+}
+
+func TestABadCommandIsAnsweredAndTheRestRun(t *testing.T) {
+	twoTags := get(1, "{a}")
+	twoTags.Ops = append(twoTags.Ops, get(1, "{b}").Ops...)
+	for name, bad := range map[string]kv.Command{
+		"no ops": {Table: 1}, "no key": get(1, ""), "two tags": twoTags, "the cell's own table": get(cell.GroupTable, "k"),
+	} {
+		run(t, func(t *testing.T, r *rig) {
+			r.send(wire.Frame(wire.KindCommands, calls(get(1, "a"), bad, get(1, "b"))))
+			if codes, ran := r.codes(), r.take(); codes[1] != kv.BadRequest || len(ran) != 2 || ran[1].Call != 2 {
+				t.Errorf("%s: got %v, and %d commands ran", name, codes, len(ran))
+			}
+		})
+	}
+}
+
+func TestAMalformedFrameRunsNothingAndEndsTheSession(t *testing.T) {
+	flipped, oversized := gets(1), gets(1)
+	flipped[len(flipped)-1] ^= 1
+	binary.BigEndian.PutUint32(oversized, wire.MaxFrameSize+1)
+	for name, frame := range map[string][]byte{
+		"a flipped bit":       flipped,
+		"too long":            oversized,
+		"a command cut short": wire.Frame(wire.KindCommands, append(calls(get(1, "k")), 1, 0)),
+		"too many commands":   wire.Frame(wire.KindCommands, append(calls(get(1, "k")), bytes.Repeat([]byte{0, 0, 1, 1, 0, 1, 1, 'k'}, maxOpsInFrame)...)),
+		"a peer's frame":      wire.Frame(wire.KindPeer, []byte("{}")),
+		"not JSON":            wire.Frame(wire.KindLocate, []byte("{")),
+	} {
+		run(t, func(t *testing.T, r *rig) {
+			r.send(frame, gets(1))
+			rejection, _ := errors.AsType[*wire.Rejection](wire.ParseRejection(r.read(wire.KindError)))
+			if _, _, err := wire.ReadFrame(r.conn); err != io.EOF || rejection.Code != wire.RejectMalformed || r.take() != nil {
+				t.Errorf("%s: got %v, and then %v", name, rejection, err)
+			}
+		})
+	}
+}
+
+func TestASlowLocateHoldsUpNothing(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.send(wire.JSONFrame(wire.KindLocate, wire.Locate{Table: "slow"}), wire.JSONFrame(wire.KindLocate, wire.Locate{Table: "quick"}), gets(1))
+		if r.read(wire.KindRoutes); len(r.take()) != 1 {
+			t.Error("the command did not run")
+		}
+	})
+}
+
+func TestAClientThatDoesNotReadIsNotReadEither(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.send(gets(5))
+		r.turn(r.take(), slowReader/4)
+		r.send(gets(1), gets(1), gets(1))
+		early := len(r.take()) // The session was already waiting for the first.
+		for range 5 {
+			r.codes()
+		}
+		synctest.Wait()
+		if late := len(r.take()); early != 1 || late != 2 {
+			t.Errorf("%d commands ran before the client read, and %d after", early, late)
+		}
+	})
+}
+
+func TestAnswersAfterTheClientHasGoneAreDropped(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.send(gets(2))
+		r.conn.Close()
+		synctest.Wait()
+		requests := r.take()
+		if r.turn(requests, fullFrame); requests[0].Caller.(*session).backlog() > 0 {
+			t.Error("they were queued")
+		}
+	})
+}
+
+func FuzzSession(f *testing.F) {
+	f.Add(uint8(wire.KindCommands), calls(get(1, "k"), get(cell.GroupTable, "k"), get(1, "")))
+	f.Add(uint8(wire.KindLocate), []byte(`{"call":1,"table":"t","position":7}`))
+	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
+		run(t, func(t *testing.T, r *rig) {
+			go io.Copy(io.Discard, r.conn)
+			r.send(wire.Frame(wire.Kind(kind), body))
+			for _, req := range r.take() {
+				if cmd := req.Command; cmd.Validate() != nil || cmd.Table == cell.GroupTable || req.Position != cmd.Position() {
+					t.Fatalf("%+v reached the node", cmd)
+				}
+			}
+		})
+	})
+}
