@@ -48,8 +48,11 @@ type session struct {
 	node    Node
 	conn    net.Conn
 	purpose wire.Purpose
-	open    []byte // The frame being filled; only the node's goroutine touches it.
 	locates chan struct{}
+
+	// Only the node's goroutine touches these.
+	open []byte // The frame being filled.
+	deaf bool   // As of when it was started.
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -146,17 +149,15 @@ func (s *session) check(cmd *kv.Command) error {
 // Answer implements replica.Caller.
 func (s *session) Answer(call uint64, result *kv.Result) {
 	if s.open == nil {
-		s.open = wire.StartFrame(make([]byte, 0, 512), wire.KindResults)
+		s.open, s.deaf = wire.StartFrame(make([]byte, 0, 512), wire.KindResults), s.backlog() >= deafReader
 		s.node.AfterTurn(s.flush)
 	}
-	before := len(s.open)
-	if s.open = wire.AppendAnswer(s.open, wire.CallID(call), result); len(s.open) < fullFrame {
-		return
+	if s.deaf && len(result.Items) > 0 {
+		result = &kv.Result{Code: kv.Interrupted}
 	}
-	if s.backlog() >= deafReader {
-		s.open = wire.AppendAnswer(s.open[:before], wire.CallID(call), &kv.Result{Code: kv.Interrupted})
+	if s.open = wire.AppendAnswer(s.open, wire.CallID(call), result); len(s.open) >= fullFrame {
+		s.flush()
 	}
-	s.flush()
 }
 
 func (s *session) flush() {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -216,4 +217,28 @@ func FuzzSession(f *testing.F) {
 			}
 		})
 	})
+}
+
+// The requests were all read before the first answer went unread.
+func TestAClientThatNeverReadsCostsBoundedMemory(t *testing.T) {
+	for _, size := range []int{fullFrame / 4, fullFrame * 3 / 4, kv.MaxValueSize} {
+		run(t, func(t *testing.T, r *rig) {
+			count := deafReader * 5 / 4 / size
+			r.send(gets(count))
+			requests := r.take()
+			for turn := range slices.Chunk(requests, 2) {
+				r.turn(turn, size)
+			}
+			if backlog := requests[0].Caller.(*session).backlog(); backlog > deafReader+size+fullFrame {
+				t.Fatalf("values of %d KiB left %d MiB unsent", size>>10, backlog>>20)
+			}
+			codes := map[wire.CallID]kv.Code{}
+			for len(codes) < count {
+				maps.Copy(codes, r.codes())
+			}
+			if first, last := codes[0], codes[wire.CallID(count-1)]; first != kv.OK || last != kv.Interrupted {
+				t.Errorf("the first answer is %v, and the last %v", first, last)
+			}
+		})
+	}
 }
