@@ -76,6 +76,7 @@ type Host struct {
 	// replaying lasts until every replica has applied what it knew to be
 	// committed. Till then a range may be hidden in its parent's log.
 	replaying  bool
+	unread     *cell.Map // The latest that came meanwhile.
 	changed    bool
 	nextChores time.Duration
 	elections  uint64
@@ -181,6 +182,10 @@ func (h *Host) finishReplay() {
 	}
 	h.replaying = false
 	h.config.Log.Prune(func(id cell.RangeID) bool { return h.roster.byID[id] != nil })
+	if h.unread != nil {
+		h.Learn(h.unread)
+		h.unread = nil
+	}
 }
 
 // announce tells the peers and the shell of any change in who leads what.

@@ -31,6 +31,10 @@ func (h *Host) stop(r *replica.Replica) *rejoin.Inquiry {
 // Learn follows the cell's map: it creates the new ranges that are placed here,
 // and drops the replicas that have been moved away. It may be called again.
 func (h *Host) Learn(m *cell.Map) {
+	if h.replaying {
+		h.unread = m // A replica that is dropped now would take its splits with it.
+		return
+	}
 	h.roster.placed = map[cell.RangeID]cell.ReplicaID{}
 	for _, placement := range m.Ranges {
 		if member, ok := placement.ReplicaOn(h.config.Self); ok {
