@@ -141,6 +141,10 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	return m, nil
 }
 
+// HasIdentity reports whether the data folder says which node it belongs to. It
+// must be called before Run.
+func (m *Member) HasIdentity() bool { return m.identity.Node != 0 }
+
 func (cfg Config) withDefaults() Config {
 	cfg.Policy = cfg.Policy.WithDefaults()
 	if cfg.Pool == "" {

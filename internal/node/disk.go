@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +37,13 @@ func lockFolder(dir string) (io.Closer, error) {
 		return nil, fmt.Errorf("%w: the data folder %s is in use by another process", ErrBadConfig, dir)
 	}
 	return file, nil
+}
+
+func holdsData(fs vfs.FS, dir string) bool {
+	return slices.ContainsFunc([]string{logDir, storeDir}, func(name string) bool {
+		_, err := fs.Stat(fs.PathJoin(dir, name))
+		return err == nil
+	})
 }
 
 func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.Store, error) {

@@ -72,3 +72,10 @@ func TestAForeignFolderOrABadSettingIsRefused(t *testing.T) {
 		checkRefused(t, why, cfg)
 	}
 }
+
+// The replicas are some node's, and there is no telling whose.
+func TestAFolderWithDataAndNoIdentityIsRefused(t *testing.T) {
+	dir := usedFolder(t)
+	must(t, os.Remove(filepath.Join(dir, "identity.json")))
+	checkRefused(t, "no identity", configOf("b", dir))
+}

@@ -60,6 +60,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return classify(err)
 	}
+	if !member.HasIdentity() && holdsData(fs, cfg.DataDir) {
+		return fmt.Errorf("%w: %s holds data, but does not say whose; nothing was changed. Give the node an empty folder", ErrBadConfig, cfg.DataDir)
+	}
 
 	var parts sync.WaitGroup
 	parts.Go(func() { end(serve(life, listener, &doors{cfg: cfg, dial: dial, plane: plane, member: member})) })
