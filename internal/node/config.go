@@ -32,6 +32,8 @@ type Config struct {
 	FaultsFile string
 	Logger     *slog.Logger
 
+	MaxConnections int
+
 	Silence     time.Duration
 	StopTimeout time.Duration
 	RetryWindow time.Duration
@@ -78,6 +80,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Join, "join", c.Join, "the host:port of other nodes of the cell")
 	flags.StringVar(&c.FaultsFile, "faults-file", c.FaultsFile, "obey the injected faults in this file (for local fleets)")
 
+	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away connections beyond this many (default: half the limit on open files)")
 	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders")
 	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
@@ -103,8 +106,8 @@ func (c Config) validate() error {
 		return errors.New("a node that listens on every address needs --advertise, to say which one others should use")
 	case c.Silence < 15*time.Millisecond:
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
-	case min(c.StopTimeout, c.RetryWindow, c.AuditEvery) < 0:
-		return errors.New("no duration may be negative")
+	case min(c.StopTimeout, c.RetryWindow, c.AuditEvery) < 0 || c.MaxConnections < 0:
+		return errors.New("no duration or limit may be negative")
 	case min(c.LogSize, c.MemTableSize) < 1<<20 || c.LogSize > 64<<30 || c.MemTableSize > 1<<30:
 		return errors.New("--log-size is from 1MiB to 64GiB, and --memtable-size from 1MiB to 1GiB")
 	}

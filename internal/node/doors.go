@@ -2,18 +2,22 @@ package node
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/admin"
@@ -46,28 +50,55 @@ func serve(ctx context.Context, listener net.Listener, d *doors) error {
 
 	var conns sync.WaitGroup
 	conns.Go(func() { server.Serve(web) })
-	context.AfterFunc(ctx, func() { listener.Close() })
-	for ctx.Err() == nil {
-		if conn, err := listener.Accept(); err == nil {
-			conns.Go(func() { d.admit(ctx, conn, web) })
-		} else if ctx.Err() == nil {
-			d.cfg.Logger.Warn("cannot accept a connection", "error", err)
-			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
-		}
-	}
+	d.accept(ctx, listener, &conns, web)
 	server.Close()
 	conns.Wait()
 	return nil
 }
 
-// admit tells our protocol from HTTP by a connection's first byte.
+// accept turns connections away beyond the limit. If they took every file
+// descriptor, the next write to the log would fail, and stop the node.
+func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.WaitGroup, web *handoff) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	room := semaphore.NewWeighted(int64(cmp.Or(d.cfg.MaxConnections, fileLimit()/2)))
+	var warned time.Time
+	for {
+		switch conn, err := listener.Accept(); {
+		case err != nil && ctx.Err() != nil:
+			return
+		case err != nil:
+			d.cfg.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
+		case room.TryAcquire(1):
+			conns.Go(func() {
+				defer room.Release(1)
+				d.admit(ctx, conn, web)
+			})
+		default:
+			if conn.Close(); time.Since(warned) >= time.Minute {
+				d.cfg.Logger.Warn("turning connections away; see --max-connections")
+				warned = time.Now()
+			}
+		}
+	}
+}
+
+// fileLimit returns how many files the process may have open.
+func fileLimit() int {
+	limit := syscall.Rlimit{Cur: 1024} // The usual one, should the call fail.
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// admit serves a connection until it ends. It tells our protocol from HTTP by
+// the first byte.
 func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	reader := bufio.NewReaderSize(conn, 16<<10)
 	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
 		conn.SetReadDeadline(time.Time{})
-		web.give(conn, reader)
+		web.lend(conn, reader)
 		return
 	}
 	defer conn.Close()

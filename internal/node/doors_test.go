@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -127,4 +128,30 @@ func TestANodeOutsideAnyCellServesNobody(t *testing.T) {
 			t.Errorf("a %s got %q", purpose, code)
 		}
 	}
+}
+
+func TestConnectionsBeyondTheLimitAreTurnedAway(t *testing.T) {
+	cfg := configOf("a", t.TempDir())
+	cfg.MaxConnections = 2
+	n := start(t, cfg)
+	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient})
+	var held []net.Conn
+	for range cfg.MaxConnections {
+		conn, err := net.Dial("tcp", n.addr)
+		must(t, err)
+		io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n") // Which the node keeps alive.
+		held = append(held, conn)
+	}
+	if code := n.knock(t, hello); code != "" {
+		t.Errorf("one too many was answered with %q", code)
+	}
+	for _, conn := range held {
+		conn.Close()
+	}
+	eventually(t, func(context.Context) error {
+		if n.knock(t, hello) != wire.RejectToken {
+			return errors.New("there is no room, though the connections have ended")
+		}
+		return nil
+	})
 }

@@ -20,12 +20,16 @@ func newHandoff(ctx context.Context, addr net.Addr) *handoff {
 	return &handoff{ctx: ctx, addr: addr, conns: make(chan net.Conn)}
 }
 
-func (h *handoff) give(conn net.Conn, peeked *bufio.Reader) {
+// lend returns once the server has closed the connection, or the node stops.
+func (h *handoff) lend(conn net.Conn, peeked *bufio.Reader) {
+	defer conn.Close()
+	ctx, closed := context.WithCancel(h.ctx)
+	defer closed()
 	select {
-	case h.conns <- peekedConn{conn, peeked}:
-	case <-h.ctx.Done():
-		conn.Close()
+	case h.conns <- peekedConn{conn, peeked, closed}:
+	case <-ctx.Done():
 	}
+	<-ctx.Done()
 }
 
 func (h *handoff) Accept() (net.Conn, error) {
@@ -43,9 +47,15 @@ func (h *handoff) Close() error   { return nil } // Its context closes it.
 type peekedConn struct {
 	net.Conn
 	reader *bufio.Reader
+	closed func()
 }
 
 func (c peekedConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
+
+func (c peekedConn) Close() error {
+	defer c.closed()
+	return c.Conn.Close()
+}
 
 func handleProfiles(mux *http.ServeMux) {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
