@@ -81,6 +81,11 @@ type RangeStatus struct {
 type TableSpec struct {
 	Name     string `json:"name"`
 	Replicas int    `json:"replicas"` // 3 or 5.
+
+	// The rest need a fleet with a directory.
+	Regions   []string `json:"regions,omitempty"` // All its copies stay in these. Empty for any.
+	NoStandby bool     `json:"no_standby,omitempty"`
+	LagLimit  Millis   `json:"lag_limit_ms,omitempty"` // Zero for none.
 }
 
 // Usage is what one node's process has consumed since it started.

@@ -3,6 +3,7 @@ package membership_test
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -51,7 +52,7 @@ func TestCreateTable(t *testing.T) {
 		f.wantCode(operator.Call(t.Context(), "create-table", "nonsense", nil), admin.Invalid, "bad_request")
 		f.wantCode(operator.Call(t.Context(), "nonsense", nil, nil), admin.Invalid, "unknown_method")
 		tables, err := operator.Tables(t.Context())
-		if want := []admin.TableSpec{{Name: "default", Replicas: 3}, orders}; err != nil || !slices.Equal(tables, want) {
+		if want := []admin.TableSpec{{Name: "default", Replicas: 3}, orders}; err != nil || !reflect.DeepEqual(tables, want) {
 			t.Errorf("tables are %v, %v; want %v", tables, err, want)
 		}
 	})

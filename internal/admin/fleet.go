@@ -1,0 +1,152 @@
+package admin
+
+import (
+	"context"
+	"time"
+)
+
+// The codes of refusals in a fleet of many cells.
+const (
+	CodeNoDirectory = "no_directory"      // The directory does not answer. It may pass.
+	CodeStandsAlone = "stands_alone"      // The cell was started without a directory.
+	CodeTooMuchLoss = "lag_exceeds_limit" // A failover could lose more than was allowed.
+)
+
+// Millis is a duration that JSON carries as whole milliseconds.
+type Millis int64
+
+// MillisOf rounds up, so that a bound stays one.
+func MillisOf(d time.Duration) Millis { return Millis((d + time.Millisecond - 1) / time.Millisecond) }
+
+// Duration converts m.
+func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+// StreamStatus describes all that one home copies to one standby.
+type StreamStatus struct {
+	Home    string `json:"home"`
+	Standby string `json:"standby"`
+	Spans   int    `json:"spans"`
+	State   string `json:"state"`
+
+	// The standby has every write that was acknowledged more than Lag ago. Loss
+	// is how long a run of writes a failover could drop. Both are null if unknown.
+	Lag  *Millis `json:"lag_ms"`
+	Loss *Millis `json:"possible_loss_ms"`
+
+	// Estimated says that Lag and Loss rest on wall clocks, and are not bounds.
+	Estimated bool `json:"estimated,omitempty"`
+
+	// A failover keeps every write up to CutOff, which is on the home's clocks.
+	CutOff time.Time `json:"cut_off,omitzero"`
+
+	Bytes uint64 `json:"bytes"` // Received since the receiver started, compressed.
+}
+
+// The states of a stream.
+const (
+	StreamFlowing = "flowing"
+	StreamBroken  = "broken"  // Its standbys stay as they are until they have been seeded again.
+	StreamUnknown = "unknown" // The standby did not answer.
+)
+
+// SpanStatus describes one span.
+type SpanStatus struct {
+	ID       uint32   `json:"id"`
+	Table    string   `json:"table"`
+	First    string   `json:"first"` // Positions, in hexadecimal.
+	Last     string   `json:"last"`
+	Share    float64  `json:"share"` // Of the table's positions, from 0 to 1.
+	Epoch    uint64   `json:"epoch"`
+	Phase    string   `json:"phase"`
+	Home     string   `json:"home"`
+	Standby  string   `json:"standby"`
+	Incoming string   `json:"incoming,omitempty"` // A cell that is being seeded.
+	Remnants []string `json:"remnants,omitempty"` // Cells that hold dropped writes.
+}
+
+// Spans lists every span.
+func (c Client) Spans(ctx context.Context) (spans []SpanStatus, err error) {
+	err = c.Call(ctx, "spans", nil, &spans)
+	return spans, err
+}
+
+// FailoverRequest asks for the standbys of a cell's spans to be promoted.
+type FailoverRequest struct {
+	Cell    string        `json:"cell"`
+	MaxLoss time.Duration `json:"max_loss_ns"`
+	DryRun  bool          `json:"dry_run,omitempty"`
+
+	// Partial leaves behind the spans that have no standby, or whose standby
+	// does not answer. Otherwise one such span refuses the whole failover.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// A Failover says what a failover did, or would do.
+type Failover struct {
+	Cell    string         `json:"cell"`
+	DryRun  bool           `json:"dry_run"`
+	Spans   int            `json:"spans"` // Promoted by this failover; none if it was done already.
+	Loss    Millis         `json:"possible_loss_ms"`
+	Streams []StreamStatus `json:"streams"`
+
+	LeftBehind []SpanStatus `json:"left_behind,omitempty"`
+
+	// Opening names the heirs that have yet to say that they serve.
+	Opening []string `json:"opening,omitempty"`
+}
+
+// Failover returns once the heirs serve. It goes on even if the caller does not.
+func (c Client) Failover(ctx context.Context, req FailoverRequest) (failover Failover, err error) {
+	err = c.Call(ctx, "failover", req, &failover)
+	return failover, err
+}
+
+// CellRequest names a cell.
+type CellRequest struct {
+	Cell string `json:"cell"`
+
+	// Watch asks how a drain or a failback is going, and does not start one.
+	Watch bool `json:"watch,omitempty"`
+}
+
+// Progress says how far a drain, a failback or a new table has come.
+type Progress struct {
+	Homes    int    `json:"homes"`    // Spans that the cell is home to.
+	Standbys int    `json:"standbys"` // Spans that it is standby for.
+	WaitsFor string `json:"waits_for,omitempty"`
+}
+
+// Done reports whether there is nothing left to wait for.
+func (p Progress) Done() bool { return p.WaitsFor == "" }
+
+// DrainCell starts to move every span off a cell.
+func (c Client) DrainCell(ctx context.Context, req CellRequest) (progress Progress, err error) {
+	err = c.Call(ctx, "drain-cell", req, &progress)
+	return progress, err
+}
+
+// Failback starts to give a drained or failed cell its spans back.
+func (c Client) Failback(ctx context.Context, req CellRequest) (progress Progress, err error) {
+	err = c.Call(ctx, "failback", req, &progress)
+	return progress, err
+}
+
+// Vouch tells a directory that was restarted whole to go on without hearing from
+// a cell. If the directory's disks are old, a span can end up with two homes.
+func (c Client) Vouch(ctx context.Context, req CellRequest) error {
+	return c.Call(ctx, "vouch", req, nil)
+}
+
+// ForgetRequest names remnants to delete, with the dropped writes that they hold.
+type ForgetRequest struct {
+	Cell string `json:"cell"`
+
+	// Copies are those that the caller has listed, so that a failover in the
+	// meantime loses nothing unseen.
+	Copies []uint32 `json:"copies"`
+}
+
+// Forget deletes remnants.
+func (c Client) Forget(ctx context.Context, req ForgetRequest) error {
+	return c.Call(ctx, "forget", req, nil)
+}

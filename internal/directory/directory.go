@@ -1,0 +1,171 @@
+// Package directory decides which cells hold each span, and renews their leases.
+//
+// It is the only writer of the fleet's map, and is never on a request's path. It
+// finds standbys, moves and splits spans, and promotes standbys when an operator
+// asks, and only then. A span gets a new home in one of two ways: the old home
+// has stopped and says that its followers have everything, or nobody renews its
+// lease and the lease has run out.
+//
+// Every decision is made on a draft, from a ledger and a view, with no clock and
+// no I/O. A Directory is the thin agent around that: it stores a draft, tells the
+// cells, and listens to what they report.
+package directory
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+const (
+	recordKey = "{directory}ledger"
+
+	// planEvery bounds how late a timeout is noticed. News is acted on at once.
+	planEvery = 250 * time.Millisecond
+
+	// keptDigests is how many of its past maps the directory recognizes.
+	keptDigests = 16
+)
+
+// Config is what a Directory needs.
+type Config struct {
+	Rand   *rand.Rand
+	Logger *slog.Logger // Nil for none.
+
+	// Boot names this run of this process, and Boots the present runs of all the
+	// directory's nodes. Boots may be stale, and must not wait.
+	Boot  cell.Boot
+	Boots func() []cell.Boot
+
+	Pace Pace
+}
+
+// A Directory is one leader's term as the directory.
+type Directory struct {
+	cfg     Config
+	record  *agent.Record[ledger]
+	writing agent.Turnstile
+	view    *view
+	digests []fleet.Digest // Of maps that hold nothing new; the last is the present one.
+	news    bool           // Something has happened since the last plan.
+
+	told       map[string]bool       // Cells that have a task to tell them of changes.
+	promotions map[string]*promotion // By cell: the latest failover that this leader has run.
+}
+
+// Open takes the directory over from whoever had it.
+func Open(t *agent.Task, cfg Config) (*Directory, error) {
+	cfg.Pace = cfg.Pace.withDefaults()
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	record, err := agent.Claim[ledger](t, fleet.DirectoryCell, cell.GroupTable, recordKey, cfg.Rand.Uint64())
+	if err != nil {
+		return nil, err
+	}
+	if record.Value.Format > ledgerFormat {
+		return nil, fmt.Errorf("the directory's ledger has format %d, and this version reads up to %d", record.Value.Format, ledgerFormat)
+	}
+	d := &Directory{cfg: cfg, record: record, view: newView(t.Now()), told: map[string]bool{}, promotions: map[string]*promotion{}}
+	inherited := record.Value.clone()
+	if !slices.Contains(inherited.Boots, cfg.Boot) {
+		clear(inherited.Confirmed)
+	}
+	inherited.Boots, d.digests = d.boots(), []fleet.Digest{inherited.Map.Digest()}
+	return d, record.Save(t, inherited)
+}
+
+func (d *Directory) boots() []cell.Boot {
+	return slices.Compact(slices.Sorted(slices.Values(append([]cell.Boot{d.cfg.Boot}, d.cfg.Boots()...))))
+}
+
+// Map returns the map as stored.
+func (d *Directory) Map() *fleet.Map { return d.record.Value.Map }
+
+func (d *Directory) digest() fleet.Digest { return d.digests[len(d.digests)-1] }
+
+// Run plans until the directory is deposed, and returns an agent.ErrDeposed.
+func (d *Directory) Run(t *agent.Task) error {
+	work := t.Go(func(t *agent.Task) {
+		for d.step(t) == nil {
+			t.Until(planEvery, func() bool { return d.news })
+		}
+	})
+	defer work.Stop()
+	t.Until(agent.Forever, d.record.Lost)
+	return agent.ErrDeposed
+}
+
+// step plans once, and starts the tasks that the ledger calls for.
+func (d *Directory) step(t *agent.Task) error {
+	d.news = false
+	for _, c := range d.Map().Cells {
+		if !d.told[c.Name] {
+			d.told[c.Name] = true
+			t.Go(func(t *agent.Task) { d.keepTelling(t, c.Name) })
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.record.Value.Failovers)) {
+		if p := d.promotionOf(name); !p.started {
+			p.started = true
+			t.Go(p.run)
+		}
+	}
+	return d.change(t, func(next *draft) error {
+		if boots := d.boots(); !slices.Equal(boots, next.Boots) {
+			next.Boots, next.changed = boots, true
+		}
+		next.plan()
+		return nil
+	})
+}
+
+// draft returns a draft of the stored ledger, as of now.
+func (d *Directory) draft(t *agent.Task) *draft {
+	return newDraft(d.record.Value, d.look(t), d.cfg.Pace, d.cfg.Rand)
+}
+
+func (d *Directory) look(t *agent.Task) *view {
+	d.view.now, d.view.wall = t.Now(), t.Wall()
+	return d.view
+}
+
+// change stores what decide makes of a draft, unless it fails.
+func (d *Directory) change(t *agent.Task, decide func(*draft) error) error {
+	defer d.writing.Enter(t)()
+	before, next := d.record.Value, d.draft(t)
+	if err := decide(next); err != nil || !next.changed {
+		return err
+	}
+	if err := d.record.Save(t, next.ledger); err != nil {
+		return err
+	}
+	d.look(t).follow(before.Map, next.Map)
+	if !maps.Equal(before.Sizes, next.Sizes) {
+		d.view.grown = t.Now()
+	}
+	if digest := next.Map.Digest(); digest != d.digest() {
+		d.digests = append(d.digests[max(0, len(d.digests)-keptDigests):], digest)
+	}
+	d.news = true
+	d.log(next.events)
+	return nil
+}
+
+func (d *Directory) log(events []event) {
+	for _, e := range events {
+		if e.span.ID == 0 {
+			d.cfg.Logger.Info(e.what)
+			continue
+		}
+		s := DescribeSpan(e.span)
+		d.cfg.Logger.Info("span "+e.what, "span", s.ID, "table", s.Table, "epoch", s.Epoch, "revision", e.span.Revision, "home", s.Home, "standby", s.Standby, "incoming", s.Incoming)
+	}
+}

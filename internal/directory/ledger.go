@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+const ledgerFormat = 1
+
+// A ledger is all that the directory stores. Cells can give it the map again if
+// it is lost; the rest is intent, which only makes for less work.
+type ledger struct {
+	Format int        `json:"format"`
+	Map    *fleet.Map `json:"map"`
+
+	Sizes     map[string]int        `json:"sizes"` // By cell: nodes that can hold replicas.
+	Notes     map[fleet.SpanID]note `json:"notes"`
+	Failovers map[string]terms      `json:"failovers"` // By cell: those under way.
+
+	// Disks may have been put back at any moment when none of the directory's
+	// processes ran. Confirmed are the cells whose maps have been merged since the
+	// last such moment, and Boots are processes that have run since it.
+	Confirmed map[string]bool `json:"confirmed"`
+	Boots     []cell.Boot     `json:"boots"`
+}
+
+// A note is what the directory remembers of a span besides its record.
+type note struct {
+	Began     kv.Timestamp `json:"began,omitempty"`     // The epoch, on the directory's wall clock.
+	To        string       `json:"to,omitempty"`        // The cell that it is moving to.
+	Origin    string       `json:"origin,omitempty"`    // The cell that a failback returns it to.
+	Condemned bool         `json:"condemned,omitempty"` // Its standby's cell was failed over.
+	Setbacks  int          `json:"setbacks,omitempty"`  // Seeds and moves given up in a row.
+}
+
+// terms are what an operator accepted in asking for a failover.
+type terms struct {
+	MaxLoss time.Duration `json:"max_loss_ns"`
+	Partial bool          `json:"partial,omitempty"`
+}
+
+// clone returns a ledger that can be changed, with no nil in it.
+func (l ledger) clone() ledger {
+	m := new(fleet.Map)
+	if l.Map != nil {
+		m = &fleet.Map{Cells: slices.Clone(l.Map.Cells), Tables: slices.Clone(l.Map.Tables), Spans: slices.Clone(l.Map.Spans)}
+	}
+	return ledger{
+		Format: ledgerFormat, Map: m, Boots: l.Boots,
+		Sizes: cloneMap(l.Sizes), Notes: cloneMap(l.Notes), Failovers: cloneMap(l.Failovers), Confirmed: cloneMap(l.Confirmed),
+	}
+}
+
+func cloneMap[K comparable, V any](m map[K]V) map[K]V {
+	clone := make(map[K]V, len(m))
+	maps.Copy(clone, m)
+	return clone
+}
+
+// unconfirmed returns a follower's cell that may know of a promotion which this
+// directory has forgotten, or "". Only a follower can have been promoted, and the
+// home's own record names every follower that it has ever seeded.
+func (l ledger) unconfirmed(s fleet.Span) string {
+	for _, f := range s.Followers() {
+		if !l.Confirmed[f.Cell] {
+			return f.Cell
+		}
+	}
+	if s.Standby == nil && !l.Confirmed[s.Home.Cell] {
+		return s.Home.Cell
+	}
+	return ""
+}
+
+func (l ledger) trusts(s fleet.Span) bool { return l.unconfirmed(s) == "" }
+
+func (l ledger) failingOver(cellName string) bool {
+	_, under := l.Failovers[cellName]
+	return under
+}
+
+// spans returns a copy of the spans that match, in order.
+func (l ledger) spans(match func(fleet.Span) bool) (spans []fleet.Span) {
+	for _, s := range l.Map.Spans {
+		if match(s) {
+			spans = append(spans, s)
+		}
+	}
+	return spans
+}
+
+func homedIn(cellName string) func(fleet.Span) bool {
+	return func(s fleet.Span) bool { return s.Home.Cell == cellName }
+}
+
+func standingByIn(cellName string) func(fleet.Span) bool {
+	return func(s fleet.Span) bool { return s.Standby != nil && s.Standby.Cell == cellName }
+}
+
+func ofTable(name string) func(fleet.Span) bool {
+	return func(s fleet.Span) bool { return s.Table == name }
+}
+
+// share returns the part of its table's positions that a span holds.
+func share(s fleet.Span) float64 { return (float64(s.Last-s.First) + 1) / (1 << 64) }

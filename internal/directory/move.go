@@ -1,0 +1,141 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// evacuate moves a span out of a cell that is not active, or back to the cell
+// that it had to leave.
+func (d *draft) evacuate(s fleet.Span) {
+	if to := d.destination(s); to != "" && d.live(to) {
+		d.move(s, to)
+	}
+}
+
+// destination returns the cell that a span must move to, or "".
+func (d *draft) destination(s fleet.Span) string {
+	home, _ := d.Map.Cell(s.Home.Cell)
+	origin := d.Notes[s.ID].Origin
+	if home.Duty == fleet.Active && origin == "" {
+		return ""
+	}
+	homes := d.homes(d.tableOf(s))
+	switch {
+	case slices.Contains(homes, origin):
+		return origin
+	case home.Duty == fleet.Active || len(homes) == 0:
+		return ""
+	case s.Standby != nil && slices.Contains(homes, s.Standby.Cell):
+		return s.Standby.Cell // It has the data already.
+	}
+	if live := d.onlyLive(homes); len(live) > 0 {
+		homes = live
+	}
+	surplus := d.surpluses(s.Table, homes)
+	return slices.MinFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a], surplus[b]) })
+}
+
+// move starts a span on its way, if it can start now.
+func (d *draft) move(s fleet.Span, to string) {
+	seeded := standingByIn(to)(s)
+	if !d.sound(s) || !seeded && (!d.room(s.Home.Cell, to) || d.broken(s.Home.Cell, to)) {
+		return
+	}
+	d.amend(s, func(n *note) { n.To = to })
+	if seeded {
+		d.touched[s.ID] = true
+		d.approach(s)
+	} else {
+		d.seed(s, to, d.streamBetween(s.Home.Cell, to))
+	}
+}
+
+// sound reports whether a span's standby, if it has one, can keep up with a move.
+func (d *draft) sound(s fleet.Span) bool {
+	return s.Standby == nil || d.silence(s.Standby.Cell) < d.pace.Silence && !d.standing(s, *s.Standby).stream.Broken &&
+		(!d.Notes[s.ID].Condemned || d.live(s.Standby.Cell))
+}
+
+// heir returns the copy that a span is moving to, if the move should go on.
+func (d *draft) heir(s fleet.Span) (fleet.Copy, bool) {
+	to := d.Notes[s.ID].To
+	for _, f := range s.Followers() {
+		if f.Cell == to {
+			return f.Copy, d.sound(s) && slices.Contains(d.homes(d.tableOf(s)), to)
+		}
+	}
+	return fleet.Copy{}, false
+}
+
+// approach freezes a moving span once the stall will be short.
+func (d *draft) approach(s fleet.Span) {
+	_, wanted := d.heir(s)
+	switch {
+	case !wanted && s.Incoming != nil:
+		d.giveUp(s)
+	case !wanted:
+		d.amend(s, func(n *note) { n.To = "" })
+	case d.laggard(s) == "" && d.straggler(s) == nil && d.rested(s):
+		s.Phase = fleet.Frozen
+		d.put(s, "frozen")
+	}
+}
+
+// straggler returns a follower that is too far behind for a freeze, or nil.
+func (d *draft) straggler(s fleet.Span) *fleet.Follower {
+	for _, f := range s.Followers() {
+		st := d.standing(s, f)
+		if !st.ready() || st.stream.Estimated || st.stream.Lag < 0 || st.stream.Lag > d.pace.MoveLag {
+			return &f
+		}
+	}
+	return nil
+}
+
+// finishMove opens a new epoch once all of a frozen span's copies are equal.
+func (d *draft) finishMove(s fleet.Span) {
+	heir, wanted := d.heir(s)
+	switch {
+	case wanted && d.account(s, s.Home.Cell).Drained:
+		d.handOver(s, heir)
+	case !wanted || d.age(s) >= d.pace.Freeze:
+		d.amend(s, func(n *note) { n.Setbacks++ })
+		d.resume(s, "move put off")
+	}
+}
+
+func (d *draft) handOver(s fleet.Span, heir fleet.Copy) {
+	next := s
+	next.Epoch, next.Phase, next.Home, next.Standby, next.Incoming = s.Epoch+1, fleet.Serving, heir, nil, nil
+	if !d.tableOf(s).NoStandby {
+		kept := d.bestLeftover(s, heir)
+		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(heir.Cell, kept.Cell)}
+	}
+	d.Notes[s.ID] = note{Began: d.wall, Origin: d.originAfter(s, heir.Cell)}
+	d.put(next, "moved")
+}
+
+// bestLeftover picks the next standby from the copies that a move leaves over.
+// If none is where a standby belongs, one serves until it is replaced.
+func (d *draft) bestLeftover(s fleet.Span, heir fleet.Copy) fleet.Copy {
+	if s.Standby != nil && s.Standby.Copy != heir && slices.Contains(d.standbys(d.tableOf(s), heir.Cell), s.Standby.Cell) {
+		return s.Standby.Copy
+	}
+	return s.Home
+}
+
+// originAfter returns the cell that a span should go back to, once it has left
+// its home for another.
+func (d *draft) originAfter(s fleet.Span, to string) string {
+	origin := d.Notes[s.ID].Origin
+	if home, _ := d.Map.Cell(s.Home.Cell); origin == "" && home.Duty != fleet.Active {
+		origin = home.Name
+	}
+	if origin == to {
+		return ""
+	}
+	return origin
+}

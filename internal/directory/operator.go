@@ -1,0 +1,145 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// What the directory serves besides fleet.MethodReport, with the requests and
+// replies, which are package admin's. Every one is safe to repeat.
+const (
+	MethodOverview    = "overview"     // Nothing, and an Overview.
+	MethodCreateTable = "create-table" // TableSpec, Progress.
+	MethodDrain       = "drain"        // CellRequest, Progress.
+	MethodFailback    = "failback"     // CellRequest, Progress.
+	MethodFailover    = "failover"     // FailoverRequest, Failover. It takes over fleet.LeaseWait.
+	MethodForget      = "forget"       // ForgetRequest, and nothing.
+	MethodVouch       = "vouch"        // CellRequest, and nothing.
+)
+
+// Methods returns what the directory serves.
+func (d *Directory) Methods() agent.Methods {
+	return agent.Methods{
+		fleet.MethodReport: agent.Typed(d.report),
+		MethodFailover:     agent.Typed(d.failover),
+		MethodOverview:     decision(d, (*draft).overview),
+		MethodCreateTable:  decision(d, (*draft).provideTable),
+		MethodDrain:        decision(d, (*draft).drain),
+		MethodFailback:     decision(d, (*draft).failback),
+		MethodForget:       decision(d, (*draft).forget),
+		MethodVouch:        decision(d, (*draft).vouch),
+	}
+}
+
+// decision makes a method of a draft's. It confirms the record first, so that a
+// deposed leader gives no stale answer.
+func decision[Request, Reply any](d *Directory, decide func(*draft, Request) (Reply, error)) agent.Method {
+	return agent.Typed(func(t *agent.Task, req Request) (reply Reply, err error) {
+		if err := d.record.Confirm(t); err != nil {
+			return reply, admin.Errorf(admin.Refused, admin.CodeNoDirectory, "the directory has no leader just now")
+		}
+		err = d.change(t, func(next *draft) (err error) {
+			reply, err = decide(next, req)
+			return err
+		})
+		return reply, err
+	})
+}
+
+func (d *draft) provideTable(spec admin.TableSpec) (admin.Progress, error) {
+	err := d.createTable(fleet.Table{Name: spec.Name, Replicas: spec.Replicas, Regions: spec.Regions, NoStandby: spec.NoStandby, LagLimit: spec.LagLimit.Duration()})
+	for _, s := range d.spans(ofTable(spec.Name)) {
+		// Only a record that has never changed shows that the table is still new.
+		if cellName := d.laggard(s); s.Revision == 1 && cellName != "" && d.silence(cellName) < liveFor {
+			return admin.Progress{WaitsFor: fmt.Sprintf("%s is making its part of table %s", cellName, spec.Name)}, err
+		}
+	}
+	return admin.Progress{}, err
+}
+
+// assign gives a cell a duty, or with req.Watch checks that it still has it.
+func (d *draft) assign(req admin.CellRequest, duty fleet.Duty) error {
+	c, err := d.cellNamed(req.Cell)
+	switch {
+	case err != nil:
+		return err
+	case d.failingOver(c.Name):
+		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way", c.Name)
+	case c.Duty == duty:
+		return nil
+	case req.Watch:
+		return admin.Errorf(admin.Refused, "overruled", "another command has made %s %s", c.Name, c.Duty)
+	case !d.live(c.Name) && d.silence(c.Name) < liveFor:
+		return admin.Errorf(admin.Refused, admin.CodeNotReady, "the directory has yet to hear from %s; try again in a moment", c.Name)
+	case !d.live(c.Name):
+		return admin.Errorf(admin.Refused, "cell_unreachable", "%s does not answer, and spans move without loss only between cells that do\n"+
+			"Nothing was changed. Wait for it to return, or see `cellstone cell failover`.", c.Name)
+	}
+	d.setDuty(c, duty)
+	return nil
+}
+
+func (d *draft) drain(req admin.CellRequest) (admin.Progress, error) {
+	if err := d.assign(req, fleet.Draining); err != nil {
+		return admin.Progress{}, err
+	}
+	for _, s := range d.spans(homedIn(req.Cell)) {
+		if d.destination(s) == "" && !req.Watch {
+			return admin.Progress{}, admin.Errorf(admin.Refused, "no_cell", "no other active cell may hold table %s; nothing was changed", s.Table)
+		}
+	}
+	return d.progress(req.Cell, func(s fleet.Span) bool {
+		return s.Home.Cell == req.Cell || s.Incoming != nil && s.Incoming.Cell == req.Cell || standingByIn(req.Cell)(s) && d.misplaced(s) ||
+			d.Notes[s.ID].Origin == req.Cell && !d.account(s, s.Home.Cell).Enacted
+	}), nil
+}
+
+func (d *draft) failback(req admin.CellRequest) (admin.Progress, error) {
+	if err := d.assign(req, fleet.Active); err != nil {
+		return admin.Progress{}, err
+	}
+	return d.progress(req.Cell, func(s fleet.Span) bool {
+		return d.destination(s) == req.Cell || s.Home.Cell == req.Cell && !d.account(s, req.Cell).Enacted
+	}), nil
+}
+
+// progress counts what a cell holds, and explains the first span that is awaited.
+func (d *draft) progress(cellName string, awaited func(fleet.Span) bool) admin.Progress {
+	p := admin.Progress{Homes: len(d.spans(homedIn(cellName))), Standbys: len(d.spans(standingByIn(cellName)))}
+	if left := d.spans(awaited); len(left) > 0 {
+		p.WaitsFor = fmt.Sprintf("%d to go; span %d of table %s %s", len(left), left[0].ID, left[0].Table, d.holdUp(left[0]))
+	}
+	return p
+}
+
+func (d *draft) forget(req admin.ForgetRequest) (struct{}, error) {
+	for _, s := range d.spans(remnantIn(req.Cell)) {
+		kept := slices.DeleteFunc(slices.Clone(s.Remnants), func(r fleet.Remnant) bool {
+			return r.Cell == req.Cell && slices.Contains(req.Copies, uint32(r.Table))
+		})
+		if len(kept) == len(s.Remnants) {
+			continue
+		}
+		// An heir goes by the remnant until it has opened, and a move or a failover by the revision.
+		if awaitsCut(s) || s.Phase != fleet.Serving || !d.mayChange(s) {
+			return struct{}{}, admin.Errorf(admin.Refused, admin.CodeNotReady, "span %d of table %s %s; nothing was changed", s.ID, s.Table, d.holdUp(s))
+		}
+		s.Remnants = kept
+		d.put(s, "forgot its remnant in "+req.Cell)
+	}
+	_, err := d.cellNamed(req.Cell)
+	return struct{}{}, err
+}
+
+func (d *draft) vouch(req admin.CellRequest) (struct{}, error) {
+	_, err := d.cellNamed(req.Cell)
+	if err == nil && !d.Confirmed[req.Cell] {
+		d.Confirmed[req.Cell] = true
+		d.tell("an operator vouched for cell "+req.Cell, fleet.Span{})
+	}
+	return struct{}{}, err
+}

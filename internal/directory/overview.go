@@ -1,0 +1,151 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// worryingLag is the lag from which a stream is listed as a problem.
+const worryingLag = 5 * time.Second
+
+// An Overview is what the directory adds to the cells' own statuses.
+type Overview struct {
+	Map      *fleet.Map           `json:"map"`
+	Streams  []admin.StreamStatus `json:"streams"`
+	Problems []admin.Problem      `json:"problems"`
+
+	// Unsettled says what the directory still means to change, if anything.
+	Unsettled string `json:"unsettled,omitempty"`
+}
+
+func (d *draft) overview(struct{}) (Overview, error) {
+	sightings := map[string]sighting{}
+	for _, c := range d.Map.Cells {
+		if d.live(c.Name) {
+			sightings[c.Name] = d.cells[c.Name]
+		}
+	}
+	o := Overview{Map: d.Map, Streams: d.describeStreams(d.Map.Spans, sightings, d.lastRenewed), Unsettled: d.unsettled()}
+	o.Problems = slices.Concat(d.cellProblems(), streamProblems(o.Streams), d.unprotected())
+	return o, nil
+}
+
+// Reckon makes do without the directory, from a map that may be stale and the
+// reports of the envoys that answered within the last age.
+func Reckon(m *fleet.Map, reports []fleet.Report, age time.Duration, wall kv.Timestamp) Overview {
+	v := newView(0)
+	for _, r := range reports {
+		v.observe(r)
+	}
+	v.now, v.wall = age, wall
+	d := newDraft(ledger{Map: m}, v, Pace{}, nil)
+	streams := d.describeStreams(d.Map.Spans, v.cells, func(string) time.Duration { return age })
+	for i, s := range streams {
+		if s.CutOff.Unix() == 0 { // Only the directory knows when an epoch began.
+			streams[i].Lag, streams[i].Loss, streams[i].CutOff = nil, nil, time.Time{}
+		}
+	}
+	return Overview{Map: d.Map, Streams: streams, Problems: streamProblems(streams), Unsettled: "the directory does not answer"}
+}
+
+func problem(code, format string, args ...any) admin.Problem {
+	return admin.Problem{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func (d *draft) cellProblems() (problems []admin.Problem) {
+	for _, c := range d.Map.Cells {
+		homes := len(d.spans(homedIn(c.Name)))
+		switch {
+		case d.failingOver(c.Name):
+			problems = append(problems, problem("failover_in_progress", "%s is being failed over", c.Name))
+		case d.silence(c.Name) >= liveFor && homes > 0:
+			problems = append(problems, problem("cell_silent", "%s has not reported for %v; if it is lost, see `cellstone cell failover %[1]s --dry-run`", c.Name, d.silence(c.Name).Round(time.Second)))
+		}
+		if d.silence(c.Name) >= liveFor && len(d.spans(func(s fleet.Span) bool { return d.unconfirmed(s) == c.Name })) > 0 {
+			problems = append(problems, problem("unconfirmed", "the directory was restarted, and renews no lease that %s could know better about; if it is gone for good, see `cellstone cell vouch`", c.Name))
+		}
+		if len(d.spans(remnantIn(c.Name))) > 0 {
+			problems = append(problems, problem("unsalvaged", "%s may hold writes that a failover dropped; see `cellstone cell salvage %[1]s`", c.Name))
+		}
+	}
+	return problems
+}
+
+func streamProblems(streams []admin.StreamStatus) (problems []admin.Problem) {
+	for _, s := range streams {
+		switch {
+		case s.Lag == nil:
+			problems = append(problems, problem("lag_unknown", "%s does not say how far it is behind %s", s.Standby, s.Home))
+		case s.State == admin.StreamBroken:
+			problems = append(problems, problem("stream_broken", "%s fell too far behind %s, and must be seeded again; it is %v behind", s.Standby, s.Home, s.Lag.Duration().Round(time.Second)))
+		case s.Lag.Duration() >= worryingLag:
+			problems = append(problems, problem("lagging", "%s is %v behind %s", s.Standby, s.Lag.Duration().Round(time.Second), s.Home))
+		}
+	}
+	return problems
+}
+
+func (d *draft) unprotected() (problems []admin.Problem) {
+	for _, table := range d.Map.Tables {
+		bare := d.spans(func(s fleet.Span) bool { return s.Table == table.Name && s.Standby == nil })
+		if len(bare) > 0 && !table.NoStandby && len(d.Map.Cells) > 1 {
+			problems = append(problems, problem("no_standby", "table %s has spans with no standby (%d); one %s", table.Name, len(bare), d.holdUp(bare[0])))
+		}
+	}
+	return problems
+}
+
+// unsettled returns the first thing that the directory still means to change.
+func (d *draft) unsettled() string {
+	if _, exists := d.Map.Table(defaultTable.Name); !exists {
+		return "the default table waits for cells with 3 checkout nodes to register"
+	}
+	for _, s := range d.Map.Spans {
+		wantsStandby := s.Standby == nil && len(d.standbys(d.tableOf(s), s.Home.Cell)) > 0 || d.Notes[s.ID].Condemned && len(d.alternatives(s)) > 0
+		behind := s.Standby != nil && !d.Notes[s.ID].Condemned && !d.standing(s, *s.Standby).ready()
+		if d.busy(s) || d.laggard(s) != "" || wantsStandby || behind || d.misplaced(s) || d.destination(s) != "" {
+			return fmt.Sprintf("span %d of table %s %s", s.ID, s.Table, d.holdUp(s))
+		}
+	}
+	for _, table := range d.Map.Tables {
+		if c, needed := d.nextChore(table); needed {
+			return c.what
+		}
+	}
+	return ""
+}
+
+// holdUp says what a span waits for, as the end of a sentence.
+func (d *draft) holdUp(s fleet.Span) string {
+	straggler, to := d.straggler(s), cmp.Or(d.Notes[s.ID].To, d.destination(s))
+	switch {
+	case !d.trusts(s):
+		return fmt.Sprintf("waits for %s to confirm it to the restarted directory", d.unconfirmed(s))
+	case s.Phase != fleet.Serving:
+		return "is " + string(s.Phase)
+	case d.laggard(s) != "":
+		return d.waitsOn(d.laggard(s), "to take it up")
+	case s.Incoming != nil && !d.standing(s, *s.Incoming).Ready:
+		return d.waitsOn(s.Incoming.Cell, fmt.Sprintf("to be seeded (%.0f%%)", 100*d.standing(s, *s.Incoming).Seeded))
+	case straggler != nil && (to != "" || !d.standing(s, *straggler).ready()):
+		return d.waitsOn(straggler.Cell, "to catch up")
+	case to != "":
+		return d.waitsOn(to, "to take it over")
+	case s.Incoming == nil && len(d.alternatives(s)) == 0:
+		return "waits for a live cell that may hold it"
+	}
+	return "waits its turn"
+}
+
+func (d *draft) waitsOn(cellName, to string) string {
+	if !d.live(cellName) {
+		return fmt.Sprintf("waits for %s, which does not answer", cellName)
+	}
+	return fmt.Sprintf("waits for %s %s", cellName, to)
+}

@@ -1,0 +1,89 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+var emptyDigest = new(fleet.Map).Digest()
+
+// report serves fleet.MethodReport.
+func (d *Directory) report(t *agent.Task, r fleet.Report) (renewal fleet.Renewal, err error) {
+	if err := d.hear(t, r); err != nil {
+		return renewal, err
+	}
+	if err := d.record.Confirm(t); err != nil {
+		return renewal, err
+	}
+	if renewal.Digest = d.digest(); renewal.Digest != r.Digest {
+		renewal.Map = d.Map()
+	}
+	if d.knows(r) {
+		renewal.Grants = d.Map().Grants(r.Cell, d.record.Value.trusts)
+	}
+	if len(renewal.Grants) > 0 {
+		d.view.renewed[r.Cell] = t.Now()
+	}
+	return renewal, nil
+}
+
+// knows reports whether a report is from the cell that the map names.
+func (d *Directory) knows(r fleet.Report) bool {
+	c, known := d.Map().Cell(r.Cell)
+	return known && c.CellID == r.CellID
+}
+
+// hear takes in a report, whichever way it came. A cell whose map may hold news
+// is not admitted until it has sent it, which the next renewal leads it to do.
+func (d *Directory) hear(t *agent.Task, r fleet.Report) error {
+	if d.knows(r) {
+		d.look(t).observe(r)
+		d.news = true
+	}
+	if r.Map == nil && (d.routine(r) || r.Digest != emptyDigest && !slices.Contains(d.digests, r.Digest)) {
+		return nil
+	}
+	return d.change(t, func(next *draft) error {
+		err := next.admit(r)
+		if err == nil && !d.knows(r) {
+			next.observe(r)
+		}
+		return err
+	})
+}
+
+// routine reports whether a report changes nothing that is stored, so that its
+// renewal need not wait for its turn to write.
+func (d *Directory) routine(r fleet.Report) bool {
+	c, _ := d.Map().Cell(r.Cell)
+	return d.knows(r) && slices.Equal(c.Addrs, r.Addrs) && d.record.Value.Confirmed[r.Cell] && d.record.Value.Sizes[r.Cell] == r.Nodes
+}
+
+// keepTelling sends a cell each new map, so that no change waits for a poll.
+func (d *Directory) keepTelling(t *agent.Task, cellName string) {
+	var told fleet.Digest
+	for {
+		t.Until(agent.Forever, func() bool { return told != d.digest() })
+		digest := d.digest()
+		if _, err := d.ask(t, cellName, fleet.MethodTell, d.Map()); err != nil {
+			t.Sleep(fleet.RenewEvery)
+			continue
+		}
+		told = digest
+	}
+}
+
+// ask calls a method of an envoy that answers with a report.
+func (d *Directory) ask(t *agent.Task, cellName, method string, body any) (fleet.Report, error) {
+	r, err := agent.Call[fleet.Report](t, agent.Chief(cellName), method, body, agent.Timeout)
+	if err != nil {
+		return r, err
+	}
+	if r.Cell != cellName || !d.knows(r) {
+		return r, admin.Errorf(admin.Refused, "wrong_cell", "another cell answers at the addresses of %s", cellName)
+	}
+	return r, d.hear(t, r)
+}

@@ -1,0 +1,155 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// protect finds a standby for a span that has none, or as good as none.
+func (d *draft) protect(s fleet.Span) {
+	if s.Standby == nil || d.Notes[s.ID].Condemned {
+		d.seedAmong(s, d.alternatives(s))
+	}
+}
+
+// replaceStandby moves a standby out of a cell where it no longer belongs.
+func (d *draft) replaceStandby(s fleet.Span) {
+	if d.misplaced(s) {
+		d.seedAmong(s, d.alternatives(s))
+	}
+}
+
+// misplaced reports whether a span's standby is in a draining cell, or is a
+// neighbor when another region would do, and there is somewhere else for it.
+func (d *draft) misplaced(s fleet.Span) bool {
+	if s.Standby == nil {
+		return false
+	}
+	present, _ := d.Map.Cell(s.Standby.Cell)
+	home, _ := d.Map.Cell(s.Home.Cell)
+	if present.Duty != fleet.Draining && present.Region != home.Region {
+		return false
+	}
+	allowed := d.standbys(d.tableOf(s), home.Name)
+	return len(allowed) > 0 && !slices.Contains(allowed, present.Name)
+}
+
+// alternatives returns the cells in which a span's next standby could be seeded,
+// if there were room.
+func (d *draft) alternatives(s fleet.Span) []string {
+	return slices.DeleteFunc(d.onlyLive(d.standbys(d.tableOf(s), s.Home.Cell)), func(name string) bool {
+		return standingByIn(name)(s) || d.failingOver(name) || d.broken(s.Home.Cell, name)
+	})
+}
+
+// seedAmong waits for room in the best cell, because the second best would
+// have to be seeded away from later.
+func (d *draft) seedAmong(s fleet.Span, candidates []string) {
+	if len(candidates) == 0 {
+		return
+	}
+	if to := d.leastUsed(s, candidates); d.room(s.Home.Cell, to) {
+		d.seed(s, to, d.streamBetween(s.Home.Cell, to))
+	}
+}
+
+// nextStandby returns the cell that will stand by for a span, or "".
+func (d *draft) nextStandby(s fleet.Span) string {
+	switch {
+	case s.Incoming != nil && d.Notes[s.ID].To == "":
+		return s.Incoming.Cell
+	case s.Standby != nil:
+		return s.Standby.Cell
+	}
+	return ""
+}
+
+// leastUsed picks the cell that would inherit the least of a span's table from
+// its home, and of those the one that stands by for the least in all.
+func (d *draft) leastUsed(s fleet.Span, candidates []string) string {
+	siblings, total := map[string]int{}, map[string]float64{}
+	for _, other := range d.Map.Spans {
+		standby := d.nextStandby(other)
+		total[standby] += share(other) / float64(max(d.Sizes[standby], 1))
+		if other.Home.Cell == s.Home.Cell && other.Table == s.Table {
+			siblings[standby]++
+		}
+	}
+	return slices.MinFunc(candidates, func(a, b string) int {
+		return cmp.Or(cmp.Compare(siblings[a], siblings[b]), cmp.Compare(total[a], total[b]))
+	})
+}
+
+// room reports whether one more seed may run between two cells.
+func (d *draft) room(from, to string) bool {
+	sending := d.spans(func(s fleet.Span) bool { return s.Incoming != nil && s.Home.Cell == from })
+	taking := d.spans(func(s fleet.Span) bool { return s.Incoming != nil && s.Incoming.Cell == to })
+	return len(sending) < d.pace.Seeds && len(taking) < d.pace.Seeds
+}
+
+func (d *draft) seed(s fleet.Span, to string, stream fleet.StreamID) {
+	s.Incoming = &fleet.Follower{Copy: d.newCopy(to), Stream: stream, Seed: true}
+	d.put(s, "seeding")
+}
+
+// hopeless reports whether an incoming copy should be given up. Until then the
+// home needs it for every write that waits, and for its standby's renewals.
+func (d *draft) hopeless(s fleet.Span) bool {
+	st := d.standing(s, *s.Incoming)
+	return st.Lost || st.stream.Broken || max(d.silence(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
+}
+
+func (d *draft) giveUp(s fleet.Span) {
+	s.Incoming = nil
+	d.amend(s, func(n *note) { n.To, n.Setbacks = "", n.Setbacks+1 })
+	d.put(s, "seed given up")
+}
+
+// upgrade makes a seeded copy the standby. The copies that replace a broken
+// stream wait for each other, so that the cell always holds one consistent cut.
+func (d *draft) upgrade(s fleet.Span) {
+	group := []fleet.Span{s}
+	if reseeding(s) {
+		group = d.spans(func(other fleet.Span) bool { return other.Standby != nil && other.Standby.Stream == s.Standby.Stream })
+	}
+	for _, member := range group {
+		if reseeding(member) != reseeding(s) || member.Phase != fleet.Serving || d.touched[member.ID] || !d.standing(member, *member.Incoming).ready() {
+			return
+		}
+	}
+	for _, member := range group {
+		member.Standby, member.Incoming = member.Incoming, nil
+		if d.tableOf(member).NoStandby { // It was for a move that a restored directory knows nothing of.
+			member.Standby = nil
+		}
+		d.amend(member, func(n *note) { n.Condemned, n.Setbacks = false, 0 })
+		d.put(member, "seeded")
+	}
+}
+
+// reseeding reports whether a span's standby is being replaced in its own cell.
+func reseeding(s fleet.Span) bool { return s.Incoming != nil && standingByIn(s.Incoming.Cell)(s) }
+
+// broken reports whether the stream between two cells has yet to be replaced.
+func (d *draft) broken(home, to string) bool {
+	return slices.ContainsFunc(d.Map.Spans, func(s fleet.Span) bool {
+		return s.Home.Cell == home && standingByIn(to)(s) && (reseeding(s) || d.standing(s, *s.Standby).stream.Broken)
+	})
+}
+
+// reseed starts to replace a standby whose stream is broken. The whole stream
+// needs room only once, since none of it is any use without the rest.
+func (d *draft) reseed(s fleet.Span) {
+	if s.Standby == nil || !d.standing(s, *s.Standby).stream.Broken || d.misplaced(s) && len(d.alternatives(s)) > 0 {
+		return
+	}
+	begun := d.spans(func(other fleet.Span) bool { return reseeding(other) && other.Standby.Stream == s.Standby.Stream })
+	switch {
+	case len(begun) > 0:
+		d.seed(s, s.Standby.Cell, begun[0].Incoming.Stream)
+	case d.room(s.Home.Cell, s.Standby.Cell):
+		d.seed(s, s.Standby.Cell, d.newStreamID())
+	}
+}

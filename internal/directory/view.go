@@ -1,0 +1,132 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// liveFor is how long a report shows that its cell is up.
+const liveFor = 3 * fleet.RenewEvery
+
+// A view is what one leader of the directory has seen for itself. Its times are
+// monotonic, but for wall.
+type view struct {
+	now     time.Duration
+	wall    kv.Timestamp
+	started time.Duration // No earlier leader has renewed a lease since.
+	grown   time.Duration // When a cell last registered, or changed its size.
+
+	cells   map[string]sighting
+	renewed map[string]time.Duration       // By home: no lease from here was asked for later.
+	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
+}
+
+func newView(now time.Duration) *view {
+	return &view{
+		now: now, started: now, grown: now,
+		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
+	}
+}
+
+// A sighting is a cell's report, indexed.
+type sighting struct {
+	at      time.Duration
+	spans   map[fleet.SpanID]fleet.SpanReport
+	streams map[fleet.StreamID]fleet.StreamReport
+}
+
+func sight(r fleet.Report, at time.Duration) sighting {
+	s := sighting{at: at, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
+	for _, span := range r.Spans {
+		s.spans[span.Span] = span
+	}
+	for _, stream := range r.Streams {
+		s.streams[stream.Stream] = stream
+	}
+	return s
+}
+
+// observe takes in a report. Reports come by two paths and can pass each other,
+// so an older one must not undo the word that a frozen span waits for.
+func (v *view) observe(r fleet.Report) {
+	next := sight(r, v.now)
+	for _, span := range r.Spans {
+		if last := v.cells[r.Cell].spans[span.Span]; last.Revision > span.Revision || last.Revision == span.Revision && last.Drained {
+			next.spans[span.Span] = last
+		}
+	}
+	v.cells[r.Cell] = next
+}
+
+// follow takes in a change of the map.
+func (v *view) follow(before, after *fleet.Map) {
+	old := make(map[fleet.SpanID]fleet.Span, len(before.Spans))
+	for _, s := range before.Spans {
+		old[s.ID] = s
+	}
+	for _, s := range after.Spans {
+		if was := old[s.ID]; was.Revision != s.Revision {
+			v.revised[s.ID] = v.now
+			if s.Standby != nil && (was.Standby == nil || *was.Standby != *s.Standby) {
+				v.renewed[s.Home.Cell] = v.now // The new standby knows nothing of the old one's renewals.
+			}
+		}
+		delete(old, s.ID)
+	}
+	for id := range old {
+		delete(v.revised, id)
+	}
+}
+
+func (v *view) live(cellName string) bool {
+	s, heard := v.cells[cellName]
+	return heard && v.now-s.at < liveFor
+}
+
+// silence returns how long this leader has listened for a cell in vain.
+func (v *view) silence(cellName string) time.Duration {
+	return v.now - max(v.started, v.cells[cellName].at)
+}
+
+func (v *view) lastRenewed(home string) time.Duration { return max(v.started, v.renewed[home]) }
+
+// age returns how long this leader has known a span's present record.
+func (v *view) age(s fleet.Span) time.Duration { return v.now - max(v.started, v.revised[s.ID]) }
+
+// account returns what a live cell says of a span's present record, if anything.
+func (v *view) account(s fleet.Span, cellName string) fleet.SpanReport {
+	if r := v.cells[cellName].spans[s.ID]; r.Revision == s.Revision && v.live(cellName) {
+		return r
+	}
+	return fleet.SpanReport{}
+}
+
+// A standing is what a follower's cell says of it.
+type standing struct {
+	fleet.MemberReport
+	stream fleet.StreamReport
+	heard  bool // Of the stream.
+}
+
+func (s standing) ready() bool { return s.Ready && !s.stream.Broken }
+
+func (s sighting) standing(span fleet.Span, f fleet.Follower) (st standing) {
+	st.stream, st.heard = s.streams[f.Stream]
+	if i := slices.IndexFunc(st.stream.Members, func(m fleet.MemberReport) bool {
+		return m.Span == span.ID && m.Epoch == span.Epoch && m.Copy == f.Table
+	}); i >= 0 {
+		st.MemberReport = st.stream.Members[i]
+	}
+	return st
+}
+
+// standing returns the zero standing unless the follower's cell is live.
+func (v *view) standing(s fleet.Span, f fleet.Follower) standing {
+	if !v.live(f.Cell) {
+		return standing{}
+	}
+	return v.cells[f.Cell].standing(s, f)
+}
