@@ -114,7 +114,8 @@ func New(env *Env, state store.State, inquiry *rejoin.Inquiry) *Replica {
 		state:   state,
 		stored:  state.Index,
 		inquiry: inquiry,
-		audited: now,
+		// Audits that fell due together would be more than a node has room for.
+		audited: now - time.Duration(env.Host.Random()%uint64(max(1, env.AuditEvery))),
 	}
 	r.term = r.log.HardState().GetTerm()
 	var err error
