@@ -1,10 +1,13 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/replica"
 )
 
 // A node sits out the audits that it has no room for. If all fell due together,
@@ -27,5 +30,34 @@ func TestAuditsAreSpreadOverTheirPeriod(t *testing.T) {
 	}
 	if r.audits != ranges {
 		t.Errorf("%d ranges had %d audits", ranges, r.audits)
+	}
+}
+
+// A tally counts the bytes of keys that have been answered.
+type tally struct{ keyBytes int }
+
+func (c *tally) Answer(_ uint64, result *kv.Result) {
+	for _, item := range result.Items {
+		c.keyBytes += len(item.Key)
+	}
+}
+
+// A batch is held in memory whole, and nothing else runs while it is read.
+func TestScansOfSmallValuesEndABatch(t *testing.T) {
+	r, answers := newRig(t), new(tally)
+	leader := r.start(2, 1)
+	submit := func(op kv.Op) {
+		cmd := kv.Command{Table: 2, Ops: []kv.Op{op}}
+		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: answers})
+	}
+	for i := range 200 {
+		submit(kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "{t}%01000d", i), Value: []byte("v")})
+	}
+	r.settle()
+	for range 50 {
+		submit(kv.Op{Kind: kv.Scan, Key: []byte("{t}"), Limit: kv.MaxScanLimit})
+	}
+	if leader.Work(); answers.keyBytes == 0 || answers.keyBytes > kv.MaxCommandSize {
+		t.Errorf("one turn read %d KiB", answers.keyBytes>>10)
 	}
 }

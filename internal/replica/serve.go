@@ -108,7 +108,8 @@ func (t *tenure) evaluate() batch {
 			r.env.Host.Halt(err)
 		}
 		for i := range req.result.Items {
-			answered += len(req.result.Items[i].Value)
+			const overhead = 32
+			answered += len(req.result.Items[i].Key) + len(req.result.Items[i].Value) + overhead
 		}
 		t.load.note(req.Position)
 		b = append(b, req)
