@@ -46,12 +46,15 @@ type slot struct {
 	entry     *pb.Entry // Nil once released.
 	at        location
 	size, sum uint32
+	before    uint64 // The weight of the entries before it, from an arbitrary start.
 	entryType pb.EntryType
 }
 
 func newSlot(term uint64, entryType pb.EntryType, at location, data []byte) slot {
 	return slot{term: term, entryType: entryType, at: at, size: uint32(len(data)), sum: codec.Checksum(0, data)}
 }
+
+func (s *slot) through() uint64 { return s.before + uint64(s.size) + entryWeight }
 
 // rangeLog finds a replica's log. One that an earlier replica left is void.
 func (l *Log) rangeLog(id cell.RangeID, replica cell.ReplicaID) *RangeLog {
@@ -133,6 +136,9 @@ func (r *RangeLog) writeEntry(entry *pb.Entry) {
 
 // place makes s the last slot, at index.
 func (r *RangeLog) place(index uint64, s slot) {
+	if index > r.base.Index+1 {
+		s.before = r.slot(index - 1).through()
+	}
 	r.slots = append(r.slots[:index-r.base.Index-1], s)
 	r.released = min(r.released, index-1)
 }
@@ -176,6 +182,15 @@ func (r *RangeLog) Last() Position {
 		return r.base
 	}
 	return Position{Term: r.slots[len(r.slots)-1].term, Index: r.base.Index + uint64(len(r.slots))}
+}
+
+// Weight estimates the memory that the entries after index take until released.
+func (r *RangeLog) Weight(after uint64) uint64 {
+	first, last := max(after, r.base.Index)+1, r.Last().Index
+	if first > last {
+		return 0
+	}
+	return r.slot(last).through() - r.slot(first).before
 }
 
 // Contains reports whether the log has, or starts just after, an entry.

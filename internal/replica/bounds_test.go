@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/replica"
 )
@@ -59,5 +62,33 @@ func TestScansOfSmallValuesEndABatch(t *testing.T) {
 	}
 	if leader.Work(); answers.keyBytes == 0 || answers.keyBytes > kv.MaxCommandSize {
 		t.Errorf("one turn read %d KiB", answers.keyBytes>>10)
+	}
+}
+
+// A follower keeps entries in memory until its store has them, and the leader
+// waits only for its log.
+func TestAFollowerWhoseStoreStallsStopsTakingEntries(t *testing.T) {
+	const entries, size = 64, 1 << 20
+	r := newRig(t)
+	follower := r.start(2, 1, 2, 3)
+	effects := eval.AppendEffects([]byte{1}, &eval.Effects{Changes: []eval.Change{{Key: []byte("k"), Row: eval.Row{Value: make([]byte, size)}}}})
+	offer := func() {
+		last := max(1, r.acknowledged)
+		follower.Step(&pb.Message{
+			Type: pb.MsgApp.Enum(), From: new(uint64(cell.NewReplicaID(1, 2))), To: new(uint64(follower.ID())),
+			Term: new(uint64(2)), LogTerm: new(min(last, 2)), Index: &last, Commit: &last,
+			Entries: []*pb.Entry{{Term: new(uint64(2)), Index: new(last + 1), Data: effects}},
+		})
+		r.settle()
+	}
+	r.storeStalled = true
+	for range entries {
+		offer()
+	}
+	taken := r.acknowledged
+	r.storeStalled = false
+	r.settle()
+	if offer(); taken >= entries || r.acknowledged != taken+1 {
+		t.Errorf("it took entries up to %d, and after the stall up to %d", taken, r.acknowledged)
 	}
 }

@@ -12,8 +12,14 @@ import (
 	"github.com/cellstone/cellstone/internal/rejoin"
 )
 
-// askAgain is the time between a rejoining replica's questions.
-const askAgain = 100 * time.Millisecond
+const (
+	// askAgain is the time between a rejoining replica's questions.
+	askAgain = 100 * time.Millisecond
+
+	// maxUnstored bounds the entries that a follower holds in memory for a store
+	// that lags. At the bound it takes no more, and the leader sends them again.
+	maxUnstored = 32 << 20
+)
 
 // Step takes a Raft message that is addressed to this replica.
 func (r *Replica) Step(m *pb.Message) {
@@ -42,6 +48,7 @@ func (r *Replica) admit(m *pb.Message) bool {
 		return r.inquiry.Sound()
 	case pb.MsgApp:
 		r.election.heardAt = r.now()
+		return len(m.Entries) == 0 || r.stored == r.state.Index || r.log.Weight(r.stored) < maxUnstored
 	case pb.MsgHeartbeat:
 		r.election.heardAt = r.now()
 		// The leader takes what we once acknowledged to be here still. Only an
