@@ -52,6 +52,20 @@ type Testimony struct {
 	Awaits cell.ReplicaID `json:"awaits,omitempty"`
 }
 
+// electable reports whether a witness takes itself for a voter, or will once it
+// has applied what it knows to be committed: all but its last proposal.
+//
+// Only such a log may set the floor, or the range could wait for ever for a
+// candidate as good. Nor is another needed. A learner's entries count only while
+// it is swapped in or out, and then a majority of the others have them too.
+func (t Testimony) electable(node cell.NodeID) bool {
+	if t.Range == nil {
+		return false
+	}
+	replica, ok := t.Range.ReplicaOn(node)
+	return ok && replica.Role != cell.Learner || len(t.Proposed) > 1
+}
+
 // grace is how long an inquiry waits for the witnesses that it could do
 // without. Doing without them costs an election, and makes a sole voter deaf to
 // the news that it is not the sole voter any more.
@@ -138,9 +152,9 @@ func (q *Inquiry) Judge(own Testimony, now time.Duration) {
 	if !q.behind {
 		return
 	}
-	term, floor := own.Term, own.Last
-	for _, t := range q.answers {
-		if term = max(term, t.Term); t.Last.Compare(floor) > 0 {
+	term, floor, voters := own.Term, own.Last, q.voters(own)
+	for node, t := range q.answers {
+		if term = max(term, t.Term); t.Last.Compare(floor) > 0 && slices.Contains(voters, node) && t.electable(node) {
 			floor = t.Last
 		}
 	}
