@@ -1,8 +1,8 @@
 // Package client is the Go client of Cellstone.
 //
 // A Client sends each request straight to the leader of its key's range,
-// batches whatever requests are waiting, and follows leaders and splits by
-// itself. Share one Client among all goroutines.
+// batches whatever requests are waiting, and follows leaders, splits and
+// moves between cells by itself. Share one Client among all goroutines.
 //
 // # Outcomes
 //
@@ -22,6 +22,13 @@
 //
 // The part of a key in {braces} is its tag, and a key without braces is its
 // own tag. A transaction or a scan stays within one tag.
+//
+// # Cells
+//
+// Each key has a home cell, and usually a standby in another region, which is a
+// little behind. Requests go to the home. A failover can drop the writes that the
+// standby lacks: [Result.Lag] says how many seconds' worth that is, and a write
+// with [WaitRemote] is never among them. A read with [Remote] goes to the standby.
 package client
 
 import (
@@ -43,8 +50,8 @@ const (
 
 // Config says how to reach a fleet. Only Addrs is required.
 type Config struct {
-	// Addrs holds the host:port of one or more nodes. The client learns of
-	// the others, and goes on working when these are gone.
+	// Addrs holds the host:port of one or more nodes, of any cells. The client
+	// learns of the others, and goes on working when these are gone.
 	Addrs []string
 
 	// Token is the fleet's shared secret, if it has one.
@@ -58,7 +65,7 @@ type Config struct {
 
 	// MaxPendingBytes bounds the memory of the requests that have not ended.
 	// Beyond it, new ones are refused at once. A range that is stuck can fill
-	// only half of what the others leave free.
+	// only half of what the others leave free, and a cell three quarters.
 	MaxPendingBytes int
 }
 

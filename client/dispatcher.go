@@ -23,7 +23,7 @@ type dispatcher struct {
 	requests     roster
 	lastQuestion wire.CallID
 	bytes        int // Of all requests.
-	tables       map[string]*tableState
+	tables       map[tableKey]*tableState
 	nodes        *nodeBook
 	cohorts      cohorts
 	alarm        *time.Timer
@@ -36,7 +36,7 @@ type dispatcher struct {
 type ending struct {
 	req    *request
 	answer *kv.Result // Nil if the request ends without one.
-	home   home
+	from   source
 	err    error
 }
 
@@ -45,7 +45,7 @@ func (e *ending) report() {
 		e.req.done(Result{}, e.err)
 		return
 	}
-	result := resultOf(e.answer, e.home)
+	result := resultOf(e.answer, e.from)
 	// The client's own retries are not the caller's business.
 	result.Duplicate = result.Duplicate && !e.req.ledger.ownID
 	if e.answer.Code == kv.ConditionFailed {
@@ -57,7 +57,7 @@ func (e *ending) report() {
 func newDispatcher(cfg Config, ids *idSource) *dispatcher {
 	d := &dispatcher{
 		ids: ids, maxBytes: cfg.MaxPendingBytes,
-		tables: map[string]*tableState{}, nodes: newNodeBook(cfg),
+		tables: map[tableKey]*tableState{}, nodes: newNodeBook(cfg),
 	}
 	d.cohorts = cohorts{timeout: cfg.Timeout, expire: d.expire, open: map[<-chan struct{}]*cohort{}}
 	d.alarm = time.AfterFunc(time.Hour, d.ring)
@@ -75,7 +75,7 @@ func (d *dispatcher) unlock() {
 	}
 }
 
-func (d *dispatcher) start(ctx context.Context, table string, req *request) {
+func (d *dispatcher) start(ctx context.Context, table tableKey, m manner, req *request) {
 	if err := ctx.Err(); err != nil {
 		req.done(Result{}, reasonSilence.until(err).as(ErrRefused))
 		return
@@ -87,10 +87,8 @@ func (d *dispatcher) start(ctx context.Context, table string, req *request) {
 		d.endings = append(d.endings, ending{req: req, err: reasonClosed.as(ErrRefused)})
 		return
 	}
-	t := d.table(table, now)
-	l := t.lanes[t.routes.Find(req.position)]
-	// A lane may hold no more than is left, so a stuck one leaves room for the rest.
-	if l.bytes()+req.size() > d.maxBytes-d.bytes {
+	l := d.table(table, now).lane(m, req.position)
+	if !d.hasRoom(l, req.size()) {
 		d.endings = append(d.endings, ending{req: req, err: reasonFull.as(ErrRefused)})
 		return
 	}
@@ -98,11 +96,18 @@ func (d *dispatcher) start(ctx context.Context, table string, req *request) {
 	d.enqueue(req, l, now)
 }
 
-func (d *dispatcher) table(name string, now time.Time) *tableState {
-	t := d.tables[name]
+// hasRoom limits a lane and a cell by what is left, so that one which is stuck
+// leaves room for the rest.
+func (d *dispatcher) hasRoom(l *lane, size int) bool {
+	left := d.maxBytes - d.bytes
+	return l.bytes()+size <= left && (l.cell.bytes+size)/3 <= left
+}
+
+func (d *dispatcher) table(key tableKey, now time.Time) *tableState {
+	t := d.tables[key]
 	if t == nil {
-		t = newTableState(name)
-		d.tables[name] = t
+		t = newTableState(key, d.nodes)
+		d.tables[key] = t
 		d.ringBy(now.Add(maxPause), now) // To drop it, if it stays unused.
 	}
 	return t
@@ -112,6 +117,7 @@ func (d *dispatcher) enqueue(req *request, l *lane, now time.Time) {
 	req.lane = l
 	d.requests.add(req)
 	d.bytes += req.size()
+	l.cell.bytes += req.size()
 	wasIdle := l.idle()
 	l.fresh.push(req)
 	if wasIdle {
@@ -129,7 +135,8 @@ func (d *dispatcher) end(req *request, answer *kv.Result, err error) {
 	d.cohorts.leave(req)
 	d.requests.remove(req)
 	d.bytes -= req.size()
-	d.endings = append(d.endings, ending{req, answer, req.lane.table.home, err})
+	req.lane.cell.bytes -= req.size()
+	d.endings = append(d.endings, ending{req, answer, req.lane.source(), err})
 }
 
 func (d *dispatcher) endAll(why reason) {
@@ -139,7 +146,7 @@ func (d *dispatcher) endAll(why reason) {
 }
 
 // settle acts on a node's answer to one attempt.
-func (d *dispatcher) settle(call wire.CallID, res *kv.Result, now time.Time) {
+func (d *dispatcher) settle(from *cellState, call wire.CallID, res *kv.Result, now time.Time) {
 	req := d.requests.find(serialOf(call))
 	if req == nil {
 		return
@@ -147,12 +154,14 @@ func (d *dispatcher) settle(call wire.CallID, res *kv.Result, now time.Time) {
 	if !req.fits(res) {
 		*res = kv.Failure(kv.Interrupted, "a node's answer did not fit the request")
 	}
+	req.lane.vet(from, res)
 	if res.Now != 0 {
 		d.ids.clock.set(now, res.Now)
 	}
 	step := req.ledger.answer(res.Code)
-	if req.awaits(call) && (step == deliver || step == reject) {
+	if req.awaits(call) && (step == deliver || step == reject || res.Code == kv.Lagging || res.Code == kv.NoStandby) {
 		req.lane.pace.answered(now)
+		from.distance.note(now.Sub(req.sentAt), now)
 	}
 	switch step {
 	case deliver:
@@ -175,6 +184,7 @@ func (d *dispatcher) setBack(req *request, res *kv.Result, now time.Time) {
 	l := req.lane
 	l.again.push(req)
 	l.trouble = reasonOfResult(res)
+	l.pace.refusedByCell = res.Code == kv.NotHome || res.Code == kv.NoLease
 	if res.Code == kv.Overloaded {
 		l.pace.overloaded(now, l.sent.len)
 	} else {
@@ -198,8 +208,10 @@ func (d *dispatcher) holdUp(l *lane) reason {
 	switch {
 	case !l.pace.setback.IsZero() && l.trouble.code != "":
 		return l.trouble
-	case !l.Known():
+	case l.cell == d.nodes.seeds:
 		return d.nodes.trouble
+	case !l.Known():
+		return l.cell.trouble
 	case l.leader == nil:
 		return reasonNoLeader
 	}
@@ -211,7 +223,7 @@ func (d *dispatcher) close() {
 	d.closed = true
 	d.alarm.Stop()
 	d.endAll(reasonClosed)
-	for _, n := range d.nodes.all {
+	for n := range d.nodes.all {
 		n.hangUp()
 	}
 	d.unlock()

@@ -32,6 +32,7 @@ const (
 	codeCanceled    = "canceled"
 	codeUnreachable = "unreachable"
 	codeClientFull  = "client_full"
+	codeUnknownCell = "unknown_cell"
 	codeClosed      = "client_closed"
 )
 
@@ -103,6 +104,10 @@ var usualDetail = map[kv.Code]string{
 	kv.ClockSkew:       "the request id was made by a clock that is ahead of the cell's",
 	kv.Interrupted:     "the range's leader lost sight of the request",
 	kv.TooOld:          "the request id is too old to check",
+	kv.NotHome:         "the key is moving to another cell, or has moved, and its new place was not found",
+	kv.NoLease:         "the key's home has no lease, so it cannot be sure that it is still the home",
+	kv.Lagging:         "the standby is too far behind",
+	kv.NoStandby:       "the key has no standby",
 }
 
 func reasonOfResult(res *kv.Result) reason {

@@ -223,7 +223,7 @@ func (f *fakeCell) locate(n *fakeNode, body []byte) []byte {
 	if err := json.Unmarshal(body, &q); err != nil {
 		f.t.Errorf("malformed Locate: %v", err)
 	}
-	reply := wire.Routes{Call: q.Call, CellID: n.cellID, Cell: "east-1", Epoch: 1}
+	reply := wire.Routes{Call: q.Call, CellID: n.cellID, Cell: "east-1"}
 	if q.Table != "default" {
 		reply.Code = kv.UnknownTable
 		return wire.JSONFrame(wire.KindRoutes, reply)

@@ -4,19 +4,20 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
-	"github.com/cellstone/cellstone/internal/route"
+	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-// A lane holds every pending request for one stretch of a table.
+// A lane holds the pending requests of one manner for one leg of a table.
 //
 // Connections have no queues: a connection's writer takes requests from the
 // lanes that its node leads, at the moment when it can write them. So nothing
 // is ever stranded behind a dead node, and a request that ends unsent simply
 // leaves its lane.
 type lane struct {
-	route.Stretch
+	leg
 	table  *tableState
+	manner manner
 	leader *node // Nil if none is known.
 	listed *link // The link whose writer will next look here, if any.
 
@@ -27,6 +28,10 @@ type lane struct {
 	pace     pace
 	trouble  reason      // The latest setback, for those who time out.
 	question wire.CallID // Marks this lane's Locates; zero until the first.
+
+	// Remote reads have seen the home's log up to reached, so a new standby must
+	// get as far, its floor, before it is believed.
+	reached, floor kv.Timestamp
 }
 
 func (l *lane) queues() [3]*queue { return [3]*queue{&l.again, &l.sent, &l.fresh} }
@@ -62,9 +67,44 @@ func (l *lane) recall() {
 
 func (l *lane) askAt() time.Time {
 	if l.sent.front == nil {
-		return l.pace.askAt(time.Time{})
+		return l.pace.askAt(time.Time{}, l.usualWait())
 	}
-	return l.pace.askAt(l.sent.front.sentAt)
+	return l.pace.askAt(l.sent.front.sentAt, l.usualWait())
+}
+
+func (l *lane) usualWait() time.Duration {
+	if l.manner == waitingWrite {
+		return l.cell.distance.roundTrip + standbyWait
+	}
+	return l.cell.distance.roundTrip
+}
+
+// head returns what the lane's commands have in common just now.
+func (l *lane) head() kv.Command {
+	if l.remote {
+		return kv.Command{Table: l.copy, Remote: true}
+	}
+	return kv.Command{Table: l.copy, Seen: l.cell.clock, WaitRemote: l.manner == waitingWrite}
+}
+
+func (l *lane) source() source { return source{l.cell.name, l.span.epoch, l.manner, l.remote} }
+
+// vet notes an answer's clock, or replaces an answer that is no longer to be
+// believed. What an old home did may have been dropped, so the new one decides.
+func (l *lane) vet(from *cellState, res *kv.Result) {
+	switch outcome := res.Code.Outcome(); {
+	case from != l.cell && outcome == kv.Refused:
+		res.Code = kv.NotHome // Whatever its reason, it does not hold for the new place.
+	case outcome == kv.Refused:
+	case from != l.cell || !l.remote && res.Epoch != 0 && res.Epoch < l.span.epoch:
+		*res = kv.Failure(kv.Interrupted, "the answer came from a cell that has since been replaced")
+	case !l.remote:
+		from.clock = max(from.clock, res.Clock)
+	case outcome == kv.Answered && res.Clock < l.floor:
+		*res = kv.Failure(kv.NotHome, "the key's new standby has not yet caught up with the old one")
+	default:
+		l.reached = max(l.reached, res.Clock)
+	}
 }
 
 // neediest returns the position of the request that most needs a new route. If
@@ -80,7 +120,11 @@ func (l *lane) neediest() keyspace.Position {
 
 // splitOff returns a new lane with the requests from position first on.
 func (l *lane) splitOff(first keyspace.Position) *lane {
-	right := &lane{Stretch: l.Stretch, table: l.table, leader: l.leader, pace: l.pace, trouble: l.trouble}
+	right := &lane{
+		leg: l.leg, table: l.table, manner: l.manner, leader: l.leader,
+		pace: l.pace, trouble: l.trouble, reached: l.reached, floor: l.floor,
+	}
+	l.Last, right.First = first-1, first
 	for i, q := range l.queues() {
 		for req := range q.all {
 			if req.position >= first {
@@ -92,76 +136,35 @@ func (l *lane) splitOff(first keyspace.Position) *lane {
 	return right
 }
 
-// follow takes up a new route. What was sent is sent again only if the leader
-// is another node: one that is still there answers all that it was given.
-func (l *lane) follow(s route.Stretch, leader *node, now time.Time) {
-	old := l.Route
-	l.Stretch = s
-	if leader != l.leader {
+// absorb takes over another lane's requests. Both must have followed the same leg.
+func (l *lane) absorb(other *lane) {
+	for i, q := range other.queues() {
+		for req := range q.all {
+			req.lane = l
+			l.queues()[i].push(req)
+		}
+	}
+	l.reached, l.floor = max(l.reached, other.reached), max(l.floor, other.floor)
+}
+
+// follow takes up a new leg. What was sent is sent again only if the leader or
+// the copy is another: one that is still there answers all that it was given.
+func (l *lane) follow(next leg, now time.Time) {
+	old, leader := l.leg, next.cell.at(next.LeaderAddr())
+	l.leg = next
+	if old.place != next.place {
+		old.cell.bytes -= l.bytes()
+		next.cell.bytes += l.bytes()
+		l.floor = l.reached
+	}
+	if old.span.epoch != next.span.epoch {
+		l.reached, l.floor = 0, 0
+	}
+	if leader != l.leader || old.place != next.place {
 		l.leader, l.listed = leader, nil
 		l.recall()
-	} else if leader == nil || old.Range == s.Route.Range && old.Generation == s.Route.Generation && old.Term == s.Route.Term {
+	} else if a, b := old.Route, next.Route; leader == nil || a.Range == b.Range && a.Generation == b.Generation && a.Term == b.Term {
 		return
 	}
 	l.pace.restart(now)
-}
-
-// A home is the cell that holds a table's keys.
-type home struct {
-	cell  string
-	epoch uint64
-}
-
-// A tableState is what the client knows of one table.
-type tableState struct {
-	name   string
-	home   home
-	routes route.Map
-	lanes  []*lane // One for each of routes.
-}
-
-func newTableState(name string) *tableState {
-	t := &tableState{name: name, routes: route.NewMap()}
-	t.lanes = []*lane{{Stretch: t.routes[0], table: t}}
-	return t
-}
-
-// unused reports whether dropping the state would lose nothing.
-func (t *tableState) unused() bool {
-	return len(t.lanes) == 1 && !t.lanes[0].Known() && t.lanes[0].idle()
-}
-
-// learn takes in a node's answer, and reports whether it held any news.
-func (t *tableState) learn(answer *wire.Routes, nodes *nodeBook, now time.Time) (changed bool) {
-	if answer.Epoch >= t.home.epoch {
-		t.home = home{answer.Cell, answer.Epoch}
-	}
-	for _, heard := range answer.Ranges {
-		if t.routes.Learn(heard) {
-			changed = true
-			for _, replica := range heard.Replicas {
-				nodes.at(replica.Addr)
-			}
-		}
-	}
-	if changed {
-		t.alignLanes(nodes, now)
-	}
-	return changed
-}
-
-// alignLanes cuts the lanes where the routes were cut, and points each at its leader.
-func (t *tableState) alignLanes(nodes *nodeBook, now time.Time) {
-	old, lanes := t.lanes, make([]*lane, 0, len(t.routes))
-	for _, s := range t.routes {
-		if len(old) > 0 && old[0].First == s.First {
-			lanes, old = append(lanes, old[0]), old[1:]
-		} else {
-			lanes = append(lanes, lanes[len(lanes)-1].splitOff(s.First))
-		}
-	}
-	for i, s := range t.routes {
-		lanes[i].follow(s, nodes.at(s.LeaderAddr()), now)
-	}
-	t.lanes = lanes
 }

@@ -25,6 +25,10 @@ func TestLedgerSteps(t *testing.T) {
 		{kv.NoQuorum, retry, retry, retry, retry},
 		{kv.Overloaded, retry, retry, retry, retry},
 		{kv.DiskFull, giveUp, giveUp, giveUp, giveUp},
+		{kv.NotHome, retry, retry, retry, retry},
+		{kv.NoLease, retry, retry, retry, retry},
+		{kv.Lagging, giveUp, giveUp, giveUp, giveUp},
+		{kv.NoStandby, giveUp, giveUp, giveUp, giveUp},
 		{kv.ClockSkew, renew, retry, giveUp, giveUp},
 		{kv.Interrupted, retry, retry, retry, retry},
 		{kv.TooOld, renew, giveUp, giveUp, giveUp},
@@ -39,7 +43,7 @@ func TestLedgerSteps(t *testing.T) {
 
 // A write is refused exactly when a node has ruled out each of its attempts.
 func TestLedgerOutcomeIsExact(t *testing.T) {
-	codes := []kv.Code{kv.Moved, kv.NoQuorum, kv.Overloaded, kv.DiskFull, kv.ClockSkew, kv.Interrupted, kv.TooOld}
+	codes := []kv.Code{kv.Moved, kv.NoQuorum, kv.Overloaded, kv.DiskFull, kv.ClockSkew, kv.Interrupted, kv.TooOld, kv.NotHome, kv.NoLease, kv.Lagging, kv.NoStandby}
 	rapid.Check(t, func(t *rapid.T) {
 		l := ledger{writes: true, ownID: rapid.Bool().Draw(t, "own ID")}
 		unanswered, mayHaveRun := 0, false

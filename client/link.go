@@ -22,11 +22,11 @@ const (
 // A link is one connection to a node, from before it is dialled. It has its own
 // writer and reader, so a node that is paused or cut off blocks nothing else.
 type link struct {
-	node   *node
 	cancel context.CancelCauseFunc // Ends the link.
 	wake   chan struct{}           // Tells the writer that there is work.
 
 	// The dispatcher's lock guards the rest.
+	node       *node   // A seed hands its link on, once its cell is known.
 	lanes      []*lane // Those with something to send, in turn.
 	locates    []wire.Locate
 	questions  map[wire.CallID]question
@@ -78,8 +78,9 @@ func (k *link) appendFrames(b []byte, ids *idSource, now time.Time) []byte {
 }
 
 func appendRequests(b []byte, l *lane, ids *idSource, now time.Time) []byte {
+	head := l.head()
 	for req := l.next(); req != nil && len(b) < frameTarget; req = l.next() {
-		b = req.appendAttempt(b, l.Route.Bounds.Table, ids, now)
+		b = req.appendAttempt(b, &head, ids, now)
 		l.sent.push(req)
 	}
 	return b
@@ -95,16 +96,16 @@ func (d *dispatcher) connect(n *node, now time.Time) *link {
 		ctx, cancel := context.WithCancelCause(context.Background())
 		k := &link{node: n, cancel: cancel, wake: make(chan struct{}, 1), questions: map[wire.CallID]question{}}
 		n.link = k
-		hello := d.nodes.hello
-		d.links.Go(func() { d.linkFailed(k, d.runLink(ctx, k, hello)) })
+		hello := wire.Hello{Purpose: wire.ForClient, Token: d.nodes.token, CellID: n.cell.id}
+		d.links.Go(func() { d.linkFailed(k, d.runLink(ctx, k, n.addr, hello)) })
 	}
 	return n.link
 }
 
 // runLink returns why the link ended.
-func (d *dispatcher) runLink(ctx context.Context, k *link, hello wire.Hello) error {
+func (d *dispatcher) runLink(ctx context.Context, k *link, addr string, hello wire.Hello) error {
 	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
-	conn, err := wire.Connect(dialCtx, d.nodes.dial, k.node.addr, hello)
+	conn, err := wire.Connect(dialCtx, d.nodes.dial, addr, hello)
 	cancel()
 	if err != nil {
 		return err
@@ -201,7 +202,7 @@ func (d *dispatcher) receiveAnswers(k *link, body []byte, b *batch) error {
 	k.node.heard()
 	d.endings = b.endings
 	for i := range b.answers {
-		d.settle(b.answers[i].call, &b.answers[i].result, now)
+		d.settle(k.node.cell, b.answers[i].call, &b.answers[i].result, now)
 	}
 	b.endings = d.endings
 	return nil

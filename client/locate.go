@@ -3,141 +3,167 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
-	"github.com/cellstone/cellstone/internal/route"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-// A Range is a part of a table, and the nodes that hold it.
+// A Range is a part of a table, and the cells and nodes that hold it.
 type Range struct {
-	ID          uint64
-	First, Last uint64   // It holds the keys whose [Position] is between these, both included.
-	Leader      string   // The last node known to have been elected; empty if none is.
-	Replicas    []string // Node names.
-	Cell        string
+	First, Last uint64 // It holds the keys whose [Position] is between these, both included.
+	Cell        string // The home.
+	Standby     string // Empty if there is none.
 	Epoch       uint64
+
+	// The rest are in the home.
+	ID       uint64
+	Leader   string   // The last node known to have been elected; empty if none is.
+	Replicas []string // Node names.
 }
 
 // Position returns the hash of a key's tag, which decides the key's range.
 func Position(key string) uint64 { return uint64(keyspace.PositionOf([]byte(key))) }
 
-// Locate asks where a key lives, first any node and then the range's replicas.
-// It needs no quorum. Requests do not need it: they find their own way.
+// Locate asks where a key lives: first any node, and then the key's replicas and
+// its standby. It needs no quorum. If the home does not answer within a second,
+// the Range has no ID, Leader or Replicas. Requests find their way without it.
 func (t *Table) Locate(ctx context.Context, key string) (Range, error) {
 	if key == "" {
 		return Range{}, invalid(errors.New("the key is empty"))
 	}
 	s := t.dispatcher.newSurvey(t.name, new(keyspace.Position(Position(key))))
-	ranges, err := s.run(ctx)
+	ranges, err := s.run(ctx, s.locateKey)
 	if err != nil {
 		return Range{}, err
-	}
-	s.askReplicas(ctx)
-	if newer, ok := s.ranges(); ok {
-		ranges = newer
 	}
 	return ranges[0], nil
 }
 
-// Ranges asks a node for all of the table's ranges, in order of position. The
-// answer can be a second or two old. It also fills the client's route cache.
+// Ranges asks each home for its ranges of the table, and returns them in order of
+// position. They can be a second or two old. It also fills the client's route cache.
 func (t *Table) Ranges(ctx context.Context) ([]Range, error) {
-	return t.dispatcher.newSurvey(t.name, nil).run(ctx)
+	s := t.dispatcher.newSurvey(t.name, nil)
+	return s.run(ctx, s.listRanges)
 }
 
-// A survey asks for routes on a caller's behalf.
+// A survey asks for routes on a caller's behalf. The dispatcher's lock guards it.
 type survey struct {
-	d       *dispatcher
-	locate  wire.Locate
-	replies chan kv.Code
+	d        *dispatcher
+	question question
+	news     chan struct{}
+
+	asked      map[*cellState]time.Time
+	replied    map[*node]bool
+	firstReply time.Time
+	noTable    bool
 }
 
 func (d *dispatcher) newSurvey(table string, position *keyspace.Position) *survey {
 	d.mu.Lock()
 	defer d.unlock()
-	const mostReplicas = 10 // Two sets of five, in mid move.
-	return &survey{d, wire.Locate{Call: d.nextCall(), Table: table, Position: position}, make(chan kv.Code, mostReplicas)}
+	s := &survey{d: d, news: make(chan struct{}, 1), asked: map[*cellState]time.Time{}, replied: map[*node]bool{}}
+	s.question = question{table: tableKey{name: table}, locate: wire.Locate{Call: d.nextCall(), Position: position, Fresh: true}, replied: s.hear}
+	return s
 }
 
-// run asks one node after another until the routes have no gap.
-func (s *survey) run(ctx context.Context) ([]Range, error) {
+func (s *survey) hear(n *node, code kv.Code) {
+	if s.noTable = s.noTable || code == kv.UnknownTable; code == kv.OK {
+		if s.replied[n] = true; s.firstReply.IsZero() {
+			s.firstReply = time.Now()
+		}
+	}
+	select {
+	case s.news <- struct{}{}:
+	default:
+	}
+}
+
+// run takes steps until one reports that it has heard enough of the legs.
+func (s *survey) run(ctx context.Context, step func([]leg, time.Time) bool) (ranges []Range, err error) {
 	round := s.d.startRound(ctx)
 	defer round.stop()
 	for {
-		if err := round.visit(s.ask); err != nil {
-			return nil, err
-		}
-		for waiting := true; waiting; {
-			select {
-			case code := <-s.replies:
-				if code == kv.UnknownTable {
-					return nil, reasonNoTable(s.locate.Table).as(ErrInvalid)
-				}
-				if ranges, ok := s.ranges(); ok && code == kv.OK {
-					return ranges, nil
-				}
-			case <-round.ticker.C:
-				waiting = false
+		err := round.visit(func(now time.Time) error {
+			legs := slices.Collect(s.d.table(s.question.table, now).legs(plain, s.question.locate.Bounds(0)))
+			switch {
+			case s.firstReply.IsZero() && s.noTable:
+				return reasonNoTable(s.question.table.name).as(ErrInvalid)
+			case s.firstReply.IsZero():
+				s.askIn(s.d.nodes.seeds, now)
+			case step(legs, now):
+				ranges = rangesOf(legs)
 			}
+			return nil
+		})
+		if ranges != nil || err != nil {
+			return ranges, err
 		}
-	}
-}
-
-func (s *survey) ask(n *node, now time.Time) {
-	s.d.ask(n, question{locate: s.locate, replies: s.replies}, now)
-}
-
-// askReplicas waits a moment for a majority, one of which has seen any election.
-func (s *survey) askReplicas(ctx context.Context) {
-	replies := make(chan kv.Code, cap(s.replies))
-	s.d.mu.Lock()
-	now := time.Now()
-	replicas := s.stretches(now)[0].Route.Replicas
-	q := question{locate: s.locate, replies: replies}
-	q.locate.Call = s.d.nextCall()
-	for _, replica := range replicas {
-		s.d.ask(s.d.nodes.at(replica.Addr), q, now)
-	}
-	s.d.unlock()
-
-	ctx, cancel := context.WithTimeout(ctx, widenAfter)
-	defer cancel()
-	for range len(replicas)/2 + 1 {
 		select {
-		case <-replies:
-		case <-ctx.Done():
+		case <-s.news:
+		case <-round.ticker.C:
 		}
 	}
 }
 
-func (s *survey) stretches(now time.Time) []route.Stretch {
-	routes := s.d.table(s.locate.Table, now).routes
-	if s.locate.Position == nil {
-		return routes
+// askIn asks a cell's next node, unless it has just asked one.
+func (s *survey) askIn(c *cellState, now time.Time) {
+	if now.Sub(s.asked[c]) >= widenPause {
+		s.asked[c] = now
+		s.d.ask(s.d.nodes.nextIn(c, now), s.question, now)
 	}
-	return routes[routes.Find(*s.locate.Position):][:1]
 }
 
-// ranges returns what the client knows, unless that has a gap.
-func (s *survey) ranges() (ranges []Range, ok bool) {
-	s.d.mu.Lock()
-	defer s.d.unlock()
-	now := time.Now()
-	home := s.d.table(s.locate.Table, now).home
-	for _, st := range s.stretches(now) {
-		if !st.Exact() {
-			return nil, false
+func (s *survey) heardFrom(c *cellState) bool {
+	return slices.ContainsFunc(c.nodes, func(n *node) bool { return s.replied[n] })
+}
+
+// listRanges asks until each home has answered, and its routes have no gap.
+func (s *survey) listRanges(legs []leg, now time.Time) (done bool) {
+	done = true
+	for _, l := range legs {
+		if !l.exact() || !s.heardFrom(l.cell) {
+			s.askIn(l.cell, now)
+			done = false
 		}
-		r := Range{ID: st.Route.Range, First: uint64(st.First), Last: uint64(st.Last), Leader: st.Route.Leader, Cell: home.cell, Epoch: home.epoch}
-		for _, replica := range st.Route.Replicas {
+	}
+	return done
+}
+
+// locateKey waits a moment for a majority of the replicas, one of which has seen
+// any election, and for the standby, which has seen any failover.
+func (s *survey) locateKey(legs []leg, now time.Time) (done bool) {
+	l, waited := legs[0], now.Sub(s.firstReply)
+	found, majority := s.listRanges(legs, now), len(l.Route.Replicas)/2+1
+	for _, replica := range l.Route.Replicas {
+		if n := l.cell.at(replica.Addr); s.replied[n] {
+			majority--
+		} else {
+			s.d.ask(n, s.question, now)
+		}
+	}
+	confirmed := majority <= 0
+	if standby := l.span.standby.cell; standby != nil && !s.heardFrom(standby) {
+		s.askIn(standby, now)
+		confirmed = false
+	}
+	return found && (confirmed || waited >= widenAfter+l.cell.distance.roundTrip) || l.span.known() && waited >= time.Second
+}
+
+func rangesOf(legs []leg) (ranges []Range) {
+	for _, l := range legs {
+		r := Range{First: uint64(l.First), Last: uint64(l.Last), Cell: l.cell.name, Epoch: l.span.epoch, ID: l.Route.Range, Leader: l.Route.Leader}
+		if l.span.standby.cell != nil {
+			r.Standby = l.span.standby.cell.name
+		}
+		for _, replica := range l.Route.Replicas {
 			r.Replicas = append(r.Replicas, replica.Name)
 		}
 		ranges = append(ranges, r)
 	}
-	return ranges, true
+	return ranges
 }
 
 // A round tries one node after another, for a caller that any node can serve.
@@ -161,8 +187,8 @@ func (r round) stop() {
 	r.cancel()
 }
 
-// visit calls try with the next node, under the lock, or says why to give up.
-func (r round) visit(try func(*node, time.Time)) error {
+// visit calls try under the lock, or says why to give up.
+func (r round) visit(try func(time.Time) error) error {
 	r.d.mu.Lock()
 	defer r.d.unlock()
 	if r.d.closed {
@@ -171,12 +197,11 @@ func (r round) visit(try func(*node, time.Time)) error {
 	if err := r.ctx.Err(); err != nil {
 		return r.d.nodes.trouble.until(err).as(ErrRefused)
 	}
-	now := time.Now()
-	try(r.d.nodes.nextInTurn(now), now)
-	if r.d.nodes.allReject() {
+	err := try(time.Now())
+	if err == nil && r.d.nodes.allReject() {
 		return r.d.nodes.trouble.as(ErrRefused)
 	}
-	return nil
+	return err
 }
 
 // awaitWelcome returns once any node has accepted a connection.
@@ -184,7 +209,10 @@ func (d *dispatcher) awaitWelcome(ctx context.Context) error {
 	round := d.startRound(ctx)
 	defer round.stop()
 	for {
-		if err := round.visit(func(n *node, now time.Time) { d.connect(n, now) }); err != nil {
+		if err := round.visit(func(now time.Time) error {
+			d.connect(d.nodes.nextInTurn(nil, now), now)
+			return nil
+		}); err != nil {
 			return err
 		}
 		select {

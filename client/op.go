@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -80,7 +81,12 @@ const (
 	optionMax
 	optionAfter
 	optionLimit
+
+	// The rest belong to a whole request.
 	optionRequestID
+	optionWaitRemote
+	optionRemote
+	optionCell
 )
 
 // IfAbsent is the condition that the key does not exist.
@@ -123,10 +129,29 @@ func Limit(n int) Option { return Option{kind: optionLimit, number: int64(n)} }
 // [Op]. With an empty ID, or none, the client makes one for the call.
 func RequestID(id string) Option { return Option{kind: optionRequestID, text: id} }
 
+// WaitRemote makes a write wait until the key's standby has it, so that it survives
+// the loss of its cell. If there is no standby it is refused. If the standby does
+// not confirm it in time, its outcome is unknown, though home reads may show it.
+func WaitRemote() Option { return Option{kind: optionWaitRemote} }
+
+// Remote sends a read to the key's standby. It sees every write that was
+// acknowledged more than [Result.Lag] before it began, and perhaps no later one.
+func Remote() Option { return Option{kind: optionRemote} }
+
+// MaxLag is [Remote], but the read is refused if the lag is above d, or unknown.
+func MaxLag(d time.Duration) Option { return Option{kind: optionRemote, number: int64(cmp.Or(d, 1))} }
+
+// InCell sends a request to one cell and follows no redirect. It is refused unless
+// that cell is the key's home, or with [Remote], its home or its standby. An
+// empty name does nothing.
+func InCell(name string) Option { return Option{kind: optionCell, text: name} }
+
+func (o Option) ofRequest() bool { return o.kind >= optionRequestID }
+
 func (o Option) applyTo(op *kv.Op) error {
 	switch {
-	case o.kind == optionRequestID:
-		return errors.New("a request id belongs to a whole request, not to one of its operations")
+	case o.ofRequest():
+		return errors.New("a request id, a cell, and reading from or waiting for a standby belong to a whole request, not to one of its operations")
 	case o.kind == optionCondition && op.If.Test != kv.Always:
 		return errors.New("an operation takes one condition; add a check for another")
 	case (o.kind == optionAfter || o.kind == optionLimit) && op.Kind != kv.Scan:
@@ -152,7 +177,7 @@ func (o Option) applyTo(op *kv.Op) error {
 // splitOptions sorts options into an operation's and a request's.
 func splitOptions(opts []Option) (ofOp, ofRequest []Option) {
 	for _, opt := range opts {
-		if opt.kind == optionRequestID {
+		if opt.ofRequest() {
 			ofRequest = append(ofRequest, opt)
 		} else {
 			ofOp = append(ofOp, opt)
@@ -161,14 +186,38 @@ func splitOptions(opts []Option) (ofOp, ofRequest []Option) {
 	return ofOp, ofRequest
 }
 
-// requestIDOf reads the options of a whole request.
-func requestIDOf(opts []Option) (id string, err error) {
+// terms are the options of a whole request.
+type terms struct {
+	id, cell           string
+	waitRemote, remote bool
+	maxLag             time.Duration
+}
+
+func termsOf(opts []Option) (t terms, err error) {
 	for _, opt := range opts {
-		if opt.kind == optionRequestID {
-			id = opt.text
-		} else if opt != (Option{}) {
-			return "", errors.New("a transaction takes only a request id; other options belong to its operations")
+		switch opt.kind {
+		case 0:
+		case optionRequestID:
+			t.id = opt.text
+		case optionWaitRemote:
+			t.waitRemote = true
+		case optionRemote:
+			t.remote, t.maxLag = true, cmp.Or(time.Duration(opt.number), t.maxLag)
+		case optionCell:
+			t.cell = opt.text
+		default:
+			return t, errors.New("a transaction takes no condition, ttl or limit; those belong to its operations")
 		}
 	}
-	return id, nil
+	return t, nil
+}
+
+func (t terms) manner() manner {
+	switch {
+	case t.remote:
+		return remoteRead
+	case t.waitRemote:
+		return waitingWrite
+	}
+	return plain
 }

@@ -50,7 +50,8 @@ func TestOwnRetryIsNotCalledADuplicate(t *testing.T) {
 		res, err := table.Add(t.Context(), "k", 1)
 		want(t, "error", err, nil)
 		want(t, "duplicate", res.Duplicate, false)
-		want(t, "home", home{res.Cell, res.Epoch}, home{"east-1", 1})
+		want(t, "cell", res.Cell, "east-1")
+		want(t, "epoch", res.Epoch, 1)
 	})
 }
 

@@ -21,6 +21,14 @@ const (
 	widenAfter = 250 * time.Millisecond
 	widenPause = 20 * time.Millisecond
 
+	// Then the cell itself may be gone, or no longer the home, so it asks other
+	// cells too, less often as the trouble lasts.
+	minAbroadPause = 20 * time.Millisecond
+	maxAbroadPause = 500 * time.Millisecond
+
+	// A write that waits for a standby is not late until it has had this long.
+	standbyWait = 250 * time.Millisecond
+
 	minPause = 2 * time.Millisecond
 	maxPause = 100 * time.Millisecond
 )
@@ -42,11 +50,16 @@ type pace struct {
 	window   int       // The most requests to have unanswered; zero for no limit.
 	crowded  bool      // The last refusal was for overload, so the leader is not in doubt.
 
-	asked, widened time.Time
+	// The last refusal was not for want of a leader: the cell will not serve the span.
+	refusedByCell bool
+
+	asked, widened, askedAbroad time.Time
 }
 
 // restart forgets the troubles of an earlier leader.
-func (p *pace) restart(now time.Time) { *p = pace{progress: now, asked: p.asked} }
+func (p *pace) restart(now time.Time) {
+	*p = pace{progress: now, asked: p.asked, askedAbroad: p.askedAbroad}
+}
 
 // begin records that an idle range has a request. The silence counts from now,
 // unless earlier callers gave up unanswered: a run of short deadlines must not
@@ -60,7 +73,7 @@ func (p *pace) begin(now time.Time) {
 // answered records that the leader ran a request. After overload the window
 // opens by one for each answer, which doubles it each round trip.
 func (p *pace) answered(now time.Time) {
-	p.progress, p.owed, p.setback = now, false, time.Time{}
+	p.progress, p.owed, p.setback, p.refusedByCell = now, false, time.Time{}, false
 	if p.crowded && p.window < math.MaxInt32 {
 		p.window++
 	} else {
@@ -103,27 +116,55 @@ func (p *pace) allows(unanswered int) bool {
 }
 
 // askAt returns when next to ask who leads. oldest is when the oldest
-// unanswered request was sent, or zero.
-func (p *pace) askAt(oldest time.Time) time.Time {
+// unanswered request was sent, or zero. An answer is not due before usual.
+func (p *pace) askAt(oldest time.Time, usual time.Duration) time.Time {
 	if !p.setback.IsZero() && !p.crowded {
 		return p.asked.Add(pauseAfter(p.asked.Sub(p.setback)))
 	}
-	at := later(p.progress.Add(doubtAfter), p.asked.Add(max(doubtPause, pauseAfter(p.asked.Sub(p.progress)))))
+	at := later(p.progress.Add(usual+doubtAfter), p.asked.Add(max(doubtPause, pauseAfter(p.asked.Sub(p.progress)))))
 	if oldest.IsZero() {
 		return at
 	}
-	return earlier(at, later(oldest.Add(stuckAfter), p.asked.Add(maxPause)))
+	return earlier(at, later(oldest.Add(usual+stuckAfter), p.asked.Add(maxPause)))
 }
 
 // ask records a round of asking, and reports whether it should reach beyond
 // the range's replicas.
-func (p *pace) ask(now time.Time, knowsReplicas bool) (widen bool) {
+func (p *pace) ask(now time.Time, usual time.Duration, knowsReplicas bool) (widen bool) {
 	p.asked = now
-	if knowsReplicas && now.Sub(p.progress) < widenAfter || now.Sub(p.widened) < widenPause {
+	if knowsReplicas && now.Sub(p.progress) < usual+widenAfter || now.Sub(p.widened) < widenPause {
 		return false
 	}
 	p.widened = now
 	return true
+}
+
+// askAbroad reports whether a round of asking should reach other cells.
+func (p *pace) askAbroad(now time.Time, usual time.Duration) bool {
+	trouble := now.Sub(p.progress)
+	if !p.refusedByCell && trouble < usual+widenAfter || now.Sub(p.askedAbroad) < min(max(trouble/16, minAbroadPause), maxAbroadPause) {
+		return false
+	}
+	p.askedAbroad = now
+	return true
+}
+
+// A distance is the round trip to a cell: the quickest of its recent answers.
+type distance struct {
+	roundTrip time.Duration
+	quickest  time.Duration // Since the last review.
+	reviewed  time.Time
+}
+
+func (d *distance) note(took time.Duration, now time.Time) {
+	const farthest, reviewEvery = 300 * time.Millisecond, time.Second
+	took = min(took, farthest)
+	if d.reviewed.IsZero() {
+		*d = distance{took, took, now}
+	} else if now.Sub(d.reviewed) > reviewEvery {
+		*d = distance{d.quickest, took, now}
+	}
+	d.roundTrip, d.quickest = min(d.roundTrip, took), min(d.quickest, took)
 }
 
 func earlier(a, b time.Time) time.Time {

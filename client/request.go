@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -18,6 +19,7 @@ type request struct {
 	position keyspace.Position
 	id       kv.RequestID // The client's own is made at the first send, so that IDs rise on the wire.
 	idText   string       // The caller's.
+	maxLag   time.Duration
 	done     func(Result, error)
 
 	serial uint64      // Rises in order of Start.
@@ -32,12 +34,8 @@ type request struct {
 	seat       int // Its index in the cohort.
 }
 
-func newRequest(ops []Op, opts []Option, done func(Result, error)) (*request, error) {
-	idText, err := requestIDOf(opts)
-	if err != nil {
-		return nil, err
-	}
-	cmd := kv.Command{Ops: make([]kv.Op, 0, 4)}
+func newRequest(ops []Op, t *terms, done func(Result, error)) (*request, error) {
+	cmd := kv.Command{Ops: make([]kv.Op, 0, 4), Remote: t.remote, MaxLag: t.maxLag}
 	for i := range ops {
 		if ops[i].err != nil {
 			return nil, ops[i].err
@@ -48,14 +46,16 @@ func newRequest(ops []Op, opts []Option, done func(Result, error)) (*request, er
 		return nil, err
 	}
 	const opOverhead = 16
-	req := &request{position: cmd.Position(), done: done}
+	req := &request{position: cmd.Position(), maxLag: t.maxLag, done: done}
 	req.ops = kv.AppendOps(make([]byte, 0, cmd.Size()+opOverhead*len(ops)), cmd.Ops)
 	if cmd.Ops[0].Kind != kv.Scan {
 		req.items = len(ops)
 	}
 	if cmd.Writes() {
-		req.id, req.idText = kv.ParseRequestID(idText), idText
-		req.ledger = ledger{writes: true, ownID: idText == ""}
+		req.id, req.idText = kv.ParseRequestID(t.id), t.id
+		req.ledger = ledger{writes: true, ownID: t.id == ""}
+	} else if t.waitRemote {
+		return nil, errors.New("only a write can wait for the standby")
 	}
 	return req, nil
 }
@@ -69,14 +69,15 @@ const attemptBits = 7
 func serialOf(call wire.CallID) uint64 { return uint64(call >> attemptBits) }
 
 // appendAttempt appends the request to a frame. From here on it may take effect.
-func (r *request) appendAttempt(frame []byte, table keyspace.TableID, ids *idSource, now time.Time) []byte {
+func (r *request) appendAttempt(frame []byte, head *kv.Command, ids *idSource, now time.Time) []byte {
 	if r.ledger.ownID && r.id.IsZero() {
 		r.id = ids.next(now)
 	}
 	r.call = wire.CallID(r.serial<<attemptBits) | (r.call+1)%(1<<attemptBits)
 	r.sentAt = now
 	r.ledger.attempt()
-	return wire.AppendEncodedCall(frame, r.call, table, r.id, r.ops)
+	head.ID, head.MaxLag = r.id, r.maxLag
+	return wire.AppendEncodedCall(frame, r.call, head, r.ops)
 }
 
 // awaits reports whether call is the attempt that the request is waiting on.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -55,15 +56,40 @@ type Result struct {
 	// same call, whose reply was lost.
 	Duplicate bool
 
-	// Cell answered, and was the key's home in Epoch.
-	Cell  string
-	Epoch uint64
+	// Cell answered. It was the key's home in Epoch, or if Remote, its standby.
+	Cell   string
+	Epoch  uint64
+	Remote bool
+
+	// Lag bounds how far the key's standby is behind, or is [LagUnknown]. It is
+	// zero if there is no standby, or if the home served a read that asked for Remote.
+	Lag time.Duration
+
+	// Watermark is a Remote read's position in the home's log: it saw every write
+	// of Epoch with a version up to this.
+	Watermark Version
 }
 
-func resultOf(res *kv.Result, home home) Result {
+// LagUnknown is the Lag of a standby that cannot tell.
+const LagUnknown = kv.LagUnknown
+
+// A source is who gave an answer.
+type source struct {
+	cell   string
+	epoch  uint64 // For a cell that stands alone, which states none.
+	manner manner
+	remote bool
+}
+
+func resultOf(res *kv.Result, from source) Result {
 	out := Result{
 		Items: make([]Item, len(res.Items)), FailedOp: res.FailedOp, More: res.More, Duplicate: res.Duplicate,
-		Cell: home.cell, Epoch: home.epoch,
+		Cell: from.cell, Epoch: cmp.Or(res.Epoch, from.epoch), Remote: from.remote, Lag: res.Lag,
+	}
+	if from.remote {
+		out.Watermark = Version(res.Clock)
+	} else if from.manner == remoteRead {
+		out.Lag = 0
 	}
 	for i, it := range res.Items {
 		out.Items[i] = Item{Found: it.Found, Key: string(it.Key), Value: it.Value, Version: Version(it.Version)}

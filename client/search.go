@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/kv"
@@ -20,8 +19,10 @@ var errSilent = errors.New("it has stopped answering")
 // A question is a Locate that a node has yet to answer.
 type question struct {
 	locate  wire.Locate
-	serial  uint64         // Requests up to this one were started before it was asked.
-	replies chan<- kv.Code // Told of the answer, if it has room. May be nil.
+	table   tableKey
+	serial  uint64 // Requests up to this one were started before it was asked.
+	at      time.Time
+	replied func(*node, kv.Code) // Called under the lock. May be nil.
 }
 
 // tend does whatever is due for a lane, and sets the alarm for what comes next.
@@ -59,16 +60,16 @@ func (d *dispatcher) ring() {
 	defer d.unlock()
 	d.alarmAt = time.Time{}
 	now := time.Now()
-	for name, t := range d.tables {
+	for key, t := range d.tables {
 		if t.unused() {
-			delete(d.tables, name)
+			delete(d.tables, key)
 		}
 		d.tendAll(t, now)
 	}
 }
 
 func (d *dispatcher) tendAll(t *tableState, now time.Time) {
-	for _, l := range t.lanes {
+	for l := range t.lanes {
 		d.tend(l, now)
 	}
 }
@@ -79,16 +80,47 @@ func (d *dispatcher) search(l *lane, now time.Time) {
 	if l.question == 0 {
 		l.question = d.nextCall()
 	}
-	q := question{locate: wire.Locate{Call: l.question, Table: l.table.name}}
-	if l.Known() {
-		q.locate.Position = new(l.neediest())
-	}
-	widen := l.pace.ask(now, l.Known())
+	q := question{table: l.table.tableKey, locate: l.locate()}
+	widen := l.pace.ask(now, l.usualWait(), l.Known())
 	for _, replica := range l.Route.Replicas {
-		d.ask(d.nodes.at(replica.Addr), q, now)
+		d.ask(l.cell.at(replica.Addr), q, now)
 	}
 	if widen {
-		d.ask(d.nodes.nextInTurn(now), q, now)
+		d.ask(d.nodes.nextIn(l.table.informant(&l.leg), now), q, now)
+	}
+	if l.span.known() && l.table.pin == "" && l.pace.askAbroad(now, l.usualWait()) {
+		d.searchAbroad(l, q, now)
+	}
+}
+
+// locate returns a lane's question.
+func (l *lane) locate() wire.Locate {
+	// A refusal for want of a place must rest on what the cell knows now.
+	q := wire.Locate{Call: l.question, Fresh: l.pace.refusedByCell || !l.served() && (l.span.known() || l.table.pin != "")}
+	switch {
+	case l.Known():
+		q.Position = new(l.neediest())
+	case l.span.known():
+		q.Position, q.Last = new(l.First), l.Last
+	}
+	return q
+}
+
+// searchAbroad asks the cells with a span's other copies whether it has moved. It
+// asks their leaders, so that if it does move, the way there is already open.
+func (d *dispatcher) searchAbroad(l *lane, q question, now time.Time) {
+	q.locate.Position, q.locate.Last, q.locate.Fresh = new(l.First), l.Last, true
+	for _, p := range l.span.places() {
+		if p.cell == nil || p.cell == l.cell {
+			continue
+		}
+		for s := range l.table.stretches(p, l.First, l.Last) {
+			d.ask(p.cell.at(s.LeaderAddr()), q, now)
+		}
+		d.ask(p.cell.nextInTurn(now), q, now)
+	}
+	if now.Sub(l.pace.progress) >= widenAfter { // Those cells too may have left the fleet.
+		d.ask(d.nodes.nextInTurn(l.cell, now), q, now)
 	}
 }
 
@@ -109,7 +141,7 @@ func (d *dispatcher) ask(n *node, q question, now time.Time) {
 		k.cancel(errSilent)
 	}
 	if _, owed := k.questions[q.locate.Call]; !owed {
-		q.serial = d.requests.last
+		q.locate.Table, q.serial, q.at = q.table.name, d.requests.last, now
 		k.ask(q)
 	}
 }
@@ -122,60 +154,30 @@ func (d *dispatcher) learn(k *link, answer *wire.Routes, now time.Time) error {
 	}
 	delete(k.questions, answer.Call)
 	k.owingSince = now
-	if err := d.pinCell(k, answer.CellID, now); err != nil {
+	if err := d.nodes.meet(answer); err != nil {
 		return err
 	}
-	t := d.table(q.locate.Table, now)
+	from := d.nodes.find(answer.CellID)
+	from.distance.note(now.Sub(q.at), now)
+	if k.node.cell == d.nodes.seeds {
+		d.nodes.place(k.node, from)
+	}
+	t := d.table(q.table, now)
 	switch answer.Code {
 	case kv.OK:
-		if t.learn(answer, d.nodes, now) {
+		if t.learn(from, answer, now) {
 			d.tendAll(t, now)
 		}
+		d.endUnserved(t, from, &q)
 	case kv.UnknownTable:
-		d.endUnknownTable(t, q.serial)
+		d.endUncharted(t, q.serial, reasonNoTable(t.name))
 	default:
 		d.nodes.trouble = reasonNoMap
 	}
-	select {
-	case q.replies <- answer.Code:
-	default:
+	if q.replied != nil {
+		q.replied(k.node, answer.Code)
 	}
 	return nil
-}
-
-// pinCell keeps the client to the first cell that answers it, because ports
-// get reused. Links that were opened before then have not been checked.
-func (d *dispatcher) pinCell(k *link, cellID string, now time.Time) error {
-	switch pinned := d.nodes.hello.CellID; {
-	case cellID == "" || cellID == pinned:
-		return nil
-	case pinned != "":
-		return errors.New("it belongs to another cell")
-	}
-	d.nodes.hello.CellID = cellID
-	for _, n := range d.nodes.all {
-		if n != k.node && n.link != nil {
-			n.hangUp()
-			d.recallFrom(n, now)
-		}
-	}
-	return nil
-}
-
-var reasonNoMap = reason{code: kv.NoQuorum.String(), message: "the cell cannot tell where the table is"}
-
-func reasonNoTable(name string) reason {
-	return reason{code: kv.UnknownTable.String(), message: fmt.Sprintf("there is no table %q", name)}
-}
-
-// endUnknownTable spares the requests that were started after the question was
-// asked: their table may have been created in between.
-func (d *dispatcher) endUnknownTable(t *tableState, upTo uint64) {
-	if l := t.lanes[0]; len(t.lanes) == 1 && !l.Known() {
-		for l.fresh.front != nil && l.fresh.front.serial <= upTo {
-			d.end(l.fresh.front, nil, reasonNoTable(t.name).as(ErrInvalid))
-		}
-	}
 }
 
 // linkFailed acts on the end of a connection, or of an attempt to make one.
@@ -196,7 +198,7 @@ func (d *dispatcher) linkFailed(k *link, err error) {
 // recallFrom takes back what was sent on a node's last link.
 func (d *dispatcher) recallFrom(n *node, now time.Time) {
 	for _, t := range d.tables {
-		for _, l := range t.lanes {
+		for l := range t.lanes {
 			if l.leader == n && !l.idle() {
 				l.recall()
 				l.trouble = n.trouble

@@ -10,8 +10,9 @@ import (
 // A Table is a named set of keys. It is safe for concurrent use.
 //
 // Reads are linearizable. A write that returns nil is on the disks of a
-// majority of its range's replicas. Each write takes [RequestID], as well as
-// the options of the [Op] with the same name.
+// majority of its range's replicas. Each method takes the options of the [Op]
+// with the same name, and those of a whole request: [InCell]; for a write,
+// [RequestID] and [WaitRemote]; for a read, [Remote] and [MaxLag].
 type Table struct {
 	name       string
 	dispatcher *dispatcher
@@ -21,8 +22,9 @@ type Table struct {
 func (t *Table) Name() string { return t.name }
 
 // Get reads a key. A missing key is no error: the Result is not Found.
-func (t *Table) Get(ctx context.Context, key string) (Result, error) {
-	return t.Txn(ctx, []Op{Get(key)})
+func (t *Table) Get(ctx context.Context, key string, opts ...Option) (Result, error) {
+	ofOp, ofRequest := splitOptions(opts)
+	return t.Txn(ctx, []Op{Get(key, ofOp...)}, ofRequest...)
 }
 
 // Put sets a key, and returns its new version.
@@ -47,7 +49,8 @@ func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (
 // Scan reads one page of the keys that start with prefix, in order. If the
 // Result has More, pass its last key to [After] for the next page.
 func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
-	return t.Txn(ctx, []Op{Scan(prefix, opts...)})
+	ofOp, ofRequest := splitOptions(opts)
+	return t.Txn(ctx, []Op{Scan(prefix, ofOp...)}, ofRequest...)
 }
 
 // ScanAll yields every key that starts with prefix, in order, and stops after
@@ -75,7 +78,8 @@ func (t *Table) ScanAll(ctx context.Context, prefix string, opts ...Option) iter
 }
 
 // Txn runs ops in order, on keys of one tag. If every condition holds they all
-// take effect at once, and otherwise none does. The only option is [RequestID].
+// take effect at once, and otherwise none does. It takes only the options of a
+// whole request.
 func (t *Table) Txn(ctx context.Context, ops []Op, opts ...Option) (res Result, err error) {
 	done := make(chan struct{})
 	t.Start(ctx, ops, opts, func(r Result, e error) {
@@ -99,10 +103,14 @@ func (t *Table) Txn(ctx context.Context, ops []Op, opts ...Option) (res Result, 
 // be concurrent. They hold up other answers, so done must not block; it may
 // call Start. The Result's values share memory with the rest of their batch.
 func (t *Table) Start(ctx context.Context, ops []Op, opts []Option, done func(Result, error)) {
-	req, err := newRequest(ops, opts, done)
+	terms, err := termsOf(opts)
+	var req *request
+	if err == nil {
+		req, err = newRequest(ops, &terms, done)
+	}
 	if err != nil {
 		done(Result{}, invalid(err))
 		return
 	}
-	t.dispatcher.start(ctx, t.name, req)
+	t.dispatcher.start(ctx, tableKey{t.name, terms.cell}, terms.manner(), req)
 }

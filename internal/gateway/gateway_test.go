@@ -81,7 +81,7 @@ func (d *door) reply(kind wire.Kind, body []byte) []byte {
 	if kind == wire.KindLocate {
 		var q wire.Locate
 		json.Unmarshal(body, &q)
-		routes := wire.Routes{Call: q.Call, Cell: "east-1", Epoch: 1}
+		routes := wire.Routes{Call: q.Call, Cell: "east-1"}
 		routes.Ranges = []wire.Route{{Bounds: keyspace.Whole(1), Leader: "n", Replicas: []wire.Endpoint{{Name: "n", Addr: "node"}}}}
 		if q.Table != "default" {
 			routes.Code = kv.UnknownTable

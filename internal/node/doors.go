@@ -116,7 +116,7 @@ func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
 	case hello.Purpose == wire.ForPeer:
 		d.plane.mesh.Serve(conn, reader, hello)
 	default:
-		session.Serve(ctx, conn, reader, hello.Purpose, clientDoor{d.plane, d.member})
+		session.Serve(ctx, conn, reader, hello.Purpose, clientDoor{plane: d.plane, member: d.member})
 	}
 }
 

@@ -15,17 +15,11 @@ import (
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-const (
-	// firstEpoch is the epoch of a span that has never failed over.
-	firstEpoch = 1
-
-	refreshTimeout = time.Second
-)
-
 // A clientDoor is the node as a client's session sees it.
 type clientDoor struct {
 	plane  *plane
 	member *membership.Member
+	fleet  fleetView // Nil in a cell that stands alone.
 }
 
 func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
@@ -34,42 +28,56 @@ func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
 
 func (d clientDoor) AfterTurn(f func()) { d.plane.afterTurn = append(d.plane.afterTurn, f) }
 
-func (d clientDoor) Locate(ctx context.Context, q wire.Locate) (wire.Routes, error) {
-	m, table, code := d.findTable(ctx, q)
-	routes := wire.Routes{Call: q.Call, Code: code, CellID: m.CellID, Cell: m.Name, Epoch: firstEpoch}
-	if code != kv.OK {
-		return routes, nil
+// How long a Locate waits for news of a table that is unknown, or of one that is known.
+const (
+	unknownWait = time.Second
+	freshWait   = 50 * time.Millisecond
+)
+
+func (d clientDoor) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error) {
+	routes := wire.Routes{Call: q.Call}
+	var held []keyspace.Bounds
+	switch {
+	case q.Local != nil:
+		held = append(held, q.Bounds(*q.Local))
+	case d.fleet != nil:
+		held = d.findSpans(ctx, &q, mayWait, &routes)
+	default:
+		held, routes.Code = d.findTable(ctx, &q, mayWait)
 	}
-	bounds := keyspace.Whole(table.ID)
-	if q.Position != nil {
-		bounds.First, bounds.Last = *q.Position, *q.Position
-	}
-	local, err := ask(ctx, d.plane.loop, func(h *host.Host) []host.Lead { return h.Locate(bounds) })
-	for _, lead := range freshest(m, bounds, local) {
-		routes.Ranges = append(routes.Ranges, route(m, lead))
+	m := d.member.Map()
+	routes.CellID, routes.Cell = m.CellID, m.Name
+	local, err := ask(ctx, d.plane.loop, func(h *host.Host) (local [][]host.Lead) {
+		for _, bounds := range held {
+			local = append(local, h.Locate(bounds))
+		}
+		return local
+	})
+	for i, leads := range local {
+		for _, lead := range freshest(m, held[i], leads) {
+			routes.Ranges = append(routes.Ranges, route(m, lead))
+		}
 	}
 	return routes, err
 }
 
 // findTable calls a table unknown only on the cell group's word.
-func (d clientDoor) findTable(ctx context.Context, q wire.Locate) (*cell.Map, cell.Table, kv.Code) {
-	cached, name := d.member.Map(), q.Table
-	if q.Local != nil {
-		return cached, cell.Table{ID: *q.Local}, kv.OK
+func (d clientDoor) findTable(ctx context.Context, q *wire.Locate, mayWait bool) ([]keyspace.Bounds, kv.Code) {
+	table, known := d.member.Map().Table(q.Table)
+	if !known && !mayWait {
+		return nil, kv.NoQuorum
+	} else if !known {
+		ctx, cancel := context.WithTimeout(ctx, unknownWait)
+		defer cancel()
+		m, err := d.member.Refresh(ctx)
+		if err != nil {
+			return nil, kv.NoQuorum
+		}
+		if table, known = m.Table(q.Table); !known {
+			return nil, kv.UnknownTable
+		}
 	}
-	if table, ok := cached.Table(name); ok {
-		return cached, table, kv.OK
-	}
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	m, err := d.member.Refresh(ctx)
-	if err != nil {
-		return cached, cell.Table{}, kv.NoQuorum
-	}
-	if table, ok := m.Table(name); ok {
-		return m, table, kv.OK
-	}
-	return m, cell.Table{}, kv.UnknownTable
+	return []keyspace.Bounds{q.Bounds(table.ID)}, kv.OK
 }
 
 // freshest lays what the local replicas know over the map, within bounds.

@@ -24,7 +24,7 @@ import (
 const (
 	fullFrame  = 256 << 10
 	maxHandOff = 512 // Requests given to the node at a time.
-	maxLocates = 16  // Being answered at a time.
+	maxLocates = 16  // That may be waiting for other nodes.
 
 	// With this much unsent, the session stops reading until the client does.
 	slowReader = 4 << 20
@@ -37,7 +37,9 @@ const (
 type Node interface {
 	// Submit may block, until ctx ends.
 	Submit(ctx context.Context, requests []replica.Request)
-	Locate(ctx context.Context, q wire.Locate) (wire.Routes, error)
+
+	// Locate asks other nodes only if it may wait.
+	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)
 
 	// AfterTurn is called on the node's goroutine, and calls f there once the
 	// present turn is over.
@@ -99,14 +101,22 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	case kind != wire.KindLocate || json.Unmarshal(body, &q) != nil:
 		return wire.ErrMalformed
 	}
-	s.locates <- struct{}{}
-	helpers.Go(func() {
-		if routes, err := s.node.Locate(ctx, q); err == nil {
-			s.send(wire.JSONFrame(wire.KindRoutes, routes))
-		}
-		<-s.locates
-	})
+	select {
+	case s.locates <- struct{}{}:
+		helpers.Go(func() {
+			s.locate(ctx, q, true)
+			<-s.locates
+		})
+	default: // Slow questions must not hold up the commands behind them.
+		s.locate(ctx, q, false)
+	}
 	return nil
+}
+
+func (s *session) locate(ctx context.Context, q wire.Locate, mayWait bool) {
+	if routes, err := s.node.Locate(ctx, q, mayWait); err == nil {
+		s.send(wire.JSONFrame(wire.KindRoutes, routes))
+	}
 }
 
 // maxOpsInFrame bounds what decoding one frame can allocate.

@@ -51,8 +51,8 @@ func (r *rig) Submit(_ context.Context, requests []replica.Request) {
 	r.requests = append(r.requests, requests...)
 }
 
-func (r *rig) Locate(ctx context.Context, q wire.Locate) (wire.Routes, error) {
-	if q.Table == "slow" {
+func (r *rig) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error) {
+	if q.Table == "slow" && mayWait {
 		<-ctx.Done()
 	}
 	return wire.Routes{Call: q.Call}, ctx.Err()
@@ -170,6 +170,17 @@ func TestASlowLocateHoldsUpNothing(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		r.send(wire.JSONFrame(wire.KindLocate, wire.Locate{Table: "slow"}), wire.JSONFrame(wire.KindLocate, wire.Locate{Table: "quick"}), gets(1))
 		if r.read(wire.KindRoutes); len(r.take()) != 1 {
+			t.Error("the command did not run")
+		}
+	})
+}
+
+func TestNorDoAnyNumberOfThem(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		for range 4 * maxLocates {
+			r.send(wire.JSONFrame(wire.KindLocate, wire.Locate{Table: "slow"}))
+		}
+		if r.send(gets(1)); len(r.take()) != 1 {
 			t.Error("the command did not run")
 		}
 	})

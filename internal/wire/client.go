@@ -15,9 +15,10 @@ func AppendCall(b []byte, id CallID, cmd *kv.Command) []byte {
 	return kv.AppendCommand(codec.AppendUint(b, id), cmd)
 }
 
-// AppendEncodedCall is AppendCall for ops that kv.AppendOps has already encoded.
-func AppendEncodedCall(b []byte, call CallID, table keyspace.TableID, id kv.RequestID, ops []byte) []byte {
-	return append(kv.AppendCommandHead(codec.AppendUint(b, call), &kv.Command{Table: table, ID: id}), ops...)
+// AppendEncodedCall is AppendCall for a command whose ops kv.AppendOps has
+// already encoded.
+func AppendEncodedCall(b []byte, call CallID, head *kv.Command, ops []byte) []byte {
+	return append(kv.AppendCommandHead(codec.AppendUint(b, call), head), ops...)
 }
 
 // ReadCall decodes the next command of a KindCommands frame.
@@ -31,9 +32,9 @@ func AppendAnswer(b []byte, id CallID, res *kv.Result) []byte {
 // ReadAnswer decodes the next result of a KindResults frame.
 func ReadAnswer(r *codec.Reader) (CallID, kv.Result) { return CallID(r.Uint()), kv.ReadResult(r) }
 
-// Locate asks a node where a table's ranges are. The node answers at once from
-// what it knows, so it answers without a quorum too. The exception is a table
-// that it has not heard of, about which it first asks the cell group.
+// Locate asks a node where a table's keys are. The node answers at once from
+// what it knows, so it answers without a quorum or a directory too. It first asks
+// others, briefly, only about a table that it has not heard of, or if told to.
 type Locate struct {
 	Call  CallID `json:"call"`
 	Table string `json:"table"`
@@ -42,19 +43,61 @@ type Locate struct {
 	// Table. The node then answers only from what it knows.
 	Local *keyspace.TableID `json:"local,omitempty"`
 
-	// Position, if set, asks only for the range that holds it.
+	// Position, if set, asks only about itself, or about the run from it to Last.
 	Position *keyspace.Position `json:"position,omitempty"`
+	Last     keyspace.Position  `json:"last,omitempty"`
+
+	// Fresh asks the node to get its cell's newest spans first, if that is quick.
+	Fresh bool `json:"fresh,omitempty"`
+}
+
+// Bounds returns the positions that are asked about, in a local table.
+func (q *Locate) Bounds(table keyspace.TableID) keyspace.Bounds {
+	if q.Position == nil {
+		return keyspace.Whole(table)
+	}
+	return keyspace.Bounds{Table: table, First: *q.Position, Last: max(*q.Position, q.Last)}
 }
 
 // Routes answers a Locate. Any of it may be stale: a stale route earns
-// kv.Moved, never a wrong answer.
+// kv.Moved and a stale span kv.NotHome, never a wrong answer.
 type Routes struct {
 	Call   CallID  `json:"call"`
 	Code   kv.Code `json:"code"` // OK, UnknownTable, or NoQuorum if that cannot be told.
 	CellID string  `json:"cell_id"`
 	Cell   string  `json:"cell"`
-	Epoch  uint64  `json:"epoch"`
-	Ranges []Route `json:"ranges"` // In order of position. There may be gaps just after a split.
+
+	// A cell that stands alone sends neither of these: it is the home of every key.
+	Spans []Span `json:"spans,omitempty"`
+	Cells []Cell `json:"cells,omitempty"` // Those that Spans name; all of them if no Position was given.
+
+	// Ranges are of the copies in this cell alone. There may be gaps just after a split.
+	Ranges []Route `json:"ranges"`
+}
+
+// A Span says which cells hold a run of a table's positions. Of two that overlap,
+// the one with the higher Epoch is newer, or else the one with the higher Revision.
+type Span struct {
+	First    keyspace.Position `json:"first"`
+	Last     keyspace.Position `json:"last"`
+	Epoch    uint64            `json:"epoch"`
+	Revision uint64            `json:"revision"`
+	Home     Copy              `json:"home"`
+	Standby  Copy              `json:"standby,omitzero"`
+	Incoming Copy              `json:"incoming,omitzero"` // It serves nobody yet, but may be the next home.
+}
+
+// A Copy is the local table in which one cell keeps a span.
+type Copy struct {
+	Cell  string           `json:"cell"`
+	Table keyspace.TableID `json:"table"`
+}
+
+// A Cell says how to reach one.
+type Cell struct {
+	Name  string   `json:"name"`
+	ID    string   `json:"id"`
+	Addrs []string `json:"addrs"` // Of a few of its nodes.
 }
 
 // A Route says who holds one range. Of two routes that overlap, the one with

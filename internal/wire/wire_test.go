@@ -47,7 +47,7 @@ func TestSizeLimits(t *testing.T) {
 func TestCallsAndAnswersRoundTrip(t *testing.T) {
 	cmd := kv.Command{Table: 3, ID: kv.RequestID{Born: 1, Session: 2, Seq: 3}, Ops: []kv.Op{{Kind: kv.Add, Key: []byte("k"), By: -1}}}
 	res := kv.Result{Items: []kv.Item{{Found: true, Value: []byte("4")}}}
-	b := AppendEncodedCall(AppendCall(nil, 1, &cmd), 1<<40, cmd.Table, cmd.ID, kv.AppendOps(nil, cmd.Ops))
+	b := AppendEncodedCall(AppendCall(nil, 1, &cmd), 1<<40, &cmd, kv.AppendOps(nil, cmd.Ops))
 	r := codec.NewReader(AppendAnswer(b, 9, &res))
 	for _, want := range []CallID{1, 1 << 40} {
 		if call, got := ReadCall(r); call != want || !reflect.DeepEqual(got, cmd) {
