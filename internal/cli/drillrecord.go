@@ -14,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/history"
+	"github.com/cellstone/cellstone/internal/wire"
 )
 
 const recordCallers = 6
@@ -21,7 +22,7 @@ const recordCallers = 6
 // A recording is what `drill record` was asked for.
 type recording struct {
 	history.Config
-	table, out         string
+	out                string
 	duration, patience time.Duration
 }
 
@@ -37,7 +38,7 @@ record and checks it. It writes new keys only, and leaves them in the table.`,
 	var r recording
 	flags := cmd.Flags()
 	flags.StringVar(&r.out, "out", "record.jsonl", "the `file` for the record")
-	flags.StringVar(&r.table, "table", cell.DefaultTable, "the table to write to")
+	flags.StringVar(&r.Table, "table", cell.DefaultTable, "the table to write to")
 	flags.DurationVar(&r.duration, "duration", time.Minute, "how long to send new requests")
 	flags.DurationVar(&r.patience, "patience", 5*time.Minute, "how long the fleet then has to answer for all of them")
 	flags.Float64Var(&r.Rate, "rate", history.DefaultRate, "`requests` a second")
@@ -66,7 +67,12 @@ func (a *app) record(ctx context.Context, r recording) error {
 			return err
 		}
 		defer c.Close()
-		r.Callers = append(r.Callers, history.Caller{Name: fmt.Sprint("client-", i+1), Store: history.TableOf(c, r.table)})
+		r.Callers = append(r.Callers, history.Caller{Name: fmt.Sprint("client-", i+1), Store: history.Through(c)})
+	}
+	for _, addr := range cfg.Addrs[1:min(len(cfg.Addrs), 1+recordCallers)] {
+		node := history.AimAt(addr, cfg.Token, wire.DialTCP)
+		defer node.Close()
+		r.Aimed = append(r.Aimed, history.Caller{Name: "at " + addr, Store: node})
 	}
 	record := a.takeRecord(ctx, r)
 	if err := record.Save(r.out); err != nil {
@@ -84,12 +90,12 @@ func (a *app) surveyFor(ctx context.Context, r *recording) (cfg client.Config, e
 		}
 		ranges, err := node.Ranges(ctx)
 		for _, rng := range ranges {
-			if rng.Table == r.table {
+			if rng.Table == r.Table {
 				r.Ranges++
 			}
 		}
 		if err == nil && r.Ranges == 0 {
-			return admin.Errorf(admin.Invalid, "unknown_table", "there is no table %s", brief(r.table))
+			return admin.Errorf(admin.Invalid, "unknown_table", "there is no table %s", brief(r.Table))
 		}
 		return err
 	})

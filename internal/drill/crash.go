@@ -73,6 +73,12 @@ var powerCycle = Drill{
 			s.kill(s.nodes()...)
 			s.hold(s.Duration)
 		}},
+		{Name: "unsynced", play: func(s *stage) {
+			// A kill spares the page cache, so first keep writes from reaching it.
+			s.breakDisk("hang the disk of", fault.Disk{Hang: true}, s.nodes()...)
+			s.hold(500 * time.Millisecond)
+			s.kill(s.nodes()...)
+		}},
 		{Name: "again", play: func(s *stage) {
 			for range 4 {
 				s.kill(s.nodes()...)

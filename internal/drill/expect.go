@@ -117,18 +117,22 @@ func (s *stage) rangeWhere(what string, test func(admin.RangeStatus) bool) (foun
 func (s *stage) expectServing() { s.expectServingOf(s.round.ranges...) }
 
 func (s *stage) expectServingOf(ranges ...admin.RangeStatus) {
+	s.probe(outside, ranges)
+	s.probe(everywhere, ranges)
+}
+
+// probe writes a new key to each of some ranges of one table.
+func (s *stage) probe(caller string, ranges []admin.RangeStatus) (keys []string) {
 	ctx, cancel := s.patiently()
 	defer cancel()
-	for _, caller := range s.callers[:2] {
-		var keys []string
-		for _, r := range ranges {
-			keys = append(keys, s.newKeyIn(r))
-		}
-		if left := s.recorder.Probe(ctx, caller, keys); left != nil {
-			stuck := ranges[slices.Index(keys, left[0])]
-			s.must(fmt.Errorf("%d ranges, such as %d, took no write from the caller %s: %w", len(left), stuck.ID, caller.Name, context.Cause(ctx)))
-		}
+	for _, r := range ranges {
+		keys = append(keys, s.newKeyIn(r))
 	}
+	if left := s.recorder.Probe(ctx, s.callers[slices.Index(s.callerNames(), caller)], ranges[0].Table, keys); left != nil {
+		stuck := ranges[slices.Index(keys, left[0])]
+		s.must(fmt.Errorf("%d ranges, such as %d, took no write from the caller %s: %w", len(left), stuck.ID, caller, context.Cause(ctx)))
+	}
+	return keys
 }
 
 func (s *stage) newKeyIn(r admin.RangeStatus) string {

@@ -108,8 +108,13 @@ func (s *stage) cut(what string, cut fault.Cut) {
 	s.must(s.fleet.Cut(cut))
 }
 
-// strand says that until the next heal, some callers can reach no majority.
-func (s *stage) strand(callers ...string) {
+// strand says that until the next heal, the callers in some places can reach
+// no majority.
+func (s *stage) strand(places ...string) {
+	var callers []string
+	for _, place := range places {
+		callers = append(callers, place, aimedAt+place)
+	}
 	s.inForce = append(s.inForce, faultInForce{remedy: healing, end: s.recorder.Fault("no majority in reach", callers...)})
 }
 

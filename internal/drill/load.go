@@ -14,12 +14,14 @@ import (
 	"github.com/cellstone/cellstone/internal/history"
 )
 
-// The recorded callers are named for where they sit. One is beside each of the
-// first few nodes, on that node's side of every cut, and there are these two.
+// The recorded callers are named for where they sit. Each of the first few nodes
+// has two on its side of every cut: an ordinary client, and one that is aimed at
+// that node alone. And there are these two.
 const (
 	outside    = "outside"    // It loses sight of a node that is cut off from all others.
 	everywhere = "everywhere" // No cut affects it.
 
+	aimedAt     = "at "
 	besideNodes = 6
 )
 
@@ -35,21 +37,45 @@ const (
 func (s *stage) prepare() {
 	if s.table = cell.DefaultTable; s.Replicas != usual.Replicas {
 		s.table = "drill"
-		s.operate(func(ctx context.Context, node admin.Client) error {
-			return node.CreateTable(ctx, admin.TableSpec{Name: s.table, Replicas: s.Replicas})
-		})
+		s.createTable(s.table)
 	}
 	nodes := s.nodes()
 	for _, place := range append([]string{everywhere, outside}, nodes[:min(len(nodes), besideNodes)]...) {
-		cfg, err := s.clientAt(place)
-		s.must(err)
-		c, err := client.New(cfg)
-		s.must(err)
-		s.clients, s.callers = append(s.clients, c), append(s.callers, history.Caller{Name: place, Store: history.TableOf(c, s.table)})
+		s.addCallers(place)
 	}
-	s.ballast = &ballast{table: s.clients[0].Table(s.table), seed: s.Seed}
 	s.addBallast(uint64(s.Data))
-	s.recorder = history.NewRecorder(history.Config{Callers: s.callers, Seed: s.Seed, Rate: s.RecordRate, Ranges: len(s.ranges())})
+	s.recorder = history.NewRecorder(history.Config{
+		Callers: s.callers, Aimed: s.aimed, Table: s.table, Seed: s.Seed, Rate: s.RecordRate, Ranges: len(s.ranges()),
+	})
+}
+
+func (s *stage) createTable(name string) {
+	s.operate(func(ctx context.Context, node admin.Client) error {
+		return node.CreateTable(ctx, admin.TableSpec{Name: name, Replicas: s.Replicas})
+	})
+}
+
+func (s *stage) addCallers(place string) {
+	cfg, err := s.clientAt(place)
+	s.must(err)
+	c, err := client.New(cfg)
+	s.must(err)
+	s.open, s.callers = append(s.open, c), append(s.callers, history.Caller{Name: place, Store: history.Through(c)})
+	switch place {
+	case everywhere:
+		s.ballast = &ballast{table: c.Table(s.table), seed: s.Seed}
+	case outside:
+	default:
+		s.aimed = append(s.aimed, s.aimAt(place))
+	}
+}
+
+func (s *stage) aimAt(node string) history.Caller {
+	cfg, err := s.clientAt(node)
+	s.must(err)
+	store := history.AimAt(s.fleetNodes(node)[0].Addr, cfg.Token, cfg.Dial)
+	s.open = append(s.open, store)
+	return history.Caller{Name: aimedAt + node, Store: store}
 }
 
 func (s *stage) clientAt(place string) (cfg client.Config, err error) {

@@ -1,6 +1,9 @@
 package drill
 
 import (
+	"sync"
+
+	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/fault"
 )
 
@@ -49,12 +52,23 @@ func bridge(s *stage) {
 }
 
 // sleepThroughAnElection wakes a leader that cannot know that it was replaced,
-// with the reads of the caller beside it waiting in its socket.
+// and asks it for a key that its successor has written. That key is in a table
+// with no load, because reads wait behind writes that can never commit, and so
+// on a busy range a leader could not give a stale answer even if it would.
 func sleepThroughAnElection(s *stage) {
-	node := s.busiest(s.hosts())
-	s.pause(node)
-	s.cutOff(node)
+	const table = "quiet"
+	s.createTable(table)
+	s.settle()
+	quiet := s.rangeWhere("a quiet range", func(r admin.RangeStatus) bool { return r.Table == table && r.Leader != "" })
+	reader := s.aimAt(quiet.Leader) // The load would keep it waiting for a connection.
+	s.recorder.Read(reader, table, s.probe(outside, []admin.RangeStatus{quiet})[0])
+	s.pause(quiet.Leader)
+	s.cutOff(quiet.Leader)
+	key := s.probe(outside, []admin.RangeStatus{quiet})[0]
 	s.serveThrough()
-	s.resume(node)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() { s.recorder.Read(reader, table, key) })
+	s.resume(quiet.Leader)
 	s.hold(callsTimeOut)
 }

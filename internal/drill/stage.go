@@ -3,12 +3,12 @@ package drill
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
 
-	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/history"
 )
@@ -28,8 +28,9 @@ type stage struct {
 	began time.Time
 
 	table    string
-	clients  []*client.Client
+	open     []io.Closer
 	callers  []history.Caller
+	aimed    []history.Caller
 	recorder *history.Recorder
 	ballast  *ballast
 	probes   int
@@ -103,7 +104,7 @@ func (s *stage) patiently() (context.Context, context.CancelFunc) {
 }
 
 func (s *stage) close() {
-	for _, c := range s.clients {
+	for _, c := range s.open {
 		c.Close()
 	}
 }

@@ -21,35 +21,32 @@ type Store interface {
 	// NewID returns a request ID that was never used.
 	NewID() string
 
-	// Do makes one call. If id is empty and the outcome is Unknown, it returns
+	// Do makes one call. If that has no ID and the outcome is Unknown, it returns
 	// the ID with which to retry.
-	Do(ctx context.Context, ops []Op, id string) (_ Answer, retryID string)
+	Do(context.Context, *Call) (_ Answer, retryID string)
 }
 
-// TableOf returns the Store that is one table of a fleet.
-func TableOf(c *client.Client, name string) Store { return table{c, c.Table(name)} }
+// Through returns the Store that applications see.
+func Through(c *client.Client) Store { return through{c} }
 
-type table struct {
-	client *client.Client
-	table  *client.Table
-}
+type through struct{ client *client.Client }
 
-func (t table) NewID() string { return t.client.NewRequestID() }
+func (t through) NewID() string { return t.client.NewRequestID() }
 
-func (t table) Do(ctx context.Context, ops []Op, id string) (Answer, string) {
+func (t through) Do(ctx context.Context, call *Call) (_ Answer, retryID string) {
 	var request []client.Op
-	for _, op := range ops {
+	for _, op := range call.Ops {
 		request = append(request, op.forClient())
 	}
-	result, err := t.table.Txn(ctx, request, client.RequestID(id))
+	result, err := t.client.Table(call.Table).Txn(ctx, request, client.RequestID(call.ID))
 	a := Answer{Outcome: outcomeOf(err), FailedOp: result.FailedOp, More: result.More, Cell: result.Cell, Epoch: result.Epoch}
 	for _, item := range result.Items {
 		a.Items = append(a.Items, Item{item.Found, item.Key, string(item.Value), int64(item.Version)})
 	}
 	if failure, ok := errors.AsType[*client.Error](err); ok && !a.settled() {
-		a.Code, id = failure.Code, failure.RequestID
+		a.Code, retryID = failure.Code, failure.RequestID
 	}
-	return a, id
+	return a, retryID
 }
 
 func outcomeOf(err error) Outcome {

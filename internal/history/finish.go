@@ -36,7 +36,7 @@ func (r *Recorder) lastCalls() (readBacks, replays []Call) {
 	for _, call := range r.record.Calls {
 		if tag := call.tag(); call.Writes() && !written[tag] {
 			written[tag] = true
-			readBacks = append(readBacks, r.readBack(call.Ops[0].Key, "{"+tag+"}"))
+			readBacks = append(readBacks, r.readBack(&call))
 		}
 		if call.ID != "" && call.settled() && call.Request%replayOdds == 0 && r.now()-call.Sent < replayWindow {
 			replays = append(replays, call)
@@ -45,13 +45,14 @@ func (r *Recorder) lastCalls() (readBacks, replays []Call) {
 	return readBacks, replays
 }
 
-// readBack returns a read of all of a tag, given one of its keys.
-func (r *Recorder) readBack(key, prefix string) Call {
+// readBack returns a read of all of a write's tag.
+func (r *Recorder) readBack(write *Call) Call {
+	key, prefix := write.Ops[0].Key, "{"+write.tag()+"}"
 	op := Op{Kind: Scan, Key: prefix, Limit: client.MaxScanLimit}
 	if key == prefix {
 		op = Op{Kind: Get, Key: key}
 	}
-	call := r.newCall([]Op{op})
+	call := r.newCall(write.Table, op)
 	call.Final = true
 	return call
 }

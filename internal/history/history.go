@@ -1,9 +1,9 @@
 // Package history records what clients send to a fleet and get back, and checks
 // that record against the promises in docs/promises.md.
 //
-// It sees the fleet only through the public client, and has its own model of
-// what each operation means, so that it shares no mistake with the nodes. All
-// times in a record come from one monotonic clock, on the recording machine.
+// It sees the fleet only as a client does, and has its own model of what each
+// operation means, so that it shares no mistake with the nodes. All times in a
+// record come from one monotonic clock, on the recording machine.
 package history
 
 import (
@@ -42,11 +42,12 @@ type Fault struct {
 	Stranded []string `json:"stranded,omitempty"`
 }
 
-// A Call is one attempt at a request.
+// A Call is one attempt at a request. No tag is used in two tables.
 type Call struct {
 	Request  int           `json:"request"` // The same in a write's retries.
 	ID       string        `json:"id,omitempty"`
 	Caller   string        `json:"caller"`
+	Table    string        `json:"table"`
 	Ops      []Op          `json:"ops"`
 	Sent     time.Duration `json:"sent_ns"`
 	Returned time.Duration `json:"returned_ns"`

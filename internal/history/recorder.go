@@ -31,6 +31,8 @@ const (
 // A Config describes a recording.
 type Config struct {
 	Callers []Caller // The search for an order slows down beyond ten or so.
+	Aimed   []Caller // These reach one node each, so they make first attempts only.
+	Table   string
 	Seed    uint64
 	Rate    float64 // Requests a second, over all callers.
 	Ranges  int     // About how many the table has.
@@ -39,10 +41,11 @@ type Config struct {
 // A Recorder sends requests of every kind, and keeps their record. Call Run,
 // end all faults, and call Finish.
 type Recorder struct {
-	cfg    Config
-	life   context.Context // Of every call.
-	end    context.CancelFunc
-	flying sync.WaitGroup
+	cfg      Config
+	everyone []Caller
+	life     context.Context // Of every call.
+	end      context.CancelFunc
+	flying   sync.WaitGroup
 
 	mu       sync.Mutex
 	record   Record
@@ -63,7 +66,7 @@ type seat struct {
 func NewRecorder(cfg Config) *Recorder {
 	header := Header{Version: formatVersion, Run: fmt.Sprintf("%08x", rand.Uint32()), Seed: cfg.Seed, Start: time.Now(), Timeout: callTimeout}
 	r := &Recorder{
-		cfg: cfg, record: Record{Header: header}, busy: map[seat]bool{},
+		cfg: cfg, everyone: slices.Concat(cfg.Callers, cfg.Aimed), record: Record{Header: header}, busy: map[seat]bool{},
 		workload: newWorkload(header.Run, 2*max(cfg.Ranges, hottest), cfg.Seed),
 	}
 	r.life, r.end = context.WithCancel(context.Background())
@@ -91,22 +94,22 @@ func (r *Recorder) draw() {
 	defer r.mu.Unlock()
 	topic, ops := r.workload.next()
 	dice := rand.New(rand.NewPCG(r.workload.dice.Uint64(), 0))
-	call := r.newCall(ops)
-	s := seat{topic, dice.IntN(len(r.cfg.Callers)), call.Writes()}
+	call := r.newCall(r.cfg.Table, ops...)
+	s := seat{topic, dice.IntN(len(r.everyone)), call.Writes()}
 	if !r.busy[s] {
 		r.busy[s] = true
 		r.flying.Go(func() { r.attend(s, call, dice) })
 	}
 }
 
-func (r *Recorder) newCall(ops []Op) Call {
+func (r *Recorder) newCall(table string, ops ...Op) Call {
 	r.requests++
-	return Call{Request: r.requests, Ops: ops}
+	return Call{Request: r.requests, Table: table, Ops: ops}
 }
 
 // attend sees one request through.
 func (r *Recorder) attend(s seat, call Call, dice *rand.Rand) {
-	if caller := r.cfg.Callers[s.caller]; s.writes {
+	if caller := r.everyone[s.caller]; s.writes {
 		call = r.write(caller, call, dice)
 	} else {
 		call = r.send(caller, call, callTimeout)
@@ -145,7 +148,7 @@ func (r *Recorder) send(caller Caller, call Call, timeout time.Duration) Call {
 	ctx, cancel := context.WithTimeout(r.life, timeout)
 	defer cancel()
 	call.Caller, call.Sent = caller.Name, r.now()
-	answer, id := caller.Store.Do(ctx, call.Ops, call.ID)
+	answer, id := caller.Store.Do(ctx, &call)
 	call.Answer, call.ID, call.Returned = answer, cmp.Or(call.ID, id), r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()

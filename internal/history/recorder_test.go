@@ -30,8 +30,8 @@ type fakeStore struct {
 
 func (f *fakeStore) NewID() string { return strconv.FormatUint(rand.Uint64(), 36) }
 
-func (f *fakeStore) Do(ctx context.Context, ops []Op, id string) (Answer, string) {
-	writes := (&Call{Ops: ops}).Writes()
+func (f *fakeStore) Do(ctx context.Context, call *Call) (Answer, string) {
+	ops, id, writes := call.Ops, call.ID, call.Writes()
 	if id == "" && writes {
 		id = f.NewID()
 	}
