@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log"
 	"log/slog"
 	"os"
 	"syscall"
@@ -32,6 +33,7 @@ Flags beat variables, which beat the file.`,
 	cmd.Flags().AddFlagSet(settings)
 	file := cmd.Flags().String("config", "", "a YAML or JSON `file` of settings [CELLSTONE_CONFIG]")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		log.SetFlags(log.LstdFlags | log.Lmicroseconds) // A failover is over within a second.
 		settings.AddFlag(cmd.Flag("token"))
 		err := a.fillSettings(settings, cmp.Or(*file, os.Getenv("CELLSTONE_CONFIG")))
 		if err == nil {
