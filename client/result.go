@@ -73,6 +73,12 @@ type Result struct {
 // LagUnknown is the Lag of a standby that cannot tell.
 const LagUnknown = kv.LagUnknown
 
+// LagMillis returns the lag in whole milliseconds. It rounds up, so that it never
+// understates.
+func (r *Result) LagMillis() (ms int64, known bool) {
+	return (r.Lag + time.Millisecond - 1).Milliseconds(), r.Lag != LagUnknown
+}
+
 // A source is who gave an answer.
 type source struct {
 	cell   string

@@ -97,13 +97,18 @@ var exitOfKind = map[admin.ErrorKind]int{
 }
 
 var usualAdvice = map[string]string{
-	"no_fleet":        "Start one with `cellstone dev up`, or reach a real fleet with --addr.",
-	"unreachable":     "Check --addr, or for a local fleet, run `cellstone dev up`.",
-	"unauthenticated": "Give the fleet's token with --token or CELLSTONE_TOKEN.",
-	"unknown_table":   "`cellstone table list` shows the tables.",
-	"no_quorum":       "`cellstone status` shows which nodes are missing.",
-	"moved":           "`cellstone status` shows which nodes are missing.",
-	"timeout":         "`cellstone status` shows what is stuck, and --timeout waits longer.",
+	"no_fleet":          "Start one with `cellstone dev up`, or reach a real fleet with --addr.",
+	"unreachable":       "Check --addr, or for a local fleet, run `cellstone dev up`.",
+	"unauthenticated":   "Give the fleet's token with --token or CELLSTONE_TOKEN.",
+	"unknown_table":     "`cellstone table list` shows the tables.",
+	"no_quorum":         "`cellstone status` shows which nodes are missing.",
+	"unknown_cell":      "`cellstone status` shows the cells.",
+	"not_home":          "`cellstone locate KEY` shows the key's home and standby.",
+	"no_standby":        "`cellstone locate KEY` shows the key's home and standby.",
+	"no_lease":          "Its cell can reach neither the standby nor the directory, or has been failed over. See `cellstone status`.",
+	"lag_exceeds_limit": "`cellstone status` shows each stream's lag.",
+	"moved":             "`cellstone status` shows which nodes are missing.",
+	"timeout":           "`cellstone status` shows what is stuck, and --timeout waits longer.",
 }
 
 // report prints a failure and returns its exit code. A command that has printed

@@ -34,16 +34,13 @@ func (a *app) keyCommand(cmd *cobra.Command, run func(context.Context, *client.T
 
 func (a *app) getCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "get KEY", Short: "Read a key", Args: cobra.ExactArgs(1)}
-	checkCell := cellFlag(cmd)
+	options := optionFlags(cmd, "remote", "max-lag", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
-		if err := checkCell(ctx, table, args[0]); err != nil {
-			return err
-		}
-		res, err := table.Get(ctx, args[0])
+		res, err := table.Get(ctx, args[0], options()...)
 		if err != nil {
 			return err
 		}
-		object := withHome(itemFields(res.Item), res)
+		object := a.withSource(cmd, itemFields(res.Item), res)
 		if !res.Found {
 			return errors.Join(a.print(object, func(io.Writer) {}), fail(exitFailed, "not_found", "table %s has no such key", table.Name()))
 		}
@@ -63,17 +60,13 @@ func (a *app) putCommand() *cobra.Command {
 		}
 		return cobra.ExactArgs(2)(cmd, args)
 	}
-	checkCell := cellFlag(cmd)
-	options := optionFlags(cmd, "if-absent", "if-version", "ttl", "request-id")
+	options := optionFlags(cmd, "if-absent", "if-version", "ttl", "request-id", "wait-remote", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) (err error) {
 		value := []byte(args[len(args)-1])
 		if *valueFile != "" {
 			if value, err = a.readFile(*valueFile, client.MaxValueSize); err != nil {
 				return err
 			}
-		}
-		if err := checkCell(ctx, table, args[0]); err != nil {
-			return err
 		}
 		res, err := table.Put(ctx, args[0], value, options()...)
 		return a.printWrite(res, err, fields{"version": res.Version}, fmt.Sprintf("ok, version %d", res.Version))
@@ -87,7 +80,7 @@ func (a *app) addCommand() *cobra.Command {
 	}
 	by := decimalFlag(cmd, "by", "the `number` to add")
 	cmd.MarkFlagRequired("by")
-	options := optionFlags(cmd, "min", "max", "ttl", "request-id")
+	options := optionFlags(cmd, "min", "max", "ttl", "request-id", "wait-remote", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		res, err := table.Add(ctx, args[0], *by, options()...)
 		// Only a guard can fail here, and only a number meets a guard.
@@ -98,7 +91,7 @@ func (a *app) addCommand() *cobra.Command {
 
 func (a *app) deleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete KEY", Short: "Remove a key, if it is there", Args: cobra.ExactArgs(1)}
-	options := optionFlags(cmd, "if-version", "request-id")
+	options := optionFlags(cmd, "if-version", "request-id", "wait-remote", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		res, err := table.Delete(ctx, args[0], options()...)
 		text := "deleted"
@@ -118,6 +111,12 @@ func (a *app) printWrite(res client.Result, err error, object fields, text strin
 		a.progress("This request id was used before, and this is its first answer.")
 	}
 	withHome(object, res)["applied"] = err == nil
+	if res.Lag != 0 {
+		withLag(object, res)
+		if !a.json {
+			a.progress("The standby's lag is " + describeLag(res) + ".")
+		}
+	}
 	if err == nil {
 		return a.say(object, "%s", text)
 	}
@@ -137,31 +136,45 @@ func describe(item client.Item) string {
 }
 
 func (a *app) locateCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "locate KEY", Short: "Show which nodes hold a key", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "locate KEY", Short: "Show which cells and nodes hold a key", Args: cobra.ExactArgs(1)}
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		r, err := table.Locate(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		object := fields{"home": r.Cell, "standby": "", "epoch": r.Epoch, "range": r.ID, "leader": r.Leader, "replicas": list(r.Replicas)}
-		return a.say(object, "home      %s (epoch %d)\nrange     %d\nleader    %s\nreplicas  %s",
-			r.Cell, r.Epoch, r.ID, cmp.Or(r.Leader, "none"), strings.Join(r.Replicas, " "))
+		object := fields{"home": r.Cell, "standby": r.Standby, "epoch": r.Epoch, "range": r.ID, "leader": r.Leader, "replicas": list(r.Replicas)}
+		return a.say(object, "home      %s (epoch %d)\nstandby   %s\nrange     %d\nleader    %s\nreplicas  %s",
+			r.Cell, r.Epoch, cmp.Or(r.Standby, "none"), r.ID, cmp.Or(r.Leader, "none"), strings.Join(r.Replicas, " "))
 	})
 }
 
-// cellFlag adds --cell, and returns the check that a key lives in that cell.
-func cellFlag(cmd *cobra.Command) func(context.Context, *client.Table, string) error {
-	want := cmd.Flags().String("cell", "", "ask only the cell with this `name`")
-	return func(ctx context.Context, table *client.Table, key string) error {
-		if *want == "" {
-			return nil
-		}
-		r, err := table.Locate(ctx, key)
-		if err == nil && r.Cell != *want {
-			return fail(exitInvalid, "unknown_cell", "the fleet has no cell %q; its one cell is %s", *want, r.Cell)
-		}
-		return err
+// withSource adds who answered a read, and for one that was to be remote, its lag.
+func (a *app) withSource(cmd *cobra.Command, object fields, res client.Result) fields {
+	if remote, _ := cmd.Flags().GetBool("remote"); remote || cmd.Flags().Changed("max-lag") {
+		withLag(object, res)["remote"] = res.Remote
 	}
+	if res.Remote {
+		if object["watermark"] = res.Watermark; !a.json {
+			a.progress(fmt.Sprintf("From the standby in %s, whose lag is %s.", res.Cell, describeLag(res)))
+		}
+	}
+	return withHome(object, res)
+}
+
+// withLag adds the lag, as null if it is unknown.
+func withLag(object fields, res client.Result) fields {
+	object["lag_ms"] = nil
+	if ms, known := res.LagMillis(); known {
+		object["lag_ms"] = ms
+	}
+	return object
+}
+
+func describeLag(res client.Result) string {
+	if ms, known := res.LagMillis(); known {
+		return fmt.Sprint("at most ", time.Duration(ms)*time.Millisecond)
+	}
+	return "unknown"
 }
 
 func withHome(object fields, res client.Result) fields {

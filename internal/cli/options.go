@@ -43,6 +43,18 @@ func optionFlag(cmd *cobra.Command, name string) func() client.Option {
 	case "ttl":
 		d := cmd.Flags().Duration(name, 0, "expire the key after this long")
 		return func() client.Option { return client.TTL(*d) }
+	case "wait-remote":
+		set := cmd.Flags().Bool(name, false, "succeed only once the standby has the write, so that it survives the loss of its cell")
+		return func() client.Option { return when(*set, client.WaitRemote()) }
+	case "remote":
+		set := cmd.Flags().Bool(name, false, "read from the standby, which may be behind")
+		return func() client.Option { return when(*set, client.Remote()) }
+	case "max-lag":
+		d := cmd.Flags().Duration(name, 0, "read from the standby, unless it may be more than this far behind")
+		return func() client.Option { return client.MaxLag(*d) }
+	case "cell":
+		cell := cmd.Flags().String(name, "", "ask only the cell with this `name`, and follow no redirect")
+		return func() client.Option { return client.InCell(*cell) }
 	case "request-id":
 		id := cmd.Flags().String(name, "", "any `text`; for 10 minutes, a repeat gets the first answer and changes nothing")
 		return func() client.Option { return client.RequestID(*id) }

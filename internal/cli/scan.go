@@ -17,9 +17,10 @@ func (a *app) scanCommand() *cobra.Command {
 	}
 	limit := cmd.Flags().Uint("limit", 0, "stop after this many keys (default: list them all)")
 	after := cmd.Flags().String("after", "", "start with the first key after this `key`")
+	options := optionFlags(cmd, "remote", "max-lag", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		items, last := []fields{}, ""
-		more, err := scan(ctx, table, args[0], *after, *limit, func(item client.Item) {
+		sum, err := scan(ctx, table, args[0], *after, *limit, options(), func(item client.Item) {
 			if last = item.Key; a.json {
 				items = append(items, keyedFields(item.Key, item))
 			} else {
@@ -29,8 +30,8 @@ func (a *app) scanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.print(fields{"items": items, "more": more}, func(io.Writer) {
-			if more {
+		return a.print(a.withSource(cmd, fields{"items": items, "more": sum.More}, sum), func(io.Writer) {
+			if sum.More {
 				a.progress(fmt.Sprintf("There are more. Go on with --after %q.", last))
 			}
 		})
@@ -38,25 +39,31 @@ func (a *app) scanCommand() *cobra.Command {
 }
 
 // scan visits up to limit keys, or all of them if limit is 0, a page at a time.
-func scan(ctx context.Context, table *client.Table, prefix, after string, limit uint, visit func(client.Item)) (more bool, err error) {
+// It returns what holds for all the pages: the first one's source, and the worst lag.
+func scan(ctx context.Context, table *client.Table, prefix, after string, limit uint, opts []client.Option, visit func(client.Item)) (sum client.Result, err error) {
 	for seen := uint(0); limit == 0 || seen < limit; {
 		size := uint(client.MaxScanLimit)
 		if limit > 0 {
 			size = min(size, limit-seen)
 		}
-		page, err := table.Scan(ctx, prefix, client.After(after), client.Limit(int(size)))
+		page, err := table.Scan(ctx, prefix, append(opts, client.After(after), client.Limit(int(size)))...)
 		if err != nil {
-			return false, err
+			return sum, err
+		}
+		if seen == 0 {
+			sum = page
+		} else if sum.Lag != client.LagUnknown && (page.Lag > sum.Lag || page.Lag == client.LagUnknown) {
+			sum.Lag = page.Lag
 		}
 		for _, item := range page.Items {
 			visit(item)
 			after, seen = item.Key, seen+1
 		}
-		if !page.More {
-			return false, nil
+		if sum.More = page.More; !page.More {
+			break
 		}
 	}
-	return true, nil
+	return sum, nil
 }
 
 func keyedFields(key string, item client.Item) fields {

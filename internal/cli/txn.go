@@ -37,7 +37,7 @@ func (a *app) txnCommand() *cobra.Command {
 		Use: "txn FILE", Short: "Run a transaction on the keys of one {tag}", Long: txnHelp, Example: txnExample,
 		Args: cobra.ExactArgs(1),
 	}
-	options := optionFlags(cmd, "request-id")
+	options := optionFlags(cmd, "request-id", "wait-remote", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		steps, ops, err := a.readTxn(args[0])
 		if err == nil {

@@ -14,11 +14,12 @@ const defaultTable = "default"
 type service struct{ client *client.Client }
 
 // run sends the ops that t has translated. A failed condition is no error.
-func (s service) run(ctx context.Context, t *translator, table, requestID string, ops ...client.Op) (res client.Result, applied bool, err error) {
+func (s service) run(ctx context.Context, t *translator, req request, ops ...client.Op) (res client.Result, applied bool, err error) {
+	opts := t.terms(req)
 	if t.err != nil {
 		return res, false, t.err
 	}
-	res, err = s.client.Table(cmp.Or(table, defaultTable)).Txn(ctx, ops, client.RequestID(requestID))
+	res, err = s.client.Table(cmp.Or(req.GetTable(), defaultTable)).Txn(ctx, ops, opts...)
 	if errors.Is(err, client.ErrConditionFailed) {
 		return res, false, nil
 	}
@@ -27,44 +28,44 @@ func (s service) run(ctx context.Context, t *translator, table, requestID string
 
 func (s service) Get(ctx context.Context, req *pb.GetRequest) (*pb.GetResponse, error) {
 	t := new(translator)
-	res, _, err := s.run(ctx, t, req.Table, "", t.get(req))
+	res, _, err := s.run(ctx, t, req, t.get(req))
 	if err != nil {
 		return nil, err
 	}
 	item := itemOf(res.Item)
 	return &pb.GetResponse{
 		Found: item.Found, Value: item.Value, ValueBytes: item.ValueBytes, Version: item.Version, Expires: item.Expires,
-		Cell: res.Cell, Epoch: res.Epoch,
+		Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res),
 	}, nil
 }
 
 func (s service) Put(ctx context.Context, req *pb.PutRequest) (*pb.PutResponse, error) {
 	t := new(translator)
-	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.put(req))
+	res, applied, err := s.run(ctx, t, req, t.put(req))
 	if err != nil {
 		return nil, err
 	}
 	return &pb.PutResponse{
 		Applied: applied, Version: int64(res.Version),
-		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOf(res),
 	}, nil
 }
 
 func (s service) Delete(ctx context.Context, req *pb.DeleteRequest) (*pb.DeleteResponse, error) {
 	t := new(translator)
-	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.delete(req))
+	res, applied, err := s.run(ctx, t, req, t.delete(req))
 	if err != nil {
 		return nil, err
 	}
 	return &pb.DeleteResponse{
 		Applied: applied, Found: res.Found,
-		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOf(res),
 	}, nil
 }
 
 func (s service) Add(ctx context.Context, req *pb.AddRequest) (*pb.AddResponse, error) {
 	t := new(translator)
-	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.add(req))
+	res, applied, err := s.run(ctx, t, req, t.add(req))
 	if err != nil {
 		return nil, err
 	}
@@ -74,28 +75,28 @@ func (s service) Add(ctx context.Context, req *pb.AddRequest) (*pb.AddResponse, 
 	}
 	return &pb.AddResponse{
 		Applied: applied, Value: value, Version: int64(res.Version),
-		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOf(res),
 	}, nil
 }
 
 func (s service) Scan(ctx context.Context, req *pb.ScanRequest) (*pb.ScanResponse, error) {
 	t := new(translator)
-	res, _, err := s.run(ctx, t, req.Table, "", t.scan(req))
+	res, _, err := s.run(ctx, t, req, t.scan(req))
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ScanResponse{Items: itemsOf(res), More: res.More, Cell: res.Cell, Epoch: res.Epoch}, nil
+	return &pb.ScanResponse{Items: itemsOf(res), More: res.More, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res)}, nil
 }
 
 func (s service) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	t := new(translator)
-	res, applied, err := s.run(ctx, t, req.Table, req.RequestId, t.steps(req.Ops)...)
+	res, applied, err := s.run(ctx, t, req, t.steps(req.Ops)...)
 	if err != nil {
 		return nil, err
 	}
 	resp := &pb.TxnResponse{
 		Applied: applied, Items: itemsOf(res),
-		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch,
+		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOf(res),
 	}
 	if !applied {
 		resp.FailedOp = new(int32(res.FailedOp))

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"fmt"
+	"math"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -74,27 +76,63 @@ func (t *translator) steps(ops []*pb.Op) (steps []client.Op) {
 func (t *translator) step(op *pb.Op) client.Op {
 	switch kind := op.Kind.(type) {
 	case *pb.Op_Get:
-		t.mustInherit(kind.Get.Table, "")
+		t.mustInherit(kind.Get)
 		return t.get(kind.Get)
 	case *pb.Op_Check:
 		return t.check(kind.Check)
 	case *pb.Op_Put:
-		t.mustInherit(kind.Put.Table, kind.Put.RequestId)
+		t.mustInherit(kind.Put)
 		return t.put(kind.Put)
 	case *pb.Op_Delete:
-		t.mustInherit(kind.Delete.Table, kind.Delete.RequestId)
+		t.mustInherit(kind.Delete)
 		return t.delete(kind.Delete)
 	case *pb.Op_Add:
-		t.mustInherit(kind.Add.Table, kind.Add.RequestId)
+		t.mustInherit(kind.Add)
 		return t.add(kind.Add)
 	}
 	t.fail("an op needs one of get, check, put, delete and add")
 	return client.Op{}
 }
 
-func (t *translator) mustInherit(table, requestID string) {
-	if table != "" || requestID != "" {
-		t.fail("table and request_id belong to the transaction, not to its ops")
+// A request is any message that names a table. Those that can write, or can read
+// from a standby, have more terms.
+type request interface {
+	GetTable() string
+	GetCell() string
+}
+
+type writeRequest interface {
+	GetRequestId() string
+	GetWaitRemote() bool
+}
+
+type readRequest interface {
+	GetRemote() bool
+	GetMaxLag() *durationpb.Duration
+}
+
+// terms returns the options that a message gives to a whole request.
+func (t *translator) terms(req request) (opts []client.Option) {
+	add := func(given bool, opt client.Option) {
+		if given {
+			opts = append(opts, opt)
+		}
+	}
+	add(req.GetCell() != "", client.InCell(req.GetCell()))
+	if write, ok := req.(writeRequest); ok {
+		add(write.GetRequestId() != "", client.RequestID(write.GetRequestId()))
+		add(write.GetWaitRemote(), client.WaitRemote())
+	}
+	if read, ok := req.(readRequest); ok {
+		add(read.GetRemote(), client.Remote())
+		add(read.GetMaxLag() != nil, client.MaxLag(t.duration("max_lag", read.GetMaxLag())))
+	}
+	return opts
+}
+
+func (t *translator) mustInherit(op request) {
+	if op.GetTable() != "" || len(t.terms(op)) > 0 {
+		t.fail("table, request_id, cell, remote, max_lag and wait_remote belong to the transaction, not to its ops")
 	}
 }
 
@@ -119,10 +157,14 @@ func (t *translator) condition(c *pb.Condition) client.Option {
 }
 
 func (t *translator) ttl(ttl *durationpb.Duration) client.Option {
-	if ttl != nil && !ttl.IsValid() {
-		t.fail("the ttl is not a valid duration")
+	return client.TTL(t.duration("ttl", ttl))
+}
+
+func (t *translator) duration(field string, d *durationpb.Duration) time.Duration {
+	if d != nil && !d.IsValid() {
+		t.fail("the %s is not a valid duration", field)
 	}
-	return client.TTL(ttl.AsDuration())
+	return d.AsDuration()
 }
 
 // either returns whichever of a text field and its _bytes twin is set.
@@ -134,6 +176,29 @@ func (t *translator) either(field, text string, binary []byte) string {
 		t.fail("set %s or %s_bytes, not both", field, field)
 	}
 	return string(binary)
+}
+
+// standbyOf returns nil for a key that has none.
+func standbyOf(res client.Result) *pb.Standby {
+	if res.Lag == 0 && !res.Remote {
+		return nil
+	}
+	standby := new(pb.Standby)
+	if ms, known := res.LagMillis(); known && ms <= math.MaxUint32 {
+		standby.LagMs = new(uint32(ms))
+	}
+	if res.Remote {
+		standby.Watermark = new(int64(res.Watermark))
+	}
+	return standby
+}
+
+// standbyOfRead says nothing with a home read, lest that be taken for stale.
+func standbyOfRead(res client.Result) *pb.Standby {
+	if !res.Remote {
+		return nil
+	}
+	return standbyOf(res)
 }
 
 func itemsOf(res client.Result) (items []*pb.Item) {

@@ -237,18 +237,81 @@ func (x *Item) GetExpires() *timestamppb.Timestamp {
 	return nil
 }
 
+// Standby says how far a key's standby is behind. It comes with a remote read, and
+// with the answer to a write on a key that has a standby.
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has every write that was acknowledged this long ago. Unset if unknown.
+	LagMs *uint32 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	// Set if the standby served the read, which then saw every write of the epoch
+	// with a version up to this.
+	Watermark     *int64 `protobuf:"varint,2,opt,name=watermark,proto3,oneof" json:"watermark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_cellstone_v1_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_cellstone_v1_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Standby) GetLagMs() uint32 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
+	}
+	return 0
+}
+
+func (x *Standby) GetWatermark() int64 {
+	if x != nil && x.Watermark != nil {
+		return *x.Watermark
+	}
+	return 0
+}
+
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	KeyBytes      []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Table    string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	// Read from the key's standby, which may be behind. The response says how far.
+	Remote bool `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
+	// Read from the standby, but be refused if its lag is above this, or unknown.
+	MaxLag *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	// Ask only this cell, and follow no redirect.
+	Cell          string `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[2]
+	mi := &file_cellstone_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +323,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[2]
+	mi := &file_cellstone_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +336,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRequest) GetTable() string {
@@ -297,6 +360,27 @@ func (x *GetRequest) GetKeyBytes() []byte {
 	return nil
 }
 
+func (x *GetRequest) GetRemote() bool {
+	if x != nil {
+		return x.Remote
+	}
+	return false
+}
+
+func (x *GetRequest) GetMaxLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxLag
+	}
+	return nil
+}
+
+func (x *GetRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
 type GetResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Found      bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -304,16 +388,17 @@ type GetResponse struct {
 	ValueBytes []byte                 `protobuf:"bytes,3,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	Version    int64                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	Expires    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
-	// The cell that answered, and the epoch in which it was the key's home.
-	Cell          string `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The cell that answered, and the epoch in which it was the key's home or standby.
+	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[3]
+	mi := &file_cellstone_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +410,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[3]
+	mi := &file_cellstone_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +423,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -390,6 +475,13 @@ func (x *GetResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *GetResponse) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type PutRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Table    string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -402,14 +494,17 @@ type PutRequest struct {
 	Value      string     `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
 	ValueBytes []byte     `protobuf:"bytes,7,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// Unset for a key that never expires.
-	Ttl           *durationpb.Duration `protobuf:"bytes,8,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Ttl *durationpb.Duration `protobuf:"bytes,8,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Answer only once the standby has the write, so that it survives the loss of its cell.
+	WaitRemote    bool   `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	Cell          string `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[4]
+	mi := &file_cellstone_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +516,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[4]
+	mi := &file_cellstone_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +529,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutRequest) GetTable() string {
@@ -493,22 +588,37 @@ func (x *PutRequest) GetTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *PutRequest) GetWaitRemote() bool {
+	if x != nil {
+		return x.WaitRemote
+	}
+	return false
+}
+
+func (x *PutRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
 type PutResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The new version; if not applied, the present one, or 0 for a missing key.
 	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The request_id had been used, and this is the first answer again.
-	Duplicate     bool   `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Cell          string `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Duplicate     bool     `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[5]
+	mi := &file_cellstone_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +630,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[5]
+	mi := &file_cellstone_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +643,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutResponse) GetApplied() bool {
@@ -571,6 +681,13 @@ func (x *PutResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *PutResponse) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type DeleteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -578,13 +695,15 @@ type DeleteRequest struct {
 	KeyBytes      []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	RequestId     string                 `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Condition     *Condition             `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
+	WaitRemote    bool                   `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	Cell          string                 `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[6]
+	mi := &file_cellstone_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +715,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[6]
+	mi := &file_cellstone_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +728,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteRequest) GetTable() string {
@@ -647,21 +766,36 @@ func (x *DeleteRequest) GetCondition() *Condition {
 	return nil
 }
 
+func (x *DeleteRequest) GetWaitRemote() bool {
+	if x != nil {
+		return x.WaitRemote
+	}
+	return false
+}
+
+func (x *DeleteRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
 type DeleteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The key was there.
-	Found         bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
-	Duplicate     bool   `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Cell          string `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Found         bool     `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Duplicate     bool     `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[7]
+	mi := &file_cellstone_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +807,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[7]
+	mi := &file_cellstone_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +820,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteResponse) GetApplied() bool {
@@ -724,6 +858,13 @@ func (x *DeleteResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *DeleteResponse) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type AddRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -737,13 +878,15 @@ type AddRequest struct {
 	Max *int64 `protobuf:"zigzag64,8,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	// Unset to keep the key's expiry.
 	Ttl           *durationpb.Duration `protobuf:"bytes,9,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	WaitRemote    bool                 `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	Cell          string               `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[8]
+	mi := &file_cellstone_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +898,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[8]
+	mi := &file_cellstone_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +911,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddRequest) GetTable() string {
@@ -834,22 +977,37 @@ func (x *AddRequest) GetTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *AddRequest) GetWaitRemote() bool {
+	if x != nil {
+		return x.WaitRemote
+	}
+	return false
+}
+
+func (x *AddRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
 type AddResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sum; if not applied, the number that is there, or else 0.
-	Value         int64  `protobuf:"zigzag64,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       int64  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Duplicate     bool   `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Cell          string `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Value         int64    `protobuf:"zigzag64,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version       int64    `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Duplicate     bool     `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[9]
+	mi := &file_cellstone_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1019,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[9]
+	mi := &file_cellstone_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1032,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddResponse) GetApplied() bool {
@@ -919,6 +1077,13 @@ func (x *AddResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *AddResponse) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -929,14 +1094,17 @@ type ScanRequest struct {
 	After      string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	AfterBytes []byte `protobuf:"bytes,5,opt,name=after_bytes,json=afterBytes,proto3" json:"after_bytes,omitempty"`
 	// The most keys in the page: up to 1000, and 100 if unset.
-	Limit         int32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit         int32                `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Remote        bool                 `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
+	MaxLag        *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	Cell          string               `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[10]
+	mi := &file_cellstone_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1116,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[10]
+	mi := &file_cellstone_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1129,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanRequest) GetTable() string {
@@ -1006,20 +1174,42 @@ func (x *ScanRequest) GetLimit() int32 {
 	return 0
 }
 
+func (x *ScanRequest) GetRemote() bool {
+	if x != nil {
+		return x.Remote
+	}
+	return false
+}
+
+func (x *ScanRequest) GetMaxLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxLag
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// There are keys after this page.
-	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
-	Cell          string `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	More          bool     `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[11]
+	mi := &file_cellstone_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1221,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[11]
+	mi := &file_cellstone_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1234,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanResponse) GetItems() []*Item {
@@ -1075,6 +1265,13 @@ func (x *ScanResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ScanResponse) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 // A Check only tests a condition.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1087,7 +1284,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[12]
+	mi := &file_cellstone_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1296,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[12]
+	mi := &file_cellstone_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1309,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Check) GetKey() string {
@@ -1137,7 +1334,7 @@ func (x *Check) GetCondition() *Condition {
 }
 
 // An Op is one step of a transaction, and sees the writes of the steps before
-// it. Its own table and request_id must be empty.
+// it. What the transaction has a field for, such as its table, an op must leave empty.
 type Op struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1154,7 +1351,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[13]
+	mi := &file_cellstone_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1363,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[13]
+	mi := &file_cellstone_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1376,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Op) GetKind() isOp_Kind {
@@ -1269,17 +1466,22 @@ func (*Op_Delete) isOp_Kind() {}
 func (*Op_Add) isOp_Kind() {}
 
 type TxnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	RequestId     string                 `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Ops           []*Op                  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	RequestId string                 `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Ops       []*Op                  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
+	// These two are for a transaction that only reads.
+	Remote        bool                 `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
+	MaxLag        *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	WaitRemote    bool                 `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
+	Cell          string               `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnRequest) Reset() {
 	*x = TxnRequest{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[14]
+	mi := &file_cellstone_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1493,7 @@ func (x *TxnRequest) String() string {
 func (*TxnRequest) ProtoMessage() {}
 
 func (x *TxnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[14]
+	mi := &file_cellstone_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1506,7 @@ func (x *TxnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
 func (*TxnRequest) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TxnRequest) GetTable() string {
@@ -1328,23 +1530,52 @@ func (x *TxnRequest) GetOps() []*Op {
 	return nil
 }
 
+func (x *TxnRequest) GetRemote() bool {
+	if x != nil {
+		return x.Remote
+	}
+	return false
+}
+
+func (x *TxnRequest) GetMaxLag() *durationpb.Duration {
+	if x != nil {
+		return x.MaxLag
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetWaitRemote() bool {
+	if x != nil {
+		return x.WaitRemote
+	}
+	return false
+}
+
+func (x *TxnRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
 type TxnResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// One for each op; if not applied, only the key of the op that failed, as found.
 	Items []*Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
 	// If not applied, the index of that op.
-	FailedOp      *int32 `protobuf:"varint,3,opt,name=failed_op,json=failedOp,proto3,oneof" json:"failed_op,omitempty"`
-	Duplicate     bool   `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Cell          string `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FailedOp      *int32   `protobuf:"varint,3,opt,name=failed_op,json=failedOp,proto3,oneof" json:"failed_op,omitempty"`
+	Duplicate     bool     `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Standby       *Standby `protobuf:"bytes,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnResponse) Reset() {
 	*x = TxnResponse{}
-	mi := &file_cellstone_v1_store_proto_msgTypes[15]
+	mi := &file_cellstone_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1587,7 @@ func (x *TxnResponse) String() string {
 func (*TxnResponse) ProtoMessage() {}
 
 func (x *TxnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellstone_v1_store_proto_msgTypes[15]
+	mi := &file_cellstone_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1600,7 @@ func (x *TxnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
 func (*TxnResponse) Descriptor() ([]byte, []int) {
-	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_cellstone_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TxnResponse) GetApplied() bool {
@@ -1414,6 +1645,13 @@ func (x *TxnResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *TxnResponse) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 var File_cellstone_v1_store_proto protoreflect.FileDescriptor
 
 const file_cellstone_v1_store_proto_rawDesc = "" +
@@ -1439,12 +1677,21 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"_key_bytesB\b\n" +
 	"\x06_valueB\x0e\n" +
-	"\f_value_bytes\"Q\n" +
+	"\f_value_bytes\"a\n" +
+	"\aStandby\x12\x1a\n" +
+	"\x06lag_ms\x18\x01 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12!\n" +
+	"\twatermark\x18\x02 \x01(\x03H\x01R\twatermark\x88\x01\x01B\t\n" +
+	"\a_lag_msB\f\n" +
+	"\n" +
+	"_watermark\"\xb1\x01\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x03 \x01(\fR\bkeyBytes\"\xf8\x01\n" +
+	"\tkey_bytes\x18\x03 \x01(\fR\bkeyBytes\x12\x16\n" +
+	"\x06remote\x18\f \x01(\bR\x06remote\x122\n" +
+	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12\x12\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xa9\x02\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\tH\x00R\x05value\x88\x01\x01\x12$\n" +
@@ -1453,9 +1700,10 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x03R\aversion\x124\n" +
 	"\aexpires\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epochB\b\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandbyB\b\n" +
 	"\x06_valueB\x0e\n" +
-	"\f_value_bytes\"\x8b\x02\n" +
+	"\f_value_bytes\"\xc0\x02\n" +
 	"\n" +
 	"PutRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -1467,26 +1715,34 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x05value\x18\x06 \x01(\tR\x05value\x12\x1f\n" +
 	"\vvalue_bytes\x18\a \x01(\fR\n" +
 	"valueBytes\x12+\n" +
-	"\x03ttl\x18\b \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\x89\x01\n" +
+	"\x03ttl\x18\b \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1f\n" +
+	"\vwait_remote\x18\x0e \x01(\bR\n" +
+	"waitRemote\x12\x12\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xba\x01\n" +
 	"\vPutResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\xaa\x01\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\xdf\x01\n" +
 	"\rDeleteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x03 \x01(\fR\bkeyBytes\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x125\n" +
-	"\tcondition\x18\x05 \x01(\v2\x17.cellstone.v1.ConditionR\tcondition\"\x88\x01\n" +
+	"\tcondition\x18\x05 \x01(\v2\x17.cellstone.v1.ConditionR\tcondition\x12\x1f\n" +
+	"\vwait_remote\x18\x0e \x01(\bR\n" +
+	"waitRemote\x12\x12\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xb9\x01\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x1c\n" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\xa2\x02\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\xd7\x02\n" +
 	"\n" +
 	"AddRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -1498,16 +1754,20 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x02by\x18\x06 \x01(\x12R\x02by\x12\x15\n" +
 	"\x03min\x18\a \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\b \x01(\x12H\x01R\x03max\x88\x01\x01\x12+\n" +
-	"\x03ttl\x18\t \x01(\v2\x19.google.protobuf.DurationR\x03ttlB\x06\n" +
+	"\x03ttl\x18\t \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1f\n" +
+	"\vwait_remote\x18\x0e \x01(\bR\n" +
+	"waitRemote\x12\x12\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cellB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x9f\x01\n" +
+	"\x04_max\"\xd0\x01\n" +
 	"\vAddResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x12R\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x03R\aversion\x12\x1c\n" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\xab\x01\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\x8b\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12!\n" +
@@ -1515,12 +1775,16 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x1f\n" +
 	"\vafter_bytes\x18\x05 \x01(\fR\n" +
 	"afterBytes\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\x05R\x05limit\"v\n" +
+	"\x05limit\x18\x06 \x01(\x05R\x05limit\x12\x16\n" +
+	"\x06remote\x18\f \x01(\bR\x06remote\x122\n" +
+	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12\x12\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xa7\x01\n" +
 	"\fScanResponse\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.cellstone.v1.ItemR\x05items\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"m\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"m\n" +
 	"\x05Check\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x03 \x01(\fR\bkeyBytes\x125\n" +
@@ -1531,20 +1795,26 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x03put\x18\x03 \x01(\v2\x18.cellstone.v1.PutRequestH\x00R\x03put\x125\n" +
 	"\x06delete\x18\x04 \x01(\v2\x1b.cellstone.v1.DeleteRequestH\x00R\x06delete\x12,\n" +
 	"\x03add\x18\x05 \x01(\v2\x18.cellstone.v1.AddRequestH\x00R\x03addB\x06\n" +
-	"\x04kind\"e\n" +
+	"\x04kind\"\xe6\x01\n" +
 	"\n" +
 	"TxnRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\"\n" +
-	"\x03ops\x18\x05 \x03(\v2\x10.cellstone.v1.OpR\x03ops\"\xc9\x01\n" +
+	"\x03ops\x18\x05 \x03(\v2\x10.cellstone.v1.OpR\x03ops\x12\x16\n" +
+	"\x06remote\x18\f \x01(\bR\x06remote\x122\n" +
+	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12\x1f\n" +
+	"\vwait_remote\x18\x0e \x01(\bR\n" +
+	"waitRemote\x12\x12\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xfa\x01\n" +
 	"\vTxnResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12(\n" +
 	"\x05items\x18\x02 \x03(\v2\x12.cellstone.v1.ItemR\x05items\x12 \n" +
 	"\tfailed_op\x18\x03 \x01(\x05H\x00R\bfailedOp\x88\x01\x01\x12\x1c\n" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epochB\f\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandbyB\f\n" +
 	"\n" +
 	"_failed_op2\x82\x03\n" +
 	"\fStoreService\x12:\n" +
@@ -1567,61 +1837,71 @@ func file_cellstone_v1_store_proto_rawDescGZIP() []byte {
 	return file_cellstone_v1_store_proto_rawDescData
 }
 
-var file_cellstone_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cellstone_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cellstone_v1_store_proto_goTypes = []any{
 	(*Condition)(nil),             // 0: cellstone.v1.Condition
 	(*Item)(nil),                  // 1: cellstone.v1.Item
-	(*GetRequest)(nil),            // 2: cellstone.v1.GetRequest
-	(*GetResponse)(nil),           // 3: cellstone.v1.GetResponse
-	(*PutRequest)(nil),            // 4: cellstone.v1.PutRequest
-	(*PutResponse)(nil),           // 5: cellstone.v1.PutResponse
-	(*DeleteRequest)(nil),         // 6: cellstone.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 7: cellstone.v1.DeleteResponse
-	(*AddRequest)(nil),            // 8: cellstone.v1.AddRequest
-	(*AddResponse)(nil),           // 9: cellstone.v1.AddResponse
-	(*ScanRequest)(nil),           // 10: cellstone.v1.ScanRequest
-	(*ScanResponse)(nil),          // 11: cellstone.v1.ScanResponse
-	(*Check)(nil),                 // 12: cellstone.v1.Check
-	(*Op)(nil),                    // 13: cellstone.v1.Op
-	(*TxnRequest)(nil),            // 14: cellstone.v1.TxnRequest
-	(*TxnResponse)(nil),           // 15: cellstone.v1.TxnResponse
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*Standby)(nil),               // 2: cellstone.v1.Standby
+	(*GetRequest)(nil),            // 3: cellstone.v1.GetRequest
+	(*GetResponse)(nil),           // 4: cellstone.v1.GetResponse
+	(*PutRequest)(nil),            // 5: cellstone.v1.PutRequest
+	(*PutResponse)(nil),           // 6: cellstone.v1.PutResponse
+	(*DeleteRequest)(nil),         // 7: cellstone.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 8: cellstone.v1.DeleteResponse
+	(*AddRequest)(nil),            // 9: cellstone.v1.AddRequest
+	(*AddResponse)(nil),           // 10: cellstone.v1.AddResponse
+	(*ScanRequest)(nil),           // 11: cellstone.v1.ScanRequest
+	(*ScanResponse)(nil),          // 12: cellstone.v1.ScanResponse
+	(*Check)(nil),                 // 13: cellstone.v1.Check
+	(*Op)(nil),                    // 14: cellstone.v1.Op
+	(*TxnRequest)(nil),            // 15: cellstone.v1.TxnRequest
+	(*TxnResponse)(nil),           // 16: cellstone.v1.TxnResponse
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_cellstone_v1_store_proto_depIdxs = []int32{
-	16, // 0: cellstone.v1.Item.expires:type_name -> google.protobuf.Timestamp
-	16, // 1: cellstone.v1.GetResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 2: cellstone.v1.PutRequest.condition:type_name -> cellstone.v1.Condition
-	17, // 3: cellstone.v1.PutRequest.ttl:type_name -> google.protobuf.Duration
-	0,  // 4: cellstone.v1.DeleteRequest.condition:type_name -> cellstone.v1.Condition
-	0,  // 5: cellstone.v1.AddRequest.condition:type_name -> cellstone.v1.Condition
-	17, // 6: cellstone.v1.AddRequest.ttl:type_name -> google.protobuf.Duration
-	1,  // 7: cellstone.v1.ScanResponse.items:type_name -> cellstone.v1.Item
-	0,  // 8: cellstone.v1.Check.condition:type_name -> cellstone.v1.Condition
-	2,  // 9: cellstone.v1.Op.get:type_name -> cellstone.v1.GetRequest
-	12, // 10: cellstone.v1.Op.check:type_name -> cellstone.v1.Check
-	4,  // 11: cellstone.v1.Op.put:type_name -> cellstone.v1.PutRequest
-	6,  // 12: cellstone.v1.Op.delete:type_name -> cellstone.v1.DeleteRequest
-	8,  // 13: cellstone.v1.Op.add:type_name -> cellstone.v1.AddRequest
-	13, // 14: cellstone.v1.TxnRequest.ops:type_name -> cellstone.v1.Op
-	1,  // 15: cellstone.v1.TxnResponse.items:type_name -> cellstone.v1.Item
-	2,  // 16: cellstone.v1.StoreService.Get:input_type -> cellstone.v1.GetRequest
-	4,  // 17: cellstone.v1.StoreService.Put:input_type -> cellstone.v1.PutRequest
-	6,  // 18: cellstone.v1.StoreService.Delete:input_type -> cellstone.v1.DeleteRequest
-	8,  // 19: cellstone.v1.StoreService.Add:input_type -> cellstone.v1.AddRequest
-	10, // 20: cellstone.v1.StoreService.Scan:input_type -> cellstone.v1.ScanRequest
-	14, // 21: cellstone.v1.StoreService.Txn:input_type -> cellstone.v1.TxnRequest
-	3,  // 22: cellstone.v1.StoreService.Get:output_type -> cellstone.v1.GetResponse
-	5,  // 23: cellstone.v1.StoreService.Put:output_type -> cellstone.v1.PutResponse
-	7,  // 24: cellstone.v1.StoreService.Delete:output_type -> cellstone.v1.DeleteResponse
-	9,  // 25: cellstone.v1.StoreService.Add:output_type -> cellstone.v1.AddResponse
-	11, // 26: cellstone.v1.StoreService.Scan:output_type -> cellstone.v1.ScanResponse
-	15, // 27: cellstone.v1.StoreService.Txn:output_type -> cellstone.v1.TxnResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 0: cellstone.v1.Item.expires:type_name -> google.protobuf.Timestamp
+	18, // 1: cellstone.v1.GetRequest.max_lag:type_name -> google.protobuf.Duration
+	17, // 2: cellstone.v1.GetResponse.expires:type_name -> google.protobuf.Timestamp
+	2,  // 3: cellstone.v1.GetResponse.standby:type_name -> cellstone.v1.Standby
+	0,  // 4: cellstone.v1.PutRequest.condition:type_name -> cellstone.v1.Condition
+	18, // 5: cellstone.v1.PutRequest.ttl:type_name -> google.protobuf.Duration
+	2,  // 6: cellstone.v1.PutResponse.standby:type_name -> cellstone.v1.Standby
+	0,  // 7: cellstone.v1.DeleteRequest.condition:type_name -> cellstone.v1.Condition
+	2,  // 8: cellstone.v1.DeleteResponse.standby:type_name -> cellstone.v1.Standby
+	0,  // 9: cellstone.v1.AddRequest.condition:type_name -> cellstone.v1.Condition
+	18, // 10: cellstone.v1.AddRequest.ttl:type_name -> google.protobuf.Duration
+	2,  // 11: cellstone.v1.AddResponse.standby:type_name -> cellstone.v1.Standby
+	18, // 12: cellstone.v1.ScanRequest.max_lag:type_name -> google.protobuf.Duration
+	1,  // 13: cellstone.v1.ScanResponse.items:type_name -> cellstone.v1.Item
+	2,  // 14: cellstone.v1.ScanResponse.standby:type_name -> cellstone.v1.Standby
+	0,  // 15: cellstone.v1.Check.condition:type_name -> cellstone.v1.Condition
+	3,  // 16: cellstone.v1.Op.get:type_name -> cellstone.v1.GetRequest
+	13, // 17: cellstone.v1.Op.check:type_name -> cellstone.v1.Check
+	5,  // 18: cellstone.v1.Op.put:type_name -> cellstone.v1.PutRequest
+	7,  // 19: cellstone.v1.Op.delete:type_name -> cellstone.v1.DeleteRequest
+	9,  // 20: cellstone.v1.Op.add:type_name -> cellstone.v1.AddRequest
+	14, // 21: cellstone.v1.TxnRequest.ops:type_name -> cellstone.v1.Op
+	18, // 22: cellstone.v1.TxnRequest.max_lag:type_name -> google.protobuf.Duration
+	1,  // 23: cellstone.v1.TxnResponse.items:type_name -> cellstone.v1.Item
+	2,  // 24: cellstone.v1.TxnResponse.standby:type_name -> cellstone.v1.Standby
+	3,  // 25: cellstone.v1.StoreService.Get:input_type -> cellstone.v1.GetRequest
+	5,  // 26: cellstone.v1.StoreService.Put:input_type -> cellstone.v1.PutRequest
+	7,  // 27: cellstone.v1.StoreService.Delete:input_type -> cellstone.v1.DeleteRequest
+	9,  // 28: cellstone.v1.StoreService.Add:input_type -> cellstone.v1.AddRequest
+	11, // 29: cellstone.v1.StoreService.Scan:input_type -> cellstone.v1.ScanRequest
+	15, // 30: cellstone.v1.StoreService.Txn:input_type -> cellstone.v1.TxnRequest
+	4,  // 31: cellstone.v1.StoreService.Get:output_type -> cellstone.v1.GetResponse
+	6,  // 32: cellstone.v1.StoreService.Put:output_type -> cellstone.v1.PutResponse
+	8,  // 33: cellstone.v1.StoreService.Delete:output_type -> cellstone.v1.DeleteResponse
+	10, // 34: cellstone.v1.StoreService.Add:output_type -> cellstone.v1.AddResponse
+	12, // 35: cellstone.v1.StoreService.Scan:output_type -> cellstone.v1.ScanResponse
+	16, // 36: cellstone.v1.StoreService.Txn:output_type -> cellstone.v1.TxnResponse
+	31, // [31:37] is the sub-list for method output_type
+	25, // [25:31] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cellstone_v1_store_proto_init() }
@@ -1636,23 +1916,24 @@ func file_cellstone_v1_store_proto_init() {
 		(*Condition_ValueBytes)(nil),
 	}
 	file_cellstone_v1_store_proto_msgTypes[1].OneofWrappers = []any{}
-	file_cellstone_v1_store_proto_msgTypes[3].OneofWrappers = []any{}
-	file_cellstone_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cellstone_v1_store_proto_msgTypes[13].OneofWrappers = []any{
+	file_cellstone_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_msgTypes[14].OneofWrappers = []any{
 		(*Op_Get)(nil),
 		(*Op_Check)(nil),
 		(*Op_Put)(nil),
 		(*Op_Delete)(nil),
 		(*Op_Add)(nil),
 	}
-	file_cellstone_v1_store_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellstone_v1_store_proto_rawDesc), len(file_cellstone_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

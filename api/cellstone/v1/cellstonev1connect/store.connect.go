@@ -49,7 +49,7 @@ const (
 
 // StoreServiceClient is a client for the cellstone.v1.StoreService service.
 type StoreServiceClient interface {
-	// Get reads a key. It sees every write that was acknowledged before it began.
+	// Get reads a key. Unless remote, it sees every write that was acknowledged before it began.
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
 	// Put sets a key.
 	Put(context.Context, *v1.PutRequest) (*v1.PutResponse, error)
@@ -179,7 +179,7 @@ func (c *storeServiceClient) Txn(ctx context.Context, req *v1.TxnRequest) (*v1.T
 
 // StoreServiceHandler is an implementation of the cellstone.v1.StoreService service.
 type StoreServiceHandler interface {
-	// Get reads a key. It sees every write that was acknowledged before it began.
+	// Get reads a key. Unless remote, it sees every write that was acknowledged before it began.
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
 	// Put sets a key.
 	Put(context.Context, *v1.PutRequest) (*v1.PutResponse, error)
