@@ -41,6 +41,14 @@ func AppendBool(b []byte, v bool) []byte {
 	return append(b, 0)
 }
 
+// Flag returns bit if set, for a word of flags.
+func Flag(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
 // AppendBytes appends v after its length.
 func AppendBytes[T ~[]byte | ~string](b []byte, v T) []byte {
 	return append(AppendUint(b, len(v)), v...)

@@ -27,7 +27,25 @@ type Change struct {
 	// WasExpiring says that the row being replaced had an expiry, so that a
 	// replica can keep its index of expiries without reading anything.
 	WasExpiring bool
+
+	// Superseded says that a later change in the same entry replaces this one. It
+	// is there only so that a failover's salvage can list it.
+	Superseded bool
 }
+
+const (
+	changeDeleted = 1 << iota
+	changeWasExpiring
+	changeSuperseded
+	changeFlags = 1<<iota - 1
+)
+
+const (
+	effectsClearSlot = 1 << iota
+	effectsShip
+	effectsTrim
+	effectsFlags = 1<<iota - 1
+)
 
 // A Retry is the record of one answered write.
 type Retry struct {
@@ -38,9 +56,14 @@ type Retry struct {
 
 // Meta is a range's replicated state, other than its rows and retry records.
 type Meta struct {
-	Clock      kv.Timestamp // No earlier than any version given or expiry seen.
+	// Clock orders writes, and rises with every entry. Clients and streams can push
+	// it ahead of Time, so keys expire by Time, which is this range's own.
+	Clock kv.Timestamp
+	Time  kv.Timestamp
+
 	NextExpiry kv.Timestamp // When a sweep would next find work; zero for never.
 	Window     Window
+	Span       Span
 }
 
 // Effects are what one batch of commands did. They are the body of a log
@@ -48,6 +71,8 @@ type Meta struct {
 type Effects struct {
 	Meta      Meta // After the batch.
 	ClearSlot bool // Empty Meta.Window.Slot, which has just been reused.
+	Ship      bool // Keep these effects in the outbox, under Meta.Clock.
+	Trim      bool // Drop from the outbox all up to its floor.
 	Changes   []Change
 	Retries   []Retry // They go in Meta.Window.Slot.
 }
@@ -66,32 +91,34 @@ func ParseRow(b []byte) (Row, error) {
 
 // AppendMeta appends the encoding of m.
 func AppendMeta(b []byte, m Meta) []byte {
-	b = codec.AppendInt(codec.AppendInt(b, m.Clock), m.NextExpiry)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, m.Clock), m.Clock-m.Time), m.NextExpiry)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Window.Slot), m.Window.Age), m.Window.Forgotten)
 	for _, born := range m.Window.Newest {
 		b = codec.AppendInt(b, born)
 	}
-	return b
+	return appendSpan(b, &m.Span)
 }
 
 // ReadMeta decodes a Meta. Encoded effects start with theirs.
 func ReadMeta(r *codec.Reader) Meta {
-	m := Meta{Clock: kv.Timestamp(r.Int()), NextExpiry: kv.Timestamp(r.Int())}
+	m := Meta{Clock: kv.Timestamp(r.Int())}
+	m.Time, m.NextExpiry = m.Clock-kv.Timestamp(r.Int()), kv.Timestamp(r.Int())
 	m.Window = Window{Slot: int(r.UintUpTo(Slots - 1)), Age: time.Duration(r.Int()), Forgotten: kv.Timestamp(r.Int())}
 	for i := range m.Window.Newest {
 		m.Window.Newest[i] = kv.Timestamp(r.Int())
 	}
+	m.Span = readSpan(r)
 	return m
 }
 
 // AppendEffects appends the encoding of e.
 func AppendEffects(b []byte, e *Effects) []byte {
-	b = codec.AppendBool(AppendMeta(b, e.Meta), e.ClearSlot)
+	b = codec.AppendUint(AppendMeta(b, e.Meta), codec.Flag(e.ClearSlot, effectsClearSlot)|codec.Flag(e.Ship, effectsShip)|codec.Flag(e.Trim, effectsTrim))
 	b = codec.AppendUint(b, len(e.Changes))
 	for i := range e.Changes {
 		c := &e.Changes[i]
 		b = codec.AppendBytes(codec.AppendWord(b, c.Position), c.Key)
-		b = codec.AppendBool(codec.AppendBool(b, c.Deleted), c.WasExpiring)
+		b = codec.AppendUint(b, codec.Flag(c.Deleted, changeDeleted)|codec.Flag(c.WasExpiring, changeWasExpiring)|codec.Flag(c.Superseded, changeSuperseded))
 		b = codec.AppendInt(codec.AppendInt(b, e.Meta.Clock-c.Row.Version), c.Row.Expires)
 		b = codec.AppendBytes(b, c.Row.Value)
 	}
@@ -107,11 +134,15 @@ func AppendEffects(b []byte, e *Effects) []byte {
 func (e *Effects) Parse(b []byte) error {
 	const smallestItem = 8
 	r := codec.NewReader(b)
-	e.Meta, e.ClearSlot = ReadMeta(r), r.Bool()
+	e.Meta = ReadMeta(r)
+	flags := r.UintUpTo(effectsFlags)
+	e.ClearSlot, e.Ship, e.Trim = flags&effectsClearSlot != 0, flags&effectsShip != 0, flags&effectsTrim != 0
 	e.Changes, e.Retries = e.Changes[:0], e.Retries[:0]
 	for range r.Count(smallestItem) {
+		p, key, flags := keyspace.Position(r.Word()), r.Bytes(), r.UintUpTo(changeFlags)
 		e.Changes = append(e.Changes, Change{
-			Position: keyspace.Position(r.Word()), Key: r.Bytes(), Deleted: r.Bool(), WasExpiring: r.Bool(),
+			Position: p, Key: key,
+			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0, Superseded: flags&changeSuperseded != 0,
 			Row: Row{Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
 		})
 	}

@@ -30,6 +30,19 @@ type Reader interface {
 	// Expiring yields the rows in bounds that have an expiry, in order, from
 	// key start of the first position. It leaves out values and versions.
 	Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[Keyed, error]
+
+	// Outbox yields the encoded effects that a range keeps, after a clock, in order.
+	Outbox(bounds keyspace.Bounds, after kv.Timestamp) iter.Seq2[[]byte, error]
+
+	// Dump adds about size bytes of rows and retry records to into, from a place
+	// that it returned before, or from the start. It returns nil at the end.
+	Dump(bounds keyspace.Bounds, place []byte, size int, into *Effects) ([]byte, error)
+}
+
+// Limits are an Evaluator's settings.
+type Limits struct {
+	RetryWindow time.Duration // Retry records are kept for at least this.
+	Backlog     uint64        // The bytes in a home's outbox at which a follower is given up.
 }
 
 // Keyed is a row with its place.
@@ -47,16 +60,20 @@ type Time struct {
 
 // An Evaluator runs one range's commands, one batch after another.
 type Evaluator struct {
-	bounds      keyspace.Bounds
-	retryWindow time.Duration
-	view        view
-	fresh       freshness
-	sweep       sweep
-	now         Time
+	bounds keyspace.Bounds
+	limits Limits
+	view   view
+	fresh  freshness
+	sweep  sweep
+	now    Time
 
 	// paced is the range's clock without the ticks that writes add to it. If it
-	// took them in, a busy range's clock would run fast, and keys expire early.
-	paced kv.Timestamp
+	// took them in, a busy range's clock would run fast.
+	paced  kv.Timestamp
+	sealed kv.Timestamp // The clock of the last entry.
+
+	feeds    map[feed]kv.Timestamp // Where the last answer to each ended.
+	nextTrim time.Duration
 
 	batch Effects // Its Meta is always current.
 	size  int
@@ -69,17 +86,18 @@ type Evaluator struct {
 	scratch []byte
 }
 
-// New returns an Evaluator for a range whose whole log is in reader. Retry
-// records are kept for at least retryWindow.
-func New(reader Reader, bounds keyspace.Bounds, meta Meta, retryWindow time.Duration, now Time) *Evaluator {
+// New returns an Evaluator for a range whose whole log is in reader.
+func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Time) *Evaluator {
 	return &Evaluator{
-		bounds:      bounds,
-		retryWindow: retryWindow,
-		view:        newView(reader, bounds.Table),
-		fresh:       newFreshness(meta.Window),
-		now:         now,
-		paced:       meta.Clock,
-		batch:       Effects{Meta: meta},
+		bounds: bounds,
+		limits: limits,
+		sealed: meta.Clock,
+		feeds:  map[feed]kv.Timestamp{},
+		view:   newView(reader, bounds.Table, meta.Clock),
+		fresh:  newFreshness(meta.Window),
+		now:    now,
+		paced:  meta.Clock,
+		batch:  Effects{Meta: meta},
 	}
 }
 
@@ -91,11 +109,17 @@ func (e *Evaluator) Begin(now Time) {
 	// The range's clock also follows the monotonic one. After a wall clock has
 	// stepped forward and back, it stays ahead but keeps the right pace.
 	elapsed := now.Mono.Truncate(time.Microsecond) - e.now.Mono.Truncate(time.Microsecond)
-	e.paced = max(now.Wall, e.paced.Add(elapsed))
 	meta := &e.batch.Meta
+	meta.Time = max(now.Wall, meta.Time.Add(elapsed))
+	e.paced = max(meta.Time, e.paced.Add(elapsed))
 	meta.Clock = max(meta.Clock, e.paced)
 	meta.Window.Age += elapsed
 	e.now = now
+}
+
+// observe makes all later writes come after a clock of another range's.
+func (e *Evaluator) observe(clock kv.Timestamp) {
+	e.paced, e.batch.Meta.Clock = max(e.paced, clock), max(e.batch.Meta.Clock, clock)
 }
 
 // Size estimates the bytes in the batch so far.
@@ -107,18 +131,23 @@ func (e *Evaluator) Seal(b []byte, index uint64) (entry []byte, ok bool) {
 	if e.size == 0 && !e.stamp {
 		return nil, false
 	}
-	if e.batch.ClearSlot = e.batch.Meta.Window.Age >= e.retryWindow/(Slots-1); e.batch.ClearSlot {
+	if e.batch.ClearSlot = e.batch.Meta.Window.Age >= e.limits.RetryWindow/(Slots-1); e.batch.ClearSlot {
 		e.batch.Meta.Window.turn()
 	}
 	for _, retry := range e.batch.Retries {
 		e.batch.Meta.Window.note(retry.ID)
 	}
+	meta := &e.batch.Meta
+	meta.Clock = max(meta.Clock, e.sealed+1)
+	if e.sealed = meta.Clock; e.batch.Ship && meta.Span.Outbox.add(meta, e.size, e.limits.Backlog) {
+		e.batch.Trim = true
+	}
 	entry = AppendEffects(b, &e.batch)
-	e.view.seal(index)
+	e.view.seal(index, meta.Clock)
 	clear(e.batch.Changes)
 	clear(e.batch.Retries)
 	e.batch.Changes, e.batch.Retries = e.batch.Changes[:0], e.batch.Retries[:0]
-	e.size, e.stamp = 0, false
+	e.size, e.stamp, e.batch.Ship, e.batch.Trim = 0, false, false, false
 	return entry, true
 }
 
@@ -129,6 +158,15 @@ func (e *Evaluator) Stored(index uint64) { e.view.release(index) }
 // would take more space is refused. An error comes from the reader, and leaves
 // the Evaluator unusable.
 func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Result, error) {
+	if cmd.Ops[0].Kind == kv.Call {
+		return kv.Failure(kv.BadRequest, "this cell stands alone, and runs no agents"), nil
+	}
+	if cmd.IsInternal() {
+		return e.control(cmd.Ops[0].Value)
+	}
+	if code := e.refusal(cmd); code != kv.OK {
+		return kv.Result{Code: code}, nil
+	}
 	if cmd.Ops[0].Kind == kv.Scan {
 		return e.scan(&cmd.Ops[0], p)
 	}
@@ -142,6 +180,12 @@ func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Res
 	}
 	if full && grows(cmd, once) {
 		return kv.Failure(kv.DiskFull, "the disks that hold this key are nearly full"), nil
+	}
+	if cmd.Writes() {
+		if refusal := e.writeRefusal(cmd); refusal.Code != kv.OK {
+			return refusal, nil
+		}
+		e.observe(cmd.Seen)
 	}
 	result, err := e.transact(cmd.Ops, p)
 	if once && err == nil {
@@ -163,17 +207,29 @@ func grows(cmd *kv.Command, recorded bool) bool {
 // write adds a change to the batch, in place of any earlier one to its key.
 func (e *Evaluator) write(c Change) {
 	const overhead = 24
-	e.size += len(c.Key) + len(c.Row.Value) + overhead
+	e.grow(len(c.Key) + len(c.Row.Value) + overhead)
 	if c.Row.Expires != 0 {
 		e.batch.Meta.NextExpiry = earliest(e.batch.Meta.NextExpiry, c.Row.Expires)
 		e.sweep.next = earliest(e.sweep.next, c.Row.Expires)
 	}
-	if i := e.view.write(c, len(e.batch.Changes)); i < len(e.batch.Changes) {
-		c.WasExpiring = e.batch.Changes[i].WasExpiring
-		e.batch.Changes[i] = c
-		return
+	place := len(e.batch.Changes)
+	if i, again := e.view.place(c.Key); again {
+		earlier := &e.batch.Changes[i]
+		if c.WasExpiring = c.WasExpiring || earlier.WasExpiring; e.batch.Ship {
+			earlier.Superseded = true
+		} else {
+			*earlier, place = c, i
+		}
 	}
-	e.batch.Changes = append(e.batch.Changes, c)
+	if e.view.write(c, place); place == len(e.batch.Changes) {
+		e.batch.Changes = append(e.batch.Changes, c)
+	}
+}
+
+// grow accounts for something that the batch stores, and a follower will need.
+func (e *Evaluator) grow(size int) {
+	_, followed := e.Leased()
+	e.size, e.batch.Ship = e.size+size, e.batch.Ship || followed
 }
 
 // earliest is min for expiries, where zero means never.

@@ -116,7 +116,7 @@ func (e *Evaluator) checkBirth(id kv.RequestID) (result kv.Result) {
 	switch {
 	case !id.Dated():
 		return result
-	case id.Born <= forgotten || id.Born < now.Add(-e.retryWindow*Slots/(Slots-1)):
+	case id.Born <= forgotten || id.Born < now.Add(-e.limits.RetryWindow*Slots/(Slots-1)):
 		result = kv.Failure(kv.TooOld, "the request id is too old to tell whether it was applied; it will not be applied now")
 	case id.Born > now.Add(maxSkew):
 		result = kv.Failure(kv.ClockSkew, "the request id was made more than %v ahead of the server's clock", maxSkew)
@@ -128,11 +128,13 @@ func (e *Evaluator) checkBirth(id kv.RequestID) (result kv.Result) {
 }
 
 func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerprint, result *kv.Result) {
+	e.keep(Retry{Position: p, ID: id, Record: kv.AppendResult(codec.AppendWord(make([]byte, 0, 32), print), result)})
+}
+
+func (e *Evaluator) keep(retry Retry) {
 	const overhead = 32
-	record := kv.AppendResult(codec.AppendWord(make([]byte, 0, overhead), print), result)
-	retry := Retry{Position: p, ID: id, Record: record}
+	e.grow(len(retry.Record) + overhead)
 	e.batch.Retries = append(e.batch.Retries, retry)
-	e.size += len(record) + overhead
 	e.view.remember(retry)
-	e.fresh.note(id)
+	e.fresh.note(retry.ID)
 }

@@ -23,11 +23,17 @@ type sweep struct {
 // SweepDue reports whether Sweep has work, at the time of the last Begin.
 func (e *Evaluator) SweepDue() bool {
 	meta := e.batch.Meta
-	return e.sweep.running || meta.NextExpiry != 0 && meta.NextExpiry <= meta.Clock && e.now.Mono >= e.sweep.rest
+	if mode := meta.Span.Role.Mode; mode != Unassigned && mode != Home {
+		return false // Its home's deletes will come by the stream.
+	}
+	return e.sweep.running || meta.NextExpiry != 0 && meta.NextExpiry <= meta.Time && e.now.Mono >= e.sweep.rest
 }
 
 // Sweep adds one page of the sweep to the batch.
 func (e *Evaluator) Sweep() error {
+	if !e.SweepDue() {
+		return nil
+	}
 	if !e.sweep.running {
 		e.sweep = sweep{running: true, at: Keyed{Position: e.bounds.First}}
 		for _, c := range e.view.changes {
@@ -56,8 +62,8 @@ func (e *Evaluator) sweepRow(row Keyed) {
 	if _, rewritten := e.view.changes[string(row.Key)]; rewritten {
 		return // The write has counted its own expiry.
 	}
-	if now := e.batch.Meta.Clock; row.expiredAt(now) {
-		e.write(Change{Position: row.Position, Key: row.Key, Row: Row{Version: now}, Deleted: true, WasExpiring: true})
+	if row.expiredAt(e.batch.Meta.Time) {
+		e.write(Change{Position: row.Position, Key: row.Key, Row: Row{Version: e.batch.Meta.Clock}, Deleted: true, WasExpiring: true})
 	} else {
 		e.sweep.next = earliest(e.sweep.next, row.Expires)
 	}

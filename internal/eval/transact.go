@@ -19,7 +19,7 @@ func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position) (kv.Result, error
 		if err != nil {
 			return kv.Result{}, err
 		}
-		item, change, code := step(op, found, e.batch.Meta.Clock+1)
+		item, change, code := step(op, found, e.batch.Meta.Clock+1, e.batch.Meta.Time)
 		if code != kv.OK {
 			return failure(code, i, op, found), nil
 		}
@@ -60,7 +60,7 @@ func (e *Evaluator) find(key []byte, p keyspace.Position) (item kv.Item, expirin
 }
 
 func (e *Evaluator) live(row Row) bool {
-	expired := row.expiredAt(e.batch.Meta.Clock)
+	expired := row.expiredAt(e.batch.Meta.Time)
 	e.stamp = e.stamp || expired
 	return !expired
 }
@@ -69,13 +69,13 @@ func itemOf(row Row) kv.Item {
 	return kv.Item{Found: true, Value: row.Value, Version: row.Version, Expires: row.Expires}
 }
 
-// step runs one operation on what it found. A write takes version now. The
-// change has no key if there is nothing to write.
-func step(op *kv.Op, found kv.Item, now kv.Timestamp) (kv.Item, Change, kv.Code) {
+// step runs one operation on what it found. The change
+// has no key if there is nothing to write.
+func step(op *kv.Op, found kv.Item, version kv.Version, now kv.Timestamp) (kv.Item, Change, kv.Code) {
 	if !holds(op.If, found) {
 		return kv.Item{}, Change{}, kv.ConditionFailed
 	}
-	row := Row{Value: op.Value, Version: now}
+	row := Row{Value: op.Value, Version: version}
 	if op.TTL != 0 {
 		row.Expires = now.Add(op.TTL)
 	}
@@ -83,10 +83,10 @@ func step(op *kv.Op, found kv.Item, now kv.Timestamp) (kv.Item, Change, kv.Code)
 	case kv.Check:
 		found.Value = nil
 	case kv.Put:
-		return kv.Item{Found: true, Version: now, Expires: row.Expires}, Change{Key: op.Key, Row: row}, kv.OK
+		return kv.Item{Found: true, Version: version, Expires: row.Expires}, Change{Key: op.Key, Row: row}, kv.OK
 	case kv.Delete:
 		if found.Found {
-			return kv.Item{Found: true}, Change{Key: op.Key, Row: Row{Version: now}, Deleted: true}, kv.OK
+			return kv.Item{Found: true}, Change{Key: op.Key, Row: Row{Version: version}, Deleted: true}, kv.OK
 		}
 	case kv.Add:
 		total, code := add(op, found)

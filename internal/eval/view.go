@@ -17,6 +17,9 @@ type view struct {
 	changes map[string]pendingChange
 	retries map[retryKey][]byte
 
+	stored    kv.Timestamp // The clock of the last entry that the store has.
+	lastWrite kv.Timestamp // And of the last that holds more than a clock.
+
 	open   layer
 	sealed []layer // Oldest first.
 }
@@ -36,25 +39,26 @@ type retryKey struct {
 type layer struct {
 	number  uint64
 	index   uint64
+	clock   kv.Timestamp
 	keys    []string
 	retries []retryKey
 }
 
-func newView(reader Reader, table keyspace.TableID) view {
-	return view{reader: reader, table: table, changes: map[string]pendingChange{}, retries: map[retryKey][]byte{}}
+func newView(reader Reader, table keyspace.TableID, clock kv.Timestamp) view {
+	return view{reader: reader, table: table, stored: clock, changes: map[string]pendingChange{}, retries: map[retryKey][]byte{}}
 }
 
-// write records c and returns its place in the open batch: next, unless the
-// batch has changed the key before.
-func (v *view) write(c Change, next int) int {
+// place returns where the open batch has changed a key, if it has.
+func (v *view) place(key []byte) (int, bool) {
+	old, ok := v.changes[string(key)]
+	return old.place, ok && old.layer == v.open.number
+}
+
+// write records a change that is at a place in the open batch.
+func (v *view) write(c Change, place int) {
 	key := string(c.Key)
-	if old, ok := v.changes[key]; ok && old.layer == v.open.number {
-		next = old.place
-	} else {
-		v.open.keys = append(v.open.keys, key)
-	}
-	v.changes[key] = pendingChange{Change: c, layer: v.open.number, place: next}
-	return next
+	v.open.keys = append(v.open.keys, key)
+	v.changes[key] = pendingChange{Change: c, layer: v.open.number, place: place}
 }
 
 func (v *view) remember(retry Retry) {
@@ -63,8 +67,10 @@ func (v *view) remember(retry Retry) {
 	v.open.retries = append(v.open.retries, key)
 }
 
-func (v *view) seal(index uint64) {
-	v.open.index = index
+func (v *view) seal(index uint64, clock kv.Timestamp) {
+	if v.open.index, v.open.clock = index, clock; len(v.open.keys)+len(v.open.retries) > 0 {
+		v.lastWrite = clock
+	}
 	v.sealed = append(v.sealed, v.open)
 	v.open = layer{number: v.open.number + 1}
 }
@@ -72,9 +78,9 @@ func (v *view) seal(index uint64) {
 func (v *view) release(stored uint64) {
 	for len(v.sealed) > 0 && v.sealed[0].index <= stored {
 		oldest := v.sealed[0]
-		v.sealed = v.sealed[1:]
+		v.sealed, v.stored = v.sealed[1:], oldest.clock
 		for _, key := range oldest.keys {
-			if v.changes[key].layer == oldest.number {
+			if c, ok := v.changes[key]; ok && c.layer == oldest.number {
 				delete(v.changes, key)
 			}
 		}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -45,19 +46,22 @@ type Lease struct {
 	Until time.Duration `json:"until_ns"`
 }
 
-// Leases are in order of position within each copy.
+// Leases are what a cell or a node holds. They may overlap.
 type Leases []Lease
 
-// Cover reports whether all of bounds is leased for an epoch at a moment.
-func (ls Leases) Cover(bounds keyspace.Bounds, epoch Epoch, now time.Duration) bool {
-	for _, l := range ls {
-		if l.Epoch != epoch || now >= l.Until || !l.Bounds.Contains(bounds.Table, bounds.First) {
-			continue
+// Cover reports whether a position is leased for an epoch at a moment.
+func (ls Leases) Cover(table keyspace.TableID, p keyspace.Position, epoch Epoch, now time.Duration) bool {
+	return slices.ContainsFunc(ls, func(l Lease) bool { return l.Epoch == epoch && now < l.Until && l.Bounds.Contains(table, p) })
+}
+
+// Renew returns the latest leases, with each of ls that outlasts them. A new
+// envoy starts with none, and what its predecessor gave out is still good.
+func (ls Leases) Renew(latest Leases, now time.Duration) Leases {
+	for _, old := range ls {
+		outlasted := func(l Lease) bool { return l.Bounds == old.Bounds && l.Epoch == old.Epoch && l.Until >= old.Until }
+		if now < old.Until && !slices.ContainsFunc(latest, outlasted) {
+			latest = append(latest, old)
 		}
-		if l.Bounds.Last >= bounds.Last {
-			return true
-		}
-		bounds.First = l.Bounds.Last + 1
 	}
-	return false
+	return latest
 }

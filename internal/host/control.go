@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/replica"
 )
@@ -21,6 +22,9 @@ func (h *Host) Trust() { h.each((*replica.Replica).Trust) }
 
 // SetSpace tells the host how full its disk is.
 func (h *Host) SetSpace(space Space) { h.fitness.space = space }
+
+// SetLeases replaces the leases, whose ends are on the host's own clock.
+func (h *Host) SetLeases(leases fleet.Leases) { h.leases = leases }
 
 // Leave starts to hand over every leadership, before a planned stop.
 func (h *Host) Leave() { h.fitness.leaving = true }
@@ -50,6 +54,16 @@ type Lead struct {
 	Range  cell.Range
 	Leader cell.NodeID // Zero for nobody.
 	Term   uint64
+}
+
+// Led returns the bounds of the ranges that this node leads.
+func (h *Host) Led() (led []keyspace.Bounds) {
+	for _, s := range h.roster.seats {
+		if s.Leads() {
+			led = append(led, s.Range().Bounds)
+		}
+	}
+	return led
 }
 
 // Locate is Leads for a client, which may be asking because a leader is silent.

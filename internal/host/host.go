@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/audit"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/raftlog"
@@ -53,6 +54,10 @@ type Config struct {
 	RetryWindow  time.Duration // For which a request ID gets its first answer.
 	AuditEvery   time.Duration
 	SnapshotRate int64 // Bytes a second.
+
+	// For a cell in a fleet.
+	BacklogSize uint64 // That a range keeps for a follower.
+	LeaseWanted func() // Called when a request finds no lease.
 }
 
 const choresEvery = 2 * time.Second
@@ -80,6 +85,7 @@ type Host struct {
 	changed    bool
 	nextChores time.Duration
 	elections  uint64
+	leases     fleet.Leases
 }
 
 // New starts the replicas that are in the store.
@@ -98,7 +104,8 @@ func New(config Config, now eval.Time) (*Host, error) {
 	h.auditor = audit.New(config.Self, services{h})
 	h.env = &replica.Env{
 		Host: services{h}, Self: config.Self, Log: config.Log, Reader: config.Store, Peers: h.peers,
-		Logger: config.Logger, RetryWindow: config.RetryWindow, AuditEvery: config.AuditEvery,
+		Logger: config.Logger, AuditEvery: config.AuditEvery,
+		Limits: eval.Limits{RetryWindow: config.RetryWindow, Backlog: config.BacklogSize},
 	}
 	for _, state := range states {
 		h.start(state, nil)

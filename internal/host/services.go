@@ -6,6 +6,7 @@ import (
 	"github.com/cellstone/cellstone/internal/audit"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/replica"
 	"github.com/cellstone/cellstone/internal/snapshot"
@@ -29,6 +30,9 @@ func (s services) Halt(err error)     { s.h.config.Shell.Halt(err) }
 func (s services) Changed()           { s.h.changed = true }
 func (s services) Elected()           { s.h.elections++ }
 func (s services) SlowDisk()          { s.h.fitness.slowDisk(s.Now()) }
+
+func (s services) Leases() fleet.Leases { return s.h.leases }
+func (s services) LeaseWanted()         { s.h.config.LeaseWanted() }
 
 func (s services) Background(work func() error, then func()) { s.h.config.Shell.Background(work, then) }
 

@@ -37,6 +37,11 @@ func TimestampOf(t time.Time) Timestamp { return Timestamp(t.UnixMicro()) }
 // Add returns t moved by d.
 func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d.Microseconds()) }
 
+// Sub returns the time from earlier to t.
+func (t Timestamp) Sub(earlier Timestamp) time.Duration {
+	return time.Duration(t-earlier) * time.Microsecond
+}
+
 // A Version is the timestamp of the write that made a value. A key's versions
 // only rise, even across a delete.
 type Version = Timestamp
@@ -117,6 +122,7 @@ type Command struct {
 	WaitRemote bool          // Answer a write only once the standby has it.
 	Remote     bool          // Read from a standby's copy.
 	MaxLag     time.Duration // With Remote: refuse if it may be staler. Zero for any.
+	Vouched    bool          // With Remote, and only between nodes: the stream has said that the copy may be read.
 }
 
 // Internal returns a Control or Call command, which names a position outright.

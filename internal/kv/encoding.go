@@ -17,6 +17,7 @@ const (
 	commandHasSeen
 	commandWaitRemote
 	commandRemote
+	commandVouched
 	commandFlags = 1<<iota - 1
 )
 
@@ -25,8 +26,8 @@ func AppendCommand(b []byte, c *Command) []byte { return AppendOps(AppendCommand
 
 // AppendCommandHead appends the part of a command that comes before AppendOps.
 func AppendCommandHead(b []byte, c *Command) []byte {
-	b = codec.AppendUint(b, flag(!c.ID.IsZero(), commandHasID)|flag(c.Seen != 0, commandHasSeen)|
-		flag(c.WaitRemote, commandWaitRemote)|flag(c.Remote, commandRemote))
+	b = codec.AppendUint(b, codec.Flag(!c.ID.IsZero(), commandHasID)|codec.Flag(c.Seen != 0, commandHasSeen)|
+		codec.Flag(c.WaitRemote, commandWaitRemote)|codec.Flag(c.Remote, commandRemote)|codec.Flag(c.Vouched, commandVouched))
 	b = codec.AppendUint(b, c.Table)
 	if !c.ID.IsZero() {
 		b = AppendRequestID(b, c.ID)
@@ -45,7 +46,7 @@ func ReadCommand(r *codec.Reader) Command {
 	flags := r.UintUpTo(commandFlags)
 	c := Command{
 		Table:      keyspace.TableID(r.UintUpTo(math.MaxUint32)),
-		WaitRemote: flags&commandWaitRemote != 0, Remote: flags&commandRemote != 0,
+		WaitRemote: flags&commandWaitRemote != 0, Remote: flags&commandRemote != 0, Vouched: flags&commandVouched != 0,
 	}
 	if flags&commandHasID != 0 {
 		c.ID = ReadRequestID(r)
@@ -94,9 +95,9 @@ func AppendOps(b []byte, ops []Op) []byte {
 }
 
 func appendOp(b []byte, op *Op) []byte {
-	flags := flag(len(op.Value) > 0, opHasValue) | flag(op.By != 0, opHasBy) |
-		flag(op.Guard.HasMin, opHasMin) | flag(op.If.Test != Always, opHasCondition) |
-		flag(op.TTL != 0, opHasTTL) | flag(op.Guard.HasMax, opHasMax) | flag(op.Kind == Scan, opHasPage)
+	flags := codec.Flag(len(op.Value) > 0, opHasValue) | codec.Flag(op.By != 0, opHasBy) |
+		codec.Flag(op.Guard.HasMin, opHasMin) | codec.Flag(op.If.Test != Always, opHasCondition) |
+		codec.Flag(op.TTL != 0, opHasTTL) | codec.Flag(op.Guard.HasMax, opHasMax) | codec.Flag(op.Kind == Scan, opHasPage)
 	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, flags), op.Kind), op.Key)
 	if flags&opHasValue != 0 {
 		b = codec.AppendBytes(b, op.Value)
@@ -160,9 +161,9 @@ const (
 
 // AppendResult appends the encoding of res.
 func AppendResult(b []byte, res *Result) []byte {
-	flags := flag(res.More, resultMore) | flag(res.Duplicate, resultDuplicate) |
-		flag(res.FailedOp != 0, resultHasFailedOp) | flag(res.Now != 0, resultHasNow) |
-		flag(res.Detail != "", resultHasDetail) | flag(res.Epoch != 0, resultHasEpoch)
+	flags := codec.Flag(res.More, resultMore) | codec.Flag(res.Duplicate, resultDuplicate) |
+		codec.Flag(res.FailedOp != 0, resultHasFailedOp) | codec.Flag(res.Now != 0, resultHasNow) |
+		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -224,8 +225,8 @@ const (
 )
 
 func appendItem(b []byte, it *Item) []byte {
-	flags := flag(it.Found, itemFound) | flag(len(it.Key) > 0, itemHasKey) | flag(len(it.Value) > 0, itemHasValue) |
-		flag(it.Version != 0, itemHasVersion) | flag(it.Expires != 0, itemHasExpiry)
+	flags := codec.Flag(it.Found, itemFound) | codec.Flag(len(it.Key) > 0, itemHasKey) | codec.Flag(len(it.Value) > 0, itemHasValue) |
+		codec.Flag(it.Version != 0, itemHasVersion) | codec.Flag(it.Expires != 0, itemHasExpiry)
 	b = codec.AppendUint(b, flags)
 	if flags&itemHasKey != 0 {
 		b = codec.AppendBytes(b, it.Key)
@@ -257,11 +258,4 @@ func readItem(r *codec.Reader, it *Item) {
 	if flags&itemHasExpiry != 0 {
 		it.Expires = Timestamp(r.Int())
 	}
-}
-
-func flag(set bool, bit uint64) uint64 {
-	if set {
-		return bit
-	}
-	return 0
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/raftlog"
@@ -48,20 +49,25 @@ type Host interface {
 	Split(right store.State, newborn, leads bool) // It has split off a range.
 	Dropped(r *Replica, by cell.Range)            // It is no longer a member.
 
+	// Leases returns the cell's, as far as this node knows. LeaseWanted says that
+	// a request found none.
+	Leases() fleet.Leases
+	LeaseWanted()
+
 	// Halt stops the node. It does not return.
 	Halt(error)
 }
 
 // Env is what all the replicas of a node share.
 type Env struct {
-	Host        Host
-	Self        cell.NodeID
-	Log         *raftlog.Log
-	Reader      eval.Reader
-	Peers       *liveness.Monitor
-	Logger      *slog.Logger
-	RetryWindow time.Duration
-	AuditEvery  time.Duration
+	Host       Host
+	Self       cell.NodeID
+	Log        *raftlog.Log
+	Reader     eval.Reader
+	Peers      *liveness.Monitor
+	Logger     *slog.Logger
+	Limits     eval.Limits
+	AuditEvery time.Duration
 }
 
 // A Replica is not safe for concurrent use.

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 )
@@ -15,7 +16,9 @@ type Request struct {
 	Call     uint64 // The caller's own.
 
 	arrived time.Duration
-	result  kv.Result // Evaluated, and not yet safe to give.
+	result  kv.Result   // Evaluated, and not yet safe to give.
+	lease   fleet.Epoch // That it needs, or zero.
+	hold    hold
 }
 
 // A Caller receives answers, on the replica's goroutine. It must not block.
@@ -31,12 +34,6 @@ func (req *Request) End(code kv.Code) {
 
 // A batch is the requests that were evaluated together.
 type batch []*Request
-
-func (b batch) release() {
-	for _, req := range b {
-		req.Caller.Answer(req.Call, &req.result)
-	}
-}
 
 func (b batch) end(code kv.Code) {
 	for _, req := range b {
@@ -61,11 +58,11 @@ type proposal struct {
 }
 
 // decide answers the batches whose fate a committed entry shows.
-func (ps *proposals) decide(index, term uint64) {
+func (ps *proposals) decide(index, term uint64, release func(batch)) {
 	for len(*ps) > 0 {
 		switch p := (*ps)[0]; {
 		case p.index == index && p.term == term:
-			p.batch.release()
+			release(p.batch)
 		case p.index <= index || p.term < term:
 			p.batch.end(kv.Moved) // Terms never fall along a log, so it can never commit.
 		default:

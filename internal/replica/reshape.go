@@ -13,6 +13,10 @@ import (
 // handOverLimit is how long a leader holds its requests for a successor.
 const handOverLimit = 150 * time.Millisecond
 
+// maxSplitBacklog is the largest outbox that a split will copy. Beyond it, the
+// split waits.
+const maxSplitBacklog = 32 << 20
+
 // Order takes an order from the steward, if it is still current.
 func (r *Replica) Order(order cell.Order) {
 	r.drain()
@@ -25,7 +29,7 @@ func (r *Replica) Order(order cell.Order) {
 	case len(order.Voters) > 0:
 		t.goal = &order
 	case !t.mayReshape():
-	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At):
+	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At) && r.state.Meta.Span.Outbox.Size() <= maxSplitBacklog:
 		// Evaluation waits for the split, so no effect lands on the wrong side.
 		t.proposed(r.raft.Propose(encodeSplit(*order.Split)))
 		t.reshaping, t.splitting, t.goal = t.last, t.last, nil
@@ -100,7 +104,8 @@ func (t *tenure) steer() {
 		t.successor, t.handOverBy = 0, r.now()+handOverLimit
 	case t.successor != 0:
 		r.wakeBy(t.handOverBy)
-	case r.env.Peers.Peer(r.env.Self).Unfit && r.now() >= t.handOverBy:
+	case (t.yielding || r.env.Peers.Peer(r.env.Self).Unfit) && r.now() >= t.handOverBy:
+		t.yielding = false
 		t.abdicate()
 	}
 }

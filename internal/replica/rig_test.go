@@ -46,7 +46,7 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(func() { r.Halt(r.store.Close()) })
 	r.env = &replica.Env{
 		Host: r, Self: 1, Log: log, Reader: r.store, Peers: liveness.NewMonitor(1, time.Second), Logger: logger,
-		RetryWindow: time.Hour, AuditEvery: time.Hour,
+		Limits: eval.Limits{RetryWindow: time.Hour}, AuditEvery: time.Hour,
 	}
 	return r
 }

@@ -40,7 +40,7 @@ func (r *Replica) Submit(req *Request) {
 	switch t := r.tenure; {
 	case t == nil:
 		req.End(kv.Moved)
-	case len(t.queue) >= maxQueued || t.queuedSize >= maxQueuedSize:
+	case len(t.queue) >= maxQueued || len(t.held) >= maxHeld && !req.Command.IsInternal() || t.queuedSize >= maxQueuedSize:
 		req.End(kv.Overloaded)
 	default:
 		req.arrived = r.now()
@@ -64,7 +64,7 @@ func (t *tenure) serve() {
 		if r.stored < t.opening {
 			return
 		}
-		t.eval = eval.New(r.env.Reader, r.state.Range.Bounds, r.state.Meta, r.env.RetryWindow, r.env.Host.Time())
+		t.eval = eval.New(r.env.Reader, r.state.Range.Bounds, r.state.Meta, r.env.Limits, r.env.Host.Time())
 	}
 	t.eval.Stored(r.stored)
 	t.eval.Begin(r.env.Host.Time())
@@ -103,6 +103,10 @@ func (t *tenure) evaluate() batch {
 			req.End(kv.Moved) // It was queued before a split.
 			continue
 		}
+		if !t.admit(req) {
+			req.End(kv.NoLease)
+			continue
+		}
 		var err error
 		if req.result, err = t.eval.Run(&req.Command, req.Position, full); err != nil {
 			r.env.Host.Halt(err)
@@ -111,7 +115,11 @@ func (t *tenure) evaluate() batch {
 			const overhead = 32
 			answered += len(req.result.Items[i].Key) + len(req.result.Items[i].Value) + overhead
 		}
-		t.load.note(req.Position)
+		if req.Command.IsInternal() {
+			t.releaseHeld()
+		} else {
+			t.load.note(req.Position)
+		}
 		b = append(b, req)
 	}
 	return b
@@ -129,7 +137,8 @@ func (t *tenure) full() bool {
 func (t *tenure) commit(b batch) {
 	r := t.replica
 	t.entry = append(t.entry[:0], entryEffects)
-	if entry, ok := t.eval.Seal(t.entry, t.last+1); ok {
+	entry, ok := t.eval.Seal(t.entry, t.last+1)
+	if t.finish(b); ok {
 		t.entry = entry // Raft makes its own copy.
 		t.proposed(r.raft.Propose(entry))
 		r.proposals = append(r.proposals, proposal{index: t.last, term: r.term, deadline: r.now() + giveUp, batch: b})
@@ -158,7 +167,7 @@ func (t *tenure) confirm(states []raft.ReadState) {
 		}
 	}
 	for len(t.readings) > 0 && t.readings[0].confirmed && t.readings[0].after <= t.replica.state.Index {
-		t.readings[0].batch.release()
+		t.replica.release(t.readings[0].batch)
 		t.readings = slices.Delete(t.readings, 0, 1)
 	}
 }

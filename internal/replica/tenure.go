@@ -34,6 +34,9 @@ type tenure struct {
 	entry      []byte
 	sweep      bool
 	load       load
+	held       []*Request    // Committed; see answer.go.
+	unleased   time.Duration // Since when requests have found no lease, or zero.
+	yielding   bool          // It has long been without a lease.
 
 	// Changes of shape and of leader; see reshape.go.
 	goal       *cell.Order
@@ -74,6 +77,7 @@ func (r *Replica) resign() {
 	r.tenure = nil
 	r.env.Host.Changed()
 	batch(t.queue).end(kv.Moved)
+	batch(t.held).end(kv.Interrupted)
 	for _, reading := range t.readings {
 		reading.batch.end(kv.Moved)
 	}
@@ -119,6 +123,7 @@ func (t *tenure) tick() {
 	for len(t.queue) > 0 && r.now()-t.queue[0].arrived >= giveUp {
 		t.dequeue().End(kv.Overloaded)
 	}
+	t.releaseHeld()
 	t.watchDisk()
 	t.sweep = t.eval != nil && t.eval.SweepDue()
 	t.move()
@@ -128,7 +133,7 @@ func (t *tenure) tick() {
 // settled reports whether only a new event could give the leader work.
 func (t *tenure) settled() bool {
 	r := t.replica
-	settled := t.eval != nil && !t.eval.SweepDue() && len(t.queue)+len(t.readings) == 0 && r.state.Index == t.last &&
+	settled := t.eval != nil && !t.eval.SweepDue() && len(t.queue)+len(t.readings)+len(t.held) == 0 && r.state.Index == t.last &&
 		t.goal == nil && t.successor == 0 && !r.state.Range.Joint() && r.state.Range.HasQuorum(r.env.Peers.Up)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if r.env.Peers.Up(cell.ReplicaID(id).Node()) && (p.Match < t.last || p.State != tracker.StateReplicate) {

@@ -152,6 +152,8 @@ func (s *session) check(cmd *kv.Command) error {
 		return nil
 	case s.purpose != wire.ForAgent && (cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable):
 		return errors.New("the cell's own tables are not open to clients")
+	case s.purpose != wire.ForAgent && cmd.Vouched:
+		return errors.New("only a node can vouch for a standby")
 	}
 	return cmd.Validate()
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/cell"
@@ -25,8 +27,13 @@ type Update struct {
 
 // Apply makes updates visible, all at once. It does not wait for the disk.
 func (s *Store) Apply(updates []Update) error {
-	// Writing to a batch that is not indexed cannot fail.
-	batch := s.db.NewBatch()
+	// Writing to a batch fails only past 4 GB.
+	var batch *pebble.Batch
+	if slices.ContainsFunc(updates, func(u Update) bool { return u.Right != nil }) {
+		batch = s.db.NewIndexedBatch()
+	} else {
+		batch = s.db.NewBatch()
+	}
 	defer batch.Close()
 	for i := range updates {
 		u := &updates[i]
@@ -39,10 +46,14 @@ func (s *Store) Apply(updates []Update) error {
 				return corrupt(err)
 			}
 			s.writeEffects(batch, u.State.Range.Bounds, u.Right)
+			s.writeOutbox(batch, u.State.Range.Bounds, encoded)
 		}
 		writeState(batch, &u.State, u.Reshaped)
 		if u.Right != nil {
 			writeState(batch, u.Right, true)
+			if err := copyOutbox(batch, u.State.Range.Bounds, u.Right.Range.Bounds); err != nil {
+				return err
+			}
 		}
 	}
 	return classify(batch.Commit(pebble.NoSync))
@@ -58,7 +69,9 @@ func (s *Store) writeEffects(batch *pebble.Batch, bounds keyspace.Bounds, right 
 		batch.DeleteRange(e.start, e.end, nil)
 	}
 	for i := range s.effects.Changes {
-		s.writeChange(batch, bounds.Table, &s.effects.Changes[i])
+		if c := &s.effects.Changes[i]; !c.Superseded {
+			s.writeChange(batch, bounds.Table, c)
+		}
 	}
 	for _, retry := range s.effects.Retries {
 		s.key = retryKey(s.key[:0], slot, bounds.Table, retry.Position, retry.ID)

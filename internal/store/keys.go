@@ -18,8 +18,9 @@ import (
 //	sectionRows        table, position, key → eval.Row
 //	sectionExpiries    table, position, key → when
 //	sectionRetries + n table, position, id  → the retry record, in slot n
+//	sectionOutbox      table, first position, clock → eval.Effects
 //
-// Data keys name no range, so a split moves nothing.
+// Data keys name no range, so a split moves nothing. It only copies the outbox.
 type section byte
 
 const (
@@ -28,6 +29,7 @@ const (
 	sectionRows     section = 0x10
 	sectionExpiries section = 0x11
 	sectionRetries  section = 0x20
+	sectionOutbox   section = 0x30
 )
 
 const dataPrefixSize = 1 + 4 + 8
@@ -69,5 +71,5 @@ func extentsOf(b keyspace.Bounds) []extent {
 	for slot := range eval.Slots {
 		extents = append(extents, extentOf(retrySection(slot), b))
 	}
-	return extents
+	return append(extents, extentOf(sectionOutbox, b))
 }

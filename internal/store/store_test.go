@@ -25,7 +25,7 @@ func TestFormatIsStable(t *testing.T) {
 	defer r.close()
 	state := State{Range: cell.NewRange(2, keyspace.Whole(3), []cell.NodeID{1}), Term: 1}
 	r.apply(&state, filling("v", 0xff))
-	const want = `010000000000000002="\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00"
+	const want = `010000000000000002="\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 020000000000000002="{\"id\":2,\"bounds\":{\"table\":3,\"first\":0,\"last\":18446744073709551615},\"generation\":1,\"replicas\":[{\"id\":4294967297,\"role\":\"voter\"}]}"
 100000000300000000000000ffff="\b\nv"
 110000000300000000000000ffff="\n"

@@ -1,0 +1,176 @@
+package eval
+
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// A Pull asks a home's range for its next entries, and tells it how far a
+// follower has come. Like any command it is answered only by a confirmed
+// leader, so the answer also shows all that was acknowledged before it was sent.
+type Pull struct {
+	Bounds   keyspace.Bounds
+	Epoch    fleet.Epoch
+	Follower keyspace.TableID
+
+	After kv.Timestamp
+	Limit int // Bytes, though never less than one entry.
+
+	// Onward goes on from where the last answer ended, if that is later, so that
+	// several pulls can be on their way at once.
+	Onward bool `json:",omitempty"`
+
+	// Close asks the range to promise, through its log, that it will stamp nothing
+	// at or before its present clock, which is first raised to AtLeast.
+	Close   bool         `json:",omitempty"`
+	AtLeast kv.Timestamp `json:",omitempty"`
+
+	Copied    kv.Timestamp `json:",omitempty"`
+	Confirmed kv.Timestamp `json:",omitempty"`
+
+	// Page also asks for a page of rows and retry records, from Place on, to seed
+	// the follower with.
+	Page  *keyspace.Bounds `json:",omitempty"`
+	Place []byte           `json:",omitempty"`
+}
+
+// Pulled answers a Pull. The deflated effects of the entries come with it, each
+// after its length, and last of all those of the page.
+type Pulled struct {
+	Bounds keyspace.Bounds // The range's.
+	Lost   bool            `json:",omitempty"`
+	Ready  bool            // The range is a home that knows the follower.
+
+	// It has no other entry in (From, To], nor ever will. From is zero if the
+	// follower needs nothing earlier.
+	From, To kv.Timestamp
+
+	Last kv.Timestamp // The newest entry that it has.
+	Time kv.Timestamp
+
+	// A page is no older than To. It is part of a consistent state only once the
+	// follower has passed its Meta.Clock.
+	Paged bool   `json:",omitempty"`
+	Place []byte `json:",omitempty"` // Empty once the page's bounds are done, as far as the range holds them.
+}
+
+const (
+	maxPull = 1 << 20
+
+	// A range deletion slows reads a little, so the outbox is trimmed in steps.
+	trimEvery = time.Second
+)
+
+// A feed is one line of pulls.
+type feed struct {
+	follower keyspace.TableID
+	first    keyspace.Position
+}
+
+func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
+	span := &e.batch.Meta.Span
+	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time}
+	f := span.Outbox.follower(p.Follower)
+	if mode := span.Role.Mode; f == nil || span.Role.Epoch != p.Epoch || mode != Home && mode != Frozen {
+		return answer, nil, nil
+	}
+	if answer.Ready, answer.Lost = true, f.Lost; f.Lost {
+		return answer, nil, nil
+	}
+	if err := e.acknowledge(f, p); err != nil {
+		return answer, nil, err
+	}
+	key := feed{p.Follower, p.Bounds.First}
+	if answer.From = p.After; p.Onward {
+		answer.From = max(p.After, e.feeds[key])
+	}
+	after := max(answer.From, f.Copied)
+	if after == f.Copied {
+		answer.From = 0
+	}
+	closed := e.close(p)
+	if shipments, answer.To, err = e.shipments(after, closed, min(p.Limit, maxPull)); err != nil {
+		return answer, nil, err
+	}
+	e.feeds[key] = answer.To
+
+	// The store must hold all that came before the follower's first entry.
+	if p.Page != nil && answer.To == closed && (e.view.stored > f.Copied || e.view.lastWrite <= e.view.stored && e.size == 0) {
+		shipments, answer.Place, err = e.page(shipments, p)
+		answer.Paged = true
+	}
+	return answer, Deflate(shipments), err
+}
+
+func (e *Evaluator) acknowledge(f *Follower, p Pull) error {
+	meta := &e.batch.Meta
+	o := &meta.Span.Outbox
+	if p.Bounds.First <= e.bounds.First && e.bounds.Last <= p.Bounds.Last {
+		f.Copied, f.Confirmed = max(f.Copied, p.Copied), max(f.Confirmed, min(p.Confirmed, meta.Time))
+	}
+	if e.now.Mono < e.nextTrim || !o.trim(meta.Clock) {
+		return nil
+	}
+	e.nextTrim, e.batch.Trim, e.stamp = e.now.Mono+trimEvery, true, true
+	for entry, err := range e.view.reader.Outbox(e.bounds, o.Floor) {
+		if err == nil {
+			o.Trimmed = max(o.Trimmed, ReadMeta(codec.NewReader(entry)).Span.Outbox.Written-uint64(len(entry)))
+			o.Trimmed = min(o.Trimmed, o.Written)
+		}
+		return err
+	}
+	return nil
+}
+
+// close returns the clock up to which the store's outbox is complete for good.
+func (e *Evaluator) close(p Pull) kv.Timestamp {
+	meta := &e.batch.Meta
+	if !p.Close && p.AtLeast <= e.sealed {
+		return e.view.stored
+	}
+	e.observe(p.AtLeast)
+	e.stamp = true
+	if meta.Span.Outbox.Last > e.view.stored {
+		return e.view.stored
+	}
+	meta.Clock++ // This batch's own entry comes after.
+	return meta.Clock - 1
+}
+
+// shipments returns the entries in (after, closed], or in as much of that as fits.
+func (e *Evaluator) shipments(after, closed kv.Timestamp, limit int) (b []byte, to kv.Timestamp, err error) {
+	if after >= min(closed, e.batch.Meta.Span.Outbox.Last) {
+		return nil, closed, nil
+	}
+	for entry, err := range e.view.reader.Outbox(e.bounds, after) {
+		if err != nil {
+			return nil, 0, err
+		}
+		clock := ClockOf(entry)
+		if clock > closed {
+			break
+		}
+		if len(b) > 0 && len(b)+len(entry) > limit {
+			return b, clock - 1, nil
+		}
+		b = codec.AppendBytes(b, entry)
+	}
+	return b, closed, nil
+}
+
+// ClockOf returns the clock of encoded effects.
+func ClockOf(effects []byte) kv.Timestamp { return kv.Timestamp(codec.NewReader(effects).Int()) }
+
+func (e *Evaluator) page(b []byte, p Pull) (_, place []byte, err error) {
+	page := Effects{Meta: Meta{Clock: e.batch.Meta.Clock, Window: Window{Forgotten: e.batch.Meta.Window.Forgotten}}}
+	bounds := e.bounds
+	bounds.First, bounds.Last = max(bounds.First, p.Page.First), min(bounds.Last, p.Page.Last)
+	if bounds.First <= bounds.Last {
+		place, err = e.view.reader.Dump(bounds, p.Place, min(p.Limit, maxPull), &page)
+	}
+	return codec.AppendBytes(b, AppendEffects(nil, &page)), place, err
+}

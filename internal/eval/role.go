@@ -1,0 +1,161 @@
+package eval
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// A Mode is the part that a range plays in its span.
+type Mode uint8
+
+// The values are part of the disk format.
+const (
+	Unassigned Mode = iota // Also every range that is no span's copy, and those serve.
+	Home
+	Frozen // A home that serves nobody, while its followers catch up.
+	Following
+	Retired
+)
+
+// A Role is what a span's record means for one range. It comes through the
+// range's log, so every command is on one side of a change or the other.
+type Role struct {
+	Epoch    fleet.Epoch
+	Revision fleet.Revision
+	Mode     Mode
+	Source   fleet.StreamID // Following.
+	LagLimit time.Duration  // Home.
+}
+
+// Compare orders roles by age.
+func (r Role) Compare(other Role) int {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Revision, other.Revision))
+}
+
+// Span is the state that a range has because it is part of a span's copy.
+type Span struct {
+	Role   Role
+	Outbox Outbox // Of a home.
+
+	// Of a follower: the number and the time of the last shipment applied.
+	Applied uint64
+	Through kv.Timestamp
+}
+
+func appendSpan(b []byte, s *Span) []byte {
+	if b = codec.AppendUint(b, s.Role.Mode); s.Role.Mode == Unassigned {
+		return b
+	}
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Role.Epoch), s.Role.Revision), s.Role.Source)
+	b = codec.AppendInt(codec.AppendUint(codec.AppendInt(b, s.Role.LagLimit), s.Applied), s.Through)
+	return appendOutbox(b, &s.Outbox)
+}
+
+func readSpan(r *codec.Reader) (s Span) {
+	if s.Role.Mode = Mode(r.UintUpTo(uint64(Retired))); s.Role.Mode == Unassigned {
+		return s
+	}
+	s.Role.Epoch, s.Role.Revision, s.Role.Source = fleet.Epoch(r.Uint()), fleet.Revision(r.Uint()), fleet.StreamID(r.UintUpTo(math.MaxUint32))
+	s.Role.LagLimit, s.Applied, s.Through = time.Duration(r.Int()), r.Uint(), kv.Timestamp(r.Int())
+	s.Outbox = readOutbox(r)
+	return s
+}
+
+// An Assign gives a range a role, if that is newer than the one it has.
+type Assign struct {
+	Bounds keyspace.Bounds // The span's. A range that reaches beyond them must split first.
+	Role   Role
+
+	// Followers are the copies of a home's standby and incoming, or zero.
+	Followers [2]keyspace.TableID
+
+	// Released is a following role whose stream has been applied to its end. A
+	// follower takes no other part before that.
+	Released Role
+}
+
+// Assigned answers an Assign.
+type Assigned struct {
+	Bounds  keyspace.Bounds
+	Role    Role
+	Drained bool // It is frozen, and every follower has applied every write.
+}
+
+func (e *Evaluator) assign(a Assign) Assigned {
+	span := &e.batch.Meta.Span
+	within := a.Bounds.First <= e.bounds.First && e.bounds.Last <= a.Bounds.Last
+	if within && a.Role.Mode != Unassigned && a.Role.Compare(span.Role) > 0 && !span.Role.mustRelease(a) {
+		e.batch.Meta.Clock++
+		e.stamp = true
+		if a.Role.Epoch != span.Role.Epoch && a.Role.Mode != Retired {
+			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through}
+			e.batch.Trim = true
+		}
+		if span.Role = a.Role; a.Role.Mode != Retired {
+			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
+		}
+	}
+	drained := span.Role.Mode == Frozen && !e.batch.Ship && span.Outbox.drained()
+	return Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained}
+}
+
+func (r Role) mustRelease(a Assign) bool {
+	same := func(other Role) bool { return other.Epoch == r.Epoch && other.Source == r.Source }
+	return r.Mode == Following && !same(a.Role) && !same(a.Released)
+}
+
+// refusal returns why the range's role keeps it from running a command, or OK.
+func (e *Evaluator) refusal(cmd *kv.Command) kv.Code {
+	span := &e.batch.Meta.Span
+	switch mode := span.Role.Mode; {
+	case cmd.Remote && mode == Following:
+		return kv.OK
+	case e.bounds.Table < fleet.FirstCopy && (cmd.Remote || cmd.WaitRemote):
+		return kv.NoStandby
+	case e.bounds.Table >= fleet.FirstCopy && (cmd.Remote || mode != Home):
+		return kv.NotHome
+	}
+	return kv.OK
+}
+
+// writeRefusal is refusal for a write that has not been answered before.
+func (e *Evaluator) writeRefusal(cmd *kv.Command) kv.Result {
+	span := &e.batch.Meta.Span
+	switch limit := span.Role.LagLimit; {
+	case cmd.WaitRemote && !span.Outbox.protected():
+		return kv.Failure(kv.NoStandby, "the key has no standby to wait for")
+	case limit > 0 && e.backlogAge() > limit:
+		return kv.Failure(kv.Lagging, "the standby is %v behind, and the table allows %v", e.backlogAge().Round(time.Millisecond), limit)
+	}
+	return kv.Result{}
+}
+
+// Leased reports whether the range may answer only under a lease, and for which epoch.
+func (e *Evaluator) Leased() (fleet.Epoch, bool) {
+	span := &e.batch.Meta.Span
+	return span.Role.Epoch, span.Role.Mode == Home && span.Outbox.followed()
+}
+
+// Annotate completes the result of a client's command, once its batch is sealed.
+func (e *Evaluator) Annotate(cmd *kv.Command, result *kv.Result) {
+	span := &e.batch.Meta.Span
+	if result.Epoch = uint64(span.Role.Epoch); result.Epoch == 0 {
+		return
+	}
+	switch standby := span.Outbox.Followers[0]; {
+	case cmd.Remote:
+		result.Clock = span.Through
+	case standby.Copy == 0:
+		result.Clock = e.sealed
+	case standby.Confirmed == 0:
+		result.Clock, result.Lag = e.sealed, kv.LagUnknown
+	default:
+		result.Clock, result.Lag = e.sealed, max(time.Microsecond, e.batch.Meta.Time.Sub(standby.Confirmed))
+	}
+}
