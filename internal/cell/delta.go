@@ -88,6 +88,9 @@ func (m *Map) Apply(d *Delta) *Map {
 	next.Removed = merge(m.Removed, d.Rows.Removed, func(a, b Removal) int { return cmp.Compare(a.Node, b.Node) })
 	next.Tables = merge(m.Tables, d.Rows.Tables, func(a, b Table) int { return cmp.Compare(a.ID, b.ID) })
 	next.Ranges = merge(m.Ranges, d.Rows.Ranges, compareRanges)
+	if next.Ledger.Holdings != 0 && len(d.Rows.Tables)+len(d.Rows.Ranges) > 0 {
+		next.Ranges = keep(next.Ranges, func(p *Placement) bool { return !next.Abandons(p.Bounds) })
+	}
 	next.Nodes = merge(m.Nodes, d.Rows.Nodes, compareNodes)
 	if len(d.Rows.Removed) > 0 {
 		next.Nodes = keep(next.Nodes, func(n *Node) bool { return !d.Rows.WasRemoved(n.ID) })

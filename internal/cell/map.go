@@ -61,6 +61,36 @@ type Table struct {
 	Name     string           `json:"name"`
 	Replicas int              `json:"replicas"`
 	Changed  uint64           `json:"changed,omitempty"`
+
+	// Copy marks a table that the cell keeps for its fleet. Only its Parts are kept,
+	// and no range of it should reach across two. Parts only ever split or go, and
+	// the row stays when all have gone, to tell the nodes so.
+	Copy  bool              `json:"copy,omitempty"`
+	Parts []keyspace.Bounds `json:"parts,omitempty"`
+}
+
+// Abandons reports whether the map shows that a range is of no more use.
+func (m *Map) Abandons(bounds keyspace.Bounds) bool {
+	t, ok := m.TableByID(bounds.Table)
+	return ok && t.Copy && !slices.ContainsFunc(t.Parts, bounds.Overlaps)
+}
+
+// RangeAt finds the range that starts where bounds do.
+func (m *Map) RangeAt(bounds keyspace.Bounds) (Placement, bool) {
+	i, ok := slices.BinarySearchFunc(m.Ranges, Placement{Range: Range{Bounds: bounds}}, compareRanges)
+	if !ok {
+		return Placement{}, false
+	}
+	return m.Ranges[i], true
+}
+
+// TableByID finds a table by its ID.
+func (m *Map) TableByID(id keyspace.TableID) (Table, bool) {
+	i, ok := slices.BinarySearchFunc(m.Tables, id, func(t Table, id keyspace.TableID) int { return cmp.Compare(t.ID, id) })
+	if !ok {
+		return Table{}, false
+	}
+	return m.Tables[i], true
 }
 
 // A Placement is the map's record of a range.
@@ -84,6 +114,7 @@ type Ledger struct {
 	LastRange   RangeID     `json:"last_range"` // The highest ID given out or set aside.
 	Totals      Counters    `json:"totals"`     // Over every run of every node.
 	Maintenance Maintenance `json:"maintenance,omitzero"`
+	Holdings    uint64      `json:"holdings,omitempty"` // The serial of the fleet map that the copies follow.
 }
 
 // Maintenance excuses one domain's absence for a while.
@@ -125,7 +156,7 @@ func (m *Map) Node(id NodeID) (Node, bool) {
 
 // Table finds a table by its name.
 func (m *Map) Table(name string) (Table, bool) {
-	i := slices.IndexFunc(m.Tables, func(t Table) bool { return t.Name == name })
+	i := slices.IndexFunc(m.Tables, func(t Table) bool { return t.Name == name && !t.Copy })
 	if i < 0 {
 		return Table{}, false
 	}

@@ -35,6 +35,12 @@ func (h *Host) Learn(m *cell.Map) {
 		h.unread = m // A replica that is dropped now would take its splits with it.
 		return
 	}
+	for _, s := range h.roster.snapshot() {
+		if m.Abandons(s.Range().Bounds) {
+			h.config.Logger.Info("deleting a range of a copy that has been given up", "range", s.Range().ID)
+			h.erase(s.Replica, nil)
+		}
+	}
 	h.roster.placed = map[cell.RangeID]cell.ReplicaID{}
 	for _, placement := range m.Ranges {
 		if member, ok := placement.ReplicaOn(h.config.Self); ok {

@@ -52,7 +52,9 @@ func (m *Member) tables(ctx context.Context, _ none) ([]admin.TableSpec, error) 
 	}
 	tables := []admin.TableSpec{}
 	for _, t := range current.Tables {
-		tables = append(tables, admin.TableSpec{Name: t.Name, Replicas: t.Replicas})
+		if !t.Copy {
+			tables = append(tables, admin.TableSpec{Name: t.Name, Replicas: t.Replicas})
+		}
 	}
 	return tables, nil
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -40,6 +41,39 @@ func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Rang
 	b.evenReplicasNow(ranges)
 	b.evenLeadersNow(ranges)
 	return leaderFirst(ranges), nil
+}
+
+// LayoutCopy is Layout for a copy, which gets a share of the ranges that a whole
+// table would. Copies take the nodes in turn, and are evened out together.
+func LayoutCopy(v View, p Policy, table cell.Table, share float64, first cell.RangeID) (ranges []cell.Range, err error) {
+	if !v.Fits(table.Replicas, (*Node).available) {
+		return nil, ErrTooFewDomains
+	}
+	b := newBoard(v)
+	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
+	group, turn := groupOf(table.ID), 0
+	for i := range v.Ranges {
+		turn += oneIf(v.Ranges[i].table() == group)
+	}
+	for _, part := range table.Parts {
+		n := min(max(1, int(math.Round(share*float64(len(seeds))))/len(table.Parts)), MaxNewRanges/len(table.Parts))
+		for i := range n {
+			voters := b.complete(group, seeds[(turn+len(ranges))%len(seeds)], table.Replicas, anyNode)
+			b.count(group, voters, +1)
+			b.introduce(voters)
+			ranges = append(ranges, cell.NewRange(first+cell.RangeID(len(ranges)), slicePart(part, i, n), voters))
+		}
+	}
+	return ranges, nil
+}
+
+// slicePart returns the i-th of n nearly equal slices of a part.
+func slicePart(part keyspace.Bounds, i, n int) keyspace.Bounds {
+	step := (part.Last - part.First) / keyspace.Position(n)
+	if part.First += keyspace.Position(i) * step; i < n-1 {
+		part.Last = part.First + step - 1
+	}
+	return part
 }
 
 // deal returns, for each range of a new table, its leader and then the rest of

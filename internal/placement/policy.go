@@ -18,6 +18,8 @@ type Policy struct {
 	DeadAfter      time.Duration // Of silence, before a node's replicas are rebuilt.
 	SteadyAfter    time.Duration // Of good health, before a node that faltered is given work.
 
+	InFleet bool // The cell has no tables of its own, only copies. This is no flag.
+
 	RangesPerNode int    // That a table has at least.
 	SplitSize     uint64 // Bytes.
 	SplitLoad     int    // Commands a second.

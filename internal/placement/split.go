@@ -2,6 +2,7 @@ package placement
 
 import (
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
@@ -32,7 +33,12 @@ func (r *round) split(table []Range) (growing bool) {
 	enough := min(r.storageNodes()*r.policy.RangesPerNode, MaxNewRanges)
 	for i := range table {
 		rng := &table[i]
-		wide := len(table) < enough && width(rng) > widest/4*3
+		if at, ok := r.seam(rng); ok {
+			// A span waits for this, perhaps to be promoted, so a dead node must not stop it.
+			count += r.orderSplit(rng, at, r.canChange(rng) && rng.Settled())
+			continue
+		}
+		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable
 		growing = growing || wide && r.calm(rng)
 		switch measured := rng.Age >= r.policy.SteadyAfter; {
 		case measured && rng.Bytes > r.policy.SplitSize, wide && count < enough:
@@ -42,6 +48,19 @@ func (r *round) split(table []Range) (growing bool) {
 		}
 	}
 	return growing
+}
+
+// seam returns where a range of a copy reaches out of one of the copy's parts.
+func (b *board) seam(r *Range) (keyspace.Position, bool) {
+	table, _ := (&cell.Map{Tables: b.Tables}).TableByID(r.Bounds.Table)
+	for _, part := range table.Parts {
+		for _, at := range [...]keyspace.Position{part.First, part.Last + 1} {
+			if r.Bounds.CanSplitAt(at) {
+				return at, true
+			}
+		}
+	}
+	return 0, false
 }
 
 func width(r *Range) keyspace.Position { return r.Bounds.Last - r.Bounds.First }
@@ -55,7 +74,11 @@ func (b *board) storageNodes() (n int) {
 
 // startSplit returns how many ranges the order will add: one or none.
 func (r *round) startSplit(rng *Range, at keyspace.Position) int {
-	if !rng.Bounds.CanSplitAt(at) || !r.calm(rng) || r.busy(rng) || len(r.splits) >= maxSplits {
+	return r.orderSplit(rng, at, r.calm(rng))
+}
+
+func (r *round) orderSplit(rng *Range, at keyspace.Position, well bool) int {
+	if !rng.Bounds.CanSplitAt(at) || !well || r.busy(rng) || len(r.splits) >= maxSplits {
 		return 0
 	}
 	if len(r.spareIDs) == 0 {

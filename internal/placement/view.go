@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
@@ -62,7 +63,11 @@ type Range struct {
 	LoadMiddle keyspace.Position
 }
 
-func (r *Range) table() keyspace.TableID { return r.Bounds.Table }
+func (r *Range) table() keyspace.TableID { return groupOf(r.Bounds.Table) }
+
+// groupOf returns the table with which another is evened out. All a fleet's
+// copies count as one, since each alone has too few ranges to go round.
+func groupOf(table keyspace.TableID) keyspace.TableID { return min(table, fleet.FirstCopy) }
 
 // nodesWith returns the nodes whose replicas have any of the roles.
 func (r *Range) nodesWith(roles ...cell.Role) []cell.NodeID {

@@ -99,6 +99,9 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	}
 	c.ranges.commit(d)
 	c.m, c.lastChange, c.lastCommit = c.m.Apply(d), now, now
+	if after.Holdings != 0 {
+		c.ranges.forget(c.m)
+	}
 	clear(c.deltas)
 }
 

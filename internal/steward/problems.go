@@ -114,7 +114,7 @@ func (s *inspection) checkService(r *placement.Range) {
 }
 
 func (s *inspection) checkTables() {
-	if _, ok := s.m.Table(cell.DefaultTable); ok {
+	if _, ok := s.m.Table(cell.DefaultTable); ok || s.policy.InFleet {
 		return
 	}
 	if s.Fits(3, func(n *placement.Node) bool { return n.Stores() && n.Health.Live() }) {

@@ -59,7 +59,9 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	}
 	c.reports[r.Node] = &r
 	for i := range r.Survey.Replicas {
-		news = c.ranges.observe(now, r.Node, &r.Survey.Replicas[i]) || news
+		if s := &r.Survey.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || !c.m.Abandons(s.Range.Bounds) {
+			news = c.ranges.observe(now, r.Node, s) || news
+		}
 	}
 	reply.Orders, reply.Has = c.orders[r.Node], r.Serial
 	return reply, news

@@ -35,6 +35,8 @@ var tableName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 func (c *Core) CreateTable(now time.Time, spec admin.TableSpec) (*cell.Delta, error) {
 	existing, exists := c.m.Table(spec.Name)
 	switch {
+	case c.policy.InFleet:
+		return nil, admin.Errorf(admin.Invalid, "in_fleet", "cell %s is part of a fleet, whose directory makes its tables", c.m.Name)
 	case !tableName.MatchString(spec.Name):
 		return nil, admin.Errorf(admin.Invalid, "bad_request", "a table's name is 1 to 63 letters, digits, '_', '.' and '-', starting with a letter or digit; %q is not", spec.Name)
 	case spec.Replicas != 3 && spec.Replicas != 5:
@@ -52,8 +54,12 @@ func (c *Core) CreateTable(now time.Time, spec admin.TableSpec) (*cell.Delta, er
 func (c *Core) layOut(now time.Time, view placement.View, spec admin.TableSpec) (*cell.Delta, error) {
 	table := cell.Table{ID: keyspace.TableID(len(c.m.Tables) + 1), Name: spec.Name, Replicas: spec.Replicas}
 	ranges, err := placement.Layout(view, c.policy, table, c.m.Ledger.LastRange+1)
+	return c.addTable(now, table, ranges, err)
+}
+
+func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, err error) (*cell.Delta, error) {
 	if err != nil {
-		return nil, admin.Errorf(admin.Refused, "too_few_domains", "%d replicas need %[1]d live checkout nodes in at least 3 domains, with no majority in one; add nodes and try again", spec.Replicas)
+		return nil, admin.Errorf(admin.Refused, "too_few_domains", "%d replicas need %[1]d live checkout nodes in at least 3 domains, with no majority in one; add nodes and try again", table.Replicas)
 	}
 	// Until then, one lost disk could take with it the only record of the table.
 	if len(c.m.Group().With(cell.Voter)) < 3 || !c.health.informed(now) {
@@ -73,7 +79,7 @@ var errNotReady = admin.Errorf(admin.Refused, admin.CodeNotReady, "the cell grou
 // firstTable creates the default table once nodes have stopped joining, so that
 // a cell that starts all at once has nothing to move.
 func (c *Core) firstTable(now time.Time, view placement.View) *cell.Delta {
-	if _, exists := c.m.Table(cell.DefaultTable); exists || now.Sub(c.lastJoin) < c.policy.ReportInterval {
+	if _, exists := c.m.Table(cell.DefaultTable); exists || c.policy.InFleet || now.Sub(c.lastJoin) < c.policy.ReportInterval {
 		return nil
 	}
 	d, _ := c.layOut(now, view, admin.TableSpec{Name: cell.DefaultTable, Replicas: 3}) // Status says what it waits for.

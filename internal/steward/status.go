@@ -153,7 +153,7 @@ func (s *inspection) verdict(status admin.Status) string {
 	switch stopped := s.problems.count[codeNoQuorum] + s.problems.count[codeNoLeader] + s.problems.count[codeNotStarted]; {
 	case stopped > 0:
 		return fmt.Sprintf("Cell %s is not serving %d of its %s.", summary.Name, stopped, counted(summary.Ranges, "range"))
-	case len(s.m.Tables) == 0:
+	case len(s.m.Tables) == 0 && !s.policy.InFleet:
 		return fmt.Sprintf("Cell %s has no table yet.", summary.Name)
 	case !summary.Quorum:
 		return fmt.Sprintf("Cell %s is serving, but its steward does not answer.", summary.Name)

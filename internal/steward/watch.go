@@ -54,6 +54,16 @@ func (ws *watches) commit(d *cell.Delta) {
 	}
 }
 
+// forget drops the ranges that a map has abandoned.
+func (ws *watches) forget(m *cell.Map) {
+	for id, w := range ws.byID {
+		if p, mapped := m.RangeAt(w.newest.Bounds); m.Abandons(w.newest.Bounds) && (!mapped || p.ID != id) {
+			delete(ws.byID, id)
+			delete(ws.unmapped, id)
+		}
+	}
+}
+
 // observe takes in one replica's survey, and says whether it holds news.
 func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey) (news bool) {
 	w := ws.byID[s.Range.ID]
