@@ -1,0 +1,117 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+const (
+	methodReport  = "report"
+	methodRelease = "release"
+	methodFresh   = "fresh"
+)
+
+// Methods returns what the Desk's receivers serve.
+func (d *Desk) Methods() agent.Methods {
+	return agent.Methods{
+		methodReport:  agent.Typed(d.report),
+		methodRelease: agent.Typed(d.release),
+		methodFresh:   agent.Typed(d.fresh),
+	}
+}
+
+type request struct {
+	Stream fleet.StreamID `json:"stream"`
+
+	Serial uint64     `json:"serial,omitempty"`
+	Map    *fleet.Map `json:"map,omitempty"`
+
+	Copy     keyspace.TableID  `json:"copy,omitempty"`
+	Epoch    fleet.Epoch       `json:"epoch,omitempty"`
+	Position keyspace.Position `json:"position,omitempty"`
+}
+
+// Report asks a stream's receiver how far it has come. If m is not nil, the
+// receiver also learns of it.
+func Report(t *agent.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map) (fleet.StreamReport, error) {
+	return agent.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Map: m}, time.Second)
+}
+
+func (d *Desk) report(t *agent.Task, req request) (fleet.StreamReport, error) {
+	d.Follow(req.Serial, req.Map)
+	return visit(d, t, req.Stream, func(t *agent.Task, r *receiver) (fleet.StreamReport, error) {
+		done := r.applied
+		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Watermark, Broken: done.Broken, Bytes: r.received}
+		report.Lag, report.Estimated = r.lag(t)
+		for _, p := range done.Members {
+			ready := p.ready(done.Watermark)
+			if p.Standby && !ready {
+				report.Lag, report.Estimated = max(report.Lag, t.Wall().Sub(p.Added)+restInterval), true
+			}
+			report.Members = append(report.Members, fleet.MemberReport{
+				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Ready: ready, Seeded: p.seeded(), Lost: p.Lost,
+			})
+		}
+		return report, nil
+	})
+}
+
+// Release returns once a stream has let go of the copies that a map no longer
+// gives it, and will never write to them again. It says where they were cut.
+func Release(t *agent.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map) ([]End, error) {
+	return agent.Call[[]End](t, Address(cell, id), methodRelease, request{Stream: id, Serial: serial, Map: m}, agent.Timeout)
+}
+
+func (d *Desk) release(t *agent.Task, req request) ([]End, error) {
+	d.Follow(req.Serial, req.Map)
+	return visit(d, t, req.Stream, func(t *agent.Task, r *receiver) ([]End, error) {
+		if !t.Until(agent.Timeout, func() bool { return r.applied.Serial >= req.Serial }) {
+			return nil, errBusy
+		}
+		return r.applied.Ends, nil
+	})
+}
+
+var errBusy = admin.Errorf(admin.Refused, "stream_busy", "the standby is still applying the stream")
+
+// Freshness is what can be said of a standby's copy from now on.
+type Freshness struct {
+	Watermark kv.Timestamp  `json:"watermark"`
+	Lag       time.Duration `json:"lag_ns"` // Or kv.LagUnknown.
+}
+
+// Fresh returns once a copy holds all that any copy in its stream showed before
+// the call. Reads that each wait for this never go backward, in any range.
+func Fresh(t *agent.Task, standby fleet.Follower, epoch fleet.Epoch, p keyspace.Position) (Freshness, error) {
+	req := request{Stream: standby.Stream, Copy: standby.Table, Epoch: epoch, Position: p}
+	return agent.Call[Freshness](t, Address(standby.Cell, standby.Stream), methodFresh, req, agent.Timeout)
+}
+
+func (d *Desk) fresh(t *agent.Task, req request) (Freshness, error) {
+	return visit(d, t, req.Stream, func(t *agent.Task, r *receiver) (Freshness, error) {
+		if err := r.record.Confirm(t); err != nil {
+			return Freshness{}, err
+		}
+		begun := r.begun
+		if !t.Until(agent.Timeout, func() bool { return r.applied.Segment >= begun }) {
+			return Freshness{}, errBusy
+		}
+		done := r.applied
+		if !slices.ContainsFunc(done.Members, func(p progress) bool {
+			return p.Epoch == req.Epoch && p.Bounds.Contains(req.Copy, req.Position) && p.ready(done.Watermark)
+		}) {
+			return Freshness{}, admin.Errorf(admin.Refused, "not_ready", "the standby has not caught up with its stream yet")
+		}
+		lag, estimated := r.lag(t)
+		if estimated {
+			lag = kv.LagUnknown
+		}
+		return Freshness{Watermark: done.Watermark, Lag: lag}, nil
+	})
+}

@@ -1,0 +1,42 @@
+package stream
+
+import "time"
+
+const (
+	minLimit = 4 << 10
+	maxLimit = 1 << 20
+
+	// An answer that takes this long has been queueing on the link.
+	congested = time.Second
+)
+
+// pace keeps what is on its way to about what the link can carry in a second.
+// On a narrow link, large answers for some ranges would only delay the range
+// that the watermark is waiting for.
+type pace struct {
+	limit     int // Bytes in one answer.
+	changedAt time.Duration
+	slow      bool
+}
+
+func newPace() pace { return pace{limit: 64 << 10} }
+
+// depth is how many pulls may be on their way for one range.
+func (p *pace) depth() int {
+	if p.slow {
+		return 2
+	}
+	return maxAsking
+}
+
+func (p *pace) note(askedAt, now time.Duration, full bool) {
+	if askedAt < p.changedAt {
+		return // It says nothing of the present limit.
+	}
+	switch p.slow = now-askedAt > congested; {
+	case p.slow:
+		p.limit, p.changedAt = max(minLimit, p.limit/2), now
+	case full && now-askedAt < congested/2:
+		p.limit, p.changedAt = min(maxLimit, p.limit*3/2), now
+	}
+}

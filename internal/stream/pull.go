@@ -1,0 +1,191 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+const (
+	// A stream that has had nothing to copy for restAfter asks only every
+	// restInterval, and does not make the home's ranges write in order to answer.
+	restAfter    = time.Second
+	restInterval = time.Second
+
+	maxAsking   = 8       // Pulls on their way for one range.
+	maxWaiting  = 4 << 20 // Bytes from one range that wait for the watermark.
+	maxSamples  = 128
+	pullTimeout = time.Minute // The link may be narrow.
+)
+
+// A feed is the line of pulls to one of the home's ranges.
+type feed struct {
+	bounds  keyspace.Bounds
+	closed  kv.Timestamp // All up to here has been received.
+	waiting []shipment
+	size    int
+
+	asking int
+	round  int  // Counts the fresh starts after a gap.
+	onward bool // A pull of this round has gone.
+
+	samples []sample // Not yet applied; oldest first.
+	fresh   moment
+
+	// The range's Time in its last answer, and when that came.
+	time    kv.Timestamp
+	heardAt time.Duration
+}
+
+// A sample says that all that the range had acknowledged by askedAt is stamped
+// no later than last.
+type sample struct {
+	askedAt time.Duration
+	last    kv.Timestamp
+}
+
+func (f *feed) note(s sample) {
+	if n := len(f.samples); n > 0 && f.samples[n-1].last == s.last {
+		f.samples[n-1].askedAt = max(f.samples[n-1].askedAt, s.askedAt)
+		return
+	}
+	if len(f.samples) == maxSamples { // Losing a sample only overstates the lag.
+		for i := range maxSamples / 2 {
+			f.samples[i] = f.samples[2*i]
+		}
+		f.samples = f.samples[:maxSamples/2]
+	}
+	f.samples = append(f.samples, s)
+}
+
+func (f *feed) confirm(applied kv.Timestamp) {
+	for ; len(f.samples) > 0 && f.samples[0].last <= applied; f.samples = f.samples[1:] {
+		f.fresh = moment{at: max(f.fresh.at, f.samples[0].askedAt), known: true}
+	}
+}
+
+// busy reports whether the watermark has reason to move.
+func (r *receiver) busy(now time.Duration) bool {
+	return now < r.busyTo || r.need > r.applied.Watermark || slices.ContainsFunc(r.members, func(m *member) bool {
+		return !m.Lost && (m.Frozen || !m.applied.ready(r.applied.Watermark))
+	})
+}
+
+func (r *receiver) keepPulling(t *agent.Task) {
+	for !r.broken {
+		busy := r.busy(t.Now())
+		for _, m := range r.members {
+			for _, f := range m.feeds {
+				if !m.Lost && f.asking < r.pace.depth() && f.size < maxWaiting {
+					r.pull(t, m, f, busy)
+				}
+			}
+		}
+		t.Sleep(r.desk.config.Interval)
+		t.Until(restInterval-r.desk.config.Interval, func() bool { return r.busy(t.Now()) })
+	}
+}
+
+func (r *receiver) pull(t *agent.Task, m *member, f *feed, busy bool) {
+	p := &eval.Pull{
+		Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table,
+		After: f.closed, Onward: f.onward, Limit: r.pace.limit, Close: busy, Copied: m.applied.Through,
+	}
+	if busy {
+		p.AtLeast = max(r.need, r.highest, r.applied.Watermark) // This keeps the home's clocks together.
+	}
+	if r.fresh.known && f.time != 0 && m.applied.ready(r.applied.Watermark) {
+		p.Confirmed = f.time.Add(min(0, r.fresh.at-f.heardAt))
+	}
+	if m.nextPage != nil && !m.paging && f.bounds.Contains(f.bounds.Table, m.nextPage.From) {
+		m.paging, p.Page, p.Place = true, new(f.bounds), m.nextPage.Place
+		p.Page.First = m.nextPage.From
+	}
+	f.asking, f.onward = f.asking+1, true
+	askedAt, round := t.Now(), f.round
+	t.Go(func(t *agent.Task) {
+		result := t.Exec(r.applied.Home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout)
+		f.asking, m.paging = f.asking-1, m.paging && p.Page == nil
+		if slices.Contains(m.feeds, f) && !r.receive(t, m, f, p, askedAt, result) && round == f.round {
+			f.round, f.onward = round+1, false
+		}
+	})
+}
+
+// receive takes the answer to a pull, and reports whether it left no gap.
+func (r *receiver) receive(t *agent.Task, m *member, f *feed, p *eval.Pull, askedAt time.Duration, result kv.Result) bool {
+	var answer eval.Pulled
+	deflated, err := eval.ParseAnswer(result, &answer)
+	if err != nil || !answer.Ready {
+		return false
+	}
+	if answer.Lost {
+		r.lose(m)
+		return false
+	}
+	r.divide(m, f, answer.Bounds)
+	f.time, f.heardAt = answer.Time, t.Now()
+	f.note(sample{askedAt, answer.Last})
+	r.need, r.received = max(r.need, answer.Last), r.received+uint64(len(deflated))
+	r.refresh()
+
+	entries, err := eval.Inflate(deflated)
+	if err != nil || answer.From > f.closed {
+		return false
+	}
+	r.pace.note(askedAt, t.Now(), len(entries) >= p.Limit/2)
+	r.queue(t, m, f, p, &answer, codec.NewReader(entries))
+	return true
+}
+
+func (r *receiver) lose(m *member) {
+	if !m.Lost && !r.broken {
+		r.log.Warn("the home has dropped entries that were still needed", "span", m.Span, "standby", m.Standby)
+	}
+	// The other standbys stop too, or together they would be no prefix.
+	r.broken, m.Lost = r.broken || m.Standby, !m.Standby
+}
+
+// divide follows a split at the home. The right side has a copy of the outbox.
+func (r *receiver) divide(m *member, f *feed, actual keyspace.Bounds) {
+	if actual.Last < f.bounds.Last {
+		right := &feed{closed: f.closed, samples: slices.Clone(f.samples), fresh: f.fresh}
+		f.bounds, right.bounds = f.bounds.SplitAt(actual.Last + 1)
+		m.feeds = append(slices.Clip(m.feeds), right)
+	}
+}
+
+func (r *receiver) queue(t *agent.Task, m *member, f *feed, p *eval.Pull, answer *eval.Pulled, entries *codec.Reader) {
+	for entries.More() {
+		s := shipment{bounds: f.bounds, epoch: m.Epoch, effects: entries.Bytes()}
+		s.bounds.Table, s.at = m.Bounds.Table, eval.ClockOf(s.effects)
+		if isPage := answer.Paged && !entries.More(); isPage {
+			if answer.To < f.closed || p.Page.Last != f.bounds.Last {
+				break // It could undo later entries, or is not all this feed's.
+			}
+			m.nextPage, r.need = afterPage(m, f, p, answer), max(r.need, s.at)
+			m.pages = append(m.pages, page{at: answer.To, readAt: s.at, next: m.nextPage})
+			s.at, s.page = answer.To, true
+		} else if s.at <= f.closed {
+			continue
+		}
+		f.waiting, f.size, r.busyTo = append(f.waiting, s), f.size+len(s.effects), t.Now()+restAfter
+	}
+	f.closed = max(f.closed, answer.To)
+	r.highest = max(r.highest, f.closed)
+}
+
+func afterPage(m *member, f *feed, p *eval.Pull, answer *eval.Pulled) *seedPlace {
+	switch {
+	case len(answer.Place) > 0:
+		return &seedPlace{From: p.Page.First, Place: answer.Place}
+	case f.bounds.Last < m.Bounds.Last:
+		return &seedPlace{From: f.bounds.Last + 1}
+	}
+	return nil
+}

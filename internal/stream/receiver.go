@@ -1,0 +1,186 @@
+// Package stream copies one home's spans to one standby cell.
+//
+// A stream's receiver runs in the standby. It pulls entries from every range of
+// the home, each answer closing that range up to some time. The lowest of those
+// times is the watermark: nothing stamped at or before it is still to come. The
+// receiver stores all that lies below the watermark as one segment, applies the
+// segment to the standby's ranges, and only then tells anybody. A receiver that
+// takes over applies the last segment again. So whenever a segment is done the
+// standby holds a prefix of the home's log, across all ranges.
+//
+// Lag needs no clock but the receiver's. Every answer names the range's newest
+// entry. Once that has been applied, the standby has all that the range had
+// acknowledged when the question was sent, and lag is the time since then.
+package stream
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// head is a stream's durable state.
+type head struct {
+	Home   string `json:"home"`
+	Serial uint64 `json:"serial"` // Of the map that Members follow.
+
+	Segment uint64 `json:"segment"` // The last one stored.
+	Parts   int    `json:"parts"`   // The rows that hold it.
+	Number  uint64 `json:"number"`  // Of its last shipment.
+
+	Watermark kv.Timestamp `json:"watermark"`
+	FreshAt   kv.Timestamp `json:"fresh_at"` // The wall time that lag last counted from.
+	Broken    bool         `json:"broken,omitempty"`
+
+	Members []progress `json:"members"`
+	Ends    []End      `json:"ends,omitempty"`
+}
+
+// An End is where a standby left its stream.
+type End struct {
+	Bounds keyspace.Bounds `json:"bounds"`
+	Epoch  fleet.Epoch     `json:"epoch"`
+	Cut    kv.Timestamp    `json:"cut"`
+}
+
+// maxEnds bounds head.Ends. The directory collects a cut within seconds.
+const maxEnds = 1024
+
+// A receiver serves one stream, for as long as its record is its own.
+type receiver struct {
+	desk   *Desk
+	id     fleet.StreamID
+	log    *slog.Logger
+	record *agent.Record[head]
+
+	members []*member
+	layout  layout
+	pace    pace
+
+	applied head   // As of the last segment that is in the standby's ranges.
+	begun   uint64 // The last segment that may be in any of them.
+
+	need     kv.Timestamp // The latest time at which the home is known to have written.
+	highest  kv.Timestamp // The latest to which any range has closed.
+	busyTo   time.Duration
+	fresh    moment // See the package comment.
+	broken   bool
+	received uint64
+}
+
+// A moment is a reading of the receiver's monotonic clock, or none.
+type moment struct {
+	at    time.Duration
+	known bool
+}
+
+func tag(id fleet.StreamID) string { return fmt.Sprintf("{stream-%d}", id) }
+
+// Address returns where a stream's receiver runs.
+func Address(cell string, id fleet.StreamID) agent.Address {
+	return agent.Address{Cell: cell, Table: fleet.StreamTable, Position: keyspace.PositionOf([]byte(tag(id)))}
+}
+
+func (d *Desk) open(t *agent.Task, id fleet.StreamID) (*receiver, error) {
+	record, err := agent.Claim[head](t, d.config.Cell, fleet.StreamTable, tag(id)+"head", d.config.Rand.Uint64())
+	if err != nil {
+		return nil, err
+	}
+	r := &receiver{desk: d, id: id, log: d.config.Logger.With("stream", id), record: record, layout: layout{}, pace: newPace()}
+	unfinished, err := r.loadSegment(t)
+	if err != nil {
+		return nil, err
+	}
+	r.apply(t, unfinished)
+	r.applied, r.begun, r.broken = record.Value, record.Value.Segment, record.Value.Broken
+	return r, nil
+}
+
+// Run stores and applies one segment after another.
+func (r *receiver) Run(t *agent.Task) error {
+	for _, p := range r.applied.Members {
+		r.members = append(r.members, r.admit(t, p))
+	}
+	t.Go(r.keepPulling)
+	for {
+		// Even a stream with nothing to add writes down how fresh it is.
+		if t.Until(2*restInterval, r.due); r.record.Lost() {
+			return agent.ErrDeposed
+		}
+		next := r.applied
+		next.Segment++
+		r.follow(t, &next)
+		shipments := r.cut(&next)
+		r.describe(t, &next)
+
+		r.begun = next.Segment
+		if err := r.storeSegment(t, &next, shipments); err != nil {
+			return err
+		}
+		r.apply(t, shipments)
+		r.settle(next)
+	}
+}
+
+// due reports whether a segment would be of any use.
+func (r *receiver) due() bool {
+	if r.desk.serial > r.applied.Serial || r.broken != r.applied.Broken {
+		return true
+	}
+	closed, ok := r.closed()
+	return ok && slices.ContainsFunc(r.members, func(m *member) bool { return m.active() && (m.Through < closed || m.holds(closed)) })
+}
+
+func (r *receiver) describe(t *agent.Task, next *head) {
+	next.Broken, next.Members = r.broken, nil
+	for _, m := range r.members {
+		next.Members = append(next.Members, m.progress)
+	}
+	if r.fresh.known {
+		next.FreshAt = t.Wall().Add(r.fresh.at - t.Now())
+	}
+}
+
+// settle makes known a segment that has been applied.
+func (r *receiver) settle(done head) {
+	r.applied = done
+	for _, m := range r.members {
+		m.applied = m.progress
+	}
+	r.refresh()
+}
+
+// refresh moves on the moment that lag counts from.
+func (r *receiver) refresh() {
+	oldest := moment{}
+	for _, m := range r.members {
+		if !m.applied.joined() || m.Lost {
+			continue
+		}
+		for _, f := range m.feeds {
+			if f.confirm(m.applied.Through); !f.fresh.known {
+				return
+			}
+			if !oldest.known || f.fresh.at < oldest.at {
+				oldest = f.fresh
+			}
+		}
+	}
+	if oldest.known {
+		r.fresh = oldest
+	}
+}
+
+// lag bounds the age of any acknowledged write that the ready copies lack.
+func (r *receiver) lag(t *agent.Task) (lag time.Duration, estimated bool) {
+	if r.fresh.known {
+		return t.Now() - r.fresh.at, false
+	}
+	return max(0, t.Wall().Sub(r.applied.FreshAt)), true
+}
