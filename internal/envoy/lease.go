@@ -1,0 +1,189 @@
+package envoy
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// leases works out what the cell holds from what it has been granted.
+type leases struct {
+	held      fleet.Leases
+	renewals  map[string]renewal // The latest from each grantor.
+	confirmed time.Duration      // Before the record was last confirmed, or zero.
+}
+
+type renewal struct {
+	askedAt time.Duration
+	grants  []fleet.Grant
+}
+
+func newLeases() leases { return leases{renewals: map[string]renewal{}} }
+
+// grantedAt returns when a grantor was asked, if it granted the span.
+func (l *leases) grantedAt(grantor string, s fleet.Span, atLeast fleet.Revision) (time.Duration, bool) {
+	r := l.renewals[grantor]
+	return r.askedAt, slices.ContainsFunc(r.grants, func(g fleet.Grant) bool {
+		return g.Span == s.ID && g.Epoch == s.Epoch && g.Revision >= atLeast
+	})
+}
+
+// until returns the end of the lease that the latest renewals give on a span.
+func (l *leases) until(s fleet.Span) (until time.Duration) {
+	if s.Phase == fleet.Fenced {
+		return 0
+	}
+	// A directory that knows less than we do may have been restored.
+	if asked, ok := l.grantedAt(fleet.DirectoryCell, s, s.Revision); ok {
+		until = asked + fleet.LeaseTerm
+	}
+	// Any follower may be the one that a failover fences, so all must agree.
+	asked, all := l.confirmed, l.confirmed != 0
+	for _, f := range s.Followers() {
+		at, ok := l.grantedAt(f.Cell, s, 0)
+		asked, all = min(asked, at), all && ok
+	}
+	if all {
+		until = max(until, asked+fleet.LeaseTerm)
+	}
+	return until
+}
+
+// extend brings the held leases up to date. None is cut short: a failover waits
+// out whatever could have been granted.
+func (l *leases) extend(homes []fleet.Span) {
+	var held fleet.Leases
+	for _, s := range homes {
+		lease := fleet.Lease{Bounds: s.Bounds(s.Home), Epoch: s.Epoch, Until: l.until(s)}
+		for _, old := range l.held {
+			if old.Epoch == s.Epoch && old.Bounds.Contains(s.Home.Table, s.First) {
+				lease.Until = max(lease.Until, old.Until)
+			}
+		}
+		held = append(held, lease)
+	}
+	l.held = held
+}
+
+func (e *Envoy) homes() []fleet.Span {
+	return slices.DeleteFunc(slices.Clone(e.spans), func(s fleet.Span) bool { return s.Home.Cell != e.config.Name })
+}
+
+// confirm must come before every petition. A deposed envoy could otherwise go on
+// renewing with a standby that its cell has stopped relying on.
+func (e *Envoy) confirm(t *agent.Task) (askedAt time.Duration, err error) {
+	askedAt = t.Now()
+	if err = e.record.Confirm(t); err == nil {
+		e.leases.confirmed = max(e.leases.confirmed, askedAt)
+	}
+	return askedAt, err
+}
+
+// keepGranting renews the leases that need no grantor, and notices a deposal.
+func (e *Envoy) keepGranting(t *agent.Task) {
+	for {
+		serial := e.serial
+		askedAt, _ := e.confirm(t)
+		e.leases.extend(e.homes())
+		e.waitForMap(t, serial, askedAt)
+	}
+}
+
+// A petitioner keeps asking one grantor.
+type petitioner struct {
+	grantor string
+	behind  bool // It lacks something that we know.
+}
+
+// ask makes one petition, through call.
+func (e *Envoy) ask(t *agent.Task, p *petitioner, call func(fleet.Petition) (fleet.Renewal, error)) error {
+	askedAt, err := e.confirm(t)
+	if err != nil {
+		return err
+	}
+	petition := fleet.Petition{Cell: e.config.Name, CellID: e.config.CellID, Digest: e.digest}
+	if p.behind {
+		petition.Map = e.fleet
+	}
+	answer, err := call(petition)
+	if err == nil {
+		err = e.learn(t, answer.Map)
+	}
+	if err != nil {
+		return err
+	}
+	p.behind = answer.Digest != e.digest
+	e.leases.renewals[p.grantor] = renewal{askedAt, answer.Grants}
+	e.leases.extend(e.homes())
+	return nil
+}
+
+// reviewGrantors keeps one task petitioning each cell that follows this one.
+func (e *Envoy) reviewGrantors(t *agent.Task) {
+	wanted := map[string]bool{}
+	for _, s := range e.homes() {
+		for _, f := range s.Followers() {
+			wanted[f.Cell] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(wanted)) {
+		if e.grantors[name] == nil || e.grantors[name].Ended() {
+			e.grantors[name] = t.Go(func(t *agent.Task) { e.keepPetitioning(t, name) })
+		}
+	}
+}
+
+func (e *Envoy) keepPetitioning(t *agent.Task, name string) {
+	follows := func(s fleet.Span) bool {
+		return slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == name })
+	}
+	for p := (petitioner{grantor: name}); slices.ContainsFunc(e.homes(), follows); {
+		serial, since, wasBehind := e.serial, t.Now(), p.behind
+		e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
+			return agent.Call[fleet.Renewal](t, agent.Chief(name), fleet.MethodRenew, petition, agent.Timeout)
+		})
+		if !p.behind || wasBehind {
+			e.waitForMap(t, serial, since)
+		}
+	}
+}
+
+// renew answers another cell's petition.
+func (e *Envoy) renew(t *agent.Task, p fleet.Petition) (fleet.Renewal, error) {
+	if err := e.learn(t, p.Map); err != nil {
+		return fleet.Renewal{}, err
+	}
+	if err := e.record.Confirm(t); err != nil {
+		return fleet.Renewal{}, err
+	}
+	answer := fleet.Renewal{Digest: e.digest}
+	if p.Digest != e.digest {
+		answer.Map = e.fleet
+	}
+	if e.is(p.Cell, p.CellID) && e.is(e.config.Name, e.config.CellID) {
+		answer.Grants = e.fleet.Grants(p.Cell, func(s fleet.Span) bool {
+			return slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == e.config.Name })
+		})
+	}
+	if len(answer.Grants) > 0 {
+		e.renewed[p.Cell] = t.Now()
+	}
+	return answer, nil
+}
+
+// brief answers one of the cell's own nodes.
+func (e *Envoy) brief(t *agent.Task, serial uint64) (fleet.Brief, error) {
+	brief := fleet.Brief{Serial: e.serial}
+	if serial < e.serial {
+		brief.Map = e.fleet
+	}
+	for _, lease := range e.leases.held {
+		if lease.Until -= t.Now(); lease.Until > 0 {
+			brief.Leases = append(brief.Leases, lease)
+		}
+	}
+	return brief, nil
+}
