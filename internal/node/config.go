@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/bytesize"
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/placement"
 )
 
@@ -28,22 +29,25 @@ type Config struct {
 	Listen     string
 	Advertise  string
 	Join       []string
+	Directory  []string // Empty for a cell that stands alone.
 	Token      string
 	FaultsFile string
 	Logger     *slog.Logger
 
 	MaxConnections int
 
-	Silence     time.Duration
-	StopTimeout time.Duration
-	RetryWindow time.Duration
-	AuditEvery  time.Duration
+	Silence        time.Duration
+	StopTimeout    time.Duration
+	RetryWindow    time.Duration
+	AuditEvery     time.Duration
+	StreamInterval time.Duration
 
 	LogSize      bytesize.Size
 	CacheSize    bytesize.Size
 	MemTableSize bytesize.Size
 	SnapshotRate bytesize.Size
 	MinFreeSpace bytesize.Size
+	BacklogSize  bytesize.Size
 
 	Policy placement.Policy
 }
@@ -63,6 +67,8 @@ func (c Config) withDefaults() Config {
 	c.MemTableSize = cmp.Or(c.MemTableSize, 32<<20)
 	c.SnapshotRate = cmp.Or(c.SnapshotRate, 32<<20)
 	c.MinFreeSpace = cmp.Or(c.MinFreeSpace, 512<<20)
+	c.StreamInterval = cmp.Or(c.StreamInterval, 50*time.Millisecond)
+	c.BacklogSize = cmp.Or(c.BacklogSize, 256<<20)
 	return c
 }
 
@@ -78,6 +84,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Listen, "listen", c.Listen, "the host:port on which it serves everything")
 	flags.StringVar(&c.Advertise, "advertise", c.Advertise, "the host:port at which others reach it (default: --listen)")
 	flags.StringSliceVar(&c.Join, "join", c.Join, "the host:port of other nodes of the cell")
+	flags.StringSliceVar(&c.Directory, "directory", c.Directory, "the host:port of the directory's nodes; without it, the cell stands alone")
 	flags.StringVar(&c.FaultsFile, "faults-file", c.FaultsFile, "obey the injected faults in this file (for local fleets)")
 
 	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away connections beyond this many (default: half the limit on open files)")
@@ -90,8 +97,13 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MemTableSize, "memtable-size", "how much is written to the store between flushes")
 	flags.Var(&c.SnapshotRate, "snapshot-rate", "the most that it sends in snapshots each second")
 	flags.Var(&c.MinFreeSpace, "min-free-space", "refuse writes when the disk has less free space than this")
+	flags.DurationVar(&c.StreamInterval, "stream-interval", c.StreamInterval, "how often a standby asks a busy home for its writes")
+	flags.Var(&c.BacklogSize, "backlog-size", "how much a range keeps for its standby; one that falls further behind is seeded again")
 	c.Policy.AddFlags(flags)
 }
+
+// inFleet reports whether the node's cell is one of many, or is their directory.
+func (c Config) inFleet() bool { return len(c.Directory) > 0 || c.Cell == fleet.DirectoryCell }
 
 func (c Config) validate() error {
 	host, _, err := net.SplitHostPort(cmp.Or(c.Advertise, c.Listen))
@@ -106,7 +118,7 @@ func (c Config) validate() error {
 		return errors.New("a node that listens on every address needs --advertise, to say which one others should use")
 	case c.Silence < 15*time.Millisecond:
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
-	case min(c.StopTimeout, c.RetryWindow, c.AuditEvery) < 0 || c.MaxConnections < 0:
+	case min(c.StopTimeout, c.RetryWindow, c.AuditEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
 		return errors.New("no duration or limit may be negative")
 	case min(c.LogSize, c.MemTableSize) < 1<<20 || c.LogSize > 64<<30 || c.MemTableSize > 1<<30:
 		return errors.New("--log-size is from 1MiB to 64GiB, and --memtable-size from 1MiB to 1GiB")

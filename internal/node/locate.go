@@ -23,7 +23,7 @@ type clientDoor struct {
 }
 
 func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
-	put(ctx, d.plane.loop, d.plane.requests, requests)
+	put(ctx, d.plane.loop, d.plane.requests, d.plane.fleet.divert(requests))
 }
 
 func (d clientDoor) AfterTurn(f func()) { d.plane.afterTurn = append(d.plane.afterTurn, f) }

@@ -51,6 +51,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer listener.Close()
 	cfg.Advertise = cmp.Or(cfg.Advertise, listener.Addr().String())
 
+	cfg.Policy.InFleet = cfg.inFleet()
 	plane := newPlane(life, end, cfg, fs, dial)
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
@@ -65,6 +66,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 
 	var parts sync.WaitGroup
+	if cfg.inFleet() {
+		plane.fleet = newFleetDesk(plane, member)
+		parts.Go(plane.fleet.run)
+	}
 	parts.Go(func() { end(serve(life, listener, &doors{cfg: cfg, dial: dial, plane: plane, member: member})) })
 	parts.Go(func() { end(member.Run(life)) })
 	cfg.Logger.Info("listening", "node", cfg.Name, "addr", cfg.Advertise)

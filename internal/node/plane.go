@@ -26,9 +26,10 @@ import (
 // A plane is the node's replicas, as other goroutines reach them.
 type plane struct {
 	*loop
-	cfg  Config
-	fs   vfs.FS
-	dial wire.DialFunc
+	cfg   Config
+	fs    vfs.FS
+	dial  wire.DialFunc
+	fleet *fleetDesk // Nil if the cell stands alone.
 
 	// Start sets these, and then ready.
 	self   cell.NodeID
@@ -80,7 +81,7 @@ func (p *plane) runHost() {
 		Self: p.self, Log: p.log, Store: p.store, Shell: p.loop, Logger: p.cfg.Logger,
 		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Silence: p.cfg.Silence, RetryWindow: p.cfg.RetryWindow, AuditEvery: p.cfg.AuditEvery,
-		SnapshotRate: int64(p.cfg.SnapshotRate),
+		SnapshotRate: int64(p.cfg.SnapshotRate), BacklogSize: uint64(p.cfg.BacklogSize), LeaseWanted: p.fleet.hurry,
 	}, p.now())
 	if err != nil {
 		p.Halt(err)
@@ -109,6 +110,7 @@ func (p *plane) watchSpace() {
 func (p *plane) noteChange() {
 	group := append(p.host.Leads(keyspace.Whole(cell.GroupTable)), host.Lead{})[0]
 	p.group.Store(&group)
+	p.fleet.lead(p.host.Led())
 	select {
 	case p.changes <- struct{}{}:
 	default:

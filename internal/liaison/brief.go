@@ -1,0 +1,65 @@
+package liaison
+
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// briefPause is the least time between two briefs, however hurried the node.
+const briefPause = 20 * time.Millisecond
+
+// Hurry asks for a brief now. If done is not nil, it is called once that has
+// come, or has failed to.
+func (l *Liaison) Hurry(done func()) {
+	if l.config.Cell == fleet.DirectoryCell {
+		if done != nil {
+			done()
+		}
+		return
+	}
+	if l.hurried = true; done != nil {
+		l.waiting = append(l.waiting, done)
+	}
+}
+
+func (l *Liaison) keepBriefed(t *agent.Task) {
+	for {
+		waiting := l.waiting
+		l.hurried, l.waiting = false, nil
+		pause := fleet.RenewEvery
+		if !l.brief(t) {
+			pause /= 5
+		}
+		for _, done := range waiting {
+			done()
+		}
+		t.Sleep(briefPause)
+		t.Until(pause, func() bool { return l.hurried })
+	}
+}
+
+func (l *Liaison) brief(t *agent.Task) (ok bool) {
+	askedAt := t.Now()
+	brief, err := agent.Call[fleet.Brief](t, agent.Chief(l.config.Cell), fleet.MethodBrief, l.serial, fleet.RenewEvery)
+	if err != nil || brief.Serial < l.serial {
+		return false
+	}
+	l.learn(brief.Serial, brief.Map)
+	for i := range brief.Leases {
+		// Counting from before the question allows for any delay on the way.
+		brief.Leases[i].Until += askedAt
+	}
+	l.leases = l.leases.Renew(brief.Leases, t.Now())
+	l.config.Node.SetLeases(l.leases)
+	return l.serial > 0
+}
+
+func (l *Liaison) learn(serial uint64, m *fleet.Map) {
+	if m != nil && serial > l.serial {
+		l.serial, l.fleet, l.changed = serial, m, true
+		l.desk.Follow(serial, m)
+		l.config.Node.SetMap(m)
+	}
+}

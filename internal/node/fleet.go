@@ -1,0 +1,209 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/courier"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/liaison"
+	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/replica"
+)
+
+// maxServing bounds the calls and remote reads in the liaison. Beyond it, remote
+// reads are refused as Overloaded.
+const maxServing = 1024
+
+// A fleetDesk is the goroutine that owns the liaison, and the liaison's shell.
+// In a cell that stands alone it is nil, and its methods do nothing.
+type fleetDesk struct {
+	plane   *plane
+	member  *membership.Member
+	courier *courier.Courier
+	current atomic.Pointer[fleet.Map]
+	hurried atomic.Bool
+	serving atomic.Int64
+
+	// The host's goroutine posts here too, so posting never waits. Each event
+	// answers something that is itself bounded.
+	mu     sync.Mutex
+	events []func(*liaison.Liaison)
+	posted chan struct{}
+}
+
+func newFleetDesk(p *plane, member *membership.Member) *fleetDesk {
+	d := &fleetDesk{plane: p, member: member, posted: make(chan struct{}, 1)}
+	d.courier = courier.New(p.ctx, courier.Config{Dial: p.dial, Token: p.cfg.Token, Logger: p.cfg.Logger, Resolve: d.resolve})
+	return d
+}
+
+func (d *fleetDesk) resolve(name string) (cellID string, addrs []string) {
+	switch cfg := d.plane.cfg; {
+	case name == cfg.Cell:
+		return "", []string{cfg.Advertise}
+	case name == fleet.DirectoryCell:
+		return "", cfg.Directory
+	}
+	c, _ := d.Map().Cell(name)
+	return c.CellID, c.Addrs
+}
+
+func (d *fleetDesk) run() {
+	p := d.plane
+	for timer := time.NewTimer(0); d.member.Map() == nil; timer.Reset(20 * time.Millisecond) {
+		if _, err := await(p.ctx, p.loop, timer.C); err != nil {
+			return
+		}
+	}
+	l := liaison.New(liaison.Config{
+		Cell: p.cfg.Cell, Region: p.cfg.Region, CellID: d.member.Map().CellID, World: d, Node: d,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.cfg.Logger, StreamInterval: p.cfg.StreamInterval,
+	})
+	defer l.Close()
+	for timer := time.NewTimer(0); p.ctx.Err() == nil; {
+		select {
+		case <-p.ctx.Done():
+		case <-timer.C:
+		case <-d.posted:
+		}
+		d.mu.Lock()
+		events := d.events
+		d.events = nil
+		d.mu.Unlock()
+		for _, event := range events {
+			event(l)
+		}
+		timer.Reset(l.Run(p.now()) - p.now().Mono)
+	}
+}
+
+func (d *fleetDesk) post(event func(*liaison.Liaison)) {
+	if d == nil {
+		return
+	}
+	d.mu.Lock()
+	d.events = append(d.events, event)
+	d.mu.Unlock()
+	select {
+	case d.posted <- struct{}{}:
+	default:
+	}
+}
+
+// Map returns the fleet's map, or nil if the node has none.
+func (d *fleetDesk) Map() *fleet.Map {
+	if d == nil {
+		return nil
+	}
+	return d.current.Load()
+}
+
+// Refresh asks the envoy for its map, and waits for the answer or for ctx.
+func (d *fleetDesk) Refresh(ctx context.Context) {
+	if d != nil {
+		done := make(chan struct{})
+		d.post(func(l *liaison.Liaison) { l.Hurry(func() { close(done) }) })
+		await(ctx, d.plane.loop, done)
+	}
+}
+
+func (d *fleetDesk) hurry() {
+	if d != nil && !d.hurried.Swap(true) {
+		d.post(func(l *liaison.Liaison) {
+			d.hurried.Store(false)
+			l.Hurry(nil)
+		})
+	}
+}
+
+func (d *fleetDesk) lead(led []keyspace.Bounds) { d.post(func(l *liaison.Liaison) { l.Lead(led) }) }
+
+// divert takes the requests that are the liaison's, and returns the others.
+func (d *fleetDesk) divert(requests []replica.Request) []replica.Request {
+	if d == nil {
+		return requests
+	}
+	return slices.DeleteFunc(requests, func(req replica.Request) bool {
+		handles := liaison.Handles(&req.Command)
+		if handles {
+			d.serve(req)
+		}
+		return handles
+	})
+}
+
+func (d *fleetDesk) serve(req replica.Request) {
+	reply := func(result kv.Result) {
+		d.serving.Add(-1)
+		d.plane.post(func() { req.Caller.Answer(req.Call, &result) })
+	}
+	if d.serving.Add(1) > maxServing && req.Command.Remote {
+		reply(kv.Result{Code: kv.Overloaded})
+		return
+	}
+	d.post(func(l *liaison.Liaison) { l.Serve(req.Command, reply) })
+}
+
+// later returns a callback that runs done on the desk's goroutine.
+func later[T any](d *fleetDesk, done func(T)) func(T) {
+	return func(v T) { d.post(func(*liaison.Liaison) { done(v) }) }
+}
+
+// Exec implements agent.World.
+func (d *fleetDesk) Exec(cell string, cmd kv.Command, timeout time.Duration, done func(kv.Result)) {
+	d.courier.Exec(cell, cmd, timeout, later(d, done))
+}
+
+// Ranges implements agent.World.
+func (d *fleetDesk) Ranges(cell string, table keyspace.TableID, done func([]keyspace.Bounds)) {
+	d.courier.Ranges(cell, table, later(d, done))
+}
+
+// Hold implements liaison.Node.
+func (d *fleetDesk) Hold(serial uint64, holdings []fleet.Holding, done func(error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(d.plane.ctx, agent.Timeout)
+		defer cancel()
+		later(d, done)(d.member.Hold(ctx, serial, holdings))
+	}()
+}
+
+// Roster implements liaison.Node. The cell group's members are spread over the
+// domains and seldom change, which makes theirs good addresses to publish.
+func (d *fleetDesk) Roster() (addrs []string, nodes int) {
+	m := d.member.Map()
+	for _, n := range m.Nodes {
+		if _, inGroup := m.Group().ReplicaOn(n.ID); inGroup {
+			addrs = append(addrs, n.Addr)
+		}
+		if n.Pool == cell.PoolCheckout {
+			nodes++
+		}
+	}
+	return addrs, nodes
+}
+
+// Boots implements liaison.Node.
+func (d *fleetDesk) Boots() (self cell.Boot, all []cell.Boot) {
+	for _, n := range d.member.Map().Nodes {
+		all = append(all, n.Boot)
+	}
+	return d.member.Boot(), all
+}
+
+// SetMap implements liaison.Node.
+func (d *fleetDesk) SetMap(m *fleet.Map) { d.current.Store(m) }
+
+// SetLeases implements liaison.Node.
+func (d *fleetDesk) SetLeases(leases fleet.Leases) {
+	d.plane.post(func() { d.plane.host.SetLeases(leases) })
+}
