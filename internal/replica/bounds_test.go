@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/replica"
 )
 
@@ -90,5 +91,32 @@ func TestAFollowerWhoseStoreStallsStopsTakingEntries(t *testing.T) {
 	r.settle()
 	if offer(); taken >= entries || r.acknowledged != taken+1 {
 		t.Errorf("it took entries up to %d, and after the stall up to %d", taken, r.acknowledged)
+	}
+}
+
+// A follower that was paused or deaf answers all of its old heartbeats at once.
+// Reading the log again for each would hold up every range on the node.
+func TestOldHeartbeatsCostOneProbe(t *testing.T) {
+	r := newRig(t)
+	r.env.Peers.Heard(2)
+	r.env.Peers.Observe(2, liveness.Beat{Hears: true})
+	leader := r.start(2, 1, 2, 3)
+	hear := func(kind pb.MessageType) {
+		from, _ := leader.Range().ReplicaOn(2)
+		leader.Step(&pb.Message{Type: &kind, From: new(uint64(from.ID)), To: new(uint64(leader.ID())), Term: new(uint64(2))})
+		r.settle()
+	}
+	hear(pb.MsgPreVoteResp)
+	hear(pb.MsgVoteResp)
+	for range 2 {
+		r.entriesSent = 0
+		for range 100 {
+			hear(pb.MsgHeartbeatResp)
+		}
+		if r.entriesSent != 1 {
+			t.Fatalf("in one tick, the term's one entry was sent %d times", r.entriesSent)
+		}
+		r.now += r.env.Peers.Interval()
+		r.settle()
 	}
 }

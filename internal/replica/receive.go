@@ -56,6 +56,8 @@ func (r *Replica) admit(m *pb.Message) bool {
 		if last := r.log.Last(); last.Term != m.GetTerm() || last.Index < m.GetCommit() {
 			m.Commit = nil
 		}
+	case pb.MsgHeartbeatResp:
+		return r.tenure == nil || r.tenure.mayProbe(cell.ReplicaID(m.GetFrom()))
 	case pb.MsgAppResp:
 		if r.tenure != nil && m.GetReject() && m.GetTerm() == r.term {
 			r.tenure.checkAmnesia(m)

@@ -35,6 +35,7 @@ type rig struct {
 	storeStalled   bool
 	audits         int
 	acknowledged   uint64
+	entriesSent    int
 }
 
 func newRig(t *testing.T) *rig {
@@ -87,6 +88,7 @@ func (r *rig) Halt(err error) {
 }
 
 func (r *rig) Send(_ cell.NodeID, m peer.Message) {
+	r.entriesSent += len(m.Raft.GetEntries())
 	if !m.Raft.GetReject() {
 		r.acknowledged = max(r.acknowledged, m.Raft.GetIndex())
 	}

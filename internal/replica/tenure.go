@@ -48,7 +48,8 @@ type tenure struct {
 	asleep    bool
 	stirred   bool // Something has happened since the last tick.
 	nextTick  time.Duration
-	committed uint64 // At the last tick.
+	committed uint64           // At the last tick.
+	probed    []cell.ReplicaID // Since then.
 	overdue   struct {
 		index uint64
 		since time.Duration
@@ -116,6 +117,7 @@ func (t *tenure) tick() {
 		return
 	}
 	t.stirred, t.nextTick = false, r.now()+r.env.Peers.Interval()
+	t.probed = t.probed[:0]
 	r.raft.Tick()
 	if r.drain(); r.tenure != t {
 		return
@@ -173,6 +175,20 @@ func (t *tenure) progress(id cell.ReplicaID) (progress tracker.Progress) {
 func (t *tenure) caughtUp(id cell.ReplicaID) bool {
 	p := t.progress(id)
 	return t.replica.env.Peers.Up(id.Node()) && p.State == tracker.StateReplicate && p.Match >= max(t.committed, t.opening)
+}
+
+// mayProbe lets through one answer to a heartbeat in each tick from a follower
+// that is out of step. The library meets each with a full message of entries,
+// and a follower that comes back answers hundreds of old heartbeats at once.
+func (t *tenure) mayProbe(id cell.ReplicaID) bool {
+	if t.progress(id).State != tracker.StateProbe {
+		return true
+	}
+	if slices.Contains(t.probed, id) {
+		return false
+	}
+	t.probed = append(t.probed, id)
+	return true
 }
 
 func (t *tenure) watchDisk() {
