@@ -92,6 +92,40 @@ func TestRightStore(t *testing.T) {
 	})
 }
 
+func TestStandbyIsMeasuredAndChecked(t *testing.T) {
+	const wait = 150 * time.Millisecond
+	// The standby has no order, which is honest only if its lag is long.
+	for remoteLag, want := range map[time.Duration][]Check{2 * time.Second: nil, LagUnknown: nil, wait: {LagUnderstated}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, cfg := newStore(), testConfig()
+			cfg.WaitRemote, cfg.RemoteReads = 0.5, 0.5
+			s.delay = func(r *Request) time.Duration {
+				return map[bool]time.Duration{false: storeLatency, true: wait}[r.WaitRemote]
+			}
+			s.serve = func(r *Request) Answer {
+				if r.Remote {
+					return Answer{Outcome: Declined, Lag: remoteLag}
+				}
+				answer := s.apply(r)
+				answer.Lag = 100 * time.Millisecond
+				return answer
+			}
+			r := mustRun(t, s, cfg)
+			if !slices.Equal(checksFailed(r), want) || !r.Held || r.Lag.Count != r.Counts.Writes {
+				t.Fatalf("with a lag of %v:\n%v", remoteLag, r)
+			}
+			half := float64(r.Counts.Orders) / 2
+			near(t, "orders that waited", float64(r.Waited.Count), half, half/10)
+			near(t, "remote reads", float64(r.RemoteLag.Count), half, half/10)
+			near(t, "their lag", r.RemoteLag.P50Ms/float64(remoteLag.Milliseconds()), 1, 0.01)
+			near(t, "lag", r.Lag.P99Ms, 100, 1)
+			near(t, "wait", r.Waited.P50Ms, 150, 2)
+			near(t, "p99", r.P99Ms, 2, 0.03)
+			near(t, "longest stall", r.LongestStallMs, 2, 1)
+		})
+	}
+}
+
 // A store may refuse, and lose requests and answers, and still be right.
 func TestUnreliableStoreIsCorrect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

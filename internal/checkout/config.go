@@ -31,6 +31,9 @@ type Config struct {
 	FlashStock int64   // Zero for as much as sells out half way through.
 	Duplicates float64 // The share of writes that are sent again after their answer.
 
+	WaitRemote  float64 // The share of orders that wait for the standby.
+	RemoteReads float64 // The share of orders that are looked for at the standby, if there is one.
+
 	// Run is part of every key, and Seed decides every cart. Both are drawn at
 	// random if left empty.
 	Run  string
@@ -61,7 +64,7 @@ func DefaultConfig() Config {
 	return Config{
 		Rate: 5000, Duration: time.Minute,
 		Probe: 3 * time.Second, P99Limit: 20 * time.Millisecond,
-		Items: 1_000_000, OrderSize: 300, FlashShare: 0.02, Duplicates: 0.01,
+		Items: 1_000_000, OrderSize: 300, FlashShare: 0.02, Duplicates: 0.01, RemoteReads: 0.02,
 		Copy: 1, Copies: 1,
 		MaxBacklog: 1 << 20, Patience: time.Minute,
 	}
@@ -92,6 +95,7 @@ func (c *Config) Validate() error {
 		{c.FlashShare >= 0 && c.FlashShare <= 1, "the flash share is between 0 and 1"},
 		{c.FlashStock >= 0 && c.FlashStock <= ordinaryStock, "the flash stock is between 0 and 1,000,000,000"},
 		{c.Duplicates >= 0 && c.Duplicates <= 1, "the share of duplicates is between 0 and 1"},
+		{c.WaitRemote >= 0 && c.WaitRemote <= 1 && c.RemoteReads >= 0 && c.RemoteReads <= 1, "the shares of orders that wait for the standby, and are read there, are between 0 and 1"},
 		{runPattern.MatchString(c.Run), "a run's name has up to 40 letters, digits, dots, dashes and underscores"},
 		{c.Copy >= 1 && c.Copy <= c.Copies, "a copy's number is between 1 and the number of copies"},
 		{c.Copies == 1 || c.Run != "", "copies need a run name to share"},

@@ -19,6 +19,7 @@ const (
 	RefusalApplied    Check = "refusal_applied"     // A refused order exists.
 	RetryDiffered     Check = "retry_differed"      // A retry did not get the first answer.
 	RequestRejected   Check = "request_rejected"    // A valid request was called invalid.
+	LagUnderstated    Check = "lag_understated"     // A standby lacked an order that was older than the lag it stated.
 	Unverified        Check = "unverified"          // The store or another copy stopped answering.
 )
 

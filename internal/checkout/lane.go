@@ -33,8 +33,9 @@ type lane struct {
 	retries, repeats   waitingLine
 	inbox              inbox
 	tracks             map[uint64]*stall.Track
+	untracked          *stall.Track
 	expected           []byte // Scratch space for an order.
-	backlog, repeating int    // Errands under way, apart from duplicates; and duplicates.
+	backlog, repeating int    // Errands under way, apart from those that were postponed; and those.
 }
 
 // An errand is one request, through all its attempts.
@@ -59,7 +60,7 @@ func newLane(ctx context.Context, s *sale, index, lanes int) *lane {
 		sale: s, ctx: ctx, client: s.target.Client(index), meter: s.recorder.newMeter(),
 		nextCart: int64(index), stride: int64(lanes), maxBacklog: max(s.cfg.MaxBacklog/lanes, 1),
 		inbox:  inbox{wake: make(chan struct{}, 1)},
-		tracks: map[uint64]*stall.Track{},
+		tracks: map[uint64]*stall.Track{}, untracked: stall.NewTrack(0),
 	}
 	l.dice.Seed(s.catalog.seed, uint64(index))
 	return l
@@ -98,6 +99,7 @@ func (l *lane) turn() {
 		now += duplicatePause // Nothing is gained by keeping the sale waiting.
 	}
 	for e := l.repeats.pop(now); e != nil; e = l.repeats.pop(now) {
+		e.due = l.now()
 		l.send(e)
 	}
 	l.meter.setBacklog(l.backlog)
@@ -138,13 +140,16 @@ func (l *lane) newErrand(purpose purpose, op Op, due time.Duration) *errand {
 	l.idle = l.idle[:len(l.idle)-1]
 	e.Op, e.Key, e.Value, e.By, e.ID = op, e.Key[:0], e.Value[:0], 0, ""
 	e.purpose, e.due, e.track, e.busy, e.doubtful = purpose, due, nil, true, false
+	e.Remote, e.WaitRemote = false, false
 	l.backlog++
 	return e
 }
 
 // send looks the range up for each attempt, because it may have split.
 func (l *lane) send(e *errand) {
-	if e.purpose.writes() {
+	if e.WaitRemote {
+		e.track = l.untracked // Its wait is no stall of its range's.
+	} else if e.purpose.writes() {
 		id := l.target.RangeOf(e.Key)
 		if e.track = l.tracks[id]; e.track == nil {
 			e.track = l.stalls.track(id)
@@ -161,14 +166,20 @@ func (l *lane) retry(e *errand) {
 
 // repeat sends an answered write again, as a caller who lost the answer would.
 func (l *lane) repeat(e *errand) {
-	e.purpose, e.resend = repeatWrite, e.answered+duplicatePause
+	e.purpose = repeatWrite
 	e.first.keep(e.answer)
+	l.postpone(e)
+}
+
+// postpone sends an errand a while after the answer that called for it.
+func (l *lane) postpone(e *errand) {
+	e.resend = e.answered + duplicatePause
 	l.backlog, l.repeating = l.backlog-1, l.repeating+1
 	l.repeats.push(e)
 }
 
 func (l *lane) retire(e *errand) {
-	if e.purpose == repeatWrite {
+	if e.purpose == repeatWrite || e.purpose == readStandby {
 		l.repeating--
 	} else {
 		l.backlog--

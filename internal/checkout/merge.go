@@ -82,6 +82,7 @@ func (m *Result) addTimeline(timeline []Sample) {
 		sum.Failed, sum.Backlog = sum.Failed+s.Failed, sum.Backlog+s.Backlog
 		sum.P50Ms, sum.P99Ms = max(sum.P50Ms, s.P50Ms), max(sum.P99Ms, s.P99Ms)
 		sum.MaxMs, sum.ReadP99Ms = max(sum.MaxMs, s.MaxMs), max(sum.ReadP99Ms, s.ReadP99Ms)
+		sum.LagMaxMs = max(sum.LagMaxMs, s.LagMaxMs)
 	}
 }
 

@@ -20,6 +20,9 @@ type Counts struct {
 	Unknown    int64 `json:"unknown"`     // Attempts at a write that had to be retried.
 	LostReads  int64 `json:"lost_reads"`  // Reads that got no answer.
 	Dropped    int64 `json:"dropped"`     // Carts never begun, because the backlog was full.
+
+	RemoteReads     int64 `json:"remote_reads"`      // Answered by a standby, and not among Reads.
+	LostRemoteReads int64 `json:"lost_remote_reads"` // They sample the lag, so they do not count against a rate.
 }
 
 func (c *Counts) add(o Counts) {
@@ -27,6 +30,7 @@ func (c *Counts) add(o Counts) {
 		c.Writes + o.Writes, c.Reads + o.Reads, c.Orders + o.Orders, c.Releases + o.Releases,
 		c.SlowWrites + o.SlowWrites, c.SoldOut + o.SoldOut, c.Duplicates + o.Duplicates,
 		c.Refused + o.Refused, c.Unknown + o.Unknown, c.LostReads + o.LostReads, c.Dropped + o.Dropped,
+		c.RemoteReads + o.RemoteReads, c.LostRemoteReads + o.LostRemoteReads,
 	}
 }
 
@@ -61,9 +65,17 @@ type Latencies struct {
 	Read     Histogram `json:"read"`
 	Checkout Histogram `json:"checkout"` // From a cart's arrival to its order's acknowledgment.
 	Late     Histogram `json:"late"`     // From a cart's arrival until it was sent: the generator's own share.
+
+	// Waited has the orders that waited for the standby, which Write has not. The
+	// other two hold the lags that acknowledgments and remote reads stated.
+	Waited    Histogram `json:"waited,omitzero"`
+	Lag       Histogram `json:"lag,omitzero"`
+	RemoteLag Histogram `json:"remote_lag,omitzero"`
 }
 
-func (l *Latencies) each() [4]Histogram { return [4]Histogram{l.Write, l.Read, l.Checkout, l.Late} }
+func (l *Latencies) each() [7]Histogram {
+	return [7]Histogram{l.Write, l.Read, l.Checkout, l.Late, l.Waited, l.Lag, l.RemoteLag}
+}
 
 // A tally is everything measured in some stretch of a run.
 type tally struct {
@@ -72,7 +84,8 @@ type tally struct {
 }
 
 func newTally() *tally {
-	return &tally{Latencies: Latencies{newHistogram(), newHistogram(), newHistogram(), newHistogram()}}
+	h := newHistogram
+	return &tally{Latencies: Latencies{h(), h(), h(), h(), h(), h(), h()}}
 }
 
 func (t *tally) add(other *tally) {
@@ -98,8 +111,9 @@ type Sample struct {
 	P99Ms      float64   `json:"p99_ms"`
 	MaxMs      float64   `json:"max_ms"`
 	ReadP99Ms  float64   `json:"read_p99_ms"`
-	Failed     int64     `json:"failed"`  // Refused, unknown, lost or dropped.
-	Backlog    int       `json:"backlog"` // Requests unanswered at the end.
+	LagMaxMs   float64   `json:"lag_max_ms,omitempty"` // The most that an acknowledgment stated.
+	Failed     int64     `json:"failed"`               // Refused, unknown, lost or dropped.
+	Backlog    int       `json:"backlog"`              // Requests unanswered at the end.
 }
 
 func (t *tally) sample(start, end time.Time, backlog int) Sample {
@@ -112,6 +126,7 @@ func (t *tally) sample(start, end time.Time, backlog int) Sample {
 		P99Ms:      t.Write.Ms(99),
 		MaxMs:      t.Write.Ms(100),
 		ReadP99Ms:  t.Read.Ms(99),
+		LagMaxMs:   t.Lag.Ms(100),
 		Failed:     t.failed(),
 		Backlog:    backlog,
 	}

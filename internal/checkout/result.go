@@ -32,6 +32,11 @@ type Report struct {
 	LateP99Ms     float64 `json:"late_p99_ms"` // If this nears P99Ms, the generator was the limit.
 	ServerCores   float64 `json:"server_cores"`
 
+	// These are left out if nothing was measured, as in a cell that stands alone.
+	Lag       Spread `json:"lag,omitzero"`        // As acknowledgments stated it.
+	RemoteLag Spread `json:"remote_lag,omitzero"` // As remote reads did.
+	Waited    Spread `json:"waited,omitzero"`     // The latency of orders that waited for the standby.
+
 	Run       string    `json:"run"`
 	Seed      uint64    `json:"seed"`
 	Copy      int       `json:"copy"` // Zero once merged.
@@ -44,6 +49,22 @@ type Report struct {
 	Findings []Finding `json:"findings"`
 	Ranges   []Stall   `json:"ranges"`          // Each range's longest stall, the longest first.
 	Tries    []Try     `json:"tries,omitempty"` // Every rate that a search offered.
+}
+
+// A Spread sums up a histogram.
+type Spread struct {
+	Count int64   `json:"count"`
+	P50Ms float64 `json:"p50_ms"`
+	P99Ms float64 `json:"p99_ms"`
+	MaxMs float64 `json:"max_ms"`
+}
+
+func spreadOf(h Histogram) Spread {
+	return Spread{h.micros.TotalCount(), h.Ms(50), h.Ms(99), h.Ms(100)}
+}
+
+func (s Spread) String() string {
+	return fmt.Sprintf("p50 %.0f ms, p99 %.0f ms, max %.0f ms, in %d", s.P50Ms, s.P99Ms, s.MaxMs, s.Count)
 }
 
 // A Try is one step of a search.
@@ -72,6 +93,7 @@ func (r *Result) derive() {
 	r.P50Ms, r.P99Ms, r.P999Ms, r.MaxMs = l.Write.Ms(50), l.Write.Ms(99), l.Write.Ms(99.9), l.Write.Ms(100)
 	r.ReadP50Ms, r.ReadP99Ms = l.Read.Ms(50), l.Read.Ms(99)
 	r.CheckoutP99Ms, r.LateP99Ms = l.Checkout.Ms(99), l.Late.Ms(99)
+	r.Lag, r.RemoteLag, r.Waited = spreadOf(l.Lag), spreadOf(l.RemoteLag), spreadOf(l.Waited)
 	if len(r.Ranges) > 0 {
 		r.LongestStallMs = r.Ranges[0].Ms
 	}
@@ -97,6 +119,15 @@ func (r *Report) String() string {
 	row("writes", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", r.P50Ms, r.P99Ms, r.P999Ms, r.MaxMs)
 	row("reads", "p50 %.1f ms, p99 %.1f ms", r.ReadP50Ms, r.ReadP99Ms)
 	row("stall", "%.0f ms, the longest of %d ranges", r.LongestStallMs, len(r.Ranges))
+	if r.Lag.Count > 0 {
+		row("lag", "%v acknowledgments", r.Lag)
+	}
+	if r.RemoteLag.Count > 0 {
+		row("", "%v remote reads", r.RemoteLag)
+	}
+	if r.Waited.Count > 0 {
+		row("waited", "%v orders that waited for the standby", r.Waited)
+	}
 	if r.ServerCores > 0 {
 		row("cost", "%.0f writes per core-second, on %.2f server cores", r.WritesPerCoreS, r.ServerCores)
 	}

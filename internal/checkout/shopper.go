@@ -15,6 +15,7 @@ const (
 	readStock
 	readOrder
 	repeatWrite
+	readStandby
 )
 
 // writes reports whether this is a write that a shopper waits for.
@@ -58,6 +59,7 @@ func (l *lane) placeOrder(s *shopper, due time.Duration) {
 	e := l.newErrand(placeOrder, Insert, due)
 	e.Key, e.Value = l.catalog.appendOrderKey(e.Key, &s.cart), l.catalog.appendOrder(e.Value, &s.cart)
 	e.shopper, e.ID = s, l.client.NewID()
+	e.WaitRemote = l.cfg.WaitRemote > 0 && uniform(&l.dice) < l.cfg.WaitRemote
 	l.send(e)
 }
 
@@ -70,6 +72,13 @@ func (l *lane) readOrder(s *shopper, due time.Duration) {
 	e := l.newErrand(readOrder, Read, due)
 	e.Key, e.shopper = l.catalog.appendOrderKey(e.Key, &s.cart), s
 	l.send(e)
+}
+
+// readStandby looks for an order at its standby, a while after it was placed.
+func (l *lane) readStandby(order *errand) {
+	e := l.newErrand(readStandby, Read, 0)
+	e.Key, e.Remote, e.shopper, e.answered = append(e.Key, order.Key...), true, order.shopper, order.answered
+	l.postpone(e)
 }
 
 func (l *lane) release(s *shopper, due time.Duration) {
@@ -90,6 +99,8 @@ func (l *lane) hear(e *errand) {
 		return
 	case e.purpose == repeatWrite:
 		l.hearRepeat(e)
+	case e.purpose == readStandby:
+		l.hearStandby(e)
 	default:
 		l.hearRead(e)
 	}
@@ -108,6 +119,21 @@ func (l *lane) hearRead(e *errand) {
 	}
 	l.expected = l.catalog.appendOrder(l.expected[:0], &e.shopper.cart)
 	judgeOrder(e.Key, l.expected, &e.answer, l.found)
+}
+
+func (l *lane) hearStandby(e *errand) {
+	a := &e.answer
+	if !a.settled() {
+		l.meter.note(func(t *tally) { t.LostRemoteReads++ })
+		return
+	}
+	l.meter.note(func(t *tally) { t.RemoteReads++; t.RemoteLag.record(a.Lag) })
+	if age := e.due - (e.resend - duplicatePause); a.Outcome == OK {
+		l.expected = l.catalog.appendOrder(l.expected[:0], &e.shopper.cart)
+		judgeOrder(e.Key, l.expected, a, l.found)
+	} else if age > a.Lag {
+		l.found.add(LagUnderstated, "%s was acknowledged %v before a standby with a lag of %v lacked it", e.Key, age, a.Lag)
+	}
 }
 
 // judgeOrder checks a read of an acknowledged order.
@@ -159,9 +185,13 @@ func (l *lane) count(t *tally, e *errand) {
 	switch latency := e.answered - e.due; e.answer.Outcome {
 	case OK:
 		t.Writes++
-		t.Write.record(latency)
-		if latency > l.cfg.P99Limit {
+		if e.WaitRemote {
+			t.Waited.record(latency)
+		} else if t.Write.record(latency); latency > l.cfg.P99Limit {
 			t.SlowWrites++
+		}
+		if e.answer.Lag != 0 {
+			t.Lag.record(e.answer.Lag)
 		}
 		if e.purpose == releaseStock {
 			t.Releases++
@@ -221,6 +251,9 @@ func (l *lane) hearOrder(e *errand) {
 	if e.answer.settled() {
 		l.fates.set(e.shopper.number, placed)
 		l.readOrder(e.shopper, e.answered)
+		if e.answer.Lag != 0 && uniform(&l.dice) < l.cfg.RemoteReads {
+			l.readStandby(e)
+		}
 	} else {
 		l.fates.set(e.shopper.number, refused)
 		l.release(e.shopper, e.answered)

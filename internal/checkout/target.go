@@ -3,6 +3,7 @@ package checkout
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
 // A Target is a store under test. Its methods are called from many goroutines.
@@ -58,6 +59,9 @@ type Request struct {
 	// must get the first answer. Reads and the loading of stock have none.
 	ID string
 
+	Remote     bool // Read from the standby. Only after an answer has shown a Lag.
+	WaitRemote bool // Answer an Insert only once the standby has it.
+
 	Done func(Answer)
 }
 
@@ -83,7 +87,14 @@ type Answer struct {
 
 	Version int64 // Of an applied write; zero if the store has no versions.
 	Err     error // The reason for Refused, Unknown or Invalid.
+
+	// Lag bounds how far the key's standby is behind. It is zero if there is none.
+	Lag time.Duration
 }
+
+// LagUnknown is the Lag of a standby that cannot tell. It is as long as a
+// Histogram goes, so that no percentile understates.
+const LagUnknown = time.Hour
 
 // settled reports whether the store ran the request.
 func (a *Answer) settled() bool { return a.Outcome == OK || a.Outcome == Declined }

@@ -41,6 +41,8 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 	flags.StringVar(&cfg.Run, "run", "", "a new `name` for this run's keys, which its copies share (default: random)")
 	flags.IntVar(&cfg.Copy, "copy", 1, "which copy this is, from 1 to --copies")
 	flags.IntVar(&cfg.Copies, "copies", 1, "how many copies run together against the same items")
+	flags.Float64Var(&cfg.WaitRemote, "wait-remote", cfg.WaitRemote, "`share` of orders that wait for the standby")
+	flags.Float64Var(&cfg.RemoteReads, "remote-reads", cfg.RemoteReads, "`share` of orders that are looked for at the standby, to sample its lag")
 	table := flags.String("table", cell.DefaultTable, "the table to write to")
 	out := flags.String("out", "", outUsage)
 	cmd.MarkFlagsMutuallyExclusive("rate", "find-max")
@@ -66,6 +68,9 @@ func (a *app) benchCheckout(ctx context.Context, cfg checkout.Config, table, out
 		return err
 	}
 	defer target.Close()
+	if cfg.WaitRemote > 0 && !target.HasStandbys() {
+		return fail(exitRefused, "no_standby", "--wait-remote needs a standby for every key of table %s", table)
+	}
 	cfg.OnProgress = func(p checkout.Progress) { a.progress(p.String()) }
 	result, err := checkout.Run(ctx, target, cfg)
 	if err != nil {

@@ -18,8 +18,9 @@ import (
 // A Target is one table of a fleet.
 type Target struct {
 	*survey
-	cfg   client.Config
-	table string
+	cfg      client.Config
+	table    string
+	surveyor *client.Client
 
 	mu      sync.Mutex
 	clients []*client.Client
@@ -27,20 +28,22 @@ type Target struct {
 
 // Dial returns once it has learned the fleet's nodes and the table's ranges.
 func Dial(ctx context.Context, cfg client.Config, table string) (*Target, error) {
-	first, err := client.Dial(ctx, cfg)
+	// The survey has a client of its own, so that the load's find their way unaided.
+	surveyor, err := client.Dial(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
-	survey, err := startSurvey(ctx, cfg, table)
+	survey, err := startSurvey(ctx, cfg, surveyor.Table(table))
 	if err != nil {
-		return nil, errors.Join(err, first.Close())
+		return nil, errors.Join(err, surveyor.Close())
 	}
-	return &Target{survey: survey, cfg: cfg, table: table, clients: []*client.Client{first}}, nil
+	return &Target{survey: survey, cfg: cfg, table: table, surveyor: surveyor}, nil
 }
 
 // Close ends the requests that are still under way.
 func (t *Target) Close() (err error) {
 	t.survey.close()
+	err = t.surveyor.Close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.clients {
@@ -58,7 +61,7 @@ func (t *Target) Client(n int) checkout.Client {
 		cfg.Addrs = t.addrs() // The first ones may be gone by now.
 		c, err := client.New(cfg)
 		if err != nil {
-			c = t.clients[0] // A node gave an address that is none.
+			c = t.surveyor // A node gave an address that is none.
 		}
 		t.clients = append(t.clients, c)
 	}
@@ -82,8 +85,18 @@ func (s sender) Send(ctx context.Context, r *checkout.Request) {
 	case checkout.Add:
 		op = client.Add(string(r.Key), r.By, client.Min(0))
 	}
-	s.table.Start(ctx, []client.Op{op}, []client.Option{client.RequestID(r.ID)}, func(res client.Result, err error) {
-		r.Done(answerOf(r.Op, &res, err))
+	opts := [2]client.Option{client.RequestID(r.ID)}
+	if r.Remote {
+		opts[1] = client.Remote()
+	} else if r.WaitRemote {
+		opts[1] = client.WaitRemote()
+	}
+	s.table.Start(ctx, []client.Op{op}, opts[:], func(res client.Result, err error) {
+		answer := answerOf(r.Op, &res, err)
+		if answer.Lag = res.Lag; res.Lag == client.LagUnknown {
+			answer.Lag = checkout.LagUnknown
+		}
+		r.Done(answer)
 	})
 }
 

@@ -3,7 +3,7 @@ package celltarget
 import (
 	"context"
 	"encoding/json"
-	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -48,23 +48,38 @@ func TestRunOutlivesTheNodeThatWasDialed(t *testing.T) {
 	}
 }
 
+type fakeTable func() []client.Range
+
+func (fakeTable) Name() string { return "shop" }
+
+func (f fakeTable) Ranges(context.Context) ([]client.Range, error) { return f(), nil }
+
+func TestRangesOfTwoCellsAreToldApart(t *testing.T) {
+	left, right := []byte("a"), []byte("b")
+	if keyspace.PositionOf(left) > keyspace.PositionOf(right) {
+		left, right = right, left
+	}
+	p := uint64(keyspace.PositionOf(right))
+	s := &survey{table: fakeTable(func() []client.Range {
+		return []client.Range{{ID: 2, Cell: "east-1", Last: p - 1}, {ID: 2, Cell: "west-1", First: p, Last: math.MaxUint64}}
+	})}
+	if err := s.learnRanges(t.Context()); err != nil || s.RangeOf(left) == s.RangeOf(right) {
+		t.Errorf("got ranges %d and %d, and error %v", s.RangeOf(left), s.RangeOf(right), err)
+	}
+}
+
 func TestSurveyFollowsASplit(t *testing.T) {
 	key := []byte("key")
-	at := func(p keyspace.Position) string { return fmt.Sprintf("%016x", uint64(p)) }
 	var split atomic.Bool
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ranges := []admin.RangeStatus{{ID: 9, Table: "other", First: at(1)}, {ID: 2, Table: "shop", First: at(0)}}
-		if p := keyspace.PositionOf(key); split.Load() {
-			ranges = append(ranges, admin.RangeStatus{ID: 4, Table: "shop", First: at(p + 1)}, admin.RangeStatus{ID: 3, Table: "shop", First: at(p)})
+	shop := fakeTable(func() []client.Range {
+		if p := uint64(keyspace.PositionOf(key)); split.Load() {
+			return []client.Range{{ID: 2, Last: p - 1}, {ID: 3, First: p, Last: p}, {ID: 4, First: p + 1, Last: math.MaxUint64}}
 		}
-		if r.URL.Path == admin.PathPrefix+"ranges" {
-			json.NewEncoder(w).Encode(ranges)
-		} else {
-			json.NewEncoder(w).Encode(admin.Status{})
-		}
-	}))
+		return []client.Range{{ID: 2, Last: math.MaxUint64}}
+	})
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(admin.Status{}) }))
 	defer node.Close()
-	s, err := startSurvey(t.Context(), client.Config{Addrs: []string{"127.0.0.1:1", node.Listener.Addr().String()}}, "shop")
+	s, err := startSurvey(t.Context(), client.Config{Addrs: []string{"127.0.0.1:1", node.Listener.Addr().String()}}, shop)
 	if err != nil {
 		t.Fatal(err)
 	}

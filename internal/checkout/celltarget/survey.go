@@ -1,13 +1,12 @@
 package celltarget
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sort"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,31 +26,35 @@ const (
 // A survey keeps track of a fleet's nodes and of one table's ranges. When no
 // node answers, it goes on with what it last learned.
 type survey struct {
-	table, token string
-	seeds        []string
-	http         *http.Client
-	informant    int // The index of the address that last answered.
+	table     table
+	token     string
+	seeds     []string
+	http      *http.Client
+	informant int // The index of the address that last answered.
 
 	nodes  atomic.Pointer[[]string] // Addresses.
-	ranges atomic.Pointer[[]rangeStart]
+	ranges atomic.Pointer[[]client.Range]
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
 
-type rangeStart struct {
-	first keyspace.Position
-	id    uint64
+// A table is what a survey needs of a client.Table.
+type table interface {
+	Name() string
+	Ranges(context.Context) ([]client.Range, error)
 }
 
-func startSurvey(ctx context.Context, cfg client.Config, table string) (*survey, error) {
+func startSurvey(ctx context.Context, cfg client.Config, table table) (*survey, error) {
 	s := &survey{table: table, token: cfg.Token, seeds: cfg.Addrs, http: &http.Client{Transport: new(http.Transport)}}
 	s.nodes.Store(new([]string))
-	for _, learn := range []func(context.Context, admin.Client) error{s.learnNodes, s.learnRanges} {
-		if err := s.ask(ctx, learn); err != nil {
-			s.http.CloseIdleConnections()
-			return nil, err
-		}
+	err := s.learnRanges(ctx)
+	if err == nil {
+		err = s.ask(ctx, s.learnNodes)
+	}
+	if err != nil {
+		s.http.CloseIdleConnections()
+		return nil, err
 	}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.running.Go(func() { s.run(ctx) })
@@ -73,7 +76,9 @@ func (s *survey) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if s.ask(ctx, s.learnRanges) == nil && round%nodesEvery == 0 {
+		attempt, cancel := context.WithTimeout(ctx, surveyTimeout)
+		err := s.learnRanges(attempt)
+		if cancel(); err == nil && round%nodesEvery == 0 {
 			_ = s.ask(ctx, s.learnNodes) // The old list will do.
 		}
 	}
@@ -116,33 +121,35 @@ func (s *survey) learnNodes(ctx context.Context, node admin.Client) error {
 	return nil
 }
 
-func (s *survey) learnRanges(ctx context.Context, node admin.Client) error {
-	all, err := node.Ranges(ctx)
-	if err != nil {
+func (s *survey) learnRanges(ctx context.Context) error {
+	ranges, err := s.table.Ranges(ctx)
+	if errors.Is(err, client.ErrInvalid) {
+		return fmt.Errorf("%w: there is no table %q", checkout.ErrBadConfig, s.table.Name())
+	} else if err != nil {
 		return err
 	}
-	var starts []rangeStart
-	for _, r := range slices.DeleteFunc(all, func(r admin.RangeStatus) bool { return r.Table != s.table }) {
-		first, err := strconv.ParseUint(r.First, 16, 64)
-		if err != nil {
-			return fmt.Errorf("range %d: %w", r.ID, err)
+	// Each cell numbers its ranges by itself, and a range that moves gets another
+	// number. Where it starts does not change.
+	if slices.ContainsFunc(ranges, func(r client.Range) bool { return r.Standby != "" || r.Cell != ranges[0].Cell }) {
+		for i := range ranges {
+			ranges[i].ID = ranges[i].First >> 32
 		}
-		starts = append(starts, rangeStart{keyspace.Position(first), r.ID})
 	}
-	if len(starts) == 0 {
-		return fmt.Errorf("%w: there is no table %q", checkout.ErrBadConfig, s.table)
-	}
-	slices.SortFunc(starts, func(a, b rangeStart) int { return cmp.Compare(a.first, b.first) })
-	s.ranges.Store(&starts)
+	s.ranges.Store(&ranges)
 	return nil
 }
 
-// RangeOf returns the ID of a key's range. For a second or two after a split,
-// both sides still go by the ID of the parent.
+// HasStandbys reports whether every key has one.
+func (s *survey) HasStandbys() bool {
+	return !slices.ContainsFunc(*s.ranges.Load(), func(r client.Range) bool { return r.Standby == "" })
+}
+
+// RangeOf returns the ID of a key's range or, among many cells, the top half of
+// its first position. For a second or two after a split, both sides still go by
+// the parent's.
 func (s *survey) RangeOf(key []byte) uint64 {
-	starts, p := *s.ranges.Load(), keyspace.PositionOf(key)
-	after := sort.Search(len(starts), func(i int) bool { return starts[i].first > p })
-	return starts[max(after-1, 0)].id
+	ranges, p := *s.ranges.Load(), uint64(keyspace.PositionOf(key))
+	return ranges[sort.Search(len(ranges), func(i int) bool { return ranges[i].Last >= p })].ID
 }
 
 // Usage asks every node at once, whatever its pool or state.
