@@ -1,4 +1,4 @@
-// Package admin defines what an operator can ask of a cell, and a client that
+// Package admin defines what an operator can ask of a fleet, and a client that
 // asks it. The protocol is JSON over HTTP, and any node answers.
 package admin
 
@@ -22,6 +22,10 @@ type Status struct {
 	RepairBytes uint64       `json:"repair_bytes"` // Cumulative; leaves out balancing.
 	Elections   uint64       `json:"elections"`    // Cumulative; leaves out hand-overs.
 	Problems    []Problem    `json:"problems"`
+
+	// A cell that stands alone has neither.
+	Directory *DirectoryStatus `json:"directory,omitempty"`
+	Streams   []StreamStatus   `json:"streams,omitempty"`
 }
 
 // CellStatus sums up one cell.
@@ -37,6 +41,20 @@ type CellStatus struct {
 	// CanLose is how many more nodes can fail, in the worst case, before a
 	// range loses its majority. It is negative once one has.
 	CanLose int `json:"can_lose"`
+
+	// The rest are for a fleet with a directory.
+	Silent   bool   `json:"silent,omitempty"` // None of its nodes answered.
+	Duty     string `json:"duty,omitempty"`   // Active, draining or failed.
+	Homes    int    `json:"homes,omitempty"`  // Spans.
+	Standbys int    `json:"standbys,omitempty"`
+}
+
+// SilentState is the state of a silent cell's nodes, whom nobody is left to judge.
+func (c CellStatus) SilentState() NodeState {
+	if c.Duty == "failed" {
+		return Dead
+	}
+	return Suspect
 }
 
 // NodeStatus describes one node.
@@ -61,6 +79,7 @@ type NodeStatus struct {
 type Problem struct {
 	Code     string   `json:"code"`
 	Message  string   `json:"message"`
+	Cell     string   `json:"cell,omitempty"` // In a fleet of many, if it lies within one.
 	Range    uint64   `json:"range,omitempty"`
 	WaitsFor []string `json:"waits_for,omitempty"` // Node names.
 }
@@ -68,8 +87,9 @@ type Problem struct {
 // RangeStatus describes one range.
 type RangeStatus struct {
 	ID       uint64   `json:"id"`
-	Table    string   `json:"table"` // Empty for the cell group.
-	First    string   `json:"first"` // Positions, in hexadecimal.
+	Cell     string   `json:"cell,omitempty"` // The command line fills it in for a fleet of many.
+	Table    string   `json:"table"`          // Empty for the cell group.
+	First    string   `json:"first"`          // Positions, in hexadecimal.
 	Last     string   `json:"last"`
 	Leader   string   `json:"leader"`
 	Replicas []string `json:"replicas"`

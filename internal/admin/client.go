@@ -18,6 +18,9 @@ type Error struct {
 	Kind    ErrorKind `json:"kind"`
 	Code    string    `json:"code"`
 	Message string    `json:"message"`
+
+	Action string `json:"action,omitempty"` // What could not be done, if the node can say it better than its caller.
+	Advice string `json:"advice,omitempty"` // What to do next.
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }
@@ -25,6 +28,12 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code
 // Errorf returns an Error with a formatted message.
 func Errorf(kind ErrorKind, code, format string, args ...any) *Error {
 	return &Error{Kind: kind, Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Advise sets the advice, and returns e.
+func (e *Error) Advise(format string, args ...any) *Error {
+	e.Advice = fmt.Sprintf(format, args...)
+	return e
 }
 
 // The codes of refusals that pass by themselves.
@@ -55,13 +64,31 @@ type Client struct {
 // Init founds a cell on this node, unless the node is already in one.
 func (c Client) Init(ctx context.Context) error { return c.Call(ctx, "init", nil, nil) }
 
-// Status answers even when the cell has no quorum.
-func (c Client) Status(ctx context.Context) (status Status, err error) {
-	err = c.Call(ctx, "status", nil, &status)
+// A Scope says how much of a fleet a status covers. They are all the same to a
+// cell that stands alone.
+type Scope string
+
+// The wider the scope, the longer a dead cell holds the answer up.
+const (
+	WholeFleet       Scope = ""
+	OwnCell          Scope = "cell"
+	CellAndDirectory Scope = "reach" // The node's own cell, and whether the directory answers it.
+)
+
+// StatusRequest asks for a status.
+type StatusRequest struct {
+	Scope Scope `json:"scope,omitempty"`
+}
+
+// Status describes the whole fleet, even when parts of it have no quorum.
+func (c Client) Status(ctx context.Context) (Status, error) { return c.statusOf(ctx, WholeFleet) }
+
+func (c Client) statusOf(ctx context.Context, scope Scope) (status Status, err error) {
+	err = c.Call(ctx, "status", StatusRequest{scope}, &status)
 	return status, err
 }
 
-// Ranges lists every range.
+// Ranges lists every range of the node's own cell.
 func (c Client) Ranges(ctx context.Context) (ranges []RangeStatus, err error) {
 	err = c.Call(ctx, "ranges", nil, &ranges)
 	return ranges, err

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 )
@@ -16,11 +18,13 @@ const (
 	quorumPatience = 500 * time.Millisecond
 )
 
-// A Finder finds a node that can speak for its cell, among some that may be
+// A Finder finds a node that can speak for its fleet, among some that may be
 // dead, paused or cut off.
 type Finder struct {
 	Addrs []string
 	Token string
+	HTTP  *http.Client // Nil for the default.
+	Scope Scope        // Of the status that it returns.
 }
 
 type answer struct {
@@ -34,9 +38,36 @@ func (s Status) HasQuorum() bool {
 	return len(s.Cells) > 0 && !slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return !c.Quorum })
 }
 
-// Find returns a node and the status that it gave: the first with a quorum, or
-// else the first to answer.
+// HasQuorumIn reports whether one cell's group answered. A name that is not among
+// the cells is the directory's.
+func (s Status) HasQuorumIn(cell string) bool {
+	if i := slices.IndexFunc(s.Cells, func(c CellStatus) bool { return c.Name == cell }); i >= 0 {
+		return s.Cells[i].Quorum
+	}
+	return s.Directory != nil && s.Directory.Quorum && slices.ContainsFunc(s.Directory.Nodes, func(n NodeStatus) bool { return n.Cell == cell })
+}
+
+// Find returns a node and the status that it gave: the first that has a quorum and
+// reaches the directory, or else the best to answer.
 func (f Finder) Find(ctx context.Context) (Client, Status, error) {
+	if f.Scope != WholeFleet {
+		return f.race(ctx)
+	}
+	f.Scope = CellAndDirectory
+	node, status, err := f.race(ctx)
+	if err == nil && status.Directory != nil {
+		status, err = node.Status(ctx)
+	}
+	return node, status, err
+}
+
+// race asks the first node first, and the others in any order, because nodes that
+// are listed together tend to fail together.
+func (f Finder) race(ctx context.Context) (Client, Status, error) {
+	order := rand.Perm(len(f.Addrs))
+	if first := slices.Index(order, 0); first > 0 {
+		order[0], order[first] = 0, order[0]
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan answer, len(f.Addrs))
@@ -44,13 +75,13 @@ func (f Finder) Find(ctx context.Context) (Client, Status, error) {
 	for asked, heard := 0, 0; heard < len(f.Addrs); {
 		var next <-chan time.Time
 		if asked < len(f.Addrs) {
-			go ask(ctx, Client{Addr: f.Addrs[asked], Token: f.Token}, answers)
+			go f.ask(ctx, f.Addrs[order[asked]], answers)
 			asked, next = asked+1, time.After(askNextAfter)
 		}
 		select {
 		case <-next:
 		case a := <-answers:
-			if heard++; a.err == nil && a.status.HasQuorum() {
+			if heard++; a.err == nil && a.status.HasQuorum() && (a.status.Directory == nil || a.status.Directory.Quorum) {
 				return a.node, a.status, nil
 			}
 			if a.err == nil && best.err != nil {
@@ -64,8 +95,9 @@ func (f Finder) Find(ctx context.Context) (Client, Status, error) {
 	return best.node, best.status, best.err
 }
 
-func ask(ctx context.Context, node Client, answers chan<- answer) {
-	status, err := node.Status(ctx)
+func (f Finder) ask(ctx context.Context, addr string, answers chan<- answer) {
+	node := Client{Addr: addr, Token: f.Token, HTTP: f.HTTP}
+	status, err := node.statusOf(ctx, f.Scope)
 	answers <- answer{node, status, err}
 }
 
@@ -79,6 +111,14 @@ func (a answer) rank() int {
 		return 1
 	}
 	return 0
+}
+
+// AllNodes returns the cells' nodes, and then the directory's.
+func (s Status) AllNodes() []NodeStatus {
+	if s.Directory == nil {
+		return s.Nodes
+	}
+	return slices.Concat(s.Nodes, s.Directory.Nodes)
 }
 
 // Live counts the live nodes.

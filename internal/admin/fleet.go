@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 )
 
@@ -20,6 +21,13 @@ func MillisOf(d time.Duration) Millis { return Millis((d + time.Millisecond - 1)
 
 // Duration converts m.
 func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+// DirectoryStatus describes the directory's own small cell.
+type DirectoryStatus struct {
+	Quorum  bool         `json:"quorum"` // It answered as the directory.
+	CanLose int          `json:"can_lose"`
+	Nodes   []NodeStatus `json:"nodes"`
+}
 
 // StreamStatus describes all that one home copies to one standby.
 type StreamStatus struct {
@@ -137,13 +145,54 @@ func (c Client) Vouch(ctx context.Context, req CellRequest) error {
 	return c.Call(ctx, "vouch", req, nil)
 }
 
+// SalvageRequest asks for the writes that failovers dropped from a cell.
+type SalvageRequest struct {
+	Cell   string          `json:"cell"`
+	Cursor json.RawMessage `json:"cursor,omitempty"` // The last page's Next.
+}
+
+// A SalvagePage lists some dropped writes.
+type SalvagePage struct {
+	Writes []DroppedWrite  `json:"writes"`
+	Next   json.RawMessage `json:"next,omitempty"`
+
+	// Partial says that the backlog had overflowed, so that from that time only
+	// each key's last value is listed.
+	Partial bool `json:"partial,omitempty"`
+
+	Remnants []Remnant `json:"remnants,omitempty"` // On the first page: all that the listing covers.
+}
+
+// A DroppedWrite was committed in an old home and never reached its heir.
+type DroppedWrite struct {
+	Table   string `json:"table"`
+	Key     []byte `json:"key"`
+	Value   []byte `json:"value"`
+	Deleted bool   `json:"deleted,omitempty"`
+	Version int64  `json:"version"`
+	Epoch   uint64 `json:"epoch"`
+}
+
+// A Remnant names what one failover left of a copy.
+type Remnant struct {
+	Copy  uint32 `json:"copy"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// Salvage returns a page of dropped writes. The cell must be up.
+func (c Client) Salvage(ctx context.Context, req SalvageRequest) (page SalvagePage, err error) {
+	err = c.Call(ctx, "salvage", req, &page)
+	return page, err
+}
+
 // ForgetRequest names remnants to delete, with the dropped writes that they hold.
 type ForgetRequest struct {
 	Cell string `json:"cell"`
 
-	// Copies are those that the caller has listed, so that a failover in the
-	// meantime loses nothing unseen.
-	Copies []uint32 `json:"copies"`
+	// Remnants are those that the caller has listed, so that a failover in the
+	// meantime loses nothing unseen. All is for a cell that is gone for good.
+	Remnants []Remnant `json:"remnants"`
+	All      bool      `json:"all,omitempty"`
 }
 
 // Forget deletes remnants.

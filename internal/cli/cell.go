@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -17,14 +16,17 @@ const (
 	defaultReplicas = 3
 )
 
-func (a *app) cellCommand() *cobra.Command { return noun("cell", "Found a cell", a.cellInitCommand()) }
+func (a *app) cellCommand() *cobra.Command {
+	return noun("cell", "Found, drain and fail over cells", a.cellInitCommand(), a.failoverCommand(), a.salvageCommand(), a.forgetCommand(),
+		a.cellDrainCommand(), a.failbackCommand(), a.vouchCommand())
+}
 
 func (a *app) cellInitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "init", Short: "Found a cell on nodes that have been started", Args: cobra.NoArgs,
 		Long: `Found a cell on the first node in --addr, and wait until the others have joined
-and the table "default" serves. No node founds a cell by itself. This is safe to
-repeat, and waits up to 5 minutes unless --timeout says otherwise.`,
+and, if the cell stands alone, the table "default" serves. No node founds a cell by itself.
+This is safe to repeat, and waits up to 5 minutes unless --timeout says otherwise.`,
 	}
 	nodes := cmd.Flags().Int("nodes", defaultReplicas, "wait for this many nodes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -41,6 +43,7 @@ func (a *app) initCell(ctx context.Context, nodes int) error {
 	if err != nil {
 		return err
 	}
+	finder.Scope = admin.OwnCell
 	ctx, cancel := a.within(ctx, settleTimeout)
 	defer cancel()
 	if err := admin.Retry(ctx, a.progress, func(ctx context.Context) error { return foundOnce(ctx, finder) }); err != nil {
@@ -61,29 +64,6 @@ func foundOnce(ctx context.Context, finder admin.Finder) error {
 		return nil
 	}
 	return admin.Client{Addr: finder.Addrs[0], Token: finder.Token}.Init(ctx)
-}
-
-func (a *app) tableCommand() *cobra.Command {
-	create := &cobra.Command{Use: "create NAME", Short: "Create a table, unless the same one exists", Args: cobra.ExactArgs(1)}
-	replicas := create.Flags().Int("replicas", defaultReplicas, "copies of each key, 3 or 5, with no majority in one domain")
-	create.RunE = func(cmd *cobra.Command, args []string) error {
-		spec := admin.TableSpec{Name: args[0], Replicas: *replicas}
-		if err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error { return node.CreateTable(ctx, spec) }); err != nil {
-			return cannot("create table "+brief(spec.Name), err)
-		}
-		return a.say(spec, "Table %s is ready, with %d replicas.", spec.Name, spec.Replicas)
-	}
-	return noun("table", "Create and list tables", create, a.askCommand("list", "List the tables", "list the tables", a.listTables))
-}
-
-func (a *app) listTables(ctx context.Context, node contact) error {
-	tables, err := node.Tables(ctx)
-	if err != nil {
-		return err
-	}
-	return a.print(fields{"tables": list(tables)}, func(w io.Writer) {
-		columns(w, "TABLE REPLICAS", tables, func(t admin.TableSpec) []any { return []any{t.Name, t.Replicas} })
-	})
 }
 
 func (a *app) maintenanceCommand() *cobra.Command {
@@ -109,12 +89,11 @@ func (a *app) maintenanceCommand() *cobra.Command {
 }
 
 func (a *app) maintain(ctx context.Context, domain string, period time.Duration) error {
-	err := a.ask(ctx, func(ctx context.Context, node contact) error {
-		for _, c := range node.status.Cells {
-			domain = strings.TrimPrefix(domain, c.Name+"/")
-		}
-		return node.Maintain(ctx, admin.MaintenanceRequest{Domain: domain, For: period})
-	})
+	err := a.askCellOf(ctx, "domain", domain, func(n admin.NodeStatus) bool { return n.Domain == domain || n.Cell+"/"+n.Domain == domain },
+		func(ctx context.Context, node contact) error {
+			domain = strings.TrimPrefix(domain, node.cell()+"/")
+			return node.Maintain(ctx, admin.MaintenanceRequest{Domain: domain, For: period})
+		})
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func classify(err error) *failure {
 		if e.Code == wire.RejectToken { // The same, whichever door said it.
 			return fail(exitRefused, e.Code, "the token is missing or wrong")
 		}
-		return &failure{exit: cmp.Or(exitOfKind[e.Kind], exitUnknown), code: e.Code, detail: e.Message}
+		return &failure{exit: cmp.Or(exitOfKind[e.Kind], exitUnknown), action: e.Action, code: e.Code, detail: e.Message, advice: e.Advice}
 	}
 	switch {
 	case errors.Is(err, devfleet.ErrNoFleet):

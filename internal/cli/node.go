@@ -29,7 +29,11 @@ work, so Ctrl-C and --timeout end only the waiting. Run it again to watch.`,
 	detach := cmd.Flags().Bool("detach", false, "do not wait")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		req := admin.DrainRequest{Node: args[0], Cancel: *cancel}
-		err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error { return node.Drain(ctx, req) })
+		var cellName string
+		err := a.askAbout(cmd.Context(), req.Node, func(ctx context.Context, node contact) error {
+			cellName = node.cell()
+			return node.Drain(ctx, req)
+		})
 		switch {
 		case err != nil:
 		case *cancel:
@@ -37,29 +41,29 @@ work, so Ctrl-C and --timeout end only the waiting. Run it again to watch.`,
 		case *detach:
 			err = a.say(fields{"node": req.Node, "draining": true}, "%s is draining.", req.Node)
 		default:
-			err = a.awaitDrain(cmd.Context(), req.Node)
+			err = a.awaitDrain(cmd.Context(), cellName, req.Node)
 		}
 		return cannot("drain "+req.Node, err)
 	}
 	return cmd
 }
 
-func (a *app) awaitDrain(ctx context.Context, name string) error {
+func (a *app) awaitDrain(ctx context.Context, cellName, name string) error {
 	finder, err := a.finder()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := a.within(ctx, drainTimeout)
 	defer cancel()
-	if _, err := finder.Await(ctx, drained(name), a.progress); err != nil {
+	if _, err := finder.Await(ctx, drained(cellName, name), a.progress); err != nil {
 		return classify(err).advise("The drain goes on. Run this again to watch it, or add --cancel.")
 	}
 	return a.say(fields{"node": name, "draining": true, "replicas": 0}, "%s holds no replicas. It can be stopped and removed.", name)
 }
 
-func drained(name string) admin.Goal {
+func drained(cellName, name string) admin.Goal {
 	return func(status admin.Status) string {
-		if !status.HasQuorum() {
+		if !status.HasQuorumIn(cellName) {
 			return "waiting for the cell group"
 		}
 		node, _ := findNode(status, name)
@@ -71,7 +75,7 @@ func drained(name string) admin.Goal {
 			return line + ", and is not draining"
 		}
 		for _, problem := range status.Problems {
-			if problem.Code != "draining" { // That one only repeats the count.
+			if problem.Code != "draining" && (status.Directory == nil || problem.Cell == cellName) { // That one only repeats the count.
 				return line + "; " + problem.Message
 			}
 		}
@@ -80,11 +84,12 @@ func drained(name string) admin.Goal {
 }
 
 func findNode(status admin.Status, name string) (admin.NodeStatus, bool) {
-	i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
+	nodes := status.AllNodes()
+	i := slices.IndexFunc(nodes, func(n admin.NodeStatus) bool { return n.Name == name })
 	if i < 0 {
 		return admin.NodeStatus{}, false
 	}
-	return status.Nodes[i], true
+	return nodes[i], true
 }
 
 func (a *app) removeCommand() *cobra.Command {
@@ -98,7 +103,7 @@ func (a *app) removeCommand() *cobra.Command {
 }
 
 func (a *app) remove(ctx context.Context, name string) error {
-	err := a.ask(ctx, func(ctx context.Context, node contact) error {
+	err := a.askAbout(ctx, name, func(ctx context.Context, node contact) error {
 		return node.Remove(ctx, admin.RemoveRequest{Node: name})
 	})
 	if err != nil {
@@ -134,7 +139,7 @@ the wait. If the disk is old after all, acknowledged writes are lost.`,
 	accept := cmd.Flags().Bool("accept-loss", false, "accept that acknowledged writes may be lost")
 	dryRun := cmd.Flags().Bool("dry-run", false, "only show what is waiting")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return cannot("trust the disk of "+args[0], a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
+		return cannot("trust the disk of "+args[0], a.askAbout(cmd.Context(), args[0], func(ctx context.Context, node contact) error {
 			return a.trust(ctx, node, args[0], *accept, *dryRun)
 		}))
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/cellstone/cellstone/client"
@@ -52,10 +53,68 @@ func (a *app) connect() (*client.Client, error) {
 	return client.New(client.Config{Addrs: finder.Addrs, Token: finder.Token, Timeout: cmp.Or(a.timeout, defaultTimeout)})
 }
 
-// A contact is a node that answers, and the status that it gave.
+// A contact is a node that answers, and the status of its own cell.
 type contact struct {
 	admin.Client
 	status admin.Status
+}
+
+func (c contact) cell() string { return c.status.Cells[0].Name }
+
+// fleetStatus asks for more only if there is more.
+func (c contact) fleetStatus(ctx context.Context) (admin.Status, error) {
+	if c.status.Directory == nil {
+		return c.status, nil
+	}
+	status, err := c.Status(ctx)
+	return status, unanswered(exitRefused, err)
+}
+
+// inCell finds a node that answers in one cell of a fleet.
+func (c contact) inCell(ctx context.Context, fleet admin.Status, name string) (contact, error) {
+	if name == c.cell() {
+		return c, nil
+	}
+	finder := admin.Finder{Token: c.Token, Scope: admin.OwnCell}
+	for _, n := range fleet.AllNodes() {
+		if n.Cell == name && n.State == admin.Live {
+			finder.Addrs = append(finder.Addrs, n.Addr)
+		}
+	}
+	if len(finder.Addrs) == 0 {
+		return c, fail(exitRefused, "cell_unreachable", "no node of %s answers", name)
+	}
+	node, status, err := finder.Find(ctx)
+	return contact{node, status}, unanswered(exitRefused, err)
+}
+
+// askCellOf is ask for a call that only one cell can take: the one that has
+// matching nodes. If none has, any cell can say so.
+func (a *app) askCellOf(ctx context.Context, kind, name string, match func(admin.NodeStatus) bool, call func(context.Context, contact) error) error {
+	return a.ask(ctx, func(ctx context.Context, node contact) error {
+		fleet, err := node.fleetStatus(ctx)
+		var cells []string
+		for _, n := range fleet.AllNodes() {
+			if match(n) && !slices.Contains(cells, n.Cell) {
+				cells = append(cells, n.Cell)
+			}
+		}
+		if len(cells) > 1 {
+			return badUsage("several cells have a %s named %q: %s", kind, name, strings.Join(cells, ", "))
+		}
+		if len(cells) == 1 {
+			node, err = node.inCell(ctx, fleet, cells[0])
+		}
+		if err != nil {
+			return err
+		}
+		return call(ctx, node)
+	})
+}
+
+// askAbout is askCellOf for a call about one node.
+func (a *app) askAbout(ctx context.Context, name string, call func(context.Context, contact) error) error {
+	return a.askCellOf(ctx, "node", name, func(n admin.NodeStatus) bool { return n.Name == name }, call)
 }
 
 // ask finds a node that answers and passes it to call, all within --timeout.
@@ -66,6 +125,7 @@ func (a *app) ask(ctx context.Context, call func(context.Context, contact) error
 	}
 	ctx, cancel := a.within(ctx, defaultTimeout)
 	defer cancel()
+	finder.Scope = admin.CellAndDirectory
 	node, status, err := finder.Find(ctx)
 	if err != nil {
 		return unanswered(exitRefused, err)

@@ -5,13 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/devfleet"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/metrics"
 )
 
 // askCommand returns a command that takes no argument and changes nothing.
@@ -27,18 +29,38 @@ func (a *app) askCommand(name, short, action string, run func(context.Context, c
 }
 
 func (a *app) statusCommand() *cobra.Command {
-	return a.askCommand("status", "Say how the fleet is, even without a quorum", "get the status", func(_ context.Context, node contact) error {
-		status := node.status
-		status.Cells, status.Nodes, status.Problems = list(status.Cells), list(status.Nodes), list(status.Problems)
+	return a.askCommand("status", "Say how the fleet is, even without a quorum", "get the status", func(ctx context.Context, node contact) error {
+		status, err := node.fleetStatus(ctx)
+		if err != nil {
+			return err
+		}
 		local, err := a.localNodes()
 		if err != nil {
 			return err
 		}
-		for i, node := range status.Nodes {
-			status.Nodes[i].PID, status.Nodes[i].DataDir = local[node.Name].Process.PID, local[node.Name].DataDir
+		status.Cells, status.Problems = list(status.Cells), list(status.Problems)
+		status.Nodes = withProcesses(status.Nodes, local, status.Cells)
+		if d := status.Directory; d != nil {
+			d.Nodes = withProcesses(d.Nodes, local, []admin.CellStatus{{Name: fleet.DirectoryCell, Silent: len(d.Nodes) == 0}})
 		}
 		return a.print(status, func(w io.Writer) { writeStatus(w, status, local) })
 	})
+}
+
+// withProcesses adds what a local fleet knows of its nodes, which for a silent
+// cell may be all that anybody does.
+func withProcesses(nodes []admin.NodeStatus, local map[string]devfleet.Node, cells []admin.CellStatus) []admin.NodeStatus {
+	for _, name := range slices.Sorted(maps.Keys(local)) {
+		n := local[name]
+		i := slices.IndexFunc(cells, func(c admin.CellStatus) bool { return c.Name == n.Cell && c.Silent })
+		if i >= 0 && !slices.ContainsFunc(nodes, func(listed admin.NodeStatus) bool { return listed.Name == name }) {
+			nodes = append(nodes, admin.NodeStatus{Name: name, Cell: n.Cell, Domain: n.Domain, Pool: n.Pool, Addr: n.Addr, State: cells[i].SilentState()})
+		}
+	}
+	for i, node := range nodes {
+		nodes[i].PID, nodes[i].DataDir = local[node.Name].Process.PID, local[node.Name].DataDir
+	}
+	return list(nodes)
 }
 
 // localNodes returns the nodes of a local fleet by name, and none of a real one.
@@ -61,15 +83,34 @@ func writeStatus(w io.Writer, status admin.Status, local map[string]devfleet.Nod
 		fmt.Fprintf(w, "  %s (%s)\n", problem.Message, problem.Code)
 	}
 	fmt.Fprintln(w)
-	columns(w, "CELL REGION RANGES CAN-LOSE", status.Cells, func(c admin.CellStatus) []any {
-		return []any{c.Name, c.Region, c.Ranges, margin(c)}
-	})
+	writeCells(w, status)
+	if len(status.Streams) > 0 {
+		fmt.Fprintln(w)
+		writeStreams(w, status.Streams)
+	}
 	fmt.Fprintln(w)
+	writeNodes(w, status.AllNodes(), local)
+	fmt.Fprintf(w, "\nSo far: %s, %s repaired.\n", count(status.Elections, "election"), size(status.RepairBytes))
+}
+
+func writeCells(w io.Writer, status admin.Status) {
+	if status.Directory == nil {
+		columns(w, "CELL REGION RANGES CAN-LOSE", status.Cells, func(c admin.CellStatus) []any {
+			return []any{c.Name, c.Region, c.Ranges, margin(c)}
+		})
+		return
+	}
+	columns(w, "CELL REGION DUTY HOMES STANDBYS RANGES CAN-LOSE", status.Cells, func(c admin.CellStatus) []any {
+		return []any{c.Name, c.Region, cmp.Or(c.Duty, "registering"), c.Homes, c.Standbys, c.Ranges, margin(c)}
+	})
+}
+
+func writeNodes(w io.Writer, nodes []admin.NodeStatus, local map[string]devfleet.Node) {
 	heading := "NODE DOMAIN POOL STATE REPLICAS LEADERS SIZE ADDR"
 	if local != nil {
 		heading += " PROCESS"
 	}
-	columns(w, heading, status.Nodes, func(n admin.NodeStatus) []any {
+	columns(w, heading, nodes, func(n admin.NodeStatus) []any {
 		state := string(n.State)
 		if n.Draining {
 			state += ", draining"
@@ -80,11 +121,12 @@ func writeStatus(w io.Writer, status admin.Status, local map[string]devfleet.Nod
 		}
 		return row
 	})
-	fmt.Fprintf(w, "\nSo far: %s, %s repaired.\n", count(status.Elections, "election"), size(status.RepairBytes))
 }
 
 func margin(c admin.CellStatus) string {
 	switch {
+	case c.Silent:
+		return "no answer"
 	case !c.Quorum:
 		return "no quorum"
 	case c.CanLose < 0:
@@ -93,37 +135,26 @@ func margin(c admin.CellStatus) string {
 	return count(c.CanLose, "more node")
 }
 
-func (a *app) rangesCommand() *cobra.Command {
-	var table string
-	cmd := a.askCommand("ranges", "List the ranges and the nodes that hold them", "list the ranges", func(ctx context.Context, node contact) error {
-		ranges, err := node.Ranges(ctx)
+func (a *app) endpointsCommand() *cobra.Command {
+	return a.askCommand("endpoints", "Show how programs reach a live node", "find a live node", func(ctx context.Context, node contact) error {
+		addr, err := node.servingAddr(ctx)
 		if err != nil {
 			return err
 		}
-		if table != "" {
-			if ranges = slices.DeleteFunc(ranges, func(r admin.RangeStatus) bool { return r.Table != table }); len(ranges) == 0 {
-				return fail(exitInvalid, "unknown_table", "there is no table %q", table)
-			}
-		}
-		return a.print(fields{"ranges": list(ranges)}, func(w io.Writer) { writeRanges(w, ranges) })
-	})
-	cmd.Flags().StringVar(&table, "table", "", "only the ranges of the table with this `name`")
-	return cmd
-}
-
-func writeRanges(w io.Writer, ranges []admin.RangeStatus) {
-	columns(w, "RANGE TABLE FIRST LAST SIZE LEADER REPLICAS", ranges, func(r admin.RangeStatus) []any {
-		replicas := strings.Join(r.Replicas, " ")
-		if len(r.Learners) > 0 {
-			replicas += " (learning: " + strings.Join(r.Learners, " ") + ")"
-		}
-		return []any{r.ID, cmp.Or(r.Table, "(cell group)"), r.First, r.Last, size(r.Bytes), cmp.Or(r.Leader, "none"), replicas}
+		url := "http://" + addr
+		return a.say(fields{"http": url, "grpc": addr, "metrics": url + metrics.Path, "token": node.Token},
+			"http     %s\ngrpc     %s\nmetrics  %s\ntoken    %s", url, addr, url+metrics.Path, node.Token)
 	})
 }
 
-func (a *app) endpointsCommand() *cobra.Command {
-	return a.askCommand("endpoints", "Show how programs reach a live node", "find a live node", func(_ context.Context, node contact) error {
-		url := "http://" + node.Addr
-		return a.say(fields{"http": url, "grpc": node.Addr, "token": node.Token}, "http   %s\ngrpc   %s\ntoken  %s", url, node.Addr, node.Token)
-	})
+// servingAddr returns the address of a live node that is not the directory's.
+func (c contact) servingAddr(ctx context.Context) (string, error) {
+	if c.cell() != fleet.DirectoryCell {
+		return c.Addr, nil
+	}
+	status, err := c.fleetStatus(ctx)
+	if i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.State == admin.Live }); i >= 0 {
+		return status.Nodes[i].Addr, nil
+	}
+	return "", cmp.Or[error](err, fail(exitRefused, "unreachable", "only the directory answers"))
 }

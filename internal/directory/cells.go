@@ -61,7 +61,7 @@ func (d *draft) bury(old fleet.Cell) error {
 		}
 		if !standingByIn(old.Name)(s) || !d.Notes[s.ID].Condemned || s.Phase != fleet.Serving || remnantIn(old.Name)(s) || reseeding(s) {
 			return admin.Errorf(admin.Refused, "cell_name_in_use", "another cell named %s holds part of table %s; if it is gone for good, "+
-				"run `cellstone cell failover %[1]s` and `cellstone cell forget %[1]s`", old.Name, s.Table)
+				"run `cellstone cell failover %[1]s` and `cellstone cell forget %[1]s --accept-loss`", old.Name, s.Table)
 		}
 		s.Standby = nil
 		d.amend(s, func(n *note) { n.Condemned = false })
@@ -79,7 +79,7 @@ func remnantIn(cellName string) func(fleet.Span) bool {
 func (d *draft) cellNamed(name string) (fleet.Cell, error) {
 	c, known := d.Map.Cell(name)
 	if !known {
-		return c, admin.Errorf(admin.NotFound, "unknown_cell", "the fleet has no cell named %q", name)
+		return c, admin.Errorf(admin.Invalid, "unknown_cell", "the fleet has no cell named %q", name).Advise("`cellstone status` shows the cells.")
 	}
 	return c, nil
 }

@@ -74,7 +74,7 @@ func (d *draft) beginFailover(req admin.FailoverRequest, sightings map[string]si
 // cannot lose more than this caller allows.
 func (d *draft) checkJoin(cellName string, t terms) error {
 	if under := d.Failovers[cellName]; under.MaxLoss > t.MaxLoss {
-		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way already, with --max-loss=%v; this command changed nothing", cellName, under.MaxLoss)
+		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way already, with --max-loss=%v", cellName, under.MaxLoss)
 	}
 	return nil
 }

@@ -89,8 +89,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		case t.Partial:
 			a.LeftBehind = append(a.LeftBehind, DescribeSpan(s))
 		default:
-			obstacle.Message = fmt.Sprintf("cannot fail over %s\n%s. Nothing was changed.\nUse --partial to fail over the other spans and leave such ones behind.", cellName, obstacle.Message)
-			return a, obstacle
+			return a, obstacle.Advise("Add --partial to fail over the other spans, and leave such ones behind.")
 		}
 	}
 	a.Spans, a.Streams = len(a.promoted), d.describeStreams(a.promoted, sightings, func(string) time.Duration { return renewed })
@@ -108,25 +107,23 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *admin.Error {
 	switch {
 	case s.Standby == nil:
-		return admin.Errorf(admin.Refused, "no_standby", "Span %d of table %s has no standby", s.ID, s.Table)
+		return admin.Errorf(admin.Refused, "no_standby", "span %d of table %s has no standby", s.ID, s.Table)
 	case !sightings[s.Standby.Cell].standing(s, *s.Standby).heard:
 		return admin.Errorf(admin.Refused, "standby_unreachable", "%s, the standby for span %d of table %s, does not answer", s.Standby.Cell, s.ID, s.Table)
 	case !d.trusts(s):
-		return admin.Errorf(admin.Refused, "unconfirmed", "The directory was restarted, and has not heard since from %s, which follows span %d of table %s", d.unconfirmed(s), s.ID, s.Table)
+		return admin.Errorf(admin.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which follows span %d of table %s", d.unconfirmed(s), s.ID, s.Table)
 	}
 	return nil
 }
 
 func tooMuchLoss(worst admin.StreamStatus, allowed time.Duration) error {
-	// A home that is still up is renewed again before the operator has read this.
-	loss, bound := (worst.Loss.Duration() + time.Second - 1).Truncate(time.Second), "Up to"
+	loss, bound := (worst.Loss.Duration() + time.Second - 1).Truncate(time.Second), "up to"
 	if worst.Estimated {
-		bound = "An estimated"
+		bound = "an estimated"
 	}
-	return admin.Errorf(admin.Refused, admin.CodeTooMuchLoss, "cannot fail over %s to %s\n"+
-		"%s %v of acknowledged writes could be lost; --max-loss allows %v. Nothing was changed.\n"+
-		"Wait for %[1]s to return, drain it if it is up, or accept the loss with --max-loss=%[6]v.",
-		worst.Home, worst.Standby, bound, loss, allowed, loss+time.Second)
+	err := admin.Errorf(admin.Refused, admin.CodeTooMuchLoss, "%s %v of acknowledged writes could be lost; --max-loss allows %v", bound, loss, allowed)
+	err.Action = fmt.Sprintf("fail over %s to %s", worst.Home, worst.Standby)
+	return err.Advise("Wait for %s to return, or accept the loss with --max-loss=%v. If it is up, `cellstone cell drain` loses nothing.", worst.Home, loss)
 }
 
 // DescribeSpan returns a span as operators see it.

@@ -76,8 +76,8 @@ func (d *draft) assign(req admin.CellRequest, duty fleet.Duty) error {
 	case !d.live(c.Name) && d.silence(c.Name) < liveFor:
 		return admin.Errorf(admin.Refused, admin.CodeNotReady, "the directory has yet to hear from %s; try again in a moment", c.Name)
 	case !d.live(c.Name):
-		return admin.Errorf(admin.Refused, "cell_unreachable", "%s does not answer, and spans move without loss only between cells that do\n"+
-			"Nothing was changed. Wait for it to return, or see `cellstone cell failover`.", c.Name)
+		return admin.Errorf(admin.Refused, "cell_unreachable", "%s does not answer, and spans move without loss only between cells that do", c.Name).
+			Advise("Wait for it to return, or if it is lost, see `cellstone cell failover`.")
 	}
 	d.setDuty(c, duty)
 	return nil
@@ -89,7 +89,7 @@ func (d *draft) drain(req admin.CellRequest) (admin.Progress, error) {
 	}
 	for _, s := range d.spans(homedIn(req.Cell)) {
 		if d.destination(s) == "" && !req.Watch {
-			return admin.Progress{}, admin.Errorf(admin.Refused, "no_cell", "no other active cell may hold table %s; nothing was changed", s.Table)
+			return admin.Progress{}, admin.Errorf(admin.Refused, "no_cell", "no other active cell may hold table %s", s.Table)
 		}
 	}
 	return d.progress(req.Cell, func(s fleet.Span) bool {
@@ -119,14 +119,14 @@ func (d *draft) progress(cellName string, awaited func(fleet.Span) bool) admin.P
 func (d *draft) forget(req admin.ForgetRequest) (struct{}, error) {
 	for _, s := range d.spans(remnantIn(req.Cell)) {
 		kept := slices.DeleteFunc(slices.Clone(s.Remnants), func(r fleet.Remnant) bool {
-			return r.Cell == req.Cell && slices.Contains(req.Copies, uint32(r.Table))
+			return r.Cell == req.Cell && (req.All || slices.Contains(req.Remnants, admin.Remnant{Copy: uint32(r.Table), Epoch: uint64(r.Epoch)}))
 		})
 		if len(kept) == len(s.Remnants) {
 			continue
 		}
 		// An heir goes by the remnant until it has opened, and a move or a failover by the revision.
 		if awaitsCut(s) || s.Phase != fleet.Serving || !d.mayChange(s) {
-			return struct{}{}, admin.Errorf(admin.Refused, admin.CodeNotReady, "span %d of table %s %s; nothing was changed", s.ID, s.Table, d.holdUp(s))
+			return struct{}{}, admin.Errorf(admin.Refused, admin.CodeNotReady, "span %d of table %s %s", s.ID, s.Table, d.holdUp(s))
 		}
 		s.Remnants = kept
 		d.put(s, "forgot its remnant in "+req.Cell)

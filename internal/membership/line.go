@@ -89,13 +89,13 @@ func (m *Member) openLine(ctx context.Context, to cell.NodeID, deadline time.Tim
 
 // serveLine answers a node's reports for as long as the steward runs here.
 func (m *Member) serveLine(w http.ResponseWriter, r *http.Request) {
-	if _, err := io.Copy(io.Discard, io.LimitReader(r.Body, maxRequestSize)); err != nil || m.steward.Load() == nil {
-		respond(w, nil, errNoSteward)
+	if _, err := io.Copy(io.Discard, io.LimitReader(r.Body, admin.MaxRequestSize)); err != nil || m.steward.Load() == nil {
+		admin.Respond(w, nil, errNoSteward)
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
-		respond(w, nil, admin.Errorf(admin.Invalid, "bad_request", "reports need HTTP/1.1"))
+		admin.Respond(w, nil, admin.Errorf(admin.Invalid, "bad_request", "reports need HTTP/1.1"))
 		return
 	}
 	l := newLine(r.Context(), conn, buffered)

@@ -13,7 +13,11 @@ import (
 	"github.com/cellstone/cellstone/internal/steward"
 )
 
-func (m *Member) status(ctx context.Context, _ none) (status admin.Status, _ error) {
+// Status describes this node's cell, even when it has no quorum.
+func (m *Member) Status(ctx context.Context) (status admin.Status, _ error) {
+	if m.Map() == nil {
+		return status, m.errNotJoined()
+	}
 	if m.askSteward(ctx, briefly, "status", nil, &status) != nil {
 		status = m.guess(ctx).Status(time.Now(), false)
 	}
@@ -61,6 +65,9 @@ func (m *Member) tables(ctx context.Context, _ none) ([]admin.TableSpec, error) 
 
 // createTable returns once the table serves.
 func (m *Member) createTable(ctx context.Context, spec admin.TableSpec) (none, error) {
+	if len(spec.Regions) > 0 || spec.LagLimit != 0 {
+		return nil, admin.Errorf(admin.Invalid, admin.CodeStandsAlone, "cell %s stands alone, so its tables have no regions and no lag limit", m.cfg.Cell)
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	err := m.askSteward(ctx, patiently, "create-table", spec, nil)

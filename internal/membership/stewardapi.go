@@ -40,7 +40,7 @@ func (m *Member) stewardMethods() map[string]http.Handler {
 }
 
 func atSteward[Request, Reply any](m *Member, f func(context.Context, *steward.Steward, Request) (Reply, error)) http.Handler {
-	return serve(func(ctx context.Context, request Request) (reply Reply, err error) {
+	return admin.Serve(func(ctx context.Context, request Request) (reply Reply, err error) {
 		if s := m.steward.Load(); s != nil {
 			return f(ctx, s, request)
 		}

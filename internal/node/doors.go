@@ -149,7 +149,7 @@ func (d *doors) authentic(token string) bool {
 
 func (d *doors) httpServer(ctx context.Context, forwarder *client.Client) *http.Server {
 	mux := http.NewServeMux()
-	mux.Handle(admin.PathPrefix, d.member.Handler())
+	d.handleOperators(ctx, mux)
 	mux.Handle(gateway.New(forwarder))
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+)
+
+const insistEvery = 200 * time.Millisecond
+
+// insist makes a call that is safe to repeat, through whichever node answers best,
+// until it has a definite answer or ctx ends. A refusal that may pass is final
+// after defaultTimeout, unless an earlier attempt may have changed something.
+func (a *app) insist(ctx context.Context, changes bool, call func(context.Context, contact) error) error {
+	finder, err := a.finder()
+	if err != nil {
+		return err
+	}
+	var doubt, last error
+	for began := time.Now(); ; {
+		err := attempt(ctx, finder, changes, call)
+		switch {
+		case err == nil || !mayPass(err):
+			return err
+		case classify(err).exit == exitUnknown:
+			doubt = err
+		case last == nil || ctx.Err() == nil:
+			last = err
+		}
+		if ctx.Err() != nil || doubt == nil && time.Since(began) >= defaultTimeout {
+			return cmp.Or(doubt, last)
+		}
+		pause(ctx, insistEvery)
+	}
+}
+
+func attempt(ctx context.Context, finder admin.Finder, changes bool, call func(context.Context, contact) error) error {
+	finder.Scope = admin.CellAndDirectory
+	search, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	node, status, err := finder.Find(search)
+	if err != nil {
+		return unanswered(exitRefused, err)
+	}
+	err = unanswered(exitUnknown, call(ctx, contact{node, status}))
+	if err != nil && !changes && classify(err).exit == exitUnknown {
+		return fail(exitRefused, "unreachable", "%s", classify(err).detail)
+	}
+	return err
+}
+
+func mayPass(err error) bool {
+	return classify(err).exit == exitUnknown || hasCode(err, "unreachable") || hasCode(err, admin.CodeNoDirectory) || hasCode(err, admin.CodeNotReady)
+}
+
+func hasCode(err error, code string) bool { return err != nil && classify(err).code == code }
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/courier"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/metrics"
+	"github.com/cellstone/cellstone/internal/operator"
+)
+
+// handleOperators serves the admin protocol and the metrics until ctx ends. They
+// have connections of their own, so that a long salvage holds up no lease.
+func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
+	var carrier *courier.Courier
+	door := operator.New(operator.Config{
+		Name: d.cfg.Cell, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Token,
+		Map: func() *fleet.Map { return nil },
+		Do:  func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
+	})
+	carrier = courier.New(ctx, courier.Config{Dial: d.dial, Token: d.cfg.Token, Logger: d.cfg.Logger, Resolve: door.Resolve})
+	context.AfterFunc(ctx, door.Close)
+
+	mux.Handle(admin.PathPrefix, door.Handler())
+	metrics.Handle(mux, metrics.Sources{Node: d.survey, Streams: door.Streams})
+}
+
+// directoryAddrs needs no flag on one of the directory's own nodes.
+func (d *doors) directoryAddrs() []string {
+	if d.cfg.Cell == fleet.DirectoryCell {
+		return []string{d.cfg.Advertise}
+	}
+	return d.cfg.Directory
+}
+
+func (d *doors) survey(ctx context.Context) (cell.NodeID, cell.Survey, error) {
+	if !d.plane.ready.Load() {
+		return 0, cell.Survey{}, errors.New("the node has not joined its cell")
+	}
+	survey, err := d.plane.Survey(ctx)
+	return d.plane.self, survey, err
+}

@@ -1,0 +1,152 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/directory"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// A census is what the directory and the cells have answered.
+type census struct {
+	directory.Overview
+	directed bool   // The directory answered.
+	own      string // The cell that asked.
+	cells    map[string]cellAnswer
+}
+
+// A silent cell's status is the last that it gave, if any.
+type cellAnswer struct {
+	admin.Status
+	silent bool
+}
+
+// status sums a census up.
+func (c *census) status() admin.Status {
+	status := admin.Status{Settled: c.Unsettled == "", Streams: c.Streams, Directory: c.directory()}
+	switch {
+	case !c.directed:
+		status.Problems = []admin.Problem{{Code: admin.CodeNoDirectory, Message: "the directory does not answer, so no span can move or fail over"}}
+	case c.Unsettled != "":
+		status.Problems = []admin.Problem{{Code: "spans_unsettled", Message: c.Unsettled}}
+	}
+	status.Problems = append(status.Problems, c.Problems...)
+	for _, member := range c.members() {
+		c.addCell(&status, member)
+	}
+	if !c.cells[fleet.DirectoryCell].silent {
+		status.Problems = append(status.Problems, c.problemsIn(fleet.DirectoryCell)...)
+		status.Settled = status.Settled && c.cells[fleet.DirectoryCell].Settled
+	}
+	status.Verdict = verdict(status)
+	return status
+}
+
+// members returns the map's cells, and the asking one even if it has yet to register.
+func (c *census) members() []fleet.Cell {
+	if _, registered := c.Map.Cell(c.own); registered || c.own == fleet.DirectoryCell || c.cells[c.own].silent {
+		return c.Map.Cells
+	}
+	return c.Map.Merge(&fleet.Map{Cells: []fleet.Cell{{Name: c.own, Region: c.cells[c.own].Cells[0].Region}}}).Cells
+}
+
+func (c *census) directory() *admin.DirectoryStatus {
+	answer := c.cells[fleet.DirectoryCell]
+	status := &admin.DirectoryStatus{Quorum: c.directed, CanLose: -1, Nodes: answer.nodes(admin.Suspect)}
+	if !answer.silent {
+		status.CanLose = answer.Cells[0].CanLose
+	}
+	return status
+}
+
+func (c *census) addCell(status *admin.Status, member fleet.Cell) {
+	answer, summary := c.cells[member.Name], c.summarize(member)
+	status.Cells = append(status.Cells, summary)
+	status.Nodes = append(status.Nodes, answer.nodes(summary.SilentState())...)
+	status.RepairBytes += answer.RepairBytes
+	status.Elections += answer.Elections
+	status.Problems = append(status.Problems, c.problemsIn(member.Name)...)
+	if !answer.silent || summary.Homes+summary.Standbys > 0 { // A cell that holds nothing may be gone for good.
+		status.Settled = status.Settled && answer.Settled && !answer.silent && member.Duty != ""
+	}
+}
+
+func (c *census) summarize(member fleet.Cell) admin.CellStatus {
+	summary := admin.CellStatus{Name: member.Name, Region: member.Region, Silent: true, CanLose: -1}
+	if answer := c.cells[member.Name]; !answer.silent {
+		summary = answer.Cells[0]
+	}
+	summary.Duty = string(member.Duty)
+	for _, s := range c.Map.Spans {
+		if s.Home.Cell == member.Name {
+			summary.Homes++
+		}
+		if s.Standby != nil && s.Standby.Cell == member.Name {
+			summary.Standbys++
+		}
+	}
+	return summary
+}
+
+// nodes returns a cell's nodes.
+func (a cellAnswer) nodes(ifSilent admin.NodeState) []admin.NodeStatus {
+	nodes := append([]admin.NodeStatus{}, a.Nodes...)
+	for i := range nodes {
+		if a.silent {
+			nodes[i].State, nodes[i].Leaders = ifSilent, 0
+		}
+	}
+	return nodes
+}
+
+func (c *census) problemsIn(name string) []admin.Problem {
+	if c.cells[name].silent {
+		return []admin.Problem{{Code: "cell_unreachable", Cell: name, Message: fmt.Sprintf("no node of %s answers", name)}}
+	}
+	problems := slices.Clone(c.cells[name].Problems)
+	for i := range problems {
+		problems[i].Cell, problems[i].Message = name, name+": "+problems[i].Message
+	}
+	return problems
+}
+
+func verdict(status admin.Status) string {
+	var down []string
+	for _, c := range status.Cells {
+		if c.Homes > 0 && (c.Silent || c.CanLose < 0) {
+			down = append(down, c.Name)
+		}
+	}
+	switch {
+	case len(down) > 0:
+		return fmt.Sprintf("Some keys are out of reach, in %s.", strings.Join(down, ", "))
+	case !status.Directory.Quorum:
+		return "The directory does not answer; cells go on without it."
+	case !slices.ContainsFunc(status.Cells, func(c admin.CellStatus) bool { return c.Homes > 0 }):
+		return "The fleet has no table yet."
+	case status.Settled && len(status.Problems) == 0:
+		return "The fleet is healthy" + worstLag(status.Streams)
+	case status.Settled:
+		return "The fleet is serving" + worstLag(status.Streams)
+	}
+	return "The fleet is serving but not settled" + worstLag(status.Streams)
+}
+
+// worstLag ends a sentence.
+func worstLag(streams []admin.StreamStatus) string {
+	var worst time.Duration
+	for _, s := range streams {
+		if s.Lag == nil {
+			return fmt.Sprintf(", and nobody knows how far %s is behind %s.", s.Standby, s.Home)
+		}
+		worst = max(worst, s.Lag.Duration())
+	}
+	if len(streams) == 0 {
+		return ", and has no standbys."
+	}
+	return fmt.Sprintf(", and its standbys are at most %v behind.", worst)
+}

@@ -1,0 +1,167 @@
+// Package operator is the door through which any node answers for the whole
+// fleet: its status, its tables and spans, and failovers, drains and salvage.
+//
+// It decides nothing. Changes are the directory's to make, and a status is put
+// together from whoever answers in time, so that it comes when it is needed most.
+// Whatever concerns one cell alone is passed on to that cell's own handler.
+package operator
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/directory"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+// A Cell is the node's own.
+type Cell interface {
+	Handler() http.Handler
+	Status(context.Context) (admin.Status, error)
+}
+
+// Config says where a Door is, and how it reaches the rest of the fleet.
+type Config struct {
+	Name string // Of the node's cell.
+	Cell Cell
+
+	// Directory has addresses of the directory's nodes, or none if the cell stands
+	// alone. Map returns what the node knows of the fleet, which may be nil.
+	Directory []string
+	Map       func() *fleet.Map
+
+	// Do runs a command in any cell. It can find cells through Door.Resolve.
+	Do func(ctx context.Context, cell string, cmd kv.Command) kv.Result
+
+	Dial  wire.DialFunc
+	Token string
+}
+
+// A Door is safe for concurrent use.
+type Door struct {
+	cfg  Config
+	http *http.Client
+
+	mu       sync.Mutex
+	heard    *fleet.Map              // The directory's last word.
+	lastSeen map[string]admin.Status // By cell.
+}
+
+// New returns a Door, which must be closed.
+func New(cfg Config) *Door {
+	transport := &http.Transport{
+		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Dial(ctx, addr) },
+		IdleConnTimeout: 30 * time.Second,
+	}
+	return &Door{cfg: cfg, http: &http.Client{Transport: transport}, lastSeen: map[string]admin.Status{}}
+}
+
+// Close drops the door's idle connections.
+func (d *Door) Close() { d.http.CloseIdleConnections() }
+
+func (d *Door) alone() bool { return len(d.cfg.Directory) == 0 }
+
+// Handler serves everything under admin.PathPrefix. The caller checks the token.
+func (d *Door) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(admin.PathPrefix, d.cfg.Cell.Handler())
+	handle := func(method string, h http.Handler) { mux.Handle("POST "+admin.PathPrefix+method, h) }
+	for method, h := range map[string]http.Handler{
+		"spans":      admin.Serve(d.spans),
+		"failover":   admin.Serve(d.failover),
+		"salvage":    admin.Serve(d.salvage),
+		"drain-cell": relay[admin.CellRequest, admin.Progress](d, directory.MethodDrain),
+		"failback":   relay[admin.CellRequest, admin.Progress](d, directory.MethodFailback),
+		"forget":     relay[admin.ForgetRequest, struct{}](d, directory.MethodForget),
+		"vouch":      relay[admin.CellRequest, struct{}](d, directory.MethodVouch),
+	} {
+		if d.alone() {
+			h = http.HandlerFunc(d.refuseAlone)
+		}
+		handle(method, h)
+	}
+	if !d.alone() {
+		handle("status", admin.Serve(d.status))
+		handle("tables", admin.Serve(d.tables))
+		handle("create-table", admin.Serve(d.createTable))
+	}
+	return mux
+}
+
+func (d *Door) refuseAlone(w http.ResponseWriter, _ *http.Request) {
+	admin.Respond(w, nil, admin.Errorf(admin.Invalid, admin.CodeStandsAlone, "cell %s stands alone, so it has no spans and no standbys", d.cfg.Name).
+		Advise("A fleet of many cells needs a directory; see docs/cells.md."))
+}
+
+// knownMap returns the newest of all that the node and the door have heard.
+func (d *Door) knownMap() *fleet.Map {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.heard.Merge(d.cfg.Map())
+}
+
+// Resolve returns a cell's ID, if it is known, and the addresses of some of its nodes.
+func (d *Door) Resolve(cellName string) (cellID string, addrs []string) {
+	if cellName == fleet.DirectoryCell {
+		return "", d.cfg.Directory
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c, _ := d.heard.Cell(cellName)
+	if own, _ := d.cfg.Map().Cell(cellName); own.Revision > c.Revision {
+		c = own
+	}
+	return c.CellID, c.Addrs
+}
+
+// call calls a method of a cell's envoy, or of the directory.
+func call[Reply any](ctx context.Context, d *Door, timeout time.Duration, cellName, method string, body any) (reply Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	to := agent.Chief(cellName)
+	err = agent.ParseReply(to, d.cfg.Do(ctx, cellName, agent.CallCommand(to, method, body)), &reply)
+	return reply, err
+}
+
+// overview asks the directory how things are.
+func (d *Door) overview(ctx context.Context, timeout time.Duration) (directory.Overview, error) {
+	o, err := call[directory.Overview](ctx, d, timeout, fleet.DirectoryCell, directory.MethodOverview, nil)
+	if err != nil {
+		return o, admin.Errorf(admin.Refused, admin.CodeNoDirectory, "the directory does not answer").
+			Advise("Cells go on serving without it. `cellstone status` shows which of its nodes are missing.")
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.heard = o.Map
+	return o, nil
+}
+
+// direct calls a method of the directory that changes something. It asks a
+// harmless question first, so that a directory which is down makes for a plain
+// refusal, and not an unknown outcome.
+func direct[Reply any](ctx context.Context, d *Door, timeout time.Duration, method string, body any) (reply Reply, err error) {
+	if _, err := d.overview(ctx, agent.Timeout); err != nil {
+		return reply, err
+	}
+	return call[Reply](ctx, d, timeout, fleet.DirectoryCell, method, body)
+}
+
+func relay[Request, Reply any](d *Door, method string) http.Handler {
+	return admin.Serve(func(ctx context.Context, req Request) (Reply, error) {
+		return direct[Reply](ctx, d, agent.Timeout, method, req)
+	})
+}
+
+// failoverTimeout leaves room for standbys and heirs that are slow to answer.
+const failoverTimeout = fleet.LeaseWait + 30*time.Second
+
+func (d *Door) failover(ctx context.Context, req admin.FailoverRequest) (admin.Failover, error) {
+	return direct[admin.Failover](ctx, d, failoverTimeout, directory.MethodFailover, req)
+}

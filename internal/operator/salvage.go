@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+const salvageTimeout = 15 * time.Second // For one page.
+
+func (d *Door) salvage(ctx context.Context, req admin.SalvageRequest) (page admin.SalvagePage, err error) {
+	var cursor fleet.SalvageCursor
+	if req.Cursor == nil {
+		if page.Remnants, err = d.retiredRemnants(ctx, req.Cell); len(page.Remnants) == 0 {
+			return page, err
+		}
+	} else if err := json.Unmarshal(req.Cursor, &cursor); err != nil {
+		return page, admin.Errorf(admin.Invalid, "bad_request", "cannot read the cursor: %v", err)
+	}
+	found, err := call[fleet.SalvagePage](ctx, d, salvageTimeout, req.Cell, fleet.MethodSalvage, cursor)
+	if err != nil {
+		return page, unreadable(err)
+	}
+	for _, w := range found.Writes {
+		page.Writes = append(page.Writes, admin.DroppedWrite{Table: w.Table, Key: w.Key, Value: w.Value, Deleted: w.Deleted, Version: int64(w.Version), Epoch: uint64(w.Epoch)})
+	}
+	if page.Partial = found.Partial; found.Next != nil {
+		page.Next, err = json.Marshal(found.Next)
+	}
+	return page, err
+}
+
+// retiredRemnants lists a cell's remnants, once it knows of them all. A cell that
+// has only just returned would otherwise list too little, and think it complete.
+func (d *Door) retiredRemnants(ctx context.Context, cellName string) (remnants []admin.Remnant, err error) {
+	m, err := d.bestMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, known := m.Cell(cellName); !known {
+		return nil, admin.Errorf(admin.Invalid, "unknown_cell", "the fleet has no cell named %q", cellName)
+	}
+	var spans []fleet.Span
+	for _, s := range m.Spans {
+		for _, r := range s.Remnants {
+			if r.Cell == cellName {
+				spans, remnants = append(spans, s), append(remnants, admin.Remnant{Copy: uint32(r.Table), Epoch: uint64(r.Epoch)})
+			}
+		}
+	}
+	if len(spans) > 0 {
+		err = d.retire(ctx, cellName, m, spans)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return remnants, nil
+}
+
+// retire tells a cell the map, and fails unless it has enacted the spans' records.
+func (d *Door) retire(ctx context.Context, cellName string, m *fleet.Map, spans []fleet.Span) error {
+	report, err := call[fleet.Report](ctx, d, agent.Timeout, cellName, fleet.MethodTell, m)
+	if err != nil {
+		return unreadable(err)
+	}
+	for _, s := range spans {
+		if !slices.ContainsFunc(report.Spans, func(r fleet.SpanReport) bool { return r.Span == s.ID && r.Enacted }) {
+			return admin.Errorf(admin.Refused, admin.CodeNotReady, "%s has yet to retire its copy of span %d of table %s", cellName, s.ID, s.Table)
+		}
+	}
+	return nil
+}
+
+// unreadable makes a refusal of a read's failure, whatever became of the call.
+func unreadable(err error) error {
+	if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Kind != admin.Invalid {
+		return admin.Errorf(admin.Refused, admin.CodeNotReady, "%s", failure.Message).Advise("Only the old home has the dropped writes. Try again when it is up.")
+	}
+	return err
+}

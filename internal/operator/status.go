@@ -1,0 +1,124 @@
+package operator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/directory"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+const (
+	// statusPatience is how long a status waits for the directory, or for an envoy.
+	statusPatience = time.Second
+
+	// cellPatience leaves a far cell that has no quorum the time to ask its own nodes.
+	cellPatience = 2 * time.Second
+)
+
+func (d *Door) status(ctx context.Context, req admin.StatusRequest) (admin.Status, error) {
+	switch req.Scope {
+	case admin.OwnCell:
+		return d.cfg.Cell.Status(ctx)
+	case admin.CellAndDirectory:
+		return d.reach(ctx)
+	case admin.WholeFleet:
+		return d.census(ctx).status(), nil
+	}
+	return admin.Status{}, admin.Errorf(admin.Invalid, "bad_request", "there is no scope %q", req.Scope)
+}
+
+func (d *Door) reach(ctx context.Context) (admin.Status, error) {
+	reached := make(chan bool, 1)
+	go func() {
+		_, err := d.overview(ctx, statusPatience)
+		reached <- err == nil
+	}()
+	status, err := d.cfg.Cell.Status(ctx)
+	status.Directory = &admin.DirectoryStatus{Quorum: <-reached}
+	return status, err
+}
+
+// census asks the directory and every cell at once, so that it waits for the dead
+// only once.
+func (d *Door) census(ctx context.Context) *census {
+	c := &census{own: d.cfg.Name, cells: map[string]cellAnswer{}}
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	var asked []string
+	ask := func(name string) {
+		if slices.Contains(asked, name) {
+			return
+		}
+		asked = append(asked, name)
+		asking.Go(func() {
+			answer := d.askCell(ctx, name)
+			mu.Lock()
+			defer mu.Unlock()
+			c.cells[name] = answer
+		})
+	}
+	ask(d.cfg.Name)
+	ask(fleet.DirectoryCell)
+	for _, known := range d.knownMap().Cells {
+		ask(known.Name)
+	}
+	c.Overview, c.directed = d.bestOverview(ctx)
+	for _, named := range c.Map.Cells {
+		ask(named.Name)
+	}
+	asking.Wait()
+	return c
+}
+
+// askCell returns a cell's own status, or else the last that it gave.
+func (d *Door) askCell(ctx context.Context, name string) cellAnswer {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	status, err := d.cellStatus(ctx, name)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil || len(status.Cells) != 1 || status.Cells[0].Name != name { // Ports get reused.
+		return cellAnswer{Status: d.lastSeen[name], silent: true}
+	}
+	d.lastSeen[name] = status
+	return cellAnswer{Status: status}
+}
+
+func (d *Door) cellStatus(ctx context.Context, name string) (admin.Status, error) {
+	if name == d.cfg.Name {
+		return d.cfg.Cell.Status(ctx)
+	}
+	_, addrs := d.Resolve(name)
+	_, status, err := admin.Finder{Addrs: addrs, Token: d.cfg.Token, HTTP: d.http, Scope: admin.OwnCell}.Find(ctx)
+	return status, err
+}
+
+// Streams describes every stream in the fleet.
+func (d *Door) Streams(ctx context.Context) []admin.StreamStatus {
+	if d.alone() {
+		return nil
+	}
+	o, _ := d.bestOverview(ctx)
+	return o.Streams
+}
+
+// bestOverview returns the directory's account of the fleet. If that does not come,
+// it asks the standbys themselves about their streams, and returns false.
+func (d *Door) bestOverview(ctx context.Context) (o directory.Overview, directed bool) {
+	if o, err := d.overview(ctx, statusPatience); err == nil {
+		return o, true
+	}
+	m, began := d.knownMap(), time.Now()
+	reports := make([]fleet.Report, len(m.Cells))
+	var asking sync.WaitGroup
+	for i, c := range m.Cells {
+		asking.Go(func() { reports[i], _ = call[fleet.Report](ctx, d, statusPatience, c.Name, fleet.MethodSurvey, nil) })
+	}
+	asking.Wait()
+	return directory.Reckon(m, reports, time.Since(began), kv.TimestampOf(time.Now())), false
+}
