@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
@@ -52,7 +53,8 @@ func attempt(ctx context.Context, finder admin.Finder, changes bool, call func(c
 }
 
 func mayPass(err error) bool {
-	return classify(err).exit == exitUnknown || hasCode(err, "unreachable") || hasCode(err, admin.CodeNoDirectory) || hasCode(err, admin.CodeNotReady)
+	f := classify(err)
+	return f.exit == exitUnknown || slices.Contains([]string{"unreachable", "cell_unreachable", admin.CodeNoDirectory, admin.CodeNotReady}, f.code)
 }
 
 func hasCode(err error, code string) bool { return err != nil && classify(err).code == code }

@@ -35,6 +35,7 @@ type note struct {
 	To        string       `json:"to,omitempty"`        // The cell that it is moving to.
 	Origin    string       `json:"origin,omitempty"`    // The cell that a failback returns it to.
 	Condemned bool         `json:"condemned,omitempty"` // Its standby's cell was failed over.
+	Shunned   string       `json:"shunned,omitempty"`   // The cell in which its last seed was given up.
 	Setbacks  int          `json:"setbacks,omitempty"`  // Seeds and moves given up in a row.
 }
 

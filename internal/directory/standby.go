@@ -50,6 +50,9 @@ func (d *draft) seedAmong(s fleet.Span, candidates []string) {
 	if len(candidates) == 0 {
 		return
 	}
+	if len(candidates) > 1 {
+		candidates = slices.DeleteFunc(candidates, func(name string) bool { return name == d.Notes[s.ID].Shunned })
+	}
 	if to := d.leastUsed(s, candidates); d.room(s.Home.Cell, to) {
 		d.seed(s, to, d.streamBetween(s.Home.Cell, to))
 	}
@@ -98,12 +101,13 @@ func (d *draft) seed(s fleet.Span, to string, stream fleet.StreamID) {
 // home needs it for every write that waits, and for its standby's renewals.
 func (d *draft) hopeless(s fleet.Span) bool {
 	st := d.standing(s, *s.Incoming)
-	return st.Lost || st.stream.Broken || max(d.silence(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
+	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
+	return unlinked || st.Lost || st.stream.Broken || max(d.silence(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
 }
 
 func (d *draft) giveUp(s fleet.Span) {
+	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
 	s.Incoming = nil
-	d.amend(s, func(n *note) { n.To, n.Setbacks = "", n.Setbacks+1 })
 	d.put(s, "seed given up")
 }
 
@@ -124,7 +128,7 @@ func (d *draft) upgrade(s fleet.Span) {
 		if d.tableOf(member).NoStandby { // It was for a move that a restored directory knows nothing of.
 			member.Standby = nil
 		}
-		d.amend(member, func(n *note) { n.Condemned, n.Setbacks = false, 0 })
+		d.amend(member, func(n *note) { n.Condemned, n.Shunned, n.Setbacks = false, "", 0 })
 		d.put(member, "seeded")
 	}
 }

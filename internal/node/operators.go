@@ -20,7 +20,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *courier.Courier
 	door := operator.New(operator.Config{
 		Name: d.cfg.Cell, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Token,
-		Map: func() *fleet.Map { return nil },
+		Map: d.plane.fleet.Map,
 		Do:  func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
 	})
 	carrier = courier.New(ctx, courier.Config{Dial: d.dial, Token: d.cfg.Token, Logger: d.cfg.Logger, Resolve: door.Resolve})
