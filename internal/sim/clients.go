@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/sim/ledger"
+)
+
+// clients put load on a cell. No cut stops them, so every side of one has some.
+type clients struct {
+	site     *site
+	ledger   ledger.Ledger
+	workload workload
+	watched  []*request // Writes that may yet be acknowledged.
+	sessions uint64
+	running  bool
+}
+
+// A client sends one request at a time, to the node that last answered for its
+// keys, however stale that route has become.
+type client struct {
+	*clients
+	session, seq uint64
+	routes       map[ledger.Family]*machine
+}
+
+func newClients(s *site) *clients { return &clients{site: s, workload: newWorkload(s)} }
+
+func (cs *clients) newClient() *client {
+	cs.sessions++
+	return &client{clients: cs, session: cs.sessions, routes: map[ledger.Family]*machine{}}
+}
+
+func (cs *clients) start() {
+	cs.running = true
+	for range cs.site.settings.clients {
+		cs.newClient().work()
+	}
+}
+
+// request opens a request, with an ID if it writes.
+func (c *client) request(family ledger.Family, ops ...kv.Op) *request {
+	command := kv.Command{Table: family.Table, Ops: ops}
+	if command.Writes() {
+		c.seq++
+		command.ID = kv.RequestID{Born: kv.TimestampOf(epoch.Add(c.site.now)), Session: c.session, Seq: c.seq}
+	}
+	return c.open(command)
+}
+
+func (c *client) work() {
+	s := c.site
+	s.after(s.between(0, 40*ms), func() {
+		if c.running {
+			family, ops := c.workload.next()
+			e := &errand{client: c, family: family, request: c.request(family, ops...), then: func(kv.Result) { c.work() }}
+			e.deadline = s.now + s.around(50*ms, 4*time.Second)
+			e.try()
+		}
+	})
+}
+
+// An errand is a client's effort to get one request answered.
+type errand struct {
+	*client
+	family   ledger.Family
+	request  *request
+	deadline time.Duration
+	then     func(kv.Result) // Interrupted, if the client gives up.
+	tries    int
+	over     bool
+}
+
+func (e *errand) try() {
+	s := e.site
+	if s.now > e.deadline {
+		e.end(kv.Result{Code: kv.Interrupted})
+		return
+	}
+	to := e.route()
+	e.tries++
+	try := e.tries
+	retry := func() {
+		if !e.over && e.tries == try {
+			delete(e.routes, e.family)
+			e.try()
+		}
+	}
+	s.after(s.around(30*ms, 400*ms), retry)
+	e.carry(func() {
+		e.present(e.request, to, func(result kv.Result) { e.carry(func() { e.hear(to, result, retry) }) })
+	})
+}
+
+func (e *errand) hear(from *machine, result kv.Result, retry func()) {
+	switch {
+	case e.over:
+	case result.Code.Outcome() == kv.Answered:
+		e.routes[e.family] = from
+		e.workload.learn(e.request.Command.Ops, result)
+		e.end(result)
+	case result.Code == kv.TooOld:
+		e.end(result)
+	default:
+		e.site.after(e.site.around(ms, 60*ms), retry)
+	}
+}
+
+func (e *errand) end(result kv.Result) {
+	e.over = true
+	e.then(result)
+}
+
+// route returns the node that answered last time, or else a guess.
+func (e *errand) route() *machine {
+	s := e.site
+	h := s.ranges.at(e.family.Table, e.request.position)
+	switch {
+	case e.routes[e.family] != nil:
+		return e.routes[e.family]
+	case h == nil || h.leader == 0 || s.chance(0.25):
+		return s.anyMachine()
+	}
+	return s.machine(h.leader)
+}
+
+// carry takes a request or an answer across the network: never, once or twice,
+// and perhaps after its retry record has gone.
+func (cs *clients) carry(arrived func()) {
+	s, unruliness := cs.site, 2*cs.site.network.unruliness
+	if !s.chance(unruliness) {
+		s.after(s.network.delay(), arrived)
+	}
+	if s.chance(2 * unruliness) {
+		s.after(s.around(ms, 3*retryWindow), arrived)
+	}
+}

@@ -1,0 +1,47 @@
+//go:build e2e
+
+package sim
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/planted"
+)
+
+// These tests build the simulation again, without the race detector. That has
+// nothing to find on one goroutine, and makes a seed ten times as slow.
+
+func TestHundredsOfSeeds(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-timeout=50m", "-run=TestSeeds", "-seed=1001", "-seeds=300").CombinedOutput()
+	if err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
+// symptoms say how each planted bug should show. Any other failure would only
+// mean that the bug had broken something else.
+var symptoms = map[string]string{
+	"early-ack":        `when it was synced only on`,
+	"unconfirmed-read": `is not linearizable \(Illegal\)`,
+	"trusted-disk":     `is not linearizable \(Illegal\)|differs|have both led|has two entries|has lost the map|another replica had`,
+	"forgotten-retry":  `ran a second time`,
+}
+
+func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
+	for _, bug := range planted.Bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			program, err := bug.BuildTest(t.Context(), t.TempDir(), "./internal/sim")
+			if err != nil {
+				t.Fatal(err)
+			}
+			output, _ := exec.CommandContext(t.Context(), program, "-test.run=TestSeeds", "-seeds=1000", "-failures=5").CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+ failed .*(` + symptoms[bug.Name] + `).*`).Find(output)
+			if symptoms[bug.Name] == "" || caught == nil {
+				t.Fatalf("no seed showed that %s:\n%s", bug.Story, output)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}

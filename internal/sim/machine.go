@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/host"
+	"github.com/cellstone/cellstone/internal/raftlog"
+	"github.com/cellstone/cellstone/internal/sim/folder"
+)
+
+// A machine is what outlasts a node's processes.
+type machine struct {
+	site   *site
+	id     cell.NodeID
+	domain string
+
+	drive   *drive
+	process *process // Nil while the node is down.
+	boots   int
+
+	skew      time.Duration // Of its wall clock.
+	space     host.Space
+	sickness  sickness
+	forgetful *debt // Set from a loss of synced data until the node has caught up.
+}
+
+// A sickness makes some of a disk's work slow. Each kind of work waits only for
+// its own, so a low share stalls the log and not the store, or the reverse.
+type sickness struct {
+	share float64
+	delay time.Duration // Zero to hang until the disk is mended.
+}
+
+// A drive is a node's data folder.
+type drive struct {
+	log   *folder.Folder
+	store *vfs.MemFS
+	known *cell.Map
+}
+
+func newDrive(d dice, known *cell.Map) *drive {
+	return &drive{log: folder.New(d.Rand), store: vfs.NewCrashableMem(), known: known}
+}
+
+// image returns what a power cut would leave. Pebble syncs whatever it flushes,
+// and flushes only when told to, so what its own goroutines happen to be doing
+// changes the files but not what they hold.
+func (d *drive) image() *drive {
+	return &drive{log: d.log.AfterPowerLoss(), store: d.store.CrashClone(vfs.CrashCloneCfg{}), known: d.known}
+}
+
+func (m *machine) String() string {
+	if m == nil {
+		return ""
+	}
+	return fmt.Sprint("n", m.id)
+}
+
+func (m *machine) row() cell.Node {
+	return cell.Node{ID: m.id, Name: m.String(), Addr: m.String(), Domain: m.domain, Pool: cell.PoolCheckout, Changed: 1}
+}
+
+func (m *machine) up() bool { return m.process != nil }
+
+// start starts the node, unless it is up.
+func (m *machine) start() {
+	if m.up() {
+		return
+	}
+	m.boots++
+	m.fixDebt()
+	m.site.tracef(m, "starts")
+	m.drive.log.Synced = func(data []byte) { m.site.clients.synced(m, data) }
+	m.drive.log.Renamed = func(name string) {
+		if strings.HasSuffix(name, ".spare") {
+			m.site.note(logTrimmed, m)
+		}
+	}
+	m.process = newProcess(m)
+	m.process.guard(m.process.open)
+}
+
+// startAndDie cuts the power in the middle of reading the log back.
+func (m *machine) startAndDie() {
+	if m.up() {
+		return
+	}
+	m.site.note(diedRecovering, nil)
+	m.drive.log.FailAfter(m.site.IntN(7), folder.ErrStopped)
+	m.start()
+	m.cutPower()
+}
+
+// kill ends the process. The kernel closes its connections and keeps its pages.
+func (m *machine) kill() {
+	if m.up() {
+		m.site.tracef(m, "is killed")
+		m.process.end()
+		m.site.network.hangUp(m)
+	}
+}
+
+// cutPower ends the process without a word to anyone, and drops unsynced data.
+func (m *machine) cutPower() {
+	m.site.tracef(m, "loses power")
+	if m.up() {
+		m.process.end()
+	}
+	m.drive = m.drive.image()
+}
+
+// stop is a planned stop. It calls then once the node is down.
+func (m *machine) stop(then func()) {
+	p, deadline := m.process, m.site.now+2*time.Second
+	m.site.every(5*ms, func() bool {
+		if p == nil || p.dead {
+			then()
+			return false
+		}
+		p.post(func() {
+			if p.host.Leave(); !p.host.Busy() || m.site.now > deadline {
+				m.site.after(ms, func() { p.ifAlive(m.kill) })
+			}
+		})
+		p.leaving = true
+		return true
+	})
+}
+
+// halted is the node giving up on an error. That is right if the error was our
+// doing, and then its supervisor starts it again.
+func (m *machine) halted(err error) {
+	injected := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
+	switch {
+	case errors.Is(err, folder.ErrStopped):
+	case injected || errors.Is(err, raftlog.ErrDamaged) && m.forgetful != nil:
+		m.site.tracef(m, "halts: %v", err)
+		m.site.note(diskFailed, nil)
+		boots := m.boots
+		m.site.after(m.site.around(ms, 500*ms), func() {
+			if m.boots == boots {
+				m.start()
+			}
+		})
+	default:
+		m.site.failf("%v halted: %v", m, err)
+	}
+	m.kill()
+}
+
+func (m *machine) setSpace(space host.Space) {
+	m.space = space
+	if p := m.process; p != nil {
+		p.post(func() { p.host.SetSpace(m.space) })
+	}
+}
+
+func (m *machine) pause() {
+	if m.up() {
+		m.site.tracef(m, "is paused")
+		m.process.paused = true
+	}
+}
+
+func (m *machine) resume() {
+	if p := m.process; p != nil && p.paused {
+		m.site.tracef(m, "resumes")
+		p.paused = false
+		p.nudge()
+	}
+}
+
+func (m *machine) stepClock(skew time.Duration) {
+	m.site.tracef(m, "has its clock off by %v", skew)
+	m.skew, m.site.clients.ledger.ClocksStepped = skew, true
+}
+
+// mendDisk ends whatever ails the disk, but brings back nothing that it lost.
+func (m *machine) mendDisk() {
+	m.sickness = sickness{}
+	m.drive.log.FailAfter(0, nil)
+	if m.up() {
+		m.process.chores.release()
+	}
+}
+
+// mend ends every fault of the machine.
+func (m *machine) mend() {
+	m.skew = 0
+	m.mendDisk()
+	m.setSpace(host.Roomy)
+	m.resume()
+	m.start()
+}
+
+// flushStore does what Pebble would when its memory table is full.
+func (m *machine) flushStore() {
+	if p := m.process; p != nil {
+		p.chores.add(p.store.Flush, func() {})
+	}
+}

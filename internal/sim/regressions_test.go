@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Each of these stories is a bug that a seed once found. A seed stops telling
+// the same tale as soon as the code changes, and a story does not.
+
+func TestStoryNewsOfAnInstalledSnapshotIsLost(t *testing.T) {
+	tell(t, withShortLog(threeNodes()), func(st *stage) {
+		a, b, _ := st.cast()
+		b.kill()
+		st.outrunLog()
+		b.start()
+		for before := b.replicas()[st.watched().ID].Applied; b.replicas()[st.watched().ID].Applied < before+100; {
+			st.next(snapshotInstalled)
+		}
+		st.network.reset(st.network.link(b, a))
+		st.fallSilent()
+	})
+}
+
+func TestStoryMostOfARangesNodesLackIt(t *testing.T) {
+	tell(t, withShortLog(threeNodes()), func(st *stage) {
+		a, b, c := st.cast()
+		c.kill()
+		st.splitOff()
+		st.outrunLog() // So the laggard will never see the split.
+		st.outrunLog()
+		b.wipe()
+		if a.kill(); st.telling%2 == 0 {
+			a.cutPower()
+		}
+	})
+}
+
+func TestStoryParentMovesAwayBeforeItsSplitIsFlushed(t *testing.T) {
+	tell(t, sixNodes(), func(st *stage) {
+		outsiders := st.outsiders()
+		st.move(st.splitOff(), outsiders...)
+		st.write()
+		st.wait(time.Second) // Every disk now has the map that shows the move.
+		st.blackOut()
+	})
+}
+
+func TestStoryLearnerHasTheLongestLogAfterABlackout(t *testing.T) {
+	tell(t, sixNodes(), func(st *stage) {
+		a, b, c := st.cast()
+		st.beginMove(1, a, b, st.outsiders()[0])
+		st.network.part([]*machine{a}, []*machine{b, c})
+		st.wait(10 * ms)
+		a.sickness.share = 1
+		st.ask(a, count(st.family))
+		st.wait(10 * ms)
+		st.blackOut()
+		st.network.reconnect(st.network.all)
+	})
+}

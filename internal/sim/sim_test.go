@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed    = flag.Uint64("seed", 1, "the first seed to run")
+	seedCount    = flag.Uint64("seeds", 0, "how many seeds to run (default: a few dozen, or one with -seed)")
+	mostFailures = flag.Int64("failures", 10, "start no more seeds once this many have failed")
+	traceFile    = flag.String("trace", "", "tell the run of one seed or story in this file")
+)
+
+// quickSeeds are enough for everything in a Tally to happen.
+const quickSeeds = 36
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // A run makes much garbage and keeps little.
+	m.Run()
+}
+
+func seedsToRun(usual uint64) uint64 {
+	switch {
+	case *seedCount != 0:
+		return *seedCount
+	case *firstSeed != 1 || *traceFile != "":
+		return 1
+	}
+	return usual
+}
+
+func replay(t *testing.T, seed uint64) string {
+	return fmt.Sprintf(`replay it with: go test ./internal/sim -run '%s$' -seed %d -trace "$PWD/trace.txt"`, t.Name(), seed)
+}
+
+// openTrace returns nil unless -trace is set.
+func openTrace(t *testing.T) io.Writer {
+	if *traceFile == "" {
+		return nil
+	}
+	file, err := os.Create(*traceFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	buffered := bufio.NewWriter(file)
+	t.Cleanup(func() {
+		buffered.Flush()
+		file.Close()
+	})
+	return buffered
+}
+
+func TestSeeds(t *testing.T) {
+	var (
+		runs     errgroup.Group
+		mu       sync.Mutex
+		tally    = Tally{}
+		elapsed  time.Duration
+		failures atomic.Int64
+	)
+	trace, count := openTrace(t), seedsToRun(quickSeeds)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+count && failures.Load() < *mostFailures; seed++ {
+		runs.Go(func() error {
+			outcome := Run(seed, trace)
+			mu.Lock()
+			defer mu.Unlock()
+			tally.Add(outcome.Tally)
+			elapsed += outcome.Elapsed
+			if outcome.Failure != nil {
+				failures.Add(1)
+				t.Errorf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
+			}
+			return nil
+		})
+	}
+	runs.Wait()
+	if t.Failed() {
+		return
+	}
+	t.Logf("%d seeds from %d, %v of simulated time:\n%v", count, *firstSeed, elapsed.Round(time.Second), tally)
+	if missing := tally.Missing(); count >= quickSeeds && len(missing) > 0 {
+		t.Errorf("these never happened, so the runs say nothing of them: %q", missing)
+	}
+}
+
+// TestASeedAlwaysGivesTheSameRun compares traces within this process, and with
+// a second that has other addresses, map orders and a single processor.
+func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	const childVariable = "CELLSTONE_SIM_CHILD"
+	var prints []string
+	for seed := range uint64(4) {
+		trace := xxhash.New()
+		outcome := Run(seed, trace)
+		prints = append(prints, fmt.Sprintf("trace %x, digest %x", trace.Sum64(), outcome.Digest))
+		if untraced := Run(seed, nil); untraced.Digest != outcome.Digest {
+			t.Errorf("seed %d gave digest %x, and %x without a trace", seed, outcome.Digest, untraced.Digest)
+		}
+	}
+	own := strings.Join(prints, "\n")
+	if os.Getenv(childVariable) != "" {
+		fmt.Println(own)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
+	child.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1")
+	if output, err := child.CombinedOutput(); err != nil || !strings.Contains(string(output), own) {
+		t.Errorf("this process had:\n%s\nand another (%v):\n%s", own, err, output)
+	}
+	if len(slices.Compact(prints)) == 1 {
+		t.Error("every seed gave the same run")
+	}
+}

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+)
+
+// A Happening is something that a set of runs must get round to, or it would
+// say nothing about the code behind it.
+type Happening string
+
+var happenings []Happening
+
+func happening(name string) Happening {
+	happenings = append(happenings, Happening(name))
+	return Happening(name)
+}
+
+// What a cell does.
+var (
+	writeAcknowledged = happening("write acknowledged")
+	readAnswered      = happening("read answered")
+	conditionFailed   = happening("condition failed")
+	retryRecalled     = happening("retry given its first answer")
+	retryTooOld       = happening("retry too old")
+	outcomeUnknown    = happening("outcome unknown")
+	refusedNoQuorum   = happening("refused without a majority")
+	refusedDiskFull   = happening("refused for a full disk")
+	windowTurned      = happening("retry window turned")
+	expirySwept       = happening("expired key swept")
+	voteCast          = happening("vote cast")
+	termLed           = happening("term led")
+	handedOver        = happening("leadership handed over")
+	witnessFenced     = happening("witness fenced")
+	logTrimmed        = happening("log segment trimmed")
+	chunkSent         = happening("snapshot of several chunks")
+	snapshotInstalled = happening("snapshot installed")
+	rangeSplit        = happening("range split")
+	changeProposed    = happening("change of members proposed")
+	votersSwapped     = happening("voters swapped")
+	auditCompared     = happening("audit compared")
+	replicasCompared  = happening("replicas compared")
+	stewardOpened     = happening("steward opened")
+	repairOrdered     = happening("steward ordered a repair")
+	moveOrdered       = happening("steward ordered another move")
+	splitOrdered      = happening("steward ordered a split")
+	leadOrdered       = happening("steward ordered a hand-over")
+	nodeDrained       = happening("node drained")
+)
+
+// What is done to it.
+var (
+	killed           = happening("kill")
+	stoppedCleanly   = happening("planned stop")
+	lostPower        = happening("power loss")
+	allLostPower     = happening("power loss everywhere")
+	diedRecovering   = happening("death during recovery")
+	writeTorn        = happening("death during a write")
+	diskFailed       = happening("failed write or sync")
+	diskSlowed       = happening("slow disk")
+	diskHung         = happening("hung disk")
+	diskFilled       = happening("full disk")
+	bitFlipped       = happening("bit flipped")
+	diskWiped        = happening("disk wiped")
+	storeLost        = happening("store set aside")
+	diskRestored     = happening("old disk restored")
+	twoForgot        = happening("two bad disks at once")
+	paused           = happening("pause")
+	clockStepped     = happening("clock step")
+	linksCut         = happening("cut")
+	connectionReset  = happening("connection reset")
+	frameLost        = happening("frame lost")
+	frameLate        = happening("frame out of order")
+	frameRepeated    = happening("frame repeated")
+	frameFromTheDead = happening("frame from a dead process")
+	frameInherited   = happening("frame read by a successor")
+	diedForGood      = happening("death for good")
+)
+
+// A Tally counts happenings.
+type Tally map[Happening]int
+
+// Add adds another tally to t.
+func (t Tally) Add(other Tally) {
+	for what, n := range other {
+		t[what] += n
+	}
+}
+
+// Missing lists what never happened.
+func (t Tally) Missing() (missing []Happening) {
+	for _, what := range happenings {
+		if t[what] == 0 {
+			missing = append(missing, what)
+		}
+	}
+	return missing
+}
+
+func (t Tally) String() string {
+	var text strings.Builder
+	for _, what := range happenings {
+		fmt.Fprintf(&text, "%10d  %s\n", t[what], what)
+	}
+	return text.String()
+}
