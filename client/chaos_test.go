@@ -16,11 +16,11 @@ import (
 // Each add has a key of its own, so the store shows whether its outcome was true.
 func TestOutcomesAreTrueUnderAnyFaults(t *testing.T) {
 	seen := map[error]int{}
-	for seed := range uint64(12) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			story(t, func(t *testing.T, f *fakeCell) {
 				random, table := rand.New(rand.NewPCG(seed, 0)), f.table(Config{})
-				outcomes := addDuringFaults(t.Context(), f, table, random)
+				outcomes := addDuring(t.Context(), table, random, func() { f.randomFault(random) })
 				for _, name := range []string{"a", "b", "c"} {
 					f.mend(name)
 				}
@@ -41,13 +41,13 @@ func TestOutcomesAreTrueUnderAnyFaults(t *testing.T) {
 	}
 }
 
-func addDuringFaults(ctx context.Context, f *fakeCell, table *Table, random *rand.Rand) map[string]error {
+func addDuring(ctx context.Context, table *Table, random *rand.Rand, fault func()) map[string]error {
 	var mu sync.Mutex
 	var pending sync.WaitGroup
 	outcomes := map[string]error{}
 	for i := range 300 {
 		if i%5 == 0 {
-			f.randomFault(random)
+			fault()
 		}
 		key := fmt.Sprint("k", i)
 		ctx, cancel := context.WithTimeout(ctx, time.Duration(random.IntN(600))*time.Millisecond)

@@ -138,12 +138,18 @@ func (b *nodeBook) named(name string) *cellState {
 	return b.seeds
 }
 
-// meet takes in the cells that an answer names. It keeps the client to the fleet
-// that answered first.
-func (b *nodeBook) meet(answer *wire.Routes) error {
+var errStranger = errors.New("it belongs to another fleet")
+
+// isStranger keeps the client to the fleet that first said where a table is.
+func (b *nodeBook) isStranger(answer *wire.Routes) bool {
 	known := func(c wire.Cell) bool { return b.find(c.ID) != nil }
-	if len(b.cells) > 1 && b.find(answer.CellID) == nil && !slices.ContainsFunc(answer.Cells, known) {
-		return errors.New("it belongs to another fleet")
+	return len(b.cells) > 1 && b.find(answer.CellID) == nil && !slices.ContainsFunc(answer.Cells, known)
+}
+
+// meet takes in the cells that an answer names.
+func (b *nodeBook) meet(answer *wire.Routes) error {
+	if b.isStranger(answer) {
+		return errStranger
 	}
 	b.cell(answer.Cell, answer.CellID)
 	for _, c := range answer.Cells {

@@ -76,12 +76,19 @@ func TestRefusalByANewLeaderDoesNotSpeakForTheOld(t *testing.T) {
 }
 
 func TestReadThatTimesOutIsRefused(t *testing.T) {
-	story(t, func(t *testing.T, f *fakeCell) {
-		table := f.table(Config{})
-		f.pause("a")
-		_, err := table.Get(t.Context(), "k")
-		wantError(t, err, ErrRefused, codeUnreachable) // By now it has tried a new connection.
-	})
+	// A connection that stays silent is given up, and then a new one fails too.
+	for timeout, code := range map[time.Duration]string{questionTimeout / 2: codeTimeout, DefaultTimeout: codeUnreachable} {
+		story(t, func(t *testing.T, f *fakeCell) {
+			table := f.table(Config{Timeout: timeout})
+			f.pause("a")
+			_, err := table.Get(t.Context(), "k")
+			wantError(t, err, ErrRefused, code)
+			want(t, "is the context's error", errors.Is(err, context.DeadlineExceeded), true)
+			f.resume("a")
+			synctest.Wait()
+			want(t, "was sent", len(f.node("a").commands), 1)
+		})
+	}
 }
 
 func TestWhatWasRefusedIsNeverSentLater(t *testing.T) {
@@ -243,7 +250,6 @@ func TestWaitingRequestsShareFramesAndTimers(t *testing.T) {
 func TestMisplacedOptionsAreInvalid(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		table := f.table(Config{})
-		errOf := func(_ Result, err error) error { return err }
 		for _, err := range []error{
 			errOf(table.Add(t.Context(), "k", 1, IfAbsent(), IfVersion(3))),
 			errOf(table.Add(t.Context(), "k", 1, Limit(3))),

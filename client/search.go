@@ -154,6 +154,27 @@ func (d *dispatcher) learn(k *link, answer *wire.Routes, now time.Time) error {
 	}
 	delete(k.questions, answer.Call)
 	k.owingSince = now
+	switch answer.Code {
+	case kv.OK:
+		if err := d.chart(k, &q, answer, now); err != nil {
+			return err
+		}
+	case kv.UnknownTable:
+		if d.nodes.isStranger(answer) {
+			return errStranger
+		}
+		d.endUncharted(d.table(q.table, now), q.serial, reasonNoTable(q.table.name))
+	default:
+		d.nodes.trouble = reasonNoMap
+	}
+	if q.replied != nil {
+		q.replied(k.node, answer.Code)
+	}
+	return nil
+}
+
+// chart takes in an answer that says where a table is.
+func (d *dispatcher) chart(k *link, q *question, answer *wire.Routes, now time.Time) error {
 	if err := d.nodes.meet(answer); err != nil {
 		return err
 	}
@@ -163,20 +184,10 @@ func (d *dispatcher) learn(k *link, answer *wire.Routes, now time.Time) error {
 		d.nodes.place(k.node, from)
 	}
 	t := d.table(q.table, now)
-	switch answer.Code {
-	case kv.OK:
-		if t.learn(from, answer, now) {
-			d.tendAll(t, now)
-		}
-		d.endUnserved(t, from, &q)
-	case kv.UnknownTable:
-		d.endUncharted(t, q.serial, reasonNoTable(t.name))
-	default:
-		d.nodes.trouble = reasonNoMap
+	if t.learn(from, answer, now) {
+		d.tendAll(t, now)
 	}
-	if q.replied != nil {
-		q.replied(k.node, answer.Code)
-	}
+	d.endUnserved(t, from, q)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 // replies, which are package admin's. Every one is safe to repeat.
 const (
 	MethodOverview    = "overview"     // Nothing, and an Overview.
+	MethodLocate      = "locate"       // A table's name, and a *fleet.Map without the other tables' spans.
 	MethodCreateTable = "create-table" // TableSpec, Progress.
 	MethodDrain       = "drain"        // CellRequest, Progress.
 	MethodFailback    = "failback"     // CellRequest, Progress.
@@ -27,12 +28,20 @@ func (d *Directory) Methods() agent.Methods {
 		fleet.MethodReport: agent.Typed(d.report),
 		MethodFailover:     agent.Typed(d.failover),
 		MethodOverview:     decision(d, (*draft).overview),
+		MethodLocate:       agent.Typed(d.locate),
 		MethodCreateTable:  decision(d, (*draft).provideTable),
 		MethodDrain:        decision(d, (*draft).drain),
 		MethodFailback:     decision(d, (*draft).failback),
 		MethodForget:       decision(d, (*draft).forget),
 		MethodVouch:        decision(d, (*draft).vouch),
 	}
+}
+
+// locate needs no confirming: a stale map only earns its user a redirect.
+func (d *Directory) locate(_ *agent.Task, table string) (*fleet.Map, error) {
+	m := *d.Map()
+	m.Spans = slices.DeleteFunc(slices.Clone(m.Spans), func(s fleet.Span) bool { return s.Table != table })
+	return &m, nil
 }
 
 // decision makes a method of a draft's. It confirms the record first, so that a

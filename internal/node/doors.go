@@ -116,7 +116,7 @@ func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
 	case hello.Purpose == wire.ForPeer:
 		d.plane.mesh.Serve(conn, reader, hello)
 	default:
-		session.Serve(ctx, conn, reader, hello.Purpose, d.clientDoor())
+		session.Serve(ctx, conn, reader, hello.Purpose, clientDoor{d.plane, d.member})
 	}
 }
 
@@ -178,12 +178,4 @@ func (d *doors) guard(next http.Handler) http.Handler {
 			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New(why)))
 		}
 	})
-}
-
-func (d *doors) clientDoor() clientDoor {
-	door := clientDoor{plane: d.plane, member: d.member}
-	if d.plane.fleet != nil {
-		door.fleet = d.plane.fleet
-	}
-	return door
 }

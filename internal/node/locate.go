@@ -19,7 +19,6 @@ import (
 type clientDoor struct {
 	plane  *plane
 	member *membership.Member
-	fleet  fleetView // Nil in a cell that stands alone.
 }
 
 func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
@@ -40,7 +39,7 @@ func (d clientDoor) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wi
 	switch {
 	case q.Local != nil:
 		held = append(held, q.Bounds(*q.Local))
-	case d.fleet != nil:
+	case d.plane.fleet != nil:
 		held = d.findSpans(ctx, &q, mayWait, &routes)
 	default:
 		held, routes.Code = d.findTable(ctx, &q, mayWait)

@@ -2,24 +2,19 @@ package node
 
 import (
 	"context"
-	"slices"
 
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/directory"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-// A fleetView is what a node knows of the other cells.
-type fleetView interface {
-	Map() *fleet.Map             // Nil until the node has been briefed.
-	Refresh(ctx context.Context) // Gets one brief, unless ctx ends first.
-}
-
 // findSpans fills in an answer's code, spans and cells, and returns the parts of
 // those spans that this cell holds.
 func (d clientDoor) findSpans(ctx context.Context, q *wire.Locate, mayWait bool, routes *wire.Routes) (held []keyspace.Bounds) {
-	m, code := d.fleetMap(ctx, q, mayWait)
+	m, code := d.plane.fleet.mapWith(ctx, q, mayWait)
 	if routes.Code = code; code != kv.OK {
 		return nil
 	}
@@ -46,30 +41,38 @@ func (d clientDoor) findSpans(ctx context.Context, q *wire.Locate, mayWait bool,
 	return held
 }
 
-// fleetMap returns a map that has the table, or says why there is none.
-func (d clientDoor) fleetMap(ctx context.Context, q *wire.Locate, mayWait bool) (*fleet.Map, kv.Code) {
-	hasTable := func(m *fleet.Map) bool {
-		return m != nil && slices.ContainsFunc(m.Spans, func(s fleet.Span) bool { return s.Table == q.Table })
+// mapWith returns a map that has a table, or says why there is none. Only for a
+// table that its cell has not heard of does a node ask the directory.
+func (d *fleetDesk) mapWith(ctx context.Context, q *wire.Locate, mayWait bool) (*fleet.Map, kv.Code) {
+	_, known := d.Map().Table(q.Table)
+	if mayWait && (q.Fresh || !known) {
+		ctx, cancel := context.WithTimeout(ctx, freshWait)
+		defer cancel()
+		d.Refresh(ctx)
 	}
-	wait := freshWait
-	if m := d.fleet.Map(); !hasTable(m) {
-		wait = unknownWait
-	} else if !q.Fresh || !mayWait {
+	m := d.Map()
+	if _, known = m.Table(q.Table); !known && mayWait {
+		m = d.consultDirectory(ctx, q.Table, m)
+		_, known = m.Table(q.Table)
+	}
+	switch {
+	case known:
 		return m, kv.OK
-	}
-	if !mayWait {
-		return nil, kv.NoQuorum
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	d.fleet.Refresh(ctx)
-	switch m := d.fleet.Map(); {
-	case hasTable(m):
-		return m, kv.OK
-	case m == nil || len(m.Tables) == 0 || ctx.Err() != nil:
+	case !mayWait || m == nil || len(m.Tables) == 0: // A new fleet has yet to make its first.
 		return nil, kv.NoQuorum
 	}
 	return nil, kv.UnknownTable
+}
+
+// consultDirectory returns the directory's word on a table, or else the fallback.
+func (d *fleetDesk) consultDirectory(ctx context.Context, table string, fallback *fleet.Map) *fleet.Map {
+	ctx, cancel := context.WithTimeout(ctx, unknownWait)
+	defer cancel()
+	to, m := agent.Chief(fleet.DirectoryCell), new(fleet.Map)
+	if agent.ParseReply(to, d.courier.Do(ctx, to.Cell, agent.CallCommand(to, directory.MethodLocate, table)), m) != nil {
+		return fallback
+	}
+	return m
 }
 
 func describeSpan(s fleet.Span) wire.Span {
