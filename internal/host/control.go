@@ -17,8 +17,16 @@ func (h *Host) Order(order cell.Order) {
 	}
 }
 
-// Trust ends every replica's wait for witnesses, on an operator's word.
-func (h *Host) Trust() { h.each((*replica.Replica).Trust) }
+// Trust ends every replica's wait for witnesses, on an operator's word. A
+// replica that has been lost may then be copied from any survivor.
+func (h *Host) Trust() {
+	h.each((*replica.Replica).Trust)
+	for id, r := range h.roster.placed {
+		if h.roster.byID[id] == nil {
+			h.roster.shed = append(h.roster.shed, r.Bounds)
+		}
+	}
+}
 
 // SetSpace tells the host how full its disk is.
 func (h *Host) SetSpace(space Space) { h.fitness.space = space }

@@ -41,10 +41,10 @@ func (h *Host) Learn(m *cell.Map) {
 			h.erase(s.Replica, nil)
 		}
 	}
-	h.roster.placed = map[cell.RangeID]cell.ReplicaID{}
+	h.roster.placed = map[cell.RangeID]cell.Range{}
 	for _, placement := range m.Ranges {
-		if member, ok := placement.ReplicaOn(h.config.Self); ok {
-			h.roster.placed[placement.ID] = member.ID
+		if _, ok := placement.ReplicaOn(h.config.Self); ok {
+			h.roster.placed[placement.ID] = placement.Range
 		}
 		if s := h.roster.byID[placement.ID]; s != nil {
 			s.Learn(placement.Range)
@@ -121,6 +121,10 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 			h.config.Logger.Info("installed a snapshot", "range", id, "index", state.Index)
 			h.disk.applied[id] = state.Index
 			h.start(*state, inquiry)
+			if last := state.Range.Bounds.Last; last < replaces.Last {
+				_, shed := replaces.SplitAt(last + 1)
+				h.roster.shed = append(h.roster.shed, shed)
+			}
 			done()
 		})
 	})

@@ -65,7 +65,7 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 		h.notify(from, id, peer.Notice{Dropped: &tombstone})
 	case m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat:
 		h.notify(from, id, peer.Notice{Missing: to})
-	case m.GetType() == pb.MsgPreVote && h.roster.placed[id] == to:
+	case m.GetType() == pb.MsgPreVote && h.roster.awaits(id, h.config.Self) == to:
 		// A candidate's word alone will not do. It may be the last trace of a
 		// generation long gone, which its copies would bring back to life.
 		h.notify(from, id, peer.Notice{Missing: to})
@@ -80,7 +80,7 @@ func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *peer.Notice) 
 		s.Notice(from, n)
 		s.wake = 0
 	case n.Question != nil:
-		testimony := rejoin.Testimony{Nonce: n.Question.Nonce, Awaits: h.roster.placed[id]}
+		testimony := rejoin.Testimony{Nonce: n.Question.Nonce, Awaits: h.roster.awaits(id, h.config.Self)}
 		if tombstone, ok := h.roster.tombstones[id]; ok {
 			testimony.Range = &tombstone
 		}

@@ -17,7 +17,8 @@ type roster struct {
 	byID       map[cell.RangeID]*seat
 	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
 	tombstones map[cell.RangeID]cell.Range
-	placed     map[cell.RangeID]cell.ReplicaID // What the cell's map says it holds.
+	placed     map[cell.RangeID]cell.Range // What the cell's map says it holds.
+	shed       []keyspace.Bounds           // What it has missed the splitting off of.
 }
 
 // A seat is a running replica, and when it next needs a turn.
@@ -74,6 +75,18 @@ func (r *roster) snapshot() []*seat { return r.seats }
 func (r *roster) holds(rep *replica.Replica) bool {
 	s := r.byID[rep.Range().ID]
 	return s != nil && s.Replica == rep
+}
+
+// awaits returns the replica of a range that belongs here and has provably never
+// come. A replica that is merely not here may have been lost, with writes that
+// no survivor has, and then a copy of a survivor must not take its place.
+func (r *roster) awaits(id cell.RangeID, self cell.NodeID) cell.ReplicaID {
+	placed := r.placed[id]
+	member, ok := placed.ReplicaOn(self)
+	if !ok || r.vacant(id, placed.Bounds) && !slices.ContainsFunc(r.shed, placed.Bounds.Overlaps) {
+		return 0
+	}
+	return member.ID
 }
 
 // vacant reports whether a range could take bounds without meeting another.

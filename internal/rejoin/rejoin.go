@@ -48,7 +48,7 @@ type Testimony struct {
 	Sound bool             `json:"sound"` // It has itself rejoined and caught up.
 
 	// Awaits is the replica that a node with no trace of the range should hold,
-	// according to the cell's map.
+	// according to the cell's map, and can show that it never has.
 	Awaits cell.ReplicaID `json:"awaits,omitempty"`
 }
 

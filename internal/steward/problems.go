@@ -92,6 +92,12 @@ func (s *inspection) absent(r cell.Range) []cell.NodeID {
 	return slices.DeleteFunc(nodesOf(r.Voters()), s.live)
 }
 
+// lacks reports whether a node's last survey had no replica of a range.
+func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
+	r := s.reports[node]
+	return r != nil && !slices.ContainsFunc(r.Survey.Replicas, func(replica cell.ReplicaSurvey) bool { return replica.Range.ID == id })
+}
+
 func (s *inspection) checkService(r *placement.Range) {
 	absent := s.names(s.absent(r.Range))
 	switch {
@@ -100,6 +106,10 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.live):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
+	case r.Leader == 0 && !r.HasQuorum(func(id cell.NodeID) bool { return !s.lacks(id, r.ID) }):
+		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lacks(id, r.ID) }))
+		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the rest may lack writes; put a disk back, or accept that with `cellstone node trust %s`",
+			r.ID, strings.Join(lost, " and "), lost[0])
 	case r.Leader == 0:
 		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
 	case !s.live(r.Leader):

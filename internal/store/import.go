@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -144,6 +145,9 @@ func (im *Import) Finish(digest uint64) error {
 func (im *Import) Install(replaces keyspace.Bounds) error {
 	if bounds := im.state.Range.Bounds; replaces.Last > bounds.Last {
 		_, shed := replaces.SplitAt(bounds.Last + 1)
+		if err := im.store.db.Set(dataKey(nil, sectionShed, shed.Table, shed.First, nil), codec.AppendWord(nil, shed.Last), pebble.NoSync); err != nil {
+			return classify(err)
+		}
 		for _, e := range extentsOf(shed) {
 			if err := im.finishFile(e); err != nil {
 				return err

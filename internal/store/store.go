@@ -7,6 +7,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -143,6 +144,18 @@ func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) 
 		}
 	}
 	return states, tombstones, nil
+}
+
+// Shed returns the positions that replicas here have lost by being installed
+// past a split, and so never held as ranges of their own.
+func (s *Store) Shed() (shed []keyspace.Bounds, err error) {
+	err = walk(s.db, extent{[]byte{byte(sectionShed)}, []byte{byte(sectionShed + 1)}}, func(key, value []byte) bool {
+		first, _ := splitDataKey(key)
+		table := keyspace.TableID(binary.BigEndian.Uint32(key[1:]))
+		shed = append(shed, keyspace.Bounds{Table: table, First: first, Last: keyspace.Position(codec.NewReader(value).Word())})
+		return true
+	})
+	return shed, err
 }
 
 func readState(r pebble.Reader, id cell.RangeID) (state State, held bool, err error) {
