@@ -79,7 +79,7 @@ func Open(o Options) (*Store, error) {
 
 func pebbleOptions(o Options) *pebble.Options {
 	options := &pebble.Options{
-		FS: orderedFS{o.FS},
+		FS:                          orderedFS{o.FS},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		CacheSize:                   o.CacheSize,
