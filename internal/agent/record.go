@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/golang/snappy"
 
 	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -39,7 +39,7 @@ func Claim[T any](t *Task, cell string, table keyspace.TableID, key string, nonc
 		return nil, err
 	}
 	if r.version = item.Version; item.Found {
-		text, err := s2.Decode(nil, item.Value[min(len(r.owner), len(item.Value)):])
+		text, err := snappy.Decode(nil, item.Value[min(len(r.owner), len(item.Value)):])
 		if err = errors.Join(err, json.Unmarshal(text, &r.Value)); err != nil {
 			return nil, fmt.Errorf("reading %s: %w", key, err)
 		}
@@ -50,7 +50,7 @@ func Claim[T any](t *Task, cell string, table keyspace.TableID, key string, nonc
 // Save stores a new value, together with any other writes on the record's tag.
 // Saves must not overlap.
 func (r *Record[T]) Save(t *Task, value T, with ...kv.Op) error {
-	put := kv.Op{Kind: kv.Put, Key: r.key, If: r.unchanged(), Value: append(bytes.Clone(r.owner), s2.Encode(nil, encode(value))...)}
+	put := kv.Op{Kind: kv.Put, Key: r.key, If: r.unchanged(), Value: append(bytes.Clone(r.owner), snappy.Encode(nil, encode(value))...)}
 	item, err := r.exec(t, append([]kv.Op{put}, with...)...)
 	if err == nil {
 		r.Value, r.version = value, item.Version

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/golang/snappy"
 
 	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -75,12 +75,12 @@ func (e *Evaluator) control(body []byte) (_ kv.Result, err error) {
 const maxInflated = 64 << 20
 
 // Deflate compresses what crosses between cells.
-func Deflate(b []byte) []byte { return s2.Encode(nil, b) }
+func Deflate(b []byte) []byte { return snappy.Encode(nil, b) }
 
 // Inflate undoes Deflate.
 func Inflate(b []byte) ([]byte, error) {
-	if size, err := s2.DecodedLen(b); err != nil || size > maxInflated {
+	if size, err := snappy.DecodedLen(b); err != nil || size > maxInflated {
 		return nil, codec.ErrMalformed
 	}
-	return s2.Decode(nil, b)
+	return snappy.Decode(nil, b)
 }
