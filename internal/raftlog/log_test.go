@@ -80,6 +80,15 @@ func TestEntriesKeepsToItsLimits(t *testing.T) {
 	}
 }
 
+func TestWhatIsNotOnDiskIsNotReleased(t *testing.T) {
+	r := open(t, vfs.NewMem(), smallLog)
+	r.attach(1, first)
+	r.save(1, Position{Term: 2, Index: 2}, 3, 4)
+	if r.ranges[1].Release(4); len(r.terms(1, 1)) != 3 {
+		t.Error("the entries are gone")
+	}
+}
+
 func TestConfChangesSurviveARestart(t *testing.T) {
 	r := open(t, vfs.NewMem(), smallLog)
 	change := &pb.Entry{Term: new(uint64(2)), Index: new(uint64(2)), Type: pb.EntryConfChangeV2.Enum(), Data: []byte("members")}
@@ -116,6 +125,9 @@ func TestAStalledRangeNeitherLosesEntriesNorHoldsTheLog(t *testing.T) {
 	}
 	if terms := r.terms(2, 1); !slices.Equal(terms, []uint64{2, 2, 2, 2}) {
 		t.Errorf("the stalled range has entries of the terms %v", terms)
+	}
+	if state := r.ranges[2].HardState(); state.GetTerm() != 2 || state.GetVote() != 102 {
+		t.Errorf("the stalled range's vote came back as %v", state)
 	}
 }
 

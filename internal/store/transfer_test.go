@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -157,7 +158,7 @@ func TestDamageIsNeverReadOrExported(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fs := vfs.NewMem()
 		r := open(t, fs)
-		r.apply(new(stateOf(1, keyspace.Whole(1))), filling("value", edges...))
+		r.apply(new(stateOf(1, keyspace.Whole(1))), filling(strings.Repeat("several blocks", 300), edges...))
 		_, want := r.export(1)
 		r.must(r.Flush())
 		r.close()
