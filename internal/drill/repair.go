@@ -33,6 +33,11 @@ var repair = Drill{
 	hurried:  true,
 	Scenes: []Scene{
 		{Name: "node", needs: hasSpares, play: timeARepair},
+		{Name: "steward", needs: hasSpares, play: func(s *stage) {
+			steward := s.group().Leader // What it alone knew must not be waited for.
+			s.kill(steward)
+			s.awaitEmpty(steward)
+		}},
 		{Name: "two-racks", needs: hasSpareDomains, play: func(s *stage) {
 			first := s.busiestDomain()
 			s.kill(first...)
