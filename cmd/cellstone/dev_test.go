@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-func TestTheDefaultFleet(t *testing.T) {
+func TestACellThatStandsAlone(t *testing.T) {
 	t.Parallel()
 	sh := newFleet(t)
 	status := sh.ok("status").has(`{"settled": true, "repair_bytes": 0, "cells": [{"name": "east-1", "region": "east", "can_lose": 1}]}`)
@@ -96,7 +96,7 @@ func TestUpInTheForeground(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
-		up := sh.start("dev", "up", "--nodes=3", "--batch=0")
+		up := sh.start("dev", "up", "--cells=1", "--nodes=3", "--batch=0")
 		up.awaitOutput("Ctrl-C")
 		sh.ok("add", "runs", "--by=1")
 		if r := up.end(signal); signal == syscall.SIGINT {

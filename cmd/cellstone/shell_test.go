@@ -30,10 +30,11 @@ type shell struct {
 
 func newShell(t *testing.T) shell { return shell{t: t, dir: fleettest.Dir(t)} }
 
-// newFleet returns a shell whose local fleet is up.
+// newFleet returns a shell whose local fleet is up. It is one cell that stands
+// alone, unless the flags ask for more.
 func newFleet(t *testing.T, flags ...string) shell {
 	sh := newShell(t)
-	sh.ok(append([]string{"dev", "up", "--detach"}, flags...)...)
+	sh.ok(append([]string{"dev", "up", "--detach", "--cells=1"}, flags...)...)
 	return sh
 }
 

@@ -53,7 +53,7 @@ func TestBadUsage(t *testing.T) {
 		"add k":                           `"by"`,
 		"add k --by=1.5":                  "whole number",
 		"add k --by=9223372036854775808":  "64 bits",
-		"dev up --cells=3":                "one cell",
+		"dev up --cells=0":                "one cell",
 		"dev up --nodes=2":                "3 nodes",
 		"dev up --domains=2":              "3 domains",
 		"dev disk east --free=lots":       "--free",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,9 +19,10 @@ func (a *app) devCommand() *cobra.Command {
 	cmd := noun("dev", "Run a fleet on this machine, and make it fail")
 	cmd.Long = `Run a fleet of real processes on this machine, and make it fail. No root is needed.
 
-A TARGET is a node (east-1-n1), a domain (east-1/rack-1), a cell (east-1) or a
-region (east). All of the nodes that a command names are hit at once.`
-	section(cmd, "The fleet", a.upCommand(), a.downCommand(), a.listCommand(), a.addNodesCommand())
+A TARGET is a node (east-1-n1), a domain (east-1/rack-1), a cell (east-1), a
+region (east) or "directory". A region includes its node of the directory. All
+of the nodes that a command names are hit at once.`
+	section(cmd, "The fleet", a.upCommand(), a.downCommand(), a.listCommand(), a.addNodesCommand(), a.addCellCommand())
 	section(cmd, "Processes",
 		a.targetCommand("kill", "End processes as a crash would", "Killed", (*devfleet.Fleet).Kill),
 		a.targetCommand("stop", "Stop nodes in a planned way, handing leadership over", "Stopped", (*devfleet.Fleet).Stop),
@@ -37,8 +39,11 @@ region (east). All of the nodes that a command names are hit at once.`
 func (a *app) upCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "up", Short: "Start the local fleet, or make it whole again", Args: cobra.NoArgs,
-		Long: `Start the local fleet, and wait until every node is live and placement has
-settled. A fleet that exists keeps its shape and its data, and its faults end.
+		Long: `Start the local fleet, and wait until every node is live, placement has settled
+and every span has its standby. Cells go round three regions, and the directory
+has a process in each. A single cell stands alone, unless --directory is given.
+
+A fleet that exists keeps its shape and its data, and its faults end.
 Without --detach this stays in the foreground, and Ctrl-C takes the fleet down.`,
 	}
 	var spec devfleet.Spec
@@ -47,6 +52,7 @@ Without --detach this stays in the foreground, and Ctrl-C takes the fleet down.`
 	flags.IntVar(&spec.Nodes, "nodes", usual.Nodes, "storage nodes in each cell, in pool checkout")
 	flags.IntVar(&spec.Batch, "batch", usual.Batch, "nodes in each cell's batch pool")
 	flags.IntVar(&spec.Domains, "domains", usual.Domains, "failure domains in each cell")
+	flags.BoolVar(&spec.Directory, "directory", false, "give even a single cell a directory, so that cells can be added")
 	flags.StringVar(&spec.Binary, "binary", "", "the cellstone `program` that the nodes run (default: this one)")
 	flags.StringArrayVar(&spec.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--dead-after=10s")
 	detach := flags.Bool("detach", false, "return, and leave the fleet running")
@@ -69,6 +75,7 @@ func mergeShape(flags *pflag.FlagSet, asked, has devfleet.Shape) devfleet.Shape 
 	return devfleet.Shape{
 		Cells: pick("cells", asked.Cells, has.Cells), Nodes: pick("nodes", asked.Nodes, has.Nodes),
 		Batch: pick("batch", asked.Batch, has.Batch), Domains: pick("domains", asked.Domains, has.Domains),
+		Directory: asked.Directory || has.Directory && !flags.Changed("directory"),
 	}
 }
 
@@ -83,14 +90,21 @@ func (a *app) up(ctx context.Context, spec devfleet.Spec) error {
 	if err != nil {
 		return err
 	}
-	err = a.say(fleetFields(fleet, nodes), "The local fleet is up: %s in cell %s, with data and logs in %s.",
-		count(len(nodes), "node"), nodes[0].Cell, fleet.Dir())
+	err = a.say(fleetFields(fleet, nodes), "The local fleet is up: %s, with data and logs in %s.", describeFleet(nodes), fleet.Dir())
 	if !spec.Tethered {
 		a.progress("Try `cellstone status`. Stop the fleet with `cellstone dev down`.")
 		return err
 	}
 	a.progress("Try `cellstone status` in another terminal. Ctrl-C takes the fleet down.")
 	return errors.Join(err, a.stay(ctx, fleet))
+}
+
+func describeFleet(nodes []devfleet.Node) string {
+	members := slices.DeleteFunc(slices.Clone(nodes), devfleet.Node.InDirectory)
+	if len(members) == len(nodes) {
+		return fmt.Sprintf("%s in cell %s", count(len(nodes), "node"), nodes[0].Cell)
+	}
+	return fmt.Sprintf("%s in %s, and the directory", count(len(members), "node"), count(len(devfleet.Cells(nodes)), "cell"))
 }
 
 // stay waits for Ctrl-C, or for `dev down` in another terminal.
@@ -160,7 +174,7 @@ func fleetFields(fleet *devfleet.Fleet, nodes []devfleet.Node) fields {
 	objects := make([]fields, len(nodes))
 	for i, n := range nodes {
 		objects[i] = fields{
-			"name": n.Name, "cell": n.Cell, "domain": n.Domain, "pool": n.Pool, "addr": n.Addr,
+			"name": n.Name, "cell": n.Cell, "region": n.Region, "domain": n.Domain, "pool": n.Pool, "addr": n.Addr,
 			"pid": n.Process.PID, "process": n.Process.State(), "data_dir": n.DataDir, "log": n.LogFile,
 		}
 	}
@@ -170,13 +184,33 @@ func fleetFields(fleet *devfleet.Fleet, nodes []devfleet.Node) fields {
 func (a *app) addNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "add", Short: "Start more nodes", Args: cobra.NoArgs}
 	nodes := cmd.Flags().Int("nodes", 1, "how many")
+	name := cmd.Flags().String("cell", "", "their `cell` (default: the first)")
 	pool := cmd.Flags().String("pool", cell.PoolCheckout, "their `pool`: checkout or batch")
 	domain := cmd.Flags().String("domain", "", "their `domain`, old or new (default: spread them)")
 	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, _ []string) error {
-		added, err := fleet.Add(*nodes, *pool, *domain)
+		added, err := fleet.AddTo(*name, *nodes, *pool, *domain)
 		if err != nil {
 			return err
 		}
 		return a.sayDone("Started", added)
+	})
+}
+
+func (a *app) addCellCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "add-cell", Short: "Start one more cell", Args: cobra.NoArgs,
+		Long: `Start one more cell of the fleet's shape, and wait until its nodes are live.
+Spans then move to it by themselves; "status" says when they have settled.`,
+	}
+	region := cmd.Flags().String("region", "", "its `region`: east, west or north (default: the next in turn)")
+	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, _ []string) error {
+		ctx, cancel := a.within(cmd.Context(), settleTimeout)
+		defer cancel()
+		added, err := fleet.AddCell(ctx, *region, a.progress)
+		if err != nil {
+			return err
+		}
+		return a.say(fields{"cell": added[0].Cell, "region": added[0].Region, "nodes": devfleet.Names(added)},
+			"Started cell %s, with %s. Spans will now move to it.", added[0].Cell, count(len(added), "node"))
 	})
 }

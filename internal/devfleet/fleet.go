@@ -73,10 +73,10 @@ type state struct {
 	Nodes     []Node   `json:"nodes"`
 	Retired   []Node   `json:"retired,omitempty"` // Their names are never used again.
 
-	// Founded is set once and for all. If a wiped first node were asked to found
-	// the cell again, it would found a second one.
-	Founded bool `json:"founded"`
-	Up      bool `json:"up"` // Between Up and Down.
+	// A cell leaves Unfounded once and for all. If a wiped first node were asked
+	// to found its cell again, it would found a second one.
+	Unfounded []string `json:"unfounded,omitempty"`
+	Up        bool     `json:"up"` // Between Up and Down.
 }
 
 // Open returns the fleet in a folder, whether it is up or down.

@@ -10,12 +10,17 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/fleet"
 )
 
 const (
 	// joinAddrs is how many nodes each node is told of. They are the first in
-	// the fleet, which lie in different domains.
+	// its cell, which lie in different domains.
 	joinAddrs = 5
+
+	// directorySilence suits peers that are regions apart.
+	directorySilence = time.Second
 
 	// listenPatience is how long a new process is watched for an early death.
 	listenPatience = 10 * time.Second
@@ -70,10 +75,16 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 		"node", "run", "--name", node.Name, "--cell", node.Cell, "--region", node.Region, "--domain", node.Domain,
 		"--pool", node.Pool, "--listen", node.Addr, "--data-dir", node.DataDir, "--faults-file", f.FaultsFile(),
 	}
-	for _, peer := range s.Nodes[:min(joinAddrs, len(s.Nodes))] {
+	peers := inCell(s.Nodes, node.Cell)
+	for _, peer := range peers[:min(joinAddrs, len(peers))] {
 		if peer.Name != node.Name {
 			args = append(args, "--join", peer.Addr)
 		}
+	}
+	if node.InDirectory() {
+		args = append(args, "--silence", directorySilence.String())
+	} else if directory := inCell(s.Nodes, fleet.DirectoryCell); len(directory) > 0 {
+		args = append(args, "--directory", strings.Join(addrsOf(directory), ","))
 	}
 	return append(args, s.NodeFlags...)
 }

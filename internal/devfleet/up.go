@@ -10,9 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/admin"
-	"github.com/cellstone/cellstone/internal/cell"
 )
 
 // reapPatience lets dead processes leave the process table. That is up to init,
@@ -39,8 +36,8 @@ type Spec struct {
 
 // Up makes the fleet in a folder whole, creating it if need be. It starts dead
 // nodes, resumes paused ones and ends all faults, and returns once every node is
-// live and placement has settled. If it cannot, and the fleet was not up before,
-// it leaves no process behind.
+// live, placement has settled and every span has its standby. If it cannot, and
+// the fleet was not up before, it leaves no process behind.
 func Up(ctx context.Context, dir string, spec Spec) (*Fleet, error) {
 	f, err := openOrCreate(dir, spec.Shape)
 	if err != nil {
@@ -74,6 +71,7 @@ func ShapeOf(dir string) Shape {
 
 func openOrCreate(dir string, shape Shape) (*Fleet, error) {
 	shape = cmp.Or(shape, ShapeOf(dir))
+	shape.Directory = shape.Directory && shape.Cells == 1 // It goes without saying for more.
 	if err := shape.validate(); err != nil {
 		return nil, err
 	}
@@ -103,8 +101,12 @@ func (f *Fleet) createOnce(shape Shape) error {
 		return err
 	}
 	s := &state{Version: formatVersion, Token: rand.Text(), Shape: shape}
-	s.grow(cell.PoolCheckout, "", shape.Nodes)
-	s.grow(cell.PoolBatch, "", shape.Batch)
+	for range shape.Cells {
+		s.growCell("")
+	}
+	if shape.hasDirectory() {
+		s.growDirectory()
+	}
 	return f.assignPorts(s)
 }
 
@@ -126,52 +128,6 @@ func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
 		return err
 	})
 	return nodes, err
-}
-
-// settle waits for the nodes to become a cell that serves. It holds no lock, so
-// the fleet can be taken down meanwhile.
-func (f *Fleet) settle(ctx context.Context, nodes []Node, progress func(string)) error {
-	if err := awaitListening(nodes); err != nil {
-		return err
-	}
-	ctx, stop := untilDeath(ctx, nodes)
-	defer stop()
-	if err := f.foundOnce(ctx, nodes[0], progress); err != nil {
-		return err
-	}
-	finder, err := f.Finder()
-	if err != nil {
-		return err
-	}
-	_, err = finder.Await(ctx, admin.Settled(len(nodes)), progress)
-	return err
-}
-
-// untilDeath returns a context that ends, and says why, if any node exits.
-func untilDeath(ctx context.Context, nodes []Node) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for ctx.Err() == nil {
-			if err := firstDeath(nodes); err != nil {
-				cancel(err)
-			}
-			time.Sleep(200 * time.Millisecond)
-		}
-	}()
-	return ctx, func() { cancel(nil) }
-}
-
-func (f *Fleet) foundOnce(ctx context.Context, first Node, progress func(string)) error {
-	if s, err := f.load(); err != nil || s.Founded {
-		return err
-	}
-	if err := admin.Retry(ctx, progress, admin.Client{Addr: first.Addr, Token: f.token}.Init); err != nil {
-		return err
-	}
-	return f.update(func(s *state) error {
-		s.Founded = true
-		return nil
-	})
 }
 
 // Down ends every process and every fault, and keeps the data. It kills: what
