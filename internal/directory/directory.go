@@ -56,7 +56,7 @@ type Directory struct {
 	digests []fleet.Digest // Of maps that hold nothing new; the last is the present one.
 	news    bool           // Something has happened since the last plan.
 
-	told       map[string]bool       // Cells that have a task to tell them of changes.
+	tended     map[string]bool       // Cells that have tasks to tell and watch them.
 	promotions map[string]*promotion // By cell: the latest failover that this leader has run.
 }
 
@@ -73,7 +73,7 @@ func Open(t *agent.Task, cfg Config) (*Directory, error) {
 	if record.Value.Format > ledgerFormat {
 		return nil, fmt.Errorf("the directory's ledger has format %d, and this version reads up to %d", record.Value.Format, ledgerFormat)
 	}
-	d := &Directory{cfg: cfg, record: record, view: newView(t.Now()), told: map[string]bool{}, promotions: map[string]*promotion{}}
+	d := &Directory{cfg: cfg, record: record, view: newView(t.Now()), tended: map[string]bool{}, promotions: map[string]*promotion{}}
 	inherited := record.Value.clone()
 	if !slices.Contains(inherited.Boots, cfg.Boot) {
 		clear(inherited.Confirmed)
@@ -107,9 +107,10 @@ func (d *Directory) Run(t *agent.Task) error {
 func (d *Directory) step(t *agent.Task) error {
 	d.news = false
 	for _, c := range d.Map().Cells {
-		if !d.told[c.Name] {
-			d.told[c.Name] = true
+		if !d.tended[c.Name] {
+			d.tended[c.Name] = true
 			t.Go(func(t *agent.Task) { d.keepTelling(t, c.Name) })
+			t.Go(func(t *agent.Task) { d.keepWatching(t, c.Name) })
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.record.Value.Failovers)) {

@@ -205,12 +205,12 @@ func (d *Directory) survey(t *agent.Task, spans []fleet.Span, tell bool) map[str
 func (d *Directory) surveyCell(t *agent.Task, spans []fleet.Span, tell bool) (sighting, error) {
 	standby := spans[0].Standby.Cell
 	if tell {
-		if _, err := d.ask(t, standby, fleet.MethodTell, d.Map()); err != nil {
+		if _, err := d.ask(t, standby, fleet.MethodTell, d.Map(), agent.Timeout); err != nil {
 			return sighting{}, err
 		}
 	}
 	asked := t.Now()
-	r, err := d.ask(t, standby, fleet.MethodSurvey, nil)
+	r, err := d.ask(t, standby, fleet.MethodSurvey, nil, agent.Timeout)
 	if err != nil {
 		return sighting{}, err
 	}

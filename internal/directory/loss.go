@@ -51,7 +51,7 @@ func (d *draft) describeStream(spans []fleet.Span, seen sighting, renewed time.D
 		lag, cutOff, status.Estimated = max(lag, behind), min(cutOff, upTo), status.Estimated || estimated
 	}
 	loss := max(0, lag+fleet.LeaseWait-min(report.RenewedAgo, seen.at-renewed))
-	status.Lag, status.Loss = new(admin.MillisOf(lag+d.now-seen.at)), new(admin.MillisOf(loss))
+	status.Lag, status.Loss = new(admin.MillisOf(lag)), new(admin.MillisOf(loss))
 	status.State, status.CutOff, status.Bytes = admin.StreamFlowing, time.UnixMicro(int64(cutOff)).UTC(), report.Bytes
 	if report.Broken {
 		status.State = admin.StreamBroken

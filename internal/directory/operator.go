@@ -12,6 +12,7 @@ import (
 // What the directory serves besides fleet.MethodReport, with the requests and
 // replies, which are package admin's. Every one is safe to repeat.
 const (
+	MethodMap         = "map"          // Nothing, and the *fleet.Map.
 	MethodOverview    = "overview"     // Nothing, and an Overview.
 	MethodLocate      = "locate"       // A table's name, and a *fleet.Map without the other tables' spans.
 	MethodCreateTable = "create-table" // TableSpec, Progress.
@@ -27,8 +28,9 @@ func (d *Directory) Methods() agent.Methods {
 	return agent.Methods{
 		fleet.MethodReport: agent.Typed(d.report),
 		MethodFailover:     agent.Typed(d.failover),
-		MethodOverview:     decision(d, (*draft).overview),
 		MethodLocate:       agent.Typed(d.locate),
+		MethodOverview:     agent.Typed(d.overview),
+		MethodMap:          agent.Typed(d.confirmedMap),
 		MethodCreateTable:  decision(d, (*draft).provideTable),
 		MethodDrain:        decision(d, (*draft).drain),
 		MethodFailback:     decision(d, (*draft).failback),
@@ -44,12 +46,19 @@ func (d *Directory) locate(_ *agent.Task, table string) (*fleet.Map, error) {
 	return &m, nil
 }
 
-// decision makes a method of a draft's. It confirms the record first, so that a
-// deposed leader gives no stale answer.
+// confirmedMap fails in a leader that has been deposed, and would give a stale answer.
+func (d *Directory) confirmedMap(t *agent.Task, _ struct{}) (*fleet.Map, error) {
+	if err := d.record.Confirm(t); err != nil {
+		return nil, admin.Errorf(admin.Refused, admin.CodeNoDirectory, "the directory has no leader just now")
+	}
+	return d.Map(), nil
+}
+
+// decision makes a method of a draft's.
 func decision[Request, Reply any](d *Directory, decide func(*draft, Request) (Reply, error)) agent.Method {
 	return agent.Typed(func(t *agent.Task, req Request) (reply Reply, err error) {
-		if err := d.record.Confirm(t); err != nil {
-			return reply, admin.Errorf(admin.Refused, admin.CodeNoDirectory, "the directory has no leader just now")
+		if _, err := d.confirmedMap(t, struct{}{}); err != nil {
+			return reply, err
 		}
 		err = d.change(t, func(next *draft) (err error) {
 			reply, err = decide(next, req)

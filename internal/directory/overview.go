@@ -7,12 +7,18 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/agent"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
 )
 
-// worryingLag is the lag from which a stream is listed as a problem.
-const worryingLag = 5 * time.Second
+const (
+	// SurveyPatience is how long an overview waits for a cell.
+	SurveyPatience = 700 * time.Millisecond
+
+	// worryingLag is the lag from which a stream is listed as a problem.
+	worryingLag = 5 * time.Second
+)
 
 // An Overview is what the directory adds to the cells' own statuses.
 type Overview struct {
@@ -24,16 +30,29 @@ type Overview struct {
 	Unsettled string `json:"unsettled,omitempty"`
 }
 
-func (d *draft) overview(struct{}) (Overview, error) {
+// overview serves MethodOverview. It asks the standbys afresh, since a lag from a
+// routine report would be mostly the report's own age.
+func (d *Directory) overview(t *agent.Task, _ struct{}) (Overview, error) {
 	sightings := map[string]sighting{}
-	for _, c := range d.Map.Cells {
-		if d.live(c.Name) {
-			sightings[c.Name] = d.cells[c.Name]
+	live := slices.DeleteFunc(slices.Clone(d.Map().Cells), func(c fleet.Cell) bool { return !d.look(t).live(c.Name) })
+	var err error
+	confirming := t.Go(func(t *agent.Task) { _, err = d.confirmedMap(t, struct{}{}) })
+	agent.Each(t, live, func(t *agent.Task, c fleet.Cell) {
+		asked := t.Now()
+		if r, err := d.ask(t, c.Name, fleet.MethodSurvey, nil, SurveyPatience); err == nil {
+			sightings[c.Name] = sight(r, asked)
+		} else {
+			sightings[c.Name] = d.view.cells[c.Name].aged(t.Now())
 		}
-	}
+	})
+	t.Until(agent.Forever, confirming.Ended)
+	return d.draft(t).overview(sightings), err
+}
+
+func (d *draft) overview(sightings map[string]sighting) Overview {
 	o := Overview{Map: d.Map, Streams: d.describeStreams(d.Map.Spans, sightings, d.lastRenewed), Unsettled: d.unsettled()}
 	o.Problems = slices.Concat(d.cellProblems(), streamProblems(o.Streams), d.unprotected())
-	return o, nil
+	return o
 }
 
 // Reckon makes do without the directory, from a map that may be stale and the

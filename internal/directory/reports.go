@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/agent"
@@ -68,7 +69,7 @@ func (d *Directory) keepTelling(t *agent.Task, cellName string) {
 	for {
 		t.Until(agent.Forever, func() bool { return told != d.digest() })
 		digest := d.digest()
-		if _, err := d.ask(t, cellName, fleet.MethodTell, d.Map()); err != nil {
+		if _, err := d.ask(t, cellName, fleet.MethodTell, d.Map(), agent.Timeout); err != nil {
 			t.Sleep(fleet.RenewEvery)
 			continue
 		}
@@ -76,9 +77,23 @@ func (d *Directory) keepTelling(t *agent.Task, cellName string) {
 	}
 }
 
+// keepWatching surveys a cell for as long as a move waits for it to be close behind.
+// Routine reports are too old to show that.
+func (d *Directory) keepWatching(t *agent.Task, cellName string) {
+	awaited := func(s fleet.Span) bool {
+		return d.record.Value.Notes[s.ID].To != "" && s.Phase == fleet.Serving &&
+			slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == cellName })
+	}
+	for ; ; t.Sleep(planEvery) {
+		if slices.ContainsFunc(d.Map().Spans, awaited) {
+			d.ask(t, cellName, fleet.MethodSurvey, nil, agent.Timeout) // The report is taken in like any other.
+		}
+	}
+}
+
 // ask calls a method of an envoy that answers with a report.
-func (d *Directory) ask(t *agent.Task, cellName, method string, body any) (fleet.Report, error) {
-	r, err := agent.Call[fleet.Report](t, agent.Chief(cellName), method, body, agent.Timeout)
+func (d *Directory) ask(t *agent.Task, cellName, method string, body any, timeout time.Duration) (fleet.Report, error) {
+	r, err := agent.Call[fleet.Report](t, agent.Chief(cellName), method, body, timeout)
 	if err != nil {
 		return r, err
 	}

@@ -49,6 +49,20 @@ func sight(r fleet.Report, at time.Duration) sighting {
 	return s
 }
 
+// aged guesses at the streams as they are now, if they have stood still. It is only
+// a guess, because nobody knows how long the report was on its way.
+func (s sighting) aged(now time.Duration) sighting {
+	aged := sighting{at: now, streams: map[fleet.StreamID]fleet.StreamReport{}}
+	for id, r := range s.streams {
+		if r.Lag >= 0 {
+			r.Lag += now - s.at
+		}
+		r.RenewedAgo, r.Estimated = 0, true
+		aged.streams[id] = r
+	}
+	return aged
+}
+
 // observe takes in a report. Reports come by two paths and can pass each other,
 // so an older one must not undo the word that a frozen span waits for.
 func (v *view) observe(r fleet.Report) {

@@ -130,24 +130,28 @@ func call[Reply any](ctx context.Context, d *Door, timeout time.Duration, cellNa
 	return reply, err
 }
 
-// overview asks the directory how things are.
-func (d *Door) overview(ctx context.Context, timeout time.Duration) (directory.Overview, error) {
-	o, err := call[directory.Overview](ctx, d, timeout, fleet.DirectoryCell, directory.MethodOverview, nil)
+// refresh asks the directory for its map.
+func (d *Door) refresh(ctx context.Context, timeout time.Duration) error {
+	m, err := call[*fleet.Map](ctx, d, timeout, fleet.DirectoryCell, directory.MethodMap, nil)
 	if err != nil {
-		return o, admin.Errorf(admin.Refused, admin.CodeNoDirectory, "the directory does not answer").
+		return admin.Errorf(admin.Refused, admin.CodeNoDirectory, "the directory does not answer").
 			Advise("Cells go on serving without it. `cellstone status` shows which of its nodes are missing.")
 	}
+	d.hear(m)
+	return nil
+}
+
+func (d *Door) hear(m *fleet.Map) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.heard = o.Map
-	return o, nil
+	d.heard = m
 }
 
 // direct calls a method of the directory that changes something. It asks a
 // harmless question first, so that a directory which is down makes for a plain
 // refusal, and not an unknown outcome.
 func direct[Reply any](ctx context.Context, d *Door, timeout time.Duration, method string, body any) (reply Reply, err error) {
-	if _, err := d.overview(ctx, agent.Timeout); err != nil {
+	if err := d.refresh(ctx, agent.Timeout); err != nil {
 		return reply, err
 	}
 	return call[Reply](ctx, d, timeout, fleet.DirectoryCell, method, body)

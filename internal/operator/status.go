@@ -14,7 +14,7 @@ import (
 
 const (
 	// statusPatience is how long a status waits for the directory, or for an envoy.
-	statusPatience = time.Second
+	statusPatience = 800 * time.Millisecond
 
 	// cellPatience leaves a far cell that has no quorum the time to ask its own nodes.
 	cellPatience = 2 * time.Second
@@ -34,10 +34,7 @@ func (d *Door) status(ctx context.Context, req admin.StatusRequest) (admin.Statu
 
 func (d *Door) reach(ctx context.Context) (admin.Status, error) {
 	reached := make(chan bool, 1)
-	go func() {
-		_, err := d.overview(ctx, statusPatience)
-		reached <- err == nil
-	}()
+	go func() { reached <- d.refresh(ctx, statusPatience) == nil }()
 	status, err := d.cfg.Cell.Status(ctx)
 	status.Directory = &admin.DirectoryStatus{Quorum: <-reached}
 	return status, err
@@ -110,7 +107,9 @@ func (d *Door) Streams(ctx context.Context) []admin.StreamStatus {
 // bestOverview returns the directory's account of the fleet. If that does not come,
 // it asks the standbys themselves about their streams, and returns false.
 func (d *Door) bestOverview(ctx context.Context) (o directory.Overview, directed bool) {
-	if o, err := d.overview(ctx, statusPatience); err == nil {
+	o, err := call[directory.Overview](ctx, d, statusPatience+directory.SurveyPatience, fleet.DirectoryCell, directory.MethodOverview, nil)
+	if err == nil {
+		d.hear(o.Map)
 		return o, true
 	}
 	m, began := d.knownMap(), time.Now()

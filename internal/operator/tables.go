@@ -18,7 +18,7 @@ const (
 
 // bestMap returns the directory's map, or without it the one that the node has.
 func (d *Door) bestMap(ctx context.Context) (*fleet.Map, error) {
-	_, err := d.overview(ctx, statusPatience)
+	err := d.refresh(ctx, statusPatience)
 	if m := d.knownMap(); err == nil || len(m.Cells) > 0 {
 		return m, nil
 	}
