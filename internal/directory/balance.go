@@ -30,8 +30,11 @@ func (d *draft) balance(table fleet.Table) {
 // use is down: that is no time for copying that can wait.
 func (d *draft) nextChore(table fleet.Table) (chore, bool) {
 	spans, homes := d.spans(ofTable(table.Name)), d.homes(table)
-	if len(homes) == 0 || len(d.onlyLive(homes)) < len(homes) ||
-		slices.ContainsFunc(spans, func(s fleet.Span) bool { return d.busy(s) || d.touched[s.ID] || d.destination(s) != "" }) {
+	unsteady := func(s fleet.Span) bool {
+		// With a span outside the homes, all of them could be short of their shares.
+		return d.busy(s) || d.touched[s.ID] || d.destination(s) != "" || !slices.Contains(homes, s.Home.Cell)
+	}
+	if len(d.onlyLive(homes)) < len(homes) || slices.ContainsFunc(spans, unsteady) {
 		return chore{}, false
 	}
 	if c, needed := d.shareOut(table, homes); needed {

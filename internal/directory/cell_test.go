@@ -72,6 +72,12 @@ func (c *modelCell) registered() bool {
 	return self.CellID == c.id
 }
 
+// addressed reports whether the directory's node has been told where the cell is.
+func (c *modelCell) addressed() bool {
+	self, _ := c.w.stored.Cell(c.name)
+	return self.CellID == c.id
+}
+
 func (c *modelCell) reaches(other *modelCell) bool {
 	return !c.down && !other.down && !c.cutFromCells && !other.cutFromCells && c.registered() && other.registered()
 }

@@ -44,6 +44,9 @@ type Config struct {
 	Boot  cell.Boot
 	Boots func() []cell.Boot
 
+	// Stored is called with each map, before the directory tries to reach its cells.
+	Stored func(*fleet.Map)
+
 	Pace Pace
 }
 
@@ -79,6 +82,7 @@ func Open(t *agent.Task, cfg Config) (*Directory, error) {
 		clear(inherited.Confirmed)
 	}
 	inherited.Boots, d.digests = d.boots(), []fleet.Digest{inherited.Map.Digest()}
+	cfg.Stored(inherited.Map)
 	return d, record.Save(t, inherited)
 }
 
@@ -154,6 +158,7 @@ func (d *Directory) change(t *agent.Task, decide func(*draft) error) error {
 	}
 	if digest := next.Map.Digest(); digest != d.digest() {
 		d.digests = append(d.digests[max(0, len(d.digests)-keptDigests):], digest)
+		d.cfg.Stored(next.Map)
 	}
 	d.news = true
 	d.log(next.events)

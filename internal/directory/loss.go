@@ -62,12 +62,12 @@ func (d *draft) describeStream(spans []fleet.Span, seen sighting, renewed time.D
 // exposure returns how far one standby is behind, and up to when it has every write.
 func (d *draft) exposure(s fleet.Span, st standing) (lag time.Duration, cutOff kv.Timestamp, estimated bool) {
 	switch {
-	case st.Ready && st.stream.Lag >= 0:
-		return st.stream.Lag, st.stream.Watermark, st.stream.Estimated
-	case st.Ready:
-		cutOff = st.stream.Watermark
-	default: // It has not joined its stream, and may have nothing of this epoch.
+	case !st.Ready || st.stream.Estimated && st.stream.Watermark == 0: // It may have nothing of this epoch.
 		cutOff = d.Notes[s.ID].Began
+	case st.stream.Lag >= 0:
+		return st.stream.Lag, st.stream.Watermark, st.stream.Estimated
+	default:
+		cutOff = st.stream.Watermark
 	}
 	return max(0, time.Duration(d.wall-cutOff)*time.Microsecond), cutOff, true
 }

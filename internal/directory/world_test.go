@@ -55,7 +55,7 @@ func (w *world) wall() kv.Timestamp { return wallStart.Add(w.now) }
 func (w *world) elect() {
 	w.halt()
 	w.leader = w.scheduler.Go(func(t *agent.Task) {
-		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Boot: w.boot, Boots: func() []cell.Boot { return nil }})
+		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Stored: w.checkMap})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
 			return
@@ -103,10 +103,6 @@ func (w *world) run(d time.Duration) {
 			c.copyData()
 		}
 		w.checkOneHome()
-		if w.current != nil && w.current.Map() != w.stored {
-			w.stored = w.current.Map()
-			w.checkMap()
-		}
 	}
 }
 
@@ -153,7 +149,7 @@ func (w *world) Exec(to string, cmd kv.Command, timeout time.Duration, done func
 		case to == fleet.DirectoryCell && w.current != nil:
 			methods := w.current.Methods()
 			w.leader.Go(func(t *agent.Task) { reply(methods.Serve(t, &cmd)) })
-		case !c.down && !c.cutFromDirectory:
+		case !c.down && !c.cutFromDirectory && c.addressed():
 			reply(c.methods().Serve(nil, &cmd))
 		}
 	})
@@ -209,12 +205,13 @@ func (w *world) checkOneHome() {
 	}
 }
 
-func (w *world) checkMap() {
+func (w *world) checkMap(m *fleet.Map) {
+	w.stored = m
 	streams := map[[2]string]fleet.StreamID{}
 	for _, table := range w.stored.Tables {
 		var next keyspace.Position
 		for _, s := range (ledger{Map: w.stored}).spans(ofTable(table.Name)) {
-			if s.First != next {
+			if s.First != next || s.Last < s.First {
 				w.failf("table %s has a gap or an overlap at %x", table.Name, next)
 			}
 			next = s.Last + 1

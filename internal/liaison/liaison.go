@@ -123,7 +123,7 @@ func (l *Liaison) openChief(t *agent.Task) (chief, error) {
 	}
 	boot, _ := c.Node.Boots()
 	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
-	return directory.Open(t, directory.Config{Rand: c.Rand, Logger: c.Logger, Boot: boot, Boots: boots, Pace: c.Pace})
+	return directory.Open(t, directory.Config{Rand: c.Rand, Logger: c.Logger, Boot: boot, Boots: boots, Stored: c.Node.SetMap, Pace: c.Pace})
 }
 
 // Handles reports whether a command is for Serve, and not for a range.
