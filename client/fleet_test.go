@@ -250,6 +250,7 @@ func TestPinnedRequestsFollowNoRedirect(t *testing.T) {
 		wantError(t, errOf(table.Add(ctx, leftKey, 1, InCell("east"))), ErrRefused, "no_lease")
 		answeredBy(t, "west", 2)(table.Add(ctx, leftKey, 1, InCell("west")))
 		f.tell(homed(0, half-1, 2, "west", ""), "east")
+		f.with("east", func(c *fleetCell) { c.withhold = func(kv.Command) time.Duration { return time.Second } }) // The news outruns the refusal.
 		wantError(t, errOf(table.Add(ctx, leftKey, 1, InCell("east"))), ErrRefused, "not_home")
 		want(t, "adds applied", f.counter(leftKey), 3)
 	})

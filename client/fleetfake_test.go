@@ -28,7 +28,6 @@ type fakeFleet struct {
 	cells    map[string]*fleetCell
 	counters map[string]int64
 	records  map[kv.RequestID]kv.Result
-	ended    chan struct{}
 }
 
 type fleetCell struct {
@@ -60,8 +59,7 @@ func homed(first, last keyspace.Position, epoch uint64, home, standby string) wi
 // east, with its standby in west, and the right half in north, with east.
 func fleetStory(t *testing.T, run func(*testing.T, *fakeFleet)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fakeFleet{t: t, cells: map[string]*fleetCell{}, counters: map[string]int64{}, records: map[kv.RequestID]kv.Result{}, ended: make(chan struct{})}
-		defer close(f.ended)
+		f := &fakeFleet{t: t, cells: map[string]*fleetCell{}, counters: map[string]int64{}, records: map[kv.RequestID]kv.Result{}}
 		for _, name := range []string{"east", "west", "north"} {
 			f.cells[name] = &fleetCell{rangeSize: half / 4, lag: 100 * time.Millisecond, clock: kv.Timestamp(name[0])}
 		}
@@ -110,9 +108,12 @@ func (f *fakeFleet) table(cfg Config, seed string) *Table {
 
 func (f *fakeFleet) dial(ctx context.Context, addr string) (net.Conn, error) {
 	name, _, _ := strings.Cut(addr, "/")
+	connected := make(chan struct{})
+	after(f.cell(name).roundTrip, func() { close(connected) })
 	select {
-	case <-time.After(f.cell(name).roundTrip):
+	case <-connected:
 	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	ours, theirs := net.Pipe()
 	go f.serve(name, addr, ours)
@@ -136,15 +137,19 @@ func (f *fakeFleet) serve(name, addr string, conn net.Conn) {
 	}
 }
 
+// after sets no timer that is already due. Under synctest, two goroutines that do
+// so at once crash the race detector of Go 1.26.
+func after(d time.Duration, f func()) {
+	if d == 0 {
+		go f()
+	} else {
+		time.AfterFunc(d, f)
+	}
+}
+
 func (f *fakeFleet) send(c *fleetCell, conn net.Conn, extra time.Duration, frame []byte) {
-	if delay := c.roundTrip + extra; !c.silent {
-		go func() {
-			select {
-			case <-time.After(delay):
-				conn.Write(frame)
-			case <-f.ended:
-			}
-		}()
+	if !c.silent {
+		after(c.roundTrip+extra, func() { conn.Write(frame) })
 	}
 }
 

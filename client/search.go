@@ -187,7 +187,7 @@ func (d *dispatcher) chart(k *link, q *question, answer *wire.Routes, now time.T
 	if t.learn(from, answer, now) {
 		d.tendAll(t, now)
 	}
-	d.endUnserved(t, from, q)
+	d.endUnserved(t, from, q, now)
 	return nil
 }
 

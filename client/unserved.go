@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/kv"
 )
@@ -31,7 +32,7 @@ func (d *dispatcher) endUncharted(t *tableState, upTo uint64, why reason) {
 }
 
 // endUnserved ends the requests that no copy will serve, by a fresh answer.
-func (d *dispatcher) endUnserved(t *tableState, from *cellState, q *question) {
+func (d *dispatcher) endUnserved(t *tableState, from *cellState, q *question, now time.Time) {
 	switch {
 	case !q.locate.Fresh:
 	case t.pin != "" && d.nodes.named(t.pin) == d.nodes.seeds:
@@ -40,13 +41,15 @@ func (d *dispatcher) endUnserved(t *tableState, from *cellState, q *question) {
 		asked := q.locate.Bounds(0)
 		for l := range t.lanes {
 			if l.span.known() && !l.served() && l.First <= asked.Last && asked.First <= l.Last {
-				d.endLane(l, q.serial)
+				d.endLane(l, q.serial, now)
 			}
 		}
 	}
 }
 
-func (d *dispatcher) endLane(l *lane, upTo uint64) {
+// endLane gives an attempt that is still under way time to be refused, which is a
+// better outcome than unknown.
+func (d *dispatcher) endLane(l *lane, upTo uint64, now time.Time) {
 	why := reasonNoStandby
 	if pin, s := l.table.pin, l.span; pin != "" {
 		why = reason{code: kv.NotHome.String(), message: fmt.Sprintf("the key's home is %s, in epoch %d, and not %s", s.home.cell.name, s.epoch, pin)}
@@ -56,7 +59,7 @@ func (d *dispatcher) endLane(l *lane, upTo uint64) {
 	}
 	for _, q := range l.queues() {
 		for req := range q.all {
-			if req.serial <= upTo {
+			if req.serial <= upTo && (!req.ledger.inDoubt() || now.Sub(req.sentAt) > questionTimeout) {
 				d.end(req, nil, req.failure(why))
 			}
 		}
