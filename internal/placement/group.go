@@ -7,13 +7,13 @@ import (
 )
 
 // groupSize returns how many voters the cell group should have next. It grows
-// onto live nodes, and shrinks only when an operator takes nodes away: five
-// voters of which two are dead are no worse than three.
+// onto live nodes, and shrinks when its lost voters cannot be replaced: three
+// of three can lose one more, and three of five cannot.
 func (b *board) groupSize(present int) int {
 	switch {
 	case present < 5 && b.Fits(present+2, (*Node).available):
 		return present + 2
-	case present == 5 && !b.Fits(5, (*Node).Stores):
+	case present == 5 && !b.Fits(5, func(n *Node) bool { return n.Stores() && n.Health != Dead }):
 		return 3
 	}
 	return present

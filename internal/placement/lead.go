@@ -15,6 +15,9 @@ type handover struct {
 }
 
 func (r *round) followHandover(rng *Range) {
+	if rng.Age < r.policy.SteadyAfter/2 && !r.calm(rng) {
+		r.shaken[rng.Leader] = true
+	}
 	h, ok := r.handovers[rng.ID]
 	if !ok {
 		return
@@ -43,7 +46,7 @@ func (r *round) lead(rng *Range) {
 	var to cell.NodeID
 	if _, recent := r.handovers[rng.ID]; !r.node(rng.Leader).available() {
 		to = r.successor(rng, anyNode)
-	} else if !recent && rng.ID != cell.GroupRange {
+	} else if !recent && rng.ID != cell.GroupRange && !r.shaken[rng.Leader] {
 		to = r.evenLeader(rng, func(n *Node) bool { return n.Health == Steady })
 	}
 	if to != 0 {

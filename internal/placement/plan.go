@@ -68,11 +68,15 @@ type round struct {
 	plan    Plan
 	budget  int // Moves that may be under way.
 	running int
+
+	// The nodes that have just taken over a range after a failure. They keep what
+	// they lead for now, while clients work off the backlog of one stall.
+	shaken map[cell.NodeID]bool
 }
 
 // Plan decides what should be under way. The most urgent work chooses first.
 func (p *Planner) Plan(now time.Time, v View) Plan {
-	r := &round{Planner: p, board: newBoard(v), now: now}
+	r := &round{Planner: p, board: newBoard(v), now: now, shaken: map[cell.NodeID]bool{}}
 	r.setBudget()
 	for i := range v.Ranges {
 		r.followMove(&v.Ranges[i])

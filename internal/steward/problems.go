@@ -77,7 +77,7 @@ func (s *inspection) findProblems(quorum bool) {
 	}
 	s.checkTables()
 	for _, n := range s.nodes() {
-		s.checkNode(n)
+		s.checkNode(n, quorum)
 	}
 	s.checkRepair()
 	for i := range s.View.Ranges {
@@ -117,7 +117,7 @@ func (s *inspection) checkService(r *placement.Range) {
 	}
 	for _, id := range nodesOf(r.Voters()) {
 		if peers := s.names(s.waiting[r.ID][id]); peers != nil {
-			s.problems.add(codeDistrusted, r.ID, peers, "range %d: %s has restarted, and waits for %s to show that its disk is not old",
+			s.problems.add(codeDistrusted, r.ID, peers, "range %d: %s waits for %s to show that its disk is not old",
 				r.ID, s.name(id), strings.Join(peers, " and "))
 		}
 	}
@@ -134,7 +134,7 @@ func (s *inspection) checkTables() {
 	}
 }
 
-func (s *inspection) checkNode(status admin.NodeStatus) {
+func (s *inspection) checkNode(status admin.NodeStatus, quorum bool) {
 	n, _ := s.m.NodeNamed(status.Name)
 	pulse, self, replicas := s.health.pulses[n.ID], []string{n.Name}, counted(status.Replicas, "replica")
 	if r := s.reports[n.ID]; r != nil && r.Survey.DiskFull && status.State == admin.Live {
@@ -145,6 +145,8 @@ func (s *inspection) checkNode(status admin.NodeStatus) {
 	}
 	switch silence := s.now.Sub(pulse.heard); {
 	case status.Replicas == 0:
+	case status.State != admin.Live && !quorum:
+		s.problems.add(codeNodeAway, 0, self, "%s does not answer, and holds %s", n.Name, replicas)
 	case status.State == admin.Dead:
 		s.problems.add(codeNodeAway, 0, self, "%s is dead, with %s still to rebuild", n.Name, replicas)
 	case status.State == admin.Suspect && s.m.Ledger.Maintenance.Covers(n, s.now):
