@@ -35,5 +35,5 @@ A node that cannot reach the steward is not dead while its leader or followers h
   now left alone for 5 s.
 
 ## The check
-On 38 real nodes at 5,000 writes/s, 16 rounds paused one or four nodes for 4 s, the steward in three of them. There were 149
-elections. No node was found dead, no replica moved, and `repair_bytes` stayed 0.
+On 38 real nodes at 5,000 writes/s, 16 rounds paused one or four nodes for 4 s, the steward in three of them. No node was
+found dead, no replica moved, and `repair_bytes` stayed 0.

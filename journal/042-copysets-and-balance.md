@@ -36,7 +36,7 @@ repair at some small share is the usual answer, but one domain of five is 20%, a
 repaired. So there are two levels: a quarter of the budget above a tenth, and none above half. The override is `node drain`,
 which exists anyway.
 
-On 15 real nodes in 5 domains at 8,000 writes/s, a domain's 66 MB were rebuilt one replica at a time in about 11 s.
+On 15 real nodes in 5 domains at 8,000 writes/s, a domain's 84 MB were rebuilt one replica at a time in about 11 s.
 
 ## The cell group
 We first wrote that five voters with two dead are no worse than three, and so shrank the group only for a drain. A real-process

@@ -29,4 +29,5 @@ reports up to eight times as often. Forty nodes go from nothing to settled in ab
 
 That took 12 s at first. New ranges rarely start under the leader that was planned, and a range that had been handed over was
 left alone for 10 s, to prevent flapping. Hand-overs cannot flap anyway (see 042), so only a failed one now earns that wait.
+The fix for momentary lags (see 041) went in at the same time, and we did not tell their shares apart.
 A cell that restarts whole still takes 11 s to settle, though it serves long before: every node has to be steady first.

@@ -44,6 +44,7 @@ func (w *world) mustSettle() {
 // Whatever happens, the world's invariants hold at every step. Once it stops
 // happening, the cell settles, its map is true, and then nothing moves.
 func TestAnyHistoryConverges(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w, domain := drawWorld(t, hasty)
 		for range rapid.IntRange(1, 25).Draw(t, "events") {
@@ -130,6 +131,7 @@ func (w *world) checkMapIsTrue() {
 }
 
 func TestPausesMoveNothing(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w, _ := drawWorld(t, placement.Policy{})
 		w.mustSettle()
@@ -149,6 +151,7 @@ func TestPausesMoveNothing(t *testing.T) {
 }
 
 func TestRepairKeepsToItsBudget(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		policy := hasty
 		policy.MovesPerCell = rapid.IntRange(1, 4).Draw(t, "budget")

@@ -37,6 +37,10 @@ type world struct {
 	term     uint64
 	stepDue  time.Time
 	stewards int
+
+	// Neither a generation nor a map ever changes, so each is checked once.
+	checked    map[cell.RangeID]cell.Generation
+	checkedMap *cell.Map
 }
 
 type node struct {
@@ -50,7 +54,7 @@ type node struct {
 }
 
 func newWorld(fatalf func(string, ...any), policy placement.Policy) *world {
-	w := &world{fatalf: fatalf, policy: policy.WithDefaults(), now: epoch}
+	w := &world{fatalf: fatalf, policy: policy.WithDefaults(), now: epoch, checked: map[cell.RangeID]cell.Generation{}}
 	w.model.CopyTime = 2 * time.Second
 	return w
 }
@@ -193,14 +197,18 @@ func (w *world) settle(limit time.Duration) bool {
 // checkInvariants checks what must hold at every moment.
 func (w *world) checkInvariants() {
 	for _, r := range w.model.Ranges {
-		for _, voters := range r.Electorates() {
-			w.checkVoters(r, voters)
+		if w.checked[r.ID] != r.Generation {
+			w.checked[r.ID] = r.Generation
+			for _, voters := range r.Electorates() {
+				w.checkVoters(r, voters)
+			}
 		}
 	}
-	if w.core == nil {
+	if w.core == nil || w.core.Map() == w.checkedMap {
 		return
 	}
-	ranges := w.core.Map().Ranges
+	w.checkedMap = w.core.Map()
+	ranges := w.checkedMap.Ranges
 	for i := 1; i < len(ranges); i++ {
 		if ranges[i-1].Bounds.Overlaps(ranges[i].Bounds) {
 			w.fatalf("in the map, %v overlaps %v", ranges[i-1], ranges[i])

@@ -144,8 +144,10 @@ func (c *Cell) Advance(d time.Duration) {
 	for _, r := range c.Ranges {
 		if c.elect(r) {
 			r.commands += uint64(float64(r.Load) * d.Seconds())
-			c.copy(r, d)
-			c.move(r)
+			if r.aim.Voters != nil || !r.Settled() {
+				c.copy(r, d)
+				c.move(r)
+			}
 		}
 	}
 }

@@ -29,8 +29,8 @@ func (r *Range) lead(node cell.NodeID) {
 
 // elect reports whether the range has a leader, after choosing one if it can.
 func (c *Cell) elect(r *Range) bool {
-	switch {
-	case !r.HasQuorum(c.up):
+	switch allUp := !slices.ContainsFunc(r.Replicas, func(replica cell.Replica) bool { return !c.up(replica.ID.Node()) }); {
+	case !allUp && !r.HasQuorum(c.up):
 		r.Leader = 0
 	case r.Leader == 0 || !c.up(r.Leader):
 		r.lead(c.firstUp(r.Voters()))
