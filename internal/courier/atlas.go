@@ -107,6 +107,7 @@ func (o *office) search(p *parcel, trouble time.Duration, now time.Time) {
 	if !about.whole {
 		for _, replica := range s.Route.Replicas {
 			o.ask(replica.Addr, about, q, now)
+			o.connect(line{replica.Addr, p.class}, now) // In case it is the one.
 		}
 	}
 	if about.whole || trouble > widenAfter {

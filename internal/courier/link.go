@@ -44,6 +44,7 @@ type link struct {
 	answered  time.Time // When a result last came.
 	owing     time.Time // When it last began to owe something.
 	pinged    time.Time // Zero unless an echo is owed.
+	pingLeft  time.Time // When that ping was written, which may have waited for the dial.
 	roundTrip time.Duration
 }
 
@@ -88,7 +89,13 @@ func (k *link) ask(about topic, q wire.Locate, now time.Time) {
 // probe pings a node that owes answers and is sending nothing. That costs nine
 // bytes, however many ranges are waiting for it.
 func (k *link) probe(now time.Time) {
-	if k.owes() && k.pinged.IsZero() && now.Sub(later(k.heard, k.owing)) > pingAfter {
+	if k.owes() && now.Sub(k.owing) > pingAfter {
+		k.ping(now)
+	}
+}
+
+func (k *link) ping(now time.Time) {
+	if k.pinged.IsZero() && now.Sub(k.heard) > pingAfter {
 		k.addWork(now)
 		k.pinged, k.small = now, append(k.small, wire.Frame(wire.KindPing, nil)...)
 	}
@@ -107,7 +114,9 @@ func (k *link) dead(now time.Time) bool { return k.quietFor(now) > deadAfter[k.c
 
 // appendFrames appends what is next to be written. From here on it may run.
 func (k *link) appendFrames(b []byte, now time.Time) []byte {
-	b, k.small = append(b, k.small...), nil
+	if b, k.small = append(b, k.small...), nil; !k.pinged.IsZero() && k.pingLeft.IsZero() {
+		k.pingLeft = now
+	}
 	if len(k.queue) == 0 {
 		return b
 	}
@@ -128,8 +137,8 @@ func (k *link) appendFrames(b []byte, now time.Time) []byte {
 // noteEcho keeps the shortest round trip: a longer one was spent in a queue or a pause.
 func (k *link) noteEcho(now time.Time) {
 	const farthest = 300 * time.Millisecond
-	if took := min(now.Sub(k.pinged), farthest); k.roundTrip == 0 || took < k.roundTrip {
+	if took := min(now.Sub(k.pingLeft), farthest); k.roundTrip == 0 || took < k.roundTrip {
 		k.roundTrip = took
 	}
-	k.pinged = time.Time{}
+	k.pinged, k.pingLeft = time.Time{}, time.Time{}
 }

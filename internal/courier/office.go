@@ -144,7 +144,7 @@ func (o *office) expire(p *parcel) {
 // doubt looks for another leader if a parcel's has gone quiet, or if the parcel
 // has waited long at one that is not.
 func (o *office) doubt(p *parcel, now time.Time) {
-	quiet := p.link.quietFor(now)
+	quiet := o.quietFor(p.link, now)
 	leader := o.atlas.stretch(p).LeaderAddr()
 	switch replaced := leader != "" && leader != p.link.addr; {
 	case replaced && p.call == 0:
@@ -156,6 +156,18 @@ func (o *office) doubt(p *parcel, now time.Time) {
 	case p.call != 0 && now.Sub(later(p.sentAt, p.link.answered)) > maxPause:
 		o.search(p, 8*maxPause, now)
 	}
+}
+
+// quietFor returns how long a link's node has been overdue. A bulk link can stand
+// still for a long time when the way is full, so the urgent one must agree.
+func (o *office) quietFor(k *link, now time.Time) time.Duration {
+	if k.class == bulk && !k.pinged.IsZero() {
+		if other := o.connect(line{k.addr, urgent}, now); other != nil {
+			other.ping(now)
+			return min(k.quietFor(now), other.quietFor(now))
+		}
+	}
+	return k.quietFor(now)
 }
 
 func (o *office) dispatchAll(now time.Time) {
