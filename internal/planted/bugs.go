@@ -38,4 +38,38 @@ var Bugs = []Bug{
 			new:  "",
 		}},
 	},
+	{
+		Name:  "zero-lag",
+		Story: "a standby that has applied all it received reports no lag, even on a dead link",
+		Fleet: true,
+		edits: []edit{{
+			file: "internal/stream/receiver.go",
+			old:  "return t.Now() - r.fresh.at, false",
+			new:  "return time.Microsecond, false",
+		}},
+	},
+	{
+		Name:  "no-fence",
+		Story: "a home serves without a lease, so it goes on after it has been replaced",
+		Fleet: true,
+		edits: []edit{{
+			file: "internal/replica/answer.go",
+			old:  "return req.lease == 0 ||",
+			new:  "return true ||",
+		}},
+	},
+	{
+		Name:  "range-watermarks",
+		Story: "a standby applies each range as far as it has come, and not to a common watermark",
+		Fleet: true,
+		edits: []edit{{
+			file: "internal/stream/segment.go",
+			old:  "len(f.waiting) > 0 && f.waiting[0].at <= through; f.waiting",
+			new:  "len(f.waiting) > 0; f.waiting",
+		}, {
+			file: "internal/stream/member.go",
+			old:  "return len(f.waiting) > 0 && f.waiting[0].at <= through",
+			new:  "return len(f.waiting) > 0",
+		}},
+	},
 }

@@ -21,6 +21,7 @@ import (
 type Bug struct {
 	Name  string
 	Story string // What goes wrong.
+	Fleet bool   // It shows only between cells.
 	edits []edit
 }
 
