@@ -74,6 +74,7 @@ type Evaluator struct {
 
 	feeds    map[feed]kv.Timestamp // Where the last answer to each ended.
 	nextTrim time.Duration
+	resting  bool // The last pull was from a stream at rest.
 
 	batch Effects // Its Meta is always current.
 	size  int

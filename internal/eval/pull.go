@@ -84,6 +84,7 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	if err := e.acknowledge(f, p); err != nil {
 		return answer, nil, err
 	}
+	e.resting = e.resting || !p.Close
 	key := feed{p.Follower, p.Bounds.First}
 	if answer.From = p.After; p.Onward {
 		answer.From = max(p.After, e.feeds[key])
@@ -104,6 +105,14 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 		answer.Paged = true
 	}
 	return answer, Deflate(shipments), err
+}
+
+// Wakes reports whether the open batch has something for a stream that is at
+// rest, and will not ask for a while. It says so once for each such pull.
+func (e *Evaluator) Wakes() bool {
+	wakes := e.resting && e.batch.Ship
+	e.resting = e.resting && !wakes
+	return wakes
 }
 
 func (e *Evaluator) acknowledge(f *Follower, p Pull) error {

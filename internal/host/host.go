@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/raftlog"
@@ -56,8 +57,9 @@ type Config struct {
 	SnapshotRate int64 // Bytes a second.
 
 	// For a cell in a fleet.
-	BacklogSize uint64 // That a range keeps for a follower.
-	LeaseWanted func() // Called when a request finds no lease.
+	BacklogSize uint64                // That a range keeps for a follower.
+	LeaseWanted func()                // Called when a request finds no lease.
+	WakeStreams func(keyspace.Bounds) // If nil, a stream at rest finds new writes when it next asks.
 }
 
 const choresEvery = 2 * time.Second

@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/replica"
 	"github.com/cellstone/cellstone/internal/snapshot"
@@ -33,6 +34,12 @@ func (s services) SlowDisk()          { s.h.fitness.slowDisk(s.Now()) }
 
 func (s services) Leases() fleet.Leases { return s.h.leases }
 func (s services) LeaseWanted()         { s.h.config.LeaseWanted() }
+
+func (s services) WakeStreams(b keyspace.Bounds) {
+	if wake := s.h.config.WakeStreams; wake != nil {
+		wake(b)
+	}
+}
 
 func (s services) Background(work func() error, then func()) { s.h.config.Shell.Background(work, then) }
 

@@ -5,9 +5,19 @@ import (
 
 	"github.com/cellstone/cellstone/internal/agent"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/stream"
 )
+
+// WakeStreams tells the followers of a range to start pulling. If the word is
+// lost, they find out at their next look.
+func (l *Liaison) WakeStreams(bounds keyspace.Bounds) {
+	span, _ := l.fleet.SpanOf(fleet.Copy{Cell: l.config.Cell, Table: bounds.Table}, bounds.First)
+	for _, f := range span.Followers() {
+		l.root.Go(func(t *agent.Task) { stream.Wake(t, f) })
+	}
+}
 
 // readRemote reads from a standby, once its stream has vouched for it.
 func (l *Liaison) readRemote(t *agent.Task, cmd kv.Command) kv.Result {
@@ -17,7 +27,7 @@ func (l *Liaison) readRemote(t *agent.Task, cmd kv.Command) kv.Result {
 		l.Hurry(nil)
 		return kv.Result{Code: kv.NotHome}
 	}
-	fresh, err := stream.Fresh(t, *span.Standby, span.Epoch, cmd.Position())
+	fresh, err := stream.Fresh(t, *span.Standby, span.Epoch, cmd.Position(), cmd.MaxLag)
 	switch {
 	case err != nil:
 		l.Hurry(nil)

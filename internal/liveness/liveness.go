@@ -213,6 +213,13 @@ func (m *Monitor) Reach(node cell.NodeID) bool {
 	return l.hearing
 }
 
+// Hears reports whether a message to a node is worth sending, without becoming
+// alert to it.
+func (m *Monitor) Hears(node cell.NodeID) bool {
+	i, ok := m.find(node)
+	return ok && m.links[i].hearing
+}
+
 // SetFitness changes what this node says of itself.
 func (m *Monitor) SetFitness(fitness Fitness) {
 	if fitness == m.fitness {

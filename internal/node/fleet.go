@@ -127,6 +127,8 @@ func (d *fleetDesk) hurry() {
 
 func (d *fleetDesk) lead(led []keyspace.Bounds) { d.post(func(l *liaison.Liaison) { l.Lead(led) }) }
 
+func (d *fleetDesk) wake(b keyspace.Bounds) { d.post(func(l *liaison.Liaison) { l.WakeStreams(b) }) }
+
 // divert takes the requests that are the liaison's, and returns the others.
 func (d *fleetDesk) divert(requests []replica.Request) []replica.Request {
 	if d == nil {

@@ -81,7 +81,8 @@ func (p *plane) runHost() {
 		Self: p.self, Log: p.log, Store: p.store, Shell: p.loop, Logger: p.cfg.Logger,
 		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Silence: p.cfg.Silence, RetryWindow: p.cfg.RetryWindow, AuditEvery: p.cfg.AuditEvery,
-		SnapshotRate: int64(p.cfg.SnapshotRate), BacklogSize: uint64(p.cfg.BacklogSize), LeaseWanted: p.fleet.hurry,
+		SnapshotRate: int64(p.cfg.SnapshotRate), BacklogSize: uint64(p.cfg.BacklogSize),
+		LeaseWanted: p.fleet.hurry, WakeStreams: p.fleet.wake,
 	}, p.now())
 	if err != nil {
 		p.Halt(err)

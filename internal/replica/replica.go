@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/raftlog"
@@ -53,6 +54,9 @@ type Host interface {
 	// a request found none.
 	Leases() fleet.Leases
 	LeaseWanted()
+
+	// WakeStreams says that a range has something new for followers that are at rest.
+	WakeStreams(keyspace.Bounds)
 
 	// Halt stops the node. It does not return.
 	Halt(error)

@@ -136,6 +136,9 @@ func (t *tenure) full() bool {
 // commit proposes a batch's effects, or if it has none, confirms its reads.
 func (t *tenure) commit(b batch) {
 	r := t.replica
+	if t.eval.Wakes() {
+		r.env.Host.WakeStreams(r.state.Range.Bounds)
+	}
 	t.entry = append(t.entry[:0], entryEffects)
 	entry, ok := t.eval.Seal(t.entry, t.last+1)
 	if t.finish(b); ok {

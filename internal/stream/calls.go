@@ -15,6 +15,7 @@ const (
 	methodReport  = "report"
 	methodRelease = "release"
 	methodFresh   = "fresh"
+	methodWake    = "wake"
 )
 
 // Methods returns what the Desk's receivers serve.
@@ -22,6 +23,7 @@ func (d *Desk) Methods() agent.Methods {
 	return agent.Methods{
 		methodReport:  agent.Typed(d.report),
 		methodRelease: agent.Typed(d.release),
+		methodWake:    agent.Typed(d.wake),
 		methodFresh:   agent.Typed(d.fresh),
 	}
 }
@@ -35,6 +37,7 @@ type request struct {
 	Copy     keyspace.TableID  `json:"copy,omitempty"`
 	Epoch    fleet.Epoch       `json:"epoch,omitempty"`
 	Position keyspace.Position `json:"position,omitempty"`
+	MaxLag   time.Duration     `json:"max_lag_ns,omitempty"`
 }
 
 // Report asks a stream's receiver how far it has come. If m is not nil, the
@@ -80,6 +83,20 @@ func (d *Desk) release(t *agent.Task, req request) ([]End, error) {
 
 var errBusy = admin.Errorf(admin.Refused, "stream_busy", "the standby is still applying the stream")
 
+// Wake tells a follower's stream that its home has been written to.
+func Wake(t *agent.Task, f fleet.Follower) {
+	agent.Call[struct{}](t, Address(f.Cell, f.Stream), methodWake, request{Stream: f.Stream}, restInterval)
+}
+
+func (d *Desk) wake(t *agent.Task, req request) (struct{}, error) {
+	if p := d.posts[req.Stream]; p != nil {
+		if r, running := p.Agent(); running {
+			r.rouse(t)
+		}
+	}
+	return struct{}{}, nil
+}
+
 // Freshness is what can be said of a standby's copy from now on.
 type Freshness struct {
 	Watermark kv.Timestamp  `json:"watermark"`
@@ -88,13 +105,18 @@ type Freshness struct {
 
 // Fresh returns once a copy holds all that any copy in its stream showed before
 // the call. Reads that each wait for this never go backward, in any range.
-func Fresh(t *agent.Task, standby fleet.Follower, epoch fleet.Epoch, p keyspace.Position) (Freshness, error) {
-	req := request{Stream: standby.Stream, Copy: standby.Table, Epoch: epoch, Position: p}
+func Fresh(t *agent.Task, standby fleet.Follower, epoch fleet.Epoch, p keyspace.Position, maxLag time.Duration) (Freshness, error) {
+	req := request{Stream: standby.Stream, Copy: standby.Table, Epoch: epoch, Position: p, MaxLag: maxLag}
 	return agent.Call[Freshness](t, Address(standby.Cell, standby.Stream), methodFresh, req, agent.Timeout)
 }
 
 func (d *Desk) fresh(t *agent.Task, req request) (Freshness, error) {
 	return visit(d, t, req.Stream, func(t *agent.Task, r *receiver) (Freshness, error) {
+		// A stream at rest is not as far behind as it seems, and can soon show it.
+		resting := !r.busy(t.Now())
+		if r.rouse(t); resting && req.MaxLag > 0 {
+			t.Until(congested, func() bool { lag, estimated := r.lag(t); return !estimated && lag <= req.MaxLag })
+		}
 		if err := r.record.Confirm(t); err != nil {
 			return Freshness{}, err
 		}

@@ -76,6 +76,8 @@ func (r *receiver) busy(now time.Duration) bool {
 	})
 }
 
+func (r *receiver) rouse(t *agent.Task) { r.busyTo = t.Now() + restAfter }
+
 func (r *receiver) keepPulling(t *agent.Task) {
 	for !r.broken {
 		busy := r.busy(t.Now())
@@ -174,7 +176,8 @@ func (r *receiver) queue(t *agent.Task, m *member, f *feed, p *eval.Pull, answer
 		} else if s.at <= f.closed {
 			continue
 		}
-		f.waiting, f.size, r.busyTo = append(f.waiting, s), f.size+len(s.effects), t.Now()+restAfter
+		f.waiting, f.size = append(f.waiting, s), f.size+len(s.effects)
+		r.rouse(t)
 	}
 	f.closed = max(f.closed, answer.To)
 	r.highest = max(r.highest, f.closed)

@@ -49,6 +49,9 @@ type End struct {
 	Cut    kv.Timestamp    `json:"cut"`
 }
 
+// noteEvery is how often a stream at rest stores its head.
+const noteEvery = 10 * time.Second
+
 // maxEnds bounds head.Ends. The directory collects a cut within seconds.
 const maxEnds = 1024
 
@@ -110,7 +113,7 @@ func (r *receiver) Run(t *agent.Task) error {
 	t.Go(r.keepPulling)
 	for {
 		// Even a stream with nothing to add writes down how fresh it is.
-		if t.Until(2*restInterval, r.due); r.record.Lost() {
+		if t.Until(noteEvery, r.due); r.record.Lost() {
 			return agent.ErrDeposed
 		}
 		next := r.applied
@@ -130,7 +133,8 @@ func (r *receiver) Run(t *agent.Task) error {
 
 // due reports whether a segment would be of any use.
 func (r *receiver) due() bool {
-	if r.desk.serial > r.applied.Serial || r.broken != r.applied.Broken {
+	if r.desk.serial > r.applied.Serial || r.broken != r.applied.Broken || r.record.Lost() ||
+		slices.ContainsFunc(r.members, func(m *member) bool { return m.Lost != m.applied.Lost }) {
 		return true
 	}
 	closed, ok := r.closed()
