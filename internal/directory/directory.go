@@ -55,6 +55,7 @@ type Directory struct {
 	cfg     Config
 	record  *agent.Record[ledger]
 	writing agent.Turnstile
+	storing ledger // The last that was sent to be stored.
 	view    *view
 	digests []fleet.Digest // Of maps that hold nothing new; the last is the present one.
 	news    bool           // Something has happened since the last plan.
@@ -149,6 +150,7 @@ func (d *Directory) change(t *agent.Task, decide func(*draft) error) error {
 	if err := decide(next); err != nil || !next.changed {
 		return err
 	}
+	d.storing = next.ledger
 	if err := d.record.Save(t, next.ledger); err != nil {
 		return err
 	}
@@ -171,7 +173,7 @@ func (d *Directory) log(events []event) {
 			d.cfg.Logger.Info(e.what)
 			continue
 		}
-		s := DescribeSpan(e.span)
+		s := describeSpan(e.span)
 		d.cfg.Logger.Info("span "+e.what, "span", s.ID, "table", s.Table, "epoch", s.Epoch, "revision", e.span.Revision, "home", s.Home, "standby", s.Standby, "incoming", s.Incoming)
 	}
 }

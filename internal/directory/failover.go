@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -51,11 +50,11 @@ func (d *Directory) failover(t *agent.Task, req admin.FailoverRequest) (admin.Fa
 // beginFailover fences a cell's spans, unless that would lose too much, or has
 // been done.
 func (d *draft) beginFailover(req admin.FailoverRequest, sightings map[string]sighting) (assessment, error) {
-	t := terms{MaxLoss: req.MaxLoss, Partial: req.Partial}
+	t := terms{MaxLoss: req.MaxLoss, Partial: req.Partial, Unrenewed: d.now - d.lastRenewed(req.Cell)}
 	if d.failingOver(req.Cell) && !req.DryRun {
 		return assessment{}, d.checkJoin(req.Cell, t)
 	}
-	a, err := d.assess(req.Cell, d.spans(homedIn(req.Cell)), t, sightings, d.lastRenewed(req.Cell))
+	a, err := d.assess(req.Cell, d.spans(homedIn(req.Cell)), t, sightings)
 	switch {
 	case err != nil || req.DryRun:
 	case len(a.promoted) == 0:
@@ -119,67 +118,6 @@ func (d *draft) endFailover(cellName string, expired []fleet.Span) {
 			d.resume(s, "failover called off")
 		}
 	}
-}
-
-// A promotion carries a failover from the fence to the new epoch.
-type promotion struct {
-	*Directory
-	cell           string
-	started, ended bool
-	outcome        assessment
-	err            error
-}
-
-// promotionOf returns the promotion for a failover that the ledger has, or is about to.
-func (d *Directory) promotionOf(cellName string) *promotion {
-	if p := d.promotions[cellName]; p == nil || p.ended {
-		d.promotions[cellName] = &promotion{Directory: d, cell: cellName, err: agent.ErrDeposed}
-	}
-	return d.promotions[cellName]
-}
-
-var errOutdated = errors.New("a cell knew of a later record than the one that was fenced")
-
-func (p *promotion) run(t *agent.Task) {
-	a, refusal := p.outwait(t)
-	p.err = p.change(t, func(next *draft) error {
-		if refusal == nil && slices.ContainsFunc(a.promoted, next.outdated) {
-			refusal = errOutdated
-		}
-		if refusal != nil {
-			a.promoted = nil
-		}
-		next.endFailover(p.cell, a.promoted)
-		return nil
-	})
-	if p.outcome, p.ended = a, true; p.err == nil {
-		p.err = refusal
-	}
-}
-
-func (d *draft) outdated(s fleet.Span) bool {
-	present, _ := d.Map.Span(s.ID)
-	return present.Revision != s.Revision || present.Phase != fleet.Fenced
-}
-
-// outwait has the standbys refuse the home's leases, as the directory does
-// already, and waits until the last one has run out.
-func (p *promotion) outwait(t *agent.Task) (assessment, error) {
-	fenced, renewed := p.record.Value.spans(fencedIn(p.cell)), p.view.lastRenewed(p.cell)
-	sightings := p.survey(t, fenced, true)
-	a, err := p.draft(t).assess(p.cell, fenced, p.record.Value.Failovers[p.cell], sightings, renewed)
-	if err != nil {
-		return a, err
-	}
-	a.LeftBehind = nil
-	for _, s := range p.record.Value.spans(homedIn(p.cell)) {
-		if !slices.ContainsFunc(a.promoted, func(promoted fleet.Span) bool { return promoted.ID == s.ID }) {
-			a.LeftBehind = append(a.LeftBehind, DescribeSpan(s))
-		}
-	}
-	p.cfg.Logger.Warn("failing over", "cell", p.cell, "spans", a.Spans, "possible_loss", a.Loss.Duration())
-	t.Sleep(fleet.LeaseWait)
-	return a, nil
 }
 
 // survey asks the standbys of some spans about their streams, and leaves out the

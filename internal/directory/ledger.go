@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
@@ -43,6 +44,13 @@ type note struct {
 type terms struct {
 	MaxLoss time.Duration `json:"max_loss_ns"`
 	Partial bool          `json:"partial,omitempty"`
+
+	// A new leader must assume that its predecessor renewed every home to the last,
+	// and would find the loss too large. These tell it better. Unrenewed is how long
+	// the home had gone without a renewal when it was fenced, and Bound is the
+	// possible loss, once the standbys were fenced too.
+	Unrenewed time.Duration `json:"unrenewed_ns,omitempty"`
+	Bound     *admin.Millis `json:"bound_ms,omitempty"`
 }
 
 // clone returns a ledger that can be changed, with no nil in it.

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,9 +13,8 @@ import (
 )
 
 // describeStreams sums up the streams that carry some spans' standbys, in order
-// of home and standby. A sighting must have been taken no earlier than it says,
-// and renewed gives the last moment at which the directory renewed a home.
-func (d *draft) describeStreams(spans []fleet.Span, sightings map[string]sighting, renewed func(home string) time.Duration) []admin.StreamStatus {
+// of home and standby. A sighting must have been taken no earlier than it says.
+func (d *draft) describeStreams(spans []fleet.Span, sightings map[string]sighting) []admin.StreamStatus {
 	streams, order := map[fleet.StreamID][]fleet.Span{}, []fleet.StreamID{}
 	for _, s := range spans {
 		if s.Standby == nil {
@@ -27,8 +27,7 @@ func (d *draft) describeStreams(spans []fleet.Span, sightings map[string]sightin
 	}
 	statuses := make([]admin.StreamStatus, len(order))
 	for i, id := range order {
-		first := streams[id][0]
-		statuses[i] = d.describeStream(streams[id], sightings[first.Standby.Cell], renewed(first.Home.Cell))
+		statuses[i] = d.describeStream(streams[id], sightings[streams[id][0].Standby.Cell])
 	}
 	slices.SortStableFunc(statuses, func(a, b admin.StreamStatus) int {
 		return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Standby, b.Standby))
@@ -36,9 +35,7 @@ func (d *draft) describeStreams(spans []fleet.Span, sightings map[string]sightin
 	return statuses
 }
 
-// describeStream works out what promoting one stream's standbys could lose: the
-// time from its cut-off to the end of the last lease that the home can hold.
-func (d *draft) describeStream(spans []fleet.Span, seen sighting, renewed time.Duration) admin.StreamStatus {
+func (d *draft) describeStream(spans []fleet.Span, seen sighting) admin.StreamStatus {
 	status := admin.StreamStatus{Home: spans[0].Home.Cell, Standby: spans[0].Standby.Cell, Spans: len(spans), State: admin.StreamUnknown}
 	report, heard := seen.streams[spans[0].Standby.Stream]
 	if !heard {
@@ -50,13 +47,27 @@ func (d *draft) describeStream(spans []fleet.Span, seen sighting, renewed time.D
 		behind, upTo, estimated := d.exposure(s, seen.standing(s, *s.Standby))
 		lag, cutOff, status.Estimated = max(lag, behind), min(cutOff, upTo), status.Estimated || estimated
 	}
-	loss := max(0, lag+fleet.LeaseWait-min(report.RenewedAgo, seen.at-renewed))
+	loss := d.possibleLoss(spans, lag, report.RenewedAgo, seen.at)
 	status.Lag, status.Loss = new(admin.MillisOf(lag)), new(admin.MillisOf(loss))
 	status.State, status.CutOff, status.Bytes = admin.StreamFlowing, time.UnixMicro(int64(cutOff)).UTC(), report.Bytes
 	if report.Broken {
 		status.State = admin.StreamBroken
 	}
 	return status
+}
+
+// possibleLoss is the time from a stream's cut-off to the end of the last lease that
+// its home can hold. The lag and the standby's last renewal are as of asked, or later.
+func (d *draft) possibleLoss(spans []fleet.Span, lag, renewedAgo, asked time.Duration) time.Duration {
+	home := spans[0].Home.Cell
+	renewed, bound := d.lastRenewed(home), time.Duration(math.MaxInt64)
+	if t, under := d.Failovers[home]; under && !slices.ContainsFunc(spans, func(s fleet.Span) bool { return s.Phase != fleet.Fenced }) {
+		renewed = min(renewed, max(d.started, d.revised[spans[0].ID])-t.Unrenewed)
+		if t.Bound != nil {
+			bound = t.Bound.Duration()
+		}
+	}
+	return min(bound, max(0, lag+fleet.LeaseWait-min(renewedAgo, asked-renewed)))
 }
 
 // exposure returns how far one standby is behind, and up to when it has every write.
@@ -79,7 +90,7 @@ type assessment struct {
 }
 
 // assess checks a failover against its terms, given fresh word from the standbys.
-func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings map[string]sighting, renewed time.Duration) (a assessment, err error) {
+func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings map[string]sighting) (a assessment, err error) {
 	a.Cell = cellName
 	for _, s := range spans {
 		obstacle := d.obstacle(s, sightings)
@@ -87,12 +98,12 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		case obstacle == nil:
 			a.promoted = append(a.promoted, s)
 		case t.Partial:
-			a.LeftBehind = append(a.LeftBehind, DescribeSpan(s))
+			a.LeftBehind = append(a.LeftBehind, describeSpan(s))
 		default:
 			return a, obstacle.Advise("Add --partial to fail over the other spans, and leave such ones behind.")
 		}
 	}
-	a.Spans, a.Streams = len(a.promoted), d.describeStreams(a.promoted, sightings, func(string) time.Duration { return renewed })
+	a.Spans, a.Streams = len(a.promoted), d.describeStreams(a.promoted, sightings)
 	if len(a.Streams) == 0 {
 		return a, nil
 	}
@@ -126,8 +137,16 @@ func tooMuchLoss(worst admin.StreamStatus, allowed time.Duration) error {
 	return err.Advise("Wait for %s to return, or accept the loss with --max-loss=%v. If it is up, `cellstone cell drain` loses nothing.", worst.Home, loss)
 }
 
-// DescribeSpan returns a span as operators see it.
-func DescribeSpan(s fleet.Span) admin.SpanStatus {
+// DescribeSpans returns spans as operators see them.
+func DescribeSpans(spans []fleet.Span) []admin.SpanStatus {
+	statuses := make([]admin.SpanStatus, len(spans))
+	for i, s := range spans {
+		statuses[i] = describeSpan(s)
+	}
+	return statuses
+}
+
+func describeSpan(s fleet.Span) admin.SpanStatus {
 	status := admin.SpanStatus{
 		ID: uint32(s.ID), Table: s.Table, First: fmt.Sprintf("%016x", uint64(s.First)), Last: fmt.Sprintf("%016x", uint64(s.Last)),
 		Share: share(s), Epoch: uint64(s.Epoch), Phase: string(s.Phase), Home: s.Home.Cell,

@@ -50,7 +50,7 @@ func (d *Directory) overview(t *agent.Task, _ struct{}) (Overview, error) {
 }
 
 func (d *draft) overview(sightings map[string]sighting) Overview {
-	o := Overview{Map: d.Map, Streams: d.describeStreams(d.Map.Spans, sightings, d.lastRenewed), Unsettled: d.unsettled()}
+	o := Overview{Map: d.Map, Streams: d.describeStreams(d.Map.Spans, sightings), Unsettled: d.unsettled()}
 	o.Problems = slices.Concat(d.cellProblems(), streamProblems(o.Streams), d.unprotected())
 	return o
 }
@@ -62,9 +62,9 @@ func Reckon(m *fleet.Map, reports []fleet.Report, age time.Duration, wall kv.Tim
 	for _, r := range reports {
 		v.observe(r)
 	}
-	v.now, v.wall = age, wall
+	v.now, v.started, v.wall = age, age, wall // The directory may be renewing every home even now.
 	d := newDraft(ledger{Map: m}, v, Pace{}, nil)
-	streams := d.describeStreams(d.Map.Spans, v.cells, func(string) time.Duration { return age })
+	streams := d.describeStreams(d.Map.Spans, v.cells)
 	for i, s := range streams {
 		if s.CutOff.Unix() == 0 { // Only the directory knows when an epoch began.
 			streams[i].Lag, streams[i].Loss, streams[i].CutOff = nil, nil, time.Time{}

@@ -99,7 +99,7 @@ func (w *world) checkPlacement() {
 		held, standbys := 0.0, map[string]bool{}
 		for _, s := range c.homes {
 			if !c.serves(s) {
-				w.failf("%+v is not served", DescribeSpan(s))
+				w.failf("%+v is not served", describeSpan(s))
 			}
 			if s.Table == defaultTable.Name && s.Standby != nil && w.cell(s.Standby.Cell).region != c.region {
 				held, standbys[s.Standby.Cell] = held+share(s), true

@@ -22,7 +22,8 @@ func (d *Directory) report(t *agent.Task, r fleet.Report) (renewal fleet.Renewal
 	if renewal.Digest = d.digest(); renewal.Digest != r.Digest {
 		renewal.Map = d.Map()
 	}
-	if d.knows(r) {
+	// A fence that is on its way to the disk has noted when the home was last renewed.
+	if fencing := d.storing.failingOver(r.Cell) && !d.record.Value.failingOver(r.Cell); d.knows(r) && !fencing {
 		renewal.Grants = d.Map().Grants(r.Cell, d.record.Value.trusts)
 	}
 	if len(renewal.Grants) > 0 {

@@ -200,7 +200,7 @@ func (w *world) checkOneHome() {
 	slices.SortFunc(serving, func(a, b fleet.Span) int { return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.First, b.First)) })
 	for i := 1; i < len(serving); i++ {
 		if a, b := serving[i-1], serving[i]; a.Table == b.Table && b.First <= a.Last {
-			w.failf("two homes serve at once: %+v and %+v", DescribeSpan(a), DescribeSpan(b))
+			w.failf("two homes serve at once: %+v and %+v", describeSpan(a), describeSpan(b))
 		}
 	}
 }
@@ -230,7 +230,7 @@ func (w *world) checkSpan(table fleet.Table, s fleet.Span, streams map[[2]string
 		}
 	}
 	if slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == s.Home.Cell }) || table.NoStandby && s.Standby != nil {
-		w.failf("a follower is out of place: %+v", DescribeSpan(s))
+		w.failf("a follower is out of place: %+v", describeSpan(s))
 	}
 	if s.Standby == nil {
 		return
@@ -240,6 +240,6 @@ func (w *world) checkSpan(table fleet.Table, s fleet.Span, streams map[[2]string
 		w.failf("the standbys of %s in %s are on two streams", pair[0], pair[1])
 	}
 	if s.Standby.Seed && !w.cell(s.Standby.Cell).seeded(s.Standby.Table) {
-		w.failf("a standby was never seeded: %+v", DescribeSpan(s))
+		w.failf("a standby was never seeded: %+v", describeSpan(s))
 	}
 }

@@ -30,11 +30,7 @@ func (d *Door) spans(ctx context.Context, _ struct{}) ([]admin.SpanStatus, error
 	if err != nil {
 		return nil, err
 	}
-	spans := make([]admin.SpanStatus, len(m.Spans))
-	for i, s := range m.Spans {
-		spans[i] = directory.DescribeSpan(s)
-	}
-	return spans, nil
+	return directory.DescribeSpans(m.Spans), nil
 }
 
 func (d *Door) tables(ctx context.Context, _ struct{}) ([]admin.TableSpec, error) {

@@ -1,0 +1,83 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// A promotion carries a failover from the fence to the new epoch.
+type promotion struct {
+	*Directory
+	cell           string
+	started, ended bool
+	outcome        assessment
+	err            error
+}
+
+// promotionOf returns the promotion for a failover that the ledger has, or is about to.
+func (d *Directory) promotionOf(cellName string) *promotion {
+	if p := d.promotions[cellName]; p == nil || p.ended {
+		d.promotions[cellName] = &promotion{Directory: d, cell: cellName, err: agent.ErrDeposed}
+	}
+	return d.promotions[cellName]
+}
+
+var errOutdated = errors.New("a cell knew of a later record than the one that was fenced")
+
+func (p *promotion) run(t *agent.Task) {
+	a, refusal := p.outwait(t)
+	p.err = p.change(t, func(next *draft) error {
+		if refusal == nil && slices.ContainsFunc(a.promoted, next.outdated) {
+			refusal = errOutdated
+		}
+		if refusal != nil {
+			a.promoted = nil
+		}
+		next.endFailover(p.cell, a.promoted)
+		a.LeftBehind = DescribeSpans(next.spans(homedIn(p.cell)))
+		return nil
+	})
+	if p.outcome, p.ended = a, true; p.err == nil {
+		p.err = refusal
+	}
+}
+
+func (d *draft) outdated(s fleet.Span) bool {
+	present, _ := d.Map.Span(s.ID)
+	return present.Revision != s.Revision || present.Phase != fleet.Fenced
+}
+
+// outwait has the standbys refuse the home's leases, as the directory does
+// already, and waits until the last one has run out.
+func (p *promotion) outwait(t *agent.Task) (assessment, error) {
+	fenced := p.record.Value.spans(fencedIn(p.cell))
+	sightings := p.survey(t, fenced, true)
+	a, err := p.draft(t).assess(p.cell, fenced, p.record.Value.Failovers[p.cell], sightings)
+	if err != nil {
+		return a, err
+	}
+	expiry := t.Now() + fleet.LeaseWait
+	p.cfg.Logger.Warn("failing over", "cell", p.cell, "spans", a.Spans, "possible_loss", a.Loss.Duration())
+	err = p.change(t, func(next *draft) error {
+		next.accept(a)
+		return nil
+	})
+	t.Sleep(expiry - t.Now())
+	return a, err
+}
+
+// accept stores the loss that a failover has been found to risk, and gives the
+// home back the spans whose standbys did not answer.
+func (d *draft) accept(a assessment) {
+	t := d.Failovers[a.Cell]
+	t.Bound = &a.Loss
+	d.Failovers[a.Cell], d.changed = t, true
+	for _, s := range d.spans(fencedIn(a.Cell)) {
+		if d.trusts(s) && !slices.ContainsFunc(a.promoted, func(promoted fleet.Span) bool { return promoted.ID == s.ID }) {
+			d.resume(s, "left behind")
+		}
+	}
+}
