@@ -31,6 +31,10 @@ so it does not need quick beats at all. A node is now *alert* to a peer for 2 s 
 client or a candidate asked about a range that the peer leads. The first request to a leader that went silent while at
 rest waits about 60 ms longer, which is how long the client takes to ask a follower.
 
+Once cells had envoys, which read something every second, nodes were alert all the time again, and the median idle node
+of a fleet used 3.0%. So heartbeats no longer count as a use, and only writes and doubts do. That brought it to 1.5%
+(cells of three nodes before, and of six after, on a busy machine).
+
 ## The judge may be the slow one
 A node measures how late it wakes. That time is not counted against any peer, and recent lateness stretches its patience.
 A lateness of over a second is taken for a pause of this node alone, and stretches nothing: otherwise a node that had

@@ -133,7 +133,7 @@ func (e *Envoy) keepHolding(t *agent.Task) {
 }
 
 func (e *Envoy) holdings() []fleet.Holding {
-	holdings := []fleet.Holding{{Bounds: keyspace.Whole(fleet.StreamTable), Replicas: 3}}
+	holdings := []fleet.Holding{{Bounds: keyspace.Whole(fleet.StreamTable), Name: "(streams)", Replicas: 3}}
 	for _, s := range e.spans {
 		table, _ := e.fleet.Table(s.Table)
 		for _, c := range e.copiesHere(s) {

@@ -111,7 +111,7 @@ type Brief struct {
 // further than its bounds.
 type Holding struct {
 	Bounds   keyspace.Bounds `json:"bounds"`
-	Name     string          `json:"name"` // Of the fleet's table; empty for StreamTable.
+	Name     string          `json:"name"` // Of the fleet's table, for people.
 	Replicas int             `json:"replicas"`
 }
 
