@@ -26,6 +26,10 @@ type disk struct {
 	queue    []pendingUpdate
 	applied  map[cell.RangeID]uint64 // How far the store has each range.
 	trimming bool
+
+	// An erased replica's log stays until the erasure is on disk: it may hold a
+	// split that is not. The value says whether the store shows the erasure yet.
+	erased map[cell.RangeID]bool
 }
 
 type pendingUpdate struct {
@@ -37,7 +41,7 @@ type pendingUpdate struct {
 func newDisk(config Config) disk {
 	return disk{
 		shell: config.Shell, log: config.Log, store: config.Store,
-		syncing: replica.Never, applying: replica.Never, applied: map[cell.RangeID]uint64{},
+		syncing: replica.Never, applying: replica.Never, applied: map[cell.RangeID]uint64{}, erased: map[cell.RangeID]bool{},
 	}
 }
 
@@ -55,6 +59,11 @@ func (d *disk) afterSync(then func()) {
 
 func (d *disk) apply(update store.Update, pause bool, then func()) {
 	d.queue = append(d.queue, pendingUpdate{update: &update, pause: pause, then: then})
+}
+
+func (d *disk) erase(r cell.Range, tombstone *cell.Range) {
+	d.erased[r.ID] = false
+	d.apply(store.Update{State: store.State{Range: r}, Erase: true, Tombstone: tombstone}, false, func() { d.erased[r.ID] = true })
 }
 
 // afterApplied calls then once every update queued so far is in the store.
@@ -119,9 +128,11 @@ func (d *disk) applyQueue(now time.Duration) {
 // trim flushes the store, after which the log need not keep what that holds.
 func (d *disk) trim() {
 	d.trimming = true
-	durable := maps.Clone(d.applied)
+	durable, erased := maps.Clone(d.applied), maps.Clone(d.erased)
 	d.shell.Background(d.store.Flush, func() {
 		d.trimming = false
+		d.log.Prune(func(id cell.RangeID) bool { return !erased[id] || !d.erased[id] })
+		maps.DeleteFunc(d.erased, func(id cell.RangeID, shown bool) bool { return shown && erased[id] })
 		if err := d.log.Trim(durable); err != nil {
 			d.shell.Halt(err)
 		}

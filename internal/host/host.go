@@ -193,7 +193,10 @@ func (h *Host) finishReplay() {
 		}
 	}
 	h.replaying = false
-	h.config.Log.Prune(func(id cell.RangeID) bool { return h.roster.byID[id] != nil })
+	h.config.Log.Prune(func(id cell.RangeID) bool {
+		_, erased := h.disk.erased[id]
+		return erased || h.roster.byID[id] != nil
+	})
 	if h.unread != nil {
 		h.Learn(h.unread)
 		h.unread = nil

@@ -17,6 +17,7 @@ import (
 func (h *Host) start(state store.State, inquiry *rejoin.Inquiry) *replica.Replica {
 	r := replica.New(h.env, state, inquiry)
 	h.roster.add(r)
+	delete(h.disk.erased, state.Range.ID)
 	h.changed = true
 	return r
 }
@@ -85,8 +86,7 @@ func (h *Host) erase(r *replica.Replica, tombstone *cell.Range) {
 		h.config.Logger.Info("dropped from the range", "range", gone.ID, "generation", tombstone.Generation)
 		h.roster.tombstones[gone.ID] = *tombstone
 	}
-	h.config.Log.Prune(func(id cell.RangeID) bool { return id != gone.ID })
-	h.disk.apply(store.Update{State: store.State{Range: gone}, Erase: true, Tombstone: tombstone}, false, func() {})
+	h.disk.erase(gone, tombstone)
 }
 
 func (h *Host) wants(state *store.State) bool {

@@ -74,12 +74,7 @@ func TestStoryLeaderSleepsAndWakesWithItsClockBack(t *testing.T) {
 func TestStoryNewLeaderHasNotAppliedItsLog(t *testing.T) {
 	tell(t, threeNodes(), func(st *stage) {
 		a, b, c := st.cast()
-		st.wait(time.Second)
-		lagging := st.network.block([]*machine{a}, []*machine{c})
-		st.answered(st.ask(a, count(st.family)))
-		b.sickness.share = 1 // It has synced the entry, so the next to hang is its store.
-		st.expect("its store hung", func() bool { return len(b.process.chores.undone) > 0 })
-		b.sickness.share = 0
+		lagging := st.hangStore(b, c)
 		a.kill()
 		st.network.reconnect(lagging)
 

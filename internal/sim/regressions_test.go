@@ -59,3 +59,19 @@ func TestStoryLearnerHasTheLongestLogAfterABlackout(t *testing.T) {
 		st.network.reconnect(st.network.all)
 	})
 }
+
+func TestStoryLogIsTrimmedBeforeADroppedParentsSplitIsFlushed(t *testing.T) {
+	tell(t, withShortLog(sixNodes()), func(st *stage) {
+		_, b, c := st.cast()
+		outsiders := st.outsiders()
+		st.network.unclog(st.hangStore(b, c))
+		st.move(st.splitOff(), outsiders...)
+		st.outrunLog()
+		b.cutPower()
+		st.network.isolate(b)
+		b.start()
+		st.wait(100 * ms)
+		_, holds := b.replicas()[st.watched().ID]
+		st.must(holds, "%v has lost a replica to a mere power cut", b)
+	})
+}
