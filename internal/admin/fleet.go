@@ -8,9 +8,10 @@ import (
 
 // The codes of refusals in a fleet of many cells.
 const (
-	CodeNoDirectory = "no_directory"      // The directory does not answer. It may pass.
-	CodeStandsAlone = "stands_alone"      // The cell was started without a directory.
-	CodeTooMuchLoss = "lag_exceeds_limit" // A failover could lose more than was allowed.
+	CodeNoDirectory     = "no_directory"      // The directory does not answer. It may pass.
+	CodeCellUnreachable = "cell_unreachable"  // A cell does not answer. It may pass.
+	CodeStandsAlone     = "stands_alone"      // The cell was started without a directory.
+	CodeTooMuchLoss     = "lag_exceeds_limit" // A failover could lose more than was allowed.
 )
 
 // Millis is a duration that JSON carries as whole milliseconds.

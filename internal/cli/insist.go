@@ -54,7 +54,7 @@ func attempt(ctx context.Context, finder admin.Finder, changes bool, call func(c
 
 func mayPass(err error) bool {
 	f := classify(err)
-	return f.exit == exitUnknown || slices.Contains([]string{"unreachable", "cell_unreachable", admin.CodeNoDirectory, admin.CodeNotReady}, f.code)
+	return f.exit == exitUnknown || slices.Contains([]string{"unreachable", admin.CodeCellUnreachable, admin.CodeNoDirectory, admin.CodeNotReady}, f.code)
 }
 
 func hasCode(err error, code string) bool { return err != nil && classify(err).code == code }

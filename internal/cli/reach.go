@@ -82,7 +82,7 @@ func (c contact) inCell(ctx context.Context, fleet admin.Status, name string) (c
 		}
 	}
 	if len(finder.Addrs) == 0 {
-		return c, fail(exitRefused, "cell_unreachable", "no node of %s answers", name)
+		return c, fail(exitRefused, admin.CodeCellUnreachable, "no node of %s answers", name)
 	}
 	node, status, err := finder.Find(ctx)
 	return contact{node, status}, unanswered(exitRefused, err)

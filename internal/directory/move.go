@@ -88,7 +88,7 @@ func (d *draft) approach(s fleet.Span) {
 func (d *draft) straggler(s fleet.Span) *fleet.Follower {
 	for _, f := range s.Followers() {
 		st := d.standing(s, f)
-		if !st.ready() || st.stream.Estimated || st.stream.Lag < 0 || st.stream.Lag > d.pace.MoveLag {
+		if !st.ready() || st.stream.Estimated || st.stream.Lag < 0 || st.stream.Lag+d.silence(f.Cell) > d.pace.MoveLag {
 			return &f
 		}
 	}

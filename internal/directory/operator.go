@@ -32,8 +32,8 @@ func (d *Directory) Methods() agent.Methods {
 		MethodOverview:     agent.Typed(d.overview),
 		MethodMap:          agent.Typed(d.confirmedMap),
 		MethodCreateTable:  decision(d, (*draft).provideTable),
-		MethodDrain:        decision(d, (*draft).drain),
-		MethodFailback:     decision(d, (*draft).failback),
+		MethodDrain:        d.reassignment(fleet.Draining, (*draft).drain),
+		MethodFailback:     d.reassignment(fleet.Active, (*draft).failback),
 		MethodForget:       decision(d, (*draft).forget),
 		MethodVouch:        decision(d, (*draft).vouch),
 	}
@@ -55,16 +55,32 @@ func (d *Directory) confirmedMap(t *agent.Task, _ struct{}) (*fleet.Map, error) 
 }
 
 // decision makes a method of a draft's.
-func decision[Request, Reply any](d *Directory, decide func(*draft, Request) (Reply, error)) agent.Method {
-	return agent.Typed(func(t *agent.Task, req Request) (reply Reply, err error) {
-		if _, err := d.confirmedMap(t, struct{}{}); err != nil {
-			return reply, err
-		}
-		err = d.change(t, func(next *draft) (err error) {
-			reply, err = decide(next, req)
-			return err
-		})
+func decision[Request, Reply any](d *Directory, rule func(*draft, Request) (Reply, error)) agent.Method {
+	return agent.Typed(func(t *agent.Task, req Request) (Reply, error) { return decide(t, d, rule, req) })
+}
+
+func decide[Request, Reply any](t *agent.Task, d *Directory, rule func(*draft, Request) (Reply, error), req Request) (reply Reply, err error) {
+	if _, err := d.confirmedMap(t, struct{}{}); err != nil {
 		return reply, err
+	}
+	err = d.change(t, func(next *draft) (err error) {
+		reply, err = rule(next, req)
+		return err
+	})
+	return reply, err
+}
+
+// reassignment is a decision that gives a cell another duty only if it answers
+// now. Its last report may be from just before it died.
+func (d *Directory) reassignment(duty fleet.Duty, rule func(*draft, admin.CellRequest) (admin.Progress, error)) agent.Method {
+	return agent.Typed(func(t *agent.Task, req admin.CellRequest) (admin.Progress, error) {
+		if c, known := d.Map().Cell(req.Cell); known && c.Duty != duty && !req.Watch {
+			if _, err := d.ask(t, c.Name, fleet.MethodTell, d.Map(), agent.Timeout/2); err != nil {
+				return admin.Progress{}, admin.Errorf(admin.Refused, admin.CodeCellUnreachable, "%s does not answer, and spans move without loss only between cells that do", c.Name).
+					Advise("Wait for it to return, or if it is lost, see `cellstone cell failover`.")
+			}
+		}
+		return decide(t, d, rule, req)
 	})
 }
 
@@ -91,11 +107,6 @@ func (d *draft) assign(req admin.CellRequest, duty fleet.Duty) error {
 		return nil
 	case req.Watch:
 		return admin.Errorf(admin.Refused, "overruled", "another command has made %s %s", c.Name, c.Duty)
-	case !d.live(c.Name) && d.silence(c.Name) < liveFor:
-		return admin.Errorf(admin.Refused, admin.CodeNotReady, "the directory has yet to hear from %s; try again in a moment", c.Name)
-	case !d.live(c.Name):
-		return admin.Errorf(admin.Refused, "cell_unreachable", "%s does not answer, and spans move without loss only between cells that do", c.Name).
-			Advise("Wait for it to return, or if it is lost, see `cellstone cell failover`.")
 	}
 	d.setDuty(c, duty)
 	return nil

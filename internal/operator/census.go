@@ -105,7 +105,7 @@ func (a cellAnswer) nodes(ifSilent admin.NodeState) []admin.NodeStatus {
 
 func (c *census) problemsIn(name string) []admin.Problem {
 	if c.cells[name].silent {
-		return []admin.Problem{{Code: "cell_unreachable", Cell: name, Message: fmt.Sprintf("no node of %s answers", name)}}
+		return []admin.Problem{{Code: admin.CodeCellUnreachable, Cell: name, Message: fmt.Sprintf("no node of %s answers", name)}}
 	}
 	problems := slices.Clone(c.cells[name].Problems)
 	for i := range problems {

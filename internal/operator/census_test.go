@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/directory"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+func healthyCensus() *census {
+	c := &census{directed: true, own: "east-1", cells: map[string]cellAnswer{}}
+	c.Overview = directory.Overview{
+		Map: &fleet.Map{
+			Cells: []fleet.Cell{{Name: "east-1", Duty: fleet.Active}, {Name: "old-1", Duty: fleet.Failed}, {Name: "west-1", Duty: fleet.Active}},
+			Spans: []fleet.Span{{Home: fleet.Copy{Cell: "west-1"}, Standby: &fleet.Follower{Copy: fleet.Copy{Cell: "east-1"}}}},
+		},
+		Streams: []admin.StreamStatus{{Home: "west-1", Standby: "east-1", Lag: new(admin.Millis(90))}},
+	}
+	for _, name := range []string{"east-1", "old-1", "west-1", "new-1", fleet.DirectoryCell} {
+		c.cells[name] = cellAnswer{Status: admin.Status{
+			Settled: true, RepairBytes: 100, Cells: []admin.CellStatus{{Name: name, Quorum: true, CanLose: 1}},
+			Nodes: []admin.NodeStatus{{Name: name, State: admin.Live}},
+		}}
+	}
+	return c
+}
+
+func silence(name string) func(*census) {
+	return func(c *census) { c.cells[name] = cellAnswer{Status: c.cells[name].Status, silent: true} }
+}
+
+func TestACensusAddsUpToAStatus(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*census)
+		want   string
+	}{
+		"all is well": {func(*census) {},
+			"settled, east-1 live, old-1 live, west-1 live, 300 repaired: The fleet is healthy, and its standbys are at most 90ms behind."},
+		"a home is silent": {silence("west-1"),
+			"east-1 live, old-1 live, west-1 suspect, 300 repaired, cell_unreachable: Some keys are out of reach, in west-1."},
+		"a cell that holds nothing is silent": {silence("old-1"),
+			"settled, east-1 live, old-1 dead, west-1 live, 300 repaired, cell_unreachable: The fleet is serving, and its standbys are at most 90ms behind."},
+		"a span is moving": {func(c *census) { c.Unsettled, c.Streams[0].Lag = "frozen", nil },
+			"east-1 live, old-1 live, west-1 live, 300 repaired, spans_unsettled: The fleet is serving but not settled, and nobody knows how far east-1 is behind west-1."},
+		"the directory is down": {func(c *census) { c.directed, c.Unsettled = false, "unknown" },
+			"east-1 live, old-1 live, west-1 live, 300 repaired, no_directory: The directory does not answer; cells go on without it."},
+		"the asking cell has yet to register": {func(c *census) { c.own = "new-1" },
+			"east-1 live, new-1 live, old-1 live, west-1 live, 400 repaired: The fleet is serving but not settled, and its standbys are at most 90ms behind."},
+	} {
+		census := healthyCensus()
+		c.change(census)
+		if got := summary(census.status()); got != c.want {
+			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
+		}
+	}
+}
+
+func summary(status admin.Status) string {
+	var parts []string
+	if status.Settled {
+		parts = append(parts, "settled")
+	}
+	for _, n := range status.Nodes {
+		parts = append(parts, n.Name+" "+string(n.State))
+	}
+	parts = append(parts, fmt.Sprint(status.RepairBytes, " repaired"))
+	for _, p := range status.Problems {
+		parts = append(parts, p.Code)
+	}
+	return strings.Join(parts, ", ") + ": " + status.Verdict
+}
