@@ -19,7 +19,7 @@ type Pace struct {
 
 	Settle  time.Duration // Without a new cell, before spans are laid out or balanced. Default 5s.
 	Silence time.Duration // From a cell, before a seed that needs it is given up. Default 15s.
-	MoveLag time.Duration // The most lag with which a span is frozen. Default 500ms.
+	MoveLag time.Duration // The most lag with which a span is frozen, at first. Default 500ms.
 	Freeze  time.Duration // Before a move that has not drained is called off. Default 2s.
 	Rest    time.Duration // After a setback; it doubles, four times at most. Default 2s.
 }

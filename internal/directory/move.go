@@ -84,11 +84,16 @@ func (d *draft) approach(s fleet.Span) {
 	}
 }
 
-// straggler returns a follower that is too far behind for a freeze, or nil.
+// straggler returns a follower that is too far behind for a freeze, or nil. A link
+// may never do better than it does, so after a while a longer stall will do.
 func (d *draft) straggler(s fleet.Span) *fleet.Follower {
+	limit := d.pace.MoveLag
+	if d.age(s) >= d.pace.Silence {
+		limit = max(limit, d.pace.Freeze/2)
+	}
 	for _, f := range s.Followers() {
 		st := d.standing(s, f)
-		if !st.ready() || st.stream.Estimated || st.stream.Lag < 0 || st.stream.Lag+d.silence(f.Cell) > d.pace.MoveLag {
+		if !st.ready() || st.stream.Estimated || st.stream.Lag < 0 || st.stream.Lag+d.silence(f.Cell) > limit {
 			return &f
 		}
 	}
