@@ -214,6 +214,8 @@ func (d *dispatcher) holdUp(l *lane) reason {
 		return l.cell.trouble
 	case l.leader == nil:
 		return reasonNoLeader
+	case l.manner == waitingWrite:
+		return reasonUnconfirmed
 	}
 	return reasonSilence
 }

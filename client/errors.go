@@ -73,10 +73,11 @@ type reason struct {
 }
 
 var (
-	reasonClosed   = reason{code: codeClosed, message: "the client is closed"}
-	reasonFull     = reason{code: codeClientFull, message: "too many requests are pending in this client"}
-	reasonSilence  = reason{code: codeTimeout, message: "no answer came"}
-	reasonNoLeader = reason{code: kv.NoQuorum.String(), message: "the range has no leader"}
+	reasonClosed      = reason{code: codeClosed, message: "the client is closed"}
+	reasonFull        = reason{code: codeClientFull, message: "too many requests are pending in this client"}
+	reasonSilence     = reason{code: codeTimeout, message: "no answer came"}
+	reasonUnconfirmed = reason{code: codeTimeout, message: "no word came that the standby has the write"}
+	reasonNoLeader    = reason{code: kv.NoQuorum.String(), message: "the range has no leader"}
 )
 
 func (r reason) as(outcome error) *Error {

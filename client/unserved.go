@@ -53,8 +53,8 @@ func (d *dispatcher) endLane(l *lane, upTo uint64, now time.Time) {
 	why := reasonNoStandby
 	if pin, s := l.table.pin, l.span; pin != "" {
 		why = reason{code: kv.NotHome.String(), message: fmt.Sprintf("the key's home is %s, in epoch %d, and not %s", s.home.cell.name, s.epoch, pin)}
-		if s.standby.cell != nil {
-			why.message += "; its standby is " + s.standby.cell.name
+		if l.table.admits(s.standby.cell) {
+			why.message += ", which is its standby and serves only remote reads"
 		}
 	}
 	for _, q := range l.queues() {

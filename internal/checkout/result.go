@@ -64,7 +64,13 @@ func spreadOf(h Histogram) Spread {
 }
 
 func (s Spread) String() string {
-	return fmt.Sprintf("p50 %.0f ms, p99 %.0f ms, max %.0f ms, in %d", s.P50Ms, s.P99Ms, s.MaxMs, s.Count)
+	show := func(ms float64) string {
+		if ms >= float64(LagUnknown.Milliseconds()) {
+			return "unknown"
+		}
+		return fmt.Sprintf("%.0f ms", ms)
+	}
+	return fmt.Sprintf("p50 %s, p99 %s, max %s, in %d", show(s.P50Ms), show(s.P99Ms), show(s.MaxMs), s.Count)
 }
 
 // A Try is one step of a search.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -83,6 +84,8 @@ func (d *door) reply(kind wire.Kind, body []byte) []byte {
 		json.Unmarshal(body, &q)
 		routes := wire.Routes{Call: q.Call, Cell: "east-1"}
 		routes.Ranges = []wire.Route{{Bounds: keyspace.Whole(1), Leader: "n", Replicas: []wire.Endpoint{{Name: "n", Addr: "node"}}}}
+		routes.Cells = []wire.Cell{{Name: "east-1"}} // It plays the standby too.
+		routes.Spans = []wire.Span{{Last: math.MaxUint64, Epoch: 1, Home: wire.Copy{Cell: "east-1", Table: 1}, Standby: wire.Copy{Cell: "east-1", Table: 1}}}
 		if q.Table != "default" {
 			routes.Code = kv.UnknownTable
 		}
@@ -180,6 +183,32 @@ func TestJSONBecomesCommandsAndBack(t *testing.T) {
 	}
 }
 
+func TestStandbyTermsAndLag(t *testing.T) {
+	const lag = 80*time.Millisecond + 1
+	for _, tc := range []struct {
+		method, request string
+		head            kv.Command
+		lag             time.Duration
+		standby         string
+	}{
+		{"Put", `{"key":"k","value":"v","wait_remote":true,"cell":"east-1"}`, kv.Command{WaitRemote: true}, lag, `{"lag_ms":81}`},
+		{"Add", `{"key":"k"}`, kv.Command{}, kv.LagUnknown, `{}`},
+		{"Delete", `{"key":"k"}`, kv.Command{}, 0, `null`},
+		{"Get", `{"key":"k"}`, kv.Command{}, lag, `null`},
+		{"Get", `{"key":"k","remote":true}`, kv.Command{Remote: true}, kv.LagUnknown, `{"watermark":"9"}`},
+		{"Scan", `{"prefix":"{t}","max_lag":"2s"}`, kv.Command{Remote: true, MaxLag: 2 * time.Second}, lag, `{"lag_ms":81,"watermark":"9"}`},
+	} {
+		d := openDoor(t, kv.Result{Items: []kv.Item{{}}, Epoch: 2, Clock: 9, Lag: tc.lag})
+		_, got := d.post(t, tc.method, tc.request)
+		if standby, _ := json.Marshal(got["standby"]); string(standby) != tc.standby || got["epoch"] != "2" {
+			t.Fatalf("%s %s: got %v, want standby %s", tc.method, tc.request, got, tc.standby)
+		}
+		if c := d.received()[0]; c.WaitRemote != tc.head.WaitRemote || c.Remote != tc.head.Remote || c.MaxLag != tc.head.MaxLag {
+			t.Errorf("%s %s: sent %+v", tc.method, tc.request, c)
+		}
+	}
+}
+
 func TestBadInputReachesNoNode(t *testing.T) {
 	d := openDoor(t, kv.Result{})
 	for _, tc := range []struct{ method, request, says string }{
@@ -193,6 +222,10 @@ func TestBadInputReachesNoNode(t *testing.T) {
 		{"Put", `{"key":`, "unexpected"},
 		{"Get", `{}`, "the key is empty"},
 		{"Get", `{"table":"nope","key":"k"}`, `there is no table "nope"`},
+		{"Get", `{"key":"k","cell":"nope"}`, `no cell "nope"`},
+		{"Get", `{"key":"k","max_lag":"-1s"}`, "out of range"},
+		{"Txn", `{"ops":[{"add":{"key":"a"}}],"remote":true}`, "takes no writes"},
+		{"Txn", `{"ops":[{"get":{"key":"a","remote":true}}]}`, "belong to the transaction"},
 		{"Scan", `{"prefix":"k"}`, "{tag}"},
 		{"Txn", `{}`, "1 to 128"},
 		{"Txn", `{"ops":[{}]}`, "an op needs"},

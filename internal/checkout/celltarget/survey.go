@@ -112,6 +112,9 @@ func (s *survey) learnNodes(ctx context.Context, node admin.Client) error {
 	}
 	// Without a quorum a status may be partial, so no address is forgotten.
 	addrs := slices.Clone(*s.nodes.Load())
+	if status.Directory != nil {
+		status.Nodes = append(status.Nodes, status.Directory.Nodes...)
+	}
 	for _, n := range status.Nodes {
 		addrs = append(addrs, n.Addr)
 	}
