@@ -167,6 +167,22 @@ func TestDeadCellLeavesRoomAndTimeForTheOthers(t *testing.T) {
 	})
 }
 
+func TestQuestionsAbroadDoNotGrowWithRanges(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		f.with("east", func(c *fleetCell) { c.rangeSize = half / 64 })
+		table := f.table(Config{}, "east/1")
+		table.Ranges(t.Context())
+		f.with("east", func(c *fleetCell) { c.silent = true })
+		for i := range keyspace.Position(64) {
+			startBurst(t.Context(), table, keyIn(i*(half/64), (i+1)*(half/64)-1), 1)
+		}
+		time.Sleep(5 * time.Second)
+		questions := f.cell("west").locates + f.cell("north").locates
+		t.Log("questions:", questions)
+		wantAtMost(t, "questions to the other cells", questions, 120)
+	})
+}
+
 func TestDistanceIsNotDoubted(t *testing.T) {
 	fleetStory(t, func(t *testing.T, f *fakeFleet) {
 		f.with("east", func(c *fleetCell) { c.roundTrip = 150 * time.Millisecond })

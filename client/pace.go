@@ -53,12 +53,12 @@ type pace struct {
 	// The last refusal was not for want of a leader: the cell will not serve the span.
 	refusedByCell bool
 
-	asked, widened, askedAbroad time.Time
+	asked, widened time.Time
 }
 
 // restart forgets the troubles of an earlier leader.
 func (p *pace) restart(now time.Time) {
-	*p = pace{progress: now, asked: p.asked, askedAbroad: p.askedAbroad}
+	*p = pace{progress: now, asked: p.asked}
 }
 
 // begin records that an idle range has a request. The silence counts from now,
@@ -139,14 +139,11 @@ func (p *pace) ask(now time.Time, usual time.Duration, knowsReplicas bool) (wide
 	return true
 }
 
-// askAbroad reports whether a round of asking should reach other cells.
-func (p *pace) askAbroad(now time.Time, usual time.Duration) bool {
+// abroadDue reports whether a round of asking should reach other cells, given
+// when one last did.
+func (p *pace) abroadDue(last, now time.Time, usual time.Duration) bool {
 	trouble := now.Sub(p.progress)
-	if !p.refusedByCell && trouble < usual+widenAfter || now.Sub(p.askedAbroad) < min(max(trouble/16, minAbroadPause), maxAbroadPause) {
-		return false
-	}
-	p.askedAbroad = now
-	return true
+	return (p.refusedByCell || trouble >= usual+widenAfter) && now.Sub(last) >= min(max(trouble/16, minAbroadPause), maxAbroadPause)
 }
 
 // A distance is the round trip to a cell: the quickest of its recent answers.

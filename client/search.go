@@ -88,7 +88,7 @@ func (d *dispatcher) search(l *lane, now time.Time) {
 	if widen {
 		d.ask(d.nodes.nextIn(l.table.informant(&l.leg), now), q, now)
 	}
-	if l.span.known() && l.table.pin == "" && l.pace.askAbroad(now, l.usualWait()) {
+	if l.span.known() && l.table.pin == "" {
 		d.searchAbroad(l, q, now)
 	}
 }
@@ -106,22 +106,33 @@ func (l *lane) locate() wire.Locate {
 	return q
 }
 
-// searchAbroad asks the cells with a span's other copies whether it has moved. It
-// asks their leaders, so that if it does move, the way there is already open.
+// searchAbroad asks the cells with a span's other copies whether it has moved. One
+// lane asks for all of its span's, so that a dead cell is no burden to the living.
 func (d *dispatcher) searchAbroad(l *lane, q question, now time.Time) {
-	q.locate.Position, q.locate.Last, q.locate.Fresh = new(l.First), l.Last, true
+	about := trouble{l.cell, l.span.first}
+	if !l.pace.abroadDue(l.table.askedAbroad[about], now, l.usualWait()) {
+		return
+	}
+	l.table.askedAbroad[about] = now
+	q.locate = wire.Locate{Call: l.question, Position: new(l.neediest()), Fresh: true}
 	for _, p := range l.span.places() {
-		if p.cell == nil || p.cell == l.cell {
-			continue
+		if p.cell != nil && p.cell != l.cell {
+			d.scout(l, p, q, now)
 		}
-		for s := range l.table.stretches(p, l.First, l.Last) {
-			d.ask(p.cell.at(s.LeaderAddr()), q, now)
-		}
-		d.ask(p.cell.nextInTurn(now), q, now)
 	}
 	if now.Sub(l.pace.progress) >= widenAfter { // Those cells too may have left the fleet.
 		d.ask(d.nodes.nextInTurn(l.cell, now), q, now)
 	}
+}
+
+// scout asks a copy's cell, and opens the way to its leaders in case they are next.
+func (d *dispatcher) scout(l *lane, p place, q question, now time.Time) {
+	for s := range l.table.stretches(p, l.span.first, l.span.last) {
+		if d.connect(p.cell.at(s.LeaderAddr()), now); !s.Known() {
+			q.locate.Position, q.locate.Last = new(l.span.first), l.span.last
+		}
+	}
+	d.ask(p.cell.nextInTurn(now), q, now)
 }
 
 func (d *dispatcher) nextCall() wire.CallID {

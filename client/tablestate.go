@@ -30,6 +30,14 @@ type tableState struct {
 	chart
 	nodes  *nodeBook
 	tracks [mannerCount][]*lane // One lane for each leg; nil until the manner is used.
+
+	askedAbroad map[trouble]time.Time
+}
+
+// A trouble is a cell that is not serving the span that starts at a position.
+type trouble struct {
+	cell *cellState
+	span keyspace.Position
 }
 
 // A leg is a stretch of one span, and the copy to which its requests go. If no
@@ -49,7 +57,7 @@ func (l *leg) exact() bool {
 }
 
 func newTableState(key tableKey, nodes *nodeBook) *tableState {
-	return &tableState{tableKey: key, chart: newChart(), nodes: nodes}
+	return &tableState{tableKey: key, chart: newChart(), nodes: nodes, askedAbroad: map[trouble]time.Time{}}
 }
 
 func (t *tableState) admits(c *cellState) bool { return c != nil && (t.pin == "" || c.name == t.pin) }
