@@ -164,7 +164,10 @@ func (c *modelCell) copyData() {
 	}
 }
 
-func (c *modelCell) seeded(table keyspace.TableID) bool { return c.progress[table] >= seedTime }
+// seeded takes longer for some copies than for others.
+func (c *modelCell) seeded(table keyspace.TableID) bool {
+	return c.progress[table] >= seedTime+time.Duration(table%3)*time.Second
+}
 
 func (c *modelCell) methods() agent.Methods {
 	return agent.Methods{
