@@ -131,6 +131,7 @@ func TestAnyNodeAnswersForTheFleet(t *testing.T) {
 	}
 	sh.ok("table", "list").has(`{"tables": [{"name": "default"}]}`)
 	sh.run("cell", "failover", "east-1", "--max-loss=1h", "--timeout=8s").exits(3)
+	sh.run("cell", "drain", "west-1", "--timeout=4s").exits(3)
 	sh.ok("dev", "resume", "directory", "east-1")
 	sh.awaitSettled()
 }

@@ -30,6 +30,11 @@ type DirectoryStatus struct {
 	Nodes   []NodeStatus `json:"nodes"`
 }
 
+// PingDirectory waits longer for the directory than a status does.
+func (c Client) PingDirectory(ctx context.Context) error {
+	return c.Call(ctx, "ping-directory", nil, nil)
+}
+
 // StreamStatus describes all that one home copies to one standby.
 type StreamStatus struct {
 	Home    string `json:"home"`

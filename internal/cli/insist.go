@@ -27,7 +27,7 @@ func (a *app) insist(ctx context.Context, changes bool, call func(context.Contex
 			return err
 		case classify(err).exit == exitUnknown:
 			doubt = err
-		case last == nil || ctx.Err() == nil:
+		case last == nil || ctx.Err() == nil: // An attempt that was cut short says less.
 			last = err
 		}
 		if ctx.Err() != nil || doubt == nil && time.Since(began) >= defaultTimeout {
@@ -42,6 +42,9 @@ func attempt(ctx context.Context, finder admin.Finder, changes bool, call func(c
 	search, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	node, status, err := finder.Find(search)
+	if err == nil && changes && status.Directory != nil && !status.Directory.Quorum {
+		err = node.PingDirectory(ctx) // It may only be slow. If it is down, no outcome should be in doubt.
+	}
 	if err != nil {
 		return unanswered(exitRefused, err)
 	}

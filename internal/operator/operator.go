@@ -74,13 +74,14 @@ func (d *Door) Handler() http.Handler {
 	mux.Handle(admin.PathPrefix, d.cfg.Cell.Handler())
 	handle := func(method string, h http.Handler) { mux.Handle("POST "+admin.PathPrefix+method, h) }
 	for method, h := range map[string]http.Handler{
-		"spans":      admin.Serve(d.spans),
-		"failover":   admin.Serve(d.failover),
-		"salvage":    admin.Serve(d.salvage),
-		"drain-cell": relay[admin.CellRequest, admin.Progress](d, directory.MethodDrain),
-		"failback":   relay[admin.CellRequest, admin.Progress](d, directory.MethodFailback),
-		"forget":     relay[admin.ForgetRequest, struct{}](d, directory.MethodForget),
-		"vouch":      relay[admin.CellRequest, struct{}](d, directory.MethodVouch),
+		"ping-directory": admin.Serve(d.ping),
+		"spans":          admin.Serve(d.spans),
+		"failover":       admin.Serve(d.failover),
+		"salvage":        admin.Serve(d.salvage),
+		"drain-cell":     relay[admin.CellRequest, admin.Progress](d, directory.MethodDrain),
+		"failback":       relay[admin.CellRequest, admin.Progress](d, directory.MethodFailback),
+		"forget":         relay[admin.ForgetRequest, struct{}](d, directory.MethodForget),
+		"vouch":          relay[admin.CellRequest, struct{}](d, directory.MethodVouch),
 	} {
 		if d.alone() {
 			h = http.HandlerFunc(d.refuseAlone)
@@ -139,6 +140,10 @@ func (d *Door) refresh(ctx context.Context, timeout time.Duration) error {
 	}
 	d.hear(m)
 	return nil
+}
+
+func (d *Door) ping(ctx context.Context, _ struct{}) (struct{}, error) {
+	return struct{}{}, d.refresh(ctx, agent.Timeout)
 }
 
 func (d *Door) hear(m *fleet.Map) {
