@@ -8,8 +8,10 @@
 package agent
 
 import (
+	"fmt"
 	"iter"
 	"math"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -57,7 +59,7 @@ func (s *Scheduler) spawn(parent *Task, f func(*Task)) *Task {
 	t.resume, t.unwind = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (stopped{}) {
-				panic(cause)
+				panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack())) // It goes on in Run, whose stack says nothing.
 			}
 		}()
 		t.yield = yield
