@@ -87,7 +87,7 @@ func (r *receiver) admit(t *agent.Task, p progress) *member {
 		}
 		home := p.Bounds
 		home.Table = p.Home
-		for _, bounds := range t.Pieces(r.desk.homeOf(r.id, r.applied.Home), home) {
+		for _, bounds := range t.Pieces(r.home, home) {
 			m.feeds = append(m.feeds, &feed{bounds: bounds, closed: p.Through})
 		}
 	})
@@ -117,7 +117,8 @@ func (r *receiver) follow(t *agent.Task, next *head) {
 	if r.desk.serial <= next.Serial {
 		return
 	}
-	next.Serial, next.Home = r.desk.serial, r.desk.homeOf(r.id, next.Home)
+	r.home = r.desk.homeOf(r.id, r.home)
+	next.Serial, next.Home = r.desk.serial, r.home
 	before := r.members
 	r.members = nil
 	for _, wanted := range r.desk.wanted(r.id, t.Wall()) {

@@ -111,7 +111,7 @@ func (r *receiver) pull(t *agent.Task, m *member, f *feed, busy bool) {
 	f.asking, f.onward = f.asking+1, true
 	askedAt, round := t.Now(), f.round
 	t.Go(func(t *agent.Task) {
-		result := t.Exec(r.applied.Home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout)
+		result := t.Exec(r.home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout)
 		f.asking, m.paging = f.asking-1, m.paging && p.Page == nil
 		if slices.Contains(m.feeds, f) && !r.receive(t, m, f, p, askedAt, result) && round == f.round {
 			f.round, f.onward = round+1, false

@@ -62,6 +62,7 @@ type receiver struct {
 	log    *slog.Logger
 	record *agent.Record[head]
 
+	home    string // The cell that the members come from.
 	members []*member
 	layout  layout
 	pace    pace
@@ -101,7 +102,7 @@ func (d *Desk) open(t *agent.Task, id fleet.StreamID) (*receiver, error) {
 		return nil, err
 	}
 	r.apply(t, unfinished)
-	r.applied, r.begun, r.broken = record.Value, record.Value.Segment, record.Value.Broken
+	r.applied, r.home, r.begun, r.broken = record.Value, record.Value.Home, record.Value.Segment, record.Value.Broken
 	return r, nil
 }
 
