@@ -26,6 +26,7 @@ type progress struct {
 
 	// A seed's pages are read at many moments, and are mixed in with the entries.
 	// They add up to a true state once Through has passed the last such moment.
+	// Any newcomer must also pass what it first heard of, or its lag is not known.
 	Seeding *seedPlace   `json:"seeding,omitempty"`
 	SoundAt kv.Timestamp `json:"sound_at,omitempty"`
 }

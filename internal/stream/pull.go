@@ -132,7 +132,9 @@ func (r *receiver) receive(t *agent.Task, m *member, f *feed, p *eval.Pull, aske
 	}
 	r.divide(m, f, answer.Bounds)
 	f.time, f.heardAt = answer.Time, t.Now()
-	f.note(sample{askedAt, answer.Last})
+	if f.note(sample{askedAt, answer.Last}); !m.joined() {
+		m.SoundAt = max(m.SoundAt, answer.Last)
+	}
 	r.need, r.received = max(r.need, answer.Last), r.received+uint64(len(deflated))
 	r.refresh()
 

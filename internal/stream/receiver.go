@@ -161,24 +161,30 @@ func (r *receiver) settle(done head) {
 	r.refresh()
 }
 
-// refresh moves on the moment that lag counts from.
+// refresh moves on the moment that lag counts from. While any copy in the stream
+// cannot tell its own, that moment may only move back, for a newcomer's sake.
 func (r *receiver) refresh() {
-	oldest := moment{}
+	var moments []time.Duration
+	complete := true
 	for _, m := range r.members {
 		if !m.applied.joined() || m.Lost {
 			continue
 		}
+		complete = complete && len(m.feeds) > 0
 		for _, f := range m.feeds {
-			if f.confirm(m.applied.Through); !f.fresh.known {
-				return
-			}
-			if !oldest.known || f.fresh.at < oldest.at {
-				oldest = f.fresh
+			if f.confirm(m.applied.Through); f.fresh.known {
+				moments = append(moments, f.fresh.at)
+			} else {
+				complete = false
 			}
 		}
 	}
-	if oldest.known {
-		r.fresh = oldest
+	switch {
+	case len(moments) == 0:
+	case complete:
+		r.fresh = moment{at: slices.Min(moments), known: true}
+	default:
+		r.fresh.at = min(r.fresh.at, slices.Min(moments))
 	}
 }
 
