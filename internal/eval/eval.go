@@ -165,6 +165,17 @@ func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Res
 	if cmd.IsInternal() {
 		return e.control(cmd.Ops[0].Value)
 	}
+	result, err := e.serve(cmd, p, full)
+
+	// A control later in the batch may move these on.
+	span := &e.batch.Meta.Span
+	if result.Epoch = uint64(span.Role.Epoch); cmd.Remote {
+		result.Clock = span.Through
+	}
+	return result, err
+}
+
+func (e *Evaluator) serve(cmd *kv.Command, p keyspace.Position, full bool) (kv.Result, error) {
 	if code := e.refusal(cmd); code != kv.OK {
 		return kv.Result{Code: code}, nil
 	}

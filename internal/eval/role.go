@@ -145,12 +145,8 @@ func (e *Evaluator) Leased() (fleet.Epoch, bool) {
 // Annotate completes the result of a client's command, once its batch is sealed.
 func (e *Evaluator) Annotate(cmd *kv.Command, result *kv.Result) {
 	span := &e.batch.Meta.Span
-	if result.Epoch = uint64(span.Role.Epoch); result.Epoch == 0 {
-		return
-	}
 	switch standby := span.Outbox.Followers[0]; {
-	case cmd.Remote:
-		result.Clock = span.Through
+	case result.Epoch == 0 || cmd.Remote:
 	case standby.Copy == 0:
 		result.Clock = e.sealed
 	case standby.Confirmed == 0:
