@@ -74,7 +74,9 @@ type Evaluator struct {
 
 	feeds    map[feed]kv.Timestamp // Where the last answer to each ended.
 	nextTrim time.Duration
-	resting  bool // The last pull was from a stream at rest.
+	opened   time.Duration // It names this tenure to followers.
+	vouched  confirmation  // The standby's last that is on this tenure's Time.
+	resting  bool          // The last pull was from a stream at rest.
 
 	batch Effects // Its Meta is always current.
 	size  int
@@ -94,6 +96,7 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		limits: limits,
 		sealed: meta.Clock,
 		feeds:  map[feed]kv.Timestamp{},
+		opened: now.Mono,
 		view:   newView(reader, bounds.Table, meta.Clock),
 		fresh:  newFreshness(meta.Window),
 		now:    now,

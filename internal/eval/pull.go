@@ -29,8 +29,10 @@ type Pull struct {
 	Close   bool         `json:",omitempty"`
 	AtLeast kv.Timestamp `json:",omitempty"`
 
-	Copied    kv.Timestamp `json:",omitempty"`
-	Confirmed kv.Timestamp `json:",omitempty"`
+	// See Follower. Confirmed is worked out from the Time of an answer with this Tenure.
+	Copied    kv.Timestamp  `json:",omitempty"`
+	Confirmed kv.Timestamp  `json:",omitempty"`
+	Tenure    time.Duration `json:",omitempty"`
 
 	// Page also asks for a page of rows and retry records, from Place on, to seed
 	// the follower with.
@@ -49,8 +51,9 @@ type Pulled struct {
 	// follower needs nothing earlier.
 	From, To kv.Timestamp
 
-	Last kv.Timestamp // The newest entry that it has.
-	Time kv.Timestamp
+	Last   kv.Timestamp // The newest entry that it has.
+	Time   kv.Timestamp
+	Tenure time.Duration
 
 	// A page is no older than To. It is part of a consistent state only once the
 	// follower has passed its Meta.Clock.
@@ -73,7 +76,7 @@ type feed struct {
 
 func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	span := &e.batch.Meta.Span
-	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time}
+	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time, Tenure: e.opened}
 	f := span.Outbox.follower(p.Follower)
 	if mode := span.Role.Mode; f == nil || span.Role.Epoch != p.Epoch || mode != Home && mode != Frozen {
 		return answer, nil, nil
@@ -115,11 +118,21 @@ func (e *Evaluator) Wakes() bool {
 	return wakes
 }
 
+// A confirmation bounds a standby's lag. A range's Time keeps pace with a monotonic
+// clock only within one tenure: between two, it may stand still.
+type confirmation struct {
+	copy keyspace.TableID
+	at   kv.Timestamp
+}
+
 func (e *Evaluator) acknowledge(f *Follower, p Pull) error {
 	meta := &e.batch.Meta
 	o := &meta.Span.Outbox
 	if p.Bounds.First <= e.bounds.First && e.bounds.Last <= p.Bounds.Last {
 		f.Copied, f.Confirmed = max(f.Copied, p.Copied), max(f.Confirmed, min(p.Confirmed, meta.Time))
+		if p.Tenure == e.opened && p.Confirmed != 0 && f == &o.Followers[0] {
+			e.vouched = confirmation{f.Copy, p.Confirmed}
+		}
 	}
 	if e.now.Mono < e.nextTrim || !o.trim(meta.Clock) {
 		return nil

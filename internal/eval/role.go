@@ -149,9 +149,9 @@ func (e *Evaluator) Annotate(cmd *kv.Command, result *kv.Result) {
 	case result.Epoch == 0 || cmd.Remote:
 	case standby.Copy == 0:
 		result.Clock = e.sealed
-	case standby.Confirmed == 0:
+	case standby.Copy != e.vouched.copy:
 		result.Clock, result.Lag = e.sealed, kv.LagUnknown
 	default:
-		result.Clock, result.Lag = e.sealed, max(time.Microsecond, e.batch.Meta.Time.Sub(standby.Confirmed))
+		result.Clock, result.Lag = e.sealed, max(time.Microsecond, e.batch.Meta.Time.Sub(e.vouched.at))
 	}
 }

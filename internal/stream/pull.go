@@ -39,6 +39,7 @@ type feed struct {
 
 	// The range's Time in its last answer, and when that came.
 	time    kv.Timestamp
+	tenure  time.Duration
 	heardAt time.Duration
 }
 
@@ -102,7 +103,7 @@ func (r *receiver) pull(t *agent.Task, m *member, f *feed, busy bool) {
 		p.AtLeast = max(r.need, r.highest, r.applied.Watermark) // This keeps the home's clocks together.
 	}
 	if r.fresh.known && f.time != 0 && m.applied.ready(r.applied.Watermark) {
-		p.Confirmed = f.time.Add(min(0, r.fresh.at-f.heardAt))
+		p.Confirmed, p.Tenure = f.time.Add(min(0, r.fresh.at-f.heardAt)), f.tenure
 	}
 	if m.nextPage != nil && !m.paging && f.bounds.Contains(f.bounds.Table, m.nextPage.From) {
 		m.paging, p.Page, p.Place = true, new(f.bounds), m.nextPage.Place
@@ -131,7 +132,7 @@ func (r *receiver) receive(t *agent.Task, m *member, f *feed, p *eval.Pull, aske
 		return false
 	}
 	r.divide(m, f, answer.Bounds)
-	f.time, f.heardAt = answer.Time, t.Now()
+	f.time, f.tenure, f.heardAt = answer.Time, answer.Tenure, t.Now()
 	if f.note(sample{askedAt, answer.Last}); !m.joined() {
 		m.SoundAt = max(m.SoundAt, answer.Last)
 	}
