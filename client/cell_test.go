@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -133,4 +134,25 @@ func TestEachAddCountsOnceWhileTheSeedStops(t *testing.T) {
 		t.Error(err)
 	}
 	awaitProgress()
+}
+
+func TestScanFindsTheKeyBehindManyExpiredOnes(t *testing.T) {
+	table, ctx := dialTable(t, cellAddrs()...), t.Context()
+	prefix := "{" + rand.Text() + "}"
+	for batch := range 50 {
+		var ops []client.Op
+		for i := range 100 {
+			ops = append(ops, client.Put(fmt.Sprintf("%sa%d-%d", prefix, batch, i), []byte("v"), client.TTL(time.Microsecond)))
+		}
+		if _, err := table.Txn(ctx, ops); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := table.Put(ctx, prefix+"z", []byte("v")); err != nil {
+		t.Fatal(err)
+	}
+	page, err := table.Scan(ctx, prefix)
+	if err != nil || len(page.Items) != 1 || page.Items[0].Key != prefix+"z" || page.More {
+		t.Fatalf("got %+v, %v", page, err)
+	}
 }

@@ -50,7 +50,11 @@ func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (
 // Result has More, pass its last key to [After] for the next page.
 func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
 	ofOp, ofRequest := splitOptions(opts)
-	return t.Txn(ctx, []Op{Scan(prefix, ofOp...)}, ofRequest...)
+	page, err := t.Txn(ctx, []Op{Scan(prefix, ofOp...)}, ofRequest...)
+	for err == nil && len(page.Items) == 1 && !page.Items[0].Found {
+		page, err = t.Txn(ctx, []Op{Scan(prefix, append(slices.Clip(ofOp), After(page.Items[0].Key))...)}, ofRequest...)
+	}
+	return page, err
 }
 
 // ScanAll yields every key that starts with prefix, in order, and stops after

@@ -115,3 +115,26 @@ func TestWritesDoNotSpeedUpTheClock(t *testing.T) {
 		t.Errorf("a write at %v has the version %v", r.now.Mono, since(version))
 	}
 }
+
+func TestScanStepsOverOnlySoManyExpiredKeys(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	var commands []kv.Command
+	for i := range 5000 {
+		op := put(fmt.Sprintf("{t}a%04d", i), "v")
+		op.TTL = time.Second
+		commands = append(commands, command(op))
+	}
+	r.run(append(commands, command(put("{t}z", "v")))...)
+	r.catchUp()
+	r.wait(time.Minute)
+	var ends []string
+	for scan, more := (kv.Op{Kind: kv.Scan, Key: []byte("{t}"), Limit: 10}), true; more; {
+		results, _ := r.run(command(scan))
+		last := results[0].Items[0]
+		scan.After, more, ends = last.Key, results[0].More, append(ends, fmt.Sprintf("%s %v", last.Key, last.Found))
+	}
+	if want := []string{"{t}a2047 false", "{t}a4095 false", "{t}z true"}; !slices.Equal(ends, want) {
+		t.Errorf("the pages end at %q, want %q", ends, want)
+	}
+}

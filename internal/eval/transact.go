@@ -153,6 +153,10 @@ func failure(code kv.Code, index int, op *kv.Op, found kv.Item) (result kv.Resul
 	return result
 }
 
+// maxSkipped bounds the expired rows that one scan steps over, and so how long
+// it can hold up the node.
+const maxSkipped = 2048
+
 // scan returns one page of a prefix.
 func (e *Evaluator) scan(op *kv.Op, p keyspace.Position) (kv.Result, error) {
 	start := op.Key
@@ -160,7 +164,7 @@ func (e *Evaluator) scan(op *kv.Op, p keyspace.Position) (kv.Result, error) {
 		start = append(bytes.Clone(op.After), 0)
 	}
 	var page kv.Result
-	size := 0
+	size, skipped := 0, 0
 	for row, err := range e.view.rows(p, start) {
 		if err != nil {
 			return kv.Result{}, err
@@ -169,7 +173,13 @@ func (e *Evaluator) scan(op *kv.Op, p keyspace.Position) (kv.Result, error) {
 			break
 		}
 		if !e.live(row.Row) {
-			continue
+			if skipped++; skipped < maxSkipped {
+				continue
+			}
+			if page.More = true; len(page.Items) == 0 {
+				page.Items = []kv.Item{{Key: row.Key}} // Not found: only a place to go on from.
+			}
+			break
 		}
 		size += len(row.Key) + len(row.Value)
 		if page.More = len(page.Items) == op.Limit || size > kv.MaxCommandSize; page.More {

@@ -82,7 +82,8 @@ func (c Code) Outcome() Outcome { return codes[c].outcome }
 //	Put         the new version
 //	Add         the new version, and the sum as Value
 //	Delete      whether the key was there
-//	Scan        one Item, with its Key, for each key in the page
+//	Scan        one Item, with its Key, for each key in the page; or, after
+//	            many expired keys, one that is not Found, to go on from
 type Item struct {
 	Found   bool
 	Key     []byte
