@@ -21,11 +21,7 @@ func (h *Host) Order(order cell.Order) {
 // replica that has been lost may then be copied from any survivor.
 func (h *Host) Trust() {
 	h.each((*replica.Replica).Trust)
-	for id, r := range h.roster.placed {
-		if h.roster.byID[id] == nil {
-			h.roster.shed = append(h.roster.shed, r.Bounds)
-		}
-	}
+	h.markWhole()
 }
 
 // SetSpace tells the host how full its disk is.

@@ -98,7 +98,7 @@ func New(config Config, now eval.Time) (*Host, error) {
 	}
 	h := &Host{config: config, now: now, wake: now.Mono, replaying: true}
 	h.roster = newRoster(tombstones)
-	if h.roster.shed, err = config.Store.Shed(); err != nil {
+	if h.roster.whole, err = config.Store.Whole(); err != nil {
 		return nil, err
 	}
 	h.peers = liveness.NewMonitor(config.Self, config.Silence)

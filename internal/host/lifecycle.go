@@ -18,6 +18,7 @@ func (h *Host) start(state store.State, inquiry *rejoin.Inquiry) *replica.Replic
 	r := replica.New(h.env, state, inquiry)
 	h.roster.add(r)
 	delete(h.disk.erased, state.Range.ID)
+	h.takeStock()
 	h.changed = true
 	return r
 }
@@ -53,6 +54,19 @@ func (h *Host) Learn(m *cell.Map) {
 			h.Create(placement.Range)
 		}
 	}
+	h.takeStock()
+}
+
+// takeStock notices when a new disk first has all that the map places on it.
+func (h *Host) takeStock() {
+	if !h.roster.whole && h.roster.complete() {
+		h.markWhole()
+	}
+}
+
+func (h *Host) markWhole() {
+	h.roster.whole = true
+	h.config.Shell.Background(h.config.Store.MarkWhole, func() {})
 }
 
 // Create starts an empty replica of a new range, unless this node has known it.
@@ -121,10 +135,6 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 			h.config.Logger.Info("installed a snapshot", "range", id, "index", state.Index)
 			h.disk.applied[id] = state.Index
 			h.start(*state, inquiry)
-			if last := state.Range.Bounds.Last; last < replaces.Last {
-				_, shed := replaces.SplitAt(last + 1)
-				h.roster.shed = append(h.roster.shed, shed)
-			}
 			done()
 		})
 	})

@@ -18,7 +18,7 @@ type roster struct {
 	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
 	tombstones map[cell.RangeID]cell.Range
 	placed     map[cell.RangeID]cell.Range // What the cell's map says it holds.
-	shed       []keyspace.Bounds           // What it has missed the splitting off of.
+	whole      bool                        // This disk has held all of that, at some time.
 }
 
 // A seat is a running replica, and when it next needs a turn.
@@ -77,16 +77,25 @@ func (r *roster) holds(rep *replica.Replica) bool {
 	return s != nil && s.Replica == rep
 }
 
-// awaits returns the replica of a range that belongs here and has provably never
-// come. A replica that is merely not here may have been lost, with writes that
-// no survivor has, and then a copy of a survivor must not take its place.
-func (r *roster) awaits(id cell.RangeID, self cell.NodeID) cell.ReplicaID {
-	placed := r.placed[id]
-	member, ok := placed.ReplicaOn(self)
-	if !ok || r.vacant(id, placed.Bounds) && !slices.ContainsFunc(r.shed, placed.Bounds.Overlaps) {
-		return 0
+// complete reports whether the node holds all that a map has placed on it.
+func (r *roster) complete() bool {
+	for id := range r.placed {
+		if r.byID[id] == nil {
+			return false
+		}
 	}
-	return member.ID
+	return r.placed != nil
+}
+
+// awaits returns the replica of a range that belongs here and has never come:
+// the node missed the range's creation, or the split that made it. A disk that
+// has yet to be whole cannot say so. Its predecessor may have had writes that no
+// survivor has, and then a copy of a survivor must not take its place.
+func (r *roster) awaits(id cell.RangeID, self cell.NodeID) cell.ReplicaID {
+	if member, ok := r.placed[id].ReplicaOn(self); ok && r.whole {
+		return member.ID
+	}
+	return 0
 }
 
 // vacant reports whether a range could take bounds without meeting another.

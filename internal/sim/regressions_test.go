@@ -3,6 +3,11 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/host"
+	"github.com/cellstone/cellstone/internal/steward"
 )
 
 // Each of these stories is a bug that a seed once found. A seed stops telling
@@ -73,5 +78,23 @@ func TestStoryLogIsTrimmedBeforeADroppedParentsSplitIsFlushed(t *testing.T) {
 		st.wait(100 * ms)
 		_, holds := b.replicas()[st.watched().ID]
 		st.must(holds, "%v has lost a replica to a mere power cut", b)
+	})
+}
+
+func TestStoryOneNodeMissedATablesCreationAndAnotherIsWiped(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		followers := st.besides(st.stewards[0].process.machine)
+		late, wiped := followers[0], followers[1]
+		late.process.member.reportAt = -1 // It reports no more, and so hears of no new map.
+		st.wait(10 * ms)
+		st.operate(func(core *steward.Core, now time.Time) (*cell.Delta, error) {
+			return core.CreateTable(now, admin.TableSpec{Name: "new", Replicas: 3})
+		})
+		st.expect("the table was made", func() bool { return len(st.latest.Tables) == 2 })
+		late.setSpace(host.Low) // Nor does it take a snapshot.
+		st.expect("the table started", func() bool { return st.stewards[0].core.Serves("new") })
+		st.wait(time.Second)
+		st.blackOut()
+		wiped.wipe()
 	})
 }

@@ -144,8 +144,10 @@ func (im *Import) Finish(digest uint64) error {
 func (im *Import) Install(replaces keyspace.Bounds) error {
 	if bounds := im.state.Range.Bounds; replaces.Last > bounds.Last {
 		_, shed := replaces.SplitAt(bounds.Last + 1)
-		if err := im.shed(shed); err != nil {
-			return err
+		for _, e := range extentsOf(shed) {
+			if err := im.finishFile(e); err != nil {
+				return err
+			}
 		}
 	}
 	// Ingested files are durable at once. Unless all that came before them is
@@ -154,18 +156,6 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 		return err
 	}
 	return classify(im.store.db.Ingest(context.Background(), im.paths))
-}
-
-func (im *Import) shed(bounds keyspace.Bounds) error {
-	for _, e := range extentsOf(bounds) {
-		if err := im.finishFile(e); err != nil {
-			return err
-		}
-	}
-	if err := im.openFile(); err != nil {
-		return err
-	}
-	return im.closeFile(im.file.Set(dataKey(nil, sectionShed, bounds.Table, bounds.First, nil), codec.AppendWord(nil, bounds.Last)))
 }
 
 // Discard deletes the files of an import that will not be installed.

@@ -15,7 +15,7 @@ import (
 //
 //	sectionApplied     range            → index, term, eval.Meta
 //	sectionRange       range            → cell.Range as JSON; alone, it is a tombstone
-//	sectionShed        table, position  → the last position; see Store.Shed
+//	sectionWhole                        → nothing; see Store.MarkWhole
 //	sectionRows        table, position, key → eval.Row
 //	sectionExpiries    table, position, key → when
 //	sectionRetries + n table, position, id  → the retry record, in slot n
@@ -27,7 +27,7 @@ type section byte
 const (
 	sectionApplied  section = 0x01
 	sectionRange    section = 0x02
-	sectionShed     section = 0x03
+	sectionWhole    section = 0x03
 	sectionRows     section = 0x10
 	sectionExpiries section = 0x11
 	sectionRetries  section = 0x20

@@ -7,7 +7,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -146,16 +145,19 @@ func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) 
 	return states, tombstones, nil
 }
 
-// Shed returns the positions that replicas here have lost by being installed
-// past a split, and so never held as ranges of their own.
-func (s *Store) Shed() (shed []keyspace.Bounds, err error) {
-	err = walk(s.db, extent{[]byte{byte(sectionShed)}, []byte{byte(sectionShed + 1)}}, func(key, value []byte) bool {
-		first, _ := splitDataKey(key)
-		table := keyspace.TableID(binary.BigEndian.Uint32(key[1:]))
-		shed = append(shed, keyspace.Bounds{Table: table, First: first, Last: keyspace.Position(codec.NewReader(value).Word())})
-		return true
-	})
-	return shed, err
+// Whole reports whether MarkWhole has ever been called on these files.
+func (s *Store) Whole() (bool, error) {
+	_, found, err := get(s.db, []byte{byte(sectionWhole)})
+	return found, err
+}
+
+// MarkWhole records that the store has, at one time, held every replica that
+// belonged in it. That sets it apart from one that has replaced a lost disk.
+func (s *Store) MarkWhole() error {
+	if err := s.db.Set([]byte{byte(sectionWhole)}, nil, pebble.NoSync); err != nil {
+		return classify(err)
+	}
+	return s.Flush()
 }
 
 func readState(r pebble.Reader, id cell.RangeID) (state State, held bool, err error) {
