@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
@@ -33,6 +34,7 @@ type link struct {
 	severed int // The connections up to this one have lost what was in flight.
 	cut     bool
 	held    []frame
+	loses   func(peer.Message) bool // For stories. Nil loses nothing.
 
 	// The receiver's end.
 	reading  int
@@ -71,6 +73,9 @@ func (n *network) send(sender *process, to cell.NodeID, data []byte) {
 	}
 	f := frame{messages: n.parse(data), connection: l.connection, ends: l.ends}
 	s.wiretap.hear(l.from, l.to, f.messages)
+	if l.loses != nil {
+		f.messages = slices.DeleteFunc(f.messages, l.loses)
+	}
 	switch {
 	case s.now < l.redialAt:
 	case s.chance(n.unruliness):

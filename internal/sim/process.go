@@ -34,11 +34,16 @@ type process struct {
 	events, requests []func()      // Waiting for a turn.
 	nudged           bool          // One is on its way.
 	alarm            time.Duration // When the host wants one anyway.
-	idleTurns        int           // In a row, without a wait between them.
-	owes             int           // Answers to clients.
+	turns            int
+	idleTurns        int // In a row, without a wait between them.
+	owes             int // Answers to clients.
 
 	changed, leaving, paused, dead bool
 }
+
+// mostTurns is far beyond any sound run. Without it a storm would hold up the
+// simulation for minutes, before some deadline failed it.
+const mostTurns = 300_000
 
 var _ host.Shell = (*process)(nil)
 
@@ -140,6 +145,9 @@ func (p *process) turn() {
 		return
 	}
 	idle := len(p.events)+len(p.requests) == 0
+	if p.turns++; p.turns == mostTurns {
+		p.site.failf("%v has taken %d turns, which means a storm of messages", p.machine, mostTurns)
+	}
 	p.host.Begin(p.time())
 	for _, f := range slices.Concat(p.take(&p.events), p.take(&p.requests)) {
 		f()

@@ -24,7 +24,7 @@ var (
 	firstSeed    = flag.Uint64("seed", 1, "the first seed to run")
 	seedCount    = flag.Uint64("seeds", 0, "how many seeds to run (default: a few dozen, or one with -seed)")
 	mostFailures = flag.Int64("failures", 10, "start no more seeds once this many have failed")
-	traceFile    = flag.String("trace", "", "tell the run of one seed or story in this file")
+	traceFile    = flag.String("trace-to", "", "tell the run of one seed or story in this file")
 )
 
 // quickSeeds are enough for everything in a Tally to happen.
@@ -46,10 +46,10 @@ func seedsToRun(usual uint64) uint64 {
 }
 
 func replay(t *testing.T, seed uint64) string {
-	return fmt.Sprintf(`replay it with: go test ./internal/sim -run '%s$' -seed %d -trace "$PWD/trace.txt"`, t.Name(), seed)
+	return fmt.Sprintf(`replay it with: go test ./internal/sim -run '%s$' -seed %d -trace-to "$PWD/trace.txt"`, t.Name(), seed)
 }
 
-// openTrace returns nil unless -trace is set.
+// openTrace returns nil unless -trace-to is set.
 func openTrace(t *testing.T) io.Writer {
 	if *traceFile == "" {
 		return nil

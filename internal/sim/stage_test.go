@@ -99,9 +99,14 @@ func count(f ledger.Family) kv.Op { return kv.Op{Kind: kv.Add, Key: f.Key(ledger
 func (st *stage) write() { st.insist([]ledger.Family{st.family}, count) }
 func (st *stage) read()  { st.insist([]ledger.Family{st.family}, scan) }
 
-// outrunLog writes until a short log has lost all that it held before.
+// outrunLog writes until the leader's short log has lost all that it held before.
 func (st *stage) outrunLog() {
 	for range 150 {
+		st.write()
+	}
+	trimmed := false // A snapshot puts that off, even one that has ended.
+	st.ambush = func(what Happening, m *machine) { trimmed = trimmed || what == logTrimmed && m == st.leader() }
+	for !trimmed {
 		st.write()
 	}
 }
