@@ -125,6 +125,8 @@ func (r *receiver) follow(t *agent.Task, next *head) {
 	for _, wanted := range r.desk.wanted(r.id, t.Wall()) {
 		r.members = append(r.members, r.inherit(t, wanted, before))
 	}
+	// The directory may have made a copy the standby before it heard that it was lost.
+	r.broken = r.broken || slices.ContainsFunc(r.members, func(m *member) bool { return m.Lost && m.Standby })
 	for _, m := range before {
 		if slices.Contains(r.members, m) {
 			continue

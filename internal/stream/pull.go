@@ -153,7 +153,7 @@ func (r *receiver) lose(m *member) {
 		r.log.Warn("the home has dropped entries that were still needed", "span", m.Span, "standby", m.Standby)
 	}
 	// The other standbys stop too, or together they would be no prefix.
-	r.broken, m.Lost = r.broken || m.Standby, !m.Standby
+	r.broken, m.Lost = r.broken || m.Standby, m.Lost || !m.Standby
 }
 
 // divide follows a split at the home. The right side has a copy of the outbox.

@@ -167,7 +167,7 @@ func (r *receiver) refresh() {
 	var moments []time.Duration
 	complete := true
 	for _, m := range r.members {
-		if !m.applied.joined() || m.Lost {
+		if !m.applied.joined() || m.applied.Lost {
 			continue
 		}
 		complete = complete && len(m.feeds) > 0
