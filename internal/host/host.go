@@ -83,7 +83,7 @@ type Host struct {
 	// replaying lasts until every replica has applied what it knew to be
 	// committed. Till then a range may be hidden in its parent's log.
 	replaying  bool
-	unread     *cell.Map // The latest that came meanwhile.
+	known      *cell.Map // The latest. It is acted on once that is over.
 	changed    bool
 	nextChores time.Duration
 	elections  uint64
@@ -150,6 +150,7 @@ func (h *Host) End() time.Duration {
 	}
 	if h.now.Mono >= h.nextChores {
 		h.nextChores = h.now.Mono + choresEvery
+		h.dropAbandoned()
 		h.each((*replica.Replica).Chores)
 	}
 	h.roster.work(h.now.Mono)
@@ -197,9 +198,8 @@ func (h *Host) finishReplay() {
 		_, erased := h.disk.erased[id]
 		return erased || h.roster.byID[id] != nil
 	})
-	if h.unread != nil {
-		h.Learn(h.unread)
-		h.unread = nil
+	if h.known != nil {
+		h.Learn(h.known)
 	}
 }
 

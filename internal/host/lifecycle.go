@@ -33,16 +33,10 @@ func (h *Host) stop(r *replica.Replica) *rejoin.Inquiry {
 // Learn follows the cell's map: it creates the new ranges that are placed here,
 // and drops the replicas that have been moved away. It may be called again.
 func (h *Host) Learn(m *cell.Map) {
-	if h.replaying {
-		h.unread = m // A replica that is dropped now would take its splits with it.
-		return
+	if h.known = m; h.replaying {
+		return // A replica that is dropped now would take its splits with it.
 	}
-	for _, s := range h.roster.snapshot() {
-		if m.Abandons(s.Range().Bounds) {
-			h.config.Logger.Info("deleting a range of a copy that has been given up", "range", s.Range().ID)
-			h.erase(s.Replica, nil)
-		}
-	}
+	h.dropAbandoned()
 	h.roster.placed = map[cell.RangeID]cell.Range{}
 	for _, placement := range m.Ranges {
 		if _, ok := placement.ReplicaOn(h.config.Self); ok {
@@ -67,6 +61,19 @@ func (h *Host) takeStock() {
 func (h *Host) markWhole() {
 	h.roster.whole = true
 	h.config.Shell.Background(h.config.Store.MarkWhole, func() {})
+}
+
+// dropAbandoned is also a chore, for a replica that was on its way when the map came.
+func (h *Host) dropAbandoned() {
+	if h.known == nil || h.replaying {
+		return
+	}
+	for _, s := range h.roster.snapshot() {
+		if h.known.Abandons(s.Range().Bounds) {
+			h.config.Logger.Info("deleting a range of a copy that has been given up", "range", s.Range().ID)
+			h.erase(s.Replica, nil)
+		}
+	}
 }
 
 // Create starts an empty replica of a new range, unless this node has known it.
