@@ -61,6 +61,15 @@ func (d *draft) surpluses(table string, homes []string) map[string]float64 {
 	return surplus
 }
 
+// short reports whether a cell is a home that should be given more of a table.
+func (d *draft) short(table string, homes []string, cellName string) bool {
+	return d.surpluses(table, homes)[cellName] < -tolerance*d.fairShares(homes)[cellName]
+}
+
+func shortOf(cellName, table string) string {
+	return cellName + " has less than its share of table " + table
+}
+
 // shareOut moves a span from the richest home to the poorest. A span of about
 // half the gap between them narrows it most, and one as wide only turns it round.
 func (d *draft) shareOut(table fleet.Table, homes []string) (chore, bool) {
@@ -68,11 +77,11 @@ func (d *draft) shareOut(table fleet.Table, homes []string) (chore, bool) {
 	poor := slices.MinFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a]/fair[a], surplus[b]/fair[b]) })
 	rich := slices.MaxFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a], surplus[b]) })
 	offered := d.spans(func(s fleet.Span) bool { return s.Table == table.Name && s.Home.Cell == rich })
-	if surplus[poor] >= -tolerance*fair[poor] || len(offered) == 0 {
+	if !d.short(table.Name, homes, poor) || len(offered) == 0 {
 		return chore{}, false
 	}
 	slices.SortStableFunc(offered, byShare)
-	narrowest, what := offered[0], poor+" has less than its share of table "+table.Name
+	narrowest, what := offered[0], shortOf(poor, table.Name)
 	offered = slices.DeleteFunc(offered, func(s fleet.Span) bool { return share(s) > 0.6*(surplus[rich]-surplus[poor]) })
 	if len(offered) == 0 {
 		return chore{narrowest, func() { d.split(narrowest) }, what}, true

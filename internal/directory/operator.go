@@ -131,9 +131,15 @@ func (d *draft) failback(req admin.CellRequest) (admin.Progress, error) {
 	if err := d.assign(req, fleet.Active); err != nil {
 		return admin.Progress{}, err
 	}
-	return d.progress(req.Cell, func(s fleet.Span) bool {
-		return d.destination(s) == req.Cell || s.Home.Cell == req.Cell && !d.account(s, req.Cell).Enacted
-	}), nil
+	p := d.progress(req.Cell, func(s fleet.Span) bool {
+		return d.destination(s) == req.Cell || d.Notes[s.ID].To == req.Cell || s.Home.Cell == req.Cell && !d.account(s, req.Cell).Enacted
+	})
+	for _, table := range d.Map.Tables { // It may be newer than the drain, or the directory have lost its notes.
+		if homes := d.homes(table); p.Done() && len(d.onlyLive(homes)) == len(homes) && d.short(table.Name, homes, req.Cell) {
+			p.WaitsFor = shortOf(req.Cell, table.Name)
+		}
+	}
+	return p, nil
 }
 
 // progress counts what a cell holds, and explains the first span that is awaited.
