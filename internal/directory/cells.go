@@ -138,6 +138,8 @@ func (d *draft) onlyLive(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !d.live(name) || !d.Confirmed[name] })
 }
 
+var errUninformed = admin.Errorf(admin.Refused, admin.CodeNotReady, "the directory has yet to hear from the cells; try again in a moment")
+
 // informed reports whether every cell has had its chance to correct a directory
 // that may have been restored.
 func (d *draft) informed() bool {

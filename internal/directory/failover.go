@@ -54,6 +54,9 @@ func (d *draft) beginFailover(req admin.FailoverRequest, sightings map[string]si
 	if d.failingOver(req.Cell) && !req.DryRun {
 		return assessment{}, d.checkJoin(req.Cell, t)
 	}
+	if !d.informed() {
+		return assessment{}, errUninformed
+	}
 	a, err := d.assess(req.Cell, d.spans(homedIn(req.Cell)), t, sightings)
 	switch {
 	case err != nil || req.DryRun:

@@ -103,6 +103,8 @@ func streamProblems(streams []admin.StreamStatus) (problems []admin.Problem) {
 			problems = append(problems, problem("lag_unknown", "%s does not say how far it is behind %s", s.Standby, s.Home))
 		case s.State == admin.StreamBroken:
 			problems = append(problems, problem("stream_broken", "%s fell too far behind %s, and must be seeded again; it is %v behind", s.Standby, s.Home, s.Lag.Duration().Round(time.Second)))
+		case s.Lag.Duration() >= worryingLag && s.Estimated:
+			problems = append(problems, problem("lagging", "%s may be %v behind %s, by an estimate", s.Standby, s.Lag.Duration().Round(time.Second), s.Home))
 		case s.Lag.Duration() >= worryingLag:
 			problems = append(problems, problem("lagging", "%s is %v behind %s", s.Standby, s.Lag.Duration().Round(time.Second), s.Home))
 		}

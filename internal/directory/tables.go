@@ -36,7 +36,7 @@ func (d *draft) createTable(table fleet.Table) error {
 	homes := d.onlyLive(d.homes(table))
 	switch {
 	case !d.informed() || len(d.Map.Cells) == 0 || d.now-d.grown < min(d.pace.Settle, 3*fleet.RenewEvery/2): // More may be on their way.
-		return admin.Errorf(admin.Refused, admin.CodeNotReady, "the directory has yet to hear from the cells; try again in a moment")
+		return errUninformed
 	case len(homes) == 0:
 		return admin.Errorf(admin.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
 	}
