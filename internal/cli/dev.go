@@ -29,7 +29,7 @@ of the nodes that a command names are hit at once.`
 		a.targetCommand("pause", "Freeze processes", "Paused", (*devfleet.Fleet).Pause),
 		a.targetCommand("resume", "Wake paused processes", "Resumed", (*devfleet.Fleet).Resume),
 		a.targetCommand("restart", "Start nodes, killing them first if they run", "Restarted", (*devfleet.Fleet).Restart))
-	section(cmd, "Networks and disks", a.cutCommand(), a.diskCommand(), a.healCommand(),
+	section(cmd, "Networks and disks", a.cutCommand(), a.linkCommand(), a.diskCommand(), a.healCommand(),
 		a.targetCommand("wipe", "Empty disks; nodes that were running restart", "Wiped", (*devfleet.Fleet).Wipe),
 		a.copyCommand("save-disk", "Copy whole disks", "Saved the disk of", (*devfleet.Fleet).SaveDisk),
 		a.copyCommand("restore-disk", "Put old copies of disks back; nodes that were running restart", "Restored the disk of", (*devfleet.Fleet).RestoreDisk))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,45 @@ outlast restarts, until "dev heal".`
 	return cmd
 }
 
+func (a *app) linkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "link CELL CELL", Short: "Add delay, loss or a rate cap between two cells", Args: cobra.ExactArgs(2),
+		Long: `Slow the network between two cells, in place of whatever was set for them. An end
+can also be a region, or "directory". Where settings overlap, the latest counts.
+They apply to open connections too, and last until "dev heal".
+
+The kernel's netem is used where it can be. Otherwise the nodes slow their own
+connections, in user space. The answer says which.`,
+	}
+	var link fault.Link
+	cmd.Flags().DurationVar(&link.Delay, "delay", 0, "each way, so 40ms makes a round trip of 80ms")
+	cmd.Flags().Var(&link.Loss, "loss", "of the packets each way, as in 1%")
+	cmd.Flags().Var(&link.Rate, "rate", "each way, for all connections together, as in 1mbit")
+	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, ends []string) error {
+		shaping, err := fleet.SetLink(ends[0], ends[1], link)
+		if err != nil {
+			return err
+		}
+		method, how := "netem", "with netem"
+		if !shaping.Netem {
+			method, how = "user space", "in user space, because "+shaping.Reason
+		}
+		result := fields{"ends": ends, "delay_ms": link.Delay.Seconds() * 1000, "loss": link.Loss, "rate_bits_per_s": link.Rate, "method": method}
+		if link == (fault.Link{}) {
+			return a.say(result, "The link between %s and %s has no setting of its own any more.", ends[0], ends[1])
+		}
+		return a.say(result, "Between %s and %s there is now %s, each way. It is done %s.", ends[0], ends[1], describeLink(link), how)
+	})
+}
+
+func describeLink(link fault.Link) string {
+	limit := "no rate cap"
+	if link.Rate > 0 {
+		limit = fmt.Sprint("a cap of ", link.Rate)
+	}
+	return fmt.Sprintf("a delay of %v, %v loss and %s", link.Delay, link.Loss, limit)
+}
+
 func (a *app) diskCommand() *cobra.Command {
 	var disk fault.Disk
 	var free bytesize.Size
@@ -86,11 +126,11 @@ func leaveFree(fleet *devfleet.Fleet, disk fault.Disk, free uint64, targets []st
 }
 
 func (a *app) healCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "heal", Short: "End every cut and disk fault", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "heal", Short: "End every cut, link setting and disk fault", Args: cobra.NoArgs}
 	return a.fleetCommand(cmd, func(fleet *devfleet.Fleet, _ []string) error {
 		if err := fleet.Heal(); err != nil {
 			return err
 		}
-		return a.say(fields{"healed": true}, "Every cut and disk fault has ended.")
+		return a.say(fields{"healed": true}, "Every cut, link setting and disk fault has ended.")
 	})
 }

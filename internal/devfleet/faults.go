@@ -38,9 +38,9 @@ func (f *Fleet) SetDisk(disk fault.Disk, targets ...string) error {
 	})
 }
 
-// Heal ends every cut and disk fault. It starts and resumes nothing.
+// Heal ends every cut, link setting and disk fault. It starts and resumes nothing.
 func (f *Fleet) Heal() error {
-	return f.update(func(s *state) error { return f.editRules(s, liftAll) })
+	return f.update(f.liftAll)
 }
 
 // DialFrom returns a dial for a client that sits beside a node, and so is on
@@ -56,11 +56,14 @@ func (f *Fleet) DialFrom(ctx context.Context, node string) (wire.DialFunc, error
 // DiskUsed returns what counts against a fault.Disk's Capacity.
 func (n Node) DiskUsed() uint64 { return fault.SizeOf(vfs.Default, n.DataDir) }
 
-func liftAll(rules *fault.Rules) { rules.Cuts, rules.Disks = nil, nil }
+func (f *Fleet) liftAll(s *state) error {
+	s.Links = nil
+	return f.editRules(s, func(rules *fault.Rules) { rules.Cuts, rules.Disks = nil, nil })
+}
 
 func keepAll(*fault.Rules) {}
 
-// editRules also brings the nodes' addresses up to date. The caller holds the
+// editRules also brings the nodes' addresses and links up to date. The caller holds the
 // fleet's lock.
 func (f *Fleet) editRules(s *state, edit func(*fault.Rules)) error {
 	rules, err := fault.Read(f.FaultsFile())
@@ -74,6 +77,7 @@ func (f *Fleet) editRules(s *state, edit func(*fault.Rules)) error {
 	if rules.Disks == nil {
 		rules.Disks = map[string]fault.Disk{}
 	}
+	rules.Links = s.linkages()
 	edit(&rules)
 	return fault.Write(f.FaultsFile(), rules)
 }

@@ -6,7 +6,7 @@
 // can act on it at once. Nothing here needs root, and only Up needs a quorum.
 //
 //	fleet.json    the nodes, their addresses and processes, and the token
-//	faults.json   the cuts and disk faults in force
+//	faults.json   the cuts, links and disk faults in force
 //	data/NODE     a node's disk
 //	logs/NODE.log what it printed
 //	saved/COPY    copies of disks
@@ -72,6 +72,8 @@ type state struct {
 	NodeFlags []string `json:"node_flags,omitempty"`
 	Nodes     []Node   `json:"nodes"`
 	Retired   []Node   `json:"retired,omitempty"` // Their names are never used again.
+
+	Links []setting `json:"links,omitempty"`
 
 	// A cell leaves Unfounded once and for all. If a wiped first node were asked
 	// to found its cell again, it would found a second one.

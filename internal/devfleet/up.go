@@ -121,7 +121,7 @@ func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
 		if spec.NodeFlags != nil {
 			s.NodeFlags = spec.NodeFlags
 		}
-		if err := errors.Join(f.editRules(s, liftAll), signal(s.Nodes, syscall.SIGCONT)); err != nil {
+		if err := errors.Join(f.liftAll(s), signal(s.Nodes, syscall.SIGCONT)); err != nil {
 			return err
 		}
 		nodes, err = f.start(s, s.Nodes)
@@ -136,7 +136,7 @@ func (f *Fleet) Down() error {
 	return f.update(func(s *state) error {
 		s.Up = false
 		defer awaitAll(s.Nodes, reapPatience, func(node Node) bool { return node.Process.reaped() })
-		return errors.Join(kill(s.Nodes), f.editRules(s, liftAll))
+		return errors.Join(kill(s.Nodes), f.liftAll(s))
 	})
 }
 

@@ -2,28 +2,24 @@ package fault
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
 	"time"
 )
 
-const (
-	// sendBuffer is how much a cut connection accepts before Write blocks.
-	sendBuffer = 1 << 20
+// lookInterval is how late bytes on a slow link may learn that it has changed.
+const lookInterval = 100 * time.Millisecond
 
-	// flushChunk is how much of that is sent between two looks at the rules.
-	flushChunk = 64 << 10
-)
-
-// A conn stands in for the kernel while its route is cut.
+// A conn stands in for the network while its route is cut or slow. Otherwise, once
+// its lanes have emptied, it passes calls straight to the socket.
 type conn struct {
 	net.Conn
 	route *route
 
-	reading sync.Mutex // Held throughout a Read. Guards the next two.
-	late    []byte     // Received during a cut.
-	lateErr error      // What followed late.
+	reading  sync.Mutex // Held throughout a Read.
+	diverted bool       // Reads come from the in lane. Guarded by reading.
 
 	writing sync.Mutex // Held throughout a Write.
 
@@ -32,129 +28,33 @@ type conn struct {
 	closed        bool
 	readDeadline  time.Time
 	writeDeadline time.Time
-	unsent        []byte // Accepted during a cut.
-	flushing      bool   // flush is running, and alone may write to Conn.
-	broken        error  // Why flush gave up.
+	in, out       lane
+	filling       bool  // fill is running, and alone may read from Conn.
+	flushing      bool  // flush is running, and alone may write to Conn.
+	ended         error // Why fill gave up.
+	broken        error // Why flush did.
 }
 
-func (c *conn) Read(p []byte) (int, error) {
-	c.reading.Lock()
-	defer c.reading.Unlock()
-	if len(c.late) == 0 && c.lateErr == nil {
-		n, err := c.Conn.Read(p)
-		if os.IsTimeout(err) {
-			return n, c.closedOr(err)
-		}
-		if !c.route.state().in.cut {
-			return n, err
-		}
-		c.late, c.lateErr = bytes.Clone(p[:n]), err
+// admit puts as much of p in a lane as it has room for, or else waits for a change.
+// The caller holds mu.
+func (c *conn) admit(l *lane, w way, p []byte, deadline time.Time) (int, error) {
+	now := time.Now()
+	room, retry := l.room(now, w)
+	if room == 0 || c.closed || expired(deadline) {
+		return 0, c.wait(w, deadline, retry)
 	}
-	return c.readLate(p)
+	p = p[:min(room, len(p))]
+	if w.Rate > 0 {
+		now = now.Add(c.route.injector.board.book(w.slot, w.Rate.timeFor(len(p))))
+	}
+	if len(l.parcels) < 2 { // No other parcel changes what arrives when.
+		c.announce()
+	}
+	l.add(parcel{data: bytes.Clone(p), departs: now, resends: w.Loss.resends(len(p), rand.Float64)})
+	return len(p), nil
 }
 
-func (c *conn) readLate(p []byte) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for s := c.route.state(); s.in.cut || c.closed; s = c.route.state() {
-		if err := c.wait(c.readDeadline, c.route.injector.whenReplaced(s.edition)); err != nil {
-			return 0, err
-		}
-	}
-	if len(c.late) == 0 {
-		return 0, c.lateErr
-	}
-	n := copy(p, c.late)
-	c.late = c.late[n:]
-	return n, nil
-}
-
-func (c *conn) Write(p []byte) (int, error) {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	c.mu.Lock()
-	if c.flushing || c.closed || c.route.state().out.cut {
-		defer c.mu.Unlock()
-		return c.hold(p)
-	}
-	c.mu.Unlock()
-	n, err := c.Conn.Write(p)
-	if err != nil {
-		err = c.closedOr(err)
-	}
-	return n, err
-}
-
-// hold takes p for flush to send. The caller holds mu.
-func (c *conn) hold(p []byte) (n int, err error) {
-	for n < len(p) && err == nil {
-		switch room := sendBuffer - len(c.unsent); {
-		case c.broken != nil:
-			err = c.broken
-		case room == 0 || c.closed || expired(c.writeDeadline):
-			err = c.wait(c.writeDeadline, nil)
-		default:
-			part := p[n:min(n+room, len(p))]
-			c.unsent = append(c.unsent, part...)
-			n += len(part)
-			c.startFlush(time.Time{})
-		}
-	}
-	return n, err
-}
-
-// startFlush gives flush the socket, with a write deadline of its own.
-func (c *conn) startFlush(deadline time.Time) {
-	if !c.flushing {
-		c.flushing = true
-		c.Conn.SetWriteDeadline(deadline)
-		go c.flush()
-	}
-}
-
-// flush sends what was held once the cut ends, and last of all a Close.
-func (c *conn) flush() {
-	for {
-		s := c.route.state()
-		if !s.out.cut {
-			if !c.flushSome() {
-				return
-			}
-			continue
-		}
-		select {
-		case <-c.route.injector.whenReplaced(s.edition):
-		case <-c.route.injector.done:
-			c.Conn.Close()
-			return
-		}
-	}
-}
-
-// flushSome sends one chunk, or hands the socket back if there is none.
-func (c *conn) flushSome() (more bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer c.announce()
-	if len(c.unsent) == 0 {
-		c.unsent, c.flushing = nil, false
-		c.Conn.SetWriteDeadline(c.writeDeadline)
-		if c.closed {
-			c.Conn.Close()
-		}
-		return false
-	}
-	chunk := c.unsent[:min(len(c.unsent), flushChunk)]
-	c.mu.Unlock()
-	n, err := c.Conn.Write(chunk)
-	c.mu.Lock()
-	if c.unsent = c.unsent[n:]; err != nil {
-		c.unsent, c.broken = nil, err
-	}
-	return true
-}
-
-// Close takes effect here at once. The other end hears of it after the cut.
+// Close takes effect here at once. The other end hears of it when it would have.
 func (c *conn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -163,11 +63,12 @@ func (c *conn) Close() error {
 	}
 	c.closed = true
 	c.announce()
-	if !c.flushing && !c.route.state().out.cut {
+	if !c.flushing && c.route.state().out.clear() {
 		return c.Conn.Close()
 	}
 	// Deadlines in the past end the calls that are blocked in the kernel.
 	past := time.Unix(1, 0)
+	c.out.add(parcel{departs: time.Now()})
 	c.startFlush(past)
 	return c.Conn.SetReadDeadline(past)
 }
@@ -187,6 +88,9 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 	}
 	c.readDeadline = t
 	c.announce()
+	if c.filling {
+		return nil
+	}
 	return c.Conn.SetReadDeadline(t)
 }
 
@@ -204,18 +108,30 @@ func (c *conn) SetWriteDeadline(t time.Time) error {
 	return c.Conn.SetWriteDeadline(t)
 }
 
-// wait releases mu until the connection changes or also is closed. It returns
-// the error of a call that may wait no longer.
-func (c *conn) wait(deadline time.Time, also <-chan struct{}) error {
+// wait is sleep for a call, and returns the error of one that may wait no longer.
+func (c *conn) wait(w way, deadline, until time.Time) error {
 	if c.closed {
 		return net.ErrClosed
 	}
 	if expired(deadline) {
 		return os.ErrDeadlineExceeded
 	}
+	if until.IsZero() || !deadline.IsZero() && deadline.Before(until) {
+		until = deadline
+	}
+	return c.sleep(w, until)
+}
+
+// sleep releases mu until the connection changes, a cut may have ended, or a time
+// that is not zero comes. It fails if the process is stopping.
+func (c *conn) sleep(w way, until time.Time) error {
 	var timeout <-chan time.Time
-	if !deadline.IsZero() {
-		timeout = time.After(time.Until(deadline))
+	var replaced <-chan struct{}
+	if !until.IsZero() {
+		timeout = time.After(min(time.Until(until), lookInterval))
+	}
+	if w.cut {
+		replaced = c.route.injector.whenReplaced(w.edition)
 	}
 	if c.changed == nil {
 		c.changed = make(chan struct{})
@@ -225,7 +141,7 @@ func (c *conn) wait(deadline time.Time, also <-chan struct{}) error {
 	defer c.mu.Lock()
 	select {
 	case <-changed:
-	case <-also:
+	case <-replaced:
 	case <-timeout:
 	case <-c.route.injector.done:
 		return net.ErrClosed

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/wire"
 )
@@ -19,7 +20,7 @@ import (
 func (in *Injector) Dialer(self string, dial wire.DialFunc) wire.DialFunc {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		path := &route{injector: in, self: self, addr: addr}
-		if err := path.awaitOpen(ctx); err != nil {
+		if err := path.handshake(ctx); err != nil {
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 		}
 		raw, err := dial(ctx, addr)
@@ -40,7 +41,7 @@ type route struct {
 // A routeState is what one edition of the rules means for a route.
 type routeState struct {
 	edition *edition
-	out, in link
+	out, in way
 }
 
 func (r *route) state() *routeState {
@@ -50,10 +51,27 @@ func (r *route) state() *routeState {
 	}
 	s := &routeState{edition: e}
 	if peer, ok := e.Names[r.addr]; ok {
-		s.out, s.in = e.link(r.self, peer), e.link(peer, r.self)
+		s.out, s.in = e.way(r.self, peer), e.way(peer, r.self)
 	}
 	r.cached.Store(s)
 	return s
+}
+
+// handshake takes as long as TCP's would.
+func (r *route) handshake(ctx context.Context) error {
+	if err := r.awaitOpen(ctx); err != nil {
+		return err
+	}
+	s := r.state()
+	if s.out.Delay+s.in.Delay == 0 {
+		return nil
+	}
+	select {
+	case <-time.After(s.out.Delay + s.in.Delay):
+		return r.awaitOpen(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // awaitOpen waits until a handshake could pass, which takes both directions.

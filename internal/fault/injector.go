@@ -14,9 +14,9 @@ const pollInterval = 5 * time.Millisecond
 
 // An Injector applies the rules in one file to one process.
 type Injector struct {
-	path    string
-	changes *counter
-	done    <-chan struct{}
+	path  string
+	board *board
+	done  <-chan struct{}
 
 	loading sync.Mutex
 	loaded  atomic.Pointer[edition]
@@ -36,23 +36,23 @@ type edition struct {
 // Once ctx ends, a hung disk goes on and whatever waits at a cut is dropped, so
 // that the process can stop.
 func Watch(ctx context.Context, path string) (*Injector, error) {
-	changes, err := openCounter(path)
+	board, err := openBoard(path)
 	if err != nil {
 		return nil, err
 	}
-	number := changes.load()
+	number := board.edition()
 	rules, err := Read(path)
 	if err != nil {
 		return nil, err
 	}
-	in := &Injector{path: path, changes: changes, done: ctx.Done()}
+	in := &Injector{path: path, board: board, done: ctx.Done()}
 	in.loaded.Store(&edition{Rules: rules, number: number, replaced: make(chan struct{})})
 	return in, nil
 }
 
 // current returns the rules in force at this instant.
 func (in *Injector) current() *edition {
-	if e := in.loaded.Load(); e.number == in.changes.load() {
+	if e := in.loaded.Load(); e.number == in.board.edition() {
 		return e
 	}
 	return in.reload()
@@ -61,7 +61,7 @@ func (in *Injector) current() *edition {
 func (in *Injector) reload() *edition {
 	in.loading.Lock()
 	defer in.loading.Unlock()
-	old, number := in.loaded.Load(), in.changes.load()
+	old, number := in.loaded.Load(), in.board.edition()
 	if old.number == number {
 		return old
 	}

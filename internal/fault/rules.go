@@ -23,6 +23,9 @@ type Rules struct {
 	Names map[string]string `json:"names,omitempty"` // The node at each address.
 	Cuts  []Cut             `json:"cuts,omitempty"`
 	Disks map[string]Disk   `json:"disks,omitempty"` // By node name.
+
+	// Of the Links between two nodes, the last one counts.
+	Links []Linkage `json:"links,omitempty"`
 }
 
 // A Cut silently stops the traffic between some nodes and others.
@@ -60,13 +63,25 @@ type Disk struct {
 	Dir      string `json:"dir,omitempty"`
 }
 
-// A link is what the rules do to the bytes that go one way between two places.
-type link struct {
-	cut bool
+// A way is what one edition of the rules does to the bytes that go from one place
+// to another.
+type way struct {
+	edition *edition
+	cut     bool
+	Link
+	slot int // Where on the board its rate is shared.
 }
 
-func (r *Rules) link(sender, receiver string) link {
-	return link{cut: slices.ContainsFunc(r.Cuts, func(c Cut) bool { return c.stops(sender, receiver) })}
+func (w way) clear() bool { return !w.cut && w.Link == Link{} }
+
+func (e *edition) way(sender, receiver string) way {
+	w := way{edition: e, cut: slices.ContainsFunc(e.Cuts, func(c Cut) bool { return c.stops(sender, receiver) })}
+	for i, l := range e.Links {
+		if from, crosses := l.direction(sender, receiver); crosses {
+			w.Link, w.slot = l.Link, 2*i+from
+		}
+	}
+	return w
 }
 
 type rulesFile struct {
@@ -95,11 +110,14 @@ func Read(path string) (Rules, error) {
 // Write replaces the rules in a file, and puts them in force. Writers must take
 // turns.
 func Write(path string, rules Rules) error {
+	if len(rules.Links) > MaxLinks {
+		return fmt.Errorf("at most %d links can be set", MaxLinks)
+	}
 	data, err := json.MarshalIndent(rulesFile{formatVersion, rules}, "", "  ")
 	if err != nil {
 		return err
 	}
-	changes, err := openCounter(path)
+	board, err := openBoard(path)
 	if err != nil {
 		return err
 	}
@@ -109,6 +127,6 @@ func Write(path string, rules Rules) error {
 	if err := os.Rename(path+".new", path); err != nil {
 		return err
 	}
-	changes.raise()
+	board.announce()
 	return nil
 }

@@ -1,0 +1,72 @@
+package devfleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/fault"
+)
+
+const maxDelay = time.Minute
+
+// A Shaping says what slows a fleet's links down.
+type Shaping struct {
+	Netem  bool   // The kernel does. Otherwise the nodes do it themselves, in user space.
+	Reason string // Why not netem.
+}
+
+// SetLink sets the quality of the network between two ends, each a cell, a region
+// or the directory. It replaces what was set for the same ends, and the zero Link
+// only does that. Where settings overlap, the latest counts.
+func (f *Fleet) SetLink(a, b string, link fault.Link) (shaping Shaping, err error) {
+	if link.Delay < 0 || link.Delay > maxDelay {
+		return shaping, invalid("a delay is from 0 to %v, not %v", maxDelay, link.Delay)
+	}
+	shaping.Reason = "this build cannot use netem"
+	ends := [2]string{min(a, b), max(a, b)}
+	err = f.update(func(s *state) error {
+		if err := checkEnds(s.Nodes, ends); err != nil {
+			return err
+		}
+		s.Links = slices.DeleteFunc(s.Links, func(l setting) bool { return l.Ends == ends })
+		if len(s.Links) == fault.MaxLinks {
+			return invalid("at most %d links can be set", fault.MaxLinks)
+		}
+		if link != (fault.Link{}) {
+			s.Links = append(s.Links, setting{ends, link})
+		}
+		return f.editRules(s, keepAll)
+	})
+	return shaping, err
+}
+
+// A setting names its ends and not their nodes, so that it covers later ones too.
+type setting struct {
+	Ends [2]string `json:"ends"`
+	fault.Link
+}
+
+func checkEnds(nodes []Node, ends [2]string) error {
+	for _, end := range ends {
+		if len(atEnd(nodes, end)) == 0 {
+			return invalid("%q is no cell or region of this fleet, nor its directory", end)
+		}
+	}
+	for i, end := range ends {
+		if inside := atEnd(nodes, end); len(atEnd(inside, ends[1-i])) == len(inside) {
+			return invalid("a link joins two places, but all of %s lies in %s", end, ends[1-i])
+		}
+	}
+	return nil
+}
+
+func atEnd(nodes []Node, end string) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Cell != end && n.Region != end })
+}
+
+func (s *state) linkages() (links []fault.Linkage) {
+	for _, l := range s.Links {
+		links = append(links, fault.Linkage{Link: l.Link, Nodes: [2][]string{Names(atEnd(s.Nodes, l.Ends[0])), Names(atEnd(s.Nodes, l.Ends[1]))}})
+	}
+	return links
+}
