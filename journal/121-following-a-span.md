@@ -31,9 +31,9 @@ In simulated time (`go test -v -run 'PlannedMove|FailoverIs|Abroad' ./client`), 
 On real processes (three cells of three nodes, no delay between them, 5,000 writes a second, a machine with a load average
 of 77), a drain and a failback stalled a range for at most 141 ms. The directory's log shows 120 ms of freeze.
 
-The search for a leader within one cell takes exactly the simulated times that it did before. `BenchmarkStart` gave 1,961,
-2,036 and 2,125 ns a request against 1,944, 1,762 and 1,921 before, interleaved on that busy machine. That is about 9%, and
-close to the spread between runs.
+The search for a leader within one cell takes exactly the simulated times that it did before. `BenchmarkStart`, in
+five interleaved runs on that busy machine, went from a median of 1,829 ns a request to 2,015. So one goroutine starts a
+tenth fewer a second. The CPU time of those runs did not change (medians of 6.1 and 5.6 s, with a spread of 1.8).
 
 ## Smaller choices
 
