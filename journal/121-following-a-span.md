@@ -29,7 +29,9 @@ In simulated time (`go test -v -run 'PlannedMove|FailoverIs|Abroad' ./client`), 
 | a promotion, a minute after the home went silent | 148 ms; the bound is 600 |
 
 On real processes (three cells of three nodes, no delay between them, 5,000 writes a second, a machine with a load average
-of 77), a drain and a failback stalled a range for at most 141 ms. The directory's log shows 120 ms of freeze.
+of 77), a drain and a failback stalled a range for at most 141 ms. The directory's log shows 120 ms of freeze. With
+80 ms round trips and 0.1% loss made in user space, and writers at a gateway in each cell, the twelve writes that met a
+move took 447 to 616 ms, of which the freeze was 300 to 420. None was lost or doubled.
 
 The search for a leader within one cell takes exactly the simulated times that it did before. `BenchmarkStart`, in
 five interleaved runs on that busy machine, went from a median of 1,829 ns a request to 2,015. So one goroutine starts a
