@@ -48,8 +48,8 @@ At most f of a range's 2f+1 replicas have an old, empty or damaged disk at a tim
 copy is rolled back together, nothing in the cell can tell.
 
 ## Found later
-Journals 070 and 05x have the bugs that a review and the simulation found in this protocol. One fix was itself a bug. A range
+Journals 070 and 050 onward have the bugs that a review and the simulation found in this protocol. One fix was itself a bug. A range
 can exist on only one of its three nodes without any fault beyond the limit: one node slept through its split, and another
 was wiped. So the survivor was allowed to copy itself to the others. But that looks just like two wiped disks and a
 survivor that lags, which then served old data without a word. Now a node asks for such a copy only if it can show that it
-never held the range: it still has the parent, or has recorded that a snapshot took it past the split.
+never held the range: its disk has, at some time, had everything that the map placed on it.

@@ -28,6 +28,10 @@ type ReplicaSurvey struct {
 	Applied uint64 `json:"applied"`
 	Bytes   uint64 `json:"bytes"` // An estimate of its size on disk.
 
+	// Lopsided says that nearly all those bytes are in one half of its positions.
+	// Tags are hashed, so they are one tag's, and no split can share them out.
+	Lopsided bool `json:"lopsided,omitempty"`
+
 	// WaitsFor names the nodes that a restarted replica must hear from before
 	// it can trust its own disk.
 	WaitsFor []NodeID `json:"waits_for,omitempty"`

@@ -144,9 +144,17 @@ func (p *plane) Survey(ctx context.Context) (cell.Survey, error) {
 	p.surveying.Lock()
 	defer p.surveying.Unlock()
 	for i := 0; i < len(survey.Replicas) && err == nil && !p.closed; i++ {
-		survey.Replicas[i].Bytes, err = p.store.Size(survey.Replicas[i].Range.Bounds)
+		err = p.weigh(&survey.Replicas[i])
 	}
 	return survey, err
+}
+
+func (p *plane) weigh(r *cell.ReplicaSurvey) (err error) {
+	bounds := r.Range.Bounds
+	if r.Bytes, err = p.store.Size(bounds); err == nil && r.Bytes > p.cfg.Policy.WithDefaults().SplitSize {
+		r.Lopsided, err = p.store.Lopsided(bounds)
+	}
+	return err
 }
 
 func (p *plane) Exec(ctx context.Context, cmd kv.Command) kv.Result {

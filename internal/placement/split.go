@@ -41,7 +41,7 @@ func (r *round) split(table []Range) (growing bool) {
 		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable
 		growing = growing || wide && r.calm(rng)
 		switch measured := rng.Age >= r.policy.SteadyAfter; {
-		case measured && rng.Bytes > r.policy.SplitSize, wide && count < enough:
+		case measured && rng.Bytes > r.policy.SplitSize && !rng.Lopsided, wide && count < enough:
 			count += r.startSplit(rng, rng.Bounds.Middle())
 		case measured && rng.Load > r.policy.SplitLoad && count < enough*maxLoadFactor:
 			count += r.startSplit(rng, rng.LoadMiddle) // Zero, and so refused, if one tag has most of the load.

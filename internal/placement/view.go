@@ -59,6 +59,7 @@ type Range struct {
 	// Age is how long its leader has been measuring it within these bounds.
 	Age        time.Duration
 	Bytes      uint64
+	Lopsided   bool
 	Load       int // Commands a second, sustained.
 	LoadMiddle keyspace.Position
 }

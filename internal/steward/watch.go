@@ -25,9 +25,10 @@ type watch struct {
 	confirmed time.Time // When a replica last named that leader.
 
 	// As its leader tells it.
-	bytes uint64
-	lags  []lag
-	meter meter
+	bytes    uint64
+	lopsided bool
+	lags     []lag
+	meter    meter
 }
 
 // A lag is a time during which every survey showed a replica behind.
@@ -97,7 +98,7 @@ func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey, l
 }
 
 func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.Policy) {
-	w.bytes = s.Bytes
+	w.bytes, w.lopsided = s.Bytes, s.Lopsided
 	w.meter.read(now, s, policy.SteadyAfter)
 	for i := range w.lags {
 		l := &w.lags[i]
@@ -140,7 +141,7 @@ func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
 
 func (ws *watches) view(now time.Time, r cell.Range, h *health) placement.Range {
 	w := ws.byID[r.ID]
-	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes}
+	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
 		view.Age, view.Load, view.LoadMiddle = w.meter.age, w.meter.load, w.meter.middle
 	}

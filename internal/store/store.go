@@ -125,6 +125,17 @@ func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
 	return total, nil
 }
 
+// Lopsided reports whether one half of bounds has under a tenth of the other's bytes.
+func (s *Store) Lopsided(bounds keyspace.Bounds) (bool, error) {
+	if !bounds.CanSplitAt(bounds.Middle()) {
+		return true, nil
+	}
+	left, right := bounds.SplitAt(bounds.Middle())
+	a, errLeft := s.Size(left)
+	b, errRight := s.Size(right)
+	return min(a, b) < max(a, b)/10, errors.Join(errLeft, errRight)
+}
+
 // Replicas returns the state of every replica, and for each range that has
 // left this node, the generation that dropped it.
 func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) {
