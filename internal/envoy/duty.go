@@ -16,7 +16,13 @@ import (
 // A duty is the carrying out of one revision of one span.
 type duty struct {
 	task   *agent.Task
+	epoch  fleet.Epoch
 	report fleet.SpanReport
+}
+
+// isFor goes by the epoch too, since a restored directory can repeat a revision.
+func (d *duty) isFor(s fleet.Span) bool {
+	return d != nil && d.epoch == s.Epoch && d.report.Revision == s.Revision
 }
 
 func (e *Envoy) reviewDuties(t *agent.Task) {
@@ -24,10 +30,10 @@ func (e *Envoy) reviewDuties(t *agent.Task) {
 	e.duties = map[fleet.SpanID]*duty{}
 	for _, s := range e.spans {
 		d := before[s.ID]
-		if d != nil && d.report.Revision == s.Revision {
+		if d.isFor(s) {
 			delete(before, s.ID)
 		} else {
-			d = &duty{report: fleet.SpanReport{Span: s.ID, Revision: s.Revision}}
+			d = &duty{epoch: s.Epoch, report: fleet.SpanReport{Span: s.ID, Revision: s.Revision}}
 			d.task = t.Go(func(t *agent.Task) { e.carryOut(t, s, d) })
 		}
 		e.duties[s.ID] = d

@@ -36,7 +36,7 @@ func (e *Envoy) report(t *agent.Task, petition fleet.Petition) fleet.Report {
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
 	for _, s := range e.spans {
 		progress := fleet.SpanReport{Span: s.ID, Revision: s.Revision}
-		if d := e.duties[s.ID]; d != nil && d.report.Revision == s.Revision {
+		if d := e.duties[s.ID]; d.isFor(s) {
 			progress = d.report
 		}
 		report.Spans = append(report.Spans, progress)
