@@ -93,7 +93,7 @@ func (d *draft) writeOff(cellName string) {
 		if standingByIn(cellName)(s) {
 			d.amend(s, func(n *note) { n.Condemned, n.Setbacks = true, 0 })
 		}
-		if s.Incoming != nil && s.Incoming.Cell == cellName && s.Phase == fleet.Serving && d.trusts(s) {
+		if s.Incoming != nil && s.Incoming.Cell == cellName && s.Phase == fleet.Serving && d.mayRevise(s) {
 			d.giveUp(s)
 		}
 	}
@@ -117,7 +117,7 @@ func (d *draft) endFailover(cellName string, expired []fleet.Span) {
 		d.put(s, "promoted")
 	}
 	for _, s := range d.spans(fencedIn(cellName)) {
-		if d.trusts(s) {
+		if d.mayRevise(s) {
 			d.resume(s, "failover called off")
 		}
 	}

@@ -88,6 +88,21 @@ func (l ledger) unconfirmed(s fleet.Span) string {
 
 func (l ledger) trusts(s fleet.Span) bool { return l.unconfirmed(s) == "" }
 
+// unheard returns a cell that has not been heard since the directory may have been
+// restored, or "". Any cell may be the only one to know of a forgotten decision,
+// which would overrule whatever was decided in its place. So until there is none,
+// the directory renews leases and fails cells over, and changes no span otherwise.
+func (l ledger) unheard() string {
+	for _, c := range l.Map.Cells {
+		if !l.Confirmed[c.Name] && c.Duty != fleet.Failed {
+			return c.Name
+		}
+	}
+	return ""
+}
+
+func (l ledger) mayRevise(s fleet.Span) bool { return l.trusts(s) && l.unheard() == "" }
+
 func (l ledger) failingOver(cellName string) bool {
 	_, under := l.Failovers[cellName]
 	return under

@@ -86,8 +86,9 @@ func (d *draft) cellProblems() (problems []admin.Problem) {
 		case d.silence(c.Name) >= liveFor && homes > 0:
 			problems = append(problems, problem("cell_silent", "%s has not reported for %v; if it is lost, see `cellstone cell failover %[1]s --dry-run`", c.Name, d.silence(c.Name).Round(time.Second)))
 		}
-		if d.silence(c.Name) >= liveFor && len(d.spans(func(s fleet.Span) bool { return d.unconfirmed(s) == c.Name })) > 0 {
-			problems = append(problems, problem("unconfirmed", "the directory was restarted, and renews no lease that %s could know better about; if it is gone for good, see `cellstone cell vouch`", c.Name))
+		awaited := c.Duty != fleet.Failed || len(d.spans(func(s fleet.Span) bool { return d.unconfirmed(s) == c.Name })) > 0
+		if d.silence(c.Name) >= liveFor && !d.Confirmed[c.Name] && awaited {
+			problems = append(problems, problem("unconfirmed", "the directory was restarted, and decides nothing that %s could know better about; if it is gone for good, see `cellstone cell vouch`", c.Name))
 		}
 		if len(d.spans(remnantIn(c.Name))) > 0 {
 			problems = append(problems, problem("unsalvaged", "%s may hold writes that a failover dropped; see `cellstone cell salvage %[1]s`", c.Name))
@@ -146,8 +147,8 @@ func (d *draft) unsettled() string {
 func (d *draft) holdUp(s fleet.Span) string {
 	straggler, to := d.straggler(s), cmp.Or(d.Notes[s.ID].To, d.destination(s))
 	switch {
-	case !d.trusts(s):
-		return fmt.Sprintf("waits for %s to confirm it to the restarted directory", d.unconfirmed(s))
+	case !d.mayRevise(s):
+		return fmt.Sprintf("waits for %s to confirm it to the restarted directory", cmp.Or(d.unconfirmed(s), d.unheard()))
 	case s.Phase != fleet.Serving:
 		return "is " + string(s.Phase)
 	case d.laggard(s) != "":

@@ -36,7 +36,7 @@ func (d *draft) each(rule func(fleet.Span)) {
 }
 
 func (d *draft) mayChange(s fleet.Span) bool {
-	return !d.touched[s.ID] && d.trusts(s) && d.Confirmed[s.Home.Cell] && !d.failingOver(s.Home.Cell)
+	return !d.touched[s.ID] && d.mayRevise(s) && d.Confirmed[s.Home.Cell] && !d.failingOver(s.Home.Cell)
 }
 
 func (d *draft) eachIdle(rule func(fleet.Span)) {

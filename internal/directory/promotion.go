@@ -76,7 +76,7 @@ func (d *draft) accept(a assessment) {
 	t.Bound = &a.Loss
 	d.Failovers[a.Cell], d.changed = t, true
 	for _, s := range d.spans(fencedIn(a.Cell)) {
-		if d.trusts(s) && !slices.ContainsFunc(a.promoted, func(promoted fleet.Span) bool { return promoted.ID == s.ID }) {
+		if d.mayRevise(s) && !slices.ContainsFunc(a.promoted, func(promoted fleet.Span) bool { return promoted.ID == s.ID }) {
 			d.resume(s, "left behind")
 		}
 	}

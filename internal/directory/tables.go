@@ -37,6 +37,8 @@ func (d *draft) createTable(table fleet.Table) error {
 	switch {
 	case !d.informed() || len(d.Map.Cells) == 0 || d.now-d.grown < min(d.pace.Settle, 3*fleet.RenewEvery/2): // More may be on their way.
 		return errUninformed
+	case d.unheard() != "":
+		return admin.Errorf(admin.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which may know of table %s", d.unheard(), table.Name)
 	case len(homes) == 0:
 		return admin.Errorf(admin.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
 	}
