@@ -20,6 +20,13 @@ func TestHundredsOfSeeds(t *testing.T) {
 	}
 }
 
+func TestHundredsOfFleetSeeds(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-timeout=50m", "-run=TestFleetSeeds", "-seed=1001", "-seeds=200").CombinedOutput()
+	if err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
 // symptoms say how each planted bug should show. Any other failure would only
 // mean that the bug had broken something else.
 var symptoms = map[string]string{
@@ -27,19 +34,23 @@ var symptoms = map[string]string{
 	"unconfirmed-read": `is not linearizable \(Illegal\)`,
 	"trusted-disk":     `is not linearizable \(Illegal\)|differs|have both led|has two entries|has lost the map|another replica had`,
 	"forgotten-retry":  `ran a second time`,
+	"zero-lag":         `lag understated`,
+	"no-fence":         `two homes`,
+	"range-watermarks": `no prefix`,
 }
 
 func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 	for _, bug := range planted.Bugs {
-		if bug.Fleet {
-			continue
-		}
 		t.Run(bug.Name, func(t *testing.T) {
 			program, err := bug.BuildTest(t.Context(), t.TempDir(), "./internal/sim")
 			if err != nil {
 				t.Fatal(err)
 			}
-			output, _ := exec.CommandContext(t.Context(), program, "-test.run=TestSeeds", "-seeds=1000", "-failures=5").CombinedOutput()
+			run := "-test.run=TestSeeds"
+			if bug.Fleet {
+				run = "-test.run=TestFleetSeeds"
+			}
+			output, _ := exec.CommandContext(t.Context(), program, run, "-seeds=1000", "-failures=5").CombinedOutput()
 			caught := regexp.MustCompile(`seed \d+ failed .*(` + symptoms[bug.Name] + `).*`).Find(output)
 			if symptoms[bug.Name] == "" || caught == nil {
 				t.Fatalf("no seed showed that %s:\n%s", bug.Story, output)

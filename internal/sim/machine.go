@@ -26,6 +26,7 @@ type machine struct {
 	boots   int
 
 	skew      time.Duration // Of its wall clock.
+	drift     float64       // The share by which its monotonic clock runs fast.
 	space     host.Space
 	sickness  sickness
 	forgetful *debt // Set from a loss of synced data until the node has caught up.
@@ -60,6 +61,9 @@ func (m *machine) String() string {
 	if m == nil {
 		return ""
 	}
+	if m.site.globe != nil {
+		return fmt.Sprint(m.site.name, "/n", m.id)
+	}
 	return fmt.Sprint("n", m.id)
 }
 
@@ -69,9 +73,22 @@ func (m *machine) row() cell.Node {
 
 func (m *machine) up() bool { return m.process != nil }
 
+// ownTime returns how long the machine's monotonic clock takes a time to be.
+func (m *machine) ownTime(d time.Duration) time.Duration {
+	return d + time.Duration(float64(d)*m.drift)
+}
+
+// trueTime undoes ownTime, rounding up.
+func (m *machine) trueTime(d time.Duration) time.Duration {
+	if m.drift == 0 || d <= 0 {
+		return d
+	}
+	return time.Duration(float64(d)/(1+m.drift)) + us
+}
+
 // start starts the node, unless it is up.
 func (m *machine) start() {
-	if m.up() {
+	if m.up() || m.site.destroyed {
 		return
 	}
 	m.boots++

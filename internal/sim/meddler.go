@@ -12,11 +12,10 @@ import (
 // might. They make splits and moves far more common, and worse timed.
 type meddler struct {
 	*site
-	lastRange cell.RangeID // Far above any that a steward will give out.
-	splits    int          // That are left.
+	splits int // That are left.
 }
 
-func newMeddler(s *site) *meddler { return &meddler{site: s, lastRange: 1000, splits: 8} }
+func newMeddler(s *site) *meddler { return &meddler{site: s, splits: 8} }
 
 func (m *meddler) meddle() {
 	h := pick(m.dice, m.ranges.all...)

@@ -30,6 +30,7 @@ type process struct {
 	host   *host.Host
 	chores chores
 	member member
+	desk   *desk
 
 	events, requests []func()      // Waiting for a turn.
 	nudged           bool          // One is on its way.
@@ -63,10 +64,12 @@ func (p *process) open() {
 		Failed: func(err error) { panic(err) },
 	})
 	p.check(err)
-	p.host, err = host.New(host.Config{
+	config := host.Config{
 		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
 		Silence: silence, RetryWindow: retryWindow, AuditEvery: s.settings.auditEvery, SnapshotRate: 4 << 20,
-	}, p.time())
+	}
+	p.desk = newDesk(p, &config)
+	p.host, err = host.New(config, p.time())
 	p.check(err)
 	p.member.begin(m.drive.known)
 	m.setSpace(m.space)
@@ -84,7 +87,7 @@ func (p *process) found() {
 }
 
 func (p *process) time() eval.Time {
-	return eval.Time{Wall: kv.TimestampOf(epoch.Add(p.site.now + p.machine.skew)), Mono: p.site.now - p.started}
+	return eval.Time{Wall: kv.TimestampOf(epoch.Add(p.site.now + p.machine.skew)), Mono: p.machine.ownTime(p.site.now - p.started)}
 }
 
 // halt is the panic by which Halt does not return.
@@ -153,7 +156,7 @@ func (p *process) turn() {
 		f()
 	}
 	p.setAlarm(p.host.End(), idle)
-	if p.changed {
+	if p.desk.turn(p.changed); p.changed {
 		p.changed = false
 		survey := p.host.Survey()
 		p.site.ranges.observe(p.machine, survey)
@@ -175,7 +178,7 @@ func (p *process) take(queue *[]func()) (taken []func()) {
 
 func (p *process) setAlarm(wake time.Duration, idle bool) {
 	const spinning = 1000
-	wait := wake - p.time().Mono
+	wait := p.machine.trueTime(wake - p.time().Mono)
 	if p.idleTurns++; wait > 0 || !idle {
 		p.idleTurns = 0
 	} else if p.idleTurns == spinning {
@@ -205,6 +208,7 @@ func (p *process) end() {
 // release frees the store's memory and goroutines.
 func (p *process) release() {
 	p.dead = true
+	p.desk.close()
 	if p.host != nil {
 		p.host.Close()
 	}

@@ -66,7 +66,10 @@ func openTrace(t *testing.T) io.Writer {
 	return buffered
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { sweep(t, Run, seedsToRun(quickSeeds), quickSeeds, happenings) }
+
+// sweep runs seeds side by side. If there are enough, all that is wanted must happen.
+func sweep(t *testing.T, run func(uint64, io.Writer) Outcome, count, enough uint64, wanted Happenings) {
 	var (
 		runs     errgroup.Group
 		mu       sync.Mutex
@@ -74,11 +77,11 @@ func TestSeeds(t *testing.T) {
 		elapsed  time.Duration
 		failures atomic.Int64
 	)
-	trace, count := openTrace(t), seedsToRun(quickSeeds)
+	trace := openTrace(t)
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+count && failures.Load() < *mostFailures; seed++ {
 		runs.Go(func() error {
-			outcome := Run(seed, trace)
+			outcome := run(seed, trace)
 			mu.Lock()
 			defer mu.Unlock()
 			tally.Add(outcome.Tally)
@@ -94,22 +97,24 @@ func TestSeeds(t *testing.T) {
 	if t.Failed() {
 		return
 	}
-	t.Logf("%d seeds from %d, %v of simulated time:\n%v", count, *firstSeed, elapsed.Round(time.Second), tally)
-	if missing := tally.Missing(); count >= quickSeeds && len(missing) > 0 {
+	t.Logf("%d seeds from %d, %v of simulated time:\n%v", count, *firstSeed, elapsed.Round(time.Second), tally.Table(wanted))
+	if missing := tally.Missing(wanted); count >= enough && len(missing) > 0 {
 		t.Errorf("these never happened, so the runs say nothing of them: %q", missing)
 	}
 }
 
-// TestASeedAlwaysGivesTheSameRun compares traces within this process, and with
-// a second that has other addresses, map orders and a single processor.
-func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+func TestASeedAlwaysGivesTheSameRun(t *testing.T) { compareRuns(t, Run, 4) }
+
+// compareRuns compares traces within this process, and with a second that has
+// other addresses, map orders and a single processor.
+func compareRuns(t *testing.T, run func(uint64, io.Writer) Outcome, seeds uint64) {
 	const childVariable = "CELLSTONE_SIM_CHILD"
 	var prints []string
-	for seed := range uint64(4) {
+	for seed := range seeds {
 		trace := xxhash.New()
-		outcome := Run(seed, trace)
+		outcome := run(seed, trace)
 		prints = append(prints, fmt.Sprintf("trace %x, digest %x", trace.Sum64(), outcome.Digest))
-		if untraced := Run(seed, nil); untraced.Digest != outcome.Digest {
+		if untraced := run(seed, nil); untraced.Digest != outcome.Digest {
 			t.Errorf("seed %d gave digest %x, and %x without a trace", seed, outcome.Digest, untraced.Digest)
 		}
 	}

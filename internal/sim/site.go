@@ -14,6 +14,7 @@ import (
 // clients, and what an observer who saw everything would know.
 type site struct {
 	*world
+	membership
 	settings settings
 	machines []*machine // In order of node ID, from 1.
 	network  *network
@@ -25,10 +26,12 @@ type site struct {
 	stewards []*stewardship
 	tampered *machine // A story has changed its store, so it is not compared.
 	unguided bool     // The stewards' orders are lost, so that only a script gives any.
+
+	lastRange cell.RangeID // Of a meddler's. Far above any that a steward will give out.
 }
 
 func newSite(w *world, settings settings) *site {
-	s := &site{world: w, settings: settings}
+	s := &site{world: w, membership: membership{name: "east-1", region: "east"}, settings: settings, lastRange: 1000}
 	s.network, s.clients, s.ranges, s.wiretap = newNetwork(s), newClients(s), newRanges(s), newWiretap(s)
 	for i := range settings.nodes {
 		s.machines = append(s.machines, &machine{site: s, id: cell.NodeID(i + 1), domain: fmt.Sprint("rack", i%settings.domains+1)})
@@ -50,10 +53,9 @@ func (s *site) besides(some ...*machine) []*machine {
 	return s.those(func(m *machine) bool { return !slices.Contains(some, m) })
 }
 
-// found starts the cell on its first machine, with all the others admitted, and
-// returns once the steward has laid out the default table.
-func (s *site) found() {
-	s.latest = cell.Founding("simulated", "east-1", "east", s.machines[0].row())
+// launch starts the cell on its first machine, with all the others admitted.
+func (s *site) launch() {
+	s.latest = cell.Founding("simulated", s.name, s.region, s.machines[0].row())
 	for _, m := range s.machines[1:] {
 		s.latest.Nodes, s.latest.Ledger.LastNode = append(s.latest.Nodes, m.row()), m.id
 	}
@@ -62,6 +64,11 @@ func (s *site) found() {
 		m.start()
 	}
 	s.machines[0].process.found()
+}
+
+// found launches the cell, and returns once the steward has laid out the default table.
+func (s *site) found() {
+	s.launch()
 	s.must(s.until(patience, func() bool { return len(s.latest.Tables) > 0 }), "the cell made no default table")
 	s.every(time.Second, func() bool {
 		s.ranges.compareReplicas()

@@ -9,7 +9,10 @@ import (
 // say nothing about the code behind it.
 type Happening string
 
-var happenings []Happening
+// Happenings are all those that one kind of run must get round to.
+type Happenings []Happening
+
+var happenings Happenings
 
 func happening(name string) Happening {
 	happenings = append(happenings, Happening(name))
@@ -88,8 +91,8 @@ func (t Tally) Add(other Tally) {
 }
 
 // Missing lists what never happened.
-func (t Tally) Missing() (missing []Happening) {
-	for _, what := range happenings {
+func (t Tally) Missing(wanted Happenings) (missing Happenings) {
+	for _, what := range wanted {
 		if t[what] == 0 {
 			missing = append(missing, what)
 		}
@@ -97,9 +100,10 @@ func (t Tally) Missing() (missing []Happening) {
 	return missing
 }
 
-func (t Tally) String() string {
+// Table lists how often each thing happened.
+func (t Tally) Table(wanted Happenings) string {
 	var text strings.Builder
-	for _, what := range happenings {
+	for _, what := range wanted {
 		fmt.Fprintf(&text, "%10d  %s\n", t[what], what)
 	}
 	return text.String()

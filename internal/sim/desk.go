@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/host"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/liaison"
+	"github.com/cellstone/cellstone/internal/sim/ledger"
+	"github.com/cellstone/cellstone/internal/steward"
+)
+
+// A desk is the shell of a process's liaison. It stands where package node's
+// fleetDesk does, and is likewise nil in a cell that stands alone.
+type desk struct {
+	process *process
+	liaison *liaison.Liaison
+	fleet   *fleet.Map
+	stirred bool // The liaison is due to run.
+	alarm   time.Duration
+}
+
+var _ liaison.Node = (*desk)(nil)
+
+// newDesk also completes the configuration of the process's host.
+func newDesk(p *process, config *host.Config) *desk {
+	s, d := p.site, &desk{process: p, stirred: true}
+	if s.globe == nil {
+		return nil
+	}
+	d.liaison = liaison.New(liaison.Config{
+		Cell: s.name, Region: s.region, CellID: s.latest.CellID, World: newCourier(s, p), Node: d,
+		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace,
+	})
+	config.BacklogSize, config.RetryWindow = s.globe.settings.backlog, s.globe.settings.retryWindow
+	config.LeaseWanted = func() { d.post(func() { d.liaison.Hurry(nil) }) }
+	config.WakeStreams = func(bounds keyspace.Bounds) { d.post(func() { d.liaison.WakeStreams(bounds) }) }
+	return d
+}
+
+// post has f run in a turn, and the liaison after it.
+func (d *desk) post(f func()) {
+	d.process.post(func() {
+		f()
+		d.stirred = true
+	})
+}
+
+// turn follows each of the host's.
+func (d *desk) turn(changed bool) {
+	if d == nil || !d.stirred && !changed {
+		return
+	}
+	p := d.process
+	if changed {
+		led := p.host.Led()
+		d.post(func() { d.liaison.Lead(led) })
+	}
+	d.stirred = false
+	now := p.time()
+	wait := p.machine.trueTime(min(d.liaison.Run(now)-now.Mono, time.Minute))
+	if at := p.site.now + wait; d.alarm <= p.site.now || at < d.alarm {
+		d.alarm = at
+		p.site.after(wait, func() {
+			if d.alarm == at {
+				d.post(func() {})
+			}
+		})
+	}
+}
+
+func (d *desk) close() {
+	if d != nil {
+		d.liaison.Close()
+	}
+}
+
+// submit hands a command to the liaison or the host, whichever it is for.
+// Arriving is called as it gets there, and returns what to do with the answer.
+func (d *desk) submit(cmd kv.Command, arriving func() func(kv.Result)) {
+	if liaison.Handles(&cmd) {
+		d.post(func() { d.liaison.Serve(cmd, arriving()) })
+		return
+	}
+	d.process.submit(cmd, cmd.Position(), func() caller {
+		then := arriving()
+		return func(result *kv.Result) { then(ledger.Copy(result)) }
+	})
+}
+
+// Hold repeats its request until the steward has nothing more to change.
+func (d *desk) Hold(serial uint64, holdings []fleet.Holding, done func(error)) {
+	d.process.site.after(5*ms, func() {
+		d.post(func() {
+			st, more, err := d.process.member.steward, true, error(nil)
+			if st == nil || st.core == nil {
+				done(errors.New("no steward runs here"))
+				return
+			}
+			st.change(func(core *steward.Core, now time.Time) (delta *cell.Delta, _ error) {
+				delta, err = core.Hold(now, serial, holdings)
+				more = delta != nil
+				return delta, err
+			})
+			if more && err == nil {
+				d.Hold(serial, holdings, done)
+			} else {
+				done(err)
+			}
+		})
+	})
+}
+
+func (d *desk) Roster() (addrs []string, nodes int) {
+	m := d.process.member.known
+	for _, id := range m.Group().Members() {
+		addrs = append(addrs, d.process.site.machine(id.Node()).String())
+	}
+	slices.Sort(addrs)
+	return addrs, len(m.Nodes)
+}
+
+// Boots adds the node to each, since a machine here only counts its own.
+func (d *desk) Boots() (self cell.Boot, all []cell.Boot) {
+	for _, n := range d.process.member.known.Nodes {
+		all = append(all, cell.Boot(n.ID)<<16|n.Boot)
+	}
+	return cell.Boot(d.process.machine.id)<<16 | cell.Boot(d.process.boot), all
+}
+
+func (d *desk) SetMap(m *fleet.Map) {
+	d.fleet = m
+	if s := d.process.site; s != s.globe.directory {
+		s.globe.learn(m)
+	}
+}
+
+func (d *desk) SetLeases(leases fleet.Leases) {
+	d.process.post(func() { d.process.host.SetLeases(leases) })
+}

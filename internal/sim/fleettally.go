@@ -1,0 +1,66 @@
+package sim
+
+var fleetHappenings Happenings
+
+func inFleet(name string) Happening {
+	fleetHappenings = append(fleetHappenings, Happening(name))
+	return Happening(name)
+}
+
+// What a fleet does.
+var (
+	homeAnswered        = inFleet("home answered")
+	standbyAnswered     = inFleet("standby answered")
+	waitedForStandby    = inFleet("write waited for the standby")
+	lagUnknown          = inFleet("lag given as unknown")
+	lagLong             = inFleet("lag of over 5 s given")
+	recalledInNewEpoch  = inFleet("retry given its first answer in a new epoch")
+	refusedNotHome      = inFleet("refused by a copy that is not the home")
+	refusedNoLease      = inFleet("refused without a lease")
+	readTooStale        = inFleet("remote read refused for its lag")
+	writerTooFarAhead   = inFleet("write refused at the lag limit")
+	streamReported      = inFleet("stream's report checked")
+	streamBroken        = inFleet("stream reported broken")
+	streamReseeded      = inFleet("broken stream's standby replaced")
+	standbySeeded       = inFleet("standby seeded")
+	seedGivenUp         = inFleet("seed given up")
+	spanSplit           = inFleet("span split")
+	spanFrozen          = inFleet("span frozen")
+	spanMoved           = inFleet("span moved")
+	moveCalledOff       = inFleet("move called off")
+	spanFenced          = inFleet("span fenced")
+	fencedWhileSeeding  = inFleet("span fenced during a seed")
+	spanPromoted        = inFleet("span promoted")
+	failoverRefused     = inFleet("failover refused for its loss")
+	failoverCalledOff   = inFleet("failover called off")
+	failoverInterrupted = inFleet("failover interrupted")
+	writeDropped        = inFleet("write dropped")
+	droppedWriteRetried = inFleet("dropped write applied anew")
+	writeSalvaged       = inFleet("change salvaged")
+	salvagePartial      = inFleet("salvage from rows")
+	rangeAbandoned      = inFleet("range abandoned")
+	copiesCompared      = inFleet("standby compared with its home")
+)
+
+// What is done to it.
+var (
+	cellStormed       = inFleet("a cell's own faults")
+	cellKilled        = inFleet("whole cell killed")
+	cellPaused        = inFleet("whole cell paused")
+	cellDarkened      = inFleet("whole cell without power")
+	cellDestroyed     = inFleet("cell destroyed")
+	cellAdded         = inFleet("cell added")
+	leaderDeposed     = inFleet("envoy or leader struck")
+	struckInMidChange = inFleet("struck as a span changed")
+	directoryHit      = inFleet("directory struck")
+	directoryRestored = inFleet("directory restored from old disks")
+	routesCut         = inFleet("cut between cells")
+	routeNarrowed     = inFleet("narrow link")
+	routeSlowed       = inFleet("slow link")
+	commandLost       = inFleet("command or answer lost")
+	commandLate       = inFleet("command or answer late")
+	clocksStepped     = inFleet("wall clocks stepped")
+	copySplit         = inFleet("range split in mid stream")
+	failoversRaced    = inFleet("failovers at once")
+	failedBack        = inFleet("failback")
+)

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/directory"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/sim/chronicle"
+)
+
+// turmoil is how long the faults go on in a fleet. A failover takes ten seconds.
+const turmoil = 45 * time.Second
+
+// RunFleet is Run for a directory and several cells.
+func RunFleet(seed uint64, trace io.Writer) Outcome {
+	w := newWorld(seed, trace)
+	return playFleet(w, randomFleet(w.dice), func(g *globe) {
+		g.shoppers.start()
+		fate := tempt(g)
+		g.wait(turmoil)
+		fate.over = true
+	})
+}
+
+// fleetSettings are to a fleet what settings are to a cell.
+type fleetSettings struct {
+	cell       settings
+	cells      int // At the start.
+	newcomers  int
+	tables     []admin.TableSpec
+	farDelay   time.Duration // One way, between cells.
+	unruliness float64       // The share of commands and answers that are lost, and late.
+	drift      float64       // The most by which a monotonic clock runs fast.
+
+	backlog     uint64
+	retryWindow time.Duration
+	padding     int // In each value.
+}
+
+var (
+	plainTable   = admin.TableSpec{Name: "default", Replicas: 3}
+	limitedTable = admin.TableSpec{Name: "limited", Replicas: 3, LagLimit: 3000}
+	bareTable    = admin.TableSpec{Name: "bare", Replicas: 3, NoStandby: true}
+)
+
+// Leases keep their real terms. The directory's patience is cut.
+var fleetPace = directory.Pace{Settle: 2 * time.Second, Silence: 6 * time.Second, Rest: 500 * ms}
+
+func plainFleet() fleetSettings {
+	cell := plainSettings(3, 3)
+	cell.policy.InFleet, cell.policy.ReportInterval = true, 400*ms
+	return fleetSettings{
+		cell: cell, cells: 3, tables: []admin.TableSpec{plainTable}, farDelay: 40 * ms,
+		backlog: 64 << 20, retryWindow: time.Minute, padding: 100,
+	}
+}
+
+func randomFleet(d dice) fleetSettings {
+	s := plainFleet()
+	s.cell.nodes = pick(d, 3, 3, 3, 4)
+	s.cell.logSize = pick[int64](d, 256<<10, 4<<20)
+	s.cell.diskDelay = pick(d, 200*us, 2*ms, 20*ms)
+	s.cell.unruliness = pick(d, 0, 0, 0.002, 0.02)
+	s.cells = pick(d, 2, 3, 3)
+	s.newcomers = max(3-s.cells, d.IntN(2))
+	s.tables = append(s.tables, pick(d, nil, nil, []admin.TableSpec{limitedTable}, []admin.TableSpec{bareTable})...)
+	s.farDelay = pick(d, 2*ms, 40*ms, 40*ms, 100*ms)
+	s.unruliness = pick(d, 0, 0, 0.002, 0.02)
+	s.drift = pick(d, 0, 0.1)
+	s.backlog = pick[uint64](d, 16<<10, 64<<10, 64<<20)
+	s.retryWindow = pick(d, 6*time.Second, time.Minute)
+	s.padding = pick(d, 0, 100, 1000)
+	return s
+}
+
+// A globe is a simulated fleet: its cells, the links between them, and those who
+// use it.
+type globe struct {
+	*world
+	settings  fleetSettings
+	directory *site
+	cells     []*site
+	routes    *routes
+	chronicle *chronicle.Chronicle
+	shoppers  *shoppers
+	operator  *operator
+
+	learned func(fleet.Span) // Hears of each record, when the first cell has stored it.
+}
+
+// membership is a site's place in a fleet.
+type membership struct {
+	globe        *globe // Nil if it stands alone.
+	name, region string
+
+	nemesis   *nemesis  // Nil between storms.
+	buried    *cell.Map // The last whose abandoned ranges were noted.
+	restores  int
+	destroyed bool
+}
+
+// playFleet founds a fleet, follows a script, heals it, and checks what is left.
+func playFleet(w *world, settings fleetSettings, script func(*globe)) (outcome Outcome) {
+	g := &globe{world: w, settings: settings, chronicle: chronicle.New(), learned: func(fleet.Span) {}}
+	g.routes, g.shoppers, g.operator = newRoutes(g), newShoppers(g), &operator{globe: g}
+	defer func() {
+		if v := recover(); v != nil && v != (stopped{}) {
+			panic(v)
+		}
+		for _, s := range g.sites() {
+			s.close()
+		}
+		outcome = Outcome{Failure: w.failure, Tally: w.tally, Elapsed: w.now, Digest: w.digest.Sum64()}
+	}()
+	w.tracef(nil, "settings: %+v", settings)
+	g.found()
+	script(g)
+	g.heal()
+	g.finish()
+	return outcome
+}
+
+func (g *globe) found() {
+	g.directory = g.newSite(fleet.DirectoryCell, "everywhere")
+	g.directory.launch()
+	for range g.settings.cells {
+		g.addCell()
+	}
+	g.must(g.until(patience, func() bool { return len(g.chronicle.Map.Cells) == len(g.cells) }), "the cells did not register")
+	for _, table := range g.settings.tables {
+		g.insist(directory.MethodCreateTable, table)
+	}
+	g.settle()
+	g.every(2*time.Second, func() bool {
+		for _, s := range g.sites() {
+			s.ranges.compareReplicas()
+			g.checkBacklogs(s)
+		}
+		return true
+	})
+}
+
+func (g *globe) newSite(name, region string) *site {
+	s := newSite(g.world, g.settings.cell)
+	s.membership, s.lastRange = membership{globe: g, name: name, region: region}, 1<<20
+	for _, m := range s.machines {
+		m.drift = pick(g.dice, 0, g.settings.drift, g.Float64()*g.settings.drift)
+	}
+	return s
+}
+
+func (g *globe) addCell() *site {
+	regions := []string{"east", "west", "north"}
+	region := regions[len(g.cells)%len(regions)]
+	s := g.newSite(fmt.Sprint(region, "-", len(g.cells)/len(regions)+1), region)
+	g.cells = append(g.cells, s)
+	s.launch()
+	return s
+}
+
+// sites returns the cells, and the directory's.
+func (g *globe) sites() []*site { return append(slices.Clip(g.cells), g.directory) }
+
+// survivors returns the cells that have not been destroyed.
+func (g *globe) survivors() []*site {
+	return slices.DeleteFunc(slices.Clone(g.cells), func(s *site) bool { return s.destroyed })
+}
+
+func (g *globe) site(name string) *site {
+	sites := g.sites()
+	return sites[slices.IndexFunc(sites, func(s *site) bool { return s.name == name })]
+}
+
+// learn takes a map that a cell has stored.
+func (g *globe) learn(m *fleet.Map) {
+	before := g.chronicle.Map
+	for _, s := range g.chronicle.Learn(m) {
+		g.tracef(nil, "the map has %s", describeSpan(s))
+		for _, old := range before.Spans {
+			if old.Table == s.Table && old.First <= s.First && s.First <= old.Last {
+				g.noteChange(old, s)
+			}
+		}
+		g.learned(s)
+	}
+}
+
+func (g *globe) noteChange(old, s fleet.Span) {
+	for _, change := range []struct {
+		what Happening
+		did  bool
+	}{
+		{spanSplit, s.First > old.First},
+		{spanFrozen, s.Phase == fleet.Frozen},
+		{spanFenced, s.Phase == fleet.Fenced},
+		{spanMoved, s.Epoch > old.Epoch && old.Phase == fleet.Frozen},
+		{spanPromoted, s.Epoch > old.Epoch && old.Phase == fleet.Fenced},
+		{moveCalledOff, s.Epoch == old.Epoch && old.Phase == fleet.Frozen && s.Phase == fleet.Serving},
+		{failoverCalledOff, s.Epoch == old.Epoch && old.Phase == fleet.Fenced && s.Phase == fleet.Serving},
+		{fencedWhileSeeding, s.Phase == fleet.Fenced && s.Incoming != nil},
+		{standbySeeded, old.Incoming != nil && s.Standby != nil && *s.Standby == *old.Incoming},
+		{seedGivenUp, s.Epoch == old.Epoch && old.Incoming != nil && !slices.Contains(s.Followers(), *old.Incoming)},
+		{streamReseeded, old.Standby != nil && s.Standby != nil && s.Epoch == old.Epoch && old.Standby.Cell == s.Standby.Cell && *old.Standby != *s.Standby},
+	} {
+		if change.did {
+			g.note(change.what, nil)
+		}
+	}
+}
+
+func describeSpan(s fleet.Span) string {
+	return fmt.Sprintf("span %d %s %04x-%04x epoch %d revision %d %s home %v standby %v incoming %v remnants %v",
+		s.ID, s.Table, s.First>>48, s.Last>>48, s.Epoch, s.Revision, s.Phase, s.Home, s.Standby, s.Incoming, s.Remnants)
+}

@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/directory"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/sim/chronicle"
+)
+
+// fleetPatience is how long a fleet without faults has for anything asked of it.
+// Spans are moved and seeded a few at a time.
+const fleetPatience = 2 * time.Minute
+
+// heal ends every fault, but brings back no cell that was destroyed.
+func (g *globe) heal() {
+	g.routes.heal()
+	for _, s := range g.sites() {
+		s.calm()
+	}
+}
+
+// finish does what an operator must after a disaster, and checks that the fleet
+// does the rest unaided, and that nothing it ever said was wrong.
+func (g *globe) finish() {
+	g.wait(3 * time.Second)
+	g.shoppers.running = false
+	g.heal() // A node's drain may have been on its way.
+	g.until(patience, func() bool { return g.operator.failing == 0 })
+	for _, s := range g.cells {
+		if s.destroyed {
+			g.writeOff(s)
+		}
+	}
+	g.settle()
+	for _, s := range g.cells {
+		g.operator.salvage(s)
+	}
+	g.settle()
+	g.until(patience, func() bool { return g.shoppers.busy == 0 })
+	g.serveEverywhere()
+	g.await("making the copies equal", g.copyTrouble)
+	g.await("deleting abandoned copies", g.leftovers)
+	g.insistOn(g.chronicle.Lists, func(sh *shopper, l *chronicle.List) *purchase { return sh.read(l, false) })
+
+	g.chronicle.ClocksStepped = slices.ContainsFunc(g.sites(), func(s *site) bool { return s.clients.ledger.ClocksStepped })
+	loss, err := g.chronicle.Check()
+	g.must(err == nil, "%v", err)
+	g.tally[writeDropped] += loss.Dropped
+	g.tally[droppedWriteRetried] += loss.Reapplied
+}
+
+func (g *globe) await(what string, trouble func() error) {
+	deadline := g.now + fleetPatience
+	for err := trouble(); err != nil; err = trouble() {
+		g.must(g.now < deadline, "%s took more than %v: %v", what, fleetPatience, err)
+		g.wait(500 * ms)
+	}
+}
+
+// writeOff fails over a cell that is gone for good.
+func (g *globe) writeOff(s *site) {
+	g.await("writing off "+s.name, func() error {
+		if _, err := ask[struct{}](g.directory, directory.MethodVouch, admin.CellRequest{Cell: s.name}); err != nil {
+			return err
+		}
+		_, err := g.operator.failOverNow(s, anyLoss)
+		return err
+	})
+	for _, other := range g.survivors() {
+		g.insist(directory.MethodFailback, admin.CellRequest{Cell: other.name}) // One that is draining could not stand in.
+	}
+}
+
+// settle waits until the directory wants nothing more, and the cells know all.
+func (g *globe) settle() {
+	g.await("settling", func() error {
+		o, err := ask[directory.Overview](g.directory, directory.MethodOverview, nil)
+		switch {
+		case err != nil:
+			return err
+		case o.Unsettled != "":
+			return errors.New(o.Unsettled)
+		case len(o.Map.Cells) < len(g.cells) || o.Map.Digest() != g.chronicle.Map.Digest():
+			return errors.New("the directory and the cells have different maps")
+		}
+		return nil
+	})
+}
+
+// serveEverywhere has every span take a write, and its standby answer a read.
+func (g *globe) serveEverywhere() {
+	var lists, followed []*chronicle.List
+	for _, s := range g.chronicle.Map.Spans {
+		for !slices.ContainsFunc(g.chronicle.Lists, func(l *chronicle.List) bool { return l.In(s) }) {
+			g.chronicle.NewList(s.Table)
+		}
+		l := g.chronicle.Lists[slices.IndexFunc(g.chronicle.Lists, func(l *chronicle.List) bool { return l.In(s) })]
+		if lists = append(lists, l); g.protected(s) {
+			followed = append(followed, l)
+		}
+	}
+	g.insistOn(lists, func(sh *shopper, l *chronicle.List) *purchase { return sh.write(l, slices.Contains(followed, l)) })
+	g.insistOn(followed, func(sh *shopper, l *chronicle.List) *purchase { return sh.read(l, true) })
+}
+
+// protected reports whether a span should have a working standby by now.
+func (g *globe) protected(s fleet.Span) bool {
+	table, _ := g.chronicle.Map.Table(s.Table)
+	return !table.NoStandby && slices.ContainsFunc(g.chronicle.Map.Cells, func(c fleet.Cell) bool {
+		return c.Name != s.Home.Cell && c.Duty != fleet.Draining && !g.site(c.Name).destroyed
+	})
+}
+
+// insistOn makes one request of each list, and fails unless all get an answer.
+func (g *globe) insistOn(lists []*chronicle.List, request func(*shopper, *chronicle.List) *purchase) {
+	waiting := map[string]kv.Code{}
+	var send func(*chronicle.List)
+	send = func(l *chronicle.List) {
+		request(g.shoppers.newShopper(nil), l).begin(3*time.Second, func(result kv.Result) {
+			if waiting[l.Prefix] = result.Code; result.Code == kv.OK {
+				delete(waiting, l.Prefix)
+			} else {
+				g.after(200*ms, func() { send(l) })
+			}
+		})
+	}
+	for _, l := range lists {
+		waiting[l.Prefix] = kv.Interrupted
+		send(l)
+	}
+	served := g.until(patience, func() bool { return len(waiting) == 0 })
+	g.must(served, "no cell served %v for %v", waiting, patience)
+}
+
+// copyTrouble compares each standby's rows with its home's.
+func (g *globe) copyTrouble() error {
+	for _, s := range g.chronicle.Map.Spans {
+		if !g.protected(s) {
+			continue
+		}
+		if s.Standby == nil {
+			return fmt.Errorf("span %d has no standby", s.ID)
+		}
+		if home, standby := g.rows(s, s.Home), g.rows(s, s.Standby.Copy); !maps.Equal(home, standby) {
+			return fmt.Errorf("%s has %d rows at home, and %d that are not the same in the standby", describeSpan(s), len(home), len(standby))
+		}
+		g.tally[copiesCompared]++
+	}
+	return nil
+}
+
+// rows reads a copy from the stores of its leaders.
+func (g *globe) rows(s fleet.Span, c fleet.Copy) map[string]string {
+	rows, site := map[string]string{}, g.site(c.Cell)
+	site.buryRanges()
+	for _, h := range site.ranges.all {
+		if m := site.leaderOf(h); h.Bounds.Overlaps(s.Bounds(c)) && m.up() {
+			var all eval.Effects
+			_, err := m.process.store.Dump(keyspace.Bounds{Table: c.Table, First: max(s.First, h.Bounds.First), Last: min(s.Last, h.Bounds.Last)}, nil, 1<<30, &all)
+			g.must(err == nil, "%v cannot be read: %v", m, err)
+			for _, change := range all.Changes {
+				rows[string(change.Key)] = string(eval.AppendRow(nil, change.Row))
+			}
+		}
+	}
+	return rows
+}
+
+// leftovers looks for a replica that reaches beyond what the map gives its cell.
+func (g *globe) leftovers() error {
+	for _, s := range g.survivors() {
+		for _, m := range s.machines {
+			held := m.replicas()
+			for _, id := range slices.Sorted(maps.Keys(held)) {
+				b := held[id].Range.Bounds
+				if span, ok := g.chronicle.Map.SpanOf(fleet.Copy{Cell: s.name, Table: b.Table}, b.First); b.Table >= fleet.FirstCopy && (!ok || b.Last > span.Last) {
+					return fmt.Errorf("%v still holds r%d, %+v", m, id, b)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkBacklogs is P15's bound. A range may hold the limit for each of its two
+// followers, and an entry more.
+func (g *globe) checkBacklogs(s *site) {
+	for _, h := range s.ranges.all {
+		m := s.leaderOf(h)
+		if h.Bounds.Table < fleet.FirstCopy || !m.up() {
+			continue
+		}
+		size := uint64(0)
+		for entry, err := range m.process.store.Outbox(h.Bounds, 0) {
+			var effects eval.Effects
+			if err = errors.Join(err, effects.Parse(entry)); err != nil {
+				g.failf("%v cannot read the outbox of r%d: %v", m, h.ID, err)
+			}
+			for _, c := range effects.Changes {
+				size += uint64(len(c.Key) + len(c.Row.Value))
+			}
+		}
+		if size > 2*g.settings.backlog+16<<10 {
+			g.failf("%v keeps a backlog of %d bytes for r%d, and the limit is %d", m, size, h.ID, g.settings.backlog)
+		}
+	}
+}

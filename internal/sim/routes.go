@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"time"
+)
+
+// routes carry commands and answers between cells, and within one.
+type routes struct {
+	globe      *globe
+	byEnds     map[[2]*site]*route
+	all        []*route
+	unruliness float64
+}
+
+// A route is one direction between two cells. Calls have a lane of their own, as
+// they have their own connections.
+type route struct {
+	from, to *site
+
+	cuts    int // Faults may overlap.
+	held    []message
+	delay   time.Duration // Beyond the usual.
+	rate    int           // Bytes a second in the bulk lane; zero for any.
+	freeAt  time.Duration
+	lastDue [2]time.Duration
+}
+
+type message struct {
+	size   int
+	urgent bool
+	arrive func()
+	lost   func() // Its connection has broken.
+}
+
+func newRoutes(g *globe) *routes { return &routes{globe: g, byEnds: map[[2]*site]*route{}} }
+
+func (rs *routes) between(from, to *site) *route {
+	key := [2]*site{from, to}
+	if rs.byEnds[key] == nil {
+		rs.byEnds[key] = &route{from: from, to: to}
+		rs.all = append(rs.all, rs.byEnds[key])
+	}
+	return rs.byEnds[key]
+}
+
+// linking returns the routes from each of some cells to each of the others.
+func (rs *routes) linking(senders, receivers []*site) (found []*route) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			if from != to {
+				found = append(found, rs.between(from, to))
+			}
+		}
+	}
+	return found
+}
+
+// bothWays returns the routes between a cell and some others.
+func (rs *routes) bothWays(s *site, others ...*site) []*route {
+	return append(rs.linking([]*site{s}, others), rs.linking(others, []*site{s})...)
+}
+
+func (rs *routes) send(r *route, m message) {
+	g, restores, arrive := rs.globe, r.from.restores, m.arrive
+	m.arrive = func() {
+		if r.from.restores == restores {
+			arrive()
+		} else {
+			m.lost() // Putting disks back takes longer than any connection lasts.
+		}
+	}
+	delay := r.from.network.delay()
+	if r.from != r.to {
+		delay += g.settings.farDelay + r.delay
+	}
+	switch {
+	case g.chance(rs.unruliness):
+		g.note(commandLost, nil)
+		g.after(g.around(ms, time.Second), m.lost)
+		return
+	case g.chance(rs.unruliness):
+		g.note(commandLate, nil)
+		delay = g.around(delay, 12*time.Second)
+	default:
+		delay = r.queue(m, g.now, delay) - g.now
+	}
+	g.after(delay, func() {
+		if r.cuts > 0 {
+			r.held = append(r.held, m)
+		} else {
+			m.arrive()
+		}
+	})
+}
+
+// queue returns when a message arrives, behind the others in its lane.
+func (r *route) queue(m message, now, delay time.Duration) time.Duration {
+	lane := 0
+	if !m.urgent {
+		if lane = 1; r.rate > 0 {
+			r.freeAt = max(r.freeAt, now) + time.Duration(m.size)*time.Second/time.Duration(r.rate)
+			now = r.freeAt
+		}
+	}
+	r.lastDue[lane] = max(r.lastDue[lane], now+delay)
+	return r.lastDue[lane]
+}
+
+func (rs *routes) cut(routes []*route) []*route {
+	for _, r := range routes {
+		rs.globe.tracef(nil, "the route %s -> %s is cut", r.from.name, r.to.name)
+		r.cuts++
+	}
+	return routes
+}
+
+// mend ends one cut of each route. What a route has held arrives late, or never.
+func (rs *routes) mend(routes []*route) {
+	g := rs.globe
+	if g.chance(0.5) {
+		rs.drop(routes)
+	}
+	for _, r := range routes {
+		if r.cuts = max(0, r.cuts-1); r.cuts > 0 {
+			continue
+		}
+		g.tracef(nil, "the route %s -> %s is open", r.from.name, r.to.name)
+		for _, m := range r.held {
+			g.after(0, m.arrive)
+		}
+		r.held = nil
+	}
+}
+
+// drop breaks the connections on some routes, with what they have held.
+func (rs *routes) drop(routes []*route) {
+	for _, r := range routes {
+		for _, m := range r.held {
+			rs.globe.after(0, m.lost)
+		}
+		r.held = nil
+	}
+}
+
+func (rs *routes) heal() {
+	rs.unruliness = 0
+	for _, r := range rs.all {
+		r.cuts, r.delay, r.rate = 0, 0, 0
+	}
+	rs.mend(rs.all)
+}
