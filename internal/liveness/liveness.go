@@ -48,9 +48,7 @@ type Peer struct {
 }
 
 const (
-	// linger is how long a node stays alert to a peer, and how long beats go on
-	// between two nodes that share no range.
-	linger = 2 * time.Second
+	minLinger = 2 * time.Second
 
 	// slowPace stretches the interval and the silence of a link at rest.
 	slowPace = 8
@@ -91,6 +89,10 @@ func (m *Monitor) Interval() time.Duration { return m.patience.base / 3 }
 
 // Silence is how long a peer may be quiet, at present.
 func (m *Monitor) Silence() time.Duration { return m.patience.limit() }
+
+// linger is how long a node stays alert to a peer, and how long beats go on
+// between two nodes that share no range. It must span the gap between slow beats.
+func (m *Monitor) linger() time.Duration { return max(minLinger, 2*slowPace*m.Interval()) }
 
 func (m *Monitor) find(node cell.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(m.links, node, func(l *link, node cell.NodeID) int { return cmp.Compare(l.node, node) })
@@ -143,7 +145,7 @@ func (m *Monitor) Observe(node cell.NodeID, beat Beat) {
 	}
 	l.urgent = l.urgent || beat.Alert && !l.theirs.Alert
 	if l.theirs = beat; beat.Needs {
-		l.neededTo = m.now + linger
+		l.neededTo = m.now + m.linger()
 	}
 }
 
@@ -209,7 +211,7 @@ func (m *Monitor) Reach(node cell.NodeID) bool {
 	if !m.alert(l) {
 		l.alertAt, l.urgent = m.now, true
 	}
-	l.alertTo = m.now + linger
+	l.alertTo = m.now + m.linger()
 	return l.hearing
 }
 

@@ -196,3 +196,24 @@ func TestBeatsAreAnsweredOnlyWhileTheyAreNeeded(t *testing.T) {
 		t.Errorf("%d and %d links are left", len(p.a.links), len(p.b.links))
 	}
 }
+
+func TestDistanceFollowsTheSilence(t *testing.T) {
+	wait := Wait{InRoom: 50 * time.Millisecond, RoundTrips: 2}
+	for silence, want := range map[time.Duration]time.Duration{
+		RoomSilence / 3: wait.InRoom, RoomSilence: wait.InRoom, time.Second: 390 * time.Millisecond,
+	} {
+		if got := NewMonitor(1, silence).Distance().For(wait); got != want {
+			t.Errorf("with a silence of %v the wait is %v, want %v", silence, got, want)
+		}
+	}
+}
+
+func TestAFarPeerWithNoDiskIsStillHeard(t *testing.T) {
+	p := &pair{a: &testNode{Monitor: NewMonitor(1, time.Second)}, b: &testNode{Monitor: NewMonitor(2, time.Second)}}
+	p.a.other, p.b.other = p.b, p.a
+	p.a.share()
+	p.run(time.Second)
+	if at := p.timeUntil(time.Minute, func() bool { return !p.a.up() }); at < time.Minute {
+		t.Fatalf("it was given up after %v", at)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/bytesize"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/placement"
 )
 
@@ -58,7 +59,7 @@ func (c Config) withDefaults() Config {
 	c.Pool = cmp.Or(c.Pool, cell.PoolCheckout)
 	c.Listen = cmp.Or(c.Listen, "127.0.0.1:7400")
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.Silence = cmp.Or(c.Silence, 150*time.Millisecond)
+	c.Silence = cmp.Or(c.Silence, liveness.RoomSilence)
 	c.StopTimeout = cmp.Or(c.StopTimeout, 2*time.Second)
 	c.RetryWindow = cmp.Or(c.RetryWindow, 10*time.Minute)
 	c.AuditEvery = cmp.Or(c.AuditEvery, 6*time.Hour)
@@ -88,7 +89,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.FaultsFile, "faults-file", c.FaultsFile, "obey the injected faults in this file (for local fleets)")
 
 	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away connections beyond this many (default: half the limit on open files)")
-	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders")
+	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders; between regions, use 1s")
 	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
 	flags.DurationVar(&c.AuditEvery, "audit-every", c.AuditEvery, "how often a range's replicas compare their contents")

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/raftlog"
 )
 
@@ -69,14 +70,14 @@ func (t Testimony) electable(node cell.NodeID) bool {
 // grace is how long an inquiry waits for the witnesses that it could do
 // without. Doing without them costs an election, and makes a sole voter deaf to
 // the news that it is not the sole voter any more.
-const grace = 500 * time.Millisecond
+var grace = liveness.Wait{InRoom: 500 * time.Millisecond, RoundTrips: 4}
 
 // An Inquiry is one replica's way back. The zero Inquiry is that of a replica
 // with no earlier life, which has nothing to prove.
 type Inquiry struct {
 	self    cell.ReplicaID
-	nonce   uint64 // Of the present round. Each round's is one more than the last's.
-	started time.Duration
+	nonce   uint64        // Of the present round. Each round's is one more than the last's.
+	hurryAt time.Duration // When its grace ends.
 	hints   []cell.NodeID
 	answers map[cell.NodeID]Testimony
 	unsound []cell.NodeID // Each of these has started a round.
@@ -89,8 +90,8 @@ type Inquiry struct {
 }
 
 // Start begins an inquiry. The nonce must be random.
-func Start(self cell.ReplicaID, nonce uint64, now time.Duration) *Inquiry {
-	return &Inquiry{self: self, nonce: nonce, started: now, answers: map[cell.NodeID]Testimony{}, mute: true, behind: true}
+func Start(self cell.ReplicaID, nonce uint64, now time.Duration, d liveness.Distance) *Inquiry {
+	return &Inquiry{self: self, nonce: nonce, hurryAt: now + d.For(grace), answers: map[cell.NodeID]Testimony{}, mute: true, behind: true}
 }
 
 // Mute reports whether the replica must still ignore every Raft message.
@@ -171,7 +172,7 @@ func (q *Inquiry) Judge(own Testimony, now time.Duration) {
 func (q *Inquiry) convinced(own Testimony, term uint64, now time.Duration) bool {
 	electorates := q.electorates(own)
 	everyone := len(q.WaitsFor(own)) == 0
-	patient := now < q.started+grace
+	patient := now < q.hurryAt
 	switch {
 	case everyone:
 		return !patient || len(q.answers) > 0 || own.Last.Index == 1

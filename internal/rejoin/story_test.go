@@ -43,7 +43,7 @@ func (s *story) tell(t *testing.T, d *datadriven.TestData) string {
 	switch d.Cmd {
 	case "restart":
 		s.own = s.testimony(t, d)
-		s.inquiry = Start(replicaOn(1), firstNonce, s.now)
+		s.inquiry = Start(replicaOn(1), firstNonce, s.now, 0)
 	case "hear":
 		s.inquiry.Hear(cell.NodeID(scan[int](t, d, "from")), s.answer(t, d))
 	case "hint":

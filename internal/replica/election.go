@@ -8,21 +8,26 @@ import (
 	"github.com/cellstone/cellstone/internal/liveness"
 )
 
-const (
+var (
 	// stagger parts the first tries of a range's followers, which all lose
 	// their leader at the same moment and would otherwise split the vote.
-	stagger = 10 * time.Millisecond
+	stagger = liveness.Wait{InRoom: 10 * time.Millisecond, RoundTrips: 1}
 
 	// A campaign is repeated after between one and two backoffs, and the
 	// backoff doubles. A pre-vote is cheap to repeat. A vote waits for disks,
 	// and repeating it too soon would cut it off.
-	preVoteBackoff = 15 * time.Millisecond
-	voteBackoff    = 50 * time.Millisecond
-	maxBackoff     = 500 * time.Millisecond
+	preVoteBackoff = liveness.Wait{InRoom: 15 * time.Millisecond, RoundTrips: 2}
+	voteBackoff    = liveness.Wait{InRoom: 50 * time.Millisecond, RoundTrips: 2}
 
 	// reluctance lets any fit replica campaign before an unfit one.
-	reluctance = 200 * time.Millisecond
+	reluctance = liveness.Wait{InRoom: 200 * time.Millisecond, RoundTrips: 3}
 )
+
+// maxBackoff is where the doubling stops.
+const maxBackoff = 500 * time.Millisecond
+
+// span returns how long a wait is at the distance of the replica's peers.
+func (r *Replica) span(w liveness.Wait) time.Duration { return r.env.Peers.Distance().For(w) }
 
 // election is the timing of a replica's campaigns.
 type election struct {
@@ -35,24 +40,24 @@ type election struct {
 }
 
 // observe follows a change of term or leader.
-func (e *election) observe(now time.Duration, newTerm, led bool, random uint64) {
+func (e *election) observe(now time.Duration, d liveness.Distance, newTerm, led bool, random uint64) {
 	switch {
 	case led:
 		*e = election{heardAt: now, handedOver: e.handedOver}
 	case newTerm:
-		e.postpone(now, voteBackoff, random)
+		e.postpone(now, d.For(voteBackoff), random)
 	}
 }
 
 // yield gives a candidate that could win the time to do so.
-func (e *election) yield(now time.Duration, random uint64) {
-	if e.tries == 0 && e.campaignAt < now+stagger {
-		e.postpone(now, preVoteBackoff, random)
+func (e *election) yield(now time.Duration, d liveness.Distance, random uint64) {
+	if e.tries == 0 && e.campaignAt < now+d.For(stagger) {
+		e.postpone(now, d.For(preVoteBackoff), random)
 	}
 }
 
 func (e *election) postpone(now, backoff time.Duration, random uint64) {
-	backoff = min(backoff<<min(e.tries, 8), maxBackoff)
+	backoff = min(backoff<<min(e.tries, 8), max(backoff, maxBackoff))
 	e.scheduled, e.campaignAt = true, now+backoff+time.Duration(random%uint64(backoff))
 }
 
@@ -72,14 +77,14 @@ func (r *Replica) watchLeader() {
 		return // News of a peer will wake the replica.
 	}
 	if !e.scheduled {
-		e.scheduled, e.campaignAt = true, now+time.Duration(rank)*stagger
+		e.scheduled, e.campaignAt = true, now+time.Duration(rank)*r.span(stagger)
 		if r.env.Peers.Peer(r.env.Self).Unfit {
-			e.campaignAt += reluctance
+			e.campaignAt += r.span(reluctance)
 		}
 	}
 	if now >= e.campaignAt {
 		r.raft.Campaign()
-		e.postpone(now, preVoteBackoff, r.env.Host.Random())
+		e.postpone(now, r.span(preVoteBackoff), r.env.Host.Random())
 		e.tries++
 	}
 	r.wakeBy(e.campaignAt)
@@ -124,6 +129,6 @@ func (r *Replica) rank() int {
 func (r *Replica) Succeed(leads bool) {
 	r.election.scheduled, r.election.campaignAt = true, r.now()
 	if !leads {
-		r.election.postpone(r.now(), voteBackoff, r.env.Host.Random())
+		r.election.postpone(r.now(), r.span(voteBackoff), r.env.Host.Random())
 	}
 }

@@ -7,19 +7,18 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/raftlog"
 	"github.com/cellstone/cellstone/internal/rejoin"
 )
 
-const (
-	// askAgain is the time between a rejoining replica's questions.
-	askAgain = 100 * time.Millisecond
+// askAgain is the time between a rejoining replica's questions.
+var askAgain = liveness.Wait{InRoom: 100 * time.Millisecond, RoundTrips: 1}
 
-	// maxUnstored bounds the entries that a follower holds in memory for a store
-	// that lags. At the bound it takes no more, and the leader sends them again.
-	maxUnstored = 32 << 20
-)
+// maxUnstored bounds the entries that a follower holds in memory for a store
+// that lags. At the bound it takes no more, and the leader sends them again.
+const maxUnstored = 32 << 20
 
 // Step takes a Raft message that is addressed to this replica.
 func (r *Replica) Step(m *pb.Message) {
@@ -71,7 +70,7 @@ func (r *Replica) admitCandidate(m *pb.Message) bool {
 	if m.GetType() == pb.MsgPreVote && r.raft.BasicStatus().Lead == raft.None {
 		r.raiseTerm(m.GetTerm() - 1) // See package rejoin.
 		if candidate.Compare(r.log.Last()) >= 0 {
-			r.election.yield(r.now(), r.env.Host.Random())
+			r.election.yield(r.now(), r.env.Peers.Distance(), r.env.Host.Random())
 		}
 	}
 	if m.GetType() == pb.MsgPreVote && m.GetTerm() <= r.term {
@@ -140,7 +139,7 @@ func (r *Replica) inquire() {
 		return
 	}
 	if r.now() >= r.nextAsk {
-		r.nextAsk = r.now() + askAgain
+		r.nextAsk = r.now() + r.span(askAgain)
 		for _, node := range r.inquiry.Witnesses(own) {
 			r.notify(node, peer.Notice{Question: new(r.inquiry.Question())})
 		}

@@ -114,7 +114,7 @@ func New(env *Env, state store.State, inquiry *rejoin.Inquiry) *Replica {
 	member, _ := state.Range.ReplicaOn(env.Self)
 	now := env.Host.Time().Mono
 	if inquiry == nil {
-		inquiry = rejoin.Start(member.ID, env.Host.Random(), now)
+		inquiry = rejoin.Start(member.ID, env.Host.Random(), now, env.Peers.Distance())
 	}
 	r := &Replica{
 		env:     env,
@@ -253,7 +253,7 @@ func (r *Replica) noteRole(ready *raft.Ready) {
 		return
 	}
 	r.resign()
-	r.election.observe(r.now(), term != r.term, lead != 0, r.env.Host.Random())
+	r.election.observe(r.now(), r.env.Peers.Distance(), term != r.term, lead != 0, r.env.Host.Random())
 	if lead != r.lead {
 		r.env.Host.Changed()
 	}

@@ -8,10 +8,11 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/liveness"
 )
 
 // handOverLimit is how long a leader holds its requests for a successor.
-const handOverLimit = 150 * time.Millisecond
+var handOverLimit = liveness.Wait{InRoom: 150 * time.Millisecond, RoundTrips: 3}
 
 // maxSplitBacklog is the largest outbox that a split will copy. Beyond it, the
 // split waits.
@@ -101,7 +102,7 @@ func (t *tenure) steer() {
 	switch {
 	case t.successor != 0 && (r.now() >= t.handOverBy || !r.env.Peers.Up(t.successor.Node())):
 		r.raft.TransferLeader(uint64(r.id)) // Naming itself calls it off.
-		t.successor, t.handOverBy = 0, r.now()+handOverLimit
+		t.successor, t.handOverBy = 0, r.now()+r.span(handOverLimit)
 	case t.successor != 0:
 		r.wakeBy(t.handOverBy)
 	case (t.yielding || r.env.Peers.Peer(r.env.Self).Unfit) && r.now() >= t.handOverBy:
@@ -131,7 +132,7 @@ func (t *tenure) handOver(to cell.ReplicaID) {
 	r := t.replica
 	r.logger.Info("handing over", "to", to)
 	r.raft.TransferLeader(uint64(to))
-	t.successor, t.handOverBy = to, r.now()+handOverLimit
+	t.successor, t.handOverBy = to, r.now()+r.span(handOverLimit)
 	t.stir()
 	r.wakeBy(t.handOverBy)
 }
