@@ -43,6 +43,9 @@ const (
 	CodeNotReady  = "not_ready"  // The cell group is still forming.
 )
 
+// CodeWritesRefused is the code of a problem: a range has too few disks with room.
+const CodeWritesRefused = "writes_refused"
+
 // An ErrorKind says what became of a failed call.
 type ErrorKind string
 

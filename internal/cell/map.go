@@ -27,6 +27,9 @@ const DefaultTable = "default"
 // A Boot names one run of a node's process. A later run has a higher Boot.
 type Boot int64
 
+// Time returns about when the run began, by its node's clock.
+func (b Boot) Time() time.Time { return time.UnixMicro(int64(b)) }
+
 // A Node is a member of the cell.
 type Node struct {
 	ID     NodeID `json:"id"`

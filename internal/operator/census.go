@@ -121,9 +121,12 @@ func verdict(status admin.Status) string {
 			down = append(down, c.Name)
 		}
 	}
+	full := slices.IndexFunc(status.Problems, func(p admin.Problem) bool { return p.Code == admin.CodeWritesRefused })
 	switch {
 	case len(down) > 0:
 		return fmt.Sprintf("Some keys are out of reach, in %s.", strings.Join(down, ", "))
+	case full >= 0:
+		return fmt.Sprintf("Some writes are refused, because disks are nearly full in %s.", status.Problems[full].Cell)
 	case !status.Directory.Quorum:
 		return "The directory does not answer; cells go on without it."
 	case !slices.ContainsFunc(status.Cells, func(c admin.CellStatus) bool { return c.Homes > 0 }):

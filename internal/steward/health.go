@@ -22,6 +22,7 @@ type health struct {
 	pulses map[cell.NodeID]*pulse
 	awake  time.Time // When the judge last ran.
 	since  time.Time // When the judge began to listen without a break.
+	young  bool      // All the nodes have just started, together.
 }
 
 // A pulse is the evidence about one node.
@@ -157,7 +158,7 @@ func (h *health) of(now time.Time, id cell.NodeID) placement.Health {
 		return placement.Dead
 	case now.After(p.due) || h.accusers(now, p) >= 2:
 		return placement.Suspect
-	case now.Sub(p.faltered) < h.policy.SteadyAfter:
+	case now.Sub(p.faltered) < h.policy.SteadyAfter && !h.young:
 		return placement.Recovering
 	}
 	return placement.Steady
@@ -174,6 +175,7 @@ func (h *health) accusers(now time.Time, p *pulse) (n int) {
 
 // review stops the clock for nodes under maintenance, and logs what has changed.
 func (h *health) review(now time.Time, m *cell.Map, log *slog.Logger) {
+	h.young = startedTogether(now, m, h.policy.SteadyAfter)
 	for _, n := range m.Nodes {
 		p := h.pulses[n.ID]
 		if m.Ledger.Maintenance.Covers(n, now) && h.of(now, n.ID) != placement.Dead {
@@ -185,6 +187,18 @@ func (h *health) review(now time.Time, m *cell.Map, log *slog.Logger) {
 		}
 		p.logged = health
 	}
+}
+
+// startedTogether reports whether every node began within a moment of the others,
+// and none has had the time to become steady. Then no node is a safer choice than
+// any other, and waiting would only leave the leaders where they happened to fall.
+func startedTogether(now time.Time, m *cell.Map, steadyAfter time.Duration) bool {
+	youngest, oldest := steadyAfter, time.Duration(0)
+	for _, n := range m.Nodes {
+		age := now.Sub(n.Boot.Time()).Abs()
+		youngest, oldest = min(youngest, age), max(oldest, age)
+	}
+	return oldest < steadyAfter && oldest-youngest < steadyAfter/4
 }
 
 // silence returns what the map should record of a node's silence.

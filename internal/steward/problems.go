@@ -98,6 +98,11 @@ func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
 	return r != nil && !slices.ContainsFunc(r.Survey.Replicas, func(replica cell.ReplicaSurvey) bool { return replica.Range.ID == id })
 }
 
+func (s *inspection) roomy(node cell.NodeID) bool {
+	r := s.reports[node]
+	return r == nil || !r.Survey.DiskFull
+}
+
 func (s *inspection) checkService(r *placement.Range) {
 	absent := s.names(s.absent(r.Range))
 	switch {
@@ -114,6 +119,9 @@ func (s *inspection) checkService(r *placement.Range) {
 		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
 	case !s.live(r.Leader):
 		s.problems.add(codeUnreachable, r.ID, []string{s.name(r.Leader)}, "range %d cannot be moved or repaired until its leader, %s, reaches the steward", r.ID, s.name(r.Leader))
+	case r.ID != cell.GroupRange && !r.HasQuorum(s.roomy):
+		full := s.names(slices.DeleteFunc(nodesOf(r.Voters()), s.roomy))
+		s.problems.add(admin.CodeWritesRefused, r.ID, full, "range %d refuses writes, because the disks of %s are nearly full", r.ID, strings.Join(full, ", "))
 	}
 	for _, id := range nodesOf(r.Voters()) {
 		if peers := s.names(s.waiting[r.ID][id]); peers != nil {
@@ -137,7 +145,7 @@ func (s *inspection) checkTables() {
 func (s *inspection) checkNode(status admin.NodeStatus, quorum bool) {
 	n, _ := s.m.NodeNamed(status.Name)
 	pulse, self, replicas := s.health.pulses[n.ID], []string{n.Name}, counted(status.Replicas, "replica")
-	if r := s.reports[n.ID]; r != nil && r.Survey.DiskFull && status.State == admin.Live {
+	if !s.roomy(n.ID) && status.State == admin.Live {
 		s.problems.note(codeDiskFull, 0, self, "the disk of %s is nearly full; free some space, or drain it", n.Name)
 	}
 	if pulse.stuck != "" {

@@ -153,6 +153,9 @@ func (s *inspection) verdict(status admin.Status) string {
 	switch stopped := s.problems.count[codeNoQuorum] + s.problems.count[codeNoLeader] + s.problems.count[codeNotStarted]; {
 	case stopped > 0:
 		return fmt.Sprintf("Cell %s is not serving %d of its %s.", summary.Name, stopped, counted(summary.Ranges, "range"))
+	case s.problems.count[admin.CodeWritesRefused] > 0:
+		return fmt.Sprintf("Cell %s refuses writes to %d of its %s, because disks are nearly full.",
+			summary.Name, s.problems.count[admin.CodeWritesRefused], counted(summary.Ranges, "range"))
 	case len(s.m.Tables) == 0 && !s.policy.InFleet:
 		return fmt.Sprintf("Cell %s has no table yet.", summary.Name)
 	case !summary.Quorum:
