@@ -55,6 +55,7 @@ Without --detach this stays in the foreground, and Ctrl-C takes the fleet down.`
 	flags.BoolVar(&spec.Directory, "directory", false, "give even a single cell a directory, so that cells can be added")
 	flags.StringVar(&spec.Binary, "binary", "", "the cellstone `program` that the nodes run (default: this one)")
 	flags.StringArrayVar(&spec.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--dead-after=10s")
+	flags.BoolVar(&spec.Netem, "netem", true, `let "dev link" use netem on the loopback device, if the kernel has it and we are root`)
 	detach := flags.Bool("detach", false, "return, and leave the fleet running")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		spec.Shape = mergeShape(flags, spec.Shape, devfleet.ShapeOf(a.dir))

@@ -2,6 +2,7 @@ package devfleet
 
 import (
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,7 +59,7 @@ func (n Node) DiskUsed() uint64 { return fault.SizeOf(vfs.Default, n.DataDir) }
 
 func (f *Fleet) liftAll(s *state) error {
 	s.Links = nil
-	return f.editRules(s, func(rules *fault.Rules) { rules.Cuts, rules.Disks = nil, nil })
+	return errors.Join(s.Kernel.unshape(f.tc), f.editRules(s, func(rules *fault.Rules) { rules.Cuts, rules.Disks = nil, nil }))
 }
 
 func keepAll(*fault.Rules) {}
@@ -77,7 +78,7 @@ func (f *Fleet) editRules(s *state, edit func(*fault.Rules)) error {
 	if rules.Disks == nil {
 		rules.Disks = map[string]fault.Disk{}
 	}
-	rules.Links = s.linkages()
+	rules.Links, rules.Origins = s.linkages(), s.origins()
 	edit(&rules)
 	return fault.Write(f.FaultsFile(), rules)
 }

@@ -45,6 +45,7 @@ type Fleet struct {
 	dir      string
 	token    string
 	tethered bool
+	tc       trafficControl
 }
 
 // A Node is one node of a local fleet.
@@ -73,7 +74,8 @@ type state struct {
 	Nodes     []Node   `json:"nodes"`
 	Retired   []Node   `json:"retired,omitempty"` // Their names are never used again.
 
-	Links []setting `json:"links,omitempty"`
+	Links  []setting   `json:"links,omitempty"`
+	Kernel kernelState `json:"kernel,omitzero"`
 
 	// A cell leaves Unfounded once and for all. If a wiped first node were asked
 	// to found its cell again, it would found a second one.
@@ -87,7 +89,7 @@ func Open(dir string) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{dir: dir}
+	f := &Fleet{dir: dir, tc: runTC}
 	s, err := f.load()
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package devfleet
 
 import (
+	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -22,7 +24,6 @@ func (f *Fleet) SetLink(a, b string, link fault.Link) (shaping Shaping, err erro
 	if link.Delay < 0 || link.Delay > maxDelay {
 		return shaping, invalid("a delay is from 0 to %v, not %v", maxDelay, link.Delay)
 	}
-	shaping.Reason = "this build cannot use netem"
 	ends := [2]string{min(a, b), max(a, b)}
 	err = f.update(func(s *state) error {
 		if err := checkEnds(s.Nodes, ends); err != nil {
@@ -35,9 +36,16 @@ func (f *Fleet) SetLink(a, b string, link fault.Link) (shaping Shaping, err erro
 		if link != (fault.Link{}) {
 			s.Links = append(s.Links, setting{ends, link})
 		}
-		return f.editRules(s, keepAll)
+		err := f.relink(s)
+		shaping = Shaping{Netem: s.Kernel.Handle != 0 || s.Kernel.Usable && len(s.Links) == 0, Reason: s.Kernel.WhyNot}
+		return err
 	})
 	return shaping, err
+}
+
+// relink puts the links in force for the nodes as they now are.
+func (f *Fleet) relink(s *state) error {
+	return errors.Join(s.Kernel.shape(f.tc, s.Nodes, s.Links), f.editRules(s, keepAll))
 }
 
 // A setting names its ends and not their nodes, so that it covers later ones too.
@@ -64,7 +72,23 @@ func atEnd(nodes []Node, end string) []Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Cell != end && n.Region != end })
 }
 
+// origins returns the addresses that nodes dial from.
+func (s *state) origins() map[string]netip.Addr {
+	if !s.Kernel.Usable {
+		return nil
+	}
+	origins := map[string]netip.Addr{}
+	for _, node := range s.Nodes {
+		origins[node.Name] = node.origin()
+	}
+	return origins
+}
+
+// linkages returns the links that the nodes must see to themselves.
 func (s *state) linkages() (links []fault.Linkage) {
+	if s.Kernel.Handle != 0 {
+		return nil
+	}
 	for _, l := range s.Links {
 		links = append(links, fault.Linkage{Link: l.Link, Nodes: [2][]string{Names(atEnd(s.Nodes, l.Ends[0])), Names(atEnd(s.Nodes, l.Ends[1]))}})
 	}

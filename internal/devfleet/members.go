@@ -73,7 +73,7 @@ func (f *Fleet) extend(grow func(*state) error) (added []Node, err error) {
 			*s = before
 			return err
 		}
-		if err := f.editRules(s, keepAll); err != nil {
+		if err := f.relink(s); err != nil {
 			return err
 		}
 		added, err = f.start(s, s.Nodes[len(before.Nodes):])

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -26,6 +27,10 @@ type Spec struct {
 	// NodeFlags, which are added to `node run`, are remembered until replaced.
 	Binary    string
 	NodeFlags []string
+
+	// Netem lets links use the kernel's netem, where it can be had. That puts a queue
+	// on the machine's loopback device while a link is set.
+	Netem bool
 
 	// Tethered nodes die with this process, even if it is killed.
 	Tethered bool
@@ -121,6 +126,12 @@ func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
 		if spec.NodeFlags != nil {
 			s.NodeFlags = spec.NodeFlags
 		}
+		if !s.running() { // Open connections could not be told apart.
+			s.Kernel.Usable, s.Kernel.WhyNot = false, "the fleet was started without netem"
+			if spec.Netem {
+				s.Kernel.probe(f.tc)
+			}
+		}
 		if err := errors.Join(f.liftAll(s), signal(s.Nodes, syscall.SIGCONT)); err != nil {
 			return err
 		}
@@ -128,6 +139,10 @@ func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
 		return err
 	})
 	return nodes, err
+}
+
+func (s *state) running() bool {
+	return slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Process.exited() })
 }
 
 // Down ends every process and every fault, and keeps the data. It kills: what

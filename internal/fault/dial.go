@@ -2,9 +2,13 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/cellstone/cellstone/internal/wire"
 )
@@ -23,12 +27,24 @@ func (in *Injector) Dialer(self string, dial wire.DialFunc) wire.DialFunc {
 		if err := path.handshake(ctx); err != nil {
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 		}
+		if origin, ok := in.current().Origins[self]; ok {
+			ctx = wire.WithPreparation(ctx, func(socket uintptr) error { return dialFrom(int(socket), origin) })
+		}
 		raw, err := dial(ctx, addr)
 		if err != nil {
 			return nil, err
 		}
 		return &conn{Conn: raw, route: path}, nil
 	}
+}
+
+// dialFrom also keeps packets to a real network's size. Loopback's are 45 times as
+// large, and netem counts its losses and its queue in packets.
+func dialFrom(socket int, origin netip.Addr) error {
+	return errors.Join(
+		unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_MAXSEG, packetSize),
+		unix.SetsockoptInt(socket, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
+		unix.Bind(socket, &unix.SockaddrInet4{Addr: origin.As4()}))
 }
 
 // A route is the way from one place to one address, and back.

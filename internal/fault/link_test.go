@@ -8,6 +8,7 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -120,6 +121,14 @@ func TestChangingLinksKeepTheStreamIntact(t *testing.T) {
 	changing.Wait()
 	if !bytes.Equal(got, sent) {
 		t.Fatalf("the echo of %d bytes differs", len(got))
+	}
+}
+
+func TestANodeDialsFromItsOrigin(t *testing.T) {
+	r, origin := newRig(t), netip.MustParseAddr("127.2.0.1")
+	r.must(Write(r.path, Rules{Origins: map[string]netip.Addr{"a": origin}}))
+	if _, b := r.connect(); netip.MustParseAddrPort(b.RemoteAddr().String()).Addr() != origin {
+		t.Fatalf("the call came from %v", b.RemoteAddr())
 	}
 }
 

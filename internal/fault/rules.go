@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -26,6 +27,10 @@ type Rules struct {
 
 	// Of the Links between two nodes, the last one counts.
 	Links []Linkage `json:"links,omitempty"`
+
+	// Origins are the loopback addresses that nodes dial from, if the kernel has
+	// to tell their packets apart.
+	Origins map[string]netip.Addr `json:"origins,omitempty"`
 }
 
 // A Cut silently stops the traffic between some nodes and others.

@@ -29,10 +29,11 @@ const (
 
 // Dial is the wire.DialFunc for connections between nodes.
 func Dial(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) {
+	dialer := net.Dialer{ControlContext: func(ctx context.Context, network, addr string, raw syscall.RawConn) error {
+		raw.Control(func(fd uintptr) {
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds()))
 		})
+		return wire.Prepare(ctx, network, addr, raw)
 	}}
 	return dialer.DialContext(ctx, "tcp", addr)
 }

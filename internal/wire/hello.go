@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -24,7 +25,23 @@ type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
 
 // DialTCP is the plain DialFunc.
 func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	return (&net.Dialer{ControlContext: Prepare}).DialContext(ctx, "tcp", addr)
+}
+
+type preparationKey struct{}
+
+// WithPreparation asks the DialFunc that is given ctx to pass its socket to prepare,
+// before it connects.
+func WithPreparation(ctx context.Context, prepare func(socket uintptr) error) context.Context {
+	return context.WithValue(ctx, preparationKey{}, prepare)
+}
+
+// Prepare is a net.Dialer's ControlContext that honours WithPreparation.
+func Prepare(ctx context.Context, _, _ string, raw syscall.RawConn) (err error) {
+	if prepare, ok := ctx.Value(preparationKey{}).(func(uintptr) error); ok {
+		raw.Control(func(socket uintptr) { err = prepare(socket) })
+	}
+	return err
 }
 
 // A Purpose says what a connection will carry.
