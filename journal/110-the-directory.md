@@ -52,4 +52,4 @@ took equally long. They no longer do.
 
 ## Moves
 With 80 ms round trips and 0.1% loss in user space, at 2,000 writes/s on a badly overloaded machine, eleven moves under load took
-0.38 to 0.76 s from freeze to new epoch. The longest stall that a client saw was 0.85 s, and the books were right. One run.
+0.37 to 0.76 s from freeze to new epoch. The longest stall that a client saw was 0.85 s, and the books were right. One run.
