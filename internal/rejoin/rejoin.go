@@ -218,10 +218,18 @@ func holds(t Testimony, id cell.ReplicaID) bool {
 	return ok && replica.ID == id
 }
 
-// electorates returns the voters of the newest generation that anyone has
-// applied, and of each that may follow it. A change of members is in the logs
-// of a majority of the old ones, so asking leads to the present.
-func (q *Inquiry) electorates(own Testimony) [][]cell.ReplicaID {
+// electorates returns each set of voters in any of the generations.
+func (q *Inquiry) electorates(own Testimony) (electorates [][]cell.ReplicaID) {
+	for _, r := range q.generations(own) {
+		electorates = append(electorates, r.Electorates()...)
+	}
+	return electorates
+}
+
+// generations returns the newest that anyone has applied, and each that may
+// follow it. A change of members is in the logs of a majority of the old ones,
+// so asking leads to the present.
+func (q *Inquiry) generations(own Testimony) []cell.Range {
 	newest, proposed := *own.Range, own.Proposed
 	for _, node := range slices.Sorted(maps.Keys(q.answers)) {
 		t := q.answers[node]
@@ -230,13 +238,13 @@ func (q *Inquiry) electorates(own Testimony) [][]cell.ReplicaID {
 		}
 		proposed = append(slices.Clip(proposed), t.Proposed...)
 	}
-	electorates := newest.Electorates()
+	generations := []cell.Range{newest}
 	for _, r := range proposed {
 		if r.Generation > newest.Generation {
-			electorates = append(electorates, r.Electorates()...)
+			generations = append(generations, r)
 		}
 	}
-	return electorates
+	return generations
 }
 
 func (q *Inquiry) voters(own Testimony) (nodes []cell.NodeID) {
@@ -262,7 +270,8 @@ func (q *Inquiry) WaitsFor(own Testimony) []cell.NodeID {
 		t, answered := q.answers[id.Node()]
 		return answered && t.Range == nil && t.Awaits != id
 	}
-	forgotten := slices.ContainsFunc(q.electorates(own), func(voters []cell.ReplicaID) bool {
+	forgotten := slices.ContainsFunc(q.generations(own), func(r cell.Range) bool {
+		voters := r.With(cell.Voter, cell.Outgoing) // Until a swap ends, nothing commits without these.
 		return len(slices.DeleteFunc(slices.Clone(voters), blank)) <= len(voters)/2
 	})
 	return distinct(slices.DeleteFunc(q.voters(own), func(node cell.NodeID) bool {

@@ -98,3 +98,17 @@ func TestStoryOneNodeMissedATablesCreationAndAnotherIsWiped(t *testing.T) {
 		wiped.wipe()
 	})
 }
+
+func TestStoryLearnerAndVoterAreWipedAsASwapIsProposed(t *testing.T) {
+	tell(t, sixNodes(), func(st *stage) {
+		a, b, c := st.cast()
+		learner := st.outsiders()[0]
+		st.beginMove(1, a, b, learner)
+		st.network.part([]*machine{a}, []*machine{b, c})
+		st.wait(10 * ms)
+		st.blackOut()
+		learner.wipe()
+		b.wipe()
+		st.network.reconnect(st.network.all)
+	})
+}
