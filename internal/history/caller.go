@@ -14,6 +14,7 @@ const codeTooOld = "request_id_too_old"
 type Caller struct {
 	Name  string
 	Store Store
+	Cell  string // If set, it follows no redirect from this cell.
 }
 
 // A Store runs requests.
@@ -38,8 +39,9 @@ func (t through) Do(ctx context.Context, call *Call) (_ Answer, retryID string) 
 	for _, op := range call.Ops {
 		request = append(request, op.forClient())
 	}
-	result, err := t.client.Table(call.Table).Txn(ctx, request, client.RequestID(call.ID))
+	result, err := t.client.Table(call.Table).Txn(ctx, request, call.options()...)
 	a := Answer{Outcome: outcomeOf(err), FailedOp: result.FailedOp, More: result.More, Cell: result.Cell, Epoch: result.Epoch}
+	a.Standby, a.Lag, a.Watermark = result.Remote, result.Lag, int64(result.Watermark)
 	for _, item := range result.Items {
 		a.Items = append(a.Items, Item{item.Found, item.Key, string(item.Value), int64(item.Version)})
 	}
@@ -47,6 +49,19 @@ func (t through) Do(ctx context.Context, call *Call) (_ Answer, retryID string) 
 		a.Code, retryID = failure.Code, failure.RequestID
 	}
 	return a, retryID
+}
+
+func (c *Call) options() []client.Option {
+	options := []client.Option{client.RequestID(c.ID), client.InCell(c.InCell)}
+	switch {
+	case c.MaxLag > 0:
+		return append(options, client.MaxLag(c.MaxLag))
+	case c.Remote:
+		return append(options, client.Remote())
+	case c.WaitRemote:
+		return append(options, client.WaitRemote())
+	}
+	return options
 }
 
 func outcomeOf(err error) Outcome {

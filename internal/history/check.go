@@ -33,12 +33,13 @@ func (r *Record) Check() Verdict {
 	c.checkStock()
 	c.checkLinearizable()
 	c.checkProgress()
-	return Verdict{Passed: len(c.found) == 0, Seed: r.Seed, Counts: c.counts, Findings: c.found}
+	losses, lags := c.checkCells()
+	return Verdict{Passed: len(c.found) == 0, Seed: r.Seed, Counts: c.counts, Findings: c.found, Losses: losses, Lags: lags}
 }
 
 // rollUp fills in the requests, and checks that each had only one answer.
 func (c *checker) rollUp() {
-	calls := slices.Clone(c.Calls)
+	calls := c.ordinaryCalls()
 	byReturn := func(a, b *Call) int { return cmp.Compare(a.Returned, b.Returned) }
 	slices.SortStableFunc(calls, func(a, b Call) int { return byReturn(&a, &b) })
 	byNumber := map[int]*Call{}

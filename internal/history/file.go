@@ -16,6 +16,10 @@ type line struct {
 	Header *Header `json:"header,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
 	Call   *Call   `json:"call,omitempty"`
+
+	Survey   *Survey   `json:"survey,omitempty"`
+	Failover *Failover `json:"failover,omitempty"`
+	Salvage  *Salvage  `json:"salvage,omitempty"`
 }
 
 // Save writes the record as lines of JSON, which suit grep and jq.
@@ -30,6 +34,15 @@ func (r *Record) Save(path string) error {
 	_ = encoder.Encode(line{Header: &r.Header})
 	for i := range r.Faults {
 		_ = encoder.Encode(line{Fault: &r.Faults[i]})
+	}
+	for i := range r.Failovers {
+		_ = encoder.Encode(line{Failover: &r.Failovers[i]})
+	}
+	for i := range r.Surveys {
+		_ = encoder.Encode(line{Survey: &r.Surveys[i]})
+	}
+	for i := range r.Salvages {
+		_ = encoder.Encode(line{Salvage: &r.Salvages[i]})
 	}
 	for i := range r.Calls {
 		_ = encoder.Encode(line{Call: &r.Calls[i]})
@@ -65,10 +78,16 @@ func (r *Record) take(l line) error {
 		r.Header = *l.Header
 	case l.Fault != nil:
 		r.Faults = append(r.Faults, *l.Fault)
+	case l.Survey != nil:
+		r.Surveys = append(r.Surveys, *l.Survey)
+	case l.Failover != nil:
+		r.Failovers = append(r.Failovers, *l.Failover)
+	case l.Salvage != nil:
+		r.Salvages = append(r.Salvages, *l.Salvage)
 	case l.Call != nil && len(l.Call.Ops) > 0 && l.Call.FailedOp >= 0 && l.Call.Sent <= l.Call.Returned:
 		r.Calls = append(r.Calls, *l.Call)
 	default:
-		return errors.New("it is neither a fault nor a call")
+		return errors.New("it is nothing that a record holds")
 	}
 	if r.Version != formatVersion {
 		return fmt.Errorf("the format is %d, and this build reads %d", r.Version, formatVersion)

@@ -25,6 +25,7 @@ func (r *Recorder) Finish(ctx context.Context) *Record {
 	defer r.end()
 	defer context.AfterFunc(ctx, r.end)()
 	r.flying.Wait()
+	r.insist(r.listReplays())
 	readBacks, replays := r.lastCalls()
 	r.insist(readBacks)
 	r.insist(replays)
@@ -38,11 +39,15 @@ func (r *Recorder) lastCalls() (readBacks, replays []Call) {
 			written[tag] = true
 			readBacks = append(readBacks, r.readBack(&call))
 		}
-		if call.ID != "" && call.settled() && call.Request%replayOdds == 0 && r.now()-call.Sent < replayWindow {
+		if r.replayable(&call) && !call.onList() {
 			replays = append(replays, call)
 		}
 	}
 	return readBacks, replays
+}
+
+func (r *Recorder) replayable(call *Call) bool {
+	return call.ID != "" && call.settled() && call.Request%replayOdds == 0 && r.now()-call.Sent < replayWindow
 }
 
 // readBack returns a read of all of a write's tag.
@@ -64,12 +69,20 @@ func (r *Recorder) insist(calls []Call) {
 		dice := rand.New(rand.NewPCG(r.cfg.Seed, uint64(first)))
 		working.Go(func() {
 			for i := first; i < len(calls) && r.life.Err() == nil; i += finishers {
-				for again := true; again; {
-					call := r.send(pick(dice, r.cfg.Callers), calls[i], callTimeout)
-					again = !call.settled() && call.Code != codeTooOld && r.pause(dice, callTimeout/10)
+				for call := r.insistOn(calls[i], dice); call.More && call.onList(); {
+					call = r.insistOn(r.nextPage(call), dice)
 				}
 			}
 		})
 	}
 	working.Wait()
+}
+
+func (r *Recorder) insistOn(call Call, dice *rand.Rand) Call {
+	for {
+		call = r.send(pick(dice, r.cfg.Callers), call, callTimeout)
+		if call.settled() || call.Code == codeTooOld || !r.pause(dice, callTimeout/10) {
+			return call
+		}
+	}
 }

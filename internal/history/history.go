@@ -20,6 +20,11 @@ type Record struct {
 	Header
 	Faults []Fault
 	Calls  []Call // In the order in which they returned.
+
+	// What operators asked of a fleet of many cells.
+	Surveys   []Survey
+	Failovers []Failover
+	Salvages  []Salvage
 }
 
 // A Header says which run a record is of.
@@ -29,6 +34,11 @@ type Header struct {
 	Seed    uint64        `json:"seed"`
 	Start   time.Time     `json:"start"`      // Every other time counts from here.
 	Timeout time.Duration `json:"timeout_ns"` // Of one call.
+
+	LagLimit time.Duration `json:"lag_limit_ns,omitempty"` // The table's.
+
+	// SoleOperator says that every failover that was asked for is in the record.
+	SoleOperator bool `json:"sole_operator,omitempty"`
 }
 
 // A Fault is something that was done to the fleet, from the moment at which it
@@ -52,6 +62,7 @@ type Call struct {
 	Sent     time.Duration `json:"sent_ns"`
 	Returned time.Duration `json:"returned_ns"`
 	Final    bool          `json:"final,omitempty"` // Sent after the last write had ended.
+	Manner
 	Answer
 }
 
@@ -76,6 +87,18 @@ type Answer struct {
 	More     bool    `json:"more,omitempty"`
 	Cell     string  `json:"cell,omitempty"`
 	Epoch    uint64  `json:"epoch,omitempty"`
+
+	Standby   bool          `json:"standby,omitempty"` // The cell answered as one.
+	Lag       time.Duration `json:"lag_ns,omitempty"`  // As client.Result defines it.
+	Watermark int64         `json:"watermark,omitempty"`
+}
+
+// A Manner is what a call asks of the cells.
+type Manner struct {
+	Remote     bool          `json:"remote,omitempty"`
+	MaxLag     time.Duration `json:"max_lag_ns,omitempty"`
+	WaitRemote bool          `json:"wait_remote,omitempty"`
+	InCell     string        `json:"in_cell,omitempty"`
 }
 
 func (a Answer) settled() bool { return a.Outcome == OK || a.Outcome == Failed }

@@ -36,6 +36,11 @@ type Config struct {
 	Seed    uint64
 	Rate    float64 // Requests a second, over all callers.
 	Ranges  int     // About how many the table has.
+
+	// For a fleet of many cells: half of the requests then go to lists.
+	Lists        int
+	LagLimit     time.Duration
+	SoleOperator bool
 }
 
 // A Recorder sends requests of every kind, and keeps their record. Call Run,
@@ -60,11 +65,13 @@ type seat struct {
 	topic
 	caller int
 	writes bool
+	manner Manner
 }
 
 // NewRecorder starts a record's clock.
 func NewRecorder(cfg Config) *Recorder {
 	header := Header{Version: formatVersion, Run: fmt.Sprintf("%08x", rand.Uint32()), Seed: cfg.Seed, Start: time.Now(), Timeout: callTimeout}
+	header.LagLimit, header.SoleOperator = cfg.LagLimit, cfg.SoleOperator
 	r := &Recorder{
 		cfg: cfg, everyone: slices.Concat(cfg.Callers, cfg.Aimed), record: Record{Header: header}, busy: map[seat]bool{},
 		workload: newWorkload(header.Run, 2*max(cfg.Ranges, hottest), cfg.Seed),
@@ -95,7 +102,10 @@ func (r *Recorder) draw() {
 	topic, ops := r.workload.next()
 	dice := rand.New(rand.NewPCG(r.workload.dice.Uint64(), 0))
 	call := r.newCall(r.cfg.Table, ops...)
-	s := seat{topic, dice.IntN(len(r.everyone)), call.Writes()}
+	if r.cfg.Lists > 0 && dice.IntN(2) == 0 {
+		topic, call.Ops, call.Manner = r.workload.nextOnList(r.cfg.Lists)
+	}
+	s := seat{topic, dice.IntN(len(r.everyone)), call.Writes(), call.Manner}
 	if !r.busy[s] {
 		r.busy[s] = true
 		r.flying.Go(func() { r.attend(s, call, dice) })
@@ -147,7 +157,7 @@ func (r *Recorder) write(caller Caller, call Call, dice *rand.Rand) Call {
 func (r *Recorder) send(caller Caller, call Call, timeout time.Duration) Call {
 	ctx, cancel := context.WithTimeout(r.life, timeout)
 	defer cancel()
-	call.Caller, call.Sent = caller.Name, r.now()
+	call.Caller, call.InCell, call.Sent = caller.Name, caller.Cell, r.now()
 	answer, id := caller.Store.Do(ctx, &call)
 	call.Answer, call.ID, call.Returned = answer, cmp.Or(call.ID, id), r.now()
 	r.mu.Lock()

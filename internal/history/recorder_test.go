@@ -128,7 +128,7 @@ func recordFake(t *testing.T, b bug) Verdict {
 	var record *Record
 	synctest.Test(t, func(t *testing.T) {
 		store := &fakeStore{bug: b, dice: rand.New(rand.NewPCG(1, 1)), rows: map[string]Item{}, old: map[string]Item{}, answers: map[string]Answer{}}
-		r := NewRecorder(Config{Callers: []Caller{{"a", store}, {"b", store}, {"c", store}}, Seed: 1, Rate: DefaultRate})
+		r := NewRecorder(Config{Callers: []Caller{{Name: "a", Store: store}, {Name: "b", Store: store}, {Name: "c", Store: store}}, Seed: 1, Rate: DefaultRate})
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		r.Run(ctx)

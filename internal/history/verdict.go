@@ -69,6 +69,9 @@ type Verdict struct {
 	Seed     uint64   `json:"seed"`
 	Counts   Counts   `json:"counts"`
 	Findings Findings `json:"findings"`
+
+	Losses []Loss      `json:"losses,omitempty"`
+	Lags   []LagSample `json:"-"`
 }
 
 // Counts say how much a verdict rests on.
@@ -81,9 +84,11 @@ type Counts struct {
 	Repeats  int `json:"repeats"`   // Answers that had to match a first one.
 	Stranded int `json:"stranded"`  // Calls that had to go unanswered.
 	ReadBack int `json:"read_back"` // Tags.
+
+	Cells CellCounts `json:"cells,omitzero"`
 }
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d calls: %d writes, %d reads, %d refused, %d unknown, %d repeats, %d from a minority; %d tags read back",
-		c.Calls, c.Writes, c.Reads, c.Refused, c.Unknown, c.Repeats, c.Stranded, c.ReadBack)
+		c.Calls, c.Writes, c.Reads, c.Refused, c.Unknown, c.Repeats, c.Stranded, c.ReadBack) + c.Cells.String()
 }

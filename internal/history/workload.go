@@ -28,6 +28,7 @@ const (
 	hotFamily  family = iota // A few keys and a counter, under every operation.
 	saleFamily               // An item that is nearly always sold out, and its orders.
 	onceFamily               // One key that is written once.
+	listFamily               // A list that only grows.
 )
 
 // A topic is a family in one slice of the table. The slices are equal runs of

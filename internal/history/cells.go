@@ -1,0 +1,144 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"time"
+)
+
+// The checks that need many cells.
+const (
+	OrderForked      Check = "order_forked"           // Two entries had one place in a list, or one had two.
+	AppliedTwice     Check = "applied_twice"          // A list is longer than its entries.
+	NotFenced        Check = "not_fenced"             // An old home answered a call that was sent after a new one had answered.
+	WrongCell        Check = "wrong_cell"             // A pinned call was answered elsewhere, or a home read by a standby.
+	NotAPrefix       Check = "not_a_prefix"           // A standby or an heir had a later write without an earlier one.
+	WentBackward     Check = "remote_went_backward"   // A remote read lacked what an earlier one had shown.
+	LagUnderstated   Check = "lag_understated"        // A standby lacked a write that was older than a lag that was stated.
+	LagLimitIgnored  Check = "lag_limit_ignored"      // A reader or a table was served beyond its limit.
+	CutOffBroken     Check = "cut_off_broken"         // A write was dropped that was said to be copied.
+	LossUnderstated  Check = "loss_understated"       // A failover lost more than it stated, or was allowed.
+	WaitingWriteLost Check = "waiting_write_lost"     // A write that waited for the standby was dropped.
+	DroppedReturned  Check = "dropped_write_returned" // A write that a failover had dropped came back.
+	SalvageWrong     Check = "salvage_wrong"          // Salvage left out a dropped write, or listed one that was kept.
+)
+
+// CellCounts say how much the checks between cells rest on.
+type CellCounts struct {
+	Appends     int `json:"appends"`
+	Waited      int `json:"waited"` // Appends that waited for the standby.
+	RemoteReads int `json:"remote_reads"`
+	Surveys     int `json:"surveys"`
+	Moves       int `json:"moves"`    // New epochs, summed over the lists.
+	Dropped     int `json:"dropped"`  // Appends that somebody saw, and a failover dropped.
+	Salvaged    int `json:"salvaged"` // Those of them that were found in a salvage.
+}
+
+func (c CellCounts) String() string {
+	if c == (CellCounts{}) {
+		return ""
+	}
+	return fmt.Sprintf("; %d appends (%d waited), %d remote reads, %d statuses, %d new epochs of lists, %d appends dropped, %d salvaged",
+		c.Appends, c.Waited, c.RemoteReads, c.Surveys, c.Moves, c.Dropped, c.Salvaged)
+}
+
+// ordinaryCalls leaves out the lists, and the tags that a failover may have set
+// back. All others must be linearizable, across planned moves too.
+func (c *checker) ordinaryCalls() []Call {
+	lastFailover := map[string]time.Duration{}
+	for _, f := range c.Failovers {
+		if f.Outcome != Refused && !f.Request.DryRun {
+			lastFailover[f.Request.Cell] = max(lastFailover[f.Request.Cell], c.endOf(f))
+		}
+	}
+	for _, cell := range c.failedByOthers() {
+		lastFailover[cell] = forever
+	}
+	exposed := map[string]bool{}
+	for i := range c.Calls {
+		if call := &c.Calls[i]; call.settled() && call.Sent < lastFailover[call.Cell] {
+			exposed[call.tag()] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(c.Calls), func(call Call) bool { return call.onList() || exposed[call.tag()] })
+}
+
+// checkCells judges the lists.
+func (c *checker) checkCells() ([]Loss, []LagSample) {
+	lists := c.readLists()
+	if len(lists) == 0 {
+		return nil, nil
+	}
+	for _, l := range lists {
+		c.checkOrder(l)
+		c.checkRealTime(l)
+		c.checkFence(l)
+		c.gatherClaims(l)
+	}
+	lags := c.checkRemoteReads(lists)
+	losses := c.checkLosses(lists)
+	if c.counts.Cells.Surveys = len(c.Surveys); c.counts.Cells.Appends == 0 || c.counts.Cells.RemoteReads == 0 {
+		c.found.Add(NoProgress, "%d appends and %d remote reads succeeded", c.counts.Cells.Appends, c.counts.Cells.RemoteReads)
+	}
+	return losses, lags
+}
+
+const forever = time.Duration(math.MaxInt64)
+
+// A mark is a level that was known to have been reached by some time.
+type mark struct {
+	at    time.Duration
+	level int64
+	by    fmt.Stringer
+}
+
+// marks answer: what is the highest level that was known before a time? Add them
+// all first.
+type marks struct {
+	all    []mark
+	summed bool
+}
+
+func (m *marks) add(at time.Duration, level int64, by fmt.Stringer) {
+	m.all = append(m.all, mark{at, level, by})
+}
+
+func (m *marks) before(t time.Duration) mark {
+	if !m.summed {
+		m.sum()
+	}
+	if i := sort.Search(len(m.all), func(i int) bool { return m.all[i].at >= t }); i > 0 {
+		return m.all[i-1]
+	}
+	return mark{level: math.MinInt64}
+}
+
+func (m *marks) sum() {
+	slices.SortStableFunc(m.all, func(a, b mark) int { return cmp.Compare(a.at, b.at) })
+	rising := m.all[:0]
+	for _, next := range m.all {
+		if len(rising) == 0 || next.level > rising[len(rising)-1].level {
+			rising = append(rising, next)
+		}
+	}
+	m.all, m.summed = rising, true
+}
+
+// at returns a map's value for a key, which it makes if need be.
+func at[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		m[key] = new(V)
+	}
+	return m[key]
+}
+
+func inOrder[K cmp.Ordered, V any](m map[K]V) (values []V) {
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		values = append(values, m[key])
+	}
+	return values
+}

@@ -1,0 +1,288 @@
+package history
+
+import (
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+)
+
+// A saga is a hand-made record of two lists, whose home is east and whose standby
+// is west. A call is sent each second, and a version is its second in microseconds.
+type saga struct {
+	Record
+	now   time.Duration
+	home  string
+	epoch uint64
+	held  map[string][]Item // The entries that the home has.
+}
+
+const listA, listB = "{r" + listMark + "a}", "{r" + listMark + "b}"
+
+// newSaga begins with one entry in each list, which the standby has shown.
+func newSaga() *saga {
+	s := &saga{home: "east", epoch: 1, held: map[string][]Item{}}
+	s.Version, s.SoleOperator = formatVersion, true
+	s.append(listA)
+	s.append(listB)
+	s.remote(listA, 1, time.Second)
+	return s
+}
+
+func (s *saga) call(items []Item, ops ...Op) *Call {
+	s.now += time.Second
+	s.Calls = append(s.Calls, Call{
+		Request: len(s.Calls) + 1, Caller: "c", Table: "t", Ops: ops, Sent: s.now, Returned: s.now + time.Millisecond,
+		Answer: Answer{Outcome: OK, Items: items, Cell: s.home, Epoch: s.epoch},
+	})
+	return &s.Calls[len(s.Calls)-1]
+}
+
+func (s *saga) length(list string, n int) Item {
+	if n == 0 {
+		return Item{}
+	}
+	return Item{Found: true, Value: strconv.Itoa(n), Version: s.held[list][n-1].Version}
+}
+
+func (s *saga) append(list string) *Call {
+	return s.appendAs(list, fmt.Sprint(list, "entry-", len(s.Calls)))
+}
+
+func (s *saga) appendAs(list, key string) *Call {
+	version := (s.now + time.Second).Microseconds()
+	s.held[list] = append(s.held[list], found(key, "v", version))
+	items := []Item{s.length(list, len(s.held[list])), {Found: true, Version: version}}
+	return s.call(items, Op{Kind: Add, Key: list + lengthKey, By: 1}, Op{Kind: Put, Key: key, Value: "v"})
+}
+
+func (s *saga) read(list string, n int) *Call {
+	return s.call([]Item{s.length(list, n)}, Op{Kind: Get, Key: list + lengthKey})
+}
+
+func (s *saga) remote(list string, n int, lag time.Duration) *Call {
+	call := s.read(list, n)
+	call.Remote, call.Standby, call.Cell, call.Lag = true, true, "west", lag
+	return call
+}
+
+func stream(lag, loss, cutOff time.Duration) []admin.StreamStatus {
+	return []admin.StreamStatus{{Home: "east", Standby: "west", Lag: new(admin.MillisOf(lag)), Loss: new(admin.MillisOf(loss)), CutOff: time.Unix(0, 0).UTC().Add(cutOff)}}
+}
+
+func (s *saga) status(lag, cutOff time.Duration) *Survey {
+	s.now += time.Second
+	span := admin.SpanStatus{Table: "t", First: "0", Last: "ffffffffffffffff", Epoch: s.epoch, Home: s.home, Standby: "west"}
+	s.Surveys = append(s.Surveys, Survey{Sent: s.now, Returned: s.now + 1, Spans: []admin.SpanStatus{span}, Streams: stream(lag, lag, cutOff)})
+	return &s.Surveys[len(s.Surveys)-1]
+}
+
+// move makes west the home, with so many entries of each list, and returns the rest.
+func (s *saga) move(a, b int) (dropped []Item) {
+	dropped = slices.Concat(s.held[listA][a:], s.held[listB][b:])
+	s.held[listA], s.held[listB] = slices.Clip(s.held[listA][:a]), slices.Clip(s.held[listB][:b])
+	s.home, s.epoch = "west", s.epoch+1
+	s.read(listA, a)
+	s.read(listB, b)
+	return dropped
+}
+
+// failOver states that the first two entries are safe, and allows a minute's loss.
+func (s *saga) failOver(a, b int) (f *Failover, dropped []Item) {
+	s.now += time.Second
+	s.Failovers = append(s.Failovers, Failover{
+		Request: admin.FailoverRequest{Cell: "east", MaxLoss: time.Minute}, Sent: s.now, Returned: s.now + 1, Outcome: OK,
+		Reply: admin.Failover{Streams: stream(time.Minute, time.Minute, 2*time.Second)},
+	})
+	return &s.Failovers[len(s.Failovers)-1], s.move(a, b)
+}
+
+func (s *saga) salvage(entries ...Item) {
+	s.now += time.Second
+	s.Salvages = append(s.Salvages, Salvage{Cell: "east", Sent: s.now, Writes: len(entries), Entries: entries})
+}
+
+func (s *saga) readBack() {
+	for _, list := range []string{listA, listB} {
+		length, keys := s.length(list, len(s.held[list])), map[string]Item{}
+		length.Key = list + lengthKey
+		for _, item := range s.held[list] {
+			keys[item.Key] = item
+		}
+		s.call(append(inOrder(keys), length), Op{Kind: Scan, Key: list}).Final = true
+	}
+}
+
+func honestFailover(s *saga) {
+	s.append(listA).WaitRemote = true
+	s.append(listB).Lag = time.Second
+	lost := s.append(listA).Ops[1].Key
+	s.remote(listA, 2, time.Second).Watermark = 4e6
+	s.status(4*time.Second, 4*time.Second)
+	_, dropped := s.failOver(2, 1)
+	s.appendAs(listA, lost) // Its client may send it again.
+	s.salvage(dropped...)
+}
+
+var sagas = map[string]struct {
+	tell  func(*saga)
+	fails []Check
+}{
+	"a failover that keeps its word": {tell: honestFailover},
+	"a planned move":                 {tell: func(s *saga) { s.append(listA); s.move(2, 1) }},
+	"an unknown lag":                 {tell: func(s *saga) { s.append(listA); s.remote(listA, 1, -1) }},
+	"somebody else's failover": {tell: func(s *saga) {
+		s.SoleOperator = false
+		s.append(listA)
+		s.move(1, 1)
+		s.status(0, 0).Spans[0].Remnants = []string{"east"}
+	}},
+
+	"a planned move that loses a write": {func(s *saga) { s.append(listA); s.move(1, 1) }, []Check{WriteLost}},
+	"a failover that nobody asked for": {func(s *saga) {
+		s.append(listA)
+		s.move(1, 1)
+		s.status(0, 0).Spans[0].Remnants = []string{"east"}
+	}, []Check{WriteLost}},
+	"a refused failover that goes ahead": {func(s *saga) {
+		s.append(listA)
+		f, _ := s.failOver(1, 1)
+		f.Outcome = Refused
+	}, []Check{WriteLost}},
+	"a stale home read": {func(s *saga) { s.append(listA); s.read(listA, 1) }, []Check{NotLinearizable}},
+	"a read of a write that had not been sent": {func(s *saga) {
+		s.append(listA)
+		early := s.read(listA, 2)
+		early.Sent, early.Returned = 3500*time.Millisecond, 3600*time.Millisecond
+	}, []Check{NotLinearizable}},
+	"two entries in one place": {func(s *saga) {
+		s.append(listA)
+		s.append(listA).Items[0].Value = "2"
+	}, []Check{OrderForked}},
+	"a retry that the heir applies again": {func(s *saga) {
+		key := s.append(listA).Ops[1].Key
+		s.failOver(2, 1)
+		s.appendAs(listA, key)
+	}, []Check{AppliedTwice, OrderForked, DroppedReturned}},
+	"a refused append that is read back": {func(s *saga) { s.append(listA).Outcome = Refused }, []Check{RefusalApplied}},
+	"an entry that nobody sent":          {func(s *saga) { s.append(listA).Ops[1].Value = "w" }, []Check{ValueInvented}},
+	"an old home that goes on": {func(s *saga) {
+		s.failOver(1, 1)
+		old := s.read(listA, 1)
+		old.Cell, old.Epoch = "east", 1
+	}, []Check{NotFenced}},
+	"two homes in one epoch":        {func(s *saga) { s.read(listA, 1).Cell = "west" }, []Check{NotFenced}},
+	"a pinned call that wanders":    {func(s *saga) { s.read(listA, 1).InCell = "west" }, []Check{WrongCell}},
+	"a home read from the standby":  {func(s *saga) { s.remote(listA, 1, 0).Remote = false }, []Check{WrongCell}},
+	"a watermark beyond the answer": {func(s *saga) { s.append(listA); s.remote(listA, 1, time.Minute).Watermark = 9e6 }, []Check{NotAPrefix}},
+	"a cut-off beyond a later read": {func(s *saga) {
+		s.append(listA)
+		s.status(time.Minute, 4*time.Second)
+		s.remote(listA, 1, time.Minute)
+	}, []Check{NotAPrefix}},
+	"B without A": {func(s *saga) {
+		s.append(listA)
+		s.append(listB)
+		s.remote(listB, 2, time.Minute)
+		s.remote(listA, 1, time.Minute)
+	}, []Check{NotAPrefix}},
+	"an heir with B and without A": {func(s *saga) { s.append(listA); s.append(listB); s.failOver(1, 2) }, []Check{NotAPrefix}},
+	"a client whose second standby is behind": {func(s *saga) {
+		s.remote(listA, 0, time.Minute).Cell = "north"
+	}, []Check{WentBackward}},
+	"a lag of zero on a dead link": {func(s *saga) { s.append(listA); s.remote(listA, 1, 0) }, []Check{LagUnderstated}},
+	"a status that understates": {func(s *saga) {
+		s.append(listA)
+		s.status(0, 0)
+		s.remote(listA, 1, time.Minute)
+	}, []Check{LagUnderstated}},
+	"an acknowledgment that understates": {func(s *saga) {
+		s.append(listA)
+		s.append(listA).Lag = 1
+		s.remote(listA, 1, time.Minute)
+	}, []Check{LagUnderstated}},
+	"a loss outside the reported lag": {func(s *saga) { s.append(listA); s.status(0, 0); s.failOver(1, 1) }, []Check{LagUnderstated}},
+	"more lag than the reader allows": {func(s *saga) { s.remote(listA, 1, time.Minute).MaxLag = time.Second }, []Check{LagLimitIgnored}},
+	"more lag than the table allows": {func(s *saga) {
+		s.LagLimit = time.Second / 2
+		s.append(listA)
+		s.append(listA)
+		s.remote(listA, 1, time.Minute)
+	}, []Check{LagLimitIgnored}},
+	"a loss before the cut-off":    {func(s *saga) { s.failOver(1, 0) }, []Check{CutOffBroken}},
+	"a loss of what was once read": {func(s *saga) { s.append(listA); s.remote(listA, 2, -1); s.failOver(1, 1) }, []Check{CutOffBroken}},
+	"more loss than was stated": {func(s *saga) {
+		s.append(listA)
+		s.append(listA)
+		f, _ := s.failOver(1, 1)
+		f.Reply.Streams = stream(0, time.Second/2, 0)
+	}, []Check{LossUnderstated}},
+	"more loss than was allowed, with no reply": {func(s *saga) {
+		s.append(listA)
+		s.append(listA)
+		f, _ := s.failOver(1, 1)
+		f.Request.MaxLoss, f.Outcome, f.Reply = time.Second/2, Unknown, admin.Failover{}
+	}, []Check{LossUnderstated}},
+	"a waiting write is dropped": {func(s *saga) { s.append(listA).WaitRemote = true; s.failOver(1, 1) }, []Check{WaitingWriteLost}},
+	"the old home's tail comes back": {func(s *saga) {
+		s.append(listA)
+		_, dropped := s.failOver(1, 1)
+		s.held[listA] = append(s.held[listA], dropped...)
+	}, []Check{DroppedReturned}},
+	"salvage leaves a write out": {func(s *saga) { s.append(listA); s.failOver(1, 1); s.salvage() }, []Check{SalvageWrong}},
+	"salvage lists a kept write": {func(s *saga) { s.failOver(1, 1); s.salvage(s.held[listA]...) }, []Check{SalvageWrong}},
+}
+
+func TestEachCheckBetweenCellsCanFail(t *testing.T) {
+	for name, c := range sagas {
+		t.Run(name, func(t *testing.T) {
+			s := newSaga()
+			c.tell(s)
+			s.readBack()
+			found := s.Check().Findings
+			found = slices.DeleteFunc(found, func(f Finding) bool { return f.Check == NoProgress })
+			if len(found) != len(c.fails) || slices.ContainsFunc(c.fails, func(check Check) bool { return !found.Has(check) }) {
+				t.Errorf("want %v, got\n%v", c.fails, found)
+			}
+		})
+	}
+}
+
+func TestAListMustBeReadBackToItsEnd(t *testing.T) {
+	s := newSaga()
+	s.readBack()
+	s.Calls[len(s.Calls)-1].More = true
+	examples := s.Check().Findings[0].Examples
+	if !slices.Contains(examples, listB+" was not read back") {
+		t.Error(examples)
+	}
+}
+
+func TestAFailoverIsSummedUpAndSaved(t *testing.T) {
+	s := newSaga()
+	honestFailover(s)
+	s.readBack()
+	path := filepath.Join(t.TempDir(), "record")
+	if err := s.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := Load(path)
+	if err != nil || !reflect.DeepEqual(loaded.Check(), s.Check()) {
+		t.Fatalf("the record is judged otherwise once it is loaded: %v", err)
+	}
+	verdict := loaded.Check()
+	if want := (CellCounts{Appends: 5, Waited: 1, RemoteReads: 2, Surveys: 1, Moves: 2, Dropped: 2, Salvaged: 2}); verdict.Counts.Cells != want {
+		t.Errorf("%+v", verdict.Counts.Cells)
+	}
+	if want := []Loss{{"east", "west", 2, 999 * time.Millisecond, time.Minute}}; !slices.Equal(verdict.Losses, want) {
+		t.Error(verdict.Losses)
+	}
+	if want := (LagSample{7 * time.Second, time.Second, 999 * time.Millisecond}); !slices.Contains(verdict.Lags, want) {
+		t.Error(verdict.Lags)
+	}
+}

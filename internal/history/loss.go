@@ -1,0 +1,214 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Loss sets what a failover dropped from one stream against what it had stated.
+type Loss struct {
+	Home    string `json:"home"`
+	Heir    string `json:"heir"`
+	Appends int    `json:"appends"` // That had been acknowledged.
+
+	// Run is from the first of their acknowledgments to the last of their sendings.
+	Run    time.Duration `json:"run_ns"`
+	Stated time.Duration `json:"stated_ns"` // Negative if no reply in the record says.
+}
+
+func (l Loss) String() string {
+	text := fmt.Sprintf("%s to %s: %d acknowledged appends were dropped, in a run of %.1f s", l.Home, l.Heir, l.Appends, l.Run.Seconds())
+	if l.Stated >= 0 {
+		text += fmt.Sprintf("; the failover stated %.1f s", l.Stated.Seconds())
+	}
+	return text
+}
+
+// A promotion is the end of one stream in a failover.
+type promotion struct {
+	home, heir string
+	asked      []*Failover // Empty if somebody else asked.
+	lost, kept []*entry    // That were acknowledged in the epochs that it ended.
+}
+
+// checkLosses demands a failover for every entry that is gone, and holds the
+// failover to what it said.
+func (c *checker) checkLosses(lists []*list) (losses []Loss) {
+	promotions, salvaged := map[string]*promotion{}, c.salvaged()
+	for _, l := range lists {
+		ends := map[*reign]*promotion{}
+		for _, r := range l.reigns {
+			if p, ok := c.promotionOf(l, r); ok {
+				name := fmt.Sprint(p.asked[:min(len(p.asked), 1)], p.home, p.heir)
+				promotions[name] = cmp.Or(promotions[name], p)
+				ends[r] = promotions[name]
+			}
+		}
+		c.checkSeenLater(l)
+		for _, e := range inOrder(l.entries) {
+			c.checkFate(e, ends[e.born], salvaged)
+		}
+	}
+	for _, p := range inOrder(promotions) {
+		c.checkCut(p)
+		losses = append(losses, c.checkStatement(p))
+	}
+	return losses
+}
+
+// endOf returns the time by which a failover was over. One that got no reply may
+// go on until the same cell's is next seen through.
+func (c *checker) endOf(f Failover) time.Duration {
+	end := forever
+	for _, later := range c.Failovers {
+		if later.Request.Cell == f.Request.Cell && later.Outcome == OK && !later.Request.DryRun && later.Sent >= f.Sent {
+			end = min(end, later.Returned)
+		}
+	}
+	return end
+}
+
+// failedByOthers returns the cells that status shows to have been failed over.
+func (c *checker) failedByOthers() (cells []string) {
+	for _, survey := range c.Surveys {
+		for _, span := range survey.Spans {
+			if !c.SoleOperator {
+				cells = append(cells, span.Remnants...)
+			}
+		}
+	}
+	slices.Sort(cells)
+	return slices.Compact(cells)
+}
+
+// promotionOf returns the failover that may have ended a reign.
+func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
+	if r.next == nil {
+		return nil, false
+	}
+	p := &promotion{home: r.home}
+	if r.next.epoch == r.epoch+1 {
+		p.heir = r.next.home
+	}
+	for i, f := range c.Failovers {
+		if f.Request.Cell == r.home && f.Outcome != Refused && !f.Request.DryRun && f.Sent < r.next.opened && c.endOf(f) > r.opened {
+			p.asked = append(p.asked, &c.Failovers[i])
+		}
+	}
+	return p, p.asked != nil || !c.SoleOperator && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+		span := c.spanOf(l, &s)
+		return span.Epoch == r.epoch+1 && slices.Contains(span.Remnants, r.home)
+	})
+}
+
+// checkSeenLater finds an entry that outlived its epoch and was lost afterward.
+// Every standby starts from the whole of the epoch before.
+func (c *checker) checkSeenLater(l *list) {
+	for _, v := range l.views {
+		if !v.kept && v.reign != v.born {
+			c.found.Add(DroppedReturned, "%v was not read back; yet a later epoch had it: %v", v.entry, v)
+		}
+	}
+}
+
+func (c *checker) checkFate(e *entry, p *promotion, salvaged map[Item]*Salvage) {
+	switch listing := salvaged[Item{Key: e.key, Version: e.version}]; {
+	case e.kept && listing != nil && e.key != "":
+		c.found.Add(SalvageWrong, "the salvage of %s lists version %d of %s, which was read back", listing.Cell, e.version, e.key)
+	case e.kept && p != nil && e.ack != nil:
+		p.kept = append(p.kept, e)
+	case e.kept:
+	case p == nil:
+		c.found.Add(WriteLost, "%v; it is gone, and no failover ended epoch %d", e, e.born.epoch)
+	default:
+		c.checkDropped(e, p)
+		c.checkSalvaged(e, p, listing != nil)
+	}
+}
+
+// checkDropped holds a dropped entry against all that was ever said of its heir.
+func (c *checker) checkDropped(e *entry, p *promotion) {
+	if c.counts.Cells.Dropped++; e.waited {
+		c.found.Add(WaitingWriteLost, "%v", e)
+	}
+	if e.ack != nil {
+		p.lost = append(p.lost, e)
+	}
+	if p.heir == "" {
+		return
+	}
+	if claim := at(e.born.claims, p.heir).upTo.before(forever); e.version <= claim.level {
+		c.found.Add(CutOffBroken, "%v said that all up to %d was copied; but %s dropped %v", claim.by, claim.level, p.heir, e)
+	}
+	if claim := e.born.fresh(p.heir, forever); e.ack != nil && int64(e.ack.Returned) < claim.level {
+		c.found.Add(LagUnderstated, "%v put the standby at %.3f s or later; but %s dropped %v", claim.by, time.Duration(claim.level).Seconds(), p.heir, e)
+	}
+	for _, f := range p.asked {
+		if stream, ok := streamOf(f.Reply.Streams, p.home, p.heir); ok && e.version <= stream.CutOff.UnixMicro() {
+			c.found.Add(CutOffBroken, "%v stated the cut-off %d; but it dropped %v", f, stream.CutOff.UnixMicro(), e)
+		}
+	}
+}
+
+// salvaged indexes the entries in all salvages, with their keys and without.
+func (c *checker) salvaged() map[Item]*Salvage {
+	listed := map[Item]*Salvage{}
+	for i, s := range c.Salvages {
+		for _, item := range s.Entries {
+			listed[Item{Key: item.Key, Version: item.Version}], listed[Item{Version: item.Version}] = &c.Salvages[i], &c.Salvages[i]
+		}
+	}
+	return listed
+}
+
+func (c *checker) checkSalvaged(e *entry, p *promotion, listed bool) {
+	over := e.born.next.opened
+	for _, f := range p.asked {
+		over = min(over, c.endOf(*f))
+	}
+	if listed {
+		c.counts.Cells.Salvaged++
+	} else if slices.ContainsFunc(c.Salvages, func(s Salvage) bool { return s.Cell == p.home && s.Sent > over }) {
+		c.found.Add(SalvageWrong, "the salvage of %s leaves out %v", p.home, e)
+	}
+}
+
+// checkCut demands that an heir start from a prefix of each client's writes,
+// across all the lists in its stream.
+func (c *checker) checkCut(p *promotion) {
+	latest := map[string]*entry{}
+	for _, e := range p.kept {
+		if other := latest[e.ack.Caller]; e.alone && (other == nil || e.asked > other.asked) {
+			latest[e.ack.Caller] = e
+		}
+	}
+	for _, e := range p.lost {
+		if kept := latest[e.ack.Caller]; kept != nil && e.ack.Returned < kept.asked && p.heir != "" && p.asked != nil {
+			c.found.Add(NotAPrefix, "%s dropped %v; but it kept %v", p.heir, e, kept)
+		}
+	}
+}
+
+// checkStatement sets the run of lost writes against what was stated and allowed.
+func (c *checker) checkStatement(p *promotion) Loss {
+	loss := Loss{Home: p.home, Heir: p.heir, Appends: len(p.lost), Stated: -1}
+	first, last, allowed := forever, time.Duration(0), time.Duration(0)
+	for _, e := range p.lost {
+		first, last = min(first, e.ack.Returned), max(last, e.ack.Sent)
+	}
+	loss.Run = max(0, last-first)
+	for _, f := range p.asked {
+		allowed = max(allowed, f.Request.MaxLoss)
+		if stream, ok := streamOf(f.Reply.Streams, p.home, p.heir); ok {
+			if loss.Stated = stream.Loss.Duration(); loss.Run > loss.Stated || loss.Stated > f.Request.MaxLoss {
+				c.found.Add(LossUnderstated, "%v, with --max-loss=%v: %v", f, f.Request.MaxLoss, loss)
+			}
+		}
+	}
+	if p.asked != nil && loss.Run > allowed {
+		c.found.Add(LossUnderstated, "with --max-loss=%v: %v", allowed, loss)
+	}
+	return loss
+}
