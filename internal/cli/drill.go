@@ -29,7 +29,8 @@ but does not fail the drill.`,
 	flags.Uint64Var(&o.Seed, "seed", 0, "decides the load and the faults (default: random)")
 	flags.StringSliceVar(&o.Only, "only", nil, "play only these `scenes`")
 	flags.IntVar(&o.Rounds, "rounds", 0, "how many times to play each scene")
-	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cell")
+	flags.IntVar(&o.Cells, "cells", 0, "cells, in a drill between cells")
+	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in each cell")
 	flags.IntVar(&o.Domains, "domains", 0, "domains in the cell")
 	flags.IntVar(&o.Replicas, "replicas", 0, "replicas of the table under load: 3 or 5")
 	flags.Float64Var(&o.Rate, "rate", 0, "checkout `writes` a second")
@@ -39,7 +40,13 @@ but does not fail the drill.`,
 	flags.DurationVar(&o.Patience, "patience", 0, "how long the cell may take over anything that it must do unaided")
 	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--silence=100ms")
 	flags.StringVar(&o.Dir, "out", "", "a new `folder` for the fleet and the results (default: under drills)")
+	link := drill.UsualLink
+	roundTrip := flags.Duration("round-trip", 2*link.Delay, "between regions")
+	flags.Var(&link.Loss, "loss", "of packets between regions")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if link.Delay = *roundTrip / 2; link != drill.UsualLink {
+			o.Link = &link
+		}
 		return cannot("pass the drill", a.runDrill(cmd.Context(), args[0], o))
 	}
 	cmd.AddCommand(a.listDrillsCommand(), a.recordCommand(), a.checkCommand())
@@ -69,7 +76,7 @@ func (a *app) listDrillsCommand() *cobra.Command {
 		RunE: func(*cobra.Command, []string) error {
 			return a.print(fields{"drills": drill.All}, func(w io.Writer) {
 				for _, d := range drill.All {
-					fmt.Fprintf(w, "%-12s %s.\n%-12s   scenes: %s\n", d.Name, d.Summary, "", strings.Join(d.SceneNames(), ", "))
+					fmt.Fprintf(w, "%-14s %s.\n%-14s   scenes: %s\n", d.Name, d.Summary, "", strings.Join(d.SceneNames(), ", "))
 				}
 			})
 		},

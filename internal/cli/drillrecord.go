@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,7 @@ const recordCallers = 6
 // A recording is what `drill record` was asked for.
 type recording struct {
 	history.Config
+	fleetRecording
 	out                string
 	duration, patience time.Duration
 }
@@ -32,8 +34,13 @@ func (a *app) recordCommand() *cobra.Command {
 		Long: `Send requests of every kind to a running fleet, and record what comes back.
 Meanwhile, make the fleet fail in any way that you like, but not this machine.
 At the end it waits for the fleet to return, reads every key back, saves the
-record and checks it. It writes new keys only, and leaves them in the table.`,
-		Example: "  cellstone drill record --addr 10.0.0.1:7400 --duration 2m --out power-cut.jsonl",
+record and checks it. It writes new keys only, and leaves them in the table.
+
+In a fleet of many cells it also reads from standbys, keeps asking each cell, and
+records every lag that status reports. Anybody may fail a cell over meanwhile. With
+--failover it does so itself, and can then check the loss that was stated.`,
+		Example: `  cellstone drill record --addr 10.0.0.1:7400 --duration 2m --out power-cut.jsonl
+  cellstone drill record --addr 10.0.0.1:7400 --duration 2m --failover east-1 --after 1m --max-loss 90s`,
 	}
 	var r recording
 	flags := cmd.Flags()
@@ -43,7 +50,14 @@ record and checks it. It writes new keys only, and leaves them in the table.`,
 	flags.DurationVar(&r.patience, "patience", 5*time.Minute, "how long the fleet then has to answer for all of them")
 	flags.Float64Var(&r.Rate, "rate", history.DefaultRate, "`requests` a second")
 	flags.Uint64Var(&r.Seed, "seed", 0, "decides the requests (default: random)")
+	flags.StringVar(&r.failover.Cell, "failover", "", "fail this `cell` over, and ask again each second until that is done")
+	flags.DurationVar(&r.after, "after", 30*time.Second, "when to begin the failover")
+	flags.DurationVar(&r.failover.MaxLoss, "max-loss", 0, "what the failover may lose")
+	cmd.MarkFlagsRequiredTogether("failover", "max-loss")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if r.failover.Cell != "" && r.after >= r.duration {
+			return badUsage("--after must be less than --duration")
+		}
 		if !(r.Rate >= 1) || r.duration <= 0 || r.patience <= 0 {
 			return badUsage("the rate, the duration and the patience are above zero")
 		}
@@ -69,7 +83,17 @@ func (a *app) record(ctx context.Context, r recording) error {
 		defer c.Close()
 		r.Callers = append(r.Callers, history.Caller{Name: fmt.Sprint("client-", i+1), Store: history.Through(c)})
 	}
+	pinned, err := r.pinCallers(cfg.Token)
+	for _, c := range pinned {
+		defer c.Close()
+	}
+	if err != nil {
+		return err
+	}
 	for _, addr := range cfg.Addrs[1:min(len(cfg.Addrs), 1+recordCallers)] {
+		if pinned != nil {
+			break // One node's routes lead only into its own cell.
+		}
 		node := history.AimAt(addr, cfg.Token, wire.DialTCP)
 		defer node.Close()
 		r.Aimed = append(r.Aimed, history.Caller{Name: "at " + addr, Store: node})
@@ -94,6 +118,12 @@ func (a *app) surveyFor(ctx context.Context, r *recording) (cfg client.Config, e
 				r.Ranges++
 			}
 		}
+		if err == nil {
+			err = r.learnCells(ctx, node)
+		}
+		if name := r.failover.Cell; err == nil && name != "" && (r.doors[name] == nil || len(r.doors) < 2) {
+			return admin.Errorf(admin.Invalid, "unknown_cell", "the fleet has no cell %s that another could take over from", brief(name))
+		}
 		if err == nil && r.Ranges == 0 {
 			return admin.Errorf(admin.Invalid, "unknown_table", "there is no table %s", brief(r.Table))
 		}
@@ -108,11 +138,16 @@ func (a *app) takeRecord(ctx context.Context, r recording) *history.Record {
 	a.progress(fmt.Sprintf("recording for %v, with seed %d", r.duration, r.Seed))
 	loading, cancel := context.WithTimeout(ctx, r.duration)
 	defer cancel()
+	var operators sync.WaitGroup
+	a.operate(loading, r, recorder, &operators)
 	recorder.Run(loading)
+	operators.Wait()
 	a.progress("waiting for the last answers, and reading every key back")
 	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.patience)
 	defer cancel()
-	return recorder.Finish(finishing)
+	record := recorder.Finish(finishing)
+	a.recordSalvage(finishing, r, recorder)
+	return record
 }
 
 func (a *app) checkCommand() *cobra.Command {
@@ -131,6 +166,9 @@ func (a *app) checkCommand() *cobra.Command {
 func (a *app) judge(record *history.Record) error {
 	verdict := record.Check()
 	err := a.print(verdict, func(w io.Writer) {
+		for _, loss := range verdict.Losses {
+			fmt.Fprintln(w, loss)
+		}
 		fmt.Fprintf(w, "%v\n%v%s, seed %d\n", verdict.Counts, verdict.Findings, passOrFail(verdict.Passed), verdict.Seed)
 	})
 	return cmp.Or(brokenPromise(verdict.Findings), err)

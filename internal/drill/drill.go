@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/bytesize"
+	"github.com/cellstone/cellstone/internal/fault"
 	"github.com/cellstone/cellstone/internal/history"
 )
 
@@ -27,7 +28,10 @@ import (
 var ErrBadOptions = errors.New("bad drill")
 
 // All lists the drills.
-var All = []Drill{crash, powerCycle, partition, rackLoss, slowNodes, oldDisk, badDisk, repair, reshape, chaos, churn, failover, calm}
+var All = []Drill{
+	crash, powerCycle, partition, rackLoss, slowNodes, oldDisk, badDisk, repair, reshape, chaos, churn, failover, calm,
+	backlog, reseed, lagLimit, splitBrain, directoryDown, cellDrain, cellChaos,
+}
 
 // A Drill is a rehearsal of one kind of failure.
 type Drill struct {
@@ -42,6 +46,8 @@ type Drill struct {
 
 	// breaksDisks excuses the errors that nodes log.
 	breaksDisks bool
+
+	lagLimit time.Duration // Of the table under load.
 }
 
 // A Scene is one schedule of faults.
@@ -63,7 +69,9 @@ type Options struct {
 	Only   []string
 	Rounds int // Of each scene.
 
-	Nodes, Domains, Replicas int
+	Cells, Nodes, Domains, Replicas int // Nodes are in each cell.
+
+	Link *fault.Link // Between regions, if there are many cells.
 
 	Rate       float64       // Checkout writes a second.
 	RecordRate float64       // Recorded requests a second.
@@ -81,12 +89,13 @@ type Options struct {
 
 // usual suits a machine with two cores.
 var usual = Options{
-	Rounds: 1, Nodes: 6, Domains: 3, Replicas: 3, Rate: 2000, RecordRate: history.DefaultRate,
+	Rounds: 1, Cells: 1, Nodes: 6, Domains: 3, Replicas: 3, Rate: 2000, RecordRate: history.DefaultRate,
 	Duration: 2 * time.Second, Patience: 2 * time.Minute, Progress: func(string) {},
 }
 
 func (o Options) or(other Options) Options {
 	o.Rounds, o.Replicas = cmp.Or(o.Rounds, other.Rounds), cmp.Or(o.Replicas, other.Replicas)
+	o.Cells, o.Link = cmp.Or(o.Cells, other.Cells), cmp.Or(o.Link, other.Link)
 	o.Nodes, o.Domains = cmp.Or(o.Nodes, other.Nodes), cmp.Or(o.Domains, other.Domains)
 	o.Rate, o.RecordRate = cmp.Or(o.Rate, other.Rate), cmp.Or(o.RecordRate, other.RecordRate)
 	o.Duration, o.Patience = cmp.Or(o.Duration, other.Duration), cmp.Or(o.Patience, other.Patience)
@@ -148,6 +157,10 @@ func (o Options) validate(d Drill) error {
 		}
 	}
 	switch {
+	case d.Defaults.Cells == 0 && (o.Cells != 1 || o.Link != nil):
+		return fmt.Errorf("%s is a drill of one cell, with no links", d.Name)
+	case o.Cells < d.Defaults.Cells:
+		return fmt.Errorf("%s needs at least %d cells", d.Name, d.Defaults.Cells)
 	case o.Replicas != 3 && o.Replicas != 5:
 		return fmt.Errorf("a table has 3 or 5 replicas, not %d", o.Replicas)
 	case o.Domains < 3 || o.Nodes < max(o.Domains, o.Replicas):

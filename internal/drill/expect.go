@@ -50,6 +50,9 @@ func (s *stage) await(goal admin.Goal) admin.Status {
 // settle waits until every node is live, and every range whole and evenly led.
 func (s *stage) settle() {
 	settled, since, enough := admin.Settled(len(s.nodes())), time.Now(), steadyFor
+	if s.Cells > 1 {
+		settled = s.fleetSettled()
+	}
 	if s.drill.hurried {
 		enough = hurriedSteadyFor
 	}

@@ -126,7 +126,9 @@ func (s *stage) breakDisk(what string, disk fault.Disk, nodes ...string) {
 // heal ends every cut and disk fault.
 func (s *stage) heal() {
 	s.lift(healing, nil)
-	s.must(s.fleet.Heal())
+	if s.must(s.fleet.Heal()); s.Link != nil {
+		s.restoreLinks()
+	}
 }
 
 const savedDisk = "old"

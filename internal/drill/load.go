@@ -35,6 +35,10 @@ const (
 
 // prepare makes the table, its ballast and the recorded callers.
 func (s *stage) prepare() {
+	if s.Cells > 1 {
+		s.prepareCells()
+		return
+	}
 	if s.table = cell.DefaultTable; s.Replicas != usual.Replicas {
 		s.table = "drill"
 		s.createTable(s.table)
@@ -51,7 +55,7 @@ func (s *stage) prepare() {
 
 func (s *stage) createTable(name string) {
 	s.operate(func(ctx context.Context, node admin.Client) error {
-		return node.CreateTable(ctx, admin.TableSpec{Name: name, Replicas: s.Replicas})
+		return node.CreateTable(ctx, admin.TableSpec{Name: name, Replicas: s.Replicas, LagLimit: admin.MillisOf(s.drill.lagLimit)})
 	})
 }
 

@@ -65,6 +65,9 @@ func (s *stage) allRanges() (ranges []admin.RangeStatus) {
 
 // ranges returns those of the table that is under load.
 func (s *stage) ranges() []admin.RangeStatus {
+	if s.Cells > 1 {
+		return s.spansAsRanges()
+	}
 	return slices.DeleteFunc(s.allRanges(), func(r admin.RangeStatus) bool { return r.Table != s.table })
 }
 

@@ -26,6 +26,10 @@ type Report struct {
 	Scenes         []SceneReport `json:"scenes"`
 	Figures        []Figure      `json:"figures"`
 
+	Losses []history.Loss `json:"losses,omitempty"` // Of each stream in each failover.
+	lags   []history.LagSample
+
+	Cells     int             `json:"cells"`
 	Nodes     int             `json:"nodes"`
 	Domains   int             `json:"domains"`
 	NodeFlags []string        `json:"node_flags"`
@@ -41,6 +45,7 @@ func (s *stage) judge(record *history.Record, result *checkout.Result) *Report {
 	s.say("checking the record")
 	s.readLogs()
 	verdict := record.Check()
+	s.measureLags(record, verdict.Lags)
 	if last := len(s.rounds) - 1; last >= 0 && s.rounds[last].ended.After(result.Timeline[len(result.Timeline)-1].End) {
 		s.fail(history.Unverified, "the checkout load ended before the last scene did")
 	}
@@ -51,8 +56,11 @@ func (s *stage) judge(record *history.Record, result *checkout.Result) *Report {
 		Dir: s.Dir, Record: filepath.Join(s.Dir, "record.jsonl"), Timeline: filepath.Join(s.Dir, "timeline.html"),
 	}
 	for _, f := range result.Findings {
-		r.Findings = append(r.Findings, history.Finding{Check: history.Check("checkout_" + f.Check), Count: f.Count, Examples: f.Examples})
+		if !s.excuses(f) {
+			r.Findings = append(r.Findings, history.Finding{Check: history.Check("checkout_" + f.Check), Count: f.Count, Examples: f.Examples})
+		}
 	}
+	r.Cells, r.Losses, r.lags = s.Cells, verdict.Losses, verdict.Lags
 	r.Passed = len(r.Findings) == 0
 	r.TargetsMet = !slices.ContainsFunc(r.Figures, Figure.Missed) && !slices.ContainsFunc(r.Scenes, SceneReport.Missed)
 	return r
@@ -88,9 +96,12 @@ func (r *Report) Summary() string {
 		}
 		b.WriteString("\n")
 	}
+	for _, loss := range r.Losses {
+		fmt.Fprintln(&b, loss)
+	}
 	c := r.Checkout
 	fmt.Fprintf(&b, "\ncheckout  %.0f writes/s for %.0f s on %d nodes, p50 %.1f ms, p99 %.1f ms; %d orders read back\n",
-		c.WritesPerS, c.DurationS, r.Nodes, c.P50Ms, c.P99Ms, c.Books.Orders)
+		c.WritesPerS, c.DurationS, r.Cells*r.Nodes, c.P50Ms, c.P99Ms, c.Books.Orders)
 	fmt.Fprintf(&b, "recorded  %v\n%v", r.Recorded, r.Findings)
 	return b.String()
 }

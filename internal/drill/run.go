@@ -25,7 +25,7 @@ func (d Drill) Run(ctx context.Context, o Options) (_ *Report, err error) {
 	if o.Dir, err = makeFolder(o.Dir, fmt.Sprintf("%s-%d-", d.Name, o.Seed)); err != nil {
 		return nil, err
 	}
-	o.Progress(fmt.Sprintf("drill %s, seed %d: starting %d nodes in %d domains", d.Name, o.Seed, o.Nodes, o.Domains))
+	o.Progress(fmt.Sprintf("drill %s, seed %d: starting %d nodes in %d domains", d.Name, o.Seed, o.Cells*o.Nodes, o.Cells*o.Domains))
 	fleet, err := startFleet(ctx, o)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func startFleet(ctx context.Context, o Options) (*devfleet.Fleet, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*o.Patience)
 	defer cancel()
 	return devfleet.Up(ctx, filepath.Join(o.Dir, "fleet"), devfleet.Spec{
-		Shape:  devfleet.Shape{Cells: 1, Nodes: o.Nodes, Domains: o.Domains},
+		Shape:  devfleet.Shape{Cells: o.Cells, Nodes: o.Nodes, Domains: o.Domains},
 		Binary: o.Binary, NodeFlags: o.NodeFlags, Tethered: true,
 	})
 }
@@ -81,6 +81,9 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 	var background sync.WaitGroup
 	background.Go(func() { s.recorder.Run(loaded) })
 	background.Go(func() { s.watch(loaded) })
+	if s.Cells > 1 {
+		s.watchCells(loaded, &background)
+	}
 	if err := s.perform(func() { s.playAll(scenes) }); err != nil {
 		s.fail(history.NoProgress, "%v", err)
 		_ = s.perform(s.liftAll) // The read-back will show it if this fails too.

@@ -41,6 +41,8 @@ type stage struct {
 	figures []Figure
 	aborted error
 
+	failedOver bool // A failover was asked for.
+
 	mu       sync.Mutex // For what the watcher and the shop share with the scene.
 	findings history.Findings
 	seenDead map[string]bool

@@ -7,6 +7,7 @@ import (
 	"html/template"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,7 @@ type timeline struct {
 	Faults     []band
 	FaultsRoom float64
 	Charts     []chart
+	Lag        template.HTML // Empty for one cell.
 
 	start  time.Time
 	length time.Duration
@@ -64,6 +66,12 @@ func writeTimeline(r *Report, record *history.Record, result *checkout.Result) e
 	t.markTime()
 	t.layOutFaults(record)
 	t.Charts = []chart{t.throughput(result), t.latency(result), t.stalls(result)}
+	if r.lags != nil {
+		t.Lag = template.HTML(t.lagPlot(record, r.lags))
+		if err := os.WriteFile(filepath.Join(r.Dir, "lag.svg"), []byte(t.Lag), 0o644); err != nil {
+			return err
+		}
+	}
 	var page bytes.Buffer
 	if err := timelinePage.Execute(&page, t); err != nil {
 		return err

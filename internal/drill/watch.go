@@ -36,7 +36,7 @@ func (s *stage) glance(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	domains := map[string]string{}
-	for _, n := range status.Nodes {
+	for _, n := range status.AllNodes() {
 		if domains[n.Name] = n.Domain; n.State == admin.Dead {
 			s.seenDead[n.Name] = true
 		}

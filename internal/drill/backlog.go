@@ -1,0 +1,187 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/fault"
+)
+
+const (
+	// A narrow link carries a fifth of its share of the flood, so the backlog grows
+	// by about 0.8 s a second.
+	narrowRate  fault.Rate = 1e6
+	floodPerCap            = 5
+
+	// shortHold bounds the scenes of the backlog drill that build no long backlog.
+	shortHold = 15 * time.Second
+)
+
+var backlog = Drill{
+	Name: "backlog", Summary: "Cap the links until standbys are minutes behind; then lift the cap, or destroy the home",
+	Defaults: manyCells(Options{Duration: 2 * time.Minute}), hurried: true,
+	Scenes: []Scene{
+		{Name: "calm", play: func(s *stage) {
+			defer s.note("no fault", nil)()
+			s.hold(min(s.Duration, 2*shortHold))
+		}},
+		{Name: "dead-link", play: deadLink},
+		{Name: "hot-range", play: func(s *stage) {
+			home := s.anyHome()
+			s.fallBehind(home, s.floodKeys(home)[:1], min(s.Duration, shortHold))
+		}},
+		{Name: "lift", play: func(s *stage) {
+			home := s.anyHome()
+			s.fallBehind(home, s.floodKeys(home), s.Duration)
+			s.heal()
+			lifted := time.Now()
+			s.await(s.fleetSettled())
+			s.measureIn("seconds for the backlog to drain", time.Since(lifted).Seconds(), nil)
+		}},
+		{Name: "destroy", play: func(s *stage) {
+			home := s.anyHome()
+			region := s.regionOf(home)
+			s.fallBehind(home, s.floodKeys(home), s.Duration)
+			s.destroy(home)
+			s.expectRefusal(home, s.Duration/2)
+			s.failOver(home)
+			s.heal()
+			s.addCell(region)
+		}},
+	},
+}
+
+// deadLink leaves a home only the directory, and restarts a standby meanwhile,
+// which loses the moment that its lag counts from.
+func deadLink(s *stage) {
+	home := s.anyHome()
+	standby := s.standbyOf(home)
+	s.sever(home, s.cellsBut(home)...)
+	began := time.Now()
+	s.hold(max(min(s.Duration, shortHold), pastEveryLease))
+	s.measureHome(began)
+	s.expectKeysOf(s.cells()...)
+	s.kill(s.nodesOf(standby)...)
+	s.restart(s.nodesOf(standby)...)
+	s.expectKeysOf(s.cells()...)
+	s.hold(callsTimeOut)
+}
+
+// fallBehind floods a home through narrow links until status shows a backlog.
+func (s *stage) fallBehind(home string, keys []string, lag time.Duration) {
+	s.narrow(home, narrowRate)
+	defer s.flood(keys, floodPerCap*int(narrowRate/8)*min(len(keys), len(regions)-1)).stop()
+	began := time.Now()
+	s.hold(lag)
+	// What is reported may be a little over the truth, which must be past the mark.
+	lag += min(lag/10, caughtUp)
+	s.await(func(status admin.Status) string {
+		return unless(slices.ContainsFunc(status.Streams, func(stream admin.StreamStatus) bool {
+			return stream.Home == home && stream.Lag != nil && stream.Lag.Duration() > lag
+		}), fmt.Sprintf("waiting for status to show a standby %v behind %s", lag, home))
+	})
+	s.measureHome(began)
+	s.expectKeysOf(s.cells()...)
+}
+
+var reseed = Drill{
+	Name: "reseed", Summary: "Overflow a small backlog, so that standbys must be seeded again",
+	Defaults: manyCells(Options{
+		Duration: 15 * time.Second, Data: 8 << 20,
+		NodeFlags: append([]string{"--backlog-size=2MiB", "--cache-size=16MiB"}, smallLog...),
+	}),
+	hurried: true,
+	Scenes: []Scene{
+		{Name: "bounded", play: stayBounded},
+		{Name: "failover-in-mid-seed", play: func(s *stage) {
+			home := s.anyHome()
+			s.overflow(home, 0)
+			s.heal()
+			s.narrow(home, narrowRate)
+			s.awaitSpan("a seed", s.cells(), func(span admin.SpanStatus) bool { return span.Home == home && span.Incoming != "" })
+			s.holdUpTo(time.Second)
+			s.isolate(home)
+			s.failOver(home)
+			s.bringBack(home)
+		}},
+	},
+}
+
+const (
+	overflowRate = 4 << 20
+
+	// leastOverflow is several times what the ranges of the flooded keys may keep.
+	leastOverflow = 48 << 20
+)
+
+// overflow floods a home whose links are dead, and returns how much it took.
+func (s *stage) overflow(home string, atLeast time.Duration) uint64 {
+	s.sever(home, s.cellsBut(home)...)
+	f := s.flood(s.floodKeys(home)[:2], overflowRate)
+	defer f.stop()
+	s.hold(atLeast)
+	s.insist("flood "+home, []string{home}, func(context.Context, admin.Client) error {
+		if taken := f.bytes.Load(); taken < leastOverflow {
+			return fmt.Errorf("it has taken only %s", humanize.IBytes(taken))
+		}
+		return nil
+	})
+	return f.bytes.Load()
+}
+
+// stayBounded demands that a backlog which cannot be sent is not kept.
+func stayBounded(s *stage) {
+	home := s.anyHome()
+	disk, memory := s.footprint(home)
+	flooded := mebibytes(s.overflow(home, s.Duration))
+	s.measureIn("MiB written to the home while its links were dead", flooded, nil)
+	s.insist("see the home's disks shed the backlog", []string{home}, func(context.Context, admin.Client) error {
+		if now, _ := s.footprint(home); now-disk > flooded/2 {
+			return fmt.Errorf("one has grown by %.0f MiB, with %.0f MiB written", now-disk, flooded)
+		}
+		return nil
+	})
+	diskNow, memoryNow := s.footprint(home)
+	s.measureIn("MiB by which its fullest disk grew", diskNow-disk, new(flooded/2))
+	s.measureIn("MiB by which its largest process grew", memoryNow-memory, new(flooded))
+	s.expectKeysOf(s.cells()...)
+}
+
+// footprint returns the most disk and memory of any of a cell's nodes, in MiB.
+func (s *stage) footprint(name string) (disk, memory float64) {
+	nodes := s.fleetNodes(name)
+	for i, door := range s.doorsOf(nodes) {
+		ctx, cancel := s.patiently()
+		usage, err := door.Usage(ctx)
+		cancel()
+		s.must(err)
+		disk, memory = max(disk, mebibytes(nodes[i].DiskUsed())), max(memory, mebibytes(usage.RSSBytes))
+	}
+	return disk, memory
+}
+
+func mebibytes(n uint64) float64 { return float64(n) / (1 << 20) }
+
+var lagLimit = Drill{
+	Name: "lag-limit", Summary: "Hold up the streams of a table that allows 4 s of lag",
+	Defaults: manyCells(Options{Duration: 10 * time.Second}), hurried: true, lagLimit: 4 * time.Second,
+	Scenes: []Scene{
+		{Name: "narrow-link", play: func(s *stage) {
+			home := s.anyHome()
+			s.narrow(home, narrowRate)
+			defer s.flood(s.floodKeys(home), floodPerCap*int(narrowRate/8)).stop()
+			s.hold(s.Duration)
+			s.expectKeysOf(home)
+		}},
+		{Name: "dead-link", play: func(s *stage) {
+			home := s.anyHome()
+			s.sever(home, s.cellsBut(home)...)
+			s.hold(s.Duration)
+		}},
+	},
+}

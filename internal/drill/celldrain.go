@@ -1,0 +1,122 @@
+package drill
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/fault"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// moveTarget is the longest that a planned move should stall a key's writes.
+const moveTarget = time.Second
+
+var cellDrain = Drill{
+	Name: "cell-drain", Summary: "Move spans between cells under load, and kill each party in mid move",
+	Defaults: manyCells(Options{}), hurried: true,
+	Scenes: []Scene{
+		{Name: "drain", target: moveTarget, play: func(s *stage) {
+			home := s.anyHome()
+			s.drainCell(home)
+			s.failBack(home)
+		}},
+		{Name: "kill-source", play: killInMidMove(func(span admin.SpanStatus) string { return span.Home })},
+		{Name: "kill-target", play: killInMidMove(func(span admin.SpanStatus) string { return span.Standby })},
+		{Name: "kill-directory", play: killInMidMove(func(admin.SpanStatus) string { return directory })},
+		{Name: "add-cell", target: moveTarget, play: func(s *stage) {
+			before := s.cells()
+			s.addCell("")
+			s.awaitSpan("a span in the new cell", before, func(span admin.SpanStatus) bool { return !slices.Contains(before, span.Home) })
+			s.settle()
+		}},
+	},
+}
+
+// killInMidMove kills a whole cell at about the moment when a span is frozen.
+func killInMidMove(victim func(admin.SpanStatus) string) func(*stage) {
+	return func(s *stage) {
+		home := s.anyHome()
+		spans := slices.DeleteFunc(s.spans(), func(span admin.SpanStatus) bool { return span.Home != home })
+		nodes := s.nodesOf(victim(pick(s.dice, spans)))
+		s.insist("begin a drain", s.cells(), func(ctx context.Context, node admin.Client) error {
+			_, err := node.DrainCell(ctx, admin.CellRequest{Cell: home})
+			return err
+		})
+		// A move takes a few round trips, and begins as the drain is stored.
+		s.holdUpTo(12*s.Link.Delay + 50*time.Millisecond)
+		s.kill(nodes...)
+		s.hold(s.Duration)
+		s.restart(nodes...)
+		s.drainCell(home)
+		s.failBack(home)
+	}
+}
+
+var cellChaos = Drill{
+	Name: "cell-chaos", Summary: "Mix faults of nodes, cells, links and the directory with failovers and drains",
+	Defaults: manyCells(Options{Duration: time.Minute, NodeFlags: append([]string{"--split-size=1MiB", "--backlog-size=2MiB"}, smallLog...)}),
+	hurried:  true,
+	Scenes:   []Scene{{Name: "chaos", play: mixCellFaults}},
+}
+
+func mixCellFaults(s *stage) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var operators sync.WaitGroup
+	defer operators.Wait()
+	defer cancel()
+	for end := time.Now().Add(s.Duration); time.Now().Before(end); {
+		for range 1 + s.dice.IntN(2) {
+			pick(s.dice, s.cellFaultsAtRandom())()
+			operators.Go(s.operationAtRandom(ctx))
+			s.holdUpTo(pick(s.dice, []time.Duration{300 * time.Millisecond, 2 * time.Second, fleet.LeaseWait + 3*time.Second}))
+		}
+		s.liftAll()
+		s.holdUpTo(4 * time.Second)
+	}
+	operators.Wait()
+	for _, name := range s.cells() {
+		s.failBack(name)
+	}
+	for _, name := range s.cells() {
+		s.salvage(name)
+	}
+}
+
+func (s *stage) cellFaultsAtRandom() []func() {
+	cells, node := shuffled(s.dice, s.cells()), pick(s.dice, s.nodes())
+	one, victim := cells[0], pick(s.dice, append(cells, directory))
+	return []func(){
+		func() { s.kill(node) },
+		func() { s.pause(node) },
+		func() { s.kill(s.nodesOf(victim)...) },
+		func() { s.pause(s.nodesOf(victim)...) },
+		func() { s.isolate(victim) },
+		func() { s.isolate(s.regionOf(one)) },
+		func() { s.sever(one, cells[1]) },
+		func() { s.sever(one, directory) },
+		func() { s.cut("mute", fault.Cut{Nodes: s.nodesOf(victim), OneWay: true}) },
+		func() { s.narrow(one, narrowRate/4) },
+	}
+}
+
+// operationAtRandom returns one try at an operator's command, which may well be refused.
+func (s *stage) operationAtRandom(ctx context.Context) func() {
+	name, node, kind := pick(s.dice, s.cells()), s.doorIn(s.cells()...), s.dice.IntN(5)
+	s.note("ask to "+[]string{"fail over", "fail over", "drain", "fail back to", "fail back to"}[kind], []string{name})()
+	s.failedOver = s.failedOver || kind < 2
+	return func() {
+		ctx, cancel := context.WithTimeout(ctx, failoverTarget)
+		defer cancel()
+		switch kind {
+		case 0, 1:
+			_ = s.askFailover(ctx, node, name) // The record has the outcome.
+		case 2:
+			_, _ = node.DrainCell(ctx, admin.CellRequest{Cell: name})
+		default:
+			_, _ = node.Failback(ctx, admin.CellRequest{Cell: name})
+		}
+	}
+}
