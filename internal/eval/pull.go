@@ -47,8 +47,8 @@ type Pulled struct {
 	Lost   bool            `json:",omitempty"`
 	Ready  bool            // The range is a home that knows the follower.
 
-	// It has no other entry in (From, To], nor ever will. From is zero if the
-	// follower needs nothing earlier.
+	// It has no other entry or version in (From, To], nor ever will. From is zero
+	// if the follower needs nothing earlier.
 	From, To kv.Timestamp
 
 	Last   kv.Timestamp // The newest entry that it has.
@@ -154,13 +154,19 @@ func (e *Evaluator) close(p Pull) kv.Timestamp {
 	if !p.Close && p.AtLeast <= e.sealed {
 		return e.view.stored
 	}
-	e.observe(p.AtLeast)
-	e.stamp = true
+	var closed kv.Timestamp
+	if e.stamp = true; e.batch.Ship && len(e.batch.Changes) > 0 {
+		// The batch's versions must lie beyond it, and its entry close to them. The
+		// clock is raised as the next batch begins.
+		closed, e.paced = max(e.sealed, e.batch.Changes[0].Row.Version-1), max(e.paced, p.AtLeast)
+	} else {
+		e.observe(p.AtLeast)
+		closed, meta.Clock = meta.Clock, meta.Clock+1 // This batch's own entry comes after.
+	}
 	if meta.Span.Outbox.Last > e.view.stored {
 		return e.view.stored
 	}
-	meta.Clock++ // This batch's own entry comes after.
-	return meta.Clock - 1
+	return closed
 }
 
 // shipments returns the entries in (after, closed], or in as much of that as fits.
@@ -177,9 +183,9 @@ func (e *Evaluator) shipments(after, closed kv.Timestamp, limit int) (b []byte, 
 			break
 		}
 		if len(b) > 0 && len(b)+len(entry) > limit {
-			return b, clock - 1, nil
+			return b, to, nil
 		}
-		b = codec.AppendBytes(b, entry)
+		b, to = codec.AppendBytes(b, entry), clock
 	}
 	return b, closed, nil
 }

@@ -65,8 +65,9 @@ func (r *rig) wait(d time.Duration) { r.now = eval.Time{Wall: r.now.Wall.Add(d),
 func (r *rig) run(commands ...kv.Command) (results []kv.Result, effects *eval.Effects) {
 	r.leader.Begin(r.now)
 	for _, cmd := range commands {
-		cmd.Table = table
-		r.must(cmd.Validate())
+		if cmd.Table = table; !cmd.IsInternal() {
+			r.must(cmd.Validate())
+		}
 		result, err := r.leader.Run(&cmd, cmd.Position(), r.full)
 		r.must(err)
 		results = append(results, result)

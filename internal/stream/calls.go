@@ -50,7 +50,7 @@ func (d *Desk) report(t *agent.Task, req request) (fleet.StreamReport, error) {
 	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(t *agent.Task, r *receiver) (fleet.StreamReport, error) {
 		done := r.applied
-		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Watermark, Broken: done.Broken, Bytes: r.received}
+		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}
 		report.Lag, report.Estimated = r.lag(t)
 		for _, p := range done.Members {
 			ready := p.ready(done.Watermark)
@@ -134,6 +134,6 @@ func (d *Desk) fresh(t *agent.Task, req request) (Freshness, error) {
 		if estimated {
 			lag = kv.LagUnknown
 		}
-		return Freshness{Watermark: done.Watermark, Lag: lag}, nil
+		return Freshness{Watermark: done.Complete, Lag: lag}, nil
 	})
 }

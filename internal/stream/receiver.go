@@ -35,6 +35,7 @@ type head struct {
 	Number  uint64 `json:"number"`  // Of its last shipment.
 
 	Watermark kv.Timestamp `json:"watermark"`
+	Complete  kv.Timestamp `json:"complete"` // The watermark as others are told it: see complete.
 	FreshAt   kv.Timestamp `json:"fresh_at"` // The wall time that lag last counted from.
 	Broken    bool         `json:"broken,omitempty"`
 

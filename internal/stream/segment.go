@@ -62,8 +62,24 @@ func (r *receiver) cut(next *head) (shipments []shipment) {
 		next.Number++
 		shipments[i].number = next.Number
 	}
-	next.Watermark = max(next.Watermark, through)
+	next.Watermark, next.Complete = max(next.Watermark, through), max(next.Complete, complete(active, through))
 	return shipments
+}
+
+// complete returns the version up to which every write has been taken. An entry
+// is stamped after its writes, so one that is still waiting may hold a version
+// from below the watermark.
+func complete(members []*member, through kv.Timestamp) kv.Timestamp {
+	for _, m := range members {
+		for _, f := range m.feeds {
+			var first eval.Effects
+			i := slices.IndexFunc(f.waiting, func(s shipment) bool { return !s.page })
+			if i >= 0 && first.Parse(f.waiting[i].effects) == nil && len(first.Changes) > 0 {
+				through = min(through, first.Changes[0].Row.Version-1)
+			}
+		}
+	}
+	return through
 }
 
 func byTime(a, b shipment) int { return cmp.Compare(a.at, b.at) }
