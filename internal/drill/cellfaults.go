@@ -71,7 +71,7 @@ func (s *stage) destroy(name string) {
 }
 
 func (s *stage) addCell(region string) {
-	defer s.note("add a cell in", []string{region})()
+	defer s.note("add a cell", nil)()
 	ctx, cancel := s.patiently()
 	defer cancel()
 	_, err := s.fleet.AddCell(ctx, region, func(string) {})

@@ -140,6 +140,8 @@ func restoreTheDirectory(s *stage) {
 	s.must(s.fleet.SaveDisk(savedDisk, nodes...))
 	s.kill(s.nodesOf(home)...)
 	s.failOver(home)
+	// A span that has lost both its standby and the directory would rightly stop.
+	s.await(func(status admin.Status) string { return unless(status.Settled, "waiting for new standbys") })
 	s.kill(nodes...)
 	for _, node := range nodes {
 		s.restoreDisk(node)

@@ -19,7 +19,7 @@ type Loss struct {
 }
 
 func (l Loss) String() string {
-	text := fmt.Sprintf("%s to %s: %d acknowledged appends were dropped, in a run of %.1f s", l.Home, l.Heir, l.Appends, l.Run.Seconds())
+	text := fmt.Sprintf("%s to %s: %d acknowledged appends were dropped, in a run of %.1f s", l.Home, cmp.Or(l.Heir, "an heir that was never heard from"), l.Appends, l.Run.Seconds())
 	if l.Stated >= 0 {
 		text += fmt.Sprintf("; the failover stated %.1f s", l.Stated.Seconds())
 	}
@@ -53,7 +53,9 @@ func (c *checker) checkLosses(lists []*list) (losses []Loss) {
 	}
 	for _, p := range inOrder(promotions) {
 		c.checkCut(p)
-		losses = append(losses, c.checkStatement(p))
+		if loss := c.checkStatement(p); loss.Heir != "" || loss.Appends > 0 {
+			losses = append(losses, loss)
+		}
 	}
 	return losses
 }
