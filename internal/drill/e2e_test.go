@@ -69,6 +69,9 @@ var short = map[string]drill.Options{
 func TestEveryDrillPasses(t *testing.T) {
 	t.Parallel()
 	for _, d := range drill.All {
+		if d.Defaults.Cells > 1 {
+			continue // TestEverySceneBetweenCellsPasses has these.
+		}
 		t.Run(d.Name, func(t *testing.T) {
 			t.Parallel()
 			pass(t, d.Name, short[d.Name])

@@ -147,8 +147,10 @@ func (c *checker) checkDropped(e *entry, p *promotion) {
 	if claim := e.born.fresh(p.heir, forever); e.ack != nil && int64(e.ack.Returned) < claim.level {
 		c.found.Add(LagUnderstated, "%v put the standby at %.3f s or later; but %s dropped %v", claim.by, time.Duration(claim.level).Seconds(), p.heir, e)
 	}
-	for _, f := range p.asked {
-		if stream, ok := streamOf(f.Reply.Streams, p.home, p.heir); ok && e.version <= stream.CutOff.UnixMicro() {
+	for i := range c.Failovers {
+		f := &c.Failovers[i]
+		about := slices.Contains(p.asked, f) || f.Request.DryRun && f.Returned < e.born.next.opened
+		if stream, ok := streamOf(f.Reply.Streams, p.home, p.heir); about && ok && e.version <= stream.CutOff.UnixMicro() {
 			c.found.Add(CutOffBroken, "%v stated the cut-off %d; but it dropped %v", f, stream.CutOff.UnixMicro(), e)
 		}
 	}

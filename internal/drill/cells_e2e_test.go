@@ -1,0 +1,142 @@
+//go:build e2e
+
+package drill_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/devfleet"
+	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/drill"
+	"github.com/cellstone/cellstone/internal/history"
+)
+
+var shortBetweenCells = map[string]time.Duration{
+	"backlog": 8 * time.Second, "reseed": time.Second, "directory-down": time.Second, "cell-chaos": 25 * time.Second,
+}
+
+// Most scenes wait out a lease, so each has a fleet of its own, and they wait together.
+func TestEverySceneBetweenCellsPasses(t *testing.T) {
+	t.Parallel()
+	for _, d := range drill.All {
+		for _, scene := range d.SceneNames() {
+			if d.Defaults.Cells > 1 {
+				t.Run(d.Name+"/"+scene, func(t *testing.T) {
+					t.Parallel()
+					report := pass(t, d.Name, drill.Options{Only: []string{scene}, Duration: shortBetweenCells[d.Name]})
+					if check := showed[d.Name+"/"+scene]; check != nil {
+						check(t, report)
+					}
+				})
+			}
+		}
+	}
+}
+
+// showed checks that a scene which passed had something to pass.
+var showed = map[string]func(*testing.T, *drill.Report){
+	"backlog/destroy": func(t *testing.T, r *drill.Report) {
+		if c := r.Recorded.Cells; c.Dropped == 0 || c.Surveys == 0 || len(r.Losses) == 0 {
+			t.Errorf("nothing was lost, or nothing reported: %v", r.Recorded)
+		}
+		if page, _ := os.ReadFile(r.Timeline); !strings.Contains(string(page), "reported by remote reads") {
+			t.Error("the timeline has no plot of the lag")
+		}
+	},
+	"split-brain/directory-only": func(t *testing.T, r *drill.Report) {
+		if c := r.Recorded.Cells; c.Dropped == 0 || c.Salvaged != c.Dropped {
+			t.Errorf("the old home took no write of its own: %v", r.Recorded)
+		}
+	},
+	"cell-drain/drain": func(t *testing.T, r *drill.Report) {
+		if c := r.Recorded.Cells; c.Moves == 0 || c.Dropped > 0 {
+			t.Errorf("want moves with no loss: %v", r.Recorded)
+		}
+	},
+	"lag-limit/dead-link": func(t *testing.T, r *drill.Report) {
+		record, err := history.Load(r.Record)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, call := range record.Calls {
+			if call.Writes() && call.Outcome == history.Refused && call.Code == "lag_exceeds_limit" {
+				return
+			}
+		}
+		t.Error("no write was refused for the lag")
+	},
+}
+
+func TestPlantedBugsBetweenCellsAreCaught(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		drill, scene string
+		check        history.Check
+	}{
+		"zero-lag":         {"backlog", "dead-link", history.LagUnderstated},
+		"no-fence":         {"split-brain", "region", history.NotFenced},
+		"range-watermarks": {"backlog", "hot-range", history.NotAPrefix},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := drill.Options{Binary: plant(t, name), Only: []string{c.scene}, Duration: 8 * time.Second, Patience: time.Minute}
+			if report := play(t, c.drill, o); report.Passed || !report.Findings.Has(c.check) {
+				t.Errorf("want the check %s to fail", c.check)
+			}
+		})
+	}
+}
+
+// Two recordings run at once, as on two machines. One makes the failover, and the
+// other can only see it in the status.
+func TestRecordingAFailoverOfARunningFleet(t *testing.T) {
+	t.Parallel()
+	fleet, dir := fleettest.Up(t, devfleet.Spec{Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}}), t.TempDir()
+	west, _ := fleet.Nodes("west-1")
+	for name, flags := range map[string][]string{"operator": {"--failover=east-1", "--after=8s", "--max-loss=5m"}, "bystander": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var verdict, again history.Verdict
+			args := []string{"drill", "record", "--addr", west[0].Addr, "--token", fleet.Token(), "--duration=25s", "--rate=300", "--timeout=1m", "--out", name}
+			if exit := command(t, dir, &verdict, append(args, flags...)...); exit != 0 || verdict.Counts.Cells.RemoteReads == 0 || flags != nil && len(verdict.Losses) == 0 {
+				t.Errorf("exit %d: %+v", exit, verdict)
+			}
+			if exit := command(t, dir, &again, "drill", "check", filepath.Join(dir, name)); exit != 0 || again.Counts != verdict.Counts {
+				t.Errorf("exit %d: %+v", exit, again)
+			}
+		})
+	}
+}
+
+func TestABadFailoverChangesNothing(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Up(t, devfleet.Spec{Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}})
+	addrs, _ := fleet.Addrs()
+	run := func(args ...string) (exit int, printed string) {
+		var out json.RawMessage
+		exit = command(t, t.TempDir(), &out, append(args, "--addr", addrs[0], "--token", fleet.Token(), "--timeout=1m")...)
+		return exit, string(out)
+	}
+	if exit, printed := run("table", "create", "bare", "--no-standby"); exit != 0 {
+		t.Fatal(printed)
+	}
+	_, before := run("spans")
+	for says, args := range map[string][]string{
+		"unknown_cell":           {"mars-1", "--max-loss=1h"},
+		"no_standby":             {"east-1", "--max-loss=1h"},
+		"--max-loss is required": {"east-1"},
+		"lag_exceeds_limit":      {"east-1", "--max-loss=1ms", "--partial"},
+	} {
+		if exit, printed := run(append([]string{"cell", "failover"}, args...)...); exit == 0 || !strings.Contains(printed, says) {
+			t.Errorf("%v: exit %d: %s", args, exit, printed)
+		}
+	}
+	if _, after := run("spans"); after != before || !strings.Contains(after, "bare") {
+		t.Errorf("the spans went from %s to %s", before, after)
+	}
+}
