@@ -14,7 +14,7 @@ import (
 
 const (
 	// A narrow link carries a fifth of its share of the flood, so the backlog grows
-	// by about 0.8 s a second.
+	// by at least 0.8 s a second.
 	narrowRate  fault.Rate = 1e6
 	floodPerCap            = 5
 
