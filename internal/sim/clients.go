@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/sim/ledger"
 )
@@ -57,6 +59,22 @@ func (c *client) work() {
 			e := &errand{client: c, family: family, request: c.request(family, ops...), then: func(kv.Result) { c.work() }}
 			e.deadline = s.now + s.around(50*ms, 4*time.Second)
 			e.try()
+		}
+	})
+}
+
+// challenge follows a change of leader. It writes at the new one, and the moment
+// that is acknowledged it reads at the old one, which may not have heard. Left
+// to chance, a write usually gets there first and shows it that it is deposed.
+func (cs *clients) challenge(bounds keyspace.Bounds, former, latest cell.NodeID) {
+	s := cs.site
+	if !cs.running || former == 0 || former == latest || bounds.Table == cell.GroupTable {
+		return
+	}
+	c, family := cs.newClient(), cs.workload.within(bounds)
+	cs.present(c.request(family, cs.workload.put(family, ledger.Second)), s.machine(latest), func(result kv.Result) {
+		if result.Code == kv.OK {
+			cs.carry(func() { cs.present(c.request(family, scan(family)), s.machine(former), func(kv.Result) {}) })
 		}
 	})
 }

@@ -50,7 +50,7 @@ func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 			if bug.Fleet {
 				run = "-test.run=TestFleetSeeds"
 			}
-			output, _ := exec.CommandContext(t.Context(), program, run, "-seeds=1000", "-failures=5").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), program, run, "-seeds=1000", "-failures=3").CombinedOutput()
 			caught := regexp.MustCompile(`seed \d+ failed .*(` + symptoms[bug.Name] + `).*`).Find(output)
 			if symptoms[bug.Name] == "" || caught == nil {
 				t.Fatalf("no seed showed that %s:\n%s", bug.Story, output)

@@ -123,7 +123,7 @@ func (s *site) serveEverywhere() {
 			families = append(families, s.clients.workload.within(h.Bounds))
 		}
 	}
-	s.insist(families, func(f ledger.Family) kv.Op { return s.clients.workload.put(f, ledger.First) })
+	s.insist(families, func(f ledger.Family) kv.Op { return s.clients.workload.put(f, ledger.Second) })
 }
 
 // readBack reads every key that was ever written.

@@ -121,6 +121,7 @@ func (rs *ranges) led(id cell.RangeID, term uint64, leader cell.NodeID) {
 	case leader:
 	case 0:
 		if h.leaders[term] = leader; term > h.term {
+			rs.site.clients.challenge(h.Bounds, h.leader, leader)
 			h.leader, h.term = leader, term
 		}
 		rs.site.note(termLed, rs.site.machine(leader))
