@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ var cellDrain = Drill{
 		{Name: "kill-source", play: killInMidMove(func(span admin.SpanStatus) string { return span.Home })},
 		{Name: "kill-target", play: killInMidMove(func(span admin.SpanStatus) string { return span.Standby })},
 		{Name: "kill-directory", play: killInMidMove(func(admin.SpanStatus) string { return directory })},
+		{Name: "slower-standby", play: handToASlowerStandby},
 		{Name: "add-cell", target: moveTarget, play: func(s *stage) {
 			before := s.cells()
 			s.addCell("")
@@ -41,10 +43,7 @@ func killInMidMove(victim func(admin.SpanStatus) string) func(*stage) {
 		home := s.anyHome()
 		spans := slices.DeleteFunc(s.spans(), func(span admin.SpanStatus) bool { return span.Home != home })
 		nodes := s.nodesOf(victim(pick(s.dice, spans)))
-		s.insist("begin a drain", s.cells(), func(ctx context.Context, node admin.Client) error {
-			_, err := node.DrainCell(ctx, admin.CellRequest{Cell: home})
-			return err
-		})
+		s.beginDrain(home)
 		// A move takes a few round trips, and begins as the drain is stored.
 		s.holdUpTo(12*s.Link.Delay + 50*time.Millisecond)
 		s.kill(nodes...)
@@ -53,6 +52,36 @@ func killInMidMove(victim func(admin.SpanStatus) string) func(*stage) {
 		s.drainCell(home)
 		s.failBack(home)
 	}
+}
+
+// handToASlowerStandby drains a standby whose successor is far from the home, so
+// that readers move to a copy that is further behind.
+func handToASlowerStandby(s *stage) {
+	home := s.anyHome()
+	standby := s.standbyOf(home)
+	for _, other := range without(s.cells(), home, standby) {
+		s.strike("lengthen the link from "+home+" to", []string{other}, healing)
+		s.setLink(home, other, fault.Link{Delay: 400 * time.Millisecond})
+	}
+	s.beginDrain(standby)
+	s.insist("see the standby replaced", []string{home}, func(ctx context.Context, node admin.Client) error {
+		spans, err := node.Spans(ctx)
+		if slices.ContainsFunc(spans, func(span admin.SpanStatus) bool { return span.Home == home && span.Standby == standby }) {
+			return errors.New("it is still there")
+		}
+		return err
+	})
+	s.hold(s.Duration)
+	s.heal()
+	s.failBack(standby)
+}
+
+func (s *stage) beginDrain(name string) {
+	defer s.note("begin to drain", []string{name})()
+	s.insist("begin a drain", s.cells(), func(ctx context.Context, node admin.Client) error {
+		_, err := node.DrainCell(ctx, admin.CellRequest{Cell: name})
+		return err
+	})
 }
 
 var cellChaos = Drill{

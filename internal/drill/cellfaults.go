@@ -106,8 +106,11 @@ func (s *stage) askFailover(ctx context.Context, node admin.Client, name string)
 }
 
 // failOver returns once the cell's keys take writes elsewhere.
-func (s *stage) failOver(name string) {
-	end, began := s.note("fail over", []string{name}), time.Now()
+func (s *stage) failOver(name string) { s.finishFailover(name, time.Now()) }
+
+// finishFailover is failOver, for one that may have been asked for before.
+func (s *stage) finishFailover(name string, began time.Time) {
+	end := s.note("fail over", []string{name})
 	s.failedOver = true
 	s.insist("fail over "+name, s.cellsBut(name), func(ctx context.Context, node admin.Client) error { return s.askFailover(ctx, node, name) })
 	s.expectAppends(s.callers[slices.Index(s.callerNames(), outside)], s.listsOf(name))

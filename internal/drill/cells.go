@@ -107,7 +107,8 @@ func (s *stage) spans() (spans []admin.SpanStatus) {
 func (s *stage) spansAsRanges() (ranges []admin.RangeStatus) {
 	for _, span := range s.spans() {
 		ranges = append(ranges, admin.RangeStatus{
-			ID: uint64(span.ID), Cell: span.Home, Table: span.Table, First: span.First, Last: span.Last, Replicas: s.nodesOf(span.Home),
+			ID: uint64(span.ID), Cell: span.Home, Table: span.Table, First: span.First, Last: span.Last,
+			Replicas: append(s.nodesOf(span.Home), span.Home, s.regionOf(span.Home)), // A fault may name any of these.
 		})
 	}
 	return ranges

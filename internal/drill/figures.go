@@ -131,7 +131,7 @@ func (r *round) bystanderP99(record *history.Record) float64 {
 	latencies := []float64{0}
 	for i := range record.Calls {
 		call := &record.Calls[i]
-		if from < call.Sent && call.Sent < to && (call.Caller == outside || call.Caller == everywhere) &&
+		if from < call.Sent && call.Sent < to && (call.Caller == outside || call.Caller == everywhere) && call.Manner == (history.Manner{}) &&
 			slices.ContainsFunc(bystanders, func(b admin.RangeStatus) bool { return contains(b, call.Ops[0].Key) }) {
 			latencies = append(latencies, millis(call.Returned-call.Sent))
 		}

@@ -31,7 +31,12 @@ var splitBrain = Drill{
 			s.expectKeysOf(s.cellsBut(home)...)
 		})},
 		{Name: "sleeper", play: sleepThroughAFailover},
-		{Name: "race", play: replacing(raceFailovers)},
+		{Name: "race", play: func(s *stage) {
+			home := s.anyHome()
+			s.finishFailover(home, raceFailovers(s, home))
+			s.hold(s.Duration)
+			s.bringBack(home)
+		}},
 		{Name: "return-alone", play: returnWithoutTheDirectory},
 	},
 }
@@ -61,7 +66,7 @@ func sleepThroughAFailover(s *stage) {
 }
 
 // raceFailovers asks twice at once, and kills the directory's leader after the fence.
-func raceFailovers(s *stage, home string) {
+func raceFailovers(s *stage, home string) (began time.Time) {
 	leader, others := s.directoryLeader(), s.cellsBut(home)
 	s.isolate(home)
 	defer s.note("race two failovers of", []string{home})()
@@ -69,6 +74,7 @@ func raceFailovers(s *stage, home string) {
 	var racing sync.WaitGroup
 	defer racing.Wait()
 	defer cancel()
+	began = time.Now()
 	for _, other := range others[:2] {
 		node := s.doorIn(other)
 		racing.Go(func() {
@@ -80,6 +86,7 @@ func raceFailovers(s *stage, home string) {
 	s.awaitSpan("a fence", others, func(span admin.SpanStatus) bool { return span.Phase == string(fleet.Fenced) || span.Remnants != nil })
 	s.holdUpTo(fleet.LeaseWait)
 	s.kill(leader)
+	return began
 }
 
 // returnWithoutTheDirectory restarts an old home where nobody can tell it the
