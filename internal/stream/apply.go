@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
 )
 
 // maxApply is the size at which a range's share of a segment is sent in parts.
@@ -66,7 +67,18 @@ func (r *receiver) apply(t *agent.Task, shipments []shipment) {
 			}
 		}
 	}
+	markComplete(all, r.record.Value.Complete)
 	r.deliverAll(t, all, 0)
+}
+
+// markComplete lowers each shipment's time to below the versions of all that come
+// after it, for a range shows its readers that time as its watermark.
+func markComplete(segment []*parsed, complete kv.Timestamp) {
+	for _, s := range slices.Backward(segment) {
+		if s.at = min(s.at, complete); !s.page && len(s.Changes) > 0 {
+			complete = min(complete, s.Changes[0].Row.Version-1)
+		}
+	}
 }
 
 // deliverAll delivers what shipments hold from a position on.
