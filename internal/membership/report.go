@@ -116,6 +116,7 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) steward.
 	default:
 		report.Survey = survey
 	}
+	report.Sent = time.Now()
 	return report
 }
 

@@ -27,6 +27,7 @@ type Core struct {
 	m       *cell.Map
 	health  *health
 	ranges  *watches
+	clocks  clockWatch
 	planner *placement.Planner
 
 	reports map[cell.NodeID]*Report // The latest that has a survey.
@@ -49,6 +50,7 @@ func NewCore(now time.Time, m *cell.Map, policy placement.Policy, log *slog.Logg
 		m:       m,
 		health:  newHealth(now, m, policy),
 		ranges:  newWatches(m, policy),
+		clocks:  clockWatch{},
 		planner: placement.NewPlanner(policy),
 		reports: map[cell.NodeID]*Report{},
 		deltas:  map[uint64]*cell.Delta{},
@@ -96,6 +98,7 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	for _, removal := range d.Rows.Removed {
 		c.health.forget(removal.Node)
 		delete(c.reports, removal.Node)
+		delete(c.clocks, removal.Node)
 	}
 	c.ranges.commit(d)
 	c.m, c.lastChange, c.lastCommit = c.m.Apply(d), now, now

@@ -115,3 +115,26 @@ func syntheticCell(nodes, ranges int) (*cell.Map, []steward.Report) {
 	}
 	return m, reports
 }
+
+func TestStatusNamesAClockThatIsAstrayAndNotASlowReport(t *testing.T) {
+	m, reports := syntheticCell(3, 3)
+	m.Nodes[0].Name, m.Nodes[1].Name, m.Nodes[2].Name = "true", "slow", "fast"
+	now := time.Unix(1e9, 0)
+	core := steward.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	for round := range 5 {
+		now = now.Add(time.Second)
+		for i, offset := range []time.Duration{0, -time.Duration(round%2) * time.Second, 300 * time.Millisecond} {
+			reports[i].Sent = now.Add(offset)
+			core.Report(now, reports[i])
+		}
+	}
+	var astray []string
+	for _, p := range core.Status(now, true).Problems {
+		if p.Code == "clock_offset" {
+			astray = append(astray, p.WaitsFor...)
+		}
+	}
+	if want := []string{"fast"}; !slices.Equal(astray, want) {
+		t.Errorf("status names %v, want %v", astray, want)
+	}
+}

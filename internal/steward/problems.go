@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/placement"
 )
 
@@ -23,6 +24,7 @@ const (
 	codeNodeAway    = "node_away"
 	codeNodeStuck   = "node_stuck"
 	codeDiskFull    = "disk_full"
+	codeClock       = "clock_offset"
 	codeBraked      = "repair_braked"
 	codeDraining    = "draining"
 	codeMoving      = "moving"
@@ -147,6 +149,9 @@ func (s *inspection) checkNode(status admin.NodeStatus, quorum bool) {
 	pulse, self, replicas := s.health.pulses[n.ID], []string{n.Name}, counted(status.Replicas, "replica")
 	if !s.roomy(n.ID) && status.State == admin.Live {
 		s.problems.note(codeDiskFull, 0, self, "the disk of %s is nearly full; free some space, or drain it", n.Name)
+	}
+	if offset, ok := s.clocks.astray(n.ID); ok && status.State == admin.Live && s.m.Name != fleet.DirectoryCell {
+		s.problems.note(codeClock, 0, self, "the clock of %s is %v from the steward's, and should be within %v", n.Name, offset.Round(time.Millisecond), MaxClockOffset)
 	}
 	if pulse.stuck != "" {
 		s.problems.note(codeNodeStuck, 0, self, "%s is running, but stuck: %s", n.Name, pulse.stuck)

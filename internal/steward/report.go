@@ -13,6 +13,7 @@ type Report struct {
 	Addr    string      `json:"addr"`
 	Version uint64      `json:"version"` // Of its map.
 	Leaving bool        `json:"leaving,omitempty"`
+	Sent    time.Time   `json:"sent,omitzero"` // By its wall clock.
 
 	// Stuck says why there is no Survey. A stuck node counts as silent.
 	Stuck  string      `json:"stuck,omitempty"`
@@ -41,6 +42,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	if !member || r.Boot < n.Boot {
 		return reply, false // The map will tell it that it was removed or replaced.
 	}
+	c.clocks.note(r.Node, r.Sent, now)
 	if r.Same {
 		last := c.reports[r.Node]
 		if last == nil || last.Boot != r.Boot || last.Serial != r.Serial {
