@@ -158,3 +158,16 @@ func TestADirectoryThatIsRegionsApart(t *testing.T) {
 	sh.ok("cell", "drain", "north-1")
 	check()
 }
+
+func TestStatusSaysWhenFullDisksRefuseWrites(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	key, _ := sh.keyAt("west-1")
+	sh.dev("disk west-1 --free=400MiB")
+	sh.eventually("the verdict says so", func() bool {
+		return sh.ok("status").object()["verdict"] == "Some writes are refused, because disks are nearly full in west-1."
+	})
+	sh.eventually("a write is refused", func() bool { return strings.Contains(sh.run("put", key, "v", "--timeout=2s").stdout, "disk_full") })
+	sh.dev("up --detach")
+	sh.ok("put", key, "v")
+}
