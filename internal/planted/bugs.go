@@ -25,7 +25,7 @@ var Bugs = []Bug{
 		Story: "a restarted replica votes at once, however old its disk is",
 		edits: []edit{{
 			file: "internal/replica/replica.go",
-			old:  "inquiry = rejoin.Start(member.ID, env.Host.Random(), now)",
+			old:  "inquiry = rejoin.Start(member.ID, env.Host.Random(), now, env.Peers.Distance())",
 			new:  "inquiry = new(rejoin.Inquiry)",
 		}},
 	},
