@@ -64,7 +64,8 @@ type Pulled struct {
 const (
 	maxPull = 1 << 20
 
-	// A range deletion slows reads a little, so the outbox is trimmed in steps.
+	// A range deletion slows reads a little, so the outbox is trimmed in steps,
+	// unless what nobody needs could bring it to its limit.
 	trimEvery = time.Second
 )
 
@@ -134,7 +135,7 @@ func (e *Evaluator) acknowledge(f *Follower, p Pull) error {
 			e.vouched = confirmation{f.Copy, p.Confirmed}
 		}
 	}
-	if e.now.Mono < e.nextTrim || !o.trim(meta.Clock) {
+	if e.now.Mono < e.nextTrim && o.Size() < e.limits.Backlog/2 || !o.trim(meta.Clock) {
 		return nil
 	}
 	e.nextTrim, e.batch.Trim, e.stamp = e.now.Mono+trimEvery, true, true
