@@ -56,7 +56,7 @@ func (e *Evaluator) control(body []byte) (_ kv.Result, err error) {
 	var out []byte
 	switch {
 	case bad != nil:
-	case c.Assign != nil:
+	case c.Assign != nil && c.Assign.Role.Mode <= Retired: // No replica could read another back.
 		answer = e.assign(*c.Assign)
 	case c.Pull != nil:
 		answer, out, err = e.pull(*c.Pull)
