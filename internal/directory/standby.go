@@ -146,13 +146,14 @@ func (d *draft) broken(home, to string) bool {
 // reseed starts to replace a standby whose stream is broken. The whole stream
 // needs room only once, since none of it is any use without the rest.
 func (d *draft) reseed(s fleet.Span) {
-	if s.Standby == nil || !d.standing(s, *s.Standby).stream.Broken || d.misplaced(s) && len(d.alternatives(s)) > 0 {
+	if s.Standby == nil || !d.standing(s, *s.Standby).stream.Broken {
 		return
 	}
 	begun := d.spans(func(other fleet.Span) bool { return reseeding(other) && other.Standby.Stream == s.Standby.Stream })
 	switch {
-	case len(begun) > 0:
+	case len(begun) > 0: // They wait for this one, and may hold all the room for seeds.
 		d.seed(s, s.Standby.Cell, begun[0].Incoming.Stream)
+	case d.misplaced(s) && len(d.alternatives(s)) > 0:
 	case d.room(s.Home.Cell, s.Standby.Cell):
 		d.seed(s, s.Standby.Cell, d.newStreamID())
 	}
