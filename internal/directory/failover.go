@@ -73,10 +73,12 @@ func (d *draft) beginFailover(req admin.FailoverRequest, sightings map[string]si
 }
 
 // checkJoin lets a caller wait for a failover that is under way, if that one
-// cannot lose more than this caller allows.
+// cannot lose more, or leave more behind, than this caller allows.
 func (d *draft) checkJoin(cellName string, t terms) error {
 	if under := d.Failovers[cellName]; under.MaxLoss > t.MaxLoss {
 		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way already, with --max-loss=%v", cellName, under.MaxLoss)
+	} else if under.Partial && !t.Partial {
+		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way already, with --partial", cellName)
 	}
 	return nil
 }
