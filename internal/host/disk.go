@@ -112,7 +112,7 @@ func (d *disk) applyQueue(now time.Duration) {
 			updates = append(updates, *p.update)
 		}
 	}
-	d.shell.Background(func() error { return d.store.Apply(updates) }, func() {
+	d.shell.Background(func() error { return d.write(updates) }, func() {
 		d.applying = replica.Never
 		for _, u := range updates {
 			if d.applied[u.State.Range.ID] = u.State.Index; u.Erase {
@@ -123,6 +123,16 @@ func (d *disk) applyQueue(now time.Duration) {
 			p.then()
 		}
 	})
+}
+
+// write flushes any change of the cell group's members. A founder that lost its
+// log would otherwise start again as the only voter, and need ask nobody.
+func (d *disk) write(updates []store.Update) error {
+	regroups := func(u store.Update) bool { return u.Reshaped && u.State.Range.ID == cell.GroupRange }
+	if err := d.store.Apply(updates); err != nil || !slices.ContainsFunc(updates, regroups) {
+		return err
+	}
+	return d.store.Flush()
 }
 
 // trim flushes the store, after which the log need not keep what that holds.
