@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/raftlog"
 	"github.com/cellstone/cellstone/internal/rejoin"
 	"github.com/cellstone/cellstone/internal/replica"
@@ -65,15 +66,29 @@ func (h *Host) markWhole() {
 
 // dropAbandoned is also a chore, for a replica that was on its way when the map came.
 func (h *Host) dropAbandoned() {
-	if h.known == nil || h.replaying {
+	if h.replaying {
 		return
 	}
 	for _, s := range h.roster.snapshot() {
-		if h.known.Abandons(s.Range().Bounds) {
+		if h.abandoned(s.Range().Bounds) {
 			h.config.Logger.Info("deleting a range of a copy that has been given up", "range", s.Range().ID)
 			h.erase(s.Replica, nil)
 		}
 	}
+}
+
+// abandoned reports whether a replica's range has been given up. One that has missed
+// a split reaches too far, and has nobody left to tell it so.
+func (h *Host) abandoned(bounds keyspace.Bounds) bool {
+	if h.known == nil || !h.known.Abandons(keyspace.Bounds{Table: bounds.Table, First: bounds.First, Last: bounds.First}) {
+		return false
+	}
+	for _, p := range h.known.Ranges {
+		if p.Bounds.Table == bounds.Table && bounds.CanSplitAt(p.Bounds.First) {
+			bounds, _ = bounds.SplitAt(p.Bounds.First)
+		}
+	}
+	return h.known.Abandons(bounds)
 }
 
 // Create starts an empty replica of a new range, unless this node has known it.
@@ -113,7 +128,7 @@ func (h *Host) erase(r *replica.Replica, tombstone *cell.Range) {
 func (h *Host) wants(state *store.State) bool {
 	offered := state.Range
 	member, ok := offered.ReplicaOn(h.config.Self)
-	if !ok || h.replaying || h.fitness.space != Roomy && offered.ID != cell.GroupRange {
+	if !ok || h.replaying || h.abandoned(offered.Bounds) || h.fitness.space != Roomy && offered.ID != cell.GroupRange {
 		return false
 	}
 	if s := h.roster.byID[offered.ID]; s != nil {
