@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
 // Each of these once failed. The journal, from 140 on, says how.
@@ -84,5 +86,90 @@ func TestARestoredDirectoryDoesNotUndoAPromotionThatOnlyABystanderKnowsOf(t *tes
 		sc.beginFailover(sc.home)
 		sc.expect("the directory had promoted the span", func() bool { return sc.decided().Epoch == 2 })
 		sc.forgetEpoch(before)
+	})
+}
+
+// The directory's cell has no envoy, so a story can give its steward holdings.
+func TestAReplicaThatSleptThroughASplitIsDeletedWithItsSide(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		s, whole := sc.directory, keyspace.Whole(fleet.FirstCopy)
+		left, right := whole.SplitAt(1000)
+		hold := func(serial uint64, parts ...keyspace.Bounds) {
+			var holdings []fleet.Holding
+			for _, part := range parts {
+				holdings = append(holdings, fleet.Holding{Bounds: part, Name: "copy", Replicas: 3})
+			}
+			s.chief().process.desk.Hold(serial, holdings, func(error) {})
+			sc.wait(3 * time.Second)
+		}
+		hold(1, whole)
+		sleeper, parent := s.besides(s.chief())[0], s.rangeAt(whole.Table, 0)
+		sleeper.kill()
+		hold(2, left, right)
+		hold(3, right)
+		sleeper.start()
+		sc.expect("the sleeper had only the right side", func() bool {
+			held := sleeper.replicas()
+			return held[parent.ID].Range.ID == 0 && held[s.rangeAt(whole.Table, right.First).ID].Leader != 0
+		})
+	})
+}
+
+func TestACellThatCannotPlaceACopyDoesNotHoldUpWritesForEver(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.third.machines[2].kill()
+		sc.wait(4 * time.Second)
+		sc.drain(sc.standby)
+		sc.expect("a seed began", func() bool { return sc.span().Incoming != nil })
+		sc.expect("it was given up", func() bool { return sc.span().Incoming == nil })
+		p := sc.write()
+		p.cmd.WaitRemote = true
+		sc.serve(p)
+	})
+}
+
+func TestAFounderThatLosesItsLogDoesNotLeadAlone(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		founder := sc.directory.machines[0]
+		founder.cutPower()
+		founder.drive.log = newDrive(sc.dice, nil).log
+		founder.forget(bitFlipped)
+		sc.directory.network.isolate(founder)
+		founder.start()
+		sc.wait(3 * time.Second)
+	})
+}
+
+func TestAFailoverOfEverythingDoesNotJoinAPartialOne(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.isolate(sc.home)
+		sc.isolate(sc.third)
+		sc.operator.failOver(admin.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, Partial: true}, func(admin.Failover, error) {})
+		sc.expectPhase(fleet.Fenced)
+		f, err := sc.operator.failOverNow(sc.home, anyLoss)
+		sc.must(err != nil, "it succeeded, and left %d spans behind", len(f.LeftBehind))
+	})
+}
+
+func TestADrainDoesNotStrandABrokenStreamHalfReplaced(t *testing.T) {
+	settings := withShortBacklog()
+	settings.tables = append(settings.tables, admin.TableSpec{Name: "second", Replicas: 3}, admin.TableSpec{Name: "third", Replicas: 3})
+	tellOfFleet(t, settings, func(sc *scene) {
+		stream := sc.routes.between(sc.home, sc.standby)
+		cut := sc.routes.cut([]*route{stream})
+		for range 60 {
+			sc.serve(sc.write())
+		}
+		sc.routes.mend(cut)
+		sc.expect("the stream was being replaced", func() bool { return sc.span().Incoming != nil })
+
+		// One copy is given up, and would now go elsewhere, if the others left it room.
+		stream.rate = 1 << 10
+		sc.drain(sc.standby)
+		for range 200 {
+			sc.serve(sc.write())
+		}
+		sc.wait(10 * time.Second)
+		sc.must(sc.tally[seedGivenUp] > 0, "no seed was given up")
 	})
 }

@@ -137,6 +137,9 @@ func (c *Chronicle) Answer(at Attempt, now time.Duration, result *kv.Result) (er
 		return fmt.Errorf("%v: %w", a, err)
 	}
 	at.List.answers = append(at.List.answers, a)
+	if at.Write == nil && !at.Remote {
+		at.List.final = a
+	}
 	if at.Write != nil && !result.Duplicate {
 		at.Write.runs = append(at.Write.runs, a)
 		c.acked[reignOf(a.span)] = append(c.acked[reignOf(a.span)], a)
@@ -181,8 +184,8 @@ func (c *Chronicle) Copied(to keyspace.TableID, shipments []byte) {
 // A Loss counts the writes that failovers dropped, of those that anyone was shown.
 type Loss struct{ Dropped, Reapplied int }
 
-// Check judges the whole record. Each list's last answer must be to a read at its
-// home, after all else.
+// Check judges the whole record. Each list must have been read at its home after
+// its last write.
 func (c *Chronicle) Check() (loss Loss, err error) {
 	for _, l := range c.Lists {
 		if err := l.checkOrder(); err != nil {

@@ -22,6 +22,7 @@ type List struct {
 	Writes        int
 
 	answers []*answer // In order of time.
+	final   *answer   // The last to a read at home.
 }
 
 // The keys of a list, by the byte after its prefix.
@@ -162,14 +163,13 @@ func (c *Chronicle) parse(w *Write, found []kv.Item) (skipped int, items []item,
 
 // kept reports whether an item is in its place when the run ends.
 func (l *List) kept(place int, it item) bool {
-	final := l.answers[len(l.answers)-1].items
-	return place < len(final) && final[place] == it
+	return place < len(l.final.items) && l.final.items[place] == it
 }
 
 // checkOrder is P3 and P4: each epoch has one order, which answers show no less of
 // as time goes by, and an epoch begins with all that is ever kept from earlier ones.
 func (l *List) checkOrder() error {
-	if n := len(l.answers); n == 0 || l.answers[n-1].Write != nil || l.answers[n-1].Remote {
+	if l.final == nil {
 		return errors.New(l.Prefix + " was not read back")
 	}
 	type slot struct {
