@@ -43,7 +43,7 @@ func TestACopyThatIsLostAsItBecomesTheStandbyIsReplaced(t *testing.T) {
 		for range 40 {
 			sc.serve(sc.write())
 		}
-		stream.rate, stream.freeAt, stream.lastDue = 0, 0, [2]time.Duration{}
+		stream.rate = 0
 		sc.wait(3 * time.Second)
 		sc.routes.mend(cut)
 	})
@@ -166,10 +166,11 @@ func TestADrainDoesNotStrandABrokenStreamHalfReplaced(t *testing.T) {
 		// One copy is given up, and would now go elsewhere, if the others left it room.
 		stream.rate = 1 << 10
 		sc.drain(sc.standby)
+		sc.wait(time.Second)
 		for range 200 {
 			sc.serve(sc.write())
 		}
-		sc.wait(10 * time.Second)
-		sc.must(sc.tally[seedGivenUp] > 0, "no seed was given up")
+		stream.rate = 0
+		sc.expectMore(seedGivenUp)
 	})
 }

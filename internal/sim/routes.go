@@ -21,7 +21,7 @@ type route struct {
 	held    []message
 	delay   time.Duration // Beyond the usual.
 	rate    int           // Bytes a second in the bulk lane; zero for any.
-	freeAt  time.Duration
+	waiting []message     // For that rate.
 	lastDue [2]time.Duration
 }
 
@@ -69,41 +69,59 @@ func (rs *routes) send(r *route, m message) {
 			m.lost() // Putting disks back takes longer than any connection lasts.
 		}
 	}
-	delay := r.from.network.delay()
-	if r.from != r.to {
-		delay += g.settings.farDelay + r.delay
-	}
 	switch {
 	case g.chance(rs.unruliness):
 		g.note(commandLost, nil)
 		g.after(g.around(ms, time.Second), m.lost)
-		return
 	case g.chance(rs.unruliness):
 		g.note(commandLate, nil)
-		delay = g.around(delay, 12*time.Second)
+		r.land(m, g.around(g.settings.farDelay, 12*time.Second))
+	case m.urgent || r.rate == 0 && len(r.waiting) == 0:
+		r.launch(m)
 	default:
-		delay = r.queue(m, g.now, delay) - g.now
+		if r.waiting = append(r.waiting, m); len(r.waiting) == 1 {
+			r.trickle()
+		}
 	}
-	g.after(delay, func() {
+}
+
+// trickle sends what waits for a narrow route, at whatever its rate then is.
+func (r *route) trickle() {
+	const steps = 50 // In a second.
+	r.from.after(time.Second/steps, func() {
+		budget := r.rate / steps
+		for ; len(r.waiting) > 0 && (r.rate == 0 || r.waiting[0].size <= budget); r.waiting = r.waiting[1:] {
+			budget -= r.waiting[0].size
+			r.launch(r.waiting[0])
+		}
+		if len(r.waiting) > 0 {
+			r.waiting[0].size -= budget
+			r.trickle()
+		}
+	})
+}
+
+// launch sends a message after the others in its lane.
+func (r *route) launch(m message) {
+	g, delay, lane := r.from.globe, r.from.network.delay(), 0
+	if r.from != r.to {
+		delay += g.settings.farDelay + r.delay
+	}
+	if m.urgent {
+		lane = 1
+	}
+	r.lastDue[lane] = max(r.lastDue[lane], g.now+delay)
+	r.land(m, r.lastDue[lane]-g.now)
+}
+
+func (r *route) land(m message, delay time.Duration) {
+	r.from.after(delay, func() {
 		if r.cuts > 0 {
 			r.held = append(r.held, m)
 		} else {
 			m.arrive()
 		}
 	})
-}
-
-// queue returns when a message arrives, behind the others in its lane.
-func (r *route) queue(m message, now, delay time.Duration) time.Duration {
-	lane := 0
-	if !m.urgent {
-		if lane = 1; r.rate > 0 {
-			r.freeAt = max(r.freeAt, now) + time.Duration(m.size)*time.Second/time.Duration(r.rate)
-			now = r.freeAt
-		}
-	}
-	r.lastDue[lane] = max(r.lastDue[lane], now+delay)
-	return r.lastDue[lane]
 }
 
 func (rs *routes) cut(routes []*route) []*route {
