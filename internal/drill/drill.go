@@ -6,8 +6,8 @@
 // and the cell must become whole again unaided. Checkout load and recorded
 // clients run from the first scene to the last.
 //
-// Whether a drill passed depends only on safety and progress, so a slow machine
-// cannot fail one. Stalls and latencies are reported beside their targets.
+// Whether a drill passed depends only on safety and on progress within its
+// patience. Stalls and latencies are reported beside their targets.
 package drill
 
 import (

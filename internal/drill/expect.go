@@ -117,7 +117,9 @@ func (s *stage) rangeWhere(what string, test func(admin.RangeStatus) bool) (foun
 }
 
 // expectServing demands a new write of every range, with no fault lifted first.
-func (s *stage) expectServing() { s.expectServingOf(s.round.ranges...) }
+func (s *stage) expectServing() {
+	s.expectServingOf(slices.DeleteFunc(slices.Clone(s.round.ranges), isSliver)...)
+}
 
 func (s *stage) expectServingOf(ranges ...admin.RangeStatus) {
 	s.probe(outside, ranges)

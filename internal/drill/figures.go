@@ -103,7 +103,7 @@ func (r *round) measure(record *history.Record, result *checkout.Result) Round {
 			out.BystanderStallMs = max(out.BystanderStallMs, stall.Ms)
 		}
 	}
-	out.CalmMs = millis(calmFrom(resumed, result.Timeline).Sub(r.struck))
+	out.CalmMs = millis(min(calmFrom(resumed, result.Timeline).Sub(r.struck), r.ended.Sub(r.struck)))
 	return out
 }
 

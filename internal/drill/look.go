@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strconv"
 
@@ -106,12 +107,24 @@ func (s *stage) leaderships() func(nodes ...string) int {
 	}
 }
 
+func boundsOf(r admin.RangeStatus) (first, last uint64) {
+	first, _ = strconv.ParseUint(r.First, 16, 64)
+	last, _ = strconv.ParseUint(r.Last, 16, 64)
+	return first, last
+}
+
 // contains reports whether a key is in a range.
 func contains(r admin.RangeStatus, key string) bool {
-	first, _ := strconv.ParseUint(r.First, 16, 64)
-	last, _ := strconv.ParseUint(r.Last, 16, 64)
+	first, last := boundsOf(r)
 	p := uint64(keyspace.PositionOf([]byte(key)))
 	return first <= p && p <= last
+}
+
+// isSliver reports whether it would take over a million tries to find a key in
+// a range. Splits around one large tag leave such ranges.
+func isSliver(r admin.RangeStatus) bool {
+	first, last := boundsOf(r)
+	return last-first < math.MaxUint64>>20
 }
 
 func without(nodes []string, others ...string) []string {

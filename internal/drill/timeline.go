@@ -57,7 +57,7 @@ type band struct {
 type chart struct {
 	Title string
 	Grid  []mark
-	Lines []string // Points; the first is the main one.
+	Lines []string // Paths; the first is the main one.
 	Dots  []band
 }
 
@@ -127,15 +127,15 @@ func (t *timeline) throughput(result *checkout.Result) chart {
 	for _, rate := range []float64{0, top / 2, top} {
 		c.Grid = append(c.Grid, mark{y(rate), fmt.Sprintf("%.0f", rate)})
 	}
-	c.Lines = []string{t.line(result, func(s checkout.Sample) float64 { return y(s.WritesPerS) })}
+	c.Lines = []string{t.line(result, func(s checkout.Sample) (float64, bool) { return y(s.WritesPerS), true })}
 	return c
 }
 
 func (t *timeline) latency(result *checkout.Result) chart {
 	c := chartOfTimes("Latency of writes, in each tenth of a second: p99 (dark) and p50 (light)")
 	c.Lines = []string{
-		t.line(result, func(s checkout.Sample) float64 { return yOfMs(s.P99Ms) }),
-		t.line(result, func(s checkout.Sample) float64 { return yOfMs(s.P50Ms) }),
+		t.line(result, func(s checkout.Sample) (float64, bool) { return yOfMs(s.P99Ms), s.WritesPerS > 0 }),
+		t.line(result, func(s checkout.Sample) (float64, bool) { return yOfMs(s.P50Ms), s.WritesPerS > 0 }),
 	}
 	return c
 }
@@ -160,10 +160,18 @@ func yOfMs(ms float64) float64 {
 	return chartHeight * (1 - min(max(math.Log10(ms*10), 0), decades)/decades)
 }
 
-func (t *timeline) line(result *checkout.Result, y func(checkout.Sample) float64) string {
-	var points strings.Builder
+// line returns an SVG path, with gaps where a sample has nothing to show.
+func (t *timeline) line(result *checkout.Result, value func(checkout.Sample) (y float64, ok bool)) string {
+	var path strings.Builder
+	pen := "M"
 	for _, sample := range result.Timeline {
-		fmt.Fprintf(&points, "%g,%.1f ", t.x(sample.End), y(sample))
+		y, ok := value(sample)
+		if !ok {
+			pen = "M"
+			continue
+		}
+		fmt.Fprintf(&path, "%s%g,%.1f", pen, t.x(sample.End), y)
+		pen = "L"
 	}
-	return points.String()
+	return path.String()
 }
