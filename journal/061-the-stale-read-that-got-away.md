@@ -27,8 +27,12 @@ that more load makes a bug more likely. Here two good things hid it.
 | --- | --- |
 | The scene as first written | 0 of 3 |
 | Callers that speak the protocol to one node, whoever leads; the read goes to a table with no load | 1 of 9 |
-| That read has a connection of its own, and is sent before the leader wakes | 2 of 6, and both runs of three |
+| That read has a connection of its own, and is sent before the leader wakes | 2 of 6 |
+| The pause lasts only until the key has been written elsewhere | 9 of 12 |
 
 In the second step the read was waiting for one of the caller's eight connections, all held by doomed writes, until the
-leader had noticed that it was alone.
+leader had noticed that it was alone. In the third, our explanation is that an audit, which is a write, fell due during
+the pause. The test of this bug therefore turns audits off.
 
+The aimed callers stayed in every drill. They also test that `moved` really means "did nothing": each run now has thousands
+of refused writes that must never appear, where it had hundreds.

@@ -62,6 +62,7 @@ var short = map[string]drill.Options{
 	"failover":   {Duration: time.Second, NodeFlags: []string{"--steady-after=1s"}},
 	"slow-nodes": {Nodes: 6},
 	"repair":     {Data: 8 << 20, Duration: 2 * time.Second, NodeFlags: []string{"--snapshot-rate=4MiB"}},
+	"reshape":    {Only: []string{"drain", "maintenance", "join"}}, // TestSplitsUnderFaults has the other.
 	"churn":      {Duration: 10 * time.Second},
 	"calm":       {Duration: 3 * time.Second},
 }
@@ -77,6 +78,12 @@ func TestEveryDrillPasses(t *testing.T) {
 			pass(t, d.Name, short[d.Name])
 		})
 	}
+}
+
+// This has a fleet of its own, or the scenes after it would carry all its data.
+func TestSplitsUnderFaults(t *testing.T) {
+	t.Parallel()
+	pass(t, "reshape", drill.Options{Only: []string{"split"}})
 }
 
 func TestAMinorityRefusesWrites(t *testing.T) {
@@ -130,6 +137,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			o := drill.Options{Binary: plant(t, name), Only: []string{c.scene}, Nodes: 3, Rounds: 3, Patience: 30 * time.Second}
+			o.NodeFlags = []string{"--audit-every=1h"} // An audit is a write, and a stale read would wait behind it.
 			if report := play(t, c.drill, o); report.Passed || !report.Findings.Has(c.check) {
 				t.Errorf("want the check %s to fail", c.check)
 			}

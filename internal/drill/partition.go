@@ -65,10 +65,10 @@ func sleepThroughAnElection(s *stage) {
 	s.pause(quiet.Leader)
 	s.cutOff(quiet.Leader)
 	key := s.probe(outside, []admin.RangeStatus{quiet})[0]
-	s.serveThrough()
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	reading.Go(func() { s.recorder.Read(reader, table, key) })
+	s.hold(pollEvery) // For it to reach the socket. In a long sleep an audit would fall due, which is a write.
 	s.resume(quiet.Leader)
-	s.hold(callsTimeOut)
+	s.serveThrough()
 }
