@@ -173,7 +173,7 @@ func (s *stage) expectUnmoved() (check func()) {
 	}
 }
 
-// expectNoneDead checks that no node but these was called dead since the last check.
+// expectNoneDead checks that no node but these has been called dead in this scene.
 func (s *stage) expectNoneDead(except ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -182,5 +182,10 @@ func (s *stage) expectNoneDead(except ...string) {
 			s.findings.Add(NeedlessRepair, "%s was called dead in the scene %s", node, s.round.scene.Name)
 		}
 	}
+}
+
+func (s *stage) forgetDeaths() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	clear(s.seenDead)
 }

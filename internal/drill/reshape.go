@@ -101,7 +101,6 @@ func maintainADomain(s *stage) {
 	}
 	maintain(time.Hour)
 	s.awaitNodes(nodes, "rid of its leaders", func(n admin.NodeStatus) bool { return n.Leaders == 0 })
-	s.expectNoneDead(s.nodes()...) // That was in earlier scenes.
 	s.stop(nodes...)
 	s.hold(awayFor)
 	s.expectServing()

@@ -112,6 +112,7 @@ func (s *stage) playAll(scenes []Scene) {
 func (s *stage) play(scene Scene) {
 	s.round = &round{scene: scene, ranges: s.ranges()}
 	s.rounds = append(s.rounds, s.round)
+	s.forgetDeaths()
 	scene.play(s)
 	s.round.lifted = time.Now()
 	s.liftAll()
