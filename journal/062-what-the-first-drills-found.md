@@ -28,10 +28,29 @@ the steward halved it again: 46, 45 and 44 splits closed in on three positions. 
 
 It was found because the drill seemed to hang, for 284 s. It was searching for a key that hashes into one of the slivers.
 
-## Starved nodes make more work for themselves (open)
-With the race detector, seven nodes on two shared cores, and timers shortened for the drill, `reshape` saw 694 elections in
-eight minutes. Nodes that missed their reports were called dead, and repairing them took more of the cores. The cell did
-settle each time. With default timers, no race detector and no faults, two cores gave no election in 20 s.
+## One run failed: `reshape`, with the race detector, on two shared cores
+Seed 4286667988 ran for 942 s and failed two checks. Neither was a wrong answer.
+
+- **`needless_repair` was the drill's mistake.** A node that had been stopped and removed in one scene was still on the list
+  of the dead in the next. The list is now emptied as each scene begins.
+- **Checkout could not close its books.** The cell took 53 of the 200 writes a second that were offered, and 387 still had no
+  answer five minutes after the load ended. We think that their ids had grown too old to check, but did not confirm it.
+
+The cores were full. The drill audits every range every 4 s, where a real node waits 6 hours, and the `split` scene had left
+25 MiB on each node for the later scenes to read again and again. The same seed, on the same number of cores:
+
+| | Writes/s, of 200 | Time | |
+| --- | --- | --- | --- |
+| As it was | 53 | 942 s | failed |
+| Audits off | 198 | 471 s | passed |
+| `split` on one fleet, the other scenes on another | 177, 203 | 215 s, 96 s | passed |
+
+The tests now use the two fleets. They play the same scenes with the same checks, rates and patience, but no longer move
+ranges that have just split. `chaos` does, and so does the drill when it is run whole.
+
+What the run showed of the system is still open. **Starved nodes make more work for themselves:** audits do not yield to
+clients, there were 694 elections in eight minutes, and nodes that missed their reports were called dead and repaired. With
+default timers, no race detector and no faults, two cores gave no election in 20 s.
 
 ## A stall that was not one
 Under overload, `chaos` reported a stall of 69 s. The load was a minute behind, and its ranges were splitting. We believe
