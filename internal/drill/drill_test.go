@@ -124,7 +124,7 @@ func TestTheDocsNameTheScenes(t *testing.T) {
 
 func TestThePromisesCiteTestsThatExist(t *testing.T) {
 	var sources strings.Builder
-	for _, pattern := range []string{"../*/*_test.go", "../../client/*_test.go"} {
+	for _, pattern := range []string{"../*/*_test.go", "../../client/*_test.go", "../../cmd/*/*_test.go"} {
 		files, _ := filepath.Glob(pattern)
 		for _, file := range files {
 			sources.WriteString(read(t, file))
