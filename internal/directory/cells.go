@@ -46,6 +46,9 @@ func (d *draft) learn(m *fleet.Map) {
 	for _, s := range d.Map.Spans {
 		if now, _ := merged.Span(s.ID); now.Revision != s.Revision {
 			delete(d.Notes, s.ID)
+			if t, under := d.Failovers[s.Home.Cell]; under {
+				d.Failovers[s.Home.Cell] = terms{MaxLoss: t.MaxLoss, Partial: t.Partial} // The home may have been renewed since.
+			}
 		}
 	}
 	d.Map = merged

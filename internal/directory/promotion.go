@@ -72,12 +72,14 @@ func (p *promotion) outwait(t *agent.Task) (assessment, error) {
 // accept stores the loss that a failover has been found to risk, and gives the
 // home back the spans whose standbys did not answer.
 func (d *draft) accept(a assessment) {
-	t := d.Failovers[a.Cell]
-	t.Bound = &a.Loss
-	d.Failovers[a.Cell], d.changed = t, true
 	for _, s := range d.spans(fencedIn(a.Cell)) {
 		if d.mayRevise(s) && !slices.ContainsFunc(a.promoted, func(promoted fleet.Span) bool { return promoted.ID == s.ID }) {
 			d.resume(s, "left behind")
 		}
+	}
+	// The next leader may promote whatever is still fenced, so the bound must cover it all.
+	if t := d.Failovers[a.Cell]; len(d.spans(fencedIn(a.Cell))) == len(a.promoted) {
+		t.Bound = &a.Loss
+		d.Failovers[a.Cell], d.changed = t, true
 	}
 }
