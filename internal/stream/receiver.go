@@ -73,6 +73,7 @@ type receiver struct {
 
 	need     kv.Timestamp // The latest time at which the home is known to have written.
 	highest  kv.Timestamp // The latest to which any range has closed.
+	opened   time.Duration
 	busyTo   time.Duration
 	fresh    moment // See the package comment.
 	broken   bool
@@ -97,7 +98,7 @@ func (d *Desk) open(t *agent.Task, id fleet.StreamID) (*receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &receiver{desk: d, id: id, log: d.config.Logger.With("stream", id), record: record, layout: layout{}, pace: newPace()}
+	r := &receiver{desk: d, id: id, log: d.config.Logger.With("stream", id), record: record, layout: layout{}, pace: newPace(), opened: t.Now()}
 	unfinished, err := r.loadSegment(t)
 	if err != nil {
 		return nil, err
@@ -194,5 +195,5 @@ func (r *receiver) lag(t *agent.Task) (lag time.Duration, estimated bool) {
 	if r.fresh.known {
 		return t.Now() - r.fresh.at, false
 	}
-	return max(0, t.Wall().Sub(r.applied.FreshAt)), true
+	return max(t.Now()-r.opened, t.Wall().Sub(r.applied.FreshAt)), true // The wall clock may have stepped back.
 }
