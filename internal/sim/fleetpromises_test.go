@@ -12,7 +12,7 @@ import (
 
 // These are the fault schedules of P4 to P8, P15 and P20 in docs/promises.md.
 
-func TestARetryGetsItsFirstAnswerAfterAMoveAndAPromotion(t *testing.T) {
+func TestStoryARetryGetsItsFirstAnswerAfterAMoveAndAPromotion(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		p := sc.write()
 		p.cmd.WaitRemote, p.write.WaitRemote = true, true
@@ -31,7 +31,7 @@ func TestARetryGetsItsFirstAnswerAfterAMoveAndAPromotion(t *testing.T) {
 	})
 }
 
-func TestVersionsRiseThoughTheHeirsClocksAreBehind(t *testing.T) {
+func TestStoryVersionsRiseThoughTheHeirsClocksAreBehind(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.standby.each(func(m *machine) { m.stepClock(-45 * time.Second) })
 		before := sc.serve(sc.write())
@@ -41,7 +41,7 @@ func TestVersionsRiseThoughTheHeirsClocksAreBehind(t *testing.T) {
 	})
 }
 
-func TestAStalledRangeHoldsUpItsWholeStream(t *testing.T) {
+func TestStoryAStalledRangeHoldsUpItsWholeStream(t *testing.T) {
 	settings := plainFleet()
 	settings.cells = 2
 	tellOfFleet(t, settings, func(sc *scene) {
@@ -59,7 +59,7 @@ func TestAStalledRangeHoldsUpItsWholeStream(t *testing.T) {
 	})
 }
 
-func TestAStandbyThatFallsTooFarBehindIsSeededAgain(t *testing.T) {
+func TestStoryAStandbyThatFallsTooFarBehindIsSeededAgain(t *testing.T) {
 	tellOfFleet(t, withShortBacklog(), func(sc *scene) {
 		old := *sc.span().Standby
 		cut := sc.part(sc.home, sc.standby)
@@ -71,7 +71,7 @@ func TestAStandbyThatFallsTooFarBehindIsSeededAgain(t *testing.T) {
 	})
 }
 
-func TestLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
+func TestStoryLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.part(sc.home, sc.standby)
 		cutAt := sc.now
@@ -82,8 +82,13 @@ func TestLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 			dead := sc.now - cutAt
 			sc.must(sc.serve(sc.read(true)).Lag >= dead && sc.serve(sc.write()).Lag >= dead, "a lag was below %v", dead)
 		}
+		sc.standby.each(func(m *machine) { m.stepClock(-time.Minute) })
 		powerCycle(sc.standby)
-		sc.wait(3 * time.Second)
+		sc.wait(5 * time.Second)
+		report, err := ask[fleet.Report](sc.standby, fleet.MethodSurvey, nil)
+		sc.must(err == nil && slices.ContainsFunc(report.Streams, func(r fleet.StreamReport) bool {
+			return r.Home == sc.home.name && r.Estimated && r.Lag > 2*time.Second
+		}), "it reported %+v: %v", report.Streams, err)
 		sc.must(sc.serve(sc.read(true)).Lag == kv.LagUnknown, "a standby that has just started knew its lag")
 		choosy := sc.read(true)
 		choosy.cmd.MaxLag = time.Hour
@@ -91,7 +96,7 @@ func TestLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 	})
 }
 
-func TestAHomeThatIsCutOffStopsBeforeItsHeirStarts(t *testing.T) {
+func TestStoryAHomeThatIsCutOffStopsBeforeItsHeirStarts(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		old := sc.span()
 		sc.part(sc.home, sc.cells...)
@@ -110,7 +115,7 @@ func TestAHomeThatIsCutOffStopsBeforeItsHeirStarts(t *testing.T) {
 	})
 }
 
-func TestFailoversRaceAndTheDirectoryLosesItsLeader(t *testing.T) {
+func TestStoryFailoversRaceAndTheDirectoryLosesItsLeader(t *testing.T) {
 	for _, halfway := range []time.Duration{0, 4 * time.Second, fleet.LeaseWait + 100*ms} {
 		t.Run(halfway.String(), func(t *testing.T) {
 			tellOfFleet(t, plainFleet(), func(sc *scene) {
@@ -128,7 +133,7 @@ func TestFailoversRaceAndTheDirectoryLosesItsLeader(t *testing.T) {
 	}
 }
 
-func TestAnOldHomeRestartsWithTheDirectoryDownAndLaterFailsBack(t *testing.T) {
+func TestStoryAnOldHomeRestartsWithTheDirectoryDownAndLaterFailsBack(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		old, cut := sc.span().Home, sc.isolate(sc.home)
 		sc.failOver(sc.home, anyLoss)
@@ -143,7 +148,7 @@ func TestAnOldHomeRestartsWithTheDirectoryDownAndLaterFailsBack(t *testing.T) {
 	})
 }
 
-func TestAStandbyKeepsWhatItReportedThroughAPowerCut(t *testing.T) {
+func TestStoryAStandbyKeepsWhatItReportedThroughAPowerCut(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		p := sc.write()
 		p.cmd.WaitRemote, p.write.WaitRemote = true, true
@@ -156,7 +161,7 @@ func TestAStandbyKeepsWhatItReportedThroughAPowerCut(t *testing.T) {
 	})
 }
 
-func TestAStandbyIsPromotedWhileItsReplacementIsSeeded(t *testing.T) {
+func TestStoryAStandbyIsPromotedWhileItsReplacementIsSeeded(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.routes.between(sc.home, sc.third).rate = 2 << 10
 		sc.drain(sc.standby)
@@ -189,7 +194,7 @@ func heavyFleet() fleetSettings {
 	return s
 }
 
-func TestALongBacklogIsAnnouncedBeforeItIsLost(t *testing.T) {
+func TestStoryALongBacklogIsAnnouncedBeforeItIsLost(t *testing.T) {
 	tellOfFleet(t, heavyFleet(), func(sc *scene) {
 		sc.saturate()
 		sc.home.destroy()
@@ -199,7 +204,7 @@ func TestALongBacklogIsAnnouncedBeforeItIsLost(t *testing.T) {
 	})
 }
 
-func TestALongBacklogDrains(t *testing.T) {
+func TestStoryALongBacklogDrains(t *testing.T) {
 	tellOfFleet(t, heavyFleet(), func(sc *scene) {
 		standby := *sc.span().Standby
 		sc.saturate()
@@ -212,7 +217,7 @@ func TestALongBacklogDrains(t *testing.T) {
 	})
 }
 
-func TestCellsServeWithoutTheDirectory(t *testing.T) {
+func TestStoryCellsServeWithoutTheDirectory(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.directory.each((*machine).cutPower)
 		sc.wait(3 * fleet.LeaseTerm)
@@ -223,7 +228,7 @@ func TestCellsServeWithoutTheDirectory(t *testing.T) {
 	})
 }
 
-func TestCellsServeWithoutTheirStandbys(t *testing.T) {
+func TestStoryCellsServeWithoutTheirStandbys(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.standby.each((*machine).cutPower)
 		sc.directory.chief().cutPower()
@@ -234,7 +239,7 @@ func TestCellsServeWithoutTheirStandbys(t *testing.T) {
 	})
 }
 
-func TestADirectoryFromBeforeAPromotionRenewsNothing(t *testing.T) {
+func TestStoryADirectoryFromBeforeAPromotionRenewsNothing(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		old, before := sc.span().Home, sc.directory.backUp()
 		sc.part(sc.home, sc.cells...)
@@ -251,7 +256,7 @@ func TestADirectoryFromBeforeAPromotionRenewsNothing(t *testing.T) {
 	})
 }
 
-func TestAMoveSurvivesAKillAtEachStep(t *testing.T) {
+func TestStoryAMoveSurvivesAKillAtEachStep(t *testing.T) {
 	steps := []struct {
 		name    string
 		reached func(fleet.Span) bool

@@ -11,7 +11,7 @@ import (
 
 // Each of these once failed. The journal, from 140 on, says how.
 
-func TestANewLeaderDoesNotTrustItsRangesTimeForLag(t *testing.T) {
+func TestStoryANewLeaderDoesNotTrustItsRangesTimeForLag(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.home.each(func(m *machine) { m.stepClock(30 * time.Second) })
 		sc.wait(2 * time.Second)
@@ -26,7 +26,7 @@ func TestANewLeaderDoesNotTrustItsRangesTimeForLag(t *testing.T) {
 	})
 }
 
-func TestACopyThatIsLostAsItBecomesTheStandbyIsReplaced(t *testing.T) {
+func TestStoryACopyThatIsLostAsItBecomesTheStandbyIsReplaced(t *testing.T) {
 	tellOfFleet(t, withShortBacklog(), func(sc *scene) {
 		sc.drain(sc.standby)
 		sc.expect("a seed began", func() bool { return sc.span().Incoming != nil })
@@ -70,7 +70,7 @@ func (sc *scene) forgetEpoch(before backup) {
 	sc.mustNotServe(old)
 }
 
-func TestARestoredDirectoryDoesNotUndoAMoveThatOnlyABystanderKnowsOf(t *testing.T) {
+func TestStoryARestoredDirectoryDoesNotUndoAMoveThatOnlyABystanderKnowsOf(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		before := sc.directory.backUp()
 		sc.drain(sc.home)
@@ -80,7 +80,7 @@ func TestARestoredDirectoryDoesNotUndoAMoveThatOnlyABystanderKnowsOf(t *testing.
 	})
 }
 
-func TestARestoredDirectoryDoesNotUndoAPromotionThatOnlyABystanderKnowsOf(t *testing.T) {
+func TestStoryARestoredDirectoryDoesNotUndoAPromotionThatOnlyABystanderKnowsOf(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		before := sc.directory.backUp()
 		sc.beginFailover(sc.home)
@@ -90,7 +90,7 @@ func TestARestoredDirectoryDoesNotUndoAPromotionThatOnlyABystanderKnowsOf(t *tes
 }
 
 // The directory's cell has no envoy, so a story can give its steward holdings.
-func TestAReplicaThatSleptThroughASplitIsDeletedWithItsSide(t *testing.T) {
+func TestStoryAReplicaThatSleptThroughASplitIsDeletedWithItsSide(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		s, whole := sc.directory, keyspace.Whole(fleet.FirstCopy)
 		left, right := whole.SplitAt(1000)
@@ -115,7 +115,7 @@ func TestAReplicaThatSleptThroughASplitIsDeletedWithItsSide(t *testing.T) {
 	})
 }
 
-func TestACellThatCannotPlaceACopyDoesNotHoldUpWritesForEver(t *testing.T) {
+func TestStoryACellThatCannotPlaceACopyDoesNotHoldUpWritesForEver(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.third.machines[2].kill()
 		sc.wait(4 * time.Second)
@@ -128,7 +128,7 @@ func TestACellThatCannotPlaceACopyDoesNotHoldUpWritesForEver(t *testing.T) {
 	})
 }
 
-func TestAFounderThatLosesItsLogDoesNotLeadAlone(t *testing.T) {
+func TestStoryAFounderThatLosesItsLogDoesNotLeadAlone(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		founder := sc.directory.machines[0]
 		founder.cutPower()
@@ -140,7 +140,7 @@ func TestAFounderThatLosesItsLogDoesNotLeadAlone(t *testing.T) {
 	})
 }
 
-func TestAFailoverOfEverythingDoesNotJoinAPartialOne(t *testing.T) {
+func TestStoryAFailoverOfEverythingDoesNotJoinAPartialOne(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.isolate(sc.home)
 		sc.isolate(sc.third)
@@ -151,7 +151,7 @@ func TestAFailoverOfEverythingDoesNotJoinAPartialOne(t *testing.T) {
 	})
 }
 
-func TestADrainDoesNotStrandABrokenStreamHalfReplaced(t *testing.T) {
+func TestStoryADrainDoesNotStrandABrokenStreamHalfReplaced(t *testing.T) {
 	settings := withShortBacklog()
 	settings.tables = append(settings.tables, admin.TableSpec{Name: "second", Replicas: 3}, admin.TableSpec{Name: "third", Replicas: 3})
 	tellOfFleet(t, settings, func(sc *scene) {
@@ -172,5 +172,26 @@ func TestADrainDoesNotStrandABrokenStreamHalfReplaced(t *testing.T) {
 		}
 		stream.rate = 0
 		sc.expectMore(seedGivenUp)
+	})
+}
+
+func TestStoryALossThatWasFoundForNoSpanBoundsNone(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		req, stated := admin.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, Partial: true}, admin.Failover{}
+		sc.isolate(sc.home)
+		sc.operator.failOver(req, func(admin.Failover, error) {})
+		sc.expectPhase(fleet.Fenced)
+
+		// The restarted directory can promote nothing, and its next leader can.
+		cut := sc.isolate(sc.directory)
+		powerCycle(sc.directory)
+		sc.wait(6 * time.Second)
+		sc.routes.mend(cut)
+		sc.wait(2 * time.Second)
+		sc.directory.chief().kill()
+		sc.wait(3 * time.Second)
+		sc.operator.failOver(req, func(f admin.Failover, _ error) { stated = f })
+		sc.expect("the failover was done", func() bool { return stated.Spans > 0 })
+		sc.must(stated.Loss > 0, "it stated that nothing could be lost")
 	})
 }
