@@ -98,8 +98,10 @@ func mixCellFaults(s *stage) {
 	defer cancel()
 	for end := time.Now().Add(s.Duration); time.Now().Before(end); {
 		for range 1 + s.dice.IntN(2) {
-			pick(s.dice, s.cellFaultsAtRandom())()
-			operators.Go(s.operationAtRandom(ctx))
+			// Only the failover of a cell that is in trouble drops much.
+			cells := shuffled(s.dice, s.cells())
+			pick(s.dice, s.cellFaultsAtRandom(cells[0], cells[1]))()
+			operators.Go(s.operationAtRandom(ctx, cells[max(s.dice.IntN(4)-2, 0)]))
 			s.holdUpTo(pick(s.dice, []time.Duration{300 * time.Millisecond, 2 * time.Second, fleet.LeaseWait + 3*time.Second}))
 		}
 		s.liftAll()
@@ -114,9 +116,8 @@ func mixCellFaults(s *stage) {
 	}
 }
 
-func (s *stage) cellFaultsAtRandom() []func() {
-	cells, node := shuffled(s.dice, s.cells()), pick(s.dice, s.nodes())
-	one, victim := cells[0], pick(s.dice, append(cells, directory))
+func (s *stage) cellFaultsAtRandom(one, other string) []func() {
+	node, victim := pick(s.dice, s.nodes()), pick(s.dice, []string{one, one, one, directory})
 	return []func(){
 		func() { s.kill(node) },
 		func() { s.pause(node) },
@@ -124,7 +125,8 @@ func (s *stage) cellFaultsAtRandom() []func() {
 		func() { s.pause(s.nodesOf(victim)...) },
 		func() { s.isolate(victim) },
 		func() { s.isolate(s.regionOf(one)) },
-		func() { s.sever(one, cells[1]) },
+		func() { s.sever(one, other) },
+		func() { s.sever(one, s.cellsBut(one)...) },
 		func() { s.sever(one, directory) },
 		func() { s.cut("mute", fault.Cut{Nodes: s.nodesOf(victim), OneWay: true}) },
 		func() { s.narrow(one, narrowRate/4) },
@@ -132,10 +134,12 @@ func (s *stage) cellFaultsAtRandom() []func() {
 }
 
 // operationAtRandom returns one try at an operator's command, which may well be refused.
-func (s *stage) operationAtRandom(ctx context.Context) func() {
-	name, node, kind := pick(s.dice, s.cells()), s.doorIn(s.cells()...), s.dice.IntN(5)
+func (s *stage) operationAtRandom(ctx context.Context, name string) func() {
+	node, kind := s.doorIn(s.cells()...), s.dice.IntN(5)
 	s.note("ask to "+[]string{"fail over", "fail over", "drain", "fail back to", "fail back to"}[kind], []string{name})()
-	s.failedOver = s.failedOver || kind < 2
+	if s.failedOver = s.failedOver || kind < 2; kind < 2 {
+		node = s.doorIn(s.cellsBut(name)...)
+	}
 	return func() {
 		ctx, cancel := context.WithTimeout(ctx, failoverTarget)
 		defer cancel()
