@@ -28,7 +28,9 @@ var backlog = Drill{
 	Scenes: []Scene{
 		{Name: "calm", play: func(s *stage) {
 			defer s.note("no fault", nil)()
+			began := time.Now()
 			s.hold(min(s.Duration, 2*shortHold))
+			s.measureHome(began)
 		}},
 		{Name: "dead-link", play: deadLink},
 		{Name: "hot-range", play: func(s *stage) {

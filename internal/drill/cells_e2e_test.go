@@ -44,7 +44,7 @@ var showed = map[string]func(*testing.T, *drill.Report){
 		if c := r.Recorded.Cells; c.Dropped == 0 || c.Surveys == 0 || len(r.Losses) == 0 {
 			t.Errorf("nothing was lost, or nothing reported: %v", r.Recorded)
 		}
-		if page, _ := os.ReadFile(r.Timeline); !strings.Contains(string(page), "reported by remote reads") {
+		if page, _ := os.ReadFile(r.Timeline); !strings.Contains(string(page), "reported by remote reads") || strings.Contains(string(page), "%!") {
 			t.Error("the timeline has no plot of the lag")
 		}
 	},

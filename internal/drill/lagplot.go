@@ -1,10 +1,13 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/history"
 )
 
@@ -12,6 +15,9 @@ const (
 	lagHeight = 260
 	lagSteps  = 400 // Across the plot. Each shows the worst lag within it.
 )
+
+// unknownLag is worse than any other, and leaves a gap in its line.
+const unknownLag = time.Duration(math.MaxInt64)
 
 // A lagLine is the worst lag in each step of time, or negative where there is none.
 type lagLine struct {
@@ -31,7 +37,7 @@ func (t *timeline) lagPlot(record *history.Record, samples []history.LagSample) 
 	}
 	for i := range 5 {
 		lag := time.Duration(top * float64(i) / 4 * float64(time.Second))
-		fmt.Fprintf(&b, `<path d="M0 %.1fh%d" stroke="#dde2e8"/><text x="-6" y="%[1].1f" dy="4" text-anchor="end">%[3]g s</text>`+"\n", y(lag), chartWidth, lag.Seconds())
+		fmt.Fprintf(&b, `<path d="M0 %.1fh%d" stroke="#dde2e8"/><text x="-6" y="%.1[1]f" dy="4" text-anchor="end">%[3]g s</text>`+"\n", y(lag), chartWidth, lag.Seconds())
 	}
 	for _, tick := range t.Ticks {
 		fmt.Fprintf(&b, `<text x="%g" y="%d" text-anchor="middle">%s</text>`+"\n", tick.At, lagHeight+15, tick.Label)
@@ -53,14 +59,15 @@ func (t *timeline) lagLines(record *history.Record, samples []history.LagSample)
 			for len(line.worst) <= step {
 				line.worst = append(line.worst, -1)
 			}
-			line.worst[step], topSeconds = max(line.worst[step], lag), max(topSeconds, lag.Seconds())
+			if topSeconds = max(topSeconds, lag.Seconds()); lag < 0 {
+				lag = unknownLag
+			}
+			line.worst[step] = max(line.worst[step], lag)
 		}
 	}
 	for _, survey := range record.Surveys {
 		for _, stream := range survey.Streams {
-			if stream.Lag != nil {
-				note(&lines[0], survey.Returned, stream.Lag.Duration())
-			}
+			note(&lines[0], survey.Sent, cmp.Or(stream.Lag, new(admin.Millis(-1))).Duration())
 		}
 	}
 	for _, sample := range samples {
@@ -74,7 +81,9 @@ func (l lagLine) path(y func(time.Duration) float64) string {
 	var b strings.Builder
 	move := "M"
 	for step, lag := range l.worst {
-		if lag >= 0 {
+		if lag == unknownLag {
+			move = "M"
+		} else if lag >= 0 {
 			fmt.Fprintf(&b, "%s%d %.1f", move, step*chartWidth/lagSteps, y(lag))
 			move = "L"
 		}
