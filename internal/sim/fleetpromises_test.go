@@ -217,6 +217,18 @@ func TestStoryALongBacklogDrains(t *testing.T) {
 	})
 }
 
+func TestStoryALagLimitStopsWritersOnADeadLink(t *testing.T) {
+	settings := plainFleet()
+	settings.tables = append(settings.tables, limitedTable)
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.part(sc.home, sc.cells...)
+		sc.wait(5 * time.Second)
+		powerCycle(sc.home)
+		sc.wait(5 * time.Second)
+		sc.expectMore(writerTooFarAhead)
+	})
+}
+
 func TestStoryCellsServeWithoutTheDirectory(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.directory.each((*machine).cutPower)

@@ -52,6 +52,7 @@ func (g *globe) finish() {
 	g.insistOn(g.chronicle.Lists, func(sh *shopper, l *chronicle.List) *purchase { return sh.read(l, false) })
 
 	g.chronicle.ClocksStepped = slices.ContainsFunc(g.sites(), func(s *site) bool { return s.clients.ledger.ClocksStepped })
+	g.chronicle.ClocksDrift = g.settings.drift > 0
 	loss, err := g.chronicle.Check()
 	g.must(err == nil, "%v", err)
 	g.tally[writeDropped] += loss.Dropped

@@ -18,8 +18,9 @@ import (
 
 // A Chronicle is the record of one run.
 type Chronicle struct {
-	// ClocksStepped excuses a loss that was only estimated.
-	ClocksStepped bool
+	// A step excuses a loss that was only estimated. Either excuses
+	// a lag limit, which goes by a range's time.
+	ClocksStepped, ClocksDrift bool
 
 	Map   *fleet.Map // The newest of all that any cell has stored.
 	Lists []*List
@@ -29,6 +30,7 @@ type Chronicle struct {
 	acked     map[reign][]*answer // By the attempt that ran, oldest first.
 	openings  []opening
 	failovers failovers
+	overLimit error // The first write that a lag limit should have refused.
 }
 
 // A reign is one epoch of one home's copy.
@@ -141,6 +143,7 @@ func (c *Chronicle) Answer(at Attempt, now time.Duration, result *kv.Result) (er
 		at.List.final = a
 	}
 	if at.Write != nil && !result.Duplicate {
+		c.checkLagLimit(a)
 		at.Write.runs = append(at.Write.runs, a)
 		c.acked[reignOf(a.span)] = append(c.acked[reignOf(a.span)], a)
 	}
@@ -191,6 +194,9 @@ func (c *Chronicle) Check() (loss Loss, err error) {
 		if err := l.checkOrder(); err != nil {
 			return loss, err
 		}
+	}
+	if c.overLimit != nil && !c.ClocksStepped && !c.ClocksDrift {
+		return loss, c.overLimit
 	}
 	if err := c.checkPrefixes(); err != nil {
 		return loss, err

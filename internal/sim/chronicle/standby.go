@@ -48,6 +48,19 @@ func (c *Chronicle) checkHomeLag(a *answer) error {
 	return nil
 }
 
+// checkLagLimit is P15: a range takes no write while it has one waiting that is
+// older than its table allows.
+func (c *Chronicle) checkLagLimit(a *answer) {
+	table, _ := c.Map.Table(a.List.Table)
+	if table.LagLimit == 0 || a.lag == 0 || c.overLimit != nil {
+		return
+	}
+	waiting := func(ack *answer) bool { return ack.List == a.List && len(ack.Write.copies) == 0 }
+	if ack := c.oldestMissing(a.span, a.Arrived-table.LagLimit, waiting); ack != nil {
+		c.overLimit = fmt.Errorf("beyond the lag limit of %v: %v, while no follower had %v", table.LagLimit, a, ack)
+	}
+}
+
 // Reported is P6 for a standby's report, made no earlier than at. It also notes
 // the watermark, which a promotion of that standby must keep.
 func (c *Chronicle) Reported(cell string, r fleet.StreamReport, at time.Duration) error {
