@@ -10,9 +10,6 @@ import (
 	"github.com/cellstone/cellstone/internal/planted"
 )
 
-// These tests build the simulation again, without the race detector. That has
-// nothing to find on one goroutine, and makes a seed ten times as slow.
-
 func TestHundredsOfSeeds(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-timeout=50m", "-run=TestSeeds", "-seed=1001", "-seeds=300").CombinedOutput()
 	if err != nil {

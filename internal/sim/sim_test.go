@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -29,11 +28,6 @@ var (
 
 // quickSeeds are enough for everything in a Tally to happen.
 const quickSeeds = 36
-
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // A run makes much garbage and keeps little.
-	m.Run()
-}
 
 func seedsToRun(usual uint64) uint64 {
 	switch {

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"testing"
+)
+
+// TestMain runs the tests without the race detector, even if it was asked for.
+// It has nothing to find on one goroutine, and with Pebble's checks that come
+// with it, the usual seeds outlast go test's ten minutes.
+func TestMain(m *testing.M) {
+	if buildSetting("-race") != "true" {
+		debug.SetGCPercent(400) // A run makes much garbage and keeps little.
+		m.Run()
+	} else if err := runPlainBuild(); err != nil {
+		fmt.Println("without the race detector:", err)
+		os.Exit(1)
+	}
+}
+
+func buildSetting(key string) string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == key {
+				return setting.Value
+			}
+		}
+	}
+	return ""
+}
+
+func runPlainBuild() error {
+	dir, err := os.MkdirTemp("", "cellstone-sim-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	program := filepath.Join(dir, "sim.test")
+	if err := runAloud("go", "test", "-c", "-race=false", "-tags="+buildSetting("-tags"), "-o", program); err != nil {
+		return err
+	}
+	return runAloud(program, os.Args[1:]...)
+}
+
+func runAloud(program string, args ...string) error {
+	cmd := exec.Command(program, args...)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	return cmd.Run()
+}
