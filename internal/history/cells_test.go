@@ -136,6 +136,16 @@ var sagas = map[string]struct {
 	"a failover that keeps its word": {tell: honestFailover},
 	"a planned move":                 {tell: func(s *saga) { s.append(listA); s.move(2, 1) }},
 	"an unknown lag":                 {tell: func(s *saga) { s.append(listA); s.remote(listA, 1, -1) }},
+	"two failovers of one cell, the first with no reply": {tell: func(s *saga) {
+		s.append(listA)
+		s.Failovers = append(s.Failovers, Failover{Request: admin.FailoverRequest{Cell: "east", MaxLoss: time.Second}, Sent: s.now, Outcome: Unknown})
+		s.held[listA] = s.held[listA][:1]
+		promoted := s.read(listA, 1)
+		promoted.Cell, promoted.Epoch = "west", 2
+		s.append(listB)
+		s.append(listB)
+		s.failOver(1, 2)
+	}},
 	"somebody else's failover": {tell: func(s *saga) {
 		s.SoleOperator = false
 		s.append(listA)

@@ -29,35 +29,58 @@ func (l Loss) String() string {
 // A promotion is the end of one stream in a failover.
 type promotion struct {
 	home, heir string
-	asked      []*Failover // Empty if somebody else asked.
-	lost, kept []*entry    // That were acknowledged in the epochs that it ended.
+	opened     time.Duration // When the heir first answered.
+	asked      []*Failover   // Empty if somebody else asked.
+	lost, kept []*entry      // That were acknowledged in the epochs that it ended.
 }
 
 // checkLosses demands a failover for every entry that is gone, and holds the
 // failover to what it said.
 func (c *checker) checkLosses(lists []*list) (losses []Loss) {
-	promotions, salvaged := map[string]*promotion{}, c.salvaged()
+	promotions, ends := c.promotions(lists)
+	salvaged := c.salvaged()
 	for _, l := range lists {
-		ends := map[*reign]*promotion{}
-		for _, r := range l.reigns {
-			if p, ok := c.promotionOf(l, r); ok {
-				name := fmt.Sprint(p.asked[:min(len(p.asked), 1)], p.home, p.heir)
-				promotions[name] = cmp.Or(promotions[name], p)
-				ends[r] = promotions[name]
-			}
-		}
 		c.checkSeenLater(l)
 		for _, e := range inOrder(l.entries) {
 			c.checkFate(e, ends[e.born], salvaged)
 		}
 	}
-	for _, p := range inOrder(promotions) {
+	for _, p := range promotions {
 		c.checkCut(p)
 		if loss := c.checkStatement(p); loss.Heir != "" || loss.Appends > 0 {
 			losses = append(losses, loss)
 		}
 	}
 	return losses
+}
+
+// promotions returns them in order of time, and by the reigns that they ended.
+func (c *checker) promotions(lists []*list) (all []*promotion, ends map[*reign]*promotion) {
+	var ended []*reign
+	ends = map[*reign]*promotion{}
+	for _, l := range lists {
+		for _, r := range l.reigns {
+			if p, ok := c.promotionOf(l, r); ok {
+				ended, ends[r] = append(ended, r), p
+			}
+		}
+	}
+	slices.SortStableFunc(ended, func(a, b *reign) int { return cmp.Compare(a.next.opened, b.next.opened) })
+	for _, r := range ended {
+		if i := slices.IndexFunc(all, func(p *promotion) bool { return p.includes(r, ends[r]) }); i >= 0 {
+			ends[r] = all[i]
+		} else {
+			all = append(all, ends[r])
+		}
+	}
+	return all, ends
+}
+
+// includes reports whether a reign ended in the same promotion as others. It did
+// not if its home still answered afterward, whatever request seems to explain both.
+func (p *promotion) includes(r *reign, own *promotion) bool {
+	sameRequest := own.asked == nil && p.asked == nil || own.asked != nil && slices.Contains(p.asked, own.asked[0])
+	return sameRequest && own.home == p.home && own.heir == p.heir && r.lastSent < p.opened
 }
 
 // endOf returns the time by which a failover was over. One that got no reply may
@@ -90,7 +113,7 @@ func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
 	if r.next == nil {
 		return nil, false
 	}
-	p := &promotion{home: r.home}
+	p := &promotion{home: r.home, opened: r.next.opened}
 	if r.next.epoch == r.epoch+1 {
 		p.heir = r.next.home
 	}
