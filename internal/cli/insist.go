@@ -30,11 +30,18 @@ func (a *app) insist(ctx context.Context, changes bool, call func(context.Contex
 		case last == nil || ctx.Err() == nil: // An attempt that was cut short says less.
 			last = err
 		}
-		if ctx.Err() != nil || doubt == nil && time.Since(began) >= defaultTimeout {
+		if ctx.Err() != nil || doubt == nil && (time.Since(began) >= defaultTimeout || changes && nearlyOver(ctx)) {
 			return cmp.Or(doubt, last)
 		}
 		pause(ctx, insistEvery)
 	}
+}
+
+// nearlyOver reports whether another attempt could well be cut short, which would
+// turn a plain refusal into an unknown outcome.
+func nearlyOver(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ok && time.Until(deadline) < defaultTimeout/2
 }
 
 func attempt(ctx context.Context, finder admin.Finder, changes bool, call func(context.Context, contact) error) error {
