@@ -47,3 +47,5 @@ Each was mended without loosening a check on the system.
 - After a cell was destroyed, a drained one was left drained, and a table with a lag limit rightly refused writes for want of a
   standby. The operator now fails the others back.
 - A narrow link fixed each message's arrival when it was sent, so lifting the cap freed nothing. The queue now moves at the present rate.
+- In 100 seeds no retry ever crossed an epoch, since clients gave up sooner than a failover takes. Only the count of happenings showed
+  it. One client now does nothing but send old writes again.

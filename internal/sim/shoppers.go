@@ -19,6 +19,7 @@ type shoppers struct {
 	*globe
 	open     []*chronicle.List
 	last     *chronicle.List // That anybody has written.
+	made     []*purchase     // The writes.
 	sessions uint64
 	running  bool
 	busy     int // Purchases under way.
@@ -51,6 +52,7 @@ func (ss *shoppers) start() {
 		ss.newShopper(s).shop((*shopper).nextWrite)
 		ss.newShopper(s).shop((*shopper).nextRead)
 	}
+	ss.newShopper(nil).shop((*shopper).nextRetry)
 }
 
 func (sh *shopper) shop(next func(*shopper) *purchase) {
@@ -85,7 +87,19 @@ func (sh *shopper) nextWrite() *purchase {
 		sh.open[i] = sh.chronicle.NewList(sh.open[i].Table)
 	}
 	sh.last = sh.open[i]
-	return sh.write(sh.last, sh.chance(0.05))
+	sh.made = append(sh.made, sh.write(sh.last, sh.chance(0.05)))
+	return sh.made[len(sh.made)-1]
+}
+
+// nextRetry sends an old write again, as a caller might whose answer was lost.
+// Enough time has often passed for a move or a failover.
+func (sh *shopper) nextRetry() *purchase {
+	const recent = 800
+	if len(sh.made) == 0 {
+		return sh.nextRead()
+	}
+	old := pick(sh.dice, sh.made[max(0, len(sh.made)-recent):]...)
+	return &purchase{shopper: sh, list: old.list, write: old.write, cmd: old.cmd}
 }
 
 func (sh *shopper) nextRead() *purchase {
@@ -196,7 +210,7 @@ func (p *purchase) hear(from fleet.Copy, result kv.Result, refused func()) {
 	switch {
 	case p.then == nil:
 	case result.Code == kv.OK && !p.cmd.Remote:
-		if p.seen[from.Cell] = max(p.seen[from.Cell], result.Clock); p.write != nil {
+		if p.seen[from.Cell] = max(p.seen[from.Cell], result.Clock); p.write != nil && p.write.Writer == p.session {
 			p.write.Heard(&result)
 		}
 		p.end(result)
