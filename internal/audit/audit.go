@@ -14,8 +14,13 @@ import (
 )
 
 const (
-	chunkSize  = 256 << 10
-	chunkPause = 10 * time.Millisecond
+	chunkSize = 256 << 10
+
+	// The pause after a chunk is a multiple of the time that it took, waiting
+	// included. So audits yield when the processor or the disk is short.
+	pauseFactor = 19
+	chunkPause  = 10 * time.Millisecond // At least.
+	maxPause    = 5 * time.Second
 
 	// maxWaiting bounds the audits that hold old data in the store. At the
 	// bound, a replica sits one out.
@@ -78,13 +83,14 @@ func (a *Auditor) Work(wake time.Duration) time.Duration {
 	if a.node.Now() < a.nextChunk {
 		return min(wake, a.nextChunk)
 	}
-	export := a.waiting[0]
+	export, began := a.waiting[0], a.node.Now()
 	a.busy = true
 	a.node.Background(func() error {
 		_, err := export.Next(chunkSize)
 		return err
 	}, func() {
-		a.busy, a.nextChunk = false, a.node.Now()+chunkPause
+		now := a.node.Now()
+		a.busy, a.nextChunk = false, now+min(max(chunkPause, pauseFactor*(now-began)), maxPause)
 		if export.Done() {
 			a.waiting = a.waiting[1:]
 			a.finish(export)

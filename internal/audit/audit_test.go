@@ -22,6 +22,7 @@ type testNode struct {
 	t     *testing.T
 	store *store.Store
 	now   time.Duration
+	slow  time.Duration // What background work takes.
 
 	told     []cell.NodeID
 	digest   Digest
@@ -52,6 +53,7 @@ func (n *testNode) Diverged(id cell.RangeID) { n.diverged = append(n.diverged, i
 
 func (n *testNode) Background(work func() error, then func()) {
 	n.must(work())
+	n.now += n.slow
 	then()
 }
 
@@ -148,4 +150,17 @@ func TestAuditsAreSlowAndFewWait(t *testing.T) {
 		t.Errorf("%d audits ran", len(n.told))
 	}
 	n.mark(rangeOn(1, 2), "left for Close")
+}
+
+func TestAuditsYieldOnABusyNode(t *testing.T) {
+	for took, pause := range map[time.Duration]time.Duration{100 * time.Millisecond: 1900 * time.Millisecond, time.Minute: maxPause} {
+		n := newTestNode(t)
+		n.slow = took
+		n.mark(rangeOn(1, 2), "first")
+		n.mark(rangeOn(1, 2), "second")
+		n.Work(0)
+		if got := n.Work(time.Hour) - n.now; got != pause {
+			t.Errorf("a chunk that took %v was followed by a pause of %v, want %v", took, got, pause)
+		}
+	}
 }

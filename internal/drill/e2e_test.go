@@ -62,7 +62,6 @@ var short = map[string]drill.Options{
 	"failover":   {Duration: time.Second, NodeFlags: []string{"--steady-after=1s"}},
 	"slow-nodes": {Nodes: 6},
 	"repair":     {Data: 8 << 20, Duration: 2 * time.Second, NodeFlags: []string{"--snapshot-rate=4MiB"}},
-	"reshape":    {Only: []string{"drain", "maintenance", "join"}}, // TestSplitsUnderFaults has the other.
 	"churn":      {Duration: 10 * time.Second},
 	"calm":       {Duration: 3 * time.Second},
 }
@@ -78,12 +77,6 @@ func TestEveryDrillPasses(t *testing.T) {
 			pass(t, d.Name, short[d.Name])
 		})
 	}
-}
-
-// This has a fleet of its own, or the scenes after it would carry all its data.
-func TestSplitsUnderFaults(t *testing.T) {
-	t.Parallel()
-	pass(t, "reshape", drill.Options{Only: []string{"split"}})
 }
 
 func TestAMinorityRefusesWrites(t *testing.T) {
