@@ -98,7 +98,9 @@ func (a *app) failover(ctx context.Context, req admin.FailoverRequest) error {
 		a.progress(fmt.Sprintf("Fencing %s, and waiting %v for its leases to run out.", req.Cell, fleet.LeaseWait))
 	}
 	outcome, err := a.askFailover(ctx, req)
-	if err != nil {
+	if err != nil && classify(err).exit == exitUnknown {
+		return classify(err).advise("Once the cell is fenced, the failover goes on by itself. Run this again to see it through.")
+	} else if err != nil {
 		return err
 	}
 	return a.print(outcome, func(w io.Writer) { writeFailover(w, outcome) })

@@ -98,7 +98,7 @@ var exitOfKind = map[admin.ErrorKind]int{
 
 var usualAdvice = map[string]string{
 	"no_fleet":          "Start one with `cellstone dev up`, or reach a real fleet with --addr.",
-	"unreachable":       "Check --addr, or for a local fleet, run `cellstone dev up`.",
+	"unreachable":       "`cellstone status` shows what is down. If that gets no answer either, check --addr, or run `cellstone dev up`.",
 	"unauthenticated":   "Give the fleet's token with --token or CELLSTONE_TOKEN.",
 	"unknown_table":     "`cellstone table list` shows the tables.",
 	"no_quorum":         "`cellstone status` shows which nodes are missing.",
@@ -143,6 +143,8 @@ func (f *failure) outcome() string {
 
 func (f *failure) consequence() string {
 	switch {
+	case strings.Contains(f.detail, "nothing was changed"):
+		return ""
 	case f.exit == exitInvalid || f.exit == exitRefused || f.code == "condition_failed":
 		return "Nothing was changed."
 	case f.requestID != "":

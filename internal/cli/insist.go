@@ -49,17 +49,34 @@ func attempt(ctx context.Context, finder admin.Finder, changes bool, call func(c
 	search, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	node, status, err := finder.Find(search)
-	if err == nil && changes && status.Directory != nil && !status.Directory.Quorum {
-		err = node.PingDirectory(ctx) // It may only be slow. If it is down, no outcome should be in doubt.
-	}
 	if err != nil {
 		return unanswered(exitRefused, err)
 	}
-	err = unanswered(exitUnknown, call(ctx, contact{node, status}))
-	if err != nil && !changes && classify(err).exit == exitUnknown {
-		return fail(exitRefused, "unreachable", "%s", classify(err).detail)
+	directoryIsSilent := status.Directory != nil && !status.Directory.Quorum
+	if changes && directoryIsSilent {
+		// It may only be slow. If it is down, no outcome should be in doubt.
+		err = unanswered(exitRefused, node.PingDirectory(ctx))
 	}
-	return err
+	if err == nil {
+		err = unanswered(exitUnknown, call(ctx, contact{node, status}))
+	}
+	if err == nil || changes && classify(err).exit == exitUnknown {
+		return err
+	}
+	return asRefusal(classify(err), directoryIsSilent)
+}
+
+// asRefusal restates the failure of an attempt that cannot have changed anything.
+func asRefusal(f *failure, directoryIsSilent bool) error {
+	switch {
+	case f.code == "canceled":
+		return fail(exitRefused, f.code, "%s", f.detail)
+	case f.code == "unreachable" && directoryIsSilent:
+		return fail(exitRefused, admin.CodeNoDirectory, "the directory does not answer").advise("`cellstone status` shows its nodes.")
+	case f.exit == exitUnknown:
+		return fail(exitRefused, "unreachable", "%s", f.detail)
+	}
+	return f
 }
 
 func mayPass(err error) bool {

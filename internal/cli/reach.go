@@ -139,8 +139,13 @@ func unanswered(exit int, err error) error {
 	if err == nil {
 		return nil
 	}
-	if transport, ok := errors.AsType[net.Error](err); ok {
-		return fail(exit, "unreachable", "no answer came: %v", cmp.Or[error](errors.Unwrap(transport), transport))
+	transport, ok := errors.AsType[net.Error](err)
+	if !ok {
+		return err
 	}
-	return err
+	code := "unreachable"
+	if errors.Is(err, context.Canceled) {
+		code = "canceled"
+	}
+	return fail(exit, code, "no answer came: %v", cmp.Or[error](errors.Unwrap(transport), transport))
 }
