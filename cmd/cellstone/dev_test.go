@@ -66,6 +66,10 @@ func TestDownLeavesOnlyTheData(t *testing.T) {
 	sh.run("dev", "up", "--detach", "--nodes=4").fails(2, "bad_usage")
 	sh.expectProcesses(0)
 
+	sh.ok("dev", "restart", "east-1")
+	sh.ok("get", "n", "--timeout=5m").has(`{"value": "7"}`)
+	sh.ok("dev", "down")
+
 	sh.ok("dev", "wipe", "east-1-n1") // The founder, which must not found another cell.
 	sh.ok("dev", "up", "--detach")
 	sh.ok("dev", "up", "--detach", "--nodes=3")

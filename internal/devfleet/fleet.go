@@ -139,7 +139,7 @@ func (f *Fleet) Finder() (admin.Finder, error) {
 	return admin.Finder{Addrs: addrs, Token: f.token}, err
 }
 
-// IsUp reports whether Up was called more recently than Down.
+// IsUp reports whether a node has been started since Down.
 func (f *Fleet) IsUp() bool {
 	s, err := f.load()
 	return err == nil && s.Up

@@ -41,6 +41,7 @@ func (f *Fleet) start(s *state, nodes []Node) (started []Node, err error) {
 			if err := f.startOne(s, node); err != nil {
 				return nil, fmt.Errorf("cannot start %s: %w", node.Name, err)
 			}
+			s.Up = true
 		}
 		started = append(started, *node)
 	}
