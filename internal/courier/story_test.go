@@ -204,7 +204,9 @@ func TestOrderIsKeptAndNothingRunsTwice(t *testing.T) {
 			for _, r := range results {
 				wantCode(t, <-r, kv.OK)
 			}
-			if len(f.ran) != 501 || leader == "a" && !slices.IsSorted(f.ran) {
+			// Only what set out in the first round trip, before word of the change, may be overtaken.
+			ordered := slices.DeleteFunc(slices.Clone(f.ran), func(seq uint64) bool { return leader != "a" && seq <= 81 })
+			if len(f.ran) != 501 || len(slices.Compact(slices.Sorted(slices.Values(f.ran)))) != 501 || !slices.IsSorted(ordered) {
 				t.Errorf("with %s as the leader, it ran %v", leader, f.ran)
 			}
 		})
