@@ -118,7 +118,10 @@ func (s *stage) rangeWhere(what string, test func(admin.RangeStatus) bool) (foun
 
 // expectServing demands a new write of every range, with no fault lifted first.
 func (s *stage) expectServing() {
-	s.expectServingOf(slices.DeleteFunc(slices.Clone(s.round.ranges), isSliver)...)
+	if i := slices.IndexFunc(s.round.ranges, isSliver); i >= 0 {
+		s.must(fmt.Errorf("range %d has been split so thin that no key can be found to try it with", s.round.ranges[i].ID))
+	}
+	s.expectServingOf(s.round.ranges...)
 }
 
 func (s *stage) expectServingOf(ranges ...admin.RangeStatus) {
@@ -173,7 +176,8 @@ func (s *stage) expectUnmoved() (check func()) {
 	}
 }
 
-// expectNoneDead checks that no node but these has been called dead in this scene.
+// expectNoneDead checks that no node but these has been called dead in this scene,
+// or since the last scene checked.
 func (s *stage) expectNoneDead(except ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -182,10 +186,16 @@ func (s *stage) expectNoneDead(except ...string) {
 			s.findings.Add(NeedlessRepair, "%s was called dead in the scene %s", node, s.round.scene.Name)
 		}
 	}
+	clear(s.seenDead)
+	s.deathsChecked = true
 }
 
+// forgetDeaths excuses those of a scene that did not rule them out.
 func (s *stage) forgetDeaths() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	clear(s.seenDead)
+	if !s.deathsChecked {
+		clear(s.seenDead)
+	}
+	s.deathsChecked = false
 }

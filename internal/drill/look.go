@@ -121,7 +121,7 @@ func contains(r admin.RangeStatus, key string) bool {
 }
 
 // isSliver reports whether it would take over a million tries to find a key in
-// a range. Splits around one large tag leave such ranges.
+// a range. Splitting again and again around one large tag would leave such ranges.
 func isSliver(r admin.RangeStatus) bool {
 	first, last := boundsOf(r)
 	return last-first < math.MaxUint64>>20

@@ -43,10 +43,11 @@ type stage struct {
 
 	failedOver bool // A failover was asked for.
 
-	mu       sync.Mutex // For what the watcher and the shop share with the scene.
-	findings history.Findings
-	seenDead map[string]bool
-	seconds  []second
+	mu            sync.Mutex // For what the watcher and the shop share with the scene.
+	findings      history.Findings
+	seenDead      map[string]bool
+	deathsChecked bool // In this scene.
+	seconds       []second
 }
 
 func newStage(ctx context.Context, d Drill, o Options, fleet *devfleet.Fleet) *stage {
