@@ -112,3 +112,24 @@ func TestStoryLearnerAndVoterAreWipedAsASwapIsProposed(t *testing.T) {
 		st.network.reconnect(st.network.all)
 	})
 }
+
+func TestStoryFounderLosesItsLogJustAfterTheCellGroupHasGrown(t *testing.T) {
+	t.Parallel()
+	first, count := *firstSeed, seedsToRun(tellings)
+	for seed := first; seed < first+count; seed++ {
+		outcome := play(newWorld(seed, openTrace(t)), threeNodes(), func(s *site) {
+			founder := s.machines[0]
+			founder.cutPower()
+			for range 200 {
+				founder.flipBit()
+			}
+			s.network.isolate(founder)
+			founder.start()
+			s.wait(2 * time.Second)
+			s.heal()
+		})
+		if outcome.Failure != nil {
+			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
+		}
+	}
+}
