@@ -1,6 +1,6 @@
 # An acceptance review
 
-An independent review ran about 300 commands against local fleets of one cell and of three, and read every change that had been
+An independent review ran some hundreds of commands against local fleets of one cell and of three, and read every change that had been
 made to a fault test. The load average was 100 to 500 on 32 cores, so no time here is a measurement.
 
 ## The command line
@@ -41,5 +41,5 @@ the other option, but no one rate suits both an idle node and a starved one.
 | Any core, a new seed | Passed, in 109 s. |
 | Two cores shared with that load, and the seed that failed in 062 | **No verdict.** All four scenes were played by 1,314 s. Checkout had not closed its books when the run was ended at 1,500 s. |
 
-The second looks like the first failure, on cores that were probably more crowded. It was not run again. Until the test has been run on
+The second had 1,411 elections, and looks like the first failure, on cores that were probably more crowded. It was not run again. Until the test has been run on
 two cores of its own, the starvation in 062 is open.
