@@ -113,7 +113,7 @@ func (d *draft) endFailover(cellName string, expired []fleet.Span) {
 		d.writeOff(cellName)
 	}
 	for _, s := range expired {
-		d.Notes[s.ID] = note{Began: d.wall, Origin: d.originAfter(s, s.Standby.Cell)}
+		d.Notes[s.ID], s.Began = note{Origin: d.originAfter(s, s.Standby.Cell)}, d.wall
 		s.Remnants = append(slices.Clone(s.Remnants), fleet.Remnant{Copy: s.Home, Epoch: s.Epoch, Heir: *s.Standby})
 		s.Epoch, s.Phase, s.Home, s.Standby, s.Incoming = s.Epoch+1, fleet.Serving, s.Standby.Copy, nil, nil
 		d.put(s, "promoted")

@@ -8,7 +8,6 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/fleet"
-	"github.com/cellstone/cellstone/internal/kv"
 )
 
 const ledgerFormat = 1
@@ -32,12 +31,11 @@ type ledger struct {
 
 // A note is what the directory remembers of a span besides its record.
 type note struct {
-	Began     kv.Timestamp `json:"began,omitempty"`     // The epoch, on the directory's wall clock.
-	To        string       `json:"to,omitempty"`        // The cell that it is moving to.
-	Origin    string       `json:"origin,omitempty"`    // The cell that a failback returns it to.
-	Condemned bool         `json:"condemned,omitempty"` // Its standby's cell was failed over.
-	Shunned   string       `json:"shunned,omitempty"`   // The cell in which its last seed was given up.
-	Setbacks  int          `json:"setbacks,omitempty"`  // Seeds and moves given up in a row.
+	To        string `json:"to,omitempty"`        // The cell that it is moving to.
+	Origin    string `json:"origin,omitempty"`    // The cell that a failback returns it to.
+	Condemned bool   `json:"condemned,omitempty"` // Its standby's cell was failed over.
+	Shunned   string `json:"shunned,omitempty"`   // The cell in which its last seed was given up.
+	Setbacks  int    `json:"setbacks,omitempty"`  // Seeds and moves given up in a row.
 }
 
 // terms are what an operator accepted in asking for a failover.

@@ -74,7 +74,7 @@ func (d *draft) possibleLoss(spans []fleet.Span, lag, renewedAgo, asked time.Dur
 func (d *draft) exposure(s fleet.Span, st standing) (lag time.Duration, cutOff kv.Timestamp, estimated bool) {
 	switch {
 	case !st.Ready || st.stream.Estimated && st.stream.Watermark == 0: // It may have nothing of this epoch.
-		cutOff = d.Notes[s.ID].Began
+		cutOff = s.Began
 	case st.stream.Lag >= 0:
 		return st.stream.Lag, st.stream.Watermark, st.stream.Estimated
 	default:

@@ -119,7 +119,7 @@ func (d *draft) handOver(s fleet.Span, heir fleet.Copy) {
 		kept := d.bestLeftover(s, heir)
 		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(heir.Cell, kept.Cell)}
 	}
-	d.Notes[s.ID] = note{Began: d.wall, Origin: d.originAfter(s, heir.Cell)}
+	d.Notes[s.ID], next.Began = note{Origin: d.originAfter(s, heir.Cell)}, d.wall
 	d.put(next, "moved")
 }
 

@@ -65,11 +65,6 @@ func Reckon(m *fleet.Map, reports []fleet.Report, age time.Duration, wall kv.Tim
 	v.now, v.started, v.wall = age, age, wall // The directory may be renewing every home even now.
 	d := newDraft(ledger{Map: m}, v, Pace{}, nil)
 	streams := d.describeStreams(d.Map.Spans, v.cells)
-	for i, s := range streams {
-		if s.CutOff.Unix() == 0 { // Only the directory knows when an epoch began.
-			streams[i].Lag, streams[i].Loss, streams[i].CutOff = nil, nil, time.Time{}
-		}
-	}
 	return Overview{Map: d.Map, Streams: streams, Problems: streamProblems(streams), Unsettled: "the directory does not answer"}
 }
 

@@ -91,13 +91,12 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 }
 
 func (d *draft) addSpan(s fleet.Span, standbys []string) {
-	s.ID, s.Epoch, s.Phase = d.newSpanID(), 1, fleet.Serving
+	s.ID, s.Epoch, s.Phase, s.Began = d.newSpanID(), 1, fleet.Serving, d.wall
 	d.Map.Spans = append(d.Map.Spans, s)
 	if len(standbys) > 0 {
 		to := d.leastUsed(s, standbys)
 		s.Standby = &fleet.Follower{Copy: d.newCopy(to), Stream: d.streamBetween(s.Home.Cell, to)}
 	}
-	d.Notes[s.ID] = note{Began: d.wall}
 	d.put(s, "created")
 }
 

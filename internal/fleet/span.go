@@ -64,6 +64,7 @@ type Span struct {
 	Epoch    Epoch             `json:"epoch"`
 	Revision Revision          `json:"revision"`
 	Phase    Phase             `json:"phase"`
+	Began    kv.Timestamp      `json:"began,omitempty"` // The epoch, on the directory's wall clock.
 
 	Home Copy `json:"home"`
 
