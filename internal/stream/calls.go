@@ -53,6 +53,9 @@ func (d *Desk) report(t *agent.Task, req request) (fleet.StreamReport, error) {
 		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}
 		report.Lag, report.Estimated = r.lag(t)
 		for _, p := range done.Members {
+			if !d.keeps(p.Bounds.Table, p.Bounds.First) || !d.keeps(p.Bounds.Table, p.Bounds.Last) {
+				continue
+			}
 			ready := p.ready(done.Watermark)
 			if p.Standby && !ready {
 				report.Lag, report.Estimated = max(report.Lag, t.Wall().Sub(p.Added)+restInterval), true
@@ -125,7 +128,7 @@ func (d *Desk) fresh(t *agent.Task, req request) (Freshness, error) {
 			return Freshness{}, errBusy
 		}
 		done := r.applied
-		if !slices.ContainsFunc(done.Members, func(p progress) bool {
+		if !d.keeps(req.Copy, req.Position) || !slices.ContainsFunc(done.Members, func(p progress) bool {
 			return p.Epoch == req.Epoch && p.Bounds.Contains(req.Copy, req.Position) && p.ready(done.Watermark)
 		}) {
 			return Freshness{}, admin.Errorf(admin.Refused, "not_ready", "the standby has not caught up with its stream yet")

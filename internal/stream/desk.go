@@ -141,6 +141,13 @@ func (d *Desk) abandoned(bounds keyspace.Bounds, serial uint64) (last keyspace.P
 	return last, d.serial > serial
 }
 
+// keeps reports whether the map still has a position of a copy here. If not, a
+// segment may have been called applied without it.
+func (d *Desk) keeps(table keyspace.TableID, p keyspace.Position) bool {
+	_, kept := d.fleet.SpanOf(fleet.Copy{Cell: d.config.Cell, Table: table}, p)
+	return kept
+}
+
 // visit runs f on a stream's receiver.
 func visit[Reply any](d *Desk, t *agent.Task, id fleet.StreamID, f func(*agent.Task, *receiver) (Reply, error)) (reply Reply, err error) {
 	returned := false
