@@ -49,3 +49,4 @@ Each was mended without loosening a check on the system.
 - A narrow link fixed each message's arrival when it was sent, so lifting the cap freed nothing. The queue now moves at the present rate.
 - In 100 seeds no retry ever crossed an epoch, since clients gave up sooner than a failover takes. Only the count of happenings showed
   it. One client now does nothing but send old writes again.
+- The settled map had to include all that any cell had ever stored, even a destroyed one. It must now equal each surviving cell's.

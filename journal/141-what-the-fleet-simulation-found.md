@@ -1,6 +1,6 @@
 # What the simulation of fleets found
 
-The first 80 seeds had 34 failures. After the first fixes 4 of 100 failed, and then 7 of 400. Each bug below has a story in
+The first 80 seeds had 34 failures. After the first fixes 4 of 100 failed, then 7 of 400, and then 3 of the next 1,000. Each bug below has a story in
 `fleetregressions_test.go` or a unit test, unless it says otherwise. The worst, which was found by reading, is in 142.
 
 ## Wrong answers
@@ -11,6 +11,7 @@ The first 80 seeds had 34 failures. After the first fixes 4 of 100 failed, and t
 | A remote read said 110 ms, and lacked a write 480 ms old. 6 seeds. | The stream's lag left out a span whose ranges were not yet known, and kept its old value when a newcomer was staler. | It moves forward only when every copy can tell. A newcomer is not ready until it has passed what it first heard of. |
 | A remote read stated a position, and lacked the write at it. | The position was filled in after the batch, and a shipment later in the batch had moved it. | It is taken when the read runs. So is the epoch. |
 | A failover stated a loss of 0 s, and lost writes. | A leader that could promote no span stored the loss of no spans. The next leader took that as a bound for them all, which also got past `--max-loss`. | The bound is stored only if it covers all that is still fenced, and dropped if a cell knows of a later record. |
+| A report called a copy ready, and it lacked a write. | The map had given the copy up, so a segment skipped it, and still counted as applied to it. A remote read could have been vouched for likewise. | Nothing is said of a copy that the map no longer keeps. |
 | A founder led its cell group alone. | Its store had not been flushed since the founding, so when a flipped bit took its log, it was the only voter again. This is a bug of a single cell. | A change of the cell group's members is flushed. |
 | Two nodes led one term of a deleted range. | A node that had yet to hear copied the range back to those that had deleted it. No story. | A snapshot of a range that has been given up is declined. |
 
@@ -25,6 +26,7 @@ promised never to understate. The price is that after an election on a dead link
 | Half of a broken stream was seeded, and the rest never. | After a drain, one span wanted another cell, and waited for room. Those that held the room waited for it. | Once a stream is being replaced, all its spans join in. |
 | Writes that wait for the standby stalled for good. | An incoming copy in a cell that could place no ranges was neither seeded nor given up. | It is given up if its cell has not enacted it in time. |
 | A failover succeeded, and left a span in a destroyed cell. | It had joined one that was `--partial`. | That is refused. |
+| A failover wanted `--max-loss` of sixty years. | A standby that has not joined its stream is as far behind as its epoch is old, and a restored directory had forgotten when that began. | The span's record says. |
 | A replica of a deleted copy stayed. | Its snapshot was on its way when the map came. No story. | Deleting is also a chore. |
 | Another stayed, in the way of a live range. | It had slept through a split, and so reached into the half that was kept. Its peers had deleted their side, and could not tell it. | The map's later ranges show where it really ends. |
 | A new epoch was never carried out. | A restored directory had used its revision in the old epoch, and the envoy compared only revisions. | It compares epochs too. |

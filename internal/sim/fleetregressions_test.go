@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/directory"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 )
@@ -193,5 +195,43 @@ func TestStoryALossThatWasFoundForNoSpanBoundsNone(t *testing.T) {
 		sc.operator.failOver(req, func(f admin.Failover, _ error) { stated = f })
 		sc.expect("the failover was done", func() bool { return stated.Spans > 0 })
 		sc.must(stated.Loss > 0, "it stated that nothing could be lost")
+	})
+}
+
+func TestStoryARestoredDirectoryStillKnowsWhenAnEpochBegan(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		before := sc.directory.backUp()
+		sc.drain(sc.home)
+		sc.expect("the span had moved", func() bool { return sc.span().Epoch == 2 })
+		for _, r := range sc.routes.linking([]*site{sc.standby}, sc.cells) {
+			r.rate = 1 // The old home never joins its new stream, and nothing replaces it.
+		}
+		sc.wait(300 * ms)
+		sc.directory.restore(before)
+		sc.directory.calm()
+		sc.wait(5 * time.Second)
+		sc.failOver(sc.standby, time.Minute)
+	})
+}
+
+func TestStoryACopyThatIsGivenUpIsNotReportedAsUpToDate(t *testing.T) {
+	settings := plainFleet()
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+		settings.tables = append(settings.tables, admin.TableSpec{Name: "t" + name, Replicas: 3}) // They keep the stream going.
+	}
+	tellOfFleet(t, settings, func(sc *scene) {
+		old := sc.span().Standby.Copy
+		sc.drain(sc.standby)
+		sc.expect("a seed began", func() bool { return sc.span().Incoming != nil })
+
+		// A segment waits for the old copy, whose range takes nothing more.
+		stuck := sc.standby.rangeAt(old.Table, sc.list.Position)
+		sc.standby.ranges.all = slices.DeleteFunc(sc.standby.ranges.all, func(h *history) bool { return h == stuck })
+		sc.standby.each(func(m *machine) { m.sickness = sickness{share: 1, delay: 60 * ms} })
+		for range 200 {
+			sc.operator.command(directory.MethodOverview, nil)
+			sc.serve(sc.write())
+			sc.wait(20 * ms)
+		}
 	})
 }

@@ -90,9 +90,15 @@ func (g *globe) settle() {
 			return err
 		case o.Unsettled != "":
 			return errors.New(o.Unsettled)
-		case len(o.Map.Cells) < len(g.cells) || o.Map.Digest() != g.chronicle.Map.Digest():
-			return errors.New("the directory and the cells have different maps")
+		case len(o.Map.Cells) < len(g.cells):
+			return errors.New("a cell has not registered")
 		}
+		for _, s := range g.survivors() {
+			if m := s.chief(); !m.up() || m.process.desk.fleet.Digest() != o.Map.Digest() {
+				return fmt.Errorf("the directory and %s have different maps", s.name)
+			}
+		}
+		g.chronicle.Map = o.Map // What only a destroyed cell knew is gone.
 		return nil
 	})
 }
