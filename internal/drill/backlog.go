@@ -33,6 +33,7 @@ var backlog = Drill{
 			s.measureHome(began)
 		}},
 		{Name: "dead-link", play: deadLink},
+		{Name: "stalled-range", play: stallRanges},
 		{Name: "hot-range", play: func(s *stage) {
 			home := s.anyHome()
 			s.fallBehind(home, s.floodKeys(home)[:1], min(s.Duration, shortHold))
@@ -74,6 +75,18 @@ func deadLink(s *stage) {
 	s.hold(callsTimeOut)
 }
 
+// stallRanges hides each of a home's nodes from the standbys in turn. The ranges
+// that it leads go on taking writes and are not copied, while the others could be.
+func stallRanges(s *stage) {
+	home := s.anyHome()
+	for _, node := range s.nodesOf(home) {
+		s.sever(node, s.cellsBut(home)...)
+		s.hold(min(s.Duration, shortHold) / 2)
+		s.heal()
+		s.await(s.fleetSettled())
+	}
+}
+
 // fallBehind floods a home through narrow links until status shows a backlog.
 func (s *stage) fallBehind(home string, keys []string, lag time.Duration) {
 	s.narrow(home, narrowRate)
@@ -81,7 +94,7 @@ func (s *stage) fallBehind(home string, keys []string, lag time.Duration) {
 	began := time.Now()
 	s.hold(lag)
 	// What is reported may be a little over the truth, which must be past the mark.
-	lag += min(lag/10, caughtUp)
+	lag += lag / 10
 	s.await(func(status admin.Status) string {
 		return unless(slices.ContainsFunc(status.Streams, func(stream admin.StreamStatus) bool {
 			return stream.Home == home && stream.Lag != nil && stream.Lag.Duration() > lag

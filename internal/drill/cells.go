@@ -23,8 +23,14 @@ const directory = fleet.DirectoryCell
 // UsualLink is the network between any two regions.
 var UsualLink = fault.Link{Delay: 40 * time.Millisecond, Loss: 0.001}
 
-// manyCells fills in the defaults of a drill between cells.
-func manyCells(o Options) Options { return o.or(Options{Cells: 3, Nodes: 3, Link: &UsualLink}) }
+// manyCells fills in the defaults of a drill between cells. In so small a fleet a
+// stream would have one range, and any watermark would be a consistent cut.
+func manyCells(o Options) Options {
+	return o.or(Options{Cells: 3, Nodes: 3, Link: &UsualLink, NodeFlags: []string{"--ranges-per-node=4"}})
+}
+
+// The nodes share one wall clock, but a range's own runs a little ahead of it.
+const skew = 100 * time.Millisecond
 
 // caughtUp is the lag under which status lists no problem.
 const caughtUp = 5 * time.Second
@@ -48,7 +54,7 @@ func (s *stage) prepareCells() {
 	s.addBallast(uint64(s.Data))
 	s.recorder = history.NewRecorder(history.Config{
 		Callers: s.callers, Aimed: s.aimed, Table: s.table, Seed: s.Seed, Rate: s.RecordRate, Ranges: len(s.ranges()),
-		Lists: history.Lists, LagLimit: s.drill.lagLimit, SoleOperator: true,
+		Lists: history.Lists, LagLimit: s.drill.lagLimit, SoleOperator: true, Skew: skew,
 	})
 }
 

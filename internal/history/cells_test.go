@@ -129,6 +129,13 @@ func honestFailover(s *saga) {
 	s.salvage(dropped...)
 }
 
+func twoClients(s *saga) {
+	s.append(listA)
+	s.append(listB).Caller = "other"
+	s.remote(listB, 2, time.Minute)
+	s.remote(listA, 1, time.Minute)
+}
+
 var sagas = map[string]struct {
 	tell  func(*saga)
 	fails []Check
@@ -201,7 +208,16 @@ var sagas = map[string]struct {
 		s.remote(listB, 2, time.Minute)
 		s.remote(listA, 1, time.Minute)
 	}, []Check{NotAPrefix}},
-	"an heir with B and without A": {func(s *saga) { s.append(listA); s.append(listB); s.failOver(1, 2) }, []Check{NotAPrefix}},
+	"B without A, behind another client's write": {func(s *saga) {
+		s.append(listA)
+		s.append(listB)
+		s.append(listB).Caller = "other"
+		s.remote(listB, 3, time.Minute)
+		s.remote(listA, 1, time.Minute)
+	}, []Check{NotAPrefix}},
+	"another client's B without A, by unknown clocks": {tell: twoClients},
+	"another client's B without A, by close clocks":   {func(s *saga) { s.Skew = time.Millisecond; twoClients(s) }, []Check{NotAPrefix}},
+	"an heir with B and without A":                    {func(s *saga) { s.append(listA); s.append(listB); s.failOver(1, 2) }, []Check{NotAPrefix}},
 	"a client whose second standby is behind": {func(s *saga) {
 		s.remote(listA, 0, time.Minute).Cell = "north"
 	}, []Check{WentBackward}},

@@ -39,6 +39,9 @@ type Header struct {
 
 	// SoleOperator says that every failover that was asked for is in the record.
 	SoleOperator bool `json:"sole_operator,omitempty"`
+
+	// Skew bounds how far the nodes' clocks differ, if that is known.
+	Skew time.Duration `json:"skew_ns,omitempty"`
 }
 
 // A Fault is something that was done to the fleet, from the moment at which it

@@ -41,6 +41,7 @@ type Config struct {
 	Lists        int
 	LagLimit     time.Duration
 	SoleOperator bool
+	Skew         time.Duration
 }
 
 // A Recorder sends requests of every kind, and keeps their record. Call Run,
@@ -71,7 +72,7 @@ type seat struct {
 // NewRecorder starts a record's clock.
 func NewRecorder(cfg Config) *Recorder {
 	header := Header{Version: formatVersion, Run: fmt.Sprintf("%08x", rand.Uint32()), Seed: cfg.Seed, Start: time.Now(), Timeout: callTimeout}
-	header.LagLimit, header.SoleOperator = cfg.LagLimit, cfg.SoleOperator
+	header.LagLimit, header.SoleOperator, header.Skew = cfg.LagLimit, cfg.SoleOperator, cfg.Skew
 	r := &Recorder{
 		cfg: cfg, everyone: slices.Concat(cfg.Callers, cfg.Aimed), record: Record{Header: header}, busy: map[seat]bool{},
 		workload: newWorkload(header.Run, 2*max(cfg.Ranges, hottest), cfg.Seed),

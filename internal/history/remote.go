@@ -1,10 +1,13 @@
 package history
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // checkRemoteReads judges what each standby showed, and returns the lags.
 func (c *checker) checkRemoteReads(lists []*list) (samples []LagSample) {
-	trails := trailsOf(lists)
+	trails := c.trailsOf(lists)
 	for _, l := range lists {
 		c.checkForward(l)
 		backlogs := map[*reign]*backlog{}
@@ -23,14 +26,30 @@ func (c *checker) checkRemoteReads(lists []*list) (samples []LagSample) {
 	return samples
 }
 
+// A showing is an entry that a remote read counted in its list's length.
+type showing struct {
+	entry *entry
+	by    view
+}
+
+func (s showing) String() string { return fmt.Sprintf("%v, which was shown by %v", s.entry, s.by) }
+
 // trailsOf notes, for each trail, the sending times of the appends that its
 // standby has shown.
-func trailsOf(lists []*list) map[trail]*marks {
+func (c *checker) trailsOf(lists []*list) map[trail]*marks {
+	type standby struct {
+		*reign
+		cell string
+	}
 	trails := map[trail]*marks{}
 	for _, l := range lists {
+		entries, shown := inOrder(l.entries), map[standby]*int{}
 		for _, v := range l.views {
-			if v.Standby && v.alone && v.born == v.reign {
-				at(trails, trail{v.reign.home, v.Cell, v.ack.Caller}).add(v.Returned, int64(v.asked), v)
+			for n := at(shown, standby{v.reign, v.Cell}); v.Standby && *n < len(entries) && entries[*n].version <= v.version; *n++ {
+				if e := entries[*n]; e.alone && e.born == v.reign {
+					at(trails, trail{v.reign.home, v.Cell, e.ack.Caller}).add(v.Returned, int64(e.asked), showing{e, v})
+					at(trails, trail{v.reign.home, v.Cell, ""}).add(v.Returned, int64(e.asked-c.Skew), showing{e, v})
+				}
 			}
 		}
 	}
@@ -77,8 +96,12 @@ func (c *checker) checkPrefix(v view, b *backlog, trails map[trail]*marks) {
 	}
 	const looked = 32 // The oldest, which soon cover every caller.
 	for _, e := range lacked[:min(len(lacked), looked)] {
-		if shown := at(trails, trail{v.reign.home, v.Cell, e.ack.Caller}).before(v.Sent); int64(e.ack.Returned) < shown.level {
-			c.found.Add(NotAPrefix, "%v came before %v, which was shown by %v; but then %v", e, shown.by.(view).entry, shown.by, v)
+		shown := at(trails, trail{v.reign.home, v.Cell, e.ack.Caller}).before(v.Sent)
+		if anyone := at(trails, trail{v.reign.home, v.Cell, ""}).before(v.Sent); c.Skew > 0 && anyone.level > shown.level {
+			shown = anyone
+		}
+		if int64(e.ack.Returned) < shown.level {
+			c.found.Add(NotAPrefix, "%v came before %v; but then %v", e, shown.by, v)
 			return
 		}
 	}

@@ -123,5 +123,6 @@ func (b *backlog) after(version int64) int {
 }
 
 // A trail is one client's writes in one stream. Whatever the clocks do, they reach
-// the standby in the order in which the client made them.
+// the standby in the order in which the client made them. With no caller it is
+// everybody's writes, which keep their order only as far as the clocks agree.
 type trail struct{ home, standby, caller string }
