@@ -31,11 +31,11 @@ drill now waits for a tenth more than it is asked for.
 | --- | --- |
 | Lag p99 at most 500 ms | 253 to 482 ms reported, and 98 to 134 ms true, in five runs. That is at 2,000 checkout writes a second, far below two thirds of the most. |
 | Home p99 under 20 ms with links saturated or dead | **Not shown.** The quietest run had 10 ms with no fault, 26 ms with dead links, and 30 and 67 ms with saturated ones, as the load from elsewhere changed. Two runs had 17 and 19 ms when saturated. It needs a quiet machine. |
-| Failover within 20 s | 10.0 to 14.1 s. With the directory's leader killed after the fence, 14.8 and 18.6 s from the first command: the next leader waits out the lease again. |
+| Failover within 20 s | 10.0 to 13.5 s. With the directory's leader killed after the fence, 14.8 and 18.6 s from the first command: the next leader waits out the lease again. |
 | A move stalls writes for under 1 s | 527 to 547 ms in three runs of a drain and failback, and 1,626 ms in a fourth. A new cell: 461, 760 and 1,297 ms. |
 
 ## Other figures
-- **A home that is cut off loses nearly all that is stated.** It goes on until its lease ends: runs of 7.1 to 7.9 s, where 8.5 to
+- **A home that is cut off loses nearly all that is stated.** It goes on until its lease ends: runs of 6.7 to 7.9 s, where 8.5 to
   10.9 s was stated. A dead home lost a few appends, or none, for the same statement. Nobody can tell the two apart.
 - **Salvage listed every dropped append,** in every run in which the old home came back, and none that was kept.
 - **A backlog that overflows is not kept.** With `--backlog-size=2MiB` and 48 MiB written behind dead links, the fullest disk grew by
