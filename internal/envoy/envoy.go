@@ -84,6 +84,7 @@ func Open(t *agent.Task, config Config) (*Envoy, error) {
 func (e *Envoy) Methods() agent.Methods {
 	return agent.Methods{
 		fleet.MethodRenew:   agent.Typed(e.renew),
+		fleet.MethodRelay:   agent.Typed(e.relay),
 		fleet.MethodTell:    agent.Typed(e.tell),
 		fleet.MethodSurvey:  agent.Typed(e.survey),
 		fleet.MethodBrief:   agent.Typed(e.brief),
@@ -94,6 +95,7 @@ func (e *Envoy) Methods() agent.Methods {
 // Run follows the map until the envoy is deposed.
 func (e *Envoy) Run(t *agent.Task) error {
 	t.Go(e.keepReporting)
+	t.Go(e.keepDetouring)
 	t.Go(e.keepHolding)
 	t.Go(e.keepWatchingStreams)
 	t.Go(e.keepGranting)

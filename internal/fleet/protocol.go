@@ -12,6 +12,7 @@ import (
 const (
 	MethodReport = "report" // To the directory: Report, Renewal.
 	MethodRenew  = "renew"  // To a follower's envoy: Petition, Renewal.
+	MethodRelay  = "relay"  // To any envoy, for the directory: Report, Renewal.
 	MethodTell   = "tell"   // To an envoy: a *Map to store, and then a Report that reflects it.
 	MethodSurvey = "survey" // To an envoy: nothing, and a Report with fresh streams.
 	MethodBrief  = "brief"  // To its own envoy, from a node: the Serial that it has, and a Brief.

@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/directory"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
 )
 
 // Each of these once failed. The journal, from 140 on, says how.
@@ -232,6 +233,18 @@ func TestStoryACopyThatIsGivenUpIsNotReportedAsUpToDate(t *testing.T) {
 			sc.operator.command(directory.MethodOverview, nil)
 			sc.serve(sc.write())
 			sc.wait(20 * ms)
+		}
+	})
+}
+
+// On separate machines, one dead link hid both from a home that a third cell still reached.
+func TestStoryAHomeReachesTheDirectoryByWayOfANeighbor(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.part(sc.home, sc.standby, sc.directory)
+		for range 8 * fleet.LeaseTerm / time.Second {
+			sc.wait(time.Second / 4)
+			answer := sc.answerTo(sc.write())
+			sc.must(answer.Code == kv.OK, "the home answered %v", answer.Code)
 		}
 	})
 }
