@@ -33,7 +33,8 @@ read is the age of the oldest acknowledged append that it lacks. That is a lower
 - **For the first hour, most streams had one range.** A cell of three nodes gives a sixth of a table one range, and any cut of one
   range is a prefix. We learned it from a planted bug that was caught once, and then missed. The drills now ask for twice as many.
   A capped link was also a poor way to part them, since it held all the ranges up alike. `backlog/stalled-range` cuts one node at a
-  time instead, and on one machine the order of different clients' writes is checked too.
+  time instead, and on one machine the order of different clients' writes is checked too. That missed as well, in two runs of nine:
+  in the one that we looked into, one node led both ranges of a stream. It now picks a node that leads only part of one.
 - **The first chaos dropped almost nothing.** It chose the cell to strike and the cell to fail over independently, and nothing was
   dropped in three runs of five. It now aims three commands in four at the cell that it has just struck.
 
@@ -44,4 +45,4 @@ Over thirty hand-made records each fail just the checks that they should. With r
 | --- | --- | --- |
 | A lag of zero on a dead link | `backlog/dead-link` | 573 `lag_understated` |
 | No fence | `split-brain/region` | 83 `not_fenced`, 26 `write_lost`, 22 `not_linearizable`, 4 `loss_understated` |
-| A watermark for each range | `backlog/stalled-range` | 1 to 8 `not_a_prefix`, in four runs on two cores. The test now holds each cut half as long again. |
+| A watermark for each range | `backlog/stalled-range` | 148 to 466 `not_a_prefix`, in five runs |

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/fault"
+	"github.com/cellstone/cellstone/internal/history"
 )
 
 const (
@@ -75,16 +77,43 @@ func deadLink(s *stage) {
 	s.hold(callsTimeOut)
 }
 
-// stallRanges hides each of a home's nodes from the standbys in turn. The ranges
-// that it leads go on taking writes and are not copied, while the others could be.
+// stallRanges hides one node of each home from the standbys, in turn. The ranges that
+// it leads go on taking writes and are not copied, while their neighbors could be.
 func stallRanges(s *stage) {
-	home := s.anyHome()
-	for _, node := range s.nodesOf(home) {
-		s.sever(node, s.cellsBut(home)...)
-		s.hold(min(s.Duration, shortHold) / 2)
-		s.heal()
-		s.await(s.fleetSettled())
+	stalled := 0
+	for _, home := range s.cells() {
+		if nodes := s.partLeaders(home); nodes != nil {
+			stalled++
+			s.sever(pick(s.dice, nodes), s.cellsBut(home)...)
+			s.hold(min(s.Duration, shortHold))
+			s.heal()
+			s.await(s.fleetSettled())
+		}
 	}
+	if stalled == 0 {
+		s.fail(history.Unverified, "no span had ranges with different leaders")
+	}
+}
+
+// partLeaders returns the nodes that lead some of a span's ranges at its home, but not all.
+func (s *stage) partLeaders(home string) (nodes []string) {
+	var ranges []admin.RangeStatus
+	s.insist("list the ranges of "+home, []string{home}, func(ctx context.Context, node admin.Client) (err error) {
+		ranges, err = node.Ranges(ctx)
+		return err
+	})
+	for _, span := range s.round.ranges {
+		leaders := map[string]bool{}
+		for _, r := range ranges {
+			if span.Cell == home && r.Table == span.Table && span.First <= r.First && r.Last <= span.Last && r.Leader != "" {
+				leaders[r.Leader] = true
+			}
+		}
+		if len(leaders) > 1 {
+			nodes = append(nodes, slices.Sorted(maps.Keys(leaders))...)
+		}
+	}
+	return nodes
 }
 
 // fallBehind floods a home through narrow links until status shows a backlog.
