@@ -17,8 +17,8 @@ import (
 const (
 	// A narrow link carries a fifth of its share of the flood, so the backlog grows
 	// by at least 0.8 s a second.
-	narrowRate  fault.Rate = 1e6
-	floodPerCap            = 5
+	narrowRate  = fault.Rate(1e6)
+	floodPerCap = 5
 
 	// shortHold bounds the scenes of the backlog drill that build no long backlog.
 	shortHold = 15 * time.Second
