@@ -1,6 +1,7 @@
 # What the simulation of fleets found
 
-The first 80 seeds had 34 failures. After the first fixes 4 of 100 failed, then 7 of 400, and then 3 of the next 1,000. Each bug below has a story in
+The first 80 seeds had 34 failures. After the first fixes 4 of 100 failed, then 7 of 400, and then 3 of the next 1,000.
+After the last fix, the seeds 1001 to 1500 all passed. We had meant to run 2,000, and the machine was too crowded. Each bug below has a story in
 `fleetregressions_test.go` or a unit test, unless it says otherwise. The worst, which was found by reading, is in 142.
 
 ## Wrong answers
