@@ -31,3 +31,6 @@ It costs one parse of one entry for each range in each segment. No run since has
 Salvage from a backlog that has overflowed picks rows by version, against a cut that is still an entry's stamp. A write whose entry
 straddles the cut would be dropped and not listed. No drill has shown it. The chance for one broken stream is about the share of
 time that entries cover, at a microsecond for each write: 0.1% at 1,000 writes a second, and 10% at 100,000 (*derived*).
+
+**Fixed since.** With its cut, the heir now reports each entry that straddles it: its positions and its first version. Our first
+fix reported one lower version for the whole span, which would have listed other ranges' surviving writes as dropped.

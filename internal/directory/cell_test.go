@@ -9,7 +9,6 @@ import (
 	"github.com/cellstone/cellstone/internal/agent"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
-	"github.com/cellstone/cellstone/internal/kv"
 )
 
 const seedTime = 2 * time.Second
@@ -185,10 +184,10 @@ func (c *modelCell) report() fleet.Report {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {
 			continue
 		}
-		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: true, Drained: c.drained(s), Cuts: map[fleet.Epoch]kv.Timestamp{}}
+		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: true, Drained: c.drained(s), Cuts: map[fleet.Epoch]fleet.Cut{}}
 		for _, remnant := range s.Remnants {
 			if remnant.Heir.Cell == c.name {
-				account.Cuts[remnant.Epoch] = wallStart.Add(c.flowed[remnant.Heir.Stream])
+				account.Cuts[remnant.Epoch] = fleet.Cut{At: wallStart.Add(c.flowed[remnant.Heir.Stream])}
 			}
 		}
 		r.Spans = append(r.Spans, account)

@@ -106,7 +106,8 @@ func (d *draft) recordCuts(s fleet.Span) {
 	s.Remnants = slices.Clone(s.Remnants)
 	for i, r := range s.Remnants {
 		if cut, reported := cuts[r.Epoch]; reported && !r.CutKnown {
-			s.Remnants[i].Cut, s.Remnants[i].CutKnown, news = cut, true, true
+			s.Remnants[i].Cut, s.Remnants[i].Straddles = cut.At, cut.Straddles
+			s.Remnants[i].CutKnown, news = true, true
 		}
 	}
 	if news {

@@ -9,7 +9,6 @@ import (
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
-	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/stream"
 )
 
@@ -53,7 +52,7 @@ func (e *Envoy) carryOut(t *agent.Task, s fleet.Span, d *duty) {
 
 	for _, r := range s.Remnants {
 		if !r.CutKnown && r.Heir.Cell == e.config.Name {
-			cuts := map[fleet.Epoch]kv.Timestamp{r.Epoch: cutOf(e.release(t, r.Heir.Stream), s.Bounds(r.Heir.Copy), r.Epoch)}
+			cuts := map[fleet.Epoch]fleet.Cut{r.Epoch: cutOf(e.release(t, r.Heir.Stream), s.Bounds(r.Heir.Copy), r.Epoch)}
 			maps.Copy(cuts, d.report.Cuts)
 			d.report.Cuts, e.news = cuts, e.news+1
 		}
@@ -61,10 +60,10 @@ func (e *Envoy) carryOut(t *agent.Task, s fleet.Span, d *duty) {
 }
 
 // cutOf finds where a copy left its stream. One that never joined has no end.
-func cutOf(ends []stream.End, bounds keyspace.Bounds, epoch fleet.Epoch) (cut kv.Timestamp) {
+func cutOf(ends []stream.End, bounds keyspace.Bounds, epoch fleet.Epoch) (cut fleet.Cut) {
 	for _, end := range ends {
-		if end.Epoch == epoch && end.Bounds.Contains(bounds.Table, bounds.First) {
-			cut = max(cut, end.Cut)
+		if end.Epoch == epoch && end.Bounds.Contains(bounds.Table, bounds.First) && end.Cut.At >= cut.At {
+			cut = end.Cut
 		}
 	}
 	return cut

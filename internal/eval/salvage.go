@@ -9,9 +9,10 @@ import (
 
 // A Salvage asks a retired range for a page of what it wrote after a cut.
 type Salvage struct {
-	Bounds keyspace.Bounds
-	Cut    kv.Timestamp
-	Place  []byte // From the last page.
+	Bounds    keyspace.Bounds
+	Cut       kv.Timestamp
+	Straddles []fleet.Straddle
+	Place     []byte // From the last page.
 }
 
 // Salvaged answers a Salvage. Its writes lack their table's name and epoch.
@@ -42,14 +43,14 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	case place.More() && byte(place.Uint()) == inOutbox:
 		err = e.salvageOutbox(&answer, s.Bounds, kv.Timestamp(place.Int()))
 	case answer.Partial:
-		err = e.salvageRows(&answer, s.Bounds, cut, place.Rest())
+		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, Straddles: s.Straddles}, place.Rest())
 	default:
 		err = e.salvageOutbox(&answer, s.Bounds, cut)
 	}
 	return answer, err
 }
 
-func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut kv.Timestamp, place []byte) (err error) {
+func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, place []byte) (err error) {
 	floor := e.batch.Meta.Span.Outbox.Floor
 	var page Effects
 	if place, err = e.view.reader.Dump(e.bounds, place, salvagePage, &page); place == nil {
@@ -58,7 +59,7 @@ func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut kv
 		answer.Place = append([]byte{inRows}, place...)
 	}
 	for _, c := range page.Changes {
-		if cut < c.Row.Version && c.Row.Version <= floor {
+		if cut.Drops(c.Position, c.Row.Version) && c.Row.Version <= floor {
 			answer.add(wanted, c)
 		}
 	}

@@ -244,3 +244,21 @@ func FuzzControl(f *testing.F) {
 		r.batch(kv.Internal(kv.Control, ownCopy, 0, body))
 	})
 }
+
+func TestSalvageFromRowsListsAnEntryThatStraddlesTheCut(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	r.write("kept", "v")
+	first := r.write("straddler", "v").Items[0].Version
+	for range 40 {
+		r.write("filler", strings.Repeat("x", 64<<10))
+	}
+	r.assign(eval.Role{Epoch: 2, Revision: 2, Mode: eval.Retired})
+	straddle := fleet.Straddle{Last: wholeCopy.Last, From: first, At: first + 1}
+	answer, _ := control[eval.Salvaged](r, eval.Control{Salvage: &eval.Salvage{Bounds: wholeCopy, Cut: first, Straddles: []fleet.Straddle{straddle}}})
+	lists := func(key string) bool {
+		return slices.ContainsFunc(answer.Writes, func(w fleet.DroppedWrite) bool { return string(w.Key) == key })
+	}
+	if !answer.Partial || !lists("straddler") || lists("kept") {
+		t.Errorf("partial: %v, the straddler: %v, the kept write: %v", answer.Partial, lists("straddler"), lists("kept"))
+	}
+}

@@ -55,7 +55,7 @@ type SpanReport struct {
 	Drained  bool     `json:"drained"`  // From a Frozen home: every follower has applied every write.
 
 	// Cuts are from an heir, for each remnant whose cut is not yet in the record.
-	Cuts map[Epoch]kv.Timestamp `json:"cuts,omitempty"`
+	Cuts map[Epoch]Cut `json:"cuts,omitempty"`
 }
 
 // A StreamReport is a standby's account of one stream. A stream whose receiver

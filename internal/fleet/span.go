@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
@@ -89,6 +90,29 @@ type Remnant struct {
 	// write that the remnant never saw copied may have been.
 	Cut      kv.Timestamp `json:"cut"`
 	CutKnown bool         `json:"cut_known"`
+
+	Straddles []Straddle `json:"straddles,omitempty"`
+}
+
+// A Straddle is an entry that lies beyond a cut while its first writes do not:
+// an entry is stamped after its writes. Within its positions, the versions from
+// From on are beyond the cut too.
+type Straddle struct {
+	First keyspace.Position `json:"first"`
+	Last  keyspace.Position `json:"last"`
+	From  kv.Version        `json:"from"`
+	At    kv.Timestamp      `json:"at"`
+}
+
+// A Cut is what an heir reports for a Remnant's fields.
+type Cut struct {
+	At        kv.Timestamp `json:"at"`
+	Straddles []Straddle   `json:"straddles,omitempty"`
+}
+
+// Drops reports whether a write lies beyond the cut.
+func (c Cut) Drops(p keyspace.Position, version kv.Version) bool {
+	return version > c.At || slices.ContainsFunc(c.Straddles, func(s Straddle) bool { return s.First <= p && p <= s.Last && version >= s.From })
 }
 
 // Bounds returns the span's positions in one of its copies.

@@ -21,8 +21,9 @@ type progress struct {
 	Frozen  bool             `json:"frozen,omitempty"`
 	Added   kv.Timestamp     `json:"added"` // By the wall clock.
 
-	Through kv.Timestamp `json:"through"` // Zero until it has been in a segment.
-	Lost    bool         `json:"lost,omitempty"`
+	Through   kv.Timestamp     `json:"through"`             // Zero until it has been in a segment.
+	Straddles []fleet.Straddle `json:"straddles,omitempty"` // Of Through.
+	Lost      bool             `json:"lost,omitempty"`
 
 	// A seed's pages are read at many moments, and are mixed in with the entries.
 	// They add up to a true state once Through has passed the last such moment.
@@ -133,7 +134,7 @@ func (r *receiver) follow(t *agent.Task, next *head) {
 		}
 		m.task.Stop()
 		if m.feeds = nil; m.joined() {
-			next.Ends = append(slices.Clip(next.Ends), End{Bounds: m.Bounds, Epoch: m.Epoch, Cut: m.Through})
+			next.Ends = append(slices.Clip(next.Ends), End{Bounds: m.Bounds, Epoch: m.Epoch, Cut: fleet.Cut{At: m.Through, Straddles: m.Straddles}})
 		}
 	}
 	next.Ends = next.Ends[max(0, len(next.Ends)-maxEnds):]

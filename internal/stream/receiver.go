@@ -47,7 +47,7 @@ type head struct {
 type End struct {
 	Bounds keyspace.Bounds `json:"bounds"`
 	Epoch  fleet.Epoch     `json:"epoch"`
-	Cut    kv.Timestamp    `json:"cut"`
+	Cut    fleet.Cut       `json:"cut"`
 }
 
 // noteEvery is how often a stream at rest stores its head.

@@ -56,6 +56,7 @@ func (r *receiver) cut(next *head) (shipments []shipment) {
 	through = fit(active, through)
 	for _, m := range active {
 		shipments = append(shipments, m.take(through)...)
+		m.noteStraddles()
 	}
 	slices.SortStableFunc(shipments, byTime)
 	for i := range shipments {
@@ -72,14 +73,33 @@ func (r *receiver) cut(next *head) (shipments []shipment) {
 func complete(members []*member, through kv.Timestamp) kv.Timestamp {
 	for _, m := range members {
 		for _, f := range m.feeds {
-			var first eval.Effects
-			i := slices.IndexFunc(f.waiting, func(s shipment) bool { return !s.page })
-			if i >= 0 && first.Parse(f.waiting[i].effects) == nil && len(first.Changes) > 0 {
-				through = min(through, first.Changes[0].Row.Version-1)
+			if s, ok := f.nextEntry(); ok {
+				through = min(through, s.From-1)
 			}
 		}
 	}
 	return through
+}
+
+// nextEntry describes the first entry that is waiting, if it wrote anything.
+func (f *feed) nextEntry() (fleet.Straddle, bool) {
+	var first eval.Effects
+	i := slices.IndexFunc(f.waiting, func(s shipment) bool { return !s.page })
+	if i < 0 || first.Parse(f.waiting[i].effects) != nil || len(first.Changes) == 0 {
+		return fleet.Straddle{}, false
+	}
+	s := f.waiting[i]
+	return fleet.Straddle{First: s.bounds.First, Last: s.bounds.Last, From: first.Changes[0].Row.Version, At: s.at}, true
+}
+
+// noteStraddles keeps what a salvage will need, should the member be promoted.
+func (m *member) noteStraddles() {
+	m.Straddles = slices.DeleteFunc(slices.Clone(m.Straddles), func(s fleet.Straddle) bool { return s.At <= m.Through })
+	for _, f := range m.feeds {
+		if s, ok := f.nextEntry(); ok && s.From <= m.Through && !slices.Contains(m.Straddles, s) {
+			m.Straddles = append(m.Straddles, s)
+		}
+	}
 }
 
 func byTime(a, b shipment) int { return cmp.Compare(a.at, b.at) }
