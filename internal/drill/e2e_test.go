@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func play(t *testing.T, name string, o drill.Options) *drill.Report {
 		t.Fatal(err)
 	}
 	if o.Binary == "" {
-		o.Binary, o.Patience = fleettest.Binary(t), fleettest.Patience
+		o.Binary, o.Patience = fleettest.PlainBinary(t), fleettest.Patience
 	}
 	if o.Dir, err = os.MkdirTemp("", "cellstone-drill-"); err != nil {
 		t.Fatal(err)
@@ -76,6 +77,16 @@ func TestEveryDrillPasses(t *testing.T) {
 			t.Parallel()
 			pass(t, d.Name, short[d.Name])
 		})
+	}
+}
+
+// The other drills' nodes run without the race detector, so that all fit in memory.
+func TestNodesHaveNoDataRaceUnderFaults(t *testing.T) {
+	t.Parallel()
+	binary := fleettest.Binary(t)
+	pass(t, "crash", drill.Options{Binary: binary, Patience: fleettest.Patience})
+	if runtime.NumCPU() >= 8 { // Twelve such nodes keep two cores so busy that moves time out.
+		pass(t, "cell-drain", drill.Options{Binary: binary, Patience: fleettest.Patience, Only: []string{"drain"}})
 	}
 }
 
