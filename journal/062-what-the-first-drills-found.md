@@ -56,3 +56,9 @@ default timers, no race detector and no faults, two cores gave no election in 20
 Under overload, `chaos` reported a stall of 69 s. The load was a minute behind, and its ranges were splitting. We believe
 that a request was counted against a range that did not exist when the request was due. Stall figures mean little once the
 load is not being held.
+
+## The race detector does not fit
+With it, a busy node takes about 700 MB, and the suite runs a hundred nodes at once. That ran a machine of 125 GB out of memory.
+Running fewer fleets at a time would have made the suite several times longer. So the drills' nodes now run without it, but for
+those of `crash` and one drain. The other packages' fleets, the drills' own code and the simulation keep it. The price is that a
+race in a node's shell, which only another drill's fault provokes, goes unseen.
