@@ -40,7 +40,8 @@ part of the harness stood out but the comparison of replicas, at 14%.
 
 ## Where the harness was wrong
 
-Each was mended without loosening a check on the system.
+We meant to mend each without loosening a check. An independent review found that two did. The check of the settled map is
+back for runs that destroy no cell. Still missing is a run that must settle with one cell destroyed and another drained.
 
 - A cell's nemesis could end with a node still draining. Three nodes, one draining, can place no copy, so the fleet never settled.
 - The last answer for a list was taken to be the final read. A late duplicate could come after it. Now the last read at home is.

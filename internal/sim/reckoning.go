@@ -92,6 +92,8 @@ func (g *globe) settle() {
 			return errors.New(o.Unsettled)
 		case len(o.Map.Cells) < len(g.cells):
 			return errors.New("a cell has not registered")
+		case len(g.survivors()) == len(g.cells) && o.Map.Digest() != g.chronicle.Map.Digest():
+			return errors.New("the directory lacks a record that a cell once stored")
 		}
 		for _, s := range g.survivors() {
 			if m := s.chief(); !m.up() || m.process.desk.fleet.Digest() != o.Map.Digest() {
