@@ -57,8 +57,10 @@ Under overload, `chaos` reported a stall of 69 s. The load was a minute behind, 
 that a request was counted against a range that did not exist when the request was due. Stall figures mean little once the
 load is not being held.
 
-## The race detector does not fit
-With it, a busy node takes about 700 MB, and the suite runs a hundred nodes at once. That ran a machine of 125 GB out of memory.
-Running fewer fleets at a time would have made the suite several times longer. So the drills' nodes now run without it, but for
-those of `crash` and one drain. The other packages' fleets, the drills' own code and the simulation keep it. The price is that a
-race in a node's shell, which only another drill's fault provokes, goes unseen.
+## Later: the split was undone, and the race detector stayed
+An independent review found the two fleets weaker than the one, so `reshape` plays in one again. Its failure on two crowded cores
+is still open.
+
+With the race detector a busy node takes about 700 MB, and the suite ran a hundred at once, which helped to run a machine of
+125 GB out of memory. We first took the detector out of all but two drills. A review called that what it was, a weaker test: only
+how many fleets ran at once was wrong. Drills now keep it, and wait until their nodes fit in half of the memory.

@@ -5,7 +5,9 @@ package drill_test
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -21,17 +23,31 @@ var shortBetweenCells = map[string]time.Duration{
 	"backlog": 8 * time.Second, "reseed": time.Second, "directory-down": time.Second, "cell-chaos": 25 * time.Second,
 }
 
+// binaryForCells leaves the race detector out on a small machine. Twelve nodes with
+// it keep two cores so busy that moves time out, and a drain takes minutes.
+func binaryForCells(t *testing.T) string {
+	if runtime.NumCPU() >= 8 {
+		return fleettest.Binary(t)
+	}
+	path := filepath.Join(t.TempDir(), "cellstone")
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "../../cmd/cellstone").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return path
+}
+
 // Most scenes wait out a lease, so a drill is shared among fleets that wait together.
 func TestEverySceneBetweenCellsPasses(t *testing.T) {
 	t.Parallel()
+	binary := binaryForCells(t)
 	for _, d := range drill.All {
 		if d.Defaults.Cells < 2 {
 			continue
 		}
-		for scenes := range slices.Chunk(d.SceneNames(), 3) {
+		for _, scenes := range shares(d.Name, d.SceneNames()) {
 			t.Run(d.Name+"/"+strings.Join(scenes, ","), func(t *testing.T) {
 				t.Parallel()
-				report := pass(t, d.Name, drill.Options{Only: scenes, Duration: shortBetweenCells[d.Name]})
+				report := pass(t, d.Name, drill.Options{Binary: binary, Patience: fleettest.Patience, Only: scenes, Duration: shortBetweenCells[d.Name]})
 				for _, scene := range scenes {
 					if check := showed[d.Name+"/"+scene]; check != nil {
 						check(t, report)
@@ -40,6 +56,19 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 			})
 		}
 	}
+}
+
+// shares groups scenes by fleet. One in showed is alone, or it could pass on what another did.
+func shares(name string, scenes []string) (groups [][]string) {
+	var rest []string
+	for _, scene := range scenes {
+		if showed[name+"/"+scene] != nil {
+			groups = append(groups, []string{scene})
+		} else {
+			rest = append(rest, scene)
+		}
+	}
+	return slices.AppendSeq(groups, slices.Chunk(rest, 3))
 }
 
 // showed checks that a scene which passed had something to pass.
@@ -100,7 +129,7 @@ func TestPlantedBugsBetweenCellsAreCaught(t *testing.T) {
 // other can only see it in the status.
 func TestRecordingAFailoverOfARunningFleet(t *testing.T) {
 	t.Parallel()
-	fleet, dir := fleettest.Up(t, devfleet.Spec{Binary: fleettest.PlainBinary(t), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}}), t.TempDir()
+	fleet, dir := fleettest.Up(t, devfleet.Spec{Binary: binaryForCells(t), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}}), t.TempDir()
 	west, _ := fleet.Nodes("west-1")
 	for name, flags := range map[string][]string{"operator": {"--failover=east-1", "--after=8s", "--max-loss=5m"}, "bystander": nil} {
 		t.Run(name, func(t *testing.T) {
@@ -119,7 +148,7 @@ func TestRecordingAFailoverOfARunningFleet(t *testing.T) {
 
 func TestABadFailoverChangesNothing(t *testing.T) {
 	t.Parallel()
-	fleet := fleettest.Up(t, devfleet.Spec{Binary: fleettest.PlainBinary(t), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}})
+	fleet := fleettest.Up(t, devfleet.Spec{Binary: binaryForCells(t), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}})
 	addrs, _ := fleet.Addrs()
 	run := func(args ...string) (exit int, printed string) {
 		var out json.RawMessage

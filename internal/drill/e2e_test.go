@@ -3,11 +3,11 @@
 package drill_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -30,8 +30,9 @@ func play(t *testing.T, name string, o drill.Options) *drill.Report {
 		t.Fatal(err)
 	}
 	if o.Binary == "" {
-		o.Binary, o.Patience = fleettest.PlainBinary(t), fleettest.Patience
+		o.Binary, o.Patience = fleettest.Binary(t), fleettest.Patience
 	}
+	defer fleettest.Room(t, cmp.Or(o.Nodes, d.Defaults.Nodes, 6)*max(1, d.Defaults.Cells))()
 	if o.Dir, err = os.MkdirTemp("", "cellstone-drill-"); err != nil {
 		t.Fatal(err)
 	}
@@ -77,16 +78,6 @@ func TestEveryDrillPasses(t *testing.T) {
 			t.Parallel()
 			pass(t, d.Name, short[d.Name])
 		})
-	}
-}
-
-// The other drills' nodes run without the race detector, so that all fit in memory.
-func TestNodesHaveNoDataRaceUnderFaults(t *testing.T) {
-	t.Parallel()
-	binary := fleettest.Binary(t)
-	pass(t, "crash", drill.Options{Binary: binary, Patience: fleettest.Patience})
-	if runtime.NumCPU() >= 8 { // Twelve such nodes keep two cores so busy that moves time out.
-		pass(t, "cell-drain", drill.Options{Binary: binary, Patience: fleettest.Patience, Only: []string{"drain"}})
 	}
 }
 

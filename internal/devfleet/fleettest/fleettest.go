@@ -45,45 +45,26 @@ func Main(m *testing.M) {
 // if the test has.
 func Binary(t testing.TB) string {
 	t.Helper()
-	info, _ := debug.ReadBuildInfo()
-	if slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		return must(t, withRace)
-	}
-	return PlainBinary(t)
-}
-
-// PlainBinary never has the race detector, with which a busy node takes about
-// 700 MB. That is too much for tests that run a hundred at once.
-func PlainBinary(t testing.TB) string {
-	t.Helper()
-	return must(t, plain)
-}
-
-func must(t testing.TB, built func() (string, error)) string {
-	t.Helper()
-	path, err := built()
+	path, err := build()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-var (
-	withRace = sync.OnceValues(func() (string, error) { return build(true) })
-	plain    = sync.OnceValues(func() (string, error) { return build(false) })
-)
-
-func build(race bool) (string, error) {
+var build = sync.OnceValues(func() (string, error) {
 	if binDir == "" {
 		return "", fmt.Errorf("TestMain must call fleettest.Main")
 	}
-	path := filepath.Join(binDir, fmt.Sprint("race-", race), "cellstone")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	path := filepath.Join(binDir, "cellstone")
 	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "github.com/cellstone/cellstone/cmd/cellstone")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, out)
 	}
 	return path, nil
-}
+})
 
 // Up starts a fleet that lasts until the end of the test.
 func Up(t testing.TB, spec devfleet.Spec) *devfleet.Fleet {
