@@ -46,3 +46,11 @@ Over thirty hand-made records each fail just the checks that they should. With r
 | A lag of zero on a dead link | `backlog/dead-link` | 573 `lag_understated` |
 | No fence | `split-brain/region` | 83 `not_fenced`, 26 `write_lost`, 22 `not_linearizable`, 4 `loss_understated` |
 | A watermark for each range | `backlog/stalled-range` | 148 to 466 `not_a_prefix`, in five runs |
+
+## A span that was left behind
+`cell-chaos`, seed 353330237, failed with `not_a_prefix`: a failover of west had dropped one write and kept a later one. The record
+showed that the later one was in a span with no standby, which the reply listed as left behind. West went on serving it, and it
+moved to the same heir 15 s later, with no loss. The checker had taken that move for part of the failover.
+
+A failover now explains nothing in a span that it left behind. That is stricter, since a loss there used to be excused. The same
+record passes, and a hand-made one with such a loss fails.

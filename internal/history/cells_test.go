@@ -161,6 +161,11 @@ var sagas = map[string]struct {
 	}},
 
 	"a planned move that loses a write": {func(s *saga) { s.append(listA); s.move(1, 1) }, []Check{WriteLost}},
+	"a loss in a span that the failover left behind": {func(s *saga) {
+		s.append(listA)
+		f, _ := s.failOver(1, 1)
+		f.Reply.LeftBehind = []admin.SpanStatus{{Table: "t", First: "0", Last: "ffffffffffffffff", Epoch: 1}}
+	}, []Check{WriteLost}},
 	"a failover that nobody asked for": {func(s *saga) {
 		s.append(listA)
 		s.move(1, 1)

@@ -118,6 +118,9 @@ func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
 		p.heir = r.next.home
 	}
 	for i, f := range c.Failovers {
+		if c.spanOf(l, &Survey{Spans: f.Reply.LeftBehind}).Epoch == r.epoch {
+			continue // Whatever ended this reign, it was not f, and f excuses no loss in it.
+		}
 		if f.Request.Cell == r.home && f.Outcome != Refused && !f.Request.DryRun && f.Sent < r.next.opened && c.endOf(f) > r.opened {
 			p.asked = append(p.asked, &c.Failovers[i])
 		}
