@@ -63,4 +63,4 @@ is still open.
 
 With the race detector a busy node takes about 700 MB, and the suite ran a hundred at once, which helped to run a machine of
 125 GB out of memory. We first took the detector out of all but two drills. A review called that what it was, a weaker test: only
-how many fleets ran at once was wrong. Drills now keep it, and wait until their nodes fit in half of the memory.
+how many fleets ran at once was wrong. Drills now keep it, and wait until their nodes fit in about half of the memory.

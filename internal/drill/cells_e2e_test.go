@@ -58,17 +58,15 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 	}
 }
 
-// shares groups scenes by fleet. One in showed is alone, or it could pass on what another did.
-func shares(name string, scenes []string) (groups [][]string) {
-	var rest []string
+// shares groups scenes by fleet. One in showed also plays alone, or it could pass on what another did.
+func shares(name string, scenes []string) [][]string {
+	groups := slices.Collect(slices.Chunk(scenes, 3))
 	for _, scene := range scenes {
 		if showed[name+"/"+scene] != nil {
 			groups = append(groups, []string{scene})
-		} else {
-			rest = append(rest, scene)
 		}
 	}
-	return slices.AppendSeq(groups, slices.Chunk(rest, 3))
+	return groups
 }
 
 // showed checks that a scene which passed had something to pass.
