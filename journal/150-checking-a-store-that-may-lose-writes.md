@@ -52,5 +52,6 @@ Over thirty hand-made records each fail just the checks that they should. With r
 showed that the later one was in a span with no standby, which the reply listed as left behind. West went on serving it, and it
 moved to the same heir 15 s later, with no loss. The checker had taken that move for part of the failover.
 
-A failover now explains nothing in a span that it left behind. That is stricter, since a loss there used to be excused. The same
-record passes, and a hand-made one with such a loss fails.
+A failover now explains nothing in a span that it left behind. The same record passes, and a loss there, which used to be
+excused, fails. Our first version took the reply's word for it, and an independent review showed that a false reply could then hide
+a torn cut. A later status must now show the span still at its old home.

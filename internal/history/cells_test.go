@@ -165,7 +165,17 @@ var sagas = map[string]struct {
 		s.append(listA)
 		f, _ := s.failOver(1, 1)
 		f.Reply.LeftBehind = []admin.SpanStatus{{Table: "t", First: "0", Last: "ffffffffffffffff", Epoch: 1}}
+		later := s.status(time.Hour, 0)
+		later.Spans, later.Streams = f.Reply.LeftBehind, nil
+		later.Spans[0].Home = "east"
 	}, []Check{WriteLost}},
+	"a torn span that is falsely said to be left behind": {func(s *saga) {
+		s.append(listA)
+		s.append(listB)
+		f, _ := s.failOver(1, 2)
+		f.Reply.LeftBehind = []admin.SpanStatus{{Table: "t", First: "0", Last: "ffffffffffffffff", Epoch: 1}}
+		s.status(time.Hour, 0).Spans[0].Remnants = []string{"east"}
+	}, []Check{NotAPrefix}},
 	"a failover that nobody asked for": {func(s *saga) {
 		s.append(listA)
 		s.move(1, 1)

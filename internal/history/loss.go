@@ -118,7 +118,7 @@ func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
 		p.heir = r.next.home
 	}
 	for i, f := range c.Failovers {
-		if c.spanOf(l, &Survey{Spans: f.Reply.LeftBehind}).Epoch == r.epoch {
+		if c.leftBehind(f, l, r) {
 			continue // Whatever ended this reign, it was not f, and f excuses no loss in it.
 		}
 		if f.Request.Cell == r.home && f.Outcome != Refused && !f.Request.DryRun && f.Sent < r.next.opened && c.endOf(f) > r.opened {
@@ -128,6 +128,14 @@ func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
 	return p, p.asked != nil || !c.SoleOperator && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
 		span := c.spanOf(l, &s)
 		return span.Epoch == r.epoch+1 && slices.Contains(span.Remnants, r.home)
+	})
+}
+
+// leftBehind reports whether a failover said that it spared a reign, and a later status bore that out.
+func (c *checker) leftBehind(f Failover, l *list, r *reign) bool {
+	return c.spanOf(l, &Survey{Spans: f.Reply.LeftBehind}).Epoch == r.epoch && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+		span := c.spanOf(l, &s)
+		return s.Sent > f.Returned && span.Epoch == r.epoch && span.Home == r.home
 	})
 }
 
