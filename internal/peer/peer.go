@@ -13,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/liveness"
+	"github.com/cellstone/cellstone/internal/raftlog"
 	"github.com/cellstone/cellstone/internal/rejoin"
 	"github.com/cellstone/cellstone/internal/snapshot"
 	"github.com/cellstone/cellstone/internal/store"
@@ -38,6 +39,9 @@ type Notice struct {
 
 	// Missing answers a Raft message for a replica that the node does not have.
 	Missing cell.ReplicaID `json:"missing,omitempty"`
+
+	// Applied answers a pre-vote that was asked of a learner, with its last applied entry.
+	Applied *raftlog.Position `json:"applied,omitempty"`
 
 	// Dropped answers a Raft message from a replica that has been removed, with
 	// the generation that shows it.

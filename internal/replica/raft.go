@@ -47,6 +47,12 @@ func (r *Replica) raiseTerm(term uint64) {
 	}
 }
 
+// commitTo commits a leaderless replica's log up to index, by way of a heartbeat
+// from nobody. The answer to nobody is dropped.
+func (r *Replica) commitTo(index uint64) {
+	r.raft.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(r.term), Commit: &index})
+}
+
 // storage is the replica as the library reads it.
 type storage struct {
 	*raftlog.RangeLog

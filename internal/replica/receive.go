@@ -69,6 +69,7 @@ func (r *Replica) admitCandidate(m *pb.Message) bool {
 	candidate := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	if m.GetType() == pb.MsgPreVote && r.raft.BasicStatus().Lead == raft.None {
 		r.raiseTerm(m.GetTerm() - 1) // See package rejoin.
+		r.enlighten(cell.ReplicaID(m.GetFrom()))
 		if candidate.Compare(r.log.Last()) >= 0 {
 			r.election.yield(r.now(), r.env.Peers.Distance(), r.env.Host.Random())
 		}
@@ -77,6 +78,23 @@ func (r *Replica) admitCandidate(m *pb.Message) bool {
 		return true // It promises nothing, and the answer is how its sender learns the term.
 	}
 	return r.inquiry.MayVote(m.GetTerm(), candidate)
+}
+
+// enlighten tells a candidate that takes this learner for a voter how far the log
+// is committed. It may hold the end of a swap without knowing that, and wait for
+// ever for the vote of a replica with a longer log, which will never stand.
+func (r *Replica) enlighten(candidate cell.ReplicaID) {
+	if self, _ := r.state.Range.ReplicaOn(r.env.Self); self.Role == cell.Learner {
+		r.notify(candidate.Node(), peer.Notice{Applied: &raftlog.Position{Term: r.state.Term, Index: r.state.Index}})
+	}
+}
+
+// catchUpWith takes a peer's word, while there is no leader, that an entry is committed.
+// A replica that lacks the entry could not be elected anyway.
+func (r *Replica) catchUpWith(applied raftlog.Position) {
+	if r.drain(); !r.stopped && r.lead == 0 && applied.Index > r.state.Index && r.log.Contains(applied) {
+		r.commitTo(applied.Index)
+	}
 }
 
 // Notice takes a rare message about the range.
@@ -93,6 +111,8 @@ func (r *Replica) Notice(from cell.NodeID, n *peer.Notice) {
 		}
 	case n.Dropped != nil:
 		r.Learn(*n.Dropped)
+	case n.Applied != nil:
+		r.catchUpWith(*n.Applied)
 	case n.Missing != 0:
 		r.sendSnapshot(n.Missing)
 	}

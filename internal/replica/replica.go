@@ -217,7 +217,7 @@ func (r *Replica) drain() {
 
 func (r *Replica) dispatch(m *pb.Message) {
 	switch {
-	case r.stopped:
+	case r.stopped || m.GetTo() == raft.None:
 	case m.GetType() == pb.MsgStorageAppend:
 		if len(m.Responses) > 0 {
 			// Acknowledgments and votes, to peers and to itself, wait here.

@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/host"
+	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/steward"
 )
 
@@ -132,4 +133,24 @@ func TestStoryFounderLosesItsLogJustAfterTheCellGroupHasGrown(t *testing.T) {
 			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
 		}
 	}
+}
+
+func TestStoryOnlyTheDemotedVoterKnowsThatASwapHasEnded(t *testing.T) {
+	tell(t, sixNodes(), func(st *stage) {
+		a, b, demoted := st.cast()
+		newcomer := st.outsiders()[0]
+		st.beginMove(2, a, b, newcomer)
+		lagging := st.network.block([]*machine{a}, []*machine{b})
+		unaware := st.network.link(a, newcomer) // It gets the entry, and no word of its commit.
+		unaware.loses = func(m peer.Message) bool { return m.Raft != nil }
+		st.wait(10 * ms)
+		st.ask(a, count(st.family)) // Now the demoted voter has the longest log.
+		st.wait(10 * ms)
+		member, _ := st.watched().ReplicaOn(demoted.id)
+		st.must(member.Role == cell.Learner, "the swap has not ended")
+		a.cutPower()
+		unaware.loses = nil
+		st.network.reconnect(lagging)
+		st.write()
+	})
 }
