@@ -1,6 +1,6 @@
 # What the simulation found
 
-Seven bugs. Each has a story in `internal/sim/regressions_test.go`, which was seen to fail without its fix. The seeds are
+Nine bugs. Each has a story in `internal/sim/regressions_test.go`, which was seen to fail without its fix. The seeds are
 those of the day, and give other runs now.
 
 ## Replicas lost with no bad disk
@@ -44,6 +44,22 @@ stands. Only a log that can be elected now sets the floor. What a learner has he
 **7. A swap that was only proposed** (seed 928). A voter and a learner are wiped while the swap that would promote the learner is
 in one log. The voters-to-be are then mostly empty, which was taken to mean that the range might have moved on unseen.
 It cannot have: until a swap ends, nothing commits without the old voters. Only those are counted now.
+
+## Found only by 10,000 seeds
+**8. The founder leads alone again** (seed 4385). Its store still showed it as the cell group's only voter, and its log was
+damaged. With nobody to ask, it elected itself over an empty map. We had seen this while reading, and guessed that the
+window was too short to matter. The simulation of fleets met it too, and fixed it: a change of the cell group's members is flushed.
+
+**9. Only the demoted voter knows that a swap has ended** (seed 9547). The leader commits the end of a swap and dies. The
+newcomer has that entry but not its commit, so it still wants a majority of the old voters. The demoted voter has a longer log
+and refuses, and as a learner never stands itself. One crash, no bad disk, and the range stops until the leader returns.
+The cause is that the Raft library changes members when an entry is applied, not when it is appended.
+
+| Option | |
+| --- | --- |
+| A learner grants any vote | It may be a voter already, without knowing. |
+| Say which generation is applied | Another term may have proposed the same generation at another index. |
+| **A learner that is asked for a pre-vote names its last applied entry** | Chosen. A candidate that has that entry commits up to it, and one that lacks it could not be elected anyway. |
 
 ## What is still so
 - A node that lacks a range cannot vote. If it missed a split, and one of the other two dies before sending it a copy, the
