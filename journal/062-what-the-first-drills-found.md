@@ -64,3 +64,9 @@ is still open.
 With the race detector a busy node takes about 700 MB, and the suite ran a hundred at once, which helped to run a machine of
 125 GB out of memory. We first took the detector out of all but two drills. A review called that what it was, a weaker test: only
 how many fleets ran at once was wrong. Drills now keep it, and wait until their nodes fit in about half of the memory.
+
+## The cell group ignored the brake
+`repair/brake`, seed 1598949420, left three of the group's five voters alive, two of them in one domain. Shrinking to three in
+three domains took a new replica, which was copied although more than half of the cell was missing. No budget applies to the
+group, and we had let that excuse it from the brake too. It now shrinks under a full brake only if that copies nothing. The price
+is that in this case it stays at three of five, and cannot lose another, until nodes return or are drained.

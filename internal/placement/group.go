@@ -34,6 +34,9 @@ func (r *round) resizeGroup() {
 	if size < len(voters) {
 		voters = r.oneFromEachDomain(voters, size)
 	}
+	if r.plan.Brake.Level == Stopped && len(voters) < size {
+		return // It would take a new replica, and the brake allows none.
+	}
 	if to := r.complete(cell.GroupTable, voters, size, anyNode); to != nil {
 		r.startMove(group, to)
 		r.plan.Waits = slices.DeleteFunc(r.plan.Waits, func(w Wait) bool { return w.Range == group.ID })
