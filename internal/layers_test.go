@@ -44,7 +44,7 @@ var layers = []layer{
 		imports: "operations cell protocol values", pure: true},
 	{name: "client", packages: "/client /api", imports: "protocol values"},
 	{name: "operations", packages: "admin", imports: "protocol"},
-	{name: "cell", packages: "cell fleet", imports: "values", pure: true},
+	{name: "cell", packages: "cell fleet job", imports: "values", pure: true},
 	{name: "protocol", packages: "route wire", imports: "values"},
 	{name: "values", packages: "bytesize codec keyspace kv", pure: true},
 }

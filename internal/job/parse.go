@@ -1,0 +1,133 @@
+package job
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Parse reads a valid Spec from YAML or JSON, and fills in its defaults. Its
+// error is a *FieldError, with the line at fault.
+func Parse(text []byte) (Spec, error) {
+	root, err := oneDocument(text)
+	if err != nil {
+		return Spec{}, &FieldError{Problem: strings.TrimPrefix(err.Error(), "yaml: ")}
+	}
+	spec, lines := Defaults(), lines{}
+	err = lines.decode(root, "", reflect.ValueOf(&spec).Elem())
+	if err == nil {
+		err = spec.Validate()
+	}
+	if bad, ok := errors.AsType[*FieldError](err); ok {
+		bad.Line = lines.of(bad.Field)
+		return Spec{}, bad
+	}
+	return spec, err
+}
+
+func oneDocument(text []byte) (*yaml.Node, error) {
+	if len(text) > MaxSize {
+		return nil, fmt.Errorf("a job's file is at most %v; fetch large inputs as files", Bytes(MaxSize))
+	}
+	var first, second yaml.Node
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	switch err := decoder.Decode(&first); {
+	case err == io.EOF:
+		return nil, errors.New("the file is empty")
+	case err != nil:
+		return nil, err
+	case decoder.Decode(&second) != io.EOF:
+		return nil, errors.New("a file holds one job, and this one has more than one document")
+	}
+	return first.Content[0], nil
+}
+
+// lines remembers where each field was given. It walks the document itself,
+// because the library names Go's types in its errors, reads 1.5 as 1 and 010 as
+// 8, and gives no line for a value that a type of ours refuses.
+type lines map[string]int
+
+// of returns the line of a field, or of what should have held it.
+func (l lines) of(field string) int {
+	for field != "" && l[field] == 0 {
+		field = field[:max(strings.LastIndexAny(field, ".["), 0)]
+	}
+	return l[field]
+}
+
+var wholeNumber = regexp.MustCompile(`^(0|-?[1-9][0-9]{0,15})$`)
+
+func (l lines) decode(node *yaml.Node, field string, into reflect.Value) error {
+	node = cmp.Or(node.Alias, node)
+	switch t := into.Type(); {
+	case node.ShortTag() == "!!null":
+		return nil
+	case t.Kind() == reflect.Pointer:
+		into.Set(reflect.New(t.Elem()))
+		return l.decode(node, field, into.Elem())
+	case t.Kind() == reflect.Struct || t.Kind() == reflect.Map:
+		return l.decodeFields(node, field, into)
+	case t == reflect.TypeFor[[]File]():
+		return l.decodeItems(node, field, into)
+	case t == reflect.TypeFor[int]() && !wholeNumber.MatchString(node.Value):
+		return require(false, field, "%q is not a whole number", node.Value)
+	}
+	err := node.Decode(into.Addr().Interface())
+	if _, wrongShape := errors.AsType[*yaml.TypeError](err); wrongShape {
+		return require(false, field, "this is not the kind of value that it takes")
+	}
+	return require(err == nil, field, "%v", err)
+}
+
+func (l lines) decodeItems(node *yaml.Node, field string, into reflect.Value) error {
+	err := require(node.Kind == yaml.SequenceNode, field, "it takes a list")
+	into.Set(reflect.MakeSlice(into.Type(), len(node.Content), len(node.Content)))
+	for i := 0; i < len(node.Content) && err == nil; i++ {
+		item := fmt.Sprintf("%s[%d]", field, i)
+		l[item] = node.Content[i].Line
+		err = l.decode(node.Content[i], item, into.Index(i))
+	}
+	return err
+}
+
+func (l lines) decodeFields(node *yaml.Node, parent string, into reflect.Value) error {
+	err := require(node.Kind == yaml.MappingNode, parent, "it takes lines of the form name: value")
+	for i := 0; i < len(node.Content) && err == nil; i += 2 {
+		key := node.Content[i]
+		field := strings.TrimPrefix(parent+"."+key.Value, ".")
+		err = require(l[field] == 0, field, "it was already given, on line %d", l[field])
+		l[field] = key.Line
+		err = cmp.Or(err, l.decodeField(node.Content[i+1], field, key.Value, into))
+	}
+	return err
+}
+
+func (l lines) decodeField(node *yaml.Node, field, key string, into reflect.Value) error {
+	if into.Kind() == reflect.Map {
+		if into.IsNil() {
+			into.Set(reflect.MakeMap(into.Type()))
+		}
+		value := reflect.New(into.Type().Elem()).Elem()
+		err := l.decode(node, field, value)
+		into.SetMapIndex(reflect.ValueOf(key), value)
+		return err
+	}
+	fields := slices.DeleteFunc(reflect.VisibleFields(into.Type()), func(f reflect.StructField) bool { return f.Anonymous })
+	var names []string
+	for _, f := range fields {
+		name, _, _ := strings.Cut(f.Tag.Get("json"), ",")
+		if name == key {
+			return l.decode(node, field, into.FieldByIndex(f.Index))
+		}
+		names = append(names, name)
+	}
+	return require(false, field, "unknown field; the fields here are %s", strings.Join(names, ", "))
+}
