@@ -8,10 +8,7 @@
 package agent
 
 import (
-	"fmt"
-	"iter"
 	"math"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -27,15 +24,16 @@ type Scheduler struct {
 	mono  time.Duration
 	wall  kv.Timestamp
 	tasks []*Task
+	spare []*stack
 }
 
 // A Task is one line of work. Its waiting methods are for its own function alone.
 type Task struct {
 	scheduler *Scheduler
 	parent    *Task
-	resume    func() (struct{}, bool)
-	unwind    func()
-	yield     func(struct{}) bool
+	body      func(*Task) // Nil once it has returned, or been unwound.
+	stack     *stack      // Nil until it first runs.
+	unwinding bool
 
 	ready    func() bool
 	deadline time.Duration
@@ -51,20 +49,8 @@ func (s *Scheduler) Go(f func(*Task)) *Task { return s.spawn(nil, f) }
 // Go starts a task that ends, at the latest, when t does.
 func (t *Task) Go(f func(*Task)) *Task { return t.scheduler.spawn(t, f) }
 
-// stopped unwinds a task that has been stopped, so that its deferred calls run.
-type stopped struct{}
-
 func (s *Scheduler) spawn(parent *Task, f func(*Task)) *Task {
-	t := &Task{scheduler: s, parent: parent}
-	t.resume, t.unwind = iter.Pull(func(yield func(struct{}) bool) {
-		defer func() {
-			if cause := recover(); cause != nil && cause != (stopped{}) {
-				panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack())) // It goes on in Run, whose stack says nothing.
-			}
-		}()
-		t.yield = yield
-		f(t)
-	})
+	t := &Task{scheduler: s, parent: parent, body: f}
 	s.tasks = append(s.tasks, t)
 	return t
 }
@@ -80,15 +66,14 @@ func (s *Scheduler) Run(mono time.Duration, wall kv.Timestamp) (wake time.Durati
 			case t.Ended():
 				t.ended, progress = true, true
 				t.unwind()
-				t.unwind = nil
 			case mono >= t.deadline || t.ready():
-				_, waiting := t.resume()
-				t.ended, progress = t.ended || !waiting, true
+				t.resume()
+				progress = true
 			default:
 				wake = min(wake, t.deadline)
 			}
 		}
-		s.tasks = slices.DeleteFunc(s.tasks, func(t *Task) bool { return t.unwind == nil })
+		s.tasks = slices.DeleteFunc(s.tasks, func(t *Task) bool { return t.body == nil })
 	}
 	return wake
 }
@@ -99,6 +84,10 @@ func (s *Scheduler) Close() {
 		t.Stop()
 	}
 	s.Run(s.mono, s.wall)
+	for _, spare := range s.spare {
+		spare.free()
+	}
+	s.spare = nil
 }
 
 // Stop ends a task and its children where they next wait, or are waiting.
@@ -124,9 +113,7 @@ func (t *Task) Until(timeout time.Duration, condition func() bool) bool {
 		return true
 	}
 	t.ready, t.deadline = condition, t.Now()+timeout
-	if !t.yield(struct{}{}) {
-		panic(stopped{})
-	}
+	t.giveWay()
 	return condition()
 }
 
