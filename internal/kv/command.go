@@ -123,6 +123,9 @@ type Command struct {
 	Remote     bool          // Read from a standby's copy.
 	MaxLag     time.Duration // With Remote: refuse if it may be staler. Zero for any.
 	Vouched    bool          // With Remote, and only between nodes: the stream has said that the copy may be read.
+
+	Timeout time.Duration // How much longer the sender will wait; after that it is not begun. Zero for no limit.
+	Batch   bool          // It is batch work, which gives way to all else.
 }
 
 // Internal returns a Control or Call command, which names a position outright.

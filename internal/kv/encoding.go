@@ -18,6 +18,8 @@ const (
 	commandWaitRemote
 	commandRemote
 	commandVouched
+	commandHasTimeout
+	commandBatch
 	commandFlags = 1<<iota - 1
 )
 
@@ -27,7 +29,8 @@ func AppendCommand(b []byte, c *Command) []byte { return AppendOps(AppendCommand
 // AppendCommandHead appends the part of a command that comes before AppendOps.
 func AppendCommandHead(b []byte, c *Command) []byte {
 	b = codec.AppendUint(b, codec.Flag(!c.ID.IsZero(), commandHasID)|codec.Flag(c.Seen != 0, commandHasSeen)|
-		codec.Flag(c.WaitRemote, commandWaitRemote)|codec.Flag(c.Remote, commandRemote)|codec.Flag(c.Vouched, commandVouched))
+		codec.Flag(c.WaitRemote, commandWaitRemote)|codec.Flag(c.Remote, commandRemote)|codec.Flag(c.Vouched, commandVouched)|
+		codec.Flag(c.Timeout != 0, commandHasTimeout)|codec.Flag(c.Batch, commandBatch))
 	b = codec.AppendUint(b, c.Table)
 	if !c.ID.IsZero() {
 		b = AppendRequestID(b, c.ID)
@@ -38,6 +41,9 @@ func AppendCommandHead(b []byte, c *Command) []byte {
 	if c.Remote {
 		b = codec.AppendInt(b, c.MaxLag)
 	}
+	if c.Timeout != 0 {
+		b = codec.AppendInt(b, c.Timeout)
+	}
 	return b
 }
 
@@ -47,6 +53,7 @@ func ReadCommand(r *codec.Reader) Command {
 	c := Command{
 		Table:      keyspace.TableID(r.UintUpTo(math.MaxUint32)),
 		WaitRemote: flags&commandWaitRemote != 0, Remote: flags&commandRemote != 0, Vouched: flags&commandVouched != 0,
+		Batch: flags&commandBatch != 0,
 	}
 	if flags&commandHasID != 0 {
 		c.ID = ReadRequestID(r)
@@ -56,6 +63,9 @@ func ReadCommand(r *codec.Reader) Command {
 	}
 	if c.Remote {
 		c.MaxLag = time.Duration(r.Int())
+	}
+	if flags&commandHasTimeout != 0 {
+		c.Timeout = time.Duration(r.Int())
 	}
 	c.Ops = make([]Op, r.UintUpTo(MaxOps))
 	for i := range c.Ops {
@@ -156,6 +166,7 @@ const (
 	resultHasNow
 	resultHasDetail
 	resultHasEpoch
+	resultHasRetryAfter
 	resultFlags = 1<<iota - 1
 )
 
@@ -163,7 +174,8 @@ const (
 func AppendResult(b []byte, res *Result) []byte {
 	flags := codec.Flag(res.More, resultMore) | codec.Flag(res.Duplicate, resultDuplicate) |
 		codec.Flag(res.FailedOp != 0, resultHasFailedOp) | codec.Flag(res.Now != 0, resultHasNow) |
-		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch)
+		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch) |
+		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -176,6 +188,9 @@ func AppendResult(b []byte, res *Result) []byte {
 	}
 	if flags&resultHasEpoch != 0 {
 		b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, res.Epoch), res.Clock), res.Lag)
+	}
+	if flags&resultHasRetryAfter != 0 {
+		b = codec.AppendInt(b, res.RetryAfter)
 	}
 	b = codec.AppendUint(b, len(res.Items))
 	for i := range res.Items {
@@ -205,6 +220,9 @@ func ReadResult(r *codec.Reader) Result {
 		if res.Epoch, res.Clock, res.Lag = r.Uint(), Timestamp(r.Int()), time.Duration(r.Int()); res.Epoch == 0 {
 			r.Fail()
 		}
+	}
+	if flags&resultHasRetryAfter != 0 {
+		res.RetryAfter = time.Duration(r.Int())
 	}
 	if n := r.UintUpTo(MaxScanLimit); n > 0 {
 		res.Items = make([]Item, n)

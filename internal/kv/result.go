@@ -21,7 +21,7 @@ const (
 
 	Moved      // This node does not lead the key's range; ask for routes.
 	NoQuorum   // The range cannot reach a majority.
-	Overloaded // The range's queue is full.
+	Overloaded // It waited too long for its turn, or there was no room to wait.
 	DiskFull   // The range's disks are nearly full.
 	ClockSkew  // The request ID was born in the future; see Result.Now.
 
@@ -106,6 +106,8 @@ type Result struct {
 	Duplicate bool      // This is the first answer again; nothing ran this time.
 	Now       Timestamp // After ClockSkew or TooOld: a birth time that would be accepted.
 	Detail    string    // For people.
+
+	RetryAfter time.Duration // After Overloaded: a retry any sooner would only add to the load.
 
 	// The rest are zero in a cell that stands alone, and in a retry record.
 	Epoch uint64
