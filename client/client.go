@@ -54,7 +54,8 @@ type Config struct {
 	// learns of the others, and goes on working when these are gone.
 	Addrs []string
 
-	// Token is the fleet's shared secret, if it has one.
+	// Token is the fleet's shared secret, if it has one, or a task's own
+	// CELLSTONE_TOKEN. With that, writes are refused once the task's lease has ended.
 	Token string
 
 	// Dial opens a connection. The default is plain TCP.

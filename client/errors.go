@@ -109,6 +109,8 @@ var usualDetail = map[kv.Code]string{
 	kv.NoLease:         "the key's home has no lease, so it cannot be sure that it is still the home",
 	kv.Lagging:         "the standby is too far behind",
 	kv.NoStandby:       "the key has no standby",
+	kv.Superseded:      "this task's lease has ended, and the task may be running elsewhere",
+	kv.NoPermit:        "the scheduler has not confirmed this task's lease",
 }
 
 func reasonOfResult(res *kv.Result) reason {

@@ -28,6 +28,8 @@ func TestLedgerSteps(t *testing.T) {
 		{kv.NotHome, retry, retry, retry, retry},
 		{kv.NoLease, retry, retry, retry, retry},
 		{kv.Lagging, giveUp, giveUp, giveUp, giveUp},
+		{kv.Superseded, giveUp, giveUp, giveUp, giveUp},
+		{kv.NoPermit, retry, retry, retry, retry},
 		{kv.NoStandby, giveUp, giveUp, giveUp, giveUp},
 		{kv.ClockSkew, renew, retry, giveUp, giveUp},
 		{kv.Interrupted, retry, retry, retry, retry},
@@ -43,7 +45,7 @@ func TestLedgerSteps(t *testing.T) {
 
 // A write is refused exactly when a node has ruled out each of its attempts.
 func TestLedgerOutcomeIsExact(t *testing.T) {
-	codes := []kv.Code{kv.Moved, kv.NoQuorum, kv.Overloaded, kv.DiskFull, kv.ClockSkew, kv.Interrupted, kv.TooOld, kv.NotHome, kv.NoLease, kv.Lagging, kv.NoStandby}
+	codes := []kv.Code{kv.Moved, kv.NoQuorum, kv.Overloaded, kv.DiskFull, kv.ClockSkew, kv.Interrupted, kv.TooOld, kv.NotHome, kv.NoLease, kv.Lagging, kv.NoStandby, kv.Superseded, kv.NoPermit}
 	rapid.Check(t, func(t *rapid.T) {
 		l := ledger{writes: true, ownID: rapid.Bool().Draw(t, "own ID")}
 		unanswered, mayHaveRun := 0, false

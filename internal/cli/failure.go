@@ -107,6 +107,9 @@ var usualAdvice = map[string]string{
 	"no_standby":        "`cellstone locate KEY` shows the key's home and standby.",
 	"no_lease":          "Its cell can reach neither the standby nor the directory, or has been failed over. See `cellstone status`.",
 	"lag_exceeds_limit": "`cellstone status` shows each stream's lag.",
+	"lease_superseded":  "This token belongs to a task that should have stopped. Its writes will never be taken again.",
+	"no_permit":         "The cell that runs this task does not answer. See `cellstone status`.",
+	"forbidden":         "Give the fleet's token with --token or CELLSTONE_TOKEN.",
 	"moved":             "`cellstone status` shows which nodes are missing.",
 	"timeout":           "`cellstone status` shows what is stuck, and --timeout waits longer.",
 }

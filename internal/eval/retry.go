@@ -98,6 +98,21 @@ func (e *Evaluator) recall(id kv.RequestID, p keyspace.Position, print fingerpri
 	return result, result.Code != kv.OK, nil
 }
 
+// Refuse is Run for a write that may no longer take effect. If it already has, the
+// retry still gets the first answer. An error is as from Run.
+func (e *Evaluator) Refuse(cmd *kv.Command, p keyspace.Position, code kv.Code) (result kv.Result, err error) {
+	result.Code = e.refusal(cmd)
+	settled := result.Code != kv.OK
+	if !settled && !cmd.ID.IsZero() {
+		result, settled, err = e.recall(cmd.ID, p, e.fingerprint(cmd))
+	}
+	if !settled {
+		result.Code = code
+	}
+	result.Epoch = uint64(e.batch.Meta.Span.Role.Epoch)
+	return result, err
+}
+
 func firstAnswer(record []byte, print fingerprint) (kv.Result, error) {
 	r := codec.NewReader(record)
 	first, result := fingerprint(r.Word()), kv.ReadResult(r)

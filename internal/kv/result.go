@@ -33,6 +33,9 @@ const (
 	Lagging   // The standby is further behind than the table or the reader allows.
 	NoStandby // The write would wait for a standby, and there is none.
 
+	Superseded // The writer is a task whose lease has ended.
+	NoPermit   // The writer is a task, and its scheduler has not said that its lease lasts.
+
 	codeCount
 )
 
@@ -68,6 +71,8 @@ var codes = [codeCount]struct {
 	NoLease:         {"no_lease", Refused},
 	Lagging:         {"lag_exceeds_limit", Refused},
 	NoStandby:       {"no_standby", Refused},
+	Superseded:      {"lease_superseded", Refused},
+	NoPermit:        {"no_permit", Refused},
 }
 
 // String returns the name that programs match.

@@ -20,6 +20,7 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/permit"
 	"github.com/cellstone/cellstone/internal/stream"
 )
 
@@ -66,6 +67,7 @@ type Liaison struct {
 	changed bool
 	chief   *agent.Post[chief] // Nil unless the node leads the cell group.
 	desk    *stream.Desk
+	permits *permit.Keeper
 
 	serial  uint64
 	fleet   *fleet.Map
@@ -78,6 +80,7 @@ type Liaison struct {
 func New(config Config) *Liaison {
 	l := &Liaison{config: config, scheduler: agent.NewScheduler(config.World)}
 	l.root = l.scheduler.Go(l.keepPosts)
+	l.permits = permit.NewKeeper(l.root)
 	l.desk = stream.NewDesk(l.root, stream.Config{
 		Cell: config.Cell, Interval: config.StreamInterval, Rand: config.Rand, Logger: config.Logger,
 		Leads: func(p keyspace.Position) bool { return l.leads(fleet.StreamTable, p) },
@@ -124,6 +127,11 @@ func (l *Liaison) openChief(t *agent.Task) (chief, error) {
 	boot, _ := c.Node.Boots()
 	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
 	return directory.Open(t, directory.Config{Rand: c.Rand, Logger: c.Logger, Boot: boot, Boots: boots, Stored: c.Node.SetMap, Pace: c.Pace})
+}
+
+// Permit calls done, during some Run, with the node's permit for a task's writes.
+func (l *Liaison) Permit(holder permit.Holder, done func(*permit.Permit)) {
+	l.root.Go(func(t *agent.Task) { done(l.permits.Get(t, holder)) })
 }
 
 // Handles reports whether a command is for Serve, and not for a range.

@@ -4,23 +4,18 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cellstone/cellstone/client"
-	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/gateway"
 	"github.com/cellstone/cellstone/internal/membership"
 	"github.com/cellstone/cellstone/internal/session"
@@ -40,13 +35,16 @@ type doors struct {
 
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *doors) error {
-	forwarder, err := client.New(client.Config{Addrs: []string{d.cfg.Advertise}, Token: d.cfg.Token, Dial: d.dial})
+	forwarding := client.Config{Addrs: []string{d.cfg.Advertise}, Token: d.cfg.Token, Dial: d.dial}
+	forwarder, err := client.New(forwarding)
 	if err != nil {
 		return err
 	}
 	defer forwarder.Close()
+	tasks := newTaskGateway(forwarding)
+	defer tasks.close()
 	web := newHandoff(ctx, listener.Addr())
-	server := d.httpServer(ctx, forwarder)
+	server := d.httpServer(ctx, forwarder, tasks)
 
 	var conns sync.WaitGroup
 	conns.Go(func() { server.Serve(web) })
@@ -116,18 +114,20 @@ func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
 	case hello.Purpose == wire.ForPeer:
 		d.plane.mesh.Serve(conn, reader, hello)
 	default:
-		session.Serve(ctx, conn, reader, hello.Purpose, clientDoor{d.plane, d.member})
+		session.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(hello.Token))
 	}
 }
 
 // check returns why a hello must be rejected, if it must.
 func (d *doors) check(hello wire.Hello) (code, why string) {
 	isPeer := hello.Purpose == wire.ForPeer
-	switch {
+	switch task, authentic := d.identify(hello.Token); {
 	case hello.Version != wire.Version:
 		return wire.RejectVersion, fmt.Sprintf("this node speaks version %d of the protocol, not %d", wire.Version, hello.Version)
-	case !d.authentic(hello.Token):
-		return wire.RejectToken, "the token is missing or wrong"
+	case !authentic:
+		return wire.RejectToken, wrongToken
+	case task != nil && hello.Purpose != wire.ForClient:
+		return wire.RejectForbidden, onlyKeys
 	case !isPeer && hello.Purpose != wire.ForClient && hello.Purpose != wire.ForAgent:
 		return wire.RejectMalformed, fmt.Sprintf("unknown purpose %q", hello.Purpose)
 	case !d.plane.ready.Load() || d.member.Map() == nil:
@@ -143,11 +143,7 @@ func (d *doors) check(hello wire.Hello) (code, why string) {
 	return "", ""
 }
 
-func (d *doors) authentic(token string) bool {
-	return d.cfg.Token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(d.cfg.Token)) == 1
-}
-
-func (d *doors) httpServer(ctx context.Context, forwarder *client.Client) *http.Server {
+func (d *doors) httpServer(ctx context.Context, forwarder *client.Client, tasks *taskGateway) *http.Server {
 	mux := http.NewServeMux()
 	d.handleOperators(ctx, mux)
 	mux.Handle(gateway.New(forwarder))
@@ -159,23 +155,7 @@ func (d *doors) httpServer(ctx context.Context, forwarder *client.Client) *http.
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: d.guard(mux), Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
+		Handler: d.guard(mux, tasks), Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
-}
-
-// guard checks the token, and refuses in the terms of the protocol that asked.
-func (d *doors) guard(next http.Handler) http.Handler {
-	const why = "the token is missing or wrong; send it as \"Authorization: Bearer TOKEN\""
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); {
-		case d.authentic(token):
-			next.ServeHTTP(w, r)
-		case strings.HasPrefix(r.URL.Path, admin.PathPrefix):
-			w.WriteHeader(http.StatusUnauthorized)
-			json.NewEncoder(w).Encode(admin.Error{Kind: admin.Invalid, Code: wire.RejectToken, Message: why})
-		default:
-			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New(why)))
-		}
-	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/liaison"
 	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/permit"
 	"github.com/cellstone/cellstone/internal/replica"
 )
 
@@ -114,6 +115,19 @@ func (d *fleetDesk) Refresh(ctx context.Context) {
 		d.post(func(l *liaison.Liaison) { l.Hurry(func() { close(done) }) })
 		await(ctx, d.plane.loop, done)
 	}
+}
+
+// permit returns the node's permit for a lease, or one that allows nothing if ctx ends.
+func (d *fleetDesk) permit(ctx context.Context, holder permit.Holder) *permit.Permit {
+	if d == nil {
+		return new(permit.Permit)
+	}
+	got := make(chan *permit.Permit, 1)
+	d.post(func(l *liaison.Liaison) { l.Permit(holder, func(p *permit.Permit) { got <- p }) })
+	if p, err := await(ctx, d.plane.loop, got); err == nil {
+		return p
+	}
+	return new(permit.Permit)
 }
 
 func (d *fleetDesk) hurry() {

@@ -15,6 +15,10 @@ type Request struct {
 	Caller   Caller
 	Call     uint64 // The caller's own.
 
+	// Fence is set on a task's write. It is called just before the write would run,
+	// and returns kv.OK or the reason to refuse.
+	Fence func() kv.Code
+
 	arrived time.Duration
 	result  kv.Result   // Evaluated, and not yet safe to give.
 	lease   fleet.Epoch // That it needs, or zero.

@@ -108,7 +108,7 @@ func (t *tenure) evaluate() batch {
 			continue
 		}
 		var err error
-		if req.result, err = t.eval.Run(&req.Command, req.Position, full); err != nil {
+		if req.result, err = t.run(req, full); err != nil {
 			r.env.Host.Halt(err)
 		}
 		for i := range req.result.Items {
@@ -123,6 +123,15 @@ func (t *tenure) evaluate() batch {
 		b = append(b, req)
 	}
 	return b
+}
+
+func (t *tenure) run(req *Request, full bool) (kv.Result, error) {
+	if req.Fence != nil {
+		if code := req.Fence(); code != kv.OK {
+			return t.eval.Refuse(&req.Command, req.Position, code)
+		}
+	}
+	return t.eval.Run(&req.Command, req.Position, full)
 }
 
 // full reports whether writes must be refused for want of space. The cell

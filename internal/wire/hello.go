@@ -81,6 +81,7 @@ type Rejection struct {
 const (
 	RejectVersion   = "unsupported_version"
 	RejectToken     = "unauthenticated"
+	RejectForbidden = "forbidden"
 	RejectWrongNode = "wrong_node"
 	RejectNotReady  = "not_ready"
 	RejectMalformed = "malformed_frame"
