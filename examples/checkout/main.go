@@ -1,32 +1,52 @@
-// Checkout is a small HTTP shop on Cellstone's Go client. It never sells stock
-// twice and never loses any, wherever it crashes. README.md shows how to run it.
+// Checkout runs the shop, by itself or as a task of a service. README.md shows both.
 package main
 
 import (
 	"context"
 	"flag"
 	"log"
-	"net/http"
+	"net"
 	"os"
+	"os/signal"
 	"strings"
-	"time"
+	"syscall"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/examples/checkout/shop"
 )
 
 func main() {
 	addrs := flag.String("addr", os.Getenv("CELLSTONE_ADDR"), "host:port of one or more nodes, with commas between")
-	listen := flag.String("listen", "localhost:8080", "where to serve HTTP")
+	listen := flag.String("listen", usualAddr(), "where to serve HTTP")
 	flag.Parse()
-
-	c, err := client.Dial(context.Background(), client.Config{
-		Addrs: strings.Split(*addrs, ","),
-		Token: os.Getenv("CELLSTONE_TOKEN"),
-	})
-	if err != nil {
+	if err := run(strings.Split(*addrs, ","), *listen); err != nil {
 		log.Fatal(err)
 	}
-	log.Printf("taking orders at http://%s/orders/", *listen)
-	server := http.Server{Addr: *listen, Handler: shop{c.Table("default")}.routes(), ReadTimeout: 30 * time.Second}
-	log.Fatal(server.ListenAndServe())
+}
+
+// usualAddr has the port that the node assigned, if this is a task.
+func usualAddr() string {
+	if port := os.Getenv("CELLSTONE_PORT_HTTP"); port != "" {
+		return ":" + port
+	}
+	return "localhost:8080"
+}
+
+func run(addrs []string, listen string) error {
+	// SIGTERM is a task's notice that its node is wanted back.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
+	defer stop()
+
+	// A task's token is its own, and takes no write once the task runs elsewhere.
+	c, err := client.Dial(ctx, client.Config{Addrs: addrs, Token: os.Getenv("CELLSTONE_TOKEN")})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return err
+	}
+	log.Printf("taking orders at http://%s/orders/", listener.Addr())
+	return shop.Serve(ctx, listener, c.Table("default"))
 }
