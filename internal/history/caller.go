@@ -40,7 +40,7 @@ func (t through) Do(ctx context.Context, call *Call) (_ Answer, retryID string) 
 		request = append(request, op.forClient())
 	}
 	result, err := t.client.Table(call.Table).Txn(ctx, request, call.options()...)
-	a := Answer{Outcome: outcomeOf(err), FailedOp: result.FailedOp, More: result.More, Cell: result.Cell, Epoch: result.Epoch}
+	a := Answer{Outcome: OutcomeOf(err), FailedOp: result.FailedOp, More: result.More, Cell: result.Cell, Epoch: result.Epoch}
 	a.Standby, a.Lag, a.Watermark = result.Remote, result.Lag, int64(result.Watermark)
 	for _, item := range result.Items {
 		a.Items = append(a.Items, Item{item.Found, item.Key, string(item.Value), int64(item.Version)})
@@ -64,7 +64,8 @@ func (c *Call) options() []client.Option {
 	return options
 }
 
-func outcomeOf(err error) Outcome {
+// OutcomeOf says how a call of the Go client ended.
+func OutcomeOf(err error) Outcome {
 	switch {
 	case err == nil:
 		return OK
