@@ -95,7 +95,8 @@ type taskDoor struct {
 func (d *taskDoor) Submit(ctx context.Context, requests []replica.Request) {
 	var fence func() kv.Code
 	for i := range requests {
-		if !requests[i].Command.Writes() {
+		cmd := &requests[i].Command
+		if cmd.Batch = cmd.Batch || d.holder.Batch; !cmd.Writes() {
 			continue
 		}
 		if fence == nil {

@@ -15,6 +15,7 @@ type Holder struct {
 	Cell  string         `json:"cell"` // Whose scheduler granted it.
 	Task  job.TaskID     `json:"task"`
 	Epoch job.LeaseEpoch `json:"epoch"`
+	Batch bool           `json:"batch,omitempty"` // Its commands give way to all others.
 }
 
 // tokenPrefix has the version of the format. The rest of a token is the Holder in
