@@ -24,6 +24,18 @@ func (h *Host) Trust() {
 	h.markWhole()
 }
 
+// Vouch says that the cell group has not outgrown this node, its founder.
+func (h *Host) Vouch() {
+	h.vouched = true
+	h.each(h.vouchFor)
+}
+
+func (h *Host) vouchFor(r *replica.Replica) {
+	if h.vouched && r.Range().ID == cell.GroupRange {
+		r.Vouch()
+	}
+}
+
 // SetSpace tells the host how full its disk is.
 func (h *Host) SetSpace(space Space) { h.fitness.space = space }
 

@@ -84,6 +84,7 @@ type Host struct {
 	// committed. Till then a range may be hidden in its parent's log.
 	replaying  bool
 	known      *cell.Map // The latest. It is acted on once that is over.
+	vouched    bool      // See Vouch.
 	changed    bool
 	nextChores time.Duration
 	elections  uint64

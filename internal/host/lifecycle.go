@@ -18,6 +18,7 @@ import (
 func (h *Host) start(state store.State, inquiry *rejoin.Inquiry) *replica.Replica {
 	r := replica.New(h.env, state, inquiry)
 	h.roster.add(r)
+	h.vouchFor(r)
 	delete(h.disk.erased, state.Range.ID)
 	h.takeStock()
 	h.changed = true
@@ -26,7 +27,7 @@ func (h *Host) start(state store.State, inquiry *rejoin.Inquiry) *replica.Replic
 
 func (h *Host) stop(r *replica.Replica) *rejoin.Inquiry {
 	inquiry := r.Stop()
-	h.roster.remove(r.Range().ID)
+	h.roster.remove(r)
 	h.changed = true
 	return inquiry
 }
@@ -150,6 +151,8 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 	if s := h.roster.byID[id]; s != nil {
 		inquiry = h.stop(s.Replica)
 		replaces = s.Range().Bounds
+	} else if h.roster.newborn(state.Range) {
+		inquiry = new(rejoin.Inquiry)
 	}
 	h.roster.reserved[id] = replaces
 	h.disk.afterApplied(func() {

@@ -18,7 +18,8 @@ type roster struct {
 	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
 	tombstones map[cell.RangeID]cell.Range
 	placed     map[cell.RangeID]cell.Range // What the cell's map says it holds.
-	whole      bool                        // This disk has held all of that, at some time.
+	ended      map[cell.RangeID]forebear
+	whole      bool // This disk has held all of that, at some time.
 }
 
 // A seat is a running replica, and when it next needs a turn.
@@ -28,8 +29,17 @@ type seat struct {
 	wake  time.Duration
 }
 
+// A forebear is a range whose replica this process has ended.
+type forebear struct {
+	bounds  keyspace.Bounds
+	current bool // It had applied every split from before the process began.
+}
+
 func newRoster(tombstones []cell.Range) roster {
-	r := roster{byID: map[cell.RangeID]*seat{}, reserved: map[cell.RangeID]keyspace.Bounds{}, tombstones: map[cell.RangeID]cell.Range{}}
+	r := roster{
+		byID: map[cell.RangeID]*seat{}, reserved: map[cell.RangeID]keyspace.Bounds{},
+		tombstones: map[cell.RangeID]cell.Range{}, ended: map[cell.RangeID]forebear{},
+	}
 	for _, tombstone := range tombstones {
 		r.tombstones[tombstone.ID] = tombstone
 	}
@@ -63,7 +73,11 @@ func (r *roster) add(rep *replica.Replica) {
 	delete(r.tombstones, id)
 }
 
-func (r *roster) remove(id cell.RangeID) {
+func (r *roster) remove(rep *replica.Replica) {
+	id := rep.Range().ID
+	if !r.ended[id].current {
+		r.ended[id] = forebear{bounds: rep.Range().Bounds, current: rep.Current()}
+	}
 	r.seats = slices.DeleteFunc(slices.Clone(r.seats), func(s *seat) bool { return s == r.byID[id] })
 	delete(r.byID, id)
 }
@@ -96,6 +110,20 @@ func (r *roster) awaits(id cell.RangeID, self cell.NodeID) cell.ReplicaID {
 		return member.ID
 	}
 	return 0
+}
+
+// newborn reports whether a range that is not here comes from a split that this
+// process slept through. Then no disk of this node's has ever promised it anything.
+func (r *roster) newborn(arriving cell.Range) bool {
+	if _, held := r.ended[arriving.ID]; held {
+		return false
+	}
+	for _, f := range r.ended {
+		if f.current && f.bounds.Table == arriving.Bounds.Table && f.bounds.CanSplitAt(arriving.Bounds.First) {
+			return true
+		}
+	}
+	return false
 }
 
 // vacant reports whether a range could take bounds without meeting another.

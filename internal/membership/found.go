@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
@@ -34,7 +35,9 @@ func (m *Member) awaitInit(ctx context.Context, d time.Duration) (founded bool, 
 			return false, nil
 		}
 		first := cell.Founding(rand.Text(), m.cfg.Cell, m.cfg.Region, m.ownNode())
-		err = m.become(first.Nodes[0], first, true)
+		if err = m.become(first.Nodes[0], first, true); err == nil {
+			m.plane.Vouch()
+		}
 		answer <- err
 		return true, err
 	case <-m.peers.news:
@@ -60,6 +63,47 @@ func (m *Member) mayFound(ctx context.Context) error {
 		return refuse("a member of one, at %s, has been looking for it", suggested[0])
 	}
 	return ctx.Err()
+}
+
+// resumeFounding lets a founder that has restarted as the cell group's only voter
+// go on, once nothing suggests that its disk is a copy from a cell that has grown.
+func (m *Member) resumeFounding(ctx context.Context) error {
+	for m.returned && m.soleVoter() {
+		if m.stillForming(ctx) {
+			m.plane.Vouch()
+			break
+		}
+		if !sleep(ctx, m.cfg.Policy.ReportInterval/4) {
+			break
+		}
+	}
+	return nil
+}
+
+func (m *Member) soleVoter() bool {
+	voters := m.Map().Group().Voters()
+	return len(voters) == 1 && voters[0].Node() == m.self
+}
+
+// stillForming reports whether every node in the map and every join address has
+// answered, and none knows more than this node does. With nobody to ask, it waits
+// for a node that wants to join: until then, leading would be of no use.
+func (m *Member) stillForming(ctx context.Context) bool {
+	current, company := m.Map(), m.sought.Load()
+	unheard := slices.Clone(m.cfg.Join)
+	for _, n := range current.Nodes {
+		if n.ID != m.self {
+			unheard = append(unheard, n.Addr)
+		}
+	}
+	for g := range gather(ctx, slices.Concat(unheard, m.peers.suggestions()), m.greet) {
+		if g.CellID == current.CellID && g.Version > current.Version || g.CellID == "" && g.Returned {
+			return false
+		}
+		company = company || g.Instance != m.instance
+		unheard = slices.DeleteFunc(unheard, func(addr string) bool { return addr == g.Addr })
+	}
+	return company && len(unheard) == 0 && m.soleVoter()
 }
 
 // finishFounding notes that the cell group holds the map, and so exists for good.

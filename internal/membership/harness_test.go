@@ -228,6 +228,7 @@ type process struct {
 	// Guarded by fleet.mu.
 	id      cell.NodeID
 	founder bool
+	vouched bool
 	frozen  bool
 	known   *cell.Map
 }
@@ -378,7 +379,7 @@ func (p *process) Survey(context.Context) (survey cell.Survey, _ error) {
 
 func (p *process) Group() (leader cell.NodeID, term uint64) {
 	p.model(func(c *celltest.Cell) {
-		if group := c.Range(cell.GroupRange); group != nil && !p.frozen {
+		if group := c.Range(cell.GroupRange); group != nil && !p.frozen && (p.vouched || len(group.Voters()) > 1) {
 			if _, here := group.ReplicaOn(p.id); here {
 				leader, term = group.Leader, group.Term
 			}
@@ -394,3 +395,4 @@ func (p *process) Exec(_ context.Context, cmd kv.Command) (res kv.Result) {
 
 func (p *process) Changed() <-chan struct{} { return nil }
 func (p *process) Trust()                   {}
+func (p *process) Vouch()                   { p.model(func(*celltest.Cell) { p.vouched = true }) }

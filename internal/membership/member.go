@@ -58,6 +58,9 @@ type Plane interface {
 
 	// Trust tells waiting replicas to trust their disk.
 	Trust()
+
+	// Vouch lets this node lead a cell group of which it is the only voter.
+	Vouch()
 }
 
 // Config says who a node is and how it finds its cell.
@@ -96,6 +99,8 @@ type Member struct {
 
 	inits    chan chan error // From Init to Run.
 	founding atomic.Bool     // Init is looking for a cell that exists already.
+	sought   atomic.Bool     // A node with an empty disk has come looking for the cell.
+	returned bool            // The data folder named a cell when the process began.
 	joined   chan struct{}   // Closed once the plane has started.
 	self     cell.NodeID     // Set before joined is closed.
 	boot     atomic.Int64
@@ -138,12 +143,13 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	if err := m.identity.check(cfg); err != nil {
 		return nil, err
 	}
+	m.returned = m.identity.Node != 0
 	return m, nil
 }
 
-// HasIdentity reports whether the data folder says which node it belongs to. It
-// must be called before Run.
-func (m *Member) HasIdentity() bool { return m.identity.Node != 0 }
+// HasIdentity reports whether the data folder said which node it belongs to, when
+// it was opened.
+func (m *Member) HasIdentity() bool { return m.returned }
 
 func (cfg Config) withDefaults() Config {
 	cfg.Policy = cfg.Policy.WithDefaults()
@@ -172,6 +178,7 @@ func (m *Member) Run(ctx context.Context) error {
 		group.Go(func() error { return m.keepReporting(ctx) })
 		group.Go(func() error { return m.keepSteward(ctx) })
 		group.Go(func() error { return m.keepMapSaved(ctx) })
+		group.Go(func() error { return m.resumeFounding(ctx) })
 		err = group.Wait()
 	}
 	if ctx.Err() != nil {

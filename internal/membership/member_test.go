@@ -90,6 +90,34 @@ func TestFoundingIsNotRepeatedOnceDone(t *testing.T) {
 	})
 }
 
+func TestFounderWithACopyOfItsFirstDiskIsNotVouchedFor(t *testing.T) {
+	for name, join := range map[string][]string{"no join address": nil, "a join address": {"host1:1", "host2:1"}} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(t *testing.T, f *fleet) {
+				f.add(1)
+				founder := f.nodes[0]
+				f.must(f.admin(founder).Init(t.Context()))
+				old := founder.disk.CrashClone(vfs.CrashCloneCfg{})
+				f.add(2)
+				f.settle(founder)
+				f.cutPower(f.nodes...)
+				founder.disk, founder.Join = old, join
+				f.start(founder)
+				if join != nil {
+					f.add(1) // A newcomer knows nothing, and cannot stand in for a silent node.
+				}
+				time.Sleep(time.Minute)
+				f.start(f.nodes[1])
+				f.start(f.nodes[2])
+				f.settle(founder)
+				if founder.stop(); founder.vouched {
+					t.Error("it was allowed to lead alone")
+				}
+			})
+		})
+	}
+}
+
 func TestInitRefusesASecondCell(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(3)

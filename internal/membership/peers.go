@@ -82,6 +82,7 @@ type greeting struct {
 	Addr     string `json:"addr"`
 	Instance uint64 `json:"instance"`
 	Founding bool   `json:"founding,omitempty"`
+	Returned bool   `json:"returned,omitempty"` // It has a map on disk, even if it has yet to read it.
 
 	// Only a member fills in the rest.
 	CellID    string      `json:"cell_id,omitempty"`
@@ -99,7 +100,7 @@ type address struct {
 }
 
 func (m *Member) greeting() greeting {
-	g := greeting{Name: m.cfg.Name, Cell: m.cfg.Cell, Addr: m.cfg.Addr, Instance: m.instance, Founding: m.founding.Load()}
+	g := greeting{Name: m.cfg.Name, Cell: m.cfg.Cell, Addr: m.cfg.Addr, Instance: m.instance, Founding: m.founding.Load(), Returned: m.returned}
 	current := m.Map()
 	if current == nil {
 		return g
@@ -143,6 +144,8 @@ func (m *Member) hear(g greeting) {
 	switch {
 	case current == nil && g.CellID != "" && g.Cell == m.cfg.Cell && g.To == m.cfg.Name:
 		m.peers.suggest(g.Addr)
+	case g.CellID == "" && !g.Returned && g.Cell == m.cfg.Cell && g.Instance != m.instance:
+		m.sought.Store(true)
 	case current != nil && g.CellID == current.CellID:
 		if g.Version > current.Version {
 			m.peers.suggest(g.Addr)

@@ -139,6 +139,8 @@ func (p *plane) Order(order cell.Order) {
 
 func (p *plane) Trust() { p.post(func() { p.host.Trust() }) }
 
+func (p *plane) Vouch() { p.post(func() { p.host.Vouch() }) }
+
 func (p *plane) Survey(ctx context.Context) (cell.Survey, error) {
 	survey, err := ask(ctx, p.loop, (*host.Host).Survey)
 	p.surveying.Lock()

@@ -10,7 +10,8 @@
 //
 // A range of 2f+1 voters is safe with up to f old or empty disks at a time. An
 // old disk leads to the present only by way of the voters that it lists, so
-// those count too, even if they have left the range since.
+// those count too, even if they have left the range since. One that lists no
+// other voter leads nowhere, so a cell's founder waits until it is vouched for.
 //
 // The package reads no clock and does no I/O. It relies on two things from its
 // caller. Once a node has read a message from a process, it reads none from
@@ -68,8 +69,7 @@ func (t Testimony) electable(node cell.NodeID) bool {
 }
 
 // grace is how long an inquiry waits for the witnesses that it could do
-// without. Doing without them costs an election, and makes a sole voter deaf to
-// the news that it is not the sole voter any more.
+// without. Doing without them costs an election.
 var grace = liveness.Wait{InRoom: 500 * time.Millisecond, RoundTrips: 4}
 
 // An Inquiry is one replica's way back. The zero Inquiry is that of a replica
@@ -82,6 +82,7 @@ type Inquiry struct {
 	answers map[cell.NodeID]Testimony
 	unsound []cell.NodeID // Each of these has started a round.
 	fence   uint64
+	vouched bool
 
 	mute   bool
 	behind bool
@@ -148,6 +149,10 @@ func (q *Inquiry) Trust(own Testimony) {
 	}
 }
 
+// Vouch says that the range has gained no voters that nobody has told of. Only a
+// replica that takes itself for the sole voter needs that.
+func (q *Inquiry) Vouch() { q.vouched = true }
+
 // Judge weighs the testimonies against what the replica has itself.
 func (q *Inquiry) Judge(own Testimony, now time.Duration) {
 	if !q.behind {
@@ -175,7 +180,7 @@ func (q *Inquiry) convinced(own Testimony, term uint64, now time.Duration) bool 
 	patient := now < q.hurryAt
 	switch {
 	case everyone:
-		return !patient || len(q.answers) > 0 || own.Last.Index == 1
+		return q.vouched || len(q.voters(own)) > 0
 	case !q.enough(electorates):
 		return false
 	case !slices.ContainsFunc(electorates, func(voters []cell.ReplicaID) bool { return slices.Contains(voters, q.self) }):

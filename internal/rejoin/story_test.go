@@ -21,7 +21,7 @@ import (
 //	append last=P               its log grows
 //	candidate term=T last=P     would it vote?
 //	split index=I               would the new range be newborn?
-//	trust
+//	trust | vouch
 //
 // A TESTIMONY is blank, or has term=T and last=P. It may add unsound, members
 // (generation=G voters=(...) and so on), and proposed=(...) for a next generation's voters.
@@ -55,6 +55,8 @@ func (s *story) tell(t *testing.T, d *datadriven.TestData) string {
 		s.own.Last = position(t, d)
 	case "trust":
 		s.inquiry.Trust(s.own)
+	case "vouch":
+		s.inquiry.Vouch()
 	case "candidate":
 		return map[bool]string{true: "may vote", false: "may not vote"}[s.inquiry.MayVote(scan[uint64](t, d, "term"), position(t, d))]
 	case "split":

@@ -145,6 +145,9 @@ func (r *Replica) Trust() {
 	}
 }
 
+// Vouch lets the replica lead if it is its range's only voter.
+func (r *Replica) Vouch() { r.inquiry.Vouch() }
+
 func (r *Replica) notify(to cell.NodeID, n peer.Notice) {
 	r.env.Host.Send(to, peer.Message{Range: r.state.Range.ID, Notice: &n})
 }

@@ -157,6 +157,10 @@ func (r *Replica) Busy() bool { return r.Leads() || len(r.proposals) > 0 }
 // Replaying reports whether the replica has committed entries yet to apply.
 func (r *Replica) Replaying() bool { return r.state.Index < r.log.HardState().GetCommit() }
 
+// Current reports whether the replica has applied all that was committed before
+// its node restarted.
+func (r *Replica) Current() bool { return r.inquiry.Postdates(r.state.Index + 1) }
+
 // Needs reports whether a snapshot that ends at p has anything that the log lacks.
 func (r *Replica) Needs(p raftlog.Position) bool {
 	return !r.Leads() && p.Index > r.raft.BasicStatus().GetCommit() && !r.log.Contains(p)

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/sim/ledger"
 )
@@ -92,5 +93,68 @@ func TestStoryLaggardDoesNotRefillTwoEmptyDisks(t *testing.T) {
 		st.mustNotServe(a, b, c)
 		a.restore(kept[0])
 		b.restore(kept[1])
+	})
+}
+
+func TestStoryFounderReturnsWithTheDiskThatItHadAlone(t *testing.T) {
+	t.Parallel()
+	first, count := *firstSeed, seedsToRun(tellings)
+	for seed := first; seed < first+count; seed++ {
+		var old *drive
+		w, moment := newWorld(seed, openTrace(t)), []Happening{termLed, stewardOpened, changeProposed}[seed%3]
+		w.ambush = func(what Happening, m *machine) {
+			if what == moment && old == nil {
+				old = m.drive.image()
+			}
+		}
+		outcome := play(w, threeNodes(), func(s *site) {
+			founder := s.machines[0]
+			founder.restore(old)
+			s.network.isolate(founder)
+			founder.start()
+			s.wait(5 * time.Second)
+			s.must(founder.replicas()[cell.GroupRange].Leader == 0, "%v leads alone", founder)
+			s.heal()
+		})
+		if outcome.Failure != nil {
+			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
+		}
+	}
+}
+
+// The node was only cut off. Had it restarted, it could not tell this story from the next.
+func TestStoryLeaderDiesBeforeItSendsARangeToANodeThatMissedItsSplit(t *testing.T) {
+	tell(t, withShortLog(threeNodes()), func(st *stage) {
+		a, _, c := st.cast()
+		lagging := st.network.isolate(c)
+		st.splitOff()
+		st.outrunLog()
+		st.outrunLog()
+		a.cutPower()
+		st.network.reconnect(lagging)
+		st.write()
+	})
+}
+
+func TestStoryOldDiskFromBeforeASplitAndALaggardMustWait(t *testing.T) {
+	tell(t, withShortLog(threeNodes()), func(st *stage) {
+		a, b, c := st.cast()
+		old, parent := c.drive.image(), st.splitOff()
+		st.outrunLog()
+		st.outrunLog()
+		for _, from := range []*machine{a, b} { // The old disk will get the parent, and no more.
+			st.network.link(from, c).loses = func(m peer.Message) bool {
+				return c.forgetful != nil && m.Snapshot != nil && m.Snapshot.State != nil && m.Snapshot.State.Range.ID != parent.ID
+			}
+		}
+		st.network.link(a, b).loses = func(m peer.Message) bool { return m.Range == st.watched().ID }
+		st.write()
+		c.restore(old)
+		c.start()
+		st.expect("it caught up with the parent", func() bool { return c.replicas()[parent.ID].Range.Generation == parent.Generation })
+		a.cutPower()
+		st.network.link(a, b).loses, st.network.link(a, c).loses, st.network.link(b, c).loses = nil, nil, nil
+		st.expect("it had the new range", func() bool { return c.replicas()[st.watched().ID].Applied > 0 })
+		st.mustNotServe(b, c)
 	})
 }

@@ -83,7 +83,10 @@ func (p *process) check(err error) {
 
 func (p *process) found() {
 	p.member.founding = true
-	p.post(func() { p.host.Create(p.member.known.Group().Range) })
+	p.post(func() {
+		p.host.Create(p.member.known.Group().Range)
+		p.host.Vouch()
+	})
 }
 
 func (p *process) time() eval.Time {

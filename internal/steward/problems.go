@@ -117,6 +117,9 @@ func (s *inspection) checkService(r *placement.Range) {
 		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lacks(id, r.ID) }))
 		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the rest may lack writes; put a disk back, or accept that with `cellstone node trust %s`",
 			r.ID, strings.Join(lost, " and "), lost[0])
+	case r.Leader == 0 && len(r.Voters()) == 1:
+		founder := s.name(r.Voters()[0].Node())
+		s.problems.add(codeDistrusted, r.ID, nil, "%s restarted before its cell had formed, and waits for another node, and for all that it knows of, to show that its disk is not old", founder)
 	case r.Leader == 0:
 		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
 	case !s.live(r.Leader):
