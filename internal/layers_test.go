@@ -43,7 +43,7 @@ var layers = []layer{
 	{name: "core", packages: "agent audit directory envoy liaison stream eval host liveness peer permit placement raftlog rejoin replica snapshot steward store",
 		imports: "operations cell protocol values", pure: true},
 	{name: "client", packages: "/client /api", imports: "protocol values"},
-	{name: "operations", packages: "admin", imports: "protocol"},
+	{name: "operations", packages: "admin", imports: "cell protocol"},
 	{name: "cell", packages: "cell fleet job", imports: "values", pure: true},
 	{name: "protocol", packages: "route wire", imports: "values"},
 	{name: "values", packages: "bytesize codec keyspace kv", pure: true},

@@ -9,7 +9,7 @@ import (
 )
 
 // MaxRequestSize bounds a request's body.
-const MaxRequestSize = 64 << 10
+const MaxRequestSize = 128 << 10
 
 // Serve turns a function into a method of the protocol.
 func Serve[Request, Reply any](f func(context.Context, Request) (Reply, error)) http.Handler {
