@@ -1,0 +1,157 @@
+// Package admission decides what a busy node does next, and what it refuses.
+//
+// Each range's leader has a Queue, and each node one Gate. The Gate says how much
+// a range may take from its Queue at a time, and keeps that small enough for work
+// that has begun to finish quickly. So all waiting happens in the Queues, before
+// anything is spent on it, and a Queue that does not drain refuses what has waited
+// longest. Nothing here knows the node's capacity: it is found from delays alone.
+//
+// Every range of a class has the same allowance. One that asks for less than that
+// never waits, however greedy its neighbours, and one that stalls holds up no other.
+package admission
+
+import "time"
+
+// A Class says whose work a range does. Under load each gives way to those before it.
+type Class uint8
+
+const (
+	System  Class = iota // The cell's map, leases and streams' logs. Never held back.
+	Own                  // The cell's own traffic.
+	Adopted              // That of a cell that was failed over.
+	Standby              // Another cell's stream, and reads of what it has copied.
+)
+
+// A Cost measures work, in small requests.
+type Cost float64
+
+// bytesPerCost is the size of write that takes about as much as a request does.
+const bytesPerCost = 256
+
+// CostOf returns the cost of a batch.
+func CostOf(requests, written int) Cost { return Cost(requests) + Cost(written)/bytesPerCost }
+
+// A Batch is what a range took from its queue at one time, and has now finished.
+type Batch struct {
+	Class    Class
+	Requests int
+	Wrote    bool
+	Waited   time.Duration // In the queue, by its first request.
+	Took     time.Duration // From then until it was decided.
+}
+
+// A Gate is not safe for concurrent use.
+type Gate struct {
+	now     time.Duration
+	window  window
+	own     comfort
+	adopted valve
+	standby valve
+
+	queued  int // In all the node's queues.
+	next    time.Duration
+	served  int // Since the last review.
+	refused [Standby + 1]int
+
+	pressedUntil time.Duration
+	retryAfter   time.Duration
+	total        uint64
+}
+
+const (
+	// reviewEvery is long enough for a change of pace to show in the delays.
+	reviewEvery = 100 * time.Millisecond
+
+	// pressure is how long a node counts as pressed after it has refused anything.
+	pressure = time.Second
+
+	// crowd is how many requests must be waiting at a node before it refuses any
+	// for delay. Fewer than that are slow for some reason that refusing would not cure.
+	crowd = 128
+
+	minRetryAfter, maxRetryAfter = 25 * time.Millisecond, time.Second
+)
+
+// NewGate returns the Gate of an idle node.
+func NewGate() *Gate {
+	return &Gate{
+		window:     newWindow(),
+		adopted:    valve{floor: 200, rate: 200},
+		standby:    valve{floor: CostOf(0, 1<<20), rate: wideOpen},
+		retryAfter: minRetryAfter,
+	}
+}
+
+// Advance gives the time. It needs no wake-ups of its own.
+func (g *Gate) Advance(now time.Duration) {
+	g.now = now
+	g.window.advance(now)
+	if now >= g.next {
+		g.review(now - g.next + reviewEvery)
+		g.next = now + reviewEvery
+	}
+}
+
+func (g *Gate) review(elapsed time.Duration) {
+	foreground := g.refused[Own] + g.refused[Adopted]
+	if foreground > 0 {
+		g.pressedUntil = g.now + pressure
+	}
+	// The more that was refused for each request served, the longer before there is room.
+	excess := time.Duration(foreground / max(1, g.served))
+	g.retryAfter = min(maxRetryAfter, minRetryAfter*(1+excess))
+
+	g.adopted.review(elapsed, g.own.review() || g.refused[Own] > 0)
+	g.standby.review(elapsed, foreground > 0)
+	g.served, g.refused = 0, [Standby + 1]int{}
+}
+
+// Adopt says that the node's cell has taken over spans. Their traffic starts from a trickle.
+func (g *Gate) Adopt() { g.adopted.rate = g.adopted.floor }
+
+// Allowance returns how many requests a range may put in its next batch.
+func (g *Gate) Allowance(class Class) int {
+	switch class {
+	case System:
+		return MaxBatch
+	case Adopted:
+		return min(g.window.size, g.adopted.portion())
+	}
+	return g.window.size
+}
+
+// Finished tells the Gate how a batch fared.
+func (g *Gate) Finished(b Batch) {
+	if b.Class != Own && b.Class != Adopted {
+		return // The others' batches are few and large, and slow by their own nature.
+	}
+	g.served += b.Requests
+	g.window.note(b)
+	if b.Class == Own {
+		g.own.note(b)
+	}
+}
+
+// Pressed reports whether the node is refusing clients. Repair and other chores then slow down.
+func (g *Gate) Pressed() bool { return g.now < g.pressedUntil }
+
+// RetryAfter returns how long a request that is refused now should stay away.
+func (g *Gate) RetryAfter() time.Duration { return g.retryAfter }
+
+// Refused returns how many requests the node has refused for load.
+func (g *Gate) Refused() uint64 { return g.total }
+
+func (g *Gate) valveOf(class Class) *valve {
+	switch class {
+	case Adopted:
+		return &g.adopted
+	case Standby:
+		return &g.standby
+	}
+	return nil
+}
+
+func (g *Gate) noteRefusal(class Class) {
+	g.refused[class]++
+	g.total++
+}

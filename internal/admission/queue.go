@@ -1,0 +1,224 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+const (
+	// At either bound, a queue takes no more from clients. The fleet has as much again.
+	maxQueued     = 1 << 15
+	maxQueuedSize = 64 << 20
+
+	// GiveUp is the longest that anything waits in a queue.
+	GiveUp = 2 * time.Second
+
+	// A queue is standing once its delay has been over target for a whole grace,
+	// and it is no shorter for it. So a burst that drains is served to the end.
+	target = 20 * time.Millisecond
+	grace  = 200 * time.Millisecond
+
+	// maxRest bounds a pause, so that the cell's own commands get through in time.
+	maxRest = time.Second
+)
+
+// A lane is a first-come line within a queue.
+type lane uint8
+
+const (
+	internal lane = iota // Roles, leases and streams. It goes first, and is not shed.
+	plain
+	hot   // Tags with more than their share of the queue.
+	batch // See kv.Command.Batch.
+	lanes
+)
+
+// rota says which lane goes next, if it has anything.
+var rota = [...]lane{plain, hot, plain, hot, plain, hot, plain, hot, plain, hot, plain, hot, plain, hot, plain, batch}
+
+// A Queue holds the requests that wait for one range. It is not safe for concurrent use.
+type Queue[T any] struct {
+	Class Class
+
+	gate   *Gate
+	refuse func(T)
+
+	lanes [lanes][]waiter[T]
+	count int
+	size  int
+	tags  [256]int32 // How many are waiting, by some bits of their position.
+	turn  uint8
+
+	watch     watch
+	shedUntil time.Duration
+
+	restUntil time.Duration
+	spent     Cost // Since the Gate's last review.
+	spentAt   time.Duration
+}
+
+type waiter[T any] struct {
+	request  T
+	arrived  time.Duration
+	deadline time.Duration
+	size     int32
+	tag      uint8
+}
+
+// A watch follows a queue whose delay is over target.
+type watch struct {
+	until time.Duration // Zero if there is none.
+	count int           // At its start.
+}
+
+// NewQueue returns an empty Queue, which calls refuse for whatever it will not serve.
+func NewQueue[T any](gate *Gate, refuse func(T)) *Queue[T] {
+	return &Queue[T]{gate: gate, refuse: refuse}
+}
+
+// Len returns how many requests are waiting.
+func (q *Queue[T]) Len() int { return q.count }
+
+// Push adds a request, or refuses it. An urgent one is the fleet's own, and not a client's.
+func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent bool) {
+	w := waiter[T]{request: request, arrived: q.gate.now, deadline: q.gate.now + GiveUp, size: int32(cmd.Size()), tag: uint8(p)}
+	if 0 < cmd.Timeout && cmd.Timeout < GiveUp {
+		w.deadline = w.arrived + cmd.Timeout
+	}
+	l, spare := q.laneFor(cmd, w.tag), 0
+	if urgent {
+		l, spare = internal, 1
+	}
+	if q.count >= maxQueued<<spare || q.size >= maxQueuedSize<<spare {
+		q.Refuse(request)
+		return
+	}
+	q.lanes[l] = append(q.lanes[l], w)
+	q.account(w, 1)
+}
+
+func (q *Queue[T]) laneFor(cmd *kv.Command, tag uint8) lane {
+	switch waiting := int(q.tags[tag]); {
+	case cmd.Batch:
+		return batch
+	case q.standing() && waiting >= 8 && waiting > q.count/8:
+		return hot // Only then, for it may reorder one tag's requests.
+	}
+	return plain
+}
+
+func (q *Queue[T]) account(w waiter[T], n int) {
+	q.count, q.size, q.gate.queued = q.count+n, q.size+n*int(w.size), q.gate.queued+n
+	q.tags[w.tag] += int32(n)
+}
+
+func (q *Queue[T]) take(l lane) waiter[T] {
+	w := q.lanes[l][0]
+	q.lanes[l][0] = waiter[T]{}
+	q.lanes[l] = q.lanes[l][1:]
+	q.account(w, -1)
+	return w
+}
+
+// Pop returns the next request whose sender still waits, if there is one.
+func (q *Queue[T]) Pop() (request T, ok bool) {
+	for q.count > 0 {
+		w := q.take(q.nextLane())
+		if q.gate.now < w.deadline {
+			return w.request, true
+		}
+		q.Refuse(w.request)
+	}
+	return request, false
+}
+
+func (q *Queue[T]) nextLane() lane {
+	l := internal
+	for len(q.lanes[l]) == 0 {
+		if l = rota[int(q.turn)%len(rota)]; len(q.lanes[plain]) == q.count {
+			return plain
+		}
+		q.turn++
+	}
+	return l
+}
+
+// Drain empties the queue into f.
+func (q *Queue[T]) Drain(f func(T)) {
+	for q.count > 0 {
+		f(q.take(q.nextLane()).request)
+	}
+}
+
+// Refuse turns away a request for load.
+func (q *Queue[T]) Refuse(request T) {
+	q.gate.noteRefusal(q.Class)
+	q.refuse(request)
+}
+
+// Shed refuses what has waited too long. Call it at every turn while anything waits.
+//
+// It refuses the oldest, and not the newest. That needs no forecast, and holds a
+// client that retries at once to one attempt in each target.
+func (q *Queue[T]) Shed() {
+	now := q.gate.now
+	q.observe()
+	for l := range lanes {
+		for len(q.lanes[l]) > 0 {
+			head := &q.lanes[l][0]
+			if late := now-head.arrived > target; late && l != internal && q.standing() && q.gate.queued > crowd {
+				q.shedUntil = now + grace
+			} else if now < head.deadline {
+				break
+			}
+			q.Refuse(q.take(l).request)
+		}
+	}
+}
+
+func (q *Queue[T]) standing() bool { return q.gate.now < q.shedUntil }
+
+func (q *Queue[T]) observe() {
+	switch now := q.gate.now; {
+	case q.Class == System || q.delay() <= target:
+		q.watch = watch{}
+	case q.watch.until == 0 || now >= q.watch.until:
+		if q.watch.until != 0 && q.count >= q.watch.count-q.watch.count/10 {
+			q.shedUntil = now + grace
+		}
+		q.watch = watch{until: now + grace, count: q.count}
+	}
+}
+
+func (q *Queue[T]) delay() (longest time.Duration) {
+	for _, line := range q.lanes[plain:] {
+		if len(line) > 0 {
+			longest = max(longest, q.gate.now-line[0].arrived)
+		}
+	}
+	return longest
+}
+
+// Spend accounts for a batch that has been taken, and may make the range rest.
+func (q *Queue[T]) Spend(requests, written int, strain Strain) {
+	if q.Class == System {
+		return
+	}
+	rest := strain.pause(written)
+	if v := q.gate.valveOf(q.Class); v != nil {
+		if q.spentAt != q.gate.next {
+			q.spent, q.spentAt = 0, q.gate.next
+		}
+		cost := CostOf(requests, written)
+		q.spent += cost
+		v.busiest = max(v.busiest, q.spent)
+		rest = max(rest, time.Duration(cost/v.rate*Cost(time.Second)))
+	}
+	// A range that was woken late, or was idle, may make up a little of the time.
+	q.restUntil = max(q.restUntil, q.gate.now-target) + min(rest, maxRest)
+}
+
+// RestsUntil returns the earliest time for the next batch.
+func (q *Queue[T]) RestsUntil() time.Duration { return q.restUntil }

@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// A valve paces each range of a class. It closes while the classes before it
+// suffer, and otherwise opens.
+type valve struct {
+	rate    Cost // A second.
+	floor   Cost // So that no class starves.
+	busiest Cost // The most that one range has spent since the last review.
+	used    Cost // And a second, lately.
+}
+
+const (
+	wideOpen = Cost(1 << 30)
+
+	// At each review. From its floor, the adopted rate grows a hundredfold in 5 s.
+	opening, closing = 1.1, 0.8
+)
+
+func (v *valve) review(elapsed time.Duration, yield bool) {
+	v.used = max(v.busiest/Cost(elapsed.Seconds()), v.used*closing) // A hiccup must not pass for idleness.
+	if yield {
+		v.rate = max(v.floor, min(v.rate, 2*v.used)*closing)
+	} else if v.rate < 4*v.used {
+		v.rate = min(wideOpen, v.rate*opening)
+	}
+	v.busiest = 0
+}
+
+// portion returns the requests that a range may send at once without being bursty.
+func (v *valve) portion() int { return 1 + int(v.rate/200) }
+
+// comfort watches how long the cell's own requests take, against what is usual.
+type comfort struct {
+	usual    time.Duration
+	total    time.Duration // Since the last review.
+	requests int
+}
+
+const (
+	// Own traffic suffers at twice its usual delay, within these bounds.
+	leastHurt, mostHurt = 10 * time.Millisecond, 25 * time.Millisecond
+
+	// habit is the reviews that it takes for a delay to become usual.
+	habit = 300
+)
+
+func (c *comfort) note(b Batch) {
+	c.total += min(b.Waited+b.Took, 2*mostHurt) * time.Duration(b.Requests)
+	c.requests += b.Requests
+}
+
+func (c *comfort) review() (suffers bool) {
+	if c.requests == 0 {
+		return false
+	}
+	mean := c.total / time.Duration(c.requests)
+	suffers = mean > min(max(2*c.usual, leastHurt), mostHurt)
+	c.usual += (mean - c.usual) / habit
+	c.total, c.requests = 0, 0
+	return suffers
+}
+
+// Strain is how near a node's store is to stalling, because it cannot flush or
+// compact as fast as it is written.
+type Strain uint8
+
+// MaxStrain is just short of a stall.
+const MaxStrain Strain = 12
+
+// StrainAt returns the strain at some share, from 0 to 1, of the way to a stall.
+func StrainAt(share float64) Strain {
+	return Strain(math.Ceil(min(max(share, 0), 1) * float64(MaxStrain)))
+}
+
+// pause returns how long a range rests after a write. Each step of strain halves
+// its rate, so the strain settles where the store keeps up, on any disk and with
+// any number of ranges.
+func (s Strain) pause(written int) time.Duration {
+	if s == 0 {
+		return 0
+	}
+	const unstrained = 64 << 20 // Bytes a second.
+	return time.Duration(written) * time.Second / (unstrained >> min(s, MaxStrain))
+}
