@@ -10,14 +10,16 @@ type Survey struct {
 	DiskFull bool            `json:"disk_full,omitempty"`
 	DiskHung bool            `json:"disk_hung,omitempty"` // A write has not returned, though peers may still hear the node.
 	Unfit    bool            `json:"unfit,omitempty"`     // It would give away any leadership that it was given.
+	Strain   int             `json:"strain,omitempty"`    // Above zero, writers are being slowed for the store's sake.
 	Counters Counters        `json:"counters"`
 }
 
 // Counters count from the start of a node's process.
 type Counters struct {
-	Elections    uint64 `json:"elections"`     // Won, other than by a hand-over or for a new range.
-	RepairBytes  uint64 `json:"repair_bytes"`  // Snapshots sent to rebuild a lost or lagging replica.
-	BalanceBytes uint64 `json:"balance_bytes"` // Snapshots sent for any other move.
+	Elections    uint64 `json:"elections"`         // Won, other than by a hand-over or for a new range.
+	RepairBytes  uint64 `json:"repair_bytes"`      // Snapshots sent to rebuild a lost or lagging replica.
+	BalanceBytes uint64 `json:"balance_bytes"`     // Snapshots sent for any other move.
+	Refused      uint64 `json:"refused,omitempty"` // Requests, for load.
 }
 
 // A ReplicaSurvey describes one replica.

@@ -136,6 +136,9 @@ func (e *Evaluator) writeRefusal(cmd *kv.Command) kv.Result {
 	return kv.Result{}
 }
 
+// Following reports whether the range is a standby's, or is being seeded.
+func (e *Evaluator) Following() bool { return e.batch.Meta.Span.Role.Mode == Following }
+
 // Leased reports whether the range may answer only under a lease, and for which epoch.
 func (e *Evaluator) Leased() (fleet.Epoch, bool) {
 	span := &e.batch.Meta.Span

@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -39,6 +40,17 @@ func (h *Host) vouchFor(r *replica.Replica) {
 // SetSpace tells the host how full its disk is.
 func (h *Host) SetSpace(space Space) { h.fitness.space = space }
 
+// SetStrain tells the host how near its store is to stalling.
+func (h *Host) SetStrain(strain admission.Strain) { h.fitness.strain = strain }
+
+// SetAdopted says which spans the cell serves for cells that were failed over.
+func (h *Host) SetAdopted(spans []keyspace.Bounds) {
+	if slices.ContainsFunc(spans, func(b keyspace.Bounds) bool { return !slices.ContainsFunc(h.adopted, b.Overlaps) }) {
+		h.gate.Adopt()
+	}
+	h.adopted = spans
+}
+
 // SetLeases replaces the leases, whose ends are on the host's own clock.
 func (h *Host) SetLeases(leases fleet.Leases) { h.leases = leases }
 
@@ -59,6 +71,7 @@ func (h *Host) Survey() cell.Survey {
 		Unfit:    h.peers.Peer(h.config.Self).Unfit,
 		Counters: cell.Counters{Elections: h.elections, RepairBytes: h.sender.RepairBytes, BalanceBytes: h.sender.BalanceBytes},
 	}
+	survey.Counters.Refused, survey.Strain = h.gate.Refused(), int(h.fitness.strain)
 	for _, s := range h.roster.seats {
 		survey.Replicas = append(survey.Replicas, s.Survey())
 	}

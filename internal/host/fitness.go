@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/liveness"
 )
 
@@ -29,6 +30,7 @@ const (
 // fitness decides whether this node should lead.
 type fitness struct {
 	space       Space
+	strain      admission.Strain
 	leaving     bool
 	ailingUntil time.Duration
 }
@@ -40,5 +42,5 @@ func (f *fitness) at(now, stuckSince time.Duration) liveness.Fitness {
 		f.slowDisk(now)
 	}
 	full := f.space != Roomy
-	return liveness.Fitness{Unfit: full || f.leaving || now < f.ailingUntil, Full: full}
+	return liveness.Fitness{Unfit: full || f.leaving || now < f.ailingUntil, Full: full, Strain: f.strain}
 }

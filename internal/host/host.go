@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/audit"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
@@ -73,6 +74,7 @@ type Host struct {
 
 	roster   roster
 	peers    *liveness.Monitor
+	gate     *admission.Gate
 	outbox   outbox
 	disk     disk
 	fitness  fitness
@@ -89,6 +91,7 @@ type Host struct {
 	nextChores time.Duration
 	elections  uint64
 	leases     fleet.Leases
+	adopted    []keyspace.Bounds
 }
 
 // New starts the replicas that are in the store.
@@ -97,7 +100,7 @@ func New(config Config, now eval.Time) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{config: config, now: now, wake: now.Mono, replaying: true}
+	h := &Host{config: config, now: now, wake: now.Mono, replaying: true, gate: admission.NewGate()}
 	h.roster = newRoster(tombstones)
 	if h.roster.whole, err = config.Store.Whole(); err != nil {
 		return nil, err
@@ -109,7 +112,7 @@ func New(config Config, now eval.Time) (*Host, error) {
 	h.receiver = snapshot.NewReceiver(services{h}, config.Store, services{h})
 	h.auditor = audit.New(config.Self, services{h})
 	h.env = &replica.Env{
-		Host: services{h}, Self: config.Self, Log: config.Log, Reader: config.Store, Peers: h.peers,
+		Host: services{h}, Self: config.Self, Log: config.Log, Reader: config.Store, Peers: h.peers, Gate: h.gate,
 		Logger: config.Logger, AuditEvery: config.AuditEvery,
 		Limits: eval.Limits{RetryWindow: config.RetryWindow, Backlog: config.BacklogSize},
 	}
@@ -130,6 +133,7 @@ func (h *Host) Close() {
 func (h *Host) Begin(now eval.Time) {
 	h.peers.Advance(now.Mono, max(0, now.Mono-max(h.wake, h.now.Mono)))
 	h.now = now
+	h.gate.Advance(now.Mono)
 }
 
 // Submit takes a valid request.

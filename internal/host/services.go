@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/audit"
@@ -34,6 +35,11 @@ func (s services) SlowDisk()          { s.h.fitness.slowDisk(s.Now()) }
 
 func (s services) Leases() fleet.Leases { return s.h.leases }
 func (s services) LeaseWanted()         { s.h.config.LeaseWanted() }
+
+func (s services) Adopted(b keyspace.Bounds) bool {
+	return slices.ContainsFunc(s.h.adopted, b.Overlaps)
+}
+func (s services) Pressed() bool { return s.h.gate.Pressed() }
 
 func (s services) WakeStreams(b keyspace.Bounds) {
 	if wake := s.h.config.WakeStreams; wake != nil {

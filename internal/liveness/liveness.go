@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 )
 
@@ -28,8 +29,9 @@ type Claim struct {
 
 // Fitness is what a node says of itself.
 type Fitness struct {
-	Unfit bool // It should not lead: it is stopping, or its disk is slow or full.
-	Full  bool // Its disk is nearly full.
+	Unfit  bool // It should not lead: it is stopping, or its disk is slow or full.
+	Full   bool // Its disk is nearly full.
+	Strain admission.Strain
 }
 
 // A Beat is what one node tells another, again and again.

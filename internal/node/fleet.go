@@ -217,7 +217,11 @@ func (d *fleetDesk) Boots() (self cell.Boot, all []cell.Boot) {
 }
 
 // SetMap implements liaison.Node.
-func (d *fleetDesk) SetMap(m *fleet.Map) { d.current.Store(m) }
+func (d *fleetDesk) SetMap(m *fleet.Map) {
+	d.current.Store(m)
+	adopted := m.Adopted(d.plane.cfg.Cell)
+	d.plane.post(func() { d.plane.host.SetAdopted(adopted) })
+}
 
 // SetLeases implements liaison.Node.
 func (d *fleetDesk) SetLeases(leases fleet.Leases) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/host"
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -70,7 +71,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 		p.post(func() { p.host.Create(m.Group().Range) })
 	}
 	p.running.Go(p.runHost)
-	p.running.Go(p.watchSpace)
+	p.running.Go(p.watchDisk)
 	p.ready.Store(true)
 	return nil
 }
@@ -90,21 +91,38 @@ func (p *plane) runHost() {
 	p.run()
 }
 
-func (p *plane) watchSpace() {
+func (p *plane) watchDisk() {
 	ticker := time.NewTicker(500 * time.Millisecond)
 	defer ticker.Stop()
-	for was := host.Roomy; p.ctx.Err() == nil; {
-		usage, err := p.fs.GetDiskUsage(p.cfg.DataDir)
-		if now := space(usage.AvailBytes, uint64(p.cfg.MinFreeSpace), was); err == nil && now != was {
-			p.cfg.Logger.Warn("free space has crossed a limit", "free", usage.AvailBytes, "low", now != host.Roomy)
-			p.post(func() { p.host.SetSpace(now) })
-			was = now
-		}
+	for space, strain := host.Roomy, admission.Strain(0); p.ctx.Err() == nil; {
+		space, strain = p.checkSpace(space), p.checkStrain(strain)
 		select {
 		case <-p.ctx.Done():
 		case <-ticker.C:
 		}
 	}
+}
+
+func (p *plane) checkSpace(was host.Space) host.Space {
+	usage, err := p.fs.GetDiskUsage(p.cfg.DataDir)
+	now := space(usage.AvailBytes, uint64(p.cfg.MinFreeSpace), was)
+	if err != nil || now == was {
+		return was
+	}
+	p.cfg.Logger.Warn("free space has crossed a limit", "free", usage.AvailBytes, "low", now != host.Roomy)
+	p.post(func() { p.host.SetSpace(now) })
+	return now
+}
+
+func (p *plane) checkStrain(was admission.Strain) admission.Strain {
+	now := admission.StrainAt(p.store.Debt())
+	if now > 0 && was == 0 {
+		p.cfg.Logger.Warn("the store is falling behind, so writers are being slowed")
+	}
+	if now != was {
+		p.post(func() { p.host.SetStrain(now) })
+	}
+	return now
 }
 
 // noteChange runs on the loop.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/audit"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/codec"
@@ -98,7 +99,7 @@ func appendBeat(b []byte, beat *liveness.Beat) []byte {
 	for _, flag := range [...]bool{beat.Unfit, beat.Full, beat.Hears, beat.Needs, beat.Alert} {
 		b = codec.AppendBool(b, flag)
 	}
-	b = codec.AppendUint(b, len(beat.Claims))
+	b = codec.AppendUint(codec.AppendUint(b, beat.Strain), len(beat.Claims))
 	for _, claim := range beat.Claims {
 		b = codec.AppendUint(codec.AppendUint(b, claim.Range), claim.Term)
 	}
@@ -107,6 +108,7 @@ func appendBeat(b []byte, beat *liveness.Beat) []byte {
 
 func readBeat(r *codec.Reader) *liveness.Beat {
 	beat := &liveness.Beat{Fitness: liveness.Fitness{Unfit: r.Bool(), Full: r.Bool()}, Hears: r.Bool(), Needs: r.Bool(), Alert: r.Bool()}
+	beat.Strain = admission.Strain(r.UintUpTo(uint64(admission.MaxStrain)))
 	for range r.Count(2) {
 		beat.Claims = append(beat.Claims, liveness.Claim{Range: cell.RangeID(r.Uint()), Term: r.Uint()})
 	}

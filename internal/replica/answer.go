@@ -67,6 +67,11 @@ func (t *tenure) finish(b batch) {
 	}
 }
 
+func (r *Replica) committed(b batch) {
+	r.time(b, true)
+	r.release(b)
+}
+
 // release gives the answers of a batch that has committed.
 func (r *Replica) release(b batch) {
 	for _, req := range b {

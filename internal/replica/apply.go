@@ -32,7 +32,7 @@ func (r *Replica) apply(entries []*pb.Entry, done func()) {
 	var update store.Update
 	for i, entry := range entries {
 		r.state.Index, r.state.Term = entry.GetIndex(), entry.GetTerm()
-		r.proposals.decide(entry.GetIndex(), entry.GetTerm(), r.release)
+		r.proposals.decide(entry.GetIndex(), entry.GetTerm(), r.committed)
 		audited := r.applyEntry(entry, &update)
 		if r.stopped {
 			return

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
@@ -55,6 +56,9 @@ type Host interface {
 	Leases() fleet.Leases
 	LeaseWanted()
 
+	// Adopted reports whether a range serves a cell that was failed over.
+	Adopted(keyspace.Bounds) bool
+
 	// WakeStreams says that a range has something new for followers that are at rest.
 	WakeStreams(keyspace.Bounds)
 
@@ -69,6 +73,7 @@ type Env struct {
 	Log        *raftlog.Log
 	Reader     eval.Reader
 	Peers      *liveness.Monitor
+	Gate       *admission.Gate
 	Logger     *slog.Logger
 	Limits     eval.Limits
 	AuditEvery time.Duration

@@ -14,12 +14,14 @@ type Request struct {
 	Position keyspace.Position
 	Caller   Caller
 	Call     uint64 // The caller's own.
+	Agent    bool   // It comes from one of the fleet's own agents.
 
 	// Fence is set on a task's write. It is called just before the write would run,
 	// and returns kv.OK or the reason to refuse.
 	Fence func() kv.Code
 
 	arrived time.Duration
+	begun   time.Duration
 	result  kv.Result   // Evaluated, and not yet safe to give.
 	lease   fleet.Epoch // That it needs, or zero.
 	hold    hold
@@ -36,6 +38,11 @@ func (req *Request) End(code kv.Code) {
 	req.Caller.Answer(req.Call, &req.result)
 }
 
+// urgent leaves out the remote reads that agents pass on for clients.
+func (req *Request) urgent() bool {
+	return req.Command.IsInternal() || req.Agent && !req.Command.Remote
+}
+
 // A batch is the requests that were evaluated together.
 type batch []*Request
 
@@ -45,7 +52,7 @@ func (b batch) end(code kv.Code) {
 	}
 }
 
-// giveUp is how long a request waits in a queue or for its entry to commit.
+// giveUp is how long a request waits for its entry to commit.
 const giveUp = 2 * time.Second
 
 // proposals are the batches that wait for their entries, oldest first. They

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -46,7 +47,7 @@ func newRig(t *testing.T) *rig {
 	r.Halt(err)
 	t.Cleanup(func() { r.Halt(r.store.Close()) })
 	r.env = &replica.Env{
-		Host: r, Self: 1, Log: log, Reader: r.store, Peers: liveness.NewMonitor(1, time.Second), Logger: logger,
+		Host: r, Self: 1, Log: log, Reader: r.store, Peers: liveness.NewMonitor(1, time.Second), Gate: admission.NewGate(), Logger: logger,
 		Limits: eval.Limits{RetryWindow: time.Hour}, AuditEvery: time.Hour,
 	}
 	return r
@@ -71,6 +72,7 @@ func (r *rig) settle() {
 			then()
 		}
 		busy = len(due) > 0
+		r.env.Gate.Advance(r.now)
 		for _, rep := range r.replicas {
 			busy = rep.Work() <= r.now || len(r.syncs) > 0 || busy
 		}
@@ -105,3 +107,5 @@ func (r *rig) Apply(_ *replica.Replica, u store.Update, audited bool, then func(
 		then()
 	})
 }
+
+func (r *rig) Adopted(keyspace.Bounds) bool { return false }

@@ -6,18 +6,15 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
 )
 
 const (
-	// At either bound on a range's queue, requests are refused as Overloaded.
-	maxQueued     = 1 << 15
-	maxQueuedSize = 64 << 20
-
-	// A batch ends at either of these, which keeps each turn of the node short.
-	maxBatch     = 512
+	// A batch ends at this size, or at the Gate's allowance.
 	maxEntrySize = 512 << 10
 
 	// maxUndecided bounds the batches that wait for a majority. A request that
@@ -40,20 +37,18 @@ func (r *Replica) Submit(req *Request) {
 	switch t := r.tenure; {
 	case t == nil:
 		req.End(kv.Moved)
-	case len(t.queue) >= maxQueued || len(t.held) >= maxHeld && !req.Command.IsInternal() || t.queuedSize >= maxQueuedSize:
-		req.End(kv.Overloaded)
+	case len(t.held) >= maxHeld && !req.urgent():
+		t.queue.Refuse(req)
 	default:
 		req.arrived = r.now()
-		t.queue, t.queuedSize = append(t.queue, req), t.queuedSize+req.Command.Size()
+		t.queue.Push(req, &req.Command, req.Position, req.urgent())
 		t.stir()
 	}
 }
 
-func (t *tenure) dequeue() *Request {
-	req := t.queue[0]
-	t.queue[0] = nil
-	t.queue, t.queuedSize = t.queue[1:], t.queuedSize-req.Command.Size()
-	return req
+func (r *Replica) refuse(req *Request) {
+	req.result = kv.Result{Code: kv.Overloaded, RetryAfter: r.env.Gate.RetryAfter()}
+	req.Caller.Answer(req.Call, &req.result)
 }
 
 // serve evaluates and proposes one batch, if the range has room for one.
@@ -68,19 +63,43 @@ func (t *tenure) serve() {
 	}
 	t.eval.Stored(r.stored)
 	t.eval.Begin(r.env.Host.Time())
-	if len(t.queue) == 0 && !t.sweep || !t.hasRoom() {
+	if t.queue.Len() == 0 && !t.sweep || !t.hasRoom() {
 		return
 	}
 	if !r.state.Range.HasQuorum(r.env.Peers.Up) {
-		for len(t.queue) > 0 {
-			t.dequeue().End(kv.NoQuorum)
-		}
+		t.queue.Drain(func(req *Request) { req.End(kv.NoQuorum) })
 		return
 	}
-	t.commit(t.evaluate())
-	if len(t.queue) > 0 {
-		r.wakeBy(0)
+	if r.now() >= t.queue.RestsUntil() {
+		t.queue.Class = t.class()
+		t.commit(t.evaluate())
 	}
+	if t.queue.Len() > 0 {
+		r.wakeBy(t.queue.RestsUntil())
+	}
+}
+
+func (t *tenure) class() admission.Class {
+	switch bounds := t.replica.state.Range.Bounds; {
+	case bounds.Table == cell.GroupTable || bounds.Table == fleet.StreamTable:
+		return admission.System
+	case t.eval.Following():
+		return admission.Standby
+	case t.replica.env.Host.Adopted(bounds):
+		return admission.Adopted
+	}
+	return admission.Own
+}
+
+// strain is the leader's own, or the least that a majority is within. One follower
+// with a slow disk must not slow the range.
+func (t *tenure) strain() admission.Strain {
+	r := t.replica
+	strain := r.env.Peers.Peer(r.env.Self).Strain
+	for !r.state.Range.HasQuorum(func(node cell.NodeID) bool { return r.env.Peers.Peer(node).Strain <= strain }) && strain < admission.MaxStrain {
+		strain++
+	}
+	return strain
 }
 
 func (t *tenure) hasRoom() bool {
@@ -96,9 +115,13 @@ func (t *tenure) evaluate() batch {
 			r.env.Host.Halt(err)
 		}
 	}
-	b, full, answered := make(batch, 0, min(len(t.queue), maxBatch)), t.full(), 0
-	for len(t.queue) > 0 && len(b) < maxBatch && t.eval.Size()+answered < maxEntrySize {
-		req := t.dequeue()
+	b, full, answered := make(batch, 0, min(t.queue.Len(), r.env.Gate.Allowance(t.queue.Class))), t.full(), 0
+	for len(b) < cap(b) && t.eval.Size()+answered < maxEntrySize {
+		req, ok := t.queue.Pop()
+		if !ok {
+			break
+		}
+		req.begun = r.now()
 		if !r.state.Range.Bounds.Contains(req.Command.Table, req.Position) {
 			req.End(kv.Moved) // It was queued before a split.
 			continue
@@ -122,6 +145,7 @@ func (t *tenure) evaluate() batch {
 		}
 		b = append(b, req)
 	}
+	t.queue.Spend(len(b), t.eval.Size(), t.strain())
 	return b
 }
 
@@ -179,7 +203,18 @@ func (t *tenure) confirm(states []raft.ReadState) {
 		}
 	}
 	for len(t.readings) > 0 && t.readings[0].confirmed && t.readings[0].after <= t.replica.state.Index {
+		t.replica.time(t.readings[0].batch, false)
 		t.replica.release(t.readings[0].batch)
 		t.readings = slices.Delete(t.readings, 0, 1)
+	}
+}
+
+// time tells the Gate how long a batch took.
+func (r *Replica) time(b batch, wrote bool) {
+	if t := r.tenure; t != nil && len(b) > 0 {
+		first := b[0]
+		r.env.Gate.Finished(admission.Batch{
+			Class: t.queue.Class, Requests: len(b), Wrote: wrote, Waited: first.begun - first.arrived, Took: r.now() - first.begun,
+		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/kv"
@@ -27,8 +28,7 @@ type tenure struct {
 
 	// Serving; see serve.go.
 	eval       *eval.Evaluator // Nil until the store has the opening entry.
-	queue      []*Request
-	queuedSize int
+	queue      *admission.Queue[*Request]
 	readings   []reading
 	readNumber uint64
 	entry      []byte
@@ -59,6 +59,7 @@ type tenure struct {
 func (r *Replica) takeOffice() {
 	last := r.log.Last().Index
 	r.tenure = &tenure{replica: r, opening: last, last: last, stirred: true, nextTick: r.now() + r.env.Peers.Interval()}
+	r.tenure.queue = admission.NewQueue(r.env.Gate, r.refuse)
 	r.env.Host.Changed()
 	previous, _ := r.log.Term(last - 1)
 	afterFailure := previous > initialTerm && r.election.handedOver != r.term
@@ -77,7 +78,7 @@ func (r *Replica) resign() {
 	}
 	r.tenure = nil
 	r.env.Host.Changed()
-	batch(t.queue).end(kv.Moved)
+	t.queue.Drain(func(req *Request) { req.End(kv.Moved) })
 	batch(t.held).end(kv.Interrupted)
 	for _, reading := range t.readings {
 		reading.batch.end(kv.Moved)
@@ -104,6 +105,7 @@ func (t *tenure) work() {
 			return
 		}
 	}
+	t.queue.Shed()
 	t.serve()
 	if !t.asleep {
 		r.wakeBy(t.nextTick)
@@ -122,9 +124,6 @@ func (t *tenure) tick() {
 	if r.drain(); r.tenure != t {
 		return
 	}
-	for len(t.queue) > 0 && r.now()-t.queue[0].arrived >= giveUp {
-		t.dequeue().End(kv.Overloaded)
-	}
 	t.releaseHeld()
 	t.watchDisk()
 	t.sweep = t.eval != nil && t.eval.SweepDue()
@@ -135,7 +134,7 @@ func (t *tenure) tick() {
 // settled reports whether only a new event could give the leader work.
 func (t *tenure) settled() bool {
 	r := t.replica
-	settled := t.eval != nil && !t.eval.SweepDue() && len(t.queue)+len(t.readings)+len(t.held) == 0 && r.state.Index == t.last &&
+	settled := t.eval != nil && !t.eval.SweepDue() && t.queue.Len()+len(t.readings)+len(t.held) == 0 && r.state.Index == t.last &&
 		t.goal == nil && t.successor == 0 && !r.state.Range.Joint() && r.state.Range.HasQuorum(r.env.Peers.Up)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if r.env.Peers.Up(cell.ReplicaID(id).Node()) && (p.Match < t.last || p.State != tracker.StateReplicate) {

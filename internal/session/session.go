@@ -136,7 +136,7 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
 			continue
 		}
-		requests = append(requests, replica.Request{Command: cmd, Position: cmd.Position(), Caller: s, Call: uint64(call)})
+		requests = append(requests, replica.Request{Command: cmd, Position: cmd.Position(), Caller: s, Call: uint64(call), Agent: s.purpose == wire.ForAgent})
 	}
 	for len(requests) > 0 {
 		n := min(len(requests), maxHandOff)

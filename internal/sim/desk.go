@@ -135,6 +135,7 @@ func (d *desk) Boots() (self cell.Boot, all []cell.Boot) {
 
 func (d *desk) SetMap(m *fleet.Map) {
 	d.fleet = m
+	d.process.post(func() { d.process.host.SetAdopted(m.Adopted(d.process.site.name)) })
 	if s := d.process.site; s != s.globe.directory {
 		s.globe.learn(m)
 	}

@@ -144,7 +144,7 @@ func (s *Sender) offer(t *outgoing) {
 
 func (s *Sender) sendChunk(t *outgoing) {
 	t.pulled, s.catchingUpTo = false, s.node.Now()+catchUp
-	s.nextChunk = s.node.Now() + time.Duration(chunkSize*int64(time.Second)/s.rate)
+	s.nextChunk = s.node.Now() + s.chunkTime()
 	m := &Message{Step: Chunk, Seq: t.seq}
 	s.read(t, func() (err error) {
 		m.Data, err = t.export.Next(chunkSize)
@@ -161,6 +161,14 @@ func (s *Sender) sendChunk(t *outgoing) {
 		t.seq++
 		s.send(t, m)
 	})
+}
+
+func (s *Sender) chunkTime() time.Duration {
+	usual := time.Duration(chunkSize * int64(time.Second) / s.rate)
+	if s.node.Pressed() {
+		return max(usual, min(yielding*usual, stallLimit/10))
+	}
+	return usual
 }
 
 func (s *Sender) read(t *outgoing, work func() error, then func()) {

@@ -16,6 +16,7 @@ import (
 const (
 	chunkSize = 256 << 10
 	maxActive = 2 // Transfers out of a node, and into it.
+	yielding  = 4 // How many times slower a pressed node sends.
 
 	stallLimit = 10 * time.Second       // Without a word from the other side.
 	catchUp    = 30 * time.Second       // For a receiver to install, and read the log since.
@@ -50,6 +51,7 @@ type Message struct {
 type Node interface {
 	Now() time.Duration
 	Random() uint64
+	Pressed() bool // It is refusing clients for load.
 	SendSnapshotMessage(to cell.NodeID, m *Message)
 
 	// Background runs work elsewhere, and afterwards then, here. If work

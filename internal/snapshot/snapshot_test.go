@@ -45,6 +45,18 @@ func TestTransfersShareOneRateAndFewRunAtOnce(t *testing.T) {
 	}
 }
 
+func TestAPressedNodeSendsSlowlyButSends(t *testing.T) {
+	w := newWorld(t, 10*chunkSize)
+	defer w.close()
+	w.pressed = true
+	for id := range cell.RangeID(5) {
+		w.sender.Send(w.fill(id, 2))
+	}
+	if w.runUntil(w.idle); len(w.installed) != 5 || w.now < yielding*time.Second {
+		t.Errorf("%v were installed in %v", w.installed, w.now)
+	}
+}
+
 func TestWhatCannotBeInstalledEndsCleanly(t *testing.T) {
 	for name, meddle := range map[string]func(*world, *Message){
 		"unwanted from the start": func(w *world, m *Message) { w.unwanted = true },

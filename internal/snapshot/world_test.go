@@ -19,6 +19,7 @@ import (
 // A world is node 1, which sends, and node 2, which receives. Each message and
 // each piece of background work takes one tick.
 type world struct {
+	pressed  bool
 	t        rapid.TB
 	now      time.Duration
 	random   uint64
@@ -138,6 +139,8 @@ func (n *testNode) digest(id cell.RangeID) uint64 {
 }
 
 func (w *world) Now() time.Duration { return w.now }
+
+func (w *world) Pressed() bool { return w.pressed }
 
 func (w *world) Random() uint64 {
 	w.random++

@@ -113,6 +113,17 @@ func (s *Store) Close() error { return s.db.Close() }
 // Flush makes every update applied so far durable.
 func (s *Store) Flush() error { return classify(s.db.Flush()) }
 
+// Debt says how far flushes and compactions are behind. It is at most 0 while they
+// keep up, and 1 a little before Pebble would stall every write.
+func (s *Store) Debt() float64 {
+	m, o := s.db.Metrics(), s.options
+	between := func(now, easy, hard float64) float64 { return (now - easy) / (hard - easy) }
+	layers := between(float64(m.Levels[0].Sublevels)/float64(o.L0StopWritesThreshold), 0.25, 0.75)
+	// Two memtables are usual: one being written, and one being flushed.
+	unflushed := between(float64(m.MemTable.Size)/float64(o.MemTableSize), 2.5, float64(o.MemTableStopWritesThreshold))
+	return max(layers, unflushed)
+}
+
 // Size estimates the bytes that a range's flushed data takes on disk.
 func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
 	for _, e := range extentsOf(bounds) {
