@@ -36,6 +36,8 @@ but does not fail the drill.`,
 	flags.Float64Var(&o.Rate, "rate", 0, "checkout `writes` a second")
 	flags.Float64Var(&o.RecordRate, "record-rate", 0, "recorded `requests` a second")
 	flags.DurationVar(&o.Duration, "duration", 0, "how long each fault is held, or chaos, churn and calm go on")
+	flags.IntVar(&o.Cores, "cores", 0, "cores for each cell, in a drill of overload; -1 fixes nobody's (default: a share of those there are)")
+	flags.Float64Var(&o.Capacity, "capacity", 0, "`writes` a second that a cell can take, in a drill of overload (default: measure it)")
 	flags.Var(&o.Data, "data", "how much to store on each node first")
 	flags.DurationVar(&o.Patience, "patience", 0, "how long the cell may take over anything that it must do unaided")
 	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--silence=100ms")

@@ -74,6 +74,8 @@ type state struct {
 	Nodes     []Node   `json:"nodes"`
 	Retired   []Node   `json:"retired,omitempty"` // Their names are never used again.
 
+	Cores map[string]Cores `json:"cores,omitempty"` // Of the cells whose CPU is fixed.
+
 	Links  []setting   `json:"links,omitempty"`
 	Kernel kernelState `json:"kernel,omitzero"`
 

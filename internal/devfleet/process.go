@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -37,6 +38,7 @@ type procStat struct {
 	state   string
 	threads string
 	started string
+	usage   Usage
 }
 
 var bootID = sync.OnceValue(func() string {
@@ -48,10 +50,30 @@ func readStat(dir string) (stat procStat, ok bool) {
 	text, err := os.ReadFile(filepath.Join(dir, "stat"))
 	// The command's name comes first, in brackets, and may hold anything.
 	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
-	if err != nil || len(fields) < 20 {
+	if err != nil || len(fields) < 22 {
 		return procStat{}, false
 	}
-	return procStat{state: fields[0], threads: fields[17], started: bootID() + "+" + fields[19]}, true
+	return procStat{state: fields[0], threads: fields[17], started: bootID() + "+" + fields[19], usage: usageIn(fields)}, true
+}
+
+// Usage is what the kernel says that a process has consumed, and holds.
+type Usage struct {
+	CPU      time.Duration
+	Resident int // Bytes.
+}
+
+func usageIn(fields []string) Usage {
+	const clockTick = 10 * time.Millisecond // In /proc, whatever the kernel's own is.
+	number := func(i int) int { n, _ := strconv.Atoi(fields[i]); return n }
+	return Usage{time.Duration(number(11)+number(12)) * clockTick, number(21) * os.Getpagesize()}
+}
+
+// Usage is zero once the process is gone.
+func (p Process) Usage() Usage {
+	if stat, ok := p.stat(); ok {
+		return stat.usage
+	}
+	return Usage{}
 }
 
 func (p Process) dir() string { return fmt.Sprintf("/proc/%d", p.PID) }
@@ -133,7 +155,7 @@ func awaitAll(nodes []Node, patience time.Duration, done func(Node) bool) (late 
 
 // launch starts a command in a session of its own, out of reach of the
 // terminal's Ctrl-C. If tethered, it dies when this process does.
-func launch(cmd *exec.Cmd, tethered bool) (Process, error) {
+func launch(cmd *exec.Cmd, tethered bool, cores Cores) (Process, error) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if tethered {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
@@ -144,7 +166,7 @@ func launch(cmd *exec.Cmd, tethered bool) (Process, error) {
 		// The kernel ties the child to the thread that started it.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		if err := cmd.Start(); err != nil {
+		if err := cores.bequeath(cmd.Start); err != nil {
 			started <- err
 			return
 		}

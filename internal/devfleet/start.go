@@ -66,8 +66,8 @@ func (f *Fleet) startOne(s *state, node *Node) (err error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(binary, f.arguments(s, *node)...)
-	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = f.dir, environment(s), log, log
-	node.Process, err = launch(cmd, f.tethered)
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = f.dir, environment(s, node.Cell), log, log
+	node.Process, err = launch(cmd, f.tethered, s.Cores[node.Cell])
 	return err
 }
 
@@ -92,9 +92,11 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 
 // environment drops the caller's own settings, which would configure the nodes
 // by accident. The token goes here because arguments are public.
-func environment(s *state) []string {
+func environment(s *state, cell string) []string {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
-	if os.Getenv("GOMAXPROCS") == "" {
+	if cores := s.Cores[cell]; cores != nil {
+		env = append(env, fmt.Sprint("GOMAXPROCS=", threadsEach(len(cores), len(inCell(s.Nodes, cell)))))
+	} else if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, fmt.Sprint("GOMAXPROCS=", threadsEach(runtime.GOMAXPROCS(0), len(s.Nodes))))
 	}
 	return append(env, "CELLSTONE_TOKEN="+s.Token)

@@ -28,6 +28,10 @@ type Spec struct {
 	Binary    string
 	NodeFlags []string
 
+	// Cores fixes the CPU of each cell in turn: its nodes share that set, and run
+	// nowhere else. It too is remembered.
+	Cores []Cores
+
 	// Netem lets links use the kernel's netem, where it can be had. That puts a queue
 	// on the machine's loopback device while a link is set.
 	Netem bool
@@ -125,6 +129,9 @@ func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
 		s.Up, s.Binary = true, cmp.Or(spec.Binary, s.Binary)
 		if spec.NodeFlags != nil {
 			s.NodeFlags = spec.NodeFlags
+		}
+		if spec.Cores != nil {
+			s.fixCores(spec.Cores)
 		}
 		if !s.running() { // Open connections could not be told apart.
 			s.Kernel.Usable, s.Kernel.WhyNot = false, "the fleet was started without netem"

@@ -26,6 +26,10 @@ func (s *stage) measureIn(name string, value float64, target *float64) {
 	s.measure(s.round.scene.Name+": "+name, value, target)
 }
 
+func (s *stage) measureInAtLeast(name string, value, target float64) {
+	s.measureAtLeast(s.round.scene.Name+": "+name, value, target)
+}
+
 // measureHome reports the checkout's latency from some time until now.
 func (s *stage) measureHome(from time.Time) {
 	mean, worst := s.p99Between(from, time.Now())

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/bytesize"
+	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/fault"
 	"github.com/cellstone/cellstone/internal/history"
 )
@@ -31,6 +32,7 @@ var ErrBadOptions = errors.New("bad drill")
 var All = []Drill{
 	crash, powerCycle, partition, rackLoss, slowNodes, oldDisk, badDisk, repair, reshape, chaos, churn, failover, calm,
 	backlog, reseed, lagLimit, splitBrain, directoryDown, cellDrain, cellChaos,
+	overload, midnight,
 }
 
 // A Drill is a rehearsal of one kind of failure.
@@ -46,6 +48,9 @@ type Drill struct {
 
 	// breaksDisks excuses the errors that nodes log.
 	breaksDisks bool
+
+	// A crowd offers the load that matters, and each cell has cores of its own.
+	crowd bool
 
 	lagLimit time.Duration // Of the table under load.
 }
@@ -77,6 +82,12 @@ type Options struct {
 	RecordRate float64       // Recorded requests a second.
 	Duration   time.Duration // For which a fault is held, or a run of them goes on.
 	Data       bytesize.Size // On each node, before the load begins.
+
+	// For a drill with a crowd.
+	Cores     int     // Of each cell. Zero to share out those that there are; negative to fix nobody's.
+	Capacity  float64 // Of a cell, in writes a second. Zero to measure it.
+	cellCores []devfleet.Cores
+	ownCores  devfleet.Cores
 
 	// Patience bounds each wait for something that the cell must do unaided.
 	Patience time.Duration
@@ -129,6 +140,9 @@ func (d Drill) SceneNames() (names []string) {
 func (d Drill) plan(o Options) (_ Options, scenes []Scene, err error) {
 	o = o.or(d.Defaults).or(usual)
 	o.Seed = cmp.Or(o.Seed, 1+rand.Uint64N(1<<32))
+	if o.Cells > 1 && d.crowd {
+		o.Link = cmp.Or(o.Link, &UsualLink)
+	}
 	if d.hurried {
 		o.NodeFlags = slices.Concat(hurriedFlags, o.NodeFlags)
 	}
@@ -157,15 +171,17 @@ func (o Options) validate(d Drill) error {
 		}
 	}
 	switch {
-	case d.Defaults.Cells == 0 && (o.Cells != 1 || o.Link != nil):
+	case !d.crowd && (o.Cores != 0 || o.Capacity != 0):
+		return fmt.Errorf("%s has no crowd, so it takes no cores or capacity", d.Name)
+	case d.Defaults.Cells == 0 && !d.crowd && (o.Cells != 1 || o.Link != nil):
 		return fmt.Errorf("%s is a drill of one cell, with no links", d.Name)
-	case o.Cells < d.Defaults.Cells:
-		return fmt.Errorf("%s needs at least %d cells", d.Name, d.Defaults.Cells)
+	case o.Cells < max(d.Defaults.Cells, 1):
+		return fmt.Errorf("%s needs at least %d cells", d.Name, max(d.Defaults.Cells, 1))
 	case o.Replicas != 3 && o.Replicas != 5:
 		return fmt.Errorf("a table has 3 or 5 replicas, not %d", o.Replicas)
 	case o.Domains < 3 || o.Nodes < max(o.Domains, o.Replicas):
 		return errors.New("a fleet has at least 3 domains, and a node for each domain and each replica")
-	case o.Rounds < 0 || o.Duration < 0 || o.Patience < 0 || !(o.Rate >= 1) || !(o.RecordRate >= 1):
+	case o.Rounds < 0 || o.Duration < 0 || o.Patience < 0 || !(o.Rate >= 1) || !(o.RecordRate >= 1) || !(o.Capacity >= 0):
 		return errors.New("rounds, rates and times are above zero")
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/checkout"
+	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/history"
 )
 
@@ -133,6 +134,29 @@ func TestThePromisesCiteTestsThatExist(t *testing.T) {
 	for _, cited := range regexp.MustCompile("`(Test[A-Za-z0-9]{6,})`").FindAllStringSubmatch(read(t, "../../docs/promises.md"), -1) {
 		if !strings.Contains(sources.String(), "func "+cited[1]+"(") {
 			t.Errorf("docs/promises.md cites %s, which is no test", cited[1])
+		}
+	}
+}
+
+func TestCoresAreSharedOut(t *testing.T) {
+	for _, c := range []struct{ have, cells, asked, each int }{
+		{32, 1, 0, 6}, {12, 1, 0, 3}, {2, 1, 0, 1}, {1, 1, 0, 0}, {32, 6, 0, 3}, {12, 6, 0, 1}, {6, 6, 0, 0}, {32, 6, 4, 4}, {32, 1, -1, 0},
+	} {
+		all := make(devfleet.Cores, c.have)
+		for i := range all {
+			all[i] = 100 + i
+		}
+		sets, rest := shareCores(all, c.cells, c.asked)
+		if len(rest) != c.have-c.cells*c.each || c.each > 0 && len(sets) != c.cells || !slices.Equal(slices.Concat(append(sets, rest)...), all) {
+			t.Errorf("%+v: the cells have %v, and the load %v", c, sets, rest)
+		}
+	}
+}
+
+func TestAFigureMayHaveALeast(t *testing.T) {
+	for value, missed := range map[float64]bool{84: true, 85: false, 86: false} {
+		if f := (Figure{Value: value, Target: new(85.0), AtLeast: true}); f.Missed() != missed {
+			t.Errorf("%v, against at least 85: missed is %v", value, f.Missed())
 		}
 	}
 }

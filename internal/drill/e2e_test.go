@@ -66,6 +66,15 @@ var short = map[string]drill.Options{
 	"repair":     {Data: 8 << 20, Duration: 2 * time.Second, NodeFlags: []string{"--snapshot-rate=4MiB"}},
 	"churn":      {Duration: 10 * time.Second},
 	"calm":       {Duration: 3 * time.Second},
+	"overload":   lean(drill.Options{Only: []string{"rude", "hot-item", "greedy-table"}}),
+	"midnight":   lean(drill.Options{Only: []string{"step"}}),
+}
+
+// lean gives a crowd a capacity that leaves some of the machine to other tests. They
+// share this process, so it may not fix anybody's cores, and they may starve a node.
+func lean(o drill.Options) drill.Options {
+	o.Cores, o.Capacity, o.Duration, o.NodeFlags = -1, 100, 2*time.Second, []string{"--dead-after=10m"}
+	return o
 }
 
 func TestEveryDrillPasses(t *testing.T) {

@@ -59,16 +59,23 @@ func (s SceneReport) Missed() bool {
 
 // A Figure is something that one scene measures.
 type Figure struct {
-	Name   string   `json:"name"`
-	Value  float64  `json:"value"`
-	Target *float64 `json:"target,omitempty"` // The most that it should be.
+	Name    string   `json:"name"`
+	Value   float64  `json:"value"`
+	Target  *float64 `json:"target,omitempty"`   // The most that it should be.
+	AtLeast bool     `json:"at_least,omitempty"` // The Target is the least instead.
 }
 
 // Missed reports whether the figure is beyond its target.
-func (f Figure) Missed() bool { return f.Target != nil && f.Value > *f.Target }
+func (f Figure) Missed() bool {
+	return f.Target != nil && f.Value != *f.Target && (f.Value < *f.Target) == f.AtLeast
+}
 
 func (s *stage) measure(name string, value float64, target *float64) {
-	s.figures = append(s.figures, Figure{name, value, target})
+	s.figures = append(s.figures, Figure{Name: name, Value: value, Target: target})
+}
+
+func (s *stage) measureAtLeast(name string, value, target float64) {
+	s.figures = append(s.figures, Figure{Name: name, Value: value, Target: &target, AtLeast: true})
 }
 
 // p99Between returns the mean and the worst of the p99s of whole seconds.

@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/cellstone/cellstone/internal/checkout"
+	"github.com/cellstone/cellstone/internal/crowd"
 	"github.com/cellstone/cellstone/internal/history"
 )
 
@@ -28,6 +29,11 @@ type Report struct {
 
 	Losses []history.Loss `json:"losses,omitempty"` // Of each stream in each failover.
 	lags   []history.LagSample
+
+	// Only in a drill with a crowd. CoresPerCell is 0 if the cells' CPU was not fixed.
+	Traffic      []Traffic `json:"traffic,omitempty"`
+	CoresPerCell int       `json:"cores_per_cell,omitempty"`
+	crowd        crowd.Groups
 
 	Cells     int             `json:"cells"`
 	Nodes     int             `json:"nodes"`
@@ -61,6 +67,9 @@ func (s *stage) judge(record *history.Record, result *checkout.Result) *Report {
 		}
 	}
 	r.Cells, r.Losses, r.lags = s.Cells, verdict.Losses, verdict.Lags
+	if s.surge != nil {
+		r.Traffic, r.crowd, r.CoresPerCell = s.traffic, s.surge.Groups(), len(slices.Concat(s.cellCores...))/s.Cells
+	}
 	r.Passed = len(r.Findings) == 0
 	r.TargetsMet = !slices.ContainsFunc(r.Figures, Figure.Missed) && !slices.ContainsFunc(r.Scenes, SceneReport.Missed)
 	return r
@@ -90,9 +99,10 @@ func (r *Report) Verdict() string {
 func (r *Report) Summary() string {
 	var b strings.Builder
 	r.writeScenes(&b)
+	r.writeTraffic(&b)
 	for _, f := range r.Figures {
-		if fmt.Fprintf(&b, "%s: %.4g", f.Name, f.Value); f.Target != nil {
-			fmt.Fprintf(&b, " (target %.4g: %s)", *f.Target, metOrMissed(f.Missed()))
+		if fmt.Fprintf(&b, "%s: %s", f.Name, figureText(f.Value)); f.Target != nil {
+			fmt.Fprintf(&b, " (target %s: %s)", figureText(*f.Target), metOrMissed(f.Missed()))
 		}
 		b.WriteString("\n")
 	}
@@ -116,6 +126,13 @@ func (r *Report) writeScenes(b *strings.Builder) {
 			w.CalmMs, against(w.CalmMs, s.CalmTargetMs), w.BystanderP99Ms, stallText(w.ReturnStallMs))
 	}
 	table.Flush()
+}
+
+func figureText(value float64) string {
+	if value >= 1000 {
+		return fmt.Sprintf("%.0f", value)
+	}
+	return fmt.Sprintf("%.4g", value)
 }
 
 func against(ms, target float64) string {

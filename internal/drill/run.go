@@ -25,6 +25,13 @@ func (d Drill) Run(ctx context.Context, o Options) (_ *Report, err error) {
 	if o.Dir, err = makeFolder(o.Dir, fmt.Sprintf("%s-%d-", d.Name, o.Seed)); err != nil {
 		return nil, err
 	}
+	if d.crowd {
+		undo, err := fixCores(&o)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = undo() }() // They were ours a moment ago.
+	}
 	o.Progress(fmt.Sprintf("drill %s, seed %d: starting %d nodes in %d domains", d.Name, o.Seed, o.Cells*o.Nodes, o.Cells*o.Domains))
 	fleet, err := startFleet(ctx, o)
 	if err != nil {
@@ -54,7 +61,7 @@ func startFleet(ctx context.Context, o Options) (*devfleet.Fleet, error) {
 	defer cancel()
 	return devfleet.Up(ctx, filepath.Join(o.Dir, "fleet"), devfleet.Spec{
 		Shape:  devfleet.Shape{Cells: o.Cells, Nodes: o.Nodes, Domains: o.Domains},
-		Binary: o.Binary, NodeFlags: o.NodeFlags, Tethered: true,
+		Binary: o.Binary, NodeFlags: o.NodeFlags, Cores: o.cellCores, Tethered: true,
 	})
 }
 
@@ -100,7 +107,9 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 
 func (s *stage) playAll(scenes []Scene) {
 	s.hold(warmUp)
-	s.settle()
+	if s.settle(); s.drill.crowd {
+		s.gather()
+	}
 	for number := 1; number <= s.Rounds; number++ {
 		for _, scene := range scenes {
 			s.say("%s, round %d of %d", scene.Name, number, s.Rounds)
@@ -127,6 +136,9 @@ func (s *stage) readBack(shop *shop) (*history.Record, *checkout.Result, error) 
 	shop.stop()
 	ctx, cancel := context.WithTimeout(s.ctx, s.Patience+time.Since(s.began))
 	defer cancel()
+	if s.surge != nil {
+		s.auditCrowd(ctx)
+	}
 	record := s.recorder.Finish(ctx)
 	if err := s.ballast.verify(ctx); err != nil {
 		s.fail(BallastLost, "%v", err)

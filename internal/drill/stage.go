@@ -41,6 +41,9 @@ type stage struct {
 	figures []Figure
 	aborted error
 
+	surge   *surge // Nil unless the drill has a crowd.
+	traffic []Traffic
+
 	failedOver bool // A failover was asked for.
 
 	mu            sync.Mutex // For what the watcher and the shop share with the scene.

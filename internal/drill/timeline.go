@@ -3,6 +3,7 @@ package drill
 import (
 	"bytes"
 	_ "embed" // For the page.
+	"errors"
 	"fmt"
 	"html/template"
 	"math"
@@ -25,6 +26,7 @@ var timelinePage = template.Must(template.New("").Parse(timelineHTML))
 const (
 	chartWidth  = 1200
 	chartHeight = 130
+	chartMargin = 50
 	laneHeight  = 16
 	letterWidth = 6
 	decades     = 5 // Of milliseconds, from 0.1, on a chart of times.
@@ -55,28 +57,47 @@ type band struct {
 }
 
 type chart struct {
-	Title string
-	Grid  []mark
-	Lines []string // Paths; the first is the main one.
-	Dots  []band
+	Title  string
+	Grid   []mark
+	Lines  []string // Paths; the first is the main one.
+	Dots   []band
+	Series []series
 }
+
+// A series is a line with a name.
+type series struct {
+	Name, Color string
+	NameAt      int
+	Path        string
+}
+
+// Top returns where the nth chart begins.
+func (t *timeline) Top(n int) float64 {
+	return t.FaultsRoom + chartMargin + float64(n*(chartHeight+chartMargin))
+}
+
+// Height is that of all the charts, and the faults above them.
+func (t *timeline) Height() float64 { return t.Top(len(t.Charts)) }
 
 func writeTimeline(r *Report, record *history.Record, result *checkout.Result) error {
 	t := &timeline{Report: r, start: result.Start, length: result.Timeline[len(result.Timeline)-1].End.Sub(result.Start)}
 	t.markTime()
 	t.layOutFaults(record)
 	t.Charts = []chart{t.throughput(result), t.latency(result), t.stalls(result)}
+	if r.crowd != nil {
+		t.Charts = append(t.crowdCharts(), t.stalls(result))
+	}
 	if r.lags != nil {
 		t.Lag = template.HTML(t.lagPlot(record, r.lags))
 		if err := os.WriteFile(filepath.Join(r.Dir, "lag.svg"), []byte(t.Lag), 0o644); err != nil {
 			return err
 		}
 	}
-	var page bytes.Buffer
-	if err := timelinePage.Execute(&page, t); err != nil {
+	var page, picture bytes.Buffer
+	if err := errors.Join(timelinePage.Execute(&page, t), timelinePage.ExecuteTemplate(&picture, "charts", t)); err != nil {
 		return err
 	}
-	return os.WriteFile(r.Timeline, page.Bytes(), 0o644)
+	return errors.Join(os.WriteFile(r.Timeline, page.Bytes(), 0o644), os.WriteFile(filepath.Join(r.Dir, "timeline.svg"), picture.Bytes(), 0o644))
 }
 
 func (t *timeline) x(at time.Time) float64 {
@@ -120,13 +141,17 @@ func (t *timeline) layOutFaults(record *history.Record) {
 	t.FaultsRoom = float64(max(len(freeFrom), 1) * laneHeight)
 }
 
-func (t *timeline) throughput(result *checkout.Result) chart {
-	top := roundUp(1.5 * result.OfferedPerS)
-	y := func(rate float64) float64 { return chartHeight * (1 - min(rate/top, 1)) }
-	c := chart{Title: "Checkout writes a second"}
+func chartOfRates(title string, top float64) (c chart, y func(rate float64) float64) {
+	y = func(rate float64) float64 { return chartHeight * (1 - min(rate/top, 1)) }
+	c.Title = title
 	for _, rate := range []float64{0, top / 2, top} {
 		c.Grid = append(c.Grid, mark{y(rate), fmt.Sprintf("%.0f", rate)})
 	}
+	return c, y
+}
+
+func (t *timeline) throughput(result *checkout.Result) chart {
+	c, y := chartOfRates("Checkout writes a second", roundUp(1.5*result.OfferedPerS))
 	c.Lines = []string{t.line(result, func(s checkout.Sample) (float64, bool) { return y(s.WritesPerS), true })}
 	return c
 }
