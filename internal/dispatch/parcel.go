@@ -1,0 +1,150 @@
+package dispatch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/job"
+	"github.com/cellstone/cellstone/internal/permit"
+)
+
+// One Parcel carries no more than this.
+const (
+	maxParcelJobs  = 4
+	maxParcelTasks = 2000
+)
+
+// A Parcel is what one docket owes another. Parcels may be lost, repeated and
+// reordered. But one is sent only once the sender's standby has all that it says, and
+// acknowledged only once the receiver's has, so no failover takes back either.
+type Parcel struct {
+	To    DocketID       `json:"to"`
+	Last  job.LeaseEpoch `json:"last"`
+	Items []Item         `json:"items"`
+}
+
+// An Item is the part of a Parcel that is about one job.
+type Item struct {
+	Job   Job      `json:"job"`
+	Tasks []Passed `json:"tasks,omitempty"`
+}
+
+// A Passed task may not start until Wait is over, since its permits outlive it.
+type Passed struct {
+	Task
+	Index int           `json:"index"`
+	Wait  time.Duration `json:"wait_ns,omitempty"`
+}
+
+// Owing reports whether Creditors may return any.
+func (d *Docket) Owing() bool { return len(d.owing) > 0 }
+
+// Creditors returns the dockets that this one has something for, in order.
+func (d *Docket) Creditors() []DocketID {
+	all := map[DocketID]bool{}
+	for name := range d.owing {
+		if !d.parts[name].creditors(all) {
+			delete(d.owing, name)
+		}
+	}
+	return slices.Sorted(maps.Keys(all))
+}
+
+func (p *part) creditors(into map[DocketID]bool) (any bool) {
+	for _, g := range p.Guests {
+		if g.Told != p.Revision {
+			into[g.Docket], any = true, true
+		}
+	}
+	for _, t := range p.tasks {
+		if t.Owed {
+			into[cmp.Or(t.In, p.Head)], any = true, true
+		}
+	}
+	return any
+}
+
+// ParcelFor returns some of what is owed to a docket. It has no items if nothing is.
+func (d *Docket) ParcelFor(to DocketID) Parcel {
+	parcel, room := Parcel{To: to, Last: d.header.Last}, maxParcelTasks
+	for _, name := range slices.Sorted(maps.Keys(d.owing)) {
+		p := d.parts[name]
+		item := Item{Job: p.Job}
+		for _, t := range p.tasks {
+			if t.Owed && cmp.Or(t.In, p.Head) == to && room > 0 {
+				item.Tasks, room = append(item.Tasks, Passed{t.Task, t.index, min(t.mustWait(), permit.Wait)}), room-1
+			}
+		}
+		if len(item.Tasks) > 0 || slices.ContainsFunc(p.Guests, func(g guest) bool { return g.Docket == to && g.Told != p.Revision }) {
+			parcel.Items = append(parcel.Items, item)
+		}
+		if len(parcel.Items) == maxParcelJobs {
+			break
+		}
+	}
+	return parcel
+}
+
+// Delivered says that a parcel of this docket's has been acknowledged.
+func (d *Docket) Delivered(parcel Parcel) {
+	for _, item := range parcel.Items {
+		p := d.parts[item.Job.Spec.Name]
+		if p == nil || p.Serial != item.Job.Serial {
+			continue
+		}
+		if i := slices.IndexFunc(p.Guests, func(g guest) bool { return g.Docket == parcel.To }); i >= 0 {
+			p.Guests[i].Told = item.Job.Revision
+			p.save()
+		}
+		for _, passed := range item.Tasks {
+			if t := p.tasks[passed.Index]; t.Hops == passed.Hops {
+				next := t.Task
+				next.Owed = false
+				t.set(next)
+			}
+		}
+	}
+}
+
+// Reserve reports whether a parcel comes from a later era. If so, the standby must
+// hear of that before Receive, or a failover could take the docket's epochs back.
+func (d *Docket) Reserve(parcel Parcel) (later bool) {
+	if e := eraOf(parcel.Last); e > eraOf(d.header.Last) {
+		d.header.Reserved = max(d.header.Reserved, e)
+		d.touch(headerRow)
+		return true
+	}
+	return false
+}
+
+// Receive takes in whatever is news in a parcel.
+func (d *Docket) Receive(parcel Parcel) {
+	d.raise(parcel.Last)
+	for _, item := range parcel.Items {
+		j, p := item.Job, d.parts[item.Job.Spec.Name]
+		switch {
+		case j.Head == d.ID:
+		case p == nil:
+			p = d.add(j)
+		case cmp.Or(cmp.Compare(j.Serial, p.Serial), j.Revision-p.Revision) > 0:
+			p.follow(j)
+		}
+		if p != nil && p.Serial == j.Serial {
+			p.receive(item.Tasks)
+		}
+	}
+}
+
+func (p *part) receive(tasks []Passed) {
+	for _, passed := range tasks {
+		p.grow(passed.Index + 1)
+		if t := p.tasks[passed.Index]; passed.Hops > t.Hops {
+			passed.Owed, t.notBefore = false, p.docket.board.now+passed.Wait+passed.Wait/10
+			t.set(passed.Task)
+			t.reconcile()
+		}
+	}
+	p.conclude()
+}

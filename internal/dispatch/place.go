@@ -1,0 +1,185 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellstone/cellstone/internal/job"
+)
+
+// maxOffers bounds one call of Place, for the sake of whatever shares its thread.
+const maxOffers = 1000
+
+// Stirred reports whether anything has happened since Place last did all it could.
+func (b *Board) Stirred() bool { return b.stirred }
+
+// Place offers queued tasks to nodes, and returns how many.
+func (b *Board) Place() (offers int) {
+	if b.stirred, b.stuck = false, false; len(b.queue.lines) == 0 {
+		return 0
+	}
+	pools := b.openNodes()
+	var unmet []Demand
+	for _, l := range b.queue.inOrder() {
+		l.stuck = !b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds)
+		for !l.stuck && len(l.tasks) > 0 && (!l.adopted || b.adoptions >= 1) {
+			if offers == maxOffers {
+				b.stirred = true
+				return offers
+			}
+			if n := best(pools[l.Pool], l.tasks[0].part, l.Needs); n != nil {
+				b.offer(l.tasks[0], n)
+				offers++
+			} else {
+				l.stuck, unmet = true, append(unmet, l.Demand)
+			}
+		}
+		b.stuck = b.stuck || l.stuck
+	}
+	return offers
+}
+
+func (b *Board) offer(t *task, n *node) {
+	b.adoptions -= float64(oneIf(t.adopted))
+	b.hold(t, n, t.line.Needs).offered = true
+	b.queue.remove(t)
+}
+
+func (b *Board) inRegion(d Demand) bool { return d.Region == "" || d.Region == b.region }
+
+func (d Demand) exceeds(other Demand) bool {
+	return d.Pool == other.Pool && covers(d.Needs, other.Needs)
+}
+
+func covers(have, needs job.Resources) bool {
+	return have.CPU >= needs.CPU && have.Memory >= needs.Memory
+}
+
+// A rejection is the first reason that a node cannot take a task.
+type rejection int
+
+const (
+	accepted rejection = iota
+	otherPool
+	silent
+	draining
+	unfit
+	shunned
+	clearing
+	tooSmall
+	shortOfCPU
+	shortOfMemory
+)
+
+var rejections = [...]string{
+	otherPool: "in another pool", silent: "silent", draining: "draining", unfit: "unfit", shunned: "failing to start tasks",
+	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
+}
+
+// rejection filters a node by all but its room.
+func (b *Board) rejection(n *node, pool string) rejection {
+	switch {
+	case n.pool != pool || pool == "":
+		return otherPool
+	case !n.live:
+		return silent
+	case n.draining || n.paused:
+		return draining
+	case n.fitness.Problem != "":
+		return unfit
+	case b.now < n.shunned:
+		return shunned
+	case n.leaving() > 0:
+		return clearing
+	}
+	return accepted
+}
+
+func (n *node) shortage(needs job.Resources) rejection {
+	switch free := n.free(); {
+	case !covers(n.fitness.Capacity, needs):
+		return tooSmall
+	case free.CPU < needs.CPU:
+		return shortOfCPU
+	case free.Memory < needs.Memory:
+		return shortOfMemory
+	}
+	return accepted
+}
+
+// openNodes returns, by pool, the nodes that take tasks if they have room.
+func (b *Board) openNodes() map[string][]*node {
+	pools := map[string][]*node{}
+	for _, n := range b.nodes {
+		if b.rejection(n, n.pool) == accepted {
+			pools[n.pool] = append(pools[n.pool], n)
+		}
+	}
+	return pools
+}
+
+// A rank is lower for a better node.
+type rank struct {
+	inDomain, onNode int // Tasks of the same job.
+	load             float64
+}
+
+func (r rank) beats(other rank) bool {
+	switch {
+	case r.inDomain != other.inDomain:
+		return r.inDomain < other.inDomain
+	case r.onNode != other.onNode:
+		return r.onNode < other.onNode
+	}
+	return r.load < other.load
+}
+
+// best picks the least loaded node that has room. The copies of a service, and the
+// tasks of a job that asks for it, first keep away from each other.
+func best(nodes []*node, p *part, needs job.Resources) (chosen *node) {
+	apart := p.Spec.Kind == job.Service || slices.Contains(p.Spec.Spread, job.OverDomains)
+	var top rank
+	for _, n := range nodes {
+		if !covers(n.free(), needs) {
+			continue
+		}
+		all := n.fitness.Capacity
+		r := rank{load: max(float64(n.used.CPU+needs.CPU)/float64(all.CPU), float64(n.used.Memory+needs.Memory)/float64(all.Memory))}
+		if apart {
+			r.inDomain, r.onNode = p.inDomain[n.domain], p.onNode[n]
+		}
+		if chosen == nil || r.beats(top) {
+			chosen, top = n, r
+		}
+	}
+	return chosen
+}
+
+// explain says why no node takes a task that is in line.
+func (b *Board) explain(d Demand) string {
+	if !b.inRegion(d) {
+		return fmt.Sprintf("no cell in region %s has room for it", d.Region)
+	}
+	var counts [len(rejections)]int
+	var why []string
+	example := ""
+	for _, n := range b.nodes {
+		r := b.rejection(n, d.Pool)
+		if r == accepted {
+			r = n.shortage(d.Needs)
+		}
+		if counts[r] += oneIf(n.ownPool != ""); r == unfit {
+			example = fmt.Sprintf(" (%s: %s)", n.name, n.fitness.Problem)
+		}
+	}
+	if counts[accepted] > 0 {
+		return "it is about to be placed"
+	}
+	for r, count := range slices.Backward(counts[:]) {
+		if count > 0 {
+			why = append(why, fmt.Sprintf("%d %s", count, rejections[r]))
+		}
+	}
+	return fmt.Sprintf("no room for %v CPU and %v in pool %s; the nodes of %s: %s%s", d.Needs.CPU, d.Needs.Memory, d.Pool, b.cell, strings.Join(why, ", "), example)
+}
