@@ -47,6 +47,7 @@ type Board struct {
 	resting []*task // Queued, but not before some time.
 	stirred bool    // Place may have something to do.
 	stuck   bool    // It left tasks for want of room.
+	jams    int     // Counts the lines that have become stuck.
 	nudges  []string
 
 	adoptions float64 // How many adopted tasks may start now.

@@ -119,6 +119,9 @@ func (d *Docket) add(j Job) *part {
 // at some moment after at.
 func (d *Docket) Confirm(at time.Duration) { d.confirmed = max(d.confirmed, at) }
 
+// active reports whether no other cell may be running the docket's tasks.
+func (d *Docket) active() bool { return !d.left && d.header.Adopting == 0 }
+
 // Busy reports whether the docket has a lease, or might soon.
 func (d *Docket) Busy() bool {
 	for _, p := range d.parts {

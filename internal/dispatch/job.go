@@ -143,7 +143,8 @@ func (p *part) reconcile() {
 
 // conclude ends a job that has nothing left to run.
 func (p *part) conclude() {
-	if !p.isHead() || p.docket.left || p.Ended != 0 || p.open > 0 || p.Outcome == "" && p.Spec.Kind == job.Service {
+	endless := p.Outcome == "" && p.Spec.Kind == job.Service
+	if endless || p.open > 0 || p.Ended != 0 || !p.isHead() || !p.docket.active() {
 		return
 	}
 	if p.Outcome == "" {

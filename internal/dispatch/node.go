@@ -66,7 +66,7 @@ func (b *Board) SetNodes(m *cell.Map) {
 	b.stirred = true
 }
 
-// A Loan has a node work for another pool. Once it is returned, only Grace is left.
+// A Loan has a node work for another pool. Once it is returned, it has no Pool.
 type Loan struct {
 	Name  string        `json:"name,omitempty"`
 	Pool  string        `json:"pool,omitempty"`
@@ -147,7 +147,7 @@ type NodeStatus struct {
 	Domain  string `json:"domain"`
 	OwnPool string `json:"own_pool"`
 	Pool    string `json:"pool"`
-	Loan    string `json:"loan,omitempty"`
+	Loan    string `json:"loan,omitempty"` // Until it is back, and that loan's tasks have gone.
 
 	// The node starts nothing for Pool while other tasks are Leaving.
 	Leaving int `json:"leaving,omitempty"`
@@ -163,8 +163,11 @@ type NodeStatus struct {
 func (b *Board) Nodes() (nodes []NodeStatus) {
 	for _, n := range b.nodes {
 		status := NodeStatus{
-			Name: n.name, Domain: n.domain, OwnPool: n.ownPool, Pool: n.pool, Loan: b.loans[n.name].Name,
+			Name: n.name, Domain: n.domain, OwnPool: n.ownPool, Pool: n.pool,
 			Leaving: n.leaving(), Live: n.live, Draining: n.draining, Problem: n.fitness.Problem,
+		}
+		if loan := b.loans[n.name]; loan.Pool != "" || status.Leaving > 0 {
+			status.Loan = loan.Name
 		}
 		for _, l := range n.leases {
 			if l.pool == n.pool && !l.offered {

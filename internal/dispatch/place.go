@@ -22,6 +22,7 @@ func (b *Board) Place() (offers int) {
 	pools := b.openNodes()
 	var unmet []Demand
 	for _, l := range b.queue.inOrder() {
+		was := l.stuck
 		l.stuck = !b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds)
 		for !l.stuck && len(l.tasks) > 0 && (!l.adopted || b.adoptions >= 1) {
 			if offers == maxOffers {
@@ -35,7 +36,7 @@ func (b *Board) Place() (offers int) {
 				l.stuck, unmet = true, append(unmet, l.Demand)
 			}
 		}
-		b.stuck = b.stuck || l.stuck
+		b.stuck, b.jams = b.stuck || l.stuck, b.jams+oneIf(l.stuck && !was)
 	}
 	return offers
 }

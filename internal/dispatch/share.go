@@ -30,8 +30,8 @@ type Room struct {
 	Largest job.Resources `json:"largest"` // Of the nodes that could serve the pool, by CPU and by memory.
 }
 
-// Stuck reports whether there are Wants. It may be wrong for a moment.
-func (b *Board) Stuck() bool { return b.stuck }
+// Stuck reports whether Place left any Wants, and counts the new ones that it has found.
+func (b *Board) Stuck() (stuck bool, jams int) { return b.stuck, b.jams }
 
 // Wants returns what the first few lines are stuck for.
 func (b *Board) Wants() (wants []Want) {

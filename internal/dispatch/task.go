@@ -97,7 +97,7 @@ func (t *task) become(s state) {
 // reconcile puts a task where its record says that it belongs. It may be called
 // at any time.
 func (t *task) reconcile() {
-	b, d := t.board(), t.part.docket
+	b := t.board()
 	b.queue.remove(t)
 	if l := t.lease; l != nil && l.offered {
 		b.release(l)
@@ -105,7 +105,7 @@ func (t *task) reconcile() {
 	switch {
 	case t.lease != nil:
 		b.review(t.lease)
-	case !t.here() || d.left || d.header.Adopting > 0:
+	case !t.here() || !t.part.docket.active():
 	case t.State == queued && !t.wanted():
 		t.become(stopped)
 		t.reconcile()

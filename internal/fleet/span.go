@@ -29,6 +29,16 @@ const FirstCopy keyspace.TableID = 1 << 20
 // StreamTable is the local table in which a standby cell logs its streams.
 const StreamTable = FirstCopy - 1
 
+// JobsTable is the fleet's own table, which holds its jobs. No user's table can
+// have the name. Its copies have IDs from FirstSystemCopy up, and streams of their own.
+const (
+	JobsTable                        = "(jobs)"
+	FirstSystemCopy keyspace.TableID = 1 << 31
+)
+
+// IsSystem reports whether a local table is a copy of the fleet's own.
+func IsSystem(table keyspace.TableID) bool { return table >= FirstSystemCopy }
+
 // A Copy is where one cell keeps a span. The halves of a split span share it.
 type Copy struct {
 	Cell  string           `json:"cell"`

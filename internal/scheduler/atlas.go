@@ -1,0 +1,91 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/dispatch"
+	"github.com/cellstone/cellstone/internal/fleet"
+)
+
+// Home returns the cell that answers for the jobs of a name, if the fleet has made
+// its table of jobs yet.
+func Home(m *fleet.Map, name string) (cellName string, ok bool) {
+	span, ok := spanOf(m, dispatch.DocketOf(name))
+	return span.Home.Cell, ok
+}
+
+func spanOf(m *fleet.Map, id dispatch.DocketID) (fleet.Span, bool) {
+	p := id.Position()
+	i := slices.IndexFunc(m.Spans, func(s fleet.Span) bool { return s.Table == fleet.JobsTable && s.First <= p && p <= s.Last })
+	if i < 0 {
+		return fleet.Span{}, false
+	}
+	return m.Spans[i], true
+}
+
+// An atlas says where each docket is. It implements dispatch.Routes.
+type atlas struct {
+	own    string
+	latest func() *fleet.Map // Nil if the cell stands alone.
+
+	fleet    *fleet.Map
+	spans    [dispatch.Dockets + 1]fleet.Span // By docket.
+	homed    map[string][]dispatch.DocketID   // By cell.
+	answered map[string]time.Duration         // When each cell last did.
+	now      time.Duration
+}
+
+func newAtlas(config Config) *atlas {
+	a := &atlas{own: config.Name, latest: config.Fleet, fleet: new(fleet.Map), answered: map[string]time.Duration{}}
+	if a.alone() {
+		a.spans[1].Home = fleet.Copy{Cell: a.own, Table: cell.GroupTable}
+	}
+	return a
+}
+
+func (a *atlas) alone() bool { return a.latest == nil }
+func (a *atlas) stale() bool { return !a.alone() && a.latest() != a.fleet }
+
+func (a *atlas) update() {
+	if !a.stale() {
+		return
+	}
+	a.fleet, a.homed = a.latest(), map[string][]dispatch.DocketID{}
+	for id := dispatch.DocketID(1); id <= dispatch.Dockets; id++ {
+		a.spans[id], _ = spanOf(a.fleet, id)
+		a.homed[a.home(id)] = append(a.homed[a.home(id)], id)
+	}
+}
+
+func (a *atlas) home(id dispatch.DocketID) string { return a.spans[id].Home.Cell }
+
+func (a *atlas) headOf(name string) dispatch.DocketID {
+	if a.alone() {
+		return 1
+	}
+	return dispatch.DocketOf(name)
+}
+
+// Into gives each docket one partner in a cell, which keeps parcels few and full.
+func (a *atlas) Into(cellName string, from dispatch.DocketID) dispatch.DocketID {
+	homed := a.homed[cellName]
+	if c, _ := a.fleet.Cell(cellName); c.Duty != fleet.Active || len(homed) == 0 {
+		return 0
+	}
+	return homed[int(from)%len(homed)]
+}
+
+// Reachable goes by the questions about room, which a cell with tasks to spare
+// keeps putting to all.
+func (a *atlas) Reachable(id dispatch.DocketID) bool {
+	at, ok := a.answered[a.home(id)]
+	return a.home(id) == a.own || ok && a.now-at < 2*shareEvery
+}
+
+// awaitsStandby reports whether a docket has none, though it could have.
+func (a *atlas) awaitsStandby(id dispatch.DocketID) bool {
+	return a.spans[id].Standby == nil &&
+		slices.ContainsFunc(a.fleet.Cells, func(c fleet.Cell) bool { return c.Name != a.own && c.Duty == fleet.Active })
+}
