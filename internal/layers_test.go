@@ -31,13 +31,14 @@ type layer struct {
 
 // The layers, from the top down.
 var layers = []layer{
-	{name: "commands", packages: "/cmd cli", imports: "tools wiring faults doors core client operations cell protocol values"},
-	{name: "tools", packages: "devfleet checkout crowd drill history probe witness jobload", imports: "examples faults client operations cell protocol values"},
+	{name: "commands", packages: "/cmd cli", imports: "tools wiring tasks faults doors core client operations cell protocol values"},
+	{name: "tools", packages: "devfleet checkout crowd drill history probe witness jobload", imports: "examples tasks faults client operations cell protocol values"},
 	{name: "simulation", packages: "sim", imports: "tools core operations cell protocol values"},
 	{name: "planted bugs", packages: "planted"},
 	{name: "examples", packages: "/examples", imports: "client"},
 	{name: "test cells", packages: "testcell", imports: "wiring operations"},
-	{name: "wiring", packages: "node", imports: "faults doors core client operations cell protocol values"},
+	{name: "wiring", packages: "node", imports: "tasks faults doors core client operations cell protocol values"},
+	{name: "tasks", packages: "process runner", imports: "operations cell"},
 	{name: "faults", packages: "fault", imports: "protocol"},
 	{name: "doors", packages: "courier gateway membership metrics operator session transport", imports: "core client operations cell protocol values"},
 	{name: "core", packages: "admission agent audit dispatch scheduler tenant directory envoy liaison stream eval host liveness peer permit placement raftlog rejoin replica snapshot steward store",

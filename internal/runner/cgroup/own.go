@@ -1,0 +1,95 @@
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// leaf is where a node lives under v2, which lets only a group without processes
+// share out resources. systemd puts it there if told DelegateSubgroup=node.
+const leaf = "node"
+
+// Own returns the group in which this process may make groups for tasks, or says
+// why there is none.
+func Own() (Group, error) {
+	groups, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return Group{}, err
+	}
+	mounts, err := os.ReadFile("/proc/self/mountinfo")
+	if err != nil {
+		return Group{}, err
+	}
+	g := locate(string(groups), string(mounts))
+	if g == (Group{}) {
+		return g, errors.New("no cgroups are mounted")
+	}
+	for _, dir := range g.dirs() {
+		if err := unix.Access(dir, unix.W_OK); err != nil {
+			return Group{}, fmt.Errorf("%s: %w", dir, err)
+		}
+	}
+	if g.Unified != "" {
+		if err := delegate(g.Unified); err != nil {
+			return Group{}, err
+		}
+	}
+	return g, nil
+}
+
+// locate prefers v1, because a machine that has both gives v2 no controllers.
+func locate(groups, mounts string) Group {
+	if g := (Group{Memory: folder(groups, mounts, "memory"), CPU: folder(groups, mounts, "cpu")}); g.Memory != "" && g.CPU != "" {
+		return g
+	}
+	unified := folder(groups, mounts, "")
+	return Group{Unified: strings.TrimSuffix(unified, "/"+leaf)}
+}
+
+// folder returns where our group is mounted for a controller of v1, or with no
+// controller, for v2.
+func folder(groups, mounts, controller string) string {
+	lists := func(list string) bool { return slices.Contains(strings.Split(list, ","), controller) }
+	var own string
+	for line := range strings.Lines(groups) {
+		if parts := strings.SplitN(strings.TrimSpace(line), ":", 3); len(parts) == 3 && lists(parts[1]) {
+			own = parts[2]
+		}
+	}
+	for line := range strings.Lines(mounts) {
+		before, after, _ := strings.Cut(line, " - ")
+		mount, kind := strings.Fields(before), strings.Fields(after)
+		if len(mount) < 5 || len(kind) < 3 || !(kind[0] == "cgroup" && lists(kind[2]) || kind[0] == "cgroup2" && controller == "") {
+			continue
+		}
+		if inside, err := filepath.Rel(mount[3], own); err == nil && filepath.IsLocal(inside) {
+			return filepath.Join(mount[4], inside)
+		}
+	}
+	return ""
+}
+
+// delegate lets the groups inside dir have limits.
+func delegate(dir string) error {
+	if have := read(dir, "cgroup.controllers"); !slices.Contains(have, "cpu") || !slices.Contains(have, "memory") {
+		return fmt.Errorf("%s lacks the cpu or the memory controller", dir)
+	}
+	own := Group{Unified: dir}
+	if slices.Equal(own.Members(), []int{os.Getpid()}) {
+		home := own.Child(leaf)
+		if err := errors.Join(home.Create(Limits{}), write(home.Unified, "cgroup.procs", os.Getpid())); err != nil {
+			return err
+		}
+	}
+	err := write(dir, "cgroup.subtree_control", "+cpu +memory")
+	if errors.Is(err, unix.EBUSY) {
+		return fmt.Errorf("%s holds other processes; give the node a cgroup of its own", dir)
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/user"
+	"runtime"
+	"strconv"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"github.com/cellstone/cellstone/internal/job"
+	"github.com/cellstone/cellstone/internal/runner/cgroup"
+	"github.com/cellstone/cellstone/internal/runner/sandbox"
+)
+
+// ErrBadSettings is wrapped by the errors that only other Settings can cure.
+var ErrBadSettings = errors.New("tasks cannot run")
+
+// Settings are an operator's say in how a node runs tasks. A zero field stands
+// for its default.
+type Settings struct {
+	Capacity  job.Resources
+	NoCgroups bool
+	User      string
+	Ports     PortRange
+
+	OutputSize job.Bytes
+	CacheSize  job.Bytes
+
+	Secrets []string // Files that a root node's tasks must not read, whatever their mode.
+}
+
+// Config is what a Runner is made from.
+type Config struct {
+	Settings
+
+	Dir        string // The node's data folder.
+	Node, Addr string // Its name, and the host:port at which others reach it.
+	Logger     *slog.Logger
+
+	// Room says why the disk should take no more, if so. It is called twice a second.
+	Room func() error
+}
+
+func (s Settings) withDefaults() Settings {
+	var machine unix.Sysinfo_t
+	unix.Sysinfo(&machine)
+	s.Capacity.CPU = cmp.Or(s.Capacity.CPU, job.CPU(runtime.NumCPU())*job.Core)
+	s.Capacity.Memory = cmp.Or(s.Capacity.Memory, job.Bytes(machine.Totalram)*job.Bytes(machine.Unit)/4*3)
+	s.User = cmp.Or(s.User, "nobody")
+	s.Ports = cmp.Or(s.Ports, DefaultPorts)
+	s.OutputSize = cmp.Or(s.OutputSize, 16<<20)
+	s.CacheSize = cmp.Or(s.CacheSize, 4<<30)
+	return s
+}
+
+// AddFlags binds every setting but the secrets to a flag.
+func (s *Settings) AddFlags(flags *pflag.FlagSet) {
+	capacity := s.Capacity
+	*s = s.withDefaults()
+	s.Capacity = capacity
+	flags.Var(&s.Capacity.CPU, "task-cpu", "the cores that it offers to tasks (default: all)")
+	flags.Var(&s.Capacity.Memory, "task-memory", "the memory that it offers to tasks (default: three quarters)")
+	flags.BoolVar(&s.NoCgroups, "no-cgroups", s.NoCgroups, "do not enforce the CPU and memory of tasks")
+	flags.StringVar(&s.User, "task-user", s.User, "whom tasks run as, if the node runs as root: a `name` or a number")
+	flags.Var(&s.Ports, "task-ports", "the ports that it may give to tasks")
+	flags.Var(&s.OutputSize, "task-output-size", "how much of its latest output each task keeps")
+	flags.Var(&s.CacheSize, "file-cache-size", "how much of the files that tasks fetched it keeps")
+}
+
+// taskUser returns nil if tasks run as the node does.
+func (s Settings) taskUser() (*sandbox.User, error) {
+	if os.Geteuid() != 0 {
+		return nil, nil
+	}
+	u := &sandbox.User{Name: s.User, UID: 65534, GID: 65534} // Nobody, on a machine with no list of users.
+	if id, err := strconv.ParseUint(s.User, 10, 31); err == nil {
+		u.UID, u.GID = int(id), int(id)
+	} else if found, err := user.Lookup(s.User); err == nil {
+		u.UID, _ = strconv.Atoi(found.Uid)
+		u.GID, _ = strconv.Atoi(found.Gid)
+	} else if s.User != "nobody" {
+		return nil, fmt.Errorf("%w: --task-user: %w", ErrBadSettings, err)
+	}
+	if u.UID == 0 {
+		return nil, nil
+	}
+	return u, nil
+}
+
+func (c Config) cgroups() cgroup.Group {
+	if c.NoCgroups {
+		return cgroup.Group{}
+	}
+	own, err := cgroup.Own()
+	if err != nil {
+		c.Logger.Info("the CPU and memory of tasks will not be enforced, for want of cgroups", "why", err)
+	}
+	return own
+}

@@ -1,0 +1,64 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/runner/output"
+)
+
+const (
+	pageSize     = 1 << 20
+	lineOverhead = 128 // About what JSON adds.
+)
+
+// A source is one run's output, and its next line.
+type source struct {
+	id     runID
+	reader *output.Reader
+	line   output.Line
+}
+
+func cursorKey(id runID) string { return fmt.Sprintf("%d.%d", id.Task.Index, id.Epoch) }
+
+// Output merges what a job's runs have printed on this node, ended runs too.
+func (r *Runner) Output(_ context.Context, req admin.OutputRequest) (admin.OutputPage, error) {
+	page := admin.OutputPage{Lines: []admin.OutputLine{}, Cursor: admin.Cursor{}}
+	var sources []source // Those with a line, the earliest last.
+	advance := func(s source) {
+		var ok bool
+		if s.line, ok = s.reader.Next(); ok {
+			i, _ := slices.BinarySearchFunc(sources, s, func(a, b source) int { return b.line.Time.Compare(a.line.Time) })
+			sources = slices.Insert(sources, i, s)
+		}
+	}
+	for _, f := range r.site.folders.list() {
+		if id := f.id; id.Task.Job == req.Job && id.Epoch >= req.FirstEpoch && (req.Task == nil || *req.Task == id.Task.Index) {
+			if offset := req.Cursor[cursorKey(id)]; offset > 0 {
+				page.Cursor[cursorKey(id)] = offset
+			}
+			reader := output.NewReader(r.site.folders.path(id), page.Cursor[cursorKey(id)])
+			defer reader.Close()
+			advance(source{id: id, reader: reader})
+		}
+	}
+	for size := 0; len(sources) > 0 && size < pageSize; {
+		next := sources[len(sources)-1]
+		sources = sources[:len(sources)-1]
+		page.Lines = append(page.Lines, r.lineOf(next))
+		page.Cursor[cursorKey(next.id)] = next.line.Next
+		size += len(next.line.Text) + lineOverhead
+		advance(next)
+	}
+	page.More = len(sources) > 0
+	return page, nil
+}
+
+func (r *Runner) lineOf(s source) admin.OutputLine {
+	return admin.OutputLine{
+		Time: s.line.Time, Task: s.id.Task.Index, LeaseEpoch: s.id.Epoch, Node: r.site.Node,
+		Stream: s.line.Stream.String(), Text: s.line.Text, Missed: s.line.Missed,
+	}
+}
