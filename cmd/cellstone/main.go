@@ -9,9 +9,12 @@ import (
 	"syscall"
 
 	"github.com/cellstone/cellstone/internal/cli"
+	"github.com/cellstone/cellstone/internal/process"
 )
 
 func main() {
+	process.HideFlag("--token") // Tasks can read command lines.
+
 	// The first signal asks the command to finish. A second ends it at once.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

@@ -35,7 +35,11 @@ Flags beat variables, which beat the file.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		log.SetFlags(log.LstdFlags | log.Lmicroseconds) // A failover is over within a second.
 		settings.AddFlag(cmd.Flag("token"))
-		err := a.fillSettings(settings, cmp.Or(*file, os.Getenv("CELLSTONE_CONFIG")))
+		config := cmp.Or(*file, os.Getenv("CELLSTONE_CONFIG"))
+		err := a.fillSettings(settings, config)
+		if info, err := os.Stat(config); err == nil && info.Mode().IsRegular() {
+			cfg.Tasks.Secrets = []string{config}
+		}
 		if err == nil {
 			cfg.Token = a.token
 			err = node.Run(cmd.Context(), cfg)

@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/placement"
+	"github.com/cellstone/cellstone/internal/runner"
 )
 
 // ErrBadConfig is wrapped by every error that a person must put right, by
@@ -51,6 +52,7 @@ type Config struct {
 	BacklogSize  bytesize.Size
 
 	Policy placement.Policy
+	Tasks  runner.Settings
 }
 
 func (c Config) withDefaults() Config {
@@ -101,6 +103,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.StreamInterval, "stream-interval", c.StreamInterval, "how often a standby asks a busy home for its writes")
 	flags.Var(&c.BacklogSize, "backlog-size", "how much a range keeps for its standby; one that falls further behind is seeded again")
 	c.Policy.AddFlags(flags)
+	c.Tasks.AddFlags(flags)
 }
 
 // inFleet reports whether the node's cell is one of many, or is their directory.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/fault"
 	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/runner"
 	"github.com/cellstone/cellstone/internal/transport"
 	"github.com/cellstone/cellstone/internal/wire"
 )
@@ -65,6 +66,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%w: %s holds data, but does not say whose; nothing was changed. Give the node an empty folder", ErrBadConfig, cfg.DataDir)
 	}
 
+	if plane.runner, err = openRunner(cfg, fs); err != nil {
+		return classify(err)
+	}
+	defer plane.runner.Close()
+
 	var parts sync.WaitGroup
 	if cfg.inFleet() {
 		plane.fleet = newFleetDesk(plane, member)
@@ -113,7 +119,7 @@ func classify(err error) error {
 	switch {
 	case errors.Is(err, context.Canceled):
 		return nil
-	case errors.Is(err, membership.ErrMisconfigured):
+	case errors.Is(err, membership.ErrMisconfigured), errors.Is(err, runner.ErrBadSettings):
 		return fmt.Errorf("%w: %w", ErrBadConfig, err)
 	case isDiskFailure(err):
 		return fmt.Errorf("%w: %w", ErrDisk, err)

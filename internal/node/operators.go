@@ -27,6 +27,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	context.AfterFunc(ctx, door.Close)
 
 	mux.Handle(admin.PathPrefix, door.Handler())
+	mux.Handle(admin.PathPrefix+admin.MethodOutput, admin.Serve(d.plane.runner.Output))
 	metrics.Handle(mux, metrics.Sources{Node: d.survey, Streams: door.Streams})
 }
 

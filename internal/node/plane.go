@@ -19,6 +19,7 @@ import (
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/raftlog"
 	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/runner"
 	"github.com/cellstone/cellstone/internal/store"
 	"github.com/cellstone/cellstone/internal/transport"
 	"github.com/cellstone/cellstone/internal/wire"
@@ -27,10 +28,11 @@ import (
 // A plane is the node's replicas, as other goroutines reach them.
 type plane struct {
 	*loop
-	cfg   Config
-	fs    vfs.FS
-	dial  wire.DialFunc
-	fleet *fleetDesk // Nil if the cell stands alone.
+	cfg    Config
+	fs     vfs.FS
+	dial   wire.DialFunc
+	fleet  *fleetDesk // Nil if the cell stands alone.
+	runner *runner.Runner
 
 	// Start sets these, and then ready.
 	self   cell.NodeID

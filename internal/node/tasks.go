@@ -1,0 +1,22 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/runner"
+)
+
+// openRunner gives tasks the disk for as long as it would take writes.
+func openRunner(cfg Config, fs vfs.FS) (*runner.Runner, error) {
+	return runner.Open(runner.Config{
+		Settings: cfg.Tasks, Dir: cfg.DataDir, Node: cfg.Name, Addr: cfg.Advertise, Logger: cfg.Logger,
+		Room: func() error {
+			if usage, err := fs.GetDiskUsage(cfg.DataDir); err == nil && usage.AvailBytes < uint64(cfg.MinFreeSpace) {
+				return fmt.Errorf("the node's disk is full: less than %v is free", &cfg.MinFreeSpace)
+			}
+			return nil
+		},
+	})
+}
