@@ -24,13 +24,13 @@ region (east) or "directory". A region includes its node of the directory. All
 of the nodes that a command names are hit at once.`
 	section(cmd, "The fleet", a.upCommand(), a.downCommand(), a.listCommand(), a.addNodesCommand(), a.addCellCommand())
 	section(cmd, "Processes",
-		a.targetCommand("kill", "End processes as a crash would", "Killed", (*devfleet.Fleet).Kill),
+		a.machineCommand("kill", "End processes as a crash would", "Killed", (*devfleet.Fleet).Kill, (*devfleet.Fleet).KillMachine),
 		a.targetCommand("stop", "Stop nodes in a planned way, handing leadership over", "Stopped", (*devfleet.Fleet).Stop),
-		a.targetCommand("pause", "Freeze processes", "Paused", (*devfleet.Fleet).Pause),
-		a.targetCommand("resume", "Wake paused processes", "Resumed", (*devfleet.Fleet).Resume),
+		a.machineCommand("pause", "Freeze processes", "Paused", (*devfleet.Fleet).Pause, (*devfleet.Fleet).PauseMachine),
+		a.machineCommand("resume", "Wake paused processes", "Resumed", (*devfleet.Fleet).Resume, (*devfleet.Fleet).ResumeMachine),
 		a.targetCommand("restart", "Start nodes, killing them first if they run", "Restarted", (*devfleet.Fleet).Restart))
 	section(cmd, "Networks and disks", a.cutCommand(), a.linkCommand(), a.diskCommand(), a.healCommand(),
-		a.targetCommand("wipe", "Empty disks; nodes that were running restart", "Wiped", (*devfleet.Fleet).Wipe),
+		a.targetCommand("wipe", "Empty disks and kill tasks; nodes that were running restart", "Wiped", (*devfleet.Fleet).Wipe),
 		a.copyCommand("save-disk", "Copy whole disks", "Saved the disk of", (*devfleet.Fleet).SaveDisk),
 		a.copyCommand("restore-disk", "Put old copies of disks back; nodes that were running restart", "Restored the disk of", (*devfleet.Fleet).RestoreDisk))
 	return cmd

@@ -26,6 +26,19 @@ func (a *app) targetCommand(name, short, done string, act func(*devfleet.Fleet, 
 	})
 }
 
+// machineCommand is targetCommand for what can hit a node's tasks too.
+func (a *app) machineCommand(name, short, done string, node, machine func(*devfleet.Fleet, ...string) error) *cobra.Command {
+	var whole bool
+	cmd := a.targetCommand(name, short, done, func(fleet *devfleet.Fleet, targets ...string) error {
+		if whole {
+			return machine(fleet, targets...)
+		}
+		return node(fleet, targets...)
+	})
+	cmd.Flags().BoolVar(&whole, "machine", false, "also their tasks and supervisors, as if it befell the whole machine")
+	return cmd
+}
+
 func (a *app) sayDone(done string, nodes []devfleet.Node) error {
 	names := devfleet.Names(nodes)
 	return a.say(fields{"nodes": names}, "%s %s.", done, strings.Join(names, ", "))

@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cellstone/cellstone/internal/runner"
 )
 
 // Wipe empties the disks of nodes. Those that had a process are killed first and
-// started again afterwards, and are told nothing.
+// started again afterwards, and are told nothing. Their tasks are killed too.
 func (f *Fleet) Wipe(targets ...string) error {
 	return f.replaceDisks(targets, func(node Node) error { return os.Mkdir(node.DataDir, 0o700) })
 }
@@ -23,6 +25,9 @@ func (f *Fleet) SaveDisk(name string, targets ...string) error {
 		running := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Process.State() != Running })
 		defer func() { err = errors.Join(err, resume(running)) }()
 		if err := pause(running); err != nil {
+			return err
+		}
+		if err := os.MkdirAll(filepath.Join(f.dir, "saved"), 0o700); err != nil {
 			return err
 		}
 		for _, node := range nodes {
@@ -53,12 +58,12 @@ func (f *Fleet) RestoreDisk(name string, targets ...string) error {
 
 func (f *Fleet) replaceDisks(targets []string, fill func(Node) error) error {
 	return f.restart(targets, func(nodes []Node) ([]Node, error) {
-		alive := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Process.exited() })
-		if err := kill(alive); err != nil {
+		alive := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Process.Exited() })
+		if err := killMachines(nodes); err != nil {
 			return nil, err
 		}
 		for _, node := range nodes {
-			if err := os.RemoveAll(node.DataDir); err != nil {
+			if err := runner.RemoveAll(node.DataDir); err != nil {
 				return nil, err
 			}
 			if err := fill(node); err != nil {

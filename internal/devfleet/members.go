@@ -94,6 +94,6 @@ func (f *Fleet) Retire(targets ...string) error {
 		}
 		s.Retired = append(s.Retired, nodes...)
 		s.Nodes = slices.DeleteFunc(s.Nodes, func(n Node) bool { return slices.Contains(nodes, n) })
-		return kill(nodes)
+		return killMachines(nodes)
 	})
 }

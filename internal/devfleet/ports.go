@@ -11,8 +11,8 @@ import (
 	"strings"
 )
 
-// Ports below this are where other services usually listen.
-const firstPort, lastPort = 10000, 65535
+// Other services usually listen below these ports, and tasks above them.
+const firstPort, lastPort = 10000, 60999
 
 // assignPorts gives an address to each node that lacks one, and saves the state.
 //

@@ -11,7 +11,7 @@ import (
 // that is stuck in the kernel, or on its way out, can take long.
 const signalPatience = 30 * time.Second
 
-// Kill ends processes as a crash would, and waits for them to exit. Like every
+// Kill ends nodes as a crash would, but not their tasks, and waits. Like every
 // method that takes targets, it hits all of their nodes at once. A target is a
 // node, CELL/DOMAIN, a cell or a region.
 func (f *Fleet) Kill(targets ...string) error { return f.onTargets(targets, kill) }
@@ -68,14 +68,14 @@ func end(nodes []Node, signals ...syscall.Signal) error {
 	if err := signal(nodes, signals...); err != nil {
 		return err
 	}
-	return awaitEffect(nodes, "exit", Process.exited)
+	return awaitEffect(nodes, "exit", Process.Exited)
 }
 
 func pause(nodes []Node) error {
 	if err := signal(nodes, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	return awaitEffect(nodes, "pause", Process.frozen)
+	return awaitEffect(nodes, "pause", Process.Frozen)
 }
 
 func resume(nodes []Node) error { return signal(nodes, syscall.SIGCONT) }

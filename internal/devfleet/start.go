@@ -37,7 +37,7 @@ func (f *Fleet) start(s *state, nodes []Node) (started []Node, err error) {
 		if !slices.Contains(names, node.Name) {
 			continue
 		}
-		if node.Process.exited() {
+		if node.Process.Exited() {
 			if err := f.startOne(s, node); err != nil {
 				return nil, fmt.Errorf("cannot start %s: %w", node.Name, err)
 			}
@@ -120,7 +120,7 @@ func (n Node) listens() bool {
 
 func firstDeath(nodes []Node) error {
 	for _, node := range nodes {
-		if node.Process.exited() {
+		if node.Process.Exited() {
 			return fmt.Errorf("%s has exited; %s ends with:\n%s", node.Name, node.LogFile, node.logTail())
 		}
 	}

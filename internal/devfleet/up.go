@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/runner"
 )
 
 // reapPatience lets dead processes leave the process table. That is up to init,
@@ -36,7 +38,8 @@ type Spec struct {
 	// on the machine's loopback device while a link is set.
 	Netem bool
 
-	// Tethered nodes die with this process, even if it is killed.
+	// Tethered nodes die with this process, even if it is killed. Their tasks then
+	// die as their leases end.
 	Tethered bool
 
 	// Progress, if set, is told what Up is waiting for.
@@ -139,7 +142,7 @@ func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
 				s.Kernel.probe(f.tc)
 			}
 		}
-		if err := errors.Join(f.liftAll(s), signal(s.Nodes, syscall.SIGCONT)); err != nil {
+		if err := errors.Join(f.liftAll(s), resumeMachines(s.Nodes)); err != nil {
 			return err
 		}
 		nodes, err = f.start(s, s.Nodes)
@@ -149,16 +152,16 @@ func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
 }
 
 func (s *state) running() bool {
-	return slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Process.exited() })
+	return slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Process.Exited() })
 }
 
-// Down ends every process and every fault, and keeps the data. It kills: what
+// Down ends every node, task and fault, and keeps the data. It kills: what
 // was acknowledged is on disk, and no node is left to hand leadership to.
 func (f *Fleet) Down() error {
 	return f.update(func(s *state) error {
 		s.Up = false
-		defer awaitAll(s.Nodes, reapPatience, func(node Node) bool { return node.Process.reaped() })
-		return errors.Join(kill(s.Nodes), f.liftAll(s))
+		defer awaitAll(s.Nodes, reapPatience, func(node Node) bool { return node.Process.Reaped() })
+		return errors.Join(killMachines(s.Nodes), f.liftAll(s))
 	})
 }
 
@@ -170,7 +173,7 @@ func (f *Fleet) Destroy() error {
 	}
 	ours := []string{"data", "logs", "saved", "faults.json", "faults.json.changes", "fleet.json", "lock"}
 	for _, name := range ours {
-		if err := os.RemoveAll(filepath.Join(f.dir, name)); err != nil {
+		if err := runner.RemoveAll(filepath.Join(f.dir, name)); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,7 @@ func Main(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	binDir = dir
+	os.Chmod(dir, 0o755) // Tasks run the program too, and as another user if we are root.
 	// By default a program with the race detector sleeps for a second as it exits.
 	os.Setenv("GORACE", "atexit_sleep_ms=0")
 	m.Run()
