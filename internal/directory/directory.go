@@ -48,6 +48,7 @@ type Config struct {
 	Stored func(*fleet.Map)
 
 	Pace Pace
+	Jobs bool // The fleet runs jobs, and so needs their table.
 }
 
 // A Directory is one leader's term as the directory.
@@ -135,7 +136,9 @@ func (d *Directory) step(t *agent.Task) error {
 
 // draft returns a draft of the stored ledger, as of now.
 func (d *Directory) draft(t *agent.Task) *draft {
-	return newDraft(d.record.Value, d.look(t), d.cfg.Pace, d.cfg.Rand)
+	next := newDraft(d.record.Value, d.look(t), d.cfg.Pace, d.cfg.Rand)
+	next.jobs = d.cfg.Jobs
+	return next
 }
 
 func (d *Directory) look(t *agent.Task) *view {

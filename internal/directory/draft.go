@@ -39,6 +39,7 @@ type draft struct {
 	*view
 	pace Pace
 	rand *rand.Rand
+	jobs bool
 
 	changed bool
 	events  []event // For the log, once the draft is stored.
@@ -117,11 +118,15 @@ func (d *draft) newSpanID() fleet.SpanID {
 	return fleet.SpanID(d.draw(1, func(s fleet.Span, id uint32) bool { return s.ID == fleet.SpanID(id) }))
 }
 
-func (d *draft) newCopy(cellName string) fleet.Copy {
+func (d *draft) newCopy(of fleet.Span, cellName string) fleet.Copy {
+	var base keyspace.TableID
+	if of.System() {
+		base = fleet.FirstSystemCopy
+	}
 	id := d.draw(uint32(fleet.FirstCopy), func(s fleet.Span, id uint32) bool {
-		return slices.ContainsFunc(s.Copies(), func(c fleet.Copy) bool { return c.Table == keyspace.TableID(id) })
+		return slices.ContainsFunc(s.Copies(), func(c fleet.Copy) bool { return c.Table == base+keyspace.TableID(id) })
 	})
-	return fleet.Copy{Cell: cellName, Table: keyspace.TableID(id)}
+	return fleet.Copy{Cell: cellName, Table: base + keyspace.TableID(id)}
 }
 
 func (d *draft) newStreamID() fleet.StreamID {
@@ -131,8 +136,9 @@ func (d *draft) newStreamID() fleet.StreamID {
 }
 
 // streamBetween returns the one stream that a home's standbys in a cell share.
-func (d *draft) streamBetween(home, to string) (stream fleet.StreamID) {
-	for _, s := range d.spans(homedIn(home)) {
+// Jobs have another, so that no backlog of data holds them up.
+func (d *draft) streamBetween(of fleet.Span, home, to string) (stream fleet.StreamID) {
+	for _, s := range d.spans(func(s fleet.Span) bool { return s.Home.Cell == home && s.System() == of.System() }) {
 		if standingByIn(to)(s) {
 			return s.Standby.Stream
 		}

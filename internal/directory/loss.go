@@ -14,10 +14,11 @@ import (
 
 // describeStreams sums up the streams that carry some spans' standbys, in order
 // of home and standby. A sighting must have been taken no earlier than it says.
+// Those of jobs are left out: no accepted job is within their lag.
 func (d *draft) describeStreams(spans []fleet.Span, sightings map[string]sighting) []admin.StreamStatus {
 	streams, order := map[fleet.StreamID][]fleet.Span{}, []fleet.StreamID{}
 	for _, s := range spans {
-		if s.Standby == nil {
+		if s.Standby == nil || s.System() {
 			continue
 		}
 		if streams[s.Standby.Stream] == nil {
@@ -103,7 +104,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 			return a, obstacle.Advise("Add --partial to fail over the other spans, and leave such ones behind.")
 		}
 	}
-	a.Spans, a.Streams = len(a.promoted), d.describeStreams(a.promoted, sightings)
+	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
 	if len(a.Streams) == 0 {
 		return a, nil
 	}

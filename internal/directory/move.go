@@ -41,7 +41,7 @@ func (d *draft) destination(s fleet.Span) string {
 // move starts a span on its way, if it can start now.
 func (d *draft) move(s fleet.Span, to string) {
 	seeded := standingByIn(to)(s)
-	if !d.sound(s) || !seeded && (!d.room(s.Home.Cell, to) || d.broken(s.Home.Cell, to)) {
+	if !d.sound(s) || !seeded && (!d.room(s, to) || d.broken(s, to)) {
 		return
 	}
 	d.amend(s, func(n *note) { n.To = to })
@@ -49,7 +49,7 @@ func (d *draft) move(s fleet.Span, to string) {
 		d.touched[s.ID] = true
 		d.approach(s)
 	} else {
-		d.seed(s, to, d.streamBetween(s.Home.Cell, to))
+		d.seed(s, to, d.streamBetween(s, s.Home.Cell, to))
 	}
 }
 
@@ -117,7 +117,7 @@ func (d *draft) handOver(s fleet.Span, heir fleet.Copy) {
 	next.Epoch, next.Phase, next.Home, next.Standby, next.Incoming = s.Epoch+1, fleet.Serving, heir, nil, nil
 	if !d.tableOf(s).NoStandby {
 		kept := d.bestLeftover(s, heir)
-		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(heir.Cell, kept.Cell)}
+		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, heir.Cell, kept.Cell)}
 	}
 	d.Notes[s.ID], next.Began = note{Origin: d.originAfter(s, heir.Cell)}, d.wall
 	d.put(next, "moved")

@@ -144,7 +144,7 @@ func (d *draft) failback(req admin.CellRequest) (admin.Progress, error) {
 
 // progress counts what a cell holds, and explains the first span that is awaited.
 func (d *draft) progress(cellName string, awaited func(fleet.Span) bool) admin.Progress {
-	p := admin.Progress{Homes: len(d.spans(homedIn(cellName))), Standbys: len(d.spans(standingByIn(cellName)))}
+	p := admin.Progress{Homes: len(fleet.OfUsers(d.spans(homedIn(cellName)))), Standbys: len(fleet.OfUsers(d.spans(standingByIn(cellName))))}
 	if left := d.spans(awaited); len(left) > 0 {
 		p.WaitsFor = fmt.Sprintf("%d to go; span %d of table %s %s", len(left), left[0].ID, left[0].Table, d.holdUp(left[0]))
 	}

@@ -123,6 +123,9 @@ func (d *draft) unsettled() string {
 	if _, exists := d.Map.Table(defaultTable.Name); !exists {
 		return "the default table waits for cells with 3 checkout nodes to register"
 	}
+	if d.lacksJobs() {
+		return "the table of jobs waits to hear from the cells"
+	}
 	for _, s := range d.Map.Spans {
 		wantsStandby := s.Standby == nil && len(d.standbys(d.tableOf(s), s.Home.Cell)) > 0 || d.Notes[s.ID].Condemned && len(d.alternatives(s)) > 0
 		behind := s.Standby != nil && !d.Notes[s.ID].Condemned && !d.standing(s, *s.Standby).ready()

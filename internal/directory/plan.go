@@ -17,6 +17,9 @@ func (d *draft) plan() {
 	d.eachIdle(d.reseed)
 	d.eachIdle(d.evacuate)
 	d.eachIdle(d.replaceStandby)
+	if d.lacksJobs() {
+		_ = d.ensureTable(jobsTable) // Status says what it waits for.
+	}
 	if d.now-d.grown < d.pace.Settle {
 		return
 	}

@@ -40,7 +40,7 @@ func (d *draft) misplaced(s fleet.Span) bool {
 // if there were room.
 func (d *draft) alternatives(s fleet.Span) []string {
 	return slices.DeleteFunc(d.onlyLive(d.standbys(d.tableOf(s), s.Home.Cell)), func(name string) bool {
-		return standingByIn(name)(s) || d.failingOver(name) || d.broken(s.Home.Cell, name)
+		return standingByIn(name)(s) || d.failingOver(name) || d.broken(s, name)
 	})
 }
 
@@ -53,8 +53,8 @@ func (d *draft) seedAmong(s fleet.Span, candidates []string) {
 	if len(candidates) > 1 {
 		candidates = slices.DeleteFunc(candidates, func(name string) bool { return name == d.Notes[s.ID].Shunned })
 	}
-	if to := d.leastUsed(s, candidates); d.room(s.Home.Cell, to) {
-		d.seed(s, to, d.streamBetween(s.Home.Cell, to))
+	if to := d.leastUsed(s, candidates); d.room(s, to) {
+		d.seed(s, to, d.streamBetween(s, s.Home.Cell, to))
 	}
 }
 
@@ -85,15 +85,16 @@ func (d *draft) leastUsed(s fleet.Span, candidates []string) string {
 	})
 }
 
-// room reports whether one more seed may run between two cells.
-func (d *draft) room(from, to string) bool {
-	sending := d.spans(func(s fleet.Span) bool { return s.Incoming != nil && s.Home.Cell == from })
-	taking := d.spans(func(s fleet.Span) bool { return s.Incoming != nil && s.Incoming.Cell == to })
+// room reports whether a span may be seeded in a cell now. Jobs do not wait for data.
+func (d *draft) room(of fleet.Span, to string) bool {
+	rival := func(s fleet.Span) bool { return s.Incoming != nil && s.System() == of.System() }
+	sending := d.spans(func(s fleet.Span) bool { return rival(s) && s.Home.Cell == of.Home.Cell })
+	taking := d.spans(func(s fleet.Span) bool { return rival(s) && s.Incoming.Cell == to })
 	return len(sending) < d.pace.Seeds && len(taking) < d.pace.Seeds
 }
 
 func (d *draft) seed(s fleet.Span, to string, stream fleet.StreamID) {
-	s.Incoming = &fleet.Follower{Copy: d.newCopy(to), Stream: stream, Seed: true}
+	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Seed: true}
 	d.put(s, "seeding")
 }
 
@@ -138,9 +139,9 @@ func (d *draft) upgrade(s fleet.Span) {
 func reseeding(s fleet.Span) bool { return s.Incoming != nil && standingByIn(s.Incoming.Cell)(s) }
 
 // broken reports whether the stream between two cells has yet to be replaced.
-func (d *draft) broken(home, to string) bool {
+func (d *draft) broken(of fleet.Span, to string) bool {
 	return slices.ContainsFunc(d.Map.Spans, func(s fleet.Span) bool {
-		return s.Home.Cell == home && standingByIn(to)(s) && (reseeding(s) || d.standing(s, *s.Standby).stream.Broken)
+		return s.Home.Cell == of.Home.Cell && s.System() == of.System() && standingByIn(to)(s) && (reseeding(s) || d.standing(s, *s.Standby).stream.Broken)
 	})
 }
 
@@ -155,7 +156,7 @@ func (d *draft) reseed(s fleet.Span) {
 	case len(begun) > 0: // They wait for this one, and may hold all the room for seeds.
 		d.seed(s, s.Standby.Cell, begun[0].Incoming.Stream)
 	case d.misplaced(s) && len(d.alternatives(s)) > 0:
-	case d.room(s.Home.Cell, s.Standby.Cell):
+	case d.room(s, s.Standby.Cell):
 		d.seed(s, s.Standby.Cell, d.newStreamID())
 	}
 }

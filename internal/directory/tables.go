@@ -15,6 +15,7 @@ import (
 var (
 	tableName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 	defaultTable = fleet.Table{Name: cell.DefaultTable, Replicas: 3}
+	jobsTable    = fleet.Table{Name: fleet.JobsTable, Replicas: 3}
 )
 
 // createTable lays a table out over the live cells, unless the same one exists.
@@ -23,6 +24,17 @@ func (d *draft) createTable(table fleet.Table) error {
 	if err := d.checkTable(table); err != nil {
 		return err
 	}
+	return d.ensureTable(table)
+}
+
+// lacksJobs reports whether the table of jobs is due. It follows the default table.
+func (d *draft) lacksJobs() bool {
+	_, due := d.Map.Table(defaultTable.Name)
+	_, exists := d.Map.Table(jobsTable.Name)
+	return d.jobs && due && !exists
+}
+
+func (d *draft) ensureTable(table fleet.Table) error {
 	existing, exists := d.Map.Table(table.Name)
 	if !exists && table.Name == defaultTable.Name {
 		existing = defaultTable
@@ -83,7 +95,9 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 			if given += fair[home] / float64(count); i < len(homes)-1 || j < count-1 {
 				last = keyspace.Position(math.Round(given*(1<<32)))<<32 - 1
 			}
-			d.addSpan(fleet.Span{Table: table.Name, First: first, Last: last, Home: d.newCopy(home)}, standbys)
+			s := fleet.Span{Table: table.Name, First: first, Last: last}
+			s.Home = d.newCopy(s, home)
+			d.addSpan(s, standbys)
 			first = last + 1
 		}
 	}
@@ -95,7 +109,7 @@ func (d *draft) addSpan(s fleet.Span, standbys []string) {
 	d.Map.Spans = append(d.Map.Spans, s)
 	if len(standbys) > 0 {
 		to := d.leastUsed(s, standbys)
-		s.Standby = &fleet.Follower{Copy: d.newCopy(to), Stream: d.streamBetween(s.Home.Cell, to)}
+		s.Standby = &fleet.Follower{Copy: d.newCopy(s, to), Stream: d.streamBetween(s, s.Home.Cell, to)}
 	}
 	d.put(s, "created")
 }

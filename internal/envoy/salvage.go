@@ -20,7 +20,7 @@ type wreck struct {
 
 // wrecksFrom returns, in order, those that end at or after a cursor.
 func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
-	for _, s := range e.spans {
+	for _, s := range fleet.OfUsers(e.spans) {
 		for _, r := range s.Remnants {
 			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {
 				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy)})

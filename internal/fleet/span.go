@@ -125,6 +125,12 @@ func (c Cut) Drops(p keyspace.Position, version kv.Version) bool {
 	return version > c.At || slices.ContainsFunc(c.Straddles, func(s Straddle) bool { return s.First <= p && p <= s.Last && version >= s.From })
 }
 
+// System reports whether the span is of the fleet's own table.
+func (s Span) System() bool { return s.Table == JobsTable }
+
+// OfUsers leaves out the spans that are System, as operators expect in a count or a list.
+func OfUsers(spans []Span) []Span { return slices.DeleteFunc(slices.Clone(spans), Span.System) }
+
 // Bounds returns the span's positions in one of its copies.
 func (s Span) Bounds(c Copy) keyspace.Bounds {
 	return keyspace.Bounds{Table: c.Table, First: s.First, Last: s.Last}

@@ -10,10 +10,13 @@ import (
 // briefPause is the least time between two briefs, however hurried the node.
 const briefPause = 20 * time.Millisecond
 
+// briefed reports whether the node's cell has an envoy.
+func (l *Liaison) briefed() bool { return !l.config.Alone && l.config.Cell != fleet.DirectoryCell }
+
 // Hurry asks for a brief now. If done is not nil, it is called once that has
 // come, or has failed to.
 func (l *Liaison) Hurry(done func()) {
-	if l.config.Cell == fleet.DirectoryCell {
+	if !l.briefed() {
 		if done != nil {
 			done()
 		}

@@ -1,8 +1,10 @@
-// Package liaison is one node's part in the work between cells.
+// Package liaison is one node's part in the work of agents: jobs, and all
+// that goes on between cells.
 //
 // It runs whichever agents belong where the node leads, and passes calls to
 // them. It keeps the node briefed with the fleet's map and the cell's leases.
-// And it serves reads from the cell's standbys. Like a host, it is a state
+// It checks in with the cell's scheduler, and serves reads from the cell's
+// standbys. Like a host, it is a state
 // machine behind a shell, and runs the same in the seeded simulation.
 package liaison
 
@@ -18,10 +20,13 @@ import (
 	"github.com/cellstone/cellstone/internal/envoy"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/job"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/permit"
+	"github.com/cellstone/cellstone/internal/scheduler"
 	"github.com/cellstone/cellstone/internal/stream"
+	"github.com/cellstone/cellstone/internal/tenant"
 )
 
 // A Node is what a Liaison needs of its own node, beyond an agent.World.
@@ -41,9 +46,11 @@ type Node interface {
 // Config is what a Liaison is made from.
 type Config struct {
 	Cell, Region, CellID string
+	Alone                bool // The cell has no directory.
 
 	World  agent.World
 	Node   Node
+	Jobs   *Jobs // Nil in a fleet that runs none.
 	Rand   *rand.Rand
 	Logger *slog.Logger
 
@@ -51,10 +58,12 @@ type Config struct {
 	Pace           directory.Pace
 }
 
-// A chief is the agent of a cell group's leader: an envoy, or the directory.
-type chief interface {
-	agent.Agent
-	Methods() agent.Methods
+// Jobs is what a node needs in order to schedule and to run tasks.
+type Jobs struct {
+	Node   string // Its name.
+	Secret string // Signs the tasks' tokens.
+	Runner job.Runner
+	Cell   scheduler.Cell
 }
 
 // A Liaison is not safe for concurrent use. Call Run after any other method.
@@ -65,8 +74,9 @@ type Liaison struct {
 
 	led     []keyspace.Bounds
 	changed bool
-	chief   *agent.Post[chief] // Nil unless the node leads the cell group.
+	chief   *agent.Post[*chief] // Nil unless the node leads the cell group.
 	desk    *stream.Desk
+	tenant  *tenant.Tenant // Nil if the node runs no tasks.
 	permits *permit.Keeper
 
 	serial  uint64
@@ -85,8 +95,12 @@ func New(config Config) *Liaison {
 		Cell: config.Cell, Interval: config.StreamInterval, Rand: config.Rand, Logger: config.Logger,
 		Leads: func(p keyspace.Position) bool { return l.leads(fleet.StreamTable, p) },
 	})
-	if config.Cell != fleet.DirectoryCell {
+	if l.briefed() {
 		l.root.Go(l.keepBriefed)
+	}
+	if jobs := config.Jobs; jobs != nil && config.Cell != fleet.DirectoryCell {
+		l.tenant = tenant.New(tenant.Config{Cell: config.Cell, Node: jobs.Node, Secret: jobs.Secret, Runner: jobs.Runner})
+		l.root.Go(l.tenant.Run)
 	}
 	return l
 }
@@ -119,14 +133,11 @@ func (l *Liaison) keepPosts(t *agent.Task) {
 	}
 }
 
-func (l *Liaison) openChief(t *agent.Task) (chief, error) {
-	c := l.config
-	if c.Cell != fleet.DirectoryCell {
-		return envoy.Open(t, envoy.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: l.learn})
+// CheckIn has the node tell its scheduler the news, and ask for any.
+func (l *Liaison) CheckIn() {
+	if l.tenant != nil {
+		l.tenant.Hurry()
 	}
-	boot, _ := c.Node.Boots()
-	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
-	return directory.Open(t, directory.Config{Rand: c.Rand, Logger: c.Logger, Boot: boot, Boots: boots, Stored: c.Node.SetMap, Pace: c.Pace})
 }
 
 // Permit calls done, during some Run, with the node's permit for a task's writes.
@@ -140,7 +151,9 @@ func Handles(cmd *kv.Command) bool { return cmd.Remote && !cmd.Vouched || cmd.Op
 // Serve runs a valid command that it Handles, and calls reply during some Run.
 func (l *Liaison) Serve(cmd kv.Command, reply func(kv.Result)) {
 	l.root.Go(func(t *agent.Task) {
-		if cmd.Remote {
+		if cmd.Remote && l.config.Alone {
+			reply(kv.Result{Code: kv.NoStandby})
+		} else if cmd.Remote {
 			reply(l.readRemote(t, cmd))
 		} else {
 			reply(l.call(t, &cmd))
@@ -157,7 +170,7 @@ func (l *Liaison) call(t *agent.Task, cmd *kv.Command) (result kv.Result) {
 	case cmd.Table != cell.GroupTable || l.chief == nil:
 		return kv.Result{Code: kv.Moved}
 	}
-	switch began, returned := l.chief.Visit(t, func(t *agent.Task, c chief) { result = c.Methods().Serve(t, cmd) }); {
+	switch began, returned := l.chief.Visit(t, func(t *agent.Task, c *chief) { result = c.methods.Serve(t, cmd) }); {
 	case !began:
 		return kv.Result{Code: kv.NoQuorum}
 	case !returned:

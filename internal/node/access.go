@@ -54,7 +54,8 @@ func (d *doors) guard(fleet http.Handler, tasks *taskGateway) http.Handler {
 
 // openToTasks lists what a task may ask for besides keys.
 func openToTasks(path string) bool {
-	return path == "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo" ||
+	return path == admin.PathPrefix+admin.MethodLookup ||
+		path == "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo" ||
 		path == "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,13 +26,14 @@ import (
 const maxServing = 1024
 
 // A fleetDesk is the goroutine that owns the liaison, and the liaison's shell.
-// In a cell that stands alone it is nil, and its methods do nothing.
 type fleetDesk struct {
 	plane   *plane
 	member  *membership.Member
 	courier *courier.Courier
+	nudger  *http.Client
 	current atomic.Pointer[fleet.Map]
 	hurried atomic.Bool
+	hasNews atomic.Bool
 	serving atomic.Int64
 
 	// The host's goroutine posts here too, so posting never waits. Each event
@@ -42,7 +44,7 @@ type fleetDesk struct {
 }
 
 func newFleetDesk(p *plane, member *membership.Member) *fleetDesk {
-	d := &fleetDesk{plane: p, member: member, posted: make(chan struct{}, 1)}
+	d := &fleetDesk{plane: p, member: member, nudger: newNudger(p.dial), posted: make(chan struct{}, 1)}
 	d.courier = courier.New(p.ctx, courier.Config{Dial: p.dial, Token: p.cfg.Token, Logger: p.cfg.Logger, Resolve: d.resolve})
 	return d
 }
@@ -68,8 +70,11 @@ func (d *fleetDesk) run() {
 	l := liaison.New(liaison.Config{
 		Cell: p.cfg.Cell, Region: p.cfg.Region, CellID: d.member.Map().CellID, World: d, Node: d,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.cfg.Logger, StreamInterval: p.cfg.StreamInterval,
+		Alone: !p.cfg.inFleet(), Jobs: &liaison.Jobs{Node: p.cfg.Name, Secret: p.cfg.Token, Runner: p.runner, Cell: d},
 	})
 	defer l.Close()
+	defer d.nudger.CloseIdleConnections()
+	p.runner.OnNews(d.checkIn)
 	for timer := time.NewTimer(0); p.ctx.Err() == nil; {
 		select {
 		case <-p.ctx.Done():
@@ -88,9 +93,6 @@ func (d *fleetDesk) run() {
 }
 
 func (d *fleetDesk) post(event func(*liaison.Liaison)) {
-	if d == nil {
-		return
-	}
 	d.mu.Lock()
 	d.events = append(d.events, event)
 	d.mu.Unlock()
@@ -101,27 +103,17 @@ func (d *fleetDesk) post(event func(*liaison.Liaison)) {
 }
 
 // Map returns the fleet's map, or nil if the node has none.
-func (d *fleetDesk) Map() *fleet.Map {
-	if d == nil {
-		return nil
-	}
-	return d.current.Load()
-}
+func (d *fleetDesk) Map() *fleet.Map { return d.current.Load() }
 
 // Refresh asks the envoy for its map, and waits for the answer or for ctx.
 func (d *fleetDesk) Refresh(ctx context.Context) {
-	if d != nil {
-		done := make(chan struct{})
-		d.post(func(l *liaison.Liaison) { l.Hurry(func() { close(done) }) })
-		await(ctx, d.plane.loop, done)
-	}
+	done := make(chan struct{})
+	d.post(func(l *liaison.Liaison) { l.Hurry(func() { close(done) }) })
+	await(ctx, d.plane.loop, done)
 }
 
 // permit returns the node's permit for a lease, or one that allows nothing if ctx ends.
 func (d *fleetDesk) permit(ctx context.Context, holder permit.Holder) *permit.Permit {
-	if d == nil {
-		return new(permit.Permit)
-	}
 	got := make(chan *permit.Permit, 1)
 	d.post(func(l *liaison.Liaison) { l.Permit(holder, func(p *permit.Permit) { got <- p }) })
 	if p, err := await(ctx, d.plane.loop, got); err == nil {
@@ -131,7 +123,7 @@ func (d *fleetDesk) permit(ctx context.Context, holder permit.Holder) *permit.Pe
 }
 
 func (d *fleetDesk) hurry() {
-	if d != nil && !d.hurried.Swap(true) {
+	if !d.hurried.Swap(true) {
 		d.post(func(l *liaison.Liaison) {
 			d.hurried.Store(false)
 			l.Hurry(nil)
@@ -145,9 +137,6 @@ func (d *fleetDesk) wake(b keyspace.Bounds) { d.post(func(l *liaison.Liaison) { 
 
 // divert takes the requests that are the liaison's, and returns the others.
 func (d *fleetDesk) divert(requests []replica.Request) []replica.Request {
-	if d == nil {
-		return requests
-	}
 	return slices.DeleteFunc(requests, func(req replica.Request) bool {
 		handles := liaison.Handles(&req.Command)
 		if handles {

@@ -39,7 +39,7 @@ func (d clientDoor) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wi
 	switch {
 	case q.Local != nil:
 		held = append(held, q.Bounds(*q.Local))
-	case d.plane.fleet != nil:
+	case d.plane.cfg.inFleet():
 		held = d.findSpans(ctx, &q, mayWait, &routes)
 	default:
 		held, routes.Code = d.findTable(ctx, &q, mayWait)

@@ -19,7 +19,7 @@ import (
 func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *courier.Courier
 	door := operator.New(operator.Config{
-		Name: d.cfg.Cell, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Token,
+		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Token,
 		Map: d.plane.fleet.Map,
 		Do:  func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
 	})

@@ -44,6 +44,9 @@ func (d clientDoor) findSpans(ctx context.Context, q *wire.Locate, mayWait bool,
 // mapWith returns a map that has a table, or says why there is none. Only for a
 // table that its cell has not heard of does a node ask the directory.
 func (d *fleetDesk) mapWith(ctx context.Context, q *wire.Locate, mayWait bool) (*fleet.Map, kv.Code) {
+	if q.Table == fleet.JobsTable {
+		return nil, kv.UnknownTable
+	}
 	_, known := d.Map().Table(q.Table)
 	if mayWait && (q.Fresh || !known) {
 		ctx, cancel := context.WithTimeout(ctx, freshWait)

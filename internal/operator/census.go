@@ -81,7 +81,7 @@ func (c *census) summarize(member fleet.Cell) admin.CellStatus {
 		summary = answer.Cells[0]
 	}
 	summary.Duty = string(member.Duty)
-	for _, s := range c.Map.Spans {
+	for _, s := range fleet.OfUsers(c.Map.Spans) {
 		if s.Home.Cell == member.Name {
 			summary.Homes++
 		}

@@ -30,6 +30,7 @@ type Cell interface {
 // Config says where a Door is, and how it reaches the rest of the fleet.
 type Config struct {
 	Name string // Of the node's cell.
+	Addr string // The node's own.
 	Cell Cell
 
 	// Directory has addresses of the directory's nodes, or none if the cell stands
@@ -88,6 +89,9 @@ func (d *Door) Handler() http.Handler {
 		}
 		handle(method, h)
 	}
+	for method, h := range d.jobHandlers() {
+		handle(method, h)
+	}
 	if !d.alone() {
 		handle("status", admin.Serve(d.status))
 		handle("tables", admin.Serve(d.tables))
@@ -112,6 +116,8 @@ func (d *Door) knownMap() *fleet.Map {
 func (d *Door) Resolve(cellName string) (cellID string, addrs []string) {
 	if cellName == fleet.DirectoryCell {
 		return "", d.cfg.Directory
+	} else if d.alone() {
+		return "", []string{d.cfg.Addr}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

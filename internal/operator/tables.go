@@ -30,7 +30,7 @@ func (d *Door) spans(ctx context.Context, _ struct{}) ([]admin.SpanStatus, error
 	if err != nil {
 		return nil, err
 	}
-	return directory.DescribeSpans(m.Spans), nil
+	return directory.DescribeSpans(fleet.OfUsers(m.Spans)), nil
 }
 
 func (d *Door) tables(ctx context.Context, _ struct{}) ([]admin.TableSpec, error) {
@@ -38,9 +38,11 @@ func (d *Door) tables(ctx context.Context, _ struct{}) ([]admin.TableSpec, error
 	if err != nil {
 		return nil, err
 	}
-	tables := make([]admin.TableSpec, len(m.Tables))
-	for i, t := range m.Tables {
-		tables[i] = admin.TableSpec{Name: t.Name, Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: admin.MillisOf(t.LagLimit)}
+	tables := []admin.TableSpec{}
+	for _, t := range m.Tables {
+		if t.Name != fleet.JobsTable {
+			tables = append(tables, admin.TableSpec{Name: t.Name, Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: admin.MillisOf(t.LagLimit)})
+		}
 	}
 	return tables, nil
 }

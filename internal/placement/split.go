@@ -38,7 +38,7 @@ func (r *round) split(table []Range) (growing bool) {
 			count += r.orderSplit(rng, at, r.canChange(rng) && rng.Settled())
 			continue
 		}
-		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable
+		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable && !fleet.IsSystem(rng.Bounds.Table)
 		growing = growing || wide && r.calm(rng)
 		switch measured := rng.Age >= r.policy.SteadyAfter; {
 		case measured && rng.Bytes > r.policy.SplitSize && !rng.Lopsided, wide && count < enough:

@@ -67,8 +67,14 @@ type Range struct {
 func (r *Range) table() keyspace.TableID { return groupOf(r.Bounds.Table) }
 
 // groupOf returns the table with which another is evened out. All a fleet's
-// copies count as one, since each alone has too few ranges to go round.
-func groupOf(table keyspace.TableID) keyspace.TableID { return min(table, fleet.FirstCopy) }
+// copies count as one, since each alone has too few ranges to go round. Those of
+// jobs count as another, so that no node is given only them.
+func groupOf(table keyspace.TableID) keyspace.TableID {
+	if fleet.IsSystem(table) {
+		return fleet.FirstSystemCopy
+	}
+	return min(table, fleet.FirstCopy)
+}
 
 // nodesWith returns the nodes whose replicas have any of the roles.
 func (r *Range) nodesWith(roles ...cell.Role) []cell.NodeID {

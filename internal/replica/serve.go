@@ -81,7 +81,7 @@ func (t *tenure) serve() {
 
 func (t *tenure) class() admission.Class {
 	switch bounds := t.replica.state.Range.Bounds; {
-	case bounds.Table == cell.GroupTable || bounds.Table == fleet.StreamTable:
+	case bounds.Table == cell.GroupTable || bounds.Table == fleet.StreamTable || fleet.IsSystem(bounds.Table):
 		return admission.System
 	case t.eval.Following():
 		return admission.Standby

@@ -150,7 +150,7 @@ func (s *session) check(cmd *kv.Command) error {
 	switch {
 	case s.purpose == wire.ForAgent && cmd.IsInternal():
 		return nil
-	case s.purpose != wire.ForAgent && (cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable):
+	case s.purpose != wire.ForAgent && (cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable || fleet.IsSystem(cmd.Table)):
 		return errors.New("the cell's own tables are not open to clients")
 	case s.purpose != wire.ForAgent && cmd.Vouched:
 		return errors.New("only a node can vouch for a standby")

@@ -1,0 +1,77 @@
+package liaison
+
+import (
+	"maps"
+
+	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/directory"
+	"github.com/cellstone/cellstone/internal/envoy"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/scheduler"
+)
+
+// A chief is the agents of a cell group's leader: the directory, or else an envoy
+// and a scheduler. Their records are in one range, so they begin and end together.
+type chief struct {
+	agents  []agent.Agent
+	methods agent.Methods
+}
+
+type servant interface {
+	agent.Agent
+	Methods() agent.Methods
+}
+
+func (c *chief) add(a servant, err error) error {
+	if err == nil {
+		c.agents = append(c.agents, a)
+		maps.Copy(c.methods, a.Methods())
+	}
+	return err
+}
+
+// Run returns when any of the agents does.
+func (c *chief) Run(t *agent.Task) (err error) {
+	ended := false
+	for _, a := range c.agents {
+		t.Go(func(t *agent.Task) { err, ended = a.Run(t), true })
+	}
+	t.Until(agent.Forever, func() bool { return ended })
+	return err
+}
+
+func (l *Liaison) openChief(t *agent.Task) (_ *chief, err error) {
+	c := &chief{methods: agent.Methods{}}
+	if l.config.Cell == fleet.DirectoryCell {
+		return c, c.add(l.openDirectory(t))
+	}
+	if !l.config.Alone {
+		err = c.add(l.openEnvoy(t))
+	}
+	if err == nil && l.config.Jobs != nil {
+		err = c.add(l.openScheduler(t))
+	}
+	return c, err
+}
+
+func (l *Liaison) openDirectory(t *agent.Task) (*directory.Directory, error) {
+	c := l.config
+	boot, _ := c.Node.Boots()
+	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
+	return directory.Open(t, directory.Config{Rand: c.Rand, Logger: c.Logger, Boot: boot, Boots: boots, Stored: c.Node.SetMap, Pace: c.Pace, Jobs: c.Jobs != nil})
+}
+
+func (l *Liaison) openEnvoy(t *agent.Task) (*envoy.Envoy, error) {
+	c := l.config
+	return envoy.Open(t, envoy.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: l.learn})
+}
+
+func (l *Liaison) openScheduler(t *agent.Task) (*scheduler.Scheduler, error) {
+	c := l.config
+	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger}
+	if !c.Alone {
+		config.Fleet = func() *fleet.Map { return l.fleet }
+	}
+	return scheduler.Open(t, config)
+}

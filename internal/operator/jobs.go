@@ -1,0 +1,170 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/dispatch"
+	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/job"
+	"github.com/cellstone/cellstone/internal/scheduler"
+)
+
+const (
+	// changeTimeout leaves a job's home the time to ask other cells, and its standby.
+	changeTimeout = 8 * time.Second
+	homePatience  = 4 * time.Second
+)
+
+func (d *Door) jobHandlers() map[string]http.Handler {
+	return map[string]http.Handler{
+		"submit-job":       admin.Serve(d.submitJob),
+		"job-status":       admin.Serve(d.jobStatus),
+		"jobs":             admin.Serve(d.jobs),
+		admin.MethodLookup: admin.Serve(d.lookup),
+		"stop-job": admin.Serve(func(ctx context.Context, req admin.JobRequest) (struct{}, error) {
+			return askHome[struct{}](ctx, d, changeTimeout, req.Name, scheduler.MethodStop, req)
+		}),
+		"scale-job": admin.Serve(func(ctx context.Context, req admin.ScaleRequest) (struct{}, error) {
+			return askHome[struct{}](ctx, d, changeTimeout, req.Name, scheduler.MethodScale, req)
+		}),
+	}
+}
+
+// A submission's spec is read as strictly as a file is, and has the same defaults.
+type submission struct {
+	admin.SubmitRequest
+	Spec json.RawMessage `json:"spec"`
+}
+
+func (d *Door) submitJob(ctx context.Context, s submission) (_ admin.Acceptance, err error) {
+	req := s.SubmitRequest
+	if req.Spec, err = job.Parse(s.Spec); err != nil {
+		return admin.Acceptance{}, admin.Errorf(admin.Invalid, "bad_job", "%v", err)
+	}
+	if len(req.RequestID) > 128 {
+		return admin.Acceptance{}, admin.Errorf(admin.Invalid, "bad_request", "a request id has at most 128 bytes")
+	}
+	return askHome[admin.Acceptance](ctx, d, changeTimeout, req.Spec.Name, scheduler.MethodSubmit, req)
+}
+
+func (d *Door) jobStatus(ctx context.Context, req admin.JobRequest) (admin.JobStatus, error) {
+	if req.From < 0 || req.From > job.MaxCount {
+		return admin.JobStatus{}, admin.Errorf(admin.Invalid, "bad_request", "no task has the index %d", req.From)
+	}
+	status, err := askHome[admin.JobStatus](ctx, d, homePatience, req.Name, scheduler.MethodStatus, req)
+	if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Kind == admin.Unknown {
+		failure.Kind = admin.Refused // It was only a question.
+	}
+	return status, err
+}
+
+// askHome calls the scheduler that answers for a job. It turns to the directory
+// only if the node's own map has led nowhere.
+func askHome[Reply any](ctx context.Context, d *Door, timeout time.Duration, name, method string, body any) (reply Reply, err error) {
+	home, ok := d.homeOf(name)
+	if !ok && d.refresh(ctx, statusPatience) == nil {
+		home, ok = d.homeOf(name)
+	}
+	if !ok {
+		return reply, admin.Errorf(admin.Refused, admin.CodeNotReady, "the fleet has yet to make its table of jobs")
+	}
+	reply, err = call[Reply](ctx, d, timeout, home, method, body)
+	if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == "unreachable" {
+		err = admin.Errorf(failure.Kind, admin.CodeNoScheduler, "%s, the job's home, did not answer", home).
+			Advise("`cellstone status` shows what is down. If the cell is lost, `cellstone cell failover` moves its jobs too.")
+	}
+	if hasCode(err, admin.CodeNoScheduler) && !d.alone() {
+		d.refresh(ctx, statusPatience) // For the next attempt.
+	}
+	return reply, err
+}
+
+func (d *Door) homeOf(name string) (string, bool) {
+	if d.alone() {
+		return d.cfg.Name, true
+	}
+	return scheduler.Home(d.knownMap(), name)
+}
+
+// askSchedulers asks every cell that holds jobs, and names those that did not answer.
+// Any other failure is returned only if no cell had a reply.
+func askSchedulers[Reply any](ctx context.Context, d *Door, method string, body any) (replies []Reply, silent []string, err error) {
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	cells := d.cellsWithJobs(ctx)
+	for _, name := range cells {
+		asking.Go(func() {
+			reply, failure := call[Reply](ctx, d, cellPatience, name, method, body)
+			mu.Lock()
+			defer mu.Unlock()
+			if e, ok := errors.AsType[*admin.Error](failure); !ok {
+				replies = append(replies, reply)
+			} else if e.Kind == admin.Refused || e.Kind == admin.Unknown {
+				silent = append(silent, name)
+			} else if err == nil || e.Kind == admin.Invalid {
+				err = e
+			}
+		})
+	}
+	asking.Wait()
+	slices.Sort(silent)
+	switch {
+	case len(replies) > 0:
+		err = nil
+	case len(silent) > 0 || len(cells) == 0:
+		err = admin.Errorf(admin.Refused, admin.CodeNoScheduler, "no cell that answered has any such job, and %d did not answer", len(silent))
+	}
+	return replies, silent, err
+}
+
+func (d *Door) cellsWithJobs(ctx context.Context) (names []string) {
+	if d.alone() {
+		return []string{d.cfg.Name}
+	}
+	if _, known := d.knownMap().Table(fleet.JobsTable); !known {
+		d.refresh(ctx, statusPatience)
+	}
+	for _, s := range d.knownMap().Spans {
+		if s.System() && !slices.Contains(names, s.Home.Cell) {
+			names = append(names, s.Home.Cell)
+		}
+	}
+	return names
+}
+
+func (d *Door) jobs(ctx context.Context, req admin.JobsRequest) (admin.JobList, error) {
+	pages, silent, err := askSchedulers[[]dispatch.Account](ctx, d, scheduler.MethodAccounts, req)
+	merged := map[string]dispatch.Account{}
+	for _, share := range slices.Concat(pages...) {
+		whole := merged[share.Summary.Name]
+		whole.Merge(share)
+		merged[share.Summary.Name] = whole
+	}
+	list, names := admin.JobList{Jobs: []admin.JobSummary{}, Silent: silent}, slices.Sorted(maps.Keys(merged))
+	if len(names) >= dispatch.PageSize { // Beyond that, some cell may have more to add.
+		names = names[:dispatch.PageSize]
+		list.Next = names[len(names)-1]
+	}
+	for _, name := range names {
+		if a := merged[name]; a.IsHead || len(silent) > 0 {
+			list.Jobs = append(list.Jobs, a.Summary)
+		}
+	}
+	return list, err
+}
+
+func (d *Door) lookup(ctx context.Context, req admin.LookupRequest) (admin.Lookup, error) {
+	lists, silent, err := askSchedulers[[]admin.Endpoint](ctx, d, scheduler.MethodLookup, req)
+	found := admin.Lookup{Endpoints: append([]admin.Endpoint{}, slices.Concat(lists...)...), Silent: silent}
+	slices.SortFunc(found.Endpoints, func(a, b admin.Endpoint) int { return cmp.Compare(a.Task, b.Task) })
+	return found, err
+}
