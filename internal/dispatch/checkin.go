@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/job"
 )
 
@@ -13,6 +14,7 @@ const maxStarts = 16
 // A Visit is a check-in that has been taken in, and not yet answered.
 type Visit struct {
 	node    *node
+	boot    cell.Boot
 	arrived time.Duration
 	reports []job.Report
 	listed  map[*lease]bool
@@ -22,7 +24,7 @@ type Visit struct {
 // CheckIn takes in a node's reports, renews its leases, and grants what it was offered.
 func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	n := b.node(c.Node)
-	v := &Visit{node: n, arrived: b.now, reports: c.Reports, listed: make(map[*lease]bool, len(c.Reports))}
+	v := &Visit{node: n, boot: c.Fitness.Boot, arrived: b.now, reports: c.Reports, listed: make(map[*lease]bool, len(c.Reports))}
 	before := b.rejection(n, n.pool)
 	b.stirred = b.stirred || n.fitness != c.Fitness
 	n.heard, n.live, n.nudged, n.fitness, n.strangers = b.now, true, false, c.Fitness, 0
@@ -38,6 +40,8 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	b.stirred = b.stirred || rejected != before
 	for _, l := range slices.Clone(n.leases) {
 		switch free := n.free(); {
+		case v.forgotten(l):
+			l.report = job.Report{State: job.Preparing, Reason: n.name + " has restarted without it, so its lease must run out"}
 		case !l.offered:
 			b.renew(l)
 		case rejected != accepted || free.CPU < 0 || free.Memory < 0:
@@ -48,6 +52,12 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 		}
 	}
 	return v
+}
+
+// forgotten reports whether a node has come back knowing nothing of a lease. With
+// an empty disk, it could not know that the task still runs.
+func (v *Visit) forgotten(l *lease) bool {
+	return !l.offered && !v.listed[l] && l.task.Boot != v.boot
 }
 
 func (b *Board) hear(l *lease, r job.Report) {
@@ -68,6 +78,9 @@ func (b *Board) hear(l *lease, r job.Report) {
 // renew extends a lease for as long as its node is getting somewhere with it.
 func (b *Board) renew(l *lease) {
 	t, from := l.task, b.now
+	if !t.saved() {
+		l.since = b.now // The node has yet to hear of it.
+	}
 	if !l.running() && len(t.part.versionFor(t.index).Files) == 0 {
 		if from = max(l.since, l.node.lastStart); b.now-from >= startPatience && l.notice == "" {
 			l.node.shunned = b.now + shunFor
@@ -98,7 +111,7 @@ func (b *Board) Orders(v *Visit) (answer job.Orders) {
 	for _, l := range v.node.leases {
 		t := l.task
 		left := min(l.renewed, v.arrived, t.horizon()) + job.LeaseTerm - v.arrived
-		if l.offered || !t.saved() || left <= 0 {
+		if l.offered || v.forgotten(l) || !t.saved() || left <= 0 {
 			continue
 		}
 		order := job.Order{Task: t.id(), Epoch: t.Epoch, Left: left, Stop: l.notice != "", Grace: l.grace}

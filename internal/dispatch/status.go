@@ -222,7 +222,7 @@ func (p *part) reason(tasks []admin.TaskStatus) string {
 	}
 	for _, t := range tasks {
 		if len(p.Older) > 0 && !p.settled(t) {
-			return fmt.Sprintf("the update waits for task %d: %s", t.Index, cmp.Or(t.Reason, "it has not been healthy for long enough"))
+			return fmt.Sprintf("the update waits for task %d: %s", t.Index, cmp.Or(t.Reason, fmt.Sprint("it has yet to be healthy for ", p.Spec.Update.Settle)))
 		} else if t.State == admin.Queued {
 			return t.Reason
 		}
