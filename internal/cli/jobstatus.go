@@ -198,15 +198,15 @@ func (a *app) waitForJob(ctx context.Context, name string) error {
 
 // followJob shows a job's progress until it is done, through whatever fails meanwhile.
 func (a *app) followJob(ctx context.Context, name string, done func(admin.JobStatus) bool) (status admin.JobStatus, err error) {
-	shown, last := "", "no answer has come"
+	shown, shownAt, last := "", time.Now(), "no answer has come"
 	for interval := 20 * time.Millisecond; ctx.Err() == nil; interval = min(2*interval, 500*time.Millisecond) {
 		switch status, err = a.jobStatus(ctx, name, false); {
 		case err == nil && done(status), err != nil && !passes(err) && ctx.Err() == nil:
 			return status, err
 		case err == nil:
 			last = jobHeadline(status)
-			if counts := describeCounts(status.JobSummary); counts != shown {
-				shown = counts
+			if counts := describeCounts(status.JobSummary); counts != shown && time.Since(shownAt) >= time.Second {
+				shown, shownAt = counts, time.Now()
 				a.progress(last)
 			}
 		}

@@ -14,6 +14,10 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 )
 
+// Each local node offers this much to tasks, whatever the machine has: they all
+// share it, and a job should be placed the same on any. NodeFlags can say otherwise.
+const taskCPU, taskMemory = "4", "8GiB"
+
 const (
 	// joinAddrs is how many nodes each node is told of. They are the first in
 	// its cell, which lie in different domains.
@@ -75,6 +79,7 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 	args := []string{
 		"node", "run", "--name", node.Name, "--cell", node.Cell, "--region", node.Region, "--domain", node.Domain,
 		"--pool", node.Pool, "--listen", node.Addr, "--data-dir", node.DataDir, "--faults-file", f.FaultsFile(),
+		"--task-cpu", taskCPU, "--task-memory", taskMemory,
 	}
 	peers := inCell(s.Nodes, node.Cell)
 	for _, peer := range peers[:min(joinAddrs, len(peers))] {

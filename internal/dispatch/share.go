@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/cell"
@@ -91,13 +92,17 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 		left[w.Demand] = min(rooms[i].Count, maxPassed)
 	}
 	for _, l := range b.queue.inOrder() {
-		if !l.stuck || left[l.Demand] == 0 {
-			continue
-		}
-		for _, t := range slices.Clone(l.tasks) { // A heap's front is about its first.
-			if left[l.Demand] > 0 && t.passToward(to, routes) {
+		var kept []*task
+		for l.stuck && left[l.Demand] > 0 && len(l.tasks) > 0 {
+			if l.tasks[0].passToward(to, routes) {
 				left[l.Demand]--
+			} else {
+				kept = append(kept, heap.Pop(l).(*task))
 			}
+		}
+		for _, t := range kept {
+			heap.Push(l, t)
+			b.queue.lines[l.lineKey] = l
 		}
 	}
 }

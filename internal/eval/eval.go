@@ -163,7 +163,7 @@ func (e *Evaluator) Stored(index uint64) { e.view.release(index) }
 // the Evaluator unusable.
 func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Result, error) {
 	if cmd.Ops[0].Kind == kv.Call {
-		return kv.Failure(kv.BadRequest, "this cell stands alone, and runs no agents"), nil
+		return kv.Failure(kv.BadRequest, "a call is for an agent, and not for a range"), nil
 	}
 	if cmd.IsInternal() {
 		return e.control(cmd.Ops[0].Value)

@@ -1,6 +1,7 @@
 package liaison
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/cellstone/cellstone/internal/agent"
@@ -71,7 +72,8 @@ func (l *Liaison) openScheduler(t *agent.Task) (*scheduler.Scheduler, error) {
 	c := l.config
 	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger}
 	if !c.Alone {
-		config.Fleet = func() *fleet.Map { return l.fleet }
+		none := new(fleet.Map)
+		config.Fleet = func() *fleet.Map { return cmp.Or(l.fleet, none) }
 	}
 	return scheduler.Open(t, config)
 }

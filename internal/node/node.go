@@ -72,10 +72,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer plane.runner.Close()
 
 	var parts sync.WaitGroup
-	if cfg.inFleet() {
-		plane.fleet = newFleetDesk(plane, member)
-		parts.Go(plane.fleet.run)
-	}
+	plane.fleet = newFleetDesk(plane, member)
+	parts.Go(plane.fleet.run)
 	parts.Go(func() { end(serve(life, listener, &doors{cfg: cfg, dial: dial, plane: plane, member: member})) })
 	parts.Go(func() { end(member.Run(life)) })
 	cfg.Logger.Info("listening", "node", cfg.Name, "addr", cfg.Advertise)

@@ -28,6 +28,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 
 	mux.Handle(admin.PathPrefix, door.Handler())
 	mux.Handle(admin.PathPrefix+admin.MethodOutput, admin.Serve(d.plane.runner.Output))
+	mux.Handle(admin.PathPrefix+methodNudge, admin.Serve(d.plane.fleet.nudged))
 	metrics.Handle(mux, metrics.Sources{Node: d.survey, Streams: door.Streams})
 }
 

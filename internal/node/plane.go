@@ -31,7 +31,7 @@ type plane struct {
 	cfg    Config
 	fs     vfs.FS
 	dial   wire.DialFunc
-	fleet  *fleetDesk // Nil if the cell stands alone.
+	fleet  *fleetDesk
 	runner *runner.Runner
 
 	// Start sets these, and then ready.
