@@ -62,7 +62,8 @@ type NodeStatus struct {
 	Name     string    `json:"name"`
 	Cell     string    `json:"cell"`
 	Domain   string    `json:"domain"`
-	Pool     string    `json:"pool"`
+	Pool     string    `json:"pool"` // The one that it works for now.
+	Loan     string    `json:"loan,omitempty"`
 	Addr     string    `json:"addr"`
 	State    NodeState `json:"state"`
 	Draining bool      `json:"draining,omitempty"`

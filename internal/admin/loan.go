@@ -56,6 +56,7 @@ type LoanMember struct {
 	Pool   string    `json:"pool"` // It changes once the last task of the other pool has gone.
 
 	Leaving int  `json:"leaving,omitempty"` // The tasks that it waits for.
+	Tasks   int  `json:"tasks,omitempty"`   // Those of its new pool.
 	Silent  bool `json:"silent,omitempty"`  // It does not report, or cannot run tasks.
 }
 

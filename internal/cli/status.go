@@ -115,7 +115,11 @@ func writeNodes(w io.Writer, nodes []admin.NodeStatus, local map[string]devfleet
 		if n.Draining {
 			state += ", draining"
 		}
-		row := []any{n.Name, n.Cell + "/" + n.Domain, n.Pool, state, n.Replicas, n.Leaders, size(n.Bytes), n.Addr}
+		pool := n.Pool
+		if n.Loan != "" {
+			pool += " (loan " + n.Loan + ")"
+		}
+		row := []any{n.Name, n.Cell + "/" + n.Domain, pool, state, n.Replicas, n.Leaders, size(n.Bytes), n.Addr}
 		if node, ok := local[n.Name]; ok {
 			row = append(row, fmt.Sprintf("%d %s", node.Process.PID, node.Process.State()))
 		}

@@ -9,11 +9,13 @@ import (
 	"github.com/cellstone/cellstone/internal/directory"
 	"github.com/cellstone/cellstone/internal/envoy"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/loan"
 	"github.com/cellstone/cellstone/internal/scheduler"
 )
 
-// A chief is the agents of a cell group's leader: the directory, or else an envoy
-// and a scheduler. Their records are in one range, so they begin and end together.
+// A chief is the agents of a cell group's leader: the directory, or else an envoy,
+// a scheduler and a lender. The broker of loans is with the directory, if there is
+// one. Their records are in one range, so they begin and end together.
 type chief struct {
 	agents  []agent.Agent
 	methods agent.Methods
@@ -45,15 +47,40 @@ func (c *chief) Run(t *agent.Task) (err error) {
 func (l *Liaison) openChief(t *agent.Task) (_ *chief, err error) {
 	c := &chief{methods: agent.Methods{}}
 	if l.config.Cell == fleet.DirectoryCell {
-		return c, c.add(l.openDirectory(t))
+		return c, l.staffDirectory(t, c)
 	}
 	if !l.config.Alone {
 		err = c.add(l.openEnvoy(t))
 	}
 	if err == nil && l.config.Jobs != nil {
-		err = c.add(l.openScheduler(t))
+		err = l.staffJobs(t, c)
 	}
 	return c, err
+}
+
+func (l *Liaison) staffDirectory(t *agent.Task, c *chief) error {
+	d, err := l.openDirectory(t)
+	if err = c.add(d, err); err != nil || l.config.Jobs == nil {
+		return err
+	}
+	return c.add(l.openBroker(t, func() []fleet.Cell { return d.Map().Cells }))
+}
+
+func (l *Liaison) staffJobs(t *agent.Task, c *chief) error {
+	cfg := l.config
+	s, err := l.openScheduler(t)
+	if err = c.add(s, err); err == nil {
+		err = c.add(loan.OpenLender(t, loan.LenderConfig{Cell: cfg.Cell, Map: cfg.Jobs.Cell.Members, Scheduler: s, Rand: cfg.Rand, Logger: cfg.Logger}))
+	}
+	if err != nil || !cfg.Alone {
+		return err
+	}
+	own := []fleet.Cell{{Name: cfg.Cell, Duty: fleet.Active}}
+	return c.add(l.openBroker(t, func() []fleet.Cell { return own }))
+}
+
+func (l *Liaison) openBroker(t *agent.Task, cells func() []fleet.Cell) (*loan.Broker, error) {
+	return loan.OpenBroker(t, loan.BrokerConfig{Home: l.config.Cell, Cells: cells, Rand: l.config.Rand, Logger: l.config.Logger})
 }
 
 func (l *Liaison) openDirectory(t *agent.Task) (*directory.Directory, error) {

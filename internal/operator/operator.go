@@ -18,6 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/directory"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/loan"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -53,6 +54,7 @@ type Door struct {
 	mu       sync.Mutex
 	heard    *fleet.Map              // The directory's last word.
 	lastSeen map[string]admin.Status // By cell.
+	postings map[string]loan.Posting // Of its own cell's nodes.
 }
 
 // New returns a Door, which must be closed.
@@ -92,8 +94,11 @@ func (d *Door) Handler() http.Handler {
 	for method, h := range d.jobHandlers() {
 		handle(method, h)
 	}
+	for method, h := range d.loanHandlers() {
+		handle(method, h)
+	}
+	handle("status", admin.Serve(d.status))
 	if !d.alone() {
-		handle("status", admin.Serve(d.status))
 		handle("tables", admin.Serve(d.tables))
 		handle("create-table", admin.Serve(d.createTable))
 	}

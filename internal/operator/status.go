@@ -21,9 +21,12 @@ const (
 )
 
 func (d *Door) status(ctx context.Context, req admin.StatusRequest) (admin.Status, error) {
+	if d.alone() {
+		return d.ownStatus(ctx)
+	}
 	switch req.Scope {
 	case admin.OwnCell:
-		return d.cfg.Cell.Status(ctx)
+		return d.ownStatus(ctx)
 	case admin.CellAndDirectory:
 		return d.reach(ctx)
 	case admin.WholeFleet:
@@ -88,7 +91,7 @@ func (d *Door) askCell(ctx context.Context, name string) cellAnswer {
 
 func (d *Door) cellStatus(ctx context.Context, name string) (admin.Status, error) {
 	if name == d.cfg.Name {
-		return d.cfg.Cell.Status(ctx)
+		return d.ownStatus(ctx)
 	}
 	_, addrs := d.Resolve(name)
 	_, status, err := admin.Finder{Addrs: addrs, Token: d.cfg.Token, HTTP: d.http, Scope: admin.OwnCell}.Find(ctx)

@@ -87,7 +87,8 @@ func (s *Scheduler) permit(t *agent.Task, holders []permit.Holder) ([]permit.Ans
 	return answers, nil
 }
 
-func (s *Scheduler) nodes(t *agent.Task, _ struct{}) ([]dispatch.NodeStatus, error) {
+// Nodes says whom each node of the cell works for.
+func (s *Scheduler) Nodes(t *agent.Task, _ struct{}) ([]dispatch.NodeStatus, error) {
 	if err := s.informed(t); err != nil {
 		return nil, err
 	}
@@ -107,11 +108,12 @@ type Lend struct {
 // CodeLent is the refusal to lend a node that is in another loan.
 const CodeLent = "lent"
 
-func (s *Scheduler) lend(t *agent.Task, req Lend) ([]dispatch.NodeStatus, error) {
+// Lend returns the Nodes once the change is stored.
+func (s *Scheduler) Lend(t *agent.Task, req Lend) ([]dispatch.NodeStatus, error) {
 	if err := s.storeLoan(t, req); err != nil {
 		return nil, err
 	}
-	return s.nodes(t, struct{}{})
+	return s.Nodes(t, struct{}{})
 }
 
 func (s *Scheduler) storeLoan(t *agent.Task, req Lend) error {

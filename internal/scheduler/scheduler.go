@@ -119,8 +119,8 @@ func (s *Scheduler) Methods() agent.Methods {
 	return agent.Methods{
 		job.MethodCheckIn: agent.Typed(s.checkIn),
 		permit.Method:     agent.Typed(s.permit),
-		MethodNodes:       agent.Typed(s.nodes),
-		MethodLend:        agent.Typed(s.lend),
+		MethodNodes:       agent.Typed(s.Nodes),
+		MethodLend:        agent.Typed(s.Lend),
 		MethodSubmit:      agent.Typed(s.submit),
 		MethodStop:        agent.Typed(s.stop),
 		MethodScale:       agent.Typed(s.scale),

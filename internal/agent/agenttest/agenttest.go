@@ -16,7 +16,7 @@ type Cell struct {
 	Methods agent.Methods
 
 	Down  bool          // It hears nothing.
-	Mute  bool          // It hears, but its answers are lost.
+	Aloof bool          // It hears no calls, but its own agents reach its rows.
 	Delay time.Duration // Each way. The default is a millisecond.
 
 	rows map[string]kv.Item
@@ -58,13 +58,12 @@ func (w *World) Do(f func(*agent.Task)) {
 // Exec implements agent.World.
 func (w *World) Exec(name string, cmd kv.Command, timeout time.Duration, done func(kv.Result)) {
 	result, answered := kv.Result{Code: kv.Interrupted}, false
-	if c := w.Cells[name]; c != nil && !c.Down {
+	if c := w.Cells[name]; c != nil && !c.Down && !(c.Aloof && cmd.Ops[0].Kind == kv.Call) {
 		w.Root.Go(func(t *agent.Task) {
 			t.Sleep(cmp.Or(c.Delay, time.Millisecond))
 			answer := c.run(t, cmd)
-			if t.Sleep(cmp.Or(c.Delay, time.Millisecond)); !c.Mute {
-				result, answered = answer, true
-			}
+			t.Sleep(cmp.Or(c.Delay, time.Millisecond))
+			result, answered = answer, true
 		})
 	}
 	w.Root.Go(func(t *agent.Task) {
