@@ -22,9 +22,10 @@ type fleetRecording struct {
 	doors    map[string][]admin.Client // By cell. Nil for a cell that stands alone.
 }
 
-// learnCells turns the lists on, if there is a directory.
+// learnCells turns the lists on if there is a directory, and otherwise the tallies.
 func (r *recording) learnCells(ctx context.Context, node contact) error {
 	if node.status.Directory == nil {
+		r.Tallies = true
 		return nil
 	}
 	status, err := node.Status(ctx)

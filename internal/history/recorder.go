@@ -37,6 +37,10 @@ type Config struct {
 	Rate    float64 // Requests a second, over all callers.
 	Ranges  int     // About how many the table has.
 
+	// Tallies sends a plain add along with each request. A power cut can lose only
+	// the last few writes, and the usual mix may have none just then.
+	Tallies bool
+
 	// For a fleet of many cells: half of the requests then go to lists.
 	Lists        int
 	LagLimit     time.Duration
@@ -101,12 +105,22 @@ func (r *Recorder) draw() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	topic, ops := r.workload.next()
-	dice := rand.New(rand.NewPCG(r.workload.dice.Uint64(), 0))
+	dice := r.workload.fork()
 	call := r.newCall(r.cfg.Table, ops...)
 	if r.cfg.Lists > 0 && dice.IntN(2) == 0 {
 		topic, call.Ops, call.Manner = r.workload.nextOnList(r.cfg.Lists)
 	}
-	s := seat{topic, dice.IntN(len(r.everyone)), call.Writes(), call.Manner}
+	r.launch(topic, dice.IntN(len(r.everyone)), call, dice)
+	if r.cfg.Tallies {
+		topic, ops := r.workload.tally()
+		dice := r.workload.fork()
+		r.launch(topic, dice.IntN(len(r.cfg.Callers)), r.newCall(r.cfg.Table, ops...), dice)
+	}
+}
+
+// launch drops a request whose seat is taken.
+func (r *Recorder) launch(t topic, caller int, call Call, dice *rand.Rand) {
+	s := seat{t, caller, call.Writes(), call.Manner}
 	if !r.busy[s] {
 		r.busy[s] = true
 		r.flying.Go(func() { r.attend(s, call, dice) })

@@ -19,7 +19,8 @@ type bug string
 // A fakeStore is a map behind a slow network, which delivers a request even
 // after its caller has given up.
 type fakeStore struct {
-	bug bug
+	bug   bug
+	cutAt time.Time
 
 	mu        sync.Mutex
 	dice      *rand.Rand
@@ -52,6 +53,12 @@ func (f *fakeStore) Do(ctx context.Context, call *Call) (Answer, string) {
 
 func (f *fakeStore) strikes(b bug) bool { return f.bug == b && f.dice.IntN(50) == 0 }
 
+// unsynced reports whether a write falls in the moment before a power cut.
+func (f *fakeStore) unsynced() bool {
+	left := time.Until(f.cutAt)
+	return f.bug == "syncs late" && left > 0 && left <= 10*time.Millisecond
+}
+
 func (f *fakeStore) serve(ops []Op, id string) Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -64,7 +71,7 @@ func (f *fakeStore) serve(ops []Op, id string) Answer {
 	f.clock++
 	staged := map[string]Item{}
 	answer := f.transact(ops, staged)
-	if answer.Outcome == OK && !f.strikes("loses a write") {
+	if answer.Outcome == OK && !f.strikes("loses a write") && !f.unsynced() {
 		for key, item := range staged {
 			f.old[key], f.rows[key] = f.rows[key], item
 		}
@@ -125,11 +132,17 @@ func (f *fakeStore) scan(op Op) Answer {
 }
 
 func recordFake(t *testing.T, b bug) Verdict {
+	return recordFakeWith(t, b, Config{Seed: 1, Rate: DefaultRate}, 10*time.Second)
+}
+
+func recordFakeWith(t *testing.T, b bug, cfg Config, duration time.Duration) Verdict {
 	var record *Record
 	synctest.Test(t, func(t *testing.T) {
 		store := &fakeStore{bug: b, dice: rand.New(rand.NewPCG(1, 1)), rows: map[string]Item{}, old: map[string]Item{}, answers: map[string]Answer{}}
-		r := NewRecorder(Config{Callers: []Caller{{Name: "a", Store: store}, {Name: "b", Store: store}, {Name: "c", Store: store}}, Seed: 1, Rate: DefaultRate})
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		store.cutAt = time.Now().Add(duration / 2)
+		cfg.Callers = []Caller{{Name: "a", Store: store}, {Name: "b", Store: store}, {Name: "c", Store: store}}
+		r := NewRecorder(cfg)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		r.Run(ctx)
 		record = r.Finish(t.Context())
@@ -160,5 +173,22 @@ func TestTheWorkloadExposesWrongStores(t *testing.T) {
 				t.Errorf("want %s, got:\n%v", check, verdict.Findings)
 			}
 		})
+	}
+}
+
+// The usual mix alone misses it in a quarter of the runs, and with tallies in one of thousands.
+func TestTalliesExposeTheLossOfAMoment(t *testing.T) {
+	t.Parallel()
+	cfg, missed := Config{Rate: 400, Tallies: true}, 0
+	if verdict := recordFakeWith(t, "", cfg, 5*time.Second); !verdict.Passed {
+		t.Error(verdict.Findings)
+	}
+	for cfg.Seed = range 40 {
+		if recordFakeWith(t, "syncs late", cfg, 400*time.Millisecond).Passed {
+			missed++
+		}
+	}
+	if missed > 2 {
+		t.Errorf("the loss was missed in %d runs of 40", missed)
 	}
 }

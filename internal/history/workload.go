@@ -25,10 +25,11 @@ const (
 type family int
 
 const (
-	hotFamily  family = iota // A few keys and a counter, under every operation.
-	saleFamily               // An item that is nearly always sold out, and its orders.
-	onceFamily               // One key that is written once.
-	listFamily               // A list that only grows.
+	hotFamily   family = iota // A few keys and a counter, under every operation.
+	saleFamily                // An item that is nearly always sold out, and its orders.
+	onceFamily                // One key that is written once.
+	tallyFamily               // A counter that only grows.
+	listFamily                // A list that only grows.
 )
 
 // A topic is a family in one slice of the table. The slices are equal runs of
@@ -77,6 +78,16 @@ func (w *workload) next() (topic, []Op) {
 	}
 	t.family = onceFamily
 	return t, w.once(t.slice)
+}
+
+// fork returns dice for one request's own goroutine.
+func (w *workload) fork() *rand.Rand { return rand.New(rand.NewPCG(w.dice.Uint64(), 0)) }
+
+// tally returns a write that no later one can hide.
+func (w *workload) tally() (topic, []Op) {
+	w.serial++
+	t := topic{tallyFamily, w.dice.IntN(w.slices)}
+	return t, []Op{{Kind: Add, Key: w.prefix(t, "/tally-") + "n", By: 1}}
 }
 
 func (w *workload) prefix(t topic, mark string) string {
