@@ -90,7 +90,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Directory, "directory", c.Directory, "the host:port of the directory's nodes; without it, the cell stands alone")
 	flags.StringVar(&c.FaultsFile, "faults-file", c.FaultsFile, "obey the injected faults in this file (for local fleets)")
 
-	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away connections beyond this many (default: half the limit on open files)")
+	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away clients beyond this many connections (default: half the limit on open files); nodes and operators have a reserve")
 	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders; between regions, use 1s")
 	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")

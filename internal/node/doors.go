@@ -2,20 +2,16 @@ package node
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/gateway"
 	"github.com/cellstone/cellstone/internal/membership"
 	"github.com/cellstone/cellstone/internal/session"
@@ -54,57 +50,51 @@ func serve(ctx context.Context, listener net.Listener, d *doors) error {
 	return nil
 }
 
-// accept turns connections away beyond the limit. If they took every file
-// descriptor, the next write to the log would fail, and stop the node.
 func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.WaitGroup, web *handoff) {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	room := semaphore.NewWeighted(int64(cmp.Or(d.cfg.MaxConnections, fileLimit()/2)))
+	hall := newHall(d.cfg.MaxConnections)
 	var warned time.Time
 	for {
-		switch conn, err := listener.Accept(); {
-		case err != nil && ctx.Err() != nil:
-			return
-		case err != nil:
+		conn, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil {
+				return
+			}
 			d.cfg.Logger.Warn("cannot accept a connection", "error", err)
 			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
-		case room.TryAcquire(1):
-			conns.Go(func() {
-				defer room.Release(1)
-				d.admit(ctx, conn, web)
-			})
-		default:
-			if conn.Close(); time.Since(warned) >= time.Minute {
-				d.cfg.Logger.Warn("turning connections away; see --max-connections")
-				warned = time.Now()
-			}
+			continue
 		}
+		v := hall.enter(conn)
+		if !v.seated() && time.Since(warned) >= time.Minute {
+			d.cfg.Logger.Warn("turning clients away; see --max-connections")
+			warned = time.Now()
+		}
+		conns.Go(func() {
+			defer v.leave()
+			d.admit(ctx, v, web)
+		})
 	}
-}
-
-// fileLimit returns how many files the process may have open.
-func fileLimit() int {
-	limit := syscall.Rlimit{Cur: 1024} // The usual one, should the call fail.
-	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // admit serves a connection until it ends. It tells our protocol from HTTP by
 // the first byte.
-func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
+func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
+	conn := v.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	reader := bufio.NewReaderSize(conn, 16<<10)
 	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
-		conn.SetReadDeadline(time.Time{})
-		web.lend(conn, reader)
+		if v.seated() || callsAdmin(reader) && v.takeReserved() {
+			conn.SetReadDeadline(time.Time{})
+			web.lend(conn, reader)
+		}
 		return
 	}
-	defer conn.Close()
 	hello, err := wire.ReadHello(reader)
 	if errors.Is(err, wire.ErrMalformed) {
 		wire.Reject(conn, wire.RejectMalformed, err.Error())
 	}
-	if err != nil {
+	if err != nil || !v.seated() && (hello.Purpose == wire.ForClient || !v.takeReserved()) {
 		return
 	}
 	conn.SetReadDeadline(time.Time{})
@@ -116,6 +106,13 @@ func (d *doors) admit(ctx context.Context, conn net.Conn, web *handoff) {
 	default:
 		session.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(hello.Token))
 	}
+}
+
+// callsAdmin reports whether an HTTP connection begins as a member's or an operator's does.
+func callsAdmin(reader *bufio.Reader) bool {
+	const opening = "POST " + admin.PathPrefix
+	first, _ := reader.Peek(len(opening))
+	return string(first) == opening
 }
 
 // check returns why a hello must be rejected, if it must.

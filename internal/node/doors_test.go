@@ -155,3 +155,18 @@ func TestConnectionsBeyondTheLimitAreTurnedAway(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAFloodOfConnectionsLeavesRoomForPeers(t *testing.T) {
+	cfg := configOf("a", t.TempDir())
+	cfg.MaxConnections = 2
+	n := start(t, cfg)
+	for range 300 {
+		conn, err := net.Dial("tcp", n.addr)
+		must(t, err)
+		defer conn.Close()
+	}
+	if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: token})); code != wire.RejectNotReady {
+		t.Errorf("a peer was answered with %q", code)
+	}
+	must(t, admin.Client{Addr: n.addr, Token: token}.Init(deadline(t)))
+}
