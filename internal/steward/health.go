@@ -106,6 +106,7 @@ func (h *health) informed(now time.Time) bool {
 func (h *health) observe(now time.Time, r *Report, period time.Duration) (news bool) {
 	p := h.pulses[r.Node]
 	if p.stuck = r.Stuck; r.Stuck != "" {
+		p.faltered = now
 		return false
 	}
 	back := now.After(p.due) || p.boot != 0 && p.boot != r.Boot
