@@ -103,6 +103,9 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// A flushable ingest relies on the log that we have turned off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A snapshot falls between the keys of files that are there. Unless those may be
+	// split, it lands on top of them, and compaction rewrites it several times over.
+	options.Experimental.IngestSplit = func() bool { return true }
 	options.EnsureDefaults()
 	return options
 }

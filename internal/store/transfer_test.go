@@ -229,3 +229,21 @@ func liveHeap() int64 {
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc)
 }
+
+// From any higher level it would be compacted down, and its neighbors rewritten with it.
+func TestACopyGoesStraightToTheBottomLevel(t *testing.T) {
+	from, to := open(t, vfs.NewMem()), open(t, vfs.NewMem())
+	defer from.close()
+	defer to.close()
+	gap := keyspace.Bounds{Table: 1, First: edges[2], Last: edges[3]}
+	from.apply(new(stateOf(2, gap)), filling("new", edges[2:4]...))
+	to.apply(new(stateOf(1, keyspace.Bounds{Table: 1, Last: edges[1]})), filling("old", edges[:2]...))
+	to.apply(new(stateOf(3, keyspace.Bounds{Table: 1, First: edges[4], Last: edges[5]})), filling("old", edges[4:]...))
+	to.must(to.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+
+	to.must(to.stage(from, 2, 100).Install(gap))
+	to.expect(1, "oldxold", "oldxold", "newxnew", "newxnew", "oldxold", "oldxold")
+	if top := to.db.Metrics().Levels[0]; top.TablesIngested > 1 { // The one that holds its state has others' keys within it.
+		t.Errorf("%d of its files went to the top", top.TablesIngested)
+	}
+}
