@@ -18,7 +18,10 @@ const Resolution = time.Millisecond
 // A Track records the requests to one range. Times count from any fixed start.
 type Track struct {
 	waited, succeeded slots
+	marked            atomic.Pointer[run] // Some long run in which requests waited throughout.
 }
+
+type run struct{ first, end int }
 
 // NewTrack returns a track for the times up to horizon. Later times count as
 // the horizon itself.
@@ -29,12 +32,30 @@ func NewTrack(horizon time.Duration) *Track {
 
 // Succeeded records a request that was due at one time and succeeded at another.
 func (t *Track) Succeeded(due, at time.Duration) {
-	t.waited.set(t.slot(due), t.slot(at))
+	t.wait(t.slot(due), t.slot(at))
 	t.succeeded.set(t.slot(at), t.slot(at)+1)
 }
 
 // Failed records a request that was refused, or given up, at a time.
-func (t *Track) Failed(due, at time.Duration) { t.waited.set(t.slot(due), t.slot(at)+1) }
+func (t *Track) Failed(due, at time.Duration) { t.wait(t.slot(due), t.slot(at)+1) }
+
+// wait skips what an earlier long wait has marked. Otherwise the further behind a
+// load fell, the more each of its answers would cost, and it would never catch up.
+func (t *Track) wait(first, end int) {
+	const long = 1024
+	if end-first < long {
+		t.waited.set(first, end)
+		return
+	}
+	if known := t.marked.Load(); known != nil && first <= known.end && known.first <= end {
+		t.waited.set(first, known.first)
+		t.waited.set(known.end, end)
+		first, end = min(first, known.first), max(end, known.end)
+	} else {
+		t.waited.set(first, end)
+	}
+	t.marked.Store(&run{first, end})
+}
 
 func (t *Track) slot(at time.Duration) int {
 	return min(max(int(at/Resolution), 0), t.waited.len()-1)

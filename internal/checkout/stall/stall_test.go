@@ -37,6 +37,10 @@ func TestGaps(t *testing.T) {
 			[]request{{0, 0, true}, {64, 8191, false}},
 			[]Gap{{64 * ms, 8128 * ms}},
 		},
+		"long waits that overlap are one gap, and those that do not are two": {
+			[]request{{500, 2500, false}, {2000, 4500, false}, {1000, 3000, false}, {4600, 4600, true}, {6000, 8000, true}},
+			[]Gap{{500 * ms, 4001 * ms}, {6000 * ms, 2000 * ms}},
+		},
 		"times past the horizon are cut to it": {
 			[]request{{10_000, 99_999, false}},
 			[]Gap{{10_000 * ms, 48 * ms}},
@@ -55,5 +59,12 @@ func TestGaps(t *testing.T) {
 				t.Errorf("gaps = %v, want %v", got, story.want)
 			}
 		})
+	}
+}
+
+func BenchmarkFiveMinutesBehind(b *testing.B) {
+	track := NewTrack(time.Hour)
+	for due := time.Duration(0); b.Loop(); due = (due + ms) % time.Minute {
+		track.Succeeded(due, due+5*time.Minute)
 	}
 }
