@@ -63,8 +63,7 @@ func (r *round) worthwhile(rng *Range, m move) bool {
 		return false
 	}
 	for _, id := range arriving {
-		n := r.node(id)
-		if n.Health == Dead || !n.Stores() || n.DiskFull || !begun && !n.available() {
+		if n := r.node(id); !n.worthFilling() || !begun && !n.available() {
 			return false
 		}
 	}
@@ -80,7 +79,7 @@ func (r *round) worthwhile(rng *Range, m move) bool {
 // the present voters, which calls the move off.
 func (r *round) resume(rng *Range) []cell.NodeID {
 	voters, learners := rng.voters(), rng.nodesWith(cell.Learner)
-	if slices.ContainsFunc(learners, func(id cell.NodeID) bool { return !r.node(id).available() }) {
+	if slices.ContainsFunc(learners, func(id cell.NodeID) bool { return !r.node(id).worthFilling() }) {
 		return voters
 	}
 	if all := slices.Concat(voters, learners); rng.ID == cell.GroupRange && len(all) > len(voters)+1 {

@@ -50,6 +50,9 @@ func (n *Node) Stores() bool { return n.Pool == cell.PoolCheckout && !n.Draining
 // available reports whether the node can be given a replica or a leadership.
 func (n *Node) available() bool { return n.Stores() && n.Health.Live() && !n.Resting && !n.DiskFull }
 
+// worthFilling reports whether a copy that the node has begun to receive should go on.
+func (n *Node) worthFilling() bool { return n.Stores() && n.Health != Dead && !n.DiskFull }
+
 // A Range is a range and its condition.
 type Range struct {
 	cell.Range
