@@ -226,11 +226,12 @@ type process struct {
 	err    error // From Run, once it has ended.
 
 	// Guarded by fleet.mu.
-	id      cell.NodeID
-	founder bool
-	vouched bool
-	frozen  bool
-	known   *cell.Map
+	id       cell.NodeID
+	founder  bool
+	vouched  bool
+	frozen   bool
+	slowness time.Duration // Of a survey.
+	known    *cell.Map
 }
 
 func (p *process) run() {
@@ -373,7 +374,12 @@ func (p *process) Learn(m *cell.Map) {
 func (p *process) Order(order cell.Order) { p.model(func(c *celltest.Cell) { c.Order(p.id, order) }) }
 
 func (p *process) Survey(context.Context) (survey cell.Survey, _ error) {
-	p.model(func(c *celltest.Cell) { survey = c.Survey(p.id) })
+	var delay time.Duration
+	p.model(func(c *celltest.Cell) { survey, delay = c.Survey(p.id), p.slowness })
+	select {
+	case <-time.After(delay):
+	case <-p.closed:
+	}
 	return survey, nil
 }
 

@@ -43,7 +43,7 @@ type Plane interface {
 	// It never blocks.
 	Order(cell.Order)
 
-	// Survey fails if the plane is stuck.
+	// Survey returns when the plane has answered, or has stopped.
 	Survey(ctx context.Context) (cell.Survey, error)
 
 	// Group returns the cell group's leader as the local replica sees it, or
@@ -111,12 +111,12 @@ type Member struct {
 	current  atomic.Pointer[cell.Map]
 	unsaved  signal
 
-	steward   atomic.Pointer[steward.Steward] // Nil unless it runs here.
-	finder    finder
-	surveying chan struct{} // Held while the plane is asked, so a hung one strands only one goroutine.
-	farewell  signal        // The steward knows that this node is leaving.
-	report    signal        // Asks for an early report.
-	recheck   signal        // Asks whether the steward should run here.
+	steward  atomic.Pointer[steward.Steward] // Nil unless it runs here.
+	finder   finder
+	surveyor surveyor
+	farewell signal // The steward knows that this node is leaving.
+	report   signal // Asks for an early report.
+	recheck  signal // Asks whether the steward should run here.
 }
 
 // Open reads the data folder. It calls nobody, and not the plane either.
@@ -127,13 +127,13 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	cfg = cfg.withDefaults()
 	m := &Member{
 		cfg: cfg, plane: plane, log: cfg.Logger,
-		folder:    folder{fs: cfg.FS, dir: cfg.Dir},
-		peers:     newPeers(cfg),
-		instance:  rand.Uint64(),
-		inits:     make(chan chan error),
-		joined:    make(chan struct{}),
-		surveying: make(chan struct{}, 1),
-		unsaved:   newSignal(), report: newSignal(), recheck: newSignal(), farewell: newSignal(),
+		folder:   folder{fs: cfg.FS, dir: cfg.Dir},
+		peers:    newPeers(cfg),
+		instance: rand.Uint64(),
+		inits:    make(chan chan error),
+		joined:   make(chan struct{}),
+		surveyor: newSurveyor(plane),
+		unsaved:  newSignal(), report: newSignal(), recheck: newSignal(), farewell: newSignal(),
 	}
 	m.boot.Store(time.Now().UnixMicro())
 	var err error

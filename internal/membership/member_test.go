@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell/celltest"
 	"github.com/cellstone/cellstone/internal/membership"
 )
 
@@ -331,5 +332,18 @@ func TestStatusWithoutAQuorum(t *testing.T) {
 			t.Errorf("status is %+v", status)
 		}
 		f.wantCode(f.admin(f.nodes[2]).Drain(t.Context(), admin.DrainRequest{Node: "n1"}), admin.Refused, admin.CodeNoSteward)
+	})
+}
+
+func TestANodeWhoseSurveysAreSlowIsNotDead(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(6)
+		slow := f.nodes[5]
+		slow.model(func(*celltest.Cell) { slow.slowness = 3 * time.Second })
+		time.Sleep(2 * time.Minute)
+		status, err := f.admin(f.nodes[0]).Status(t.Context())
+		if f.must(err); nodeIn(status, slow.Name).State == admin.Dead || status.RepairBytes > 0 {
+			t.Errorf("it was given up: %+v", status)
+		}
 	})
 }

@@ -18,6 +18,7 @@ type reporter struct {
 	last   cell.Survey
 	serial uint64 // Of last.
 	has    uint64 // The serial that the steward holds.
+	slow   int    // How often the time that a reply is given has been doubled.
 }
 
 // keepReporting reports when the steward asks, and early if something changes.
@@ -74,8 +75,20 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 	return reply.Next, nil
 }
 
+// deliver gives a steward longer each time that it has been too slow. Otherwise one
+// that is merely busy would get a new connection and a search for every report,
+// and none of its orders would arrive.
 func (r *reporter) deliver(ctx context.Context, to cell.NodeID, report steward.Report) (_ steward.Reply, err error) {
-	deadline := time.Now().Add(r.cfg.Policy.ReportInterval * 3 / 4)
+	const mostDoublings = 3
+	began, usual := time.Now(), r.cfg.Policy.ReportInterval*3/4
+	deadline := began.Add(usual << r.slow)
+	defer func() {
+		if now := time.Now(); !now.Before(deadline) {
+			r.slow = min(r.slow+1, mostDoublings)
+		} else if now.Sub(began) < usual/8 {
+			r.slow = max(r.slow-1, 0)
+		}
+	}()
 	if r.line == nil || r.line.to != to {
 		r.hangUp()
 		if r.line, err = r.openLine(ctx, to, deadline); err != nil {
@@ -108,7 +121,7 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) steward.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	report := steward.Report{Node: m.self, Boot: cell.Boot(m.boot.Load()), Addr: m.cfg.Addr, Version: m.Map().Version, Leaving: m.leaving.Load()}
-	switch survey, err := m.survey(ctx); {
+	switch survey, err := m.surveyor.survey(ctx); {
 	case err != nil:
 		report.Stuck = fmt.Sprintf("its replicas do not answer (%v)", err)
 	case survey.DiskHung:
@@ -118,30 +131,6 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) steward.
 	}
 	report.Sent = time.Now()
 	return report
-}
-
-// survey returns when ctx ends, even if the plane is in a system call that does
-// not. The node must go on reporting, to say that it is stuck.
-func (m *Member) survey(ctx context.Context) (cell.Survey, error) {
-	select {
-	case m.surveying <- struct{}{}:
-	case <-ctx.Done():
-		return cell.Survey{}, ctx.Err()
-	}
-	var survey cell.Survey
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		survey, err = m.plane.Survey(ctx)
-		<-m.surveying
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return survey, err
-	case <-ctx.Done():
-		return cell.Survey{}, ctx.Err()
-	}
 }
 
 // checkStanding fails if the node was removed, or a later process has its name.

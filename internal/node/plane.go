@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,15 +42,13 @@ type plane struct {
 
 	group   atomic.Pointer[host.Lead]
 	changes chan struct{}
-
-	surveying sync.Mutex // Held to read the store from outside the loop.
-	closed    bool
+	scales  *scales
 }
 
 var _ membership.Plane = (*plane)(nil)
 
 func newPlane(ctx context.Context, fail func(error), cfg Config, fs vfs.FS, dial wire.DialFunc) *plane {
-	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, changes: make(chan struct{}, 1)}
+	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, changes: make(chan struct{}, 1), scales: newScales()}
 	p.loop.changed = p.noteChange
 	p.group.Store(new(host.Lead))
 	return p
@@ -73,6 +70,11 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 		p.post(func() { p.host.Create(m.Group().Range) })
 	}
 	p.running.Go(p.runHost)
+	p.running.Go(func() {
+		if err := p.scales.run(p.ctx, p.store, p.cfg.Policy.WithDefaults().SplitSize); err != nil {
+			p.fail(err)
+		}
+	})
 	p.running.Go(p.watchDisk)
 	p.ready.Store(true)
 	return nil
@@ -163,20 +165,10 @@ func (p *plane) Vouch() { p.post(func() { p.host.Vouch() }) }
 
 func (p *plane) Survey(ctx context.Context) (cell.Survey, error) {
 	survey, err := ask(ctx, p.loop, (*host.Host).Survey)
-	p.surveying.Lock()
-	defer p.surveying.Unlock()
-	for i := 0; i < len(survey.Replicas) && err == nil && !p.closed; i++ {
-		err = p.weigh(&survey.Replicas[i])
+	if err == nil {
+		p.scales.fill(survey.Replicas)
 	}
 	return survey, err
-}
-
-func (p *plane) weigh(r *cell.ReplicaSurvey) (err error) {
-	bounds := r.Range.Bounds
-	if r.Bytes, err = p.store.Size(bounds); err == nil && r.Bytes > p.cfg.Policy.WithDefaults().SplitSize {
-		r.Lopsided, err = p.store.Lopsided(bounds)
-	}
-	return err
 }
 
 func (p *plane) Exec(ctx context.Context, cmd kv.Command) kv.Result {
@@ -214,9 +206,7 @@ func (p *plane) close() error {
 	}
 	p.running.Wait()
 	p.mesh.Wait()
-	p.surveying.Lock()
-	defer p.surveying.Unlock()
-	if p.closed = true; p.host != nil {
+	if p.host != nil {
 		p.host.Close()
 	}
 	return errors.Join(p.log.Close(), p.store.Close())
