@@ -67,7 +67,7 @@ func (h *Host) Survey() cell.Survey {
 	survey := cell.Survey{
 		Silent:   h.peers.Silent(),
 		DiskFull: h.fitness.space != Roomy,
-		DiskHung: h.disk.stuckSince() <= h.now.Mono-hungDisk,
+		DiskHung: h.diskHangs(),
 		Unfit:    h.peers.Peer(h.config.Self).Unfit,
 		Counters: cell.Counters{Elections: h.elections, RepairBytes: h.sender.RepairBytes, BalanceBytes: h.sender.BalanceBytes},
 	}

@@ -37,8 +37,13 @@ type fitness struct {
 
 func (f *fitness) slowDisk(now time.Duration) { f.ailingUntil = now + convalescence }
 
-func (f *fitness) at(now, stuckSince time.Duration) liveness.Fitness {
-	if stuckSince <= now-hungDisk {
+// diskHangs allows for the waits of a write that is ready to begin, or has ended.
+func (h *Host) diskHangs() bool {
+	return h.disk.stuckSince() <= h.now.Mono-hungDisk-3*h.peers.Crowding()
+}
+
+func (f *fitness) at(now time.Duration, hung bool) liveness.Fitness {
+	if hung {
 		f.slowDisk(now)
 	}
 	full := f.space != Roomy

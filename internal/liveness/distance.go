@@ -23,4 +23,13 @@ func (d Distance) For(w Wait) time.Duration {
 // Distance follows from the silence, so that there is one setting to get right. A
 // silence must outlast a beat's interval and a lost packet, which is resent after
 // about three round trips. That leaves a fifth for each: 170 ms of one second.
-func (m *Monitor) Distance() Distance { return Distance(max(m.patience.base-RoomSilence, 0) / 5) }
+// Waiting for a processor is part of a round trip too.
+func (m *Monitor) Distance() Distance {
+	return Distance(max(m.patience.base-RoomSilence, 0)/5 + m.Crowding())
+}
+
+// Crowding is how long anything on this machine may have to wait for a processor.
+// It is zero until this node has itself been late by more than a silence. Timers
+// that blame a peer or a disk must allow for it, or a machine that is short of time
+// spends the rest on elections.
+func (m *Monitor) Crowding() time.Duration { return m.patience.crowding() }

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -181,6 +182,28 @@ func TestANodeThatIsKeptWaitingIsPatientForAWhile(t *testing.T) {
 	within(t, "giving up on a peer", p.a.Silence(), 450*time.Millisecond, 650*time.Millisecond)
 	p.run(30 * time.Second)
 	within(t, "giving up on a peer later", p.a.Silence(), silence, silence)
+}
+
+func TestOnlyANodeThatIsOftenVeryLateIsCrowded(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		delays      []time.Duration
+		least, most time.Duration
+	}{
+		{[]time.Duration{100 * ms, 100 * ms}, 0, 0},
+		{[]time.Duration{4000 * ms, 4000 * ms}, 0, 0},
+		{[]time.Duration{400 * ms}, 200 * ms, 250 * ms},
+		{[]time.Duration{400 * ms, 4000 * ms}, 800 * ms, 850 * ms},
+	} {
+		p := sharing(true)
+		for _, delay := range c.delays {
+			p.a.paused = true
+			p.run(delay)
+			p.a.paused = false
+			p.run(10 * tick)
+		}
+		within(t, fmt.Sprint("the crowding after ", c.delays), p.a.Crowding(), c.least, c.most)
+	}
 }
 
 // Node 2 has lost its disk, and does not know that it shares anything.

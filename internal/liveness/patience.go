@@ -3,8 +3,8 @@ package liveness
 import "time"
 
 const (
-	// A delay this long is a pause of this node alone, and says nothing of how
-	// busy the machine is.
+	// A delay this long, out of the blue, is a pause of this node alone, and says
+	// nothing of how busy the machine is.
 	pause = time.Second
 
 	// patienceFades is the time in which extra patience falls to about a third.
@@ -21,10 +21,13 @@ type patience struct {
 
 func (p *patience) note(elapsed, late time.Duration) {
 	p.worst -= time.Duration(float64(p.worst) * min(1, float64(elapsed)/float64(patienceFades)))
-	if late < pause {
-		p.worst = max(p.worst, late)
+	if late < pause || p.crowding() > 0 {
+		p.worst = max(p.worst, min(late, pause))
 	}
 }
+
+// crowding is the part of the lateness that is beyond a whole silence.
+func (p *patience) crowding() time.Duration { return max(0, p.worst-p.base) }
 
 // limit allows for a beat's interval, and for delays on both sides.
 func (p *patience) limit() time.Duration { return max(p.base, p.base/3+3*p.worst) }

@@ -58,7 +58,7 @@ type tenure struct {
 
 func (r *Replica) takeOffice() {
 	last := r.log.Last().Index
-	r.tenure = &tenure{replica: r, opening: last, last: last, stirred: true, nextTick: r.now() + r.env.Peers.Interval()}
+	r.tenure = &tenure{replica: r, opening: last, last: last, stirred: true, nextTick: r.now() + r.tickEvery()}
 	r.tenure.queue = admission.NewQueue(r.env.Gate, r.refuse)
 	r.env.Host.Changed()
 	previous, _ := r.log.Term(last - 1)
@@ -83,15 +83,18 @@ func (r *Replica) resign() {
 	for _, reading := range t.readings {
 		reading.batch.end(kv.Moved)
 	}
-	if t.overdue.index != 0 && r.now()-t.overdue.since >= slowDisk {
+	if t.diskIsSlow() {
 		r.proposals.abandon(Never) // This disk will not show their fate soon.
 	}
 }
 
+// tickEvery also sets how soon a leader that hears from no majority steps down.
+func (r *Replica) tickEvery() time.Duration { return r.env.Peers.Interval() + r.env.Peers.Crowding()/2 }
+
 // stir keeps the leader awake for another tick.
 func (t *tenure) stir() {
 	if t.asleep {
-		t.nextTick = t.replica.now() + t.replica.env.Peers.Interval()
+		t.nextTick = t.replica.now() + t.replica.tickEvery()
 	}
 	t.asleep, t.stirred = false, true
 }
@@ -118,7 +121,7 @@ func (t *tenure) tick() {
 	if t.asleep = !t.stirred && t.settled(); t.asleep {
 		return
 	}
-	t.stirred, t.nextTick = false, r.now()+r.env.Peers.Interval()
+	t.stirred, t.nextTick = false, r.now()+r.tickEvery()
 	t.probed = t.probed[:0]
 	r.raft.Tick()
 	if r.drain(); r.tenure != t {
@@ -199,9 +202,14 @@ func (t *tenure) watchDisk() {
 	switch {
 	case t.overdue.index == 0 && committed > synced:
 		t.overdue.index, t.overdue.since = committed, r.now()
-	case t.overdue.index != 0 && r.now()-t.overdue.since >= slowDisk:
+	case t.diskIsSlow():
 		r.env.Host.SlowDisk()
 	}
+}
+
+func (t *tenure) diskIsSlow() bool {
+	r := t.replica
+	return t.overdue.index != 0 && r.now()-t.overdue.since >= slowDisk+3*r.env.Peers.Crowding()
 }
 
 // checkAmnesia looks for a rejection that contradicts an acknowledgment. The

@@ -154,3 +154,32 @@ func TestStoryOnlyTheDemotedVoterKnowsThatASwapHasEnded(t *testing.T) {
 		st.write()
 	})
 }
+
+// A drill found this one, on two cores that were shared by seven processes.
+func TestStoryNodesThatAllWaitForAProcessorKeepTheirLeaders(t *testing.T) {
+	var terms, runs int
+	tell(t, threeNodes(), func(st *stage) {
+		end := st.now + 25*time.Second
+		var starve func(*machine)
+		starve = func(m *machine) {
+			m.pause()
+			st.after(st.around(50*ms, 2*time.Second), func() {
+				if m.resume(); st.now < end {
+					st.after(st.between(ms, 200*ms), func() { starve(m) })
+				}
+			})
+		}
+		for _, m := range st.machines {
+			m.sickness = sickness{share: 0.3, delay: 1500 * ms} // Its other goroutines wait too.
+			starve(m)
+		}
+		st.clients.start()
+		st.wait(5 * time.Second) // They have to find out.
+		before := st.tally[termLed]
+		st.wait(end - st.now)
+		terms, runs = terms+st.tally[termLed]-before, runs+1
+	})
+	if terms > 2*runs {
+		t.Errorf("%d new terms were led in %d runs", terms, runs)
+	}
+}
