@@ -23,7 +23,7 @@ type place struct {
 // When one half of a split is heard of, the other keeps the parent's.
 type span struct {
 	first, last             keyspace.Position
-	epoch, revision         uint64 // Zero until some word is heard.
+	era, epoch, revision    uint64 // Zero until some word is heard.
 	home, standby, incoming place
 }
 
@@ -69,7 +69,7 @@ func (c *chart) learn(from *cellState, spans []span, ranges []wire.Route) (chang
 
 func (c *chart) learnSpan(heard span) (changed bool) {
 	for i := c.find(heard.first); i < len(c.spans) && c.spans[i].first <= heard.last; i++ {
-		if cmp.Or(cmp.Compare(heard.epoch, c.spans[i].epoch), cmp.Compare(heard.revision, c.spans[i].revision)) <= 0 {
+		if cmp.Or(cmp.Compare(heard.era, c.spans[i].era), cmp.Compare(heard.epoch, c.spans[i].epoch), cmp.Compare(heard.revision, c.spans[i].revision)) <= 0 {
 			continue
 		}
 		if c.spans[i].first < heard.first {
@@ -133,7 +133,7 @@ func spansOf(answer *wire.Routes, nodes *nodeBook) (spans []span) {
 	}
 	for _, s := range answer.Spans {
 		if home := placeOf(s.Home); home.cell != nil && s.First <= s.Last {
-			spans = append(spans, span{s.First, s.Last, s.Epoch, s.Revision, home, placeOf(s.Standby), placeOf(s.Incoming)})
+			spans = append(spans, span{s.First, s.Last, s.Era, s.Epoch, s.Revision, home, placeOf(s.Standby), placeOf(s.Incoming)})
 		}
 	}
 	return spans

@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options and their numbers, the 
 Entries are history, and are not kept up to date. `docs/` says how things are now.
 
 Numbers are grouped by area: 001 the core, 010 the client, 020 the benchmark, 030 local fleets, 040 the control plane,
-050 the simulation, 060 drills, 070 reviews, 080 measurements, from 100 the work between cells, and 160 the last gaps in one cell.
+050 the simulation, 060 drills, 070 reviews, 080 measurements, from 100 the work between cells, 160 the last gaps in one cell, and 170 those between cells.
 
 "The prototypes" are throwaway programs that were measured before the project began, on a 32-core virtual machine. They
 had no faults, reads or snapshots. A figure marked *derived* is arithmetic, not a measurement.

@@ -12,6 +12,7 @@ const (
 	CodeCellUnreachable = "cell_unreachable"  // A cell does not answer. It may pass.
 	CodeStandsAlone     = "stands_alone"      // The cell was started without a directory.
 	CodeTooMuchLoss     = "lag_exceeds_limit" // A failover could lose more than was allowed.
+	CodeUnknownLoss     = "lag_unknown"       // Nobody can say how much a failover could lose.
 )
 
 // Millis is a duration that JSON carries as whole milliseconds.
@@ -19,6 +20,8 @@ type Millis int64
 
 // MillisOf rounds up, so that a bound stays one.
 func MillisOf(d time.Duration) Millis { return Millis((d + time.Millisecond - 1) / time.Millisecond) }
+
+func (m Millis) String() string { return m.Duration().String() }
 
 // Duration converts m.
 func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
@@ -46,9 +49,6 @@ type StreamStatus struct {
 	// is how long a run of writes a failover could drop. Both are null if unknown.
 	Lag  *Millis `json:"lag_ms"`
 	Loss *Millis `json:"possible_loss_ms"`
-
-	// Estimated says that Lag and Loss rest on wall clocks, and are not bounds.
-	Estimated bool `json:"estimated,omitempty"`
 
 	// A failover keeps every write up to CutOff, which is on the home's clocks.
 	CutOff time.Time `json:"cut_off,omitzero"`
@@ -93,14 +93,18 @@ type FailoverRequest struct {
 	// Partial leaves behind the spans that have no standby, or whose standby
 	// does not answer. Otherwise one such span refuses the whole failover.
 	Partial bool `json:"partial,omitempty"`
+
+	// AcceptUnknown lets streams whose possible loss is unknown go. MaxLoss still
+	// holds for the others.
+	AcceptUnknown bool `json:"accept_unknown,omitempty"`
 }
 
 // A Failover says what a failover did, or would do.
 type Failover struct {
 	Cell    string         `json:"cell"`
 	DryRun  bool           `json:"dry_run"`
-	Spans   int            `json:"spans"` // Promoted by this failover; none if it was done already.
-	Loss    Millis         `json:"possible_loss_ms"`
+	Spans   int            `json:"spans"`            // Promoted by this failover; none if it was done already.
+	Loss    *Millis        `json:"possible_loss_ms"` // Null if unknown.
 	Streams []StreamStatus `json:"streams"`
 
 	LeftBehind []SpanStatus `json:"left_behind,omitempty"`

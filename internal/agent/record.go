@@ -64,6 +64,13 @@ func (r *Record[T]) Beside(t *Task, ops ...kv.Op) error {
 	return err
 }
 
+// Delete removes the record, together with any other writes on its tag.
+func (r *Record[T]) Delete(t *Task, with ...kv.Op) error {
+	_, err := r.exec(t, append([]kv.Op{{Kind: kv.Delete, Key: r.key, If: r.unchanged()}}, with...)...)
+	r.lost = true
+	return err
+}
+
 // Confirm returns nil if, at some moment during the call, the record was still
 // ours. Nobody else can then have stored anything that Value lacks.
 func (r *Record[T]) Confirm(t *Task) error {

@@ -175,6 +175,17 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
+// Holds reports whether a node has a replica of any of a table's ranges.
+func (m *Map) Holds(node NodeID, table keyspace.TableID) bool {
+	return slices.ContainsFunc(m.Ranges, func(p Placement) bool {
+		if p.Bounds.Table != table {
+			return false
+		}
+		_, holds := p.ReplicaOn(node)
+		return holds
+	})
+}
+
 // WasRemoved reports whether a node has left the cell for good.
 func (m *Map) WasRemoved(id NodeID) bool {
 	return slices.ContainsFunc(m.Removed, func(r Removal) bool { return r.Node == id })

@@ -38,6 +38,7 @@ This is safe to repeat. Once the cell is fenced, Ctrl-C ends only the waiting.`,
 	cmd.Flags().DurationVar(&req.MaxLoss, "max-loss", 0, "the longest run of acknowledged writes that may be lost")
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "only state each stream's cut-off and possible loss")
 	cmd.Flags().BoolVar(&req.Partial, "partial", false, "leave behind the spans that have no standby, or whose standby does not answer")
+	cmd.Flags().BoolVar(&req.AcceptUnknown, "accept-unknown-loss", false, "go ahead with streams whose lag nobody can tell; --max-loss holds for the others")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		req.Cell = args[0]
 		switch limited := cmd.Flags().Changed("max-loss"); {
@@ -72,8 +73,8 @@ func (a *app) askFailover(ctx context.Context, req admin.FailoverRequest) (outco
 func (a *app) rehearseFailover(ctx context.Context, req admin.FailoverRequest) error {
 	outcome, refusal := a.askFailover(ctx, req)
 	err := refusal
-	if hasCode(refusal, admin.CodeTooMuchLoss) {
-		req.MaxLoss = anyLoss
+	if hasCode(refusal, admin.CodeTooMuchLoss) || hasCode(refusal, admin.CodeUnknownLoss) {
+		req.MaxLoss, req.AcceptUnknown = anyLoss, true
 		outcome, err = a.askFailover(ctx, req)
 	}
 	if err != nil {
@@ -133,7 +134,8 @@ func (a *app) vouchCommand() *cobra.Command {
 		Long: `When all of the directory's nodes have been down at once, their disks may be old
 copies. The directory then renews and changes nothing for a span until the span's
 standby has confirmed it. If that cell is gone for good, this ends the wait. If
-the disks are old and the cell is only cut off, a span can have two homes.`,
+the disks are old and the cell is only cut off, a span can have two homes until
+the cell returns. What that one wrote is then set aside for "cell salvage".`,
 	}
 	accept := cmd.Flags().Bool("accept-loss", false, "accept that acknowledged writes may be lost")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

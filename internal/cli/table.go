@@ -100,14 +100,17 @@ func writeSpans(w io.Writer, spans []admin.SpanStatus) {
 
 func writeStreams(w io.Writer, streams []admin.StreamStatus) {
 	columns(w, "HOME STANDBY SPANS STREAM LAG CUT-OFF FAILOVER-COULD-LOSE", streams, func(s admin.StreamStatus) []any {
-		if s.Lag == nil {
-			return []any{s.Home, s.Standby, s.Spans, s.State, "unknown", "unknown", "unknown"}
+		lag, cutOff, loss := "unknown", "unknown", "unknown"
+		if s.Lag != nil {
+			lag = s.Lag.String()
 		}
-		loss := "up to " + seconds(*s.Loss)
-		if s.Estimated {
-			loss = "about " + seconds(*s.Loss) + " (estimated)"
+		if !s.CutOff.IsZero() {
+			cutOff = s.CutOff.Format("2006-01-02T15:04:05.000Z")
 		}
-		return []any{s.Home, s.Standby, s.Spans, s.State, s.Lag.Duration(), s.CutOff.Format("2006-01-02T15:04:05.000Z"), loss}
+		if s.Loss != nil {
+			loss = "up to " + seconds(*s.Loss)
+		}
+		return []any{s.Home, s.Standby, s.Spans, s.State, lag, cutOff, loss}
 	})
 }
 

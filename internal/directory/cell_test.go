@@ -53,8 +53,8 @@ func (w *world) addCell(name string, nodes int) *modelCell {
 	return c
 }
 
-func (c *modelCell) learn(m *fleet.Map) {
-	if m == nil || m == c.known {
+func (c *modelCell) learn(m *fleet.Map, from string) {
+	if m == nil || m == c.known || !c.known.Believes(m, from) {
 		return
 	}
 	merged := c.known.Merge(m)
@@ -111,7 +111,7 @@ func (c *modelCell) keepReporting(t *agent.Task) {
 		if c.refusal = err; err != nil || c.down {
 			continue
 		}
-		c.learn(renewal.Map)
+		c.learn(renewal.Map, fleet.DirectoryCell)
 		ahead = renewal.Digest != c.digest
 		for _, s := range c.homes {
 			if grants(renewal.Grants, s, s.Revision) {
@@ -136,8 +136,8 @@ func (c *modelCell) renews(home *modelCell, s fleet.Span) bool {
 		return false
 	}
 	if c.digest != home.digest {
-		c.learn(home.known)
-		home.learn(c.known)
+		c.learn(home.known, home.name)
+		home.learn(c.known, c.name)
 	}
 	granted := c.known.Grants(home.name, func(s fleet.Span) bool {
 		return slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == c.name })
@@ -172,14 +172,14 @@ func (c *modelCell) methods() agent.Methods {
 	return agent.Methods{
 		fleet.MethodSurvey: agent.Typed(func(*agent.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
 		fleet.MethodTell: agent.Typed(func(_ *agent.Task, m *fleet.Map) (fleet.Report, error) {
-			c.learn(m)
+			c.learn(m, fleet.DirectoryCell)
 			return c.report(), nil
 		}),
 	}
 }
 
 func (c *modelCell) report() fleet.Report {
-	r := fleet.Report{Petition: fleet.Petition{Cell: c.name, CellID: c.id, Digest: c.digest}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes}
+	r := fleet.Report{Petition: fleet.Petition{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes}
 	for _, s := range c.known.Spans {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {
 			continue

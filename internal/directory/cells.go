@@ -27,8 +27,13 @@ func (d *draft) admit(r fleet.Report) error {
 		c.Addrs = r.Addrs
 		d.putCell(c, "has new addresses")
 	}
-	if !d.Confirmed[r.Cell] || d.Sizes[r.Cell] != r.Nodes {
-		d.Confirmed[r.Cell], d.Sizes[r.Cell], d.changed = true, r.Nodes, true
+	if d.Sizes[r.Cell] != r.Nodes {
+		d.Sizes[r.Cell], d.changed = r.Nodes, true
+	}
+	// Only a cell that has stored this era takes no more news from earlier ones.
+	if r.Era == d.Map.Era && !d.Map.Hears(r.Cell) {
+		d.Map = d.Map.Merge(&fleet.Map{Era: r.Era, Heard: []string{r.Cell}})
+		d.Confirmed[r.Cell], d.changed = true, true
 	}
 	return nil
 }
@@ -47,12 +52,28 @@ func (d *draft) learn(m *fleet.Map) {
 		if now, _ := merged.Span(s.ID); now.Revision != s.Revision {
 			delete(d.Notes, s.ID)
 			if t, under := d.Failovers[s.Home.Cell]; under {
-				d.Failovers[s.Home.Cell] = terms{MaxLoss: t.MaxLoss, Partial: t.Partial} // The home may have been renewed since.
+				d.Failovers[s.Home.Cell] = terms{MaxLoss: t.MaxLoss, Partial: t.Partial, AcceptUnknown: t.AcceptUnknown} // The home may have been renewed since.
 			}
 		}
 	}
-	d.Map = merged
+	overtaken := merged.Era != d.Map.Era
+	if d.Map = merged; overtaken {
+		d.beginEra(d.boot)
+	}
 	d.tell("learned of changes that it had forgotten", fleet.Span{})
+}
+
+// setAside makes remnants of the homes that a cell had in a forgotten history.
+func (d *draft) setAside(s fleet.Span) {
+	var strays []fleet.Span
+	for _, c := range d.Map.Cells {
+		if d.live(c.Name) {
+			strays = append(strays, d.cells[c.Name].strays...)
+		}
+	}
+	if s, changed := s.SetAside(strays); changed && s.Phase == fleet.Serving {
+		d.put(s, "had another home in a forgotten history")
+	}
 }
 
 // bury makes way for a cell that was founded again, and has none of the old

@@ -39,6 +39,9 @@ type Config struct {
 	Rand   *rand.Rand
 	Logger *slog.Logger // Nil for none.
 
+	// Origin is the machine's clock, when the agents' stood at zero.
+	Origin fleet.Reading
+
 	// Boot names this run of this process, and Boots the present runs of all the
 	// directory's nodes. Boots may be stale, and must not wait.
 	Boot  cell.Boot
@@ -78,10 +81,10 @@ func Open(t *agent.Task, cfg Config) (*Directory, error) {
 	if record.Value.Format > ledgerFormat {
 		return nil, fmt.Errorf("the directory's ledger has format %d, and this version reads up to %d", record.Value.Format, ledgerFormat)
 	}
-	d := &Directory{cfg: cfg, record: record, view: newView(t.Now()), tended: map[string]bool{}, promotions: map[string]*promotion{}}
+	d := &Directory{cfg: cfg, record: record, view: newView(t.Now(), cfg.Origin, cfg.Boot), tended: map[string]bool{}, promotions: map[string]*promotion{}}
 	inherited := record.Value.clone()
 	if !slices.Contains(inherited.Boots, cfg.Boot) {
-		clear(inherited.Confirmed)
+		inherited.beginEra(cfg.Boot)
 	}
 	inherited.Boots, d.digests = d.boots(), []fleet.Digest{inherited.Map.Digest()}
 	cfg.Stored(inherited.Map)

@@ -55,10 +55,14 @@ func newDraft(l ledger, v *view, pace Pace, random *rand.Rand) *draft {
 	return &draft{ledger: l.clone(), view: v, pace: pace, rand: random, touched: map[fleet.SpanID]bool{}}
 }
 
-// put revises a span's record.
+// put revises a span's record. One that may be out of date stays in its era, or it
+// would outrank the truth.
 func (d *draft) put(s fleet.Span, what string) {
-	s.Revision++
-	d.Map.Spans[d.indexOf(s)] = s
+	i := d.indexOf(s)
+	if s.Revision++; d.trusts(d.Map.Spans[i]) {
+		s.Revision = s.Revision.In(d.Map.Era)
+	}
+	d.Map.Spans[i] = s
 	d.touched[s.ID] = true
 	d.tell(what, s)
 }

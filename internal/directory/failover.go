@@ -50,7 +50,7 @@ func (d *Directory) failover(t *agent.Task, req admin.FailoverRequest) (admin.Fa
 // beginFailover fences a cell's spans, unless that would lose too much, or has
 // been done.
 func (d *draft) beginFailover(req admin.FailoverRequest, sightings map[string]sighting) (assessment, error) {
-	t := terms{MaxLoss: req.MaxLoss, Partial: req.Partial, Unrenewed: d.now - d.lastRenewed(req.Cell)}
+	t := terms{MaxLoss: req.MaxLoss, Partial: req.Partial, AcceptUnknown: req.AcceptUnknown, Unrenewed: d.now - d.lastRenewed(req.Cell)}
 	if d.failingOver(req.Cell) && !req.DryRun {
 		return assessment{}, d.checkJoin(req.Cell, t)
 	}
@@ -79,6 +79,8 @@ func (d *draft) checkJoin(cellName string, t terms) error {
 		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way already, with --max-loss=%v", cellName, under.MaxLoss)
 	} else if under.Partial && !t.Partial {
 		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way already, with --partial", cellName)
+	} else if under.AcceptUnknown && !t.AcceptUnknown {
+		return admin.Errorf(admin.Refused, "failover_in_progress", "a failover of %s is under way already, with --accept-unknown-loss", cellName)
 	}
 	return nil
 }
@@ -113,7 +115,7 @@ func (d *draft) endFailover(cellName string, expired []fleet.Span) {
 		d.writeOff(cellName)
 	}
 	for _, s := range expired {
-		d.Notes[s.ID], s.Began = note{Origin: d.originAfter(s, s.Standby.Cell)}, d.wall
+		d.Notes[s.ID], s.Began = note{Origin: d.originAfter(s, s.Standby.Cell), Began: d.reading()}, d.wall
 		s.Remnants = append(slices.Clone(s.Remnants), fleet.Remnant{Copy: s.Home, Epoch: s.Epoch, Heir: *s.Standby})
 		s.Epoch, s.Phase, s.Home, s.Standby, s.Incoming = s.Epoch+1, fleet.Serving, s.Standby.Copy, nil, nil
 		d.put(s, "promoted")

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/fleet"
 )
 
-const ledgerFormat = 1
+const ledgerFormat = 2
 
 // A ledger is all that the directory stores. Cells can give it the map again if
 // it is lost; the rest is intent, which only makes for less work.
@@ -24,7 +27,7 @@ type ledger struct {
 
 	// Disks may have been put back at any moment when none of the directory's
 	// processes ran. Confirmed are the cells whose maps have been merged since the
-	// last such moment, and Boots are processes that have run since it.
+	// last such moment, or that were vouched for, and Boots are processes that have run since it.
 	Confirmed map[string]bool `json:"confirmed"`
 	Boots     []cell.Boot     `json:"boots"`
 }
@@ -36,12 +39,16 @@ type note struct {
 	Condemned bool   `json:"condemned,omitempty"` // Its standby's cell was failed over.
 	Shunned   string `json:"shunned,omitempty"`   // The cell in which its last seed was given up.
 	Setbacks  int    `json:"setbacks,omitempty"`  // Seeds and moves given up in a row.
+
+	Began fleet.Reading `json:"began,omitzero"` // Its epoch, or earlier.
 }
 
 // terms are what an operator accepted in asking for a failover.
 type terms struct {
 	MaxLoss time.Duration `json:"max_loss_ns"`
 	Partial bool          `json:"partial,omitempty"`
+
+	AcceptUnknown bool `json:"accept_unknown,omitempty"`
 
 	// A new leader must assume that its predecessor renewed every home to the last,
 	// and would find the loss too large. These tell it better. Unrenewed is how long
@@ -55,7 +62,7 @@ type terms struct {
 func (l ledger) clone() ledger {
 	m := new(fleet.Map)
 	if l.Map != nil {
-		m = &fleet.Map{Cells: slices.Clone(l.Map.Cells), Tables: slices.Clone(l.Map.Tables), Spans: slices.Clone(l.Map.Spans)}
+		m = &fleet.Map{Cells: slices.Clone(l.Map.Cells), Tables: slices.Clone(l.Map.Tables), Spans: slices.Clone(l.Map.Spans), Era: l.Map.Era, Heard: l.Map.Heard}
 	}
 	return ledger{
 		Format: ledgerFormat, Map: m, Boots: l.Boots,
@@ -67,6 +74,12 @@ func cloneMap[K comparable, V any](m map[K]V) map[K]V {
 	clone := make(map[K]V, len(m))
 	maps.Copy(clone, m)
 	return clone
+}
+
+// beginEra distrusts all that the ledger says, until the cells have been heard anew.
+func (l *ledger) beginEra(boot cell.Boot) {
+	l.Map.Era, l.Map.Heard = l.Map.Era.Next(xxhash.Sum64(codec.AppendWord(nil, uint64(boot)))), nil
+	clear(l.Confirmed)
 }
 
 // unconfirmed returns a follower's cell that may know of a promotion which this
@@ -86,13 +99,13 @@ func (l ledger) unconfirmed(s fleet.Span) string {
 
 func (l ledger) trusts(s fleet.Span) bool { return l.unconfirmed(s) == "" }
 
-// unheard returns a cell that has not been heard since the directory may have been
-// restored, or "". Any cell may be the only one to know of a forgotten decision,
-// which would overrule whatever was decided in its place. So until there is none,
-// the directory renews leases and fails cells over, and changes no span otherwise.
-func (l ledger) unheard() string {
+// unheard returns a cell, but for some, that has not been heard in this era, or "".
+// It may be acting on a forgotten decision. So until there is none, the directory
+// renews leases, may fail that very cell over, and changes no span otherwise. A cell
+// that has been failed over is not waited for: the era outranks what it alone knows.
+func (l ledger) unheard(except ...string) string {
 	for _, c := range l.Map.Cells {
-		if !l.Confirmed[c.Name] && c.Duty != fleet.Failed {
+		if !l.Confirmed[c.Name] && c.Duty != fleet.Failed && !slices.Contains(except, c.Name) {
 			return c.Name
 		}
 	}

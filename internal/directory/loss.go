@@ -42,46 +42,53 @@ func (d *draft) describeStream(spans []fleet.Span, seen sighting) admin.StreamSt
 	if !heard {
 		return status
 	}
-	var lag time.Duration
-	cutOff := kv.Timestamp(1 << 62)
-	for _, s := range spans {
-		behind, upTo, estimated := d.exposure(s, seen.standing(s, *s.Standby))
-		lag, cutOff, status.Estimated = max(lag, behind), min(cutOff, upTo), status.Estimated || estimated
-	}
-	loss := d.possibleLoss(spans, lag, report.RenewedAgo, seen.at)
-	status.Lag, status.Loss = new(admin.MillisOf(lag)), new(admin.MillisOf(loss))
+	lag, cutOff := d.exposure(spans, seen)
+	status.Loss = d.possibleLoss(spans, lag, report.RenewedAgo, seen.at)
 	status.State, status.CutOff, status.Bytes = admin.StreamFlowing, time.UnixMicro(int64(cutOff)).UTC(), report.Bytes
+	if lag != kv.LagUnknown {
+		status.Lag = new(admin.MillisOf(lag))
+	}
 	if report.Broken {
 		status.State = admin.StreamBroken
 	}
 	return status
 }
 
-// possibleLoss is the time from a stream's cut-off to the end of the last lease that
-// its home can hold. The lag and the standby's last renewal are as of asked, or later.
-func (d *draft) possibleLoss(spans []fleet.Span, lag, renewedAgo, asked time.Duration) time.Duration {
+// possibleLoss is the time from a stream's cut-off to the end of the last lease that its
+// home can hold, or nil. The lag and the standby's last renewal are as of asked, or later.
+func (d *draft) possibleLoss(spans []fleet.Span, lag, renewedAgo, asked time.Duration) (bound *admin.Millis) {
 	home := spans[0].Home.Cell
-	renewed, bound := d.lastRenewed(home), time.Duration(math.MaxInt64)
+	renewed := d.lastRenewed(home)
 	if t, under := d.Failovers[home]; under && !slices.ContainsFunc(spans, func(s fleet.Span) bool { return s.Phase != fleet.Fenced }) {
-		renewed = min(renewed, max(d.started, d.revised[spans[0].ID])-t.Unrenewed)
-		if t.Bound != nil {
-			bound = t.Bound.Duration()
-		}
+		renewed, bound = min(renewed, max(d.started, d.revised[spans[0].ID])-t.Unrenewed), t.Bound
 	}
-	return min(bound, max(0, lag+fleet.LeaseWait-min(renewedAgo, asked-renewed)))
+	loss := admin.MillisOf(max(0, lag+fleet.LeaseWait-min(renewedAgo, asked-renewed)))
+	if lag == kv.LagUnknown || bound != nil && *bound < loss {
+		return bound
+	}
+	return &loss
 }
 
-// exposure returns how far one standby is behind, and up to when it has every write.
-func (d *draft) exposure(s fleet.Span, st standing) (lag time.Duration, cutOff kv.Timestamp, estimated bool) {
-	switch {
-	case !st.Ready || st.stream.Estimated && st.stream.Watermark == 0: // It may have nothing of this epoch.
-		cutOff = s.Began
-	case st.stream.Lag >= 0:
-		return st.stream.Lag, st.stream.Watermark, st.stream.Estimated
-	default:
-		cutOff = st.stream.Watermark
+// exposure returns how far some spans' standbys are behind, or kv.LagUnknown, and
+// up to when they have every write. No wall clock has a say in the lag.
+func (d *draft) exposure(spans []fleet.Span, seen sighting) (lag time.Duration, cutOff kv.Timestamp) {
+	cutOff, unknown := math.MaxInt64, false
+	for _, s := range spans {
+		st := seen.standing(s, *s.Standby)
+		behind, known, upTo := st.stream.Lag, true, st.stream.Watermark
+		switch {
+		case !st.Ready: // It may have nothing of this epoch.
+			behind, known = d.reading().Since(d.Notes[s.ID].Began)
+			upTo = s.Began
+		case behind == kv.LagUnknown:
+			behind, known = d.reading().Since(st.stream.Marks...)
+		}
+		lag, cutOff, unknown = max(lag, behind), min(cutOff, upTo), unknown || !known
 	}
-	return max(0, time.Duration(d.wall-cutOff)*time.Microsecond), cutOff, true
+	if unknown {
+		return kv.LagUnknown, cutOff
+	}
+	return lag, cutOff
 }
 
 // An assessment says what a failover of some of a cell's spans would do.
@@ -105,14 +112,29 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		}
 	}
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
-	if len(a.Streams) == 0 {
-		return a, nil
+	a.Loss, err = t.allow(a.Streams)
+	return a, err
+}
+
+// allow returns the greatest possible loss of some streams, or nil if any is unknown.
+func (t terms) allow(streams []admin.StreamStatus) (*admin.Millis, error) {
+	worst, unknown := admin.StreamStatus{Loss: new(admin.Millis)}, -1
+	for i, s := range streams {
+		if s.Loss == nil {
+			unknown = i
+		} else if *s.Loss > *worst.Loss {
+			worst = s
+		}
 	}
-	worst := slices.MaxFunc(a.Streams, func(a, b admin.StreamStatus) int { return cmp.Compare(*a.Loss, *b.Loss) })
-	if a.Loss = *worst.Loss; a.Loss.Duration() > t.MaxLoss {
-		return a, tooMuchLoss(worst, t.MaxLoss)
+	switch {
+	case worst.Loss.Duration() > t.MaxLoss:
+		return nil, tooMuchLoss(worst, t.MaxLoss)
+	case unknown < 0:
+		return worst.Loss, nil
+	case !t.AcceptUnknown:
+		return nil, unknownLoss(streams[unknown])
 	}
-	return a, nil
+	return nil, nil
 }
 
 // obstacle returns the reason that a span cannot be promoted at any loss, or nil.
@@ -124,18 +146,25 @@ func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *admin.Err
 		return admin.Errorf(admin.Refused, "standby_unreachable", "%s, the standby for span %d of table %s, does not answer", s.Standby.Cell, s.ID, s.Table)
 	case !d.trusts(s):
 		return admin.Errorf(admin.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which follows span %d of table %s", d.unconfirmed(s), s.ID, s.Table)
+	case !d.Confirmed[s.Home.Cell] && d.unheard(s.Home.Cell) != "": // The standby may never have heard that it was replaced.
+		return admin.Errorf(admin.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which may follow span %d of table %s; "+
+			"if it is gone too, see `cellstone cell vouch`", d.unheard(s.Home.Cell), s.ID, s.Table)
 	}
 	return nil
 }
 
 func tooMuchLoss(worst admin.StreamStatus, allowed time.Duration) error {
-	loss, bound := (worst.Loss.Duration() + time.Second - 1).Truncate(time.Second), "up to"
-	if worst.Estimated {
-		bound = "an estimated"
-	}
-	err := admin.Errorf(admin.Refused, admin.CodeTooMuchLoss, "%s %v of acknowledged writes could be lost; --max-loss allows %v", bound, loss, allowed)
+	loss := (worst.Loss.Duration() + time.Second - 1).Truncate(time.Second)
+	err := admin.Errorf(admin.Refused, admin.CodeTooMuchLoss, "up to %v of acknowledged writes could be lost; --max-loss allows %v", loss, allowed)
 	err.Action = fmt.Sprintf("fail over %s to %s", worst.Home, worst.Standby)
 	return err.Advise("Wait for %s to return, or accept the loss with --max-loss=%v. If it is up, `cellstone cell drain` loses nothing.", worst.Home, loss)
+}
+
+func unknownLoss(s admin.StreamStatus) error {
+	err := admin.Errorf(admin.Refused, admin.CodeUnknownLoss, "nobody can tell how far %s is behind, so --max-loss cannot be checked; it has every write up to %s, by the clocks of %s",
+		s.Standby, s.CutOff.Format(time.RFC3339), s.Home)
+	err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)
+	return err.Advise("Wait for %s to return, or accept the loss of all that came later with --accept-unknown-loss.", s.Home)
 }
 
 // DescribeSpans returns spans as operators see them.

@@ -93,7 +93,7 @@ func (d *draft) straggler(s fleet.Span) *fleet.Follower {
 	}
 	for _, f := range s.Followers() {
 		st := d.standing(s, f)
-		if !st.ready() || st.stream.Estimated || st.stream.Lag < 0 || st.stream.Lag+d.silence(f.Cell) > limit {
+		if !st.ready() || st.stream.Lag < 0 || st.stream.Lag+d.silence(f.Cell) > limit {
 			return &f
 		}
 	}
@@ -119,7 +119,7 @@ func (d *draft) handOver(s fleet.Span, heir fleet.Copy) {
 		kept := d.bestLeftover(s, heir)
 		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, heir.Cell, kept.Cell)}
 	}
-	d.Notes[s.ID], next.Began = note{Origin: d.originAfter(s, heir.Cell)}, d.wall
+	d.Notes[s.ID], next.Began = note{Origin: d.originAfter(s, heir.Cell), Began: d.reading()}, d.wall
 	d.put(next, "moved")
 }
 

@@ -88,7 +88,7 @@ func (d *draft) provideTable(spec admin.TableSpec) (admin.Progress, error) {
 	err := d.createTable(fleet.Table{Name: spec.Name, Replicas: spec.Replicas, Regions: spec.Regions, NoStandby: spec.NoStandby, LagLimit: spec.LagLimit.Duration()})
 	for _, s := range d.spans(ofTable(spec.Name)) {
 		// Only a record that has never changed shows that the table is still new.
-		if cellName := d.laggard(s); s.Revision == 1 && cellName != "" && d.silence(cellName) < liveFor {
+		if cellName := d.laggard(s); s.Revision.Count() == 1 && cellName != "" && d.silence(cellName) < liveFor {
 			return admin.Progress{WaitsFor: fmt.Sprintf("%s is making its part of table %s", cellName, spec.Name)}, err
 		}
 	}

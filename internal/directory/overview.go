@@ -58,7 +58,7 @@ func (d *draft) overview(sightings map[string]sighting) Overview {
 // Reckon makes do without the directory, from a map that may be stale and the
 // reports of the envoys that answered within the last age.
 func Reckon(m *fleet.Map, reports []fleet.Report, age time.Duration, wall kv.Timestamp) Overview {
-	v := newView(0)
+	v := newView(0, fleet.Reading{}, 0)
 	for _, r := range reports {
 		v.observe(r)
 	}
@@ -96,11 +96,9 @@ func streamProblems(streams []admin.StreamStatus) (problems []admin.Problem) {
 	for _, s := range streams {
 		switch {
 		case s.Lag == nil:
-			problems = append(problems, problem("lag_unknown", "%s does not say how far it is behind %s", s.Standby, s.Home))
+			problems = append(problems, problem("lag_unknown", "nobody can tell how far %s is behind %s", s.Standby, s.Home))
 		case s.State == admin.StreamBroken:
 			problems = append(problems, problem("stream_broken", "%s fell too far behind %s, and must be seeded again; it is %v behind", s.Standby, s.Home, s.Lag.Duration().Round(time.Second)))
-		case s.Lag.Duration() >= worryingLag && s.Estimated:
-			problems = append(problems, problem("lagging", "%s may be %v behind %s, by an estimate", s.Standby, s.Lag.Duration().Round(time.Second), s.Home))
 		case s.Lag.Duration() >= worryingLag:
 			problems = append(problems, problem("lagging", "%s is %v behind %s", s.Standby, s.Lag.Duration().Round(time.Second), s.Home))
 		}
@@ -127,7 +125,7 @@ func (d *draft) unsettled() string {
 		return "the table of jobs waits to hear from the cells"
 	}
 	for _, s := range d.Map.Spans {
-		wantsStandby := s.Standby == nil && len(d.standbys(d.tableOf(s), s.Home.Cell)) > 0 || d.Notes[s.ID].Condemned && len(d.alternatives(s)) > 0
+		wantsStandby := s.Standby == nil && len(d.protectors(s)) > 0 || d.Notes[s.ID].Condemned && len(d.usable(s, d.protectors(s))) > 0
 		behind := s.Standby != nil && !d.Notes[s.ID].Condemned && !d.standing(s, *s.Standby).ready()
 		if d.busy(s) || d.laggard(s) != "" || wantsStandby || behind || d.misplaced(s) || d.destination(s) != "" {
 			return fmt.Sprintf("span %d of table %s %s", s.ID, s.Table, d.holdUp(s))
@@ -157,7 +155,7 @@ func (d *draft) holdUp(s fleet.Span) string {
 		return d.waitsOn(straggler.Cell, "to catch up")
 	case to != "":
 		return d.waitsOn(to, "to take it over")
-	case s.Incoming == nil && len(d.alternatives(s)) == 0:
+	case s.Incoming == nil && len(d.usable(s, d.protectors(s))) == 0:
 		return "waits for a live cell that may hold it"
 	}
 	return "waits its turn"

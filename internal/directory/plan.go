@@ -12,6 +12,7 @@ func (d *draft) plan() {
 	if !d.informed() {
 		return
 	}
+	d.each(d.setAside)
 	d.each(d.advance)
 	d.eachIdle(d.protect)
 	d.eachIdle(d.reseed)

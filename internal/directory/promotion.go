@@ -53,6 +53,7 @@ func (d *draft) outdated(s fleet.Span) bool {
 // outwait has the standbys refuse the home's leases, as the directory does
 // already, and waits until the last one has run out.
 func (p *promotion) outwait(t *agent.Task) (assessment, error) {
+	t.Until(p.cfg.Pace.Settle, func() bool { return p.record.Value.unheard(p.cell) == "" })
 	fenced := p.record.Value.spans(fencedIn(p.cell))
 	sightings := p.survey(t, fenced, true)
 	a, err := p.draft(t).assess(p.cell, fenced, p.record.Value.Failovers[p.cell], sightings)
@@ -60,7 +61,7 @@ func (p *promotion) outwait(t *agent.Task) (assessment, error) {
 		return a, err
 	}
 	expiry := t.Now() + fleet.LeaseWait
-	p.cfg.Logger.Warn("failing over", "cell", p.cell, "spans", a.Spans, "possible_loss", a.Loss.Duration())
+	p.cfg.Logger.Warn("failing over", "cell", p.cell, "spans", a.Spans, "possible_loss", a.Loss)
 	err = p.change(t, func(next *draft) error {
 		next.accept(a)
 		return nil
@@ -79,7 +80,7 @@ func (d *draft) accept(a assessment) {
 	}
 	// The next leader may promote whatever is still fenced, so the bound must cover it all.
 	if t := d.Failovers[a.Cell]; len(d.spans(fencedIn(a.Cell))) == len(a.promoted) {
-		t.Bound = &a.Loss
+		t.Bound = a.Loss
 		d.Failovers[a.Cell], d.changed = t, true
 	}
 }

@@ -19,6 +19,7 @@ func (d *Directory) report(t *agent.Task, r fleet.Report) (renewal fleet.Renewal
 	if err := d.record.Confirm(t); err != nil {
 		return renewal, err
 	}
+	renewal.Now = d.look(t).reading()
 	if renewal.Digest = d.digest(); renewal.Digest != r.Digest {
 		renewal.Map = d.Map()
 	}
@@ -61,7 +62,7 @@ func (d *Directory) hear(t *agent.Task, r fleet.Report) error {
 // renewal need not wait for its turn to write.
 func (d *Directory) routine(r fleet.Report) bool {
 	c, _ := d.Map().Cell(r.Cell)
-	return d.knows(r) && slices.Equal(c.Addrs, r.Addrs) && d.record.Value.Confirmed[r.Cell] && d.record.Value.Sizes[r.Cell] == r.Nodes
+	return d.knows(r) && slices.Equal(c.Addrs, r.Addrs) && d.Map().Hears(r.Cell) && d.record.Value.Sizes[r.Cell] == r.Nodes
 }
 
 // keepTelling sends a cell each new map, so that no change waits for a poll.

@@ -10,8 +10,24 @@ import (
 // protect finds a standby for a span that has none, or as good as none.
 func (d *draft) protect(s fleet.Span) {
 	if s.Standby == nil || d.Notes[s.ID].Condemned {
-		d.seedAmong(s, d.alternatives(s))
+		d.seedAmong(s, d.usable(s, d.protectors(s)))
 	}
+}
+
+// protectors returns the cells that may stand by for a span that has no standby.
+// A drained one is better than none.
+func (d *draft) protectors(s fleet.Span) []string {
+	table := d.tableOf(s)
+	names := d.standbys(table, s.Home.Cell)
+	if len(names) > 0 || table.NoStandby {
+		return names
+	}
+	for _, c := range d.Map.Cells {
+		if c.Duty == fleet.Draining && c.Name != s.Home.Cell && d.fits(table, c) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // replaceStandby moves a standby out of a cell where it no longer belongs.
@@ -39,7 +55,11 @@ func (d *draft) misplaced(s fleet.Span) bool {
 // alternatives returns the cells in which a span's next standby could be seeded,
 // if there were room.
 func (d *draft) alternatives(s fleet.Span) []string {
-	return slices.DeleteFunc(d.onlyLive(d.standbys(d.tableOf(s), s.Home.Cell)), func(name string) bool {
+	return d.usable(s, d.standbys(d.tableOf(s), s.Home.Cell))
+}
+
+func (d *draft) usable(s fleet.Span, names []string) []string {
+	return slices.DeleteFunc(d.onlyLive(names), func(name string) bool {
 		return standingByIn(name)(s) || d.failingOver(name) || d.broken(s, name)
 	})
 }

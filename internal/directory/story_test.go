@@ -165,7 +165,7 @@ func (s *story) awaitFailovers() {
 
 func (s *story) printStreams(streams []admin.StreamStatus) {
 	for _, stream := range streams {
-		s.printf("  %s to %s: lag=%v loss=%v estimated=%v", stream.Home, stream.Standby, stream.Lag.Duration(), stream.Loss.Duration(), stream.Estimated)
+		s.printf("  %s to %s: lag=%v loss=%v", stream.Home, stream.Standby, stream.Lag, stream.Loss)
 	}
 }
 

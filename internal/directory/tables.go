@@ -106,7 +106,7 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 
 func (d *draft) addSpan(s fleet.Span, standbys []string) {
 	s.ID, s.Epoch, s.Phase, s.Began = d.newSpanID(), 1, fleet.Serving, d.wall
-	d.Map.Spans = append(d.Map.Spans, s)
+	d.Map.Spans, d.Notes[s.ID] = append(d.Map.Spans, s), note{Began: d.reading()}
 	if len(standbys) > 0 {
 		to := d.leastUsed(s, standbys)
 		s.Standby = &fleet.Follower{Copy: d.newCopy(s, to), Stream: d.streamBetween(s, s.Home.Cell, to)}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
 )
@@ -14,6 +15,9 @@ const liveFor = 3 * fleet.RenewEvery
 // A view is what one leader of the directory has seen for itself. Its times are
 // monotonic, but for wall.
 type view struct {
+	origin fleet.Reading // See Config.
+	boot   cell.Boot
+
 	now     time.Duration
 	wall    kv.Timestamp
 	started time.Duration // No earlier leader has renewed a lease since.
@@ -24,22 +28,25 @@ type view struct {
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
 }
 
-func newView(now time.Duration) *view {
+func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
-		now: now, started: now, grown: now,
+		origin: origin, boot: boot, now: now, started: now, grown: now,
 		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
+
+func (v *view) reading() fleet.Reading { return v.origin.Add(v.now) }
 
 // A sighting is a cell's report, indexed.
 type sighting struct {
 	at      time.Duration
 	spans   map[fleet.SpanID]fleet.SpanReport
 	streams map[fleet.StreamID]fleet.StreamReport
+	strays  []fleet.Span
 }
 
 func sight(r fleet.Report, at time.Duration) sighting {
-	s := sighting{at: at, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
+	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span
 	}
@@ -49,15 +56,12 @@ func sight(r fleet.Report, at time.Duration) sighting {
 	return s
 }
 
-// aged guesses at the streams as they are now, if they have stood still. It is only
-// a guess, because nobody knows how long the report was on its way.
+// aged returns what still holds of the streams. Their marks do, and their lags do
+// not, because nobody knows how long the report was on its way.
 func (s sighting) aged(now time.Duration) sighting {
 	aged := sighting{at: now, streams: map[fleet.StreamID]fleet.StreamReport{}}
 	for id, r := range s.streams {
-		if r.Lag >= 0 {
-			r.Lag += now - s.at
-		}
-		r.RenewedAgo, r.Estimated = 0, true
+		r.Lag, r.RenewedAgo = kv.LagUnknown, 0
 		aged.streams[id] = r
 	}
 	return aged

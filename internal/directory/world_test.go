@@ -24,6 +24,7 @@ type world struct {
 	failf     func(format string, args ...any)
 	rand      *rand.Rand
 	logger    *slog.Logger
+	pace      Pace
 	scheduler *agent.Scheduler
 	now       time.Duration
 	pending   []delivery
@@ -55,7 +56,7 @@ func (w *world) wall() kv.Timestamp { return wallStart.Add(w.now) }
 func (w *world) elect() {
 	w.halt()
 	w.leader = w.scheduler.Go(func(t *agent.Task) {
-		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Stored: w.checkMap})
+		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Stored: w.checkMap, Pace: w.pace})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
 			return

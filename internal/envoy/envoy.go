@@ -10,6 +10,7 @@ package envoy
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/agent"
@@ -42,6 +43,11 @@ type Config struct {
 type state struct {
 	Serial uint64    `json:"serial"`
 	Map    fleet.Map `json:"map"`
+
+	// Strays are kept until the map has remnants for them. See fleet.Span.Strands.
+	Strays []fleet.Span `json:"strays,omitempty"`
+
+	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
 }
 
 // An Envoy lasts for as long as its record is its own.
@@ -62,7 +68,8 @@ type Envoy struct {
 	grantors map[string]*agent.Task
 	duties   map[fleet.SpanID]*duty
 	streams  map[fleet.StreamID]streamNews
-	news     uint64 // Counts what the directory should hear of at once.
+	clocks   fleet.Readings // For the streams to mark.
+	news     uint64         // Counts what the directory should hear of at once.
 }
 
 // Open claims the cell's record.
@@ -99,6 +106,7 @@ func (e *Envoy) Run(t *agent.Task) error {
 	t.Go(e.keepHolding)
 	t.Go(e.keepWatchingStreams)
 	t.Go(e.keepGranting)
+	t.Go(e.keepSweeping)
 	for !e.record.Lost() {
 		serial := e.serial
 		e.reviewGrantors(t)
@@ -108,17 +116,23 @@ func (e *Envoy) Run(t *agent.Task) error {
 	return agent.ErrDeposed
 }
 
-// learn stores whatever is news in a map.
-func (e *Envoy) learn(t *agent.Task, m *fleet.Map) error {
+// learn stores whatever is news in a map from the directory or another cell.
+func (e *Envoy) learn(t *agent.Task, m *fleet.Map, from string) error {
 	if m == nil {
 		return nil
 	}
 	defer e.learning.Enter(t)()
+	if !e.fleet.Believes(m, from) {
+		return nil
+	}
 	merged := e.fleet.Merge(m)
 	if merged.Digest() == e.digest {
 		return nil
 	}
-	if err := e.record.Save(t, state{Serial: e.serial + 1, Map: *merged}); err != nil {
+	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes()), func(old fleet.Span) bool {
+		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool { return s.Strands(old) })
+	})
+	if err := e.record.Save(t, state{Serial: e.serial + 1, Map: *merged, Strays: strays, Ended: e.endedBy(merged)}); err != nil {
 		return err
 	}
 	e.adopt()
@@ -129,6 +143,7 @@ func (e *Envoy) adopt() {
 	e.serial, e.fleet = e.record.Value.Serial, new(e.record.Value.Map)
 	e.digest, e.spans = e.fleet.Digest(), nil
 	for _, s := range e.fleet.Spans {
+		s, _ = s.SetAside(e.record.Value.Strays) // At once, or the copy would be deleted, or overwritten.
 		if e.is(e.config.Name, e.config.CellID) && len(e.copiesHere(s)) > 0 {
 			e.spans = append(e.spans, s)
 		}
@@ -140,6 +155,10 @@ func (e *Envoy) adopt() {
 func (e *Envoy) is(name, cellID string) bool {
 	c, ok := e.fleet.Cell(name)
 	return ok && c.CellID == cellID
+}
+
+func (e *Envoy) petition() fleet.Petition {
+	return fleet.Petition{Cell: e.config.Name, CellID: e.config.CellID, Digest: e.digest, Era: e.fleet.Era}
 }
 
 func (e *Envoy) copiesHere(s fleet.Span) (copies []fleet.Copy) {

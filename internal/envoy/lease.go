@@ -104,18 +104,18 @@ func (e *Envoy) ask(t *agent.Task, p *petitioner, call func(fleet.Petition) (fle
 	if err != nil {
 		return err
 	}
-	petition := fleet.Petition{Cell: e.config.Name, CellID: e.config.CellID, Digest: e.digest}
+	petition := e.petition()
 	if p.behind {
 		petition.Map = e.fleet
 	}
 	answer, err := call(petition)
 	if err == nil {
-		err = e.learn(t, answer.Map)
+		err = e.learn(t, answer.Map, p.grantor)
 	}
 	if err != nil {
 		return err
 	}
-	p.behind = answer.Digest != e.digest
+	p.behind, e.clocks = answer.Digest != e.digest, e.clocks.With(answer.Now)
 	e.leases.renewals[p.grantor] = renewal{askedAt, answer.Grants}
 	e.leases.extend(e.homes())
 	return nil
@@ -153,7 +153,7 @@ func (e *Envoy) keepPetitioning(t *agent.Task, name string) {
 
 // renew answers another cell's petition.
 func (e *Envoy) renew(t *agent.Task, p fleet.Petition) (fleet.Renewal, error) {
-	if err := e.learn(t, p.Map); err != nil {
+	if err := e.learn(t, p.Map, p.Cell); err != nil {
 		return fleet.Renewal{}, err
 	}
 	if err := e.record.Confirm(t); err != nil {
@@ -175,9 +175,9 @@ func (e *Envoy) renew(t *agent.Task, p fleet.Petition) (fleet.Renewal, error) {
 }
 
 // brief answers one of the cell's own nodes.
-func (e *Envoy) brief(t *agent.Task, serial uint64) (fleet.Brief, error) {
+func (e *Envoy) brief(t *agent.Task, req fleet.BriefRequest) (fleet.Brief, error) {
 	brief := fleet.Brief{Serial: e.serial}
-	if serial < e.serial {
+	if e.clocks = e.clocks.With(req.Now); req.Serial < e.serial {
 		brief.Map = e.fleet
 	}
 	for _, lease := range e.leases.held {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/agent"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/stream"
 )
 
@@ -32,7 +33,7 @@ func (e *Envoy) keepReporting(t *agent.Task) {
 }
 
 func (e *Envoy) report(t *agent.Task, petition fleet.Petition) fleet.Report {
-	report := fleet.Report{Petition: petition, Region: e.config.Region}
+	report := fleet.Report{Petition: petition, Region: e.config.Region, Strays: e.record.Value.Strays}
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
 	for _, s := range e.spans {
 		progress := fleet.SpanReport{Span: s.ID, Revision: s.Revision}
@@ -43,7 +44,9 @@ func (e *Envoy) report(t *agent.Task, petition fleet.Petition) fleet.Report {
 	}
 	for _, id := range stream.Into(e.fleet, e.config.Name) {
 		if news, ok := e.streams[id]; ok {
-			news.Lag += t.Now() - news.askedAt
+			if news.Lag != kv.LagUnknown {
+				news.Lag += t.Now() - news.askedAt
+			}
 			news.RenewedAgo = t.Now() - max(e.started, e.renewed[news.Home])
 			report.Streams = append(report.Streams, news.StreamReport)
 		}
@@ -68,7 +71,7 @@ func (e *Envoy) watchStreams(t *agent.Task) {
 			m = nil
 		}
 		var err error
-		if news.StreamReport, err = stream.Report(t, e.config.Name, id, news.serial, m); err == nil {
+		if news.StreamReport, err = stream.Report(t, e.config.Name, id, news.serial, m, e.clocks); err == nil {
 			latest[id] = news
 		}
 	})
@@ -76,7 +79,7 @@ func (e *Envoy) watchStreams(t *agent.Task) {
 }
 
 func (e *Envoy) tell(t *agent.Task, m *fleet.Map) (fleet.Report, error) {
-	if err := e.learn(t, m); err != nil {
+	if err := e.learn(t, m, fleet.DirectoryCell); err != nil {
 		return fleet.Report{}, err
 	}
 	return e.confirmedReport(t)
@@ -93,5 +96,5 @@ func (e *Envoy) confirmedReport(t *agent.Task) (fleet.Report, error) {
 	if err := e.record.Confirm(t); err != nil {
 		return fleet.Report{}, err
 	}
-	return e.report(t, fleet.Petition{Cell: e.config.Name, CellID: e.config.CellID, Digest: e.digest}), nil
+	return e.report(t, e.petition()), nil
 }

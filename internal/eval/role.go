@@ -35,7 +35,7 @@ type Role struct {
 
 // Compare orders roles by age.
 func (r Role) Compare(other Role) int {
-	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Revision, other.Revision))
+	return cmp.Or(cmp.Compare(r.Revision.Era(), other.Revision.Era()), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Revision, other.Revision))
 }
 
 // Span is the state that a range has because it is part of a span's copy.

@@ -12,6 +12,7 @@ type Salvage struct {
 	Bounds    keyspace.Bounds
 	Cut       kv.Timestamp
 	Straddles []fleet.Straddle
+	Stray     bool   // It may have had no follower to keep an outbox for.
 	Place     []byte // From the last page.
 }
 
@@ -36,6 +37,9 @@ const salvagePage = 256 << 10
 func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	span := &e.batch.Meta.Span
 	cut, floor := max(s.Cut, span.Outbox.Start), span.Outbox.Floor
+	if s.Stray {
+		floor = e.batch.Meta.Clock
+	}
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut}
 	place := codec.NewReader(s.Place)
 	switch {
@@ -43,15 +47,14 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	case place.More() && byte(place.Uint()) == inOutbox:
 		err = e.salvageOutbox(&answer, s.Bounds, kv.Timestamp(place.Int()))
 	case answer.Partial:
-		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, Straddles: s.Straddles}, place.Rest())
+		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, Straddles: s.Straddles}, floor, place.Rest())
 	default:
 		err = e.salvageOutbox(&answer, s.Bounds, cut)
 	}
 	return answer, err
 }
 
-func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, place []byte) (err error) {
-	floor := e.batch.Meta.Span.Outbox.Floor
+func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte) (err error) {
 	var page Effects
 	if place, err = e.view.reader.Dump(e.bounds, place, salvagePage, &page); place == nil {
 		answer.Place = codec.AppendInt([]byte{inOutbox}, floor)

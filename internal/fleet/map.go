@@ -4,7 +4,8 @@
 //
 // Only the directory changes a record, and every cell keeps them all. Any two
 // maps can be merged, record by record, so news travels by whatever path is up,
-// and a directory that has lost its memory learns the present from the cells.
+// and a directory that has lost its memory learns the present from the cells. An
+// Era keeps what it does not learn in time from doing harm later.
 package fleet
 
 import (
@@ -28,7 +29,7 @@ type Duty string
 // A failback makes a cell Active again.
 const (
 	Active   Duty = "active"
-	Draining Duty = "draining" // Nothing.
+	Draining Duty = "draining" // Only standbys that have nowhere else to go.
 	Failed   Duty = "failed"   // Standbys, once it is back, but no homes.
 )
 
@@ -57,6 +58,9 @@ type Map struct {
 	Cells  []Cell  `json:"cells"`  // In order of name.
 	Tables []Table `json:"tables"` // In order of name.
 	Spans  []Span  `json:"spans"`  // In order of table and position; they cover each table.
+
+	Era   Era      `json:"era,omitempty"`
+	Heard []string `json:"heard,omitempty"` // By the directory, in this era. In order.
 }
 
 func (m *Map) orEmpty() *Map { return cmp.Or(m, new(Map)) }
@@ -101,7 +105,9 @@ func (m *Map) Digest() Digest {
 // Merge returns a map with the newest of every record, in order.
 func (m *Map) Merge(other *Map) *Map {
 	m, other = m.orEmpty(), other.orEmpty()
+	era, heard := mergeEras(m, other)
 	return &Map{
+		Era: era, Heard: heard,
 		Cells: newest(slices.Concat(m.Cells, other.Cells),
 			func(a, b Cell) int { return cmp.Compare(a.Name, b.Name) },
 			func(a, b Cell) int { return cmp.Compare(a.Revision, b.Revision) }),
@@ -121,7 +127,7 @@ func compareSpans(a, b Span) int {
 }
 
 // newest keeps, of the records that have one place, the one of the latest age.
-// Only a restored directory can make two of the same age, and their text then
+// A restored directory can make two of the same age, and their text then
 // decides, so that everybody agrees.
 func newest[T any](records []T, place, age func(a, b T) int) (kept []T) {
 	slices.SortFunc(records, func(a, b T) int {

@@ -15,7 +15,7 @@ const (
 	MethodRelay  = "relay"  // To any envoy, for the directory: Report, Renewal.
 	MethodTell   = "tell"   // To an envoy: a *Map to store, and then a Report that reflects it.
 	MethodSurvey = "survey" // To an envoy: nothing, and a Report with fresh streams.
-	MethodBrief  = "brief"  // To its own envoy, from a node: the Serial that it has, and a Brief.
+	MethodBrief  = "brief"  // To its own envoy, from a node: a BriefRequest, and a Brief.
 
 	MethodSalvage = "salvage" // To an envoy: a SalvageCursor, and a SalvagePage.
 )
@@ -25,6 +25,7 @@ type Petition struct {
 	Cell   string `json:"cell"`
 	CellID string `json:"cell_id"`
 	Digest Digest `json:"digest"`        // Of the map that it has stored.
+	Era    Era    `json:"era"`           // Of that map.
 	Map    *Map   `json:"map,omitempty"` // That map, if the last Renewal showed that it is news.
 }
 
@@ -33,6 +34,8 @@ type Renewal struct {
 	Grants []Grant `json:"grants"`
 	Digest Digest  `json:"digest"`
 	Map    *Map    `json:"map,omitempty"` // If the digests differ.
+
+	Now Reading `json:"now,omitzero"` // From the directory, for the cell's streams to mark.
 }
 
 // A Report is a cell's petition to the directory, sent every RenewEvery and at
@@ -45,6 +48,9 @@ type Report struct {
 
 	Spans   []SpanReport   `json:"spans"`   // Each that has a copy here.
 	Streams []StreamReport `json:"streams"` // Each that ends here.
+
+	// Strays are records that made this cell a home, and that a later era strands.
+	Strays []Span `json:"strays,omitempty"`
 }
 
 // A SpanReport says how far a cell has come with a span's record.
@@ -64,11 +70,10 @@ type StreamReport struct {
 	Stream StreamID `json:"stream"`
 	Home   string   `json:"home"`
 
-	// Every write that was acknowledged more than Lag ago has been applied here.
-	// If the receiver has not heard from the home since it started, it can only
-	// go by wall clocks, and Lag is Estimated.
-	Lag       time.Duration `json:"lag_ns"`
-	Estimated bool          `json:"estimated,omitempty"`
+	// The ready copies have every write that was acknowledged more than Lag ago,
+	// or before any of the Marks. Lag may be kv.LagUnknown.
+	Lag   time.Duration `json:"lag_ns"`
+	Marks Readings      `json:"marks,omitempty"`
 
 	// Watermark is on the home's clocks. A promotion keeps all up to it, or more.
 	Watermark kv.Timestamp `json:"watermark"`
@@ -99,6 +104,12 @@ type MemberReport struct {
 
 	Seeded float64 `json:"seeded"`         // From 0 to 1.
 	Lost   bool    `json:"lost,omitempty"` // An incoming copy fell too far behind, and must be given up.
+}
+
+// A BriefRequest asks for a Brief.
+type BriefRequest struct {
+	Serial uint64  `json:"serial"`       // Of the map that the node has.
+	Now    Reading `json:"now,omitzero"` // If it may come to run a receiver.
 }
 
 // A Brief is what a node needs from its envoy.

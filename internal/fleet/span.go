@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -16,10 +15,6 @@ type (
 
 // An Epoch counts a span's homes, from 1.
 type Epoch uint64
-
-// A Revision counts the changes to a record. Both halves of a span that splits
-// go on from their parent's.
-type Revision uint64
 
 // In each cell, a span's copy is a local table of its own, with an ID from
 // FirstCopy up. A copy that is being seeded, or kept for salvage, therefore
@@ -102,6 +97,10 @@ type Remnant struct {
 	CutKnown bool         `json:"cut_known"`
 
 	Straddles []Straddle `json:"straddles,omitempty"`
+
+	// A Stray was the home in a history that the directory forgot, and has no heir.
+	// All that it wrote was dropped.
+	Stray bool `json:"stray,omitempty"`
 }
 
 // A Straddle is an entry that lies beyond a cut while its first writes do not:
@@ -160,9 +159,4 @@ func (s Span) Copies() []Copy {
 
 func (s Span) overlaps(other Span) bool {
 	return s.Table == other.Table && s.First <= other.Last && other.First <= s.Last
-}
-
-// compareAge orders two records of the same keys, the older first.
-func (s Span) compareAge(other Span) int {
-	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Revision, other.Revision))
 }

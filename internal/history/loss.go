@@ -76,11 +76,12 @@ func (c *checker) promotions(lists []*list) (all []*promotion, ends map[*reign]*
 	return all, ends
 }
 
-// includes reports whether a reign ended in the same promotion as others. It did
-// not if its home still answered afterward, whatever request seems to explain both.
+// includes reports whether a reign ended in the same promotion as others. If there
+// may have been several requests, it did not if its home still answered afterward.
 func (p *promotion) includes(r *reign, own *promotion) bool {
 	sameRequest := own.asked == nil && p.asked == nil || own.asked != nil && slices.Contains(p.asked, own.asked[0])
-	return sameRequest && own.home == p.home && own.heir == p.heir && r.lastSent < p.opened
+	onlyRequest := len(own.asked) == 1 && len(p.asked) == 1
+	return sameRequest && own.home == p.home && own.heir == p.heir && (onlyRequest || r.lastSent < p.opened)
 }
 
 // endOf returns the time by which a failover was over. One that got no reply may
@@ -238,7 +239,9 @@ func (c *checker) checkStatement(p *promotion) Loss {
 	}
 	loss.Run = max(0, last-first)
 	for _, f := range p.asked {
-		allowed = max(allowed, f.Request.MaxLoss)
+		if allowed = max(allowed, f.Request.MaxLoss); f.Request.AcceptUnknown && f.Reply.Loss == nil {
+			allowed = forever
+		}
 		if stream, ok := streamOf(f.Reply.Streams, p.home, p.heir); ok {
 			if loss.Stated = stream.Loss.Duration(); loss.Run > loss.Stated || loss.Stated > f.Request.MaxLoss {
 				c.found.Add(LossUnderstated, "%v, with --max-loss=%v: %v", f, f.Request.MaxLoss, loss)

@@ -59,12 +59,10 @@ func (c *checker) spanOf(l *list, survey *Survey) admin.SpanStatus {
 	return admin.SpanStatus{}
 }
 
-// enter leaves out an estimated lag, which is said to be no bound.
 func (cl *claims) enter(survey *Survey, span admin.SpanStatus) {
 	if stream, ok := streamOf(survey.Streams, span.Home, span.Standby); ok {
-		if cl.upTo.add(survey.Returned, stream.CutOff.UnixMicro(), survey); !stream.Estimated {
-			cl.fresh.add(survey.Returned, int64(survey.Sent-stream.Lag.Duration()), survey)
-		}
+		cl.upTo.add(survey.Returned, stream.CutOff.UnixMicro(), survey)
+		cl.fresh.add(survey.Returned, int64(survey.Sent-stream.Lag.Duration()), survey)
 	}
 }
 

@@ -44,8 +44,11 @@ func (l *Liaison) keepBriefed(t *agent.Task) {
 }
 
 func (l *Liaison) brief(t *agent.Task) (ok bool) {
-	askedAt := t.Now()
-	brief, err := agent.Call[fleet.Brief](t, agent.Chief(l.config.Cell), fleet.MethodBrief, l.serial, fleet.RenewEvery)
+	askedAt, req := t.Now(), fleet.BriefRequest{Serial: l.serial}
+	if l.config.Node.HoldsStreams() {
+		req.Now = l.config.Origin.Add(askedAt)
+	}
+	brief, err := agent.Call[fleet.Brief](t, agent.Chief(l.config.Cell), fleet.MethodBrief, req, fleet.RenewEvery)
 	if err != nil || brief.Serial < l.serial {
 		return false
 	}

@@ -36,6 +36,9 @@ type Node interface {
 	// Boots returns this run of the node, and the present runs of its cell's nodes.
 	Boots() (self cell.Boot, all []cell.Boot)
 
+	// HoldsStreams reports whether the node has a replica of fleet.StreamTable.
+	HoldsStreams() bool
+
 	// SetMap gives a newer map than the last.
 	SetMap(*fleet.Map)
 
@@ -47,6 +50,9 @@ type Node interface {
 type Config struct {
 	Cell, Region, CellID string
 	Alone                bool // The cell has no directory.
+
+	// Origin is the machine's clock, when the one that Run is given stood at zero.
+	Origin fleet.Reading
 
 	World  agent.World
 	Node   Node
@@ -92,7 +98,7 @@ func New(config Config) *Liaison {
 	l.root = l.scheduler.Go(l.keepPosts)
 	l.permits = permit.NewKeeper(l.root)
 	l.desk = stream.NewDesk(l.root, stream.Config{
-		Cell: config.Cell, Interval: config.StreamInterval, Rand: config.Rand, Logger: config.Logger,
+		Cell: config.Cell, Interval: config.StreamInterval, Origin: config.Origin, Rand: config.Rand, Logger: config.Logger,
 		Leads: func(p keyspace.Position) bool { return l.leads(fleet.StreamTable, p) },
 	})
 	if l.briefed() {

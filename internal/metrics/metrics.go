@@ -89,7 +89,6 @@ var (
 
 	lag         = gauge("stream_lag_seconds", "A bound on how far the standby is behind; +Inf if unknown.", "home", "standby")
 	loss        = gauge("stream_possible_loss_seconds", "How long a run of writes a failover could drop; +Inf if unknown.", "home", "standby")
-	estimated   = gauge("stream_lag_estimated", "1 if the lag rests on wall clocks, and is not a bound.", "home", "standby")
 	broken      = gauge("stream_broken", "1 if the standby must be seeded again.", "home", "standby")
 	streamBytes = counter("stream_received_bytes", "Compressed bytes that the standby has received.", "home", "standby")
 )
@@ -121,7 +120,6 @@ func (s Sources) collectStreams(ctx context.Context, emit emit) {
 		emit(lag, seconds(stream.Lag), stream.Home, stream.Standby)
 		emit(loss, seconds(stream.Loss), stream.Home, stream.Standby)
 		if stream.State != admin.StreamUnknown {
-			emit(estimated, oneIf(stream.Estimated), stream.Home, stream.Standby)
 			emit(broken, oneIf(stream.State == admin.StreamBroken), stream.Home, stream.Standby)
 			emit(streamBytes, float64(stream.Bytes), stream.Home, stream.Standby)
 		}

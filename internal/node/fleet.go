@@ -68,7 +68,7 @@ func (d *fleetDesk) run() {
 		}
 	}
 	l := liaison.New(liaison.Config{
-		Cell: p.cfg.Cell, Region: p.cfg.Region, CellID: d.member.Map().CellID, World: d, Node: d,
+		Cell: p.cfg.Cell, Region: p.cfg.Region, CellID: d.member.Map().CellID, Origin: originOf(p.started), World: d, Node: d,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.cfg.Logger, StreamInterval: p.cfg.StreamInterval,
 		Alone: !p.cfg.inFleet(), Jobs: &liaison.Jobs{Node: p.cfg.Name, Secret: p.cfg.Token, Runner: p.runner, Cell: d},
 	})
@@ -195,6 +195,11 @@ func (d *fleetDesk) Roster() (addrs []string, nodes int) {
 		}
 	}
 	return addrs, nodes
+}
+
+// HoldsStreams implements liaison.Node.
+func (d *fleetDesk) HoldsStreams() bool {
+	return d.member.Map().Holds(d.plane.self, fleet.StreamTable)
 }
 
 // Boots implements liaison.Node.

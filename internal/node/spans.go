@@ -79,7 +79,7 @@ func (d *fleetDesk) consultDirectory(ctx context.Context, table string, fallback
 }
 
 func describeSpan(s fleet.Span) wire.Span {
-	span := wire.Span{First: s.First, Last: s.Last, Epoch: uint64(s.Epoch), Revision: uint64(s.Revision), Home: wire.Copy(s.Home)}
+	span := wire.Span{First: s.First, Last: s.Last, Era: uint64(s.Revision.Era()), Epoch: uint64(s.Epoch), Revision: uint64(s.Revision), Home: wire.Copy(s.Home)}
 	if s.Standby != nil {
 		span.Standby = wire.Copy(s.Standby.Copy)
 	}

@@ -44,8 +44,8 @@ var Bugs = []Bug{
 		Fleet: true,
 		edits: []edit{{
 			file: "internal/stream/receiver.go",
-			old:  "return t.Now() - r.fresh.at, false",
-			new:  "return time.Microsecond, false",
+			old:  "return t.Now() - r.fresh.at",
+			new:  "return time.Microsecond",
 		}},
 	},
 	{

@@ -34,7 +34,7 @@ func newDesk(p *process, config *host.Config) *desk {
 		return nil
 	}
 	d.liaison = liaison.New(liaison.Config{
-		Cell: s.name, Region: s.region, CellID: s.latest.CellID, World: newCourier(s, p), Node: d,
+		Cell: s.name, Region: s.region, CellID: s.latest.CellID, Origin: p.machine.reading(p.started), World: newCourier(s, p), Node: d,
 		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace,
 	})
 	config.BacklogSize, config.RetryWindow = s.globe.settings.backlog, s.globe.settings.retryWindow
@@ -133,10 +133,15 @@ func (d *desk) Boots() (self cell.Boot, all []cell.Boot) {
 	return cell.Boot(d.process.machine.id)<<16 | cell.Boot(d.process.boot), all
 }
 
+func (d *desk) HoldsStreams() bool {
+	return d.process.member.known.Holds(d.process.machine.id, fleet.StreamTable)
+}
+
 func (d *desk) SetMap(m *fleet.Map) {
 	d.fleet = m
 	d.process.post(func() { d.process.host.SetAdopted(m.Adopted(d.process.site.name)) })
 	if s := d.process.site; s != s.globe.directory {
+		s.stored = s.stored.Merge(m)
 		s.globe.learn(m)
 	}
 }

@@ -236,7 +236,7 @@ func (f *fate) splitRange(s *site) {
 func (f *fate) failOver(s *site) {
 	req := admin.FailoverRequest{
 		Cell: s.name, MaxLoss: pick(f.dice, 5*time.Second, 10*time.Second, 12*time.Second, 20*time.Second, anyLoss),
-		Partial: f.chance(0.5) || slices.ContainsFunc(f.settings.tables, isBare), DryRun: f.chance(0.1),
+		Partial: f.chance(0.5) || slices.ContainsFunc(f.settings.tables, isBare), DryRun: f.chance(0.1), AcceptUnknown: f.chance(0.1),
 	}
 	for range pick(f.dice, 1, 1, 2, 3) {
 		f.within(0, pick(f.dice, 0, 100*ms, 12*time.Second), func() { f.operator.failOver(req, func(admin.Failover, error) {}) })

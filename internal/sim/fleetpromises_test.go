@@ -87,7 +87,7 @@ func TestStoryLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 		sc.wait(5 * time.Second)
 		report, err := ask[fleet.Report](sc.standby, fleet.MethodSurvey, nil)
 		sc.must(err == nil && slices.ContainsFunc(report.Streams, func(r fleet.StreamReport) bool {
-			return r.Home == sc.home.name && r.Estimated && r.Lag > 2*time.Second
+			return r.Home == sc.home.name && r.Lag == kv.LagUnknown
 		}), "it reported %+v: %v", report.Streams, err)
 		sc.must(sc.serve(sc.read(true)).Lag == kv.LagUnknown, "a standby that has just started knew its lag")
 		choosy := sc.read(true)

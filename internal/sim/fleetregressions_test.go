@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -60,8 +61,8 @@ func (sc *scene) decided() fleet.Span {
 
 // forgetEpoch has a new epoch reach only the third cell, which is then cut off
 // while the directory is restored from before it.
-func (sc *scene) forgetEpoch(before backup) {
-	old := sc.span().Home
+func (sc *scene) forgetEpoch(before backup) (old fleet.Copy) {
+	old = sc.span().Home
 	cut := sc.routes.cut(sc.routes.linking([]*site{sc.directory, sc.third}, []*site{sc.home, sc.standby}))
 	sc.expect("the third cell knew of a new epoch", func() bool { return sc.span().Epoch == 2 })
 	sc.isolate(sc.third)
@@ -70,7 +71,7 @@ func (sc *scene) forgetEpoch(before backup) {
 	sc.directory.calm()
 	sc.routes.mend(cut)
 	sc.wait(12 * time.Second)
-	sc.mustNotServe(old)
+	return old
 }
 
 func TestStoryARestoredDirectoryDoesNotUndoAMoveThatOnlyABystanderKnowsOf(t *testing.T) {
@@ -79,7 +80,7 @@ func TestStoryARestoredDirectoryDoesNotUndoAMoveThatOnlyABystanderKnowsOf(t *tes
 		sc.drain(sc.home)
 		sc.expect("the directory had moved the span", func() bool { return sc.decided().Epoch == 2 })
 		sc.routes.between(sc.home, sc.standby).delay = time.Second // Too far behind to be moved anew.
-		sc.forgetEpoch(before)
+		sc.mustNotServe(sc.forgetEpoch(before))
 	})
 }
 
@@ -88,7 +89,7 @@ func TestStoryARestoredDirectoryDoesNotUndoAPromotionThatOnlyABystanderKnowsOf(t
 		before := sc.directory.backUp()
 		sc.beginFailover(sc.home)
 		sc.expect("the directory had promoted the span", func() bool { return sc.decided().Epoch == 2 })
-		sc.forgetEpoch(before)
+		sc.mustNotServe(sc.forgetEpoch(before))
 	})
 }
 
@@ -195,7 +196,7 @@ func TestStoryALossThatWasFoundForNoSpanBoundsNone(t *testing.T) {
 		sc.wait(3 * time.Second)
 		sc.operator.failOver(req, func(f admin.Failover, _ error) { stated = f })
 		sc.expect("the failover was done", func() bool { return stated.Spans > 0 })
-		sc.must(stated.Loss > 0, "it stated that nothing could be lost")
+		sc.must(stated.Loss == nil || *stated.Loss > 0, "it stated that nothing could be lost")
 	})
 }
 
@@ -211,7 +212,10 @@ func TestStoryARestoredDirectoryStillKnowsWhenAnEpochBegan(t *testing.T) {
 		sc.directory.restore(before)
 		sc.directory.calm()
 		sc.wait(5 * time.Second)
-		sc.failOver(sc.standby, time.Minute)
+		began := sc.span().Began
+		f := sc.failOverBlindly(sc.standby)
+		i := slices.IndexFunc(f.Streams, func(s admin.StreamStatus) bool { return s.Loss == nil })
+		sc.must(kv.TimestampOf(f.Streams[i].CutOff) == began, "the epoch began at %d, and it stated %+v", began, f.Streams[i])
 	})
 }
 
@@ -246,5 +250,31 @@ func TestStoryAHomeReachesTheDirectoryByWayOfANeighbor(t *testing.T) {
 			answer := sc.answerTo(sc.write())
 			sc.must(answer.Code == kv.OK, "the home answered %v", answer.Code)
 		}
+	})
+}
+
+func TestStoryADrainedCellStandsByWhenNoOtherIsLeft(t *testing.T) {
+	settings := plainFleet()
+	settings.tables = append(settings.tables, limitedTable)
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.drain(sc.third)
+		sc.settle()
+		sc.standby.destroy()
+	})
+}
+
+func TestStoryAStreamThatHasEndedLeavesNoRows(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		rows := func(s *site) int {
+			return len(sc.rows(fleet.Span{Last: math.MaxUint64}, fleet.Copy{Cell: s.name, Table: fleet.StreamTable}))
+		}
+		sc.must(rows(sc.standby) > 0, "a stream has no rows")
+		sc.failOver(sc.home, anyLoss)
+		sc.drain(sc.standby)
+		sc.settle()
+		sc.expect("the drained cell had no rows of streams", func() bool {
+			sc.wait(time.Second)
+			return rows(sc.standby) == 0
+		})
 	})
 }

@@ -32,6 +32,7 @@ var (
 	fencedWhileSeeding  = inFleet("span fenced during a seed")
 	spanPromoted        = inFleet("span promoted")
 	failoverRefused     = inFleet("failover refused for its loss")
+	lossUnknown         = inFleet("failover refused for an unknown loss")
 	failoverCalledOff   = inFleet("failover called off")
 	failoverInterrupted = inFleet("failover interrupted")
 	writeDropped        = inFleet("write dropped")

@@ -98,8 +98,9 @@ type membership struct {
 	globe        *globe // Nil if it stands alone.
 	name, region string
 
-	nemesis   *nemesis  // Nil between storms.
-	buried    *cell.Map // The last whose abandoned ranges were noted.
+	nemesis   *nemesis   // Nil between storms.
+	buried    *cell.Map  // The last whose abandoned ranges were noted.
+	stored    *fleet.Map // The newest of every record that the cell has ever had.
 	restores  int
 	destroyed bool
 }

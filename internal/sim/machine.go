@@ -7,9 +7,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/host"
 	"github.com/cellstone/cellstone/internal/raftlog"
 	"github.com/cellstone/cellstone/internal/sim/folder"
@@ -24,6 +26,7 @@ type machine struct {
 	drive   *drive
 	process *process // Nil while the node is down.
 	boots   int
+	outages int
 
 	skew      time.Duration // Of its wall clock.
 	drift     float64       // The share by which its monotonic clock runs fast.
@@ -76,6 +79,11 @@ func (m *machine) up() bool { return m.process != nil }
 // ownTime returns how long the machine's monotonic clock takes a time to be.
 func (m *machine) ownTime(d time.Duration) time.Duration {
 	return d + time.Duration(float64(d)*m.drift)
+}
+
+// reading returns the machine's monotonic clock, which only a power cut replaces.
+func (m *machine) reading(at time.Duration) fleet.Reading {
+	return fleet.Reading{Clock: fleet.Clock(xxhash.Sum64String(fmt.Sprint(m, " ", m.outages))), At: m.ownTime(at)}
 }
 
 // trueTime undoes ownTime, rounding up.
@@ -131,6 +139,7 @@ func (m *machine) cutPower() {
 		m.process.end()
 	}
 	m.drive = m.drive.image()
+	m.outages++
 }
 
 // stop is a planned stop. It calls then once the node is down.

@@ -14,7 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/kv"
 )
 
-// anyLoss is a --max-loss that refuses nothing, not even on a stepped clock.
+// anyLoss is a --max-loss that refuses no loss that is known.
 const anyLoss = time.Hour
 
 // An operator gives the fleet commands. It stands beside whichever agent it
@@ -73,6 +73,8 @@ func (o *operator) failOver(req admin.FailoverRequest, then func(admin.Failover,
 			o.chronicle.Stated(f)
 		case refusal.Code == admin.CodeTooMuchLoss:
 			o.note(failoverRefused, nil)
+		case refusal.Code == admin.CodeUnknownLoss:
+			o.note(lossUnknown, nil)
 		case refusal.Kind == admin.Unknown:
 			o.note(failoverInterrupted, nil)
 		}
@@ -81,9 +83,13 @@ func (o *operator) failOver(req admin.FailoverRequest, then func(admin.Failover,
 }
 
 // failOverNow is failOver for a script, which waits.
-func (o *operator) failOverNow(s *site, maxLoss time.Duration) (f admin.Failover, err error) {
+func (o *operator) failOverNow(s *site, maxLoss time.Duration) (admin.Failover, error) {
+	return o.awaitFailover(admin.FailoverRequest{Cell: s.name, MaxLoss: maxLoss})
+}
+
+func (o *operator) awaitFailover(req admin.FailoverRequest) (f admin.Failover, err error) {
 	answered := false
-	o.failOver(admin.FailoverRequest{Cell: s.name, MaxLoss: maxLoss}, func(got admin.Failover, e error) { f, err, answered = got, e, true })
+	o.failOver(req, func(got admin.Failover, e error) { f, err, answered = got, e, true })
 	o.until(patience, func() bool { return answered })
 	return f, err
 }

@@ -74,11 +74,11 @@ func (g *globe) writeOff(s *site) {
 			return err
 		}
 		_, err := g.operator.failOverNow(s, anyLoss)
+		if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Code == admin.CodeUnknownLoss {
+			_, err = g.operator.awaitFailover(admin.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		}
 		return err
 	})
-	for _, other := range g.survivors() {
-		g.insist(directory.MethodFailback, admin.CellRequest{Cell: other.name}) // One that is draining could not stand in.
-	}
 }
 
 // settle waits until the directory wants nothing more, and the cells know all.
@@ -92,7 +92,7 @@ func (g *globe) settle() {
 			return errors.New(o.Unsettled)
 		case len(o.Map.Cells) < len(g.cells):
 			return errors.New("a cell has not registered")
-		case len(g.survivors()) == len(g.cells) && o.Map.Digest() != g.chronicle.Map.Digest():
+		case o.Map.Digest() != g.remembered().Digest():
 			return errors.New("the directory lacks a record that a cell once stored")
 		}
 		for _, s := range g.survivors() {
@@ -100,9 +100,20 @@ func (g *globe) settle() {
 				return fmt.Errorf("the directory and %s have different maps", s.name)
 			}
 		}
-		g.chronicle.Map = o.Map // What only a destroyed cell knew is gone.
+		g.chronicle.Map = o.Map
 		return nil
 	})
+}
+
+// remembered returns all that any cell has stored. A record is excused only if the
+// directory was restored, and every cell that ever had it is destroyed.
+func (g *globe) remembered() (m *fleet.Map) {
+	for _, s := range g.cells {
+		if !s.destroyed || g.directory.restores == 0 {
+			m = m.Merge(s.stored)
+		}
+	}
+	return m
 }
 
 // serveEverywhere has every span take a write, and its standby answer a read.
@@ -125,7 +136,7 @@ func (g *globe) serveEverywhere() {
 func (g *globe) protected(s fleet.Span) bool {
 	table, _ := g.chronicle.Map.Table(s.Table)
 	return !table.NoStandby && slices.ContainsFunc(g.chronicle.Map.Cells, func(c fleet.Cell) bool {
-		return c.Name != s.Home.Cell && c.Duty != fleet.Draining && !g.site(c.Name).destroyed
+		return c.Name != s.Home.Cell && !g.site(c.Name).destroyed
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 const (
 	methodReport  = "report"
 	methodRelease = "release"
+	methodDismiss = "dismiss"
 	methodFresh   = "fresh"
 	methodWake    = "wake"
 )
@@ -23,6 +24,7 @@ func (d *Desk) Methods() agent.Methods {
 	return agent.Methods{
 		methodReport:  agent.Typed(d.report),
 		methodRelease: agent.Typed(d.release),
+		methodDismiss: agent.Typed(d.dismiss),
 		methodWake:    agent.Typed(d.wake),
 		methodFresh:   agent.Typed(d.fresh),
 	}
@@ -34,6 +36,8 @@ type request struct {
 	Serial uint64     `json:"serial,omitempty"`
 	Map    *fleet.Map `json:"map,omitempty"`
 
+	Clocks fleet.Readings `json:"clocks,omitempty"`
+
 	Copy     keyspace.TableID  `json:"copy,omitempty"`
 	Epoch    fleet.Epoch       `json:"epoch,omitempty"`
 	Position keyspace.Position `json:"position,omitempty"`
@@ -41,27 +45,24 @@ type request struct {
 }
 
 // Report asks a stream's receiver how far it has come. If m is not nil, the
-// receiver also learns of it.
-func Report(t *agent.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map) (fleet.StreamReport, error) {
-	return agent.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Map: m}, time.Second)
+// receiver also learns of it. It will leave marks on the clocks that have been read.
+func Report(t *agent.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map, clocks fleet.Readings) (fleet.StreamReport, error) {
+	return agent.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Map: m, Clocks: clocks}, time.Second)
 }
 
 func (d *Desk) report(t *agent.Task, req request) (fleet.StreamReport, error) {
 	d.Follow(req.Serial, req.Map)
+	d.witnesses.hear(req.Clocks, t.Now())
 	return visit(d, t, req.Stream, func(t *agent.Task, r *receiver) (fleet.StreamReport, error) {
 		done := r.applied
 		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}
-		report.Lag, report.Estimated = r.lag(t)
+		report.Lag, report.Marks = r.lag(t), done.Marks
 		for _, p := range done.Members {
 			if !d.keeps(p.Bounds.Table, p.Bounds.First) || !d.keeps(p.Bounds.Table, p.Bounds.Last) {
 				continue
 			}
-			ready := p.ready(done.Watermark)
-			if p.Standby && !ready {
-				report.Lag, report.Estimated = max(report.Lag, t.Wall().Sub(p.Added)+restInterval), true
-			}
 			report.Members = append(report.Members, fleet.MemberReport{
-				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Ready: ready, Seeded: p.seeded(), Lost: p.Lost,
+				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Ready: p.ready(done.Watermark), Seeded: p.seeded(), Lost: p.Lost,
 			})
 		}
 		return report, nil
@@ -85,6 +86,29 @@ func (d *Desk) release(t *agent.Task, req request) ([]End, error) {
 }
 
 var errBusy = admin.Errorf(admin.Refused, "stream_busy", "the standby is still applying the stream")
+
+// Dismiss deletes the rows of a stream that a map no longer has, and with them
+// all that Release could tell.
+func Dismiss(t *agent.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map) error {
+	_, err := agent.Call[struct{}](t, Address(cell, id), methodDismiss, request{Stream: id, Serial: serial, Map: m}, agent.Timeout)
+	return err
+}
+
+func (d *Desk) dismiss(t *agent.Task, req request) (none struct{}, err error) {
+	d.Follow(req.Serial, req.Map)
+	if d.Review(); d.posts[req.Stream] != nil {
+		return none, errBusy
+	}
+	record, err := d.claim(t, req.Stream)
+	if err != nil {
+		return none, err
+	}
+	var parts []kv.Op
+	for i := range kv.MaxOps - 1 { // The head does not count those of a segment that was half stored.
+		parts = append(parts, kv.Op{Kind: kv.Delete, Key: partKey(req.Stream, i)})
+	}
+	return none, record.Delete(t, parts...)
+}
 
 // Wake tells a follower's stream that its home has been written to.
 func Wake(t *agent.Task, f fleet.Follower) {
@@ -118,7 +142,7 @@ func (d *Desk) fresh(t *agent.Task, req request) (Freshness, error) {
 		// A stream at rest is not as far behind as it seems, and can soon show it.
 		resting := !r.busy(t.Now())
 		if r.rouse(t); resting && req.MaxLag > 0 {
-			t.Until(congested, func() bool { lag, estimated := r.lag(t); return !estimated && lag <= req.MaxLag })
+			t.Until(congested, func() bool { return r.fresh.known && r.lag(t) <= req.MaxLag })
 		}
 		if err := r.record.Confirm(t); err != nil {
 			return Freshness{}, err
@@ -133,10 +157,6 @@ func (d *Desk) fresh(t *agent.Task, req request) (Freshness, error) {
 		}) {
 			return Freshness{}, admin.Errorf(admin.Refused, "not_ready", "the standby has not caught up with its stream yet")
 		}
-		lag, estimated := r.lag(t)
-		if estimated {
-			lag = kv.LagUnknown
-		}
-		return Freshness{Watermark: done.Complete, Lag: lag}, nil
+		return Freshness{Watermark: done.Complete, Lag: r.lag(t)}, nil
 	})
 }

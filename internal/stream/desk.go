@@ -11,13 +11,13 @@ import (
 	"github.com/cellstone/cellstone/internal/agent"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
-	"github.com/cellstone/cellstone/internal/kv"
 )
 
 // Config is what a Desk is made from.
 type Config struct {
 	Cell     string
 	Interval time.Duration // Between the pulls of a busy stream.
+	Origin   fleet.Reading // The machine's clock, when the agents' stood at zero.
 	Rand     *rand.Rand
 	Logger   *slog.Logger
 
@@ -32,6 +32,8 @@ type Desk struct {
 	serial uint64
 	fleet  *fleet.Map
 	posts  map[fleet.StreamID]*post
+
+	witnesses witnesses
 }
 
 type post struct {
@@ -95,14 +97,14 @@ func (d *Desk) post(id fleet.StreamID) *post {
 }
 
 // wanted returns a stream's members, as they would start.
-func (d *Desk) wanted(id fleet.StreamID, now kv.Timestamp) (members []progress) {
+func (d *Desk) wanted(id fleet.StreamID) (members []progress) {
 	for _, s := range d.fleet.Spans {
 		for _, f := range s.Followers() {
 			if f.Cell != d.config.Cell || f.Stream != id {
 				continue
 			}
 			p := progress{
-				Span: s.ID, Epoch: s.Epoch, Bounds: s.Bounds(f.Copy), Home: s.Home.Table, Added: now,
+				Span: s.ID, Epoch: s.Epoch, Bounds: s.Bounds(f.Copy), Home: s.Home.Table,
 				Standby: s.Standby != nil && *s.Standby == f, Frozen: s.Phase == fleet.Frozen,
 			}
 			if f.Seed {

@@ -19,7 +19,6 @@ type progress struct {
 	Home    keyspace.TableID `json:"home"`
 	Standby bool             `json:"standby"` // As opposed to incoming.
 	Frozen  bool             `json:"frozen,omitempty"`
-	Added   kv.Timestamp     `json:"added"` // By the wall clock.
 
 	Through   kv.Timestamp     `json:"through"`             // Zero until it has been in a segment.
 	Straddles []fleet.Straddle `json:"straddles,omitempty"` // Of Through.
@@ -55,6 +54,7 @@ type member struct {
 	progress          // As of the segment being made.
 	applied  progress // As of the last one applied.
 
+	admitted time.Duration
 	task     *agent.Task
 	feeds    []*feed // They cover the span. Empty until the copy can take shipments.
 	nextPage *seedPlace
@@ -80,7 +80,7 @@ func (m *member) holds(through kv.Timestamp) bool {
 }
 
 func (r *receiver) admit(t *agent.Task, p progress) *member {
-	m := &member{progress: p, applied: p, nextPage: p.Seeding}
+	m := &member{progress: p, applied: p, admitted: t.Now(), nextPage: p.Seeding}
 	r.need = max(r.need, p.SoundAt)
 	m.task = t.Go(func(t *agent.Task) {
 		// A segment must never hold what the copy's ranges cannot take yet.
@@ -123,7 +123,7 @@ func (r *receiver) follow(t *agent.Task, next *head) {
 	next.Serial, next.Home = r.desk.serial, r.home
 	before := r.members
 	r.members = nil
-	for _, wanted := range r.desk.wanted(r.id, t.Wall()) {
+	for _, wanted := range r.desk.wanted(r.id) {
 		r.members = append(r.members, r.inherit(t, wanted, before))
 	}
 	// The directory may have made a copy the standby before it heard that it was lost.

@@ -36,8 +36,9 @@ type head struct {
 
 	Watermark kv.Timestamp `json:"watermark"`
 	Complete  kv.Timestamp `json:"complete"` // The watermark as others are told it: see complete.
-	FreshAt   kv.Timestamp `json:"fresh_at"` // The wall time that lag last counted from.
 	Broken    bool         `json:"broken,omitempty"`
+
+	Marks fleet.Readings `json:"marks,omitempty"` // See marks.go.
 
 	Members []progress `json:"members"`
 	Ends    []End      `json:"ends,omitempty"`
@@ -73,9 +74,10 @@ type receiver struct {
 
 	need     kv.Timestamp // The latest time at which the home is known to have written.
 	highest  kv.Timestamp // The latest to which any range has closed.
-	opened   time.Duration
 	busyTo   time.Duration
-	fresh    moment // See the package comment.
+	fresh    moment        // See the package comment.
+	marked   time.Duration // The moment that the marks stand for, if this receiver has made any.
+	met      int           // How many clocks the desk had met by then.
 	broken   bool
 	received uint64
 }
@@ -93,18 +95,23 @@ func Address(cell string, id fleet.StreamID) agent.Address {
 	return agent.Address{Cell: cell, Table: fleet.StreamTable, Position: keyspace.PositionOf([]byte(tag(id)))}
 }
 
+func (d *Desk) claim(t *agent.Task, id fleet.StreamID) (*agent.Record[head], error) {
+	return agent.Claim[head](t, d.config.Cell, fleet.StreamTable, tag(id)+"head", d.config.Rand.Uint64())
+}
+
 func (d *Desk) open(t *agent.Task, id fleet.StreamID) (*receiver, error) {
-	record, err := agent.Claim[head](t, d.config.Cell, fleet.StreamTable, tag(id)+"head", d.config.Rand.Uint64())
+	record, err := d.claim(t, id)
 	if err != nil {
 		return nil, err
 	}
-	r := &receiver{desk: d, id: id, log: d.config.Logger.With("stream", id), record: record, layout: layout{}, pace: newPace(), opened: t.Now()}
+	r := &receiver{desk: d, id: id, log: d.config.Logger.With("stream", id), record: record, layout: layout{}, pace: newPace()}
 	unfinished, err := r.loadSegment(t)
 	if err != nil {
 		return nil, err
 	}
 	r.apply(t, unfinished)
 	r.applied, r.home, r.begun, r.broken = record.Value, record.Value.Home, record.Value.Segment, record.Value.Broken
+	r.recall(t)
 	return r, nil
 }
 
@@ -123,7 +130,7 @@ func (r *receiver) Run(t *agent.Task) error {
 		next.Segment++
 		r.follow(t, &next)
 		shipments := r.cut(&next)
-		r.describe(t, &next)
+		r.describe(&next)
 
 		r.begun = next.Segment
 		if err := r.storeSegment(t, &next, shipments); err != nil {
@@ -137,6 +144,7 @@ func (r *receiver) Run(t *agent.Task) error {
 // due reports whether a segment would be of any use.
 func (r *receiver) due() bool {
 	if r.desk.serial > r.applied.Serial || r.broken != r.applied.Broken || r.record.Lost() ||
+		r.fresh.known && r.met != r.desk.witnesses.met ||
 		slices.ContainsFunc(r.members, func(m *member) bool { return m.Lost != m.applied.Lost }) {
 		return true
 	}
@@ -144,14 +152,12 @@ func (r *receiver) due() bool {
 	return ok && slices.ContainsFunc(r.members, func(m *member) bool { return m.active() && (m.Through < closed || m.holds(closed)) })
 }
 
-func (r *receiver) describe(t *agent.Task, next *head) {
+func (r *receiver) describe(next *head) {
 	next.Broken, next.Members = r.broken, nil
 	for _, m := range r.members {
 		next.Members = append(next.Members, m.progress)
 	}
-	if r.fresh.known {
-		next.FreshAt = t.Wall().Add(r.fresh.at - t.Now())
-	}
+	r.mark(next)
 }
 
 // settle makes known a segment that has been applied.
@@ -191,9 +197,9 @@ func (r *receiver) refresh() {
 }
 
 // lag bounds the age of any acknowledged write that the ready copies lack.
-func (r *receiver) lag(t *agent.Task) (lag time.Duration, estimated bool) {
-	if r.fresh.known {
-		return t.Now() - r.fresh.at, false
+func (r *receiver) lag(t *agent.Task) time.Duration {
+	if !r.fresh.known {
+		return kv.LagUnknown
 	}
-	return max(t.Now()-r.opened, t.Wall().Sub(r.applied.FreshAt)), true // The wall clock may have stepped back.
+	return t.Now() - r.fresh.at
 }

@@ -139,7 +139,7 @@ func (m *member) take(through kv.Timestamp) (taken []shipment) {
 	return taken
 }
 
-func (r *receiver) partKey(i int) []byte { return fmt.Appendf(nil, "%spart-%d", tag(r.id), i) }
+func partKey(id fleet.StreamID, i int) []byte { return fmt.Appendf(nil, "%spart-%d", tag(id), i) }
 
 // storeSegment makes a segment and its head durable. It writes over the last
 // segment's rows, which have been applied, and the head goes last.
@@ -147,7 +147,7 @@ func (r *receiver) storeSegment(t *agent.Task, next *head, shipments []shipment)
 	var parts []kv.Op
 	if len(shipments) > 0 {
 		for part := range slices.Chunk(eval.Deflate(encodeShipments(shipments)), partSize) {
-			parts = append(parts, kv.Op{Kind: kv.Put, Key: r.partKey(len(parts)), Value: append(codec.AppendWord(nil, next.Segment), part...)})
+			parts = append(parts, kv.Op{Kind: kv.Put, Key: partKey(r.id, len(parts)), Value: append(codec.AppendWord(nil, next.Segment), part...)})
 		}
 	}
 	next.Parts = len(parts)
@@ -157,7 +157,7 @@ func (r *receiver) storeSegment(t *agent.Task, next *head, shipments []shipment)
 		}
 	}
 	for i := next.Parts; i < r.applied.Parts; i++ {
-		parts = append(parts, kv.Op{Kind: kv.Delete, Key: r.partKey(i)})
+		parts = append(parts, kv.Op{Kind: kv.Delete, Key: partKey(r.id, i)})
 	}
 	return r.record.Save(t, *next, parts...)
 }
@@ -166,7 +166,7 @@ func (r *receiver) storeSegment(t *agent.Task, next *head, shipments []shipment)
 func (r *receiver) loadSegment(t *agent.Task) ([]shipment, error) {
 	var deflated []byte
 	for i := range r.record.Value.Parts {
-		get := kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{{Kind: kv.Get, Key: r.partKey(i)}}}
+		get := kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{{Kind: kv.Get, Key: partKey(r.id, i)}}}
 		result := t.Exec(r.desk.config.Cell, get, agent.Timeout)
 		if result.Code != kv.OK {
 			return nil, fmt.Errorf("reading the last segment: %v", result.Code)

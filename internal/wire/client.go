@@ -76,10 +76,11 @@ type Routes struct {
 }
 
 // A Span says which cells hold a run of a table's positions. Of two that overlap,
-// the one with the higher Epoch is newer, or else the one with the higher Revision.
+// the newer is the one with the higher Era, or else Epoch, or else Revision.
 type Span struct {
 	First    keyspace.Position `json:"first"`
 	Last     keyspace.Position `json:"last"`
+	Era      uint64            `json:"era,omitempty"`
 	Epoch    uint64            `json:"epoch"`
 	Revision uint64            `json:"revision"`
 	Home     Copy              `json:"home"`

@@ -18,8 +18,7 @@ import (
 
 // A Chronicle is the record of one run.
 type Chronicle struct {
-	// A step excuses a loss that was only estimated. Either excuses
-	// a lag limit, which goes by a range's time.
+	// Either excuses a lag limit, which goes by a range's time.
 	ClocksStepped, ClocksDrift bool
 
 	Map   *fleet.Map // The newest of all that any cell has stored.
@@ -61,7 +60,8 @@ func (c *Chronicle) Learn(m *fleet.Map) (news []fleet.Span) {
 			c.records, news = append(c.records, s), append(news, s)
 		}
 	}
-	if len(news) > 0 || !slices.EqualFunc(m.Cells, c.Map.Cells, func(a, b fleet.Cell) bool { return a.Revision == b.Revision }) {
+	sameEra := m.Era == c.Map.Era && slices.Equal(m.Heard, c.Map.Heard)
+	if len(news) > 0 || !sameEra || !slices.EqualFunc(m.Cells, c.Map.Cells, func(a, b fleet.Cell) bool { return a.Revision == b.Revision }) {
 		c.Map = c.Map.Merge(m)
 	}
 	return news

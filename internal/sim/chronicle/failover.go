@@ -13,6 +13,7 @@ import (
 // failovers is all that was said of what a failover might drop, or did.
 type failovers struct {
 	allowed    map[string]time.Duration // By cell: the most that anyone has accepted.
+	unbounded  map[string]bool          // Cells for which anyone has accepted an unknown loss.
 	statements map[route]admin.StreamStatus
 	watermarks map[standby]fleet.Span
 	reported   map[standby]kv.Timestamp
@@ -36,7 +37,7 @@ type standby struct {
 func newFailovers() failovers {
 	return failovers{
 		allowed: map[string]time.Duration{}, statements: map[route]admin.StreamStatus{}, watermarks: map[standby]fleet.Span{},
-		reported: map[standby]kv.Timestamp{}, salvaged: map[item]bool{}, unreadable: map[string]bool{},
+		reported: map[standby]kv.Timestamp{}, salvaged: map[item]bool{}, unreadable: map[string]bool{}, unbounded: map[string]bool{},
 	}
 }
 
@@ -49,6 +50,7 @@ func (f *failovers) noteWatermark(s fleet.Span, copy fleet.Copy, watermark kv.Ti
 func (c *Chronicle) Requested(req admin.FailoverRequest) {
 	if !req.DryRun {
 		c.failovers.allowed[req.Cell] = max(c.failovers.allowed[req.Cell], req.MaxLoss, 1)
+		c.failovers.unbounded[req.Cell] = c.failovers.unbounded[req.Cell] || req.AcceptUnknown
 	}
 }
 
@@ -154,7 +156,7 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 	case a.clock <= r.Cut:
 		return fmt.Errorf("it is within the cut, %d: %v", r.Cut, a)
 	}
-	if stated := f.statements[route{reignOf(a.span), r.Heir.Cell}]; stated.Loss != nil && !stated.Estimated && a.clock <= kv.TimestampOf(stated.CutOff) {
+	if stated := f.statements[route{reignOf(a.span), r.Heir.Cell}]; stated.Loss != nil && a.clock <= kv.TimestampOf(stated.CutOff) {
 		return fmt.Errorf("it is within the stated cut-off, %d: %v", kv.TimestampOf(stated.CutOff), a)
 	}
 	var reported kv.Timestamp
@@ -202,11 +204,11 @@ func (c *Chronicle) shareCut(earlier *answer, r fleet.Remnant) bool {
 }
 
 func (c *Chronicle) checkLength(r fleet.Remnant, first, last *answer) error {
-	limit, estimated := c.failovers.allowed[r.Cell], true
+	limit, bounded := c.failovers.allowed[r.Cell], !c.failovers.unbounded[r.Cell]
 	if stated := c.failovers.statements[route{reignOf(last.span), r.Heir.Cell}]; stated.Loss != nil {
-		limit, estimated = min(limit, stated.Loss.Duration()), stated.Estimated
+		limit, bounded = min(limit, stated.Loss.Duration()), true
 	}
-	if last.at-first.at > limit && !(estimated && c.ClocksStepped) {
+	if last.at-first.at > limit && bounded {
 		return fmt.Errorf("loss understated: %v was stated or allowed, and all from %v to %v is lost", limit, first, last)
 	}
 	return nil

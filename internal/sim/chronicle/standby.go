@@ -71,7 +71,7 @@ func (c *Chronicle) Reported(cell string, r fleet.StreamReport, at time.Duration
 		}
 		c.failovers.noteWatermark(c.records[i], fleet.Copy{Cell: cell, Table: m.Copy}, r.Watermark)
 		lacks := func(ack *answer) bool { return !slices.Contains(ack.Write.copies, m.Copy) }
-		if ack := c.oldestMissing(c.records[i], at-r.Lag, lacks); ack != nil && !r.Estimated {
+		if ack := c.oldestMissing(c.records[i], at-r.Lag, lacks); ack != nil && r.Lag != kv.LagUnknown {
 			return fmt.Errorf("lag understated: %s reported %v for stream %d, and lacks %v", cell, r.Lag, r.Stream, ack)
 		}
 	}

@@ -1,0 +1,96 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+)
+
+// An Era is a stretch of the directory's life in which it cannot have forgotten
+// anything. A new one begins whenever its disks may have been put back.
+//
+// A cell may be the only one to know of a forgotten decision. Two rules keep that
+// from undoing whatever was decided in its place. A record of a later era outranks
+// all those of earlier ones, whatever their epochs. And a cell takes news from
+// another only if the directory has heard that one in the present era, so a forgotten
+// record gets back only by way of the directory, which knows if it is too late.
+type Era uint64
+
+const (
+	saltBits  = 20
+	countBits = 24
+)
+
+// Next returns a later era. Directories that were restored from one disk differ
+// in their salt, so the cells never mistake one for the other.
+func (e Era) Next(salt uint64) Era { return (e>>saltBits+1)<<saltBits | Era(salt%(1<<saltBits)) }
+
+// A Revision counts the changes to a record. Both halves of a span that splits
+// go on from their parent's. A span's also holds the era of its last change.
+type Revision uint64
+
+// Era returns the era in which a span's record was made.
+func (r Revision) Era() Era { return Era(r >> countBits) }
+
+// Count returns how often the record has been written.
+func (r Revision) Count() uint64 { return uint64(r % (1 << countBits)) }
+
+// In returns the same revision in another era.
+func (r Revision) In(e Era) Revision { return Revision(e)<<countBits | Revision(r.Count()) }
+
+// Hears reports whether the directory has merged a cell's map in the map's era.
+func (m *Map) Hears(cell string) bool { return slices.Contains(m.orEmpty().Heard, cell) }
+
+// Believes reports whether a cell with this map may merge another, which came from
+// the directory or from a cell.
+func (m *Map) Believes(other *Map, from string) bool {
+	m, other = m.orEmpty(), other.orEmpty()
+	if from == DirectoryCell {
+		return other.Era >= m.Era
+	}
+	return other.Era == m.Era && other.Hears(from)
+}
+
+// mergeEras returns the later of two maps' eras, and all who were heard in it.
+func mergeEras(a, b *Map) (era Era, heard []string) {
+	era = max(a.Era, b.Era)
+	for _, m := range []*Map{a, b} {
+		if m.Era == era {
+			heard = append(heard, m.Heard...)
+		}
+	}
+	slices.Sort(heard)
+	return era, slices.Compact(heard)
+}
+
+// Strands reports whether a span's record overrules an older one, from a history
+// that the directory has forgotten, and has no place for what that one's home wrote.
+func (s Span) Strands(old Span) bool {
+	handedOver := old.Phase == Frozen && s.Epoch > old.Epoch
+	failedOver := slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Copy == old.Home && r.Epoch >= old.Epoch })
+	return s.overlaps(old) && s.Revision.Era() > old.Revision.Era() && s.Home != old.Home && !handedOver && !failedOver
+}
+
+// SetAside returns the span with a remnant for each home that it strands.
+func (s Span) SetAside(strays []Span) (_ Span, changed bool) {
+	for _, stray := range strays {
+		if !s.Strands(stray) {
+			continue
+		}
+		s.Standby, s.Incoming = s.Standby.unless(stray.Home), s.Incoming.unless(stray.Home)
+		s.Remnants = slices.DeleteFunc(slices.Clone(s.Remnants), func(r Remnant) bool { return r.Copy == stray.Home })
+		s.Remnants, changed = append(s.Remnants, Remnant{Copy: stray.Home, Epoch: stray.Epoch, CutKnown: true, Stray: true}), true
+	}
+	return s, changed
+}
+
+func (f *Follower) unless(c Copy) *Follower {
+	if f != nil && f.Copy == c {
+		return nil
+	}
+	return f
+}
+
+// compareAge orders two records of the same keys, the older first.
+func (s Span) compareAge(other Span) int {
+	return cmp.Or(cmp.Compare(s.Revision.Era(), other.Revision.Era()), cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Revision, other.Revision))
+}

@@ -1,0 +1,51 @@
+package fleet
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestALaterEraOutranksAHigherEpoch(t *testing.T) {
+	first := Era(0).Next(math.MaxUint64)
+	second := first.Next(0)
+	forgotten := &Map{Era: first, Heard: []string{"a"}, Spans: []Span{{Last: 9, Epoch: 2, Revision: Revision(7).In(first)}}}
+	restored := &Map{Era: second, Heard: []string{"b"}, Spans: []Span{{Last: 9, Epoch: 1, Revision: Revision(3).In(second)}}}
+	for _, merged := range []*Map{forgotten.Merge(restored), restored.Merge(forgotten)} {
+		if merged.Digest() != restored.Digest() {
+			t.Errorf("got %+v", merged)
+		}
+	}
+}
+
+func TestOnlyTheDirectoryAndThoseItHasHeardAreBelieved(t *testing.T) {
+	own := &Map{Era: 2}
+	for _, c := range []struct {
+		from string
+		era  Era
+		want bool
+	}{
+		{DirectoryCell, 1, false}, {DirectoryCell, 2, true}, {DirectoryCell, 3, true},
+		{"heard", 1, false}, {"heard", 2, true}, {"heard", 3, false},
+		{"unheard", 2, false},
+	} {
+		if own.Believes(&Map{Era: c.era, Heard: []string{"heard"}}, c.from) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestReadingsKeepTheLatestOfAFewClocks(t *testing.T) {
+	var readings Readings
+	for clock := range Clock(2 * maxReadings) {
+		readings = readings.With(Reading{clock + 1, 5}).With(Reading{clock + 1, 4}).With(Reading{99, time.Duration(clock)})
+	}
+	if elapsed, known := (Reading{2 * maxReadings, 7}).Since(readings...); len(readings) != maxReadings || !known || elapsed != 2 {
+		t.Errorf("%v gave %v, %v", readings, elapsed, known)
+	}
+	for _, now := range []Reading{{}, {1, 7}, {99, 0}} {
+		if _, known := now.Since(readings...); known {
+			t.Errorf("%v cannot be compared with %v", now, readings)
+		}
+	}
+}
