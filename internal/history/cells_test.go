@@ -176,6 +176,13 @@ var sagas = map[string]struct {
 		f.Reply.LeftBehind = []admin.SpanStatus{{Table: "t", First: "0", Last: "ffffffffffffffff", Epoch: 1}}
 		s.status(time.Hour, 0).Spans[0].Remnants = []string{"east"}
 	}, []Check{NotAPrefix}},
+	"a torn failover whose old home answers after its heir has opened": {func(s *saga) {
+		s.append(listA)
+		s.append(listB)
+		s.failOver(1, 2)
+		late := &s.Calls[len(s.Calls)-1]
+		late.Cell, late.Epoch = "east", 1
+	}, []Check{NotAPrefix}},
 	"a failover that nobody asked for": {func(s *saga) {
 		s.append(listA)
 		s.move(1, 1)
