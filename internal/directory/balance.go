@@ -46,7 +46,7 @@ func (d *draft) nextChore(table fleet.Table) (chore, bool) {
 			return c, true
 		}
 	}
-	return chore{}, false
+	return d.levelStandbys(table, homes)
 }
 
 // surpluses returns how much more than its fair share of a table each home will have.
@@ -114,6 +114,30 @@ func (d *draft) spreadOut(own []fleet.Span, standbys []string) (chore, bool) {
 		if present := d.nextStandby(s); present != "" && slices.ContainsFunc(standbys, func(name string) bool { return uses[name] < uses[present]-1 }) {
 			better := slices.DeleteFunc(d.alternatives(s), func(name string) bool { return uses[name] >= uses[present]-1 })
 			return chore{s, func() { d.seedAmong(s, better) }, what}, true
+		}
+	}
+	return chore{}, false
+}
+
+// levelStandbys gives standbys to a home with under half its share of them, as one
+// has that came after the others were content. Each comes from a cell that is left
+// with more, and from a home that has no other there, so spreadOut never undoes it.
+func (d *draft) levelStandbys(table fleet.Table, homes []string) (chore, bool) {
+	spans, fair, held := d.spans(ofTable(table.Name)), d.fairShares(homes), map[string]float64{}
+	used := map[[2]string]bool{}
+	for _, s := range spans {
+		held[d.nextStandby(s)] += share(s)
+		used[[2]string{s.Home.Cell, d.nextStandby(s)}] = true
+	}
+	for _, poor := range homes {
+		for _, s := range spans {
+			rich := d.nextStandby(s)
+			if held[poor] >= fair[poor]/2 || used[[2]string{s.Home.Cell, poor}] || fair[rich] == 0 {
+				continue
+			}
+			if (held[rich]-share(s))/fair[rich] >= (held[poor]+share(s))/fair[poor] && slices.Contains(d.alternatives(s), poor) {
+				return chore{s, func() { d.seedAmong(s, []string{poor}) }, poor + " stands by for too little of table " + table.Name}, true
+			}
 		}
 	}
 	return chore{}, false

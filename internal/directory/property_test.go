@@ -162,3 +162,24 @@ func TestAGrowingFleetKeepsToItsPaceAndToFewSpans(t *testing.T) {
 	}
 	w.checkPlacement()
 }
+
+// With two standbys for each home, every home has enough long before the last cell comes.
+func TestAnAddedCellGetsItsShareOfStandbys(t *testing.T) {
+	w := newWorld(1, t.Errorf)
+	defer w.scheduler.Close()
+	w.pace.Spread = 2
+	w.elect()
+	for _, cells := range []int{6, 7, 8} {
+		w.growTo(cells)
+		w.mustSettle(10 * time.Minute)
+	}
+	for _, c := range w.cells {
+		held := 0.0
+		for _, s := range (ledger{Map: w.stored}).spans(standingByIn(c.name)) {
+			held += share(s)
+		}
+		if held < 0.5/float64(len(w.cells)) {
+			t.Errorf("%s stands by for %.3f of the table", c.name, held)
+		}
+	}
+}
