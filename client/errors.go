@@ -98,7 +98,6 @@ var usualDetail = map[kv.Code]string{
 	kv.NotANumber:      "the value is not a decimal integer",
 	kv.Overflow:        "the sum does not fit in 64 bits",
 	kv.IDReused:        "the request id was first used for a different request",
-	kv.Moved:           "the range's leader has changed, and no new one was found",
 	kv.NoQuorum:        "the range cannot reach a majority of its replicas",
 	kv.Overloaded:      "the range is overloaded",
 	kv.DiskFull:        "the range's disks are nearly full",
@@ -114,6 +113,9 @@ var usualDetail = map[kv.Code]string{
 }
 
 func reasonOfResult(res *kv.Result) reason {
+	if res.Code == kv.Moved { // It is a reason only if no leader was found after it.
+		return reasonNoLeader
+	}
 	message := res.Detail
 	if message == "" {
 		message = usualDetail[res.Code]

@@ -317,3 +317,10 @@ func TestOutcomesAreTrueAsSpansMove(t *testing.T) {
 		t.Errorf("the outcomes were %v; want some of each of three", seen)
 	}
 }
+
+func TestARangeThatFindsNoLeaderHasNoQuorum(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		f.with("east", func(c *fleetCell) { c.refusal = kv.Moved })
+		wantError(t, errOf(f.table(Config{}, "east/1").Add(t.Context(), leftKey, 1)), ErrRefused, "no_quorum")
+	})
+}

@@ -110,7 +110,6 @@ var usualAdvice = map[string]string{
 	"lease_superseded":  "This token belongs to a task that should have stopped. Its writes will never be taken again.",
 	"no_permit":         "The cell that runs this task does not answer. See `cellstone status`.",
 	"forbidden":         "Give the fleet's token with --token or CELLSTONE_TOKEN.",
-	"moved":             "`cellstone status` shows which nodes are missing.",
 	"timeout":           "`cellstone status` shows what is stuck, and --timeout waits longer.",
 }
 
