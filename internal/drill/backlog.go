@@ -62,7 +62,7 @@ var backlog = Drill{
 }
 
 // deadLink leaves a home only the directory, and restarts a standby meanwhile,
-// which loses the moment that its lag counts from.
+// whose lag must then count from before it started.
 func deadLink(s *stage) {
 	home := s.anyHome()
 	standby := s.standbyOf(home)

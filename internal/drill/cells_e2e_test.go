@@ -20,7 +20,12 @@ import (
 )
 
 var shortBetweenCells = map[string]time.Duration{
-	"backlog": 8 * time.Second, "reseed": time.Second, "directory-down": time.Second, "cell-chaos": 25 * time.Second,
+	"backlog": 15 * time.Second, "reseed": time.Second, "directory-down": time.Second, "cell-chaos": 25 * time.Second,
+}
+
+// betweenCells gives honest runs and those with a planted bug the same settings.
+func betweenCells(name, binary string, scenes ...string) drill.Options {
+	return drill.Options{Binary: binary, Patience: fleettest.Patience, Only: scenes, Duration: shortBetweenCells[name]}
 }
 
 // binaryForCells leaves the race detector out on a small machine. Twelve nodes with
@@ -47,7 +52,7 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 		for _, scenes := range shares(d.Name, d.SceneNames()) {
 			t.Run(d.Name+"/"+strings.Join(scenes, ","), func(t *testing.T) {
 				t.Parallel()
-				report := pass(t, d.Name, drill.Options{Binary: binary, Patience: fleettest.Patience, Only: scenes, Duration: shortBetweenCells[d.Name]})
+				report := pass(t, d.Name, betweenCells(d.Name, binary, scenes...))
 				for _, scene := range scenes {
 					if check := showed[d.Name+"/"+scene]; check != nil {
 						check(t, report)
@@ -115,8 +120,7 @@ func TestPlantedBugsBetweenCellsAreCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			o := drill.Options{Binary: plant(t, name), Only: []string{c.scene}, Duration: 15 * time.Second, Patience: time.Minute}
-			if report := play(t, c.drill, o); report.Passed || !report.Findings.Has(c.check) {
+			if report := play(t, c.drill, betweenCells(c.drill, plant(t, name), c.scene)); report.Passed || !report.Findings.Has(c.check) {
 				t.Errorf("want the check %s to fail", c.check)
 			}
 		})

@@ -1,6 +1,8 @@
 package drill
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -129,7 +131,8 @@ var directoryDown = Drill{
 			s.hold(max(s.Duration, pastEveryLease))
 			s.expectKeysOf(s.cellsBut(dead)...)
 		}},
-		{Name: "old-disk", play: restoreTheDirectory},
+		{Name: "old-disk", play: func(s *stage) { restoreTheDirectory(s, true) }},
+		{Name: "old-disk-at-once", play: func(s *stage) { restoreTheDirectory(s, false) }},
 	},
 }
 
@@ -142,22 +145,40 @@ func (s *stage) expectNewcomers() {
 
 // restoreTheDirectory takes it back to before a failover, and leaves it alone with
 // the old home. Each then believes what the other does.
-func restoreTheDirectory(s *stage) {
-	home, nodes := s.anyHome(), s.nodesOf(directory)
+func restoreTheDirectory(s *stage, onceSettled bool) {
+	home, nodes, served := s.anyHome(), s.nodesOf(directory), s.recorder.ListTags()
 	s.must(s.fleet.SaveDisk(savedDisk, nodes...))
 	s.kill(s.nodesOf(home)...)
 	s.failOver(home)
-	// A span that has lost both its standby and the directory would rightly stop.
-	s.await(func(status admin.Status) string { return unless(status.Settled, "waiting for new standbys") })
-	s.kill(nodes...)
+	if onceSettled {
+		s.await(func(status admin.Status) string { return unless(status.Settled, "waiting for new standbys") })
+	}
+	if s.kill(nodes...); !onceSettled {
+		served = s.listsThatDoWithout(home)
+	}
 	for _, node := range nodes {
 		s.restoreDisk(node)
 	}
 	s.isolate(home, directory)
 	s.restart(s.awaiting(restarting)...)
 	s.hold(pastEveryLease)
-	s.expectKeysOf(s.cells()...)
+	s.expectAppends(s.callers[slices.Index(s.callerNames(), everywhere)], served)
 	s.heal()
 	s.awaitSpan("the directory learn of the failover", []string{directory}, func(span admin.SpanStatus) bool { return span.Remnants != nil })
 	s.bringBack(home)
+}
+
+// listsThatDoWithout leaves out those whose standby is still in a lost cell. Only
+// they may stop when the directory is lost too.
+func (s *stage) listsThatDoWithout(lost string) []string {
+	var spans []admin.SpanStatus
+	s.insist("list the spans", s.cellsBut(lost), func(ctx context.Context, node admin.Client) (err error) {
+		spans, err = node.Spans(ctx)
+		return err
+	})
+	return slices.DeleteFunc(s.recorder.ListTags(), func(tag string) bool {
+		return slices.ContainsFunc(spans, func(span admin.SpanStatus) bool {
+			return span.Table == s.table && span.Standby == lost && contains(admin.RangeStatus{First: span.First, Last: span.Last}, tag)
+		})
+	})
 }
