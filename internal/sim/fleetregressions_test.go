@@ -214,8 +214,9 @@ func TestStoryARestoredDirectoryStillKnowsWhenAnEpochBegan(t *testing.T) {
 		sc.wait(5 * time.Second)
 		began := sc.span().Began
 		f := sc.failOverBlindly(sc.standby)
-		i := slices.IndexFunc(f.Streams, func(s admin.StreamStatus) bool { return s.Loss == nil })
-		sc.must(kv.TimestampOf(f.Streams[i].CutOff) == began, "the epoch began at %d, and it stated %+v", began, f.Streams[i])
+		i := slices.IndexFunc(f.Streams, func(s admin.StreamStatus) bool { return s.Standby == sc.home.name })
+		earlier := began.Sub(kv.TimestampOf(f.Streams[i].CutOff)) // The stream's other span stopped at about that time.
+		sc.must(0 <= earlier && earlier < 2*time.Second, "the epoch began at %d, and it stated %+v", began, f.Streams[i])
 	})
 }
 
