@@ -49,17 +49,18 @@ type flow struct {
 	urgent  bool
 	written int
 
-	due     float64
-	sent    int
-	refused int
-	delays  []time.Duration
+	due        float64
+	sent       int
+	refused    int
+	turnedAway int
+	delays     []time.Duration
 }
 
 func newModel() *model { return &model{gate: NewGate(), sync: time.Millisecond} }
 
 func (m *model) add(class Class, flows ...*flow) *modelRange {
 	r := &modelRange{flows: flows, queue: NewQueue(m.gate, func(req request) { req.flow.refused++ })}
-	r.queue.Class = class
+	r.queue.Class, r.queue.Bounds = class, keyspace.Whole(keyspace.TableID(len(m.ranges)))
 	m.ranges = append(m.ranges, r)
 	return r
 }
@@ -68,7 +69,7 @@ func (m *model) add(class Class, flows ...*flow) *modelRange {
 func (m *model) run(d time.Duration) {
 	for _, r := range m.ranges {
 		for _, f := range r.flows {
-			f.refused, f.delays = 0, nil
+			f.refused, f.turnedAway, f.delays = 0, 0, nil
 		}
 	}
 	for end := m.now + d; m.now < end; m.now += step {
@@ -88,7 +89,12 @@ func (m *model) arrive(r *modelRange) {
 			if !f.oneTag {
 				f.sent++
 			}
-			r.queue.Push(request{f, m.now}, &f.cmd, keyspace.Position(f.sent), f.urgent)
+			f.cmd.Table = r.queue.Bounds.Table
+			if p := keyspace.Position(f.sent); f.urgent || m.gate.Doors().Admit(&f.cmd, p) {
+				r.queue.Push(request{f, m.now}, &f.cmd, p, f.urgent)
+			} else {
+				f.refused, f.turnedAway = f.refused+1, f.turnedAway+1
+			}
 		}
 	}
 }
@@ -143,13 +149,13 @@ func TestOverloadIsRefusedAndTheRestIsQuick(t *testing.T) {
 		if len(f.delays) < 5*capacity*95/100 || f.p99() > 60*time.Millisecond || !m.gate.Pressed() {
 			t.Errorf("at %v times capacity, %d were served with p99 %v", times, len(f.delays), f.p99())
 		}
-		if after := m.gate.RetryAfter(); times >= 5 && after < 100*time.Millisecond {
-			t.Errorf("at %v times capacity, clients were told to retry after %v", times, after)
+		if times >= 5 && f.turnedAway < f.refused*9/10 {
+			t.Errorf("at %v times capacity, only %d of %d refusals were made at the door", times, f.turnedAway, f.refused)
 		}
 		f.rate = capacity / 2 / 4
 		m.run(time.Second)
 		m.run(time.Second)
-		if wantAllServed(t, f, 3*time.Millisecond); m.gate.Pressed() || m.gate.queued != 0 {
+		if wantAllServed(t, f, 3*time.Millisecond); m.gate.Pressed() || m.gate.queued+len(m.gate.Doors()) != 0 {
 			t.Errorf("the node is still pressed, with %d queued", m.gate.queued)
 		}
 	}

@@ -10,7 +10,10 @@
 // never waits, however greedy its neighbours, and one that stalls holds up no other.
 package admission
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A Class says whose work a range does. Under load each gives way to those before it.
 type Class uint8
@@ -50,11 +53,10 @@ type Gate struct {
 
 	queued  int // In all the node's queues.
 	next    time.Duration
-	served  int // Since the last review.
-	refused [Standby + 1]int
+	refused [Standby + 1]int // Since the last review.
+	doors   atomic.Pointer[Doors]
 
 	pressedUntil time.Duration
-	retryAfter   time.Duration
 	total        uint64
 }
 
@@ -68,18 +70,17 @@ const (
 	// crowd is how many requests must be waiting at a node before it refuses any
 	// for delay. Fewer than that are slow for some reason that refusing would not cure.
 	crowd = 128
-
-	minRetryAfter, maxRetryAfter = 25 * time.Millisecond, time.Second
 )
 
 // NewGate returns the Gate of an idle node.
 func NewGate() *Gate {
-	return &Gate{
-		window:     newWindow(),
-		adopted:    valve{floor: 200, rate: 200},
-		standby:    valve{floor: CostOf(0, 1<<20), rate: wideOpen},
-		retryAfter: minRetryAfter,
+	g := &Gate{
+		window:  newWindow(),
+		adopted: valve{floor: 200, rate: 200},
+		standby: valve{floor: CostOf(0, 1<<20), rate: wideOpen},
 	}
+	g.doors.Store(new(Doors))
+	return g
 }
 
 // Advance gives the time. It needs no wake-ups of its own.
@@ -97,13 +98,9 @@ func (g *Gate) review(elapsed time.Duration) {
 	if foreground > 0 {
 		g.pressedUntil = g.now + pressure
 	}
-	// The more that was refused for each request served, the longer before there is room.
-	excess := time.Duration(foreground / max(1, g.served))
-	g.retryAfter = min(maxRetryAfter, minRetryAfter*(1+excess))
-
 	g.adopted.review(elapsed, g.own.review() || g.refused[Own] > 0)
 	g.standby.review(elapsed, foreground > 0)
-	g.served, g.refused = 0, [Standby + 1]int{}
+	g.refused = [Standby + 1]int{}
 }
 
 // Adopt says that the node's cell has taken over spans. Their traffic starts from a trickle.
@@ -125,7 +122,6 @@ func (g *Gate) Finished(b Batch) {
 	if b.Class != Own && b.Class != Adopted {
 		return // The others' batches are few and large, and slow by their own nature.
 	}
-	g.served += b.Requests
 	g.window.note(b)
 	if b.Class == Own {
 		g.own.note(b)
@@ -134,9 +130,6 @@ func (g *Gate) Finished(b Batch) {
 
 // Pressed reports whether the node is refusing clients. Repair and other chores then slow down.
 func (g *Gate) Pressed() bool { return g.now < g.pressedUntil }
-
-// RetryAfter returns how long a request that is refused now should stay away.
-func (g *Gate) RetryAfter() time.Duration { return g.retryAfter }
 
 // Refused returns how many requests the node has refused for load.
 func (g *Gate) Refused() uint64 { return g.total }
@@ -151,7 +144,7 @@ func (g *Gate) valveOf(class Class) *valve {
 	return nil
 }
 
-func (g *Gate) noteRefusal(class Class) {
-	g.refused[class]++
-	g.total++
+func (g *Gate) noteRefusals(class Class, n int) {
+	g.refused[class] += n
+	g.total += uint64(n)
 }

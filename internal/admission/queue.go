@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -19,6 +20,9 @@ const (
 	// and it is no shorter for it. So a burst that drains is served to the end.
 	target = 20 * time.Millisecond
 	grace  = 200 * time.Millisecond
+
+	// RetryAfter is what a refusal asks for: by then the queue has turned over.
+	RetryAfter = target
 
 	// maxRest bounds a pause, so that the cell's own commands get through in time.
 	maxRest = time.Second
@@ -40,7 +44,8 @@ var rota = [...]lane{plain, hot, plain, hot, plain, hot, plain, hot, plain, hot,
 
 // A Queue holds the requests that wait for one range. It is not safe for concurrent use.
 type Queue[T any] struct {
-	Class Class
+	Class  Class
+	Bounds keyspace.Bounds
 
 	gate   *Gate
 	refuse func(T)
@@ -51,12 +56,21 @@ type Queue[T any] struct {
 	tags  [256]int32 // How many are waiting, by some bits of their position.
 	turn  uint8
 
-	watch     watch
-	shedUntil time.Duration
+	tally tally
 
-	restUntil time.Duration
-	spent     Cost // Since the Gate's last review.
-	spentAt   time.Duration
+	watch       watch
+	standsUntil time.Duration
+	shedUntil   [lanes]time.Duration
+	door        *door // Nil unless it is standing.
+	restUntil   time.Duration
+}
+
+// A tally is what a queue has done, from one of the Gate's reviews to the next.
+type tally struct {
+	until   time.Duration
+	spent   Cost
+	serving [lanes]int
+	served  [lanes]int // Lately, for each review.
 }
 
 type waiter[T any] struct {
@@ -87,7 +101,7 @@ func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent 
 	if 0 < cmd.Timeout && cmd.Timeout < GiveUp {
 		w.deadline = w.arrived + cmd.Timeout
 	}
-	l, spare := q.laneFor(cmd, w.tag), 0
+	l, spare := q.door.laneFor(cmd, p), 0
 	if urgent {
 		l, spare = internal, 1
 	}
@@ -97,16 +111,6 @@ func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent 
 	}
 	q.lanes[l] = append(q.lanes[l], w)
 	q.account(w, 1)
-}
-
-func (q *Queue[T]) laneFor(cmd *kv.Command, tag uint8) lane {
-	switch waiting := int(q.tags[tag]); {
-	case cmd.Batch:
-		return batch
-	case q.standing() && waiting >= 8 && waiting > q.count/8:
-		return hot // Only then, for it may reorder one tag's requests.
-	}
-	return plain
 }
 
 func (q *Queue[T]) account(w waiter[T], n int) {
@@ -125,8 +129,10 @@ func (q *Queue[T]) take(l lane) waiter[T] {
 // Pop returns the next request whose sender still waits, if there is one.
 func (q *Queue[T]) Pop() (request T, ok bool) {
 	for q.count > 0 {
-		w := q.take(q.nextLane())
+		l := q.nextLane()
+		w := q.take(l)
 		if q.gate.now < w.deadline {
+			q.tally.serving[l]++
 			return w.request, true
 		}
 		q.Refuse(w.request)
@@ -150,11 +156,12 @@ func (q *Queue[T]) Drain(f func(T)) {
 	for q.count > 0 {
 		f(q.take(q.nextLane()).request)
 	}
+	q.removeDoor()
 }
 
 // Refuse turns away a request for load.
 func (q *Queue[T]) Refuse(request T) {
-	q.gate.noteRefusal(q.Class)
+	q.gate.noteRefusals(q.Class, 1)
 	q.refuse(request)
 }
 
@@ -164,21 +171,38 @@ func (q *Queue[T]) Refuse(request T) {
 // client that retries at once to one attempt in each target.
 func (q *Queue[T]) Shed() {
 	now := q.gate.now
+	q.closeTally()
 	q.observe()
 	for l := range lanes {
 		for len(q.lanes[l]) > 0 {
 			head := &q.lanes[l][0]
 			if late := now-head.arrived > target; late && l != internal && q.standing() && q.gate.queued > crowd {
-				q.shedUntil = now + grace
+				q.shedUntil[l] = now + grace
 			} else if now < head.deadline {
 				break
 			}
 			q.Refuse(q.take(l).request)
 		}
 	}
+	q.tendDoor()
 }
 
-func (q *Queue[T]) standing() bool { return q.gate.now < q.shedUntil }
+func (q *Queue[T]) closeTally() {
+	t := &q.tally
+	if t.until == q.gate.next {
+		return
+	}
+	for l, n := range t.serving {
+		t.served[l] = max(n, t.served[l]*3/4) // A hiccup must not shut the door.
+	}
+	if t.until, t.spent, t.serving = q.gate.next, 0, [lanes]int{}; q.door != nil {
+		q.markHot()
+	}
+}
+
+func (q *Queue[T]) standing() bool {
+	return q.gate.now < max(q.standsUntil, slices.Max(q.shedUntil[:]))
+}
 
 func (q *Queue[T]) observe() {
 	switch now := q.gate.now; {
@@ -186,7 +210,7 @@ func (q *Queue[T]) observe() {
 		q.watch = watch{}
 	case q.watch.until == 0 || now >= q.watch.until:
 		if q.watch.until != 0 && q.count >= q.watch.count-q.watch.count/10 {
-			q.shedUntil = now + grace
+			q.standsUntil = now + grace
 		}
 		q.watch = watch{until: now + grace, count: q.count}
 	}
@@ -208,12 +232,9 @@ func (q *Queue[T]) Spend(requests, written int, strain Strain) {
 	}
 	rest := strain.pause(written)
 	if v := q.gate.valveOf(q.Class); v != nil {
-		if q.spentAt != q.gate.next {
-			q.spent, q.spentAt = 0, q.gate.next
-		}
 		cost := CostOf(requests, written)
-		q.spent += cost
-		v.busiest = max(v.busiest, q.spent)
+		q.tally.spent += cost
+		v.busiest = max(v.busiest, q.tally.spent)
 		rest = max(rest, time.Duration(cost/v.rate*Cost(time.Second)))
 	}
 	// A range that was woken late, or was idle, may make up a little of the time.

@@ -8,6 +8,7 @@
 package host
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -49,6 +50,7 @@ type Config struct {
 	Log    *raftlog.Log
 	Store  *store.Store
 	Shell  Shell
+	Gate   *admission.Gate // The shell may want its doors. Nil for a new one.
 	Rand   *rand.Rand
 	Logger *slog.Logger
 
@@ -100,7 +102,7 @@ func New(config Config, now eval.Time) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{config: config, now: now, wake: now.Mono, replaying: true, gate: admission.NewGate()}
+	h := &Host{config: config, now: now, wake: now.Mono, replaying: true, gate: cmp.Or(config.Gate, admission.NewGate())}
 	h.roster = newRoster(tombstones)
 	if h.roster.whole, err = config.Store.Whole(); err != nil {
 		return nil, err

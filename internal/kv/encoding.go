@@ -48,7 +48,10 @@ func AppendCommandHead(b []byte, c *Command) []byte {
 }
 
 // ReadCommand decodes a command. It may still fail Validate.
-func ReadCommand(r *codec.Reader) Command {
+func ReadCommand(r *codec.Reader) Command { return ReadCommandInto(r, nil) }
+
+// ReadCommandInto is ReadCommand, but puts the operations at the start of spare if they fit.
+func ReadCommandInto(r *codec.Reader, spare []Op) Command {
 	flags := r.UintUpTo(commandFlags)
 	c := Command{
 		Table:      keyspace.TableID(r.UintUpTo(math.MaxUint32)),
@@ -67,7 +70,12 @@ func ReadCommand(r *codec.Reader) Command {
 	if flags&commandHasTimeout != 0 {
 		c.Timeout = time.Duration(r.Int())
 	}
-	c.Ops = make([]Op, r.UintUpTo(MaxOps))
+	if n := int(r.UintUpTo(MaxOps)); spare != nil && n <= len(spare) {
+		c.Ops = spare[:n:n]
+		clear(c.Ops)
+	} else {
+		c.Ops = make([]Op, n)
+	}
 	for i := range c.Ops {
 		readOp(r, &c.Ops[i])
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/host"
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -24,6 +25,8 @@ type clientDoor struct {
 func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
 	put(ctx, d.plane.loop, d.plane.requests, d.plane.fleet.divert(requests))
 }
+
+func (d clientDoor) Doors() admission.Doors { return d.plane.gate.Doors() }
 
 func (d clientDoor) AfterTurn(f func()) { d.plane.afterTurn = append(d.plane.afterTurn, f) }
 

@@ -30,6 +30,7 @@ type plane struct {
 	cfg    Config
 	fs     vfs.FS
 	dial   wire.DialFunc
+	gate   *admission.Gate
 	fleet  *fleetDesk
 	runner *runner.Runner
 
@@ -48,7 +49,7 @@ type plane struct {
 var _ membership.Plane = (*plane)(nil)
 
 func newPlane(ctx context.Context, fail func(error), cfg Config, fs vfs.FS, dial wire.DialFunc) *plane {
-	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, changes: make(chan struct{}, 1), scales: newScales()}
+	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, gate: admission.NewGate(), changes: make(chan struct{}, 1), scales: newScales()}
 	p.loop.changed = p.noteChange
 	p.group.Store(new(host.Lead))
 	return p
@@ -83,7 +84,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 func (p *plane) runHost() {
 	var err error
 	p.host, err = host.New(host.Config{
-		Self: p.self, Log: p.log, Store: p.store, Shell: p.loop, Logger: p.cfg.Logger,
+		Self: p.self, Log: p.log, Store: p.store, Shell: p.loop, Gate: p.gate, Logger: p.cfg.Logger,
 		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Silence: p.cfg.Silence, RetryWindow: p.cfg.RetryWindow, AuditEvery: p.cfg.AuditEvery,
 		SnapshotRate: int64(p.cfg.SnapshotRate), BacklogSize: uint64(p.cfg.BacklogSize),

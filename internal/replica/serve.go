@@ -46,8 +46,8 @@ func (r *Replica) Submit(req *Request) {
 	}
 }
 
-func (r *Replica) refuse(req *Request) {
-	req.result = kv.Result{Code: kv.Overloaded, RetryAfter: r.env.Gate.RetryAfter()}
+func refuse(req *Request) {
+	req.result = kv.Result{Code: kv.Overloaded, RetryAfter: admission.RetryAfter}
 	req.Caller.Answer(req.Call, &req.result)
 }
 
@@ -71,7 +71,7 @@ func (t *tenure) serve() {
 		return
 	}
 	if r.now() >= t.queue.RestsUntil() {
-		t.queue.Class = t.class()
+		t.queue.Class, t.queue.Bounds = t.class(), r.state.Range.Bounds
 		t.commit(t.evaluate())
 	}
 	if t.queue.Len() > 0 {

@@ -59,7 +59,7 @@ type tenure struct {
 func (r *Replica) takeOffice() {
 	last := r.log.Last().Index
 	r.tenure = &tenure{replica: r, opening: last, last: last, stirred: true, nextTick: r.now() + r.tickEvery()}
-	r.tenure.queue = admission.NewQueue(r.env.Gate, r.refuse)
+	r.tenure.queue = admission.NewQueue(r.env.Gate, refuse)
 	r.env.Host.Changed()
 	previous, _ := r.log.Term(last - 1)
 	afterFailure := previous > initialTerm && r.election.handedOver != r.term

@@ -11,8 +11,11 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
+	"slices"
 	"sync"
+	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/fleet"
@@ -38,6 +41,9 @@ type Node interface {
 	// Submit may block, until ctx ends.
 	Submit(ctx context.Context, requests []replica.Request)
 
+	// Doors returns what a client's request must pass first.
+	Doors() admission.Doors
+
 	// Locate asks other nodes only if it may wait.
 	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)
 
@@ -51,6 +57,13 @@ type session struct {
 	conn    net.Conn
 	purpose wire.Purpose
 	locates chan struct{}
+
+	refusals refusals
+
+	// Only the reading goroutine touches these.
+	spareOps []kv.Op
+	refused  []wire.CallID
+	expected int // Requests in a frame.
 
 	// Only the node's goroutine touches these.
 	open []byte // The frame being filled.
@@ -66,7 +79,7 @@ type session struct {
 // Serve answers a client, whose hello has been checked, until the connection ends.
 func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wire.Purpose, node Node) {
 	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates)}
-	s.changed.L = &s.mu
+	s.changed.L, s.refusals.send = &s.mu, s.send
 	ctx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	helpers.Go(s.write)
@@ -124,26 +137,48 @@ const maxOpsInFrame = 1 << 17
 
 // submit hands on a frame's commands. If any is malformed, none runs.
 func (s *session) submit(ctx context.Context, body []byte) error {
-	var requests []replica.Request
+	requests, refused, err := s.decode(body)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(requests, maxHandOff) {
+		s.node.Submit(ctx, some)
+	}
+	if len(refused) > 0 {
+		s.refusals.add(refused, admission.RetryAfter)
+		time.Sleep(readDelay)
+	}
+	return nil
+}
+
+// decode allocates nothing for a command that is turned away.
+func (s *session) decode(body []byte) (requests []replica.Request, refused []wire.CallID, err error) {
+	var doors admission.Doors
+	if s.purpose != wire.ForAgent {
+		doors = s.node.Doors()
+	}
+	requests, refused = make([]replica.Request, 0, min(s.expected+s.expected/4, len(body)/16)), s.refused[:0]
 	r := codec.NewReader(body)
 	for ops := 0; r.More(); {
-		call, cmd := wire.ReadCall(r)
+		if len(s.spareOps) == 0 {
+			s.spareOps = make([]kv.Op, min(1+r.Len()/32, 128))
+		}
+		call, cmd := wire.CallID(r.Uint()), kv.ReadCommandInto(r, s.spareOps)
 		if ops += max(1, len(cmd.Ops)); r.Err() != nil || ops > maxOpsInFrame {
-			return wire.ErrMalformed
+			return nil, nil, wire.ErrMalformed
 		}
 		if err := s.check(&cmd); err != nil {
 			result := kv.Failure(kv.BadRequest, "%v", err)
 			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
-			continue
+		} else if p := cmd.Position(); !doors.Admit(&cmd, p) {
+			refused = append(refused, call)
+		} else {
+			s.spareOps = s.spareOps[min(len(cmd.Ops), len(s.spareOps)):]
+			requests = append(requests, replica.Request{Command: cmd, Position: p, Caller: s, Call: uint64(call), Agent: s.purpose == wire.ForAgent})
 		}
-		requests = append(requests, replica.Request{Command: cmd, Position: cmd.Position(), Caller: s, Call: uint64(call), Agent: s.purpose == wire.ForAgent})
 	}
-	for len(requests) > 0 {
-		n := min(len(requests), maxHandOff)
-		s.node.Submit(ctx, requests[:n])
-		requests = requests[n:]
-	}
-	return nil
+	s.refused, s.expected = refused, len(requests)
+	return requests, refused, nil
 }
 
 func (s *session) check(cmd *kv.Command) error {

@@ -13,7 +13,9 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/keyspace"
@@ -27,6 +29,7 @@ import (
 type rig struct {
 	t    *testing.T
 	conn net.Conn
+	gate *admission.Gate
 
 	mu        sync.Mutex
 	requests  []replica.Request
@@ -38,7 +41,7 @@ func run(t *testing.T, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		ours, theirs := net.Pipe()
 		defer ours.Close()
-		r := &rig{t: t, conn: ours}
+		r := &rig{t: t, conn: ours, gate: admission.NewGate()}
 		go Serve(context.Background(), theirs, bufio.NewReader(theirs), wire.ForClient, r)
 		r.read(wire.KindWelcome)
 		test(t, r)
@@ -57,6 +60,8 @@ func (r *rig) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Rou
 	}
 	return wire.Routes{Call: q.Call}, ctx.Err()
 }
+
+func (r *rig) Doors() admission.Doors { return r.gate.Doors() }
 
 func (r *rig) AfterTurn(f func()) { r.afterTurn = append(r.afterTurn, f) }
 
@@ -252,4 +257,31 @@ func TestAClientThatNeverReadsCostsBoundedMemory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// stand makes a queue for a table that has long been served nothing.
+func (r *rig) stand(table keyspace.TableID) {
+	queue, cmd := admission.NewQueue(r.gate, func(int) {}), get(table, "k")
+	queue.Class, queue.Bounds = admission.Own, keyspace.Whole(table)
+	for now := range 500 {
+		r.gate.Advance(time.Duration(now) * time.Millisecond)
+		for range 100 {
+			queue.Push(0, &cmd, keyspace.Position(now), false)
+		}
+		queue.Shed()
+	}
+}
+
+func TestAStandingQueueIsRefusedAtTheDoorAndNotAtOnce(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.stand(1)
+		sent := time.Now()
+		r.send(wire.Frame(wire.KindCommands, calls(get(1, "a"), get(2, "b"), get(1, "c"))))
+		if got := r.take(); len(got) != 1 || string(got[0].Command.Ops[0].Key) != "b" {
+			t.Errorf("the node got %+v", got)
+		}
+		if got := r.codes(); !maps.Equal(got, map[wire.CallID]kv.Code{0: kv.Overloaded, 2: kv.Overloaded}) || time.Since(sent) < refusalDelay {
+			t.Errorf("got %v after %v", got, time.Since(sent))
+		}
+	})
 }
