@@ -35,9 +35,10 @@ type Board struct {
 	started   time.Duration // No earlier leader has confirmed itself since.
 	confirmed time.Duration // Nor had a later one begun.
 
-	nodes  []*node // In order of name.
-	byName map[string]*node
-	loans  map[string]Loan // By node.
+	nodes   []*node // In order of name.
+	byName  map[string]*node
+	domains []string        // By domainID.
+	loans   map[string]Loan // By node.
 
 	dockets []*Docket          // Those that have left too, until their tasks are gone.
 	parts   map[string][]*part // By the job's name.

@@ -104,7 +104,7 @@ func (d *Docket) inOrder() []*part {
 }
 
 func (d *Docket) newPart() *part {
-	return &part{docket: d, onNode: map[*node]int{}, inDomain: map[string]int{}}
+	return &part{docket: d, onNode: map[*node]int{}}
 }
 
 // add starts a part.

@@ -47,7 +47,7 @@ type part struct {
 
 	// These count its leases and offers.
 	onNode   map[*node]int
-	inDomain map[string]int
+	inDomain []int // By domainID.
 }
 
 type partRecord struct {

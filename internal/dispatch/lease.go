@@ -17,7 +17,7 @@ const startPatience = 8 * time.Second
 type lease struct {
 	task    *task
 	node    *node
-	domain  string
+	domain  domainID
 	pool    string
 	needs   job.Resources
 	offered bool
@@ -43,7 +43,7 @@ func (l *lease) healthy() bool { return l.report.Healthy && l.notice == "" && l.
 
 // hold sets room aside for a task.
 func (b *Board) hold(t *task, n *node, needs job.Resources) *lease {
-	t.lease = &lease{task: t, node: n, domain: n.domain, pool: t.part.Spec.Pool, needs: needs, since: b.now}
+	t.lease = &lease{task: t, node: n, domain: n.domainID, pool: t.part.Spec.Pool, needs: needs, since: b.now}
 	n.leases = append(n.leases, t.lease)
 	t.lease.count(+1)
 	b.nudge(n)
@@ -60,6 +60,10 @@ func (l *lease) count(by int) {
 	n, p := l.node, l.task.part
 	n.used.CPU += job.CPU(by) * l.needs.CPU
 	n.used.Memory += job.Bytes(by) * l.needs.Memory
+	n.foreign += by * oneIf(l.pool != n.pool)
+	for len(p.inDomain) <= int(l.domain) {
+		p.inDomain = append(p.inDomain, 0)
+	}
 	p.inDomain[l.domain] += by
 	if p.onNode[n] += by; p.onNode[n] == 0 {
 		delete(p.onNode, n)

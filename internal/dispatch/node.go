@@ -22,6 +22,7 @@ const (
 // has no pool.
 type node struct {
 	name, domain, host string
+	domainID           domainID
 	ownPool, pool      string // As it was started, and with any loan.
 	draining, paused   bool   // Paused is for maintenance.
 
@@ -33,8 +34,9 @@ type node struct {
 	lastStart time.Duration // When it was last seen to have started a task.
 	shunned   time.Duration // Until then.
 
-	leases []*lease // And offers, oldest first.
-	used   job.Resources
+	leases  []*lease // And offers, oldest first.
+	used    job.Resources
+	foreign int // Leases for another pool than its present one.
 }
 
 // node returns the node with a name, which it adds if need be.
@@ -60,6 +62,10 @@ func (b *Board) SetNodes(m *cell.Map) {
 		n.host = member.Addr[:max(strings.LastIndexByte(member.Addr, ':'), 0)]
 		if n.domain != member.Domain || n.ownPool != member.Pool || n.draining != member.Draining {
 			n.domain, n.ownPool, n.draining = member.Domain, member.Pool, member.Draining
+			if !slices.Contains(b.domains, n.domain) {
+				b.domains = append(b.domains, n.domain)
+			}
+			n.domainID = domainID(slices.Index(b.domains, n.domain))
 			b.reassign(n)
 		}
 	}
@@ -89,6 +95,10 @@ func (b *Board) reassign(n *node) {
 	if n.pool = n.ownPool; n.ownPool != "" {
 		n.pool = cmp.Or(b.loans[n.name].Pool, n.ownPool)
 	}
+	n.foreign = 0
+	for _, l := range n.leases {
+		n.foreign += oneIf(l.pool != n.pool)
+	}
 	for _, l := range slices.Clone(n.leases) {
 		l.task.reconcile()
 	}
@@ -96,15 +106,7 @@ func (b *Board) reassign(n *node) {
 }
 
 // leaving counts the tasks that must go before a node belongs to its pool alone.
-func (n *node) leaving() int {
-	count := n.strangers
-	for _, l := range n.leases {
-		if l.pool != n.pool {
-			count++
-		}
-	}
-	return count
-}
+func (n *node) leaving() int { return n.strangers + n.foreign }
 
 func (n *node) free() job.Resources {
 	return job.Resources{CPU: n.fitness.Capacity.CPU - n.used.CPU, Memory: n.fitness.Capacity.Memory - n.used.Memory}

@@ -19,9 +19,10 @@ func (b *Board) Place() (offers int) {
 	if b.stirred, b.stuck = false, false; len(b.queue.lines) == 0 {
 		return 0
 	}
-	pools := b.openNodes()
+	lines := b.queue.inOrder()
+	pools := b.candidates(leastOf(lines))
 	var unmet []Demand
-	for _, l := range b.queue.inOrder() {
+	for _, l := range lines {
 		was := l.stuck
 		l.stuck = !b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds)
 		for !l.stuck && len(l.tasks) > 0 && (!l.adopted || b.adoptions >= 1) {
@@ -29,8 +30,9 @@ func (b *Board) Place() (offers int) {
 				b.stirred = true
 				return offers
 			}
-			if n := best(pools[l.Pool], l.tasks[0].part, l.Needs); n != nil {
-				b.offer(l.tasks[0], n)
+			if c := best(pools[l.Pool], l.tasks[0].part, l.Needs); c != nil {
+				b.offer(l.tasks[0], c.node)
+				c.free = c.node.free()
 				offers++
 			} else {
 				l.stuck, unmet = true, append(unmet, l.Demand)
@@ -109,52 +111,24 @@ func (n *node) shortage(needs job.Resources) rejection {
 	return accepted
 }
 
-// openNodes returns, by pool, the nodes that take tasks if they have room.
-func (b *Board) openNodes() map[string][]*node {
-	pools := map[string][]*node{}
+// candidates returns, by pool, the nodes that take tasks and have at least some room.
+// In a full cell they are few, however long the queue.
+func (b *Board) candidates(least job.Resources) map[string][]candidate {
+	pools := map[string][]candidate{}
 	for _, n := range b.nodes {
-		if b.rejection(n, n.pool) == accepted {
-			pools[n.pool] = append(pools[n.pool], n)
+		if covers(n.free(), least) && b.rejection(n, n.pool) == accepted {
+			pools[n.pool] = append(pools[n.pool], newCandidate(n))
 		}
 	}
 	return pools
 }
 
-// A rank is lower for a better node.
-type rank struct {
-	inDomain, onNode int // Tasks of the same job.
-	load             float64
-}
-
-func (r rank) beats(other rank) bool {
-	switch {
-	case r.inDomain != other.inDomain:
-		return r.inDomain < other.inDomain
-	case r.onNode != other.onNode:
-		return r.onNode < other.onNode
+func leastOf(lines []*line) job.Resources {
+	least := lines[0].Needs
+	for _, l := range lines {
+		least = job.Resources{CPU: min(least.CPU, l.Needs.CPU), Memory: min(least.Memory, l.Needs.Memory)}
 	}
-	return r.load < other.load
-}
-
-// best picks the least loaded node that has room. The copies of a service, and the
-// tasks of a job that asks for it, first keep away from each other.
-func best(nodes []*node, p *part, needs job.Resources) (chosen *node) {
-	apart := p.Spec.Kind == job.Service || slices.Contains(p.Spec.Spread, job.OverDomains)
-	var top rank
-	for _, n := range nodes {
-		if !covers(n.free(), needs) {
-			continue
-		}
-		all := n.fitness.Capacity
-		r := rank{load: max(float64(n.used.CPU+needs.CPU)/float64(all.CPU), float64(n.used.Memory+needs.Memory)/float64(all.Memory))}
-		if apart {
-			r.inDomain, r.onNode = p.inDomain[n.domain], p.onNode[n]
-		}
-		if chosen == nil || r.beats(top) {
-			chosen, top = n, r
-		}
-	}
-	return chosen
+	return least
 }
 
 // explain says why no node takes a task that is in line.

@@ -50,7 +50,7 @@ func (id DocketID) Prefix() []byte { return []byte(id.Tag() + "/") }
 
 const (
 	format   = 1
-	pageSize = 64 // Tasks in a row.
+	pageSize = 16 // Tasks in a row.
 )
 
 // A row is a docket's header, a job, or one page of a job's tasks. Each is JSON,

@@ -48,17 +48,16 @@ func (b *Board) Wants() (wants []Want) {
 
 // Rooms answers each want, as if those before it had been met.
 func (b *Board) Rooms(wants []Want) []Room {
-	rooms, pools := make([]Room, len(wants)), b.openNodes()
-	taken := map[*node]job.Resources{}
+	rooms, pools := make([]Room, len(wants)), b.candidates(job.Resources{})
 	for i, w := range wants {
 		if !b.inRegion(w.Demand) || w.Needs.CPU <= 0 || w.Needs.Memory <= 0 {
 			continue
 		}
 		rooms[i] = b.measure(w.Demand)
-		for _, n := range pools[w.Pool] {
-			free, gone := n.free(), taken[n]
-			count := max(0, min(int((free.CPU-gone.CPU)/w.Needs.CPU), int((free.Memory-gone.Memory)/w.Needs.Memory), w.Count-rooms[i].Count))
-			taken[n] = job.Resources{CPU: gone.CPU + job.CPU(count)*w.Needs.CPU, Memory: gone.Memory + job.Bytes(count)*w.Needs.Memory}
+		for j := range pools[w.Pool] {
+			free := &pools[w.Pool][j].free
+			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
+			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory
 			rooms[i].Count += count
 		}
 	}
