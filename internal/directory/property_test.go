@@ -51,6 +51,37 @@ func TestFaultsAndCommandsInAnyOrder(t *testing.T) {
 	})
 }
 
+func TestJobsHaveCopiesAndStreamsOfTheirOwn(t *testing.T) {
+	eachSeed(t, 2, func(t *testing.T, w *world) {
+		w.jobs = true
+		w.elect()
+		w.growTo(3)
+		w.mustSettle(time.Minute)
+		for range 20 {
+			w.disturb()
+			w.run(4 * time.Second)
+			w.checkJobsApart()
+		}
+		w.mend()
+		if _, made := w.stored.Table(fleet.JobsTable); !made {
+			t.Error("there is no table of jobs")
+		}
+		w.checkPlacement()
+	})
+}
+
+func (w *world) checkJobsApart() {
+	system := map[fleet.StreamID]bool{}
+	for _, s := range w.stored.Spans {
+		for _, f := range s.Followers() {
+			if other, shared := system[f.Stream]; shared && other != s.System() || fleet.IsSystem(f.Table) != s.System() {
+				w.failf("%+v of table %s is among the wrong kind", f, s.Table)
+			}
+			system[f.Stream] = s.System()
+		}
+	}
+}
+
 func (w *world) disturb() {
 	c, other := w.cells[w.rand.IntN(len(w.cells))], w.cells[w.rand.IntN(len(w.cells))]
 	fault := func(name string) func() { return func() { faults[name](c) } }

@@ -36,6 +36,7 @@ type world struct {
 	stored  *fleet.Map // By the last leader.
 
 	cells []*modelCell
+	jobs  bool
 }
 
 type delivery struct {
@@ -56,7 +57,7 @@ func (w *world) wall() kv.Timestamp { return wallStart.Add(w.now) }
 func (w *world) elect() {
 	w.halt()
 	w.leader = w.scheduler.Go(func(t *agent.Task) {
-		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Stored: w.checkMap, Pace: w.pace})
+		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
 			return
@@ -237,6 +238,9 @@ func (w *world) checkSpan(table fleet.Table, s fleet.Span, streams map[[2]string
 		return
 	}
 	pair := [2]string{s.Home.Cell, s.Standby.Cell}
+	if s.System() {
+		pair[0] += "'s jobs"
+	}
 	if streams[pair] = cmp.Or(streams[pair], s.Standby.Stream); streams[pair] != s.Standby.Stream {
 		w.failf("the standbys of %s in %s are on two streams", pair[0], pair[1])
 	}

@@ -47,7 +47,6 @@ type Board struct {
 	queue   queue
 	resting []*task // Queued, but not before some time.
 	stirred bool    // Place may have something to do.
-	stuck   bool    // It left tasks for want of room.
 	jams    int     // Counts the lines that have become stuck.
 	nudges  []string
 

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -87,6 +88,39 @@ func (d *Docket) ParcelFor(to DocketID) Parcel {
 	return parcel
 }
 
+// passed yields the tasks of one of the docket's own parcels that are still as it says.
+func (d *Docket) passed(parcel Parcel) iter.Seq[*task] {
+	return func(yield func(*task) bool) {
+		for _, item := range parcel.Items {
+			p := d.parts[item.Job.Spec.Name]
+			for _, passed := range item.Tasks {
+				if p != nil && p.Serial == item.Job.Serial && p.tasks[passed.Index].Hops == passed.Hops && !yield(p.tasks[passed.Index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Sending must be called before a parcel is sent.
+func (d *Docket) Sending(parcel Parcel) {
+	for t := range d.passed(parcel) {
+		t.unsent = false
+	}
+}
+
+// Recall takes back the queued tasks of a parcel that cannot be sent, unless their
+// new docket may have heard of them.
+func (d *Docket) Recall(parcel Parcel) {
+	for t := range d.passed(parcel) {
+		if next := t.Task; t.unsent && t.State == queued {
+			next.In, next.Hops, next.Owed = t.part.place(), t.Hops+1, false
+			t.set(next)
+			t.reconcile()
+		}
+	}
+}
+
 // Delivered says that a parcel of this docket's has been acknowledged.
 func (d *Docket) Delivered(parcel Parcel) {
 	for _, item := range parcel.Items {
@@ -98,13 +132,11 @@ func (d *Docket) Delivered(parcel Parcel) {
 			p.Guests[i].Told = item.Job.Revision
 			p.save()
 		}
-		for _, passed := range item.Tasks {
-			if t := p.tasks[passed.Index]; t.Hops == passed.Hops {
-				next := t.Task
-				next.Owed = false
-				t.set(next)
-			}
-		}
+	}
+	for t := range d.passed(parcel) {
+		next := t.Task
+		next.Owed = false
+		t.set(next)
 	}
 }
 

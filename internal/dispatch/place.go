@@ -16,7 +16,7 @@ func (b *Board) Stirred() bool { return b.stirred }
 
 // Place offers queued tasks to nodes, and returns how many.
 func (b *Board) Place() (offers int) {
-	if b.stirred, b.stuck = false, false; len(b.queue.lines) == 0 {
+	if b.stirred = false; len(b.queue.lines) == 0 {
 		return 0
 	}
 	lines := b.queue.inOrder()
@@ -38,7 +38,7 @@ func (b *Board) Place() (offers int) {
 				l.stuck, unmet = true, append(unmet, l.Demand)
 			}
 		}
-		b.stuck, b.jams = b.stuck || l.stuck, b.jams+oneIf(l.stuck && !was)
+		b.jams += oneIf(l.stuck && !was)
 	}
 	return offers
 }

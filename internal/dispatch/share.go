@@ -31,8 +31,8 @@ type Room struct {
 	Largest job.Resources `json:"largest"` // Of the nodes that could serve the pool, by CPU and by memory.
 }
 
-// Stuck reports whether Place left any Wants, and counts the new ones that it has found.
-func (b *Board) Stuck() (stuck bool, jams int) { return b.stuck, b.jams }
+// Jams counts the times that Place has found a new want.
+func (b *Board) Jams() int { return b.jams }
 
 // Wants returns what the first few lines are stuck for.
 func (b *Board) Wants() (wants []Want) {
@@ -80,7 +80,8 @@ type Routes interface {
 	// Into returns the docket in a cell that takes another's tasks, or zero.
 	Into(cell string, from DocketID) DocketID
 
-	// Reachable reports whether a docket's home has answered lately.
+	// Reachable reports whether a docket's home and standby have answered lately. A task
+	// that was passed on without them would wait for them, and not for room.
 	Reachable(DocketID) bool
 }
 
@@ -107,14 +108,14 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 }
 
 func (t *task) passToward(cellName string, routes Routes) bool {
-	switch p, into := t.part, routes.Into(cellName, t.part.docket.ID); {
-	case p.isHead() && into != 0:
-		t.pass(into)
-	case !p.isHead() && routes.Reachable(p.Head): // Or it would wait for the head, and not for room.
-		t.pass(0)
-	default:
+	into := routes.Into(cellName, t.part.docket.ID)
+	if into == 0 || !routes.Reachable(t.part.Head) {
 		return false
 	}
+	if !t.part.isHead() {
+		into = 0
+	}
+	t.pass(into)
 	return true
 }
 
@@ -153,4 +154,5 @@ func (t *task) pass(to DocketID) {
 	next := t.Task
 	next.In, next.Hops, next.Owed = to, t.Hops+1, true
 	t.set(next)
+	t.unsent = true
 }

@@ -97,8 +97,12 @@ func (a *Account) Merge(other Account) {
 	c.Running, c.Healthy = c.Running+more.Running, c.Healthy+more.Healthy
 	c.Succeeded, c.Failed, c.Stopped = c.Succeeded+more.Succeeded, c.Failed+more.Failed, c.Stopped+more.Stopped
 	c.Queued = max(0, a.Summary.Count-c.Running-c.Succeeded-c.Failed-c.Stopped)
-	if a.Summary.Counts = c; !a.Summary.State.Ended() {
-		a.Summary.State = []admin.JobState{admin.Queued, admin.Running}[oneIf(c.Running > 0)]
+	switch a.Summary.Counts = c; {
+	case a.Summary.State.Ended():
+	case c.Running == 0 && c.Queued > 0:
+		a.Summary.State = admin.Queued
+	default:
+		a.Summary.State = admin.Running
 	}
 }
 

@@ -59,6 +59,7 @@ type task struct {
 	slot      int // In line.
 	notBefore time.Duration
 	resting   bool
+	unsent    bool // This leader passed it on, and has told nobody.
 	adopted   bool // It came with its docket from another cell, and has not run here.
 }
 
@@ -73,6 +74,7 @@ func (t Task) over() bool { return t.State.ended() && t.In == 0 }
 // set is the only way to change a Task.
 func (t *task) set(next Task) {
 	t.load(next)
+	t.unsent = false
 	t.changed = t.part.docket.touch(row{t.part.name(), t.index / pageSize})
 }
 

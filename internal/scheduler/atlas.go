@@ -71,17 +71,25 @@ func (a *atlas) headOf(name string) dispatch.DocketID {
 // Into gives each docket one partner in a cell, which keeps parcels few and full.
 func (a *atlas) Into(cellName string, from dispatch.DocketID) dispatch.DocketID {
 	homed := a.homed[cellName]
-	if c, _ := a.fleet.Cell(cellName); c.Duty != fleet.Active || len(homed) == 0 {
+	if c, _ := a.fleet.Cell(cellName); c.Duty != fleet.Active || !a.Reachable(from) {
 		return 0
 	}
-	return homed[int(from)%len(homed)]
+	for i := range homed {
+		if id := homed[(int(from)+i)%len(homed)]; a.Reachable(id) {
+			return id
+		}
+	}
+	return 0
 }
 
-// Reachable goes by the questions about room, which a cell with tasks to spare
-// keeps putting to all.
+// Reachable goes by the questions about room, which every cell keeps putting to all.
 func (a *atlas) Reachable(id dispatch.DocketID) bool {
-	at, ok := a.answered[a.home(id)]
-	return a.home(id) == a.own || ok && a.now-at < 2*shareEvery
+	silent := func(cellName string) bool {
+		at, ok := a.answered[cellName]
+		return cellName != a.own && (!ok || a.now-at > shareEvery*3/2)
+	}
+	span := &a.spans[id]
+	return !silent(span.Home.Cell) && (span.Standby == nil || !silent(span.Standby.Cell)) && (span.Incoming == nil || !silent(span.Incoming.Cell))
 }
 
 // awaitsStandby reports whether a docket has none, though it could have.

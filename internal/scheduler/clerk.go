@@ -124,8 +124,12 @@ func (c *clerk) post(t *agent.Task, f *file, to dispatch.DocketID) {
 			return
 		}
 		if !c.seal(t, f) {
+			f.Recall(parcel)
 			t.Sleep(retryAfter)
-		} else if _, err := agent.Call[struct{}](t, agent.Chief(c.atlas.home(to)), methodDeliver, parcel, agent.Timeout); err != nil {
+			continue
+		}
+		f.Sending(parcel)
+		if _, err := agent.Call[struct{}](t, agent.Chief(c.atlas.home(to)), methodDeliver, parcel, agent.Timeout); err != nil {
 			t.Sleep(job.CheckInEvery / 4)
 		} else {
 			f.Delivered(parcel)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A cell with tasks that it has no room for asks each other cell every
-	// shareEvery, and sooner when tasks of a new kind are stuck.
+	// A cell asks each other for room every shareEvery, and sooner when tasks of a new
+	// kind are stuck. It asks even if it wants none, to know which cells are up.
 	shareEvery = time.Second
 
 	// patience is how long a question waits for another cell.
@@ -30,16 +30,14 @@ func (s *Scheduler) reviewNeighbors(t *agent.Task) {
 }
 
 func (s *Scheduler) keepSharing(t *agent.Task, with string) {
-	t.Sleep(s.started + dispatch.SilentAfter - t.Now()) // Till then, room may only be unreported.
 	for {
-		t.Until(agent.Forever, func() bool { stuck, _ := s.core.Stuck(); return stuck })
-		_, jams := s.core.Stuck()
-		wants := s.board(t).Wants()
-		if rooms, err := s.askRooms(t, with, wants); err == nil && s.atlas.Into(with, 0) != 0 {
+		jams, wants := s.core.Jams(), s.board(t).Wants()
+		rooms, err := s.askRooms(t, with, wants)
+		if err == nil && t.Now()-s.started >= dispatch.SilentAfter { // Till then, room here may only be unreported.
 			s.board(t).Share(with, wants, rooms, s.atlas)
 		}
-		t.Sleep(shareEvery / 5)
-		t.Until(shareEvery*4/5, func() bool { _, now := s.core.Stuck(); return now != jams })
+		t.Sleep(shareEvery / 10)
+		t.Until(shareEvery*9/10, func() bool { return s.core.Jams() != jams })
 	}
 }
 
@@ -52,6 +50,9 @@ func (s *Scheduler) askRooms(t *agent.Task, cellName string, wants []dispatch.Wa
 }
 
 func (s *Scheduler) rooms(t *agent.Task, wants []dispatch.Want) ([]dispatch.Room, error) {
+	if len(wants) == 0 {
+		return nil, nil
+	}
 	return s.board(t).Rooms(wants), nil
 }
 
