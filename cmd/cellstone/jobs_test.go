@@ -3,22 +3,30 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/devfleet"
+	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/job"
 )
 
 // scratch returns a folder that tasks can write in, whoever they run as.
-func (sh shell) scratch() string {
+func scratch(t testing.TB) string {
 	dir, err := os.MkdirTemp("", "cellstone-tasks-")
 	if err == nil {
 		err = os.Chmod(dir, 0o777)
 	}
 	if err != nil {
-		sh.t.Fatal(err)
+		t.Fatal(err)
 	}
-	sh.t.Cleanup(func() { os.RemoveAll(dir) })
+	t.Cleanup(func() { os.RemoveAll(dir) })
 	return dir
 }
 
@@ -54,7 +62,7 @@ func TestJobsInACellThatStandsAlone(t *testing.T) {
 }
 
 func testService(sh shell) {
-	token := filepath.Join(sh.scratch(), "token")
+	token := filepath.Join(scratch(sh.t), "token")
 	run := func(command string) reply {
 		return sh.ok("job", "run", "--name=web", "--service", "--count=2", "--cpu=3", "--port=http", "--", "sh", "-c", command)
 	}
@@ -75,7 +83,7 @@ func testService(sh shell) {
 
 func TestJobsOutliveTheirCell(t *testing.T) {
 	sh := newFleet(t, "--cells=3", "--nodes=3", "--batch=1")
-	gate := filepath.Join(sh.scratch(), "gate")
+	gate := filepath.Join(scratch(sh.t), "gate")
 	home := sh.ok("job", "run", "--name=big", "--count=4", "--cpu=3", "--retries=0", "--", "sh", "-c", "until [ -e "+gate+" ]; do sleep 0.2; done").object()["home"].(string)
 	sh.awaitJob("big", object{"counts": object{"running": 3.0, "queued": 1.0}}) // One in each cell.
 
@@ -92,4 +100,35 @@ func TestJobsOutliveTheirCell(t *testing.T) {
 	}
 	sh.ok("job", "wait", "big").has(`{"counts": {"succeeded": 4}}`)
 	sh.run("get", "k", "--table=(jobs)").fails(2, "unknown_table")
+}
+
+// BenchmarkSubmitToRunning times jobs from before they are submitted to the first
+// thing that their process does, on the default local fleet.
+func BenchmarkSubmitToRunning(b *testing.B) {
+	finder, err := fleettest.Up(b, devfleet.Spec{}).Finder()
+	if err != nil {
+		b.Fatal(err)
+	}
+	node, dir := admin.Client{Addr: finder.Addrs[0], Token: finder.Token}, scratch(b)
+	var started, accepted []time.Duration
+	for b.Loop() {
+		spec, began := job.Defaults(), time.Now()
+		spec.Name = fmt.Sprint("job-", len(started))
+		spec.Command = job.Command{"sh", "-c", "date +%s%N > " + filepath.Join(dir, spec.Name)}
+		if _, err := node.SubmitJob(b.Context(), admin.SubmitRequest{Spec: spec}); err != nil {
+			b.Fatal(err)
+		}
+		accepted = append(accepted, time.Since(began))
+		var nanos int64
+		for ; nanos == 0 && time.Since(began) < fleettest.Patience; time.Sleep(time.Millisecond) {
+			text, _ := os.ReadFile(filepath.Join(dir, spec.Name))
+			fmt.Sscan(string(text), &nanos)
+		}
+		started = append(started, time.Unix(0, nanos).Sub(began))
+	}
+	for name, times := range map[string][]time.Duration{"running": started, "accepted": accepted} {
+		slices.Sort(times)
+		b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-p50-ms")
+		b.ReportMetric(times[len(times)*99/100].Seconds()*1000, name+"-p99-ms")
+	}
 }

@@ -19,11 +19,11 @@ const (
 // only while it held the span, which it had ceased to before this one could open it.
 func (d *Docket) adopt(spanEpoch fleet.Epoch) {
 	h := &d.header
-	moves := era(max(int64(spanEpoch)-int64(h.SpanEpoch), 1))
-	h.Last, h.SpanEpoch = (max(eraOf(h.Last), h.Reserved) + moves).first(), spanEpoch
-	if spanEpoch > 1 {
+	moves := reign(max(int64(spanEpoch)-int64(h.SpanEpoch), 1))
+	if max(spanEpoch, h.SpanEpoch) > 1 {
 		h.Adopting = job.LeaseWait
 	}
+	h.Last, h.SpanEpoch = (max(reignOf(h.Last), h.Reserved) + moves).first(), spanEpoch
 	d.touch(headerRow)
 }
 

@@ -101,7 +101,7 @@ func TestEpochsRiseThoughTheRecordOfThemIsLost(t *testing.T) {
 		"a cell restored from old disks":             reopen(t, backup, 1, time.Hour+time.Minute),
 		"a clock that is centuries ahead":            reopen(t, backup, 1, math.MaxInt64),
 	} {
-		if epoch := epochIn(r); epoch <= lost || eraOf(epoch) != era(r.docket.header.SpanEpoch) {
+		if epoch := epochIn(r); epoch <= lost || reignOf(epoch) != reign(r.docket.header.SpanEpoch) {
 			t.Errorf("after %s, epoch %d follows %d", name, epoch, lost)
 		}
 	}

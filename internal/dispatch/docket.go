@@ -16,9 +16,11 @@ type Docket struct {
 	ID    DocketID
 	board *Board
 
-	header header
-	parts  map[string]*part
-	owing  map[string]bool // Jobs that may have something for another docket.
+	header   header
+	parts    map[string]*part
+	leases   int
+	updating map[string]bool
+	owing    map[string]bool // Jobs that may have something for another docket.
 
 	dirty          map[row]bool
 	changed, saved Change
@@ -35,19 +37,19 @@ type header struct {
 	Format    int         `json:"format"`
 	SpanEpoch fleet.Epoch `json:"span_epoch"`
 
-	// Last is the highest lease epoch so far. The standby has heard of its era, or
+	// Last is the highest lease epoch so far. The standby has heard of its reign, or
 	// of a later Reserved, or else can tell it from SpanEpoch.
 	Last     job.LeaseEpoch `json:"last"`
-	Reserved era            `json:"reserved,omitempty"`
+	Reserved reign          `json:"reserved,omitempty"`
 
 	// Adopting is no less than the time for which the last home's tasks may still run.
 	Adopting time.Duration `json:"adopting_ns,omitempty"`
 }
 
-// A lease epoch is an era and a count. The era rises with the epoch of the docket's
+// A lease epoch is a reign and a count. The reign rises with the epoch of the docket's
 // span, so the leases that a failover has forgotten are not repeated. The count is
 // at least the time, for the day when every disk of a cell is restored from a backup.
-type era uint64
+type reign uint64
 
 const (
 	countBits = 38
@@ -56,13 +58,13 @@ const (
 	maxByTime = 1<<countBits - 1<<32                // A wild clock still leaves room.
 )
 
-func eraOf(e job.LeaseEpoch) era    { return era(e >> countBits) }
-func (e era) first() job.LeaseEpoch { return job.LeaseEpoch(e) << countBits }
+func reignOf(e job.LeaseEpoch) reign  { return reign(e >> countBits) }
+func (e reign) first() job.LeaseEpoch { return job.LeaseEpoch(e) << countBits }
 
 // epochAfter returns an epoch above last, and no lower than any so far.
 func (d *Docket) epochAfter(last job.LeaseEpoch) job.LeaseEpoch {
 	ticks := min(max(int64(d.board.wall-countFrom)/countUnit.Microseconds(), 0), maxByTime)
-	d.raise(max(last+1, eraOf(d.header.Last).first()+job.LeaseEpoch(ticks)))
+	d.raise(max(last+1, reignOf(d.header.Last).first()+job.LeaseEpoch(ticks)))
 	return d.header.Last
 }
 
@@ -76,7 +78,10 @@ func (d *Docket) raise(last job.LeaseEpoch) {
 // Open takes up a docket from its rows, which were read after all earlier writers
 // had been fenced off. In a cell that stands alone, the span's epoch is zero.
 func (b *Board) Open(id DocketID, spanEpoch fleet.Epoch, rows []kv.Item) (*Docket, error) {
-	d := &Docket{ID: id, board: b, parts: map[string]*part{}, owing: map[string]bool{}, dirty: map[row]bool{}, confirmed: never}
+	d := &Docket{
+		ID: id, board: b, confirmed: never,
+		parts: map[string]*part{}, owing: map[string]bool{}, updating: map[string]bool{}, dirty: map[row]bool{},
+	}
 	if err := d.decode(rows); err != nil {
 		return nil, err
 	}
@@ -122,15 +127,8 @@ func (d *Docket) Confirm(at time.Duration) { d.confirmed = max(d.confirmed, at) 
 // active reports whether no other cell may be running the docket's tasks.
 func (d *Docket) active() bool { return !d.left && d.header.Adopting == 0 }
 
-// Busy reports whether the docket has a lease, or might soon.
-func (d *Docket) Busy() bool {
-	for _, p := range d.parts {
-		if len(p.onNode) > 0 {
-			return true
-		}
-	}
-	return false
-}
+// Busy reports whether the docket has a lease, or an offer of one.
+func (d *Docket) Busy() bool { return d.leases > 0 }
 
 // Close forgets a docket. Its tasks' leases are no longer renewed.
 func (d *Docket) Close() {

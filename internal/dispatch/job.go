@@ -122,8 +122,11 @@ func (p *part) index() {
 	for _, stage := range slices.Concat([]Stage{{Template: p.Spec.Template}}, p.Older) {
 		p.versions = append(p.versions, version{&stage.Template, stage.Template.Digest(), stage.Template.Needs()})
 	}
-	if p.isHead() {
+	if delete(p.docket.updating, p.name()); p.isHead() {
 		p.grow(p.Spec.Count)
+		if len(p.Older) > 0 && p.Outcome == "" {
+			p.docket.updating[p.name()] = true
+		}
 	}
 }
 

@@ -60,6 +60,7 @@ func (l *lease) count(by int) {
 	n, p := l.node, l.task.part
 	n.used.CPU += job.CPU(by) * l.needs.CPU
 	n.used.Memory += job.Bytes(by) * l.needs.Memory
+	p.docket.leases += by
 	n.foreign += by * oneIf(l.pool != n.pool)
 	for len(p.inDomain) <= int(l.domain) {
 		p.inDomain = append(p.inDomain, 0)

@@ -140,10 +140,10 @@ func (d *Docket) Delivered(parcel Parcel) {
 	}
 }
 
-// Reserve reports whether a parcel comes from a later era. If so, the standby must
+// Reserve reports whether a parcel comes from a later reign. If so, the standby must
 // hear of that before Receive, or a failover could take the docket's epochs back.
 func (d *Docket) Reserve(parcel Parcel) (later bool) {
-	if e := eraOf(parcel.Last); e > eraOf(d.header.Last) {
+	if e := reignOf(parcel.Last); e > reignOf(d.header.Last) {
 		d.header.Reserved = max(d.header.Reserved, e)
 		d.touch(headerRow)
 		return true

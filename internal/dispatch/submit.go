@@ -3,6 +3,7 @@ package dispatch
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/admin"
@@ -93,14 +94,8 @@ func (j *Job) roll(below int) {
 }
 
 // Updating returns the services whose rolling updates have not finished.
-func (d *Docket) Updating() (names []string) {
-	for name, p := range d.parts {
-		if p.isHead() && len(p.Older) > 0 && p.Outcome == "" {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
+func (d *Docket) Updating() []string {
+	return slices.Sorted(maps.Keys(d.updating))
 }
 
 // Roll takes an update as far as it may go, given the status of its tasks in order,
