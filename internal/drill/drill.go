@@ -32,7 +32,7 @@ var ErrBadOptions = errors.New("bad drill")
 var All = []Drill{
 	crash, powerCycle, partition, rackLoss, slowNodes, oldDisk, badDisk, repair, reshape, chaos, churn, failover, calm,
 	backlog, reseed, lagLimit, splitBrain, directoryDown, cellDrain, cellChaos,
-	overload, midnight,
+	overload, midnight, stampede,
 }
 
 // A Drill is a rehearsal of one kind of failure.
@@ -51,6 +51,8 @@ type Drill struct {
 
 	// A crowd offers the load that matters, and each cell has cores of its own.
 	crowd bool
+
+	once bool // A scene takes a cell away for good.
 
 	lagLimit time.Duration // Of the table under load.
 }
@@ -177,6 +179,8 @@ func (o Options) validate(d Drill) error {
 		return fmt.Errorf("%s is a drill of one cell, with no links", d.Name)
 	case o.Cells < max(d.Defaults.Cells, 1):
 		return fmt.Errorf("%s needs at least %d cells", d.Name, max(d.Defaults.Cells, 1))
+	case d.once && o.Rounds > 1:
+		return fmt.Errorf("%s has only one round", d.Name)
 	case o.Replicas != 3 && o.Replicas != 5:
 		return fmt.Errorf("a table has 3 or 5 replicas, not %d", o.Replicas)
 	case o.Domains < 3 || o.Nodes < max(o.Domains, o.Replicas):

@@ -66,6 +66,7 @@ type surge struct {
 	*crowd.Crowd
 	polite, rude map[string]*crowd.Group
 	lost         []string // Cells that were failed over.
+	gone         []string // Nodes that were destroyed.
 }
 
 // gather makes the crowd, and finds the capacity of a cell unless it was given.
