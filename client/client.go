@@ -18,6 +18,14 @@
 // After ErrUnknown, repeat the call with [RequestID] set to [Error.RequestID]
 // to learn the answer.
 //
+// # Overload
+//
+// Each attempt tells its node how long the caller will wait. A request that is
+// refused for load is retried after the time that the node gave, and a random
+// part more. Retries in vain are kept to about a tenth of the cell's answers, so a
+// bulk load is slowed down and not failed. Once waiting for them has proved no
+// use, refusals end their calls at once, and [Error.RetryAfter] says when to come back.
+//
 // # Tags
 //
 // The part of a key in {braces} is its tag, and a key without braces is its

@@ -10,6 +10,7 @@ import (
 type cohort struct {
 	key      <-chan struct{} // The context's Done.
 	closesAt time.Time       // Later requests need a later deadline; zero if the context has its own.
+	deadline time.Time
 	members  []*request
 	release  func()
 }
@@ -40,6 +41,7 @@ func (cs *cohorts) found(ctx context.Context, now time.Time) *cohort {
 		c.closesAt = now.Add(cs.timeout / timeoutSlack)
 		ctx, cancel = context.WithDeadline(ctx, c.closesAt.Add(cs.timeout))
 	}
+	c.deadline, _ = ctx.Deadline()
 	stop := context.AfterFunc(ctx, func() { cs.expire(c, ctx.Err()) })
 	c.release = func() { stop(); cancel() }
 	cs.open[c.key] = c

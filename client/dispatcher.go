@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ type dispatcher struct {
 	tables       map[tableKey]*tableState
 	nodes        *nodeBook
 	cohorts      cohorts
+	sleepers     sleepers
 	alarm        *time.Timer
 	alarmAt      time.Time // Zero if the alarm is not set.
 	endings      []ending  // Callbacks that are owed once the lock is free.
@@ -90,6 +92,10 @@ func (d *dispatcher) start(ctx context.Context, table tableKey, m manner, req *r
 	l := d.table(table, now).lane(m, req.position)
 	if !d.hasRoom(l, req.size()) {
 		d.endings = append(d.endings, ending{req: req, err: reasonFull.as(ErrRefused)})
+		return
+	}
+	if l.swamped(now) {
+		d.endings = append(d.endings, ending{req: req, err: req.failure(reasonSwamped)})
 		return
 	}
 	d.cohorts.join(ctx, req, now)
@@ -165,6 +171,7 @@ func (d *dispatcher) settle(from *cellState, call wire.CallID, res *kv.Result, n
 	}
 	switch step {
 	case deliver:
+		from.budget.noteAnswer(req.paid)
 		d.end(req, res, nil)
 	case reject:
 		d.end(req, nil, reasonOfResult(res).as(ErrInvalid))
@@ -174,7 +181,9 @@ func (d *dispatcher) settle(from *cellState, call wire.CallID, res *kv.Result, n
 		req.id = kv.RequestID{}
 		fallthrough
 	case retry:
-		if req.awaits(call) {
+		if req.awaits(call) && res.Code == kv.Overloaded {
+			d.shed(req, res, now)
+		} else if req.awaits(call) {
 			d.setBack(req, res, now)
 		}
 	}
@@ -185,11 +194,7 @@ func (d *dispatcher) setBack(req *request, res *kv.Result, now time.Time) {
 	l.again.push(req)
 	l.trouble = reasonOfResult(res)
 	l.pace.refusedByCell = res.Code == kv.NotHome || res.Code == kv.NoLease
-	if res.Code == kv.Overloaded {
-		l.pace.overloaded(now, l.sent.len)
-	} else {
-		l.pace.lost(now)
-	}
+	l.pace.lost(now)
 	d.tend(l, now)
 }
 
@@ -199,13 +204,18 @@ func (d *dispatcher) expire(c *cohort, ctxErr error) {
 	defer d.unlock()
 	for len(c.members) > 0 {
 		req := c.members[len(c.members)-1]
-		d.end(req, nil, req.failure(d.holdUp(req.lane).until(ctxErr)))
+		if req.queue == &req.lane.resting && errors.Is(ctxErr, context.DeadlineExceeded) {
+			req.lane.cell.budget.overdraw(time.Now())
+		}
+		d.end(req, nil, req.failure(d.holdUp(req).until(ctxErr)))
 	}
 }
 
-// holdUp returns the best explanation of why a lane is not being answered.
-func (d *dispatcher) holdUp(l *lane) reason {
-	switch {
+// holdUp returns the best explanation of why a request is not being answered.
+func (d *dispatcher) holdUp(req *request) reason {
+	switch l := req.lane; {
+	case req.queue == &l.resting:
+		return reasonSwamped
 	case !l.pace.setback.IsZero() && l.trouble.code != "":
 		return l.trouble
 	case l.cell == d.nodes.seeds:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/wire"
@@ -43,6 +44,9 @@ type Error struct {
 	Message   string // For people.
 	RequestID string // After ErrUnknown: the ID with which to retry.
 
+	// RetryAfter is set if the call was refused for load. A retry any sooner only adds to it.
+	RetryAfter time.Duration
+
 	cause error // The context's error, if that ended the call.
 }
 
@@ -77,6 +81,7 @@ var (
 	reasonFull        = reason{code: codeClientFull, message: "too many requests are pending in this client"}
 	reasonSilence     = reason{code: codeTimeout, message: "no answer came"}
 	reasonUnconfirmed = reason{code: codeTimeout, message: "no word came that the standby has the write"}
+	reasonSwamped     = reason{code: kv.Overloaded.String(), message: usualDetail[kv.Overloaded]}
 	reasonNoLeader    = reason{code: kv.NoQuorum.String(), message: "the range has no leader"}
 )
 

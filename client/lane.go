@@ -21,9 +21,10 @@ type lane struct {
 	leader *node // Nil if none is known.
 	listed *link // The link whose writer will next look here, if any.
 
-	fresh queue // Never sent.
-	again queue // To be sent again, ahead of the fresh.
-	sent  queue // With the leader, oldest first.
+	fresh   queue // Never sent.
+	again   queue // To be sent again, ahead of the fresh.
+	sent    queue // With the leader, oldest first.
+	resting queue // Refused for load, and not yet due again.
 
 	pace     pace
 	trouble  reason      // The latest setback, for those who time out.
@@ -34,11 +35,11 @@ type lane struct {
 	reached, floor kv.Timestamp
 }
 
-func (l *lane) queues() [3]*queue { return [3]*queue{&l.again, &l.sent, &l.fresh} }
+func (l *lane) queues() [4]*queue { return [4]*queue{&l.again, &l.sent, &l.fresh, &l.resting} }
 
-func (l *lane) idle() bool { return l.fresh.len+l.again.len+l.sent.len == 0 }
+func (l *lane) idle() bool { return l.fresh.len+l.again.len+l.sent.len+l.resting.len == 0 }
 
-func (l *lane) bytes() int { return l.fresh.bytes + l.again.bytes + l.sent.bytes }
+func (l *lane) bytes() int { return l.fresh.bytes + l.again.bytes + l.sent.bytes + l.resting.bytes }
 
 // next returns the request to send now, if any.
 func (l *lane) next() *request {
@@ -58,15 +59,20 @@ func (l *lane) offer() {
 	}
 }
 
-// recall stops waiting for the answers of a leader that is gone.
+// recall stops waiting for the answers of a leader that is gone, and for it to have room.
 func (l *lane) recall() {
 	for req := range l.sent.all {
+		l.again.push(req)
+	}
+	for req := range l.resting.all {
 		l.again.push(req)
 	}
 }
 
 func (l *lane) askAt() time.Time {
-	if l.sent.front == nil {
+	if l.sent.front == nil && l.resting.len > 0 { // The silence is the client's own.
+		return l.pace.askAt(time.Time{}, l.usualWait()+2*maxRest)
+	} else if l.sent.front == nil {
 		return l.pace.askAt(time.Time{}, l.usualWait())
 	}
 	return l.pace.askAt(l.sent.front.sentAt, l.usualWait())

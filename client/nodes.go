@@ -47,6 +47,9 @@ type cellState struct {
 	clock    kv.Timestamp // The highest that it has stated as a home.
 	distance distance
 	bytes    int // Of the requests in lanes that lead to it.
+
+	budget budget
+	line   []sleeper // Of those that wait for it.
 }
 
 // at returns the node at addr, or nil for no address.

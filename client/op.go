@@ -89,6 +89,7 @@ const (
 	optionWaitRemote
 	optionRemote
 	optionCell
+	optionBatch
 )
 
 // IfAbsent is the condition that the key does not exist.
@@ -148,12 +149,16 @@ func MaxLag(d time.Duration) Option { return Option{kind: optionRemote, number: 
 // empty name does nothing.
 func InCell(name string) Option { return Option{kind: optionCell, text: name} }
 
+// Batch marks a request as batch work. A busy cell serves it after all else, and
+// refuses it first, but does not starve it.
+func Batch() Option { return Option{kind: optionBatch} }
+
 func (o Option) ofRequest() bool { return o.kind >= optionRequestID }
 
 func (o Option) applyTo(op *kv.Op) error {
 	switch {
 	case o.ofRequest():
-		return errors.New("a request id, a cell, and reading from or waiting for a standby belong to a whole request, not to one of its operations")
+		return errors.New("a request id, a cell, a class, and reading from or waiting for a standby belong to a whole request, not to one of its operations")
 	case o.kind == optionCondition && op.If.Test != kv.Always:
 		return errors.New("an operation takes one condition; add a check for another")
 	case (o.kind == optionAfter || o.kind == optionLimit) && op.Kind != kv.Scan:
@@ -190,9 +195,9 @@ func splitOptions(opts []Option) (ofOp, ofRequest []Option) {
 
 // terms are the options of a whole request.
 type terms struct {
-	id, cell           string
-	waitRemote, remote bool
-	maxLag             time.Duration
+	id, cell                  string
+	waitRemote, remote, batch bool
+	maxLag                    time.Duration
 }
 
 func termsOf(opts []Option) (t terms, err error) {
@@ -207,6 +212,8 @@ func termsOf(opts []Option) (t terms, err error) {
 			t.remote, t.maxLag = true, cmp.Or(time.Duration(opt.number), t.maxLag)
 		case optionCell:
 			t.cell = opt.text
+		case optionBatch:
+			t.batch = true
 		default:
 			return t, errors.New("a transaction takes no condition, ttl or limit; those belong to its operations")
 		}

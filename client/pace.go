@@ -1,9 +1,6 @@
 package client
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// A range that has answered nothing for doubtAfter may have lost its
@@ -43,12 +40,12 @@ func pauseAfter(failing time.Duration) time.Duration {
 // leads it. Asking is cheap and sending again is not, so mere silence only ever
 // leads to asking.
 type pace struct {
-	progress time.Time // When the range last answered, got a new leader, or ceased to be idle.
-	owed     bool      // No answer has come since it ceased to be idle.
-	setback  time.Time // The first refusal since the last answer; zero if none.
-	resume   time.Time // Nothing is sent until then; zero if not paused.
-	window   int       // The most requests to have unanswered; zero for no limit.
-	crowded  bool      // The last refusal was for overload, so the leader is not in doubt.
+	progress  time.Time // When the range last answered, got a new leader, or ceased to be idle.
+	owed      bool      // No answer has come since it ceased to be idle.
+	setback   time.Time // The first refusal since the last answer; zero if none.
+	resume    time.Time // Nothing is sent until then; zero if not paused.
+	probing   bool      // Only one request may be unanswered.
+	restarted time.Time // When the range last got a new leader.
 
 	// The last refusal was not for want of a leader: the cell will not serve the span.
 	refusedByCell bool
@@ -58,7 +55,7 @@ type pace struct {
 
 // restart forgets the troubles of an earlier leader.
 func (p *pace) restart(now time.Time) {
-	*p = pace{progress: now, asked: p.asked}
+	*p = pace{progress: now, restarted: now, asked: p.asked}
 }
 
 // begin records that an idle range has a request. The silence counts from now,
@@ -70,31 +67,20 @@ func (p *pace) begin(now time.Time) {
 	}
 }
 
-// answered records that the leader ran a request. After overload the window
-// opens by one for each answer, which doubles it each round trip.
+// answered records that the leader ran a request.
 func (p *pace) answered(now time.Time) {
-	p.progress, p.owed, p.setback, p.refusedByCell = now, false, time.Time{}, false
-	if p.crowded && p.window < math.MaxInt32 {
-		p.window++
-	} else {
-		p.window = 0
-	}
+	p.progress, p.owed = now, false
+	p.reached()
 }
+
+// reached records that the node believes that it leads. One that refuses everything
+// for load may be wrong, so this alone is no progress.
+func (p *pace) reached() { p.setback, p.refusedByCell, p.probing = time.Time{}, false, false }
 
 // lost records that the leader is unknown, unreachable or not leading. After a
 // pause, a single request will find out whether that has passed.
 func (p *pace) lost(now time.Time) {
-	p.window, p.crowded = 1, false
-	p.pause(now)
-}
-
-// overloaded records that the leader had no room beyond what it is holding.
-func (p *pace) overloaded(now time.Time, holding int) {
-	p.window, p.crowded = max(holding, 1), true
-	p.pause(now)
-}
-
-func (p *pace) pause(now time.Time) {
+	p.probing = true
 	if p.setback.IsZero() {
 		p.setback = now
 	}
@@ -112,13 +98,13 @@ func (p *pace) advance(now time.Time) {
 
 // allows reports whether another request may join those that are unanswered.
 func (p *pace) allows(unanswered int) bool {
-	return p.resume.IsZero() && (p.window == 0 || unanswered < p.window)
+	return p.resume.IsZero() && (!p.probing || unanswered == 0)
 }
 
 // askAt returns when next to ask who leads. oldest is when the oldest
 // unanswered request was sent, or zero. An answer is not due before usual.
 func (p *pace) askAt(oldest time.Time, usual time.Duration) time.Time {
-	if !p.setback.IsZero() && !p.crowded {
+	if !p.setback.IsZero() {
 		return p.asked.Add(pauseAfter(p.asked.Sub(p.setback)))
 	}
 	at := later(p.progress.Add(usual+doubtAfter), p.asked.Add(max(doubtPause, pauseAfter(p.asked.Sub(p.progress)))))

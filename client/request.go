@@ -20,12 +20,17 @@ type request struct {
 	id       kv.RequestID // The client's own is made at the first send, so that IDs rise on the wire.
 	idText   string       // The caller's.
 	maxLag   time.Duration
+	batch    bool
 	done     func(Result, error)
 
 	serial uint64      // Rises in order of Start.
 	call   wire.CallID // Of the latest attempt.
 	sentAt time.Time
 	ledger ledger
+
+	refusals int           // For load.
+	told     time.Duration // By the last of those, to wait.
+	paid     bool          // A budget has paid for a retry.
 
 	lane       *lane
 	queue      *queue // One of the lane's.
@@ -46,7 +51,7 @@ func newRequest(ops []Op, t *terms, done func(Result, error)) (*request, error) 
 		return nil, err
 	}
 	const opOverhead = 16
-	req := &request{position: cmd.Position(), maxLag: t.maxLag, done: done}
+	req := &request{position: cmd.Position(), maxLag: t.maxLag, batch: t.batch, done: done}
 	req.ops = kv.AppendOps(make([]byte, 0, cmd.Size()+opOverhead*len(ops)), cmd.Ops)
 	if cmd.Ops[0].Kind != kv.Scan {
 		req.items = len(ops)
@@ -76,7 +81,8 @@ func (r *request) appendAttempt(frame []byte, head *kv.Command, ids *idSource, n
 	r.call = wire.CallID(r.serial<<attemptBits) | (r.call+1)%(1<<attemptBits)
 	r.sentAt = now
 	r.ledger.attempt()
-	head.ID, head.MaxLag = r.id, r.maxLag
+	head.ID, head.MaxLag, head.Batch = r.id, r.maxLag, r.batch
+	head.Timeout = max(r.cohort.deadline.Sub(now), 1) // Zero would be for ever.
 	return wire.AppendEncodedCall(frame, r.call, head, r.ops)
 }
 
@@ -91,6 +97,9 @@ func (r *request) fits(res *kv.Result) bool {
 // failure returns the error for a request that ends without an answer.
 func (r *request) failure(why reason) *Error {
 	err := why.as(r.ledger.outcome())
+	if why.code == reasonSwamped.code {
+		err.RetryAfter = max(r.told, minRest)
+	}
 	if err.Outcome == ErrUnknown {
 		if err.RequestID = r.idText; r.ledger.ownID {
 			err.RequestID = r.id.String()

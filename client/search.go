@@ -60,6 +60,7 @@ func (d *dispatcher) ring() {
 	defer d.unlock()
 	d.alarmAt = time.Time{}
 	now := time.Now()
+	d.wake(now)
 	for key, t := range d.tables {
 		if t.unused() {
 			delete(d.tables, key)

@@ -46,7 +46,7 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 	t.Parallel()
 	binary := binaryForCells(t)
 	for _, d := range drill.All {
-		if d.Defaults.Cells < 2 {
+		if d.Defaults.Cells < 2 || d.Name == "stampede" { // That has a test of its own.
 			continue
 		}
 		for _, scenes := range shares(d.Name, d.SceneNames()) {
@@ -173,5 +173,14 @@ func TestABadFailoverChangesNothing(t *testing.T) {
 	}
 	if _, after := run("spans"); after != before || !strings.Contains(after, "bare") {
 		t.Errorf("the spans went from %s to %s", before, after)
+	}
+}
+
+func TestAStampedePasses(t *testing.T) {
+	t.Parallel()
+	o := lean(drill.Options{Binary: binaryForCells(t), Patience: fleettest.Patience})
+	o.Capacity = 30
+	if report := pass(t, "stampede", o); !slices.ContainsFunc(report.Traffic, func(row drill.Traffic) bool { return row.RetriesPerS > 0 }) {
+		t.Error("no rude client retried")
 	}
 }

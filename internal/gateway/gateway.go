@@ -8,7 +8,9 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,17 +28,26 @@ const (
 	outcomeHeader   = "Cellstone-Outcome"
 	codeHeader      = "Cellstone-Code"
 	requestIDHeader = "Cellstone-Request-Id"
+
+	retryAfterHeader   = "Retry-After" // HTTP's own, which has only whole seconds.
+	retryAfterMsHeader = "Cellstone-Retry-After-Ms"
 )
 
+// classHeader is a caller's. With the value "batch", its call gives way to all others.
+const classHeader = "Cellstone-Class"
+
+type batchKey struct{}
+
 // New returns the API's handler, and the path under which to mount it.
-func New(c *client.Client) (path string, h http.Handler) {
-	return cellstonev1connect.NewStoreServiceHandler(service{c},
+func New(c *client.Client, room *Room) (path string, h http.Handler) {
+	path, h = cellstonev1connect.NewStoreServiceHandler(service{c},
 		connect.WithReadMaxBytes(maxMessageSize),
 		connect.WithCompressMinBytes(4<<10),
 		connect.WithCodec(strictJSON{"json"}),
 		connect.WithCodec(strictJSON{"json; charset=utf-8"}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(guard)),
 	)
+	return path, room.admit(h)
 }
 
 // Reflection returns, by path, the handlers with which tools such as grpcurl
@@ -54,6 +65,13 @@ func guard(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		if err := rejectUnknownFields(req.Any()); err != nil {
 			return nil, toStatus(err)
+		}
+		switch class := req.Header().Get(classHeader); class {
+		case "":
+		case "batch":
+			ctx = context.WithValue(ctx, batchKey{}, true)
+		default:
+			return nil, toStatus(invalid(fmt.Sprintf("the only %s is batch, and not %q", classHeader, class)))
 		}
 		ctx, cancel := endEarly(ctx)
 		defer cancel()
@@ -104,8 +122,14 @@ func toStatus(err error) error {
 	if isPrintable(failure.RequestID) {
 		status.Meta().Set(requestIDHeader, failure.RequestID)
 	}
+	if after := failure.RetryAfter; after > 0 {
+		status.Meta().Set(retryAfterHeader, roundedUp(after, time.Second))
+		status.Meta().Set(retryAfterMsHeader, roundedUp(after, time.Millisecond))
+	}
 	return status
 }
+
+func roundedUp(d, unit time.Duration) string { return strconv.FormatInt(int64((d+unit-1)/unit), 10) }
 
 // isPrintable reports whether an ID is fit for a header. One that is not came
 // from the caller, who has no need of it.

@@ -37,6 +37,7 @@ type door struct {
 	url    string
 	grpc   *grpc.ClientConn
 	answer kv.Result
+	room   gateway.Room
 
 	mu       sync.Mutex
 	commands []kv.Command
@@ -49,7 +50,7 @@ func openDoor(t *testing.T, answer kv.Result) *door {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle(gateway.New(c))
+	mux.Handle(gateway.New(c, &d.room))
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}

@@ -19,6 +19,9 @@ func (s service) run(ctx context.Context, t *translator, req request, ops ...cli
 	if t.err != nil {
 		return res, false, t.err
 	}
+	if ctx.Value(batchKey{}) != nil {
+		opts = append(opts, client.Batch())
+	}
 	res, err = s.client.Table(cmp.Or(req.GetTable(), defaultTable)).Txn(ctx, ops, opts...)
 	if errors.Is(err, client.ErrConditionFailed) {
 		return res, false, nil

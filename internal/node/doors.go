@@ -143,7 +143,7 @@ func (d *doors) check(hello wire.Hello) (code, why string) {
 func (d *doors) httpServer(ctx context.Context, forwarder *client.Client, tasks *taskGateway) *http.Server {
 	mux := http.NewServeMux()
 	d.handleOperators(ctx, mux)
-	mux.Handle(gateway.New(forwarder))
+	mux.Handle(gateway.New(forwarder, new(gateway.Room)))
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}

@@ -27,6 +27,7 @@ const (
 // task without a permit holds up nobody else.
 type taskGateway struct {
 	config client.Config
+	room   gateway.Room // Apart from the fleet token's, so that no task can fill that.
 
 	mu         sync.Mutex
 	forwarders map[string]*forwarder // By token.
@@ -86,7 +87,7 @@ func (g *taskGateway) open(token string) (*forwarder, error) {
 		return nil, err
 	}
 	f := &forwarder{client: c}
-	_, f.handler = gateway.New(c)
+	_, f.handler = gateway.New(c, &g.room)
 	f.expiry = time.AfterFunc(forwarderIdle, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
