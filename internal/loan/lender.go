@@ -130,9 +130,10 @@ func (l *Lender) look(t *agent.Task) (ms machines, err error) {
 	if err != nil {
 		return nil, err
 	}
-	stores, unfitSince := replicaHolders(l.cfg.Map()), map[string]time.Duration{}
+	members, wall := l.cfg.Map(), time.UnixMicro(int64(t.Wall()))
+	stores, unfitSince := replicaHolders(members), map[string]time.Duration{}
 	for _, n := range nodes {
-		m := machine{NodeStatus: n, stores: stores[n.Name]}
+		m := machine{NodeStatus: n, stores: stores[n.Name], away: members.Ledger.Maintenance.Covers(cell.Node{Domain: n.Domain}, wall)}
 		if since, was := l.unfitSince[n.Name]; m.lent() && !m.fit() {
 			if !was {
 				since = t.Now()

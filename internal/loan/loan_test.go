@@ -181,6 +181,8 @@ func (r *rig) tell(t *testing.T, verb string, args []string) string {
 		r.cells[slices.IndexFunc(r.cells, func(c fleet.Cell) bool { return c.Name == args[0] })].Duty = fleet.Failed
 	case "silence", "revive":
 		r.sites[args[0][:1]].node(args[0]).Live = verb == "revive"
+	case "maintain":
+		r.sites[args[0]].members.Ledger.Maintenance = cell.Maintenance{Domain: args[1], Until: time.Unix(1<<32, 0)}
 	case "founder":
 		r.sites[args[0][:1]].members = cell.Founding("", "", "", cell.Node{Name: args[0]})
 	default:

@@ -15,6 +15,7 @@ import (
 type machine struct {
 	dispatch.NodeStatus
 	stores bool // It holds a replica.
+	away   bool // Its domain is under maintenance.
 	lost   bool // It has not been fit for lostAfter.
 }
 
@@ -24,7 +25,7 @@ func (m machine) lent() bool { return m.Pool != m.OwnPool }
 // sound reports whether a machine that is lent should stay so.
 func (m machine) sound() bool { return !m.lost && !m.stores && !m.Draining }
 
-func (m machine) spare() bool { return m.Loan == "" && m.fit() && m.sound() }
+func (m machine) spare() bool { return m.Loan == "" && m.fit() && m.sound() && !m.away }
 
 type machines []machine
 

@@ -116,10 +116,10 @@ func (v view) reshare(l loan, free map[string]int) map[string]int {
 	return shares
 }
 
-// owes reports whether a cell may still have nodes in a recalled loan. One that has
-// been failed over runs no task, and will hear of the end when it returns.
+// owes reports whether a cell may still have nodes in a recalled loan. One that is
+// silent and has been failed over starts no task, and will hear of the end if it returns.
 func (c standing) owes(l loan) bool {
-	if c.duty == fleet.Failed {
+	if c.duty == fleet.Failed && !c.answers {
 		return false
 	}
 	_, hadShare := l.Shares[c.name]

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cellstone/cellstone/client"
+)
+
+func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTaskGateway(client.Config{Addrs: []string{"127.0.0.1:1"}})
+		defer g.close()
+		var busy []*forwarder
+		for i := range maxForwarders {
+			f, _ := g.acquire(fmt.Sprint(i))
+			busy = append(busy, f)
+		}
+		time.Sleep(2 * forwarderIdle)
+		if _, err := g.acquire("late"); err == nil {
+			t.Fatal("a forwarder was closed in mid call, or there are too many")
+		}
+		g.release(busy[7])
+		time.Sleep(time.Second)
+		g.release(busy[8])
+		if _, err := g.acquire("late"); err != nil || g.forwarders["7"] != nil || g.forwarders["8"] == nil {
+			t.Fatalf("the stalest did not make room: %v", err)
+		}
+		time.Sleep(forwarderIdle)
+		if synctest.Wait(); g.forwarders["8"] != nil {
+			t.Error("an idle forwarder is kept")
+		}
+	})
+}
