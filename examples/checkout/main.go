@@ -27,7 +27,7 @@ func main() {
 // usualAddr has the port that the node assigned, if this is a task.
 func usualAddr() string {
 	if port := os.Getenv("CELLSTONE_PORT_HTTP"); port != "" {
-		return ":" + port
+		return net.JoinHostPort(os.Getenv("CELLSTONE_HOST"), port)
 	}
 	return "localhost:8080"
 }

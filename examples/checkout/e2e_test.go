@@ -1,0 +1,71 @@
+//go:build e2e
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/devfleet"
+	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
+)
+
+func TestMain(m *testing.M) { fleettest.Main(m) }
+
+func TestTheJobFileRunsAShop(t *testing.T) {
+	fleet := fleettest.Up(t, devfleet.Spec{Shape: devfleet.Shape{Cells: 1, Nodes: 3, Domains: 3}})
+	ctx, cancel := context.WithTimeout(t.Context(), fleettest.Patience)
+	defer cancel()
+	run := func(program string, args ...string) string {
+		t.Helper()
+		cmd := exec.CommandContext(ctx, program, args...)
+		cmd.Env, cmd.Stderr = append(os.Environ(), "CELLSTONE_DIR="+fleet.Dir()), t.Output()
+		out, err := cmd.Output()
+		if err != nil {
+			t.Fatalf("%v: %v", args, err)
+		}
+		return string(out)
+	}
+	cellstone := fleettest.Binary(t)
+	dir := filepath.Dir(cellstone) // Tasks can reach it, whoever they run as.
+	run("go", "build", "-o", dir, ".")
+	spec, _ := os.ReadFile("job.yaml")
+	file := filepath.Join(dir, "job.yaml")
+	if err := os.WriteFile(file, []byte(strings.NewReplacer("/usr/local/bin", dir, "count: 6", "count: 2").Replace(string(spec))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run(cellstone, "put", "{mug}/stock", "3", "--timeout=5m")
+	run(cellstone, "job", "run", file, "--wait", "--timeout=5m")
+
+	err := admin.Retry(ctx, func(string) {}, func(context.Context) error {
+		addr, _, _ := strings.Cut(run(cellstone, "job", "lookup", "checkout", "--timeout=5m"), "\n")
+		return orderTwoMugs(ctx, addr)
+	})
+	if left := run(cellstone, "get", "{mug}/stock", "--timeout=5m"); err != nil || strings.TrimSpace(left) != "1" {
+		t.Errorf("%q mugs are left: %v", left, err)
+	}
+}
+
+func orderTwoMugs(ctx context.Context, addr string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+addr+"/orders/1", strings.NewReader(`[{"item":"mug","quantity":2}]`))
+	if err != nil {
+		return err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if answer, _ := io.ReadAll(resp.Body); !strings.Contains(string(answer), `"confirmed"`) {
+		return fmt.Errorf("%s: %s", resp.Status, answer)
+	}
+	return nil
+}
