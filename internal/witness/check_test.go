@@ -83,7 +83,7 @@ func TestEachCheckOfJobsCanFail(t *testing.T) {
 		"a child is left":            {func(st *story) { st.child.Gone = 0 }, TaskLingered},
 
 		"a service joins batch work": {func(st *story) { st.server.Node, st.server.Began = "n2", 38*s }, BothPools},
-		"batch work on a lent node":  {func(st *story) { st.period(InPool, 9*s, 60*s, "n1").Pool = "checkout" }, BothPools},
+		"batch work on a lent node":  {func(st *story) { st.period(InPool, 8*s, 9*s, "n1").Pool = "checkout" }, BothPools},
 
 		"a job is not found":        {func(st *story) { st.batch.Looks[1].State = Missing }, JobDropped},
 		"a job never ends":          {func(st *story) { st.batch.Looks[2].State = "queued" }, JobDropped},
@@ -114,9 +114,10 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"an exit is heard late":            func(st *story) { st.old.Gone = 30 * s },
 		"a late write gets no answer":      func(st *story) { st.write(1, 30*s, history.Unknown, 0) },
 		"a calm elsewhere":                 func(st *story) { st.period(Calm, 5*s, 70*s, "n2") },
+		"a calm for another job":           func(st *story) { st.period(Calm, 5*s, 70*s, "n1").Job = "b" },
 		"a calm after the loss":            func(st *story) { st.period(Calm, 11*s, 70*s, "n1") },
 		"a task is made to fail in a calm": func(st *story) { st.old.MadeToFail = true; st.period(Calm, 5*s, 30*s, "n1") },
-		"a loan":                           func(st *story) { st.period(InPool, 11*s, 60*s, "n1").Pool = "checkout" },
+		"a loan":                           func(st *story) { st.period(InPool, 9*s, 11*s, "n1").Pool = "checkout" },
 		"a submission from before a cut":   func(st *story) { st.period(NoMajority, 48*s+1, 50*s) },
 		"an unknown job is never seen":     func(st *story) { st.Jobs[2].Submissions[0].Outcome = history.Unknown },
 		"a failover drops a job's end":     func(st *story) { st.process("a", 3, "n2", 55*s, 56*s); st.period(FailingOver, 42*s, 52*s) },

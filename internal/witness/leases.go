@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/history"
+	"github.com/cellstone/cellstone/internal/probe"
 )
 
 // thawAllowance is how long a machine that wakes may take to kill its zombies. It
@@ -81,7 +82,7 @@ func (c *checker) checkOrder(writes []Write) {
 	for i, w := range writes {
 		if w.Replaced > w.Epoch {
 			c.Findings.Add(UnfencedWrite, "%v replaced one with epoch %d", w, w.Replaced)
-		} else if i > 0 && w.Replaced < writes[i-1].Epoch && !c.failedOverAround(writes[i-1].SentAfter, w.SentAfter) {
+		} else if i > 0 && w.Replaced < writes[i-1].Epoch && !c.failedOverAround(writes[i-1].SentAfter, w.SentAfter+probe.WriteTimeout) {
 			c.Findings.Add(UnfencedWrite, "%v found that epoch %d had replaced %v", w, w.Replaced, writes[i-1])
 		}
 	}
@@ -98,7 +99,8 @@ func (c *checker) checkCalm() {
 	for _, calm := range c.periods(Calm) {
 		for _, p := range c.Processes {
 			stopped := jobs[p.Job].Stopped != 0 && jobs[p.Job].Stopped < calm.End
-			if p.Child || p.MadeToFail || stopped || !calm.covers(p.Node) || p.Gone != 0 && p.Gone < calm.Start {
+			covered := calm.covers(p.Node) && cmp.Or(calm.Job, p.Job) == p.Job && (p.Gone == 0 || p.Gone > calm.Start)
+			if !covered || p.Child || p.MadeToFail || stopped {
 				continue
 			}
 			if heir := c.successor(p.task(), p.Epoch); heir != nil && calm.has(heir.Began) {
@@ -123,9 +125,9 @@ func (c *checker) checkPools() {
 			c.Findings.Add(BothPools, "%v began beside %v", p, other)
 		}
 		if claim := first(claims, func(claim *Period) bool {
-			return claim.covers(p.Node) && claim.Pool != pool && claim.Start < p.Alive && p.Began < claim.End
+			return claim.covers(p.Node) && claim.Pool != pool && p.Began < claim.Start && claim.End < p.Alive
 		}); claim != nil {
-			c.Findings.Add(BothPools, "%v ran on a node that was in pool %s from %.3f s", p, claim.Pool, claim.Start.Seconds())
+			c.Findings.Add(BothPools, "%v ran on a node that was said to be in pool %s at %.3f s", p, claim.Pool, claim.Start.Seconds())
 		}
 	}
 }

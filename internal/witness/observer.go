@@ -80,6 +80,12 @@ func (o *Observer) Begin(p Period) (end func()) {
 	return func() { o.With(func(*Record) { p.End = min(p.End, o.Now()) }) }
 }
 
+// Note adds a period that ends now.
+func (o *Observer) Note(p Period) {
+	p.End = o.Now()
+	o.With(func(r *Record) { r.Periods = append(r.Periods, &p) })
+}
+
 const forever = 1000 * time.Hour
 
 // Processes returns copies of those that pass a test.

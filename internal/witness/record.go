@@ -90,6 +90,7 @@ type Period struct {
 	Kind  Kind          `json:"kind"`
 	Nodes []string      `json:"nodes,omitempty"`
 	Pool  string        `json:"pool,omitempty"`
+	Job   string        `json:"job,omitempty"` // If a calm is for only one.
 	Start time.Duration `json:"start_ns"`
 	End   time.Duration `json:"end_ns"`
 }
@@ -103,7 +104,7 @@ const (
 	FailingOver Kind = "failing_over" // The news that a job has ended may be lost.
 	Calm        Kind = "calm"         // Nothing happens to the nodes that should cost them a task.
 	NoMajority  Kind = "no_majority"  // No range has one.
-	InPool      Kind = "in_pool"      // The fleet has said that the nodes work for Pool.
+	InPool      Kind = "in_pool"      // The fleet says that, at some moment of it, the nodes work for Pool.
 )
 
 type taskID struct {
