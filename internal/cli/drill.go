@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/internal/drill"
+	"github.com/cellstone/cellstone/internal/probe"
 )
 
 func (a *app) drillCommand() *cobra.Command {
@@ -31,6 +32,7 @@ but does not fail the drill.`,
 	flags.IntVar(&o.Rounds, "rounds", 0, "how many times to play each scene")
 	flags.IntVar(&o.Cells, "cells", 0, "cells, in a drill between cells")
 	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in each cell")
+	flags.IntVar(&o.Batch, "batch", 0, "more nodes in each cell, in pool batch, in a drill with jobs")
 	flags.IntVar(&o.Domains, "domains", 0, "domains in the cell")
 	flags.IntVar(&o.Replicas, "replicas", 0, "replicas of the table under load: 3 or 5")
 	flags.Float64Var(&o.Rate, "rate", 0, "checkout `writes` a second")
@@ -51,7 +53,7 @@ but does not fail the drill.`,
 		}
 		return cannot("pass the drill", a.runDrill(cmd.Context(), args[0], o))
 	}
-	cmd.AddCommand(a.listDrillsCommand(), a.recordCommand(), a.checkCommand())
+	cmd.AddCommand(a.listDrillsCommand(), a.recordCommand(), a.checkCommand(), probeCommand())
 	return cmd
 }
 
@@ -81,6 +83,18 @@ func (a *app) listDrillsCommand() *cobra.Command {
 					fmt.Fprintf(w, "%-14s %s.\n%-14s   scenes: %s\n", d.Name, d.Summary, "", strings.Join(d.SceneNames(), ", "))
 				}
 			})
+		},
+	}
+}
+
+func probeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "probe OBSERVER", Short: "Be a task of a drill", Args: cobra.ExactArgs(1), Hidden: true,
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := probe.Run(args[0]); err != nil {
+				return cannot("finish", fail(exitFailed, "failed", "%v", err))
+			}
+			return nil
 		},
 	}
 }

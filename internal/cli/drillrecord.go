@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/history"
 	"github.com/cellstone/cellstone/internal/wire"
+	"github.com/cellstone/cellstone/internal/witness"
 )
 
 const recordCallers = 6
@@ -154,13 +156,32 @@ func (a *app) checkCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "check FILE", Short: "Check a record against the promises", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			record, err := history.Load(args[0])
-			if err != nil {
-				return cannot("read the record", badUsage("%v", err))
-			}
-			return cannot("pass the checks", a.judge(record))
+			return a.checkFile(args[0])
 		},
 	}
+}
+
+// checkFile takes a record of calls, or one of jobs.
+func (a *app) checkFile(path string) error {
+	jobs, err := witness.Load(path)
+	if err == nil {
+		return cannot("pass the checks", a.judgeJobs(jobs.Check()))
+	}
+	var record *history.Record
+	if errors.Is(err, witness.ErrOtherFile) {
+		record, err = history.Load(path)
+	}
+	if err != nil {
+		return cannot("read the record", badUsage("%v", err))
+	}
+	return cannot("pass the checks", a.judge(record))
+}
+
+func (a *app) judgeJobs(verdict witness.Verdict) error {
+	err := a.print(verdict, func(w io.Writer) {
+		fmt.Fprintf(w, "%v\n%v%s\n", verdict.Counts, verdict.Findings, passOrFail(verdict.Passed))
+	})
+	return cmp.Or(brokenPromise(verdict.Findings), err)
 }
 
 func (a *app) judge(record *history.Record) error {

@@ -180,10 +180,15 @@ func (s *stage) awaitSpan(what string, cells []string, test func(admin.SpanStatu
 }
 
 // directoryLeader returns the node that runs the directory.
-func (s *stage) directoryLeader() (leader string) {
-	s.insist("find the directory's leader", []string{directory}, func(ctx context.Context, node admin.Client) error {
+func (s *stage) directoryLeader() string { return s.chiefAmong(directory) }
+
+// chiefAmong waits for one of some nodes of a cell to lead its cell group.
+func (s *stage) chiefAmong(targets ...string) (leader string) {
+	s.insist("find the leader of a cell group", targets, func(ctx context.Context, node admin.Client) error {
 		ranges, err := node.Ranges(ctx)
-		i := slices.IndexFunc(ranges, func(r admin.RangeStatus) bool { return r.Table == "" && r.Leader != "" })
+		i := slices.IndexFunc(ranges, func(r admin.RangeStatus) bool {
+			return r.Table == "" && slices.Contains(s.nodesOf(targets...), r.Leader)
+		})
 		if i < 0 {
 			return errors.Join(err, errors.New("there is none"))
 		}

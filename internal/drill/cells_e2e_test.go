@@ -46,7 +46,7 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 	t.Parallel()
 	binary := binaryForCells(t)
 	for _, d := range drill.All {
-		if d.Defaults.Cells < 2 || d.Name == "stampede" { // That has a test of its own.
+		if d.Defaults.Cells < 2 || d.Name == "stampede" || showedOfJobs[d.Name] != nil { // Those have tests of their own.
 			continue
 		}
 		for _, scenes := range shares(d.Name, d.SceneNames()) {

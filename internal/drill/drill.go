@@ -32,6 +32,7 @@ var ErrBadOptions = errors.New("bad drill")
 var All = []Drill{
 	crash, powerCycle, partition, rackLoss, slowNodes, oldDisk, badDisk, repair, reshape, chaos, churn, failover, calm,
 	backlog, reseed, lagLimit, splitBrain, directoryDown, cellDrain, cellChaos,
+	taskFailover, zombieTask, cellJobs, loan,
 	overload, midnight, stampede,
 }
 
@@ -48,6 +49,9 @@ type Drill struct {
 
 	// breaksDisks excuses the errors that nodes log.
 	breaksDisks bool
+
+	// Probe jobs run throughout, on the nodes of the batch pool.
+	jobs bool
 
 	// A crowd offers the load that matters, and each cell has cores of its own.
 	crowd bool
@@ -77,6 +81,8 @@ type Options struct {
 	Rounds int // Of each scene.
 
 	Cells, Nodes, Domains, Replicas int // Nodes are in each cell.
+
+	Batch int // More nodes in each cell, for a drill with jobs.
 
 	Link *fault.Link // Between regions, if there are many cells.
 
@@ -110,6 +116,7 @@ func (o Options) or(other Options) Options {
 	o.Rounds, o.Replicas = cmp.Or(o.Rounds, other.Rounds), cmp.Or(o.Replicas, other.Replicas)
 	o.Cells, o.Link = cmp.Or(o.Cells, other.Cells), cmp.Or(o.Link, other.Link)
 	o.Nodes, o.Domains = cmp.Or(o.Nodes, other.Nodes), cmp.Or(o.Domains, other.Domains)
+	o.Batch = cmp.Or(o.Batch, other.Batch)
 	o.Rate, o.RecordRate = cmp.Or(o.Rate, other.Rate), cmp.Or(o.RecordRate, other.RecordRate)
 	o.Duration, o.Patience = cmp.Or(o.Duration, other.Duration), cmp.Or(o.Patience, other.Patience)
 	o.Data, o.NodeFlags = cmp.Or(o.Data, other.Data), slices.Concat(other.NodeFlags, o.NodeFlags)
@@ -148,6 +155,9 @@ func (d Drill) plan(o Options) (_ Options, scenes []Scene, err error) {
 	if d.hurried {
 		o.NodeFlags = slices.Concat(hurriedFlags, o.NodeFlags)
 	}
+	if d.jobs {
+		o.NodeFlags = slices.Concat(jobFlags, o.NodeFlags)
+	}
 	if err := o.validate(d); err != nil {
 		return o, nil, fmt.Errorf("%w: %w", ErrBadOptions, err)
 	}
@@ -181,6 +191,8 @@ func (o Options) validate(d Drill) error {
 		return fmt.Errorf("%s needs at least %d cells", d.Name, max(d.Defaults.Cells, 1))
 	case d.once && o.Rounds > 1:
 		return fmt.Errorf("%s has only one round", d.Name)
+	case d.jobs && o.Batch < 2, !d.jobs && o.Batch != 0:
+		return errors.New("a drill with jobs has at least 2 batch nodes in each cell, and any other has none")
 	case o.Replicas != 3 && o.Replicas != 5:
 		return fmt.Errorf("a table has 3 or 5 replicas, not %d", o.Replicas)
 	case o.Domains < 3 || o.Nodes < max(o.Domains, o.Replicas):

@@ -32,7 +32,7 @@ func play(t *testing.T, name string, o drill.Options) *drill.Report {
 	if o.Binary == "" {
 		o.Binary, o.Patience = fleettest.Binary(t), fleettest.Patience
 	}
-	defer fleettest.Room(t, cmp.Or(o.Nodes, d.Defaults.Nodes, 6)*max(1, d.Defaults.Cells))()
+	defer fleettest.Room(t, (cmp.Or(o.Nodes, d.Defaults.Nodes, 6)+d.Defaults.Batch)*max(1, d.Defaults.Cells))()
 	if o.Dir, err = os.MkdirTemp("", "cellstone-drill-"); err != nil {
 		t.Fatal(err)
 	}
@@ -80,8 +80,8 @@ func lean(o drill.Options) drill.Options {
 func TestEveryDrillPasses(t *testing.T) {
 	t.Parallel()
 	for _, d := range drill.All {
-		if d.Defaults.Cells > 1 {
-			continue // TestEverySceneBetweenCellsPasses has these.
+		if d.Defaults.Cells > 1 || showedOfJobs[d.Name] != nil {
+			continue // TestEverySceneBetweenCellsPasses and TestEverySceneWithJobsPasses have these.
 		}
 		t.Run(d.Name, func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/checkout"
 	"github.com/cellstone/cellstone/internal/crowd"
 	"github.com/cellstone/cellstone/internal/history"
+	"github.com/cellstone/cellstone/internal/witness"
 )
 
 // A Report is the outcome of a drill. Scripts rely on its JSON names.
@@ -29,6 +30,9 @@ type Report struct {
 
 	Losses []history.Loss `json:"losses,omitempty"` // Of each stream in each failover.
 	lags   []history.LagSample
+
+	Jobs      *witness.Counts `json:"jobs,omitempty"` // Only in a drill with jobs.
+	jobRecord *witness.Record
 
 	// Only in a drill with a crowd. CoresPerCell is 0 if the cells' CPU was not fixed.
 	Traffic      []Traffic `json:"traffic,omitempty"`
@@ -58,7 +62,7 @@ func (s *stage) judge(record *history.Record, result *checkout.Result) *Report {
 	r := &Report{
 		Drill: s.drill.Name, Seed: s.Seed, Findings: append(verdict.Findings, s.findings...),
 		LongestStallMs: result.LongestStallMs, Scenes: sumUp(s.rounds, record, result), Figures: append([]Figure{}, s.figures...),
-		Nodes: s.Nodes, Domains: s.Domains, NodeFlags: append([]string{}, s.NodeFlags...), Recorded: verdict.Counts, Checkout: result.Report,
+		Nodes: s.Nodes + s.Batch, Domains: s.Domains, NodeFlags: append([]string{}, s.NodeFlags...), Recorded: verdict.Counts, Checkout: result.Report,
 		Dir: s.Dir, Record: filepath.Join(s.Dir, "record.jsonl"), Timeline: filepath.Join(s.Dir, "timeline.html"),
 	}
 	for _, f := range result.Findings {
@@ -70,6 +74,9 @@ func (s *stage) judge(record *history.Record, result *checkout.Result) *Report {
 	if s.surge != nil {
 		r.Traffic, r.crowd, r.CoresPerCell = s.traffic, s.surge.Groups(), len(slices.Concat(s.cellCores...))/s.Cells
 	}
+	if s.jobs != nil {
+		s.judgeJobs(r)
+	}
 	r.Passed = len(r.Findings) == 0
 	r.TargetsMet = !slices.ContainsFunc(r.Figures, Figure.Missed) && !slices.ContainsFunc(r.Scenes, SceneReport.Missed)
 	return r
@@ -77,6 +84,9 @@ func (s *stage) judge(record *history.Record, result *checkout.Result) *Report {
 
 func (r *Report) save(record *history.Record, result *checkout.Result) error {
 	text, err := json.MarshalIndent(r, "", "  ")
+	if r.jobRecord != nil {
+		err = errors.Join(err, r.jobRecord.Save(filepath.Join(r.Dir, "jobs.jsonl")))
+	}
 	return errors.Join(err,
 		os.WriteFile(filepath.Join(r.Dir, "report.json"), text, 0o644),
 		record.Save(r.Record),
@@ -112,6 +122,9 @@ func (r *Report) Summary() string {
 	c := r.Checkout
 	fmt.Fprintf(&b, "\ncheckout  %.0f writes/s for %.0f s on %d nodes, p50 %.1f ms, p99 %.1f ms; %d orders read back\n",
 		c.WritesPerS, c.DurationS, r.Cells*r.Nodes, c.P50Ms, c.P99Ms, c.Books.Orders)
+	if r.Jobs != nil {
+		fmt.Fprintf(&b, "jobs      %v\n", r.Jobs)
+	}
 	fmt.Fprintf(&b, "recorded  %v\n%v", r.Recorded, r.Findings)
 	return b.String()
 }

@@ -32,7 +32,7 @@ func (d Drill) Run(ctx context.Context, o Options) (_ *Report, err error) {
 		}
 		defer func() { _ = undo() }() // They were ours a moment ago.
 	}
-	o.Progress(fmt.Sprintf("drill %s, seed %d: starting %d nodes in %d domains", d.Name, o.Seed, o.Cells*o.Nodes, o.Cells*o.Domains))
+	o.Progress(fmt.Sprintf("drill %s, seed %d: starting %d nodes in %d domains", d.Name, o.Seed, o.Cells*(o.Nodes+o.Batch), o.Cells*o.Domains))
 	fleet, err := startFleet(ctx, o)
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func startFleet(ctx context.Context, o Options) (*devfleet.Fleet, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*o.Patience)
 	defer cancel()
 	return devfleet.Up(ctx, filepath.Join(o.Dir, "fleet"), devfleet.Spec{
-		Shape:  devfleet.Shape{Cells: o.Cells, Nodes: o.Nodes, Domains: o.Domains},
+		Shape:  devfleet.Shape{Cells: o.Cells, Nodes: o.Nodes, Batch: o.Batch, Domains: o.Domains},
 		Binary: o.Binary, NodeFlags: o.NodeFlags, Cores: o.cellCores, Tethered: true,
 	})
 }
@@ -95,6 +95,9 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 		s.fail(history.NoProgress, "%v", err)
 		_ = s.perform(s.liftAll) // The read-back will show it if this fails too.
 	}
+	if s.jobs != nil {
+		s.finishJobs()
+	}
 	unload()
 	background.Wait()
 	record, result, err := s.readBack(shop)
@@ -110,6 +113,9 @@ func (s *stage) playAll(scenes []Scene) {
 	if s.settle(); s.drill.crowd {
 		s.gather()
 	}
+	if s.drill.jobs {
+		s.startJobs()
+	}
 	for number := 1; number <= s.Rounds; number++ {
 		for _, scene := range scenes {
 			s.say("%s, round %d of %d", scene.Name, number, s.Rounds)
@@ -122,11 +128,18 @@ func (s *stage) play(scene Scene) {
 	s.round = &round{scene: scene, ranges: s.ranges()}
 	s.rounds = append(s.rounds, s.round)
 	s.forgetDeaths()
+	if s.jobs != nil {
+		defer s.excuseFailover(s.jobs.Now())
+		s.beginWork()
+	}
 	scene.play(s)
 	s.round.lifted = time.Now()
 	s.liftAll()
 	s.expectServing()
 	s.round.served = time.Now()
+	if s.jobs != nil {
+		s.endWork()
+	}
 	s.settle()
 	s.round.ended = time.Now()
 }

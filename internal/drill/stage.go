@@ -11,6 +11,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/history"
+	"github.com/cellstone/cellstone/internal/jobload"
+	"github.com/cellstone/cellstone/internal/witness"
 )
 
 const warmUp = 2 * time.Second
@@ -43,6 +45,10 @@ type stage struct {
 
 	surge   *surge // Nil unless the drill has a crowd.
 	traffic []Traffic
+
+	jobs      *jobload.Load // Nil unless the drill has jobs.
+	standing  *jobload.Job  // This scene's.
+	jobRecord *witness.Record
 
 	failedOver bool // A failover was asked for.
 

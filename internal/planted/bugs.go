@@ -72,4 +72,34 @@ var Bugs = []Bug{
 			new:  "return len(f.waiting) > 0",
 		}},
 	},
+	{
+		Name:  "early-grant",
+		Story: "a scheduler grants a silent node's task again before its lease has run out",
+		Jobs:  true,
+		edits: []edit{{
+			file: "internal/dispatch/node.go",
+			old:  "b.now >= l.renewed+job.LeaseWait",
+			new:  "b.now >= l.renewed+job.LeaseTerm/2",
+		}},
+	},
+	{
+		Name:  "no-task-fence",
+		Story: "a range runs a task's write without asking whether its lease is still the newest",
+		Jobs:  true,
+		edits: []edit{{
+			file: "internal/replica/serve.go",
+			old:  "if req.Fence != nil {",
+			new:  "if false {",
+		}},
+	},
+	{
+		Name:  "two-pools",
+		Story: "a lent node starts its new pool's tasks while the old pool's still have their grace",
+		Jobs:  true,
+		edits: []edit{{
+			file: "internal/dispatch/place.go",
+			old:  "return clearing",
+			new:  "return accepted",
+		}},
+	},
 }

@@ -22,6 +22,7 @@ type Bug struct {
 	Name  string
 	Story string // What goes wrong.
 	Fleet bool   // It shows only between cells.
+	Jobs  bool   // It shows only where tasks run.
 	edits []edit
 }
 

@@ -1,0 +1,90 @@
+package drill
+
+import (
+	"github.com/cellstone/cellstone/internal/job"
+	"github.com/cellstone/cellstone/internal/jobload"
+)
+
+var cellJobs = Drill{
+	Name: "cell-jobs", Summary: "Drain, cut off and destroy the cells that accepted jobs; none may be dropped",
+	Defaults: manyCells(Options{Batch: 2}), hurried: true, jobs: true,
+	Scenes: []Scene{
+		{Name: "submit", play: timeSubmissions},
+		{Name: "directory-down", play: func(s *stage) {
+			defer s.expectCalm(s.workers()...)()
+			s.kill(s.nodesOf(directory)...)
+			s.hold(pastEveryLease + job.LeaseWait)
+			s.expectNewJob()
+		}},
+		{Name: "drain", play: func(s *stage) {
+			home := s.standing.Home()
+			s.drainCell(home)
+			s.expectNewJob()
+			s.awaitRunning(s.standing, len(s.workers()))
+			s.failBack(home)
+		}},
+		{Name: "hand-off", play: killBothEndsOfAHandOff},
+		{Name: "cut-off", play: cutOffAHomeOfJobs},
+		{Name: "healthy", play: func(s *stage) {
+			home := s.standing.Home()
+			s.failOver(home)
+			s.expectNewJob()
+			s.complete(s.standing)
+			s.bringBack(home)
+		}},
+		{Name: "destroy", play: destroyAHomeOfJobs},
+	},
+}
+
+// killBothEndsOfAHandOff kills two of the cells while jobs are being shared among
+// all. Whichever accepted a job, one of them gives some of it, or takes some.
+func killBothEndsOfAHandOff(s *stage) {
+	plan := jobload.Standing("shared", s.Cells)
+	plan.CPU = job.Core / 10
+	jobs := []*jobload.Job{s.jobs.Submit(plan), s.submit(plan), s.jobs.Submit(plan)}
+	s.holdUpTo(4 * s.Link.Delay)
+	nodes := s.nodesOf(jobs[1].Home(), pick(s.dice, s.cellsBut(jobs[1].Home())))
+	s.kill(nodes...)
+	s.hold(s.Duration)
+	s.restart(nodes...)
+	s.awaitRunning(jobs[1], plan.Count)
+}
+
+// cutOffAHomeOfJobs waits for the cell to stop its own tasks before it is failed
+// over. The other cells' tasks must not notice.
+func cutOffAHomeOfJobs(s *stage) {
+	home := s.standing.Home()
+	lost, calm := s.aboutToLose(s.workers(home)...), s.expectCalm(s.workers(s.cellsBut(home)...)...)
+	defer calm()
+	s.isolate(home)
+	s.expectStopped(s.workers(home)...)
+	s.failOverTasks(home, lost)
+	calm()
+	s.bringBack(home)
+}
+
+// destroyAHomeOfJobs first cuts it from its standbys, so that a job which it then
+// accepted would die with it.
+func destroyAHomeOfJobs(s *stage) {
+	home := s.standing.Home()
+	region := s.regionOf(home)
+	s.sever(home, s.cellsBut(home)...)
+	for range 10 * s.Cells {
+		s.jobs.Submit(jobload.Brief())
+	}
+	s.hold(s.Duration)
+	lost := s.aboutToLose(s.workers(home)...)
+	s.destroy(home)
+	s.failOverTasks(home, lost)
+	s.heal()
+	s.addCell(region)
+}
+
+// failOverTasks has two figures, because no task moves until an operator asks.
+func (s *stage) failOverTasks(home string, lost loss) {
+	asked := s.jobs.Now()
+	s.failOver(home)
+	last := s.awaitReruns(lost.tasks...)
+	s.measureIn("seconds from the failover command until the last task ran again", (last - asked).Seconds(), new(rerunTarget.Seconds()))
+	s.measureIn("seconds from the fault until the last task ran again", (last - lost.at).Seconds(), nil)
+}

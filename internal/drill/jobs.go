@@ -1,0 +1,202 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/devfleet"
+	"github.com/cellstone/cellstone/internal/job"
+	"github.com/cellstone/cellstone/internal/jobload"
+	"github.com/cellstone/cellstone/internal/witness"
+)
+
+// This file sets the stage for a drill with jobs. Brief jobs arrive throughout. Each
+// scene begins with a standing job that has a task for each batch node, and ends
+// only when that job has finished.
+
+const (
+	// Each node has room for two standing tasks, and some brief ones beside them.
+	slots      = 2
+	nodeCPU    = slots*job.Core + job.Core/2
+	nodeMemory = job.Bytes(64 << 30)
+
+	taskWritesEvery = 250 * time.Millisecond
+	rerunTarget     = 30 * time.Second
+)
+
+var jobFlags = []string{"--task-cpu=" + nodeCPU.String(), fmt.Sprintf("--task-memory=%d", nodeMemory)}
+
+func (s *stage) startJobs() {
+	cfg := jobload.Config{Binary: s.Binary, Doors: s.openDoors, Table: s.table, WriteEvery: taskWritesEvery}
+	homes := map[string]bool{}
+	for _, r := range s.ranges() {
+		if !homes[r.Cell] {
+			key := s.newKeyIn(r)
+			homes[r.Cell], cfg.Tags = true, append(cfg.Tags, key[1:len(key)-1])
+		}
+	}
+	ctx, cancel := s.patiently()
+	defer cancel()
+	_, err := s.ballast.table.Put(ctx, jobload.StockKey, []byte("1000000000"))
+	s.must(err)
+	s.jobs, err = jobload.Start(cfg)
+	s.must(err)
+}
+
+// openDoors returns the nodes that run, on whichever side of a cut.
+func (s *stage) openDoors() []admin.Client {
+	nodes, _ := s.fleet.Nodes() // With none, no call is answered.
+	return s.doorsOf(slices.DeleteFunc(nodes, func(n devfleet.Node) bool { return n.InDirectory() || n.Process.State() != devfleet.Running }))
+}
+
+// until waits for a function to return nothing, and otherwise ends the drill.
+func (s *stage) until(waitsFor func() string) {
+	ctx, cancel := s.patiently()
+	defer cancel()
+	s.must(jobload.Await(ctx, waitsFor))
+}
+
+// submit returns a job that has been accepted.
+func (s *stage) submit(plan jobload.Plan) *jobload.Job {
+	ctx, cancel := s.patiently()
+	defer cancel()
+	j, err := s.jobs.Run(ctx, plan)
+	s.must(err)
+	return j
+}
+
+// employ returns a job once all of its tasks run.
+func (s *stage) employ(plan jobload.Plan) *jobload.Job {
+	j := s.submit(plan)
+	s.awaitRunning(j, plan.Count)
+	return j
+}
+
+// awaitRunning gives the tasks time for their first writes too.
+func (s *stage) awaitRunning(j *jobload.Job, count int) {
+	s.until(func() string { return unless(len(j.Running()) >= count, fmt.Sprintf("%d tasks of %v", count, j)) })
+	s.hold(2 * taskWritesEvery)
+}
+
+func (s *stage) complete(jobs ...*jobload.Job) {
+	ctx, cancel := s.patiently()
+	defer cancel()
+	s.must(jobload.Complete(ctx, jobs...))
+}
+
+func (s *stage) beginWork() {
+	plan := jobload.Standing("standing", len(s.workers()))
+	plan.Stubborn = true
+	s.standing = s.employ(plan)
+}
+
+func (s *stage) endWork() {
+	s.complete(s.jobs.Jobs(func(j *jobload.Job) bool { return !j.Brief() })...)
+}
+
+// excuseFailover covers the scene, since several may have been asked for at once.
+func (s *stage) excuseFailover(began time.Duration) {
+	if s.failedOver {
+		s.jobs.Note(witness.Period{Kind: witness.FailingOver, Start: began})
+	}
+}
+
+// workers returns the nodes of the batch pool, in some targets or in all the fleet.
+func (s *stage) workers(targets ...string) []string {
+	return devfleet.Names(slices.DeleteFunc(s.fleetNodes(targets...), func(n devfleet.Node) bool { return n.Pool != cell.PoolBatch }))
+}
+
+// busy returns, in a random order, those workers that have a task of the standing job.
+func (s *stage) busy(targets ...string) []string {
+	var nodes []string
+	for _, p := range s.standing.Running() {
+		nodes = append(nodes, p.Node)
+	}
+	if nodes = among(s.workers(targets...), nodes); len(nodes) == 0 {
+		s.must(fmt.Errorf("%v has no task in %v", s.standing, targets))
+	}
+	return shuffled(s.dice, nodes)
+}
+
+// schedulerOf returns the node that runs a cell's scheduler.
+func (s *stage) schedulerOf(name string) string { return s.chiefAmong(s.nodesOf(name)...) }
+
+// tasksOn returns the probes that run on some nodes and would not end by themselves.
+func (s *stage) tasksOn(nodes ...string) (tasks []witness.Process) {
+	for _, j := range s.jobs.Jobs(func(j *jobload.Job) bool { return !j.Brief() }) {
+		tasks = append(tasks, slices.DeleteFunc(j.Running(), func(p witness.Process) bool { return !slices.Contains(nodes, p.Node) })...)
+	}
+	return tasks
+}
+
+// A loss is the tasks that a fault is about to end.
+type loss struct {
+	tasks []witness.Process
+	at    time.Duration
+}
+
+func (s *stage) aboutToLose(nodes ...string) loss { return loss{s.tasksOn(nodes...), s.jobs.Now()} }
+
+// heirOf returns the first probe to have taken over from another, if one has.
+func (s *stage) heirOf(old witness.Process) (witness.Process, bool) {
+	heirs := s.jobs.Processes(func(p witness.Process) bool { return p.Job == old.Job && p.Task == old.Task && p.Epoch > old.Epoch })
+	if len(heirs) == 0 {
+		return witness.Process{}, false
+	}
+	return heirs[0], true
+}
+
+// awaitReruns returns when the last of some tasks began to run again.
+func (s *stage) awaitReruns(tasks ...witness.Process) (last time.Duration) {
+	for _, old := range tasks {
+		s.until(func() string {
+			heir, began := s.heirOf(old)
+			last = max(last, heir.Began)
+			return unless(began, fmt.Sprintf("a rerun of %v, of %v", &old, s.jobs.Jobs(func(j *jobload.Job) bool { return j.Name == old.Job })))
+		})
+	}
+	return last
+}
+
+// expectReruns demands that lost tasks run again, with no fault lifted first.
+func (s *stage) expectReruns(l loss) {
+	s.measureIn("seconds from the fault until its last task ran again", (s.awaitReruns(l.tasks...) - l.at).Seconds(), new(rerunTarget.Seconds()))
+}
+
+// expectStopped demands that no process is left on some nodes.
+func (s *stage) expectStopped(nodes ...string) {
+	s.until(func() string {
+		left := s.jobs.Processes(func(p witness.Process) bool { return p.Gone == 0 && slices.Contains(nodes, p.Node) })
+		if len(left) == 0 {
+			return ""
+		}
+		return "the end of " + left[0].String()
+	})
+}
+
+// expectCalm says that from now on, nothing should cost some nodes a task.
+func (s *stage) expectCalm(nodes ...string) (end func()) {
+	return s.jobs.Begin(witness.Period{Kind: witness.Calm, Nodes: nodes})
+}
+
+// expectNewJob demands that a job is accepted and runs to its end.
+func (s *stage) expectNewJob() { s.complete(s.submit(jobload.Brief())) }
+
+func (s *stage) finishJobs() {
+	s.say("waiting for every job to end")
+	ctx, cancel := s.patiently()
+	defer cancel()
+	s.jobRecord = s.jobs.Finish(ctx)
+}
+
+// judgeJobs adds what the tasks saw to a report.
+func (s *stage) judgeJobs(r *Report) {
+	verdict := s.jobRecord.Check()
+	r.Jobs, r.jobRecord, r.Findings = &verdict.Counts, s.jobRecord, append(r.Findings, verdict.Findings...)
+	if verdict.Counts.Zombies > 0 {
+		r.Figures = append(r.Figures, Figure{Name: "ms that a zombie outlived its machine's thaw, at most", Value: millis(verdict.Counts.Overlap)})
+	}
+}

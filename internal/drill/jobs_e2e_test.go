@@ -1,0 +1,66 @@
+//go:build e2e
+
+package drill_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/drill"
+	"github.com/cellstone/cellstone/internal/history"
+	"github.com/cellstone/cellstone/internal/witness"
+)
+
+// showedOfJobs says whether a drill that passed had something to pass.
+var showedOfJobs = map[string]func(witness.Counts) bool{
+	"task-failover": func(c witness.Counts) bool { return c.Reruns > 0 && c.Repeats > 0 },
+	"zombie-task":   func(c witness.Counts) bool { return c.Zombies > 0 && c.Fenced > 0 },
+	"cell-jobs":     func(c witness.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
+	"loan":          func(c witness.Counts) bool { return c.Reruns > 0 && c.Fenced > 0 },
+}
+
+// withJobs gives honest runs and those with a planted bug the same settings.
+func withJobs(binary string, scenes ...string) drill.Options {
+	return drill.Options{Binary: binary, Patience: fleettest.Patience, Only: scenes, Duration: 5 * time.Second}
+}
+
+func TestEverySceneWithJobsPasses(t *testing.T) {
+	t.Parallel()
+	binary := binaryForCells(t)
+	for name, showed := range showedOfJobs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := pass(t, name, withJobs(binary))
+			if !showed(*report.Jobs) {
+				t.Errorf("too little happened: %v", report.Jobs)
+			}
+			var again witness.Verdict
+			if exit := command(t, report.Dir, &again, "drill", "check", filepath.Join(report.Dir, "jobs.jsonl")); exit != 0 || again.Counts != *report.Jobs {
+				t.Errorf("exit %d: %+v", exit, again)
+			}
+		})
+	}
+}
+
+func TestPlantedBugsInJobsAreCaught(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		drill, scene string
+		check        history.Check
+	}{
+		"early-grant":   {"zombie-task", "agents", witness.TwoInstances},
+		"no-task-fence": {"zombie-task", "unsupervised", witness.UnfencedWrite},
+		"two-pools":     {"loan", "lend", witness.BothPools},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := withJobs(plant(t, name), c.scene)
+			o.Rounds = 2 // On a slow machine, one might be over before the bug had shown.
+			if report := play(t, c.drill, o); report.Passed || !report.Findings.Has(c.check) {
+				t.Errorf("want the check %s to fail", c.check)
+			}
+		})
+	}
+}
