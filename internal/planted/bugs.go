@@ -79,7 +79,7 @@ var Bugs = []Bug{
 		edits: []edit{{
 			file: "internal/dispatch/node.go",
 			old:  "b.now >= l.renewed+job.LeaseWait",
-			new:  "b.now >= l.renewed+job.LeaseTerm/2",
+			new:  "b.now >= l.renewed+job.LeaseTerm/4",
 		}},
 	},
 	{
