@@ -80,7 +80,7 @@ type audit struct {
 func (s *shop) audit(ctx context.Context) (Books, Ledger, error) {
 	s.report(Progress{Stage: Auditing})
 	a := &audit{shop: s, ledger: make(Ledger, len(s.shelves.items))}
-	chores := []chore{a.countStock()}
+	chores := []chore{a.countStock(), s.sampleArchive()}
 	for _, past := range s.sales {
 		chores = append(chores, a.readOrders(past))
 	}

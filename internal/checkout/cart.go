@@ -29,6 +29,7 @@ type cart struct {
 	orderID [16]byte
 	lines   [maxLines]line
 	count   int
+	size    int // Of its order.
 }
 
 func (c *cart) wanted() []line { return c.lines[:c.count] }
@@ -40,7 +41,9 @@ type catalog struct {
 	seed       uint64
 	items      zipf
 	flashShare float64
-	orderSize  int
+	uniform    bool
+
+	orderSize, archivedSize int
 }
 
 func newCatalog(cfg *Config) catalog {
@@ -49,7 +52,8 @@ func newCatalog(cfg *Config) catalog {
 		seed:       rand.NewPCG(cfg.Seed, uint64(cfg.Copy)).Uint64(),
 		items:      newZipf(cfg.Items),
 		flashShare: cfg.FlashShare,
-		orderSize:  cfg.OrderSize,
+		uniform:    cfg.Uniform,
+		orderSize:  cfg.OrderSize, archivedSize: cfg.PreloadSize,
 	}
 }
 
@@ -60,14 +64,25 @@ func (c *catalog) cart(flash item, n int64) (k cart) {
 	dice.Seed(c.seed+uint64(flash), uint64(n)*spread)
 	binary.BigEndian.PutUint64(k.orderID[:], dice.Uint64())
 	binary.BigEndian.PutUint64(k.orderID[8:], dice.Uint64())
-	k.count = 1 + int(dice.Uint64()%maxLines)
+	if flash == archive {
+		k.count, k.size, k.lines[0] = 1, c.archivedSize, line{0, 1}
+		return k
+	}
+	k.count, k.size = 1+int(dice.Uint64()%maxLines), c.orderSize
 	for i := range k.wanted() {
 		k.lines[i] = line{flash, 1}
 		if uniform(&dice) >= c.flashShare {
-			k.lines[i] = line{c.items.pick(uniform(&dice)), 1 + int64(dice.Uint64()%maxUnits)}
+			k.lines[i] = line{c.pick(uniform(&dice)), 1 + int64(dice.Uint64()%maxUnits)}
 		}
 	}
 	return k
+}
+
+func (c *catalog) pick(uniform float64) item {
+	if c.uniform {
+		return item(uniform * float64(c.items.items))
+	}
+	return c.items.pick(uniform)
 }
 
 // uniform returns a number from zero up to, but not including, one.
@@ -85,7 +100,7 @@ func (c *catalog) appendOrderKey(b []byte, k *cart) []byte {
 // order size with random letters, which no store can compress much.
 func (c *catalog) appendOrder(b []byte, k *cart) []byte {
 	const closing = `"}`
-	end := len(b) + c.orderSize - len(closing)
+	end := len(b) + k.size - len(closing)
 	b = hex.AppendEncode(append(b, `{"order":"`...), k.orderID[:])
 	b = append(b, `","lines":[`...)
 	for _, l := range k.wanted() {

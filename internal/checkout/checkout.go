@@ -13,8 +13,8 @@
 // time. Heal the store within Config.Patience of the end of the load.
 //
 // The load is an open loop: carts arrive on a schedule whatever the store does,
-// and a request is timed from when it was due. Memory is bounded by the backlog
-// and the number of items, plus two bits for each cart.
+// and a request is timed from when it was due. Config.Clients closes it. Memory
+// is bounded by the backlog and the number of items, plus two bits for each cart.
 package checkout
 
 import (
@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 )
 
 // ErrNoAnswer means that the store, or another copy, outlasted the patience.
@@ -36,10 +37,13 @@ func Run(ctx context.Context, target Target, cfg Config) (*Result, error) {
 		return nil, err
 	}
 	cfg.drawNames()
+	cfg.settleDemand()
 	s := &shop{cfg: &cfg, target: target, catalog: newCatalog(&cfg), shelves: newShelves(&cfg), found: new(findings)}
+	began := time.Now()
 	if err := s.open(ctx); err != nil {
 		return nil, err
 	}
+	loading := time.Since(began)
 	r, err := s.trade(ctx)
 	if r == nil {
 		return nil, err
@@ -54,6 +58,7 @@ func Run(ctx context.Context, target Target, cfg Config) (*Result, error) {
 		s.found.add(Unverified, "the books could not be checked: %v", err)
 	}
 	r.Run, r.Seed, r.Copy, r.Copies = cfg.Run, cfg.Seed, cfg.Copy, cfg.Copies
+	r.LoadS, r.Clients = loading.Seconds(), cfg.Clients
 	r.conclude(s.found)
 	return r, nil
 }
@@ -85,7 +90,10 @@ func (s *shop) open(ctx context.Context) error {
 	if err := s.mark(ctx, joined); err != nil {
 		return err
 	}
-	return s.load(ctx, 0, s.cfg.Items)
+	if err := s.load(ctx, 0, s.cfg.Items); err != nil {
+		return err
+	}
+	return s.preload(ctx)
 }
 
 // load stocks this copy's share of some items. No request ID is needed: the
@@ -104,8 +112,13 @@ func (s *shop) load(ctx context.Context, first item, count int) error {
 
 // trade returns a result if there was a sale, even with an error.
 func (s *shop) trade(ctx context.Context) (*Result, error) {
-	if s.cfg.FindMax {
-		return s.findMax(ctx)
+	switch {
+	case s.cfg.FindMax:
+		return s.seek(ctx, &search{rate: s.cfg.Rate})
+	case s.cfg.Ramp > 0:
+		return s.seek(ctx, &ramp{rate: s.cfg.Rate, step: s.cfg.Ramp})
+	case s.cfg.closedLoop():
+		return s.sellToClients(ctx)
 	}
 	return s.sell(ctx, offer{Selling, s.cfg.Rate, s.cfg.Duration})
 }
@@ -120,7 +133,7 @@ func (s *shop) sell(ctx context.Context, o offer) (*Result, error) {
 	}
 	sale := newSale(s, o, flash)
 	r := sale.run(ctx)
-	s.sales = append(s.sales, pastSale{flash, sale.fates})
+	s.sales = append(s.sales, pastSale{flash, sale.fates.trimmed()})
 	if n := sale.unresolved.Load(); n > 0 {
 		return r, fmt.Errorf("%w to %d writes, %v after the load ended", ErrNoAnswer, n, s.cfg.Patience)
 	}
@@ -131,7 +144,7 @@ func (s *shop) flashStock(o offer) int64 {
 	if s.cfg.FlashStock > 0 {
 		return s.cfg.FlashStock
 	}
-	demand := o.writes() / writesPerCart * meanLines * s.cfg.FlashShare * float64(s.cfg.Copies)
+	demand := o.writes() / s.cfg.perCart() * meanLines * s.cfg.FlashShare * float64(s.cfg.Copies)
 	return max(int64(demand/2), 1)
 }
 
@@ -139,6 +152,7 @@ func (s *shop) closeBooks(ctx context.Context, r *Result) (err error) {
 	if err := s.meet(ctx, closed); err != nil {
 		return err
 	}
+	defer func(began time.Time) { r.AuditS = time.Since(began).Seconds() }(time.Now())
 	if r.Books, r.Ledger, err = s.audit(ctx); err == nil && s.cfg.Copies == 1 {
 		r.Ledger.judge(s.found)
 	}

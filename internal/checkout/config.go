@@ -25,6 +25,23 @@ type Config struct {
 	Probe    time.Duration
 	P99Limit time.Duration // A rate is held only if writes and reads both meet it.
 
+	// Ramp, if above zero, multiplies the rate after each Duration, until the
+	// store fails twice running. The Tries then trace latency against load.
+	Ramp float64
+
+	// Clients, if above zero, closes the loop. There is then no rate: that many
+	// clients each keep Depth requests in flight.
+	Clients, Depth int
+
+	// Preload orders of PreloadSize bytes are written first, and read throughout.
+	Preload     int64
+	PreloadSize int
+
+	// Hot makes the flash item the only one. Rates then count its decrements, and
+	// latencies include those that found it sold out.
+	Hot     bool
+	Uniform bool // Every item is as likely, and nobody wants the flash item.
+
 	Items      int
 	OrderSize  int     // Bytes.
 	FlashShare float64 // The share of cart lines that want the flash-sale item.
@@ -65,7 +82,7 @@ func DefaultConfig() Config {
 		Rate: 5000, Duration: time.Minute,
 		Probe: 3 * time.Second, P99Limit: 20 * time.Millisecond,
 		Items: 1_000_000, OrderSize: 300, FlashShare: 0.02, Duplicates: 0.01, RemoteReads: 0.02,
-		Copy: 1, Copies: 1,
+		Depth: 1, PreloadSize: 300, Copy: 1, Copies: 1,
 		MaxBacklog: 1 << 20, Patience: time.Minute,
 	}
 }
@@ -73,6 +90,8 @@ func DefaultConfig() Config {
 const (
 	maxRate      = 20e6
 	maxItems     = 1 << 30
+	maxPreload   = 1 << 40
+	maxInFlight  = 1 << 20
 	maxOrderSize = 1 << 20
 	maxDuration  = 24 * time.Hour
 )
@@ -99,13 +118,47 @@ func (c *Config) Validate() error {
 		{runPattern.MatchString(c.Run), "a run's name has up to 40 letters, digits, dots, dashes and underscores"},
 		{c.Copy >= 1 && c.Copy <= c.Copies, "a copy's number is between 1 and the number of copies"},
 		{c.Copies == 1 || c.Run != "", "copies need a run name to share"},
-		{c.Copies == 1 || !c.FindMax, "copies run at a fixed rate, and cannot search"},
+		{c.Copies == 1 || !c.searches() && !c.closedLoop(), "copies run at a fixed rate, and cannot search"},
+		{c.Ramp == 0 || c.Ramp > 1 && c.Ramp <= 10 && !c.FindMax, "a ramp's step is above 1 and at most 10, and it is no search for the highest rate"},
+		{c.Clients >= 0 && c.Depth >= 1 && c.Clients <= maxInFlight/c.Depth, "clients have a depth of 1 or more, and at most 2^20 requests in flight between them"},
+		{!c.closedLoop() || !c.searches() && max(c.Duration, c.Probe) <= time.Hour, "clients set their own rate, for at most 1h"},
+		{c.Preload >= 0 && c.Preload <= maxPreload, "between 0 and 2^40 orders are preloaded"},
+		{c.PreloadSize >= 1 && c.PreloadSize <= maxOrderSize, "a preloaded order has between 1 byte and 1 MiB"},
+		{!c.Hot || !c.Uniform, "the load is on one item, or even over all, but not both"},
 	} {
 		if !rule.ok {
 			return fmt.Errorf("%w: %s", ErrBadConfig, rule.text)
 		}
 	}
 	return nil
+}
+
+func (c *Config) closedLoop() bool { return c.Clients > 0 }
+
+func (c *Config) searches() bool { return c.FindMax || c.Ramp > 0 }
+
+// perCart is how much of the rate one cart stands for.
+func (c *Config) perCart() float64 {
+	if c.Hot {
+		return meanLines
+	}
+	return writesPerCart
+}
+
+// settleDemand spells out what Hot and Uniform mean.
+func (c *Config) settleDemand() {
+	if c.Hot {
+		c.Items, c.FlashShare = 1, 1
+	} else if c.Uniform {
+		c.FlashShare = 0
+	}
+}
+
+// FlashKey returns the key of the flash item in a named run at a fixed rate.
+func (c Config) FlashKey() string {
+	c.settleDemand()
+	keys := newCatalog(&c)
+	return string(keys.appendItemKey(nil, item(c.Items)))
 }
 
 // drawNames fills in the run and the seed. A seed stays small enough to read

@@ -47,8 +47,8 @@ func usualBacklog(samples []Sample) int {
 // goes. Closing at once keeps a search short, and spares the store a backlog
 // that would spoil the next probe.
 func (s *sale) hopeless() bool {
-	total := s.recorder.total
+	total, allowed := s.recorder.total, s.writes()/s.cfg.perCart()*writesPerCart/100
 	return total.failed() > 0 ||
-		float64(total.SlowWrites) > s.writes()/100 ||
+		float64(max(total.SlowWrites, total.SlowReads)) > allowed ||
 		float64(s.recorder.backlog()) > s.writes()/20+4*s.rate*s.cfg.P99Limit.Seconds()+2*maxLines
 }

@@ -22,7 +22,8 @@ const (
 type lane struct {
 	*sale
 	ctx    context.Context
-	client Client
+	client Client // In an open loop.
+	tills  *tills // In a closed one.
 	meter  *meter
 	dice   rand.PCG
 
@@ -46,6 +47,7 @@ type errand struct {
 	item    item
 	before  glance
 	track   *stall.Track
+	till    Client // Which has the attempt, in a closed loop.
 
 	due, answered, resend time.Duration // Since the sale's start.
 	answer                Answer
@@ -57,10 +59,15 @@ type errand struct {
 
 func newLane(ctx context.Context, s *sale, index, lanes int) *lane {
 	l := &lane{
-		sale: s, ctx: ctx, client: s.target.Client(index), meter: s.recorder.newMeter(),
+		sale: s, ctx: ctx, meter: s.recorder.newMeter(),
 		nextCart: int64(index), stride: int64(lanes), maxBacklog: max(s.cfg.MaxBacklog/lanes, 1),
 		inbox:  inbox{wake: make(chan struct{}, 1)},
 		tracks: map[uint64]*stall.Track{}, untracked: stall.NewTrack(0),
+	}
+	if s.cfg.closedLoop() {
+		l.tills = newTills(s.target, s.cfg, index, lanes)
+	} else {
+		l.client = s.target.Client(index)
 	}
 	l.dice.Seed(s.catalog.seed, uint64(index))
 	return l
@@ -85,10 +92,13 @@ func (l *lane) run() {
 
 func (l *lane) turn() {
 	for _, e := range l.inbox.take() {
+		if l.tills != nil {
+			l.tills.free = append(l.tills.free, e.till)
+		}
 		l.hear(e)
 	}
 	now := l.now()
-	for i := 0; i < cartsPerTurn && l.expectsCarts() && l.arrival(l.nextCart) <= now; i++ {
+	for i := 0; i < cartsPerTurn && l.awaitsArrival() && l.arrival(l.nextCart) <= now; i++ {
 		l.admit(l.nextCart)
 		l.nextCart += l.stride
 	}
@@ -102,14 +112,19 @@ func (l *lane) turn() {
 		e.due = l.now()
 		l.send(e)
 	}
+	if l.tills != nil {
+		l.serveTills()
+	}
 	l.meter.setBacklog(l.backlog)
 }
 
 func (l *lane) expectsCarts() bool { return l.nextCart < l.carts.Load() }
 
+func (l *lane) awaitsArrival() bool { return l.tills == nil && l.expectsCarts() }
+
 func (l *lane) nextTurn() time.Duration {
 	next := l.repeats.earlier(l.retries.earlier(l.now() + longestSleep))
-	if l.expectsCarts() {
+	if l.awaitsArrival() {
 		next = min(next, l.arrival(l.nextCart))
 	}
 	return next
@@ -122,7 +137,7 @@ func (l *lane) admit(n int64) {
 	}
 	late := l.now() - l.arrival(n)
 	l.meter.note(func(t *tally) { t.Late.record(late) })
-	l.arrive(n)
+	l.arrive(n, l.arrival(n))
 }
 
 // newErrand returns an errand whose buffers are empty, and likely large enough.
@@ -156,7 +171,19 @@ func (l *lane) send(e *errand) {
 			l.tracks[id] = e.track
 		}
 	}
-	l.client.Send(l.ctx, &e.Request)
+	if l.tills != nil {
+		l.tills.waiting.push(e)
+	} else {
+		l.dispatch(l.client, e)
+	}
+}
+
+// dispatch has a write named by the client that first sends it.
+func (l *lane) dispatch(client Client, e *errand) {
+	if e.Op != Read && e.ID == "" {
+		e.ID = client.NewID()
+	}
+	client.Send(l.ctx, &e.Request)
 }
 
 func (l *lane) retry(e *errand) {

@@ -60,6 +60,7 @@ func checkWhole(copies []*Result) error {
 func (m *Result) addReport(r *Report) {
 	m.OfferedPerS += r.OfferedPerS
 	m.WritesPerS += r.WritesPerS
+	m.TakesPerS += r.TakesPerS
 	m.ReadsPerS += r.ReadsPerS
 	m.ServerCores = max(m.ServerCores, r.ServerCores)
 	m.DurationS = max(m.DurationS, r.DurationS)

@@ -14,6 +14,7 @@ type Counts struct {
 	Orders     int64 `json:"orders"`      // Of the writes.
 	Releases   int64 `json:"releases"`    // Of the writes.
 	SlowWrites int64 `json:"slow_writes"` // Of the writes: later than the p99 limit.
+	SlowReads  int64 `json:"slow_reads"`  // Of the reads: the same.
 	SoldOut    int64 `json:"sold_out"`    // Takes that found too little stock.
 	Duplicates int64 `json:"duplicates"`  // Writes sent again, and answered again.
 	Refused    int64 `json:"refused"`     // Writes that never take effect.
@@ -28,11 +29,13 @@ type Counts struct {
 func (c *Counts) add(o Counts) {
 	*c = Counts{
 		c.Writes + o.Writes, c.Reads + o.Reads, c.Orders + o.Orders, c.Releases + o.Releases,
-		c.SlowWrites + o.SlowWrites, c.SoldOut + o.SoldOut, c.Duplicates + o.Duplicates,
+		c.SlowWrites + o.SlowWrites, c.SlowReads + o.SlowReads, c.SoldOut + o.SoldOut, c.Duplicates + o.Duplicates,
 		c.Refused + o.Refused, c.Unknown + o.Unknown, c.LostReads + o.LostReads, c.Dropped + o.Dropped,
 		c.RemoteReads + o.RemoteReads, c.LostRemoteReads + o.LostRemoteReads,
 	}
 }
+
+func (c *Counts) takes() int64 { return c.Writes - c.Orders - c.Releases + c.SoldOut }
 
 func (c *Counts) failed() int64 { return c.Refused + c.Unknown + c.LostReads + c.Dropped }
 

@@ -23,8 +23,10 @@ type Report struct {
 	Held    bool   `json:"held"`
 	NotHeld string `json:"not_held,omitempty"`
 
-	OfferedPerS   float64 `json:"offered_per_s"`
+	OfferedPerS   float64 `json:"offered_per_s"` // Zero in a closed loop.
+	Clients       int     `json:"clients,omitempty"`
 	ReadsPerS     float64 `json:"reads_per_s"`
+	TakesPerS     float64 `json:"takes_per_s"` // Decrements, whether applied or sold out.
 	MaxMs         float64 `json:"max_ms"`
 	ReadP50Ms     float64 `json:"read_p50_ms"`
 	ReadP99Ms     float64 `json:"read_p99_ms"`
@@ -43,6 +45,8 @@ type Report struct {
 	Copies    int       `json:"copies"`
 	Start     time.Time `json:"start"`
 	DurationS float64   `json:"duration_s"`
+	LoadS     float64   `json:"load_s"`  // Spent before the first sale.
+	AuditS    float64   `json:"audit_s"` // Spent reading back.
 
 	Counts   Counts    `json:"counts"`
 	Books    Books     `json:"books"`
@@ -78,6 +82,7 @@ type Try struct {
 	Stage       Stage   `json:"stage"`
 	OfferedPerS float64 `json:"offered_per_s"`
 	WritesPerS  float64 `json:"writes_per_s"`
+	P50Ms       float64 `json:"p50_ms"`
 	P99Ms       float64 `json:"p99_ms"`
 	DurationS   float64 `json:"duration_s"`
 	Held        bool    `json:"held"`
@@ -121,7 +126,10 @@ func (r *Report) String() string {
 	}
 	c := r.Counts
 	row("run", "%s, seed %d%s", r.Run, r.Seed, r.describeCopies())
-	row("rate", "%.0f writes/s and %.0f reads/s for %.1f s, of %.0f offered", r.WritesPerS, r.ReadsPerS, r.DurationS, r.OfferedPerS)
+	row("rate", "%.0f writes/s and %.0f reads/s for %.1f s, %s", r.WritesPerS, r.ReadsPerS, r.DurationS, r.describeOffer())
+	if c.SoldOut > c.Writes/10 {
+		row("", "%.0f decrements/s, with those that were sold out", r.TakesPerS)
+	}
 	row("writes", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", r.P50Ms, r.P99Ms, r.P999Ms, r.MaxMs)
 	row("reads", "p50 %.1f ms, p99 %.1f ms", r.ReadP50Ms, r.ReadP99Ms)
 	row("stall", "%.0f ms, the longest of %d ranges", r.LongestStallMs, len(r.Ranges))
@@ -142,6 +150,13 @@ func (r *Report) String() string {
 	row("held", "%s", r.describeHeld())
 	row("correct", "%s", r.describeVerdict())
 	return b.String()
+}
+
+func (r *Report) describeOffer() string {
+	if r.Clients > 0 {
+		return fmt.Sprintf("from %d clients", r.Clients)
+	}
+	return fmt.Sprintf("of %.0f offered", r.OfferedPerS)
 }
 
 func (r *Report) describeCopies() string {

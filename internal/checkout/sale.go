@@ -3,7 +3,6 @@ package checkout
 import (
 	"context"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,24 +25,15 @@ type offer struct {
 
 func (o offer) writes() float64 { return o.rate * o.duration.Seconds() }
 
-// cartsBy returns how many carts arrive before a time.
-func (o offer) cartsBy(t time.Duration) int64 {
-	return int64(math.Ceil(t.Seconds() * o.rate / writesPerCart))
-}
-
-// arrival returns when a cart is due. It owes nothing to any answer.
-func (o offer) arrival(cart int64) time.Duration {
-	return time.Duration(float64(cart) * writesPerCart / o.rate * float64(time.Second))
-}
-
 // A sale carries out one offer, with a flash-sale item of its own.
 type sale struct {
 	*shop
 	offer
-	flash item
-	start time.Time
-	carts atomic.Int64 // How many arrive in all. It falls if the sale closes early.
-	fates fates
+	offered float64 // The rate, or zero in a closed loop.
+	flash   item
+	start   time.Time
+	carts   atomic.Int64 // How many arrive in all. It falls if the sale closes early.
+	fates   fates
 
 	recorder   *recorder
 	stalls     stallTracks
@@ -51,13 +41,27 @@ type sale struct {
 }
 
 func newSale(shop *shop, o offer, flash item) *sale {
-	s := &sale{shop: shop, offer: o, flash: flash, fates: newFates(o.cartsBy(o.duration))}
-	s.carts.Store(o.cartsBy(o.duration))
+	s := &sale{shop: shop, offer: o, flash: flash, offered: o.rate}
+	if shop.cfg.closedLoop() {
+		s.rate, s.offered = closedCeiling, 0
+	}
+	s.carts.Store(s.cartsBy(o.duration))
+	s.fates = newFates(s.carts.Load())
 	s.stalls = stallTracks{horizon: o.duration + shop.cfg.Patience, byRange: map[uint64]*stall.Track{}}
 	return s
 }
 
 func (s *sale) now() time.Duration { return time.Since(s.start) }
+
+// cartsBy returns how many carts arrive before a time.
+func (s *sale) cartsBy(t time.Duration) int64 {
+	return int64(math.Ceil(t.Seconds() * s.rate / s.cfg.perCart()))
+}
+
+// arrival returns when a cart is due. It owes nothing to any answer.
+func (s *sale) arrival(cart int64) time.Duration {
+	return time.Duration(float64(cart) * s.cfg.perCart() / s.rate * float64(time.Second))
+}
 
 // run offers the load, waits for the last answers, and returns what it measured.
 func (s *sale) run(ctx context.Context) *Result {
@@ -67,7 +71,7 @@ func (s *sale) run(ctx context.Context) *Result {
 	s.start = time.Now()
 	s.recorder = newRecorder(s.start)
 	served := s.startLanes(ctx)
-	s.report(Progress{Stage: s.stage, Rate: s.rate})
+	s.report(Progress{Stage: s.stage, Rate: s.offered})
 
 	s.stayOpen(ctx)
 	close(closed)
@@ -99,7 +103,7 @@ func (s *sale) meterCPU(ctx context.Context) (total func() float64, closed chan 
 
 // startLanes returns a channel that is closed when all lanes have ended.
 func (s *sale) startLanes(ctx context.Context) <-chan struct{} {
-	count := min(1+int(s.rate/ratePerLane), runtime.GOMAXPROCS(0))
+	count := s.laneCount()
 	var lanes sync.WaitGroup
 	for i := range count {
 		lanes.Go(newLane(ctx, s, i, count).run)
@@ -116,13 +120,22 @@ func (s *sale) stayOpen(ctx context.Context) {
 		stopped := !sleep(ctx, next-s.now(), s.cfg.Stop)
 		s.recorder.collect(time.Now())
 		if now := s.now(); now >= nextReport {
-			s.report(Progress{Stage: s.stage, Rate: s.rate, Elapsed: now, Second: s.recorder.endSecond()})
+			s.report(Progress{Stage: s.stage, Rate: s.offered, Elapsed: now, Second: s.recorder.endSecond()})
 			nextReport = now.Truncate(time.Second) + time.Second
 		}
-		if stopped || next == s.duration || s.cfg.FindMax && s.hopeless() {
-			s.carts.Store(s.cartsBy(min(s.now(), s.duration)))
+		if stopped || next == s.duration || s.cfg.searches() && s.hopeless() {
+			s.shut()
 			return
 		}
+	}
+}
+
+// shut lets in only the carts that are due already.
+func (s *sale) shut() {
+	if s.cfg.closedLoop() {
+		s.carts.Store(0)
+	} else {
+		s.carts.Store(s.cartsBy(min(s.now(), s.duration)))
 	}
 }
 
@@ -152,8 +165,9 @@ func (s *sale) result(open time.Duration, inTime Counts, cpuSeconds float64) *Re
 	seconds := max(open, time.Millisecond).Seconds()
 	r := &Result{Timeline: s.recorder.timeline, Latencies: s.recorder.total.Latencies}
 	r.Report = Report{
-		Start: s.start, DurationS: seconds, OfferedPerS: s.rate,
+		Start: s.start, DurationS: seconds, OfferedPerS: s.offered,
 		WritesPerS: float64(inTime.Writes) / seconds, ReadsPerS: float64(inTime.Reads) / seconds,
+		TakesPerS:   float64(inTime.takes()) / seconds,
 		ServerCores: cpuSeconds / seconds, Counts: s.recorder.total.Counts,
 	}
 	r.Ranges, r.Stalls = s.stalls.find(s.start)
@@ -178,5 +192,13 @@ func newFates(carts int64) fates { return make(fates, carts/32+1) }
 func (f fates) set(cart int64, to fate) { f[cart/32].Or(uint64(to) << (cart % 32 * 2)) }
 
 func (f fates) of(cart int64) fate { return fate(f[cart/32].Load() >> (cart % 32 * 2) & 3) }
+
+// trimmed leaves out the carts that never came.
+func (f fates) trimmed() fates {
+	for len(f) > 0 && f[len(f)-1].Load() == 0 {
+		f = f[:len(f)-1]
+	}
+	return f
+}
 
 func (f fates) len() int64 { return int64(len(f)) * 32 }

@@ -8,19 +8,41 @@ import (
 
 const (
 	probePrecision = 1.05 // Probing ends when a rate that held and one that failed are this close.
-	holdPrecision  = 1.12 // The same for holds, each of which takes far longer.
+	holdPrecision  = 1.12 // A hold that fails is followed by one this much lower.
 	minRate        = 100
 	maxProbes      = 40
-	maxHolds       = 12
+	maxHolds       = 24
 	maxSales       = maxProbes + maxHolds
 )
 
-// A search chooses the rates to try in finding the highest that a store holds.
+// A course chooses the rates to try, each from the verdicts so far.
+type course interface {
+	next(*Config) offer
+	record(held bool) (more bool)
+}
+
+// A ramp raises the rate by equal factors, until it fails twice running.
+type ramp struct {
+	rate, step      float64
+	tries, failures int
+}
+
+func (r *ramp) next(cfg *Config) offer { return offer{Selling, r.rate, cfg.Duration} }
+
+func (r *ramp) record(held bool) (more bool) {
+	if r.failures++; held {
+		r.rate, r.failures = math.Round(r.rate*r.step), 0
+	}
+	r.tries++
+	return r.failures < 2 && r.rate <= maxRate && r.tries < maxSales
+}
+
+// A search finds the highest rate that a store holds.
 //
 // It doubles until a probe fails, and then bisects. A probe gets a second
 // chance, or one hiccup at a low rate would end the climb. The best probe is
-// only a candidate: it must be held for the full duration. Each failure to do
-// so steps down further than the last, and a long step is then bisected too.
+// only a candidate: it must be held for the full duration. Holds come down
+// from above in even steps: one that fails ends early, so only the last is long.
 type search struct {
 	rate    float64 // The next to try.
 	holding bool    // Probing is over.
@@ -29,6 +51,13 @@ type search struct {
 	good, bad  float64 // The highest rate that held and the lowest that failed; zero if none.
 	tries      int
 	failedOnce bool
+}
+
+func (s *search) next(cfg *Config) offer {
+	if s.holding {
+		return offer{Selling, s.rate, cfg.Duration}
+	}
+	return offer{Probing, s.rate, cfg.Probe}
 }
 
 // record takes the verdict on s.rate, and reports whether to try another.
@@ -56,39 +85,30 @@ func (s *search) chooseProbe() (more bool) {
 	case s.good == 0:
 		s.rate = math.Round(s.rate / 2)
 		return s.rate >= minRate && s.tries < maxProbes
-	case !s.bisect(probePrecision):
+	case s.bad <= s.good*probePrecision:
 		return false
+	default:
+		s.rate = math.Round(math.Sqrt(s.good * s.bad))
 	}
 	return s.rate <= maxRate && s.tries < maxProbes
 }
 
 func (s *search) chooseHold() (more bool) {
-	if s.good > 0 {
-		return s.bisect(holdPrecision) && s.tries < maxHolds
-	}
-	s.rate = math.Round(s.rate * max(1-0.05*float64(s.tries), 0.75))
-	return s.rate >= minRate && s.tries < maxHolds
+	s.rate = math.Ceil(s.rate / holdPrecision)
+	return s.good == 0 && s.rate >= minRate && s.tries < maxHolds
 }
 
-func (s *search) bisect(precision float64) (worthIt bool) {
-	s.rate = math.Round(math.Sqrt(s.good * s.bad))
-	return s.bad > s.good*precision
-}
-
-// findMax returns the result of the highest rate that was held, or else of the
+// seek returns the result of the highest rate that was held, or else of the
 // last one tried. It does so even with an error.
-func (s *shop) findMax(ctx context.Context) (best *Result, err error) {
+func (s *shop) seek(ctx context.Context, find course) (best *Result, err error) {
 	var tries []Try
-	for find, more := (search{rate: s.cfg.Rate}), true; more && err == nil && !s.stopped(); {
-		o := offer{Probing, find.rate, s.cfg.Probe}
-		if find.holding {
-			o.stage, o.duration = Selling, s.cfg.Duration
-		}
+	for more := true; more && err == nil && !s.stopped(); {
+		o := find.next(s.cfg)
 		var r *Result
 		if r, err = s.sell(ctx, o); r == nil {
 			break
 		}
-		try := Try{o.stage, r.OfferedPerS, r.WritesPerS, r.P99Ms, r.DurationS, r.Held, r.NotHeld}
+		try := Try{o.stage, r.OfferedPerS, r.WritesPerS, r.P50Ms, r.P99Ms, r.DurationS, r.Held, r.NotHeld}
 		s.report(Progress{Stage: Tried, Rate: o.rate, Try: try})
 		if tries, more = append(tries, try), find.record(r.Held); r.Held && o.stage == Probing {
 			r.Held, r.NotHeld = false, "it was only a probe"

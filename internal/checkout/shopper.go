@@ -27,17 +27,18 @@ func (p purpose) writes() bool { return p <= placeOrder }
 type shopper struct {
 	cart
 	number  int64
+	arrived time.Duration
 	awaited int // Takes that have no answer yet.
 	holding []line
 	hands   [maxLines]line // Backs holding.
 }
 
-func (l *lane) arrive(n int64) {
-	s := &shopper{cart: l.catalog.cart(l.flash, n), number: n}
+func (l *lane) arrive(n int64, at time.Duration) {
+	s := &shopper{cart: l.catalog.cart(l.flash, n), number: n, arrived: at}
 	s.awaited, s.holding = s.count, s.hands[:0]
 	for _, want := range s.wanted() {
-		l.readStock(want.item, l.arrival(n))
-		l.addStock(takeStock, s, want.item, -want.units, l.arrival(n))
+		l.readStock(want.item, at)
+		l.addStock(takeStock, s, want.item, -want.units, at)
 	}
 }
 
@@ -49,7 +50,7 @@ func (l *lane) readStock(it item, due time.Duration) {
 
 func (l *lane) addStock(purpose purpose, s *shopper, it item, by int64, due time.Duration) {
 	e := l.newErrand(purpose, Add, due)
-	e.Key, e.By, e.ID = l.catalog.appendItemKey(e.Key, it), by, l.client.NewID()
+	e.Key, e.By = l.catalog.appendItemKey(e.Key, it), by
 	e.shopper, e.item, e.before = s, it, l.shelves.glance(it)
 	l.shelves.sent(it, by)
 	l.send(e)
@@ -58,16 +59,18 @@ func (l *lane) addStock(purpose purpose, s *shopper, it item, by int64, due time
 func (l *lane) placeOrder(s *shopper, due time.Duration) {
 	e := l.newErrand(placeOrder, Insert, due)
 	e.Key, e.Value = l.catalog.appendOrderKey(e.Key, &s.cart), l.catalog.appendOrder(e.Value, &s.cart)
-	e.shopper, e.ID = s, l.client.NewID()
+	e.shopper = s
 	e.WaitRemote = l.cfg.WaitRemote > 0 && uniform(&l.dice) < l.cfg.WaitRemote
 	l.send(e)
 }
 
-// readOrder reads the order just placed or, half the time, any earlier one of
-// the sale, which the store is less likely to have at hand.
+// readOrder reads the order just placed or, half the time, any earlier one,
+// which the store is less likely to have at hand.
 func (l *lane) readOrder(s *shopper, due time.Duration) {
-	if n := int64(l.dice.Uint64() % uint64(2*s.number+1)); n < s.number && l.fates.of(n) == placed {
-		s = &shopper{cart: l.catalog.cart(l.flash, n), number: n}
+	if l.dice.Uint64()%2 == 0 {
+		if earlier, exists := l.earlierOrder(s.number); exists {
+			s = &shopper{cart: earlier}
+		}
 	}
 	e := l.newErrand(readOrder, Read, due)
 	e.Key, e.shopper = l.catalog.appendOrderKey(e.Key, &s.cart), s
@@ -112,7 +115,12 @@ func (l *lane) hearRead(e *errand) {
 		l.meter.note(func(t *tally) { t.LostReads++ })
 		return
 	}
-	l.meter.note(func(t *tally) { t.Reads++; t.Read.record(e.answered - e.due) })
+	l.meter.note(func(t *tally) {
+		t.Reads++
+		if t.Read.record(e.answered - e.due); e.answered-e.due > l.cfg.P99Limit {
+			t.SlowReads++
+		}
+	})
 	if e.purpose == readStock {
 		l.shelves.judge(e.item, 0, e.before, &e.answer, l.found)
 		return
@@ -187,8 +195,8 @@ func (l *lane) count(t *tally, e *errand) {
 		t.Writes++
 		if e.WaitRemote {
 			t.Waited.record(latency)
-		} else if t.Write.record(latency); latency > l.cfg.P99Limit {
-			t.SlowWrites++
+		} else {
+			l.timeWrite(t, latency)
 		}
 		if e.answer.Lag != 0 {
 			t.Lag.record(e.answer.Lag)
@@ -197,12 +205,20 @@ func (l *lane) count(t *tally, e *errand) {
 			t.Releases++
 		} else if e.purpose == placeOrder {
 			t.Orders++
-			t.Checkout.record(e.answered - l.arrival(e.shopper.number))
+			t.Checkout.record(e.answered - e.shopper.arrived)
 		}
 	case Declined:
-		t.SoldOut++
+		if t.SoldOut++; l.cfg.Hot {
+			l.timeWrite(t, latency)
+		}
 	default:
 		t.Refused++
+	}
+}
+
+func (l *lane) timeWrite(t *tally, latency time.Duration) {
+	if t.Write.record(latency); latency > l.cfg.P99Limit {
+		t.SlowWrites++
 	}
 }
 
@@ -210,7 +226,7 @@ func (l *lane) hearStock(e *errand) {
 	if e.purpose == releaseStock && e.answer.Outcome == Refused {
 		// The units must go back. Under a new ID, so that the books show it
 		// if the refused attempt took effect too.
-		e.ID = l.client.NewID()
+		e.ID = ""
 		l.retry(e)
 		return
 	}

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	sweepWindow  = 4096 // Requests in flight, over all sweepers.
+	sweepWindow  = 4096    // Requests in flight, over all sweepers.
+	longSweep    = 2 << 20 // A chore of more requests than this has four times as many in flight.
 	maxSweepers  = 8
 	slowestSweep = 10 * time.Millisecond // For each answer of one sweeper; see sweeper.deadline.
 )
@@ -27,9 +28,13 @@ type chore struct {
 func (s *shop) sweep(ctx context.Context, c chore) error {
 	group, ctx := errgroup.WithContext(ctx)
 	sweepers := min(int64(runtime.GOMAXPROCS(0)), maxSweepers, c.count)
+	window := int64(sweepWindow)
+	if c.count > longSweep {
+		window *= 4
+	}
 	for i := range sweepers {
 		w := &sweeper{shop: s, chore: c, client: s.target.Client(int(i)), next: i, stride: sweepers}
-		group.Go(func() error { return w.run(ctx, int(sweepWindow/sweepers)) })
+		group.Go(func() error { return w.run(ctx, int(window/sweepers)) })
 	}
 	return group.Wait()
 }

@@ -20,6 +20,12 @@ type Target interface {
 	Usage(ctx context.Context) []Usage
 }
 
+// A Sharing target gives many numbers the same Client. A closed loop wants
+// clients that share nothing, and asks it for these.
+type Sharing interface {
+	SeparateClient(n int) Client
+}
+
 // A Client sends requests to a Target.
 type Client interface {
 	// Send starts a request without waiting for it. The client calls r.Done

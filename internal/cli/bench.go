@@ -31,13 +31,15 @@ order and item back. Each run writes new keys, and leaves them in the table.
 It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 		Example: `  cellstone bench checkout --rate 20000 --duration 10s
   cellstone bench checkout --find-max
+  cellstone bench checkout --clients 2000
+  cellstone bench checkout --hot --rate 100000
   cellstone bench checkout --rate 100000 --run friday --copy 2 --copies 8 --out friday-2.json`,
 	}
 	cfg, flags := checkout.DefaultConfig(), cmd.Flags()
 	cfg.AddFlags(flags)
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "`writes` a second that this copy offers, with as many reads")
 	flags.BoolVar(&cfg.FindMax, "find-max", false, "search for the highest rate that can be held")
-	startRate := flags.Float64("start-rate", cfg.Rate, "the `rate` at which --find-max begins")
+	startRate := flags.Float64("start-rate", cfg.Rate, "the `rate` at which --find-max or --ramp begins")
 	flags.StringVar(&cfg.Run, "run", "", "a new `name` for this run's keys, which its copies share (default: random)")
 	flags.IntVar(&cfg.Copy, "copy", 1, "which copy this is, from 1 to --copies")
 	flags.IntVar(&cfg.Copies, "copies", 1, "how many copies run together against the same items")
@@ -47,8 +49,9 @@ It exits with 1 if an answer was wrong, or if --find-max held no rate.`,
 	out := flags.String("out", "", outUsage)
 	cmd.MarkFlagsMutuallyExclusive("rate", "find-max")
 	cmd.MarkFlagsMutuallyExclusive("rate", "start-rate")
+	cmd.MarkFlagsMutuallyExclusive("rate", "clients")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if cfg.FindMax {
+		if cfg.FindMax || flags.Changed("start-rate") && cfg.Ramp > 0 {
 			cfg.Rate = *startRate
 		}
 		return cannot("run the benchmark", benchFailure(a.benchCheckout(cmd.Context(), cfg, *table, *out)))

@@ -107,6 +107,15 @@ func (g Group) v1(f func(dir string) error) error {
 	return errors.Join(f(g.Memory), f(g.CPU))
 }
 
+// Adopt moves a running process into the group. The memory that it has already
+// stays on its old group's account.
+func (g Group) Adopt(pid int) (err error) {
+	for _, dir := range g.dirs() {
+		err = errors.Join(err, write(dir, "cgroup.procs", pid))
+	}
+	return err
+}
+
 // OutOfMemory reports whether the kernel has killed a member for lack of memory.
 func (g Group) OutOfMemory() bool {
 	fields := append(read(g.Unified, "memory.events"), read(g.Memory, "memory.oom_control")...)
