@@ -17,7 +17,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cellstone/cellstone/bench/internal/rig"
-	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/checkout"
 )
 
@@ -26,10 +25,10 @@ const rootModule = "github.com/cellstone/cellstone"
 // A build is one cellstone program. It is driven only through its command line,
 // and offers its own load, so that an old one needs nothing from today's client.
 type build struct {
-	program       string
-	nodeFlags     []string
-	workloadFlags *pflag.FlagSet
-	load          rig.Cores
+	program   string
+	nodeFlags []string
+	cgroups   bool
+	load      rig.Cores
 }
 
 func (c *comparison) cellstoneBuilds(ctx context.Context) (systems []system, err error) {
@@ -52,8 +51,8 @@ func (c *comparison) cellstoneBuilds(ctx context.Context) (systems []system, err
 		if slices.ContainsFunc(systems, func(s system) bool { return s.name == name }) {
 			return nil, fmt.Errorf("%w: two programs are called %s; write --binary NAME=PROGRAM", checkout.ErrBadConfig, name)
 		}
-		b := &build{program, c.nodeFlags, c.workloadFlags, c.load}
-		systems = append(systems, system{name: name, failsOver: true, measure: b.measure})
+		b := &build{program, c.nodeFlags, c.cgroups, c.load}
+		systems = append(systems, system{name: name, kind: "cellstone", failsOver: true, measure: b.measure})
 	}
 	return systems, nil
 }
@@ -75,83 +74,86 @@ func output(cmd *exec.Cmd) ([]byte, error) {
 	return out, err
 }
 
-// command reaches the fleet at a site, whatever fleet the environment names.
-func (b *build) command(ctx context.Context, site rig.Site, cores rig.Cores, args ...string) *exec.Cmd {
-	cmd := cores.Command(ctx, b.program, args...)
-	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
-	cmd.Env = append(cmd.Env, "CELLSTONE_DIR="+site.Dir)
-	return cmd
-}
-
-func (b *build) measure(ctx context.Context, site rig.Site, cfg checkout.Config, f fault) (report *checkout.Report, err error) {
-	defer func() {
-		_, downErr := output(b.command(context.WithoutCancel(ctx), site, b.load, "dev", "down"))
-		err = cmp.Or(err, downErr)
-	}()
-	up := []string{"dev", "up", "--cells", "1", "--nodes", "3", "--batch", "0", "--detach"}
-	for _, flag := range b.nodeFlags {
-		up = append(up, "--node-flag="+flag)
-	}
-	if _, err := output(b.command(ctx, site, site.Cores, up...)); err != nil {
+func (b *build) measure(ctx context.Context, site rig.Site, t trial) (_ *measurement, err error) {
+	f := &fleet{build: b, ctx: ctx, site: site}
+	defer func() { err = cmp.Or(err, f.down()) }()
+	if err := f.up(t); err != nil {
 		return nil, err
 	}
-	var trouble fuse
-	if f != "" {
-		trouble.do = func() error { return b.hitLeader(ctx, site, f) }
+	m := &measurement{Limit: f.limit(t.memory)}
+	trouble := underLoad(t.fault, func() (err error) { m.FaultAt, err = f.hitLeader(t); return err })
+	if t.restart {
+		trouble = &fuse{stage: checkout.Auditing, do: func() (err error) { m.Return, err = f.timeReturn(); return err }}
 	}
-	report, err = runCheckout(b.command(ctx, site, b.load, b.checkoutArgs(cfg)...), &trouble)
-	return report, cmp.Or(err, trouble.result())
+	var w watch
+	err = f.checkout(t, m, func(stage checkout.Stage) {
+		if t.watch {
+			w.reach(stage, f.nodes)
+		}
+		trouble.reach(stage)
+	})
+	m.Nodes = w.end()
+	if err = cmp.Or(err, trouble.result(), f.checkLimits()); m.Report == nil {
+		return nil, err
+	}
+	return m, err
 }
 
-func (b *build) checkoutArgs(cfg checkout.Config) []string {
-	args := []string{"bench", "checkout", "--json"}
-	b.workloadFlags.VisitAll(func(f *pflag.Flag) {
-		if f.Changed && f.Name != "duration" {
-			args = append(args, "--"+f.Name+"="+f.Value.String())
+// checkoutArgs has only the flags that differ from their defaults, so that a
+// build from before a flag can run every trial that does not need it.
+func checkoutArgs(t trial) []string {
+	args := []string{"bench", "checkout", "--duration=" + t.Duration.String()}
+	usual, usualFlags, flags := checkout.DefaultConfig(), new(pflag.FlagSet), new(pflag.FlagSet)
+	usual.Duration = t.Duration
+	usual.AddFlags(usualFlags)
+	t.AddFlags(flags)
+	flags.VisitAll(func(f *pflag.Flag) {
+		if f.DefValue != usualFlags.Lookup(f.Name).DefValue {
+			args = append(args, "--"+f.Name+"="+f.DefValue)
 		}
 	})
-	args = append(args, "--duration="+cfg.Duration.String())
-	if cfg.FindMax {
-		return append(args, "--find-max", fmt.Sprintf("--start-rate=%g", cfg.Rate))
+	if t.Run != "" {
+		args = append(args, "--run="+t.Run)
 	}
-	return append(args, fmt.Sprintf("--rate=%g", cfg.Rate))
+	if t.copying != oneCell {
+		args = append(args, "--table="+ownTable)
+	}
+	switch {
+	case t.Clients > 0:
+		return args
+	case t.FindMax:
+		return append(args, "--find-max", fmt.Sprintf("--start-rate=%g", t.Rate))
+	}
+	return append(args, fmt.Sprintf("--rate=%g", t.Rate))
 }
 
-// runCheckout returns the report even of a run that was not correct.
-func runCheckout(cmd *exec.Cmd, trouble *fuse) (*checkout.Report, error) {
-	var stdout bytes.Buffer
-	cmd.Stdout = &stdout
+// checkout fills in the report even of a run that was not correct.
+func (f *fleet) checkout(t trial, m *measurement, reach func(checkout.Stage)) error {
+	file := filepath.Join(f.site.Dir, "result.json")
+	cmd := f.command(f.ctx, f.load, append(checkoutArgs(t), "--out="+file)...)
 	stderr, err := cmd.StderrPipe()
-	if err != nil {
-		return nil, err
-	}
-	if err := cmd.Start(); err != nil {
-		return nil, err
-	}
-	for lines := bufio.NewScanner(stderr); lines.Scan(); {
-		if progress("%s", lines.Text()); strings.HasPrefix(lines.Text(), string(checkout.Selling)) {
-			trouble.light()
-		}
-	}
-	err = cmd.Wait()
-	report := new(checkout.Report)
-	if json.Unmarshal(stdout.Bytes(), report) != nil || report.Run == "" {
-		return nil, fmt.Errorf("bench checkout gave no report: %v %s", err, &stdout)
-	}
-	return report, nil
-}
-
-// hitLeader does a fault to the node that leads the most ranges.
-func (b *build) hitLeader(ctx context.Context, site rig.Site, f fault) error {
-	text, err := output(b.command(ctx, site, b.load, "status", "--json"))
 	if err != nil {
 		return err
 	}
-	var status admin.Status
-	if err := json.Unmarshal(text, &status); err != nil || len(status.Nodes) == 0 {
-		return fmt.Errorf("the status has no nodes: %s", text)
+	if err := cmd.Start(); err != nil {
+		return err
 	}
-	busiest := slices.MaxFunc(status.Nodes, func(a, b admin.NodeStatus) int { return a.Leaders - b.Leaders })
-	_, err = output(b.command(ctx, site, b.load, "dev", string(f), busiest.Name))
-	return err
+	for lines := bufio.NewScanner(stderr); lines.Scan(); {
+		progress("%s", lines.Text())
+		if strings.HasPrefix(lines.Text(), string(checkout.Selling)) {
+			reach(checkout.Selling)
+		} else if strings.HasPrefix(lines.Text(), "reading back") {
+			reach(checkout.Auditing)
+		}
+	}
+	err = cmd.Wait()
+	var result struct {
+		checkout.Report
+		Timeline []checkout.Sample `json:"timeline"`
+	}
+	if text, _ := os.ReadFile(file); json.Unmarshal(text, &result) != nil || result.Run == "" {
+		return fmt.Errorf("bench checkout gave no report: %v", err)
+	}
+	m.Report, m.Timeline = &result.Report, result.Timeline
+	return nil
 }

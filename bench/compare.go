@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/cellstone/cellstone/bench/internal/rig"
+	"github.com/cellstone/cellstone/internal/bytesize"
 	"github.com/cellstone/cellstone/internal/checkout"
 )
 
@@ -26,10 +27,26 @@ const (
 // A system is something that can be measured.
 type system struct {
 	name      string
+	kind      string // cellstone, etcd or redis.
 	failsOver bool
 
-	// measure starts fresh servers, runs the load, and stops them again.
-	measure func(ctx context.Context, site rig.Site, cfg checkout.Config, f fault) (*checkout.Report, error)
+	// measure starts fresh servers, runs the load, and stops them again. It may
+	// return a measurement even with an error.
+	measure func(ctx context.Context, site rig.Site, t trial) (*measurement, error)
+}
+
+// A trial is one run of the load on fresh servers.
+type trial struct {
+	checkout.Config
+	label string // Sets it apart from its case's other trials.
+	fault fault
+
+	// Only Cellstone heeds the rest.
+	nodes   int           // Zero for three.
+	copying copying       // Between two cells.
+	memory  bytesize.Size // Zero for the node's default.
+	watch   bool          // Keep the timeline, and each node's memory and disk.
+	restart bool          // Kill a node as the load ends, and time its return.
 }
 
 // A comparison takes turns among the systems, so that whatever drifts on the
@@ -39,7 +56,7 @@ type comparison struct {
 	scratch       string
 	servers, load rig.Cores
 	systems       []system
-	runs          []measurement
+	sheets        []*sheet // One for each case that has begun.
 }
 
 func newComparison(ctx context.Context, o *options) (*comparison, error) {
@@ -81,7 +98,11 @@ func makeScratch(parent string) (string, error) {
 func (c *comparison) close() error { return os.RemoveAll(c.scratch) }
 
 func (c *comparison) chooseSystems(ctx context.Context) error {
-	for _, name := range c.options.systems {
+	names := c.options.systems
+	if len(names) == 0 {
+		names = []string{"cellstone", "etcd", "redis"}
+	}
+	for _, name := range names {
 		switch name {
 		case "cellstone":
 			builds, err := c.cellstoneBuilds(ctx)
@@ -100,10 +121,28 @@ func (c *comparison) chooseSystems(ctx context.Context) error {
 	return nil
 }
 
-func (c *comparison) run(ctx context.Context) error {
+// run goes on to the next case after a failure, so that a long run is not wasted.
+func (c *comparison) run(ctx context.Context) (err error) {
+	for _, bc := range c.cases {
+		if caseErr := c.runCase(ctx, bc); caseErr != nil {
+			err = errors.Join(err, fmt.Errorf("case %s: %w", bc.name, caseErr))
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *comparison) runCase(ctx context.Context, bc *benchCase) error {
+	page := &sheet{Case: bc.name, judge: bc.judge}
+	c.sheets = append(c.sheets, page)
 	for range c.repeats {
 		for _, s := range c.systems {
-			if err := c.takeTurn(ctx, s); err != nil {
+			if s.kind != "cellstone" && !slices.Contains(bc.peers, s.kind) {
+				continue
+			}
+			if err := bc.take(&turn{c, ctx, s, page}); err != nil {
 				return fmt.Errorf("%s: %w", s.name, err)
 			}
 		}
@@ -111,54 +150,57 @@ func (c *comparison) run(ctx context.Context) error {
 	return nil
 }
 
-// takeTurn finds a system's rate, and then tries each fault at two thirds of it.
-func (c *comparison) takeTurn(ctx context.Context, s system) error {
-	report, err := c.measure(ctx, s, c.workload, "")
-	if err != nil || !s.failsOver || c.workload.FindMax && !report.Held {
-		return err
-	}
-	cfg := c.workload
-	if cfg.FindMax {
-		cfg.Rate = math.Ceil(report.OfferedPerS * 2 / 3)
-	}
-	cfg.FindMax, cfg.Duration = false, faultRunTime
-	for _, f := range c.faults {
-		if _, err := c.measure(ctx, s, cfg, fault(f)); err != nil {
-			return err
-		}
-	}
-	return nil
+// A turn is one system's go at one case.
+type turn struct {
+	*comparison
+	ctx    context.Context
+	system system
+	sheet  *sheet
 }
 
-func (c *comparison) measure(ctx context.Context, s system, cfg checkout.Config, f fault) (*checkout.Report, error) {
-	dir, err := os.MkdirTemp(c.scratch, "data-")
+func (t *turn) try(tr trial) (*measurement, error) {
+	dir, err := os.MkdirTemp(t.scratch, "data-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	progress("== %s %s", s.name, f)
-	report, err := s.measure(ctx, rig.Site{Dir: dir, Cores: c.servers}, cfg, f)
-	if err != nil {
+	progress("== %s: %s %s %s", t.sheet.Case, t.system.name, tr.label, tr.fault)
+	m, err := t.system.measure(t.ctx, rig.Site{Dir: dir, Cores: t.servers}, tr)
+	if m == nil {
 		return nil, err
 	}
-	progress("%v", report)
-	c.runs = append(c.runs, measurement{s.name, f, report})
-	return report, nil
+	progress("%v", m.Report)
+	m.System, m.Kind, m.Trial, m.Fault, m.Searched = t.system.name, t.system.kind, tr.label, tr.fault, tr.FindMax
+	if m.TopRate = t.knownTop(); tr.fault == "" && !tr.watch {
+		m.Timeline = nil
+	}
+	t.sheet.Runs = append(t.sheet.Runs, m)
+	return m, err
 }
 
 func progress(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
 
-// A fuse does a fault a while after the load begins.
+// A fuse does a fault a while after a stage of the run begins.
 type fuse struct {
+	stage checkout.Stage
+	after time.Duration
 	do    func() error // Nil for no fault.
 	timer *time.Timer
 	done  chan error
 }
 
-func (f *fuse) light() {
-	if f.do != nil && f.timer == nil {
+// underLoad is the fuse of a leader's fault, if there is one.
+func underLoad(f fault, do func() error) *fuse {
+	if f == "" {
+		return new(fuse)
+	}
+	return &fuse{stage: checkout.Selling, after: faultAfter, do: do}
+}
+
+func (f *fuse) reach(stage checkout.Stage) {
+	if f.do != nil && f.timer == nil && stage == f.stage {
 		f.done = make(chan error, 1)
-		f.timer = time.AfterFunc(faultAfter, func() { f.done <- f.do() })
+		f.timer = time.AfterFunc(f.after, func() { f.done <- f.do() })
 	}
 }
 

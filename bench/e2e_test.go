@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/bench/internal/etcd"
 	"github.com/cellstone/cellstone/bench/internal/rig"
@@ -27,45 +27,50 @@ func testSite(t *testing.T) rig.Site {
 	return rig.Site{Dir: t.TempDir(), Cores: cores}
 }
 
-func testWorkload(t *testing.T) *options {
-	o, err := parse([]string{"--rate=500", "--duration=2s", "--items=300", "--flash-share=0.2", "--duplicates=0.2"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return o
+func testTrial() trial {
+	cfg := checkout.DefaultConfig()
+	cfg.Rate, cfg.Duration, cfg.Items, cfg.FlashShare, cfg.Duplicates = 500, 2*time.Second, 300, 0.2, 0.2
+	return trial{Config: cfg}
 }
 
-func mustHaveTraded(t *testing.T, r *checkout.Report, err error) {
+func mustHaveTraded(t *testing.T, m *measurement, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c := r.Counts; !r.Correct || r.Books.Orders == 0 || c.SoldOut == 0 || c.Releases == 0 || c.Duplicates == 0 || r.ServerCores == 0 {
-		t.Fatalf("got:\n%v", r)
+	if c := m.Counts; !m.Correct || m.Books.Orders == 0 || c.SoldOut == 0 || c.Releases == 0 || c.Duplicates == 0 || m.ServerCores == 0 {
+		t.Fatalf("got:\n%v", m.Report)
 	}
 }
 
 func TestEverySystemTrades(t *testing.T) {
-	o, program := testWorkload(t), filepath.Join(t.TempDir(), "cellstone")
+	program := filepath.Join(t.TempDir(), "cellstone")
 	if err := compile(t.Context(), program); err != nil {
 		t.Fatal(err)
 	}
-	ours := &build{program: program, workloadFlags: o.workloadFlags, load: testSite(t).Cores}
-	for _, s := range []system{{"cellstone", true, ours.measure}, etcdSystem(nil), redisSystem()} {
+	ours := &build{program: program, load: testSite(t).Cores}
+	for _, s := range []system{{"cellstone", "cellstone", true, ours.measure}, etcdSystem(nil), redisSystem()} {
 		t.Run(s.name, func(t *testing.T) {
-			r, err := s.measure(t.Context(), testSite(t), o.workload, "")
-			mustHaveTraded(t, r, err)
+			m, err := s.measure(t.Context(), testSite(t), testTrial())
+			mustHaveTraded(t, m, err)
 		})
 		if !s.failsOver {
 			continue
 		}
 		t.Run(s.name+" with its leader paused", func(t *testing.T) {
-			cfg := o.workload
-			cfg.Duration = faultRunTime
-			r, err := s.measure(t.Context(), testSite(t), cfg, "pause")
-			mustHaveTraded(t, r, err)
-			if r.LongestStallMs < 25 {
-				t.Errorf("no election is this quick, so the pause missed:\n%v", r)
+			tr := testTrial()
+			tr.Duration, tr.fault = faultRunTime, "pause"
+			m, err := s.measure(t.Context(), testSite(t), tr)
+			mustHaveTraded(t, m, err)
+			if m.LongestStallMs < 25 {
+				t.Errorf("no election is this quick, so the pause missed:\n%v", m.Report)
+			}
+		})
+		t.Run(s.name+" with separate clients", func(t *testing.T) {
+			tr := testTrial()
+			tr.Clients, tr.Probe, tr.FlashStock = 8, time.Second, 3
+			if m, err := s.measure(t.Context(), testSite(t), tr); err != nil || !m.Correct || m.Clients != 8 || m.Books.Orders == 0 {
+				t.Errorf("%v with:\n%v", err, m)
 			}
 		})
 	}
@@ -73,17 +78,12 @@ func TestEverySystemTrades(t *testing.T) {
 
 // The leader dies with writes in flight, whose retries must not apply again.
 func TestEtcdClientIsSafeToRetry(t *testing.T) {
-	cluster, err := etcd.Start(t.Context(), testSite(t), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer cluster.Stop()
-	cfg := testWorkload(t).workload
-	cfg.Rate, cfg.Duration = 2000, faultRunTime
-	r, err := runLoad(t.Context(), cluster, cfg, &fuse{do: func() error { return cluster.SignalLeader(syscall.SIGKILL) }})
-	mustHaveTraded(t, r, err)
-	if r.Counts.Unknown == 0 {
-		t.Errorf("no write was left in doubt:\n%v", r)
+	tr := testTrial()
+	tr.Rate, tr.Duration, tr.fault = 2000, faultRunTime, "kill"
+	m, err := etcdSystem(nil).measure(t.Context(), testSite(t), tr)
+	mustHaveTraded(t, m, err)
+	if m.Counts.Unknown == 0 {
+		t.Errorf("no write was left in doubt:\n%v", m.Report)
 	}
 }
 

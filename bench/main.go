@@ -2,6 +2,8 @@
 // one after another on the same cores. docs/benchmark.md explains the method.
 //
 //	go run -C bench .
+//	go run -C bench . --case all
+//	go run -C bench . plot result-sweep.json
 package main
 
 import (
@@ -11,18 +13,28 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/pflag"
 
 	"github.com/cellstone/cellstone/bench/internal/etcd"
+	"github.com/cellstone/cellstone/bench/internal/rig"
+	"github.com/cellstone/cellstone/internal/bytesize"
 	"github.com/cellstone/cellstone/internal/checkout"
 )
 
 // options are the command line.
 type options struct {
-	workload      checkout.Config
-	workloadFlags *pflag.FlagSet
+	workload checkout.Config
+	flags    *pflag.FlagSet
+
+	cases    []*benchCase
+	rate     float64            // Zero lets each case choose.
+	topRates map[string]float64 // By system; the empty name stands for every Cellstone.
+	memory   bytesize.Size
+	cgroups  bool
 
 	systems, binaries, faults []string
 	etcdFlags, nodeFlags      []string
@@ -33,6 +45,7 @@ type options struct {
 
 func main() {
 	etcd.BecomeMember()
+	rig.BecomeEcho()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, os.Args[1:])
 	stop()
@@ -46,6 +59,9 @@ func main() {
 }
 
 func run(ctx context.Context, args []string) error {
+	if len(args) > 0 && args[0] == "plot" {
+		return drawPlots(args[1:])
+	}
 	o, err := parse(args)
 	if err != nil {
 		return err
@@ -58,44 +74,76 @@ func run(ctx context.Context, args []string) error {
 	return errors.Join(err, c.close(), o.publish(c.outcome()))
 }
 
-func parse(args []string) (*options, error) {
-	o := &options{workload: checkout.DefaultConfig(), workloadFlags: pflag.NewFlagSet("", pflag.ContinueOnError)}
-	o.workload.AddFlags(o.workloadFlags)
+func parse(args []string) (o *options, err error) {
 	flags := pflag.NewFlagSet("bench", pflag.ContinueOnError)
-	flags.AddFlagSet(o.workloadFlags)
-	flags.StringSliceVar(&o.systems, "systems", []string{"cellstone", "etcd", "redis"}, "what to measure")
-	flags.StringArrayVar(&o.binaries, "binary", nil, "a cellstone `[NAME=]PROGRAM` to measure; may be repeated (default: build this checkout)")
-	flags.IntVar(&o.repeats, "repeats", 1, "how many times to go round the systems")
-	flags.IntVar(&o.serverCores, "server-cores", 12, "cores for the three servers together; the load runs on the rest")
-	flags.Float64Var(&o.workload.Rate, "start-rate", 10_000, "the `rate` at which each search begins")
-	rate := flags.Float64("rate", 0, "offer this many `writes` a second, and do not search")
-	flags.StringSliceVar(&o.faults, "faults", nil, "also measure the stall when a leader gets a kill, or a pause")
-	flags.StringArrayVar(&o.etcdFlags, "etcd-flag", nil, "a `flag` for each etcd member, as in --etcd-flag=--election-timeout=200")
-	flags.StringArrayVar(&o.nodeFlags, "node-flag", nil, "a `flag` for each Cellstone node")
-	flags.StringVar(&o.dir, "dir", ".", "a `folder` on the disk to measure, in which data is kept for a while")
-	flags.StringVar(&o.out, "out", "", "also write the JSON to this `file`")
-	flags.BoolVar(&o.json, "json", false, "print one JSON object, and the table on stderr")
+	o = &options{workload: checkout.DefaultConfig(), flags: flags, memory: 1 << 30}
+	names := flags.StringSlice("case", []string{"top"}, "what to measure: all, or any of"+describeCases())
+	topRates := flags.StringSlice("top-rate", nil, "a highest `[SYSTEM=]RATE` that is known, for the cases that offer a share of it")
+	o.addFlags()
 	if err := flags.Parse(args); err != nil {
 		return nil, fmt.Errorf("%w: %w", checkout.ErrBadConfig, err)
 	}
-	if o.workload.FindMax = !flags.Changed("rate"); !o.workload.FindMax {
-		o.workload.Rate = *rate
+	if o.cases, err = chooseCases(*names); err != nil {
+		return nil, err
 	}
-	if flags.NArg() > 0 || o.repeats < 1 || o.serverCores < 1 {
-		return nil, fmt.Errorf("%w: there are no arguments, and --repeats and --server-cores are at least 1", checkout.ErrBadConfig)
+	if o.topRates, err = parseRates(*topRates); err != nil {
+		return nil, err
+	}
+	if o.out == "" {
+		o.out = "result-" + strings.Join(*names, "-") + ".json"
+	}
+	return o, o.validate()
+}
+
+func (o *options) addFlags() {
+	flags := o.flags
+	o.workload.AddFlags(flags)
+	flags.StringSliceVar(&o.systems, "systems", nil, "any of cellstone, etcd and redis (default: those that the case names)")
+	flags.StringArrayVar(&o.binaries, "binary", nil, "a cellstone `[NAME=]PROGRAM` to measure; may be repeated (default: build this checkout)")
+	flags.IntVar(&o.repeats, "repeats", 1, "how many times to go round the systems")
+	flags.IntVar(&o.serverCores, "server-cores", 12, "cores for all servers together; the load runs on the rest")
+	flags.Float64Var(&o.workload.Rate, "start-rate", 10_000, "the `rate` at which each search begins")
+	flags.Float64Var(&o.rate, "rate", 0, "offer this many `writes` a second, and do not search")
+	flags.StringSliceVar(&o.faults, "faults", nil, "in case top, also measure the stall when a leader gets a kill, or a pause")
+	flags.Var(&o.memory, "memory", "in case big, each node's limit")
+	flags.BoolVar(&o.cgroups, "cgroups", true, "in case big, hold each node to its limit with a cgroup too, if one can be made")
+	flags.StringArrayVar(&o.etcdFlags, "etcd-flag", nil, "a `flag` for each etcd member, as in --etcd-flag=--election-timeout=200")
+	flags.StringArrayVar(&o.nodeFlags, "node-flag", nil, "a `flag` for each Cellstone node")
+	flags.StringVar(&o.dir, "dir", ".", "a `folder` on the disk to measure, in which data is kept for a while")
+	flags.StringVar(&o.out, "out", "", "the `file` for the JSON (default result-CASE.json)")
+	flags.BoolVar(&o.json, "json", false, "print one JSON object, and the tables on stderr")
+}
+
+func (o *options) validate() error {
+	if o.flags.NArg() > 0 || o.repeats < 1 || o.serverCores < 1 || o.flags.Changed("rate") && o.rate < 1 {
+		return fmt.Errorf("%w: there are no arguments, and --repeats, --server-cores and --rate are at least 1", checkout.ErrBadConfig)
 	}
 	for _, name := range o.faults {
 		if _, ok := faultSignals[fault(name)]; !ok {
-			return nil, fmt.Errorf("%w: a fault is kill or pause, not %q", checkout.ErrBadConfig, name)
+			return fmt.Errorf("%w: a fault is kill or pause, not %q", checkout.ErrBadConfig, name)
 		}
 	}
-	return o, o.workload.Validate()
+	return o.workload.Validate()
 }
 
-// publish prints the table last, whatever else is asked for.
+func parseRates(list []string) (map[string]float64, error) {
+	rates := map[string]float64{}
+	for _, text := range list {
+		name, number, named := strings.Cut(text, "=")
+		if !named {
+			name, number = "", text
+		}
+		if rates[name], _ = strconv.ParseFloat(number, 64); !(rates[name] >= 1) {
+			return nil, fmt.Errorf("%w: %q is no rate", checkout.ErrBadConfig, text)
+		}
+	}
+	return rates, nil
+}
+
+// publish prints the tables and the goals last, whatever else is asked for.
 func (o *options) publish(result outcome) error {
 	text, err := json.Marshal(result)
-	if err == nil && o.out != "" {
+	if err == nil {
 		err = os.WriteFile(o.out, text, 0o644)
 	}
 	table := os.Stdout
@@ -103,6 +151,6 @@ func (o *options) publish(result outcome) error {
 		fmt.Printf("%s\n", text)
 		table = os.Stderr
 	}
-	result.writeTable(table)
+	result.write(table)
 	return errors.Join(err, result.verdict())
 }

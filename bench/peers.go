@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/cellstone/cellstone/bench/internal/etcd"
 	"github.com/cellstone/cellstone/bench/internal/redis"
@@ -14,41 +15,39 @@ import (
 var faultSignals = map[fault]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP}
 
 func etcdSystem(flags []string) system {
-	return system{name: "etcd", failsOver: true, measure: func(ctx context.Context, site rig.Site, cfg checkout.Config, f fault) (*checkout.Report, error) {
+	return system{name: "etcd", kind: "etcd", failsOver: true, measure: func(ctx context.Context, site rig.Site, t trial) (*measurement, error) {
 		cluster, err := etcd.Start(ctx, site, flags)
 		if err != nil {
 			return nil, err
 		}
 		defer cluster.Stop()
-		var trouble fuse
-		if f != "" {
-			trouble.do = func() error { return cluster.SignalLeader(faultSignals[f]) }
-		}
-		return runLoad(ctx, cluster, cfg, &trouble)
+		return runLoad(ctx, cluster, t, func() error { return cluster.SignalLeader(faultSignals[t.fault]) })
 	}}
 }
 
 func redisSystem() system {
-	return system{name: "redis", measure: func(ctx context.Context, site rig.Site, cfg checkout.Config, _ fault) (*checkout.Report, error) {
+	return system{name: "redis", kind: "redis", measure: func(ctx context.Context, site rig.Site, t trial) (*measurement, error) {
 		cluster, err := redis.Start(ctx, site)
 		if err != nil {
 			return nil, err
 		}
 		defer cluster.Stop()
-		return runLoad(ctx, cluster, cfg, new(fuse))
+		return runLoad(ctx, cluster, t, nil)
 	}}
 }
 
-func runLoad(ctx context.Context, target checkout.Target, cfg checkout.Config, trouble *fuse) (*checkout.Report, error) {
-	cfg.OnProgress = func(p checkout.Progress) {
-		if progress("%v", p); p.Stage == checkout.Selling {
-			trouble.light()
-		}
+func runLoad(ctx context.Context, target checkout.Target, t trial, hitLeader func() error) (*measurement, error) {
+	m := new(measurement)
+	trouble := underLoad(t.fault, func() error { m.FaultAt = time.Now(); return hitLeader() })
+	t.OnProgress = func(p checkout.Progress) {
+		progress("%v", p)
+		trouble.reach(p.Stage)
 	}
-	result, err := checkout.Run(ctx, target, cfg)
+	result, err := checkout.Run(ctx, target, t.Config)
 	if faultErr := trouble.result(); err != nil || faultErr != nil {
 		return nil, cmp.Or(err, faultErr)
 	}
 	report := result.Report // A copy, so that the rest can be freed.
-	return &report, nil
+	m.Report, m.Timeline = &report, result.Timeline
+	return m, nil
 }

@@ -36,7 +36,7 @@ type Progress struct {
 }
 
 // String returns one line for a terminal. The comparison in bench/ times its
-// faults from the line that starts with "selling".
+// faults from the lines that start with "selling" and "reading back".
 func (p Progress) String() string {
 	switch {
 	case p.Stage == Loading:

@@ -56,6 +56,10 @@ type Cluster struct {
 	writes []rig.Queue // One for each writer.
 	seed   maphash.Seed
 
+	addrs []string
+	mu    sync.Mutex
+	solos map[int]*solo
+
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -64,7 +68,7 @@ type Cluster struct {
 func Start(ctx context.Context, site rig.Site, flags []string) (*Cluster, error) {
 	c := &Cluster{Servers: rig.Servers{Site: site}, reads: rig.NewQueue(), seed: maphash.MakeSeed()}
 	addrs, err := c.startMembers(flags)
-	if err == nil {
+	if c.addrs, c.solos = addrs, map[int]*solo{}; err == nil {
 		c.leader, err = newLeaderWatch(addrs)
 	}
 	if err != nil {
@@ -122,6 +126,9 @@ func (c *Cluster) startClient(ctx context.Context) {
 // Stop ends the client and the members.
 func (c *Cluster) Stop() {
 	c.stop()
+	for _, s := range c.solos {
+		s.close()
+	}
 	c.running.Wait()
 	c.leader.close()
 	c.Servers.Stop()
