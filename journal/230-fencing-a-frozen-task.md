@@ -56,6 +56,9 @@ its own instead, up to 256 on a node, and the wire format did not change.
 The noise is larger than any difference. A write with no lease costs one comparison with nil. A task's costs a reading of the
 clock and of two atomic words, for which the measurement used a copy of the check.
 
+One task's token then made 5,238 adds over JSON, one at a time, to a key in another cell. Meanwhile its scheduler's leader was paused
+three times, killed once and cut off once, for 4 s each. No write failed, and the slowest took 108 ms, at a load average near 300.
+
 ## What is left
 A node asks each granting cell once a second, for all its tasks together. If tasks of one cell wrote to every node of a fleet of
 40,000, its scheduler would get 40,000 questions a second (*derived*). Each cell's envoy would then have to ask for its nodes.
