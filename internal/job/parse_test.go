@@ -69,6 +69,7 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		file + "  dest: b":               "line 6: files[0].dest: unknown field",
 		file + "  to: ../b":              "line 6: files[0].to: it is a path inside",
 		file + "  to: /etc/passwd":       "line 6: files[0].to: it is a path inside",
+		file + `  to: "a\0"`:             "line 6: files[0].to: it is at most",
 		file + "  mode: 4755":            "line 6: files[0].mode:",
 		file + file[7:] + "  to: a/b":    "line 8: files[1].to: an earlier file",
 		"files:\n- source: /a":           "line 4: files[0].sha256:",

@@ -132,6 +132,7 @@ func (t Template) validateFiles() error {
 			require(f.IsURL() || path.IsAbs(f.Source), field+"source", "it is an http or https URL, or a full path; %q is neither", f.Source),
 			require(checksum.MatchString(f.SHA256), field+"sha256", "it is the 64 hex digits that sha256sum prints"),
 			require(filepath.IsLocal(to) && to != ".", field+"to", "it is a path inside the task's work folder; %q is not", to),
+			require(len(to) <= 255 && !strings.Contains(to, "\x00"), field+"to", "it is at most 255 bytes, with no NUL"),
 			require(!slices.ContainsFunc(t.Files[:i], clashes), field+"to", "an earlier file is in the way of %q", to),
 			require(f.Mode <= 0o777, field+"mode", "it is at most 0777"))
 	}

@@ -2,6 +2,7 @@ package process
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,22 +43,55 @@ func (t Table) Below(pid int) []Process {
 	return found
 }
 
-// Args returns the process's command line.
-func (p Process) Args() []string { return p.strings("cmdline") }
-
-// Environ returns what the process started with, if we may read that.
-func (p Process) Environ() []string { return p.strings("environ") }
-
-func (p Process) strings(file string) []string {
-	text, _ := os.ReadFile(p.Path(file))
-	return strings.Split(strings.TrimSuffix(string(text), "\x00"), "\x00")
+// Descendants is List().Below for this process, at a cost that does not grow with
+// the number of others, if the kernel lists each thread's children.
+func Descendants() (found []Process) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		return List().Below(os.Getpid())
+	}
+	found = Of(os.Getpid()).children()
+	for i := 0; i < len(found); i++ {
+		found = append(found, found[i].children()...)
+	}
+	return found
 }
 
-// User returns the effective user ID of the process, or -1.
-func (p Process) User() int {
+func (p Process) children() (found []Process) {
+	lists, _ := filepath.Glob(p.Path("task/*/children"))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list)
+		for field := range strings.FieldsSeq(string(text)) {
+			pid, _ := strconv.Atoi(field)
+			if s, ok := readStat("/proc/" + field); ok && s.parent == p.PID {
+				found = append(found, Process{PID: pid, Started: s.started})
+			}
+		}
+	}
+	if p.Reaped() {
+		return nil // They may be a stranger's.
+	}
+	return found
+}
+
+// Args returns the process's command line.
+func (p Process) Args() []string {
+	args, _ := p.strings("cmdline")
+	return args
+}
+
+// Environ returns the variables that the process started with.
+func (p Process) Environ() ([]string, error) { return p.strings("environ") }
+
+func (p Process) strings(file string) ([]string, error) {
+	text, err := os.ReadFile(p.Path(file))
+	return strings.Split(strings.TrimSuffix(string(text), "\x00"), "\x00"), err
+}
+
+// Owner returns the effective user and group of the process, or -1.
+func (p Process) Owner() (uid, gid int) {
 	var info syscall.Stat_t
 	if syscall.Stat(p.Path(""), &info) != nil {
-		return -1
+		return -1, -1
 	}
-	return int(info.Uid)
+	return int(info.Uid), int(info.Gid)
 }

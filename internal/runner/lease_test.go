@@ -115,7 +115,7 @@ func TestAThawedMachineKills(t *testing.T) {
 		r.pause(b.Processes()...)
 		time.Sleep(b.Until - r.Now())
 		// A renewal is waiting when it wakes, and must not save it.
-		handle := supervisor.Adopt(b.Dir, b.Guard)
+		handle := supervisor.Adopt(b.Tree)
 		defer handle.Close()
 		handle.Amend(supervisor.Terms{Until: r.Now() + forever})
 		r.signal(syscall.SIGCONT, b.Processes()...)

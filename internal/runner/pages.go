@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	pageSize     = 1 << 20
+	pageSize     = 256 << 10
 	lineOverhead = 128 // About what JSON adds.
 )
 

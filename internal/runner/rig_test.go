@@ -6,12 +6,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,9 +55,10 @@ func runAsNobody() error {
 	defer self.Close()
 	info, _ := self.Stat()
 	self.Chmod(info.Mode() | 0o555)
-	cmd := exec.Command("/proc/self/fd/3", slices.DeleteFunc(slices.Clone(os.Args[1:]), func(arg string) bool {
-		return !regexp.MustCompile(`^-test\.(run|v|parallel|timeout|count)\b`).MatchString(arg)
-	})...)
+	cmd := exec.Command("/proc/self/fd/3")
+	for _, name := range []string{"test.run", "test.v", "test.parallel", "test.timeout", "test.count"} {
+		cmd.Args = append(cmd.Args, fmt.Sprintf("-%s=%v", name, flag.Lookup(name).Value))
+	}
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = "/", []string{"PATH=" + defaultPath}, os.Stdout, os.Stderr, []*os.File{self}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
 	return cmd.Run()

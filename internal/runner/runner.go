@@ -184,7 +184,10 @@ func (r *Runner) collect() {
 		}
 	}
 	r.mu.Unlock()
-	r.site.folders.retire(over, r.site.room() != nil)
+	full := r.site.room() != nil
+	if r.site.folders.retire(over, full); full {
+		r.site.cache.Shrink(0)
+	}
 }
 
 func every(ctx context.Context, interval time.Duration, f func()) {

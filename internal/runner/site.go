@@ -90,7 +90,7 @@ func (s *site) inheritance(ctx context.Context) (runs []*run) {
 			tree = live[i]
 			live = slices.Delete(live, i, i+1)
 		}
-		runs = append(runs, adoptRun(s, record, supervisor.Adopt(tree.Dir, tree.Guard)))
+		runs = append(runs, adoptRun(s, record, supervisor.Adopt(tree)))
 	}
 	// One that is stuck in the kernel will not run again, and must not keep the node down.
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)

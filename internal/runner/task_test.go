@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -262,4 +263,23 @@ func TestReadOnlyWorkIsCollected(t *testing.T) {
 	r.withdraw(lease)
 	work := filepath.Join(r.site.folders.path(runID{lease.Task, lease.Epoch}), workDir)
 	r.await("the work folder to go", func() bool { _, err := os.Lstat(work); return err != nil })
+}
+
+func TestAForgedStatusKillsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Settings{})
+	victim := exec.Command("sleep", "3000")
+	r.check(victim.Start())
+	defer victim.Wait()
+	defer victim.Process.Kill()
+	forger := r.start(shell(fmt.Sprintf(`work=$CELLSTONE_SUPERVISOR/work; echo %d >cgroup.procs
+echo "{\"cgroup\": {\"memory\": \"$work\"}}" >status-v1
+CELLSTONE_SUPERVISOR=$work sh -c 'echo forged; exec sleep 3000'`, victim.Process.Pid)))
+	r.awaitLine(forger, "forged")
+	r.Close()
+	r.check(Sweep(t.Context(), r.site.Dir))
+	// An ordinary user's task could have killed it anyway.
+	if killed := process.Of(victim.Process.Pid).Exited(); killed == (os.Geteuid() == 0) {
+		t.Errorf("as user %d, killed: %v", os.Geteuid(), killed)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // cpuPeriod is the time, in microseconds, over which CPU is rationed.
@@ -139,7 +140,13 @@ func (g Group) Kill() { write(g.Unified, "cgroup.kill", 1) }
 // Remove deletes a group that has no members, if it exists.
 func (g Group) Remove() (err error) {
 	for _, dir := range g.dirs() {
-		err = errors.Join(err, unless(fs.ErrNotExist, os.Remove(dir)))
+		failure := syscall.Rmdir(dir)
+		// The kernel may need a moment to let go of the dead.
+		for pause := time.Millisecond; failure == syscall.EBUSY && len(g.Members()) == 0 && pause < time.Second; pause *= 2 {
+			time.Sleep(pause)
+			failure = syscall.Rmdir(dir)
+		}
+		err = errors.Join(err, unless(fs.ErrNotExist, failure))
 	}
 	return err
 }

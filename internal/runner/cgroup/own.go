@@ -68,7 +68,7 @@ func folder(groups, mounts, controller string) string {
 		if len(mount) < 5 || len(kind) < 3 || !(kind[0] == "cgroup" && lists(kind[2]) || kind[0] == "cgroup2" && controller == "") {
 			continue
 		}
-		if inside, err := filepath.Rel(mount[3], own); err == nil && filepath.IsLocal(inside) {
+		if inside, err := filepath.Rel(mount[3], own); err == nil && filepath.IsLocal(inside) && !strings.HasPrefix(own, "/..") {
 			return filepath.Join(mount[4], inside)
 		}
 	}

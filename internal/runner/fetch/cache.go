@@ -127,7 +127,7 @@ func (c *Cache) get(ctx context.Context, file job.File) (*os.File, error) {
 		os.Remove(part.Name())
 		return nil, err
 	}
-	c.evict()
+	c.Shrink(c.config.Size)
 	part.Seek(0, io.SeekStart)
 	return part, nil
 }
@@ -157,8 +157,8 @@ func (c *Cache) claim(ctx context.Context, key [2]string) (release func(), err e
 	}
 }
 
-// evict keeps the files that were used last.
-func (c *Cache) evict() {
+// Shrink keeps only so many bytes, of the files that were used last.
+func (c *Cache) Shrink(size int64) {
 	entries, _ := os.ReadDir(c.config.Dir)
 	var files []fs.FileInfo
 	for _, entry := range entries {
@@ -169,7 +169,7 @@ func (c *Cache) evict() {
 	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
 	var kept int64
 	for _, file := range files {
-		if kept += file.Size(); kept > c.config.Size {
+		if kept += file.Size(); kept > size {
 			os.Remove(filepath.Join(c.config.Dir, file.Name()))
 		}
 	}

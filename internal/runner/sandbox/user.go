@@ -35,7 +35,7 @@ func (u *User) Give(dir string) error {
 // kernel would judge by the process and not by the user.
 func (u *User) Open(path string) (*os.File, error) {
 	var fd int
-	err := u.as(func() (err error) {
+	err := u.As(func() (err error) {
 		how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOCTTY, Resolve: unix.RESOLVE_NO_MAGICLINKS}
 		fd, err = unix.Openat2(unix.AT_FDCWD, path, &how)
 		return err
@@ -52,8 +52,8 @@ func (u *User) Open(path string) (*os.File, error) {
 	return file, nil
 }
 
-// as calls f with the user's rights to files.
-func (u *User) as(f func() error) error {
+// As calls f with the user's rights to files.
+func (u *User) As(f func() error) error {
 	if u == nil {
 		return f()
 	}

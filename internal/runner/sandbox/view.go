@@ -39,7 +39,7 @@ func openPath(spec Spec) error {
 }
 
 func firstBarrier(u *User, dir string) (barrier string) {
-	u.as(func() error {
+	u.As(func() error {
 		for ; dir != "/"; dir = filepath.Dir(dir) {
 			if _, err := os.Stat(dir + "/."); err != nil {
 				barrier = dir

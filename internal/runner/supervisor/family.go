@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -47,7 +46,7 @@ func (f *family) kill() {
 		case <-f.allEnded:
 			return
 		case <-time.After(pause):
-			process.Signal(process.List().Below(os.Getpid()), syscall.SIGKILL)
+			process.Signal(process.Descendants(), syscall.SIGKILL)
 		}
 	}
 }
@@ -55,7 +54,7 @@ func (f *family) kill() {
 // terminate sends each member one SIGTERM. What they start in order to clean up
 // gets none.
 func (f *family) terminate(group int) {
-	members := process.List().Below(os.Getpid())
+	members := process.Descendants()
 	all := len(members)
 	outside := slices.DeleteFunc(members, func(p process.Process) bool { return p.Group() == group })
 	if len(outside) < all {

@@ -3,7 +3,9 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/process"
 	"github.com/cellstone/cellstone/internal/runner/cgroup"
+	"github.com/cellstone/cellstone/internal/runner/sandbox"
 )
 
 // mark is the variable that names a run's folder to its task. It is the last way
@@ -68,7 +71,7 @@ func (s *search) consider(p process.Process) {
 		return
 	}
 	// Anybody can take those names. And a child has its parent's, until its exec.
-	if p.User() != os.Geteuid() || slices.Equal(args, process.Of(p.Parent()).Args()) {
+	if uid, _ := p.Owner(); uid != os.Geteuid() || slices.Equal(args, process.Of(p.Parent()).Args()) {
 		return
 	}
 	switch tree := s.tree(args[1]); {
@@ -81,7 +84,14 @@ func (s *search) consider(p process.Process) {
 }
 
 func (s *search) considerStray(p process.Process) {
-	for _, variable := range p.Environ() {
+	environ, err := p.Environ()
+	if errors.Is(err, fs.ErrPermission) && os.Geteuid() == 0 {
+		// In a container, root may not look into the processes of others.
+		if uid, gid := p.Owner(); uid > 0 {
+			(&sandbox.User{UID: uid, GID: gid}).As(func() (err error) { environ, err = p.Environ(); return err })
+		}
+	}
+	for _, variable := range environ {
 		if dir, marked := strings.CutPrefix(variable, mark+"="); marked && s.tree(dir) != nil {
 			s.tree(dir).Task = append(s.tree(dir).Task, p)
 		}
@@ -134,7 +144,7 @@ func Sweep(ctx context.Context, under ...string) error {
 
 // group asks the guard if the folder has been deleted.
 func (t Tree) group() cgroup.Group {
-	return cmp.Or(readStatus(t.Dir).Group, readStatusFile(t.Guard.Path(fmt.Sprint("fd/", statusFD))).Group)
+	return cmp.Or(readStatus(t.Dir).Group, readStatusFile(t.Guard.Path(fmt.Sprint("fd/", statusFD)), 0).Group)
 }
 
 // disband deletes the groups that are empty, and returns the members of the others.
@@ -146,5 +156,5 @@ func disband(groups map[cgroup.Group]bool) (members []process.Process) {
 			}
 		}
 	}
-	return members
+	return slices.DeleteFunc(members, process.Process.Exited)
 }

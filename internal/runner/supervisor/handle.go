@@ -23,6 +23,8 @@ type Handle struct {
 	guard process.Process
 	terms *os.File
 	news  *os.File
+
+	vacant bool // A search has already found no process.
 }
 
 // Launch starts a task. Its status and output go in dir, which must be a path
@@ -88,10 +90,11 @@ func inMemory(plan Plan) (*os.File, error) {
 	return file, err
 }
 
-// Adopt takes hold of the supervisor that an earlier node launched in dir. If it
-// has ended, or cannot be reached, the Handle only tells how its task ended.
-func Adopt(dir string, guard process.Process) *Handle {
-	h := &Handle{dir: dir, guard: guard}
+// Adopt takes hold of what was found of a run that an earlier node launched. If its
+// guard has ended, or cannot be reached, the Handle only tells how the task ended.
+func Adopt(found Tree) *Handle {
+	guard := found.Guard
+	h := &Handle{dir: found.Dir, guard: guard, vacant: len(found.Processes()) == 0 && !statusIsHeld(found.Dir)}
 	reopen := func(fd, mode int) *os.File {
 		file, _ := os.OpenFile(guard.Path(fmt.Sprint("fd/", fd)), mode|syscall.O_NONBLOCK, 0)
 		return file
@@ -141,6 +144,9 @@ func (h *Handle) Wait(ctx context.Context, started func(pid int)) (Exit, error) 
 
 // Kill ends a supervisor that is not doing its job, and its task.
 func (h *Handle) Kill(ctx context.Context) error {
+	if h.vacant && h.Status().Group.Remove() == nil {
+		return nil
+	}
 	// A guard is not found by its name until its exec, but holds the lock from its fork.
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		held := statusIsHeld(h.dir)

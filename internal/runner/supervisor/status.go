@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -29,10 +30,22 @@ type Status struct {
 	Exit  *Exit        `json:"exit,omitempty"`
 }
 
-func readStatus(dir string) Status { return readStatusFile(filepath.Join(dir, statusFile)) }
+func readStatus(dir string) Status {
+	return readStatusFile(filepath.Join(dir, statusFile), syscall.O_NOFOLLOW)
+}
 
-func readStatusFile(path string) (s Status) {
-	text, _ := os.ReadFile(path)
+// readStatusFile believes only our own files. A task can name any folder as its
+// run's, and a forged cgroup would have Sweep kill whom it liked.
+func readStatusFile(path string, flags int) (s Status) {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK|flags, 0)
+	if err != nil {
+		return s
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return s
+	}
+	text, _ := io.ReadAll(io.LimitReader(file, 1<<20))
 	for line := range bytes.Lines(text) {
 		var news Status
 		if json.Unmarshal(line, &news) == nil {
