@@ -32,7 +32,7 @@ type layer struct {
 // The layers, from the top down.
 var layers = []layer{
 	{name: "commands", packages: "/cmd cli", imports: "tools wiring tasks faults doors core client operations cell protocol values"},
-	{name: "tools", packages: "devfleet checkout crowd drill history probe witness jobload", imports: "examples tasks faults client operations cell protocol values"},
+	{name: "tools", packages: "devfleet checkout crowd drill history joblog probe witness jobload", imports: "examples tasks faults client operations cell protocol values"},
 	{name: "simulation", packages: "sim", imports: "tools core operations cell protocol values"},
 	{name: "planted bugs", packages: "planted"},
 	{name: "examples", packages: "/examples", imports: "client"},

@@ -18,7 +18,8 @@ import (
 
 func (a *app) jobCommand() *cobra.Command {
 	return noun("job", "Run batch jobs and services",
-		a.runJobCommand(), a.jobStatusCommand(), a.listJobsCommand(), a.waitJobCommand(), a.stopJobCommand(), a.scaleJobCommand(), a.lookupCommand())
+		a.runJobCommand(), a.jobStatusCommand(), a.listJobsCommand(), a.logsCommand(),
+		a.waitJobCommand(), a.stopJobCommand(), a.scaleJobCommand(), a.lookupCommand())
 }
 
 // askJobs makes a call that is safe to repeat until it has a definite answer, or
