@@ -41,7 +41,7 @@ var layers = []layer{
 	{name: "tasks", packages: "process runner", imports: "operations cell"},
 	{name: "faults", packages: "fault", imports: "protocol"},
 	{name: "doors", packages: "courier gateway membership metrics operator session transport", imports: "core client operations cell protocol values"},
-	{name: "core", packages: "admission agent audit dispatch scheduler tenant directory envoy liaison stream eval host liveness loan peer permit placement raftlog rejoin replica snapshot steward store",
+	{name: "core", packages: "admission agent audit dispatch scheduler tenant directory envoy liaison stream eval headroom host liveness loan peer permit placement raftlog rejoin replica snapshot steward store",
 		imports: "operations cell protocol values", pure: true},
 	{name: "client", packages: "/client /api", imports: "protocol values"},
 	{name: "operations", packages: "admin", imports: "cell protocol"},

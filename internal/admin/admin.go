@@ -23,9 +23,10 @@ type Status struct {
 	Elections   uint64       `json:"elections"`    // Cumulative; leaves out hand-overs.
 	Problems    []Problem    `json:"problems"`
 
-	// A cell that stands alone has neither.
+	// A cell that stands alone has none of these.
 	Directory *DirectoryStatus `json:"directory,omitempty"`
 	Streams   []StreamStatus   `json:"streams,omitempty"`
+	Headroom  []Forecast       `json:"headroom,omitempty"`
 }
 
 // CellStatus sums up one cell.
@@ -41,6 +42,8 @@ type CellStatus struct {
 	// CanLose is how many more nodes can fail, in the worst case, before a
 	// range loses its majority. It is negative once one has.
 	CanLose int `json:"can_lose"`
+
+	Load *Load `json:"load,omitempty"` // Nil without a quorum.
 
 	// The rest are for a fleet with a directory.
 	Silent   bool   `json:"silent,omitempty"` // None of its nodes answered.

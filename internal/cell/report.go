@@ -12,6 +12,15 @@ type Survey struct {
 	Unfit    bool            `json:"unfit,omitempty"`     // It would give away any leadership that it was given.
 	Strain   int             `json:"strain,omitempty"`    // Above zero, writers are being slowed for the store's sake.
 	Counters Counters        `json:"counters"`
+	Use      Use             `json:"use,omitzero"`
+}
+
+// Use is how hard a node has worked for clients in the last few seconds.
+type Use struct {
+	Requests    map[keyspace.TableID]int `json:"requests,omitempty"` // A second, in the ranges that it leads.
+	BusyPercent int                      `json:"busy_percent,omitempty"`
+	Refusing    bool                     `json:"refusing,omitempty"` // More than one in a hundred, for load.
+	FreeBytes   uint64                   `json:"free_bytes,omitempty"`
 }
 
 // Counters count from the start of a node's process.

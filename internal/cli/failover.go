@@ -36,7 +36,7 @@ This is safe to repeat. Once the cell is fenced, Ctrl-C ends only the waiting.`,
 	}
 	var req admin.FailoverRequest
 	cmd.Flags().DurationVar(&req.MaxLoss, "max-loss", 0, "the longest run of acknowledged writes that may be lost")
-	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "only state each stream's cut-off and possible loss")
+	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "only state each stream's cut-off and possible loss, and where the load would land")
 	cmd.Flags().BoolVar(&req.Partial, "partial", false, "leave behind the spans that have no standby, or whose standby does not answer")
 	cmd.Flags().BoolVar(&req.AcceptUnknown, "accept-unknown-loss", false, "go ahead with streams whose lag nobody can tell; --max-loss holds for the others")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -71,6 +71,7 @@ func (a *app) askFailover(ctx context.Context, req admin.FailoverRequest) (outco
 // rehearseFailover states the streams even if the real thing would be refused for
 // their loss, and then ends as that would.
 func (a *app) rehearseFailover(ctx context.Context, req admin.FailoverRequest) error {
+	forecast := a.forecast(ctx, req.Cell) // First, since it may wait for a silent cell, and the loss grows.
 	outcome, refusal := a.askFailover(ctx, req)
 	err := refusal
 	if hasCode(refusal, admin.CodeTooMuchLoss) || hasCode(refusal, admin.CodeUnknownLoss) {
@@ -82,9 +83,14 @@ func (a *app) rehearseFailover(ctx context.Context, req admin.FailoverRequest) e
 	}
 	object := struct {
 		admin.Failover
-		Allowed bool `json:"allowed"`
-	}{outcome, refusal == nil}
-	return errors.Join(refusal, a.print(object, func(w io.Writer) { writeFailover(w, outcome) }))
+		Allowed  bool            `json:"allowed"`
+		Headroom *admin.Forecast `json:"headroom,omitempty"`
+	}{outcome, refusal == nil, forecast}
+	return errors.Join(refusal, a.print(object, func(w io.Writer) {
+		if writeFailover(w, outcome); forecast != nil {
+			writeForecast(w, *forecast)
+		}
+	}))
 }
 
 func (a *app) failover(ctx context.Context, req admin.FailoverRequest) error {

@@ -88,6 +88,7 @@ func writeStatus(w io.Writer, status admin.Status, local map[string]devfleet.Nod
 		fmt.Fprintln(w)
 		writeStreams(w, status.Streams)
 	}
+	writeHeadroom(w, status)
 	fmt.Fprintln(w)
 	writeNodes(w, status.AllNodes(), local)
 	fmt.Fprintf(w, "\nSo far: %s, %s repaired.\n", count(status.Elections, "election"), size(status.RepairBytes))

@@ -156,6 +156,9 @@ type NodeStatus struct {
 	Tasks   int `json:"tasks,omitempty"` // Of Pool.
 	Healthy int `json:"healthy,omitempty"`
 
+	Used   job.Resources `json:"used"` // Set aside for its tasks.
+	Offers job.Resources `json:"offers"`
+
 	Live     bool   `json:"live"`
 	Draining bool   `json:"draining,omitempty"`
 	Problem  string `json:"problem,omitempty"`
@@ -167,6 +170,7 @@ func (b *Board) Nodes() (nodes []NodeStatus) {
 		status := NodeStatus{
 			Name: n.name, Domain: n.domain, OwnPool: n.ownPool, Pool: n.pool,
 			Leaving: n.leaving(), Live: n.live, Draining: n.draining, Problem: n.fitness.Problem,
+			Used: n.used, Offers: n.fitness.Capacity,
 		}
 		if loan := b.loans[n.name]; loan.Pool != "" || status.Leaving > 0 {
 			status.Loan = loan.Name

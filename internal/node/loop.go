@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
@@ -29,6 +30,8 @@ type loop struct {
 	events   chan func()
 	requests chan []replica.Request
 	running  sync.WaitGroup // The loop and its background work.
+
+	worked atomic.Int64 // The time that all turns have taken.
 
 	host      *host.Host
 	afterTurn []func()
@@ -63,7 +66,9 @@ func (l *loop) run() {
 
 // turn takes what woke the loop, and all else that had arrived by then.
 func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duration) {
-	l.host.Begin(l.now())
+	began := l.now()
+	defer func() { l.worked.Add(int64(time.Since(l.started) - began.Mono)) }()
+	l.host.Begin(began)
 	if event != nil {
 		event()
 	}

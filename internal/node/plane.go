@@ -44,6 +44,7 @@ type plane struct {
 	group   atomic.Pointer[host.Lead]
 	changes chan struct{}
 	scales  *scales
+	meter   meter
 }
 
 var _ membership.Plane = (*plane)(nil)
@@ -168,6 +169,7 @@ func (p *plane) Survey(ctx context.Context) (cell.Survey, error) {
 	survey, err := ask(ctx, p.loop, (*host.Host).Survey)
 	if err == nil {
 		p.scales.fill(survey.Replicas)
+		p.measure(&survey)
 	}
 	return survey, err
 }

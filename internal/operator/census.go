@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/directory"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/headroom"
 )
 
 // A census is what the directory and the cells have answered.
@@ -42,7 +43,7 @@ func (c *census) status() admin.Status {
 		status.Problems = append(status.Problems, c.problemsIn(fleet.DirectoryCell)...)
 		status.Settled = status.Settled && c.cells[fleet.DirectoryCell].Settled
 	}
-	status.Verdict = verdict(status)
+	status.Verdict, status.Headroom = verdict(status), headroom.Forecast(c.Map, status)
 	return status
 }
 

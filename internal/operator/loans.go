@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/fleet"
@@ -33,16 +34,17 @@ func toBroker[Request, Reply any](d *Door, method string) http.Handler {
 func (d *Door) ownStatus(ctx context.Context) (admin.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	asked := make(chan struct{})
-	go func() {
-		defer close(asked)
-		d.refreshPostings(ctx)
-	}()
+	var asking sync.WaitGroup
+	var pools map[string]admin.PoolLoad
+	asking.Go(func() { d.refreshPostings(ctx) })
+	asking.Go(func() { pools = d.poolLoads(ctx) })
 	status, err := d.cfg.Cell.Status(ctx)
 	if !status.HasQuorum() {
 		cancel() // The last answer will have to do.
 	}
-	<-asked
+	if asking.Wait(); len(status.Cells) == 1 && status.Cells[0].Load != nil {
+		status.Cells[0].Load.Pools = pools
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, n := range status.Nodes {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/headroom"
 	"github.com/cellstone/cellstone/internal/placement"
 )
 
@@ -22,13 +23,14 @@ import (
 // returns before asking for another. It calls Commit if the write succeeded,
 // carries on if the write surely failed, and otherwise starts a new Core.
 type Core struct {
-	policy  placement.Policy
-	log     *slog.Logger
-	m       *cell.Map
-	health  *health
-	ranges  *watches
-	clocks  clockWatch
-	planner *placement.Planner
+	policy   placement.Policy
+	log      *slog.Logger
+	m        *cell.Map
+	health   *health
+	ranges   *watches
+	clocks   clockWatch
+	planner  *placement.Planner
+	capacity headroom.Estimate
 
 	reports map[cell.NodeID]*Report // The latest that has a survey.
 	plan    placement.Plan
@@ -67,6 +69,7 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 	c.health.review(now, c.m, c.log)
 	view := c.view(now)
 	if c.health.informed(now) {
+		c.capacity.Note(now, c.uses(now))
 		c.adopt(now, view, c.planner.Plan(now, view))
 	}
 	if d := c.record(now); d != nil {
@@ -121,6 +124,16 @@ func (c *Core) view(now time.Time) placement.View {
 		v.Ranges[i] = c.ranges.view(now, c.m.Ranges[i].Range, c.health)
 	}
 	return v
+}
+
+// uses has one for each live node that holds replicas.
+func (c *Core) uses(now time.Time) (uses []cell.Use) {
+	for _, n := range c.m.Nodes {
+		if r := c.reports[n.ID]; r != nil && len(r.Survey.Replicas) > 0 && c.health.of(now, n.ID).Live() {
+			uses = append(uses, r.Survey.Use)
+		}
+	}
+	return uses
 }
 
 // adopt addresses a plan's orders to the ranges' leaders.

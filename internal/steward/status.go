@@ -40,6 +40,9 @@ func (c *Core) Status(now time.Time, quorum bool) admin.Status {
 		Elections:   c.m.Ledger.Totals.Elections,
 		Problems:    s.problems.list(),
 	}
+	if quorum {
+		status.Cells[0].Load = c.capacity.Load(c.uses(now))
+	}
 	status.Verdict = s.verdict(status)
 	return status
 }
