@@ -12,7 +12,8 @@ const (
 	// refusalDelay holds a client that retries at once to fifty attempts a second.
 	refusalDelay = 20 * time.Millisecond
 
-	// readDelay follows a frame that was partly refused, so that the next read finds several.
+	// readDelay follows a frame that was partly refused, if no other is waiting, so
+	// that the next read finds several.
 	readDelay = time.Millisecond
 )
 

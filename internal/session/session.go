@@ -107,7 +107,10 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	case err != nil:
 		return err
 	case kind == wire.KindCommands:
-		return s.submit(ctx, body)
+		if err = s.submit(ctx, body); len(s.refused) > 0 && reader.Buffered() == 0 {
+			time.Sleep(readDelay)
+		}
+		return err
 	case kind == wire.KindPing:
 		s.send(wire.Frame(wire.KindPing, nil))
 		return nil
@@ -146,7 +149,6 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 	}
 	if len(refused) > 0 {
 		s.refusals.add(refused, admission.RetryAfter)
-		time.Sleep(readDelay)
 	}
 	return nil
 }
