@@ -18,7 +18,7 @@ const (
 //
 // Those that it cannot pay for wait in line. That slows down a caller who waits for
 // answers before it sends more, and the line drains. With any other, the line only
-// grows, until it is full or somebody runs out of time in it. The budget then goes into
+// grows, until it is full or somebody has no time for it. The budget then goes into
 // debt, and each refusal ends its call and adds to the debt. So it stays there until
 // under a tenth are being refused.
 type budget struct {

@@ -11,6 +11,7 @@ type cohort struct {
 	key      <-chan struct{} // The context's Done.
 	closesAt time.Time       // Later requests need a later deadline; zero if the context has its own.
 	deadline time.Time
+	hasty    bool
 	members  []*request
 	release  func()
 }
@@ -42,6 +43,7 @@ func (cs *cohorts) found(ctx context.Context, now time.Time) *cohort {
 		ctx, cancel = context.WithDeadline(ctx, c.closesAt.Add(cs.timeout))
 	}
 	c.deadline, _ = ctx.Deadline()
+	c.hasty = c.deadline.Sub(now) <= haste+haste/timeoutSlack
 	stop := context.AfterFunc(ctx, func() { cs.expire(c, ctx.Err()) })
 	c.release = func() { stop(); cancel() }
 	cs.open[c.key] = c

@@ -171,7 +171,7 @@ func (d *dispatcher) settle(from *cellState, call wire.CallID, res *kv.Result, n
 	}
 	switch step {
 	case deliver:
-		from.budget.noteAnswer(req.paid)
+		req.budget().noteAnswer(req.paid)
 		d.end(req, res, nil)
 	case reject:
 		d.end(req, nil, reasonOfResult(res).as(ErrInvalid))
@@ -205,7 +205,7 @@ func (d *dispatcher) expire(c *cohort, ctxErr error) {
 	for len(c.members) > 0 {
 		req := c.members[len(c.members)-1]
 		if req.queue == &req.lane.resting && errors.Is(ctxErr, context.DeadlineExceeded) {
-			req.lane.cell.budget.overdraw(time.Now())
+			req.budget().overdraw(time.Now())
 		}
 		d.end(req, nil, req.failure(d.holdUp(req).until(ctxErr)))
 	}

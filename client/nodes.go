@@ -48,8 +48,8 @@ type cellState struct {
 	distance distance
 	bytes    int // Of the requests in lanes that lead to it.
 
-	budget budget
-	line   []sleeper // Of those that wait for it.
+	budget, hastyBudget budget
+	line                []sleeper // Of those that wait for the first.
 }
 
 // at returns the node at addr, or nil for no address.

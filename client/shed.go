@@ -22,6 +22,10 @@ const (
 	// refuses is no sign of overload, and is retried free.
 	newLeaderGrace = time.Second
 
+	// A caller who gives a call no longer than this would rather be refused than kept
+	// waiting. Such calls have a budget of their own, and never wait for it.
+	haste = 2 * time.Second
+
 	// maxInLine bounds the requests that wait for one cell's budget.
 	maxInLine = 10_000
 
@@ -48,7 +52,7 @@ func (d *dispatcher) shed(req *request, res *kv.Result, now time.Time) {
 	req.refusals, req.told = req.refusals+1, min(max(res.RetryAfter, 0), time.Hour)
 	s := sleeper{req: req, call: req.call, until: now.Add(restAfter(req.refusals, req.told, rand.Float64()))}
 	s.free = req.ledger.inDoubt() || now.Sub(l.pace.restarted) < newLeaderGrace
-	if !s.free && !l.cell.budget.noteRefusal(now) || s.until.After(req.cohort.deadline) {
+	if !s.free && !req.budget().noteRefusal(now) || s.until.After(req.cohort.deadline) {
 		d.end(req, nil, req.failure(reasonOfResult(res)))
 		return
 	}
@@ -58,23 +62,23 @@ func (d *dispatcher) shed(req *request, res *kv.Result, now time.Time) {
 	d.ringBy(s.until, now)
 }
 
+func (r *request) budget() *budget {
+	if r.cohort.hasty {
+		return &r.lane.cell.hastyBudget
+	}
+	return &r.lane.cell.budget
+}
+
 // swamped reports whether a new request would only wait to be refused.
 func (l *lane) swamped(now time.Time) bool {
-	return l.fresh.len >= maxUnsent && l.cell.budget.inDebt(now)
+	return l.fresh.len >= maxUnsent && (l.cell.budget.inDebt(now) || l.cell.hastyBudget.inDebt(now))
 }
 
 // wake returns to their lanes the requests that have rested, and can be paid for.
 func (d *dispatcher) wake(now time.Time) {
 	for len(d.sleepers) > 0 && !d.sleepers[0].until.After(now) {
-		switch s := heap.Pop(&d.sleepers).(sleeper); {
-		case s.void():
-		case s.free:
-			s.req.lane.again.push(s.req)
-		case len(s.req.lane.cell.line) >= maxInLine:
-			s.req.lane.cell.budget.overdraw(now)
-			d.end(s.req, nil, s.req.failure(reasonSwamped))
-		default:
-			s.req.lane.cell.line = append(s.req.lane.cell.line, s)
+		if s := heap.Pop(&d.sleepers).(sleeper); !s.void() {
+			d.rouse(s, now)
 		}
 	}
 	for _, c := range d.nodes.cells {
@@ -84,6 +88,21 @@ func (d *dispatcher) wake(now time.Time) {
 	}
 	if len(d.sleepers) > 0 {
 		d.ringBy(later(d.sleepers[0].until, now.Add(wakeEvery)), now)
+	}
+}
+
+func (d *dispatcher) rouse(s sleeper, now time.Time) {
+	switch req, c := s.req, s.req.lane.cell; {
+	case s.free:
+		req.lane.again.push(req)
+	case req.cohort.hasty && c.hastyBudget.pay(now):
+		req.paid = true
+		req.lane.again.push(req)
+	case req.cohort.hasty || len(c.line) >= maxInLine:
+		req.budget().overdraw(now)
+		d.end(req, nil, req.failure(reasonSwamped))
+	default:
+		c.line = append(c.line, s)
 	}
 }
 

@@ -71,7 +71,7 @@ func failures(t *testing.T, calls []offered) (failed int) {
 }
 
 func TestOverloadIsNotMadeWorseAndIsSoonRefusedAtOnce(t *testing.T) {
-	for name, timeout := range map[string]time.Duration{"the line fills": time.Hour, "time runs out in it": 200 * time.Millisecond} {
+	for name, timeout := range map[string]time.Duration{"the line fills": time.Hour, "the callers are in haste": haste} {
 		t.Run(name, func(t *testing.T) {
 			story(t, func(t *testing.T, f *fakeCell) {
 				table := f.settledTable(Config{Timeout: timeout})
@@ -91,6 +91,29 @@ func TestOverloadIsNotMadeWorseAndIsSoonRefusedAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRunningOutOfTimeInLineEndsTheWaiting(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{Timeout: 3 * time.Second})
+		f.script("a", admitting(0))
+		calls := offer(t, table, 1, 5*time.Second)
+		want(t, "requests that failed", failures(t, calls), len(calls))
+		want(t, "the time that the last took", calls[len(calls)-1].took, 0)
+	})
+}
+
+func TestHastyCallersDoNotFailABulkLoad(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.settledTable(Config{})
+		f.script("a", admitting(10))
+		ctx, cancel := context.WithTimeout(t.Context(), haste)
+		defer cancel()
+		began, hasty := time.Now(), startBurst(ctx, table, "k", 3000)
+		startBurst(t.Context(), table, "k", 3000).mustSucceed(t)
+		hasty.wg.Wait()
+		wantAtMost(t, "time until the last hasty call ended", hasty.last.Sub(began), 200*time.Millisecond)
+	})
 }
 
 func TestCallersWhoWaitTheirTurnAreNeverFailed(t *testing.T) {

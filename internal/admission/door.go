@@ -71,7 +71,7 @@ func (q *Queue[T]) tendDoor() {
 
 func (q *Queue[T]) markHot() {
 	for tag, waiting := range q.tags {
-		q.door.hot[tag].Store(waiting >= minBatch && int(waiting) > q.count/8)
+		q.door.hot[tag].Store(int(waiting) >= minBatch && int(waiting) > q.count/8)
 	}
 }
 

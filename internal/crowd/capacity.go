@@ -13,10 +13,10 @@ const (
 	// InFull is the share that counts as all. What is in flight blurs each end of a window.
 	InFull = 0.98
 
-	climbBy, climbFor = 1.6, time.Second
-	halvings, holdFor = 3, 3 * time.Second
-	beyond            = 1.25
-	lowestRate        = 10
+	climbBy, climbFor  = 1.6, time.Second
+	precision, holdFor = 1.1, 3 * time.Second
+	beyond             = 1.25
+	lowestRate         = 10
 )
 
 // Capacity is the most writes a second that were completed, for some seconds.
@@ -35,11 +35,11 @@ func FindCapacity(rate float64, try func(rate float64, d time.Duration) *Tally) 
 		rate *= climbBy
 	}
 	good, bad := rate/climbBy, rate
-	for i := 0; i < halvings || c.Prompt == 0 && good > lowestRate; i++ {
+	for bad > good*precision && bad > lowestRate {
 		if rate = math.Sqrt(good * bad); holds(rate, holdFor) || holds(rate, holdFor) {
 			good = rate
-		} else if bad = rate; c.Prompt == 0 {
-			good /= climbBy // The last short step was luck.
+		} else if bad = rate; c.Prompt == 0 && bad < good*climbBy/beyond {
+			good /= climbBy // The last short step may have been luck.
 		}
 	}
 	for rate = beyond * bad; c.Prompt > 0 && holds(rate, holdFor); rate *= beyond {

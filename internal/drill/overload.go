@@ -79,7 +79,8 @@ func (s *stage) surgeOf(what string, begin func()) (during phase) {
 	s.disperse()
 
 	s.tabulate("before", before)
-	s.tabulate("surge", during)
+	s.tabulate("surge begins", phase{from: during.from, to: during.from.Add(time.Second)})
+	s.tabulate("surge goes on", phase{from: during.from.Add(time.Second), to: during.to})
 	s.tabulate("after", after)
 	s.measureMemory(before, during, after)
 	s.measureRecovery(before, phase{from: during.to, to: after.to})
