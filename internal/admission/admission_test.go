@@ -274,3 +274,28 @@ func TestAFullQueueStillHasRoomForTheFleet(t *testing.T) {
 		t.Errorf("%d and %d were refused", clients.refused, agent.refused)
 	}
 }
+
+func TestTheStartOfAnOverloadIsNotWaitedOut(t *testing.T) {
+	for _, times := range []float64{2, 5} {
+		m, f := newModel(), &flow{rate: capacity / 2}
+		m.add(Own, f)
+		m.run(time.Second)
+		f.rate = times * capacity
+		if m.run(time.Second); slices.Max(f.delays) > 160*time.Millisecond {
+			t.Errorf("at %v times capacity, one was served after %v", times, slices.Max(f.delays))
+		}
+	}
+}
+
+func TestAShortStallIsNotTakenForOverload(t *testing.T) {
+	m, f := newModel(), &flow{rate: capacity / 2}
+	r := m.add(Own, f)
+	m.run(time.Second)
+	r.stalled = true
+	m.run(100 * time.Millisecond)
+	refused := f.refused
+	r.stalled = false
+	m.run(time.Second)
+	f.refused += refused
+	wantAllServed(t, f, time.Second)
+}

@@ -17,7 +17,7 @@ const (
 	GiveUp = 2 * time.Second
 
 	// A queue is standing once its delay has been over target for a whole grace,
-	// and it is no shorter for it. So a burst that drains is served to the end.
+	// and it is no shorter for it; or sooner, if it is outgrowing its service. So a burst that drains is served to the end.
 	target = 20 * time.Millisecond
 	grace  = 200 * time.Millisecond
 
@@ -81,12 +81,6 @@ type waiter[T any] struct {
 	tag      uint8
 }
 
-// A watch follows a queue whose delay is over target.
-type watch struct {
-	until time.Duration // Zero if there is none.
-	count int           // At its start.
-}
-
 // NewQueue returns an empty Queue, which calls refuse for whatever it will not serve.
 func NewQueue[T any](gate *Gate, refuse func(T)) *Queue[T] {
 	return &Queue[T]{gate: gate, refuse: refuse}
@@ -133,6 +127,7 @@ func (q *Queue[T]) Pop() (request T, ok bool) {
 		w := q.take(l)
 		if q.gate.now < w.deadline {
 			q.tally.serving[l]++
+			q.watch.served = true
 			return w.request, true
 		}
 		q.Refuse(w.request)
@@ -205,14 +200,10 @@ func (q *Queue[T]) standing() bool {
 }
 
 func (q *Queue[T]) observe() {
-	switch now := q.gate.now; {
-	case q.Class == System || q.delay() <= target:
+	if q.Class == System || q.delay() <= target {
 		q.watch = watch{}
-	case q.watch.until == 0 || now >= q.watch.until:
-		if q.watch.until != 0 && q.count >= q.watch.count-q.watch.count/10 {
-			q.standsUntil = now + grace
-		}
-		q.watch = watch{until: now + grace, count: q.count}
+	} else if q.watch.stands(q.gate.now, q.count) {
+		q.standsUntil = q.gate.now + grace
 	}
 }
 
