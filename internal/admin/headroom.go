@@ -2,7 +2,6 @@ package admin
 
 import (
 	"github.com/cellstone/cellstone/internal/job"
-	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
 // Load is what a cell has been doing in the last few seconds, and what it could do.
@@ -16,9 +15,9 @@ type Load struct {
 	CapacityPerS int  `json:"capacity_per_s"`
 	Reached      bool `json:"capacity_reached"`
 
-	Copies    map[keyspace.TableID]int `json:"requests_by_copy,omitempty"` // A second, by the cell's own IDs.
-	FreeBytes uint64                   `json:"free_bytes"`                 // On the disks of its storage nodes.
-	Pools     map[string]PoolLoad      `json:"pools,omitempty"`
+	Copies    map[uint32]int      `json:"requests_by_copy,omitempty"` // A second, by the cell's own IDs.
+	FreeBytes uint64              `json:"free_bytes"`                 // On the disks of its storage nodes.
+	Pools     map[string]PoolLoad `json:"pools,omitempty"`
 }
 
 // PoolLoad is what a pool's tasks have set aside, and what its live nodes have left.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
-	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
 const (
@@ -73,10 +72,10 @@ func (e *Estimate) Load(uses []cell.Use) *admin.Load {
 }
 
 func sum(uses []cell.Use) admin.Load {
-	load := admin.Load{Copies: map[keyspace.TableID]int{}}
+	load := admin.Load{Copies: map[uint32]int{}}
 	for _, use := range uses {
 		for table, rate := range use.Requests {
-			load.Copies[table] += rate
+			load.Copies[uint32(table)] += rate
 			load.RequestsPerS += rate
 		}
 		load.Busy, load.Refusing = max(load.Busy, float64(use.BusyPercent)/100), load.Refusing || use.Refusing

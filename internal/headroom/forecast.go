@@ -63,7 +63,7 @@ func (v *view) rateSpans() {
 	}
 	for _, s := range v.spans {
 		if load := v.loads[s.Home.Cell]; load != nil {
-			v.rates[s.ID] = float64(load.Copies[s.Home.Table]) * width(s) / copyWidth[s.Home]
+			v.rates[s.ID] = float64(load.Copies[uint32(s.Home.Table)]) * width(s) / copyWidth[s.Home]
 			tableWidth[s.Table], tableRate[s.Table] = tableWidth[s.Table]+width(s), tableRate[s.Table]+v.rates[s.ID]
 		}
 	}

@@ -76,7 +76,7 @@ func fourCells() (*fleet.Map, admin.Status) {
 		}
 		status.Nodes = append(status.Nodes, admin.NodeStatus{Cell: name, Bytes: 100})
 		status.Cells = append(status.Cells, admin.CellStatus{Name: name, Load: &admin.Load{
-			RequestsPerS: 600, CapacityPerS: 1000, Copies: map[keyspace.TableID]int{7: 600}, FreeBytes: 100,
+			RequestsPerS: 600, CapacityPerS: 1000, Copies: map[uint32]int{7: 600}, FreeBytes: 100,
 			Pools: map[string]admin.PoolLoad{"batch": {Used: job.Resources{CPU: job.Core}, Free: job.Resources{CPU: job.Core}}},
 		}})
 	}
