@@ -179,7 +179,7 @@ func TestABadFailoverChangesNothing(t *testing.T) {
 func TestAStampedePasses(t *testing.T) {
 	t.Parallel()
 	o := lean(drill.Options{Binary: binaryForCells(t), Patience: fleettest.Patience})
-	o.Capacity = 30
+	o.Cells, o.Capacity = 4, 30
 	if report := pass(t, "stampede", o); !slices.ContainsFunc(report.Traffic, func(row drill.Traffic) bool { return row.RetriesPerS > 0 }) {
 		t.Error("no rude client retried")
 	}

@@ -187,8 +187,8 @@ func (o Options) validate(d Drill) error {
 		return fmt.Errorf("%s has no crowd, so it takes no cores or capacity", d.Name)
 	case d.Defaults.Cells == 0 && !d.crowd && (o.Cells != 1 || o.Link != nil):
 		return fmt.Errorf("%s is a drill of one cell, with no links", d.Name)
-	case o.Cells < max(d.Defaults.Cells, 1):
-		return fmt.Errorf("%s needs at least %d cells", d.Name, max(d.Defaults.Cells, 1))
+	case o.Cells < d.leastCells():
+		return fmt.Errorf("%s needs at least %d cells", d.Name, d.leastCells())
 	case d.once && o.Rounds > 1:
 		return fmt.Errorf("%s has only one round", d.Name)
 	case d.jobs && o.Batch < 2, !d.jobs && o.Batch != 0:
@@ -202,6 +202,9 @@ func (o Options) validate(d Drill) error {
 	}
 	return nil
 }
+
+// leastCells is enough for a region to hold two, or else the drill's default.
+func (d Drill) leastCells() int { return min(max(d.Defaults.Cells, 1), len(regions)+1) }
 
 // hasSpares reports whether any one node's replicas could move elsewhere.
 func hasSpares(o Options) bool { return o.Nodes >= 2*o.Replicas && o.Nodes >= 2*o.Domains }

@@ -29,13 +29,16 @@ type Bug struct {
 // An edit replaces text that occurs exactly once in a file of the module.
 type edit struct{ file, old, new string }
 
-// Named finds one of the Bugs.
+// All returns the Bugs, and the Unguarded builds.
+func All() []Bug { return slices.Concat(Bugs, Unguarded) }
+
+// Named finds one of All.
 func Named(name string) (Bug, error) {
-	i := slices.IndexFunc(Bugs, func(b Bug) bool { return b.Name == name })
+	i := slices.IndexFunc(All(), func(b Bug) bool { return b.Name == name })
 	if i < 0 {
 		return Bug{}, fmt.Errorf("no planted bug is named %q", name)
 	}
-	return Bugs[i], nil
+	return All()[i], nil
 }
 
 // Build compiles a package of the module, such as ./cmd/cellstone, with the bug

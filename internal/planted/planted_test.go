@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryBugStillCompiles(t *testing.T) {
-	for _, bug := range Bugs {
+	for _, bug := range All() {
 		overlay, err := bug.Overlay(t.Context(), t.TempDir())
 		if err != nil {
 			t.Error(err)

@@ -14,7 +14,7 @@ import (
 func main() {
 	if len(os.Args) != 2 {
 		fmt.Fprintln(os.Stderr, "usage: overlay BUG")
-		for _, bug := range planted.Bugs {
+		for _, bug := range planted.All() {
 			fmt.Fprintf(os.Stderr, "  %-20s %s\n", bug.Name, bug.Story)
 		}
 		os.Exit(2)

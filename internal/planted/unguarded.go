@@ -1,0 +1,25 @@
+package planted
+
+// Unguarded are builds with a protection turned off. They give no wrong answer; they
+// are what the drills of overload and of slow nodes must be able to tell from ours.
+var Unguarded = []Bug{
+	{
+		Name:  "no-admission",
+		Story: "nodes serve all classes alike, in order of arrival and whatever the deadline, and refuse only when a queue is full",
+		edits: []edit{
+			{file: "internal/admission/queue.go", old: "if q.Class == System || q.delay() <= target {", new: "if true {"},
+			{file: "internal/admission/queue.go", old: "if 0 < cmd.Timeout && cmd.Timeout < GiveUp {", new: "if false {"},
+			{file: "internal/admission/queue.go", old: "\tif q.Class == System {\n", new: "\tif true {\n"},
+			{file: "internal/admission/gate.go", old: "\tswitch class {\n\tcase System:", new: "\tswitch System {\n\tcase System:"},
+			{file: "internal/admission/gate.go", old: "return g.now < g.pressedUntil", new: "return false"},
+		},
+	},
+	{
+		Name:  "slow-is-dead",
+		Story: "a node that falls silent is dead at once, and its replicas are rebuilt with no brake",
+		edits: []edit{
+			{file: "internal/steward/health.go", old: "h.accusers(now, p) >= 2:\n\t\treturn placement.Suspect", new: "h.accusers(now, p) >= 2:\n\t\treturn placement.Dead"},
+			{file: "internal/placement/repair.go", old: "brake.Level = Slowed", new: "brake.Level = Released"},
+		},
+	},
+}
