@@ -19,6 +19,10 @@ func TestALeaseEndsItsTaskWithoutTheNode(t *testing.T) {
 	eitherWay(t, func(r *rig) {
 		b := r.breedBriefly()
 		r.Close()
+		reason := "its lease ran out"
+		if r.Now() >= b.Until {
+			reason = "" // The node had time to step in, and leaves no record of that.
+		}
 		r.await("a death", func() bool { return slices.ContainsFunc(b.members, process.Process.Exited) })
 		if early := b.Until - supervisor.KillMargin - r.Now(); early > 0 {
 			r.Errorf("it was killed %v early", early)
@@ -26,10 +30,9 @@ func TestALeaseEndsItsTaskWithoutTheNode(t *testing.T) {
 		r.awaitDeath(b.Processes()...)
 
 		r.open()
-		r.ends(b.Lease, job.Lost, "its lease ran out")
+		r.ends(b.Lease, job.Lost, reason)
 		b.Until = r.Now() + forever // A renewal that comes too late.
-		r.assign(b.Lease)
-		r.ends(b.Lease, job.Lost, "its lease ran out")
+		r.ends(r.assign(b.Lease), job.Lost, reason)
 	})
 }
 
@@ -126,8 +129,12 @@ func TestAThawedMachineKills(t *testing.T) {
 func TestRenewalsKeepATaskAcrossARestart(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Settings{})
-	for {
-		b := r.breedBriefly()
+	// A machine can be too slow for a short lease, but not for them all.
+	for term := 2 * time.Second; term < patience; term *= 2 {
+		b, ok := r.breed("env -i", term)
+		if !ok {
+			continue
+		}
 		first := b.Lease
 		r.Close()
 		r.open()
@@ -138,11 +145,8 @@ func TestRenewalsKeepATaskAcrossARestart(t *testing.T) {
 		if report := r.reportOf(first); report.State == job.Running && !slices.ContainsFunc(b.members, process.Process.Exited) {
 			return
 		}
-		// A machine can be too slow for one renewal, but not for them all.
-		if r.epoch > 8 {
-			t.Fatalf("no task was kept: %+v", r.Reports())
-		}
 	}
+	t.Fatalf("no task was kept: %+v", r.Reports())
 }
 
 func TestARestartLearnsOfExits(t *testing.T) {

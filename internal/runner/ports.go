@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,12 +39,20 @@ func (r PortRange) reserve() (port int, ticket *os.File, err error) {
 		if ticket, err = takeTicket(port); err != nil {
 			continue
 		}
-		if listener, err := net.Listen("tcp", fmt.Sprint(":", port)); err == nil {
-			return port, ticket, listener.Close()
+		if isFree(port) {
+			return port, ticket, nil
 		}
 		ticket.Close()
 	}
 	return 0, nil, fmt.Errorf("no port in %v is free", r)
+}
+
+func isFree(port int) bool {
+	// A child forked meanwhile would hold the port until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", fmt.Sprint(":", port))
+	return err == nil && listener.Close() == nil
 }
 
 // takeTicket binds an abstract socket: a name that all users share, and that the
