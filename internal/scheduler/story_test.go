@@ -115,6 +115,8 @@ var cellFaults = map[string]func(*site){
 	},
 	"cut":      func(s *site) { s.cut = true },
 	"heal":     func(s *site) { s.cut = false; s.publish() },
+	"freeze":   func(s *site) { s.spans[slices.Index(s.cells, s)].Phase = fleet.Frozen },
+	"thaw":     func(s *site) { s.spans[slices.Index(s.cells, s)].Phase = fleet.Serving },
 	"move":     func(s *site) { s.rehome(s, fleet.Frozen) },
 	"failover": func(s *site) { s.rehome(s, fleet.Fenced) },
 }

@@ -1,0 +1,52 @@
+package dispatch
+
+import (
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+)
+
+type toDocket DocketID
+
+func (to toDocket) Into(string, DocketID) DocketID { return DocketID(to) }
+func (toDocket) Reachable(DocketID) bool           { return true }
+
+// dealt returns a head, in the fifth epoch of its span, that owes docket 2 a task.
+func dealt(t *testing.T) (*rig, Parcel) {
+	r := reopen(t, nil, 5, 0)
+	r.docket.TakeOver(Release{SpanEpoch: 4})
+	r.docket.Submit(specOf("report", cell.PoolBatch, 1))
+	r.docket.Deal("report", []string{"west-1"}, toDocket(2))
+	return r, r.docket.ParcelFor(2)
+}
+
+func TestOnlyATaskThatWasNeverSentIsRecalled(t *testing.T) {
+	for sent, want := range map[bool]admin.JobState{false: admin.Running, true: admin.Queued} {
+		r, parcel := dealt(t)
+		if sent {
+			r.docket.Sending(parcel)
+		}
+		r.docket.Recall(parcel)
+		r.pass(2 * TickEvery)
+		if status, _ := r.docket.Status(admin.JobRequest{Name: "report"}, nil); status.State != want {
+			t.Errorf("sent: %v; %+v", sent, status.Tasks)
+		}
+	}
+}
+
+func TestAFailoverDoesNotTakeBackTheEpochsThatAParcelBrought(t *testing.T) {
+	_, parcel := dealt(t)
+	guest, _ := reopen(t, nil, 1, 0).Open(2, 1, nil)
+	if !guest.Reserve(parcel) {
+		t.Fatal("the parcel may be received before the standby knows")
+	}
+	copied := rowsOf(guest)
+	guest.Receive(parcel)
+	lost := guest.epochAfter(guest.header.Last)
+
+	heir, err := reopen(t, nil, 1, 0).Open(2, 2, copied)
+	if err != nil || heir.epochAfter(0) <= lost {
+		t.Errorf("epoch %d follows %d; %v", heir.epochAfter(0), lost, err)
+	}
+}
