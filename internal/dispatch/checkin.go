@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/job"
 )
 
@@ -14,33 +13,22 @@ const maxStarts = 16
 // A Visit is a check-in that has been taken in, and not yet answered.
 type Visit struct {
 	node    *node
-	boot    cell.Boot
 	arrived time.Duration
-	reports []job.Report
-	listed  map[*lease]bool
+	over    []job.Report // Of leases that have ended, or are unknown.
 	granted []*task
 }
 
 // CheckIn takes in a node's reports, renews its leases, and grants what it was offered.
 func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	n := b.node(c.Node)
-	v := &Visit{node: n, boot: c.Fitness.Boot, arrived: b.now, reports: c.Reports, listed: make(map[*lease]bool, len(c.Reports))}
-	before := b.rejection(n, n.pool)
-	b.stirred = b.stirred || n.fitness != c.Fitness
-	n.heard, n.live, n.nudged, n.fitness, n.strangers = b.now, true, false, c.Fitness, 0
-	for _, r := range c.Reports {
-		if l := b.find(r.Task, r.Epoch).leaseAt(r.Epoch); l != nil && l.node == n {
-			v.listed[l] = true
-			b.hear(l, r)
-		} else if r.State != job.Exited {
-			n.strangers++
-		}
-	}
+	v, before, was := &Visit{node: n, arrived: b.now}, b.rejection(n, n.pool), n.fitness
+	n.heard, n.live, n.nudged, n.fitness = b.now, true, false, c.Fitness
+	b.hearAll(v, c.Reports)
 	rejected := b.rejection(n, n.pool)
-	b.stirred = b.stirred || rejected != before
+	b.stirred = b.stirred || rejected != before || n.fitness != was
 	for _, l := range slices.Clone(n.leases) {
 		switch free := n.free(); {
-		case v.forgotten(l):
+		case l.forgotten():
 			l.report = job.Report{State: job.Preparing, Reason: n.name + " has restarted without it, so its lease must run out"}
 		case !l.offered:
 			b.renew(l)
@@ -56,8 +44,26 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 
 // forgotten reports whether a node has come back knowing nothing of a lease. With
 // an empty disk, it could not know that the task still runs.
-func (v *Visit) forgotten(l *lease) bool {
-	return !l.offered && !v.listed[l] && l.task.Boot != v.boot
+func (l *lease) forgotten() bool {
+	return !l.offered && !l.listed && l.task.Boot != l.node.fitness.Boot
+}
+
+func (b *Board) hearAll(v *Visit, reports []job.Report) {
+	n := v.node
+	for _, l := range n.leases {
+		l.listed = false
+	}
+	n.strangers = 0
+	for _, r := range reports {
+		l := n.granted[leaseID{r.Task, r.Epoch}]
+		if l != nil {
+			l.listed = true
+			b.hear(l, r)
+		}
+		if l == nil || r.State == job.Exited {
+			v.over, n.strangers = append(v.over, r), n.strangers+oneIf(r.State != job.Exited)
+		}
+	}
 }
 
 func (b *Board) hear(l *lease, r job.Report) {
@@ -77,11 +83,11 @@ func (b *Board) hear(l *lease, r job.Report) {
 
 // renew extends a lease for as long as its node is getting somewhere with it.
 func (b *Board) renew(l *lease) {
-	t, from := l.task, b.now
-	if !t.saved() {
+	from := b.now
+	if !l.stored() {
 		l.since = b.now // The node has yet to hear of it.
 	}
-	if !l.running() && len(t.part.versionFor(t.index).Files) == 0 {
+	if t := l.task; !l.running() && len(t.part.versionFor(t.index).Files) == 0 {
 		if from = max(l.since, l.node.lastStart); b.now-from >= startPatience && l.notice == "" {
 			l.node.shunned = b.now + shunFor
 			b.giveNotice(l, l.node.name+" took too long to start it", 0)
@@ -90,7 +96,7 @@ func (b *Board) renew(l *lease) {
 	if l.notice != "" {
 		from = min(from, l.stopBy)
 	}
-	if !t.part.docket.left {
+	if !l.docket.left {
 		l.renewed = max(l.renewed, from)
 	}
 }
@@ -101,31 +107,30 @@ func (v *Visit) Stored() bool {
 }
 
 // Orders answers a visit.
-func (b *Board) Orders(v *Visit) (answer job.Orders) {
-	for _, r := range v.reports {
+func (b *Board) Orders(v *Visit) job.Orders {
+	answer, starts := job.Orders{Orders: make([]job.Order, 0, len(v.over)+len(v.node.leases))}, 0
+	for _, r := range v.over {
 		if t := b.find(r.Task, r.Epoch); t != nil && t.leaseAt(r.Epoch) == nil && t.saved() {
 			answer.Orders = append(answer.Orders, job.Order{Task: r.Task, Epoch: r.Epoch, Forget: true})
 		}
 	}
-	starts := 0
 	for _, l := range v.node.leases {
-		t := l.task
-		left := min(l.renewed, v.arrived, t.horizon()) + job.LeaseTerm - v.arrived
-		if l.offered || v.forgotten(l) || !t.saved() || left <= 0 {
+		left := min(l.renewed, v.arrived, l.docket.horizon()) + job.LeaseTerm - v.arrived
+		if l.offered || l.forgotten() || !l.stored() || left <= 0 {
 			continue
 		}
-		order := job.Order{Task: t.id(), Epoch: t.Epoch, Left: left, Stop: l.notice != "", Grace: l.grace}
-		if !order.Stop {
-			order.Grace = time.Duration(t.part.Spec.Grace)
+		if starts += oneIf(!l.listed); l.listed || starts <= maxStarts {
+			answer.Orders = append(answer.Orders, l.order(left))
 		}
-		if !v.listed[l] {
-			if starts++; starts > maxStarts {
-				answer.More = true
-				continue
-			}
-			order.Spec, order.Boot, order.Pool = t.part.versionFor(t.index).Template, t.Boot, l.pool
-		}
-		answer.Orders = append(answer.Orders, order)
 	}
+	answer.More = starts > maxStarts
 	return answer
+}
+
+func (l *lease) order(left time.Duration) job.Order {
+	order := job.Order{Task: l.id.task, Epoch: l.id.epoch, Left: left, Stop: l.notice != "", Grace: l.grace}
+	if t := l.task; !l.listed {
+		order.Spec, order.Boot, order.Pool = t.part.versionFor(t.index).Template, t.Boot, l.pool
+	}
+	return order
 }

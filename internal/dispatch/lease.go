@@ -16,16 +16,20 @@ const startPatience = 8 * time.Second
 // A lease is a node's hold on a task, or the offer of one.
 type lease struct {
 	task    *task
+	docket  *Docket
 	node    *node
 	domain  domainID
 	pool    string
 	needs   job.Resources
 	offered bool
 
+	id      leaseID
+	change  Change // That granted it.
 	since   time.Duration
 	renewed time.Duration // The node may hold it for job.LeaseTerm from here.
 
 	report    job.Report // The latest, or none.
+	listed    bool       // In the last check-in.
 	inherited bool       // An earlier leader granted it.
 	healthyAt time.Duration
 
@@ -33,6 +37,13 @@ type lease struct {
 	grace  time.Duration
 	stopBy time.Duration // It is not renewed beyond this.
 }
+
+type leaseID struct {
+	task  job.TaskID
+	epoch job.LeaseEpoch
+}
+
+func (l *lease) stored() bool { return l.change <= l.docket.saved }
 
 // running gives a lease that this leader has no report of the benefit of the doubt.
 func (l *lease) running() bool {
@@ -43,7 +54,8 @@ func (l *lease) healthy() bool { return l.report.Healthy && l.notice == "" && l.
 
 // hold sets room aside for a task.
 func (b *Board) hold(t *task, n *node, needs job.Resources) *lease {
-	t.lease = &lease{task: t, node: n, domain: n.domainID, pool: t.part.Spec.Pool, needs: needs, since: b.now}
+	spec := &t.part.Spec
+	t.lease = &lease{task: t, docket: t.part.docket, node: n, domain: n.domainID, pool: spec.Pool, needs: needs, since: b.now, grace: time.Duration(spec.Grace)}
 	n.leases = append(n.leases, t.lease)
 	t.lease.count(+1)
 	b.nudge(n)
@@ -52,6 +64,7 @@ func (b *Board) hold(t *task, n *node, needs job.Resources) *lease {
 
 func (b *Board) release(l *lease) {
 	l.node.leases = slices.DeleteFunc(l.node.leases, func(other *lease) bool { return other == l })
+	delete(l.node.granted, l.id)
 	l.count(-1)
 	l.task.lease, b.stirred = nil, true
 }
@@ -60,7 +73,7 @@ func (l *lease) count(by int) {
 	n, p := l.node, l.task.part
 	n.used.CPU += job.CPU(by) * l.needs.CPU
 	n.used.Memory += job.Bytes(by) * l.needs.Memory
-	p.docket.leases += by
+	l.docket.leases += by
 	n.foreign += by * oneIf(l.pool != n.pool)
 	for len(p.inDomain) <= int(l.domain) {
 		p.inDomain = append(p.inDomain, 0)
@@ -81,6 +94,13 @@ func (b *Board) grant(l *lease) {
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
 	t.set(next)
 	t.part.noteNode(n.name)
+	l.enter()
+}
+
+// enter notes the lease that its task's record now has.
+func (l *lease) enter() {
+	l.id, l.change = leaseID{l.task.id(), l.task.Epoch}, l.task.changed
+	l.node.granted[l.id] = l
 }
 
 // resume takes over a lease that is on record.
@@ -94,6 +114,7 @@ func (t *task) resume() {
 	default:
 		l := b.hold(t, b.node(t.Node), t.Needs)
 		l.inherited, l.renewed = true, l.node.heard
+		l.enter()
 	}
 }
 
@@ -148,14 +169,14 @@ func (t *task) leaseAt(epoch job.LeaseEpoch) *lease {
 	return t.lease
 }
 
-// horizon is the last moment from which a task's leases and permits may run.
-func (t *task) horizon() time.Duration { return min(t.board().confirmed, t.part.docket.confirmed) }
+// horizon is the last moment from which a docket's leases and permits may run.
+func (d *Docket) horizon() time.Duration { return min(d.board.confirmed, d.confirmed) }
 
 // Permit says for how long a task will not be granted again.
 func (b *Board) Permit(id job.TaskID, epoch job.LeaseEpoch) permit.Answer {
 	t := b.find(id, epoch)
 	if l := t.leaseAt(epoch); l != nil {
-		return b.permits.Give(id, min(t.horizon()+permit.Term, l.renewed+job.LeaseTerm)-b.now, b.now)
+		return b.permits.Give(id, min(l.docket.horizon()+permit.Term, l.renewed+job.LeaseTerm)-b.now, b.now)
 	}
 	return permit.Answer{Superseded: t != nil && t.saved()}
 }

@@ -35,6 +35,7 @@ type node struct {
 	shunned   time.Duration // Until then.
 
 	leases  []*lease // And offers, oldest first.
+	granted map[leaseID]*lease
 	used    job.Resources
 	foreign int // Leases for another pool than its present one.
 }
@@ -43,7 +44,7 @@ type node struct {
 func (b *Board) node(name string) *node {
 	n := b.byName[name]
 	if n == nil {
-		n = &node{name: name, heard: b.started, shunned: never}
+		n = &node{name: name, heard: b.started, shunned: never, granted: map[leaseID]*lease{}}
 		i, _ := slices.BinarySearchFunc(b.nodes, name, func(n *node, name string) int { return strings.Compare(n.name, name) })
 		b.byName[name], b.nodes = n, slices.Insert(b.nodes, i, n)
 	}
