@@ -31,15 +31,21 @@ func (a *app) jobStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) jobStatus(ctx context.Context, name string, whole bool) (status admin.JobStatus, err error) {
-	err = a.askJobs(ctx, false, func(ctx context.Context, node admin.Client) (err error) {
-		if whole {
-			status, err = node.JobStatus(ctx, name)
-		} else {
-			status, err = node.JobPage(ctx, admin.JobRequest{Name: name})
-		}
-		return err
-	})
+// jobStatus allows --timeout for each page.
+func (a *app) jobStatus(ctx context.Context, name string, whole bool) (admin.JobStatus, error) {
+	ask := func(from int) (page admin.JobStatus, err error) {
+		err = a.askJobs(ctx, false, func(ctx context.Context, node admin.Client) (err error) {
+			page, err = node.JobPage(ctx, admin.JobRequest{Name: name, From: from})
+			return err
+		})
+		return page, err
+	}
+	status, err := ask(0)
+	for whole && err == nil && status.Next != 0 {
+		var page admin.JobStatus
+		page, err = ask(status.Next)
+		status.Tasks, status.Next = append(status.Tasks, page.Tasks...), page.Next
+	}
 	return status, err
 }
 

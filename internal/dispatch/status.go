@@ -227,9 +227,13 @@ func (p *part) reason(tasks []admin.TaskStatus) string {
 	for _, t := range tasks {
 		if len(p.Older) > 0 && !p.settled(t) {
 			return fmt.Sprintf("the update waits for task %d: %s", t.Index, cmp.Or(t.Reason, fmt.Sprint("it has yet to be healthy for ", p.Spec.Update.Settle)))
-		} else if t.State == admin.Queued {
+		}
+		if t.State == admin.Queued && t.Node == "" {
 			return t.Reason
 		}
+	}
+	if i := slices.IndexFunc(tasks, func(t admin.TaskStatus) bool { return t.State == admin.Queued }); i >= 0 {
+		return tasks[i].Reason // It has a node, and has yet to start there.
 	}
 	return p.Reason
 }
