@@ -60,7 +60,9 @@ func TestStoryAFailedCellDoesNotReviveAForgottenPromotion(t *testing.T) {
 func TestStoryACellThatIsFailedOverAfterARestoreDoesNotOverruleIt(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.forgetMove()
-		sc.failOver(sc.third, anyLoss)
+		// The drain may have given it another span just before, whose lag nobody can now tell.
+		f, err := sc.operator.awaitFailover(admin.FailoverRequest{Cell: sc.third.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		sc.must(err == nil && f.Spans > 0, "the failover gave %+v, %v", f, err)
 		sc.serveInTheOldEpoch()
 	})
 }

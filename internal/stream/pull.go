@@ -89,8 +89,10 @@ func (r *receiver) keepPulling(t *agent.Task) {
 				}
 			}
 		}
-		t.Sleep(r.desk.config.Interval)
-		t.Until(restInterval-r.desk.config.Interval, func() bool { return r.busy(t.Now()) })
+		// The home wakes a stream only once a pull has said that it rests.
+		if t.Sleep(r.desk.config.Interval); !busy {
+			t.Until(restInterval-r.desk.config.Interval, func() bool { return r.busy(t.Now()) })
+		}
 	}
 }
 
