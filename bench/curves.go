@@ -79,7 +79,7 @@ func waitCurve(m *measurement) curve {
 			wait = s.MaxMs
 		}
 		if since := s.End.Sub(m.FaultAt); since >= -beforeFault && since <= afterFault {
-			line.Points = append(line.Points, plot.Point{float64((since+checkout.Tick-1+beforeFault).Truncate(checkout.Tick)-beforeFault) / 1e9, math.Ceil(wait)})
+			line.Points = append(line.Points, plot.Point{float64(since.Round(10*time.Millisecond)) / 1e9, math.Ceil(wait)})
 		}
 	}
 	return curve{"failover", line}

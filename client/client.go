@@ -4,6 +4,9 @@
 // batches whatever requests are waiting, and follows leaders, splits and
 // moves between cells by itself. Share one Client among all goroutines.
 //
+// A request is sent at once, unless its node owes several answers. It then waits
+// for others to share its frame: about a third of a round trip, and at most 1 ms.
+//
 // # Outcomes
 //
 // Every write carries a request ID, so the client's own retries apply it at

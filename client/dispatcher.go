@@ -132,6 +132,10 @@ func (d *dispatcher) enqueue(req *request, l *lane, now time.Time) {
 	} else {
 		l.offer()
 	}
+	if k := l.listed; k != nil {
+		k.gathering.gathered++
+		k.nudgeWriter()
+	}
 }
 
 // end removes every trace of a request, so that it cannot be sent again.

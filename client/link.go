@@ -28,6 +28,7 @@ type link struct {
 	// The dispatcher's lock guards the rest.
 	node       *node   // A seed hands its link on, once its cell is known.
 	lanes      []*lane // Those with something to send, in turn.
+	gathering  gathering
 	locates    []wire.Locate
 	questions  map[wire.CallID]question
 	owingSince time.Time // The last answer to a question, or the first question after it.
@@ -35,7 +36,17 @@ type link struct {
 
 func (k *link) list(l *lane) {
 	l.listed, k.lanes = k, append(k.lanes, l)
-	k.wakeWriter()
+	if l.again.len > 0 { // These have waited enough.
+		k.wakeWriter()
+	} else {
+		k.nudgeWriter()
+	}
+}
+
+func (k *link) nudgeWriter() {
+	if len(k.lanes) > 0 && k.gathering.ripe() {
+		k.wakeWriter()
+	}
 }
 
 func (k *link) ask(q question) {
@@ -59,14 +70,17 @@ func (k *link) appendFrames(b []byte, ids *idSource, now time.Time) []byte {
 
 	start := len(b)
 	b = wire.StartFrame(b, wire.KindCommands)
-	empty, served := len(b), 0
+	empty, served, requests := len(b), 0, 0
 	for ; served < len(k.lanes) && len(b) < frameTarget; served++ {
 		if l := k.lanes[served]; l.listed == k {
+			requests -= l.sent.len
 			b = appendRequests(b, l, ids, now)
+			requests += l.sent.len
 			l.listed = nil
 			l.offer() // What did not fit goes to the back.
 		}
 	}
+	k.gathering.sent(requests)
 	if k.lanes = slices.Delete(k.lanes, 0, served); len(k.lanes) > 0 {
 		k.wakeWriter()
 	}
@@ -94,7 +108,7 @@ func (d *dispatcher) connect(n *node, now time.Time) *link {
 	}
 	if n.link == nil && !d.closed && !now.Before(n.redialAt) {
 		ctx, cancel := context.WithCancelCause(context.Background())
-		k := &link{node: n, cancel: cancel, wake: make(chan struct{}, 1), questions: map[wire.CallID]question{}}
+		k := &link{node: n, cancel: cancel, wake: make(chan struct{}, 1), gathering: newGathering(), questions: map[wire.CallID]question{}}
 		n.link = k
 		hello := wire.Hello{Purpose: wire.ForClient, Token: d.nodes.token, CellID: n.cell.id}
 		d.links.Go(func() { d.linkFailed(k, d.runLink(ctx, k, n.addr, hello)) })
@@ -124,6 +138,7 @@ func (d *dispatcher) write(ctx context.Context, k *link, conn net.Conn) error {
 	for {
 		select {
 		case <-k.wake:
+		case <-k.gathering.limit.C:
 		case <-ctx.Done():
 			return nil
 		}
@@ -205,6 +220,8 @@ func (d *dispatcher) receiveAnswers(k *link, body []byte, b *batch) error {
 		d.settle(k.node.cell, b.answers[i].call, &b.answers[i].result, now)
 	}
 	b.endings = d.endings
+	k.gathering.answered(len(b.answers), d.requests.len)
+	k.nudgeWriter()
 	return nil
 }
 

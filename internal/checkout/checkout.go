@@ -28,6 +28,10 @@ import (
 // ErrNoAnswer means that the store, or another copy, outlasted the patience.
 var ErrNoAnswer = errors.New("no answer")
 
+// GCPercent suits a process that does little but Run. Its heap is small and its
+// garbage plentiful, so by default it would collect many times a second.
+const GCPercent = 400
+
 // Run loads the items, offers the load, and audits the books.
 //
 // It returns an error if the load could not begin, or if ctx ended. Whatever

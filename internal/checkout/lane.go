@@ -13,6 +13,7 @@ const (
 	retryPause     = 25 * time.Millisecond
 	duplicatePause = 500 * time.Millisecond // Long enough for a leader to change in between.
 	longestSleep   = 50 * time.Millisecond  // How soon a lane notices an early close.
+	arrivalGrain   = 250 * time.Microsecond // Carts that are due this close together cost one wake-up.
 	cartsPerTurn   = 64                     // A lane that is behind still hears its answers.
 )
 
@@ -125,7 +126,8 @@ func (l *lane) awaitsArrival() bool { return l.tills == nil && l.expectsCarts() 
 func (l *lane) nextTurn() time.Duration {
 	next := l.repeats.earlier(l.retries.earlier(l.now() + longestSleep))
 	if l.awaitsArrival() {
-		next = min(next, l.arrival(l.nextCart))
+		together := int64(arrivalGrain / max(l.arrival(l.stride), 1))
+		next = min(next, l.arrival(l.nextCart+together*l.stride))
 	}
 	return next
 }

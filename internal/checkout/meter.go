@@ -94,7 +94,9 @@ func newTally() *tally {
 func (t *tally) add(other *tally) {
 	t.Counts.add(other.Counts)
 	for i, h := range t.each() {
-		h.micros.Merge(other.each()[i].micros)
+		if more := other.each()[i].micros; more.TotalCount() > 0 {
+			h.micros.Merge(more)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -74,6 +75,7 @@ func (a *app) benchCheckout(ctx context.Context, cfg checkout.Config, table, out
 	if cfg.WaitRemote > 0 && !target.HasStandbys() {
 		return fail(exitRefused, "no_standby", "--wait-remote needs a standby for every key of table %s", table)
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(checkout.GCPercent))
 	cfg.OnProgress = func(p checkout.Progress) { a.progress(p.String()) }
 	result, err := checkout.Run(ctx, target, cfg)
 	if err != nil {

@@ -34,6 +34,8 @@ const (
 	datedSize   = 3*8 + 4
 )
 
+var strictBase64 = base64.RawURLEncoding.Strict()
+
 // String returns the text of a dated ID, which ParseRequestID reads back.
 func (id RequestID) String() string {
 	b := make([]byte, 0, datedSize)
@@ -41,7 +43,8 @@ func (id RequestID) String() string {
 	b = codec.AppendWord(b, id.Session)
 	b = codec.AppendWord(b, id.Seq)
 	b = binary.BigEndian.AppendUint32(b, codec.Checksum(0, b))
-	return datedPrefix + base64.RawURLEncoding.EncodeToString(b)
+	text := append(make([]byte, 0, 64), datedPrefix...)
+	return string(base64.RawURLEncoding.AppendEncode(text, b))
 }
 
 // ParseRequestID returns the ID that any text stands for. Empty text is no ID.
@@ -62,7 +65,7 @@ func parseDated(text string) (RequestID, bool) {
 	if !ok || len(encoded) != base64.RawURLEncoding.EncodedLen(datedSize) {
 		return RequestID{}, false
 	}
-	b, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
+	b, err := strictBase64.AppendDecode(make([]byte, 0, 64), []byte(encoded))
 	if err != nil || len(b) != datedSize || codec.Checksum(0, b[:24]) != binary.BigEndian.Uint32(b[24:]) {
 		return RequestID{}, false
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,6 +52,7 @@ func TestMain(m *testing.M) {
 // map in another process, whose CPU is not counted.
 func BenchmarkLoad(b *testing.B) {
 	cfg, cpu, frames := checkout.DefaultConfig(), map[checkout.Stage]float64{}, map[checkout.Stage]int64{}
+	defer debug.SetGCPercent(debug.SetGCPercent(checkout.GCPercent))
 	cfg.Rate, cfg.Duration, cfg.Duplicates = *loadRate, *loadDuration, 0
 	target := &Target{survey: new(survey), table: "default", cfg: client.Config{Dial: dialCounted}}
 	target.seeds = startMock(b)
