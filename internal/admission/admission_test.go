@@ -299,3 +299,16 @@ func TestAShortStallIsNotTakenForOverload(t *testing.T) {
 	f.refused += refused
 	wantAllServed(t, f, time.Second)
 }
+
+func TestANodeIsCrowdedBeforeItRefuses(t *testing.T) {
+	for rate, want := range map[float64]bool{100: false, capacity / 2: true} {
+		m, f := newModel(), &flow{rate: rate}
+		m.add(Own, f)
+		m.run(time.Minute)
+		was := m.gate.Crowded()
+		m.sync = 12 * time.Millisecond
+		if m.run(time.Second); was || m.gate.Crowded() != want || m.gate.Pressed() {
+			t.Errorf("at %v a second, crowded was %v and is %v, and pressed is %v", rate, was, m.gate.Crowded(), m.gate.Pressed())
+		}
+	}
+}

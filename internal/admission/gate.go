@@ -57,6 +57,7 @@ type Gate struct {
 	doors   atomic.Pointer[Doors]
 
 	pressedUntil time.Duration
+	crowdedUntil time.Duration
 	total        uint64
 }
 
@@ -98,7 +99,12 @@ func (g *Gate) review(elapsed time.Duration) {
 	if foreground > 0 {
 		g.pressedUntil = g.now + pressure
 	}
-	g.adopted.review(elapsed, g.own.review() || g.refused[Own] > 0)
+	many := g.own.requests > crowd // A few may be slow for any reason.
+	suffers := g.own.review()
+	if foreground > 0 || many && suffers {
+		g.crowdedUntil = g.now + 3*reviewEvery
+	}
+	g.adopted.review(elapsed, suffers || g.refused[Own] > 0)
 	g.standby.review(elapsed, foreground > 0)
 	g.refused = [Standby + 1]int{}
 }
@@ -130,6 +136,10 @@ func (g *Gate) Finished(b Batch) {
 
 // Pressed reports whether the node is refusing clients. Repair and other chores then slow down.
 func (g *Gate) Pressed() bool { return g.now < g.pressedUntil }
+
+// Crowded comes before Pressed: clients are being refused, or only kept waiting longer
+// than is usual. Seeds then slow down.
+func (g *Gate) Crowded() bool { return g.now < g.crowdedUntil }
 
 // Refused returns how many requests the node has refused for load.
 func (g *Gate) Refused() uint64 { return g.total }

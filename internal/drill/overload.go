@@ -22,7 +22,7 @@ const (
 
 var overload = Drill{
 	Name: "overload", Summary: "Offer a cell up to five times what it can take",
-	Defaults: crowded(Options{Duration: 10 * time.Second}), crowd: true,
+	Defaults: crowded(Options{Batch: 2, Duration: 10 * time.Second}), crowd: true, jobs: true,
 	Scenes: []Scene{
 		{Name: "twice", play: overwhelm(2, 0)},
 		{Name: "five-times", play: overwhelm(5, 0)},
@@ -68,7 +68,8 @@ func (s *stage) withSentries(rudePart float64) float64 {
 // surgeOf puts a surge between two stretches of the usual load, and reports what
 // every surge is judged by.
 func (s *stage) surgeOf(what string, begin func()) (during phase) {
-	before, elections := s.offerTheUsual(s.Duration/3), s.status().Elections
+	defer s.expectCalm(s.workers()...)() // No task may lose its lease.
+	before, was := s.offerTheUsual(s.Duration/3), s.status()
 	end := s.note("offer "+what, nil)
 	begin()
 	during = s.observe(s.Duration)
@@ -85,7 +86,12 @@ func (s *stage) surgeOf(what string, begin func()) (during phase) {
 	s.measureMemory(before, during, after)
 	s.measureRecovery(before, phase{from: during.to, to: after.to})
 	s.measureLeases(phase{from: during.from, to: after.to}, s.cells()...)
-	s.measureIn("elections", float64(s.status().Elections)-float64(elections), nil)
+	is := s.status()
+	s.measureIn("elections", float64(is.Elections)-float64(was.Elections), nil)
+	if len(s.rounds) == 1 {
+		s.measureEstimate(was, "before")
+		s.measureEstimate(is, "after")
+	}
 	s.expectNoneDead()
 	return during
 }

@@ -22,23 +22,28 @@ const (
 // The second scene goes on from the first, in a fleet that is a cell short.
 var stampede = Drill{
 	Name: "stampede", Summary: "Lose the busiest cell at peak, and then a whole region",
-	Defaults: crowded(Options{Cells: 6, Duration: 30 * time.Second, Patience: 3 * time.Minute}), crowd: true, once: true,
+	Defaults: crowded(Options{Cells: 6, Batch: 2, Duration: 30 * time.Second, Patience: 3 * time.Minute}), crowd: true, jobs: true, once: true,
 	Scenes: []Scene{{Name: "cell", play: loseTheBusiestCell}, {Name: "region", play: loseARegion}},
 }
 
 func loseTheBusiestCell(s *stage) {
-	busiest := pick(s.dice, s.cells())
+	busiest := pick(s.dice, s.cellsIn(s.fullestRegion()))
 	others, heir, usual := s.cellsBut(busiest), s.standbyOf(busiest), s.offerThePeak(busiest)
-	struck, gone := time.Now(), s.nodesOf(busiest)
+	s.measureForecast(busiest, busiest)
+	struck, gone, tasks := time.Now(), s.nodesOf(busiest), s.aboutToLose(s.workers(busiest)...)
+	calm := s.expectCalm(s.workers(others...)...)
+	defer calm()
 	s.surge.gone = gone
 	s.destroy(busiest)
 	adopted := s.adopt(struck, usual, others, busiest)
 	inFull := s.shoppersOf(busiest).GoodFrom(adopted.from, adopted.to, time.Second, servedInFull)
 	s.measureUntil("the promotion until the lost cell's traffic was served in full", adopted, inFull, adoptionTarget)
 	s.expectNoneDead(gone...)
+	calm()
 
 	rack := s.darkenARack(heir, others)
 	s.expectAnswers(s.surge.Groups(), adopted.from)
+	s.expectReruns(tasks)
 	s.settle()
 	s.expectNoneDead(append(rack, gone...)...)
 	s.measureIn("seconds from the promotion until the fleet was seen whole, under load", time.Since(adopted.from).Seconds(), nil)
@@ -48,19 +53,23 @@ func loseARegion(s *stage) {
 	region := s.fullestRegion()
 	lost := s.cellsIn(region)
 	others, usual := without(s.cells(), lost...), s.offerThePeak(lost...)
-	struck := time.Now()
-	s.kill(s.nodesOf(region)...)
+	s.measureForecast(region, lost...)
+	struck, tasks, calm := time.Now(), s.aboutToLose(s.workers(region)...), s.expectCalm(s.workers(others...)...)
+	defer calm()
+	s.killMachines(s.nodesOf(region)...)
 	adopted := s.adopt(struck, usual, others, lost...)
 	excess := phase{from: adopted.from.Add(2 * crowd.Timeout), to: adopted.to}.of(s.surge.Groups()) // Those that waited for the promotion are over.
 	s.measureIn("% of all traffic that there was no room for", 100*max(1-excess.Served(), 0), nil)
 	s.measureIn("ms of p99 to refuse it", excess.Failures.P99Ms(), new(crowd.AdmittedP99Ms))
 	s.expectNoneDead(append(s.nodesOf(region), s.surge.gone...)...)
+	calm()
 
 	back := phase{from: time.Now()}
 	for _, name := range lost {
 		s.bringBack(name)
 	}
 	s.expectAnswers(s.surge.Groups(), time.Now())
+	s.expectReruns(tasks)
 	after := s.observe(s.Duration / 3)
 	back.to = after.to
 	s.tabulate("return", phase{from: back.from, to: after.from})

@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/crowd"
 	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/history"
@@ -130,5 +131,26 @@ func (s *stage) expectAnswers(groups crowd.Groups, from time.Time) {
 				return
 			}
 		}
+	}
+}
+
+// measureEstimate sets what status says of the cells' capacity against what was measured.
+func (s *stage) measureEstimate(status admin.Status, when string) {
+	requests := 0
+	for _, c := range status.Cells {
+		if c.Load != nil {
+			requests += c.Load.CapacityPerS
+		}
+	}
+	s.measureIn("% of the capacity that status gave, "+when, 100*float64(requests)/(2*s.Capacity*float64(s.Cells)), nil)
+}
+
+// measureForecast sets what status says would be lost against what is being offered.
+func (s *stage) measureForecast(target string, cells ...string) {
+	status := s.status()
+	if i := slices.IndexFunc(status.Headroom, func(f admin.Forecast) bool { return f.Lost == target }); i >= 0 {
+		f := status.Headroom[i]
+		s.say("  status says that the loss of %s would put %d requests/s on %d cells; room: %s %s", target, f.RequestsPerS, len(f.Heirs), f.Room, f.Why)
+		s.measureIn("% of its own shoppers' load that status said "+target+" had", 100*float64(f.RequestsPerS)/(2*s.Capacity*busiestShare*float64(len(cells))), nil)
 	}
 }

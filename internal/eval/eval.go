@@ -77,6 +77,7 @@ type Evaluator struct {
 	opened   time.Duration // It names this tenure to followers.
 	vouched  confirmation  // The standby's last that is on this tenure's Time.
 	resting  bool          // The last pull was from a stream at rest.
+	crowded  bool
 
 	batch Effects // Its Meta is always current.
 	size  int
@@ -120,6 +121,10 @@ func (e *Evaluator) Begin(now Time) {
 	meta.Window.Age += elapsed
 	e.now = now
 }
+
+// SetCrowded says whether clients are feeling the load on this node. Streams are
+// told, so that their seeds can wait their turn.
+func (e *Evaluator) SetCrowded(crowded bool) { e.crowded = crowded }
 
 // observe makes all later writes come after a clock of another range's.
 func (e *Evaluator) observe(clock kv.Timestamp) {

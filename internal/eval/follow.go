@@ -20,6 +20,8 @@ type Applied struct {
 	Bounds keyspace.Bounds
 	Role   Role
 	Done   bool // If not, the range has another role, or reaches beyond the bounds.
+
+	Crowded bool `json:",omitempty"`
 }
 
 // AppendShipment appends effects that are at a time in the home's log. Numbers
@@ -44,7 +46,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 		shipments = append(shipments, s)
 	}
 	span := &e.batch.Meta.Span
-	answer := Applied{Bounds: e.bounds, Role: span.Role}
+	answer := Applied{Bounds: e.bounds, Role: span.Role, Crowded: e.crowded}
 	answer.Done = span.Role.Mode == Following && span.Role.Epoch == a.Epoch && span.Role.Source == a.Stream &&
 		a.Bounds.First <= e.bounds.First && e.bounds.Last <= a.Bounds.Last
 	for i := range shipments {

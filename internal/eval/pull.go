@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/codec"
@@ -36,16 +37,18 @@ type Pull struct {
 
 	// Page also asks for a page of rows and retry records, from Place on, to seed
 	// the follower with.
-	Page  *keyspace.Bounds `json:",omitempty"`
-	Place []byte           `json:",omitempty"`
+	Page      *keyspace.Bounds `json:",omitempty"`
+	Place     []byte           `json:",omitempty"`
+	PageLimit int              `json:",omitempty"` // Bytes, if less than Limit.
 }
 
 // Pulled answers a Pull. The deflated effects of the entries come with it, each
 // after its length, and last of all those of the page.
 type Pulled struct {
-	Bounds keyspace.Bounds // The range's.
-	Lost   bool            `json:",omitempty"`
-	Ready  bool            // The range is a home that knows the follower.
+	Bounds  keyspace.Bounds // The range's.
+	Lost    bool            `json:",omitempty"`
+	Crowded bool            `json:",omitempty"`
+	Ready   bool            // The range is a home that knows the follower.
 
 	// It has no other entry or version in (From, To], nor ever will. From is zero
 	// if the follower needs nothing earlier.
@@ -77,7 +80,7 @@ type feed struct {
 
 func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	span := &e.batch.Meta.Span
-	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time, Tenure: e.opened}
+	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time, Tenure: e.opened, Crowded: e.crowded}
 	f := span.Outbox.follower(p.Follower)
 	if mode := span.Role.Mode; f == nil || span.Role.Epoch != p.Epoch || mode != Home && mode != Frozen {
 		return answer, nil, nil
@@ -199,7 +202,7 @@ func (e *Evaluator) page(b []byte, p Pull) (_, place []byte, err error) {
 	bounds := e.bounds
 	bounds.First, bounds.Last = max(bounds.First, p.Page.First), min(bounds.Last, p.Page.Last)
 	if bounds.First <= bounds.Last {
-		place, err = e.view.reader.Dump(bounds, p.Place, min(p.Limit, maxPull), &page)
+		place, err = e.view.reader.Dump(bounds, p.Place, min(cmp.Or(p.PageLimit, p.Limit), p.Limit, maxPull), &page)
 	}
 	return codec.AppendBytes(b, AppendEffects(nil, &page)), place, err
 }

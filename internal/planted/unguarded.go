@@ -12,6 +12,8 @@ var Unguarded = []Bug{
 			{file: "internal/admission/queue.go", old: "\tif q.Class == System {\n", new: "\tif true {\n"},
 			{file: "internal/admission/gate.go", old: "\tswitch class {\n\tcase System:", new: "\tswitch System {\n\tcase System:"},
 			{file: "internal/admission/gate.go", old: "return g.now < g.pressedUntil", new: "return false"},
+			{file: "internal/admission/gate.go", old: "return g.now < g.crowdedUntil", new: "return false"},
+			{file: "internal/stream/pace.go", old: "page: minPage}", new: "page: maxLimit}"},
 		},
 	},
 	{

@@ -63,6 +63,7 @@ func (t *tenure) serve() {
 	}
 	t.eval.Stored(r.stored)
 	t.eval.Begin(r.env.Host.Time())
+	t.eval.SetCrowded(r.env.Gate.Crowded())
 	if t.queue.Len() == 0 && !t.sweep || !t.hasRoom() {
 		return
 	}

@@ -129,6 +129,7 @@ func (r *receiver) send(t *agent.Task, d *delivery, target keyspace.Bounds, part
 	for ; ; t.Sleep(retryAfter) {
 		var answer eval.Applied
 		_, err := eval.ParseAnswer(t.Exec(r.desk.config.Cell, cmd, agent.Timeout), &answer)
+		r.pace.crowded = r.pace.crowded || answer.Crowded
 		if err == nil && (answer.Done || answer.Role.Epoch > d.epoch) {
 			return answer.Bounds.Last
 		}

@@ -6,6 +6,8 @@ const (
 	minLimit = 4 << 10
 	maxLimit = 1 << 20
 
+	minPage = 32 << 10
+
 	// An answer that takes this long has been queueing on the link.
 	congested = time.Second
 )
@@ -17,9 +19,12 @@ type pace struct {
 	limit     int // Bytes in one answer.
 	changedAt time.Duration
 	slow      bool
+
+	page    int  // Bytes in one page of a seed.
+	crowded bool // Since the last page, either cell has said so.
 }
 
-func newPace() pace { return pace{limit: 64 << 10} }
+func newPace() pace { return pace{limit: 64 << 10, page: minPage} }
 
 // depth is how many pulls may be on their way for one range.
 func (p *pace) depth() int {
@@ -38,5 +43,15 @@ func (p *pace) note(askedAt, now time.Duration, full bool) {
 		p.limit, p.changedAt = max(minLimit, p.limit/2), now
 	case full && now-askedAt < congested/2:
 		p.limit, p.changedAt = min(maxLimit, p.limit*3/2), now
+	}
+}
+
+// notePage makes a seed wait its turn. It starts slowly, and goes back toward that
+// pace whenever the clients of either cell feel the load.
+func (p *pace) notePage() {
+	if p.crowded {
+		p.page, p.crowded = max(minPage, p.page/2), false
+	} else {
+		p.page = min(maxLimit, p.page*9/8)
 	}
 }

@@ -108,7 +108,7 @@ func (r *receiver) pull(t *agent.Task, m *member, f *feed, busy bool) {
 		p.Confirmed, p.Tenure = f.time.Add(min(0, r.fresh.at-f.heardAt)), f.tenure
 	}
 	if m.nextPage != nil && !m.paging && f.bounds.Contains(f.bounds.Table, m.nextPage.From) {
-		m.paging, p.Page, p.Place = true, new(f.bounds), m.nextPage.Place
+		m.paging, p.Page, p.Place, p.PageLimit = true, new(f.bounds), m.nextPage.Place, r.pace.page
 		p.Page.First = m.nextPage.From
 	}
 	f.asking, f.onward = f.asking+1, true
@@ -146,6 +146,9 @@ func (r *receiver) receive(t *agent.Task, m *member, f *feed, p *eval.Pull, aske
 		return false
 	}
 	r.pace.note(askedAt, t.Now(), len(entries) >= p.Limit/2)
+	if r.pace.crowded = r.pace.crowded || answer.Crowded; answer.Paged {
+		r.pace.notePage()
+	}
 	r.queue(t, m, f, p, &answer, codec.NewReader(entries))
 	return true
 }
