@@ -100,7 +100,7 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 func environment(s *state, cell string) []string {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
 	if cores := s.Cores[cell]; cores != nil {
-		env = append(env, fmt.Sprint("GOMAXPROCS=", threadsEach(len(cores), len(inCell(s.Nodes, cell)))))
+		env = append(env, fmt.Sprint("GOMAXPROCS=", max(threadsEach(len(cores), s.Shape.Nodes), 2))) // As Go does under a quota.
 	} else if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, fmt.Sprint("GOMAXPROCS=", threadsEach(runtime.GOMAXPROCS(0), len(s.Nodes))))
 	}
