@@ -86,6 +86,7 @@ func (s *stage) offerThePeak(busiest ...string) (usual phase) {
 	s.hold(crowd.Timeout)
 	usual = s.observe(s.Duration / 3)
 	s.tabulate("before", usual)
+	s.measureInAtLeast("% of all traffic that was served before the fault", 100*usual.of(s.surge.Groups()).Served(), 100*crowd.InFull)
 	return usual
 }
 
