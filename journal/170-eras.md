@@ -36,3 +36,7 @@ no outbox; its salvage lists rows.
 If every cell that knows of a decision is out of reach, and they are serving under it, the directory sees just what it would see had
 they died before it was made. It can wait for ever, or let an operator choose. A majority of cells as witnesses would decide it, but a
 fleet of two could then never fail over.
+
+## Seeds
+400 seeds of the fleet passed, with 284 restores of the directory. We then added a fault that restores it just as a span changes, while
+a cell is cut off, and 400 more passed, with 378. As in 142, no random seed had found any of these holes: only stories did.

@@ -85,7 +85,7 @@ func (f *fate) spring(s fleet.Span) {
 	victim := pick(f.dice, f.directory, f.site(s.Home.Cell), f.site(pick(f.dice, s.Copies()...).Cell))
 	f.within(0, 4*f.settings.farDelay, func() {
 		f.note(struckInMidChange, nil)
-		pick(f.dice, (*fate).killAll, (*fate).killChief, (*fate).blackOut, (*fate).pauseAll, (*fate).isolate)(f, victim)
+		pick(f.dice, (*fate).killAll, (*fate).killChief, (*fate).blackOut, (*fate).pauseAll, (*fate).isolate, (*fate).forgetChange)(f, victim)
 	})
 }
 
@@ -179,6 +179,13 @@ func (f *fate) restoreDirectory(*site) {
 	if len(f.backups) > 0 {
 		f.trouble(f.directory, directoryRestored, func() { f.directory.restore(pick(f.dice, f.backups...)) })
 	}
+}
+
+// forgetChange restores the directory while a cell that may alone know better is cut off.
+func (f *fate) forgetChange(*site) {
+	s := pick(f.dice, f.survivors()...)
+	f.isolate(s)
+	f.restoreDirectory(s)
 }
 
 func (f *fate) cut(routes []*route) {
