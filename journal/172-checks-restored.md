@@ -14,3 +14,7 @@ An independent review listed them. We restored each before we looked for what it
 spans stayed without standbys for good, and a table with a lag limit refused every write. A drained cell already kept the standbys that
 had nowhere else to go. It now also takes new ones, if no other cell can. Our first fix counted such a cell among the ordinary
 candidates, which changed where a drain leaves its standbys; a story noticed.
+
+**One more, from a later seed.** Two nodes led one range in one term. The range was of a copy that had been given up. One node had
+deleted its replica, and told a restarted peer that it had nothing, as a node would that never had one; the third had an old disk.
+A node now gives no testimony about a range that its map has abandoned, and the asker stays mute until it deletes its own replica.

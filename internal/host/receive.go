@@ -79,6 +79,8 @@ func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *peer.Notice) 
 	case s != nil:
 		s.Notice(from, n)
 		s.wake = 0
+	case n.Question != nil && h.abandoned(n.Question.Bounds):
+		// It has erased its votes, and would pass for a node that never had any.
 	case n.Question != nil:
 		testimony := rejoin.Testimony{Nonce: n.Question.Nonce, Awaits: h.roster.awaits(id, h.config.Self)}
 		if tombstone, ok := h.roster.tombstones[id]; ok {

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/raftlog"
 )
@@ -34,6 +35,8 @@ import (
 type Question struct {
 	Nonce uint64 `json:"nonce"`
 	Fence uint64 `json:"fence,omitempty"` // A term to move up to before answering.
+
+	Bounds keyspace.Bounds `json:"bounds,omitzero"` // Of the range, as the asker has it.
 }
 
 // A Testimony answers a Question. It is sent once all that it reports is synced.

@@ -163,8 +163,10 @@ func (r *Replica) inquire() {
 	}
 	if r.now() >= r.nextAsk {
 		r.nextAsk = r.now() + r.span(askAgain)
+		question := r.inquiry.Question()
+		question.Bounds = r.Range().Bounds
 		for _, node := range r.inquiry.Witnesses(own) {
-			r.notify(node, peer.Notice{Question: new(r.inquiry.Question())})
+			r.notify(node, peer.Notice{Question: new(question)})
 		}
 	}
 	r.wakeBy(r.nextAsk)
