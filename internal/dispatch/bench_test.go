@@ -55,7 +55,7 @@ func (r *rig) visit(calls []job.CheckIn) (started int) {
 	}
 	r.store()
 	for i, v := range visits {
-		calls[i].Reports = nil
+		calls[i].Reports = calls[i].Reports[:0]
 		for _, order := range r.Orders(v).Orders {
 			if started += oneIf(order.Spec != nil); !order.Forget {
 				calls[i].Reports = append(calls[i].Reports, job.Report{Task: order.Task, Epoch: order.Epoch, State: job.Running})

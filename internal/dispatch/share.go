@@ -16,6 +16,7 @@ import (
 const (
 	maxWants  = 64
 	maxPassed = 10_000 // At one offer of room.
+	maxKept   = 1000   // Tasks of a line that cannot go, before the rest are not tried.
 )
 
 // A Want is some tasks that have found no room.
@@ -93,7 +94,7 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 	}
 	for _, l := range b.queue.inOrder() {
 		var kept []*task
-		for l.stuck && left[l.Demand] > 0 && len(l.tasks) > 0 {
+		for l.stuck && left[l.Demand] > 0 && len(l.tasks) > 0 && len(kept) < maxKept {
 			if l.tasks[0].passToward(to, routes) {
 				left[l.Demand]--
 			} else {
