@@ -27,7 +27,7 @@ Tasks go only from the home and back to it. Passing them straight on would save 
 - **A dead neighbor stranded tasks.** A task was marked as passed on, the standby never confirmed, and the task waited for it while
   its own cell stood idle. Cells now pass nothing without recent word from both standbys, and take back what was never sent.
   That is why an idle cell still asks every other for room once a second.
-- **Updates paced by each cell.** With three copies in three cells, "one at a time" is all at once. The home now moves one frontier.
+- **Updates were to be paced by each cell.** With three copies in three cells, "one at a time" is all at once. The home now moves one frontier.
 
 ## What is left
 A task that ends in another cell is counted at home only when both standbys are up. And a planned move restarts a span's tasks, since

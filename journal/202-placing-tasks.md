@@ -18,14 +18,14 @@ placement also pays for three check-ins of about 30 tasks each.
 | --- | --- | --- | --- |
 | Fill, at first | 15,600 | 25,400 | 19,200 |
 | Churn, at first | 3,400 | 7,000 | 5,000 |
-FILLNOW
-CHURNNOW
+| Fill, now | 40,400 | 80,300 | 73,100 |
+| Churn, now | 13,400 | 18,300 | 18,600 |
 
-These are single runs on a shared machine, whose load average was about 100 for the first rows and LOADNOW for the last, on 32 cores. One
-run at 270 was a third to a half as fast, so the rows say little about what each change gained. We went by profiles:
+These are single runs on a shared machine, whose load average was about 100 for the first rows and 45 for the last, on 32 cores. One
+run at 270 was as little as a third as fast, and at 150 churn still missed the target, so the rows say little about what each change gained. We went by profiles:
 
 - We guessed that ranking was the cost, and at first it was a third. It now reads a flat list of the nodes that have any room.
 - In churn it was the check-ins: finding each reported task by its job's name took a quarter of all the time. A node now has its own index.
 - Rows hold 16 tasks and not 64, since one change encodes them all.
 
-A second of renewals for that full cell costs IDLENOW.
+A second of renewals for that full cell costs 30 ms.

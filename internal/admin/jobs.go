@@ -35,7 +35,7 @@ func (s JobState) Ended() bool { return s == Succeeded || s == Failed || s == St
 //
 // The same Spec again changes nothing, even once the job has succeeded or failed,
 // unless Again is set. It does start a job that was stopped. A RequestID that the
-// job was last submitted with changes nothing in any case.
+// job was last submitted with changes nothing in any case, and gets the first answer.
 type SubmitRequest struct {
 	Spec      job.Spec `json:"spec"`
 	RequestID string   `json:"request_id,omitempty"`

@@ -122,6 +122,17 @@ func TestAdoptedTasksWaitAndThenStartAtAPaceCheckoutFirst(t *testing.T) {
 	}
 }
 
+func TestARepeatedRequestDoesNotRestartAJobThatWasStopped(t *testing.T) {
+	r, req := reopen(t, nil, 1, 0), specOf("report", cell.PoolBatch, 1)
+	req.RequestID = "first"
+	r.docket.Submit(req)
+	r.docket.Stop("report")
+	change, err := r.docket.Submit(req)
+	if status, _ := r.docket.Status(admin.JobRequest{Name: "report"}, nil); change != admin.JobCreated || err != nil || status.State != admin.Stopped {
+		t.Errorf("it was answered %q, %v, and is %s", change, err, status.State)
+	}
+}
+
 // The tags are part of the disk format.
 func TestDocketsLieEvenly(t *testing.T) {
 	for id := DocketID(1); id <= Dockets; id++ {

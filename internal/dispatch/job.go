@@ -17,6 +17,7 @@ type Job struct {
 	Revision int            `json:"revision"`
 
 	RequestID string       `json:"request_id,omitempty"`
+	Change    string       `json:"change"` // What that request was answered.
 	Submitted kv.Timestamp `json:"submitted"`
 	Reused    bool         `json:"reused,omitempty"` // It took an earlier job's place.
 

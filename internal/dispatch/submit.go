@@ -17,6 +17,8 @@ const maxStages = 8
 func (d *Docket) Submit(req admin.SubmitRequest) (change string, err error) {
 	p, spec := d.parts[req.Spec.Name], req.Spec
 	switch {
+	case p.repeats(req):
+		return p.Change, nil
 	case d.Has(req):
 		return admin.JobUnchanged, nil
 	case p == nil && len(d.parts) >= maxJobs:
@@ -41,13 +43,12 @@ func (d *Docket) Submit(req admin.SubmitRequest) (change string, err error) {
 // Has reports whether a submission would change nothing.
 func (d *Docket) Has(req admin.SubmitRequest) bool {
 	p := d.parts[req.Spec.Name]
-	if p == nil {
-		return false
-	}
-	if req.RequestID != "" && req.RequestID == p.RequestID {
-		return true
-	}
-	return sameSpec(p.Spec, req.Spec) && p.Outcome != admin.Stopped && (p.Outcome == "" || !req.Again)
+	return p.repeats(req) || p != nil && sameSpec(p.Spec, req.Spec) && p.Outcome != admin.Stopped && (p.Outcome == "" || !req.Again)
+}
+
+// repeats reports whether a request is the job's last one again. The part may be nil.
+func (p *part) repeats(req admin.SubmitRequest) bool {
+	return p != nil && req.RequestID != "" && req.RequestID == p.RequestID
 }
 
 func sameSpec(a, b job.Spec) bool {
@@ -59,7 +60,7 @@ func sameSpec(a, b job.Spec) bool {
 func (d *Docket) newJob(req admin.SubmitRequest) Job {
 	return Job{
 		Spec: req.Spec, Head: d.ID, Serial: d.epochAfter(d.header.Last), Revision: 1,
-		RequestID: req.RequestID, Submitted: d.board.wall,
+		RequestID: req.RequestID, Change: admin.JobCreated, Submitted: d.board.wall,
 	}
 }
 
@@ -82,7 +83,7 @@ func (p *part) update(req admin.SubmitRequest) error {
 	if len(j.Older) > maxStages {
 		return admin.Errorf(admin.Refused, "too_many_updates", "%s is running %d versions already", spec.Name, maxStages)
 	}
-	j.Spec, j.RequestID = spec, req.RequestID
+	j.Spec, j.RequestID, j.Change = spec, req.RequestID, admin.JobUpdated
 	p.revise(j)
 	return nil
 }
