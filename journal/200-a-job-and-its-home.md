@@ -27,6 +27,8 @@ Tasks go only from the home and back to it. Passing them straight on would save 
 - **A dead neighbor stranded tasks.** A task was marked as passed on, the standby never confirmed, and the task waited for it while
   its own cell stood idle. Cells now pass nothing without recent word from both standbys, and take back what was never sent.
   That is why an idle cell still asks every other for room once a second.
+- **Taking back was unsafe.** The standby may have the passing and not the taking back. Once promoted, it sent the task on at once,
+  while the old home still ran it. Sixty random histories passed, and 3 of 400 did not. An heir now sends no task until the old leases are over.
 - **Updates were to be paced by each cell.** With three copies in three cells, "one at a time" is all at once. The home now moves one frontier.
 
 ## What is left

@@ -57,3 +57,6 @@ We planted thirteen bugs by hand, one at a time. The stories and eight random hi
 of their own: not striking a node from the record, answering a grant before it is stored, taking higher bits before the standby knows, and
 recalling a task that had been sent. Each needs two faults within milliseconds, which random histories do not find. The last, forgetting a
 success in a planned move, came with its story.
+
+`go test ./internal/scheduler -run Faults -seeds 1500` passes. At first eight seeds failed through the check's own fault: it took a newer
+lease that had not started for an older one.

@@ -39,7 +39,7 @@ type Passed struct {
 	Wait  time.Duration `json:"wait_ns,omitempty"`
 }
 
-// Owing reports whether Creditors may return any.
+// Owing reports whether Creditors may return owes.
 func (d *Docket) Owing() bool { return len(d.owing) > 0 }
 
 // Creditors returns the dockets that this one has something for, in order.
@@ -53,18 +53,27 @@ func (d *Docket) Creditors() []DocketID {
 	return slices.Sorted(maps.Keys(all))
 }
 
-func (p *part) creditors(into map[DocketID]bool) (any bool) {
+func (p *part) creditors(into map[DocketID]bool) (owes bool) {
 	for _, g := range p.Guests {
 		if g.Told != p.Revision {
-			into[g.Docket], any = true, true
+			into[g.Docket], owes = true, true
 		}
 	}
 	for _, t := range p.tasks {
-		if t.Owed {
-			into[cmp.Or(t.In, p.Head)], any = true, true
+		if owes = owes || t.Owed; t.owedTo() != 0 {
+			into[t.owedTo()] = true
 		}
 	}
-	return any
+	return owes
+}
+
+// owedTo returns the docket that a task should be sent to now, or zero. A new home
+// sends none at first: the last may have recalled it, and be running it.
+func (t *task) owedTo() DocketID {
+	if !t.Owed || !t.part.docket.active() {
+		return 0
+	}
+	return cmp.Or(t.In, t.part.Head)
 }
 
 // ParcelFor returns some of what is owed to a docket. It has no items if nothing is.
@@ -74,7 +83,7 @@ func (d *Docket) ParcelFor(to DocketID) Parcel {
 		p := d.parts[name]
 		item := Item{Job: p.Job}
 		for _, t := range p.tasks {
-			if t.Owed && cmp.Or(t.In, p.Head) == to && room > 0 {
+			if t.owedTo() == to && room > 0 {
 				item.Tasks, room = append(item.Tasks, Passed{t.Task, t.index, min(t.mustWait(), permit.Wait)}), room-1
 			}
 		}

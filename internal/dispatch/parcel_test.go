@@ -5,6 +5,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/job"
 )
 
 type toDocket DocketID
@@ -32,6 +33,19 @@ func TestOnlyATaskThatWasNeverSentIsRecalled(t *testing.T) {
 		if status, _ := r.docket.Status(admin.JobRequest{Name: "report"}, nil); status.State != want {
 			t.Errorf("sent: %v; %+v", sent, status.Tasks)
 		}
+	}
+}
+
+// Random histories found this one, in 3 seeds of 400.
+func TestAnHeirDoesNotSendWhatTheLastHomeMayHaveRecalled(t *testing.T) {
+	home, _ := dealt(t)
+	heir := reopen(t, rowsOf(home.docket), 6, 0)
+	sends := func() bool { return len(heir.docket.ParcelFor(2).Items[0].Tasks) > 0 }
+	if heir.pass(job.LeaseWait - TickEvery); sends() {
+		t.Error("the task was sent while it might be running")
+	}
+	if heir.pass(TickEvery); !sends() {
+		t.Error("the task was never sent")
 	}
 }
 
