@@ -19,7 +19,7 @@ import (
 	"github.com/cellstone/cellstone/internal/kv"
 )
 
-// A Reader is the applied state. What it returns belongs to the caller.
+// A Reader is the applied state. The caller may keep what it returns, but not change it.
 type Reader interface {
 	Row(table keyspace.TableID, p keyspace.Position, key []byte) (Row, bool, error)
 	Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error)

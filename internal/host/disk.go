@@ -2,7 +2,6 @@ package host
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
@@ -23,6 +22,7 @@ type disk struct {
 	afterNext []func()
 
 	applying time.Duration
+	spilling time.Duration
 	queue    []pendingUpdate
 	applied  map[cell.RangeID]uint64 // How far the store has each range.
 	trimming bool
@@ -41,7 +41,8 @@ type pendingUpdate struct {
 func newDisk(config Config) disk {
 	return disk{
 		shell: config.Shell, log: config.Log, store: config.Store,
-		syncing: replica.Never, applying: replica.Never, applied: map[cell.RangeID]uint64{}, erased: map[cell.RangeID]bool{},
+		syncing: replica.Never, applying: replica.Never, spilling: replica.Never,
+		applied: map[cell.RangeID]uint64{}, erased: map[cell.RangeID]bool{},
 	}
 }
 
@@ -70,7 +71,7 @@ func (d *disk) erase(r cell.Range, tombstone *cell.Range) {
 func (d *disk) afterApplied(then func()) { d.queue = append(d.queue, pendingUpdate{then: then}) }
 
 // stuckSince returns when the oldest write that is under way began.
-func (d *disk) stuckSince() time.Duration { return min(d.syncing, d.applying) }
+func (d *disk) stuckSince() time.Duration { return min(d.syncing, d.applying, d.spilling) }
 
 // flush starts whatever writes it can. If keepLog is set, the log is trimmed
 // only when it must be.
@@ -78,8 +79,11 @@ func (d *disk) flush(now time.Duration, keepLog bool) {
 	if d.syncing == replica.Never && d.log.Dirty() {
 		d.sync(now)
 	}
-	if d.applying == replica.Never && len(d.queue) > 0 {
-		d.applyQueue(now)
+	if d.applying == replica.Never && len(d.queue) > 0 && !d.queue[0].quick() {
+		d.applySlowly(now)
+	}
+	if d.spilling == replica.Never && d.store.Fullness() >= 1 {
+		d.spill(now)
 	}
 	if !d.trimming && (d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
 		d.trim()
@@ -99,40 +103,61 @@ func (d *disk) sync(now time.Duration) {
 	})
 }
 
-func (d *disk) applyQueue(now time.Duration) {
-	count := len(d.queue)
-	if i := slices.IndexFunc(d.queue, func(p pendingUpdate) bool { return p.pause }); i >= 0 {
-		count = i + 1
-	}
-	batch := d.queue[:count]
-	d.applying, d.queue = now, slices.Clone(d.queue[count:])
-	updates := make([]store.Update, 0, count)
-	for _, p := range batch {
+// applyQuickly applies, here and now, the updates at the head of the queue that only fill memory.
+func (d *disk) applyQuickly() (any bool) {
+	for d.ready() {
+		p := d.queue[0]
+		d.queue[0], d.queue, any = pendingUpdate{}, d.queue[1:], true
 		if p.update != nil {
-			updates = append(updates, *p.update)
-		}
-	}
-	d.shell.Background(func() error { return d.write(updates) }, func() {
-		d.applying = replica.Never
-		for _, u := range updates {
-			if d.applied[u.State.Range.ID] = u.State.Index; u.Erase {
-				delete(d.applied, u.State.Range.ID)
+			if err := d.store.Apply([]store.Update{*p.update}); err != nil {
+				d.shell.Halt(err)
 			}
 		}
-		for _, p := range batch {
-			p.then()
-		}
+		d.finish(p)
+	}
+	return any
+}
+
+func (d *disk) ready() bool {
+	return d.applying == replica.Never && len(d.queue) > 0 && d.queue[0].quick() && d.store.Fullness() < store.Brimful
+}
+
+func (p pendingUpdate) quick() bool { return p.update == nil || p.update.Quick() && !p.pause }
+
+func (d *disk) applySlowly(now time.Duration) {
+	p := d.queue[0]
+	d.applying, d.queue[0], d.queue = now, pendingUpdate{}, d.queue[1:]
+	d.shell.Background(func() error { return d.write(p) }, func() {
+		d.applying = replica.Never
+		d.finish(p)
 	})
+}
+
+func (d *disk) finish(p pendingUpdate) {
+	if u := p.update; u != nil && u.Erase {
+		delete(d.applied, u.State.Range.ID)
+	} else if u != nil {
+		d.applied[u.State.Range.ID] = u.State.Index
+	}
+	p.then()
+}
+
+func (d *disk) spill(now time.Duration) {
+	d.spilling = now
+	d.shell.Background(d.store.Spill, func() { d.spilling = replica.Never })
 }
 
 // write flushes any change of the cell group's members. A founder that lost its
 // log would otherwise start again as the only voter, and need ask nobody.
-func (d *disk) write(updates []store.Update) error {
-	regroups := func(u store.Update) bool { return u.Reshaped && u.State.Range.ID == cell.GroupRange }
-	if err := d.store.Apply(updates); err != nil || !slices.ContainsFunc(updates, regroups) {
+func (d *disk) write(p pendingUpdate) error {
+	switch u, err := p.update, d.store.Apply([]store.Update{*p.update}); {
+	case err != nil:
 		return err
+	case u.Reshaped && u.State.Range.ID == cell.GroupRange:
+		return d.store.Flush()
+	default:
+		return d.store.Settle(u.State.Range.Bounds) // So that an audit need not, on the host's goroutine.
 	}
-	return d.store.Flush()
 }
 
 // trim flushes the store, after which the log need not keep what that holds.

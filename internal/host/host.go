@@ -161,8 +161,14 @@ func (h *Host) End() time.Duration {
 		h.each((*replica.Replica).Chores)
 	}
 	h.roster.work(h.now.Mono)
+	if h.disk.applyQuickly() {
+		h.roster.work(h.now.Mono)
+	}
 	h.receiver.Work()
 	h.wake = h.roster.nextWake(h.auditor.Work(h.sender.Work(replica.Never)))
+	if h.disk.ready() {
+		h.wake = h.now.Mono
+	}
 	h.finishReplay()
 	h.announce()
 

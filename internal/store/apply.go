@@ -1,21 +1,16 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/cell"
-	"github.com/cellstone/cellstone/internal/codec"
-	"github.com/cellstone/cellstone/internal/eval"
-	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
 // An Update is one step in the life of a replica.
 type Update struct {
 	State State // The replica's, afterwards.
 
-	Effects  [][]byte // Encoded eval.Effects, in log order.
+	Effects  [][]byte // Encoded eval.Effects, in log order. The store keeps them.
 	Reshaped bool     // State.Range has changed, or the replica is new.
 	Right    *State   // The new side of a split.
 
@@ -25,85 +20,77 @@ type Update struct {
 	Tombstone *cell.Range
 }
 
-// Apply makes updates visible, all at once. It does not wait for the disk.
-func (s *Store) Apply(updates []Update) error {
-	// Writing to a batch fails only past 4 GB.
-	var batch *pebble.Batch
-	if slices.ContainsFunc(updates, func(u Update) bool { return u.Right != nil }) {
-		batch = s.db.NewIndexedBatch()
-	} else {
-		batch = s.db.NewBatch()
+// Quick reports whether applying the update only fills memory, and so waits for nothing.
+func (u *Update) Quick() bool { return !u.Reshaped && u.Right == nil && !u.Erase }
+
+// Apply makes updates visible, in order. It does not wait for the disk, and
+// leaves it to the caller to Spill.
+func (s *Store) Apply(updates []Update) (err error) {
+	for i := 0; i < len(updates) && err == nil; i++ {
+		switch u := &updates[i]; {
+		case u.Quick():
+			_, err = s.buffer(u)
+		case u.Erase:
+			err = s.erase(u.State.Range, u.Tombstone)
+		default:
+			err = s.reshape(u)
+		}
 	}
+	return err
+}
+
+func (s *Store) buffer(u *Update) (*holding, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h, err := s.holdingFor(u)
+	if err != nil {
+		return nil, err
+	}
+	for _, encoded := range u.Effects {
+		if err := s.effects.Parse(encoded); err != nil {
+			return nil, corrupt(err)
+		}
+		b := h.open()
+		s.buffered -= b.size
+		b.add(&s.effects, encoded)
+		s.buffered += b.size
+	}
+	h.open().state = u.State
+	return h, nil
+}
+
+// reshape goes straight to the tree. Other replicas' updates may rest on it, and
+// after a crash none of those may be there without it.
+func (s *Store) reshape(u *Update) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	h, err := s.buffer(u)
+	if err != nil {
+		return err
+	}
+	if u.Right == nil {
+		return s.spill(h, s.db.NewBatch(), func(batch *pebble.Batch) error { return writeRange(batch, u.State.Range) })
+	}
+	left, right := u.State.Range, u.Right.Range
+	err = s.spill(h, s.db.NewIndexedBatch(), func(batch *pebble.Batch) error {
+		writeApplied(batch, u.Right)
+		writeRange(batch, left)
+		writeRange(batch, right)
+		return copyOutbox(batch, left.Bounds, right.Bounds)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.bounds = left.Bounds
+	s.holdings.add(&holding{id: right.ID, bounds: right.Bounds, life: h.life, newest: h.newest})
+	return err
+}
+
+func (s *Store) erase(r cell.Range, tombstone *cell.Range) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.forget(r.Bounds)
+	batch := s.db.NewBatch()
 	defer batch.Close()
-	for i := range updates {
-		u := &updates[i]
-		if u.Erase {
-			erase(batch, u.State.Range, u.Tombstone)
-			continue
-		}
-		for _, encoded := range u.Effects {
-			if err := s.effects.Parse(encoded); err != nil {
-				return corrupt(err)
-			}
-			s.writeEffects(batch, u.State.Range.Bounds, u.Right)
-			s.writeOutbox(batch, u.State.Range.Bounds, encoded)
-		}
-		writeState(batch, &u.State, u.Reshaped)
-		if u.Right != nil {
-			writeState(batch, u.Right, true)
-			if err := copyOutbox(batch, u.State.Range.Bounds, u.Right.Range.Bounds); err != nil {
-				return err
-			}
-		}
-	}
-	return classify(batch.Commit(pebble.NoSync))
-}
-
-func (s *Store) writeEffects(batch *pebble.Batch, bounds keyspace.Bounds, right *State) {
-	if right != nil {
-		bounds.Last = right.Range.Bounds.Last // The effects come before the split.
-	}
-	slot := s.effects.Meta.Window.Slot
-	if s.effects.ClearSlot {
-		e := extentOf(retrySection(slot), bounds)
-		batch.DeleteRange(e.start, e.end, nil)
-	}
-	for i := range s.effects.Changes {
-		if c := &s.effects.Changes[i]; !c.Superseded {
-			s.writeChange(batch, bounds.Table, c)
-		}
-	}
-	for _, retry := range s.effects.Retries {
-		s.key = retryKey(s.key[:0], slot, bounds.Table, retry.Position, retry.ID)
-		batch.Set(s.key, retry.Record, nil)
-	}
-}
-
-func (s *Store) writeChange(batch *pebble.Batch, table keyspace.TableID, c *eval.Change) {
-	s.key = dataKey(s.key[:0], sectionRows, table, c.Position, c.Key)
-	if c.Deleted {
-		batch.Delete(s.key, nil)
-	} else {
-		s.value = eval.AppendRow(s.value[:0], c.Row)
-		batch.Set(s.key, s.value, nil)
-	}
-	s.key[0] = byte(sectionExpiries)
-	if c.Row.Expires != 0 {
-		s.value = codec.AppendInt(s.value[:0], c.Row.Expires)
-		batch.Set(s.key, s.value, nil)
-	} else if c.WasExpiring {
-		batch.Delete(s.key, nil)
-	}
-}
-
-func writeState(batch *pebble.Batch, state *State, reshaped bool) {
-	batch.Set(rangeKey(sectionApplied, state.Range.ID), encodeApplied(state), nil)
-	if reshaped {
-		batch.Set(rangeKey(sectionRange, state.Range.ID), encodeRange(state.Range), nil)
-	}
-}
-
-func erase(batch *pebble.Batch, r cell.Range, tombstone *cell.Range) {
 	for _, e := range extentsOf(r.Bounds) {
 		batch.DeleteRange(e.start, e.end, nil)
 	}
@@ -113,4 +100,13 @@ func erase(batch *pebble.Batch, r cell.Range, tombstone *cell.Range) {
 	} else {
 		batch.Delete(rangeKey(sectionRange, r.ID), nil)
 	}
+	return classify(batch.Commit(pebble.NoSync))
+}
+
+func writeApplied(batch *pebble.Batch, state *State) {
+	batch.Set(rangeKey(sectionApplied, state.Range.ID), encodeApplied(state), nil)
+}
+
+func writeRange(batch *pebble.Batch, r cell.Range) error {
+	return batch.Set(rangeKey(sectionRange, r.ID), encodeRange(r), nil)
 }

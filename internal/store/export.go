@@ -21,6 +21,9 @@ type Export struct {
 
 // Export starts to read a replica. It returns nil if the store has none.
 func (s *Store) Export(id cell.RangeID) (*Export, error) {
+	if err := s.spillIf(func(h *holding) bool { return h.id == id }); err != nil {
+		return nil, err
+	}
 	snapshot := s.db.NewSnapshot()
 	state, held, err := readState(snapshot, id)
 	if !held || err != nil {

@@ -155,6 +155,10 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 	if err := im.store.Flush(); err != nil {
 		return err
 	}
+	im.store.writing.Lock()
+	im.store.forget(replaces)
+	im.store.forget(im.state.Range.Bounds)
+	im.store.writing.Unlock()
 	return classify(im.store.db.Ingest(context.Background(), im.paths))
 }
 

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"iter"
+	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,20 +26,48 @@ func outboxAfter(b keyspace.Bounds, after kv.Timestamp) extent {
 // Outbox implements eval.Reader.
 func (s *Store) Outbox(bounds keyspace.Bounds, after kv.Timestamp) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		for pair, err := range s.pairs(outboxAfter(bounds, after)) {
+		after, buffered := s.bufferedOutbox(bounds, after)
+		stored := outboxAfter(bounds, after)
+		if len(buffered) > 0 {
+			stored.end = outboxKey(bounds, buffered[0].clock) // They may be spilled meanwhile.
+		}
+		for pair, err := range s.pairs(stored) {
 			if !yield(pair.value, err) {
+				return
+			}
+		}
+		for _, entry := range buffered {
+			if !yield(entry.effects, nil) {
 				return
 			}
 		}
 	}
 }
 
-func (s *Store) writeOutbox(batch *pebble.Batch, bounds keyspace.Bounds, encoded []byte) {
-	if meta := &s.effects.Meta; s.effects.Trim {
-		batch.DeleteRange(outboxKey(bounds, 0), outboxKey(bounds, meta.Span.Outbox.Floor+1), nil)
+// bufferedOutbox returns the entries in memory, and raises after past any that have been trimmed.
+func (s *Store) bufferedOutbox(bounds keyspace.Bounds, after kv.Timestamp) (_ kv.Timestamp, entries []shipped) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.holdings.at(bounds.Table, bounds.First)
+	if h == nil {
+		return after, nil
 	}
-	if s.effects.Ship {
-		batch.Set(outboxKey(bounds, s.effects.Meta.Clock), encoded, nil)
+	for _, b := range h.buffers {
+		if b != nil {
+			after = max(after, b.floor)
+			from := sort.Search(len(b.outbox), func(i int) bool { return b.outbox[i].clock > after })
+			entries = slices.Concat(b.outbox[from:], entries)
+		}
+	}
+	return after, entries
+}
+
+func writeOutbox(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
+	if b.trimmed {
+		batch.DeleteRange(outboxKey(bounds, 0), outboxKey(bounds, b.floor+1), nil)
+	}
+	for _, entry := range b.outbox {
+		batch.Set(outboxKey(bounds, entry.clock), entry.effects, nil)
 	}
 }
 
@@ -51,6 +81,9 @@ func copyOutbox(batch *pebble.Batch, left, right keyspace.Bounds) error {
 
 // Dump implements eval.Reader. A place is a key.
 func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.Effects) (next []byte, err error) {
+	if err := s.Settle(bounds); err != nil {
+		return nil, err
+	}
 	for _, e := range extentsOf(bounds) {
 		if sec := section(e.start[0]); sec == sectionExpiries || sec == sectionOutbox || bytes.Compare(e.end, place) <= 0 {
 			continue

@@ -17,6 +17,30 @@ var _ eval.Reader = (*Store)(nil)
 
 // Row implements eval.Reader.
 func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (eval.Row, bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock() // Nothing may change between reading the tree and caching what it held.
+	h := s.holdings.at(table, p)
+	if h == nil {
+		return s.storedRow(table, p, key)
+	}
+	for _, b := range h.buffers {
+		if b == nil {
+			continue
+		}
+		if _, c := b.findChange(p, key); c != nil {
+			return c.Row, !c.Deleted, nil
+		}
+	}
+	name := nameOf(h.life, p, key)
+	if row, ok := s.counters.get(name); ok {
+		return row, true, nil
+	}
+	row, found, err := s.storedRow(table, p, key)
+	s.counters.note(name, row, found)
+	return row, found, err
+}
+
+func (s *Store) storedRow(table keyspace.TableID, p keyspace.Position, key []byte) (eval.Row, bool, error) {
 	value, found, err := get(s.db, dataKey(make([]byte, 0, dataPrefixSize+len(key)), sectionRows, table, p, key))
 	if !found {
 		return eval.Row{}, false, err
@@ -25,33 +49,30 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 	return row, err == nil, corrupt(err)
 }
 
-// Retry implements eval.Reader.
-func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
-	for slot := range eval.Slots {
-		if record, found, err := get(s.db, retryKey(nil, slot, table, p, id)); found || err != nil {
-			return record, found, err
-		}
-	}
-	return nil, false, nil
-}
-
 // Rows implements eval.Reader.
 func (s *Store) Rows(table keyspace.TableID, p keyspace.Position, start []byte) iter.Seq2[eval.Keyed, error] {
-	return s.keyed(sectionRows, keyspace.Bounds{Table: table, First: p, Last: p}, start, eval.ParseRow)
+	touches := func(b *buffer) bool { return b.touches(p) }
+	return s.keyed(sectionRows, keyspace.Bounds{Table: table, First: p, Last: p}, start, touches, eval.ParseRow)
 }
 
 // Expiring implements eval.Reader.
 func (s *Store) Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
-	return s.keyed(sectionExpiries, bounds, start, func(value []byte) (eval.Row, error) {
+	touches := func(b *buffer) bool { return b.expiring }
+	return s.keyed(sectionExpiries, bounds, start, touches, func(value []byte) (eval.Row, error) {
 		r := codec.NewReader(value)
 		return eval.Row{Expires: kv.Timestamp(r.Int())}, r.Finish()
 	})
 }
 
-func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
+// keyed reads in order, which only the tree can. So it first spills any buffer that touches what it reads.
+func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, touches func(*buffer) bool, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
 	keys := extentOf(sec, bounds)
 	keys.start = append(keys.start, start...)
 	return func(yield func(eval.Keyed, error) bool) {
+		if err := s.spillIf(func(h *holding) bool { return h.bounds.Overlaps(bounds) && h.any(touches) }); err != nil {
+			yield(eval.Keyed{}, err)
+			return
+		}
 		for pair, err := range s.pairs(keys) {
 			if err != nil {
 				yield(eval.Keyed{}, err)

@@ -2,8 +2,10 @@
 // Pebble database.
 //
 // Pebble's own log is off, because the Raft log already holds every update.
-// After a crash the store is as it was at some flush: a prefix of the updates,
-// each whole, and each with its replica's applied index. The rest is replayed.
+// Updates gather in a buffer for each replica, and are spilled into the tree in
+// sorted batches. After a crash each replica has a prefix of its updates, with its
+// applied index, and no update is there without every change of shape before it.
+// The rest is replayed.
 package store
 
 import (
@@ -12,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -36,7 +39,7 @@ type Options struct {
 	FS           vfs.FS
 	Dir          string
 	CacheSize    int64
-	MemTableSize uint64
+	MemTableSize uint64 // The buffers take twice as much.
 	Logger       *slog.Logger
 
 	// Failed is called, on any goroutine, when a flush or a compaction fails or
@@ -50,9 +53,17 @@ type Store struct {
 	options *pebble.Options
 	staging string // Where snapshots gather before they are installed.
 
-	effects eval.Effects // Scratch for Apply.
-	key     []byte
+	writing sync.Mutex // Held to write to the tree. It comes before mu.
+	key     []byte     // Scratch.
 	value   []byte
+
+	mu         sync.Mutex
+	holdings   holdings
+	lives      uint64
+	buffered   int
+	bufferSize int
+	counters   counters
+	effects    eval.Effects // Scratch.
 }
 
 // State is how far a replica has applied its log, and what it found there.
@@ -66,6 +77,7 @@ type State struct {
 // Open opens the store in a folder, or creates it.
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging")}
+	s.bufferSize, s.counters = 2*int(s.options.MemTableSize), newCounters(o.CacheSize/4)
 	var err error
 	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
 		return nil, classifyOpen(err)
@@ -81,7 +93,7 @@ func pebbleOptions(o Options) *pebble.Options {
 		FS:                          orderedFS{o.FS},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   o.CacheSize,
+		CacheSize:                   o.CacheSize - o.CacheSize/4,
 		MemTableSize:                o.MemTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -114,17 +126,20 @@ func pebbleOptions(o Options) *pebble.Options {
 func (s *Store) Close() error { return s.db.Close() }
 
 // Flush makes every update applied so far durable.
-func (s *Store) Flush() error { return classify(s.db.Flush()) }
+func (s *Store) Flush() error {
+	if err := s.settleAll(); err != nil {
+		return err
+	}
+	return classify(s.db.Flush())
+}
 
 // Debt says how far flushes and compactions are behind. It is at most 0 while they
-// keep up, and 1 a little before Pebble would stall every write.
+// keep up, and 1 a little before Pebble would stall, or when the buffers are Brimful.
 func (s *Store) Debt() float64 {
 	m, o := s.db.Metrics(), s.options
 	between := func(now, easy, hard float64) float64 { return (now - easy) / (hard - easy) }
 	layers := between(float64(m.Levels[0].Sublevels)/float64(o.L0StopWritesThreshold), 0.25, 0.75)
-	// Two memtables are usual: one being written, and one being flushed.
-	unflushed := between(float64(m.MemTable.Size)/float64(o.MemTableSize), 2.5, float64(o.MemTableStopWritesThreshold))
-	return max(layers, unflushed)
+	return max(layers, between(s.Fullness(), 1.5, Brimful))
 }
 
 // Size estimates the bytes that a range's flushed data takes on disk.
@@ -153,6 +168,9 @@ func (s *Store) Lopsided(bounds keyspace.Bounds) (bool, error) {
 // Replicas returns the state of every replica, and for each range that has
 // left this node, the generation that dropped it.
 func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) {
+	if err := s.settleAll(); err != nil {
+		return nil, nil, err
+	}
 	for pair, err := range s.pairs(extent{[]byte{byte(sectionRange)}, []byte{byte(sectionRange + 1)}}) {
 		if err != nil {
 			return nil, nil, err

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"hash/maphash"
+
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// counters caches the tree's smallest rows, which are those that get added to. It
+// starts small, so that a quiet node stays so, and forgets whatever it likes.
+type counters struct {
+	sets   []counterSet
+	limit  int // Of sets.
+	filled int // Since it last grew.
+}
+
+// A counterSet has a place for a row that has been used twice, and one for a newcomer.
+type counterSet [2]counter
+
+const counterSetSize = 128
+
+type counter struct {
+	name    counterName
+	version kv.Version
+	expires kv.Timestamp
+	size    uint8
+	value   [31]byte
+}
+
+// A counterName stands for a key, in one life of its replica. With 128 secret bits,
+// two that are equal by chance are far rarer than a fault in the memory that holds them.
+type counterName [2]uint64
+
+func nameOf(life uint64, p keyspace.Position, key []byte) counterName {
+	return counterName{maphash.Bytes(seeds[0], key) ^ uint64(p), maphash.Bytes(seeds[1], key) + life}
+}
+
+func newCounters(size int64) counters {
+	return counters{sets: make([]counterSet, 1), limit: max(1, int(size/counterSetSize))}
+}
+
+func (cs *counters) setOf(name counterName) *counterSet {
+	return &cs.sets[name[0]%uint64(len(cs.sets))]
+}
+
+// find returns a row's place, or nil.
+func (cs *counters) find(name counterName) *counter {
+	set := cs.setOf(name)
+	if set[1].name == name {
+		set[0], set[1] = set[1], set[0]
+	}
+	if set[0].name != name {
+		return nil
+	}
+	return &set[0]
+}
+
+func (cs *counters) get(name counterName) (eval.Row, bool) {
+	c := cs.find(name)
+	if c == nil {
+		return eval.Row{}, false
+	}
+	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires}, true
+}
+
+// note says what the tree holds for a key.
+func (cs *counters) note(name counterName, row eval.Row, exists bool) {
+	c, fits := cs.find(name), exists && len(row.Value) <= len(counter{}.value)
+	if c != nil {
+		*c = counter{}
+	} else if fits {
+		c = cs.place(name)
+	}
+	if fits {
+		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value))}
+		copy(c.value[:], row.Value)
+	}
+}
+
+func (cs *counters) place(name counterName) *counter {
+	if cs.filled++; cs.filled > len(cs.sets) && len(cs.sets) < cs.limit {
+		cs.sets, cs.filled = make([]counterSet, min(cs.limit, 4*len(cs.sets))), 0
+	}
+	set := cs.setOf(name)
+	if set[0].name == (counterName{}) {
+		return &set[0]
+	}
+	return &set[1]
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// A holding is what the store has in memory for one replica. A replica that has
+// applied nothing since the store was opened has none.
+type holding struct {
+	id     cell.RangeID
+	bounds keyspace.Bounds
+	life   uint64 // It changes whenever the data is replaced, and so empties the cache.
+
+	// Either may be nil. The first is filling, and the second on its way to the tree.
+	buffers [2]*buffer
+
+	newest kv.Timestamp // The tree has no retry record of an ID born later.
+}
+
+const (
+	active = iota
+	spilling
+)
+
+// holdings are in order of table and position.
+type holdings []*holding
+
+func (hs holdings) search(table keyspace.TableID, p keyspace.Position) (int, bool) {
+	return slices.BinarySearchFunc(hs, p, func(h *holding, p keyspace.Position) int {
+		return cmp.Or(cmp.Compare(h.bounds.Table, table), cmp.Compare(h.bounds.First, p))
+	})
+}
+
+// at returns the holding that has a position, or nil.
+func (hs holdings) at(table keyspace.TableID, p keyspace.Position) *holding {
+	i, exact := hs.search(table, p)
+	if !exact {
+		i--
+	}
+	if i < 0 || !hs[i].bounds.Contains(table, p) {
+		return nil
+	}
+	return hs[i]
+}
+
+func (hs *holdings) add(h *holding) {
+	i, _ := hs.search(h.bounds.Table, h.bounds.First)
+	*hs = slices.Insert(*hs, i, h)
+}
+
+// any reports whether f holds for one of the buffers.
+func (h *holding) any(f func(*buffer) bool) bool {
+	return slices.ContainsFunc(h.buffers[:], func(b *buffer) bool { return b != nil && f(b) })
+}
+
+// holdingFor returns an update's holding, or makes one. The caller has s.mu.
+func (s *Store) holdingFor(u *Update) (*holding, error) {
+	bounds := u.State.Range.Bounds
+	if h := s.holdings.at(bounds.Table, bounds.First); h != nil {
+		return h, nil
+	}
+	if u.Right != nil {
+		bounds.Last = u.Right.Range.Bounds.Last // The effects come before the split.
+	}
+	stored, _, err := readState(s.db, u.State.Range.ID)
+	s.lives++
+	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, newest: slices.Max(stored.Meta.Window.Newest[:])}
+	s.holdings.add(h)
+	return h, err
+}
+
+// forget drops all that is in memory for some bounds. The caller has s.writing.
+func (s *Store) forget(bounds keyspace.Bounds) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holdings = slices.DeleteFunc(s.holdings, func(h *holding) bool {
+		gone := h.bounds.Overlaps(bounds)
+		if b := h.buffers[active]; gone && b != nil {
+			s.buffered, h.buffers[active] = s.buffered-b.size, nil // A spill may be waiting its turn.
+		}
+		return gone
+	})
+}
+
+func (h *holding) open() *buffer {
+	if h.buffers[active] == nil {
+		h.buffers[active] = newBuffer()
+	}
+	return h.buffers[active]
+}
