@@ -100,7 +100,7 @@ func (a *Auditor) Work(wake time.Duration) time.Duration {
 }
 
 func (a *Auditor) finish(export *store.Export) {
-	r, digest := export.State.Range, Digest{Index: export.State.Index, Sum: export.Digest()}
+	r, digest := export.State.Range, Digest{Index: export.State.Index, Sum: export.Contents()}
 	export.Close()
 	for _, id := range r.Members() {
 		if id.Node() != a.self {

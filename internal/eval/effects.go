@@ -89,6 +89,16 @@ func ParseRow(b []byte) (Row, error) {
 	return row, r.Err()
 }
 
+// AppendRetry appends the encoding of a retry record.
+func AppendRetry(b []byte, retry *Retry) []byte {
+	return codec.AppendBytes(kv.AppendRequestID(codec.AppendWord(b, retry.Position), retry.ID), retry.Record)
+}
+
+// ReadRetry decodes a retry record, which aliases the input.
+func ReadRetry(r *codec.Reader) Retry {
+	return Retry{Position: keyspace.Position(r.Word()), ID: kv.ReadRequestID(r), Record: r.Bytes()}
+}
+
 // AppendMeta appends the encoding of m.
 func AppendMeta(b []byte, m Meta) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, m.Clock), m.Clock-m.Time), m.NextExpiry)
@@ -124,8 +134,7 @@ func AppendEffects(b []byte, e *Effects) []byte {
 	}
 	b = codec.AppendUint(b, len(e.Retries))
 	for i := range e.Retries {
-		retry := &e.Retries[i]
-		b = codec.AppendBytes(kv.AppendRequestID(codec.AppendWord(b, retry.Position), retry.ID), retry.Record)
+		b = AppendRetry(b, &e.Retries[i])
 	}
 	return b
 }
@@ -147,7 +156,7 @@ func (e *Effects) Parse(b []byte) error {
 		})
 	}
 	for range r.Count(smallestItem) {
-		e.Retries = append(e.Retries, Retry{Position: keyspace.Position(r.Word()), ID: kv.ReadRequestID(r), Record: r.Bytes()})
+		e.Retries = append(e.Retries, ReadRetry(r))
 	}
 	return r.Finish()
 }

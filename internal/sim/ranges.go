@@ -160,7 +160,7 @@ func (h *history) read(p *process) uint64 {
 	if export.State.Index >= h.measured.Index {
 		h.measured, h.bytes = export.State, uint64(bytes)
 	}
-	return export.Digest()
+	return export.Contents()
 }
 
 func (rs *ranges) compare(h *history, c contents) {

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/eval"
 )
 
 // An Update is one step in the life of a replica.
@@ -46,16 +50,21 @@ func (s *Store) buffer(u *Update) (*holding, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, encoded := range u.Effects {
-		if err := s.effects.Parse(encoded); err != nil {
+	for len(s.parsed) < len(u.Effects) {
+		s.parsed = append(s.parsed, eval.Effects{})
+	}
+	for i, encoded := range u.Effects {
+		if err := s.parsed[i].Parse(encoded); err != nil {
 			return nil, corrupt(err)
 		}
-		b := h.open()
-		s.buffered -= b.size
-		b.add(&s.effects, encoded)
-		s.buffered += b.size
 	}
-	h.open().state = u.State
+	b := h.open()
+	s.buffered -= b.size
+	for i, encoded := range u.Effects {
+		b.add(&s.parsed[i], encoded)
+	}
+	b.state, s.buffered = u.State, s.buffered+b.size
+	s.parsed = slices.Delete(s.parsed, min(len(s.parsed), 4), len(s.parsed)) // Only a replay needs more.
 	return h, nil
 }
 
@@ -76,7 +85,7 @@ func (s *Store) reshape(u *Update) error {
 		writeApplied(batch, u.Right)
 		writeRange(batch, left)
 		writeRange(batch, right)
-		return copyOutbox(batch, left.Bounds, right.Bounds)
+		return errors.Join(s.cutPacks(batch, left.Bounds), copyOutbox(batch, left.Bounds, right.Bounds))
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -17,6 +17,7 @@ type Export struct {
 	snapshot *pebble.Snapshot
 	left     []extent
 	digest   *xxhash.Digest
+	contents uint64
 }
 
 // Export starts to read a replica. It returns nil if the store has none.
@@ -38,7 +39,7 @@ func (e *Export) Next(size int) (chunk []byte, err error) {
 		finished := true
 		err = walk(e.snapshot, e.left[0], func(key, value []byte) bool {
 			if finished = len(chunk) < size; finished {
-				chunk = codec.AppendBytes(codec.AppendBytes(chunk, key), value)
+				chunk = e.add(chunk, key, value)
 			} else {
 				e.left[0].start = append([]byte(nil), key...)
 			}
@@ -52,11 +53,25 @@ func (e *Export) Next(size int) (chunk []byte, err error) {
 	return chunk, err
 }
 
+func (e *Export) add(chunk, key, value []byte) []byte {
+	start := len(chunk)
+	chunk = codec.AppendBytes(codec.AppendBytes(chunk, key), value)
+	if section(key[0]).holdsPacks() {
+		e.contents += sumOfPack(key, value)
+	} else {
+		e.contents += xxhash.Sum64(chunk[start:])
+	}
+	return chunk
+}
+
 // Done reports whether Next has returned everything.
 func (e *Export) Done() bool { return len(e.left) == 0 }
 
-// Digest sums up all that Next has returned. Two replicas that have applied
-// the same entries end with the same digest.
+// Contents sums up the rows and records so far, however they are laid out. Two
+// replicas that have applied the same entries end with the same sum.
+func (e *Export) Contents() uint64 { return e.contents }
+
+// Digest sums up the bytes that Next has returned.
 func (e *Export) Digest() uint64 { return e.digest.Sum64() }
 
 // Close lets the store reclaim what the export has held on to.

@@ -18,10 +18,11 @@ import (
 //	sectionWhole                        → nothing; see Store.MarkWhole
 //	sectionRows        table, position, key → eval.Row
 //	sectionExpiries    table, position, key → when
-//	sectionRetries + n table, position, id  → the retry record, in slot n
+//	sectionRetries + n table, position, id  → the retry record of an undated ID, in slot n
+//	sectionPacks + n   table, first position, … → those of dated IDs; see pack
 //	sectionOutbox      table, first position, clock → eval.Effects
 //
-// Data keys name no range, so a split moves nothing. It only copies the outbox.
+// Data keys name no range, so a split moves nothing. It only copies the outbox, and cuts a few packs.
 type section byte
 
 const (
@@ -31,12 +32,17 @@ const (
 	sectionRows     section = 0x10
 	sectionExpiries section = 0x11
 	sectionRetries  section = 0x20
+	sectionPacks    section = 0x28
 	sectionOutbox   section = 0x30
 )
 
 const dataPrefixSize = 1 + 4 + 8
 
 func retrySection(slot int) section { return sectionRetries + section(slot) }
+
+func packSection(slot int) section { return sectionPacks + section(slot) }
+
+func (s section) holdsPacks() bool { return sectionPacks <= s && s < sectionPacks+eval.Slots }
 
 func rangeKey(s section, id cell.RangeID) []byte { return codec.AppendWord([]byte{byte(s)}, id) }
 
@@ -72,6 +78,9 @@ func extentsOf(b keyspace.Bounds) []extent {
 	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b)}
 	for slot := range eval.Slots {
 		extents = append(extents, extentOf(retrySection(slot), b))
+	}
+	for slot := range eval.Slots {
+		extents = append(extents, extentOf(packSection(slot), b))
 	}
 	return append(extents, extentOf(sectionOutbox, b))
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 	"sort"
@@ -77,41 +76,4 @@ func copyOutbox(batch *pebble.Batch, left, right keyspace.Bounds) error {
 		batch.Set(outboxKey(right, eval.ClockOf(entry)), entry, nil)
 		return true
 	})
-}
-
-// Dump implements eval.Reader. A place is a key.
-func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.Effects) (next []byte, err error) {
-	if err := s.Settle(bounds); err != nil {
-		return nil, err
-	}
-	for _, e := range extentsOf(bounds) {
-		if sec := section(e.start[0]); sec == sectionExpiries || sec == sectionOutbox || bytes.Compare(e.end, place) <= 0 {
-			continue
-		}
-		if bytes.Compare(e.start, place) < 0 {
-			e.start = place
-		}
-		for pair, err := range s.pairs(e) {
-			if err != nil || size < 0 {
-				return pair.key, err
-			}
-			size -= len(pair.key) + len(pair.value)
-			if err := dumpPair(pair, into); err != nil {
-				return nil, corrupt(err)
-			}
-		}
-	}
-	return nil, nil
-}
-
-func dumpPair(pair pair, into *eval.Effects) error {
-	p, key := splitDataKey(pair.key)
-	if section(pair.key[0]) == sectionRows {
-		row, err := eval.ParseRow(pair.value)
-		into.Changes = append(into.Changes, eval.Change{Position: p, Key: key, Row: row})
-		return err
-	}
-	r := codec.NewReader(key)
-	into.Retries = append(into.Retries, eval.Retry{Position: p, ID: kv.ReadRequestID(r), Record: pair.value})
-	return r.Finish()
 }

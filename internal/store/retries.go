@@ -27,7 +27,7 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 				cleared[slot] = cleared[slot] || at > 0
 			}
 		}
-		if id.Born > h.newest {
+		if id.Dated() && id.Born > h.newest {
 			return nil, false, nil
 		}
 	}
@@ -43,13 +43,18 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 }
 
 func (s *Store) storedRetry(slot int, table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
+	if id.Dated() {
+		return s.packedRetry(slot, table, p, id)
+	}
 	return get(s.db, retryKey(nil, slot, table, p, id))
 }
 
 func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
 	for slot, at := range b.clearedAt {
-		if e := extentOf(retrySection(slot), bounds); at > 0 {
-			batch.DeleteRange(e.start, e.end, nil)
+		for _, sec := range [...]section{retrySection(slot), packSection(slot)} {
+			if e := extentOf(sec, bounds); at > 0 {
+				batch.DeleteRange(e.start, e.end, nil)
+			}
 		}
 	}
 	places := make([]place, 0, len(b.retries))
@@ -59,9 +64,16 @@ func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buf
 		}
 	}
 	sortPlaces(places, cmp.Compare)
+	var dated [eval.Slots][]*eval.Retry
 	for _, p := range places {
-		retry := &b.retries[p.index]
-		s.key = retryKey(s.key[:0], retry.slot, bounds.Table, retry.Position, retry.ID)
-		batch.Set(s.key, retry.Record, nil)
+		if retry := &b.retries[p.index]; retry.ID.Dated() {
+			dated[retry.slot] = append(dated[retry.slot], &retry.Retry)
+		} else {
+			s.key = retryKey(s.key[:0], retry.slot, bounds.Table, retry.Position, retry.ID)
+			batch.Set(s.key, retry.Record, nil)
+		}
+	}
+	for slot, records := range dated {
+		s.writePacks(batch, slot, bounds.Table, records)
 	}
 }

@@ -23,7 +23,7 @@ type rig struct {
 }
 
 func options(fs vfs.FS) Options {
-	return Options{FS: fs, Dir: "store", Logger: slog.New(slog.DiscardHandler), Failed: func(error) {}}
+	return Options{FS: fs, Dir: "store", CacheSize: 8 << 20, Logger: slog.New(slog.DiscardHandler), Failed: func(error) {}}
 }
 
 func open(t rapid.TB, fs vfs.FS) rig {
@@ -98,6 +98,7 @@ func (r rig) expect(table keyspace.TableID, want ...string) {
 // dump returns every key and value.
 func (r rig) dump() string {
 	var b bytes.Buffer
+	r.must(r.settleAll())
 	for pair, err := range r.pairs(extent{[]byte{0}, []byte{0xff}}) {
 		r.must(err)
 		fmt.Fprintf(&b, "%x=%q\n", pair.key, pair.value)

@@ -76,6 +76,7 @@ func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) 
 		return nil
 	}
 	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
+	s.spilled = b.state.Index
 	writeApplied(batch, &b.state)
 	s.writeChanges(batch, bounds.Table, b)
 	s.writeRetries(batch, bounds, b)

@@ -56,6 +56,7 @@ type Store struct {
 	writing sync.Mutex // Held to write to the tree. It comes before mu.
 	key     []byte     // Scratch.
 	value   []byte
+	spilled uint64 // The index of the last entry in the batch.
 
 	mu         sync.Mutex
 	holdings   holdings
@@ -63,7 +64,7 @@ type Store struct {
 	buffered   int
 	bufferSize int
 	counters   counters
-	effects    eval.Effects // Scratch.
+	parsed     []eval.Effects // Scratch.
 }
 
 // State is how far a replica has applied its log, and what it found there.

@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
 )
 
 // Disks and snapshots hold these bytes.
@@ -24,12 +25,15 @@ func TestFormatIsStable(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
 	state := State{Range: cell.NewRange(2, keyspace.Whole(3), []cell.NodeID{1}), Term: 1}
-	r.apply(&state, filling("v", 0xff))
+	e := filling("v", 0xff)
+	e.Retries = append(e.Retries, eval.Retry{Position: 0xff, ID: kv.RequestID{Session: 2, Seq: 3}, Record: []byte("v")})
+	r.apply(&state, e)
 	const want = `010000000000000002="\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 020000000000000002="{\"id\":2,\"bounds\":{\"table\":3,\"first\":0,\"last\":18446744073709551615},\"generation\":1,\"replicas\":[{\"id\":4294967297,\"role\":\"voter\"}]}"
 100000000300000000000000ffff="\b\nv"
 110000000300000000000000ffff="\n"
-200000000300000000000000ff02000000000000000203="v"
+200000000300000000000000ff00000000000000000203="v"
+280000000300000000000000ff8000000000000001800000000000000100000000000000ff2fb8a116a67dfb89="\x00\x00\x00\x00\x00\x00\x00\xff\x02\x00\x00\x00\x00\x00\x00\x00\x02\x03\x01v"
 `
 	if got := r.dump(); got != want {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
@@ -51,6 +55,11 @@ func checkErase(t *testing.T, table keyspace.TableID, first, last int) {
 	defer r.close()
 	for i := range keyspace.TableID(3) {
 		r.apply(new(stateOf(cell.RangeID(i), keyspace.Whole(table-1+i))), filling("v", edges...))
+	}
+	for i, state := 1, stateOf(1, keyspace.Whole(table)); i < len(edges); i++ {
+		left := state
+		left.Range, state.Range = state.Range.SplitBy(cell.Split{At: edges[i], Right: cell.RangeID(10 + i)})
+		r.must(r.Apply([]Update{{State: left, Right: &state, Reshaped: true}}))
 	}
 	r.must(r.Apply([]Update{{State: stateOf(1, keyspace.Bounds{Table: table, First: edges[first], Last: edges[last]}), Erase: true}}))
 	want := slices.Repeat([]string{"vxv"}, len(edges))

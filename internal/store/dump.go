@@ -1,0 +1,110 @@
+package store
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// Dump implements eval.Reader. A place is a key, or among packs a stripe and a birth.
+func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.Effects) (next []byte, err error) {
+	if err := s.Settle(bounds); err != nil {
+		return nil, err
+	}
+	d := dump{store: s, into: into, room: size}
+	for _, e := range extentsOf(bounds) {
+		switch sec := section(e.start[0]); {
+		case sec == sectionExpiries || sec == sectionOutbox || bytes.Compare(e.end, place) <= 0:
+		case sec.holdsPacks():
+			next, err = d.packs(sec, bounds, place)
+		case bytes.Compare(e.start, place) < 0:
+			next, err = d.pairs(extent{place, e.end})
+		default:
+			next, err = d.pairs(e)
+		}
+		if next != nil || err != nil {
+			break
+		}
+	}
+	return next, err
+}
+
+type dump struct {
+	store *Store
+	into  *eval.Effects
+	room  int
+}
+
+func (d *dump) pairs(e extent) (next []byte, err error) {
+	for pair, err := range d.store.pairs(e) {
+		if err != nil || d.room < 0 {
+			return pair.key, err
+		}
+		d.room -= len(pair.key) + len(pair.value)
+		if err := d.pair(pair); err != nil {
+			return nil, corrupt(err)
+		}
+	}
+	return nil, nil
+}
+
+func (d *dump) pair(pair pair) error {
+	p, key := splitDataKey(pair.key)
+	if section(pair.key[0]) == sectionRows {
+		row, err := eval.ParseRow(pair.value)
+		d.into.Changes = append(d.into.Changes, eval.Change{Position: p, Key: key, Row: row})
+		return err
+	}
+	r := codec.NewReader(key)
+	d.into.Retries = append(d.into.Retries, eval.Retry{Position: p, ID: kv.ReadRequestID(r), Record: pair.value})
+	return r.Finish()
+}
+
+func (d *dump) packs(sec section, bounds keyspace.Bounds, place []byte) (next []byte, err error) {
+	slot, from, since := int(sec-sectionPacks), bounds.First&^stripeMask, kv.Timestamp(math.MinInt64)
+	if len(place) == dataPrefixSize+8 && section(place[0]) == sec {
+		if stripe, birth := splitDataKey(place); stripe >= from {
+			from, since = stripe, unsigned(codec.NewReader(birth).Word())
+		}
+	}
+	for {
+		stripe, found, err := d.store.firstStripe(slot, keyspace.Bounds{Table: bounds.Table, First: from, Last: bounds.Last})
+		if !found {
+			return nil, err
+		}
+		if stripe.First != from {
+			from, since = stripe.First, math.MinInt64
+		}
+		if d.room < 0 {
+			return codec.AppendWord(dataKey(nil, sec, bounds.Table, from, nil), ordered(since)), nil
+		}
+		stripe.First, stripe.Last = max(stripe.First, bounds.First), min(stripe.Last, bounds.Last)
+		records, until, err := d.store.stripeRecords(slot, stripe, since, d.room)
+		for _, r := range records {
+			d.into.Retries, d.room = append(d.into.Retries, r), d.room-recordSize(r)
+		}
+		switch {
+		case err != nil || until == math.MaxInt64 && stripe.Last == bounds.Last:
+			return nil, err
+		case until == math.MaxInt64:
+			from, since = stripe.Last+1, math.MinInt64
+		default:
+			since = until
+		}
+	}
+}
+
+// firstStripe returns the first stripe in which a pack starts within bounds.
+func (s *Store) firstStripe(slot int, bounds keyspace.Bounds) (stripe keyspace.Bounds, found bool, err error) {
+	err = eachPack(s.db, slot, bounds, math.MinInt64, func(p pack, _ *pebble.Iterator) (bool, error) {
+		stripe, found = stripeOf(bounds.Table, p.first), true
+		return false, nil
+	})
+	return stripe, found && err == nil, err
+}

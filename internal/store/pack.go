@@ -1,0 +1,223 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/codec"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+// Nearly every write leaves a retry record, and hardly any is ever read. So those
+// of dated IDs go into the tree a hundred or so to a key. A pack is the records of
+// one spill within one stripe of positions, and its key says which positions and
+// births it may hold. No pack reaches out of its range.
+//
+// Replicas spill at different moments, so their packs differ, though not their records.
+type pack struct {
+	first, last    keyspace.Position
+	oldest, newest kv.Timestamp
+}
+
+const (
+	// A table has 4,096 stripes. A lookup reads the keys of one, and a split cuts one.
+	stripeMask = keyspace.Position(math.MaxUint64 >> 12)
+
+	packSize    = 16 << 10
+	packKeySize = dataPrefixSize + 4*8
+)
+
+// stripeOf returns the bounds of a position's stripe.
+func stripeOf(table keyspace.TableID, p keyspace.Position) keyspace.Bounds {
+	return keyspace.Bounds{Table: table, First: p &^ stripeMask, Last: p | stripeMask}
+}
+
+func parsePack(key []byte) (pack, error) {
+	if len(key) != packKeySize {
+		return pack{}, corrupt(errors.New("a pack's key is of the wrong size"))
+	}
+	first, rest := splitDataKey(key)
+	r := codec.NewReader(rest)
+	return pack{first: first, newest: unsigned(r.Word()), oldest: unsigned(r.Word()), last: keyspace.Position(r.Word())}, nil
+}
+
+// A client may claim any birth, so words keep the order of negative ones too.
+func ordered(t kv.Timestamp) uint64  { return uint64(t) ^ 1<<63 }
+func unsigned(w uint64) kv.Timestamp { return kv.Timestamp(w ^ 1<<63) }
+
+// writePacks writes records of one slot, which are in order of position.
+func (s *Store) writePacks(batch *pebble.Batch, slot int, table keyspace.TableID, records []*eval.Retry) {
+	for len(records) > 0 {
+		first := records[0]
+		p, n := pack{first: first.Position, oldest: first.ID.Born, newest: first.ID.Born}, 0
+		for s.value = s.value[:0]; n < len(records) && records[n].Position <= p.first|stripeMask && len(s.value) < packSize; n++ {
+			r := records[n]
+			p.last, p.oldest, p.newest = r.Position, min(p.oldest, r.ID.Born), max(p.newest, r.ID.Born)
+			s.value = eval.AppendRetry(s.value, r)
+		}
+		s.key = dataKey(s.key[:0], packSection(slot), table, p.first, nil)
+		for _, word := range [...]uint64{ordered(p.newest), ordered(p.oldest), uint64(p.last), s.packName()} {
+			s.key = codec.AppendWord(s.key, word)
+		}
+		batch.Set(s.key, s.value, nil)
+		records = records[n:]
+	}
+}
+
+// packName tells apart packs whose keys would be equal. A seeded standby can get
+// a record twice, and a replica that spilled between the two must keep both.
+func (s *Store) packName() uint64 { return xxhash.Sum64(s.value) + s.spilled }
+
+// unpack lends each record of a pack to visit.
+func unpack(value []byte, visit func(eval.Retry)) error {
+	r := codec.NewReader(value)
+	for r.More() {
+		if retry := eval.ReadRetry(r); r.Err() == nil {
+			visit(retry)
+		}
+	}
+	return corrupt(r.Err())
+}
+
+// eachPack visits the packs that start within bounds and may hold a birth from
+// since on, until visit returns false. It reads a pack's value only if asked to.
+func eachPack(r pebble.Reader, slot int, bounds keyspace.Bounds, since kv.Timestamp, visit func(pack, *pebble.Iterator) (bool, error)) error {
+	e := extentOf(packSection(slot), bounds)
+	it, err := r.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
+	if err != nil {
+		return classify(err)
+	}
+	var p, previous pack
+	for more := it.First(); more && err == nil; previous = p {
+		switch p, err = parsePack(it.Key()); {
+		case err != nil:
+		case p.newest >= since:
+			more, err = visit(p, it)
+			more = more && it.Next()
+		case p.first == previous.first: // A hot tag has thousands of its own.
+			more = it.SeekGE(codec.AppendWord(dataKey(nil, packSection(slot), bounds.Table, p.first, nil), ordered(since)))
+		default:
+			more = it.Next()
+		}
+	}
+	return classify(errors.Join(err, it.Close()))
+}
+
+func unpackAt(it *pebble.Iterator, visit func(eval.Retry)) error {
+	value, err := it.ValueAndErr()
+	if err != nil {
+		return err
+	}
+	return unpack(value, visit)
+}
+
+func (s *Store) packedRetry(slot int, table keyspace.TableID, at keyspace.Position, id kv.RequestID) (record []byte, found bool, err error) {
+	stripe := stripeOf(table, at)
+	stripe.Last = at
+	err = eachPack(s.db, slot, stripe, id.Born, func(p pack, it *pebble.Iterator) (_ bool, err error) {
+		if p.oldest <= id.Born && at <= p.last {
+			err = unpackAt(it, func(r eval.Retry) {
+				if r.Position == at && r.ID == id {
+					record, found = bytes.Clone(r.Record), true
+				}
+			})
+		}
+		return !found, err
+	})
+	return record, found && err == nil, err
+}
+
+// cutPacks gives the right side of a split its records. The batch must be indexed.
+func (s *Store) cutPacks(batch *pebble.Batch, left keyspace.Bounds) error {
+	stripe := stripeOf(left.Table, left.Last)
+	stripe.First, stripe.Last = max(stripe.First, left.First), left.Last
+	for slot := range eval.Slots {
+		err := eachPack(batch, slot, stripe, math.MinInt64, func(p pack, it *pebble.Iterator) (bool, error) {
+			if p.last <= left.Last {
+				return true, nil
+			}
+			var kept []byte
+			var moved []*eval.Retry
+			err := unpackAt(it, func(r eval.Retry) {
+				if r.Position > left.Last {
+					moved = append(moved, &r)
+				} else {
+					kept = eval.AppendRetry(kept, &r)
+				}
+			})
+			s.writePacks(batch, slot, left.Table, moved)
+			return true, errors.Join(err, batch.Set(it.Key(), kept, nil)) // Its key may claim too much.
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stripeRecords returns about size bytes of a stripe's records within bounds: all that
+// were born from since until some later time. That is the same page on any replica.
+func (s *Store) stripeRecords(slot int, bounds keyspace.Bounds, since kv.Timestamp, size int) (records []eval.Retry, until kv.Timestamp, err error) {
+	type found struct {
+		pack
+		key []byte
+	}
+	var packs []found
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	err = eachPack(snapshot, slot, stripeOf(bounds.Table, bounds.First), since, func(p pack, it *pebble.Iterator) (bool, error) {
+		packs = append(packs, found{p, bytes.Clone(it.Key())})
+		return true, nil
+	})
+	slices.SortStableFunc(packs, func(a, b found) int { return cmp.Compare(a.oldest, b.oldest) })
+	until, gathered := kv.Timestamp(math.MaxInt64), 0
+	for i := 0; i < len(packs) && err == nil; i++ {
+		if gathered > size && packs[i].oldest > since {
+			until = packs[i].oldest
+			break
+		}
+		var value []byte
+		value, _, err = get(snapshot, packs[i].key)
+		err = errors.Join(err, unpack(value, func(r eval.Retry) {
+			if r.ID.Born >= since && bounds.Contains(bounds.Table, r.Position) {
+				records, gathered = append(records, r), gathered+recordSize(r)
+			}
+		}))
+	}
+	records, until = earliest(records, until, size)
+	return records, until, err
+}
+
+// earliest cuts records at a birth, no later than until, so that they come to about size.
+func earliest(records []eval.Retry, until kv.Timestamp, size int) ([]eval.Retry, kv.Timestamp) {
+	slices.SortStableFunc(records, func(a, b eval.Retry) int { return cmp.Compare(a.ID.Born, b.ID.Born) })
+	for i, r := range records {
+		if r.ID.Born >= until || size < 0 && i > 0 && r.ID.Born > records[i-1].ID.Born {
+			return records[:i], min(until, r.ID.Born)
+		}
+		size -= recordSize(r)
+	}
+	return records, until
+}
+
+func recordSize(r eval.Retry) int { return len(r.Record) + 32 }
+
+// sumOfPack is the same for the same records, however they are packed.
+func sumOfPack(key, value []byte) (sum uint64) {
+	var scratch []byte
+	if unpack(value, func(r eval.Retry) {
+		scratch = eval.AppendRetry(append(scratch[:0], key[0]), &r)
+		sum += xxhash.Sum64(scratch)
+	}) != nil {
+		return xxhash.Sum64(value) // No sound replica will agree.
+	}
+	return sum
+}
