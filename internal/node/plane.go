@@ -102,6 +102,9 @@ func (p *plane) watchDisk() {
 	defer ticker.Stop()
 	for space, strain := host.Roomy, admission.Strain(0); p.ctx.Err() == nil; {
 		space, strain = p.checkSpace(space), p.checkStrain(strain)
+		if err := p.store.Rest(); err != nil {
+			p.fail(err)
+		}
 		select {
 		case <-p.ctx.Done():
 		case <-ticker.C:

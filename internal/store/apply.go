@@ -109,7 +109,7 @@ func (s *Store) erase(r cell.Range, tombstone *cell.Range) error {
 	} else {
 		batch.Delete(rangeKey(sectionRange, r.ID), nil)
 	}
-	return classify(batch.Commit(pebble.NoSync))
+	return s.commit(batch)
 }
 
 func writeApplied(batch *pebble.Batch, state *State) {

@@ -41,7 +41,7 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 }
 
 func (s *Store) storedRow(table keyspace.TableID, p keyspace.Position, key []byte) (eval.Row, bool, error) {
-	value, found, err := get(s.db, dataKey(make([]byte, 0, dataPrefixSize+len(key)), sectionRows, table, p, key))
+	value, found, err := s.seeker.get(s.db, sectionRows, table, p, key)
 	if !found {
 		return eval.Row{}, false, err
 	}

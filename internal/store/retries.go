@@ -46,7 +46,7 @@ func (s *Store) storedRetry(slot int, table keyspace.TableID, p keyspace.Positio
 	if id.Dated() {
 		return s.packedRetry(slot, table, p, id)
 	}
-	return get(s.db, retryKey(nil, slot, table, p, id))
+	return s.seeker.get(s.db, retrySection(slot), table, p, kv.AppendRequestID(nil, id))
 }
 
 func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,11 +87,15 @@ func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) 
 			return err
 		}
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return classify(err)
+	if err := s.commit(batch); err != nil {
+		return err
 	}
 	s.release(h, b)
 	return nil
+}
+
+func (s *Store) commit(batch *pebble.Batch) error {
+	return errors.Join(classify(batch.Commit(pebble.NoSync)), s.Rest())
 }
 
 // release brings the cache up to date while the buffer still hides it, and then lets the buffer go.

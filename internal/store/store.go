@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -64,6 +65,7 @@ type Store struct {
 	buffered   int
 	bufferSize int
 	counters   counters
+	seeker     seeker
 	parsed     []eval.Effects // Scratch.
 }
 
@@ -114,6 +116,18 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// An order is written once, and only its key is rewritten by compactions.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 20 * time.Minute, TargetGarbageRatio: 0.3}
+	}
+	// Each section gets files of its own, so that dropping retry records frees whole ones.
+	options.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if len(start) == 0 || section(start[0]) < sectionPacks {
+			return pebble.SpanPolicy{}, []byte{byte(sectionPacks)}, nil
+		}
+		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+	}
+	options.FlushSplitBytes = 64 << 20
 	// A flushable ingest relies on the log that we have turned off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A snapshot falls between the keys of files that are there. Unless those may be
@@ -124,7 +138,7 @@ func pebbleOptions(o Options) *pebble.Options {
 }
 
 // Close closes the store without flushing it.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() error { return errors.Join(s.Rest(), s.db.Close()) }
 
 // Flush makes every update applied so far durable.
 func (s *Store) Flush() error {

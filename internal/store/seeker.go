@@ -1,0 +1,50 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/keyspace"
+)
+
+// A seeker looks keys up through one long-lived iterator. Pebble's Get builds a new
+// one each time, and reads a block of the last level even where a filter could say no.
+//
+// It sees the tree as it was at its first lookup, so every write must end with Rest.
+type seeker struct {
+	iterator *pebble.Iterator
+	key      []byte
+}
+
+func (k *seeker) get(db *pebble.DB, sec section, table keyspace.TableID, p keyspace.Position, key []byte) (value []byte, found bool, err error) {
+	if k.iterator == nil {
+		if k.iterator, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, false, classify(err)
+		}
+	}
+	k.key = dataKey(k.key[:0], sec, table, p, key)
+	if found = k.iterator.SeekPrefixGE(k.key); found {
+		value, err = k.iterator.ValueAndErr()
+	}
+	if err = errors.Join(err, k.iterator.Error()); err != nil {
+		return nil, false, classify(errors.Join(err, k.close()))
+	}
+	return bytes.Clone(value), found, nil
+}
+
+func (k *seeker) close() (err error) {
+	if k.iterator != nil {
+		err, k.iterator = k.iterator.Close(), nil
+	}
+	return err
+}
+
+// Rest lets go of the files and memory that lookups are holding. Call it every so
+// often, or a store that is only read may keep what a compaction has replaced.
+func (s *Store) Rest() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return classify(s.seeker.close())
+}
