@@ -134,7 +134,7 @@ func (h *Host) Close() {
 // Begin starts a turn.
 func (h *Host) Begin(now eval.Time) {
 	h.peers.Advance(now.Mono, max(0, now.Mono-max(h.wake, h.now.Mono)))
-	h.now = now
+	h.now, h.outbox.now = now, now.Mono
 	h.gate.Advance(now.Mono)
 }
 
@@ -174,7 +174,7 @@ func (h *Host) End() time.Duration {
 
 	h.disk.flush(h.now.Mono, h.sender.NeedsLog() && h.fitness.space == Roomy)
 	h.wake = min(h.wake, h.peers.Beat(h.outbox.beat))
-	h.outbox.flush()
+	h.wake = h.outbox.flush(h.wake)
 	return h.wake
 }
 

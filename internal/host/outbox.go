@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/liveness"
@@ -13,22 +14,31 @@ import (
 // the turn. The largest message still fits on top of it.
 const fullFrame = 1 << 20
 
+// dawdle is how long unhurried messages wait for a frame to share. Under load they
+// would otherwise double the frames, and so the wake-ups.
+const dawdle = 5 * time.Millisecond
+
 // An outbox gathers a turn's messages into one frame for each peer.
 type outbox struct {
 	shell  Shell
+	now    time.Duration
 	frames []openFrame
 }
 
 type openFrame struct {
 	to   cell.NodeID
 	data []byte
+	due  time.Duration
 }
 
 func (o *outbox) add(to cell.NodeID, m peer.Message) {
 	i := slices.IndexFunc(o.frames, func(f openFrame) bool { return f.to == to })
 	if i < 0 {
 		i = len(o.frames)
-		o.frames = append(o.frames, openFrame{to: to, data: wire.StartFrame(make([]byte, 0, 256), wire.KindPeer)})
+		o.frames = append(o.frames, openFrame{to: to, data: wire.StartFrame(make([]byte, 0, 256), wire.KindPeer), due: o.now + dawdle})
+	}
+	if !m.Unhurried {
+		o.frames[i].due = o.now
 	}
 	if o.frames[i].data = peer.Append(o.frames[i].data, m); len(o.frames[i].data) >= fullFrame {
 		o.shell.Send(to, wire.SealFrame(o.frames[i].data))
@@ -38,10 +48,15 @@ func (o *outbox) add(to cell.NodeID, m peer.Message) {
 
 func (o *outbox) beat(to cell.NodeID, beat liveness.Beat) { o.add(to, peer.Message{Beat: &beat}) }
 
-func (o *outbox) flush() {
-	for _, f := range o.frames {
+// flush sends the frames that are due. It returns the sooner of wake and when the next is.
+func (o *outbox) flush(wake time.Duration) time.Duration {
+	o.frames = slices.DeleteFunc(o.frames, func(f openFrame) bool {
+		if f.due > o.now {
+			wake = min(wake, f.due)
+			return false
+		}
 		o.shell.Send(f.to, wire.SealFrame(f.data))
-	}
-	clear(o.frames)
-	o.frames = o.frames[:0]
+		return true
+	})
+	return wake
 }

@@ -33,8 +33,9 @@ type loop struct {
 
 	worked atomic.Int64 // The time that all turns have taken.
 
-	host      *host.Host
-	afterTurn []func()
+	host       *host.Host
+	afterTurn  []func()
+	nextIntake time.Duration
 }
 
 func newLoop(ctx context.Context, fail func(error)) *loop {
@@ -51,16 +52,20 @@ func (l *loop) now() eval.Time {
 
 func (l *loop) run() {
 	timer := time.NewTimer(0)
-	for l.ctx.Err() == nil {
+	for intake := l.requests; l.ctx.Err() == nil; {
 		var event func()
 		var requests []replica.Request
 		select {
 		case <-l.ctx.Done():
 		case <-timer.C:
 		case event = <-l.events:
-		case requests = <-l.requests:
+		case requests = <-intake:
 		}
-		timer.Reset(l.turn(event, requests) - l.now().Mono)
+		wake, now := l.turn(event, requests), l.now().Mono
+		if intake = l.requests; now < l.nextIntake {
+			intake, wake = nil, min(wake, l.nextIntake)
+		}
+		timer.Reset(wake - now)
 	}
 }
 
@@ -75,9 +80,12 @@ func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duratio
 	for range len(l.events) {
 		(<-l.events)()
 	}
-	l.submit(requests)
-	for range len(l.requests) {
-		l.submit(<-l.requests)
+	if began.Mono >= l.nextIntake {
+		taken := l.submit(requests)
+		for range len(l.requests) {
+			taken += l.submit(<-l.requests)
+		}
+		l.nextIntake = began.Mono + gatherFor(taken)
 	}
 	wake = l.host.End()
 	for _, f := range l.afterTurn {
@@ -88,10 +96,22 @@ func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duratio
 	return wake
 }
 
-func (l *loop) submit(requests []replica.Request) {
+// gatherFor returns how long to let requests gather, after taking so many at once. A
+// round of replication costs as much as dozens of requests, so a crowd is worth
+// waiting for. A few clients, each waiting for its last answer, are never kept.
+func gatherFor(taken int) time.Duration {
+	const few, each, longest = 16, 50 * time.Microsecond, 3 * time.Millisecond
+	if taken < few {
+		return 0
+	}
+	return min(time.Duration(taken)*each, longest)
+}
+
+func (l *loop) submit(requests []replica.Request) int {
 	for i := range requests {
 		l.host.Submit(&requests[i])
 	}
+	return len(requests)
 }
 
 // post has f run in a turn, unless the node stops first.

@@ -30,6 +30,9 @@ type Message struct {
 	Beat     *liveness.Beat
 	Snapshot *snapshot.Message
 	Notice   *Notice
+
+	// Unhurried says that no client waits for it, so it may go with the next frame. It is not sent.
+	Unhurried bool
 }
 
 // A Notice is a rare message about one range. It has one field set.

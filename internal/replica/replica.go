@@ -95,6 +95,8 @@ type Replica struct {
 	lead cell.ReplicaID
 	role raft.StateType
 
+	acknowledged raftlog.Position // The last that it sent a leader.
+
 	inquiry   *rejoin.Inquiry
 	nextAsk   time.Duration
 	election  election
@@ -239,8 +241,18 @@ func (r *Replica) dispatch(m *pb.Message) {
 	case cell.ReplicaID(m.GetTo()) == r.id:
 		r.raft.Step(m)
 	default:
-		r.env.Host.Send(cell.ReplicaID(m.GetTo()).Node(), peer.Message{Range: r.state.Range.ID, Raft: m})
+		r.env.Host.Send(cell.ReplicaID(m.GetTo()).Node(), peer.Message{Range: r.state.Range.ID, Raft: m, Unhurried: r.unhurried(m)})
 	}
+}
+
+// unhurried picks out word of a new commit index, and the answer to that.
+func (r *Replica) unhurried(m *pb.Message) bool {
+	if m.GetType() != pb.MsgAppResp || m.GetReject() {
+		return m.GetType() == pb.MsgApp && len(m.Entries) == 0
+	}
+	previous := r.acknowledged
+	r.acknowledged = raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}
+	return r.acknowledged == previous
 }
 
 func (r *Replica) dispatchAll(messages []*pb.Message) {
