@@ -20,8 +20,8 @@ type buffer struct {
 	byKey    index
 	expiring bool // Some change bears on the index of expiries.
 
-	retries   []slotted // Every one, so that replicas agree wherever their buffers end.
-	byID      index
+	retries   []slotted       // Every one, so that replicas agree wherever their buffers end.
+	byID      index           // It is brought up to date by a lookup, which only a leader makes.
 	clearedAt [eval.Slots]int // One more than the retries before the slot's last clearing; zero for none.
 
 	outbox  []shipped
@@ -42,7 +42,13 @@ type shipped struct {
 // itemOverhead is what a change or a retry record takes beyond its entry's bytes.
 const itemOverhead = 112
 
-func newBuffer() *buffer { return &buffer{byKey: index{}, byID: index{}} }
+// successor returns an empty buffer with room for as much as b holds.
+func (b *buffer) successor() *buffer {
+	return &buffer{
+		changes: make([]eval.Change, 0, len(b.changes)), byKey: newIndex(len(b.changes)),
+		retries: make([]slotted, 0, len(b.retries)),
+	}
+}
 
 // add takes an entry, both parsed and as it was.
 func (b *buffer) add(e *eval.Effects, encoded []byte) {
@@ -57,8 +63,7 @@ func (b *buffer) add(e *eval.Effects, encoded []byte) {
 		}
 	}
 	for _, retry := range e.Retries {
-		hash, _ := b.findRetry(retry.Position, retry.ID)
-		b.byID[hash], b.retries = int32(len(b.retries)), append(b.retries, slotted{retry, slot})
+		b.retries = append(b.retries, slotted{retry, slot})
 	}
 	if e.Trim {
 		b.trim(e.Meta.Span.Outbox.Floor)
@@ -75,7 +80,8 @@ func (b *buffer) change(c eval.Change) {
 		c.WasExpiring = c.WasExpiring || earlier.WasExpiring
 		*earlier = c
 	} else {
-		b.byKey[hash], b.changes = int32(len(b.changes)), append(b.changes, c)
+		b.byKey.add(hash)
+		b.changes = append(b.changes, c)
 	}
 }
 
@@ -86,22 +92,29 @@ func (b *buffer) trim(floor kv.Timestamp) {
 	}
 }
 
-// findChange returns a key's change, or nil, and its place in the index.
+// findChange returns a key's hash, and its change or nil.
 func (b *buffer) findChange(p keyspace.Position, key []byte) (uint64, *eval.Change) {
-	hash, i := b.byKey.find(maphash.Bytes(seeds[0], key)^uint64(p), func(i int32) bool {
-		return b.changes[i].Position == p && bytes.Equal(b.changes[i].Key, key)
-	})
-	if i < 0 {
-		return hash, nil
+	hash := maphash.Bytes(seeds[0], key) ^ uint64(p)
+	for i := range b.byKey.candidates(hash) {
+		if c := &b.changes[i]; c.Position == p && bytes.Equal(c.Key, key) {
+			return hash, c
+		}
 	}
-	return hash, &b.changes[i]
+	return hash, nil
 }
 
-// findRetry returns an ID's place in the index, and that of its latest record, or -1.
-func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID) (uint64, int32) {
-	return b.byID.find(maphash.Comparable(seeds[0], id)^uint64(p), func(i int32) bool {
-		return b.retries[i].Position == p && b.retries[i].ID == id
-	})
+// findRetry returns an ID's record, from a slot that has not been cleared since.
+func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.Slots]bool) ([]byte, bool) {
+	hashOf := func(p keyspace.Position, id kv.RequestID) uint64 { return maphash.Comparable(seeds[0], id) ^ uint64(p) }
+	for i := b.byID.count; i < len(b.retries); i++ {
+		b.byID.add(hashOf(b.retries[i].Position, b.retries[i].ID))
+	}
+	for i := range b.byID.candidates(hashOf(p, id)) {
+		if r := &b.retries[i]; r.Position == p && r.ID == id && b.keeps(i) && !cleared[r.slot] {
+			return r.Record, true
+		}
+	}
+	return nil, false
 }
 
 // keeps reports whether a retry record has outlived every clearing of its slot.
@@ -119,18 +132,3 @@ func (b *buffer) touches(p keyspace.Position) bool {
 
 // seeds keep clients from choosing keys that collide. They affect no order.
 var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
-
-// An index finds items by hash, and holds nothing for the garbage collector to
-// follow. An item whose hash is taken goes under the next.
-type index map[uint64]int32
-
-// find returns the item that matches and its hash, or else -1 and a free hash.
-func (x index) find(hash uint64, matches func(int32) bool) (uint64, int32) {
-	for ; ; hash++ {
-		if i, taken := x[hash]; !taken {
-			return hash, -1
-		} else if matches(i) {
-			return hash, i
-		}
-	}
-}

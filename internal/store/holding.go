@@ -89,7 +89,7 @@ func (s *Store) forget(bounds keyspace.Bounds) {
 
 func (h *holding) open() *buffer {
 	if h.buffers[active] == nil {
-		h.buffers[active] = newBuffer()
+		h.buffers[active] = cmp.Or(h.buffers[spilling], new(buffer)).successor()
 	}
 	return h.buffers[active]
 }

@@ -20,8 +20,8 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 			if b == nil {
 				continue
 			}
-			if _, i := b.findRetry(p, id); i >= 0 && b.keeps(int(i)) && !cleared[b.retries[i].slot] {
-				return b.retries[i].Record, true, nil
+			if record, found := b.findRetry(p, id, cleared); found {
+				return record, true, nil
 			}
 			for slot, at := range b.clearedAt {
 				cleared[slot] = cleared[slot] || at > 0
