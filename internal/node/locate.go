@@ -23,7 +23,9 @@ type clientDoor struct {
 }
 
 func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
-	put(ctx, d.plane.loop, d.plane.requests, d.plane.fleet.divert(requests))
+	requests = d.plane.fleet.divert(requests)
+	d.plane.prefetch(requests)
+	put(ctx, d.plane.loop, d.plane.requests, requests)
 }
 
 func (d clientDoor) Doors() admission.Doors { return d.plane.gate.Doors() }

@@ -41,6 +41,8 @@ type plane struct {
 	store  *store.Store
 	ready  atomic.Bool
 
+	fetchCost atomic.Int64 // Nanoseconds for a row, lately.
+
 	group   atomic.Pointer[host.Lead]
 	changes chan struct{}
 	scales  *scales

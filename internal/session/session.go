@@ -61,9 +61,9 @@ type session struct {
 	refusals refusals
 
 	// Only the reading goroutine touches these.
-	spareOps []kv.Op
-	refused  []wire.CallID
-	expected int // Requests in a frame.
+	spareOps      []kv.Op
+	refused       []wire.CallID
+	spareRequests []replica.Request
 
 	// Only the node's goroutine touches these.
 	open []byte // The frame being filled.
@@ -135,6 +135,9 @@ func (s *session) locate(ctx context.Context, q wire.Locate, mayWait bool) {
 	}
 }
 
+// bytesPerCommand is a guess, on the low side, by which room is made for the rest of a frame.
+const bytesPerCommand = 32
+
 // maxOpsInFrame bounds what decoding one frame can allocate.
 const maxOpsInFrame = 1 << 17
 
@@ -159,11 +162,11 @@ func (s *session) decode(body []byte) (requests []replica.Request, refused []wir
 	if s.purpose != wire.ForAgent {
 		doors = s.node.Doors()
 	}
-	requests, refused = make([]replica.Request, 0, min(s.expected+s.expected/4, len(body)/16)), s.refused[:0]
+	requests, refused = s.spareRequests[:0], s.refused[:0]
 	r := codec.NewReader(body)
 	for ops := 0; r.More(); {
 		if len(s.spareOps) == 0 {
-			s.spareOps = make([]kv.Op, min(1+r.Len()/32, 128))
+			s.spareOps = make([]kv.Op, min(1+r.Len()/bytesPerCommand, 128))
 		}
 		call, cmd := wire.CallID(r.Uint()), kv.ReadCommandInto(r, s.spareOps)
 		if ops += max(1, len(cmd.Ops)); r.Err() != nil || ops > maxOpsInFrame {
@@ -176,11 +179,14 @@ func (s *session) decode(body []byte) (requests []replica.Request, refused []wir
 			refused = append(refused, call)
 		} else {
 			s.spareOps = s.spareOps[min(len(cmd.Ops), len(s.spareOps)):]
+			if len(requests) == cap(requests) {
+				requests = slices.Grow(requests, min(1+r.Len()/bytesPerCommand, maxHandOff))
+			}
 			requests = append(requests, replica.Request{Command: cmd, Position: p, Caller: s, Call: uint64(call), Agent: s.purpose == wire.ForAgent})
 		}
 	}
-	s.refused, s.expected = refused, len(requests)
-	return requests, refused, nil
+	s.refused, s.spareRequests = refused, requests[len(requests):]
+	return slices.Clip(requests), refused, nil
 }
 
 func (s *session) check(cmd *kv.Command) error {

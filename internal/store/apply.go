@@ -78,7 +78,7 @@ func (s *Store) reshape(u *Update) error {
 		return err
 	}
 	if u.Right == nil {
-		return s.spill(h, s.db.NewBatch(), func(batch *pebble.Batch) error { return writeRange(batch, u.State.Range) })
+		return s.spill(h, s.batch, func(batch *pebble.Batch) error { return writeRange(batch, u.State.Range) })
 	}
 	left, right := u.State.Range, u.Right.Range
 	err = s.spill(h, s.db.NewIndexedBatch(), func(batch *pebble.Batch) error {

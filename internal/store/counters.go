@@ -65,8 +65,8 @@ func (cs *counters) get(name counterName) (eval.Row, bool) {
 	return eval.Row{Value: append([]byte(nil), c.value[:c.size]...), Version: c.version, Expires: c.expires}, true
 }
 
-// note says what the tree holds for a key.
-func (cs *counters) note(name counterName, row eval.Row, exists bool) {
+// note says what the tree holds for a key, and reports whether the cache has taken it.
+func (cs *counters) note(name counterName, row eval.Row, exists bool) bool {
 	c, fits := cs.find(name), exists && len(row.Value) <= len(counter{}.value)
 	if c != nil {
 		*c = counter{}
@@ -77,6 +77,7 @@ func (cs *counters) note(name counterName, row eval.Row, exists bool) {
 		*c = counter{name: name, version: row.Version, expires: row.Expires, size: uint8(len(row.Value))}
 		copy(c.value[:], row.Value)
 	}
+	return fits
 }
 
 func (cs *counters) place(name counterName) *counter {

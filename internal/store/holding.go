@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 )
@@ -51,6 +52,18 @@ func (hs holdings) at(table keyspace.TableID, p keyspace.Position) *holding {
 func (hs *holdings) add(h *holding) {
 	i, _ := hs.search(h.bounds.Table, h.bounds.First)
 	*hs = slices.Insert(*hs, i, h)
+}
+
+// change returns a key's latest change that is in a buffer, or nil.
+func (h *holding) change(p keyspace.Position, key []byte) *eval.Change {
+	for _, b := range h.buffers {
+		if b != nil {
+			if _, c := b.findChange(p, key); c != nil {
+				return c
+			}
+		}
+	}
+	return nil
 }
 
 // any reports whether f holds for one of the buffers.

@@ -159,7 +159,7 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 	im.store.forget(replaces)
 	im.store.forget(im.state.Range.Bounds)
 	im.store.writing.Unlock()
-	return errors.Join(classify(im.store.db.Ingest(context.Background(), im.paths)), im.store.Rest())
+	return errors.Join(classify(im.store.db.Ingest(context.Background(), im.paths)), im.store.changed())
 }
 
 // Discard deletes the files of an import that will not be installed.

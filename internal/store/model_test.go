@@ -56,7 +56,7 @@ func TestAnyMixOfSpillsSplitsAndCopiesHoldsTheSame(t *testing.T) {
 		m.apply(Update{State: m.states[0], Reshaped: true})
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write more": m.write, "and more": m.write, "split": m.split, "spill": m.spill,
-			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.audit, "": m.read,
+			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.audit, "prefetch": m.prefetch, "": m.read,
 		})
 	})
 }
@@ -190,6 +190,20 @@ func (m *model) read(t *rapid.T) {
 			}
 		}
 	}
+}
+
+// prefetch lets the tree change between each step of reading ahead and the next.
+func (m *model) prefetch(t *rapid.T) {
+	n := m.nodes[anyNode(t)]
+	misses := n.Misses(func(yield func(Key) bool) {
+		for _, p := range places {
+			yield(Key{1, p, theKey})
+		}
+	})
+	m.write(t)
+	n.must(n.Fetch(misses))
+	m.write(t)
+	n.must(n.Spill())
 }
 
 func (m *model) scan(t *rapid.T) {

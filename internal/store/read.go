@@ -21,32 +21,21 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 	defer s.mu.Unlock() // Nothing may change between reading the tree and caching what it held.
 	h := s.holdings.at(table, p)
 	if h == nil {
-		return s.storedRow(table, p, key)
+		return s.seeker.row(s.db, Key{table, p, key})
 	}
-	for _, b := range h.buffers {
-		if b == nil {
-			continue
-		}
-		if _, c := b.findChange(p, key); c != nil {
-			return c.Row, !c.Deleted, nil
-		}
+	if c := h.change(p, key); c != nil {
+		return c.Row, !c.Deleted, nil
 	}
 	name := nameOf(h.life, p, key)
+	if row, ok := s.fetched.take(name); ok {
+		return row.Row, row.found, nil
+	}
 	if row, ok := s.counters.get(name); ok {
 		return row, true, nil
 	}
-	row, found, err := s.storedRow(table, p, key)
+	row, found, err := s.seeker.row(s.db, Key{table, p, key})
 	s.counters.note(name, row, found)
 	return row, found, err
-}
-
-func (s *Store) storedRow(table keyspace.TableID, p keyspace.Position, key []byte) (eval.Row, bool, error) {
-	value, found, err := s.seeker.get(s.db, sectionRows, table, p, key)
-	if !found {
-		return eval.Row{}, false, err
-	}
-	row, err := eval.ParseRow(value)
-	return row, err == nil, corrupt(err)
 }
 
 // Rows implements eval.Reader.

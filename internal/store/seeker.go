@@ -6,13 +6,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
 // A seeker looks keys up through one long-lived iterator. Pebble's Get builds a new
 // one each time, and reads a block of the last level even where a filter could say no.
 //
-// It sees the tree as it was at its first lookup, so every write must end with Rest.
+// It sees the tree as it was at its first lookup: see Store.changed.
 type seeker struct {
 	iterator *pebble.Iterator
 	key      []byte
@@ -32,6 +33,15 @@ func (k *seeker) get(db *pebble.DB, sec section, table keyspace.TableID, p keysp
 		return nil, false, classify(errors.Join(err, k.close()))
 	}
 	return bytes.Clone(value), found, nil
+}
+
+func (k *seeker) row(db *pebble.DB, key Key) (eval.Row, bool, error) {
+	value, found, err := k.get(db, sectionRows, key.Table, key.Position, key.Key)
+	if !found {
+		return eval.Row{}, false, err
+	}
+	row, err := eval.ParseRow(value)
+	return row, err == nil, corrupt(err)
 }
 
 func (k *seeker) close() (err error) {

@@ -57,7 +57,7 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 	s.mu.Unlock()
 	for _, h := range due {
 		s.writing.Lock()
-		err := s.spill(h, s.db.NewBatch(), nil)
+		err := s.spill(h, s.batch, nil)
 		s.writing.Unlock()
 		if err != nil {
 			return err
@@ -68,7 +68,7 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 
 // spill commits a holding's buffer, with whatever also adds. The caller has s.writing.
 func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
-	defer batch.Close()
+	defer batch.Reset()
 	s.mu.Lock()
 	b, bounds := h.buffers[active], h.bounds
 	h.buffers = [2]*buffer{spilling: b}
@@ -95,7 +95,7 @@ func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) 
 }
 
 func (s *Store) commit(batch *pebble.Batch) error {
-	return errors.Join(classify(batch.Commit(pebble.NoSync)), s.Rest())
+	return errors.Join(classify(batch.Commit(pebble.NoSync)), s.changed())
 }
 
 // release brings the cache up to date while the buffer still hides it, and then lets the buffer go.

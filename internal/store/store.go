@@ -54,8 +54,9 @@ type Store struct {
 	options *pebble.Options
 	staging string // Where snapshots gather before they are installed.
 
-	writing sync.Mutex // Held to write to the tree. It comes before mu.
-	key     []byte     // Scratch.
+	writing sync.Mutex    // Held to write to the tree. It comes before mu.
+	batch   *pebble.Batch // Kept for its memory.
+	key     []byte        // Scratch.
 	value   []byte
 	spilled uint64 // The index of the last entry in the batch.
 
@@ -66,6 +67,8 @@ type Store struct {
 	bufferSize int
 	counters   counters
 	seeker     seeker
+	fetched    fetched
+	commits    uint64
 	parsed     []eval.Effects // Scratch.
 }
 
@@ -85,6 +88,7 @@ func Open(o Options) (*Store, error) {
 	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
 		return nil, classifyOpen(err)
 	}
+	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
 	if err := errors.Join(o.FS.RemoveAll(s.staging), o.FS.MkdirAll(s.staging, 0o700)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

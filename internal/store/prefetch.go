@@ -1,0 +1,100 @@
+package store
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+)
+
+// A Key names a row.
+type Key struct {
+	Table    keyspace.TableID
+	Position keyspace.Position
+	Key      []byte
+}
+
+// A Miss is a row that only the tree can answer for.
+type Miss struct {
+	key  Key
+	name counterName
+}
+
+// fetched holds what the tree said about rows that are too large for the cache, or
+// absent, from a Fetch until the Row that it was made for.
+type fetched struct {
+	rows map[counterName]fetchedRow
+	size int
+}
+
+type fetchedRow struct {
+	eval.Row
+	found bool
+}
+
+const maxFetched = 16 << 20
+
+// Misses returns the keys for which Row would now have to read the tree.
+func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for k := range keys {
+		if h := s.holdings.at(k.Table, k.Position); h != nil {
+			// The cache comes first here: if it has a row, it does not matter who else does.
+			if name := nameOf(h.life, k.Position, k.Key); s.counters.find(name) == nil && h.change(k.Position, k.Key) == nil {
+				misses = append(misses, Miss{k, name})
+			}
+		}
+	}
+	return misses
+}
+
+// Fetch reads rows ahead of need, on any goroutine, so that the one which runs
+// commands need not wait for the disk. It changes no answer.
+func (s *Store) Fetch(misses []Miss) (err error) {
+	s.mu.Lock()
+	commits := s.commits
+	s.mu.Unlock()
+	var own seeker
+	rows := make([]fetchedRow, len(misses))
+	for i := 0; i < len(misses) && err == nil; i++ {
+		rows[i].Row, rows[i].found, err = own.row(s.db, misses[i].key)
+	}
+	if err = errors.Join(err, classify(own.close())); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := 0; i < len(misses) && s.commits == commits; i++ {
+		if !s.counters.note(misses[i].name, rows[i].Row, rows[i].found) {
+			s.fetched.put(misses[i].name, rows[i])
+		}
+	}
+	return nil
+}
+
+func (f *fetched) put(name counterName, row fetchedRow) {
+	if f.rows == nil || f.size > maxFetched {
+		*f = fetched{rows: map[counterName]fetchedRow{}} // Those left were for requests that never ran.
+	}
+	f.rows[name], f.size = row, f.size+len(row.Value)+itemOverhead
+}
+
+func (f *fetched) take(name counterName) (fetchedRow, bool) {
+	row, ok := f.rows[name]
+	if ok {
+		delete(f.rows, name)
+		f.size -= len(row.Value) + itemOverhead
+	}
+	return row, ok
+}
+
+// changed forgets all that was read from the tree before a write to it, other
+// than what is in the cache.
+func (s *Store) changed() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commits, s.fetched = s.commits+1, fetched{}
+	return classify(s.seeker.close())
+}
