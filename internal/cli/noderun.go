@@ -7,6 +7,7 @@ import (
 	"log"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -42,6 +43,9 @@ Flags beat variables, which beat the file.`,
 		}
 		if err == nil {
 			cfg.Token = a.token
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(cfg.HeapLimit())
+			}
 			err = node.Run(cmd.Context(), cfg)
 		}
 		if errors.Is(err, node.ErrDisk) {

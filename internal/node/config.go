@@ -45,6 +45,7 @@ type Config struct {
 	StreamInterval time.Duration
 
 	LogSize      bytesize.Size
+	Memory       bytesize.Size
 	CacheSize    bytesize.Size
 	MemTableSize bytesize.Size
 	SnapshotRate bytesize.Size
@@ -66,8 +67,7 @@ func (c Config) withDefaults() Config {
 	c.RetryWindow = cmp.Or(c.RetryWindow, 10*time.Minute)
 	c.AuditEvery = cmp.Or(c.AuditEvery, 6*time.Hour)
 	c.LogSize = cmp.Or(c.LogSize, 512<<20)
-	c.CacheSize = cmp.Or(c.CacheSize, 512<<20)
-	c.MemTableSize = cmp.Or(c.MemTableSize, 32<<20)
+	c.Memory = cmp.Or(c.Memory, 2<<30)
 	c.SnapshotRate = cmp.Or(c.SnapshotRate, 32<<20)
 	c.MinFreeSpace = cmp.Or(c.MinFreeSpace, 512<<20)
 	c.StreamInterval = cmp.Or(c.StreamInterval, 50*time.Millisecond)
@@ -96,8 +96,9 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
 	flags.DurationVar(&c.AuditEvery, "audit-every", c.AuditEvery, "how often a range's replicas compare their contents")
 	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")
-	flags.Var(&c.CacheSize, "cache-size", "the most memory for cached and recently written data")
-	flags.Var(&c.MemTableSize, "memtable-size", "how much is written to the store between flushes")
+	flags.Var(&c.Memory, "memory", "how much memory the node keeps within, apart from its tasks")
+	flags.Var(&c.CacheSize, "cache-size", "the most memory for cached and recently written data (default: a third of --memory)")
+	flags.Var(&c.MemTableSize, "memtable-size", "how much is written to the store between flushes (default: a sixteenth of --memory)")
 	flags.Var(&c.SnapshotRate, "snapshot-rate", "the most that it sends in snapshots each second")
 	flags.Var(&c.MinFreeSpace, "min-free-space", "refuse writes when the disk has less free space than this")
 	flags.DurationVar(&c.StreamInterval, "stream-interval", c.StreamInterval, "how often a standby asks a busy home for its writes")
@@ -124,7 +125,9 @@ func (c Config) validate() error {
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
 	case min(c.StopTimeout, c.RetryWindow, c.AuditEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
 		return errors.New("no duration or limit may be negative")
-	case min(c.LogSize, c.MemTableSize) < 1<<20 || c.LogSize > 64<<30 || c.MemTableSize > 1<<30:
+	case c.Memory < 128<<20:
+		return errors.New("--memory is at least 128MiB")
+	case min(c.LogSize, c.memTableSize()) < 1<<20 || c.LogSize > 64<<30 || c.memTableSize() > 1<<30:
 		return errors.New("--log-size is from 1MiB to 64GiB, and --memtable-size from 1MiB to 1GiB")
 	}
 	return nil

@@ -53,7 +53,7 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 	}
 	s, err := store.Open(store.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed,
-		CacheSize: int64(cfg.CacheSize), MemTableSize: uint64(cfg.MemTableSize),
+		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: min(fileLimit()/4, 1<<15),
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"errors"
 	"strings"
 
@@ -23,7 +24,40 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			return nil, err
 		}
 	}
-	return fs.FS.Create(name, category)
+	file, err := fs.FS.Create(name, category)
+	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
+		file = inBulk(file)
+	}
+	return file, err
 }
 
 func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
+
+// bulkFile gathers the writes to a table or a blob file. Pebble makes one for each
+// 4 KiB, and the calls cost more than the bytes.
+type bulkFile struct {
+	vfs.File
+	writer *bufio.Writer
+}
+
+func inBulk(file vfs.File) vfs.File { return bulkFile{file, bufio.NewWriterSize(file, 128<<10)} }
+
+func (f bulkFile) Write(p []byte) (int, error) { return f.writer.Write(p) }
+func (f bulkFile) Close() error                { return errors.Join(f.writer.Flush(), f.File.Close()) }
+func (f bulkFile) Sync() error                 { return f.then(f.File.Sync) }
+func (f bulkFile) SyncData() error             { return f.then(f.File.SyncData) }
+
+func (f bulkFile) SyncTo(length int64) (whole bool, err error) {
+	err = f.then(func() error {
+		whole, err = f.File.SyncTo(length)
+		return err
+	})
+	return whole, err
+}
+
+func (f bulkFile) then(sync func() error) error {
+	if err := f.writer.Flush(); err != nil {
+		return err
+	}
+	return sync()
+}

@@ -40,7 +40,8 @@ type Options struct {
 	FS           vfs.FS
 	Dir          string
 	CacheSize    int64
-	MemTableSize uint64 // The buffers take twice as much.
+	MemTableSize uint64 // The buffers take half as much again.
+	MaxOpenFiles int
 	Logger       *slog.Logger
 
 	// Failed is called, on any goroutine, when a flush or a compaction fails or
@@ -83,7 +84,7 @@ type State struct {
 // Open opens the store in a folder, or creates it.
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging")}
-	s.bufferSize, s.counters = 2*int(s.options.MemTableSize), newCounters(o.CacheSize/4)
+	s.bufferSize, s.counters = int(s.options.MemTableSize/2), newCounters(o.CacheSize/4)
 	var err error
 	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
 		return nil, classifyOpen(err)
@@ -103,10 +104,11 @@ func pebbleOptions(o Options) *pebble.Options {
 		CacheSize:                   o.CacheSize - o.CacheSize/4,
 		MemTableSize:                o.MemTableSize,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		L0CompactionThreshold:       16, // Which is eight layers.
+		L0StopWritesThreshold:       96,
+		LBaseMaxBytes:               8 * max(int64(o.MemTableSize), 4<<20),
+		MaxOpenFiles:                o.MaxOpenFiles,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/3) },
 		Logger:                      pebbleLogger{o.Logger, o.Failed},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
@@ -117,7 +119,8 @@ func pebbleOptions(o Options) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
 		},
 	}
-	options.TargetFileSizes[0] = 8 << 20
+	options.Experimental.LevelMultiplier = 5
+	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An order is written once, and only its key is rewritten by compactions.

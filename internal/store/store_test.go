@@ -208,13 +208,13 @@ func (r rig) tables(fs vfs.FS) (paths []string) {
 func TestBytesInOneHalfMakeARangeLopsided(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
-	state, noise := stateOf(1, keyspace.Whole(1)), make([]byte, 8000)
+	state, noise := stateOf(1, keyspace.Whole(1)), make([]byte, 300)
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	for _, step := range []struct {
 		at   keyspace.Position
 		want bool
 	}{{5, true}, {1<<63 + 5, false}} {
-		for i := range keyspace.Position(100) { // Many blocks, as in a range that is large.
+		for i := range keyspace.Position(5000) { // Many blocks, as in a range that is large.
 			r.apply(&state, filling(string(noise), step.at+i))
 		}
 		r.must(r.Flush())
