@@ -80,6 +80,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 		}
 	})
 	p.running.Go(p.watchDisk)
+	p.running.Go(p.tendStore)
 	p.ready.Store(true)
 	return nil
 }
@@ -104,9 +105,6 @@ func (p *plane) watchDisk() {
 	defer ticker.Stop()
 	for space, strain := host.Roomy, admission.Strain(0); p.ctx.Err() == nil; {
 		space, strain = p.checkSpace(space), p.checkStrain(strain)
-		if err := p.store.Rest(); err != nil {
-			p.fail(err)
-		}
 		select {
 		case <-p.ctx.Done():
 		case <-ticker.C:

@@ -51,3 +51,16 @@ func (p *plane) fetch(misses []store.Miss) {
 	cost := int64(min(time.Since(began)/time.Duration(len(misses)), fetchTime))
 	p.fetchCost.Add((cost - p.fetchCost.Load()) / 16)
 }
+
+func (p *plane) tendStore() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		if _, err := await(p.ctx, p.loop, ticker.C); err != nil {
+			return
+		}
+		if err := p.store.Tend(p.ctx); err != nil {
+			p.fail(err)
+		}
+	}
+}

@@ -90,7 +90,7 @@ func (s *Store) reshape(u *Update) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.bounds = left.Bounds
-	s.holdings.add(&holding{id: right.ID, bounds: right.Bounds, life: h.life, newest: h.newest})
+	s.holdings.add(&holding{id: right.ID, bounds: right.Bounds, life: h.life, records: h.records, filter: h.filter})
 	return err
 }
 

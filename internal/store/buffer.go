@@ -76,7 +76,8 @@ func (b *buffer) add(e *eval.Effects, encoded []byte) {
 
 func (b *buffer) change(c eval.Change) {
 	b.expiring = b.expiring || c.WasExpiring || c.Row.Expires != 0
-	if hash, earlier := b.findChange(c.Position, c.Key); earlier != nil {
+	hash := hashOf(c.Position, c.Key)
+	if earlier := b.findChange(hash, c.Position, c.Key); earlier != nil {
 		c.WasExpiring = c.WasExpiring || earlier.WasExpiring
 		*earlier = c
 	} else {
@@ -92,24 +93,27 @@ func (b *buffer) trim(floor kv.Timestamp) {
 	}
 }
 
-// findChange returns a key's hash, and its change or nil.
-func (b *buffer) findChange(p keyspace.Position, key []byte) (uint64, *eval.Change) {
-	hash := maphash.Bytes(seeds[0], key) ^ uint64(p)
+func hashOf(p keyspace.Position, key []byte) uint64 { return maphash.Bytes(seeds[0], key) ^ uint64(p) }
+
+func hashOfID(p keyspace.Position, id kv.RequestID) uint64 {
+	return maphash.Comparable(seeds[0], id) ^ uint64(p)
+}
+
+func (b *buffer) findChange(hash uint64, p keyspace.Position, key []byte) *eval.Change {
 	for i := range b.byKey.candidates(hash) {
 		if c := &b.changes[i]; c.Position == p && bytes.Equal(c.Key, key) {
-			return hash, c
+			return c
 		}
 	}
-	return hash, nil
+	return nil
 }
 
 // findRetry returns an ID's record, from a slot that has not been cleared since.
 func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.Slots]bool) ([]byte, bool) {
-	hashOf := func(p keyspace.Position, id kv.RequestID) uint64 { return maphash.Comparable(seeds[0], id) ^ uint64(p) }
 	for i := b.byID.count; i < len(b.retries); i++ {
-		b.byID.add(hashOf(b.retries[i].Position, b.retries[i].ID))
+		b.byID.add(hashOfID(b.retries[i].Position, b.retries[i].ID))
 	}
-	for i := range b.byID.candidates(hashOf(p, id)) {
+	for i := range b.byID.candidates(hashOfID(p, id)) {
 		if r := &b.retries[i]; r.Position == p && r.ID == id && b.keeps(i) && !cleared[r.slot] {
 			return r.Record, true
 		}

@@ -12,8 +12,9 @@ import (
 // starts small, so that a quiet node stays so, and forgets whatever it likes.
 type counters struct {
 	sets   []counterSet
-	limit  int // Of sets.
-	filled int // Since it last grew.
+	older  []counterSet // From before it last grew. Rows move over as they are found.
+	limit  int          // Of sets.
+	filled int          // Since it last grew.
 }
 
 // A counterSet has a place for a row that has been used twice, and one for a newcomer.
@@ -34,20 +35,18 @@ type counter struct {
 type counterName [2]uint64
 
 func nameOf(life uint64, p keyspace.Position, key []byte) counterName {
-	return counterName{maphash.Bytes(seeds[0], key) ^ uint64(p), maphash.Bytes(seeds[1], key) + life}
+	return counterName{hashOf(p, key), maphash.Bytes(seeds[1], key) + life}
 }
 
 func newCounters(size int64) counters {
 	return counters{sets: make([]counterSet, 1), limit: max(1, int(size/counterSetSize))}
 }
 
-func (cs *counters) setOf(name counterName) *counterSet {
-	return &cs.sets[name[0]%uint64(len(cs.sets))]
+func setOf(sets []counterSet, name counterName) *counterSet {
+	return &sets[name[0]>>32*uint64(len(sets))>>32]
 }
 
-// find returns a row's place, or nil.
-func (cs *counters) find(name counterName) *counter {
-	set := cs.setOf(name)
+func (set *counterSet) find(name counterName) *counter {
 	if set[1].name == name {
 		set[0], set[1] = set[1], set[0]
 	}
@@ -55,6 +54,26 @@ func (cs *counters) find(name counterName) *counter {
 		return nil
 	}
 	return &set[0]
+}
+
+func (set *counterSet) place() *counter {
+	if set[0].name == (counterName{}) {
+		return &set[0]
+	}
+	return &set[1]
+}
+
+// find returns a row's place, or nil.
+func (cs *counters) find(name counterName) *counter {
+	set := setOf(cs.sets, name)
+	c := set.find(name)
+	if c == nil && cs.older != nil {
+		if old := setOf(cs.older, name).find(name); old != nil {
+			c = set.place()
+			*c, *old = *old, counter{}
+		}
+	}
+	return c
 }
 
 func (cs *counters) get(name counterName) (eval.Row, bool) {
@@ -81,12 +100,10 @@ func (cs *counters) note(name counterName, row eval.Row, exists bool) bool {
 }
 
 func (cs *counters) place(name counterName) *counter {
-	if cs.filled++; cs.filled > len(cs.sets) && len(cs.sets) < cs.limit {
-		cs.sets, cs.filled = make([]counterSet, min(cs.limit, 4*len(cs.sets))), 0
+	if cs.filled++; cs.filled > len(cs.sets) {
+		if cs.older, cs.filled = nil, 0; len(cs.sets) < cs.limit {
+			cs.older, cs.sets = cs.sets, make([]counterSet, min(cs.limit, 4*len(cs.sets)))
+		}
 	}
-	set := cs.setOf(name)
-	if set[0].name == (counterName{}) {
-		return &set[0]
-	}
-	return &set[1]
+	return setOf(cs.sets, name).place()
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/keyspace"
-	"github.com/cellstone/cellstone/internal/kv"
 )
 
 // A holding is what the store has in memory for one replica. A replica that has
@@ -20,7 +19,12 @@ type holding struct {
 	// Either may be nil. The first is filling, and the second on its way to the tree.
 	buffers [2]*buffer
 
-	newest kv.Timestamp // The tree has no retry record of an ID born later.
+	records records
+
+	filter   filter
+	building filter // Guarded by the store's writing.
+	wasted   int    // Lookups that found nothing, since the filter was built.
+	idle     int
 }
 
 const (
@@ -55,10 +59,10 @@ func (hs *holdings) add(h *holding) {
 }
 
 // change returns a key's latest change that is in a buffer, or nil.
-func (h *holding) change(p keyspace.Position, key []byte) *eval.Change {
+func (h *holding) change(hash uint64, p keyspace.Position, key []byte) *eval.Change {
 	for _, b := range h.buffers {
 		if b != nil {
-			if _, c := b.findChange(p, key); c != nil {
+			if c := b.findChange(hash, p, key); c != nil {
 				return c
 			}
 		}
@@ -82,7 +86,7 @@ func (s *Store) holdingFor(u *Update) (*holding, error) {
 	}
 	stored, _, err := readState(s.db, u.State.Range.ID)
 	s.lives++
-	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, newest: slices.Max(stored.Meta.Window.Newest[:])}
+	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, records: records{newest: slices.Max(stored.Meta.Window.Newest[:])}}
 	s.holdings.add(h)
 	return h, err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -56,7 +57,7 @@ func TestAnyMixOfSpillsSplitsAndCopiesHoldsTheSame(t *testing.T) {
 		m.apply(Update{State: m.states[0], Reshaped: true})
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write more": m.write, "and more": m.write, "split": m.split, "spill": m.spill,
-			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.audit, "prefetch": m.prefetch, "": m.read,
+			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.audit, "prefetch": m.prefetch, "filter": m.filter, "": m.read,
 		})
 	})
 }
@@ -204,6 +205,18 @@ func (m *model) prefetch(t *rapid.T) {
 	n.must(n.Fetch(misses))
 	m.write(t)
 	n.must(n.Spill())
+}
+
+// filter builds one while another goroutine writes and spills.
+func (m *model) filter(t *rapid.T) {
+	n, bounds := m.nodes[anyNode(t)], m.anyRange(t).Range.Bounds
+	if h := n.holdings.at(1, bounds.First); h != nil {
+		built := make(chan error)
+		go func() { built <- n.buildFilter(context.Background(), h, bounds, math.MaxInt) }()
+		defer func() { n.must(<-built) }()
+		m.write(t)
+		n.must(n.Spill())
+	}
 }
 
 func (m *model) scan(t *rapid.T) {

@@ -17,8 +17,9 @@ type Key struct {
 
 // A Miss is a row that only the tree can answer for.
 type Miss struct {
-	key  Key
-	name counterName
+	key     Key
+	name    counterName
+	holding *holding
 }
 
 // fetched holds what the tree said about rows that are too large for the cache, or
@@ -42,8 +43,8 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 	for k := range keys {
 		if h := s.holdings.at(k.Table, k.Position); h != nil {
 			// The cache comes first here: if it has a row, it does not matter who else does.
-			if name := nameOf(h.life, k.Position, k.Key); s.counters.find(name) == nil && h.change(k.Position, k.Key) == nil {
-				misses = append(misses, Miss{k, name})
+			if name := nameOf(h.life, k.Position, k.Key); !h.lacks(name) && s.counters.find(name) == nil && h.change(name[0], k.Position, k.Key) == nil {
+				misses = append(misses, Miss{k, name, h})
 			}
 		}
 	}
@@ -67,6 +68,9 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := 0; i < len(misses) && s.commits == commits; i++ {
+		if !rows[i].found {
+			misses[i].holding.wasted++
+		}
 		if !s.counters.note(misses[i].name, rows[i].Row, rows[i].found) {
 			s.fetched.put(misses[i].name, rows[i])
 		}

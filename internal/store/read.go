@@ -23,18 +23,23 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 	if h == nil {
 		return s.seeker.row(s.db, Key{table, p, key})
 	}
-	if c := h.change(p, key); c != nil {
+	name := nameOf(h.life, p, key)
+	if c := h.change(name[0], p, key); c != nil {
 		return c.Row, !c.Deleted, nil
 	}
-	name := nameOf(h.life, p, key)
-	if row, ok := s.fetched.take(name); ok {
-		return row.Row, row.found, nil
+	if h.lacks(name) {
+		return eval.Row{}, false, nil
 	}
 	if row, ok := s.counters.get(name); ok {
 		return row, true, nil
 	}
+	if row, ok := s.fetched.take(name); ok {
+		return row.Row, row.found, nil
+	}
 	row, found, err := s.seeker.row(s.db, Key{table, p, key})
-	s.counters.note(name, row, found)
+	if s.counters.note(name, row, found); !found {
+		h.wasted++
+	}
 	return row, found, err
 }
 

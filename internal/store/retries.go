@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -9,6 +10,43 @@ import (
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 )
+
+// records is what memory knows of the retry records in the tree. The ID of a request
+// that was refused comes back within seconds, and under overload thousands do.
+type records struct {
+	recent []spilledIDs // The latest few spills. It is never changed in place.
+	newest kv.Timestamp // No other has an ID born later.
+}
+
+type spilledIDs struct {
+	filter filter
+	newest kv.Timestamp
+}
+
+const recentSpills = 16
+
+func (r records) with(b *buffer) records {
+	if len(b.retries) == 0 {
+		return r
+	}
+	ids := spilledIDs{filter: make(filter, 1+len(b.retries)/keysPerWord)}
+	for i := range b.retries {
+		ids.filter.add(hashOfID(b.retries[i].Position, b.retries[i].ID))
+		ids.newest = max(ids.newest, b.retries[i].ID.Born)
+	}
+	if len(r.recent) == recentSpills {
+		r.newest, r.recent = max(r.newest, r.recent[0].newest), r.recent[1:]
+	}
+	r.recent = append(slices.Clip(r.recent), ids)
+	return r
+}
+
+// lack reports whether the tree surely has no record of an ID.
+func (r records) lack(p keyspace.Position, id kv.RequestID) bool {
+	hash := hashOfID(p, id)
+	return id.Dated() && id.Born > r.newest &&
+		!slices.ContainsFunc(r.recent, func(ids spilledIDs) bool { return id.Born <= ids.newest && !ids.filter.lacks(hash) })
+}
 
 // Retry implements eval.Reader.
 func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
@@ -27,7 +65,7 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 				cleared[slot] = cleared[slot] || at > 0
 			}
 		}
-		if id.Dated() && id.Born > h.newest {
+		if h.records.lack(p, id) {
 			return nil, false, nil
 		}
 	}

@@ -50,11 +50,3 @@ func (k *seeker) close() (err error) {
 	}
 	return err
 }
-
-// Rest lets go of the files and memory that lookups are holding. Call it every so
-// often, or a store that is only read may keep what a compaction has replaced.
-func (s *Store) Rest() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return classify(s.seeker.close())
-}

@@ -70,11 +70,16 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
 	defer batch.Reset()
 	s.mu.Lock()
-	b, bounds := h.buffers[active], h.bounds
+	b, bounds, filter := h.buffers[active], h.bounds, h.filter
 	h.buffers = [2]*buffer{spilling: b}
 	s.mu.Unlock()
 	if b == nil {
 		return nil
+	}
+	for i := 0; i < len(b.changes) && len(filter)+len(h.building) > 0; i++ {
+		hash := hashOf(b.changes[i].Position, b.changes[i].Key)
+		filter.add(hash)
+		h.building.add(hash)
 	}
 	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
 	s.spilled = b.state.Index
@@ -109,13 +114,10 @@ func (s *Store) release(h *holding, b *buffer) {
 		}
 		s.mu.Unlock()
 	}
-	newest := h.newest
-	for i := range b.retries {
-		newest = max(newest, b.retries[i].ID.Born)
-	}
+	records := h.records.with(b)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h.buffers[spilling], h.newest, s.buffered = nil, newest, s.buffered-b.size
+	h.buffers[spilling], h.records, s.buffered = nil, records, s.buffered-b.size
 }
 
 // A place is an item's position, and where in its buffer it is. Sorting these moves

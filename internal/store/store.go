@@ -66,6 +66,7 @@ type Store struct {
 	lives      uint64
 	buffered   int
 	bufferSize int
+	filterRoom int // In words.
 	counters   counters
 	seeker     seeker
 	fetched    fetched
@@ -84,7 +85,8 @@ type State struct {
 // Open opens the store in a folder, or creates it.
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging")}
-	s.bufferSize, s.counters = int(s.options.MemTableSize/2), newCounters(o.CacheSize/4)
+	s.bufferSize, s.counters = int(s.options.MemTableSize/2), newCounters(o.CacheSize/5)
+	s.filterRoom = int(o.CacheSize / 8 / 8)
 	var err error
 	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
 		return nil, classifyOpen(err)
@@ -101,12 +103,12 @@ func pebbleOptions(o Options) *pebble.Options {
 		FS:                          orderedFS{o.FS},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   o.CacheSize - o.CacheSize/4,
+		CacheSize:                   o.CacheSize - o.CacheSize/5 - o.CacheSize/8,
 		MemTableSize:                o.MemTableSize,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       16, // Which is eight layers.
-		L0StopWritesThreshold:       96,
-		LBaseMaxBytes:               8 * max(int64(o.MemTableSize), 4<<20),
+		L0CompactionThreshold:       10, // Which is five layers.
+		L0StopWritesThreshold:       80,
+		LBaseMaxBytes:               5 * max(int64(o.MemTableSize), 4<<20),
 		MaxOpenFiles:                o.MaxOpenFiles,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/3) },
 		Logger:                      pebbleLogger{o.Logger, o.Failed},
@@ -145,7 +147,7 @@ func pebbleOptions(o Options) *pebble.Options {
 }
 
 // Close closes the store without flushing it.
-func (s *Store) Close() error { return errors.Join(s.Rest(), s.db.Close()) }
+func (s *Store) Close() error { return errors.Join(s.changed(), s.db.Close()) }
 
 // Flush makes every update applied so far durable.
 func (s *Store) Flush() error {
