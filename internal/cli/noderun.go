@@ -7,7 +7,6 @@ import (
 	"log"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -43,9 +42,7 @@ Flags beat variables, which beat the file.`,
 		}
 		if err == nil {
 			cfg.Token = a.token
-			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(cfg.HeapLimit())
-			}
+			cfg.TuneCollector()
 			err = node.Run(cmd.Context(), cfg)
 		}
 		if errors.Is(err, node.ErrDisk) {

@@ -108,8 +108,9 @@ func environment(s *state, cell string) []string {
 }
 
 // threadsEach keeps a crowd of nodes from each believing that it has the whole
-// machine. Four times a fair share leaves room for the node with the hot range.
-func threadsEach(cores, nodes int) int { return max(min(4*cores/nodes, cores), 1) }
+// machine. Four times a fair share leaves room for the node with the hot range,
+// but threads beyond four and a fair share only spin.
+func threadsEach(cores, nodes int) int { return max(min(4*cores/nodes, cores, max(4, cores/nodes)), 1) }
 
 // awaitListening returns once the nodes take connections, or explains why one
 // of them died instead. A node that is only slow is no error.

@@ -100,7 +100,7 @@ func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duratio
 // round of replication costs as much as dozens of requests, so a crowd is worth
 // waiting for. A few clients, each waiting for its last answer, are never kept.
 func gatherFor(taken int) time.Duration {
-	const few, each, longest = 16, 50 * time.Microsecond, 3 * time.Millisecond
+	const few, each, longest = 16, 50 * time.Microsecond, 2 * time.Millisecond
 	if taken < few {
 		return 0
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"os"
 	"runtime/debug"
 	"slices"
 
@@ -15,13 +16,24 @@ func (c Config) memTableSize() bytesize.Size {
 	return cmp.Or(c.MemTableSize, min(c.Memory/16, 256<<20))
 }
 
-// HeapLimit returns the limit to give Go's collector, in a process that is this node alone.
-func (c Config) HeapLimit() int64 {
-	c = c.withDefaults()
-	limit := c.Memory * 7 / 8
-	// With cgo, Pebble keeps its part of the cache, memtables included, off the heap.
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-		limit -= min(c.cacheSize(), limit/2)
+// TuneCollector sets Go's collector for a process that is this node alone, unless
+// the environment has. Collections show in p99, so it spends memory on having few.
+func (c Config) TuneCollector() {
+	if os.Getenv("GOMEMLIMIT")+os.Getenv("GOGC") != "" {
+		return
 	}
-	return int64(limit)
+	c = c.withDefaults()
+	limit := c.Memory * 3 / 4
+	if builtWith("CGO_ENABLED", "1") {
+		limit -= min(c.cacheSize()*2/3, limit/2) // Pebble's part is then off the heap.
+	}
+	debug.SetMemoryLimit(int64(limit))
+	if !builtWith("-race", "true") { // That multiplies memory already.
+		debug.SetGCPercent(300)
+	}
+}
+
+func builtWith(key, value string) bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: key, Value: value})
 }

@@ -60,8 +60,9 @@ func (p *process) open() {
 	p.check(err)
 	p.store, err = store.Open(store.Options{
 		FS: m.drive.store, Dir: "store", CacheSize: 16 << 20, MemTableSize: 64 << 20,
-		Logger: slog.New(slog.DiscardHandler), // Pebble logs from goroutines of its own.
-		Failed: func(err error) { panic(err) },
+		BufferSize: 1 << (9 + 4*(m.id%3)),         // Some nodes spill all the time, and some hardly ever.
+		Logger:     slog.New(slog.DiscardHandler), // Pebble logs from goroutines of its own.
+		Failed:     func(err error) { panic(err) },
 	})
 	p.check(err)
 	config := host.Config{

@@ -9,6 +9,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,7 +41,8 @@ type Options struct {
 	FS           vfs.FS
 	Dir          string
 	CacheSize    int64
-	MemTableSize uint64 // The buffers take half as much again.
+	MemTableSize uint64
+	BufferSize   int // Zero for half a memtable.
 	MaxOpenFiles int
 	Logger       *slog.Logger
 
@@ -85,7 +87,7 @@ type State struct {
 // Open opens the store in a folder, or creates it.
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging")}
-	s.bufferSize, s.counters = int(s.options.MemTableSize/2), newCounters(o.CacheSize/5)
+	s.bufferSize, s.counters = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2)), newCounters(o.CacheSize/5)
 	s.filterRoom = int(o.CacheSize / 8 / 8)
 	var err error
 	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
