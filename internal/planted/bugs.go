@@ -33,9 +33,9 @@ var Bugs = []Bug{
 		Name:  "forgotten-retry",
 		Story: "retry records never reach the store, so a retry is applied again",
 		edits: []edit{{
-			file: "internal/store/apply.go",
-			old:  "batch.Set(s.key, retry.Record, nil)",
-			new:  "",
+			file: "internal/store/buffer.go",
+			old:  "b.retries = append(b.retries, slotted{retry, slot})",
+			new:  "_ = retry",
 		}},
 	},
 	{

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"runtime/debug"
 	"slices"
@@ -60,8 +61,8 @@ func (p *process) open() {
 	p.check(err)
 	p.store, err = store.Open(store.Options{
 		FS: m.drive.store, Dir: "store", CacheSize: 16 << 20, MemTableSize: 64 << 20,
-		BufferSize: 1 << (9 + 4*(m.id%3)),         // Some nodes spill all the time, and some hardly ever.
-		Logger:     slog.New(slog.DiscardHandler), // Pebble logs from goroutines of its own.
+		BufferSize: cmp.Or(s.settings.bufferSize, 1<<(9+4*(m.id%3))), // Some nodes spill all the time, and some hardly ever.
+		Logger:     slog.New(slog.DiscardHandler),                    // Pebble logs from goroutines of its own.
 		Failed:     func(err error) { panic(err) },
 	})
 	p.check(err)

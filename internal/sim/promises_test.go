@@ -72,7 +72,7 @@ func TestStoryLeaderSleepsAndWakesWithItsClockBack(t *testing.T) {
 }
 
 func TestStoryNewLeaderHasNotAppliedItsLog(t *testing.T) {
-	tell(t, threeNodes(), func(st *stage) {
+	tell(t, withNoBuffer(threeNodes()), func(st *stage) {
 		a, b, c := st.cast()
 		lagging := st.hangStore(b, c)
 		a.kill()

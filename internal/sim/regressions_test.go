@@ -67,7 +67,7 @@ func TestStoryLearnerHasTheLongestLogAfterABlackout(t *testing.T) {
 }
 
 func TestStoryLogIsTrimmedBeforeADroppedParentsSplitIsFlushed(t *testing.T) {
-	tell(t, withShortLog(sixNodes()), func(st *stage) {
+	tell(t, withNoBuffer(withShortLog(sixNodes())), func(st *stage) {
 		_, b, c := st.cast()
 		outsiders := st.outsiders()
 		st.network.unclog(st.hangStore(b, c))

@@ -10,6 +10,7 @@ import (
 type settings struct {
 	nodes, domains int
 
+	bufferSize int // Zero for a different one on each node.
 	logSize    int64
 	auditEvery time.Duration
 	policy     placement.Policy

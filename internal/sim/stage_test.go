@@ -219,12 +219,20 @@ func (st *stage) blackOut() {
 
 // hangStore leaves a follower's log at work, and its store stuck on a write that
 // the other follower lacks. It returns the link that keeps that one behind.
+// The cell must be withNoBuffer.
 func (st *stage) hangStore(m, other *machine) []*link {
 	st.wait(time.Second)
 	lagging := st.network.block([]*machine{st.leader()}, []*machine{other})
 	st.answered(st.ask(st.leader(), count(st.family)))
-	m.sickness.share = 1 // It has synced the entry, so its next chore is to apply it.
+	m.sickness.share = 1 // It has synced the entry, so its next chore is to spill it.
 	st.expect("its store hung", func() bool { return len(m.process.chores.undone) > 0 })
 	m.sickness.share = 0
+	st.answered(st.ask(st.leader(), count(st.family)))
 	return lagging
+}
+
+// withNoBuffer makes each update wait until the one before has been spilled.
+func withNoBuffer(s settings) settings {
+	s.bufferSize = 1
+	return s
 }
