@@ -54,6 +54,12 @@ func (cs *chores) schedule(c *chore, delay time.Duration) {
 	})
 }
 
+// jammed reports whether a story has stopped the store on a spill. Reading the store
+// would spill for it, and so undo the story.
+func (cs *chores) jammed() bool {
+	return cs.process.site.settings.bufferSize == 1 && slices.ContainsFunc(cs.undone, func(c *chore) bool { return c.hung })
+}
+
 // release lets the hung chores go on.
 func (cs *chores) release() {
 	for _, c := range cs.undone {

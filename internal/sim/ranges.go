@@ -133,7 +133,7 @@ func (rs *ranges) led(id cell.RangeID, term uint64, leader cell.NodeID) {
 // compareReplicas reads every store, and compares each replica with any other
 // that has ever been read at the same index.
 func (rs *ranges) compareReplicas() {
-	for _, m := range rs.site.those(func(m *machine) bool { return m.up() && m != rs.site.tampered }) {
+	for _, m := range rs.site.those(func(m *machine) bool { return m.up() && m != rs.site.tampered && !m.process.chores.jammed() }) {
 		m.process.guard(func() {
 			states, _, err := m.process.store.Replicas()
 			m.process.check(err)

@@ -225,7 +225,7 @@ func (st *stage) hangStore(m, other *machine) []*link {
 	lagging := st.network.block([]*machine{st.leader()}, []*machine{other})
 	st.answered(st.ask(st.leader(), count(st.family)))
 	m.sickness.share = 1 // It has synced the entry, so its next chore is to spill it.
-	st.expect("its store hung", func() bool { return len(m.process.chores.undone) > 0 })
+	st.expect("its store hung", m.process.chores.jammed)
 	m.sickness.share = 0
 	st.answered(st.ask(st.leader(), count(st.family)))
 	return lagging
