@@ -129,15 +129,9 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An order is written once, and only its key is rewritten by compactions.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 20 * time.Minute, TargetGarbageRatio: 0.3}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 30 * time.Second, TargetGarbageRatio: 0.3}
 	}
-	// Each section gets files of its own, so that dropping retry records frees whole ones.
-	options.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-		if len(start) == 0 || section(start[0]) < sectionPacks {
-			return pebble.SpanPolicy{}, []byte{byte(sectionPacks)}, nil
-		}
-		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
-	}
+	options.Experimental.SpanPolicyFunc = policyFrom
 	options.FlushSplitBytes = 64 << 20
 	// A flushable ingest relies on the log that we have turned off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
@@ -146,6 +140,19 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.Experimental.IngestSplit = func() bool { return true }
 	options.EnsureDefaults()
 	return options
+}
+
+// policyFrom gives each short-lived section files of its own, so that dropping it frees whole ones.
+func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
+	switch {
+	case len(start) == 0 || section(start[0]) < sectionPacks:
+		return policy, []byte{byte(sectionPacks)}, nil
+	case section(start[0]) < sectionOutbox:
+		return policy, []byte{start[0] + 1}, nil
+	}
+	// Pebble sees no gain in compacting away keys whose values are elsewhere, and a backlog would stay on the disk.
+	policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
+	return policy, nil, nil
 }
 
 // Close closes the store without flushing it.
