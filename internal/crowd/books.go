@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,13 +25,25 @@ const (
 // books hold what the clients were told about every write.
 type books struct {
 	items  []shelf
-	orders []kv.Outcome
+	orders int
+	pages  []*[pageSize]kv.Outcome // Of the orders. A page never moves, so each can be filled in with no lock.
 }
+
+const pageSize = 4096
+
+func (b *books) newOrder() (order int, told *kv.Outcome) {
+	if order, b.orders = b.orders, b.orders+1; order%pageSize == 0 {
+		b.pages = append(b.pages, new([pageSize]kv.Outcome))
+	}
+	return order, b.told(order)
+}
+
+func (b *books) told(order int) *kv.Outcome { return &b.pages[order/pageSize][order%pageSize] }
 
 // A shelf counts the decrements of one item, by their outcome.
 type shelf [kv.Unknown + 1]int64
 
-func (s *shelf) enter(o kv.Outcome) { s[o]++ }
+func (s *shelf) enter(o kv.Outcome) { atomic.AddInt64(&s[o], 1) }
 
 // letters is long enough that the orders in one block of a store do not overlap,
 // so they do not compress.
@@ -73,7 +86,7 @@ func (g *Group) Audit(ctx context.Context, c *client.Client, mayDrop bool, found
 			for i := first; i < len(g.books.items) && err == nil; i += auditors {
 				err = a.checkItem(ctx, i)
 			}
-			for i := first; i < len(g.books.orders) && err == nil; i += auditors {
+			for i := first; i < g.books.orders && err == nil; i += auditors {
 				err = a.checkOrder(ctx, i)
 			}
 			return err
@@ -100,7 +113,7 @@ func (a *audit) checkItem(ctx context.Context, item int) error {
 }
 
 func (a *audit) checkOrder(ctx context.Context, order int) error {
-	key, told := a.orderKey(order), a.books.orders[order]
+	key, told := a.orderKey(order), *a.books.told(order)
 	got, err := a.read(ctx, key)
 	switch {
 	case err != nil:

@@ -81,7 +81,7 @@ func New(cfg Config) (*Crowd, error) {
 func (c *Crowd) Add(kind Kind) *Group {
 	g := newGroup(c, kind)
 	for i := range c.cfg.Servers {
-		g.senders = append(g.senders, c.sender(kind, i))
+		g.tills = append(g.tills, &till{group: g, sender: c.sender(kind, i)})
 	}
 	c.groups.Store(new(append(slices.Clip(c.Groups()), g)))
 	return g
@@ -135,7 +135,7 @@ func (c *Crowd) serve(ctx context.Context, server int) {
 			if i == len(schedules) {
 				schedules = append(schedules, newSchedule(c.cfg.Seed, server, i))
 			}
-			behind = g.sendDue(&schedules[i], server) || behind
+			behind = g.sendDue(&schedules[i], g.tills[server]) || behind
 		}
 		if !behind {
 			time.Sleep(wakeEvery)

@@ -60,10 +60,11 @@ func TestTheBooksBalanceAcrossAFailureAndCatchAForgery(t *testing.T) {
 	}
 	for _, g := range c.Groups() {
 		expect(g, false)
-		g.books.orders = append(g.books.orders, kv.Answered)
+		_, told := g.books.newOrder()
+		*told = kv.Answered
 		g.books.items[0][kv.Answered] += g.books.items[0][kv.Unknown] + 1
 		expect(g, false, history.WriteLost, history.StockNotConserved)
-		g.books.orders[slices.Index(g.books.orders, kv.Answered)] = kv.Refused
+		*g.books.told(slices.Index(g.books.pages[0][:], kv.Answered)) = kv.Refused
 		expect(g, true, history.RefusalApplied)
 	}
 }

@@ -33,10 +33,11 @@ type Kind struct {
 // A Group is shoppers of one kind, with keys and books of their own.
 type Group struct {
 	Kind
-	crowd   *Crowd
-	tags    []string // One for each item, the most wanted first.
-	senders []sender // One for each server.
-	rate    atomic.Uint64
+	crowd    *Crowd
+	tags     []string // One for each item, the most wanted first.
+	logItems float64
+	tills    []*till // One for each server.
+	rate     atomic.Uint64
 
 	mu    sync.Mutex
 	ticks []*Tally
@@ -53,7 +54,7 @@ func newGroup(c *Crowd, kind Kind) *Group {
 			g.tags = append(g.tags, tag)
 		}
 	}
-	g.books.items = make([]shelf, items)
+	g.books.items, g.logItems = make([]shelf, items), math.Log(float64(items+1))
 	return g
 }
 
@@ -88,72 +89,62 @@ func (s *schedule) setRate(rate float64, now time.Duration) {
 }
 
 // sendDue reports whether it left any that are due.
-func (g *Group) sendDue(s *schedule, server int) (behind bool) {
+func (g *Group) sendDue(s *schedule, via *till) (behind bool) {
 	now := g.crowd.now()
-	if rate := g.Rate() / float64(len(g.senders)); rate != s.rate {
+	if rate := g.Rate() / float64(len(g.tills)); rate != s.rate {
 		s.setRate(rate, now)
 	}
-	for range perTurn {
-		if s.rate == 0 || s.next > now {
-			return false
+	arrivals := make([]arrival, 0, perTurn)
+	for ; s.rate > 0 && s.next <= now && len(arrivals) < perTurn; s.next += s.gap() {
+		arrivals = append(arrivals, arrival{due: s.next, isOrder: !g.Hot && s.dice.IntN(takesPerOrder+1) == 0})
+	}
+	if len(arrivals) > 0 && g.admit(arrivals, now) {
+		for _, a := range arrivals {
+			g.arrive(a, via, s.dice)
 		}
-		g.arrive(g.senders[server], s.dice, s.next, now)
-		s.next += s.gap()
 	}
-	return true
+	return len(arrivals) == perTurn
 }
 
-// arrive sends one write and one read.
-func (g *Group) arrive(via sender, dice *rand.Rand, due, now time.Duration) {
-	isOrder := !g.Hot && dice.IntN(takesPerOrder+1) == 0
-	order, ok := g.admit(isOrder, due, now)
-	if !ok {
-		return
-	}
-	if isOrder {
-		g.send(via, kv.Put, g.orderKey(order), orderValue(order), due, func(o kv.Outcome) { g.books.orders[order] = o })
-		g.send(via, kv.Get, g.orderKey(dice.IntN(order+1)), nil, due, nil)
-		return
-	}
-	item := int(math.Pow(float64(len(g.tags)+1), dice.Float64())) - 1 // Rank k is wanted about in proportion to 1/k.
-	g.send(via, kv.Add, g.tags[item], nil, due, g.books.items[item].enter)
-	g.send(via, kv.Get, g.tags[item], nil, due, nil)
+// An arrival is one write and one read.
+type arrival struct {
+	due     time.Duration
+	isOrder bool
+	order   int
+	told    *kv.Outcome
 }
 
-// admit counts an arrival, and numbers its order.
-func (g *Group) admit(isOrder bool, due, now time.Duration) (order int, ok bool) {
+// admit counts arrivals, and numbers their orders.
+func (g *Group) admit(arrivals []arrival, now time.Duration) (room bool) {
+	if room = g.crowd.Pending() < maxPending; room {
+		g.crowd.pending.Add(2 * int64(len(arrivals)))
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t := g.tick(due)
-	if t.Offered++; g.crowd.Pending() >= maxPending {
-		t.Dropped++
-		return 0, false
+	for i := range arrivals {
+		a, t := &arrivals[i], g.tick(arrivals[i].due)
+		if t.Offered++; !room {
+			t.Dropped++
+		} else if now-a.due > LateAfter {
+			t.Late++
+		}
+		if room && a.isOrder {
+			a.order, a.told = g.books.newOrder()
+		}
 	}
-	if now-due > LateAfter {
-		t.Late++
-	}
-	g.crowd.pending.Add(2)
-	if isOrder {
-		g.books.orders = append(g.books.orders, kv.Unknown)
-	}
-	return len(g.books.orders) - 1, true
+	return room
 }
 
-// send calls enter, which is nil for a read, under the lock.
-func (g *Group) send(via sender, kind kv.OpKind, key string, value []byte, due time.Duration, enter func(kv.Outcome)) {
-	via.send(kind, key, value, func(e ending) {
-		now, from := g.crowd.now(), due
-		if !e.Retried.IsZero() {
-			from = e.Retried.Sub(g.crowd.start)
-		}
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if enter != nil {
-			enter(e.Outcome)
-		}
-		g.tick(now).count(e, enter != nil, now-from)
-		g.crowd.pending.Add(-1)
-	})
+func (g *Group) arrive(a arrival, via *till, dice *rand.Rand) {
+	if told := a.told; a.isOrder {
+		via.ring(kv.Put, g.orderKey(a.order), orderValue(a.order), a.due, func(o kv.Outcome) { *told = o })
+		via.ring(kv.Get, g.orderKey(dice.IntN(a.order+1)), nil, a.due, nil)
+		return
+	}
+	item := int(math.Exp(g.logItems*dice.Float64())) - 1 // Rank k is wanted about in proportion to 1/k.
+	item = min(item, len(g.tags)-1)
+	via.ring(kv.Add, g.tags[item], nil, a.due, g.books.items[item].enter)
+	via.ring(kv.Get, g.tags[item], nil, a.due, nil)
 }
 
 func (g *Group) tick(at time.Duration) *Tally {

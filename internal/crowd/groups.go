@@ -31,6 +31,9 @@ func (gs Groups) Named(name string) Groups {
 func (gs Groups) Between(from, to time.Time) *Tally {
 	sum := new(Tally)
 	for _, g := range gs {
+		for _, t := range g.tills {
+			t.flush()
+		}
 		g.mu.Lock()
 		first, end := int(max(from.Sub(g.crowd.start), 0)/Tick), int(max(to.Sub(g.crowd.start), 0)/Tick)
 		for _, t := range g.ticks[min(first, end, len(g.ticks)):min(end, len(g.ticks))] {
