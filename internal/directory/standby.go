@@ -123,7 +123,7 @@ func (d *draft) seed(s fleet.Span, to string, stream fleet.StreamID) {
 func (d *draft) hopeless(s fleet.Span) bool {
 	st := d.standing(s, *s.Incoming)
 	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
-	unplaced := d.age(s) >= d.pace.Silence && !d.account(s, s.Incoming.Cell).Enacted && d.live(s.Incoming.Cell)
+	unplaced := d.age(s) >= d.pace.Silence && !d.placed(s, s.Incoming.Cell) && d.live(s.Incoming.Cell)
 	return unlinked || unplaced || st.Lost || st.stream.Broken || max(d.silence(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
 }
 

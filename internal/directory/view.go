@@ -43,6 +43,10 @@ type sighting struct {
 	spans   map[fleet.SpanID]fleet.SpanReport
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
+
+	// The last revision of each span that the cell has said was enacted. A new envoy
+	// says so of none at first, though the copies are all there.
+	enacted map[fleet.SpanID]fleet.Revision
 }
 
 func sight(r fleet.Report, at time.Duration) sighting {
@@ -71,7 +75,11 @@ func (s sighting) aged(now time.Duration) sighting {
 // so an older one must not undo the word that a frozen span waits for.
 func (v *view) observe(r fleet.Report) {
 	next := sight(r, v.now)
+	next.enacted = map[fleet.SpanID]fleet.Revision{}
 	for _, span := range r.Spans {
+		if next.enacted[span.Span] = v.cells[r.Cell].enacted[span.Span]; span.Enacted {
+			next.enacted[span.Span] = max(next.enacted[span.Span], span.Revision)
+		}
 		if last := v.cells[r.Cell].spans[span.Span]; last.Revision > span.Revision || last.Revision == span.Revision && last.Drained {
 			next.spans[span.Span] = last
 		}
@@ -120,6 +128,11 @@ func (v *view) account(s fleet.Span, cellName string) fleet.SpanReport {
 		return r
 	}
 	return fleet.SpanReport{}
+}
+
+// placed reports whether a cell has, at some time, made its copy as the record says.
+func (v *view) placed(s fleet.Span, cellName string) bool {
+	return v.cells[cellName].enacted[s.ID] == s.Revision
 }
 
 // A standing is what a follower's cell says of it.
