@@ -44,9 +44,10 @@ func loseTheBusiestCell(s *stage) {
 	rack := s.darkenARack(heir, others)
 	s.expectAnswers(s.surge.Groups(), adopted.from)
 	s.expectReruns(tasks)
+	s.measureIn("spans that had no new standby yet, when the load ended", float64(s.unprotected(busiest)), nil)
+	s.disperse() // A young store under this load takes minutes to copy.
 	s.settle()
 	s.expectNoneDead(append(rack, gone...)...)
-	s.measureIn("seconds from the promotion until the fleet was seen whole, under load", time.Since(adopted.from).Seconds(), nil)
 }
 
 func loseARegion(s *stage) {
@@ -64,24 +65,47 @@ func loseARegion(s *stage) {
 	s.expectNoneDead(append(s.nodesOf(region), s.surge.gone...)...)
 	calm()
 
-	back := phase{from: time.Now()}
+	back := s.returnUnderLoad(lost)
+	s.tabulate("return", back)
+	s.measureNeighbors("as the region returned", usual, back, others)
+	s.expectAnswers(s.surge.Groups(), back.from)
+	s.disperse()
 	for _, name := range lost {
 		s.bringBack(name)
 	}
-	s.expectAnswers(s.surge.Groups(), time.Now())
 	s.expectReruns(tasks)
-	after := s.observe(s.Duration / 3)
-	back.to = after.to
-	s.tabulate("return", phase{from: back.from, to: after.from})
-	s.tabulate("after", after)
-	s.measureNeighbors("as the region returned", usual, back, others)
-	s.measureUntil("the return until all traffic was served in full", back, s.surge.Groups().GoodFrom(back.from, back.to, time.Second, servedInFull), 0)
-	s.measureInAtLeast("% of all traffic that was served in the end", 100*after.of(s.surge.Groups()).Served(), 100*crowd.InFull)
+}
+
+// returnUnderLoad brings cells back all at once, and watches until their failback has
+// made room for everybody, or for a few times the drill's duration.
+func (s *stage) returnUnderLoad(lost []string) phase {
+	back := phase{from: time.Now()}
+	defer s.note("begin to fail back to", lost)()
+	s.liftAll()
+	for _, name := range lost {
+		s.salvage(name)
+		s.insist("begin to fail back to "+name, s.cells(), func(ctx context.Context, node admin.Client) error {
+			_, err := node.Failback(ctx, admin.CellRequest{Cell: name})
+			return err
+		})
+	}
+	for {
+		back.to = s.observe(time.Second).to
+		if inFull := s.surge.Groups().GoodFrom(back.from, back.to, time.Second, servedInFull); inFull.Before(back.to) || back.to.Sub(back.from) > 4*s.Duration {
+			s.measureUntil("the return until all traffic was served in full", back, inFull, 0)
+			return back
+		}
+	}
+}
+
+// unprotected counts the spans that have no standby, or one in a cell that is gone.
+func (s *stage) unprotected(gone string) int {
+	return len(slices.DeleteFunc(s.spans(), func(span admin.SpanStatus) bool { return span.Standby != "" && span.Standby != gone }))
 }
 
 // offerThePeak includes the shoppers of a cell that is gone, who have not gone.
 func (s *stage) offerThePeak(busiest ...string) (usual phase) {
-	s.offer(peakShare, rudePart, without(s.surge.Groups().Names(), s.surge.lost...)...)
+	s.offer(peakShare, rudePart, s.surge.Groups().Names()...)
 	s.offer(busiestShare, rudePart, busiest...)
 	s.hold(crowd.Timeout)
 	usual = s.observe(s.Duration / 3)

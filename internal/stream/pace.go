@@ -22,6 +22,7 @@ type pace struct {
 
 	page    int  // Bytes in one page of a seed.
 	crowded bool // Since the last page, either cell has said so.
+	live    int  // Bytes of entries, since then.
 }
 
 func newPace() pace { return pace{limit: 64 << 10, page: minPage} }
@@ -47,11 +48,13 @@ func (p *pace) note(askedAt, now time.Duration, full bool) {
 }
 
 // notePage makes a seed wait its turn. It starts slowly, and goes back toward that
-// pace whenever the clients of either cell feel the load.
+// pace whenever the clients of either cell feel the load. But it keeps to twice the pace
+// of its span's entries, or it might never catch up with a span that grows.
 func (p *pace) notePage() {
 	if p.crowded {
 		p.page, p.crowded = max(minPage, p.page/2), false
 	} else {
-		p.page = min(maxLimit, p.page*9/8)
+		p.page = p.page * 9 / 8
 	}
+	p.page, p.live = min(maxLimit, max(p.page, 2*p.live)), 0
 }

@@ -183,6 +183,8 @@ func (r *receiver) queue(t *agent.Task, m *member, f *feed, p *eval.Pull, answer
 			s.at, s.page = answer.To, true
 		} else if s.at <= f.closed {
 			continue
+		} else if m.nextPage != nil {
+			r.pace.live += len(s.effects)
 		}
 		f.waiting, f.size = append(f.waiting, s), f.size+len(s.effects)
 		r.rouse(t)
