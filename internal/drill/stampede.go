@@ -30,15 +30,14 @@ func loseTheBusiestCell(s *stage) {
 	busiest := pick(s.dice, s.cellsIn(s.fullestRegion()))
 	others, heir, usual := s.cellsBut(busiest), s.standbyOf(busiest), s.offerThePeak(busiest)
 	s.measureForecast(busiest, busiest)
-	struck, gone, tasks := time.Now(), s.nodesOf(busiest), s.aboutToLose(s.workers(busiest)...)
+	struck, tasks := time.Now(), s.aboutToLose(s.workers(busiest)...)
 	calm := s.expectCalm(s.workers(others...)...)
 	defer calm()
-	s.surge.gone = gone
 	s.destroy(busiest)
 	adopted := s.adopt(struck, usual, others, busiest)
 	inFull := s.shoppersOf(busiest).GoodFrom(adopted.from, adopted.to, time.Second, servedInFull)
 	s.measureUntil("the promotion until the lost cell's traffic was served in full", adopted, inFull, adoptionTarget)
-	s.expectNoneDead(gone...)
+	s.expectNoneDead()
 	calm()
 
 	rack := s.darkenARack(heir, others)
@@ -47,7 +46,7 @@ func loseTheBusiestCell(s *stage) {
 	s.measureIn("spans that had no new standby yet, when the load ended", float64(s.unprotected(busiest)), nil)
 	s.disperse() // A young store under this load takes minutes to copy.
 	s.settle()
-	s.expectNoneDead(append(rack, gone...)...)
+	s.expectNoneDead(rack...)
 }
 
 func loseARegion(s *stage) {
@@ -62,7 +61,7 @@ func loseARegion(s *stage) {
 	excess := phase{from: adopted.from.Add(2 * crowd.Timeout), to: adopted.to}.of(s.surge.Groups()) // Those that waited for the promotion are over.
 	s.measureIn("% of all traffic that there was no room for", 100*max(1-excess.Served(), 0), nil)
 	s.measureIn("ms of p99 to refuse it", excess.Failures.P99Ms(), new(crowd.AdmittedP99Ms))
-	s.expectNoneDead(append(s.nodesOf(region), s.surge.gone...)...)
+	s.expectNoneDead(s.nodesOf(region)...)
 	calm()
 
 	back := s.returnUnderLoad(lost)

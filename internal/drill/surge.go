@@ -28,7 +28,7 @@ const (
 // then only witnesses. With the usual --dead-after, a scene would be over before
 // any node could be called dead.
 func crowded(o Options) Options {
-	return o.or(Options{Nodes: 3, Rate: 100, RecordRate: 200, NodeFlags: []string{"--dead-after=6s", "--steady-after=2s"}})
+	return o.or(Options{Nodes: 3, Rate: 100, RecordRate: 200, NodeFlags: []string{"--dead-after=6s", "--steady-after=2s", fmt.Sprint("--memory=", nodeBudget)}})
 }
 
 // shareCores gives each cell cores of its own, and leaves the rest to the loads and
@@ -66,7 +66,6 @@ type surge struct {
 	*crowd.Crowd
 	polite, rude map[string]*crowd.Group
 	lost         []string // Cells that were failed over.
-	gone         []string // Nodes that were destroyed.
 }
 
 // gather makes the crowd, and finds the capacity of a cell unless it was given.

@@ -16,8 +16,8 @@ import (
 const (
 	mib = 1 << 20
 
-	// memoryAllowance is what a node may grow by in one scene. Its caches fill meanwhile.
-	memoryAllowance = 256 * mib
+	// nodeBudget is each node's --memory. It is small enough for the caches to fill.
+	nodeBudget = 512 * mib
 )
 
 // A phase is a stretch of a scene, and what the cells' nodes used in it.
@@ -107,9 +107,9 @@ func (s *stage) offered() (rate float64) {
 	return rate
 }
 
-func (s *stage) measureMemory(before phase, after ...phase) {
-	most := slices.MaxFunc(after, func(a, b phase) int { return a.resident - b.resident })
-	s.measureIn("MiB that the largest node held", float64(most.resident)/mib, new(float64(before.resident+memoryAllowance)/mib))
+func (s *stage) measureMemory(phases ...phase) {
+	most := slices.MaxFunc(phases, func(a, b phase) int { return a.resident - b.resident })
+	s.measureIn("MiB that the largest node held", float64(most.resident)/mib, new(float64(nodeBudget/mib)))
 }
 
 // measureLeases counts the times that a healthy home turned a rude client away for
@@ -147,7 +147,7 @@ func (s *stage) measureEstimate(status admin.Status, when string) {
 
 // measureForecast sets what status says would be lost against what is being offered.
 func (s *stage) measureForecast(target string, cells ...string) {
-	status := s.status()
+	status := s.await(func(admin.Status) string { return "" }) // A cell may be gone for good.
 	if i := slices.IndexFunc(status.Headroom, func(f admin.Forecast) bool { return f.Lost == target }); i >= 0 {
 		f := status.Headroom[i]
 		s.say("  status says that the loss of %s would put %d requests/s on %d cells; room: %s %s", target, f.RequestsPerS, len(f.Heirs), f.Room, f.Why)

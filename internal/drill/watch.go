@@ -29,7 +29,7 @@ func (s *stage) glance(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	node, status, err := s.find(ctx)
-	if err != nil || !status.HasQuorum() {
+	if s.noteDeaths(status); err != nil || !status.HasQuorum() {
 		return
 	}
 	ranges, _ := node.Ranges(ctx) // The next glance will do.
@@ -37,12 +37,21 @@ func (s *stage) glance(ctx context.Context) {
 	defer s.mu.Unlock()
 	domains := map[string]string{}
 	for _, n := range status.AllNodes() {
-		if domains[n.Name] = n.Domain; n.State == admin.Dead {
-			s.seenDead[n.Name] = true
-		}
+		domains[n.Name] = n.Domain
 	}
 	for _, r := range ranges {
 		checkSpread(r, domains, &s.findings)
+	}
+}
+
+// noteDeaths takes the word of each cell that has a quorum, though another is lost.
+func (s *stage) noteDeaths(status admin.Status) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range status.AllNodes() {
+		if n.State == admin.Dead && (status.HasQuorum() || status.HasQuorumIn(n.Cell)) {
+			s.seenDead[n.Name] = true
+		}
 	}
 }
 
