@@ -37,7 +37,7 @@ func (c *courier) deliver(f func()) {
 
 // Ranges goes by the steward's map, and now and then gets no answer.
 func (c *courier) Ranges(name string, table keyspace.TableID, done func([]keyspace.Bounds)) {
-	g, to := c.site.globe, c.site.globe.site(name)
+	g, to := c.site.world, c.site.site(name)
 	if g.routes.between(c.site, to).cuts+g.routes.between(to, c.site).cuts > 0 || g.chance(10*g.routes.unruliness) {
 		g.after(time.Second, func() { c.deliver(func() { done(nil) }) })
 		return
@@ -50,7 +50,7 @@ func (c *courier) Ranges(name string, table keyspace.TableID, done func([]keyspa
 	}
 	delay := ms
 	if to != c.site {
-		delay = g.between(2*g.settings.farDelay, 2*g.settings.farDelay+50*ms)
+		delay = g.between(2*g.routes.farDelay, 2*g.routes.farDelay+50*ms)
 	}
 	g.after(delay, func() { c.deliver(func() { done(ranges) }) })
 }
@@ -68,9 +68,9 @@ type parcel struct {
 }
 
 func (c *courier) Exec(name string, cmd kv.Command, timeout time.Duration, done func(kv.Result)) {
-	p := &parcel{courier: c, to: c.site.globe.site(name), command: kv.AppendCommand(nil, &cmd), done: done}
+	p := &parcel{courier: c, to: c.site.site(name), command: kv.AppendCommand(nil, &cmd), done: done}
 	p.cmd = kv.ReadCommand(codec.NewReader(p.command))
-	if p.cmd.Ops[0].Kind == kv.Call && p.to == c.site.globe.directory {
+	if p.cmd.Ops[0].Kind == kv.Call && p.to.name == fleet.DirectoryCell {
 		c.site.globe.overhear(p.cmd.Ops[0].Value, c.site.now)
 	}
 	p.dispatch()
@@ -98,7 +98,7 @@ func (p *parcel) giveUp() {
 func (p *parcel) watch(deadline time.Duration) {
 	s := p.site
 	s.after(min(deadline-s.now, 200*ms), func() {
-		switch audible := s.globe.routes.between(p.to, s).cuts == 0; {
+		switch audible := s.routes.between(p.to, s).cuts == 0; {
 		case p.over():
 		case s.now >= deadline:
 			p.giveUp()
@@ -138,12 +138,12 @@ func (p *parcel) dispatch() {
 }
 
 func (p *parcel) carry(from, to *site, size int, arrive func()) {
-	routes := p.site.globe.routes
+	routes := p.site.routes
 	routes.send(routes.between(from, to), message{size: size, urgent: p.cmd.Ops[0].Kind == kv.Call, arrive: arrive, lost: p.giveUp})
 }
 
 func (p *parcel) arrive(at *process) {
-	g := p.site.globe
+	g := p.site.world
 	at.desk.submit(p.cmd, func() func(kv.Result) {
 		arrived := g.now
 		return func(result kv.Result) {
@@ -170,12 +170,12 @@ func (p *parcel) hear(result kv.Result) {
 // witness tells the chronicle of shipments that have been applied, and of reports.
 func (p *parcel) witness(at *machine, arrived time.Duration, result kv.Result) {
 	g, op := p.site.globe, &p.cmd.Ops[0]
-	if g.trace != nil && p.cmd.IsInternal() {
-		g.tracef(at, "answers %s in table %d: %s -> %v %s", p.site.name, p.cmd.Table, excerpt(op.Kind, op.Value), result.Code, excerpt(op.Kind, append(result.Items, kv.Item{})[0].Value))
+	if p.site.trace != nil && p.cmd.IsInternal() {
+		p.site.tracef(at, "answers %s in table %d: %s -> %v %s", p.site.name, p.cmd.Table, excerpt(op.Kind, op.Value), result.Code, excerpt(op.Kind, append(result.Items, kv.Item{})[0].Value))
 	}
 	var applied eval.Applied
 	switch {
-	case result.Code != kv.OK:
+	case result.Code != kv.OK || g == nil:
 	case op.Kind == kv.Call && p.cmd.Table == cell.GroupTable && p.site == g.directory:
 		g.overhear(result.Items[0].Value, arrived)
 	case op.Kind == kv.Control && p.site == p.to:

@@ -16,7 +16,7 @@ import (
 )
 
 // A desk is the shell of a process's liaison. It stands where package node's
-// fleetDesk does, and is likewise nil in a cell that stands alone.
+// fleetDesk does, and is nil in a cell that stands alone and has no jobs.
 type desk struct {
 	process *process
 	liaison *liaison.Liaison
@@ -30,13 +30,16 @@ var _ liaison.Node = (*desk)(nil)
 // newDesk also completes the configuration of the process's host.
 func newDesk(p *process, config *host.Config) *desk {
 	s, d := p.site, &desk{process: p, stirred: true}
-	if s.globe == nil {
+	if s.globe == nil && s.owners == nil {
 		return nil
 	}
 	d.liaison = liaison.New(liaison.Config{
 		Cell: s.name, Region: s.region, CellID: s.latest.CellID, Origin: p.machine.reading(p.started), World: newCourier(s, p), Node: d,
-		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace,
+		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace, Alone: s.globe == nil, Jobs: d.jobs(),
 	})
+	if s.globe == nil {
+		return d
+	}
 	config.BacklogSize, config.RetryWindow = s.globe.settings.backlog, s.globe.settings.retryWindow
 	config.LeaseWanted = func() { d.post(func() { d.liaison.Hurry(nil) }) }
 	config.WakeStreams = func(bounds keyspace.Bounds) { d.post(func() { d.liaison.WakeStreams(bounds) }) }

@@ -35,6 +35,7 @@ func (s *site) heal() {
 func (s *site) finish() {
 	s.clients.running = false
 	s.converge()
+	s.owners.finish()
 	s.serveEverywhere()
 	s.readBack()
 	s.fallSilent()
@@ -156,7 +157,9 @@ func (s *site) insist(families []ledger.Family, op func(ledger.Family) kv.Op) {
 func (s *site) fallSilent() {
 	s.await("falling silent", func() error {
 		last := s.wiretap.lastWord
-		if s.settings.auditEvery != noAudits {
+		if s.owners != nil {
+			last = 0 // A scheduler keeps confirming that it leads.
+		} else if s.settings.auditEvery != noAudits {
 			last = s.wiretap.lastAlarm
 		}
 		if s.now-last < stillness {

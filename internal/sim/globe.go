@@ -85,7 +85,6 @@ type globe struct {
 	settings  fleetSettings
 	directory *site
 	cells     []*site
-	routes    *routes
 	chronicle *chronicle.Chronicle
 	shoppers  *shoppers
 	operator  *operator
@@ -108,7 +107,7 @@ type membership struct {
 // playFleet founds a fleet, follows a script, heals it, and checks what is left.
 func playFleet(w *world, settings fleetSettings, script func(*globe)) (outcome Outcome) {
 	g := &globe{world: w, settings: settings, chronicle: chronicle.New(), learned: func(fleet.Span) {}}
-	g.routes, g.shoppers, g.operator = newRoutes(g), newShoppers(g), &operator{globe: g}
+	g.routes.farDelay, g.shoppers, g.operator = settings.farDelay, newShoppers(g), &operator{globe: g}
 	defer func() {
 		if v := recover(); v != nil && v != (stopped{}) {
 			panic(v)
@@ -147,7 +146,11 @@ func (g *globe) found() {
 }
 
 func (g *globe) newSite(name, region string) *site {
-	s := newSite(g.world, g.settings.cell)
+	settings := g.settings.cell
+	if name == fleet.DirectoryCell {
+		settings.nodes, settings.batch = settings.nodes-settings.batch, 0
+	}
+	s := newSite(g.world, settings)
 	s.membership, s.lastRange = membership{globe: g, name: name, region: region}, 1<<20
 	for _, m := range s.machines {
 		m.drift = pick(g.dice, 0, g.settings.drift, g.Float64()*g.settings.drift)
@@ -170,11 +173,6 @@ func (g *globe) sites() []*site { return append(slices.Clip(g.cells), g.director
 // survivors returns the cells that have not been destroyed.
 func (g *globe) survivors() []*site {
 	return slices.DeleteFunc(slices.Clone(g.cells), func(s *site) bool { return s.destroyed })
-}
-
-func (g *globe) site(name string) *site {
-	sites := g.sites()
-	return sites[slices.IndexFunc(sites, func(s *site) bool { return s.name == name })]
 }
 
 // learn takes a map that a cell has stored.
@@ -211,6 +209,9 @@ func (g *globe) noteChange(old, s fleet.Span) {
 		if change.did {
 			g.note(change.what, nil)
 		}
+	}
+	if g.owners != nil && s.Phase == fleet.Fenced {
+		g.owners.floor.FailedOver = true
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/host"
 	"github.com/cellstone/cellstone/internal/raftlog"
+	"github.com/cellstone/cellstone/internal/sim/floor"
 	"github.com/cellstone/cellstone/internal/sim/folder"
 )
 
@@ -22,9 +23,11 @@ type machine struct {
 	site   *site
 	id     cell.NodeID
 	domain string
+	pool   string
 
 	drive   *drive
-	process *process // Nil while the node is down.
+	process *process       // Nil while the node is down.
+	runner  *floor.Machine // Nil unless there are jobs.
 	boots   int
 	outages int
 
@@ -32,6 +35,7 @@ type machine struct {
 	drift     float64       // The share by which its monotonic clock runs fast.
 	space     host.Space
 	sickness  sickness
+	detained  bool  // It neither starts nor resumes.
 	forgetful *debt // Set from a loss of synced data until the node has caught up.
 }
 
@@ -71,7 +75,7 @@ func (m *machine) String() string {
 }
 
 func (m *machine) row() cell.Node {
-	return cell.Node{ID: m.id, Name: m.String(), Addr: m.String(), Domain: m.domain, Pool: cell.PoolCheckout, Changed: 1}
+	return cell.Node{ID: m.id, Name: m.String(), Addr: m.String(), Domain: m.domain, Pool: m.pool, Changed: 1}
 }
 
 func (m *machine) up() bool { return m.process != nil }
@@ -96,7 +100,7 @@ func (m *machine) trueTime(d time.Duration) time.Duration {
 
 // start starts the node, unless it is up.
 func (m *machine) start() {
-	if m.up() || m.site.destroyed {
+	if m.up() || m.detained || m.site.destroyed {
 		return
 	}
 	m.boots++
@@ -140,6 +144,9 @@ func (m *machine) cutPower() {
 	}
 	m.drive = m.drive.image()
 	m.outages++
+	if m.runner != nil {
+		m.runner.CutPower()
+	}
 }
 
 // stop is a planned stop. It calls then once the node is down.
@@ -183,6 +190,9 @@ func (m *machine) halted(err error) {
 
 func (m *machine) setSpace(space host.Space) {
 	m.space = space
+	if m.runner != nil {
+		m.runner.SetFull(space != host.Roomy)
+	}
 	if p := m.process; p != nil {
 		p.post(func() { p.host.SetSpace(m.space) })
 	}
@@ -196,7 +206,7 @@ func (m *machine) pause() {
 }
 
 func (m *machine) resume() {
-	if p := m.process; p != nil && p.paused {
+	if p := m.process; p != nil && p.paused && !m.detained {
 		m.site.tracef(m, "resumes")
 		p.paused = false
 		p.nudge()

@@ -57,7 +57,7 @@ func (m *meddler) move(h *history) {
 		newcomer := m.anyMachine()
 		to[m.IntN(len(to))] = newcomer.id
 		crowd := m.those(func(other *machine) bool { return other.domain == newcomer.domain && slices.Contains(to, other.id) })
-		if !slices.Contains(voters, newcomer.id) && len(crowd) <= len(to)/2 {
+		if !slices.Contains(voters, newcomer.id) && newcomer.pool == cell.PoolCheckout && len(crowd) <= len(to)/2 {
 			voters = to
 		}
 	}

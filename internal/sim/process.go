@@ -208,6 +208,9 @@ func (p *process) end() {
 	p.release()
 	p.member.resign()
 	p.machine.process = nil
+	if runner := p.machine.runner; runner != nil {
+		runner.Abandon()
+	}
 }
 
 // release frees the store's memory and goroutines.

@@ -45,6 +45,7 @@ func (g *globe) finish() {
 		g.operator.salvage(s)
 	}
 	g.settle()
+	g.owners.finish()
 	g.until(patience, func() bool { return g.shoppers.busy == 0 })
 	g.serveEverywhere()
 	g.await("making the copies equal", g.copyTrouble)
@@ -120,6 +121,9 @@ func (g *globe) remembered() (m *fleet.Map) {
 func (g *globe) serveEverywhere() {
 	var lists, followed []*chronicle.List
 	for _, s := range g.chronicle.Map.Spans {
+		if s.System() {
+			continue
+		}
 		for !slices.ContainsFunc(g.chronicle.Lists, func(l *chronicle.List) bool { return l.In(s) }) {
 			g.chronicle.NewList(s.Table)
 		}

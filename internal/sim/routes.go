@@ -6,7 +6,8 @@ import (
 
 // routes carry commands and answers between cells, and within one.
 type routes struct {
-	globe      *globe
+	world      *world
+	farDelay   time.Duration // One way, between cells.
 	byEnds     map[[2]*site]*route
 	all        []*route
 	unruliness float64
@@ -32,7 +33,9 @@ type message struct {
 	lost   func() // Its connection has broken.
 }
 
-func newRoutes(g *globe) *routes { return &routes{globe: g, byEnds: map[[2]*site]*route{}} }
+func newRoutes(w *world) *routes {
+	return &routes{world: w, farDelay: ms, byEnds: map[[2]*site]*route{}}
+}
 
 func (rs *routes) between(from, to *site) *route {
 	key := [2]*site{from, to}
@@ -61,7 +64,7 @@ func (rs *routes) bothWays(s *site, others ...*site) []*route {
 }
 
 func (rs *routes) send(r *route, m message) {
-	g, restores, arrive := rs.globe, r.from.restores, m.arrive
+	w, restores, arrive := rs.world, r.from.restores, m.arrive
 	m.arrive = func() {
 		if r.from.restores == restores {
 			arrive()
@@ -70,12 +73,12 @@ func (rs *routes) send(r *route, m message) {
 		}
 	}
 	switch {
-	case g.chance(rs.unruliness):
-		g.note(commandLost, nil)
-		g.after(g.around(ms, time.Second), m.lost)
-	case g.chance(rs.unruliness):
-		g.note(commandLate, nil)
-		r.land(m, g.around(g.settings.farDelay, 12*time.Second))
+	case w.chance(rs.unruliness):
+		w.note(commandLost, nil)
+		w.after(w.around(ms, time.Second), m.lost)
+	case w.chance(rs.unruliness):
+		w.note(commandLate, nil)
+		r.land(m, w.around(rs.farDelay, 12*time.Second))
 	case m.urgent || r.rate == 0 && len(r.waiting) == 0:
 		r.launch(m)
 	default:
@@ -103,15 +106,15 @@ func (r *route) trickle() {
 
 // launch sends a message after the others in its lane.
 func (r *route) launch(m message) {
-	g, delay, lane := r.from.globe, r.from.network.delay(), 0
+	w, delay, lane := r.from.world, r.from.network.delay(), 0
 	if r.from != r.to {
-		delay += g.settings.farDelay + r.delay
+		delay += w.routes.farDelay + r.delay
 	}
 	if m.urgent {
 		lane = 1
 	}
-	r.lastDue[lane] = max(r.lastDue[lane], g.now+delay)
-	r.land(m, r.lastDue[lane]-g.now)
+	r.lastDue[lane] = max(r.lastDue[lane], w.now+delay)
+	r.land(m, r.lastDue[lane]-w.now)
 }
 
 func (r *route) land(m message, delay time.Duration) {
@@ -126,7 +129,7 @@ func (r *route) land(m message, delay time.Duration) {
 
 func (rs *routes) cut(routes []*route) []*route {
 	for _, r := range routes {
-		rs.globe.tracef(nil, "the route %s -> %s is cut", r.from.name, r.to.name)
+		rs.world.tracef(nil, "the route %s -> %s is cut", r.from.name, r.to.name)
 		r.cuts++
 	}
 	return routes
@@ -134,17 +137,17 @@ func (rs *routes) cut(routes []*route) []*route {
 
 // mend ends one cut of each route. What a route has held arrives late, or never.
 func (rs *routes) mend(routes []*route) {
-	g := rs.globe
-	if g.chance(0.5) {
+	w := rs.world
+	if w.chance(0.5) {
 		rs.drop(routes)
 	}
 	for _, r := range routes {
 		if r.cuts = max(0, r.cuts-1); r.cuts > 0 {
 			continue
 		}
-		g.tracef(nil, "the route %s -> %s is open", r.from.name, r.to.name)
+		w.tracef(nil, "the route %s -> %s is open", r.from.name, r.to.name)
 		for _, m := range r.held {
-			g.after(0, m.arrive)
+			w.after(0, m.arrive)
 		}
 		r.held = nil
 	}
@@ -154,7 +157,7 @@ func (rs *routes) mend(routes []*route) {
 func (rs *routes) drop(routes []*route) {
 	for _, r := range routes {
 		for _, m := range r.held {
-			rs.globe.after(0, m.lost)
+			rs.world.after(0, m.lost)
 		}
 		r.held = nil
 	}

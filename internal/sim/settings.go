@@ -9,6 +9,8 @@ import (
 // settings are what differs between runs before anything has happened.
 type settings struct {
 	nodes, domains int
+	batch          int     // The last so many nodes are in that pool.
+	drift          float64 // As in fleetSettings, for a cell that stands alone.
 
 	bufferSize int // Zero for a different one on each node.
 	logSize    int64

@@ -34,8 +34,16 @@ func newSite(w *world, settings settings) *site {
 	s := &site{world: w, membership: membership{name: "east-1", region: "east"}, settings: settings, lastRange: 1000}
 	s.network, s.clients, s.ranges, s.wiretap = newNetwork(s), newClients(s), newRanges(s), newWiretap(s)
 	for i := range settings.nodes {
-		s.machines = append(s.machines, &machine{site: s, id: cell.NodeID(i + 1), domain: fmt.Sprint("rack", i%settings.domains+1)})
+		m := &machine{site: s, id: cell.NodeID(i + 1), domain: fmt.Sprint("rack", i%settings.domains+1), pool: cell.PoolCheckout}
+		if i >= settings.nodes-settings.batch {
+			m.pool = cell.PoolBatch
+		}
+		if settings.drift > 0 {
+			m.drift = pick(w.dice, 0, settings.drift, w.Float64()*settings.drift)
+		}
+		s.machines = append(s.machines, m)
 	}
+	w.founded = append(w.founded, s)
 	return s
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,6 +28,10 @@ type world struct {
 	agenda    agenda
 	scheduled uint64
 
+	founded []*site // In order of founding.
+	routes  *routes
+	owners  *owners // Nil unless there are jobs.
+
 	trace   io.Writer // Nil for none.
 	digest  *xxhash.Digest
 	tally   Tally
@@ -37,7 +42,13 @@ type world struct {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{dice: newDice(seed), trace: trace, digest: xxhash.New(), tally: Tally{}, ambush: func(Happening, *machine) {}}
+	w := &world{dice: newDice(seed), trace: trace, digest: xxhash.New(), tally: Tally{}, ambush: func(Happening, *machine) {}}
+	w.routes = newRoutes(w)
+	return w
+}
+
+func (w *world) site(name string) *site {
+	return w.founded[slices.IndexFunc(w.founded, func(s *site) bool { return s.name == name })]
 }
 
 // after schedules an event. Those for one instant run in the order scheduled.

@@ -59,7 +59,7 @@ func (c *Chronicle) Requested(req admin.FailoverRequest) {
 func (c *Chronicle) Stated(f admin.Failover) {
 	var fenced []fleet.Span
 	for _, s := range slices.Backward(c.records) {
-		if s.Phase != fleet.Fenced || s.Home.Cell != f.Cell || f.DryRun {
+		if s.Phase != fleet.Fenced || s.Home.Cell != f.Cell || s.System() || f.DryRun {
 			continue
 		}
 		if len(fenced) == f.Spans+len(f.LeftBehind) || slices.ContainsFunc(fenced, func(other fleet.Span) bool { return overlap(s, other) }) {

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/sim/floor"
+)
+
+var jobHappenings Happenings
+
+func inJobs(name string) Happening {
+	jobHappenings = append(jobHappenings, Happening(name))
+	return Happening(name)
+}
+
+func init() {
+	for _, event := range floor.Events {
+		inJobs(string(event))
+	}
+}
+
+var (
+	jobAccepted   = inJobs("job accepted")
+	jobRepeated   = inJobs("job submitted again")
+	jobStopped    = inJobs("job stopped")
+	nameReused    = inJobs("job's name used again")
+	serviceEdited = inJobs("service scaled or updated")
+	loanMade      = inJobs("loan made")
+	loanFinished  = inJobs("open loan got its nodes")
+	longOutage    = inJobs("node out for up to two leases")
+	machineFrozen = inJobs("machine frozen")
+)
+
+// RunJobs is Run for a cell with jobs and loans. Its faults come in spells, each
+// long enough for a lease to run out.
+func RunJobs(seed uint64, trace io.Writer) Outcome {
+	w := newWorld(seed, trace).withJobs()
+	settings := randomSettings(w.dice)
+	settings.nodes, settings.batch = settings.nodes+3, 3
+	settings.drift = pick(w.dice, 0, 0.1)
+	return play(w, settings, func(s *site) {
+		s.owners.start()
+		for range 3 {
+			s.routes.unruliness = settings.unruliness
+			if s.chance(0.6) {
+				s.nemesis = unleash(s)
+			}
+			s.wait(s.between(10*time.Second, 25*time.Second))
+			s.routes.heal()
+			s.calm()
+			s.wait(s.between(0, 3*time.Second))
+		}
+		s.owners.rest()
+		s.heal()
+	})
+}
+
+// RunFleetJobs is RunFleet with jobs and loans.
+func RunFleetJobs(seed uint64, trace io.Writer) Outcome {
+	w := newWorld(seed, trace).withJobs()
+	settings := randomFleet(w.dice)
+	settings.cell.nodes, settings.cell.batch = settings.cell.nodes+2, 2
+	return playFleet(w, settings, func(g *globe) {
+		if g.chance(0.25) {
+			g.shoppers.start()
+		}
+		g.owners.start()
+		fate := tempt(g)
+		g.wait(turmoil + 15*time.Second)
+		fate.over = true
+		g.owners.rest()
+	})
+}
+
+// withJobs gives every node of the world a runner, and every cell a scheduler.
+func (w *world) withJobs() *world {
+	w.owners = &owners{world: w, floor: floor.New(overseer{w}, w.Rand)}
+	return w
+}
+
+// misfortune strikes for longer than a nemesis would, and no healing cuts it short.
+func (o *owners) misfortune() {
+	s := pick(o.dice, o.cells()...)
+	m := pick(o.dice, s.anyMachine(), s.machines[len(s.machines)-1], s.chief())
+	if s.destroyed || !s.established() || m.detained {
+		return
+	}
+	o.note(longOutage, nil)
+	var links []*link
+	pick(o.dice, m.kill, m.cutPower, m.pause, func() { links = s.network.isolate(m) }, m.suspend, m.freeze)()
+	m.detained = true
+	o.after(o.between(3*time.Second, 26*time.Second), func() {
+		pick(o.dice, s.network.unclog, s.network.reconnect)(links)
+		m.discharge()
+	})
+}
+
+// suspend stops the node and its tasks alike.
+func (m *machine) suspend() { m.stopAll(false) }
+
+// freeze stops the clock of their leases too. Permits and a cell's own leases rest on
+// the clocks of nodes that hold replicas, so those are only suspended.
+func (m *machine) freeze() { m.stopAll(m.pool == cell.PoolBatch) }
+
+func (m *machine) stopAll(withClock bool) {
+	m.site.note(machineFrozen, nil)
+	m.site.tracef(m, "is frozen; its clock too: %v", withClock)
+	m.pause()
+	m.runner.Freeze(withClock)
+	m.detained = true
+}
+
+// discharge lets a machine that was detained run again.
+func (m *machine) discharge() {
+	if m.detained {
+		m.site.tracef(m, "is discharged")
+		m.detained = false
+		m.runner.Thaw()
+		m.resume()
+		m.start()
+	}
+}
+
+// rest ends the owners' commands, and their misfortunes.
+func (o *owners) rest() {
+	o.running = false
+	for _, s := range o.cells() {
+		s.each((*machine).discharge)
+	}
+}
