@@ -34,13 +34,13 @@ var symptoms = map[string]string{
 	"zero-lag":         `lag understated`,
 	"no-fence":         `two homes`,
 	"range-watermarks": `no prefix`,
+	"early-grant":      `two instances`,
+	"no-task-fence":    `an old lease wrote`,
+	"two-pools":        `two pools`,
 }
 
 func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 	for _, bug := range planted.Bugs {
-		if bug.Jobs && symptoms[bug.Name] == "" {
-			continue // TestPlantedBugsInJobsAreCaught has it, with real processes.
-		}
 		t.Run(bug.Name, func(t *testing.T) {
 			program, err := bug.BuildTest(t.Context(), t.TempDir(), "./internal/sim")
 			if err != nil {
@@ -49,6 +49,8 @@ func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 			run := "-test.run=TestSeeds"
 			if bug.Fleet {
 				run = "-test.run=TestFleetSeeds"
+			} else if bug.Jobs {
+				run = "-test.run=TestJobSeeds"
 			}
 			output, _ := exec.CommandContext(t.Context(), program, run, "-seeds=1000", "-failures=3").CombinedOutput()
 			caught := regexp.MustCompile(`seed \d+ failed .*(` + symptoms[bug.Name] + `).*`).Find(output)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
@@ -30,6 +31,7 @@ var (
 	loanMade      = inJobs("loan made")
 	loanFinished  = inJobs("open loan got its nodes")
 	longOutage    = inJobs("node out for up to two leases")
+	tasksOrphaned = inJobs("node restarted without its tasks' records")
 	machineFrozen = inJobs("machine frozen")
 )
 
@@ -83,18 +85,36 @@ func (w *world) withJobs() *world {
 // misfortune strikes for longer than a nemesis would, and no healing cuts it short.
 func (o *owners) misfortune() {
 	s := pick(o.dice, o.cells()...)
-	m := pick(o.dice, s.anyMachine(), s.machines[len(s.machines)-1], s.chief())
+	m, hosts := pick(o.dice, s.anyMachine(), s.chief()), s.those((*machine).hasService)
+	if len(hosts) > 0 && o.chance(0.6) {
+		m = pick(o.dice, hosts...)
+	}
 	if s.destroyed || !s.established() || m.detained {
+		return
+	}
+	if o.chance(0.1) {
+		m.loseTaskRecords()
 		return
 	}
 	o.note(longOutage, nil)
 	var links []*link
 	pick(o.dice, m.kill, m.cutPower, m.pause, func() { links = s.network.isolate(m) }, m.suspend, m.freeze)()
 	m.detained = true
-	o.after(o.between(3*time.Second, 26*time.Second), func() {
+	o.after(o.between(6*time.Second, 26*time.Second), func() {
 		pick(o.dice, s.network.unclog, s.network.reconnect)(links)
 		m.discharge()
 	})
+}
+
+// hasService finds the machines whose tasks would outlast a lease.
+func (m *machine) hasService() bool { return slices.ContainsFunc(m.tasks(), (*floor.Instance).Endless) }
+
+// loseTaskRecords restarts a node that then knows nothing of the tasks that it runs.
+func (m *machine) loseTaskRecords() {
+	m.site.note(tasksOrphaned, nil)
+	m.kill()
+	m.runner.LoseRecords()
+	m.start()
 }
 
 // suspend stops the node and its tasks alike.

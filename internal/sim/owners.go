@@ -64,8 +64,8 @@ func (o *owners) name(kind string) string {
 func (o *owners) start() {
 	o.running = true
 	services := []*order{o.place(o.service(cell.PoolCheckout, 2)), o.place(o.service(cell.PoolCheckout, 2)), o.place(o.service(cell.PoolBatch, 1))}
-	o.often(pick(o.dice, time.Second, 3*time.Second), func() { o.place(o.batch(o.name("batch"))) })
-	o.often(pick(o.dice, 3*time.Second, 6*time.Second, 12*time.Second), o.misfortune)
+	o.often(pick(o.dice, 1500*ms, 4*time.Second), func() { o.place(o.batch(o.name("batch"))) })
+	o.often(pick(o.dice, 3*time.Second, 5*time.Second, 9*time.Second), o.misfortune)
 	o.often(6*time.Second, func() { o.edit(pick(o.dice, services[:2]...)) })
 	o.often(time.Second, func() { o.meddle(pick(o.dice, o.orders...)) })
 	o.often(8*time.Second, o.borrow)

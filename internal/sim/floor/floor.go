@@ -87,6 +87,9 @@ func (in *Instance) String() string {
 // Pool returns the pool that the instance's job asked for.
 func (in *Instance) Pool() string { return in.pool }
 
+// Endless reports whether the instance is a service's.
+func (in *Instance) Endless() bool { return in.lasts == 0 }
+
 // Begun counts the instances that there have ever been.
 func (f *Floor) Begun() int { return len(f.all) }
 
@@ -124,8 +127,8 @@ func (f *Floor) checkAlone(in *Instance) {
 // checkPool is P19.
 func (f *Floor) checkPool(in *Instance) {
 	m := in.Machine
-	for _, r := range m.runs {
-		if other := r.instance; other != nil && other.Outcome == "" && other.pool != in.pool && !m.dazed() {
+	for _, other := range f.Running(func(other *Instance) bool { return other.Machine == m }) {
+		if other.pool != in.pool && !m.dazed() {
 			f.world.Failf("two pools: %v, beside %v", in, other)
 		}
 	}

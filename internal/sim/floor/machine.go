@@ -25,6 +25,7 @@ type Machine struct {
 	problem string
 	news    func()
 	runs    []*run // Those that are listed, or have not exited.
+	orphans []*run // Those that the node cannot find.
 	latest  map[job.TaskID]job.LeaseEpoch
 
 	frozen     *freeze
@@ -66,12 +67,15 @@ func (m *Machine) Abandon() {
 // CutPower ends every task. No record of one was synced, so any may be gone.
 func (m *Machine) CutPower() {
 	m.Abandon()
-	for _, r := range m.runs {
+	for _, r := range slices.Concat(m.runs, m.orphans) {
 		r.end(job.Lost, "its machine lost power")
 	}
 	m.forget(func(*run) bool { return m.floor.rand.IntN(2) == 0 })
 	m.frozen, m.dazedUntil = nil, 0
 }
+
+// LoseRecords hides every task from the node's next process. They run on.
+func (m *Machine) LoseRecords() { m.runs, m.orphans = nil, append(m.orphans, m.runs...) }
 
 func (m *Machine) forget(test func(*run) bool) {
 	m.runs = slices.DeleteFunc(m.runs, func(r *run) bool {
@@ -159,7 +163,7 @@ func (m *Machine) Assign(leases []job.Lease) {
 	}
 	for _, r := range m.runs {
 		if !r.listed {
-			r.kill(job.Lost, "it was not listed")
+			r.kill("it was not listed")
 		}
 	}
 }

@@ -56,10 +56,10 @@ func (r *run) supervise() {
 	}
 }
 
-func (r *run) kill(outcome job.Outcome, reason string) {
+func (r *run) kill(reason string) {
 	if m := r.machine; !r.dying {
 		r.dying = true
-		m.after(m.floor.upTo(killMargin), func() { r.end(outcome, reason) })
+		m.after(m.floor.upTo(killMargin), func() { r.end(job.Lost, reason) })
 	}
 }
 
@@ -71,7 +71,7 @@ func (r *run) start(a job.Assignment) {
 	in := &Instance{program: programOf(a.Spec), Task: a.Task, Epoch: a.Epoch, Token: a.Env[job.EnvToken], Machine: m, Began: f.world.Now()}
 	f.begin(in)
 	r.instance, r.State, r.Healthy = in, job.Running, true
-	if in.lasts > 0 {
+	if !in.Endless() {
 		m.after(in.lasts, r.finish)
 	}
 	r.keepWriting()
