@@ -22,7 +22,7 @@ type Visit struct {
 func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	n := b.node(c.Node)
 	v, before, was := &Visit{node: n, arrived: b.now}, b.rejection(n, n.pool), n.fitness
-	n.heard, n.live, n.nudged, n.fitness = b.now, true, false, c.Fitness
+	n.heard, n.live, n.nudged, n.fitness, n.visit = b.now, true, false, c.Fitness, v
 	b.hearAll(v, c.Reports)
 	rejected := b.rejection(n, n.pool)
 	b.stirred = b.stirred || rejected != before || n.fitness != was
@@ -106,8 +106,16 @@ func (v *Visit) Stored() bool {
 	return !slices.ContainsFunc(v.granted, func(t *task) bool { return !t.saved() })
 }
 
-// Orders answers a visit.
+// early reports whether a lease would start a task beside one of another pool. It may
+// have been granted long ago, and lain in a docket that could not be read.
+func (l *lease) early() bool { return !l.listed && l.notice == "" && l.node.leaving() > 0 }
+
+// Orders answers a visit, unless another has come since. That one may have been
+// sent long ago, even before a restart, so the node is asked to say it all again.
 func (b *Board) Orders(v *Visit) job.Orders {
+	if v != v.node.visit {
+		return job.Orders{More: true}
+	}
 	answer, starts := job.Orders{Orders: make([]job.Order, 0, len(v.over)+len(v.node.leases))}, 0
 	for _, r := range v.over {
 		if t := b.find(r.Task, r.Epoch); t != nil && t.leaseAt(r.Epoch) == nil && t.saved() {
@@ -116,7 +124,7 @@ func (b *Board) Orders(v *Visit) job.Orders {
 	}
 	for _, l := range v.node.leases {
 		left := min(l.renewed, v.arrived, l.docket.horizon()) + job.LeaseTerm - v.arrived
-		if l.offered || l.forgotten() || !l.stored() || left <= 0 {
+		if l.offered || l.forgotten() || l.early() || !l.stored() || left <= 0 {
 			continue
 		}
 		if starts += oneIf(!l.listed); l.listed || starts <= maxStarts {

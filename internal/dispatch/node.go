@@ -27,6 +27,7 @@ type node struct {
 	draining, paused   bool   // Paused is for maintenance.
 
 	heard     time.Duration // No lease of its runs from any later moment.
+	visit     *Visit        // The last to arrive.
 	live      bool
 	nudged    bool
 	fitness   job.Fitness

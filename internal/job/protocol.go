@@ -32,7 +32,7 @@ type CheckIn struct {
 // ended: the scheduler may not have read its record yet.
 type Orders struct {
 	Orders []Order `json:"orders,omitempty"`
-	More   bool    `json:"more,omitempty"` // There are tasks to start that did not fit.
+	More   bool    `json:"more,omitempty"` // The node should ask again at once.
 }
 
 // An Order is about one lease.
