@@ -9,17 +9,18 @@ import (
 	"github.com/cellstone/cellstone/internal/sim/floor"
 )
 
-var jobHappenings Happenings
+var jobHappenings = happeningsOf(floor.Events)
+
+func happeningsOf(events []floor.Event) (all Happenings) {
+	for _, event := range events {
+		all = append(all, Happening(event))
+	}
+	return all
+}
 
 func inJobs(name string) Happening {
 	jobHappenings = append(jobHappenings, Happening(name))
 	return Happening(name)
-}
-
-func init() {
-	for _, event := range floor.Events {
-		inJobs(string(event))
-	}
 }
 
 var (
@@ -37,14 +38,16 @@ var (
 
 // RunJobs is Run for a cell with jobs and loans. Its faults come in spells, each
 // long enough for a lease to run out.
-func RunJobs(seed uint64, trace io.Writer) Outcome {
+func RunJobs(seed uint64, trace io.Writer) Outcome { return runJobs(seed, trace, 3) }
+
+func runJobs(seed uint64, trace io.Writer, spells int) Outcome {
 	w := newWorld(seed, trace).withJobs()
 	settings := randomSettings(w.dice)
 	settings.nodes, settings.batch = settings.nodes+3, 3
 	settings.drift = pick(w.dice, 0, 0.1)
 	return play(w, settings, func(s *site) {
 		s.owners.start()
-		for range 3 {
+		for range spells {
 			s.routes.unruliness = settings.unruliness
 			if s.chance(0.6) {
 				s.nemesis = unleash(s)
@@ -61,6 +64,10 @@ func RunJobs(seed uint64, trace io.Writer) Outcome {
 
 // RunFleetJobs is RunFleet with jobs and loans.
 func RunFleetJobs(seed uint64, trace io.Writer) Outcome {
+	return runFleetJobs(seed, trace, time.Minute)
+}
+
+func runFleetJobs(seed uint64, trace io.Writer, faultsLast time.Duration) Outcome {
 	w := newWorld(seed, trace).withJobs()
 	settings := randomFleet(w.dice)
 	settings.cell.nodes, settings.cell.batch = settings.cell.nodes+2, 2
@@ -70,7 +77,7 @@ func RunFleetJobs(seed uint64, trace io.Writer) Outcome {
 		}
 		g.owners.start()
 		fate := tempt(g)
-		g.wait(turmoil + 15*time.Second)
+		g.wait(faultsLast)
 		fate.over = true
 		g.owners.rest()
 	})
