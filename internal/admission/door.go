@@ -19,6 +19,9 @@ type door struct {
 
 const unlimited = math.MaxInt32 / 2
 
+// fewestHot is how many requests for one tag must be waiting before it can be hot.
+const fewestHot = 8
+
 // Doors are the doors of a node's standing queues. Any goroutine may use them.
 type Doors []*door
 
@@ -71,7 +74,7 @@ func (q *Queue[T]) tendDoor() {
 
 func (q *Queue[T]) markHot() {
 	for tag, waiting := range q.tags {
-		q.door.hot[tag].Store(int(waiting) >= minBatch && int(waiting) > q.count/8)
+		q.door.hot[tag].Store(waiting >= fewestHot && int(waiting) > q.count/8)
 	}
 }
 

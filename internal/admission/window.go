@@ -9,10 +9,12 @@ import (
 const MaxBatch = 512
 
 const (
-	minBatch = 8
+	// A round of replication costs as much as dozens of requests. Smaller batches would be
+	// no quicker, and would waste the time that makes them late.
+	minBatch = 64
 
 	// slack is how much longer than on an idle node a batch may take.
-	slack = 15 * time.Millisecond
+	slack = 20 * time.Millisecond
 
 	resizeEvery = 20 * time.Millisecond
 

@@ -65,7 +65,8 @@ func fixCores(o *Options) (undo func() error, err error) {
 type surge struct {
 	*crowd.Crowd
 	polite, rude map[string]*crowd.Group
-	lost         []string // Cells that were failed over.
+	spans        []admin.RangeStatus // As they were when the drill began.
+	lost         []string            // Cells that were failed over.
 }
 
 // gather makes the crowd, and finds the capacity of a cell unless it was given.
@@ -75,6 +76,7 @@ func (s *stage) gather() {
 	c, err := crowd.New(crowd.Config{Client: place, Servers: max(len(s.ownCores)*2/3, leastServers), Seed: s.Seed})
 	s.must(err)
 	s.open, s.surge = append(s.open, c), &surge{Crowd: c, polite: map[string]*crowd.Group{}, rude: map[string]*crowd.Group{}}
+	s.surge.spans = s.ranges()
 	for _, home := range s.cells() {
 		kind := crowd.Kind{Name: home, Table: s.table, Where: s.keysOf(home)}
 		s.surge.polite[home] = c.Add(kind)
@@ -96,13 +98,18 @@ func (s *stage) keysOf(home string) func(key string) bool {
 	if s.Cells == 1 {
 		return nil
 	}
-	spans := slices.DeleteFunc(s.ranges(), func(r admin.RangeStatus) bool { return r.Cell != home })
+	spans := slices.DeleteFunc(slices.Clone(s.surge.spans), func(r admin.RangeStatus) bool { return r.Cell != home })
 	if len(spans) == 0 {
 		s.must(fmt.Errorf("%s is home to no key", home))
 	}
 	return func(key string) bool {
 		return slices.ContainsFunc(spans, func(r admin.RangeStatus) bool { return contains(r, key) })
 	}
+}
+
+// wasHome reports whether a cell was first home to a span, or to the one that it split from.
+func (u *surge) wasHome(home string, span admin.RangeStatus) bool {
+	return slices.ContainsFunc(u.spans, func(r admin.RangeStatus) bool { return r.Cell == home && r.First <= span.First && span.Last <= r.Last })
 }
 
 // findCapacity loads every cell alike, so that each also bears its share of the streams.
