@@ -72,13 +72,13 @@ func (d *draft) heir(s fleet.Span) (fleet.Copy, bool) {
 
 // approach freezes a moving span once the stall will be short.
 func (d *draft) approach(s fleet.Span) {
-	_, wanted := d.heir(s)
+	heir, wanted := d.heir(s)
 	switch {
 	case !wanted && s.Incoming != nil:
 		d.giveUp(s)
 	case !wanted:
 		d.amend(s, func(n *note) { n.To = "" })
-	case d.laggard(s) == "" && d.straggler(s) == nil && d.rested(s):
+	case d.laggard(s) == "" && d.straggler(s) == nil && d.rested(s) && !d.stalled(s, heir):
 		s.Phase = fleet.Frozen
 		d.put(s, "frozen")
 	}
@@ -98,6 +98,19 @@ func (d *draft) straggler(s fleet.Span) *fleet.Follower {
 		}
 	}
 	return nil
+}
+
+// stalled reports whether the stream that a span would join has stopped. One of its
+// ranges may have no majority, and the span cannot open in its new home without them all.
+func (d *draft) stalled(s fleet.Span, heir fleet.Copy) bool {
+	kept := d.bestLeftover(s, heir).Cell
+	return !d.tableOf(s).NoStandby && slices.ContainsFunc(d.Map.Spans, func(other fleet.Span) bool {
+		if other.Home.Cell != heir.Cell || other.System() != s.System() || !standingByIn(kept)(other) {
+			return false
+		}
+		stream := d.standing(other, *other.Standby).stream
+		return !stream.Broken && stream.Lag > liveFor
+	})
 }
 
 // finishMove opens a new epoch once all of a frozen span's copies are equal.

@@ -142,6 +142,7 @@ func (d *draft) unsettled() string {
 // holdUp says what a span waits for, as the end of a sentence.
 func (d *draft) holdUp(s fleet.Span) string {
 	straggler, to := d.straggler(s), cmp.Or(d.Notes[s.ID].To, d.destination(s))
+	heir, moving := d.heir(s)
 	switch {
 	case !d.mayRevise(s):
 		return fmt.Sprintf("waits for %s to confirm it to the restarted directory", cmp.Or(d.unconfirmed(s), d.unheard()))
@@ -153,6 +154,8 @@ func (d *draft) holdUp(s fleet.Span) string {
 		return d.waitsOn(s.Incoming.Cell, fmt.Sprintf("to be seeded (%.0f%%)", 100*d.standing(s, *s.Incoming).Seeded))
 	case straggler != nil && (to != "" || !d.standing(s, *straggler).ready()):
 		return d.waitsOn(straggler.Cell, "to catch up")
+	case moving && d.stalled(s, heir):
+		return fmt.Sprintf("waits for the stream from %s to %s to catch up", to, d.bestLeftover(s, heir).Cell)
 	case to != "":
 		return d.waitsOn(to, "to take it over")
 	case s.Incoming == nil && len(d.usable(s, d.protectors(s))) == 0:

@@ -43,10 +43,7 @@ func (e *Envoy) reviewDuties(t *agent.Task) {
 }
 
 func (e *Envoy) carryOut(t *agent.Task, s fleet.Span, d *duty) {
-	agent.Each(t, e.copiesHere(s), func(t *agent.Task, c fleet.Copy) {
-		assign := e.assignment(s, c)
-		agent.Each(t, t.Pieces(c.Cell, assign.Bounds), func(t *agent.Task, piece keyspace.Bounds) { e.assign(t, assign, piece) })
-	})
+	agent.Each(t, e.copiesHere(s), func(t *agent.Task, c fleet.Copy) { e.assignAll(t, e.assignment(s, c), &herald{span: s}) })
 	d.report.Enacted, d.report.Drained = true, s.Phase == fleet.Frozen && s.Home.Cell == e.config.Name
 	e.news++
 
@@ -79,6 +76,7 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 	if c != s.Home {
 		return a
 	}
+	a.Unannounced = s.Standby != nil && !s.Standby.Seed
 	table, _ := e.fleet.Table(s.Table)
 	if a.Role.Mode, a.Role.LagLimit = eval.Home, table.LagLimit; s.Phase == fleet.Frozen {
 		a.Role.Mode = eval.Frozen
@@ -93,7 +91,7 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 
 // assign returns once every range in a piece has its role, and if that is to be
 // frozen, has drained. A range may first have to be created, or split.
-func (e *Envoy) assign(t *agent.Task, a eval.Assign, piece keyspace.Bounds) {
+func (e *Envoy) assign(t *agent.Task, a eval.Assign, piece keyspace.Bounds, h *herald) {
 	for pause := retryAfter; ; {
 		var answer eval.Assigned
 		_, err := eval.ParseAnswer(t.Exec(e.config.Name, eval.Control{Assign: &a}.Command(piece, nil), agent.Timeout), &answer)
@@ -105,6 +103,9 @@ func (e *Envoy) assign(t *agent.Task, a eval.Assign, piece keyspace.Bounds) {
 			return
 		case assigned:
 			piece.First = answer.Bounds.Last + 1
+		case err == nil && a.Unannounced:
+			e.announce(t, h)
+			a.Unannounced = false
 		case has.Mode == eval.Following && has != a.Released && (has.Epoch != a.Role.Epoch || has.Source != a.Role.Source):
 			e.release(t, has.Source)
 			a.Released = has

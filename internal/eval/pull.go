@@ -49,6 +49,7 @@ type Pulled struct {
 	Lost    bool            `json:",omitempty"`
 	Crowded bool            `json:",omitempty"`
 	Ready   bool            // The range is a home that knows the follower.
+	Census  fleet.Census    `json:",omitempty"`
 
 	// It has no other entry or version in (From, To], nor ever will. From is zero
 	// if the follower needs nothing earlier.
@@ -80,7 +81,7 @@ type feed struct {
 
 func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	span := &e.batch.Meta.Span
-	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time, Tenure: e.opened, Crowded: e.crowded}
+	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time, Tenure: e.opened, Crowded: e.crowded, Census: span.Census}
 	f := span.Outbox.follower(p.Follower)
 	if mode := span.Role.Mode; f == nil || span.Role.Epoch != p.Epoch || mode != Home && mode != Frozen {
 		return answer, nil, nil

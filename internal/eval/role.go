@@ -41,15 +41,24 @@ func (r Role) Compare(other Role) int {
 // Span is the state that a range has because it is part of a span's copy.
 type Span struct {
 	Role   Role
-	Outbox Outbox // Of a home.
+	Outbox Outbox       // Of a home.
+	Census fleet.Census // Its followers may take nothing from it until they know as much.
 
 	// Of a follower: the number and the time of the last shipment applied.
 	Applied uint64
 	Through kv.Timestamp
 }
 
+// withCensus is added to an encoded Mode that a Census follows.
+const withCensus Mode = 8
+
 func appendSpan(b []byte, s *Span) []byte {
-	if b = codec.AppendUint(b, s.Role.Mode); s.Role.Mode == Unassigned {
+	if s.Census == 0 {
+		b = codec.AppendUint(b, s.Role.Mode)
+	} else {
+		b = codec.AppendUint(codec.AppendUint(b, s.Role.Mode|withCensus), s.Census)
+	}
+	if s.Role.Mode == Unassigned {
 		return b
 	}
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Role.Epoch), s.Role.Revision), s.Role.Source)
@@ -58,7 +67,11 @@ func appendSpan(b []byte, s *Span) []byte {
 }
 
 func readSpan(r *codec.Reader) (s Span) {
-	if s.Role.Mode = Mode(r.UintUpTo(uint64(Retired))); s.Role.Mode == Unassigned {
+	mode := Mode(r.UintUpTo(uint64(Retired | withCensus)))
+	if mode&withCensus != 0 {
+		s.Census = fleet.Census(r.Uint())
+	}
+	if s.Role.Mode = min(mode&^withCensus, Retired); s.Role.Mode == Unassigned {
 		return s
 	}
 	s.Role.Epoch, s.Role.Revision, s.Role.Source = fleet.Epoch(r.Uint()), fleet.Revision(r.Uint()), fleet.StreamID(r.UintUpTo(math.MaxUint32))
@@ -78,6 +91,11 @@ type Assign struct {
 	// Released is a following role whose stream has been applied to its end. A
 	// follower takes no other part before that.
 	Released Role
+
+	// Census raises the range's own, whatever becomes of the role. Unannounced keeps
+	// it from beginning an epoch, because the rest of its stream has yet to get one.
+	Census      fleet.Census `json:",omitempty"`
+	Unannounced bool         `json:",omitempty"`
 }
 
 // Assigned answers an Assign.
@@ -89,12 +107,16 @@ type Assigned struct {
 
 func (e *Evaluator) assign(a Assign) Assigned {
 	span := &e.batch.Meta.Span
+	if a.Census > span.Census {
+		span.Census, e.stamp = a.Census, true
+	}
 	within := a.Bounds.First <= e.bounds.First && e.bounds.Last <= a.Bounds.Last
-	if within && a.Role.Mode != Unassigned && a.Role.Compare(span.Role) > 0 && !span.Role.mustRelease(a) {
+	early := span.Role.mustRelease(a) || a.Unannounced && a.Role.Epoch != span.Role.Epoch
+	if within && a.Role.Mode != Unassigned && a.Role.Compare(span.Role) > 0 && !early {
 		e.batch.Meta.Clock++
 		e.stamp = true
 		if a.Role.Epoch != span.Role.Epoch && a.Role.Mode != Retired {
-			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through}
+			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census}
 			e.batch.Trim = true
 		}
 		if span.Role = a.Role; a.Role.Mode != Retired {

@@ -49,3 +49,21 @@ func TestReadingsKeepTheLatestOfAFewClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestAMapKnowsACensusOnceItHasEveryEpoch(t *testing.T) {
+	home := &Map{Era: 2, Spans: []Span{{Epoch: 1}, {Epoch: 3}}}
+	for name, c := range map[string]struct {
+		m    *Map
+		want bool
+	}{
+		"the same":                        {home, true},
+		"from before a move":              {&Map{Era: 2, Heard: []string{"home"}, Spans: []Span{{Epoch: 1}, {Epoch: 2}}}, false},
+		"from before a table":             {&Map{Era: 2, Spans: []Span{{Epoch: 3}}}, false},
+		"of a directory that forgot":      {&Map{Era: 3, Spans: []Span{{Epoch: 1}, {Epoch: 2}}}, false},
+		"of one that overruled the epoch": {&Map{Era: 3, Heard: []string{"home"}, Spans: []Span{{Epoch: 1}, {Epoch: 2}}}, true},
+	} {
+		if got := c.m.Knows(home.Census(), "home"); got != c.want {
+			t.Errorf("a map %s: got %v", name, got)
+		}
+	}
+}

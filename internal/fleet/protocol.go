@@ -98,8 +98,8 @@ type MemberReport struct {
 	Copy  keyspace.TableID `json:"copy"`
 
 	// A Ready copy is seeded and at the stream's watermark. A standby is briefly
-	// not, after its span has moved; until then it is a stream of its own, which
-	// holds at least the whole of the last epoch.
+	// not, after its span has moved; until then it holds the whole of the last
+	// epoch, and the stream waits for it.
 	Ready bool `json:"ready"`
 
 	Seeded float64 `json:"seeded"`         // From 0 to 1.

@@ -18,6 +18,7 @@ type fate struct {
 	troubled map[*site]bool // Each cell suffers one fault of its own at a time.
 	backups  []backup
 	trap     float64 // The chance that a change of a span costs one of its cells a fault.
+	epochs   map[fleet.SpanID]fleet.Epoch
 	over     bool
 }
 
@@ -35,7 +36,7 @@ var (
 )
 
 func tempt(g *globe) *fate {
-	f := &fate{globe: g, troubled: map[*site]bool{}}
+	f := &fate{globe: g, troubled: map[*site]bool{}, epochs: map[fleet.SpanID]fleet.Epoch{}}
 	f.longest, f.trap = pick(g.dice, 2*time.Second, 8*time.Second, 20*time.Second), pick(g.dice, 0, 0.05, 0.3)
 	share := pick(g.dice, 0.2, 0.5, 1)
 	for len(f.blows) < 3 {
@@ -79,13 +80,26 @@ func (f *fate) eventually(undo func()) { f.within(100*ms, f.longest, undo) }
 
 // spring strikes a span's home, a follower or the directory, just as the span changes.
 func (f *fate) spring(s fleet.Span) {
-	if !f.chance(f.trap) {
+	if s.Standby != nil && !s.Standby.Seed && s.Epoch > f.epochs[s.ID] && s.Epoch > 1 && f.chance(f.trap) {
+		f.strand(s)
+	}
+	if f.epochs[s.ID] = s.Epoch; !f.chance(f.trap) {
 		return
 	}
 	victim := pick(f.dice, f.directory, f.site(s.Home.Cell), f.site(pick(f.dice, s.Copies()...).Cell))
 	f.within(0, 4*f.settings.farDelay, func() {
 		f.note(struckInMidChange, nil)
 		pick(f.dice, (*fate).killAll, (*fate).killChief, (*fate).blackOut, (*fate).pauseAll, (*fate).isolate, (*fate).forgetChange)(f, victim)
+	})
+}
+
+// strand fails over a span's new home, while the standby is slow to take the span in.
+func (f *fate) strand(s fleet.Span) {
+	standby := f.site(s.Standby.Cell)
+	f.depose(standby, pick(f.dice, standby.chief(), standby.leaderOf(standby.rangeAt(s.Standby.Table, s.First))))
+	f.within(200*ms, 1500*ms, func() {
+		f.isolate(f.site(s.Home.Cell))
+		f.splitBrain(f.site(s.Home.Cell))
 	})
 }
 

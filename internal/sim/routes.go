@@ -11,6 +11,7 @@ type routes struct {
 	byEnds     map[[2]*site]*route
 	all        []*route
 	unruliness float64
+	detained   func(*parcel) bool // If a story sets it, these commands wait where they are.
 }
 
 // A route is one direction between two cells. Calls have a lane of their own, as
@@ -164,7 +165,7 @@ func (rs *routes) drop(routes []*route) {
 }
 
 func (rs *routes) heal() {
-	rs.unruliness = 0
+	rs.unruliness, rs.detained = 0, nil
 	for _, r := range rs.all {
 		r.cuts, r.delay, r.rate = 0, 0, 0
 	}

@@ -67,9 +67,14 @@ type page struct {
 	next       *seedPlace
 }
 
-// active reports whether the watermark must wait for the member. A newcomer
-// does not hold up the others until all its ranges have answered.
+// active reports whether the watermark must wait for the member, as it must for
+// any that a failover might promote. An incoming copy holds up the others only once
+// all its ranges have answered. If it is lost after it was seeded, it goes on doing
+// so until it is given up, for the directory may have made it the standby.
 func (m *member) active() bool {
+	if m.Standby || m.joined() && m.Seeding == nil {
+		return true
+	}
 	answering := len(m.feeds) > 0 && !slices.ContainsFunc(m.feeds, func(f *feed) bool { return f.closed == 0 })
 	return !m.Lost && (m.joined() || answering)
 }

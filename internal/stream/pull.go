@@ -133,6 +133,9 @@ func (r *receiver) receive(t *agent.Task, m *member, f *feed, p *eval.Pull, aske
 		r.lose(m)
 		return false
 	}
+	if !r.desk.fleet.Knows(answer.Census, r.home) {
+		return false // These writes may have come after some to a member that is not known here yet.
+	}
 	r.divide(m, f, answer.Bounds)
 	f.time, f.tenure, f.heardAt = answer.Time, answer.Tenure, t.Now()
 	if f.note(sample{askedAt, answer.Last}); !m.joined() {

@@ -24,8 +24,8 @@ func memberAt(through kv.Timestamp, feeds ...*feed) *member {
 }
 
 func TestWhereASegmentIsCut(t *testing.T) {
-	lost := memberAt(1, fed(2, 1, 2))
-	lost.Lost = true
+	lost, lostOnceSeeded, newStandby := memberAt(1, fed(2, 1, 2)), memberAt(1, fed(2, 1, 2)), memberAt(0, fed(9, 1, 7), fed(0, 1))
+	lost.Lost, lost.Seeding, lostOnceSeeded.Lost, newStandby.Standby = true, new(seedPlace), true, true
 	for name, c := range map[string]struct {
 		members   []*member
 		broken    bool
@@ -36,9 +36,14 @@ func TestWhereASegmentIsCut(t *testing.T) {
 			members:   []*member{memberAt(1, fed(30, 1, 10, 25), fed(40, 1, 5, 20)), memberAt(1, fed(20, 1, 15))},
 			watermark: 20, taken: []kv.Timestamp{5, 10, 15, 20},
 		},
-		"not at all while a span's ranges are unknown": {members: []*member{memberAt(1, fed(30, 1, 10)), memberAt(1)}},
-		"not at all once the stream is broken":         {members: []*member{memberAt(1, fed(30, 1, 10))}, broken: true},
-		"without a newcomer that has yet to answer, or a lost copy": {
+		"not at all while a span's ranges are unknown":     {members: []*member{memberAt(1, fed(30, 1, 10)), memberAt(1)}},
+		"not at all once the stream is broken":             {members: []*member{memberAt(1, fed(30, 1, 10))}, broken: true},
+		"not at all while a new standby has yet to answer": {members: []*member{memberAt(1, fed(30, 1, 10)), newStandby}},
+		"no later than a lost copy that may be the standby by now": {
+			members:   []*member{memberAt(1, fed(30, 1, 10)), lostOnceSeeded},
+			watermark: 2, taken: []kv.Timestamp{2},
+		},
+		"without an incoming copy that has yet to answer, or was lost half seeded": {
 			members:   []*member{memberAt(1, fed(30, 1, 10)), memberAt(0, fed(9, 1, 7), fed(0, 1)), lost},
 			watermark: 30, taken: []kv.Timestamp{10},
 		},

@@ -186,7 +186,7 @@ func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Followe
 			}
 			switch gap := gaps[key]; {
 			case !failed || ack != w.heard:
-			case gap != nil && !lost && c.shareCut(gap, r):
+			case gap != nil && !lost:
 				return fmt.Errorf("no prefix: a failover dropped %v, and kept the later %v", gap, ack)
 			case lost:
 				gaps[key] = ack
@@ -194,13 +194,6 @@ func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Followe
 		}
 	}
 	return nil
-}
-
-// shareCut reports whether an earlier write left its stream together with r. A
-// standby that had yet to join the stream, after a move, has no cut.
-func (c *Chronicle) shareCut(earlier *answer, r fleet.Remnant) bool {
-	other, _ := c.remnantOf(earlier)
-	return other.Cut != 0 && other.Heir.Stream == r.Heir.Stream
 }
 
 func (c *Chronicle) checkLength(r fleet.Remnant, first, last *answer) error {
