@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/peer"
 )
 
 // Each of these once failed. The journal, from 140 on, says how.
@@ -277,5 +278,33 @@ func TestStoryAStreamThatHasEndedLeavesNoRows(t *testing.T) {
 			sc.wait(time.Second)
 			return rows(sc.standby) == 0
 		})
+	})
+}
+
+func TestStoryANodeThatHasErasedARangeDoesNotSpeakForIt(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		s, whole := sc.directory, keyspace.Whole(fleet.FirstCopy)
+		s.chief().process.desk.Hold(1, []fleet.Holding{{Bounds: whole, Name: "copy", Replicas: 3}}, func(error) {})
+		sc.wait(3 * time.Second)
+		eraser, id := s.chief(), s.rangeAt(whole.Table, 0).ID
+		sleeper, forgetter := s.besides(eraser)[0], s.besides(eraser)[1]
+		old := forgetter.drive.image()
+		sleeper.kill()
+		eraser.process.desk.Hold(2, nil, func(error) {})
+		sc.expect("the range was erased", func() bool { return eraser.replicas()[id].Range.ID == 0 })
+
+		// The other two can question the eraser, and do not hear that the range is given up.
+		forgetter.restore(old)
+		sc.wait(5 * time.Second) // The steward resigns.
+		for _, m := range s.besides(eraser) {
+			s.network.link(eraser, m).loses = func(m peer.Message) bool { return m.Notice == nil }
+			m.start()
+		}
+		led := sc.until(5*time.Second, func() bool { return sleeper.replicas()[id].Leader != 0 })
+		sc.must(sleeper.replicas()[id].Range.ID == id, "the sleeper heard that the range was given up")
+		sc.must(!led, "the range has a leader, though its last term is forgotten")
+		for _, m := range s.besides(eraser) {
+			s.network.link(eraser, m).loses = nil
+		}
 	})
 }

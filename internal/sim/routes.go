@@ -11,7 +11,7 @@ type routes struct {
 	byEnds     map[[2]*site]*route
 	all        []*route
 	unruliness float64
-	detained   func(*parcel) bool // If a story sets it, these commands wait where they are.
+	detained   func(*parcel) bool // If it is set, these commands wait where they are.
 }
 
 // A route is one direction between two cells. Calls have a lane of their own, as
