@@ -81,7 +81,7 @@ func (f *fate) eventually(undo func()) { f.within(100*ms, f.longest, undo) }
 // spring strikes a span's home, a follower or the directory, just as the span changes.
 func (f *fate) spring(s fleet.Span) {
 	moved := s.Epoch > f.epochs[s.ID] && s.Epoch > 1 && s.Standby != nil && !s.Standby.Seed
-	if moved && !f.over && f.chance(f.trap) {
+	if moved && !f.over && f.routes.detained == nil && f.chance(2*f.trap) {
 		f.strand(s)
 	}
 	if f.epochs[s.ID] = s.Epoch; !f.chance(f.trap) {
@@ -97,8 +97,8 @@ func (f *fate) spring(s fleet.Span) {
 // strand fails over a span's new home, while the standby is slow to take the span in.
 func (f *fate) strand(s fleet.Span) {
 	f.routes.detained = func(p *parcel) bool { return p.cmd.Table == s.Standby.Table }
-	f.after(f.between(200*ms, 1500*ms), func() { f.routes.detained = nil })
-	f.within(200*ms, 800*ms, func() {
+	f.within(300*ms, 1200*ms, func() {
+		f.routes.detained = nil
 		f.isolate(f.site(s.Home.Cell))
 		f.splitBrain(f.site(s.Home.Cell))
 	})
