@@ -42,12 +42,10 @@ type shipped struct {
 // itemOverhead is what a change or a retry record takes beyond its entry's bytes.
 const itemOverhead = 112
 
-// successor returns an empty buffer with room for as much as b holds.
+// successor returns an empty buffer with room for a little more than b holds.
 func (b *buffer) successor() *buffer {
-	return &buffer{
-		changes: make([]eval.Change, 0, len(b.changes)), byKey: newIndex(len(b.changes)),
-		retries: make([]slotted, 0, len(b.retries)),
-	}
+	changes, retries := len(b.changes)*5/4, len(b.retries)*5/4
+	return &buffer{changes: make([]eval.Change, 0, changes), byKey: newIndex(len(b.changes)), retries: make([]slotted, 0, retries)}
 }
 
 // add takes an entry, both parsed and as it was.

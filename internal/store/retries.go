@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,15 +24,24 @@ type spilledIDs struct {
 	newest kv.Timestamp
 }
 
-const recentSpills = 16
+const recentSpills = 32
+
+// An ID is asked about in many spills, and a wrong yes can cost a millisecond on a hot
+// tag. So it goes in two words of the filter.
+func bothHashes(p keyspace.Position, id kv.RequestID) (uint64, uint64) {
+	hash := hashOfID(p, id)
+	return hash, maphash.Comparable(seeds[1], hash)
+}
 
 func (r records) with(b *buffer) records {
 	if len(b.retries) == 0 {
 		return r
 	}
-	ids := spilledIDs{filter: make(filter, 1+len(b.retries)/keysPerWord)}
+	ids := spilledIDs{filter: make(filter, 1+2*len(b.retries)/keysPerWord)}
 	for i := range b.retries {
-		ids.filter.add(hashOfID(b.retries[i].Position, b.retries[i].ID))
+		one, other := bothHashes(b.retries[i].Position, b.retries[i].ID)
+		ids.filter.add(one)
+		ids.filter.add(other)
 		ids.newest = max(ids.newest, b.retries[i].ID.Born)
 	}
 	if len(r.recent) == recentSpills {
@@ -43,9 +53,11 @@ func (r records) with(b *buffer) records {
 
 // lack reports whether the tree surely has no record of an ID.
 func (r records) lack(p keyspace.Position, id kv.RequestID) bool {
-	hash := hashOfID(p, id)
-	return id.Dated() && id.Born > r.newest &&
-		!slices.ContainsFunc(r.recent, func(ids spilledIDs) bool { return id.Born <= ids.newest && !ids.filter.lacks(hash) })
+	one, other := bothHashes(p, id)
+	mayHave := func(ids spilledIDs) bool {
+		return id.Born <= ids.newest && !ids.filter.lacks(one) && !ids.filter.lacks(other)
+	}
+	return id.Dated() && id.Born > r.newest && !slices.ContainsFunc(r.recent, mayHave)
 }
 
 // Retry implements eval.Reader.
@@ -101,7 +113,8 @@ func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buf
 			places = append(places, place{b.retries[i].Position, i})
 		}
 	}
-	sortPlaces(places, cmp.Compare)
+	// In order of birth, each of a hot tag's packs covers a moment, and a lookup reads few.
+	sortPlaces(places, func(i, j int) int { return cmp.Or(cmp.Compare(b.retries[i].ID.Born, b.retries[j].ID.Born), i-j) })
 	var dated [eval.Slots][]*eval.Retry
 	for _, p := range places {
 		if retry := &b.retries[p.index]; retry.ID.Dated() {
