@@ -134,6 +134,18 @@ func (g *Gate) Finished(b Batch) {
 	}
 }
 
+// Gather returns how long a node should let requests gather, after taking so many at
+// once. A round of replication costs as much as dozens of requests, so a crowd is
+// worth waiting for, and the more so where rounds are slow. A few clients, each
+// waiting for its last answer, are never kept.
+func (g *Gate) Gather(taken int) time.Duration {
+	const few, each, usual, longest = 12, 100 * time.Microsecond, 2 * time.Millisecond, 8 * time.Millisecond
+	if taken < few {
+		return 0
+	}
+	return max(min(time.Duration(taken)*each, usual), min(g.window.usual/2, longest))
+}
+
 // Pressed reports whether the node is refusing clients. Repair and other chores then slow down.
 func (g *Gate) Pressed() bool { return g.now < g.pressedUntil }
 

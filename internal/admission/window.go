@@ -6,12 +6,15 @@ import (
 )
 
 // MaxBatch is the most requests in a batch. It keeps each turn of the node short.
-const MaxBatch = 512
+const MaxBatch = 2048
 
 const (
 	// A round of replication costs as much as dozens of requests. Smaller batches would be
 	// no quicker, and would waste the time that makes them late.
 	minBatch = 64
+
+	// easyBatch is where the window rests. It goes higher only while batches fill it.
+	easyBatch = 512
 
 	// slack is how much longer than on an idle node a batch may take.
 	slack = 20 * time.Millisecond
@@ -35,11 +38,12 @@ type window struct {
 	late, timely int
 	largest      int
 
+	usual    time.Duration    // That a batch takes.
 	quickest [2]time.Duration // Of the writes in this span of memory, and the last.
 	forgetAt time.Duration
 }
 
-func newWindow() window { return window{size: MaxBatch, quickest: [2]time.Duration{never, never}} }
+func newWindow() window { return window{size: easyBatch, quickest: [2]time.Duration{never, never}} }
 
 func (w *window) note(b Batch) {
 	if b.Wrote {
@@ -50,6 +54,7 @@ func (w *window) note(b Batch) {
 	} else {
 		w.timely++
 	}
+	w.usual += (min(b.Took, 2*slack) - w.usual) / 32
 	w.largest = max(w.largest, b.Requests)
 }
 
@@ -74,7 +79,7 @@ func (w *window) advance(now time.Duration) {
 	case w.largest >= w.size:
 		w.size = min(MaxBatch, w.size+max(2, w.size/8))
 	case w.late == 0:
-		w.size = min(MaxBatch, w.size+2) // Room for a burst, which a hiccup may have taken.
+		w.size = min(max(easyBatch, 2*w.largest), MaxBatch, w.size+2) // Room for a burst, which a hiccup may have taken.
 	}
 	w.next, w.late, w.timely, w.largest = now+resizeEvery, 0, 0, 0
 }

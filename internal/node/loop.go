@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/host"
@@ -23,6 +24,7 @@ import (
 type loop struct {
 	ctx     context.Context
 	fail    func(error)
+	gate    *admission.Gate
 	mesh    *transport.Mesh
 	changed func()
 	started time.Time
@@ -40,7 +42,7 @@ type loop struct {
 
 func newLoop(ctx context.Context, fail func(error)) *loop {
 	return &loop{
-		ctx: ctx, fail: fail, started: time.Now(),
+		ctx: ctx, fail: fail, started: time.Now(), gate: admission.NewGate(),
 		events: make(chan func(), 256), requests: make(chan []replica.Request, 256),
 	}
 }
@@ -85,7 +87,7 @@ func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duratio
 		for range len(l.requests) {
 			taken += l.submit(<-l.requests)
 		}
-		l.nextIntake = began.Mono + gatherFor(taken)
+		l.nextIntake = began.Mono + l.gate.Gather(taken)
 	}
 	wake = l.host.End()
 	for _, f := range l.afterTurn {
@@ -94,17 +96,6 @@ func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duratio
 	clear(l.afterTurn)
 	l.afterTurn = l.afterTurn[:0]
 	return wake
-}
-
-// gatherFor returns how long to let requests gather, after taking so many at once. A
-// round of replication costs as much as dozens of requests, so a crowd is worth
-// waiting for. A few clients, each waiting for its last answer, are never kept.
-func gatherFor(taken int) time.Duration {
-	const few, each, longest = 16, 50 * time.Microsecond, 2 * time.Millisecond
-	if taken < few {
-		return 0
-	}
-	return min(time.Duration(taken)*each, longest)
 }
 
 func (l *loop) submit(requests []replica.Request) int {

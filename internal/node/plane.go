@@ -30,7 +30,6 @@ type plane struct {
 	cfg    Config
 	fs     vfs.FS
 	dial   wire.DialFunc
-	gate   *admission.Gate
 	fleet  *fleetDesk
 	runner *runner.Runner
 
@@ -52,7 +51,7 @@ type plane struct {
 var _ membership.Plane = (*plane)(nil)
 
 func newPlane(ctx context.Context, fail func(error), cfg Config, fs vfs.FS, dial wire.DialFunc) *plane {
-	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, gate: admission.NewGate(), changes: make(chan struct{}, 1), scales: newScales()}
+	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, changes: make(chan struct{}, 1), scales: newScales()}
 	p.loop.changed = p.noteChange
 	p.group.Store(new(host.Lead))
 	return p
