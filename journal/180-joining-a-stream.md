@@ -13,7 +13,8 @@ none until it has reached the watermark.
 none. We had copied the code's exception into the check, and neither was in the promise. The drills' checker knows only what clients
 saw, so it could not make that mistake. The exception is gone.
 
-The seeds also seldom lost a home within the few round trips after a move. They now hold up the new standby's copy and do just that.
+The seeds also seldom lost a home within the few round trips after a move. They now hold up the new standby's copy and do just that. With the
+stream's wait taken out again, seed 41 catches it, and no other of about the first 120.
 
 ## Four windows
 Each has a story, which failed with "no prefix" before the fix.
