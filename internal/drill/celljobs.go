@@ -1,6 +1,12 @@
 package drill
 
 import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/job"
 	"github.com/cellstone/cellstone/internal/jobload"
 )
@@ -32,6 +38,7 @@ var cellJobs = Drill{
 			s.complete(s.standing)
 			s.bringBack(home)
 		}},
+		{Name: "chaos", play: mixFaultsUnderJobs},
 		{Name: "destroy", play: destroyAHomeOfJobs},
 	},
 }
@@ -87,4 +94,34 @@ func (s *stage) failOverTasks(home string, lost loss) {
 	last := s.awaitReruns(lost.tasks...)
 	s.measureIn("seconds from the failover command until the last task ran again", (last - asked).Seconds(), new(rerunTarget.Seconds()))
 	s.measureIn("seconds from the fault until the last task ran again", (last - lost.at).Seconds(), nil)
+}
+
+// mixFaultsUnderJobs is cell-chaos, while short loans and jobs keep tasks on the move.
+func mixFaultsUnderJobs(s *stage) {
+	s.submit(jobload.Shop(s.Cells*s.Nodes+s.Cells, shopMemory))
+	ctx, cancel := context.WithCancel(s.ctx)
+	var stirring sync.WaitGroup
+	defer stirring.Wait()
+	defer cancel()
+	doors := s.doorsOf(s.fleetNodes(s.cells()...))
+	stirring.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			s.stir(ctx, doors[i%len(doors)])
+		}
+	})
+	mixCellFaults(s)
+}
+
+// stir runs one job and one loan for a few seconds. Either may well be refused.
+func (s *stage) stir(ctx context.Context, node admin.Client) {
+	const lasts = 6 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, lasts)
+	defer cancel()
+	j := s.jobs.Submit(jobload.Standing("passing", s.Cells))
+	_, _ = node.CreateLoan(ctx, admin.LoanRequest{
+		Name: "for-" + j.Name, From: cell.PoolBatch, To: cell.PoolCheckout, Nodes: s.Cells - 1,
+		For: admin.MillisOf(lasts / 2), Grace: admin.MillisOf(time.Second),
+	})
+	<-ctx.Done()
+	_ = jobload.Complete(ctx, j) // The end of the scene waits for it.
 }

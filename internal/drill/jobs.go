@@ -22,6 +22,7 @@ const (
 	slots      = 2
 	nodeCPU    = slots*job.Core + job.Core/2
 	nodeMemory = job.Bytes(64 << 30)
+	shopMemory = nodeMemory * 2 / 3 // So that a node has room for one.
 
 	taskWritesEvery = 250 * time.Millisecond
 	rerunTarget     = 30 * time.Second

@@ -27,7 +27,7 @@ type lending struct {
 // checkout node, and one more in the queue for each that is to be lent.
 func (s *stage) prepareLoan() *lending {
 	lent, own := nodesToLend(s.Options), s.Cells*s.Nodes
-	filler, shop := jobload.Standing("filler", (slots-1)*len(s.workers())), jobload.Shop(own+lent, nodeMemory*2/3)
+	filler, shop := jobload.Standing("filler", (slots-1)*len(s.workers())), jobload.Shop(own+lent, shopMemory)
 	filler.Stubborn, shop.Stubborn = true, true
 	s.employ(filler)
 	l := &lending{stage: s, shop: s.submit(shop)}
