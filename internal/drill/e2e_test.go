@@ -41,7 +41,7 @@ func play(t *testing.T, name string, o drill.Options) *drill.Report {
 			os.RemoveAll(o.Dir)
 		}
 	})
-	o.Rate, o.RecordRate, o.Progress = 200, 500, func(line string) { t.Log(line) }
+	o.Rate, o.RecordRate, o.Progress = cmp.Or(o.Rate, 200), cmp.Or(o.RecordRate, 500), func(line string) { t.Log(line) }
 	report, err := d.Run(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)

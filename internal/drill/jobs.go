@@ -24,14 +24,19 @@ const (
 	nodeMemory = job.Bytes(64 << 30)
 	shopMemory = nodeMemory * 2 / 3 // So that a node has room for one.
 
-	taskWritesEvery = 250 * time.Millisecond
+	taskWritesEvery = 250 * time.Millisecond // At most.
 	rerunTarget     = 30 * time.Second
 )
 
 var jobFlags = []string{"--task-cpu=" + nodeCPU.String(), fmt.Sprintf("--task-memory=%d", nodeMemory)}
 
+// cellsWithJobs is manyCells with fewer ranges, which leaves a small machine time for tasks.
+func cellsWithJobs(o Options) Options {
+	return manyCells(o.or(Options{Batch: 2, NodeFlags: []string{"--ranges-per-node=1"}}))
+}
+
 func (s *stage) startJobs() {
-	cfg := jobload.Config{Binary: s.Binary, Doors: s.openDoors, Table: s.table, WriteEvery: taskWritesEvery}
+	cfg := jobload.Config{Binary: s.Binary, Doors: s.openDoors, Table: s.table, WriteEvery: max(taskWritesEvery, s.perHundredWrites())}
 	homes := map[string]bool{}
 	for _, r := range s.ranges() {
 		if !homes[r.Cell] {
@@ -45,6 +50,11 @@ func (s *stage) startJobs() {
 	s.must(err)
 	s.jobs, err = jobload.Start(cfg)
 	s.must(err)
+}
+
+// perHundredWrites paces the jobs by the checkout load, so that --rate lightens both.
+func (s *stage) perHundredWrites() time.Duration {
+	return time.Duration(100 / s.Rate * float64(time.Second))
 }
 
 // openDoors returns the nodes that run, on whichever side of a cut.

@@ -18,7 +18,7 @@ const (
 // The drill's duration is the grace period, and every task uses all of it.
 var loan = Drill{
 	Name: "loan", Summary: "Lend 22.5% of a fleet that is full of batch work to checkout, and take it back",
-	Defaults: manyCells(Options{Batch: 2, Duration: 10 * time.Second}), hurried: true, jobs: true,
+	Defaults: cellsWithJobs(Options{Duration: 10 * time.Second}), hurried: true, jobs: true,
 	Scenes: []Scene{
 		{Name: "lend", needs: canLend, play: func(s *stage) {
 			l := s.prepareLoan()

@@ -41,7 +41,7 @@ func hasFiveDomains(o Options) bool { return o.Domains >= 5 && o.Batch >= o.Doma
 // timeSubmissions sends a brief job for each 100 checkout writes, and 20 a second at most.
 func timeSubmissions(s *stage) {
 	defer s.note("no fault", nil)()
-	began, every := time.Now(), time.Duration(float64(time.Second)/min(s.Rate/100, 20))
+	began, every := time.Now(), max(time.Second/20, s.perHundredWrites())
 	var jobs []*jobload.Job
 	for due := began; due.Sub(began) < s.Duration; due = due.Add(every) {
 		s.hold(time.Until(due))
