@@ -60,6 +60,7 @@ func killBothEndsOfAHandOff(s *stage) {
 // cutOffAHomeOfJobs waits for the cell to stop its own tasks before it is failed
 // over. The other cells' tasks must not notice.
 func cutOffAHomeOfJobs(s *stage) {
+	s.spreadWork()
 	home := s.standing.Home()
 	lost, calm := s.aboutToLose(s.workers(home)...), s.expectCalm(s.workers(s.cellsBut(home)...)...)
 	defer calm()
@@ -73,6 +74,7 @@ func cutOffAHomeOfJobs(s *stage) {
 // destroyAHomeOfJobs first cuts it from its standbys, so that a job which it then
 // accepted would die with it.
 func destroyAHomeOfJobs(s *stage) {
+	s.spreadWork()
 	home := s.standing.Home()
 	region := s.regionOf(home)
 	s.sever(home, s.cellsBut(home)...)

@@ -104,6 +104,21 @@ func (s *stage) beginWork() {
 	s.standing = s.employ(plan)
 }
 
+// spreadWork begins the work anew until every cell has some. A job passes over a cell
+// that is slow to answer.
+func (s *stage) spreadWork() {
+	s.until(func() string {
+		running := s.standing.Running()
+		idle := slices.DeleteFunc(s.cells(), func(name string) bool { return len(among(s.workers(name), nodesUnder(running))) > 0 })
+		if len(idle) == 0 {
+			return ""
+		}
+		s.complete(s.standing)
+		s.beginWork()
+		return fmt.Sprint("a job that has tasks in ", idle)
+	})
+}
+
 func (s *stage) endWork() {
 	s.complete(s.jobs.Jobs(func(j *jobload.Job) bool { return !j.Brief() })...)
 }
@@ -134,67 +149,6 @@ func (s *stage) busy(targets ...string) []string {
 
 // schedulerOf returns the node that runs a cell's scheduler.
 func (s *stage) schedulerOf(name string) string { return s.chiefAmong(s.nodesOf(name)...) }
-
-// tasksOn returns the probes that run on some nodes and would not end by themselves.
-func (s *stage) tasksOn(nodes ...string) (tasks []witness.Process) {
-	for _, j := range s.jobs.Jobs(func(j *jobload.Job) bool { return !j.Brief() }) {
-		tasks = append(tasks, slices.DeleteFunc(j.Running(), func(p witness.Process) bool { return !slices.Contains(nodes, p.Node) })...)
-	}
-	return tasks
-}
-
-// A loss is the tasks that a fault is about to end.
-type loss struct {
-	tasks []witness.Process
-	at    time.Duration
-}
-
-func (s *stage) aboutToLose(nodes ...string) loss { return loss{s.tasksOn(nodes...), s.jobs.Now()} }
-
-// heirOf returns the first probe to have taken over from another, if one has.
-func (s *stage) heirOf(old witness.Process) (witness.Process, bool) {
-	heirs := s.jobs.Processes(func(p witness.Process) bool { return p.Job == old.Job && p.Task == old.Task && p.Epoch > old.Epoch })
-	if len(heirs) == 0 {
-		return witness.Process{}, false
-	}
-	return heirs[0], true
-}
-
-// awaitReruns returns when the last of some tasks began to run again.
-func (s *stage) awaitReruns(tasks ...witness.Process) (last time.Duration) {
-	for _, old := range tasks {
-		s.until(func() string {
-			heir, began := s.heirOf(old)
-			last = max(last, heir.Began)
-			return unless(began, fmt.Sprintf("a rerun of %v, of %v", &old, s.jobs.Jobs(func(j *jobload.Job) bool { return j.Name == old.Job })))
-		})
-	}
-	return last
-}
-
-// expectReruns demands that lost tasks run again, with no fault lifted first.
-func (s *stage) expectReruns(l loss) {
-	s.measureIn("seconds from the fault until its last task ran again", (s.awaitReruns(l.tasks...) - l.at).Seconds(), new(rerunTarget.Seconds()))
-}
-
-// expectStopped demands that no process is left on some nodes.
-func (s *stage) expectStopped(nodes ...string) {
-	s.until(func() string {
-		left := s.jobs.Processes(func(p witness.Process) bool { return p.Gone == 0 && slices.Contains(nodes, p.Node) })
-		if len(left) == 0 {
-			return ""
-		}
-		return "the end of " + left[0].String()
-	})
-}
-
-// expectCalm says that from now on, nothing should cost some nodes a task.
-func (s *stage) expectCalm(nodes ...string) (end func()) {
-	return s.jobs.Begin(witness.Period{Kind: witness.Calm, Nodes: nodes})
-}
-
-// expectNewJob demands that a job is accepted and runs to its end.
-func (s *stage) expectNewJob() { s.complete(s.submit(jobload.Brief())) }
 
 func (s *stage) finishJobs() {
 	s.say("waiting for every job to end")

@@ -103,13 +103,6 @@ func loseADomainAndTheNextScheduler(s *stage) {
 	s.expectReruns(lost)
 }
 
-func nodesUnder(tasks []witness.Process) (nodes []string) {
-	for _, p := range tasks {
-		nodes = append(without(nodes, p.Node), p.Node)
-	}
-	return nodes
-}
-
 // spoilTheReplacements leaves one node of four that can take a lost task. One has
 // a full disk, and the others go silent just before they could be chosen.
 func spoilTheReplacements(s *stage) {

@@ -47,6 +47,7 @@ var zombieTask = Drill{
 }
 
 func (s *stage) oneBusyInEachCell() (nodes []string) {
+	s.spreadWork()
 	for _, name := range shuffled(s.dice, s.cells()) {
 		nodes = append(nodes, s.busy(name)[0])
 	}
