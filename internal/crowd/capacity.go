@@ -31,12 +31,13 @@ type Capacity struct {
 // fails twice, and one at which much is refused still counts for what it completes.
 func FindCapacity(rate float64, try func(rate float64, d time.Duration) *Tally) (c Capacity) {
 	holds := func(rate float64, d time.Duration) bool { return c.note(try(rate, d), d) }
-	for holds(rate, climbFor) || holds(rate, holdFor) {
+	holdsInTwoTries := func(rate float64, first time.Duration) bool { return holds(rate, first) || holds(rate, holdFor) }
+	for holdsInTwoTries(rate, climbFor) {
 		rate *= climbBy
 	}
 	good, bad := rate/climbBy, rate
 	for bad > good*precision && bad > lowestRate {
-		if rate = math.Sqrt(good * bad); holds(rate, holdFor) || holds(rate, holdFor) {
+		if rate = math.Sqrt(good * bad); holdsInTwoTries(rate, holdFor) {
 			good = rate
 		} else if bad = rate; c.Prompt == 0 && bad < good*climbBy/beyond {
 			good /= climbBy // The last short step may have been luck.
