@@ -100,6 +100,10 @@ var Bugs = []Bug{
 			file: "internal/dispatch/place.go",
 			old:  "return clearing",
 			new:  "return accepted",
+		}, {
+			file: "internal/dispatch/checkin.go",
+			old:  "l.early() || ",
+			new:  "",
 		}},
 	},
 }
