@@ -128,7 +128,7 @@ func (p *parcel) dispatch() {
 			leader = p.to.machine(p.within.leader)
 		}
 	}
-	if detained := p.site.globe.routes.detained; leader == nil || !leader.up() || p.parted(leader.process) || detained != nil && detained(p) {
+	if detained := p.site.routes.detained; leader == nil || !leader.up() || p.parted(leader.process) || detained != nil && detained(p) {
 		delete(p.leaders, p.within)
 		p.site.after(p.site.between(10*ms, 100*ms), p.dispatch)
 		return
