@@ -74,7 +74,8 @@ var badDisk = Drill{
 	Scenes: []Scene{
 		{Name: "torn-tail", play: func(s *stage) { s.damage("tear the log of", "log/*.log", s.tear) }},
 		{Name: "flipped-log", play: func(s *stage) { s.damage("flip bits in the log of", "log/*.log", s.flip) }},
-		{Name: "flipped-store", needs: hasSpares, play: copyFromACorruptStore},
+		{Name: "flipped-store", needs: hasSpares, play: func(s *stage) { copyFromACorruptStore(s, "store/*.sst") }},
+		{Name: "flipped-values", needs: hasSpares, play: func(s *stage) { copyFromACorruptStore(s, "store/*.blob") }},
 		{Name: "failed-syncs", play: func(s *stage) {
 			s.breakDisk("fail the syncs of", fault.Disk{FailSyncs: true}, s.busiest(s.nodes()))
 			s.serveThrough()
@@ -140,8 +141,8 @@ func rewrite(file string, change func([]byte) []byte) error {
 
 // copyFromACorruptStore drains a neighbor of the damaged node, whose ranges
 // must then be copied from somewhere. The damage must be found, and not spread.
-func copyFromACorruptStore(s *stage) {
-	node := s.damage("flip bits in the store of", "store/*.sst", s.flip)
+func copyFromACorruptStore(s *stage, pattern string) {
+	node := s.damage("flip bits in the store of", pattern, s.flip)
 	setAside := filepath.Join(s.fleetNodes(node)[0].DataDir, "store.damaged")
 	i := slices.IndexFunc(s.round.ranges, func(r admin.RangeStatus) bool { return slices.Contains(r.Replicas, node) })
 	neighbor := without(s.round.ranges[i].Replicas, node)[0]

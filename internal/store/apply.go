@@ -98,6 +98,7 @@ func (s *Store) erase(r cell.Range, tombstone *cell.Range) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.forget(r.Bounds)
+	defer s.noteErased(r.Bounds)
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, e := range extentsOf(r.Bounds) {

@@ -122,15 +122,5 @@ func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.S
 // keeps reports whether a retry record has outlived every clearing of its slot.
 func (b *buffer) keeps(i int) bool { return i+1 >= b.clearedAt[b.retries[i].slot] }
 
-// touches reports whether any key at a position has changed.
-func (b *buffer) touches(p keyspace.Position) bool {
-	for i := range b.changes {
-		if b.changes[i].Position == p {
-			return true
-		}
-	}
-	return false
-}
-
 // seeds keep clients from choosing keys that collide. They affect no order.
 var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}

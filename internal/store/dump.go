@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"iter"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,19 +15,22 @@ import (
 
 // Dump implements eval.Reader. A place is a key, or among packs a stripe and a birth.
 func (s *Store) Dump(bounds keyspace.Bounds, place []byte, size int, into *eval.Effects) (next []byte, err error) {
-	if err := s.Settle(bounds); err != nil {
-		return nil, err
-	}
 	d := dump{store: s, into: into, room: size}
 	for _, e := range extentsOf(bounds) {
+		if len(place) >= dataPrefixSize && bytes.Compare(e.start, place) < 0 && bytes.Compare(place, e.end) < 0 {
+			e.start = place
+		}
 		switch sec := section(e.start[0]); {
-		case sec == sectionExpiries || sec == sectionOutbox || bytes.Compare(e.end, place) <= 0:
+		case sec == sectionOutbox:
+		case sec == sectionExpiries:
+			err = s.Settle(bounds) // Only the tree has records in order. Paging through the rows has kept the buffer small.
+		case bytes.Compare(e.end, place) <= 0:
+		case sec == sectionRows:
+			next, err = d.pairs(s.latest(bounds, e))
 		case sec.holdsPacks():
 			next, err = d.packs(sec, bounds, place)
-		case bytes.Compare(e.start, place) < 0:
-			next, err = d.pairs(extent{place, e.end})
 		default:
-			next, err = d.pairs(e)
+			next, err = d.pairs(s.pairs(e))
 		}
 		if next != nil || err != nil {
 			break
@@ -41,8 +45,8 @@ type dump struct {
 	room  int
 }
 
-func (d *dump) pairs(e extent) (next []byte, err error) {
-	for pair, err := range d.store.pairs(e) {
+func (d *dump) pairs(pairs iter.Seq2[pair, error]) (next []byte, err error) {
+	for pair, err := range pairs {
 		if err != nil || d.room < 0 {
 			return pair.key, err
 		}

@@ -55,9 +55,8 @@ func (h *holding) lacks(name counterName) bool {
 	return h.filter.lacks(name[0])
 }
 
-// Tend lets go of what lookups no longer need, and builds one filter if that would
-// pay. It may take seconds. Call it about once a second, from one goroutine.
-func (s *Store) Tend(ctx context.Context) error {
+// tendFilters lets go of what lookups no longer need, and builds one filter if that would pay.
+func (s *Store) tendFilters(ctx context.Context) error {
 	s.mu.Lock()
 	err := classify(s.seeker.close()) // It may be keeping files that a compaction has replaced.
 	room, wanting := s.filterRoom, new(holding)

@@ -12,9 +12,12 @@ import (
 // the manifest just made, and Pebble syncs the folder only after both. A file
 // system may keep the second of the two and lose the first, and the store would
 // then come back from a power cut looking corrupt.
-type orderedFS struct{ vfs.FS }
+type orderedFS struct {
+	vfs.FS
+	failed func(error)
+}
 
-func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
 		dir, err := fs.OpenDir(fs.PathDir(name))
 		if err != nil {
@@ -25,13 +28,17 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		}
 	}
 	file, err := fs.FS.Create(name, category)
-	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
+	switch {
+	case err != nil:
+	case strings.HasSuffix(name, ".sst"):
 		file = inBulk(file)
+	case isBlob(name):
+		file = blobFile{inBulk(file), fs.failed}
 	}
 	return file, err
 }
 
-func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *orderedFS) Unwrap() vfs.FS { return fs.FS }
 
 // bulkFile gathers the writes to a table or a blob file. Pebble makes one for each
 // 4 KiB, and the calls cost more than the bytes.

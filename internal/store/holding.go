@@ -20,6 +20,7 @@ type holding struct {
 	buffers [2]*buffer
 
 	records records
+	scanned bool // A read in order has had to search the buffers, since the last Tend.
 
 	filter   filter
 	building filter // Guarded by the store's writing.
@@ -68,11 +69,6 @@ func (h *holding) change(hash uint64, p keyspace.Position, key []byte) *eval.Cha
 		}
 	}
 	return nil
-}
-
-// any reports whether f holds for one of the buffers.
-func (h *holding) any(f func(*buffer) bool) bool {
-	return slices.ContainsFunc(h.buffers[:], func(b *buffer) bool { return b != nil && f(b) })
 }
 
 // holdingFor returns an update's holding, or makes one. The caller has s.mu.

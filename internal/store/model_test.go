@@ -100,9 +100,7 @@ func (m *model) entry(t *rapid.T, state *State) Update {
 			m.remember(t, &e, recordName{p, kv.RequestID{Seq: uint64(m.clock)*100 + uint64(i)}})
 		}
 	}
-	u := next(state, e)
-	u.Reshaped = false
-	return u
+	return quick(state, e)
 }
 
 func (m *model) change(t *rapid.T, e *eval.Effects, p keyspace.Position) {
@@ -268,16 +266,7 @@ func (m *model) seed(t *rapid.T) {
 
 func (m *model) audit(t *rapid.T) {
 	id := m.anyRange(t).Range.ID
-	var sums [2]uint64
-	for i, n := range m.nodes {
-		export, err := n.Export(id)
-		n.must(err)
-		_, err = export.Next(math.MaxInt)
-		n.must(err)
-		sums[i] = export.Contents()
-		n.must(export.Close())
-	}
-	if sums[0] != sums[1] {
+	if m.nodes[0].contents(id) != m.nodes[1].contents(id) {
 		t.Fatal("the replicas differ")
 	}
 }

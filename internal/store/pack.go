@@ -73,8 +73,11 @@ func (s *Store) writePacks(batch *pebble.Batch, slot int, table keyspace.TableID
 }
 
 // packName tells apart packs whose keys would be equal. A seeded standby can get
-// a record twice, and a replica that spilled between the two must keep both.
-func (s *Store) packName() uint64 { return xxhash.Sum64(s.value) + s.spilled }
+// a record twice, and every replica must keep both, wherever its spills fell.
+func (s *Store) packName() uint64 {
+	s.packs++
+	return xxhash.Sum64(s.value) + s.spilled + (s.packs-1)<<40
+}
 
 // unpack lends each record of a pack to visit.
 func unpack(value []byte, visit func(eval.Retry)) error {

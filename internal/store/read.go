@@ -45,29 +45,22 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 
 // Rows implements eval.Reader.
 func (s *Store) Rows(table keyspace.TableID, p keyspace.Position, start []byte) iter.Seq2[eval.Keyed, error] {
-	touches := func(b *buffer) bool { return b.touches(p) }
-	return s.keyed(sectionRows, keyspace.Bounds{Table: table, First: p, Last: p}, start, touches, eval.ParseRow)
+	return s.keyed(sectionRows, keyspace.Bounds{Table: table, First: p, Last: p}, start, eval.ParseRow)
 }
 
 // Expiring implements eval.Reader.
 func (s *Store) Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
-	touches := func(b *buffer) bool { return b.expiring }
-	return s.keyed(sectionExpiries, bounds, start, touches, func(value []byte) (eval.Row, error) {
+	return s.keyed(sectionExpiries, bounds, start, func(value []byte) (eval.Row, error) {
 		r := codec.NewReader(value)
 		return eval.Row{Expires: kv.Timestamp(r.Int())}, r.Finish()
 	})
 }
 
-// keyed reads in order, which only the tree can. So it first spills any buffer that touches what it reads.
-func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, touches func(*buffer) bool, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
+func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, parse func([]byte) (eval.Row, error)) iter.Seq2[eval.Keyed, error] {
 	keys := extentOf(sec, bounds)
 	keys.start = append(keys.start, start...)
 	return func(yield func(eval.Keyed, error) bool) {
-		if err := s.spillIf(func(h *holding) bool { return h.bounds.Overlaps(bounds) && h.any(touches) }); err != nil {
-			yield(eval.Keyed{}, err)
-			return
-		}
-		for pair, err := range s.pairs(keys) {
+		for pair, err := range s.latest(bounds, keys) {
 			if err != nil {
 				yield(eval.Keyed{}, err)
 				return
@@ -120,5 +113,8 @@ func get(r pebble.Reader, key []byte) (value []byte, found bool, err error) {
 		return nil, false, classify(err)
 	}
 	value = bytes.Clone(lent)
-	return value, true, closer.Close()
+	if err := closer.Close(); err != nil { // Only now does Pebble say that a blob file could not be read.
+		return nil, false, classify(err)
+	}
+	return value, true, nil
 }

@@ -26,8 +26,10 @@ func options(fs vfs.FS) Options {
 	return Options{FS: fs, Dir: "store", CacheSize: 8 << 20, Logger: slog.New(slog.DiscardHandler), Failed: func(error) {}}
 }
 
-func open(t rapid.TB, fs vfs.FS) rig {
-	s, err := Open(options(fs))
+func open(t rapid.TB, fs vfs.FS) rig { return openWith(t, options(fs)) }
+
+func openWith(t rapid.TB, o Options) rig {
+	s, err := Open(o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,6 +67,13 @@ func filling(value string, positions ...keyspace.Position) (e eval.Effects) {
 func next(state *State, e eval.Effects) Update {
 	state.Index, state.Meta = state.Index+1, e.Meta
 	return Update{State: *state, Effects: [][]byte{eval.AppendEffects(nil, &e)}, Reshaped: true}
+}
+
+// quick is next for an entry that stays in the buffer.
+func quick(state *State, e eval.Effects) Update {
+	u := next(state, e)
+	u.Reshaped = false
+	return u
 }
 
 func (r rig) apply(state *State, e eval.Effects) { r.must(r.Apply([]Update{next(state, e)})) }
@@ -129,4 +138,14 @@ func (r rig) export(id cell.RangeID) ([]byte, uint64) {
 	chunk, err := export.Next(math.MaxInt)
 	r.must(err)
 	return chunk, export.Digest()
+}
+
+// contents returns what an audit would compare.
+func (r rig) contents(id cell.RangeID) uint64 {
+	export, err := r.Export(id)
+	r.must(err)
+	defer export.Close()
+	_, err = export.Next(math.MaxInt)
+	r.must(err)
+	return export.Contents()
 }

@@ -68,6 +68,13 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 
 // spill commits a holding's buffer, with whatever also adds. The caller has s.writing.
 func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
+	if s.broken == nil {
+		s.broken = s.trySpill(h, batch, also)
+	}
+	return s.broken
+}
+
+func (s *Store) trySpill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) error) error {
 	defer batch.Reset()
 	s.mu.Lock()
 	b, bounds, filter := h.buffers[active], h.bounds, h.filter
@@ -82,7 +89,7 @@ func (s *Store) spill(h *holding, batch *pebble.Batch, also func(*pebble.Batch) 
 		h.building.add(hash)
 	}
 	// Writing to a batch fails only past 4 GB. Keys go in order, which the memtable takes fastest.
-	s.spilled = b.state.Index
+	s.spilled, s.packs = b.state.Index, 0
 	writeApplied(batch, &b.state)
 	s.writeChanges(batch, bounds.Table, b)
 	s.writeRetries(batch, bounds, b)

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -61,7 +62,12 @@ type Store struct {
 	batch   *pebble.Batch // Kept for its memory.
 	key     []byte        // Scratch.
 	value   []byte
-	spilled uint64 // The index of the last entry in the batch.
+	spilled uint64 // The index of the last entry in the batch,
+	packs   uint64 // and how many packs it has.
+	broken  error  // Once a spill has failed, the tree has a gap.
+
+	tended  int   // Only Tend touches these two.
+	flushes int64 // As of its last look for garbage.
 
 	mu         sync.Mutex
 	holdings   holdings
@@ -73,7 +79,8 @@ type Store struct {
 	seeker     seeker
 	fetched    fetched
 	commits    uint64
-	parsed     []eval.Effects // Scratch.
+	erased     []keyspace.Bounds // The latest few, until they are reclaimed.
+	parsed     []eval.Effects    // Scratch.
 }
 
 // State is how far a replica has applied its log, and what it found there.
@@ -89,20 +96,26 @@ func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging")}
 	s.bufferSize, s.counters = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2)), newCounters(o.CacheSize/5)
 	s.filterRoom = int(o.CacheSize / 8 / 8)
-	var err error
+	names, err := o.FS.List(o.Dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
 	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
 		return nil, classifyOpen(err)
 	}
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
-	if err := errors.Join(o.FS.RemoveAll(s.staging), o.FS.MkdirAll(s.staging, 0o700)); err != nil {
+	if err := errors.Join(checkBlobCount(s.db, names), o.FS.RemoveAll(s.staging), o.FS.MkdirAll(s.staging, 0o700)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
+// maxGarbage is the share of the blob files that may be dead values.
+const maxGarbage = 0.3
+
 func pebbleOptions(o Options) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          orderedFS{o.FS},
+		FS:                          &orderedFS{o.FS, o.Failed},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		CacheSize:                   o.CacheSize - o.CacheSize/5 - o.CacheSize/8,
@@ -129,7 +142,7 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An order is written once, and only its key is rewritten by compactions.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 30 * time.Second, TargetGarbageRatio: 0.3}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 30 * time.Second, TargetGarbageRatio: maxGarbage}
 	}
 	options.Experimental.SpanPolicyFunc = policyFrom
 	options.FlushSplitBytes = 64 << 20
@@ -173,29 +186,6 @@ func (s *Store) Debt() float64 {
 	between := func(now, easy, hard float64) float64 { return (now - easy) / (hard - easy) }
 	layers := between(float64(m.Levels[0].Sublevels)/float64(o.L0StopWritesThreshold), 0.25, 0.75)
 	return max(layers, between(s.Fullness(), 1.5, Brimful))
-}
-
-// Size estimates the bytes that a range's flushed data takes on disk.
-func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
-	for _, e := range extentsOf(bounds) {
-		size, err := s.db.EstimateDiskUsage(e.start, e.end)
-		if err != nil {
-			return 0, classify(err)
-		}
-		total += size
-	}
-	return total, nil
-}
-
-// Lopsided reports whether one half of bounds has under a tenth of the other's bytes.
-func (s *Store) Lopsided(bounds keyspace.Bounds) (bool, error) {
-	if !bounds.CanSplitAt(bounds.Middle()) {
-		return true, nil
-	}
-	left, right := bounds.SplitAt(bounds.Middle())
-	a, errLeft := s.Size(left)
-	b, errRight := s.Size(right)
-	return min(a, b) < max(a, b)/10, errors.Join(errLeft, errRight)
 }
 
 // Replicas returns the state of every replica, and for each range that has

@@ -187,18 +187,18 @@ func TestOpenTellsDamageFromFailure(t *testing.T) {
 			t.Errorf("%v came back as: %v", errno, err)
 		}
 	}
-	r.must(fs.Remove(r.tables(fs)[0]))
+	r.must(fs.Remove(r.files(fs, ".sst")[0]))
 	if _, err := Open(options(fs)); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("a missing file came back as: %v", err)
 	}
 }
 
-// tables returns the paths of Pebble's data files.
-func (r rig) tables(fs vfs.FS) (paths []string) {
+// files returns the paths of Pebble's files of one kind.
+func (r rig) files(fs vfs.FS, suffix string) (paths []string) {
 	names, err := fs.List("store")
 	r.must(err)
 	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
+		if strings.HasSuffix(name, suffix) {
 			paths = append(paths, fs.PathJoin("store", name))
 		}
 	}
@@ -206,15 +206,20 @@ func (r rig) tables(fs vfs.FS) (paths []string) {
 }
 
 func TestBytesInOneHalfMakeARangeLopsided(t *testing.T) {
+	t.Run("many rows", func(t *testing.T) { checkLopsided(t, 5000, 300) })
+	t.Run("large rows", func(t *testing.T) { checkLopsided(t, 100, 8000) })
+}
+
+func checkLopsided(t *testing.T, rows keyspace.Position, size int) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
-	state, noise := stateOf(1, keyspace.Whole(1)), make([]byte, 300)
+	state, noise := stateOf(1, keyspace.Whole(1)), make([]byte, size)
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	for _, step := range []struct {
 		at   keyspace.Position
 		want bool
 	}{{5, true}, {1<<63 + 5, false}} {
-		for i := range keyspace.Position(5000) { // Many blocks, as in a range that is large.
+		for i := range rows {
 			r.apply(&state, filling(string(noise), step.at+i))
 		}
 		r.must(r.Flush())

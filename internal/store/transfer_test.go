@@ -162,7 +162,7 @@ func TestDamageIsNeverReadOrExported(t *testing.T) {
 		_, want := r.export(1)
 		r.must(r.Flush())
 		r.close()
-		file, err := fs.UnsafeGetFileDataBuffer(r.tables(fs)[0])
+		file, err := fs.UnsafeGetFileDataBuffer(r.files(fs, ".sst")[0])
 		r.must(err)
 		file[rapid.IntRange(0, len(file)-1).Draw(t, "offset")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
 		if got, err := digestOf(fs); err == nil && got != want || err != nil && !errors.Is(err, ErrCorrupt) {

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble 2.1 panics on a blob file that it cannot finish, cannot find, or whose footer
+// is damaged. The last two would end every later process too, so it is shown none of them.
+
+func isBlob(name string) bool { return strings.HasSuffix(name, ".blob") }
+
+func (fs *orderedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if isBlob(name) {
+		if err := checkFooter(fs.FS, name); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Open(name, options...)
+}
+
+func checkFooter(fs vfs.FS, name string) error {
+	file, err := fs.Open(name)
+	if err != nil {
+		return disguise(name, err)
+	}
+	defer file.Close()
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return disguise(name, err)
+}
+
+// disguise reports damage in a way that Pebble does not know for damage.
+func disguise(name string, err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
+		return corrupt(fmt.Errorf("%s: %s", name, err.Error()))
+	}
+	return err
+}
+
+// checkBlobCount makes up for Pebble's checking only that its tables are all there.
+// Names are the folder's, from before it was opened.
+func checkBlobCount(db *pebble.DB, names []string) error {
+	m, found := db.Metrics(), len(slices.DeleteFunc(names, func(name string) bool { return !isBlob(name) }))
+	if m.Compact.Count == 0 && uint64(found) < m.BlobFiles.LiveCount {
+		return corrupt(fmt.Errorf("it has %d of its %d blob files", found, m.BlobFiles.LiveCount))
+	}
+	return nil
+}
+
+// A blobFile returns no error. It reports one, and leaves its goroutine blocked while the node stops.
+type blobFile struct {
+	vfs.File
+	failed func(error)
+}
+
+func (f blobFile) Close() error    { return f.must(f.File.Close()) }
+func (f blobFile) Sync() error     { return f.must(f.File.Sync()) }
+func (f blobFile) SyncData() error { return f.must(f.File.SyncData()) }
+
+func (f blobFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.must(err)
+}
+
+func (f blobFile) SyncTo(length int64) (bool, error) {
+	whole, err := f.File.SyncTo(length)
+	return whole, f.must(err)
+}
+
+func (f blobFile) must(err error) error {
+	if err != nil {
+		f.failed(fmt.Errorf("%w: %w", ErrFailed, err))
+		select {}
+	}
+	return nil
+}
