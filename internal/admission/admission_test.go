@@ -312,3 +312,33 @@ func TestANodeIsCrowdedBeforeItRefuses(t *testing.T) {
 		}
 	}
 }
+
+// A range splits just when it is overloaded, and its queue goes on standing.
+func TestADoorNarrowsWhenItsRangeSplits(t *testing.T) {
+	gate, cmd := NewGate(), &kv.Command{Table: 1}
+	q := NewQueue(gate, func(int) {})
+	q.Class, q.Bounds = Own, keyspace.Whole(1)
+	flood := func(length time.Duration) {
+		for end := gate.now + length; gate.now < end; gate.Advance(gate.now + time.Millisecond) {
+			for range 50 {
+				q.Push(0, cmd, 0, false)
+			}
+			q.Shed()
+		}
+	}
+	flood(time.Second)
+	right := q.Bounds.Last &^ 0xff // In the same lane.
+	q.Bounds, _ = q.Bounds.SplitAt(q.Bounds.Middle())
+	flood(time.Second)
+	admitted := map[keyspace.Position]int{}
+	for range 1000 {
+		for _, p := range []keyspace.Position{0, right} {
+			if gate.Doors().Admit(cmd, p) {
+				admitted[p]++
+			}
+		}
+	}
+	if admitted[0] == 1000 || admitted[right] != 1000 {
+		t.Errorf("of 1,000 each, the flooded side took %d and the idle one %d", admitted[0], admitted[right])
+	}
+}

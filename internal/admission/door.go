@@ -56,7 +56,8 @@ func (q *Queue[T]) tendDoor() {
 		q.removeDoor()
 		return
 	}
-	if q.door == nil {
+	if q.door == nil || q.door.bounds != q.Bounds { // It has split.
+		q.removeDoor()
 		q.door = &door{bounds: q.Bounds}
 		q.gate.doors.Store(new(append(slices.Clip(q.gate.Doors()), q.door)))
 	}

@@ -72,7 +72,7 @@ func (t *tenure) serve() {
 		return
 	}
 	if r.now() >= t.queue.RestsUntil() {
-		t.queue.Class, t.queue.Bounds = t.class(), r.state.Range.Bounds
+		t.queue.Class = t.class()
 		t.commit(t.evaluate())
 	}
 	if t.queue.Len() > 0 {

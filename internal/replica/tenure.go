@@ -108,6 +108,7 @@ func (t *tenure) work() {
 			return
 		}
 	}
+	t.queue.Bounds = r.state.Range.Bounds
 	t.queue.Shed()
 	t.serve()
 	if !t.asleep {
