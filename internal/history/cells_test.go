@@ -270,6 +270,16 @@ var sagas = map[string]struct {
 		f, _ := s.failOver(1, 1)
 		f.Reply.Streams = stream(0, time.Second/2, 0)
 	}, []Check{LossUnderstated}},
+	"an unknown loss that was accepted": {func(s *saga) {
+		s.append(listA)
+		s.append(listA)
+		f, _ := s.failOver(1, 1)
+		f.Request.MaxLoss, f.Request.AcceptUnknown, f.Reply.Streams[0].Loss = time.Second/2, true, nil
+	}, nil},
+	"an unknown loss that was not accepted": {func(s *saga) {
+		f, _ := s.failOver(1, 1)
+		f.Reply.Streams[0].Loss = nil
+	}, []Check{LossUnderstated}},
 	"more loss than was allowed, with no reply": {func(s *saga) {
 		s.append(listA)
 		s.append(listA)

@@ -239,13 +239,18 @@ func (c *checker) checkStatement(p *promotion) Loss {
 	}
 	loss.Run = max(0, last-first)
 	for _, f := range p.asked {
-		if allowed = max(allowed, f.Request.MaxLoss); f.Request.AcceptUnknown && f.Reply.Loss == nil {
-			allowed = forever
-		}
-		if stream, ok := streamOf(f.Reply.Streams, p.home, p.heir); ok {
+		allowed = max(allowed, f.Request.MaxLoss)
+		stream, bounded := streamOf(f.Reply.Streams, p.home, p.heir)
+		unknown := stream.Home == p.home && stream.Loss == nil
+		switch {
+		case bounded:
 			if loss.Stated = stream.Loss.Duration(); loss.Run > loss.Stated || loss.Stated > f.Request.MaxLoss {
 				c.found.Add(LossUnderstated, "%v, with --max-loss=%v: %v", f, f.Request.MaxLoss, loss)
 			}
+		case f.Request.AcceptUnknown && f.Reply.Loss == nil:
+			allowed = forever
+		case unknown:
+			c.found.Add(LossUnderstated, "%v went ahead with an unknown loss that nobody had accepted: %v", f, loss)
 		}
 	}
 	if p.asked != nil && loss.Run > allowed {

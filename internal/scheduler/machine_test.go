@@ -190,7 +190,7 @@ func (r *run) askPermit() {
 		m.operator.tasks.Go(func(t *agent.Task) {
 			askedAt, holders := t.Now(), []permit.Holder{{Task: r.Task, Epoch: r.Epoch}}
 			answers, err := agent.Call[[]permit.Answer](t, agent.Chief(m.site.name), permit.Method, holders, time.Second)
-			later := func(other *run) bool { return other.Epoch > r.Epoch }
+			later := func(other *run) bool { return other != r && other.Epoch >= r.Epoch }
 			if err == nil && answers[0].Left > 0 {
 				if m.fenced[r.Task] = max(m.fenced[r.Task], askedAt+answers[0].Left); slices.ContainsFunc(m.runs[r.Task], later) {
 					m.failf("%v has a permit for epoch %d, though a later one has started", r.Task, r.Epoch)

@@ -197,7 +197,7 @@ func TestStoryALossThatWasFoundForNoSpanBoundsNone(t *testing.T) {
 		sc.wait(3 * time.Second)
 		sc.operator.failOver(req, func(f admin.Failover, _ error) { stated = f })
 		sc.expect("the failover was done", func() bool { return stated.Spans > 0 })
-		sc.must(stated.Loss == nil || *stated.Loss > 0, "it stated that nothing could be lost")
+		sc.must(stated.Loss != nil && *stated.Loss > 0, "it stated no loss, and nobody had accepted an unknown one")
 	})
 }
 
@@ -217,7 +217,7 @@ func TestStoryARestoredDirectoryStillKnowsWhenAnEpochBegan(t *testing.T) {
 		f := sc.failOverBlindly(sc.standby)
 		i := slices.IndexFunc(f.Streams, func(s admin.StreamStatus) bool { return s.Standby == sc.home.name })
 		earlier := began.Sub(kv.TimestampOf(f.Streams[i].CutOff)) // The stream's other span stopped at about that time.
-		sc.must(0 <= earlier && earlier < 2*time.Second, "the epoch began at %d, and it stated %+v", began, f.Streams[i])
+		sc.must(began > 0 && f.Streams[i].Loss == nil && 0 <= earlier && earlier < 2*time.Second, "the epoch began at %d, and it stated %+v", began, f.Streams[i])
 	})
 }
 

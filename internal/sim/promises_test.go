@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/kv"
@@ -346,4 +347,27 @@ func (st *stage) tamper(m *machine) {
 	wrong := eval.Effects{Changes: []eval.Change{{Position: st.position(), Key: count(st.family).Key, Row: eval.Row{Value: []byte("99")}}}}
 	err = m.process.store.Apply([]store.Update{{State: export.State, Effects: [][]byte{eval.AppendEffects(nil, &wrong)}}})
 	st.must(err == nil, "%v", err)
+}
+
+func TestStoryStrainSlowsWritersUnlessItIsOneFollowers(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		a, b, c := st.cast()
+		took := func(strained ...*machine) time.Duration {
+			for _, m := range []*machine{a, b, c} {
+				strain := admission.Strain(0)
+				if slices.Contains(strained, m) {
+					strain = admission.MaxStrain
+				}
+				m.process.post(func() { m.process.host.SetStrain(strain) })
+			}
+			st.wait(time.Second)
+			began := st.now
+			for range 50 {
+				st.answered(st.ask(a, count(st.family)))
+			}
+			return st.now - began
+		}
+		usual, one, leader, two := took(), took(b), took(a), took(b, c)
+		st.must(one < usual*3/2 && min(leader, two) > 2*usual, "the writes took %v, and under strain %v, %v and %v", usual, one, leader, two)
+	})
 }

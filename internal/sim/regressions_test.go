@@ -71,6 +71,9 @@ func TestStoryLogIsTrimmedBeforeADroppedParentsSplitIsFlushed(t *testing.T) {
 		_, b, c := st.cast()
 		outsiders := st.outsiders()
 		st.network.unclog(st.hangStore(b, c))
+		for range 50 { // Each flush before a trim lets one more update through, and the split must not be one.
+			st.write()
+		}
 		st.move(st.splitOff(), outsiders...)
 		st.outrunLog()
 		b.cutPower()
