@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	iofs "io/fs"
 	"slices"
 	"strings"
 
@@ -43,7 +43,7 @@ func checkFooter(fs vfs.FS, name string) error {
 
 // disguise reports damage in a way that Pebble does not know for damage.
 func disguise(name string, err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, iofs.ErrNotExist) {
 		return corrupt(fmt.Errorf("%s: %s", name, err.Error()))
 	}
 	return err

@@ -13,8 +13,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	iofs "io/fs"
 	"log/slog"
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -97,7 +97,7 @@ func Open(o Options) (*Store, error) {
 	s.bufferSize, s.counters = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2)), newCounters(o.CacheSize/5)
 	s.filterRoom = int(o.CacheSize / 8 / 8)
 	names, err := o.FS.List(o.Dir)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return nil, err
 	}
 	if s.db, err = pebble.Open(o.Dir, s.options); err != nil {
