@@ -85,7 +85,7 @@ func writeTimeline(r *Report, record *history.Record, result *checkout.Result) e
 	t.layOutFaults(record)
 	t.Charts = []chart{t.throughput(result), t.latency(result), t.stalls(result)}
 	if r.crowd != nil {
-		t.Charts = append(t.crowdCharts(), t.stalls(result))
+		t.Charts = t.crowdCharts() // The checkout load is then only a witness.
 	}
 	if r.lags != nil {
 		t.Lag = template.HTML(t.lagPlot(record, r.lags))
