@@ -23,8 +23,9 @@ One machine, whose other cores were heavily loaded. The drills report these figu
 
 | | Status said, as a share of what the drill measured |
 | --- | --- |
-| The load of the cell that was about to be destroyed | 100.7%, and 100.6% |
-ESTIMATES
+| The load of the cell or region that was about to be lost, in five runs | 99.4 to 100.7% |
+| The capacity, 3 s after an idle cell was first loaded to 40% of a given figure | 18%, since the load was newer than its windows |
+| The capacity, after the search had made the cell refuse load, in two runs | 121 to 135% |
 
 Once a cell has refused load, the figure is what it completed while it did, however late. The drill counts only what is completed
 with p99 within 100 ms. So "about" is the rate at which there will be refusals, and not one at which to run.

@@ -161,11 +161,16 @@ func (s *stage) darkenARack(name string, cells []string) (rack []string) {
 // measureNeighbors reports the worst that any of some cells did for its own shoppers.
 func (s *stage) measureNeighbors(when string, usual, during phase, cells []string) {
 	var kept, slowed []float64
+	worstSecond := 1.0
 	for _, name := range cells {
 		was, is := usual.of(s.shoppersOf(name)), during.of(s.shoppersOf(name))
 		kept = append(kept, 100*is.Served()/max(was.Served(), crowd.InFull))
 		slowed = append(slowed, is.Answers.P99Ms()/max(was.Answers.P99Ms(), 1))
+		for at := during.from; at.Add(time.Second).Before(during.to); at = at.Add(time.Second) {
+			worstSecond = min(worstSecond, s.shoppersOf(name).Between(at, at.Add(time.Second)).Served())
+		}
 	}
+	s.measureIn("% of its own traffic that any neighbor kept in its worst second, "+when, 100*worstSecond, nil)
 	s.measureInAtLeast("% of its own traffic that the worst neighbor kept, "+when, slices.Min(kept), keepsTarget)
 	s.measureIn("times its usual p99, for the worst neighbor, "+when, slices.Max(slowed), new(2.0))
 	s.measureLeases(during, cells...)
