@@ -42,6 +42,7 @@ Flags beat variables, which beat the file.`,
 		}
 		if err == nil {
 			cfg.Token = a.token
+			node.EnsureThreads()
 			cfg.TuneCollector()
 			err = node.Run(cmd.Context(), cfg)
 		}

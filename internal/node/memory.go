@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -30,6 +31,14 @@ func (c Config) TuneCollector() {
 	debug.SetMemoryLimit(int64(limit))
 	if !builtWith("-race", "true") { // That multiplies memory already.
 		debug.SetGCPercent(300)
+	}
+}
+
+// EnsureThreads gives a process on one core a second thread. With one, a compaction
+// or a collection keeps the host from its beats for hundreds of milliseconds.
+func EnsureThreads() {
+	if runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
 	}
 }
 
