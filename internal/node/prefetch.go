@@ -15,11 +15,16 @@ const (
 	// memory, and a few if they are on the disk, which is quickest asked for all at once.
 	fetchTime = 500 * time.Microsecond
 
+	inMemory = 50 * time.Microsecond // A row that takes longer came from the disk.
+
 	maxFetchers = 32 // For one connection.
 )
 
 // prefetch reads the rows that requests will need, on their connection's time and not the host's.
 func (p *plane) prefetch(requests []replica.Request) {
+	if len(p.gate.Doors()) > 0 && p.fetchCost.Load() < int64(inMemory) {
+		return // Under overload the wait belongs in the queues, where it is seen, and not in the socket.
+	}
 	misses := p.store.Misses(func(yield func(store.Key) bool) {
 		for i := range requests {
 			req := &requests[i]
