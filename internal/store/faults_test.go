@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -111,6 +112,49 @@ func TestDamageToABlobFileIsCorruptionHoweverItIsRead(t *testing.T) {
 				t.Fatalf("%s: the right answer is %v, and the error %v", name, got == want[name], err)
 			}
 		}
+	})
+}
+
+// Nobody reads the damaged value here, until Pebble copies it out of a file that is mostly garbage.
+func TestDamageThatARewriteMeetsIsCorruption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, failed := vfs.NewMem(), make(chan error, 1)
+		o := options(fs)
+		o.Failed = func(err error) {
+			select {
+			case failed <- err:
+			default:
+			}
+		}
+		r, state := openWith(t, o), stateOf(1, keyspace.Whole(1))
+		defer r.close()
+		const rows = 100
+		for p := range keyspace.Position(rows) {
+			r.must(r.Apply([]Update{quick(&state, filling(noise(byte(p), 4000), p))}))
+		}
+		r.must(r.Flush())
+		for _, blob := range r.files(fs, ".blob") { // One has the rows, and one the packs.
+			file, _ := fs.UnsafeGetFileDataBuffer(blob)
+			file[bytes.Index(file, []byte(noise(0, 4000)))] ^= 1
+		}
+		time.Sleep(time.Minute) // A young file is not rewritten.
+		for p := range keyspace.Position(rows - 1) {
+			r.must(r.Apply([]Update{quick(&state, filling("small", p+1))}))
+		}
+		r.must(r.Flush())
+		r.must(r.db.Compact(t.Context(), nil, []byte("\xff\xff"), false))
+		for range 300 {
+			select {
+			case err := <-failed:
+				if !errors.Is(err, ErrCorrupt) {
+					t.Errorf("got %v", err)
+				}
+				return
+			case <-time.After(time.Second):
+				r.must(r.Tend(t.Context()))
+			}
+		}
+		t.Error("the damage was never met")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,7 +15,8 @@ import (
 // then come back from a power cut looking corrupt.
 type orderedFS struct {
 	vfs.FS
-	failed func(error)
+	failed    func(error)
+	rewriting atomic.Pointer[string] // The name of the blob file that Pebble last set out to rewrite.
 }
 
 func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -24,6 +26,11 @@ func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 			return nil, err
 		}
 		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+			return nil, err
+		}
+	}
+	if category == rewriteCategory {
+		if err := fs.checkRewritten(fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}

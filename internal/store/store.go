@@ -114,8 +114,9 @@ func Open(o Options) (*Store, error) {
 const maxGarbage = 0.3
 
 func pebbleOptions(o Options) *pebble.Options {
+	fs := &orderedFS{FS: o.FS, failed: o.Failed}
 	options := &pebble.Options{
-		FS:                          &orderedFS{o.FS, o.Failed},
+		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		CacheSize:                   o.CacheSize - o.CacheSize/5 - o.CacheSize/8,
@@ -133,7 +134,8 @@ func pebbleOptions(o Options) *pebble.Options {
 					o.Failed(classify(err))
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
+			BlobFileRewriteBegin: fs.noteRewrite,
+			DataCorruption:       func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
 		},
 	}
 	options.Experimental.LevelMultiplier = 5
