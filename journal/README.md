@@ -5,7 +5,7 @@ Entries are history, and are not kept up to date. `docs/` says how things are no
 
 Numbers are grouped by area: 001 the core, 010 the client, 020 the benchmark, 030 local fleets, 040 the control plane,
 050 the simulation, 060 drills, 070 reviews, 080 measurements, from 100 the work between cells, 160 the last gaps in one cell, 170 those between cells, and 180 how a stream gains a span.
-185 is a review of the faster store. From 200 comes the scheduler, and from 220 tasks on a node. From 230 come the fence for tasks, and loans. From 240 come the drills of jobs.
+185 is a review of the faster store, and 190 a check of the promises from outside. From 200 comes the scheduler, and from 220 tasks on a node. From 230 come the fence for tasks, and loans. From 240 come the drills of jobs.
 At 250 jobs enter the simulation.
 From 260 come the drills of overload, the retry budget, and headroom.
 From 320 come the benchmark's cases, and the cost of its load.
