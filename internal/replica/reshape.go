@@ -63,10 +63,19 @@ func (t *tenure) move() {
 	switch {
 	case arrived:
 		t.goal = nil
-	case next.Generation > current.Generation && next.HasQuorum(r.env.Peers.Up):
+	case next.Generation > current.Generation && next.HasQuorum(r.env.Peers.Up) && (!next.Joint() || t.canCommitUnder(next)):
 		t.proposed(r.raft.ProposeConfChange(confChange(current, next)))
 		t.reshaping = t.last
 	}
+}
+
+// canCommitUnder reports whether a generation's majorities are in step. A voter whose
+// node is up may have lost its copy, and without a leader it would never get another.
+func (t *tenure) canCommitUnder(next cell.Range) bool {
+	return next.HasQuorum(func(node cell.NodeID) bool {
+		member, _ := next.ReplicaOn(node)
+		return member.ID == t.replica.id || t.caughtUp(member.ID)
+	})
 }
 
 // confChange puts one step of a move in the library's terms. The next
