@@ -164,7 +164,7 @@ func (d *dispatcher) settle(from *cellState, call wire.CallID, res *kv.Result, n
 	if !req.fits(res) {
 		*res = kv.Failure(kv.Interrupted, "a node's answer did not fit the request")
 	}
-	req.lane.vet(from, res)
+	req.lane.vet(from, res, req.floor)
 	if res.Now != 0 {
 		d.ids.clock.set(now, res.Now)
 	}

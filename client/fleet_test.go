@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -122,6 +123,17 @@ func TestSpanIsFoundWhenBothItsCellsHaveGone(t *testing.T) {
 		f.with("east", func(c *fleetCell) { c.silent = true })
 		f.with("west", func(c *fleetCell) { c.silent = true })
 		answeredBy(t, "north", 3)(table.Add(t.Context(), leftKey, 1))
+	})
+}
+
+func TestANewClientGoesNoFurtherBackThanItIsTold(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		table := f.table(Config{}, "east/1")
+		seen := answeredBy(t, "west", 1)(table.Get(t.Context(), leftKey, Remote())).Watermark
+		answeredBy(t, "west", 1)(f.table(Config{}, "east/1").Get(t.Context(), leftKey, MinWatermark(seen)))
+		if res, err := f.table(Config{}, "east/1").Get(t.Context(), leftKey, MinWatermark(seen+1)); !errors.Is(err, ErrRefused) {
+			t.Errorf("from a standby that is behind, got %+v and %v", res, err)
+		}
 	})
 }
 

@@ -97,7 +97,7 @@ func (l *lane) source() source { return source{l.cell.name, l.span.epoch, l.mann
 
 // vet notes an answer's clock, or replaces an answer that is no longer to be
 // believed. What an old home did may have been dropped, so the new one decides.
-func (l *lane) vet(from *cellState, res *kv.Result) {
+func (l *lane) vet(from *cellState, res *kv.Result, floor kv.Timestamp) {
 	switch outcome := res.Code.Outcome(); {
 	case from != l.cell && outcome == kv.Refused:
 		res.Code = kv.NotHome // Whatever its reason, it does not hold for the new place.
@@ -106,7 +106,7 @@ func (l *lane) vet(from *cellState, res *kv.Result) {
 		*res = kv.Failure(kv.Interrupted, "the answer came from a cell that has since been replaced")
 	case !l.remote:
 		from.clock = max(from.clock, res.Clock)
-	case outcome == kv.Answered && res.Clock < l.floor:
+	case outcome == kv.Answered && res.Clock < max(l.floor, floor):
 		*res = kv.Failure(kv.NotHome, "the key's new standby has not yet caught up with the old one")
 	default:
 		l.reached = max(l.reached, res.Clock)

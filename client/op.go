@@ -90,6 +90,7 @@ const (
 	optionRemote
 	optionCell
 	optionBatch
+	optionMinWatermark
 )
 
 // IfAbsent is the condition that the key does not exist.
@@ -143,6 +144,11 @@ func Remote() Option { return Option{kind: optionRemote} }
 
 // MaxLag is [Remote], but the read is refused if the lag is above d, or unknown.
 func MaxLag(d time.Duration) Option { return Option{kind: optionRemote, number: int64(cmp.Or(d, 1))} }
+
+// MinWatermark is [Remote], but takes no answer from a standby that has yet to reach w,
+// the [Result.Watermark] of an earlier read of the same key. One Client never goes backward
+// by itself; this carries that over to another.
+func MinWatermark(w Version) Option { return Option{kind: optionMinWatermark, number: int64(w)} }
 
 // InCell sends a request to one cell and follows no redirect. It is refused unless
 // that cell is the key's home, or with [Remote], its home or its standby. An
@@ -198,6 +204,7 @@ type terms struct {
 	id, cell                  string
 	waitRemote, remote, batch bool
 	maxLag                    time.Duration
+	minWatermark              kv.Timestamp
 }
 
 func termsOf(opts []Option) (t terms, err error) {
@@ -210,6 +217,8 @@ func termsOf(opts []Option) (t terms, err error) {
 			t.waitRemote = true
 		case optionRemote:
 			t.remote, t.maxLag = true, cmp.Or(time.Duration(opt.number), t.maxLag)
+		case optionMinWatermark:
+			t.remote, t.minWatermark = true, kv.Timestamp(opt.number)
 		case optionCell:
 			t.cell = opt.text
 		case optionBatch:

@@ -20,6 +20,7 @@ type request struct {
 	id       kv.RequestID // The client's own is made at the first send, so that IDs rise on the wire.
 	idText   string       // The caller's.
 	maxLag   time.Duration
+	floor    kv.Timestamp // See MinWatermark.
 	batch    bool
 	done     func(Result, error)
 
@@ -51,7 +52,7 @@ func newRequest(ops []Op, t *terms, done func(Result, error)) (*request, error) 
 		return nil, err
 	}
 	const opOverhead = 16
-	req := &request{position: cmd.Position(), maxLag: t.maxLag, batch: t.batch, done: done}
+	req := &request{position: cmd.Position(), maxLag: t.maxLag, floor: t.minWatermark, batch: t.batch, done: done}
 	req.ops = kv.AppendOps(make([]byte, 0, cmd.Size()+opOverhead*len(ops)), cmd.Ops)
 	if cmd.Ops[0].Kind != kv.Scan {
 		req.items = len(ops)

@@ -12,7 +12,7 @@ import (
 // Reads are linearizable. A write that returns nil is on the disks of a
 // majority of its range's replicas. Each method takes the options of the [Op]
 // with the same name, and those of a whole request: [InCell] and [Batch]; for a write,
-// [RequestID] and [WaitRemote]; for a read, [Remote] and [MaxLag].
+// [RequestID] and [WaitRemote]; for a read, [Remote], [MaxLag] and [MinWatermark].
 type Table struct {
 	name       string
 	dispatcher *dispatcher

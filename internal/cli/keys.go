@@ -34,7 +34,7 @@ func (a *app) keyCommand(cmd *cobra.Command, run func(context.Context, *client.T
 
 func (a *app) getCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "get KEY", Short: "Read a key", Args: cobra.ExactArgs(1)}
-	options := optionFlags(cmd, "remote", "max-lag", "cell")
+	options := optionFlags(cmd, "remote", "max-lag", "min-watermark", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		res, err := table.Get(ctx, args[0], options()...)
 		if err != nil {
@@ -150,7 +150,7 @@ func (a *app) locateCommand() *cobra.Command {
 
 // withSource adds who answered a read, and for one that was to be remote, its lag.
 func (a *app) withSource(cmd *cobra.Command, object fields, res client.Result) fields {
-	if remote, _ := cmd.Flags().GetBool("remote"); remote || cmd.Flags().Changed("max-lag") {
+	if remote, _ := cmd.Flags().GetBool("remote"); remote || cmd.Flags().Changed("max-lag") || cmd.Flags().Changed("min-watermark") {
 		withLag(object, res)["remote"] = res.Remote
 	}
 	if res.Remote {

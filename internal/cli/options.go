@@ -52,6 +52,9 @@ func optionFlag(cmd *cobra.Command, name string) func() client.Option {
 	case "max-lag":
 		d := cmd.Flags().Duration(name, 0, "read from the standby, unless it may be more than this far behind")
 		return func() client.Option { return client.MaxLag(*d) }
+	case "min-watermark":
+		w := decimalFlag(cmd, name, "read from a standby that has reached this `watermark`, which an earlier read of the key gave")
+		return func() client.Option { return client.MinWatermark(client.Version(*w)) }
 	case "cell":
 		cell := cmd.Flags().String(name, "", "ask only the cell with this `name`, and follow no redirect")
 		return func() client.Option { return client.InCell(*cell) }

@@ -17,7 +17,7 @@ func (a *app) scanCommand() *cobra.Command {
 	}
 	limit := cmd.Flags().Uint("limit", 0, "stop after this many keys (default: list them all)")
 	after := cmd.Flags().String("after", "", "start with the first key after this `key`")
-	options := optionFlags(cmd, "remote", "max-lag", "cell")
+	options := optionFlags(cmd, "remote", "max-lag", "min-watermark", "cell")
 	return a.keyCommand(cmd, func(ctx context.Context, table *client.Table, args []string) error {
 		items, last := []fields{}, ""
 		sum, err := scan(ctx, table, args[0], *after, *limit, options(), func(item client.Item) {

@@ -109,6 +109,7 @@ type writeRequest interface {
 type readRequest interface {
 	GetRemote() bool
 	GetMaxLag() *durationpb.Duration
+	GetMinWatermark() int64
 }
 
 // terms returns the options that a message gives to a whole request.
@@ -126,13 +127,14 @@ func (t *translator) terms(req request) (opts []client.Option) {
 	if read, ok := req.(readRequest); ok {
 		add(read.GetRemote(), client.Remote())
 		add(read.GetMaxLag() != nil, client.MaxLag(t.duration("max_lag", read.GetMaxLag())))
+		add(read.GetMinWatermark() != 0, client.MinWatermark(client.Version(read.GetMinWatermark())))
 	}
 	return opts
 }
 
 func (t *translator) mustInherit(op request) {
 	if op.GetTable() != "" || len(t.terms(op)) > 0 {
-		t.fail("table, request_id, cell, remote, max_lag and wait_remote belong to the transaction, not to its ops")
+		t.fail("table, request_id, cell, remote, max_lag, min_watermark and wait_remote belong to the transaction, not to its ops")
 	}
 }
 

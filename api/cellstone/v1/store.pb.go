@@ -303,6 +303,8 @@ type GetRequest struct {
 	Remote bool `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
 	// Read from the standby, but be refused if its lag is above this, or unknown.
 	MaxLag *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	// Read from a standby that has reached this watermark, from an earlier read of the key.
+	MinWatermark int64 `protobuf:"varint,17,opt,name=min_watermark,json=minWatermark,proto3" json:"min_watermark,omitempty"`
 	// Ask only this cell, and follow no redirect.
 	Cell          string `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -372,6 +374,13 @@ func (x *GetRequest) GetMaxLag() *durationpb.Duration {
 		return x.MaxLag
 	}
 	return nil
+}
+
+func (x *GetRequest) GetMinWatermark() int64 {
+	if x != nil {
+		return x.MinWatermark
+	}
+	return 0
 }
 
 func (x *GetRequest) GetCell() string {
@@ -1097,6 +1106,7 @@ type ScanRequest struct {
 	Limit         int32                `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	Remote        bool                 `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
 	MaxLag        *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	MinWatermark  int64                `protobuf:"varint,17,opt,name=min_watermark,json=minWatermark,proto3" json:"min_watermark,omitempty"`
 	Cell          string               `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1186,6 +1196,13 @@ func (x *ScanRequest) GetMaxLag() *durationpb.Duration {
 		return x.MaxLag
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetMinWatermark() int64 {
+	if x != nil {
+		return x.MinWatermark
+	}
+	return 0
 }
 
 func (x *ScanRequest) GetCell() string {
@@ -1473,6 +1490,7 @@ type TxnRequest struct {
 	// These two are for a transaction that only reads.
 	Remote        bool                 `protobuf:"varint,12,opt,name=remote,proto3" json:"remote,omitempty"`
 	MaxLag        *durationpb.Duration `protobuf:"bytes,13,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	MinWatermark  int64                `protobuf:"varint,17,opt,name=min_watermark,json=minWatermark,proto3" json:"min_watermark,omitempty"`
 	WaitRemote    bool                 `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
 	Cell          string               `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1542,6 +1560,13 @@ func (x *TxnRequest) GetMaxLag() *durationpb.Duration {
 		return x.MaxLag
 	}
 	return nil
+}
+
+func (x *TxnRequest) GetMinWatermark() int64 {
+	if x != nil {
+		return x.MinWatermark
+	}
+	return 0
 }
 
 func (x *TxnRequest) GetWaitRemote() bool {
@@ -1683,14 +1708,15 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\twatermark\x18\x02 \x01(\x03H\x01R\twatermark\x88\x01\x01B\t\n" +
 	"\a_lag_msB\f\n" +
 	"\n" +
-	"_watermark\"\xb1\x01\n" +
+	"_watermark\"\xd6\x01\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x03 \x01(\fR\bkeyBytes\x12\x16\n" +
 	"\x06remote\x18\f \x01(\bR\x06remote\x122\n" +
-	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12\x12\n" +
+	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12#\n" +
+	"\rmin_watermark\x18\x11 \x01(\x03R\fminWatermark\x12\x12\n" +
 	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xa9\x02\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x19\n" +
@@ -1767,7 +1793,7 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
-	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\x8b\x02\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\xb0\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12!\n" +
@@ -1777,7 +1803,8 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"afterBytes\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\x05R\x05limit\x12\x16\n" +
 	"\x06remote\x18\f \x01(\bR\x06remote\x122\n" +
-	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12\x12\n" +
+	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12#\n" +
+	"\rmin_watermark\x18\x11 \x01(\x03R\fminWatermark\x12\x12\n" +
 	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xa7\x01\n" +
 	"\fScanResponse\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.cellstone.v1.ItemR\x05items\x12\x12\n" +
@@ -1795,7 +1822,7 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x03put\x18\x03 \x01(\v2\x18.cellstone.v1.PutRequestH\x00R\x03put\x125\n" +
 	"\x06delete\x18\x04 \x01(\v2\x1b.cellstone.v1.DeleteRequestH\x00R\x06delete\x12,\n" +
 	"\x03add\x18\x05 \x01(\v2\x18.cellstone.v1.AddRequestH\x00R\x03addB\x06\n" +
-	"\x04kind\"\xe6\x01\n" +
+	"\x04kind\"\x8b\x02\n" +
 	"\n" +
 	"TxnRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
@@ -1803,7 +1830,8 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\"\n" +
 	"\x03ops\x18\x05 \x03(\v2\x10.cellstone.v1.OpR\x03ops\x12\x16\n" +
 	"\x06remote\x18\f \x01(\bR\x06remote\x122\n" +
-	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12\x1f\n" +
+	"\amax_lag\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxLag\x12#\n" +
+	"\rmin_watermark\x18\x11 \x01(\x03R\fminWatermark\x12\x1f\n" +
 	"\vwait_remote\x18\x0e \x01(\bR\n" +
 	"waitRemote\x12\x12\n" +
 	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xfa\x01\n" +
