@@ -5,7 +5,6 @@ package drill_test
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -28,23 +27,21 @@ func betweenCells(name, binary string, scenes ...string) drill.Options {
 	return drill.Options{Binary: binary, Patience: fleettest.Patience, Only: scenes, Duration: shortBetweenCells[name]}
 }
 
-// binaryForCells leaves the race detector out on a small machine. Twelve nodes with
-// it keep two cores so busy that moves time out, and a drain takes minutes.
-func binaryForCells(t *testing.T) string {
-	if runtime.NumCPU() >= 8 {
+// raced are the drills of large fleets whose nodes always have the race detector, given the cores.
+var raced = []string{"cell-chaos", "zombie-task"}
+
+// binaryFor leaves the race detector out of the others, unless `scripts/test race` asks for it. It makes
+// a node ten times dearer, and a hundred such nodes keep 32 cores so busy that a drain takes minutes.
+func binaryFor(t *testing.T, name string) string {
+	if os.Getenv("CELLSTONE_RACE_ALL") != "" || runtime.NumCPU() >= 8 && slices.Contains(raced, name) {
 		return fleettest.Binary(t)
 	}
-	path := filepath.Join(t.TempDir(), "cellstone")
-	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "../../cmd/cellstone").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return path
+	return fleettest.PlainBinary(t)
 }
 
 // Most scenes wait out a lease, so a drill is shared among fleets that wait together.
 func TestEverySceneBetweenCellsPasses(t *testing.T) {
 	t.Parallel()
-	binary := binaryForCells(t)
 	for _, d := range drill.All {
 		if d.Defaults.Cells < 2 || d.Name == "stampede" || showedOfJobs[d.Name] != nil { // Those have tests of their own.
 			continue
@@ -52,7 +49,7 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 		for _, scenes := range shares(d.Name, d.SceneNames()) {
 			t.Run(d.Name+"/"+strings.Join(scenes, ","), func(t *testing.T) {
 				t.Parallel()
-				report := pass(t, d.Name, betweenCells(d.Name, binary, scenes...))
+				report := pass(t, d.Name, betweenCells(d.Name, binaryFor(t, d.Name), scenes...))
 				for _, scene := range scenes {
 					if check := showed[d.Name+"/"+scene]; check != nil {
 						check(t, report)
@@ -131,7 +128,7 @@ func TestPlantedBugsBetweenCellsAreCaught(t *testing.T) {
 // other can only see it in the status.
 func TestRecordingAFailoverOfARunningFleet(t *testing.T) {
 	t.Parallel()
-	fleet, dir := fleettest.Up(t, devfleet.Spec{Binary: binaryForCells(t), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}}), t.TempDir()
+	fleet, dir := fleettest.Up(t, devfleet.Spec{Binary: binaryFor(t, "record"), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}}), t.TempDir()
 	west, _ := fleet.Nodes("west-1")
 	for name, flags := range map[string][]string{"operator": {"--failover=east-1", "--after=8s", "--max-loss=5m"}, "bystander": nil} {
 		t.Run(name, func(t *testing.T) {
@@ -150,7 +147,7 @@ func TestRecordingAFailoverOfARunningFleet(t *testing.T) {
 
 func TestABadFailoverChangesNothing(t *testing.T) {
 	t.Parallel()
-	fleet := fleettest.Up(t, devfleet.Spec{Binary: binaryForCells(t), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}})
+	fleet := fleettest.Up(t, devfleet.Spec{Binary: binaryFor(t, "failover"), Shape: devfleet.Shape{Cells: 3, Nodes: 3, Domains: 3}})
 	addrs, _ := fleet.Addrs()
 	run := func(args ...string) (exit int, printed string) {
 		var out json.RawMessage
@@ -178,7 +175,7 @@ func TestABadFailoverChangesNothing(t *testing.T) {
 
 func TestAStampedePasses(t *testing.T) {
 	t.Parallel()
-	o := lean(drill.Options{Binary: binaryForCells(t), Patience: fleettest.Patience})
+	o := lean(drill.Options{Binary: binaryFor(t, "stampede"), Patience: fleettest.Patience})
 	o.Cells, o.Capacity = 4, 30
 	if report := pass(t, "stampede", o); !slices.ContainsFunc(report.Traffic, func(row drill.Traffic) bool { return row.RetriesPerS > 0 }) {
 		t.Error("no rude client retried")

@@ -108,7 +108,7 @@ func TestRetriesGetTheFirstAnswerAfterEveryNodeIsKilled(t *testing.T) {
 
 func TestACellOf38Serves(t *testing.T) {
 	t.Parallel()
-	pass(t, "failover", drill.Options{Nodes: 38, Only: []string{"kill"}})
+	pass(t, "failover", drill.Options{Binary: binaryFor(t, "failover"), Patience: fleettest.Patience, Nodes: 38, Only: []string{"kill"}})
 }
 
 func TestFiveReplicas(t *testing.T) {

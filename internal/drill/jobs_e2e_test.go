@@ -28,11 +28,10 @@ func withJobs(binary string, scenes ...string) drill.Options {
 
 func TestEverySceneWithJobsPasses(t *testing.T) {
 	t.Parallel()
-	binary := binaryForCells(t)
 	for name, showed := range showedOfJobs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := pass(t, name, withJobs(binary))
+			report := pass(t, name, withJobs(binaryFor(t, name)))
 			if !showed(*report.Jobs) {
 				t.Errorf("too little happened: %v", report.Jobs)
 			}

@@ -44,7 +44,12 @@ func Main(m *testing.M) {
 
 // Binary returns the path of the cellstone program, which has the race detector
 // if the test has.
-func Binary(t testing.TB) string {
+func Binary(t testing.TB) string { return must(t, likeTheTest) }
+
+// PlainBinary is Binary, but never has the race detector.
+func PlainBinary(t testing.TB) string { return must(t, plain) }
+
+func must(t testing.TB, build func() (string, error)) string {
 	t.Helper()
 	path, err := build()
 	if err != nil {
@@ -53,19 +58,25 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-var build = sync.OnceValues(func() (string, error) {
+var (
+	plain       = sync.OnceValues(func() (string, error) { return build(filepath.Join("plain", "cellstone"), false) })
+	likeTheTest = sync.OnceValues(func() (string, error) {
+		info, _ := debug.ReadBuildInfo()
+		return build("cellstone", slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
+	})
+)
+
+func build(name string, race bool) (string, error) {
 	if binDir == "" {
 		return "", fmt.Errorf("TestMain must call fleettest.Main")
 	}
-	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	path := filepath.Join(binDir, "cellstone")
+	path := filepath.Join(binDir, name)
 	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "github.com/cellstone/cellstone/cmd/cellstone")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, out)
 	}
 	return path, nil
-})
+}
 
 // Up starts a fleet that lasts until the end of the test.
 func Up(t testing.TB, spec devfleet.Spec) *devfleet.Fleet {
