@@ -1,0 +1,23 @@
+# Stalls at the new rate
+
+Thirty nodes hold ten times what they did (301), so the failover drills now run at 31,000 writes/s, and keep 23 of the machine's 32 cores
+busy. The medians hardly moved. The worst rounds did, to as much as 2 s; [the table](../docs/performance.md#failover) has every run.
+
+## What we know
+- Two runs in which nodes logged their own lateness had no round over 219 ms, and next to no lateness but the pauses themselves.
+- In the two runs with the worst rounds, the host withheld 413 and 130 s of CPU. In the two good ones, 13 and 43 s. But a bad
+  run had only 51, before scans stopped spilling on the host's goroutine (185).
+
+## What we guess
+A node that was kept waiting is patient with its peers for three times as long, and forgets slowly. Once it has been over 150 ms late, a
+pause counts as a whole second of lateness (161), so a node that was paused in one round may wait 2 s for a silent leader in the next. An
+election needs both followers, so the more patient one decides.
+
+## What to try
+Count only lateness that repeats. Or let a patient follower believe a candidate, once it too has heard nothing for a plain silence. Neither
+is built. The same timers keep a crowded machine from an election storm, so a change needs the two-core runs as well.
+
+## A second wrong guess
+Ten thousand seeds passed before the store changed. Afterwards seed 3811 did not. A leader began a swap in which two of the three incoming
+voters were up, but had lost their disks. With no majority there could be no leader to send them copies. A swap now waits until its
+majorities are in step. The bug was old, and new timing found it.
