@@ -43,7 +43,7 @@ func Main(m *testing.M) {
 }
 
 // Binary returns the path of the cellstone program, which has the race detector
-// if the test has.
+// if the test has, or if CELLSTONE_RACE_NODES is set.
 func Binary(t testing.TB) string { return must(t, likeTheTest) }
 
 // PlainBinary is Binary, but never has the race detector.
@@ -62,7 +62,8 @@ var (
 	plain       = sync.OnceValues(func() (string, error) { return build(filepath.Join("plain", "cellstone"), false) })
 	likeTheTest = sync.OnceValues(func() (string, error) {
 		info, _ := debug.ReadBuildInfo()
-		return build("cellstone", slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
+		race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+		return build("cellstone", race || os.Getenv("CELLSTONE_RACE_NODES") != "")
 	})
 )
 
