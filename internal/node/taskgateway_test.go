@@ -13,6 +13,11 @@ func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newTaskGateway(client.Config{Addrs: []string{"127.0.0.1:1"}})
 		defer g.close()
+		kept := func(token string) bool {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			return g.forwarders[token] != nil
+		}
 		var busy []*forwarder
 		for i := range maxForwarders {
 			f, _ := g.acquire(fmt.Sprint(i))
@@ -25,11 +30,11 @@ func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 		g.release(busy[7])
 		time.Sleep(time.Second)
 		g.release(busy[8])
-		if _, err := g.acquire("late"); err != nil || g.forwarders["7"] != nil || g.forwarders["8"] == nil {
+		if _, err := g.acquire("late"); err != nil || kept("7") || !kept("8") {
 			t.Fatalf("the stalest did not make room: %v", err)
 		}
 		time.Sleep(forwarderIdle)
-		if synctest.Wait(); g.forwarders["8"] != nil {
+		if synctest.Wait(); kept("8") {
 			t.Error("an idle forwarder is kept")
 		}
 	})
