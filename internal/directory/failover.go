@@ -111,7 +111,9 @@ func fencedIn(cellName string) func(fleet.Span) bool {
 // gives the home back any others.
 func (d *draft) endFailover(cellName string, expired []fleet.Span) {
 	delete(d.Failovers, cellName)
-	if d.changed = true; len(expired) > 0 {
+	// A restored directory may find the spans promoted already, and have forgotten the rest.
+	c, _ := d.Map.Cell(cellName)
+	if d.changed = true; len(expired) > 0 || c.Duty == fleet.Failed {
 		d.writeOff(cellName)
 	}
 	for _, s := range expired {
