@@ -21,3 +21,6 @@ is built. The same timers keep a crowded machine from an election storm, so a ch
 Ten thousand seeds passed before the store changed. Afterwards seed 3811 did not. A leader began a swap in which two of the three incoming
 voters were up, but had lost their disks. With no majority there could be no leader to send them copies. A swap now waits until its
 majorities are in step. The bug was old, and new timing found it.
+
+Of 300 fleet seeds, 199 failed too. A directory was restored to the middle of a failover, learned that the spans had been promoted, and
+ended it without writing the dead cell off, so a span kept a dead standby for good. Neither seed has a story yet.
