@@ -42,6 +42,7 @@ type plane struct {
 	ready  atomic.Bool
 
 	fetchCost atomic.Int64 // Nanoseconds for a row, lately.
+	ahead     chan []store.Miss
 
 	group   atomic.Pointer[host.Lead]
 	changes chan struct{}
@@ -53,6 +54,7 @@ var _ membership.Plane = (*plane)(nil)
 
 func newPlane(ctx context.Context, fail func(error), cfg Config, fs vfs.FS, dial wire.DialFunc) *plane {
 	p := &plane{loop: newLoop(ctx, fail), cfg: cfg, fs: fs, dial: dial, gate: admission.NewGate(), changes: make(chan struct{}, 1), scales: newScales()}
+	p.ahead = make(chan []store.Miss, aheadReaders)
 	p.loop.changed = p.noteChange
 	p.group.Store(new(host.Lead))
 	return p
@@ -66,8 +68,11 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 	p.mesh = transport.New(p.ctx, transport.Config{
 		Hello: wire.Hello{Token: p.cfg.Token, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise},
 		Dial:  p.dial, Logger: p.cfg.Logger,
-		Deliver: func(from cell.NodeID, messages []peer.Message) { p.post(func() { p.host.Receive(from, messages) }) },
-		Lost:    func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },
+		Deliver: func(from cell.NodeID, messages []peer.Message) {
+			p.readAhead(messages)
+			p.post(func() { p.host.Receive(from, messages) })
+		},
+		Lost: func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },
 	})
 	p.Learn(m)
 	if founder {
@@ -81,6 +86,9 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 	})
 	p.running.Go(p.watchDisk)
 	p.running.Go(p.tendStore)
+	for range aheadReaders {
+		p.running.Go(p.fetchAhead)
+	}
 	p.ready.Store(true)
 	return nil
 }

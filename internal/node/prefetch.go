@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/replica"
 	"github.com/cellstone/cellstone/internal/store"
 )
@@ -16,6 +17,8 @@ const (
 	fetchTime = 500 * time.Microsecond
 
 	maxFetchers = 32 // For one connection.
+
+	aheadReaders = 4 // For the entries that this node follows.
 )
 
 // prefetch reads the rows that requests will need, on their connection's time and not the host's.
@@ -30,6 +33,37 @@ func (p *plane) prefetch(requests []replica.Request) {
 			}
 		}
 	})
+	p.fetchAll(misses)
+}
+
+// readAhead has the rows that a leader's entries will need read while those commit.
+// Its acknowledgment does not wait for that, and if readers are behind, the host reads them.
+func (p *plane) readAhead(messages []peer.Message) {
+	var misses []store.Miss
+	for _, m := range messages {
+		if len(m.Raft.GetEntries()) > 0 {
+			misses = append(misses, p.store.Misses(replica.KeysIn(m.Raft))...)
+		}
+	}
+	if len(misses) > 0 {
+		select {
+		case p.ahead <- misses:
+		default:
+		}
+	}
+}
+
+func (p *plane) fetchAhead() {
+	for {
+		misses, err := await(p.ctx, p.loop, p.ahead)
+		if err != nil {
+			return
+		}
+		p.fetchAll(misses)
+	}
+}
+
+func (p *plane) fetchAll(misses []store.Miss) {
 	if len(misses) == 0 {
 		return
 	}

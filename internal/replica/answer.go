@@ -68,6 +68,9 @@ func (t *tenure) finish(b batch) {
 }
 
 func (r *Replica) committed(b batch) {
+	if r.machine != nil {
+		r.fill(b)
+	}
 	r.time(b, true)
 	r.release(b)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -20,29 +21,53 @@ const (
 	entryEffects byte = iota + 1 // eval.Effects.
 	entrySplit                   // The position, and the new range.
 	entryAudit                   // Nothing more.
+	entryScript                  // An eval.Heading, and commands.
 )
 
 func encodeSplit(s cell.Split) []byte {
 	return codec.AppendUint(codec.AppendWord([]byte{entrySplit}, s.At), s.Right)
 }
 
-// apply takes in committed entries. Clients are answered at once: the leader
-// reads through its evaluator, so nothing has to wait for the store.
-func (r *Replica) apply(entries []*pb.Entry, done func()) {
+// A delivery is committed entries from Raft, and what to call once the store has them.
+type delivery struct {
+	entries []*pb.Entry
+	done    func()
+}
+
+// apply takes in committed entries, as far as it can without waiting for the store.
+// Clients are answered at once: reads go through a view of what the store has yet to take.
+func (r *Replica) apply() {
 	var update store.Update
-	for i, entry := range entries {
+	for !r.stopped && len(r.deliveries) > 0 && r.mayApply(r.deliveries[0].entries[0]) {
+		d := &r.deliveries[0]
+		entry := d.entries[0]
+		d.entries = d.entries[1:]
 		r.state.Index, r.state.Term = entry.GetIndex(), entry.GetTerm()
-		r.proposals.decide(entry.GetIndex(), entry.GetTerm(), r.committed)
 		audited := r.applyEntry(entry, &update)
 		if r.stopped {
 			return
 		}
-		// An update ends where the bounds change or an audit looks.
-		if last := i == len(entries)-1; last || audited || update.Reshaped {
-			r.store(update, audited, last, done)
+		r.proposals.decide(entry.GetIndex(), entry.GetTerm(), r.committed)
+		// An update ends where the bounds change, an audit looks, or the next entry waits for it.
+		last := len(d.entries) == 0
+		if last || audited || update.Reshaped || !r.mayApply(d.entries[0]) {
+			r.store(update, audited, last, d.done)
 			update = store.Update{}
 		}
+		if last {
+			r.deliveries = slices.Delete(r.deliveries, 0, 1)
+		}
 	}
+}
+
+func (r *Replica) mayApply(entry *pb.Entry) bool {
+	if r.machine == nil {
+		return true
+	}
+	r.machine.Stored(r.stored)
+	// The new side of a split starts with an empty view.
+	needsStore := isKind(entry, entrySplit) || isKind(entry, entryScript) && r.machine.NeedsStore(entry.Data[1:])
+	return !needsStore || r.stored == r.state.Index
 }
 
 func (r *Replica) store(update store.Update, audited, last bool, done func()) {
@@ -70,6 +95,8 @@ func (r *Replica) applyEntry(entry *pb.Entry, update *store.Update) (audited boo
 	case entryEffects:
 		r.state.Meta = eval.ReadMeta(fields)
 		update.Effects = append(update.Effects, entry.Data[1:])
+	case entryScript:
+		r.runScript(entry, update)
 	case entrySplit:
 		r.applySplit(cell.Split{At: keyspace.Position(fields.Word()), Right: cell.RangeID(fields.Uint())}, update)
 	case entryAudit:
@@ -93,6 +120,9 @@ func (r *Replica) applySplit(split cell.Split, update *store.Update) {
 	r.reshape(left, update)
 	if r.tenure != nil && r.tenure.eval != nil {
 		r.tenure.eval.Shrink(left.Bounds)
+	}
+	if r.machine != nil {
+		r.machine.Shrink(left.Bounds)
 	}
 	update.Right = new(Initial(right, r.state.Meta))
 	r.env.Host.Split(*update.Right, r.inquiry.Postdates(r.state.Index), r.Leads())

@@ -19,6 +19,7 @@ import (
 	"github.com/cellstone/cellstone/internal/eval"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/peer"
 	"github.com/cellstone/cellstone/internal/raftlog"
@@ -90,6 +91,10 @@ type Replica struct {
 	state  store.State // Applied. The store follows a little later.
 	stored uint64
 
+	deliveries []delivery    // Committed, and not yet applied.
+	machine    *eval.Machine // Nil in a span's copy; see script.go.
+	results    []kv.Result   // Of the last script.
+
 	// What Raft's last Ready said.
 	term uint64
 	lead cell.ReplicaID
@@ -133,6 +138,9 @@ func New(env *Env, state store.State, inquiry *rejoin.Inquiry) *Replica {
 		inquiry: inquiry,
 		// Audits that fell due together would be more than a node has room for.
 		audited: now - time.Duration(env.Host.Random()%uint64(max(1, env.AuditEvery))),
+	}
+	if bounds := state.Range.Bounds; bounds.Table < fleet.FirstCopy {
+		r.machine = eval.NewMachine(env.Reader, bounds, state.Meta)
 	}
 	r.term = r.log.HardState().GetTerm()
 	var err error
@@ -185,6 +193,7 @@ func (r *Replica) Stop() *rejoin.Inquiry {
 // Work does all that can be done now, and returns when to call it again.
 func (r *Replica) Work() time.Duration {
 	r.wake = Never
+	r.apply()
 	r.drain()
 	if r.stopped {
 		return Never
@@ -235,7 +244,8 @@ func (r *Replica) dispatch(m *pb.Message) {
 			r.env.Host.AfterSync(r, func() { r.dispatchAll(m.Responses) })
 		}
 	case m.GetType() == pb.MsgStorageApply:
-		r.apply(m.Entries, func() { r.dispatchAll(m.Responses) })
+		r.deliveries = append(r.deliveries, delivery{m.Entries, func() { r.dispatchAll(m.Responses) }})
+		r.apply()
 	case m.GetType() == pb.MsgSnap:
 		r.sendSnapshot(cell.ReplicaID(m.GetTo()))
 	case cell.ReplicaID(m.GetTo()) == r.id:

@@ -42,7 +42,7 @@ func (r *Replica) Order(order cell.Order) {
 // mayReshape allows one change at a time, and none until a tick after the last,
 // by when the followers have applied it and can campaign.
 func (t *tenure) mayReshape() bool {
-	return t.eval != nil && t.successor == 0 && t.reshaping <= min(t.committed, t.replica.stored)
+	return t.serving() && t.successor == 0 && t.reshaping <= min(t.committed, t.replica.stored)
 }
 
 // move takes the next step toward the ordered voters. Any leader finishes a

@@ -54,6 +54,10 @@ func refuse(req *Request) {
 // serve evaluates and proposes one batch, if the range has room for one.
 func (t *tenure) serve() {
 	r := t.replica
+	if r.machine != nil {
+		t.serveScripts()
+		return
+	}
 	if t.eval == nil {
 		// The entries of earlier terms have to be in the store before any read.
 		if r.stored < t.opening {
@@ -67,15 +71,21 @@ func (t *tenure) serve() {
 	if t.queue.Len() == 0 && !t.sweep || !t.hasRoom() {
 		return
 	}
+	t.take(func() { t.commit(t.evaluate()) })
+}
+
+// take has the next batch served, if there is a majority and the queue has rested.
+func (t *tenure) take(serve func()) {
+	r := t.replica
 	if !r.state.Range.HasQuorum(r.env.Peers.Up) {
 		t.queue.Drain(func(req *Request) { req.End(kv.NoQuorum) })
 		return
 	}
 	if r.now() >= t.queue.RestsUntil() {
 		t.queue.Class, t.queue.Bounds = t.class(), r.state.Range.Bounds
-		t.commit(t.evaluate())
+		serve()
 	}
-	if t.queue.Len() > 0 {
+	if t.queue.Len()+len(t.unsure) > 0 {
 		r.wakeBy(t.queue.RestsUntil())
 	}
 }
@@ -84,7 +94,7 @@ func (t *tenure) class() admission.Class {
 	switch bounds := t.replica.state.Range.Bounds; {
 	case bounds.Table == cell.GroupTable || bounds.Table == fleet.StreamTable || fleet.IsSystem(bounds.Table):
 		return admission.System
-	case t.eval.Following():
+	case t.eval != nil && t.eval.Following():
 		return admission.Standby
 	case t.replica.env.Host.Adopted(bounds):
 		return admission.Adopted
@@ -179,10 +189,16 @@ func (t *tenure) commit(b batch) {
 		t.entry = entry // Raft makes its own copy.
 		t.proposed(r.raft.Propose(entry))
 		r.proposals = append(r.proposals, proposal{index: t.last, term: r.term, deadline: r.now() + giveUp, batch: b})
-	} else if len(b) > 0 {
+	} else {
+		t.askToConfirm(b, t.last)
+	}
+}
+
+func (t *tenure) askToConfirm(b batch, after uint64) {
+	if len(b) > 0 {
 		t.readNumber++
-		t.readings = append(t.readings, reading{number: t.readNumber, after: t.last, batch: b})
-		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, t.readNumber))
+		t.readings = append(t.readings, reading{number: t.readNumber, after: after, batch: b})
+		t.replica.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, t.readNumber))
 	}
 }
 
@@ -204,6 +220,9 @@ func (t *tenure) confirm(states []raft.ReadState) {
 		}
 	}
 	for len(t.readings) > 0 && t.readings[0].confirmed && t.readings[0].after <= t.replica.state.Index {
+		if t.pacer != nil {
+			t.readings[0].batch = t.readConfirmed(t.readings[0].batch)
+		}
 		t.replica.time(t.readings[0].batch, false)
 		t.replica.release(t.readings[0].batch)
 		t.readings = slices.Delete(t.readings, 0, 1)

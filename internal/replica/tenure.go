@@ -28,6 +28,8 @@ type tenure struct {
 
 	// Serving; see serve.go.
 	eval       *eval.Evaluator // Nil until the store has the opening entry.
+	pacer      *eval.Pacer     // In its place, where the log carries scripts.
+	unsure     batch           // Reads that wait for the next script; see eval.Machine.Read.
 	queue      *admission.Queue[*Request]
 	readings   []reading
 	readNumber uint64
@@ -79,6 +81,7 @@ func (r *Replica) resign() {
 	r.tenure = nil
 	r.env.Host.Changed()
 	t.queue.Drain(func(req *Request) { req.End(kv.Moved) })
+	t.unsure.end(kv.Moved)
 	batch(t.held).end(kv.Interrupted)
 	for _, reading := range t.readings {
 		reading.batch.end(kv.Moved)
@@ -129,15 +132,24 @@ func (t *tenure) tick() {
 	}
 	t.releaseHeld()
 	t.watchDisk()
-	t.sweep = t.eval != nil && t.eval.SweepDue()
+	t.sweep = t.serving() && t.sweepDue()
 	t.move()
 	t.committed = r.raft.BasicStatus().GetCommit()
+}
+
+func (t *tenure) serving() bool { return t.eval != nil || t.pacer != nil }
+
+func (t *tenure) sweepDue() bool {
+	if r := t.replica; t.pacer != nil {
+		return r.machine.SweepDue(t.pacer.Advance(r.env.Host.Time()), r.now())
+	}
+	return t.eval.SweepDue()
 }
 
 // settled reports whether only a new event could give the leader work.
 func (t *tenure) settled() bool {
 	r := t.replica
-	settled := t.eval != nil && !t.eval.SweepDue() && t.queue.Len()+len(t.readings)+len(t.held) == 0 && r.state.Index == t.last &&
+	settled := t.serving() && !t.sweepDue() && t.queue.Len()+len(t.unsure)+len(t.readings)+len(t.held) == 0 && r.state.Index == t.last &&
 		t.goal == nil && t.successor == 0 && !r.state.Range.Joint() && r.state.Range.HasQuorum(r.env.Peers.Up)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if r.env.Peers.Up(cell.ReplicaID(id).Node()) && (p.Match < t.last || p.State != tracker.StateReplicate) {
@@ -151,10 +163,13 @@ func (t *tenure) settled() bool {
 // host calls it every few seconds.
 func (r *Replica) Chores() {
 	t := r.tenure
-	if t == nil || t.eval == nil {
+	if t == nil || !t.serving() {
 		return
 	}
-	if t.eval.Begin(r.env.Host.Time()); t.eval.SweepDue() {
+	if t.eval != nil {
+		t.eval.Begin(r.env.Host.Time())
+	}
+	if t.sweepDue() {
 		t.stir()
 	}
 	if r.drain(); r.tenure == t && r.now()-r.audited >= r.env.AuditEvery && t.successor == 0 {
