@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -131,9 +130,10 @@ func TestANewClientGoesNoFurtherBackThanItIsTold(t *testing.T) {
 		table := f.table(Config{}, "east/1")
 		seen := answeredBy(t, "west", 1)(table.Get(t.Context(), leftKey, Remote())).Watermark
 		answeredBy(t, "west", 1)(f.table(Config{}, "east/1").Get(t.Context(), leftKey, MinWatermark(seen)))
-		if res, err := f.table(Config{}, "east/1").Get(t.Context(), leftKey, MinWatermark(seen+1)); !errors.Is(err, ErrRefused) {
-			t.Errorf("from a standby that is behind, got %+v and %v", res, err)
-		}
+		start := time.Now()
+		wantError(t, errOf(table.Get(t.Context(), leftKey, MinWatermark(seen+1))), ErrRefused, "lag_exceeds_limit")
+		answeredBy(t, "west", 1)(table.Get(t.Context(), leftKey, Remote()))
+		want(t, "time for which it held up others", time.Since(start), 0)
 	})
 }
 

@@ -106,7 +106,9 @@ func (l *lane) vet(from *cellState, res *kv.Result, floor kv.Timestamp) {
 		*res = kv.Failure(kv.Interrupted, "the answer came from a cell that has since been replaced")
 	case !l.remote:
 		from.clock = max(from.clock, res.Clock)
-	case outcome == kv.Answered && res.Clock < max(l.floor, floor):
+	case outcome == kv.Answered && res.Clock < floor: // It ends this request alone. A retry would hold up the lane.
+		*res = kv.Failure(kv.Lagging, "the standby has yet to reach the watermark that the reader asked for")
+	case outcome == kv.Answered && res.Clock < l.floor:
 		*res = kv.Failure(kv.NotHome, "the key's new standby has not yet caught up with the old one")
 	default:
 		l.reached = max(l.reached, res.Clock)

@@ -145,7 +145,7 @@ func Remote() Option { return Option{kind: optionRemote} }
 // MaxLag is [Remote], but the read is refused if the lag is above d, or unknown.
 func MaxLag(d time.Duration) Option { return Option{kind: optionRemote, number: int64(cmp.Or(d, 1))} }
 
-// MinWatermark is [Remote], but takes no answer from a standby that has yet to reach w,
+// MinWatermark is [Remote], but the read is refused if the standby has yet to reach w,
 // the [Result.Watermark] of an earlier read of the same key. One Client never goes backward
 // by itself; this carries that over to another.
 func MinWatermark(w Version) Option { return Option{kind: optionMinWatermark, number: int64(w)} }
