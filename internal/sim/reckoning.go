@@ -72,6 +72,9 @@ func (g *globe) await(what string, trouble func() error) {
 func (g *globe) writeOff(s *site) {
 	g.await("writing off "+s.name, func() error {
 		if _, err := ask[struct{}](g.directory, directory.MethodVouch, admin.CellRequest{Cell: s.name}); err != nil {
+			if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Code == "unknown_cell" && g.traceless(s) {
+				return nil
+			}
 			return err
 		}
 		_, err := g.operator.failOverNow(s, anyLoss)
@@ -80,6 +83,13 @@ func (g *globe) writeOff(s *site) {
 		}
 		return err
 	})
+}
+
+// traceless reports whether a cell was destroyed before any survivor had stored word
+// of it. A directory that is restored to before it came cannot learn of it again.
+func (g *globe) traceless(s *site) bool {
+	_, known := g.remembered().Cell(s.name)
+	return s.destroyed && !known
 }
 
 // settle waits until the directory wants nothing more, and the cells know all.
@@ -91,7 +101,7 @@ func (g *globe) settle() {
 			return err
 		case o.Unsettled != "":
 			return errors.New(o.Unsettled)
-		case len(o.Map.Cells) < len(g.cells):
+		case slices.ContainsFunc(g.cells, func(s *site) bool { _, known := o.Map.Cell(s.name); return !known && !g.traceless(s) }):
 			return errors.New("a cell has not registered")
 		case o.Map.Digest() != g.remembered().Digest():
 			return errors.New("the directory lacks a record that a cell once stored")
