@@ -24,3 +24,6 @@ majorities are in step. The bug was old, and new timing found it.
 
 Of 300 fleet seeds, 199 failed too. A directory was restored to the middle of a failover, learned that the spans had been promoted, and
 ended it without writing the dead cell off, so a span kept a dead standby for good. Neither seed has a story yet.
+
+Fleet seed 1197 was the check's fault. It demanded the write-off of a cell that held no span, and was destroyed before any survivor had
+heard of it, from a directory restored to before it came.
