@@ -89,7 +89,7 @@ func (g *globe) writeOff(s *site) {
 // of it. A directory that is restored to before it came cannot learn of it again.
 func (g *globe) traceless(s *site) bool {
 	_, known := g.remembered().Cell(s.name)
-	return s.destroyed && !known
+	return s.destroyed && g.directory.restores > 0 && !known
 }
 
 // settle waits until the directory wants nothing more, and the cells know all.
