@@ -145,14 +145,36 @@ func (d *draft) upgrade(s fleet.Span) {
 			return
 		}
 	}
+	if reseeding(s) && !d.relieve(group) {
+		return
+	}
 	for _, member := range group {
-		member.Standby, member.Incoming = member.Incoming, nil
+		member.Standby, member.Incoming = due(member.Incoming, false), nil
 		if d.tableOf(member).NoStandby { // It was for a move that a restored directory knows nothing of.
 			member.Standby = nil
 		}
 		d.amend(member, func(n *note) { n.Condemned, n.Shunned, n.Setbacks = false, "", 0 })
 		d.put(member, "seeded")
 	}
+}
+
+// relieve asks a cell to stop serving reads from the spans' old copies, and reports whether it has.
+func (d *draft) relieve(group []fleet.Span) (done bool) {
+	done = true
+	for _, s := range group {
+		done = done && s.Relieved() && d.account(s, s.Standby.Cell).Enacted
+		if !s.Relieved() {
+			s.Incoming = due(s.Incoming, true)
+			d.put(s, "standby relieved")
+		}
+	}
+	return done
+}
+
+func due(f *fleet.Follower, is bool) *fleet.Follower {
+	changed := *f
+	changed.Due = is
+	return &changed
 }
 
 // reseeding reports whether a span's standby is being replaced in its own cell.

@@ -44,6 +44,9 @@ func (e *Envoy) reviewDuties(t *agent.Task) {
 
 func (e *Envoy) carryOut(t *agent.Task, s fleet.Span, d *duty) {
 	agent.Each(t, e.copiesHere(s), func(t *agent.Task, c fleet.Copy) { e.assignAll(t, e.assignment(s, c), &herald{span: s}) })
+	if s.Relieved() && s.Standby.Cell == e.config.Name {
+		e.release(t, s.Standby.Stream) // Its receiver vouches for each read, and has now stored the news.
+	}
 	d.report.Enacted, d.report.Drained = true, s.Phase == fleet.Frozen && s.Home.Cell == e.config.Name
 	e.news++
 

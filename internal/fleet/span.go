@@ -48,6 +48,9 @@ type Follower struct {
 	// Seed says that the copy started empty when the home was not. Otherwise the
 	// two were equal when the epoch began.
 	Seed bool `json:"seed,omitempty"`
+
+	// Due says that an Incoming copy is about to replace a Standby in its own cell.
+	Due bool `json:"due,omitempty"`
 }
 
 // A Phase is what is happening to a span's home.
@@ -144,6 +147,10 @@ func (s Span) Followers() (followers []Follower) {
 	}
 	return followers
 }
+
+// Relieved reports whether the standby's copy must serve no more reads. All that is said of a
+// standby is said of its cell, so the old copy stops before anybody speaks for the new one.
+func (s Span) Relieved() bool { return s.Incoming != nil && s.Incoming.Due }
 
 // Copies returns every copy that must be kept.
 func (s Span) Copies() []Copy {

@@ -298,3 +298,28 @@ func TestStoryAMoveSurvivesAKillAtEachStep(t *testing.T) {
 		}
 	}
 }
+
+// Status, acknowledgments and writes that wait go by the new copy from the moment that the
+// directory has chosen it. Its cell may not hear of that for any length of time.
+func TestStoryAReplacedCopyServesNoReadsThoughItsCellHasNotHeard(t *testing.T) {
+	tellOfFleet(t, withShortBacklog(), func(sc *scene) {
+		old := *sc.span().Standby
+		cut := sc.part(sc.home, sc.standby)
+		sc.wait(30 * time.Second)
+		sc.routes.mend(cut)
+		sc.routes.between(sc.directory, sc.standby).delay = 400 * ms // The home hears first.
+		sc.expect("the standby was replaced", func() bool { return *sc.span().Standby != old })
+		cut = sc.isolate(sc.standby)
+		sc.standby.each(func(m *machine) {
+			sc.read(true).present(old.Copy, m, func(result kv.Result) {
+				if result.Code == kv.OK {
+					sc.failf("%v served from the copy that was replaced", m)
+				}
+			})
+		})
+		sc.wait(4 * time.Second)
+		sc.routes.mend(cut)
+		sc.wait(4 * time.Second)
+		sc.serve(sc.read(true))
+	})
+}

@@ -202,8 +202,8 @@ func (g *globe) noteChange(old, s fleet.Span) {
 		{moveCalledOff, s.Epoch == old.Epoch && old.Phase == fleet.Frozen && s.Phase == fleet.Serving},
 		{failoverCalledOff, s.Epoch == old.Epoch && old.Phase == fleet.Fenced && s.Phase == fleet.Serving},
 		{fencedWhileSeeding, s.Phase == fleet.Fenced && s.Incoming != nil},
-		{standbySeeded, old.Incoming != nil && s.Standby != nil && *s.Standby == *old.Incoming},
-		{seedGivenUp, s.Epoch == old.Epoch && old.Incoming != nil && !slices.Contains(s.Followers(), *old.Incoming)},
+		{standbySeeded, old.Incoming != nil && s.Standby != nil && s.Standby.Copy == old.Incoming.Copy},
+		{seedGivenUp, s.Epoch == old.Epoch && old.Incoming != nil && !slices.Contains(s.Copies(), old.Incoming.Copy)},
 		{streamReseeded, old.Standby != nil && s.Standby != nil && s.Epoch == old.Epoch && old.Standby.Cell == s.Standby.Cell && *old.Standby != *s.Standby},
 	} {
 		if change.did {

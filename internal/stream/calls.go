@@ -153,7 +153,7 @@ func (d *Desk) fresh(t *agent.Task, req request) (Freshness, error) {
 		}
 		done := r.applied
 		if !d.keeps(req.Copy, req.Position) || !slices.ContainsFunc(done.Members, func(p progress) bool {
-			return p.Epoch == req.Epoch && p.Bounds.Contains(req.Copy, req.Position) && p.ready(done.Watermark)
+			return p.Epoch == req.Epoch && p.Bounds.Contains(req.Copy, req.Position) && p.ready(done.Watermark) && !p.Relieved
 		}) {
 			return Freshness{}, admin.Errorf(admin.Refused, "not_ready", "the standby has not caught up with its stream yet")
 		}

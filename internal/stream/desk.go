@@ -107,6 +107,7 @@ func (d *Desk) wanted(id fleet.StreamID) (members []progress) {
 				Span: s.ID, Epoch: s.Epoch, Bounds: s.Bounds(f.Copy), Home: s.Home.Table,
 				Standby: s.Standby != nil && *s.Standby == f, Frozen: s.Phase == fleet.Frozen,
 			}
+			p.Relieved = p.Standby && s.Relieved()
 			if f.Seed {
 				p.Seeding = &seedPlace{From: s.First}
 			}

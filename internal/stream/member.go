@@ -20,6 +20,8 @@ type progress struct {
 	Standby bool             `json:"standby"` // As opposed to incoming.
 	Frozen  bool             `json:"frozen,omitempty"`
 
+	Relieved bool `json:"relieved,omitempty"` // See fleet.Span.Relieved.
+
 	Through   kv.Timestamp     `json:"through"`             // Zero until it has been in a segment.
 	Straddles []fleet.Straddle `json:"straddles,omitempty"` // Of Through.
 	Lost      bool             `json:"lost,omitempty"`
@@ -153,7 +155,7 @@ func (r *receiver) inherit(t *agent.Task, wanted progress, before []*member) *me
 			continue
 		}
 		p := m.progress
-		p.Span, p.Bounds, p.Standby, p.Frozen = wanted.Span, wanted.Bounds, wanted.Standby, wanted.Frozen
+		p.Span, p.Bounds, p.Standby, p.Frozen, p.Relieved = wanted.Span, wanted.Bounds, wanted.Standby, wanted.Frozen, wanted.Relieved
 		if p.Bounds == m.Bounds {
 			m.progress = p
 			return m
