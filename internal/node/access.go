@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cellstone/cellstone/internal/access"
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/permit"
@@ -18,45 +18,42 @@ import (
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-const (
-	wrongToken = "the token is missing or wrong"
-	onlyKeys   = "a task's token is good only for keys, and for looking up services"
-)
-
-// identify checks a token, and returns its holder if it is a task's. That is
-// fenced even in a fleet that needs no token.
-func (d *doors) identify(token string) (task *permit.Holder, ok bool) {
-	if permit.IsToken(token) {
-		holder, ok := permit.Verify(token, d.cfg.Token)
-		return &holder, ok
-	}
-	return nil, d.cfg.Token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(d.cfg.Token)) == 1
-}
-
-// guard checks the token, and passes the request to the handler for its kind.
-func (d *doors) guard(fleet http.Handler, tasks *taskGateway) http.Handler {
+// guard lets through the requests that the rules allow, and ends those whose grant is revoked.
+func (d *doors) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		switch task, ok := d.identify(token); {
-		case !ok:
-			deny(w, r, connect.CodeUnauthenticated, wire.RejectToken, wrongToken+`; send it as "Authorization: Bearer TOKEN"`)
-		case task == nil:
-			fleet.ServeHTTP(w, r)
-		case strings.HasPrefix(r.URL.Path, gatewayPath):
-			tasks.serve(w, r, token)
-		case openToTasks(r.URL.Path):
-			fleet.ServeHTTP(w, r)
-		default:
-			deny(w, r, connect.CodePermissionDenied, wire.RejectForbidden, onlyKeys)
+		rule := ruleFor(r)
+		grant, err := d.warden.Check(bearer(r))
+		switch {
+		case err != nil && rule.need != access.Anyone:
+			deny(w, r, connect.CodeUnauthenticated, wire.RejectToken, err.Error()+`; send one as "Authorization: Bearer TOKEN"`)
+			return
+		case !grant.May(rule.need):
+			deny(w, r, connect.CodePermissionDenied, wire.RejectForbidden, tooWeak(rule.need))
+			return
+		}
+		ctx, cancel := context.WithCancel(access.With(r.Context(), grant))
+		defer cancel()
+		defer d.warden.Watch(grant, cancel)()
+		if r = r.WithContext(ctx); rule.action.Name != "" {
+			d.events.Serve(rule.action, next, w, r)
+		} else {
+			next.ServeHTTP(w, r)
 		}
 	})
 }
 
-// openToTasks lists what a task may ask for besides keys.
-func openToTasks(path string) bool {
-	return path == admin.PathPrefix+admin.MethodLookup ||
-		path == "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo" ||
-		path == "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
+func bearer(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
+func tooWeak(need access.Need) string {
+	switch need {
+	case access.Node:
+		return "there is no such thing, or it is only for nodes"
+	case access.Known, access.Look:
+		return "this token is not good for that"
+	}
+	return "that takes a token with the role " + string(need)
 }
 
 // deny refuses in the terms of the protocol that asked.
@@ -75,11 +72,11 @@ func deny(w http.ResponseWriter, r *http.Request, status connect.Code, code, why
 	json.NewEncoder(w).Encode(failure)
 }
 
-// doorFor returns the node as the holder of a checked token sees it.
-func (d *doors) doorFor(token string) session.Node {
+// doorFor returns the node as the holder of a grant sees it.
+func (d *doors) doorFor(grant access.Grant) session.Node {
 	door := clientDoor{d.plane, d.member}
-	if task, _ := d.identify(token); task != nil {
-		return &taskDoor{clientDoor: door, holder: *task}
+	if grant.Task != nil {
+		return &taskDoor{clientDoor: door, holder: *grant.Task}
 	}
 	return door
 }

@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/access"
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/events"
 	"github.com/cellstone/cellstone/internal/gateway"
 	"github.com/cellstone/cellstone/internal/membership"
 	"github.com/cellstone/cellstone/internal/session"
+	"github.com/cellstone/cellstone/internal/warden"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -27,20 +30,18 @@ type doors struct {
 	dial   wire.DialFunc
 	plane  *plane
 	member *membership.Member
+	warden *warden.Warden
+	events *events.Log
+
+	forwarders *forwarders
 }
 
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *doors) error {
-	forwarding := client.Config{Addrs: []string{d.cfg.Advertise}, Token: d.cfg.Token, Dial: d.dial}
-	forwarder, err := client.New(forwarding)
-	if err != nil {
-		return err
-	}
-	defer forwarder.Close()
-	tasks := newTaskGateway(forwarding)
-	defer tasks.close()
+	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.dial})
+	defer d.forwarders.close()
 	web := newHandoff(ctx, listener.Addr())
-	server := d.httpServer(ctx, forwarder, tasks)
+	server := d.httpServer(ctx)
 
 	var conns sync.WaitGroup
 	conns.Go(func() { server.Serve(web) })
@@ -98,13 +99,14 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 		return
 	}
 	conn.SetReadDeadline(time.Time{})
-	switch code, why := d.check(hello); {
+	grant, err := d.warden.Check(hello.Token)
+	switch code, why := d.check(hello, grant, err); {
 	case code != "":
 		wire.Reject(conn, code, why)
 	case hello.Purpose == wire.ForPeer:
 		d.plane.mesh.Serve(conn, reader, hello)
 	default:
-		session.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(hello.Token))
+		session.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(grant))
 	}
 }
 
@@ -116,15 +118,17 @@ func callsAdmin(reader *bufio.Reader) bool {
 }
 
 // check returns why a hello must be rejected, if it must.
-func (d *doors) check(hello wire.Hello) (code, why string) {
+func (d *doors) check(hello wire.Hello, grant access.Grant, unproven error) (code, why string) {
 	isPeer := hello.Purpose == wire.ForPeer
-	switch task, authentic := d.identify(hello.Token); {
+	switch {
 	case hello.Version != wire.Version:
 		return wire.RejectVersion, fmt.Sprintf("this node speaks version %d of the protocol, not %d", wire.Version, hello.Version)
-	case !authentic:
-		return wire.RejectToken, wrongToken
-	case task != nil && hello.Purpose != wire.ForClient:
-		return wire.RejectForbidden, onlyKeys
+	case unproven != nil:
+		return wire.RejectToken, unproven.Error()
+	case !grant.May(access.Known):
+		return wire.RejectForbidden, tooWeak(access.Known)
+	case !grant.Node && hello.Purpose != wire.ForClient:
+		return wire.RejectForbidden, tooWeak(access.Node)
 	case !isPeer && hello.Purpose != wire.ForClient && hello.Purpose != wire.ForAgent:
 		return wire.RejectMalformed, fmt.Sprintf("unknown purpose %q", hello.Purpose)
 	case !d.plane.ready.Load() || d.member.Map() == nil:
@@ -140,10 +144,10 @@ func (d *doors) check(hello wire.Hello) (code, why string) {
 	return "", ""
 }
 
-func (d *doors) httpServer(ctx context.Context, forwarder *client.Client, tasks *taskGateway) *http.Server {
+func (d *doors) httpServer(ctx context.Context) *http.Server {
 	mux := http.NewServeMux()
 	d.handleOperators(ctx, mux)
-	mux.Handle(gateway.New(forwarder, new(gateway.Room)))
+	mux.Handle(gatewayPath, d.forwarders)
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}
@@ -152,7 +156,7 @@ func (d *doors) httpServer(ctx context.Context, forwarder *client.Client, tasks 
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: d.guard(mux, tasks), Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
+		Handler: d.guard(mux), Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 }

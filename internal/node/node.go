@@ -12,10 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cellstone/cellstone/internal/events"
 	"github.com/cellstone/cellstone/internal/fault"
 	"github.com/cellstone/cellstone/internal/membership"
 	"github.com/cellstone/cellstone/internal/runner"
 	"github.com/cellstone/cellstone/internal/transport"
+	"github.com/cellstone/cellstone/internal/warden"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -71,10 +73,16 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer plane.runner.Close()
 
+	log, err := events.Open(events.Config{Node: cfg.Name, Dir: cfg.DataDir, Logger: cfg.Logger})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadConfig, err)
+	}
+	doors := &doors{cfg: cfg, dial: dial, plane: plane, member: member, warden: warden.New(cfg.Token), events: log}
+
 	var parts sync.WaitGroup
 	plane.fleet = newFleetDesk(plane, member)
 	parts.Go(plane.fleet.run)
-	parts.Go(func() { end(serve(life, listener, &doors{cfg: cfg, dial: dial, plane: plane, member: member})) })
+	parts.Go(func() { end(serve(life, listener, doors)) })
 	parts.Go(func() { end(member.Run(life)) })
 	cfg.Logger.Info("listening", "node", cfg.Name, "addr", cfg.Advertise)
 

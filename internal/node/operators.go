@@ -29,6 +29,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	mux.Handle(admin.PathPrefix, door.Handler())
 	mux.Handle(admin.PathPrefix+admin.MethodOutput, admin.Serve(d.plane.runner.Output))
 	mux.Handle(admin.PathPrefix+methodNudge, admin.Serve(d.plane.fleet.nudged))
+	mux.Handle("POST "+admin.PathPrefix+admin.MethodEvents, admin.Serve(d.events.List))
 	metrics.Handle(mux, metrics.Sources{Node: d.survey, Streams: door.Streams})
 }
 

@@ -11,12 +11,12 @@ import (
 
 func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newTaskGateway(client.Config{Addrs: []string{"127.0.0.1:1"}})
+		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}})
 		defer g.close()
 		kept := func(token string) bool {
 			g.mu.Lock()
 			defer g.mu.Unlock()
-			return g.forwarders[token] != nil
+			return g.byToken[token] != nil
 		}
 		var busy []*forwarder
 		for i := range maxForwarders {

@@ -1,0 +1,113 @@
+// Package access decides who may do what.
+//
+// A door turns a bearer token into a Grant, once for each connection or HTTP
+// request, and then asks the Grant. Asking costs no hash and no lock. This package
+// reads no clock and does no I/O.
+package access
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/permit"
+)
+
+// A Grant is what the holder of a checked credential may do. The zero Grant may do nothing.
+type Grant struct {
+	Name  string // Who it is, for the event log.
+	Roles []Role
+
+	Task *permit.Holder // Set for a task, whose writes must be fenced.
+	Node bool           // Set for another node, which no token can be.
+
+	// Basis is what the grant rests on, and what may later be revoked.
+	Basis Basis
+}
+
+// A Basis is a token of the keyring, or a node's certificate, or neither.
+type Basis struct {
+	Token string // Its ID.
+	Node  Identity
+}
+
+// An Identity is a node, as its certificate names it.
+type Identity struct {
+	Name string
+
+	// Generation counts the nodes of that name that had been removed when this one
+	// joined. It tells them apart without a clock.
+	Generation int
+}
+
+// A Need is what a door asks of a grant.
+type Need string
+
+// The needs that concern no table in particular.
+const (
+	Anyone Need = "anyone" // Not even a token.
+	Known  Need = "known"  // Any client or task. The door asks about each table.
+	Look   Need = "look"   // Any client, for what holds no user's data: status, metrics, events.
+	Jobs   Need = "jobs"
+	Admin  Need = "admin"
+	Join   Need = "join" // A join token, or a node that renews its certificate.
+	Node   Need = "node" // Another node.
+)
+
+// May reports whether the grant meets a need.
+func (g Grant) May(need Need) bool {
+	switch {
+	case need == Anyone || g.Node:
+		return true
+	case need == Known:
+		return g.Task != nil || g.May(Look)
+	case need == Look:
+		return slices.ContainsFunc(g.Roles, func(r Role) bool { return r != RoleJoin })
+	case need == Jobs:
+		return g.has(RoleJobs) || g.has(RoleAdmin)
+	case need == Admin:
+		return g.has(RoleAdmin)
+	}
+	return need == Join && g.has(RoleJoin)
+}
+
+// MayRead reports whether the grant may read a table. Whoever may write it may,
+// since a condition or a sum tells as much.
+func (g Grant) MayRead(table string) bool {
+	return g.MayWrite(table) || g.has(Read(table)) || g.has(Read(AllTables))
+}
+
+// MayWrite reports whether the grant may write a table.
+func (g Grant) MayWrite(table string) bool {
+	return g.Task != nil || g.May(Admin) || g.has(Write(table)) || g.has(Write(AllTables))
+}
+
+func (g Grant) has(r Role) bool { return slices.Contains(g.Roles, r) }
+
+// Why a token is not accepted.
+var (
+	ErrToken      = errors.New("the token is missing or wrong, has expired, or was revoked")
+	ErrUninformed = errors.New("this node has yet to hear of the fleet's tokens") // It passes by itself.
+)
+
+// A Gate checks tokens. It is safe for concurrent use, and never waits for another node.
+type Gate interface {
+	Check(token string) (Grant, error)
+
+	// Watch calls revoked, once and on any goroutine, when the grant is revoked or
+	// expires, unless stop is called first. A door then hangs up.
+	Watch(g Grant, revoked func()) (stop func())
+}
+
+type grantKey struct{}
+
+// With returns a context that carries a grant.
+func With(ctx context.Context, g Grant) context.Context {
+	return context.WithValue(ctx, grantKey{}, g)
+}
+
+// From returns the grant of an HTTP request's context, which ends if that is revoked.
+func From(ctx context.Context) Grant {
+	g, _ := ctx.Value(grantKey{}).(Grant)
+	return g
+}
