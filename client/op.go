@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/kv"
@@ -34,8 +35,17 @@ func Check(key string, condition Option) Op {
 	return newOp(kv.Op{Kind: kv.Check}, key, []Option{condition})
 }
 
-// Put sets a key. It takes a condition and [TTL].
+// Watch reads a key's version for [IfUnchanged]. A missing key has one too.
+func Watch(key string) Op { return newOp(kv.Op{Kind: kv.Watch}, key, nil) }
+
+// Expire gives a key, if it is there, the expiry of [TTL] or [Until], or without them, none.
+func Expire(key string, opts ...Option) Op { return newOp(kv.Op{Kind: kv.Expire}, key, opts) }
+
+// Put sets a key. It takes a condition, [TTL], [Until] and [AllowEmpty].
 func Put(key string, value []byte, opts ...Option) Op {
+	if len(value) == 0 && !slices.Contains(opts, AllowEmpty()) {
+		return Op{err: errors.New("the value is empty")}
+	}
 	return newOp(kv.Op{Kind: kv.Put, Value: value}, key, opts)
 }
 
@@ -43,7 +53,7 @@ func Put(key string, value []byte, opts ...Option) Op {
 func Delete(key string, opts ...Option) Op { return newOp(kv.Op{Kind: kv.Delete}, key, opts) }
 
 // Add adds to the decimal number in a key; a missing key counts as 0. It takes
-// a condition, [Min], [Max] and [TTL].
+// a condition, [Min], [Max], [Canonical], [TTL] and [Until].
 func Add(key string, by int64, opts ...Option) Op {
 	return newOp(kv.Op{Kind: kv.Add, By: by}, key, opts)
 }
@@ -83,6 +93,9 @@ const (
 	optionMax
 	optionAfter
 	optionLimit
+	optionUntil
+	optionAllowEmpty
+	optionCanonical
 
 	// The rest belong to a whole request.
 	optionRequestID
@@ -109,9 +122,33 @@ func IfValue(value []byte) Option {
 	return Option{kind: optionCondition, test: kv.IfValue, text: string(value)}
 }
 
+// IfUnchanged is the condition that a key has not been written or deleted, nor has
+// expired, since [Watch] found it so. For a missing key it can fail needlessly: after
+// an election, or rarely, when another key of the range is deleted.
+func IfUnchanged(watched Item) Option {
+	if watched.Found {
+		return IfVersion(watched.Version)
+	}
+	return Option{kind: optionCondition, test: kv.IfAbsentSince, number: int64(watched.Version)}
+}
+
 // TTL makes the key expire after d. Without it, a put never expires and an add
 // keeps the expiry that the key had.
 func TTL(d time.Duration) Option { return Option{kind: optionTTL, number: int64(d)} }
+
+// Until is [TTL] with a time, by the cell's clock, such as an [Item]'s Expires. The zero time does nothing.
+func Until(t time.Time) Option {
+	if t.IsZero() {
+		return Option{}
+	}
+	return Option{kind: optionUntil, number: max(t.UnixMicro(), 1)}
+}
+
+// AllowEmpty lets a put store an empty value, which is otherwise taken for a mistake.
+func AllowEmpty() Option { return Option{kind: optionAllowEmpty} }
+
+// Canonical makes an add take text such as +7 or 007 for no number.
+func Canonical() Option { return Option{kind: optionCanonical} }
 
 // Min makes an add fail, like a condition, if the sum would be below n.
 func Min(n int64) Option { return Option{kind: optionMin, number: n} }
@@ -175,6 +212,10 @@ func (o Option) applyTo(op *kv.Op) error {
 		op.If = kv.Condition{Test: o.test, Version: kv.Version(o.number), Value: []byte(o.text)}
 	case optionTTL:
 		op.TTL = time.Duration(o.number)
+	case optionUntil:
+		op.Until = kv.Timestamp(o.number)
+	case optionCanonical:
+		op.Guard.Canonical = true
 	case optionMin:
 		op.Guard.HasMin, op.Guard.Min = true, o.number
 	case optionMax:

@@ -15,6 +15,8 @@ type Version int64
 // An Item is what one operation found or left.
 //
 //	Get, Check  the key as found; Check leaves out the value
+//	Watch       as Check, but a missing key has a version too
+//	Expire      the key as found, without its value
 //	Put         the new version
 //	Add         the new version, and the sum as Value
 //	Delete      whether the key was there, as Found

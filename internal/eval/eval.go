@@ -65,6 +65,7 @@ type Evaluator struct {
 	view   view
 	fresh  freshness
 	sweep  sweep
+	graves graves
 	now    Time
 
 	// paced is the range's clock without the ticks that writes add to it. If it
@@ -100,6 +101,7 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		opened: now.Mono,
 		view:   newView(reader, bounds.Table, meta.Clock),
 		fresh:  newFreshness(meta.Window),
+		graves: graves{floor: meta.Clock},
 		now:    now,
 		paced:  meta.Clock,
 		batch:  Effects{Meta: meta},
@@ -217,7 +219,7 @@ func (e *Evaluator) serve(cmd *kv.Command, p keyspace.Position, full bool) (kv.R
 // grows reports whether a command stores values, in rows or in its retry record.
 func grows(cmd *kv.Command, recorded bool) bool {
 	for i := range cmd.Ops {
-		if kind := cmd.Ops[i].Kind; kind == kv.Put || kind == kv.Add || kind == kv.Get && recorded {
+		if kind := cmd.Ops[i].Kind; kind == kv.Put || kind == kv.Add || kind == kv.Expire || kind == kv.Get && recorded {
 			return true
 		}
 	}
@@ -228,6 +230,9 @@ func grows(cmd *kv.Command, recorded bool) bool {
 func (e *Evaluator) write(c Change) {
 	const overhead = 24
 	e.grow(len(c.Key) + len(c.Row.Value) + overhead)
+	if c.Deleted {
+		e.graves.note(c.Key, c.Row.Version)
+	}
 	if c.Row.Expires != 0 {
 		e.batch.Meta.NextExpiry = earliest(e.batch.Meta.NextExpiry, c.Row.Expires)
 		e.sweep.next = earliest(e.sweep.next, c.Row.Expires)

@@ -115,6 +115,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 	if within && a.Role.Mode != Unassigned && a.Role.Compare(span.Role) > 0 && !early {
 		e.batch.Meta.Clock++
 		e.stamp = true
+		e.graves = graves{floor: e.batch.Meta.Clock} // A seed brings no word of what was deleted before it.
 		if a.Role.Epoch != span.Role.Epoch && a.Role.Mode != Retired {
 			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census}
 			e.batch.Trim = true

@@ -79,13 +79,16 @@ func (r *rig) tellRun(d *datadriven.TestData) (out string) {
 // parseCommand reads ops that are parted by semicolons. Each is a kind, a key,
 // a value for put and add, and then options as name=value.
 func (r *rig) parseCommand(line string) (cmd kv.Command) {
-	kinds := map[string]kv.OpKind{"get": kv.Get, "check": kv.Check, "put": kv.Put, "delete": kv.Delete, "add": kv.Add, "scan": kv.Scan}
+	kinds := map[string]kv.OpKind{
+		"get": kv.Get, "check": kv.Check, "put": kv.Put, "delete": kv.Delete, "add": kv.Add, "scan": kv.Scan,
+		"expire": kv.Expire, "watch": kv.Watch,
+	}
 	for text := range strings.SplitSeq(line, ";") {
 		words := strings.Fields(text)
 		op, options := kv.Op{Kind: kinds[words[0]], Key: []byte(words[1])}, words[2:]
 		switch op.Kind {
 		case kv.Put:
-			op.Value, options = []byte(options[0]), options[1:]
+			op.Value, options = []byte(strings.Trim(options[0], `"`)), options[1:]
 		case kv.Add:
 			op.By, options = r.number(options[0]), options[1:]
 		}
@@ -107,6 +110,12 @@ func (r *rig) parseOption(cmd *kv.Command, op *kv.Op, option string) {
 		op.If = kv.Condition{Test: kv.IfValue, Value: []byte(value)}
 	case "if-version":
 		op.If = kv.Condition{Test: kv.IfVersion, Version: start.Add(r.duration(value))}
+	case "if-absent-since":
+		op.If = kv.Condition{Test: kv.IfAbsentSince, Version: start.Add(r.duration(value))}
+	case "until":
+		op.Until = start.Add(r.duration(value))
+	case "canonical":
+		op.Guard.Canonical = true
 	case "ttl":
 		op.TTL = r.duration(value)
 	case "min":
@@ -163,6 +172,9 @@ func describeResult(result kv.Result) string {
 }
 
 func describeItem(item kv.Item) string {
+	if !item.Found && item.Version != 0 {
+		return fmt.Sprintf("absent since %v", since(item.Version))
+	}
 	if !item.Found {
 		return "absent"
 	}

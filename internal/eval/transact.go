@@ -16,6 +16,9 @@ func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position) (kv.Result, error
 	for i := range ops {
 		op := &ops[i]
 		found, wasExpiring, err := e.find(op.Key, p)
+		if err == nil && !found.Found && (op.Kind == kv.Watch || op.If.Test == kv.IfAbsentSince) {
+			found.Version, err = e.lastSeen(op.Key, p)
+		}
 		if err != nil {
 			return kv.Result{}, err
 		}
@@ -75,12 +78,12 @@ func step(op *kv.Op, found kv.Item, version kv.Version, now kv.Timestamp) (kv.It
 	if !holds(op.If, found) {
 		return kv.Item{}, Change{}, kv.ConditionFailed
 	}
-	row := Row{Value: op.Value, Version: version}
+	row := Row{Value: op.Value, Version: version, Expires: op.Until}
 	if op.TTL != 0 {
 		row.Expires = now.Add(op.TTL)
 	}
 	switch op.Kind {
-	case kv.Check:
+	case kv.Check, kv.Watch:
 		found.Value = nil
 	case kv.Put:
 		return kv.Item{Found: true, Version: version, Expires: row.Expires}, Change{Key: op.Key, Row: row}, kv.OK
@@ -88,10 +91,14 @@ func step(op *kv.Op, found kv.Item, version kv.Version, now kv.Timestamp) (kv.It
 		if found.Found {
 			return kv.Item{Found: true}, Change{Key: op.Key, Row: Row{Version: version}, Deleted: true}, kv.OK
 		}
+	case kv.Expire:
+		if row.Value, found.Value = found.Value, nil; found.Found && found.Expires != row.Expires {
+			return found, Change{Key: op.Key, Row: row}, kv.OK
+		}
 	case kv.Add:
 		total, code := add(op, found)
 		row.Value = strconv.AppendInt(nil, total, 10)
-		if op.TTL == 0 {
+		if row.Expires == 0 {
 			row.Expires = found.Expires
 		}
 		return itemOf(row), Change{Key: op.Key, Row: row}, code
@@ -103,6 +110,8 @@ func holds(c kv.Condition, found kv.Item) bool {
 	switch c.Test {
 	case kv.IfAbsent:
 		return !found.Found
+	case kv.IfAbsentSince:
+		return !found.Found && found.Version <= c.Version
 	case kv.IfPresent:
 		return found.Found
 	case kv.IfVersion:
@@ -117,7 +126,7 @@ func add(op *kv.Op, found kv.Item) (int64, kv.Code) {
 	before, ok := number(found)
 	after := before + op.By
 	switch {
-	case !ok:
+	case !ok, op.Guard.Canonical && found.Found && strconv.FormatInt(before, 10) != string(found.Value):
 		return 0, kv.NotANumber
 	case (after > before) != (op.By > 0):
 		return 0, kv.Overflow

@@ -29,7 +29,10 @@ const (
 // stays below 2^53, so JSON carries it exactly.
 type Timestamp int64
 
-const maxTimestamp = 1 << 52
+const (
+	maxTimestamp = 1 << 52
+	maxExpiry    = 1<<53 - 1
+)
 
 // TimestampOf converts a wall time.
 func TimestampOf(t time.Time) Timestamp { return Timestamp(t.UnixMicro()) }
@@ -58,9 +61,12 @@ const (
 	Add                      // Add By to the decimal number in Key; a missing key is 0.
 	Scan                     // Read up to Limit keys that start with Key and sort after After.
 
-	// The rest are for Cellstone's own use; see Internal.
+	// These two are for Cellstone's own use; see Internal.
 	Control // Value is for the range's evaluator.
 	Call    // Value is for the agent that runs where the range is led.
+
+	Expire // Give Key, if it is there, a new TTL, or with zero, none.
+	Watch  // As Check, but a missing key has a version too, for IfAbsentSince.
 )
 
 // A Test is a question about a key's present state.
@@ -73,12 +79,13 @@ const (
 	IfPresent
 	IfVersion
 	IfValue
+	IfAbsentSince // It has been missing ever since a Watch gave Version. It may fail though that is so.
 )
 
 // A Condition must hold for the whole command to take effect.
 type Condition struct {
 	Test    Test
-	Version Version // For IfVersion.
+	Version Version // For IfVersion and IfAbsentSince.
 	Value   []byte  // For IfValue.
 }
 
@@ -86,6 +93,7 @@ type Condition struct {
 type Guard struct {
 	HasMin, HasMax bool
 	Min, Max       int64
+	Canonical      bool // Text such as +7 or 007 is not a number.
 }
 
 // Allows reports whether n is within the guard.
@@ -99,7 +107,8 @@ type Op struct {
 	Key   []byte
 	If    Condition
 	Value []byte        // Put.
-	TTL   time.Duration // Put and Add. Zero is forever for Put, and no change for Add.
+	TTL   time.Duration // Put, Add and Expire. Zero is no change for Add, and otherwise forever.
+	Until Timestamp     // In place of TTL.
 	By    int64         // Add.
 	Guard Guard         // Add.
 	After []byte        // Scan.
@@ -107,7 +116,9 @@ type Op struct {
 }
 
 // Writes reports whether the operation can change its key.
-func (op *Op) Writes() bool { return op.Kind == Put || op.Kind == Delete || op.Kind == Add }
+func (op *Op) Writes() bool {
+	return op.Kind == Put || op.Kind == Delete || op.Kind == Add || op.Kind == Expire
+}
 
 // A Command is one request.
 type Command struct {
@@ -198,20 +209,20 @@ func (c *Command) Validate() error {
 
 func (op *Op) validate() error {
 	switch {
-	case op.Kind < Get || op.Kind > Scan || op.If.Test > IfValue:
+	case op.Kind < Get || op.Kind > Watch || op.Kind == Control || op.Kind == Call || op.If.Test > IfAbsentSince:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0:
 		return errors.New("the key is empty")
 	case max(len(op.Key), len(op.After)) > MaxKeySize:
 		return fmt.Errorf("the key has %d bytes; the limit is %d", max(len(op.Key), len(op.After)), MaxKeySize)
-	case op.Kind == Put && len(op.Value) == 0:
-		return errors.New("the value is empty")
 	case len(op.Value) > MaxValueSize:
 		return fmt.Errorf("the value has %d bytes; the limit is %d", len(op.Value), MaxValueSize)
 	case op.TTL < 0 || op.TTL > MaxTTL:
 		return fmt.Errorf("a ttl is between 0 and 100 years, not %v", op.TTL)
-	case op.TTL != 0 && op.Kind != Put && op.Kind != Add:
-		return errors.New("only put and add take a ttl")
+	case op.Until < 0 || op.Until > maxExpiry || op.Until != 0 && op.TTL != 0:
+		return errors.New("a time of expiry is between 1970 and 2255, and takes the place of a ttl")
+	case (op.TTL != 0 || op.Until != 0) && op.Kind != Put && op.Kind != Add && op.Kind != Expire:
+		return errors.New("only put, add and expire take a ttl")
 	case op.Guard != Guard{} && op.Kind != Add:
 		return errors.New("only add takes a min or a max")
 	case op.Guard.HasMin && op.Guard.HasMax && op.Guard.Min > op.Guard.Max:

@@ -100,6 +100,8 @@ const (
 	opHasTTL
 	opHasMax
 	opHasPage
+	opHasUntil
+	opCanonical
 	opFlags = 1<<iota - 1
 )
 
@@ -115,7 +117,8 @@ func AppendOps(b []byte, ops []Op) []byte {
 func appendOp(b []byte, op *Op) []byte {
 	flags := codec.Flag(len(op.Value) > 0, opHasValue) | codec.Flag(op.By != 0, opHasBy) |
 		codec.Flag(op.Guard.HasMin, opHasMin) | codec.Flag(op.If.Test != Always, opHasCondition) |
-		codec.Flag(op.TTL != 0, opHasTTL) | codec.Flag(op.Guard.HasMax, opHasMax) | codec.Flag(op.Kind == Scan, opHasPage)
+		codec.Flag(op.TTL != 0, opHasTTL) | codec.Flag(op.Guard.HasMax, opHasMax) | codec.Flag(op.Kind == Scan, opHasPage) |
+		codec.Flag(op.Until != 0, opHasUntil) | codec.Flag(op.Guard.Canonical, opCanonical)
 	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, flags), op.Kind), op.Key)
 	if flags&opHasValue != 0 {
 		b = codec.AppendBytes(b, op.Value)
@@ -137,6 +140,9 @@ func appendOp(b []byte, op *Op) []byte {
 	}
 	if flags&opHasPage != 0 {
 		b = codec.AppendUint(codec.AppendBytes(b, op.After), op.Limit)
+	}
+	if flags&opHasUntil != 0 {
+		b = codec.AppendInt(b, op.Until)
 	}
 	return b
 }
@@ -165,6 +171,10 @@ func readOp(r *codec.Reader, op *Op) {
 	if flags&opHasPage != 0 {
 		op.After, op.Limit = r.Bytes(), int(r.UintUpTo(math.MaxInt32))
 	}
+	if flags&opHasUntil != 0 {
+		op.Until = Timestamp(r.Int())
+	}
+	op.Guard.Canonical = flags&opCanonical != 0
 }
 
 const (

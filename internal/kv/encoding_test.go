@@ -17,6 +17,7 @@ var sampleCommands = []Command{
 		{Kind: Add, Key: []byte("{t}b"), By: -2, Guard: Guard{HasMin: true, HasMax: true, Min: -1, Max: 8}},
 		{Kind: Delete, Key: []byte("{t}c"), If: Condition{Test: IfValue, Value: []byte("w")}},
 	}},
+	{Table: 4, Ops: []Op{{Kind: Add, Key: []byte("k"), Until: 1e6, Guard: Guard{Canonical: true}}}},
 }
 
 var sampleResults = []Result{
