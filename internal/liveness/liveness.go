@@ -132,6 +132,14 @@ func (m *Monitor) Lost(node cell.NodeID) {
 	m.setHearing(l, false)
 }
 
+// Second takes another node's word that a peer is gone, if this one has itself heard
+// nothing for a plain silence. So an election waits for the least patient follower.
+func (m *Monitor) Second(node cell.NodeID) {
+	if l := m.link(node); m.alert(l) && m.now >= max(l.heardAt, l.alertAt)+m.patience.base {
+		m.setHearing(l, false)
+	}
+}
+
 func (m *Monitor) setHearing(l *link, hearing bool) {
 	if l.hearing != hearing {
 		l.hearing, l.urgent = hearing, true

@@ -173,14 +173,30 @@ func TestAJudgeThatWasPausedWaitsAgain(t *testing.T) {
 	within(t, "noticing", p.timeUntil(time.Minute, func() bool { return !p.a.up() }), silence/3, silence+2*tick)
 }
 
+// delay keeps the first node waiting, once for each time given.
+func (p *pair) delay(delays ...time.Duration) {
+	for _, delay := range delays {
+		p.a.paused = true
+		p.run(delay)
+		p.a.paused = false
+		p.run(10 * tick)
+	}
+}
+
+func TestAPatientNodeSecondsAPeerOnlyAfterAPlainSilence(t *testing.T) {
+	p := sharing(true)
+	p.delay(500*time.Millisecond, 500*time.Millisecond)
+	p.run(200 * time.Millisecond)
+	p.b.paused = true
+	seconded := func() bool { p.a.Second(2); return !p.a.up() }
+	within(t, "seconding", p.timeUntil(time.Minute, seconded), silence*2/3, silence*4/3+2*tick)
+}
+
 func TestANodeThatIsKeptWaitingIsPatientForAWhile(t *testing.T) {
 	p := sharing(true)
-	p.a.paused = true
-	p.run(200 * time.Millisecond)
-	p.a.paused = false
-	p.run(tick)
+	p.delay(200 * time.Millisecond)
 	within(t, "giving up on a peer", p.a.Silence(), 450*time.Millisecond, 650*time.Millisecond)
-	p.run(30 * time.Second)
+	p.run(4 * time.Second)
 	within(t, "giving up on a peer later", p.a.Silence(), silence, silence)
 }
 
@@ -196,12 +212,7 @@ func TestOnlyANodeThatIsOftenVeryLateIsCrowded(t *testing.T) {
 		{[]time.Duration{400 * ms, 4000 * ms}, 800 * ms, 850 * ms},
 	} {
 		p := sharing(true)
-		for _, delay := range c.delays {
-			p.a.paused = true
-			p.run(delay)
-			p.a.paused = false
-			p.run(10 * tick)
-		}
+		p.delay(c.delays...)
 		within(t, fmt.Sprint("the crowding after ", c.delays), p.a.Crowding(), c.least, c.most)
 	}
 }

@@ -7,8 +7,9 @@ const (
 	// nothing of how busy the machine is.
 	pause = time.Second
 
-	// patienceFades is the time in which extra patience falls to about a third.
-	patienceFades = 10 * time.Second
+	// Extra patience falls to about a third in this much time without a delay. A crowded
+	// machine has little of that. On any other, a hiccup must not slow the next failover.
+	patienceFades = 2 * time.Second
 )
 
 // patience is how long a peer may be silent. A node that is itself kept
@@ -20,7 +21,7 @@ type patience struct {
 }
 
 func (p *patience) note(elapsed, late time.Duration) {
-	p.worst -= time.Duration(float64(p.worst) * min(1, float64(elapsed)/float64(patienceFades)))
+	p.worst -= time.Duration(float64(p.worst) * min(1, float64(max(0, elapsed-late))/float64(patienceFades)))
 	if late < pause || p.crowding() > 0 {
 		p.worst = max(p.worst, min(late, pause))
 	}

@@ -115,6 +115,16 @@ func (r *Replica) Doubt() {
 	}
 }
 
+// second joins a candidate in giving the leader up, sooner than this node would alone.
+func (r *Replica) second() {
+	if r.lead == 0 || r.lead == r.id {
+		return
+	}
+	if r.env.Peers.Second(r.lead.Node()); !r.env.Peers.Up(r.lead.Node()) {
+		r.raft.ForgetLeader()
+	}
+}
+
 // rank returns the replica's place among the voters that could lead, or -1 if
 // it is no voter.
 func (r *Replica) rank() int {

@@ -41,6 +41,7 @@ func (r *Replica) admit(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		r.Doubt()
+		r.second()
 		return r.admitCandidate(m)
 	case pb.MsgTimeoutNow:
 		r.election.handedOver = m.GetTerm() + 1
