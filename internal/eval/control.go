@@ -20,6 +20,7 @@ type Control struct {
 	Pull    *Pull    `json:",omitempty"`
 	Apply   *Apply   `json:",omitempty"`
 	Salvage *Salvage `json:",omitempty"`
+	Step    *Step    `json:",omitempty"`
 }
 
 // Command returns the command that takes c, with any shipments, to the range
@@ -49,7 +50,7 @@ func parseControl(b []byte, header any) (shipments []byte, err error) {
 
 func readRest(r *codec.Reader, err error) ([]byte, error) { return r.Rest(), errors.Join(err, r.Err()) }
 
-func (e *Evaluator) control(body []byte) (_ kv.Result, err error) {
+func (e *Evaluator) control(body []byte, full bool) (_ kv.Result, err error) {
 	var c Control
 	var answer any
 	in, bad := parseControl(body, &c)
@@ -64,6 +65,8 @@ func (e *Evaluator) control(body []byte) (_ kv.Result, err error) {
 		answer, bad = e.apply(*c.Apply, in)
 	case c.Salvage != nil:
 		answer, err = e.salvage(*c.Salvage)
+	case c.Step != nil:
+		answer, out, err = e.takeStep(*c.Step, in, full)
 	}
 	if bad != nil || answer == nil {
 		return kv.Failure(kv.BadRequest, "a malformed control"), err

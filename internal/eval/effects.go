@@ -44,6 +44,8 @@ const (
 	effectsClearSlot = 1 << iota
 	effectsShip
 	effectsTrim
+	effectsDropKept
+	effectsHaveKept
 	effectsFlags = 1<<iota - 1
 )
 
@@ -67,7 +69,7 @@ type Meta struct {
 }
 
 // Effects are what one batch of commands did. They are the body of a log
-// entry, and a replica applies them blindly: first ClearSlot, then the rest.
+// entry, and a replica applies them blindly: first ClearSlot and DropKept, then the rest.
 type Effects struct {
 	Meta      Meta // After the batch.
 	ClearSlot bool // Empty Meta.Window.Slot, which has just been reused.
@@ -75,6 +77,9 @@ type Effects struct {
 	Trim      bool // Drop from the outbox all up to its floor.
 	Changes   []Change
 	Retries   []Retry // They go in Meta.Window.Slot.
+
+	DropKept bool     // The cut has ended.
+	Kept     []Change // Rows as they were at Meta.Span.Cut.
 }
 
 // AppendRow appends the encoding of a row. It must come last in its buffer.
@@ -123,40 +128,56 @@ func ReadMeta(r *codec.Reader) Meta {
 
 // AppendEffects appends the encoding of e.
 func AppendEffects(b []byte, e *Effects) []byte {
-	b = codec.AppendUint(AppendMeta(b, e.Meta), codec.Flag(e.ClearSlot, effectsClearSlot)|codec.Flag(e.Ship, effectsShip)|codec.Flag(e.Trim, effectsTrim))
-	b = codec.AppendUint(b, len(e.Changes))
-	for i := range e.Changes {
-		c := &e.Changes[i]
+	b = codec.AppendUint(AppendMeta(b, e.Meta), codec.Flag(e.ClearSlot, effectsClearSlot)|codec.Flag(e.Ship, effectsShip)|codec.Flag(e.Trim, effectsTrim)|
+		codec.Flag(e.DropKept, effectsDropKept)|codec.Flag(len(e.Kept) > 0, effectsHaveKept))
+	b = codec.AppendUint(e.appendChanges(b, e.Changes), len(e.Retries))
+	for i := range e.Retries {
+		b = AppendRetry(b, &e.Retries[i])
+	}
+	if len(e.Kept) > 0 {
+		b = e.appendChanges(b, e.Kept)
+	}
+	return b
+}
+
+func (e *Effects) appendChanges(b []byte, changes []Change) []byte {
+	b = codec.AppendUint(b, len(changes))
+	for i := range changes {
+		c := &changes[i]
 		b = codec.AppendBytes(codec.AppendWord(b, c.Position), c.Key)
 		b = codec.AppendUint(b, codec.Flag(c.Deleted, changeDeleted)|codec.Flag(c.WasExpiring, changeWasExpiring)|codec.Flag(c.Superseded, changeSuperseded))
 		b = codec.AppendInt(codec.AppendInt(b, e.Meta.Clock-c.Row.Version), c.Row.Expires)
 		b = codec.AppendBytes(b, c.Row.Value)
 	}
-	b = codec.AppendUint(b, len(e.Retries))
-	for i := range e.Retries {
-		b = AppendRetry(b, &e.Retries[i])
-	}
 	return b
 }
 
+const smallestItem = 8
+
 // Parse decodes b into e, reusing e's lists. Keys and values alias b.
 func (e *Effects) Parse(b []byte) error {
-	const smallestItem = 8
 	r := codec.NewReader(b)
 	e.Meta = ReadMeta(r)
 	flags := r.UintUpTo(effectsFlags)
 	e.ClearSlot, e.Ship, e.Trim = flags&effectsClearSlot != 0, flags&effectsShip != 0, flags&effectsTrim != 0
-	e.Changes, e.Retries = e.Changes[:0], e.Retries[:0]
+	e.Changes, e.Retries = e.readChanges(r, e.Changes[:0]), e.Retries[:0]
+	for range r.Count(smallestItem) {
+		e.Retries = append(e.Retries, ReadRetry(r))
+	}
+	if e.DropKept, e.Kept = flags&effectsDropKept != 0, nil; flags&effectsHaveKept != 0 {
+		e.Kept = e.readChanges(r, nil)
+	}
+	return r.Finish()
+}
+
+func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
 	for range r.Count(smallestItem) {
 		p, key, flags := keyspace.Position(r.Word()), r.Bytes(), r.UintUpTo(changeFlags)
-		e.Changes = append(e.Changes, Change{
+		changes = append(changes, Change{
 			Position: p, Key: key,
 			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0, Superseded: flags&changeSuperseded != 0,
 			Row: Row{Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
 		})
 	}
-	for range r.Count(smallestItem) {
-		e.Retries = append(e.Retries, ReadRetry(r))
-	}
-	return r.Finish()
+	return changes
 }

@@ -31,6 +31,11 @@ type Reader interface {
 	// key start of the first position. It leaves out values and versions.
 	Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[Keyed, error]
 
+	// Within yields the rows in bounds, in order, from key start of the first position.
+	// Kept does the same for those that the range has kept for its Cut.
+	Within(bounds keyspace.Bounds, start []byte) iter.Seq2[Keyed, error]
+	Kept(bounds keyspace.Bounds, start []byte) iter.Seq2[Keyed, error]
+
 	// Outbox yields the encoded effects that a range keeps, after a clock, in order.
 	Outbox(bounds keyspace.Bounds, after kv.Timestamp) iter.Seq2[[]byte, error]
 
@@ -88,6 +93,7 @@ type Evaluator struct {
 	stamp bool
 
 	staged  []Change // The writes of the command being run.
+	keeping []Keyed  // The rows that they take from the cut.
 	scratch []byte
 }
 
@@ -159,6 +165,7 @@ func (e *Evaluator) Seal(b []byte, index uint64) (entry []byte, ok bool) {
 	clear(e.batch.Retries)
 	e.batch.Changes, e.batch.Retries = e.batch.Changes[:0], e.batch.Retries[:0]
 	e.size, e.stamp, e.batch.Ship, e.batch.Trim = 0, false, false, false
+	e.batch.Kept, e.batch.DropKept = nil, false
 	return entry, true
 }
 
@@ -173,7 +180,7 @@ func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Res
 		return kv.Failure(kv.BadRequest, "a call is for an agent, and not for a range"), nil
 	}
 	if cmd.IsInternal() {
-		return e.control(cmd.Ops[0].Value)
+		return e.control(cmd.Ops[0].Value, full)
 	}
 	result, err := e.serve(cmd, p, full)
 

@@ -43,20 +43,26 @@ type Span struct {
 	Role   Role
 	Outbox Outbox       // Of a home.
 	Census fleet.Census // Its followers may take nothing from it until they know as much.
+	Cut    Cut          // Of a home, and also of a range in a cell that stands alone.
 
 	// Of a follower: the number and the time of the last shipment applied.
 	Applied uint64
 	Through kv.Timestamp
 }
 
-// withCensus is added to an encoded Mode that a Census follows.
-const withCensus Mode = 8
+// These are added to an encoded Mode, to say what follows it.
+const (
+	withCensus Mode = 8
+	withCut    Mode = 16
+)
 
 func appendSpan(b []byte, s *Span) []byte {
-	if s.Census == 0 {
-		b = codec.AppendUint(b, s.Role.Mode)
-	} else {
-		b = codec.AppendUint(codec.AppendUint(b, s.Role.Mode|withCensus), s.Census)
+	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut)))
+	if s.Census != 0 {
+		b = codec.AppendUint(b, s.Census)
+	}
+	if s.Cut.At != 0 {
+		b = appendCut(b, s.Cut)
 	}
 	if s.Role.Mode == Unassigned {
 		return b
@@ -67,11 +73,14 @@ func appendSpan(b []byte, s *Span) []byte {
 }
 
 func readSpan(r *codec.Reader) (s Span) {
-	mode := Mode(r.UintUpTo(uint64(Retired | withCensus)))
+	mode := Mode(r.UintUpTo(uint64(Retired | withCensus | withCut)))
 	if mode&withCensus != 0 {
 		s.Census = fleet.Census(r.Uint())
 	}
-	if s.Role.Mode = min(mode&^withCensus, Retired); s.Role.Mode == Unassigned {
+	if mode&withCut != 0 {
+		s.Cut = readCut(r)
+	}
+	if s.Role.Mode = min(mode&^(withCensus|withCut), Retired); s.Role.Mode == Unassigned {
 		return s
 	}
 	s.Role.Epoch, s.Role.Revision, s.Role.Source = fleet.Epoch(r.Uint()), fleet.Revision(r.Uint()), fleet.StreamID(r.UintUpTo(math.MaxUint32))
@@ -117,6 +126,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		e.stamp = true
 		e.graves = graves{floor: e.batch.Meta.Clock} // A seed brings no word of what was deleted before it.
 		if a.Role.Epoch != span.Role.Epoch && a.Role.Mode != Retired {
+			e.dropCut()
 			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census}
 			e.batch.Trim = true
 		}
@@ -172,7 +182,7 @@ func (e *Evaluator) Leased() (fleet.Epoch, bool) {
 func (e *Evaluator) Annotate(cmd *kv.Command, result *kv.Result) {
 	span := &e.batch.Meta.Span
 	switch standby := span.Outbox.Followers[0]; {
-	case result.Epoch == 0 || cmd.Remote:
+	case cmd.Remote || result.Epoch == 0 && span.Cut.At == 0: // With no standby, only a cut needs writes in order.
 	case standby.Copy == 0:
 		result.Clock = e.sealed
 	case standby.Copy != e.vouched.copy:

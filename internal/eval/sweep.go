@@ -21,7 +21,9 @@ type sweep struct {
 }
 
 // SweepDue reports whether Sweep has work, at the time of the last Begin.
-func (e *Evaluator) SweepDue() bool {
+func (e *Evaluator) SweepDue() bool { return e.cutLapsed() || e.expiriesDue() }
+
+func (e *Evaluator) expiriesDue() bool {
 	meta := e.batch.Meta
 	if mode := meta.Span.Role.Mode; mode != Unassigned && mode != Home {
 		return false // Its home's deletes will come by the stream.
@@ -31,7 +33,10 @@ func (e *Evaluator) SweepDue() bool {
 
 // Sweep adds one page of the sweep to the batch.
 func (e *Evaluator) Sweep() error {
-	if !e.SweepDue() {
+	if e.cutLapsed() {
+		e.dropCut()
+	}
+	if !e.expiriesDue() {
 		return nil
 	}
 	if !e.sweep.running {

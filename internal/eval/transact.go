@@ -10,7 +10,7 @@ import (
 
 // transact runs ops in order, and keeps their writes only if all succeed.
 func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position) (kv.Result, error) {
-	e.staged = e.staged[:0]
+	e.staged, e.keeping = e.staged[:0], nil
 	items := make([]kv.Item, len(ops))
 	size := 0
 	for i := range ops {
@@ -33,6 +33,9 @@ func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position) (kv.Result, error
 		if change.Key != nil {
 			change.Position, change.WasExpiring = p, wasExpiring
 			e.staged = append(e.staged, change)
+			if e.straddles(found) {
+				e.keeping = append(e.keeping, Keyed{p, op.Key, Row{Value: found.Value, Version: found.Version, Expires: found.Expires}})
+			}
 		}
 	}
 	if len(e.staged) > 0 {
@@ -40,6 +43,9 @@ func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position) (kv.Result, error
 	}
 	for _, change := range e.staged {
 		e.write(change)
+	}
+	for _, row := range e.keeping {
+		e.keepRow(row)
 	}
 	return kv.Result{Items: items}, nil
 }

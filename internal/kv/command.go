@@ -29,10 +29,10 @@ const (
 // stays below 2^53, so JSON carries it exactly.
 type Timestamp int64
 
-const (
-	maxTimestamp = 1 << 52
-	maxExpiry    = 1<<53 - 1
-)
+// MaxTimestamp is the latest that a request may have seen.
+const MaxTimestamp = 1 << 52
+
+const maxExpiry = 1<<53 - 1
 
 // TimestampOf converts a wall time.
 func TimestampOf(t time.Time) Timestamp { return Timestamp(t.UnixMicro()) }
@@ -198,7 +198,7 @@ func (c *Command) Validate() error {
 	if c.Remote && c.Writes() {
 		return errors.New("a standby takes no writes")
 	}
-	if c.MaxLag < 0 || c.Seen > maxTimestamp {
+	if c.MaxLag < 0 || c.Seen > MaxTimestamp {
 		return errors.New("the lag limit or the clock is out of range")
 	}
 	if size := c.Size(); size > MaxCommandSize {

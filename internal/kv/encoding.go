@@ -185,7 +185,8 @@ const (
 	resultHasDetail
 	resultHasEpoch
 	resultHasRetryAfter
-	resultFlags = 1<<iota - 1
+	resultHasClock // Without an epoch.
+	resultFlags    = 1<<iota - 1
 )
 
 // AppendResult appends the encoding of res.
@@ -193,7 +194,7 @@ func AppendResult(b []byte, res *Result) []byte {
 	flags := codec.Flag(res.More, resultMore) | codec.Flag(res.Duplicate, resultDuplicate) |
 		codec.Flag(res.FailedOp != 0, resultHasFailedOp) | codec.Flag(res.Now != 0, resultHasNow) |
 		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch) |
-		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter)
+		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter) | codec.Flag(res.Epoch == 0 && res.Clock != 0, resultHasClock)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -209,6 +210,9 @@ func AppendResult(b []byte, res *Result) []byte {
 	}
 	if flags&resultHasRetryAfter != 0 {
 		b = codec.AppendInt(b, res.RetryAfter)
+	}
+	if flags&resultHasClock != 0 {
+		b = codec.AppendInt(b, res.Clock)
 	}
 	b = codec.AppendUint(b, len(res.Items))
 	for i := range res.Items {
@@ -241,6 +245,9 @@ func ReadResult(r *codec.Reader) Result {
 	}
 	if flags&resultHasRetryAfter != 0 {
 		res.RetryAfter = time.Duration(r.Int())
+	}
+	if flags&resultHasClock != 0 {
+		res.Clock = Timestamp(r.Int())
 	}
 	if n := r.UintUpTo(MaxScanLimit); n > 0 {
 		res.Items = make([]Item, n)

@@ -116,7 +116,8 @@ type Result struct {
 
 	RetryAfter time.Duration // After Overloaded: a retry any sooner would only add to the load.
 
-	// The rest are zero in a cell that stands alone, and in a retry record.
+	// The rest are zero in a retry record, and in a cell that stands alone, but for
+	// its Clock during a backup.
 	Epoch uint64
 
 	// Clock is, from a home, what to send as Command.Seen. From a standby it is

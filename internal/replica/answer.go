@@ -24,10 +24,11 @@ type hold struct {
 }
 
 // admit reports whether the range has any lease that it needs for a request.
+// A backup's rows need one as a client's do, or they could be a replaced home's.
 func (t *tenure) admit(req *Request) bool {
 	r := t.replica
 	req.lease = 0
-	if epoch, needed := t.eval.Leased(); needed && !req.Command.IsInternal() {
+	if epoch, needed := t.eval.Leased(); needed && (!req.Command.IsInternal() || req.Command.Batch) {
 		req.lease = epoch
 	}
 	if r.leased(req) {

@@ -38,9 +38,10 @@ func (req *Request) End(code kv.Code) {
 	req.Caller.Answer(req.Call, &req.result)
 }
 
-// urgent leaves out the remote reads that agents pass on for clients.
+// urgent leaves out the remote reads that agents pass on for clients, and the
+// rows of a backup.
 func (req *Request) urgent() bool {
-	return req.Command.IsInternal() || req.Agent && !req.Command.Remote
+	return !req.Command.Batch && (req.Command.IsInternal() || req.Agent && !req.Command.Remote)
 }
 
 // A batch is the requests that were evaluated together.

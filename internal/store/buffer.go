@@ -24,6 +24,9 @@ type buffer struct {
 	byID      index           // It is brought up to date by a lookup, which only a leader makes.
 	clearedAt [eval.Slots]int // One more than the retries before the slot's last clearing; zero for none.
 
+	kept    []eval.Change // For a backup. No key is kept twice for one cut.
+	dropped bool          // Those that were kept before these are void.
+
 	outbox  []shipped
 	floor   kv.Timestamp // Up to which the outbox was trimmed,
 	trimmed bool         // if it was.
@@ -63,13 +66,17 @@ func (b *buffer) add(e *eval.Effects, encoded []byte) {
 	for _, retry := range e.Retries {
 		b.retries = append(b.retries, slotted{retry, slot})
 	}
+	if e.DropKept {
+		b.kept, b.dropped = nil, true
+	}
+	b.kept = append(b.kept, e.Kept...)
 	if e.Trim {
 		b.trim(e.Meta.Span.Outbox.Floor)
 	}
 	if e.Ship {
 		b.outbox = append(b.outbox, shipped{e.Meta.Clock, encoded})
 	}
-	b.size += len(encoded) + (len(b.changes)+len(b.retries)-items)*itemOverhead
+	b.size += len(encoded) + (len(b.changes)+len(b.retries)-items+len(e.Kept))*itemOverhead
 }
 
 func (b *buffer) change(c eval.Change) {

@@ -18,6 +18,7 @@ import (
 //	sectionWhole                        → nothing; see Store.MarkWhole
 //	sectionRows        table, position, key → eval.Row
 //	sectionExpiries    table, position, key → when
+//	sectionKept        table, position, key → eval.Row, as it was at the range's eval.Cut
 //	sectionRetries + n table, position, id  → the retry record of an undated ID, in slot n
 //	sectionPacks + n   table, first position, … → those of dated IDs; see pack
 //	sectionOutbox      table, first position, clock → eval.Effects
@@ -31,6 +32,7 @@ const (
 	sectionWhole    section = 0x03
 	sectionRows     section = 0x10
 	sectionExpiries section = 0x11
+	sectionKept     section = 0x12
 	sectionRetries  section = 0x20
 	sectionPacks    section = 0x28
 	sectionOutbox   section = 0x30
@@ -75,7 +77,7 @@ func extentOf(s section, b keyspace.Bounds) extent {
 
 // extentsOf returns all the data within bounds, in key order.
 func extentsOf(b keyspace.Bounds) []extent {
-	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b)}
+	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b)}
 	for slot := range eval.Slots {
 		extents = append(extents, extentOf(retrySection(slot), b))
 	}

@@ -14,7 +14,7 @@ import (
 // overlaySize is how many buffered changes a read in order sorts at a time. A page of a sweep needs no more.
 const overlaySize = 512
 
-// latest yields rows or expiries in order, with the buffers laid over the tree. To spill
+// latest yields rows, kept rows or expiries in order, with the buffers laid over the tree. To spill
 // instead would hold up the host's goroutine for longer than its peers wait.
 // The extent must be within one replica's bounds. An empty value in an overlay is a deletion.
 func (s *Store) latest(bounds keyspace.Bounds, e extent) iter.Seq2[pair, error] {
@@ -71,7 +71,7 @@ func (s *Store) overlay(bounds keyspace.Bounds, e extent) (over []pair, end []by
 
 func valueIn(sec section, c *eval.Change) []byte {
 	switch {
-	case sec == sectionRows && !c.Deleted:
+	case sec != sectionExpiries && !c.Deleted:
 		return eval.AppendRow(nil, c.Row)
 	case sec == sectionExpiries && c.Row.Expires != 0:
 		return codec.AppendInt(nil, c.Row.Expires)
@@ -81,6 +81,9 @@ func valueIn(sec section, c *eval.Change) []byte {
 
 // changesIn yields, in no order, each key's latest change that bears on a section.
 func (h *holding) changesIn(sec section, from *eval.Change, last keyspace.Position) iter.Seq[*eval.Change] {
+	if sec == sectionKept {
+		return h.keptIn(from, last)
+	}
 	return func(yield func(*eval.Change) bool) {
 		for which, b := range h.buffers {
 			if b == nil || sec == sectionExpiries && !b.expiring {

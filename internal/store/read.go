@@ -48,6 +48,11 @@ func (s *Store) Rows(table keyspace.TableID, p keyspace.Position, start []byte) 
 	return s.keyed(sectionRows, keyspace.Bounds{Table: table, First: p, Last: p}, start, eval.ParseRow)
 }
 
+// Within implements eval.Reader.
+func (s *Store) Within(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
+	return s.keyed(sectionRows, bounds, start, eval.ParseRow)
+}
+
 // Expiring implements eval.Reader.
 func (s *Store) Expiring(bounds keyspace.Bounds, start []byte) iter.Seq2[eval.Keyed, error] {
 	return s.keyed(sectionExpiries, bounds, start, func(value []byte) (eval.Row, error) {

@@ -92,6 +92,7 @@ func (s *Store) trySpill(h *holding, batch *pebble.Batch, also func(*pebble.Batc
 	s.spilled, s.packs = b.state.Index, 0
 	writeApplied(batch, &b.state)
 	s.writeChanges(batch, bounds.Table, b)
+	s.writeKept(batch, bounds, b)
 	s.writeRetries(batch, bounds, b)
 	writeOutbox(batch, bounds, b)
 	if also != nil {
