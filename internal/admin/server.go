@@ -13,9 +13,14 @@ const MaxRequestSize = 128 << 10
 
 // Serve turns a function into a method of the protocol.
 func Serve[Request, Reply any](f func(context.Context, Request) (Reply, error)) http.Handler {
+	return ServeUpTo(MaxRequestSize, f)
+}
+
+// ServeUpTo is Serve for a method whose requests have a limit of their own.
+func ServeUpTo[Request, Reply any](limit int64, f func(context.Context, Request) (Reply, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxRequestSize))
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 		if err == nil && len(body) > 0 {
 			err = json.Unmarshal(body, &request)
 		}

@@ -81,7 +81,7 @@ input; 3 refused, and nothing changed; 4 outcome unknown.`,
 	section(root, "Keys", a.getCommand(), a.putCommand(), a.addCommand(), a.deleteCommand(), a.scanCommand(), a.txnCommand(), a.locateCommand())
 	section(root, "Jobs", a.jobCommand())
 	section(root, "Operating a fleet", a.statusCommand(), a.spansCommand(), a.rangesCommand(), a.endpointsCommand(),
-		a.tableCommand(), a.nodeCommand(), a.cellCommand(), a.loanCommand(), a.maintenanceCommand())
+		a.tableCommand(), a.nodeCommand(), a.cellCommand(), a.loanCommand(), a.backupCommand(), a.maintenanceCommand())
 	section(root, "Measuring a fleet", a.benchCommand(), a.drillCommand())
 	root.AddCommand(a.versionCommand())
 	return root

@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/courier"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/metrics"
 	"github.com/cellstone/cellstone/internal/operator"
@@ -22,6 +23,9 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Token,
 		Map: d.plane.fleet.Map,
 		Do:  func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
+		Ranges: func(cell string, table keyspace.TableID, done func([]keyspace.Bounds)) {
+			carrier.Ranges(cell, table, done)
+		},
 	})
 	carrier = courier.New(ctx, courier.Config{Dial: d.dial, Token: d.cfg.Token, Logger: d.cfg.Logger, Resolve: door.Resolve})
 	context.AfterFunc(ctx, door.Close)

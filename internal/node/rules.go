@@ -6,6 +6,7 @@ import (
 	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
 	"github.com/cellstone/cellstone/internal/access"
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/backup"
 	"github.com/cellstone/cellstone/internal/events"
 )
 
@@ -73,6 +74,12 @@ var rules = map[string]rule{
 	method + "vouch":        needs(access.Admin).logged("cell vouch"),
 	method + "create-loan":  needs(access.Admin).logged("loan create"),
 	method + "return-loan":  needs(access.Admin).logged("loan return"),
+
+	method + backup.MethodLayout:       needs(access.Admin),
+	method + backup.MethodStep:         needs(access.Admin),
+	method + backup.MethodBegin:        needs(access.Admin).logged("backup create"),
+	method + backup.MethodBeginRestore: needs(access.Admin).logged("backup restore"),
+	method + backup.MethodEndRestore:   needs(access.Admin).logged("backup restored"),
 
 	method + "cell/":     needs(access.Node),
 	method + "greet":     needs(access.Node),

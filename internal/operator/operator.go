@@ -15,8 +15,10 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/agent"
+	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/directory"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/loan"
 	"github.com/cellstone/cellstone/internal/wire"
@@ -26,6 +28,7 @@ import (
 type Cell interface {
 	Handler() http.Handler
 	Status(context.Context) (admin.Status, error)
+	Refresh(context.Context) (*cell.Map, error)
 }
 
 // Config says where a Door is, and how it reaches the rest of the fleet.
@@ -41,6 +44,9 @@ type Config struct {
 
 	// Do runs a command in any cell. It can find cells through Door.Resolve.
 	Do func(ctx context.Context, cell string, cmd kv.Command) kv.Result
+
+	// Ranges passes done as many of a local table's ranges as it can soon learn of.
+	Ranges func(cell string, table keyspace.TableID, done func([]keyspace.Bounds))
 
 	Dial  wire.DialFunc
 	Token string
@@ -95,6 +101,9 @@ func (d *Door) Handler() http.Handler {
 		handle(method, h)
 	}
 	for method, h := range d.loanHandlers() {
+		handle(method, h)
+	}
+	for method, h := range d.backupHandlers() {
 		handle(method, h)
 	}
 	handle("status", admin.Serve(d.status))

@@ -38,13 +38,17 @@ func (d *Door) tables(ctx context.Context, _ struct{}) ([]admin.TableSpec, error
 	if err != nil {
 		return nil, err
 	}
+	return tablesOf(m), nil
+}
+
+func tablesOf(m *fleet.Map) []admin.TableSpec {
 	tables := []admin.TableSpec{}
 	for _, t := range m.Tables {
 		if t.Name != fleet.JobsTable {
 			tables = append(tables, admin.TableSpec{Name: t.Name, Replicas: t.Replicas, Regions: t.Regions, NoStandby: t.NoStandby, LagLimit: admin.MillisOf(t.LagLimit)})
 		}
 	}
-	return tables, nil
+	return tables
 }
 
 // createTable returns once every live cell has made its part of the table.

@@ -1,0 +1,264 @@
+//go:build e2e
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/backup"
+	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/eval"
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/kv"
+)
+
+func smallFleet(t *testing.T, flags ...string) shell {
+	return newFleet(t, append([]string{"--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--dead-after=1h"}, flags...)...)
+}
+
+// A tappedFleet passes a backup's calls to any node, and lets a test meddle with its steps.
+type tappedFleet struct {
+	finder admin.Finder
+	tap    func(*eval.Step)
+}
+
+func (f tappedFleet) Call(ctx context.Context, method string, request, reply any) error {
+	if req, ok := request.(backup.StepRequest); ok {
+		f.tap(&req.Step)
+		request = req
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute) // The tap may have used its time up.
+	defer cancel()
+	return admin.Client{Addr: f.finder.Addrs[rand.IntN(len(f.finder.Addrs))], Token: f.finder.Token}.Call(ctx, method, request, reply)
+}
+
+func (sh shell) tapped(tap func(*eval.Step)) backup.Fleet {
+	finder, err := sh.fleet().Finder()
+	sh.must(err)
+	return tappedFleet{finder, tap}
+}
+
+func codeOf(err error) string {
+	if failure, ok := errors.AsType[*admin.Error](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+// backUp waits out the cut of an earlier backup, which a slow machine may not have let it release.
+func backUp(ctx context.Context, fleet backup.Fleet, dir string) error {
+	for deadline := time.Now().Add(fleettest.Patience); ; time.Sleep(time.Second) {
+		_, err := backup.Create(ctx, fleet, dir, backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+		if codeOf(err) != backup.CodeRunning || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// backUpAround makes a backup that stands still while something happens: every range
+// has the cut, and none has been read beyond its first page.
+func (sh shell) backUpAround(dir string, happen func()) error {
+	reached, resumed, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	reach, resume := sync.OnceFunc(func() { close(reached) }), sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	fleet := sh.tapped(func(s *eval.Step) {
+		if s.Verb == eval.Read && s.Key != nil {
+			reach()
+			<-resumed
+		}
+	})
+	go func() { result <- backUp(sh.t.Context(), fleet, dir) }()
+	select {
+	case <-reached:
+	case err := <-result:
+		sh.t.Fatalf("the backup ended without a second page: %v", err)
+	}
+	happen()
+	resume()
+	return <-result
+}
+
+const ballastKeys = 400
+
+// ballast returns rows that fill several pages of each range. One is as large as can be, and one is empty.
+func ballast(i int) (key string, value []byte, expires time.Time) {
+	if value = make([]byte, []int{kv.MaxValueSize, 0, 6000}[min(i, 2)]); i%3 == 0 {
+		expires = time.Unix(4e9+int64(i), 0)
+	}
+	rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(value)
+	return fmt.Sprintf("{%d}\xff%d", i/2, i), value, expires
+}
+
+func (sh shell) eachBallast(do func(key string, value []byte, expires time.Time) error) {
+	sh.t.Helper()
+	var group errgroup.Group
+	group.SetLimit(16)
+	for i := range ballastKeys {
+		group.Go(func() error { return do(ballast(i)) })
+	}
+	sh.must(group.Wait())
+}
+
+func (sh shell) addBallast() {
+	table := sh.table("default")
+	sh.eachBallast(func(key string, value []byte, expires time.Time) error {
+		_, err := table.Put(sh.t.Context(), key, value, client.AllowEmpty(), client.Until(expires))
+		return err
+	})
+}
+
+func (sh shell) expectRestored(sequences []*sequence) {
+	sh.t.Helper()
+	table := sh.table("default")
+	sh.eachBallast(func(key string, value []byte, expires time.Time) error {
+		got, err := table.Get(sh.t.Context(), key)
+		if err == nil && (!got.Found || !bytes.Equal(got.Value, value) || !got.Expires.Equal(expires)) {
+			err = fmt.Errorf("%q has %d bytes and expires at %v; want %d and %v", key, len(got.Value), got.Expires, len(value), expires)
+		}
+		return err
+	})
+	for _, broken := range sh.brokenSequences(sequences) {
+		sh.t.Error(broken)
+	}
+}
+
+func TestABackupIsOneCutThroughSplitsMovesAndDeaths(t *testing.T) {
+	t.Parallel()
+	defer fleettest.Room(t, 9)()
+	sh, dir := smallFleet(t), t.TempDir()
+	sh.addBallast()
+	sequences, stop := sh.startSequences("k")
+	sh.must(sh.backUpAround(dir, func() {
+		sh.run("backup", "create", t.TempDir()).fails(3, "backup_running")
+		sh.awaitLap(sequences)
+		before := len(sh.ok("ranges").list("ranges"))
+		sh.ok("dev", "add", "--nodes=3")
+		sh.eventually("ranges have split", func() bool { return len(sh.ok("ranges").list("ranges")) > before })
+		sh.awaitSettled()
+		sh.ok("dev", "kill", "east-1/rack-1")
+		sh.awaitLap(sequences)
+	}))
+	stop()
+	sh.ok("dev", "down")
+
+	restored := smallFleet(t)
+	restored.ok("backup", "restore", dir)
+	restored.expectRestored(sequences)
+}
+
+// The upper ranges get a later cut than the rest, as if each were copied in its own time.
+// On a machine so slow that nobody writes between the two, it tries again with a wider gap.
+func TestABrokenCutIsCaught(t *testing.T) {
+	t.Parallel()
+	defer fleettest.Room(t, 6)()
+	sh := smallFleet(t)
+	sequences, stop := sh.startSequences("k")
+	defer stop()
+	for gap := time.Second; gap < time.Minute; gap *= 3 {
+		dir := t.TempDir()
+		err := backUp(t.Context(), sh.tapped(func(s *eval.Step) {
+			if s.At != 0 && s.Bounds.Last > keyspace.Whole(0).Middle() {
+				s.At = s.At.Add(gap)
+			}
+		}), dir)
+		sh.must(err)
+		restored := smallFleet(t)
+		restored.ok("backup", "restore", dir)
+		if broken := restored.brokenSequences(sequences); len(broken) > 0 {
+			t.Logf("%d of %d sequences are broken: %s", len(broken), len(sequences), broken[0])
+			return
+		}
+		restored.ok("dev", "down")
+	}
+	t.Error("the check passed backups with two cuts")
+}
+
+func TestBackupsGoBetweenACellAndAFleet(t *testing.T) {
+	t.Parallel()
+	defer fleettest.Room(t, 15)()
+	cell, ofCell, ofFleet := smallFleet(t), t.TempDir(), t.TempDir()
+	cell.addBallast()
+	cell.ok("table", "create", "carts")
+	cell.ok("put", "--table=carts", "cart-1", "a lamp")
+	cell.ok("backup", "create", ofCell).has(`{"keys": %d}`, ballastKeys+1).says("reading: 100%")
+	cell.run("backup", "create", ofCell).fails(2, "folder_not_empty")
+	cell.run("backup", "restore", ofCell).fails(3, "table_not_empty")
+	cell.ok("dev", "down", "--destroy")
+	cell.ok("backup", "verify", ofCell)
+
+	fleet := smallFleet(t, "--cells=3")
+	fleet.subtest("a damaged backup changes nothing", func(sh shell) { sh.refuseDamaged(ofCell) })
+	fleet.subtest("an interrupted restore is repeated", func(sh shell) { sh.restoreTwice(ofCell) })
+
+	fleet.ok("table", "create", "orders", "--regions=east,west", "--lag-limit=1m")
+	sequences, stop := fleet.startSequences("k")
+	creating := fleet.start("backup", "create", ofFleet, "--rate=256KiB")
+	creating.awaitOutput("reading: ")
+	fleet.ok("dev", "kill", "east-1/rack-1", "west-1/rack-2", "directory-east")
+	creating.end(syscall.Signal(0)).exits(0)
+	stop()
+	fleet.ok("dev", "up", "--detach")
+	fleet.subtest("a span that moves fails a backup cleanly", shell.moveUnderABackup)
+	fleet.ok("dev", "down")
+
+	cell = smallFleet(t)
+	cell.ok("backup", "restore", ofFleet).says("table orders keeps only the replicas")
+	cell.expectRestored(sequences)
+	cell.ok("get", "--table=carts", "cart-1").has(`{"value": "a lamp"}`)
+}
+
+func (sh shell) refuseDamaged(dir string) {
+	files, _ := filepath.Glob(filepath.Join(dir, "rows", "*"))
+	for code, spoil := range map[string]func(copy string) error{
+		"backup_damaged":    func(copy string) error { return os.Truncate(strings.Replace(files[0], dir, copy, 1), 100) },
+		"backup_incomplete": func(copy string) error { return os.Remove(strings.Replace(files[len(files)-1], dir, copy, 1)) },
+	} {
+		spoilt := sh.t.TempDir()
+		sh.must(errors.Join(os.CopyFS(spoilt, os.DirFS(dir)), spoil(spoilt)))
+		sh.run("backup", "verify", spoilt).fails(1, code)
+		sh.run("backup", "restore", spoilt).fails(2, code)
+	}
+	sh.ok("backup", "restore", dir, "--dry-run").has(`{"restored": false, "resumed": false, "created": [{"name": "carts"}]}`)
+	sh.ok("table", "list").has(`{"tables": [{"name": "default"}]}`)
+}
+
+func (sh shell) restoreTwice(dir string) {
+	restoring, table := sh.start("backup", "restore", dir, "--rate=1B"), sh.table("default")
+	sh.eventually("some keys are restored", func() bool {
+		return slices.ContainsFunc(rand.Perm(ballastKeys)[:20], func(i int) bool {
+			key, _, _ := ballast(i)
+			got, _ := table.Get(sh.t.Context(), key)
+			return got.Found
+		})
+	})
+	restoring.end(syscall.SIGINT).exits(4).says("Run the same command again")
+	sh.ok("backup", "restore", dir).has(`{"restored": true, "resumed": true}`)
+	sh.expectRestored(nil)
+	sh.eventually("a standby has the keys", func() bool { return sh.run("get", "--table=carts", "cart-1", "--remote").exit == 0 })
+	sh.run("backup", "restore", dir).fails(3, "table_not_empty")
+}
+
+func (sh shell) moveUnderABackup() {
+	dir := sh.t.TempDir()
+	err := sh.backUpAround(dir, func() { sh.ok("cell", "drain", "east-1") })
+	left, _ := os.ReadDir(dir)
+	if codeOf(err) != backup.CodeCutLost || len(left) > 0 {
+		sh.t.Errorf("got %v, and the folder has %v", err, left)
+	}
+}
