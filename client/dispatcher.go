@@ -30,6 +30,7 @@ type dispatcher struct {
 	sleepers     sleepers
 	alarm        *time.Timer
 	alarmAt      time.Time // Zero if the alarm is not set.
+	quietUntil   time.Time // It is not set for any sooner.
 	endings      []ending  // Callbacks that are owed once the lock is free.
 }
 

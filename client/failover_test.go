@@ -63,6 +63,25 @@ func TestNewLeaderIsFoundSoonAfterItsElection(t *testing.T) {
 	}
 }
 
+func TestASlowRangeCostsItsReplicasAboutAQuestionASecond(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{Timeout: time.Hour})
+		for _, name := range []string{"a", "b", "c"} {
+			f.with(name, func(n *fakeNode) { n.holds, n.locates, n.dials = true, 0, 0 })
+		}
+		f.script("a", loseReply)
+		b := startBurst(t.Context(), table, "k", 10)
+		time.Sleep(20 * time.Second)
+		for _, name := range []string{"a", "b", "c"} {
+			if n := f.node(name); n.locates < 10 || n.locates > 21 || n.dials > 1 {
+				t.Errorf("%s had %d questions on %d new connections", name, n.locates, n.dials)
+			}
+		}
+		f.elect("b")
+		b.mustSucceed(t)
+	})
+}
+
 func TestSilenceAloneNeverCausesAResend(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		table := f.table(Config{})

@@ -41,6 +41,8 @@ type fakeNode struct {
 	conns         []net.Conn
 	routes        []wire.Route // What it believes, if not the truth.
 
+	holds bool // It holds a question for as long as it may, if it has no news.
+
 	// script, if set, answers commands instead of run. Nil loses the reply.
 	script func(cmd kv.Command, run func() *kv.Result) *kv.Result
 
@@ -213,8 +215,21 @@ func (f *fakeCell) serveFrame(name string, conn net.Conn) error {
 			reply = f.answer(name, n, body)
 		}
 	})
+	if kind == wire.KindLocate && f.holds(name, body) {
+		time.AfterFunc(wire.MaxHold, func() { conn.Write(reply) })
+		return nil
+	}
 	_, err = conn.Write(reply)
 	return err
+}
+
+func (f *fakeCell) holds(name string, body []byte) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var q wire.Locate
+	return f.nodes[name].holds && json.Unmarshal(body, &q) == nil && q.Have != nil && slices.ContainsFunc(f.routes, func(r wire.Route) bool {
+		return *q.Have == wire.Have{Range: r.Range, Generation: r.Generation, Term: r.Term}
+	})
 }
 
 func (f *fakeCell) locate(n *fakeNode, body []byte) []byte {

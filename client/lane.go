@@ -26,9 +26,11 @@ type lane struct {
 	sent    queue // With the leader, oldest first.
 	resting queue // Refused for load, and not yet due again.
 
-	pace     pace
-	trouble  reason      // The latest setback, for those who time out.
-	question wire.CallID // Marks this lane's Locates; zero until the first.
+	pace    pace
+	trouble reason // The latest setback, for those who time out.
+
+	// These mark the lane's Locates about its range, and its span. They are zero until the first.
+	question, spanQuestion wire.CallID
 
 	// Remote reads have seen the home's log up to reached, so a new standby must
 	// get as far, its floor, before it is believed.
@@ -164,6 +166,9 @@ func (l *lane) follow(next leg, now time.Time) {
 		old.cell.bytes -= l.bytes()
 		next.cell.bytes += l.bytes()
 		l.floor = l.reached
+	}
+	if old.place != next.place || old.Route.Range != next.Route.Range {
+		l.question = 0 // Nodes may be holding the last one, about another range.
 	}
 	if old.span.epoch != next.span.epoch {
 		l.reached, l.floor = 0, 0

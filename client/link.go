@@ -31,7 +31,7 @@ type link struct {
 	gathering  gathering
 	locates    []wire.Locate
 	questions  map[wire.CallID]question
-	owingSince time.Time // The last answer to a question, or the first question after it.
+	owingSince time.Time // The last answer of any kind, or the first question after it.
 }
 
 func (k *link) list(l *lane) {
@@ -215,6 +215,7 @@ func (d *dispatcher) receiveAnswers(k *link, body []byte, b *batch) error {
 	d.mu.Lock()
 	defer d.unlock()
 	k.node.heard()
+	k.owingSince = now
 	d.endings = b.endings
 	for i := range b.answers {
 		d.settle(k.node.cell, b.answers[i].call, &b.answers[i].result, now)

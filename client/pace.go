@@ -5,7 +5,8 @@ import "time"
 const (
 	// A range that has answered nothing for doubtAfter may have lost its
 	// leader. Nodes elect after 150 ms or more, so the client is already
-	// asking by then, at first every doubtPause.
+	// asking by then. A replica holds the question until it has news, and any
+	// that has answered is asked again, at first after doubtPause.
 	doubtAfter = 60 * time.Millisecond
 	doubtPause = 10 * time.Millisecond
 
@@ -14,9 +15,10 @@ const (
 	stuckAfter = 250 * time.Millisecond
 
 	// After widenAfter without an answer, the replicas that the client knows
-	// may all be gone. It then also asks another node, every widenPause.
-	widenAfter = 250 * time.Millisecond
-	widenPause = 20 * time.Millisecond
+	// may all be gone. It then also asks another node, at first every widenPause.
+	widenAfter    = 250 * time.Millisecond
+	widenPause    = 20 * time.Millisecond
+	maxWidenPause = 500 * time.Millisecond
 
 	// Then the cell itself may be gone, or no longer the home, so it asks other
 	// cells too, less often as the trouble lasts.
@@ -37,7 +39,7 @@ func pauseAfter(failing time.Duration) time.Duration {
 }
 
 // A pace decides when one range's requests may be sent, and when to ask who
-// leads it. Asking is cheap and sending again is not, so mere silence only ever
+// leads it. Asking is cheaper than sending again, so mere silence only ever
 // leads to asking.
 type pace struct {
 	progress  time.Time // When the range last answered, got a new leader, or ceased to be idle.
@@ -118,7 +120,11 @@ func (p *pace) askAt(oldest time.Time, usual time.Duration) time.Time {
 // the range's replicas.
 func (p *pace) ask(now time.Time, usual time.Duration, knowsReplicas bool) (widen bool) {
 	p.asked = now
-	if knowsReplicas && now.Sub(p.progress) < usual+widenAfter || now.Sub(p.widened) < widenPause {
+	trouble, pause := now.Sub(p.progress), widenPause
+	if knowsReplicas {
+		pause = min(max(trouble/4, widenPause), maxWidenPause)
+	}
+	if knowsReplicas && trouble < usual+widenAfter || now.Sub(p.widened) < pause {
 		return false
 	}
 	p.widened = now
@@ -129,7 +135,11 @@ func (p *pace) ask(now time.Time, usual time.Duration, knowsReplicas bool) (wide
 // when one last did.
 func (p *pace) abroadDue(last, now time.Time, usual time.Duration) bool {
 	trouble := now.Sub(p.progress)
-	return (p.refusedByCell || trouble >= usual+widenAfter) && now.Sub(last) >= min(max(trouble/16, minAbroadPause), maxAbroadPause)
+	if p.refusedByCell {
+		return now.Sub(last) >= min(max(trouble/16, minAbroadPause), maxAbroadPause)
+	}
+	// A cell that is slow has not moved, and one that is dead takes seconds to fail over.
+	return trouble >= usual+widenAfter && now.Sub(last) >= min(max(trouble/16, widenAfter), maxAbroadPause)
 }
 
 // A distance is the round trip to a cell: the quickest of its recent answers.

@@ -10,8 +10,8 @@ import (
 
 // This file is how the dispatcher finds leaders. pace.go says when.
 
-// A node answers a Locate at once, so a connection on which one has waited this
-// long is taken for dead. TCP could need minutes to find that out.
+// A node answers a Locate within wire.MaxHold, so a connection that owes one and brings
+// nothing for this long is taken for dead. TCP could need minutes to find that out.
 const questionTimeout = 3 * time.Second
 
 var errSilent = errors.New("it has stopped answering")
@@ -48,7 +48,7 @@ func (d *dispatcher) tend(l *lane, now time.Time) {
 }
 
 func (d *dispatcher) ringBy(at, now time.Time) {
-	if d.alarmAt.IsZero() || at.Before(d.alarmAt) {
+	if at = later(at, d.quietUntil); d.alarmAt.IsZero() || at.Before(d.alarmAt) {
 		d.alarmAt = at
 		d.alarm.Reset(at.Sub(now))
 	}
@@ -60,12 +60,24 @@ func (d *dispatcher) ring() {
 	defer d.unlock()
 	d.alarmAt = time.Time{}
 	now := time.Now()
+	defer d.restAlarm(now)
 	d.wake(now)
 	for key, t := range d.tables {
 		if t.unused() {
 			delete(d.tables, key)
 		}
 		d.tendAll(t, now)
+	}
+}
+
+// restAlarm keeps the alarm to a fifth of the lock's time. With many lanes in trouble
+// it would otherwise ring without a break, and keep out the answers that they wait for.
+func (d *dispatcher) restAlarm(rang time.Time) {
+	now := time.Now()
+	d.quietUntil = now.Add(min(4*now.Sub(rang), maxPause))
+	if !d.alarmAt.IsZero() && d.alarmAt.Before(d.quietUntil) {
+		d.alarmAt = d.quietUntil
+		d.alarm.Reset(d.alarmAt.Sub(now))
 	}
 }
 
@@ -79,7 +91,7 @@ func (d *dispatcher) tendAll(t *tableState, now time.Time) {
 // knows only what the cell's map said a second or two ago.
 func (d *dispatcher) search(l *lane, now time.Time) {
 	if l.question == 0 {
-		l.question = d.nextCall()
+		l.question, l.spanQuestion = d.nextCall(), d.nextCall()
 	}
 	q := question{table: l.table.tableKey, locate: l.locate()}
 	widen := l.pace.ask(now, l.usualWait(), l.Known())
@@ -89,33 +101,43 @@ func (d *dispatcher) search(l *lane, now time.Time) {
 	if widen {
 		d.ask(d.nodes.nextIn(l.table.informant(&l.leg), now), q, now)
 	}
-	if l.span.known() && l.table.pin == "" {
-		d.searchAbroad(l, q, now)
+	if l.span.known() {
+		d.searchSpan(l, q, now)
 	}
 }
 
 // locate returns a lane's question.
 func (l *lane) locate() wire.Locate {
 	// A refusal for want of a place must rest on what the cell knows now.
-	q := wire.Locate{Call: l.question, Fresh: l.pace.refusedByCell || !l.served() && (l.span.known() || l.table.pin != "")}
+	q := wire.Locate{Call: l.question, Fresh: !l.served() && (l.span.known() || l.table.pin != "")}
 	switch {
 	case l.Known():
-		q.Position = new(l.neediest())
+		q.Position, q.Have = new(l.neediest()), &wire.Have{Range: l.Route.Range, Generation: l.Route.Generation}
+		if l.leader != nil {
+			q.Have.Term = l.Route.Term
+		}
 	case l.span.known():
 		q.Position, q.Last = new(l.First), l.Last
 	}
 	return q
 }
 
-// searchAbroad asks the cells with a span's other copies whether it has moved. One
-// lane asks for all of its span's, so that a dead cell is no burden to the living.
-func (d *dispatcher) searchAbroad(l *lane, q question, now time.Time) {
+// searchSpan asks whether a span has moved: its own cell, if that has refused it, and
+// those with its other copies. One lane asks for all of its span's, so that a cell in
+// trouble is no burden to itself or the others.
+func (d *dispatcher) searchSpan(l *lane, q question, now time.Time) {
 	about := trouble{l.cell, l.span.first}
 	if !l.pace.abroadDue(l.table.askedAbroad[about], now, l.usualWait()) {
 		return
 	}
 	l.table.askedAbroad[about] = now
-	q.locate = wire.Locate{Call: l.question, Position: new(l.neediest()), Fresh: true}
+	q.locate = wire.Locate{Call: l.spanQuestion, Position: new(l.neediest()), Fresh: true}
+	if l.pace.refusedByCell {
+		d.ask(l.leader, q, now)
+	}
+	if l.table.pin != "" {
+		return
+	}
 	for _, p := range l.span.places() {
 		if p.cell != nil && p.cell != l.cell {
 			d.scout(l, p, q, now)
@@ -191,7 +213,9 @@ func (d *dispatcher) chart(k *link, q *question, answer *wire.Routes, now time.T
 		return err
 	}
 	from := d.nodes.find(answer.CellID)
-	from.distance.note(now.Sub(q.at), now)
+	if q.locate.Have == nil {
+		from.distance.note(now.Sub(q.at), now)
+	}
 	if k.node.cell == d.nodes.seeds {
 		d.nodes.place(k.node, from)
 	}

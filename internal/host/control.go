@@ -95,23 +95,23 @@ func (h *Host) Led() (led []keyspace.Bounds) {
 	return led
 }
 
-// Locate is Leads for a client, which may be asking because a leader is silent.
-func (h *Host) Locate(bounds keyspace.Bounds) []Lead {
-	for _, s := range h.roster.seats {
-		if s.Range().Bounds.Overlaps(bounds) {
-			s.Doubt()
-		}
+// Doubt says that a client is looking for a range's leader, which may be silent.
+func (h *Host) Doubt(id cell.RangeID) {
+	if s := h.roster.byID[id]; s != nil {
+		s.Doubt()
 	}
-	return h.Leads(bounds)
 }
 
-// Leads describes every range that has a replica here within bounds, in order.
-func (h *Host) Leads(bounds keyspace.Bounds) (leads []Lead) {
+// AllLeads describes every range that has a replica here, in order.
+func (h *Host) AllLeads() (leads []Lead) {
 	for _, s := range h.roster.seats {
-		if s.Range().Bounds.Overlaps(bounds) {
-			leader, term := s.Leader()
-			leads = append(leads, Lead{Range: s.Range(), Leader: leader, Term: term})
-		}
+		leader, term := s.Leader()
+		leads = append(leads, Lead{Range: s.Range(), Leader: leader, Term: term})
 	}
 	return leads
+}
+
+// Leads is AllLeads within bounds.
+func (h *Host) Leads(bounds keyspace.Bounds) []Lead {
+	return slices.DeleteFunc(h.AllLeads(), func(l Lead) bool { return !l.Range.Bounds.Overlaps(bounds) })
 }

@@ -98,7 +98,7 @@ func (h *Host) notify(to cell.NodeID, id cell.RangeID, n peer.Notice) {
 // that it was read, and whoever sent it is woken when the node is heard again.
 func (h *Host) send(to cell.NodeID, m peer.Message) {
 	// Reads alone do not call for quick beats. Agents make some every second, and a
-	// client that is kept waiting raises the alarm itself: see Host.Locate.
+	// client that is kept waiting raises the alarm itself: see Host.Doubt.
 	kind := m.Raft.GetType()
 	if (kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp) && h.peers.Hears(to) || h.peers.Reach(to) {
 		h.outbox.add(to, m)

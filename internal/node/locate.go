@@ -39,6 +39,11 @@ const (
 )
 
 func (d clientDoor) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error) {
+	if q.Have != nil && mayWait {
+		ctx, cancel := context.WithTimeout(ctx, wire.MaxHold)
+		d.plane.board.awaitNews(ctx, *q.Have, d.plane.doubt)
+		cancel()
+	}
 	routes := wire.Routes{Call: q.Call}
 	var held []keyspace.Bounds
 	switch {
@@ -51,18 +56,12 @@ func (d clientDoor) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wi
 	}
 	m := d.member.Map()
 	routes.CellID, routes.Cell = m.CellID, m.Name
-	local, err := ask(ctx, d.plane.loop, func(h *host.Host) (local [][]host.Lead) {
-		for _, bounds := range held {
-			local = append(local, h.Locate(bounds))
-		}
-		return local
-	})
-	for i, leads := range local {
-		for _, lead := range freshest(m, held[i], leads) {
+	for _, bounds := range held {
+		for _, lead := range freshest(m, bounds, d.plane.leads(bounds)) {
 			routes.Ranges = append(routes.Ranges, route(m, lead))
 		}
 	}
-	return routes, err
+	return routes, cmp.Or(ctx.Err(), d.plane.ctx.Err())
 }
 
 // findTable calls a table unknown only on the cell group's word.

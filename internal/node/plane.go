@@ -43,6 +43,7 @@ type plane struct {
 	fetchCost atomic.Int64 // Nanoseconds for a row, lately.
 
 	group   atomic.Pointer[host.Lead]
+	board   board
 	changes chan struct{}
 	scales  *scales
 	meter   meter
@@ -137,6 +138,7 @@ func (p *plane) checkStrain(was admission.Strain) admission.Strain {
 func (p *plane) noteChange() {
 	group := append(p.host.Leads(keyspace.Whole(cell.GroupTable)), host.Lead{})[0]
 	p.group.Store(&group)
+	p.board.put(p.host.AllLeads())
 	p.fleet.lead(p.host.Led())
 	select {
 	case p.changes <- struct{}{}:

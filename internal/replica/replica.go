@@ -275,7 +275,7 @@ func (r *Replica) noteRole(ready *raft.Ready) {
 	}
 	r.resign()
 	r.election.observe(r.now(), r.env.Peers.Distance(), term != r.term, lead != 0, r.env.Host.Random())
-	if lead != r.lead {
+	if lead != r.lead || lead != 0 && term != r.term {
 		r.env.Host.Changed()
 	}
 	r.term, r.lead, r.role = term, lead, role

@@ -28,6 +28,7 @@ const (
 	fullFrame  = 256 << 10
 	maxHandOff = 512 // Requests given to the node at a time.
 	maxLocates = 16  // That may be waiting for other nodes.
+	maxWatches = 512 // And those that may be held for news.
 
 	// With this much unsent, the session stops reading until the client does.
 	slowReader = 4 << 20
@@ -44,7 +45,7 @@ type Node interface {
 	// Doors returns what a client's request must pass first.
 	Doors() admission.Doors
 
-	// Locate asks other nodes only if it may wait.
+	// Locate asks other nodes, or holds a question, only if it may wait.
 	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)
 
 	// AfterTurn is called on the node's goroutine, and calls f there once the
@@ -57,6 +58,7 @@ type session struct {
 	conn    net.Conn
 	purpose wire.Purpose
 	locates chan struct{}
+	watches chan struct{}
 
 	refusals refusals
 
@@ -78,7 +80,7 @@ type session struct {
 
 // Serve answers a client, whose hello has been checked, until the connection ends.
 func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wire.Purpose, node Node) {
-	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates)}
+	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates), watches: make(chan struct{}, maxWatches)}
 	s.changed.L, s.refusals.send = &s.mu, s.send
 	ctx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
@@ -117,11 +119,15 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	case kind != wire.KindLocate || json.Unmarshal(body, &q) != nil:
 		return wire.ErrMalformed
 	}
+	room := s.locates
+	if q.Have != nil {
+		room = s.watches
+	}
 	select {
-	case s.locates <- struct{}{}:
+	case room <- struct{}{}:
 		helpers.Go(func() {
 			s.locate(ctx, q, true)
-			<-s.locates
+			<-room
 		})
 	default: // Slow questions must not hold up the commands behind them.
 		s.locate(ctx, q, false)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
@@ -49,6 +51,20 @@ type Locate struct {
 
 	// Fresh asks the node to get its cell's newest spans first, if that is quick.
 	Fresh bool `json:"fresh,omitempty"`
+
+	// Have, if set, lets a replica of that range hold the question until it knows
+	// better, or for MaxHold. So a client hears of a new leader at once, without polling.
+	Have *Have `json:"have,omitempty"`
+}
+
+// MaxHold is the longest that a node holds a Locate.
+const MaxHold = time.Second
+
+// Have is what a client already knows of a range.
+type Have struct {
+	Range      uint64 `json:"range"`
+	Generation uint64 `json:"generation"`
+	Term       uint64 `json:"term"` // Zero if it knows of no leader.
 }
 
 // Bounds returns the positions that are asked about, in a local table.
