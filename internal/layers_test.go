@@ -31,16 +31,17 @@ type layer struct {
 
 // The layers, from the top down.
 var layers = []layer{
-	{name: "commands", packages: "/cmd cli", imports: "tools wiring tasks faults doors backups core client operations cell protocol values"},
-	{name: "tools", packages: "devfleet checkout crowd drill history joblog probe witness jobload", imports: "examples tasks faults client operations cell protocol values"},
+	{name: "commands", packages: "/cmd cli", imports: "certificates tools wiring tasks faults doors backups core client operations cell protocol values"},
+	{name: "tools", packages: "devfleet checkout crowd drill history joblog probe witness jobload", imports: "certificates examples tasks faults client operations cell protocol values"},
 	{name: "simulation", packages: "sim", imports: "tools core operations cell protocol values"},
 	{name: "planted bugs", packages: "planted"},
 	{name: "examples", packages: "/examples", imports: "client"},
-	{name: "test cells", packages: "testcell", imports: "wiring operations"},
-	{name: "wiring", packages: "node", imports: "tasks faults doors backups core client operations cell protocol values"},
+	{name: "test cells", packages: "testcell", imports: "wiring doors operations"},
+	{name: "wiring", packages: "node", imports: "certificates tasks faults doors backups core client operations cell protocol values"},
 	{name: "tasks", packages: "process runner", imports: "operations cell"},
 	{name: "faults", packages: "fault", imports: "protocol"},
-	{name: "doors", packages: "courier events gateway membership metrics operator session transport warden", imports: "backups files core client operations cell protocol values"},
+	{name: "doors", packages: "courier events gateway gossip membership metrics operator session transport warden", imports: "backups certificates files core client operations cell protocol values"},
+	{name: "certificates", packages: "authority", imports: "files core protocol"},
 	{name: "files", packages: "durable"},
 	{name: "backups", packages: "backup", imports: "core operations values"},
 	{name: "core", packages: "access admission agent audit dispatch scheduler tenant directory envoy liaison stream eval headroom host liveness loan peer permit placement raftlog rejoin replica snapshot steward store",

@@ -27,7 +27,7 @@ type Grant struct {
 
 // A Basis is a token of the keyring, or a node's certificate, or neither.
 type Basis struct {
-	Token string // Its ID.
+	Token string // Its hash.
 	Node  Identity
 }
 
@@ -90,7 +90,7 @@ var (
 	ErrUninformed = errors.New("this node has yet to hear of the fleet's tokens") // It passes by itself.
 )
 
-// A Gate checks tokens. It is safe for concurrent use, and never waits for another node.
+// A Gate checks tokens. It is safe for concurrent use, and asks no other node.
 type Gate interface {
 	Check(token string) (Grant, error)
 

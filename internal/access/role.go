@@ -1,5 +1,11 @@
 package access
 
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
 // A Role is one thing that a token is good for.
 type Role string
 
@@ -14,8 +20,33 @@ const (
 // AllTables stands for every table, those made later too.
 const AllTables = "*"
 
+const maxRoles, maxRoleSize = 64, 80
+
 // Read returns the role that reads a table.
 func Read(table string) Role { return Role("read:" + table) }
 
 // Write returns the role that reads and writes a table.
 func Write(table string) Role { return Role("write:" + table) }
+
+// ParseRoles returns the roles of one token. The error is fit to show a user.
+func ParseRoles(texts []string) (roles []Role, err error) {
+	for _, text := range texts {
+		verb, table, _ := strings.Cut(text, ":")
+		onTable := (verb == "read" || verb == "write") && (table == AllTables || isName(table)) && len(text) <= maxRoleSize
+		if !onTable && !slices.Contains([]Role{RoleLook, RoleJobs, RoleAdmin, RoleJoin}, Role(text)) {
+			return nil, fmt.Errorf("a role is read:TABLE, write:TABLE, look, jobs, admin or join, and not %.*q", maxRoleSize, text)
+		}
+		roles = append(roles, Role(text))
+	}
+	switch roles = slices.Compact(slices.Sorted(slices.Values(roles))); {
+	case len(roles) == 0 || len(roles) > maxRoles:
+		return nil, fmt.Errorf("a token has 1 to %d roles, not %d", maxRoles, len(roles))
+	case len(roles) > 1 && slices.Contains(roles, RoleJoin):
+		return nil, fmt.Errorf("a token with the role %s has no other, since a client must not be able to become a node", RoleJoin)
+	}
+	return roles, nil
+}
+
+func isName(text string) bool {
+	return text != "" && strings.Trim(strings.ToLower(text), "abcdefghijklmnopqrstuvwxyz0123456789._-@") == ""
+}

@@ -99,8 +99,11 @@ func ParseRejection(body []byte) error {
 }
 
 // Connect dials addr and says hello. It returns once the node has accepted;
-// if the node declines, the error is a *Rejection.
+// if the node declines, the error is a *Rejection. It speaks TLS if the token has a Pin.
 func Connect(ctx context.Context, dial DialFunc, addr string, hello Hello) (net.Conn, error) {
+	if pin := PinIn(hello.Token); pin != "" {
+		dial = Secured(dial, pin.Config())
+	}
 	conn, err := dial(ctx, addr)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,155 @@
+package access
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Keyring is what a node knows of the fleet's credentials. Every node stores all of
+// it, so checking a token asks nobody.
+//
+// Any two can be merged, in any order, and a revocation or a removal survives every
+// merge. So it needs no leader and no quorum: news travels by whatever path is up.
+// A Keyring is never changed once it is shared.
+type Keyring struct {
+	Tokens   []Record  `json:"tokens,omitempty"`   // In order of hash.
+	Removals []Removal `json:"removals,omitempty"` // In order of node.
+	Signers  []Signer  `json:"signers,omitempty"`  // In order of node.
+}
+
+// A Removal shuts out the certificates that a node had.
+type Removal struct {
+	Node   string `json:"node"`   // As in an Identity.
+	Member string `json:"member"` // Tells it from other nodes that had the name.
+}
+
+// A Signer is a node that holds the authority's key.
+type Signer struct {
+	Node  string    `json:"node"`
+	Addr  string    `json:"addr"`
+	Since time.Time `json:"since"` // At this address.
+}
+
+// Merge returns a keyring with all that either knows.
+func (k Keyring) Merge(other Keyring) Keyring {
+	return Keyring{
+		Tokens:   union(k.Tokens, other.Tokens, byHash, revokedFirst),
+		Removals: union(k.Removals, other.Removals, byMember, byMember),
+		Signers:  union(k.Signers, other.Signers, byNode, latestFirst),
+	}
+}
+
+func byHash(a, b Record) int { return strings.Compare(a.Hash, b.Hash) }
+func byNode(a, b Signer) int { return strings.Compare(a.Node, b.Node) }
+
+func byMember(a, b Removal) int {
+	return cmp.Or(strings.Compare(a.Node, b.Node), strings.Compare(a.Member, b.Member))
+}
+
+func latestFirst(a, b Signer) int {
+	return cmp.Or(b.Since.Compare(a.Since), strings.Compare(a.Addr, b.Addr))
+}
+
+// A request that was repeated at two nodes makes two records of one token.
+func revokedFirst(a, b Record) int {
+	switch {
+	case a.Revoked == b.Revoked:
+		return cmp.Or(a.Created.Compare(b.Created), a.Expires.Compare(b.Expires), cmp.Compare(a.Removals, b.Removals),
+			strings.Compare(a.Name, b.Name), slices.Compare(a.Roles, b.Roles))
+	case a.Revoked:
+		return -1
+	}
+	return 1
+}
+
+// union keeps, of the records that have one place, the one that ranks first.
+func union[T any](a, b []T, place, rank func(a, b T) int) []T {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(a, b T) int { return cmp.Or(place(a, b), rank(a, b)) })
+	return slices.CompactFunc(all, func(a, b T) bool { return place(a, b) == 0 })
+}
+
+// Since returns what k has and an older keyring lacks.
+func (k Keyring) Since(old Keyring) Keyring {
+	return Keyring{
+		Tokens:   changed(k.Tokens, old.Tokens, byHash, revokedFirst),
+		Removals: changed(k.Removals, old.Removals, byMember, byMember),
+		Signers:  changed(k.Signers, old.Signers, byNode, latestFirst),
+	}
+}
+
+func changed[T any](now, old []T, place, rank func(a, b T) int) []T {
+	return slices.DeleteFunc(slices.Clone(now), func(record T) bool {
+		i, found := slices.BinarySearchFunc(old, record, place)
+		return found && rank(old[i], record) <= 0
+	})
+}
+
+// Empty reports whether the keyring holds nothing.
+func (k Keyring) Empty() bool { return len(k.Tokens)+len(k.Removals)+len(k.Signers) == 0 }
+
+// Digest tells two keyrings apart without sending either.
+func (k Keyring) Digest() string {
+	text, _ := json.Marshal(k) // Plain data.
+	return Hash(string(text))
+}
+
+// Find finds a token's record by its hash.
+func (k Keyring) Find(hash string) (Record, bool) {
+	if i, found := slices.BinarySearchFunc(k.Tokens, Record{Hash: hash}, byHash); found {
+		return k.Tokens[i], true
+	}
+	return Record{}, false
+}
+
+// StateOf says whether one of the keyring's tokens is any good.
+func (k Keyring) StateOf(r Record, now time.Time) State {
+	switch {
+	case r.Revoked:
+		return Revoked
+	case !r.Expires.IsZero() && !now.Before(r.Expires):
+		return Expired
+	case r.Has(RoleJoin) && r.Removals < len(k.Removals):
+		return Superseded
+	}
+	return Valid
+}
+
+// Grant returns what a token of the keyring may do.
+func (k Keyring) Grant(token string, now time.Time) (Grant, bool) {
+	r, found := k.Find(Hash(token))
+	if !found || k.StateOf(r, now) != Valid {
+		return Grant{}, false
+	}
+	return Grant{Name: r.Name, Roles: r.Roles, Basis: Basis{Token: r.Hash}}, true
+}
+
+// Upholds reports whether what a grant rests on still stands.
+func (k Keyring) Upholds(b Basis, now time.Time) bool {
+	if b.Token != "" {
+		r, found := k.Find(b.Token)
+		return found && k.StateOf(r, now) == Valid
+	}
+	return b.Node.Generation >= k.Newcomer(b.Node.Name).Generation
+}
+
+// Newcomer returns the identity of a node that joins now.
+func (k Keyring) Newcomer(name string) Identity {
+	id := Identity{Name: name}
+	first, _ := slices.BinarySearchFunc(k.Removals, Removal{Node: name}, byMember)
+	for i := first; i < len(k.Removals) && k.Removals[i].Node == name; i++ {
+		id.Generation++
+	}
+	return id
+}
+
+// SignerAddrs returns where certificates can be had.
+func (k Keyring) SignerAddrs() (addrs []string) {
+	for _, s := range k.Signers {
+		addrs = append(addrs, s.Addr)
+	}
+	return addrs
+}
