@@ -27,6 +27,7 @@ const rootModule = "github.com/cellstone/cellstone"
 type build struct {
 	program   string
 	nodeFlags []string
+	tls       bool
 	cgroups   bool
 	load      rig.Cores
 }
@@ -51,8 +52,13 @@ func (c *comparison) cellstoneBuilds(ctx context.Context) (systems []system, err
 		if slices.ContainsFunc(systems, func(s system) bool { return s.name == name }) {
 			return nil, fmt.Errorf("%w: two programs are called %s; write --binary NAME=PROGRAM", checkout.ErrBadConfig, name)
 		}
-		b := &build{program, c.nodeFlags, c.cgroups, c.load}
-		systems = append(systems, system{name: name, kind: "cellstone", failsOver: true, measure: b.measure})
+		add := func(name string, tls bool) {
+			b := &build{program, c.nodeFlags, tls, c.cgroups, c.load}
+			systems = append(systems, system{name: name, kind: "cellstone", failsOver: true, measure: b.measure})
+		}
+		if add(name, false); c.tls {
+			add(name+"-tls", true)
+		}
 	}
 	return systems, nil
 }

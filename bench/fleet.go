@@ -86,6 +86,9 @@ func (f *fleet) up(t trial) error {
 	if t.memory > 0 && f.hasMemoryFlag() {
 		args = append(args, fmt.Sprintf("--node-flag=--memory=%d", t.memory))
 	}
+	if f.tls {
+		args = append(args, "--tls")
+	}
 	for _, flag := range f.nodeFlags {
 		args = append(args, "--node-flag="+flag)
 	}

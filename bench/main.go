@@ -36,6 +36,7 @@ type options struct {
 	topRates map[string]float64 // By system; the empty name stands for every Cellstone.
 	memory   bytesize.Size
 	cgroups  bool
+	tls      bool
 
 	systems, binaries, faults []string
 	etcdFlags, nodeFlags      []string
@@ -111,6 +112,7 @@ func (o *options) addFlags() {
 	flags.BoolVar(&o.cgroups, "cgroups", true, "in case big, hold each node to its limit with a cgroup too, if one can be made")
 	flags.StringArrayVar(&o.etcdFlags, "etcd-flag", nil, "a `flag` for each etcd member, as in --etcd-flag=--election-timeout=200")
 	flags.StringArrayVar(&o.nodeFlags, "node-flag", nil, "a `flag` for each Cellstone node")
+	flags.BoolVar(&o.tls, "tls", false, "measure each Cellstone with TLS too, as NAME-tls")
 	flags.StringVar(&o.dir, "dir", ".", "a `folder` on the disk to measure, in which data is kept for a while")
 	flags.StringVar(&o.out, "out", "", "the `file` for the JSON (default result-CASE.json)")
 	flags.BoolVar(&o.json, "json", false, "print one JSON object, and the tables on stderr")

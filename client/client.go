@@ -65,11 +65,14 @@ type Config struct {
 	// learns of the others, and goes on working when these are gone.
 	Addrs []string
 
-	// Token is the fleet's shared secret, if it has one, or a task's own
-	// CELLSTONE_TOKEN. With that, writes are refused once the task's lease has ended.
+	// Token is one that `cellstone token create` made, or a task's own CELLSTONE_TOKEN.
+	// With that, writes are refused once the task's lease has ended.
+	//
+	// In a fleet that speaks TLS, a token ends with the hash of the fleet's authority.
+	// The client then speaks TLS too, and gives the token only to that fleet's nodes.
 	Token string
 
-	// Dial opens a connection. The default is plain TCP.
+	// Dial opens a connection. The default is TCP. TLS goes on top of it.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	// Timeout bounds each call whose context has no deadline.

@@ -61,7 +61,7 @@ func (l *ledger) afterNoEffect(code kv.Code) step {
 		return renew
 	case code == kv.ClockSkew && l.ownID:
 		return retry // The ID must stay, and time will catch up with it.
-	case wrongClock || code == kv.DiskFull || code == kv.Lagging || code == kv.NoStandby || code == kv.Superseded:
+	case wrongClock || code == kv.DiskFull || code == kv.Lagging || code == kv.NoStandby || code == kv.Superseded || code == kv.Forbidden:
 		return giveUp
 	case code.Outcome() == kv.Refused:
 		return retry

@@ -34,7 +34,7 @@ func (n *node) heard() { n.failingSince, n.trouble = time.Time{}, reason{} }
 
 // rejects reports whether the node turned the client away for good.
 func (n *node) rejects() bool {
-	return n.trouble.code == wire.RejectToken || n.trouble.code == wire.RejectVersion
+	return n.trouble.code == wire.RejectToken || n.trouble.code == wire.RejectForbidden || n.trouble.code == wire.RejectVersion
 }
 
 // A cellState is what the client knows of one cell.

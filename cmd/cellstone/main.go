@@ -13,7 +13,9 @@ import (
 )
 
 func main() {
-	process.HideFlag("--token") // Tasks can read command lines.
+	for _, secret := range []string{"--token", "--join-token", "--node-secret"} {
+		process.HideFlag(secret) // Tasks can read command lines.
+	}
 
 	// The first signal asks the command to finish. A second ends it at once.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

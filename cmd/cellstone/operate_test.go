@@ -23,7 +23,7 @@ func TestACellByHand(t *testing.T) {
 	}
 
 	config := filepath.Join(t.TempDir(), "node.yaml")
-	settings := fmt.Sprintf("cell: west-2\nregion: west\ndomain: overridden\ntoken: secret\njoin: [%s]", strings.Join(addrs, ", "))
+	settings := fmt.Sprintf("cell: west-2\nregion: west\ndomain: overridden\ninsecure: true\ntoken: secret\nnode-secret: other\njoin: [%s]", strings.Join(addrs, ", "))
 	if err := os.WriteFile(config, []byte(settings), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -85,5 +85,5 @@ func Retry(ctx context.Context, progress func(string), call func(context.Context
 // isFinal reports whether asking again cannot help.
 func isFinal(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
-	return ok && (failure.Kind == Invalid || failure.Kind == NotFound || failure.Code == wire.RejectToken)
+	return ok && (failure.Kind == Invalid || failure.Kind == NotFound || failure.Code == wire.RejectToken || failure.Code == wire.RejectForbidden)
 }

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/wire"
 )
 
 // PathPrefix starts the URL path of every method. A call is a POST of one JSON
@@ -159,10 +162,12 @@ func (c Client) Call(ctx context.Context, method string, request, reply any) err
 	}
 	client := c.HTTP
 	if client == nil {
-		client = http.DefaultClient
+		client = HTTPFor(c.Token)
 	}
 	resp, err := client.Do(req)
-	if err != nil {
+	if rejection, ok := errors.AsType[*wire.Rejection](err); ok {
+		return &Error{Kind: Invalid, Code: rejection.Code, Message: rejection.Message}
+	} else if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
@@ -175,7 +180,7 @@ func (c Client) NewRequest(ctx context.Context, method string, request any) (*ht
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+PathPrefix+method, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(c.Addr, c.Token)+PathPrefix+method, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

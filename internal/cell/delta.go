@@ -56,8 +56,8 @@ func (d *Delta) PutNode(n Node) {
 }
 
 // RemoveNode removes a node for good.
-func (d *Delta) RemoveNode(id NodeID) {
-	d.Rows.Removed = append(d.Rows.Removed, Removal{Node: id, Changed: d.Rows.Version})
+func (d *Delta) RemoveNode(n Node) {
+	d.Rows.Removed = append(d.Rows.Removed, Removal{Node: n.ID, Name: n.Name, Changed: d.Rows.Version})
 }
 
 // PutTable adds or replaces a table.

@@ -18,7 +18,7 @@ func drawChange(t *rapid.T, m *cell.Map) *cell.Delta {
 		d.Rows.Ledger.LastNode++
 		d.PutNode(cell.Node{ID: d.Rows.Ledger.LastNode})
 	case kind == 1 && len(m.Nodes) > 1:
-		d.RemoveNode(n.ID)
+		d.RemoveNode(n)
 	case kind == 2:
 		d.PutTable(cell.Table{ID: keyspace.TableID(len(m.Tables) + 1)})
 	case kind == 3:

@@ -55,6 +55,7 @@ type Node struct {
 // A Removal records that a node has left for good. Its ID is never used again.
 type Removal struct {
 	Node    NodeID `json:"node"`
+	Name    string `json:"name,omitempty"`
 	Changed uint64 `json:"changed"`
 }
 

@@ -74,7 +74,7 @@ input; 3 refused, and nothing changed; 4 outcome unknown.`,
 	flags.BoolVar(&a.json, "json", false, "print one JSON object")
 	flags.DurationVar(&a.timeout, "timeout", 0, "how long to wait (default 10s for a request)")
 	flags.StringSliceVar(&a.addrs, "addr", nil, "`host:port` of one or more nodes [CELLSTONE_ADDR] (default: the local fleet)")
-	flags.StringVar(&a.token, "token", "", "the fleet's shared secret [CELLSTONE_TOKEN]")
+	flags.StringVar(&a.token, "token", "", "your token, which also says whether to speak TLS [CELLSTONE_TOKEN]")
 	flags.StringVar(&a.dir, "dir", "", "the local fleet's `folder` [CELLSTONE_DIR] (default "+defaultDir+")")
 
 	section(root, "Local fleets", a.demoCommand(), a.devCommand())
@@ -82,6 +82,7 @@ input; 3 refused, and nothing changed; 4 outcome unknown.`,
 	section(root, "Jobs", a.jobCommand())
 	section(root, "Operating a fleet", a.statusCommand(), a.spansCommand(), a.rangesCommand(), a.endpointsCommand(),
 		a.tableCommand(), a.nodeCommand(), a.cellCommand(), a.loanCommand(), a.backupCommand(), a.maintenanceCommand())
+	section(root, "Security", a.initCommand(), a.tokenCommand(), a.eventsCommand())
 	section(root, "Measuring a fleet", a.benchCommand(), a.drillCommand())
 	root.AddCommand(a.versionCommand())
 	return root

@@ -53,6 +53,7 @@ Without --detach this stays in the foreground, and Ctrl-C takes the fleet down.`
 	flags.IntVar(&spec.Batch, "batch", usual.Batch, "nodes in each cell's batch pool")
 	flags.IntVar(&spec.Domains, "domains", usual.Domains, "failure domains in each cell")
 	flags.BoolVar(&spec.Directory, "directory", false, "give even a single cell a directory, so that cells can be added")
+	flags.BoolVar(&spec.TLS, "tls", false, "give a new fleet an authority, and speak TLS as a real one does")
 	flags.StringVar(&spec.Binary, "binary", "", "the cellstone `program` that the nodes run (default: this one)")
 	flags.StringArrayVar(&spec.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--dead-after=10s")
 	flags.BoolVar(&spec.Netem, "netem", true, `let "dev link" use netem on the loopback device, if the kernel has it and we are root`)
@@ -77,6 +78,7 @@ func mergeShape(flags *pflag.FlagSet, asked, has devfleet.Shape) devfleet.Shape 
 		Cells: pick("cells", asked.Cells, has.Cells), Nodes: pick("nodes", asked.Nodes, has.Nodes),
 		Batch: pick("batch", asked.Batch, has.Batch), Domains: pick("domains", asked.Domains, has.Domains),
 		Directory: asked.Directory || has.Directory && !flags.Changed("directory"),
+		TLS:       asked.TLS || has.TLS && !flags.Changed("tls"),
 	}
 }
 

@@ -43,6 +43,7 @@ but does not fail the drill.`,
 	flags.Var(&o.Data, "data", "how much to store on each node first")
 	flags.DurationVar(&o.Patience, "patience", 0, "how long the cell may take over anything that it must do unaided")
 	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "a `flag` for every node, as in --node-flag=--silence=100ms")
+	flags.BoolVar(&o.TLS, "tls", false, "let the fleet and its clients speak TLS")
 	flags.StringVar(&o.Dir, "out", "", "a new `folder` for the fleet and the results (default: under drills)")
 	link := drill.UsualLink
 	roundTrip := flags.Duration("round-trip", 2*link.Delay, "between regions")

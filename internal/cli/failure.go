@@ -65,7 +65,7 @@ func classify(err error) *failure {
 	}
 	if e, ok := errors.AsType[*admin.Error](err); ok {
 		if e.Code == wire.RejectToken { // The same, whichever door said it.
-			return fail(exitRefused, e.Code, "the token is missing or wrong")
+			return fail(exitRefused, e.Code, "%s", strings.Split(e.Message, ";")[0])
 		}
 		return &failure{exit: cmp.Or(exitOfKind[e.Kind], exitUnknown), action: e.Action, code: e.Code, detail: e.Message, advice: e.Advice}
 	}
@@ -99,7 +99,7 @@ var exitOfKind = map[admin.ErrorKind]int{
 var usualAdvice = map[string]string{
 	"no_fleet":          "Start one with `cellstone dev up`, or reach a real fleet with --addr.",
 	"unreachable":       "`cellstone status` shows what is down. If that gets no answer either, check --addr, or run `cellstone dev up`.",
-	"unauthenticated":   "Give the fleet's token with --token or CELLSTONE_TOKEN.",
+	"unauthenticated":   "Give your token with --token or CELLSTONE_TOKEN.",
 	"unknown_table":     "`cellstone table list` shows the tables.",
 	"no_quorum":         "`cellstone status` shows which nodes are missing.",
 	"unknown_cell":      "`cellstone status` shows the cells.",
@@ -109,7 +109,7 @@ var usualAdvice = map[string]string{
 	"lag_exceeds_limit": "`cellstone status` shows each stream's lag.",
 	"lease_superseded":  "This token belongs to a task that should have stopped. Its writes will never be taken again.",
 	"no_permit":         "The cell that runs this task does not answer. See `cellstone status`.",
-	"forbidden":         "Give the fleet's token with --token or CELLSTONE_TOKEN.",
+	"forbidden":         "An admin can make a token that may, with `cellstone token create`.",
 	"timeout":           "`cellstone status` shows what is stuck, and --timeout waits longer.",
 }
 

@@ -22,10 +22,13 @@ func (a *app) runCommand() *cobra.Command {
 		Long: `Run one node. On SIGTERM or Ctrl-C it hands its leaderships over and exits.
 
 Each flag can also be given as a variable (--data-dir is CELLSTONE_DATA_DIR), or
-as a line of the --config file (data-dir: /var/lib/cellstone). So can the token.
-Flags beat variables, which beat the file.`,
+as a line of the --config file (data-dir: /var/lib/cellstone).
+Flags beat variables, which beat the file.
+
+Nodes speak TLS. A new one needs a --join-token, or the --authority that
+"cellstone init" makes. See docs/deploy.md.`,
 		Example: "  cellstone node run --name a1 --cell east-1 --region east --domain rack-1 \\\n" +
-			"    --data-dir /var/lib/cellstone --listen 10.0.0.1:7400 --join 10.0.0.2:7400,10.0.0.3:7400",
+			"    --data-dir /var/lib/cellstone --listen 10.0.0.1:7400 --join 10.0.0.2:7400,10.0.0.3:7400 --join-token TOKEN",
 	}
 	var cfg node.Config
 	settings := pflag.NewFlagSet("node", pflag.ContinueOnError)
@@ -41,7 +44,7 @@ Flags beat variables, which beat the file.`,
 			cfg.Tasks.Secrets = []string{config}
 		}
 		if err == nil {
-			cfg.Token = a.token
+			cfg.Access.AdminToken = a.token
 			node.EnsureThreads()
 			cfg.TuneCollector()
 			err = node.Run(cmd.Context(), cfg)

@@ -34,7 +34,7 @@ func (a *app) finder() (finder admin.Finder, err error) {
 		}
 	}
 	for _, addr := range a.addrs {
-		addr = strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(addr), "http://"), "/")
+		addr = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(addr), "http://"), "https://"), "/")
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return finder, badUsage("the address %q is not a host:port", addr)
 		}

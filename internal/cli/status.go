@@ -146,7 +146,7 @@ func (a *app) endpointsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		url := "http://" + addr
+		url := admin.URL(addr, node.Token)
 		return a.say(fields{"http": url, "grpc": addr, "metrics": url + metrics.Path, "token": node.Token},
 			"http     %s\ngrpc     %s\nmetrics  %s\ntoken    %s", url, addr, url+metrics.Path, node.Token)
 	})

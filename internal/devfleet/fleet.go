@@ -7,6 +7,7 @@
 //
 //	fleet.json    the nodes, their addresses and processes, and the token
 //	faults.json   the cuts, links and disk faults in force
+//	authority     what `cellstone init` would make, if the fleet speaks TLS
 //	data/NODE     a node's disk
 //	logs/NODE.log what it printed
 //	saved/COPY    copies of disks
@@ -68,7 +69,8 @@ const formatVersion = 1
 type state struct {
 	Version   int      `json:"version"`
 	Token     string   `json:"token"`
-	Shape     Shape    `json:"shape"` // As first asked for; Nodes has the truth.
+	Secret    string   `json:"node_secret,omitempty"` // Without TLS.
+	Shape     Shape    `json:"shape"`                 // As first asked for; Nodes has the truth.
 	Binary    string   `json:"binary,omitempty"`
 	NodeFlags []string `json:"node_flags,omitempty"`
 	Nodes     []Node   `json:"nodes"`
@@ -105,6 +107,9 @@ func (f *Fleet) Dir() string { return f.dir }
 
 // Token returns what clients must present.
 func (f *Fleet) Token() string { return f.token }
+
+// AuthorityDir returns where the authority is, if the fleet speaks TLS.
+func (f *Fleet) AuthorityDir() string { return filepath.Join(f.dir, "authority") }
 
 // FaultsFile returns the path that fault.Watch takes.
 func (f *Fleet) FaultsFile() string { return filepath.Join(f.dir, "faults.json") }

@@ -27,6 +27,9 @@ type Shape struct {
 	// Directory gives a directory to a single cell, which would otherwise stand
 	// alone. Several cells always have one.
 	Directory bool `json:"directory,omitempty"`
+
+	// TLS gives the fleet an authority. Every node is a signer, so that any can be wiped.
+	TLS bool `json:"tls,omitempty"`
 }
 
 // DefaultShape is the fleet that `dev up` starts with no flags.
@@ -36,6 +39,9 @@ func (s Shape) String() string {
 	flags := fmt.Sprintf("--cells %d --nodes %d --batch %d --domains %d", s.Cells, s.Nodes, s.Batch, s.Domains)
 	if s.Directory {
 		flags += " --directory"
+	}
+	if s.TLS {
+		flags += " --tls"
 	}
 	return flags
 }

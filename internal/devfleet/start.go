@@ -1,6 +1,7 @@
 package devfleet
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -36,6 +37,9 @@ const (
 // nodes as they now are.
 func (f *Fleet) start(s *state, nodes []Node) (started []Node, err error) {
 	names := Names(nodes)
+	if s.Secret == "" && !s.Shape.TLS {
+		s.Secret = rand.Text()
+	}
 	for i := range s.Nodes {
 		node := &s.Nodes[i]
 		if !slices.Contains(names, node.Name) {
@@ -92,11 +96,14 @@ func (f *Fleet) arguments(s *state, node Node) []string {
 	} else if directory := inCell(s.Nodes, fleet.DirectoryCell); len(directory) > 0 {
 		args = append(args, "--directory", strings.Join(addrsOf(directory), ","))
 	}
+	if s.Shape.TLS {
+		args = append(args, "--authority", f.AuthorityDir())
+	}
 	return append(args, s.NodeFlags...)
 }
 
 // environment drops the caller's own settings, which would configure the nodes
-// by accident. The token goes here because arguments are public.
+// by accident. The secrets go here because arguments are public.
 func environment(s *state, cell string) []string {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
 	if cores := s.Cores[cell]; cores != nil {
@@ -104,7 +111,10 @@ func environment(s *state, cell string) []string {
 	} else if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, fmt.Sprint("GOMAXPROCS=", threadsEach(runtime.GOMAXPROCS(0), len(s.Nodes))))
 	}
-	return append(env, "CELLSTONE_TOKEN="+s.Token)
+	if s.Shape.TLS {
+		return env
+	}
+	return append(env, "CELLSTONE_INSECURE=true", "CELLSTONE_TOKEN="+s.Token, "CELLSTONE_NODE_SECRET="+s.Secret)
 }
 
 // threadsEach keeps a crowd of nodes from each believing that it has the whole

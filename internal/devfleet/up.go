@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/authority"
 	"github.com/cellstone/cellstone/internal/runner"
 )
 
@@ -113,6 +114,11 @@ func (f *Fleet) createOnce(shape Shape) error {
 		return err
 	}
 	s := &state{Version: formatVersion, Token: rand.Text(), Shape: shape}
+	if shape.TLS {
+		if s.Token, err = f.makeAuthority(); err != nil {
+			return err
+		}
+	}
 	for range shape.Cells {
 		s.growCell("")
 	}
@@ -120,6 +126,14 @@ func (f *Fleet) createOnce(shape Shape) error {
 		s.growDirectory()
 	}
 	return f.assignPorts(s)
+}
+
+func (f *Fleet) makeAuthority() (token string, err error) {
+	a, _, err := authority.Init(f.AuthorityDir(), time.Now())
+	if err != nil {
+		return "", err
+	}
+	return a.AdminToken(f.AuthorityDir(), time.Now())
 }
 
 func (f *Fleet) startAll(spec Spec) (nodes []Node, err error) {
@@ -172,6 +186,9 @@ func (f *Fleet) Destroy() error {
 		return err
 	}
 	ours := []string{"data", "logs", "saved", "faults.json", "faults.json.changes", "fleet.json", "lock"}
+	if ShapeOf(f.dir).TLS {
+		ours = append(ours, "authority")
+	}
 	for _, name := range ours {
 		if err := runner.RemoveAll(filepath.Join(f.dir, name)); err != nil {
 			return err

@@ -100,8 +100,9 @@ type Options struct {
 	// Patience bounds each wait for something that the cell must do unaided.
 	Patience time.Duration
 
-	Dir       string   // For the fleet and the results. It must be new or empty.
-	Binary    string   // The cellstone program; the default is the running one.
+	Dir       string // For the fleet and the results. It must be new or empty.
+	Binary    string // The cellstone program; the default is the running one.
+	TLS       bool
 	NodeFlags []string // They come after the drill's own.
 	Progress  func(string)
 }

@@ -60,7 +60,7 @@ func startFleet(ctx context.Context, o Options) (*devfleet.Fleet, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*o.Patience)
 	defer cancel()
 	return devfleet.Up(ctx, filepath.Join(o.Dir, "fleet"), devfleet.Spec{
-		Shape:  devfleet.Shape{Cells: o.Cells, Nodes: o.Nodes, Batch: o.Batch, Domains: o.Domains},
+		Shape:  devfleet.Shape{Cells: o.Cells, Nodes: o.Nodes, Batch: o.Batch, Domains: o.Domains, TLS: o.TLS},
 		Binary: o.Binary, NodeFlags: o.NodeFlags, Cores: o.cellCores, Tethered: true,
 	})
 }

@@ -7,80 +7,58 @@
 package events
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cellstone/cellstone/internal/admin"
-	"github.com/cellstone/cellstone/internal/durable"
 )
 
-const (
-	// maxKept bounds the events about jobs, and all the others, apart. However many
-	// jobs are submitted, they push no failover out.
-	maxKept = 5000
-
-	header = `{"format":1}`
-)
+// maxKept bounds the events about jobs, and all the others, apart. However many
+// jobs are submitted, they push no failover out.
+const maxKept = 5000
 
 // A book is the newest events that a node knows of, and a file with a line for each.
 type book struct {
-	path string
+	path  string
+	dirty chan struct{}
+	lines int // In the file, or zero if that must be written afresh. It belongs to keepSaved.
 
-	writing sync.Mutex // Held for the file, so that a hung disk holds up no reader.
-	lines   int        // In the file. Zero if it must be written afresh.
-
-	mu     sync.Mutex
-	events map[string]admin.Event // By ID.
+	mu      sync.Mutex
+	events  map[string]admin.Event // By ID.
+	unsaved []admin.Event
+	saving  *saving // Of what is unsaved, or else the last.
 }
 
-// openBook passes over damaged lines. The keepers have what they held.
-func openBook(path string) (*book, error) {
-	b := &book{path: path, events: map[string]admin.Event{}}
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return b, nil
-	}
-	var found []admin.Event
-	for lines := bufio.NewScanner(bytes.NewReader(data)); lines.Scan(); {
-		var line struct {
-			admin.Event
-			Format int `json:"format"`
-		}
-		if json.Unmarshal(lines.Bytes(), &line) == nil && line.Format > 1 {
-			return nil, fmt.Errorf("%s has format %d, and this build reads 1", path, line.Format)
-		}
-		found = append(found, line.Event)
-	}
-	b.merge(found)
-	return b, err
+func newBook(path string) *book {
+	return &book{path: path, events: map[string]admin.Event{}, dirty: make(chan struct{}, 1)}
 }
 
-// merge returns the events that were news.
-func (b *book) merge(events []admin.Event) (news []admin.Event) {
+func ended(e admin.Event) bool { return e.Outcome != admin.OutcomeStarted }
+
+func (b *book) merge(events []admin.Event) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, e := range events {
-		if old, known := b.events[e.ID]; e.ID != "" && (!known || old.Outcome == admin.OutcomeStarted && e.Outcome != old.Outcome) {
-			b.events[e.ID], news = e, append(news, e)
+		if old, known := b.events[e.ID]; e.ID != "" && (!known || ended(e) && !ended(old)) {
+			b.events[e.ID] = e
+			b.queue(e)
 		}
 	}
-	if len(news) > 0 && len(b.events) > maxKept {
+	if len(b.events) > 2*maxKept+maxKept/10 { // Only if the disk hangs: saving trims too.
 		b.trim()
 	}
-	return news
 }
 
+// trim leaves any two books that have seen the same events with the same. The caller holds mu.
 func (b *book) trim() {
+	if len(b.events) <= maxKept {
+		return
+	}
 	kept := map[bool]int{}
 	for _, e := range slices.Backward(slices.SortedFunc(maps.Values(b.events), byTime)) {
 		aboutJob := strings.HasPrefix(e.Action, "job ")
@@ -99,29 +77,35 @@ func (b *book) all() []admin.Event {
 	return slices.SortedFunc(maps.Values(b.events), byTime)
 }
 
-// save returns once some news is on disk.
-func (b *book) save(news []admin.Event) (err error) {
-	if len(news) == 0 {
-		return nil
+func (b *book) find(ids []string) (events []admin.Event) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, id := range ids {
+		if e, ok := b.events[id]; ok {
+			events = append(events, e)
+		}
 	}
-	b.writing.Lock()
-	defer b.writing.Unlock()
-	if b.lines == 0 || b.lines > 6*maxKept {
-		news, b.lines = b.all(), 1
-		err = durable.Replace(b.path, appendLines([]byte(header+"\n"), news), 0o600)
-	} else {
-		err = durable.Append(b.path, appendLines(nil, news))
-	}
-	if b.lines += len(news); err != nil {
-		b.lines = 0
-	}
-	return err
+	return events
 }
 
-func appendLines(text []byte, events []admin.Event) []byte {
-	for _, e := range events {
-		line, _ := json.Marshal(e) // Plain data.
-		text = append(append(text, line...), '\n')
+func (b *book) index() index {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	x := make(index, len(b.events))
+	for id, e := range b.events {
+		x[id] = ended(e)
 	}
-	return text
+	return x
+}
+
+// digest sums up the index, in any order.
+func (b *book) digest() (sum uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for id, e := range b.events {
+		if sum += xxhash.Sum64String(id); ended(e) {
+			sum += xxhash.Sum64String(id)
+		}
+	}
+	return sum
 }

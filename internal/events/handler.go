@@ -21,6 +21,9 @@ const (
 	maxDetail  = 256
 )
 
+// noise lists the fields of requests that would tell a reader nothing.
+var noise = []string{"hash", "key", "request_id"}
+
 // An Action is a method of the admin protocol that is recorded.
 type Action struct {
 	Name string
@@ -64,7 +67,7 @@ func describe(body []byte) (subject, detail string) {
 	subject = cmp.Or(named.Name, named.Node, named.Cell, named.Domain, named.Spec.Name)
 	var details []string
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
-		if text := phrase(key, fields[key]); text != "" && text != key+"="+subject {
+		if text := phrase(key, fields[key]); text != "" && text != key+"="+subject && !slices.Contains(noise, key) {
 			details = append(details, text)
 		}
 	}

@@ -6,54 +6,110 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/access"
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/gossip"
 )
 
-// Config says where a Log is kept.
+// diskPatience is how long an action waits for its event to reach the disk. A disk that
+// hangs must not keep an operator from failing a cell over.
+const diskPatience = time.Second
+
+// Config says where a Log is kept, and whom it is shared with.
 type Config struct {
 	Node   string
 	Dir    string // The node's data folder.
 	Logger *slog.Logger
+
+	Caller *gossip.Caller
+	Circle func() gossip.Circle
 }
 
 // A Log is safe for concurrent use.
 type Log struct {
 	cfg  Config
 	book *book
+
+	mu     sync.Mutex
+	outbox map[string]bool // The IDs of this node's events that no keeper is known to have.
+	posted chan struct{}
 }
 
 // Open reads the node's events.
 func Open(cfg Config) (*Log, error) {
 	b, err := openBook(filepath.Join(cfg.Dir, "events.jsonl"))
-	return &Log{cfg: cfg, book: b}, err
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{cfg: cfg, book: b, outbox: map[string]bool{}, posted: make(chan struct{}, 1)}
+	for _, e := range b.all() {
+		if e.Node == cfg.Node {
+			l.outbox[e.ID] = true
+		}
+	}
+	return l, nil
+}
+
+// Run saves events and passes them on, until ctx ends.
+func (l *Log) Run(ctx context.Context) {
+	var parts sync.WaitGroup
+	parts.Go(func() { l.book.keepSaved(ctx, l.cfg.Logger) })
+	parts.Go(func() { l.keepHandingOver(ctx) })
+	parts.Go(func() { l.keepComparing(ctx) })
+	parts.Wait()
 }
 
 // Begin records that the holder of ctx's grant is about to do something. The caller
 // fills in the action, subject and detail, and calls end with the outcome.
 func (l *Log) Begin(ctx context.Context, e admin.Event) (end func(outcome string)) {
 	e.ID, e.Time, e.Node, e.Actor = rand.Text()[:16], time.Now().UTC(), l.cfg.Node, access.From(ctx).Name
-	record := func(outcome string) {
+	e.Outcome = admin.OutcomeStarted
+	l.record(e)
+	saving, cancel := context.WithTimeout(ctx, diskPatience)
+	defer cancel()
+	l.book.sync(saving)
+	return func(outcome string) {
 		e.Outcome = outcome
-		if err := l.book.save(l.book.merge([]admin.Event{e})); err != nil {
-			l.cfg.Logger.Warn("cannot save an event", "error", err)
-		}
+		l.record(e)
+		l.cfg.Logger.InfoContext(ctx, "event", "actor", e.Actor, "action", e.Action, "subject", e.Subject, "outcome", outcome)
 	}
-	record(admin.OutcomeStarted)
-	return record
 }
 
-// List returns the newest events.
-func (l *Log) List(_ context.Context, req admin.EventsRequest) (admin.EventList, error) {
-	return newest(l.book.all(), req), nil
+func (l *Log) record(e admin.Event) {
+	l.book.merge([]admin.Event{e})
+	l.mu.Lock()
+	l.outbox[e.ID] = true
+	l.mu.Unlock()
+	raise(l.posted)
 }
 
-func newest(events []admin.Event, req admin.EventsRequest) admin.EventList {
+func raise(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// List returns the newest events that this node and the keepers know of.
+func (l *Log) List(ctx context.Context, req admin.EventsRequest) (admin.EventList, error) {
+	circle, merged := l.cfg.Circle(), newBook("")
+	merged.merge(newest(l.book.all(), req))
+	gossip.Each(slices.Concat(circle.Group, circle.Directory), func(addr string) error {
+		var events []admin.Event
+		err := l.cfg.Caller.Call(ctx, gossip.Patience, addr, methodNewest, req, &events)
+		merged.merge(events)
+		return err
+	})
+	return admin.EventList{Events: append([]admin.Event{}, newest(merged.all(), req)...)}, nil
+}
+
+func newest(events []admin.Event, req admin.EventsRequest) []admin.Event {
 	events = slices.DeleteFunc(events, func(e admin.Event) bool { return e.Time.Before(req.Since) })
 	if req.Limit > 0 {
 		events = events[max(0, len(events)-req.Limit):]
 	}
-	return admin.EventList{Events: append([]admin.Event{}, events...)}
+	return events
 }

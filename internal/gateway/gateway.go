@@ -18,6 +18,7 @@ import (
 
 	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/wire"
 )
 
 // maxMessageSize fits the largest valid request in base64, with its field names.
@@ -115,6 +116,9 @@ func toStatus(err error) error {
 		code, outcome = connect.CodeInvalidArgument, "invalid"
 	case client.ErrRefused:
 		code, outcome = connect.CodeAborted, "refused"
+		if failure.Code == wire.RejectForbidden {
+			code = connect.CodePermissionDenied
+		}
 	}
 	status := connect.NewError(code, errors.New(failure.Error()))
 	status.Meta().Set(outcomeHeader, outcome)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/history"
 	"github.com/cellstone/cellstone/internal/job"
 	"github.com/cellstone/cellstone/internal/probe"
@@ -91,12 +92,12 @@ func (l *Load) putInJSON(old probe.Hello, key string) probe.Write {
 	defer cancel()
 	w := probe.Write{Key: key, SentAfter: l.Now(), Outcome: history.Unknown}
 	body := strings.NewReader(fmt.Sprintf(`{"table":%q, "key":%q, "value":"%d"}`, l.cfg.Table, key, old.Epoch))
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+l.door().Addr+"/cellstone.v1.StoreService/Put", body)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, admin.URL(l.door().Addr, old.Token)+"/cellstone.v1.StoreService/Put", body)
 	if err != nil {
 		return w
 	}
 	req.Header = http.Header{"Authorization": {"Bearer " + old.Token}, "Content-Type": {"application/json"}}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := admin.HTTPFor(old.Token).Do(req)
 	if err != nil {
 		return w
 	}

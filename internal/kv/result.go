@@ -36,6 +36,8 @@ const (
 	Superseded // The writer is a task whose lease has ended.
 	NoPermit   // The writer is a task, and its scheduler has not said that its lease lasts.
 
+	Forbidden // The sender's token has no role for the table.
+
 	codeCount
 )
 
@@ -73,6 +75,7 @@ var codes = [codeCount]struct {
 	NoStandby:       {"no_standby", Refused},
 	Superseded:      {"lease_superseded", Refused},
 	NoPermit:        {"no_permit", Refused},
+	Forbidden:       {"forbidden", Refused},
 }
 
 // String returns the name that programs match.

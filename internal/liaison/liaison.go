@@ -66,8 +66,8 @@ type Config struct {
 
 // Jobs is what a node needs in order to schedule and to run tasks.
 type Jobs struct {
-	Node   string // Its name.
-	Secret string // Signs the tasks' tokens.
+	Node   string                     // Its name.
+	Token  func(permit.Holder) string // Makes a task's.
 	Runner job.Runner
 	Cell   scheduler.Cell
 }
@@ -105,7 +105,7 @@ func New(config Config) *Liaison {
 		l.root.Go(l.keepBriefed)
 	}
 	if jobs := config.Jobs; jobs != nil && config.Cell != fleet.DirectoryCell {
-		l.tenant = tenant.New(tenant.Config{Cell: config.Cell, Node: jobs.Node, Secret: jobs.Secret, Runner: jobs.Runner})
+		l.tenant = tenant.New(tenant.Config{Cell: config.Cell, Node: jobs.Node, Token: jobs.Token, Runner: jobs.Runner})
 		l.root.Go(l.tenant.Run)
 	}
 	return l

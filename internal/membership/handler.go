@@ -28,7 +28,7 @@ func (m *Member) Handler() http.Handler {
 	member("tables", admin.Serve(m.tables))
 	member("create-table", admin.Serve(m.createTable))
 	member("drain", forward[admin.DrainRequest](m, "drain"))
-	member("remove", forward[admin.RemoveRequest](m, "remove"))
+	member("remove", admin.Serve(m.remove))
 	member("maintain", forward[admin.MaintenanceRequest](m, "maintain"))
 	member("trust", admin.Serve(m.trust))
 

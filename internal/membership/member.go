@@ -69,7 +69,10 @@ type Config struct {
 
 	Addr  string   // Where other nodes reach this one.
 	Join  []string // Addresses of nodes that are, or will be, in the cell.
-	Token string
+	Token string   // The nodes' secret, if they have no certificates.
+
+	// Removed, if set, is called once the map shows a removal that an operator has asked this node for.
+	Removed func(context.Context)
 
 	Dir    string        // The data folder, which the caller has locked.
 	FS     vfs.FS        // Nil for the real one.

@@ -85,6 +85,16 @@ func (m *Member) createTable(ctx context.Context, spec admin.TableSpec) (none, e
 	return nil, nil
 }
 
+func (m *Member) remove(ctx context.Context, req admin.RemoveRequest) (none, error) {
+	if err := m.askSteward(ctx, patiently, "remove", req, nil); err != nil {
+		return nil, err
+	}
+	if _, err := m.Refresh(ctx); err == nil && m.cfg.Removed != nil {
+		m.cfg.Removed(ctx)
+	}
+	return nil, nil
+}
+
 func hasCode(err error, code string) bool {
 	var failure *admin.Error
 	return errors.As(err, &failure) && failure.Code == code

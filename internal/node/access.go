@@ -1,49 +1,89 @@
 package node
 
 import (
+	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
-	"net/http"
-	"strings"
-
-	"connectrpc.com/connect"
+	"fmt"
+	"net"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/access"
 	"github.com/cellstone/cellstone/internal/admin"
-	"github.com/cellstone/cellstone/internal/kv"
-	"github.com/cellstone/cellstone/internal/permit"
-	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/events"
+	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/session"
+	"github.com/cellstone/cellstone/internal/warden"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
-// guard lets through the requests that the rules allow, and ends those whose grant is revoked.
-func (d *doors) guard(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		rule := ruleFor(r)
-		grant, err := d.warden.Check(bearer(r))
-		switch {
-		case err != nil && rule.need != access.Anyone:
-			deny(w, r, connect.CodeUnauthenticated, wire.RejectToken, err.Error()+`; send one as "Authorization: Bearer TOKEN"`)
-			return
-		case !grant.May(rule.need):
-			deny(w, r, connect.CodePermissionDenied, wire.RejectForbidden, tooWeak(rule.need))
-			return
-		}
-		ctx, cancel := context.WithCancel(access.With(r.Context(), grant))
-		defer cancel()
-		defer d.warden.Watch(grant, cancel)()
-		if r = r.WithContext(ctx); rule.action.Name != "" {
-			d.events.Serve(rule.action, next, w, r)
-		} else {
-			next.ServeHTTP(w, r)
-		}
-	})
+// openAccess returns once the node has a certificate, unless it needs none.
+func (d *doors) openAccess(ctx context.Context) (err error) {
+	cfg, contacts := d.cfg, d.cfg.Directory
+	if len(contacts) == 0 {
+		contacts = cfg.Join
+	}
+	d.warden, err = warden.Open(ctx, warden.Config{
+		Settings: cfg.Access, Node: cfg.identity(cfg.Name), Addr: cfg.Advertise, Contacts: contacts, Dir: cfg.DataDir,
+		Dial: d.bareDial, Logger: cfg.Logger, Now: time.Now,
+	}, d)
+	if err != nil {
+		return err
+	}
+	if d.events, err = events.Open(events.Config{Node: cfg.Name, Dir: cfg.DataDir, Logger: cfg.Logger, Caller: d.warden.Caller(), Circle: d.Circle}); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadConfig, err)
+	}
+	return nil
 }
 
-func bearer(r *http.Request) string {
-	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+// dial connects to another node, as a node.
+func (d *doors) dial(ctx context.Context, addr string) (net.Conn, error) {
+	return d.warden.Dial(ctx, addr)
+}
+
+func (d *doors) shutOut(ctx context.Context) { d.warden.ShutOut(ctx) }
+
+// An origin is what a connection has proved before it gives any token.
+type origin struct {
+	secure bool
+	node   *access.Grant // Set if it showed a node's certificate.
+}
+
+// tlsHandshake is the first byte that a TLS client sends.
+const tlsHandshake = 0x16
+
+// unwrap takes off the TLS, if a connection and the node both speak it. One that does not
+// is read all the same, so that it can be told why it is refused.
+func (d *doors) unwrap(ctx context.Context, raw net.Conn) (conn net.Conn, reader *bufio.Reader, from origin, err error) {
+	reader = bufio.NewReaderSize(raw, 16<<10)
+	if first, err := reader.Peek(1); err != nil || first[0] != tlsHandshake || !d.warden.SpeaksTLS() {
+		return raw, reader, from, err
+	}
+	if conn, from.node, err = d.warden.Accept(ctx, peekedConn{Conn: raw, reader: reader, closed: func() {}}); err != nil {
+		return nil, nil, from, err
+	}
+	from.secure = true
+	return conn, bufio.NewReaderSize(conn, 16<<10), from, nil
+}
+
+var errNeedsTLS = errors.New("this node speaks only TLS: use https, or the whole token, which ends with the hash of the fleet's authority")
+
+func (d *doors) identify(from origin, token string) (access.Grant, error) {
+	if d.warden.SpeaksTLS() && !from.secure {
+		return access.Grant{}, errNeedsTLS
+	}
+	return d.warden.Identify(from.node, token)
+}
+
+// codeOf returns the code for an error of identify.
+func codeOf(err error) string {
+	switch err {
+	case access.ErrUninformed:
+		return wire.RejectNotReady
+	case warden.ErrRemoved:
+		return admin.CodeRemoved
+	}
+	return wire.RejectToken
 }
 
 func tooWeak(need access.Need) string {
@@ -56,60 +96,14 @@ func tooWeak(need access.Need) string {
 	return "that takes a token with the role " + string(need)
 }
 
-// deny refuses in the terms of the protocol that asked.
-func deny(w http.ResponseWriter, r *http.Request, status connect.Code, code, why string) {
-	if !strings.HasPrefix(r.URL.Path, admin.PathPrefix) {
-		connect.NewErrorWriter().Write(w, r, connect.NewError(status, errors.New(why)))
-		return
-	}
-	failure := admin.Error{Kind: admin.Invalid, Code: code, Message: why}
-	if status == connect.CodeUnauthenticated {
-		w.WriteHeader(http.StatusUnauthorized)
-	} else {
-		failure.Kind = admin.Refused
-		w.WriteHeader(http.StatusForbidden)
-	}
-	json.NewEncoder(w).Encode(failure)
-}
-
 // doorFor returns the node as the holder of a grant sees it.
 func (d *doors) doorFor(grant access.Grant) session.Node {
-	door := clientDoor{d.plane, d.member}
-	if grant.Task != nil {
+	switch door := (clientDoor{d.plane, d.member}); {
+	case grant.Task != nil:
 		return &taskDoor{clientDoor: door, holder: *grant.Task}
+	case grant.MayWrite(access.AllTables):
+		return door
+	default:
+		return &roleDoor{clientDoor: door, grant: grant, tables: map[keyspace.TableID]rights{}}
 	}
-	return door
-}
-
-// A taskDoor puts the fence of one lease on every write of a session.
-type taskDoor struct {
-	clientDoor
-	holder permit.Holder
-	fence  func() kv.Code
-}
-
-// Submit waits for a permit only so that the writes will find one. The check that
-// counts is the leader's, as it runs each.
-func (d *taskDoor) Submit(ctx context.Context, requests []replica.Request) {
-	var fence func() kv.Code
-	for i := range requests {
-		cmd := &requests[i].Command
-		if cmd.Batch = cmd.Batch || d.holder.Batch; !cmd.Writes() {
-			continue
-		}
-		if fence == nil {
-			fence = d.currentFence(ctx)
-		}
-		requests[i].Fence = fence
-	}
-	d.clientDoor.Submit(ctx, requests)
-}
-
-func (d *taskDoor) currentFence(ctx context.Context) func() kv.Code {
-	if d.fence == nil || d.fence() == kv.NoPermit {
-		p := d.plane.fleet.permit(ctx, d.holder)
-		// The turn's own time will not do: the node may have been paused since it began.
-		d.fence = func() kv.Code { return p.Check(d.plane.now().Mono) }
-	}
-	return d.fence
 }

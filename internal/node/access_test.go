@@ -25,7 +25,7 @@ func (n *testNode) post(t *testing.T, token, path, body string) int {
 func TestATasksTokenOpensOnlyKeys(t *testing.T) {
 	n, _ := startCell(t)
 	holder := permit.Holder{Cell: "east-1", Task: job.TaskID{Job: "report"}, Epoch: 1}
-	signed, forged := holder.Token(token), holder.Token("guess")
+	signed, forged := holder.Token(nodeSecret), holder.Token(token)
 
 	c, err := client.New(client.Config{Addrs: []string{n.addr}, Token: signed})
 	must(t, err)

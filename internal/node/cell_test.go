@@ -11,11 +11,13 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/node"
+	"github.com/cellstone/cellstone/internal/warden"
 )
 
 const (
-	token    = "secret"
-	patience = time.Minute
+	token      = "secret"
+	nodeSecret = "among nodes"
+	patience   = time.Minute
 )
 
 // A testNode is a real node, in this process.
@@ -27,7 +29,8 @@ type testNode struct {
 
 func configOf(name, dir string, join ...string) node.Config {
 	return node.Config{
-		Name: name, Domain: "rack-" + name, DataDir: dir, Listen: "127.0.0.1:0", Join: join, Token: token,
+		Name: name, Domain: "rack-" + name, DataDir: dir, Listen: "127.0.0.1:0", Join: join,
+		Access: warden.Settings{Insecure: true, AdminToken: token, NodeSecret: nodeSecret},
 		Logger: slog.New(slog.DiscardHandler), CacheSize: 8 << 20, MemTableSize: 1 << 20, MinFreeSpace: 1, StopTimeout: time.Millisecond,
 	}
 }
@@ -36,7 +39,7 @@ func configOf(name, dir string, join ...string) node.Config {
 func start(t *testing.T, cfg node.Config) *testNode {
 	ctx, cancel := context.WithCancel(context.Background())
 	n, listening := &testNode{ended: make(chan struct{})}, make(chan string, 1)
-	cfg.Logger = slog.New(addrHandler{slog.DiscardHandler, listening})
+	cfg.Logger = slog.New(addrHandler{cfg.Logger.Handler(), listening})
 	go func() {
 		defer close(n.ended)
 		if err := node.Run(ctx, cfg); err != nil || ctx.Err() == nil {
@@ -64,13 +67,13 @@ type addrHandler struct {
 
 func (addrHandler) Enabled(context.Context, slog.Level) bool { return true }
 
-func (h addrHandler) Handle(_ context.Context, record slog.Record) error {
+func (h addrHandler) Handle(ctx context.Context, record slog.Record) error {
 	for attr := range record.Attrs {
 		if record.Message == "listening" && attr.Key == "addr" {
 			h.listening <- attr.Value.String()
 		}
 	}
-	return nil
+	return h.Handler.Handle(ctx, record)
 }
 
 func must(t *testing.T, err error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/placement"
 	"github.com/cellstone/cellstone/internal/runner"
+	"github.com/cellstone/cellstone/internal/warden"
 )
 
 // ErrBadConfig is wrapped by every error that a person must put right, by
@@ -32,7 +33,6 @@ type Config struct {
 	Advertise  string
 	Join       []string
 	Directory  []string // Empty for a cell that stands alone.
-	Token      string
 	FaultsFile string
 	Logger     *slog.Logger
 
@@ -52,6 +52,7 @@ type Config struct {
 	MinFreeSpace bytesize.Size
 	BacklogSize  bytesize.Size
 
+	Access warden.Settings
 	Policy placement.Policy
 	Tasks  runner.Settings
 }
@@ -103,6 +104,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MinFreeSpace, "min-free-space", "refuse writes when the disk has less free space than this")
 	flags.DurationVar(&c.StreamInterval, "stream-interval", c.StreamInterval, "how often a standby asks a busy home for its writes")
 	flags.Var(&c.BacklogSize, "backlog-size", "how much a range keeps for its standby; one that falls further behind is seeded again")
+	c.Access.AddFlags(flags)
 	c.Policy.AddFlags(flags)
 	c.Tasks.AddFlags(flags)
 }
@@ -130,5 +132,5 @@ func (c Config) validate() error {
 	case min(c.LogSize, c.memTableSize()) < 1<<20 || c.LogSize > 64<<30 || c.memTableSize() > 1<<30:
 		return errors.New("--log-size is from 1MiB to 64GiB, and --memtable-size from 1MiB to 1GiB")
 	}
-	return nil
+	return c.Access.Validate()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/events"
 	"github.com/cellstone/cellstone/internal/gateway"
 	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/operator"
 	"github.com/cellstone/cellstone/internal/session"
 	"github.com/cellstone/cellstone/internal/warden"
 	"github.com/cellstone/cellstone/internal/wire"
@@ -27,24 +28,31 @@ const helloTimeout = 10 * time.Second
 // doors are the ways into a node. They share one port.
 type doors struct {
 	cfg    Config
-	dial   wire.DialFunc
 	plane  *plane
 	member *membership.Member
 	warden *warden.Warden
 	events *events.Log
 
+	bareDial   wire.DialFunc // Without the node's certificate.
 	forwarders *forwarders
+	operator   *operator.Door
 }
 
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *doors) error {
-	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.dial})
+	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.bareDial})
 	defer d.forwarders.close()
 	web := newHandoff(ctx, listener.Addr())
 	server := d.httpServer(ctx)
 
 	var conns sync.WaitGroup
 	conns.Go(func() { server.Serve(web) })
+	conns.Go(func() { d.events.Run(ctx) })
+	conns.Go(func() {
+		if err := d.warden.Run(ctx); err != nil {
+			d.plane.fail(err)
+		}
+	})
 	d.accept(ctx, listener, &conns, web)
 	server.Close()
 	conns.Wait()
@@ -80,14 +88,16 @@ func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.W
 // admit serves a connection until it ends. It tells our protocol from HTTP by
 // the first byte.
 func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
-	conn := v.conn
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.SetReadDeadline(time.Now().Add(helloTimeout))
-	reader := bufio.NewReaderSize(conn, 16<<10)
+	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
+	v.conn.SetReadDeadline(time.Now().Add(helloTimeout))
+	conn, reader, from, err := d.unwrap(ctx, v.conn)
+	if err != nil {
+		return
+	}
 	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
 		if v.seated() || callsAdmin(reader) && v.takeReserved() {
 			conn.SetReadDeadline(time.Time{})
-			web.lend(conn, reader)
+			web.lend(conn, reader, from)
 		}
 		return
 	}
@@ -99,13 +109,15 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 		return
 	}
 	conn.SetReadDeadline(time.Time{})
-	grant, err := d.warden.Check(hello.Token)
-	switch code, why := d.check(hello, grant, err); {
-	case code != "":
+	grant, err := d.identify(from, hello.Token)
+	if code, why := d.check(hello, grant, err); code != "" {
 		wire.Reject(conn, code, why)
-	case hello.Purpose == wire.ForPeer:
+		return
+	}
+	defer d.warden.Watch(grant, func() { conn.Close() })()
+	if hello.Purpose == wire.ForPeer {
 		d.plane.mesh.Serve(conn, reader, hello)
-	default:
+	} else {
 		session.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(grant))
 	}
 }
@@ -124,13 +136,13 @@ func (d *doors) check(hello wire.Hello, grant access.Grant, unproven error) (cod
 	case hello.Version != wire.Version:
 		return wire.RejectVersion, fmt.Sprintf("this node speaks version %d of the protocol, not %d", wire.Version, hello.Version)
 	case unproven != nil:
-		return wire.RejectToken, unproven.Error()
+		return codeOf(unproven), unproven.Error()
 	case !grant.May(access.Known):
 		return wire.RejectForbidden, tooWeak(access.Known)
-	case !grant.Node && hello.Purpose != wire.ForClient:
-		return wire.RejectForbidden, tooWeak(access.Node)
 	case !isPeer && hello.Purpose != wire.ForClient && hello.Purpose != wire.ForAgent:
 		return wire.RejectMalformed, fmt.Sprintf("unknown purpose %q", hello.Purpose)
+	case !grant.Node && hello.Purpose != wire.ForClient:
+		return wire.RejectForbidden, tooWeak(access.Node)
 	case !d.plane.ready.Load() || d.member.Map() == nil:
 		if isPeer {
 			d.member.Suggest(hello.Addr)
@@ -156,7 +168,8 @@ func (d *doors) httpServer(ctx context.Context) *http.Server {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: d.guard(mux), Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
+		Handler: guard{d, mux}, Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
+		ConnContext: withOrigin,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 }

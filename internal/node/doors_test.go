@@ -59,7 +59,7 @@ func TestNothingAtTheDoorStopsANodeOrChangesAKey(t *testing.T) {
 		Table: routes.Ranges[0].Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("key"), Value: []byte("touched")}},
 	}))
 	asClient := wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token}
-	asPeer := wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: token, CellID: routes.CellID, From: 99, To: 1}
+	asPeer := wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: nodeSecret, CellID: routes.CellID, From: 99, To: 1}
 
 	t.Run("hellos", func(t *testing.T) {
 		for name, tc := range map[string]struct {
@@ -124,7 +124,7 @@ func TestNothingAtTheDoorStopsANodeOrChangesAKey(t *testing.T) {
 func TestANodeOutsideAnyCellServesNobody(t *testing.T) {
 	n := start(t, configOf("a", t.TempDir()))
 	for _, purpose := range []wire.Purpose{wire.ForClient, wire.ForPeer} {
-		if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: purpose, Token: token})); code != wire.RejectNotReady {
+		if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: purpose, Token: nodeSecret})); code != wire.RejectNotReady {
 			t.Errorf("a %s got %q", purpose, code)
 		}
 	}
@@ -165,7 +165,7 @@ func TestAFloodOfConnectionsLeavesRoomForPeers(t *testing.T) {
 		must(t, err)
 		defer conn.Close()
 	}
-	if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: token})); code != wire.RejectNotReady {
+	if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: nodeSecret})); code != wire.RejectNotReady {
 		t.Errorf("a peer was answered with %q", code)
 	}
 	must(t, admin.Client{Addr: n.addr, Token: token}.Init(deadline(t)))

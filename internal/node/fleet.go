@@ -31,6 +31,9 @@ type fleetDesk struct {
 	member  *membership.Member
 	courier *courier.Courier
 	nudger  *http.Client
+
+	taskToken func(permit.Holder) string
+
 	current atomic.Pointer[fleet.Map]
 	hurried atomic.Bool
 	hasNews atomic.Bool
@@ -43,9 +46,9 @@ type fleetDesk struct {
 	posted chan struct{}
 }
 
-func newFleetDesk(p *plane, member *membership.Member) *fleetDesk {
-	d := &fleetDesk{plane: p, member: member, nudger: newNudger(p.dial), posted: make(chan struct{}, 1)}
-	d.courier = courier.New(p.ctx, courier.Config{Dial: p.dial, Token: p.cfg.Token, Logger: p.cfg.Logger, Resolve: d.resolve})
+func newFleetDesk(p *plane, member *membership.Member, taskToken func(permit.Holder) string) *fleetDesk {
+	d := &fleetDesk{plane: p, member: member, nudger: newNudger(p.dial), taskToken: taskToken, posted: make(chan struct{}, 1)}
+	d.courier = courier.New(p.ctx, courier.Config{Dial: p.dial, Token: p.cfg.Access.NodeSecret, Logger: p.cfg.Logger, Resolve: d.resolve})
 	return d
 }
 
@@ -70,7 +73,7 @@ func (d *fleetDesk) run() {
 	l := liaison.New(liaison.Config{
 		Cell: p.cfg.Cell, Region: p.cfg.Region, CellID: d.member.Map().CellID, Origin: originOf(p.started), World: d, Node: d,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.cfg.Logger, StreamInterval: p.cfg.StreamInterval,
-		Alone: !p.cfg.inFleet(), Jobs: &liaison.Jobs{Node: p.cfg.Name, Secret: p.cfg.Token, Runner: p.runner, Cell: d},
+		Alone: !p.cfg.inFleet(), Jobs: &liaison.Jobs{Node: p.cfg.Name, Token: d.taskToken, Runner: p.runner, Cell: d},
 	})
 	defer l.Close()
 	defer d.nudger.CloseIdleConnections()

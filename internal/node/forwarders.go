@@ -16,8 +16,10 @@ import (
 const (
 	// A forwarder is closed once it has been idle for forwarderIdle, or to
 	// make room. A call is refused only if maxForwarders are all busy.
-	maxForwarders = 256
+	maxForwarders = 320
 	forwarderIdle = time.Minute
+
+	reservedForwarders = 64 // Of those, for tokens that are no task's.
 )
 
 // forwarders are the Go clients behind the doors that speak other protocols. Each
@@ -86,7 +88,11 @@ func (g *forwarders) release(f *forwarder) {
 }
 
 func (g *forwarders) open(token string) (*forwarder, error) {
-	if len(g.byToken) >= maxForwarders && !g.dropStalest() {
+	limit, room := maxForwarders, &g.room
+	if permit.IsToken(token) {
+		limit, room = maxForwarders-reservedForwarders, &g.taskRoom
+	}
+	if len(g.byToken) >= limit && !g.dropStalest() {
 		return nil, errors.New("this node is forwarding for too many tokens (overloaded); nothing was changed")
 	}
 	config := g.config
@@ -96,10 +102,6 @@ func (g *forwarders) open(token string) (*forwarder, error) {
 		return nil, err
 	}
 	f := &forwarder{client: c}
-	room := &g.room
-	if permit.IsToken(token) {
-		room = &g.taskRoom
-	}
 	_, f.handler = gateway.New(c, room)
 	f.expiry = time.AfterFunc(forwarderIdle, func() {
 		g.mu.Lock()

@@ -21,12 +21,12 @@ func newHandoff(ctx context.Context, addr net.Addr) *handoff {
 }
 
 // lend returns once the server has closed the connection, or the node stops.
-func (h *handoff) lend(conn net.Conn, peeked *bufio.Reader) {
+func (h *handoff) lend(conn net.Conn, peeked *bufio.Reader, from origin) {
 	defer conn.Close()
 	ctx, closed := context.WithCancel(h.ctx)
 	defer closed()
 	select {
-	case h.conns <- peekedConn{conn, peeked, closed}:
+	case h.conns <- peekedConn{conn, peeked, from, closed}:
 	case <-ctx.Done():
 	}
 	<-ctx.Done()
@@ -47,6 +47,7 @@ func (h *handoff) Close() error   { return nil } // Its context closes it.
 type peekedConn struct {
 	net.Conn
 	reader *bufio.Reader
+	from   origin
 	closed func()
 }
 

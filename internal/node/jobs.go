@@ -28,7 +28,7 @@ func (d *fleetDesk) Members() *cell.Map { return d.member.Map() }
 
 // Nudge implements scheduler.Cell.
 func (d *fleetDesk) Nudge(n cell.Node) {
-	go admin.Client{Addr: n.Addr, Token: d.plane.cfg.Token, HTTP: d.nudger}.Call(d.plane.ctx, methodNudge, nil, new(struct{}))
+	go admin.Client{Addr: n.Addr, Token: d.plane.cfg.Access.NodeSecret, HTTP: d.nudger}.Call(d.plane.ctx, methodNudge, nil, new(struct{}))
 }
 
 func (d *fleetDesk) nudged(context.Context, struct{}) (struct{}, error) {

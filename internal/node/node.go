@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cellstone/cellstone/internal/events"
 	"github.com/cellstone/cellstone/internal/fault"
 	"github.com/cellstone/cellstone/internal/membership"
 	"github.com/cellstone/cellstone/internal/runner"
@@ -55,11 +54,12 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, listener.Addr().String())
 
 	cfg.Policy.InFleet = cfg.inFleet()
-	plane := newPlane(life, end, cfg, fs, dial)
+	doors := &doors{cfg: cfg, bareDial: dial}
+	plane := newPlane(life, end, cfg, fs, doors.dial)
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
-		Addr: cfg.Advertise, Join: cfg.Join, Token: cfg.Token,
-		Dir: cfg.DataDir, FS: fs, Dial: dial, Logger: cfg.Logger, Policy: cfg.Policy,
+		Addr: cfg.Advertise, Join: cfg.Join, Token: cfg.Access.NodeSecret, Removed: doors.shutOut,
+		Dir: cfg.DataDir, FS: fs, Dial: doors.dial, Logger: cfg.Logger, Policy: cfg.Policy,
 	}, plane)
 	if err != nil {
 		return classify(err)
@@ -73,14 +73,13 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer plane.runner.Close()
 
-	log, err := events.Open(events.Config{Node: cfg.Name, Dir: cfg.DataDir, Logger: cfg.Logger})
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrBadConfig, err)
+	doors.plane, doors.member = plane, member
+	if err := doors.openAccess(ctx); err != nil {
+		return classify(err)
 	}
-	doors := &doors{cfg: cfg, dial: dial, plane: plane, member: member, warden: warden.New(cfg.Token), events: log}
 
 	var parts sync.WaitGroup
-	plane.fleet = newFleetDesk(plane, member)
+	plane.fleet = newFleetDesk(plane, member, doors.warden.TaskToken)
 	parts.Go(plane.fleet.run)
 	parts.Go(func() { end(serve(life, listener, doors)) })
 	parts.Go(func() { end(member.Run(life)) })
@@ -125,7 +124,7 @@ func classify(err error) error {
 	switch {
 	case errors.Is(err, context.Canceled):
 		return nil
-	case errors.Is(err, membership.ErrMisconfigured), errors.Is(err, runner.ErrBadSettings):
+	case errors.Is(err, membership.ErrMisconfigured), errors.Is(err, runner.ErrBadSettings), errors.Is(err, warden.ErrMisconfigured):
 		return fmt.Errorf("%w: %w", ErrBadConfig, err)
 	case isDiskFailure(err):
 		return fmt.Errorf("%w: %w", ErrDisk, err)

@@ -20,20 +20,22 @@ import (
 func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *courier.Courier
 	door := operator.New(operator.Config{
-		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Token,
+		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
 		Map: d.plane.fleet.Map,
 		Do:  func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
 		Ranges: func(cell string, table keyspace.TableID, done func([]keyspace.Bounds)) {
 			carrier.Ranges(cell, table, done)
 		},
 	})
-	carrier = courier.New(ctx, courier.Config{Dial: d.dial, Token: d.cfg.Token, Logger: d.cfg.Logger, Resolve: door.Resolve})
+	carrier = courier.New(ctx, courier.Config{Dial: d.dial, Token: d.cfg.Access.NodeSecret, Logger: d.cfg.Logger, Resolve: door.Resolve})
 	context.AfterFunc(ctx, door.Close)
+	d.operator = door
 
 	mux.Handle(admin.PathPrefix, door.Handler())
 	mux.Handle(admin.PathPrefix+admin.MethodOutput, admin.Serve(d.plane.runner.Output))
 	mux.Handle(admin.PathPrefix+methodNudge, admin.Serve(d.plane.fleet.nudged))
-	mux.Handle("POST "+admin.PathPrefix+admin.MethodEvents, admin.Serve(d.events.List))
+	d.events.Handle(mux)
+	d.warden.Handle(mux)
 	metrics.Handle(mux, metrics.Sources{Node: d.survey, Streams: door.Streams})
 }
 

@@ -64,7 +64,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 		return err
 	}
 	p.mesh = transport.New(p.ctx, transport.Config{
-		Hello: wire.Hello{Token: p.cfg.Token, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise},
+		Hello: wire.Hello{Token: p.cfg.Access.NodeSecret, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise},
 		Dial:  p.dial, Logger: p.cfg.Logger,
 		Deliver: func(from cell.NodeID, messages []peer.Message) { p.post(func() { p.host.Receive(from, messages) }) },
 		Lost:    func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },

@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/backup"
 	"github.com/cellstone/cellstone/internal/events"
+	"github.com/cellstone/cellstone/internal/warden"
 )
 
 const (
@@ -81,9 +82,16 @@ var rules = map[string]rule{
 	method + backup.MethodBeginRestore: needs(access.Admin).logged("backup restore"),
 	method + backup.MethodEndRestore:   needs(access.Admin).logged("backup restored"),
 
-	method + "cell/":     needs(access.Node),
-	method + "greet":     needs(access.Node),
-	method + methodNudge: needs(access.Node),
+	method + admin.MethodTokens:      needs(access.Admin),
+	method + admin.MethodCreateToken: needs(access.Admin).logged("token create"),
+	method + admin.MethodRevokeToken: needs(access.Admin).logged("token revoke"),
+	method + warden.MethodCertify:    needs(access.Join).logged("node join"),
+
+	method + warden.MethodTell: needs(access.Node),
+	method + events.NodePrefix: needs(access.Node),
+	method + "cell/":           needs(access.Node),
+	method + "greet":           needs(access.Node),
+	method + methodNudge:       needs(access.Node),
 }
 
 // ruleFinder matches paths just as the mux behind it does.

@@ -2,14 +2,22 @@ package node
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cellstone/cellstone/internal/authority"
 	"github.com/cellstone/cellstone/internal/runner"
 )
 
 // openRunner gives tasks the disk for as long as it would take writes.
 func openRunner(cfg Config, fs vfs.FS) (*runner.Runner, error) {
+	key := filepath.Join(cfg.Access.Authority, authority.KeyFile)
+	if _, err := os.Stat(key); err == nil && cfg.Access.Authority != "" {
+		cfg.Tasks.Secrets = append(slices.Clip(cfg.Tasks.Secrets), key)
+	}
 	return runner.Open(runner.Config{
 		Settings: cfg.Tasks, Dir: cfg.DataDir, Node: cfg.Name, Addr: cfg.Advertise, Logger: cfg.Logger,
 		Room: func() error {

@@ -7,6 +7,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -124,6 +125,17 @@ func (d *Door) knownMap() *fleet.Map {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.heard.Merge(d.cfg.Map())
+}
+
+// Cells returns the fleet's cells, as far as the node and the door have heard.
+func (d *Door) Cells() []fleet.Cell {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var cells *fleet.Map
+	for _, m := range []*fleet.Map{d.heard, d.cfg.Map()} {
+		cells = cells.Merge(&fleet.Map{Cells: cmp.Or(m, new(fleet.Map)).Cells})
+	}
+	return cells.Cells
 }
 
 // Resolve returns a cell's ID, if it is known, and the addresses of some of its nodes.

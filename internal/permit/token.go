@@ -24,11 +24,20 @@ const tokenPrefix = "cellstone-task-1."
 
 var encoding = base64.RawURLEncoding
 
-// Token returns the task's credential, signed with the fleet's token. Any node of
+// Token returns the task's credential, signed with the nodes' secret. Any node of
 // the fleet can check it without asking another.
-func (h Holder) Token(secret string) string {
+func (h Holder) Token(secret string) string { return sign(h.Claim(), secret) }
+
+// Claim returns the start of a token, for a node that signs it in another way.
+func (h Holder) Claim() string {
 	claim, _ := json.Marshal(h) // Plain data.
-	return sign(tokenPrefix+encoding.EncodeToString(claim), secret)
+	return tokenPrefix + encoding.EncodeToString(claim)
+}
+
+// ParseClaim undoes Claim.
+func ParseClaim(claim string) (h Holder, ok bool) {
+	text, err := encoding.DecodeString(strings.TrimPrefix(claim, tokenPrefix))
+	return h, err == nil && json.Unmarshal(text, &h) == nil
 }
 
 func sign(body, secret string) string {
@@ -46,6 +55,5 @@ func Verify(token, secret string) (h Holder, ok bool) {
 	if !hmac.Equal([]byte(token), []byte(sign(tokenPrefix+text, secret))) {
 		return h, false
 	}
-	claim, err := encoding.DecodeString(text)
-	return h, err == nil && json.Unmarshal(claim, &h) == nil
+	return ParseClaim(text)
 }

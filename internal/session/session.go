@@ -267,7 +267,7 @@ func (s *session) write() {
 			return
 		}
 		var err error
-		if sent, err = frames.WriteTo(s.conn); err != nil {
+		if sent, err = wire.WriteFrames(s.conn, frames); err != nil {
 			return
 		}
 	}

@@ -28,7 +28,7 @@ func (d *desk) jobs() *liaison.Jobs {
 	}
 	m.runner.Boot()
 	m.runner.OnNews(d.checkIn)
-	return &liaison.Jobs{Node: m.String(), Secret: secret, Runner: m.runner, Cell: d}
+	return &liaison.Jobs{Node: m.String(), Token: func(h permit.Holder) string { return h.Token(secret) }, Runner: m.runner, Cell: d}
 }
 
 func (d *desk) checkIn() { d.post(func() { d.liaison.CheckIn() }) }

@@ -122,7 +122,7 @@ func (c *Core) Remove(req admin.RemoveRequest) (*cell.Delta, error) {
 		return nil, admin.Errorf(admin.Refused, "node_has_replicas", "%s holds %s; run `cellstone node drain %[1]s` first", n.Name, counted(max(held, 1), "replica"))
 	}
 	d := c.m.Next()
-	d.RemoveNode(n.ID)
+	d.RemoveNode(n)
 	return d, nil
 }
 

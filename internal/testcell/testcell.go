@@ -14,6 +14,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/node"
+	"github.com/cellstone/cellstone/internal/warden"
 )
 
 const (
@@ -81,7 +82,7 @@ func (c *Cell) startNode(i int, exited func()) {
 	name := fmt.Sprintf("n%d", i+1)
 	cfg := node.Config{
 		Name: name, Cell: "east-1", Region: "east", Domain: fmt.Sprintf("rack-%d", i+1), Pool: "checkout",
-		DataDir: filepath.Join(c.dir, name), Listen: c.Addrs[i], Join: c.Addrs,
+		DataDir: filepath.Join(c.dir, name), Listen: c.Addrs[i], Join: c.Addrs, Access: warden.Settings{Insecure: true},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

@@ -114,7 +114,7 @@ func (l *link) converse() error {
 		if ctx.Err() != nil {
 			return ctx.Err() // Frames may have been dropped, and none may follow the gap.
 		}
-		if _, err := frames.WriteTo(conn); err != nil {
+		if _, err := wire.WriteFrames(conn, frames); err != nil {
 			return err
 		}
 		select {

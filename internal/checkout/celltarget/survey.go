@@ -46,7 +46,7 @@ type table interface {
 }
 
 func startSurvey(ctx context.Context, cfg client.Config, table table) (*survey, error) {
-	s := &survey{table: table, token: cfg.Token, seeds: cfg.Addrs, http: &http.Client{Transport: new(http.Transport)}}
+	s := &survey{table: table, token: cfg.Token, seeds: cfg.Addrs, http: admin.HTTPFor(cfg.Token)}
 	s.nodes.Store(new([]string))
 	err := s.learnRanges(ctx)
 	if err == nil {

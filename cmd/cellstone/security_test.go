@@ -1,0 +1,130 @@
+//go:build e2e
+
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
+)
+
+func (r reply) field(name string) string {
+	r.t.Helper()
+	text, _ := r.object()[name].(string)
+	if text == "" {
+		r.t.Fatalf("there is no %s in %v", name, r)
+	}
+	return text
+}
+
+// insist repeats a command until it succeeds. A token may have missed a node that was starved.
+func (sh shell) insist(args ...string) (r reply) {
+	sh.t.Helper()
+	sh.eventually(strings.Join(args, " "), func() bool { r = sh.run(args...); return r.exit == 0 })
+	return r
+}
+
+// awaitFailure repeats a command until it fails in one way.
+func (sh shell) awaitFailure(code string, args ...string) {
+	sh.t.Helper()
+	sh.eventually(strings.Join(args, " ")+" is "+code, func() bool {
+		r := sh.run(args...)
+		return r.exit == 3 && strings.Contains(r.stderr, "("+code+")")
+	})
+}
+
+func (sh shell) awaitEvent(want string) {
+	sh.t.Helper()
+	sh.eventually("the log has: "+want, func() bool {
+		r := sh.run("events")
+		return r.exit == 0 && slices.ContainsFunc(r.list("events"), func(e object) bool {
+			return fmt.Sprint(e["actor"], ": ", e["action"], " ", e["subject"]) == want
+		})
+	})
+}
+
+// newToken tries other names, since an attempt that timed out may have taken one.
+func (sh shell) newToken(prefix string, roles ...string) (made reply) {
+	sh.t.Helper()
+	attempt := 0
+	sh.eventually("a token is made", func() bool {
+		attempt++
+		made = sh.run("token", "create", fmt.Sprint(prefix, attempt), "--role", strings.Join(roles, ","))
+		return made.exit == 0
+	})
+	return made
+}
+
+// TestASecureCellByHand follows docs/deploy.md.
+func TestASecureCellByHand(t *testing.T) {
+	t.Parallel()
+	lender := newFleet(t, "--nodes=4", "--batch=0") // Of ports.
+	lender.ok("dev", "down")
+	var addrs []string
+	for _, node := range lender.ok("dev", "list").list("nodes") {
+		addrs = append(addrs, node["addr"].(string))
+	}
+	machine, folder := newShell(t), filepath.Join(t.TempDir(), "authority")
+	keys := machine.ok("init", "--authority", folder, "--join", strings.Join(addrs[:3], ","))
+	if !strings.HasSuffix(keys.field("join_command"), keys.field("authority_hash")) {
+		t.Errorf("the join command lacks the hash: %v", keys)
+	}
+	run := func(command string, i int, more ...string) []string {
+		blanks := strings.NewReplacer("NAME", fmt.Sprint("m", i), "DOMAIN", fmt.Sprint("rack-", i), "/var/lib/cellstone", t.TempDir(), "HOST:7400", addrs[i])
+		before, token, _ := strings.Cut(command, "--join-token")
+		return slices.Concat(strings.Fields(blanks.Replace(before))[1:], []string{"--join-token=" + strings.TrimSpace(token)}, more)
+	}
+	machine.run(run(keys.field("join_command"), 0, "--join-token=")...).fails(2, "bad_config").says("--insecure")
+	machine.start(run(keys.field("join_command"), 1)...) // It waits for the signer.
+	machine.start(run(keys.field("join_command"), 0, "--authority", folder)...)
+	machine.start(run(keys.field("join_command"), 2)...)
+
+	sh := machine.withEnv("CELLSTONE_ADDR="+strings.Join(addrs[:3], ","), "CELLSTONE_TOKEN="+keys.field("token"))
+	sh.ok("cell", "init")
+	sh.insist("put", "k", "v")
+	sh.awaitFailure("forbidden", "status", "--token", keys.field("join_token"))
+	sh.awaitFailure("unauthenticated", "get", "k", "--token=")
+
+	invitation := sh.newToken("rack", "join")
+	late := machine.start(run(invitation.field("join_command"), 3, "--pool=batch")...)
+	sh.eventually("m3 is live", func() bool { return strings.Contains(sh.run("status").stdout, `"name":"m3"`) })
+	sh.eventually("m3 is removed", func() bool { return sh.run("node", "remove", "m3").exit <= 1 })
+	late.awaitOutput("removed from the")
+	sh.awaitFailure("unauthenticated", "status", "--token", invitation.field("token"))
+	sh.awaitEvent(invitation.field("name") + ": node join east-1/m3")
+	sh.awaitEvent("admin: node remove m3")
+}
+
+func TestAFleetWithTLSNeedsNoDirectoryForTokens(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", "--tls")
+	sh.insist("endpoints").says("https://")
+	carol := sh.newToken("carol", "jobs")
+	sh.insist("job", "run", "--token", carol.field("token"), "--name=writer", "--pool=checkout", "--", "sh", "-c",
+		`until "$0" put by-task yes; do sleep 1; done`, fleettest.Binary(t))
+	sh.insist("get", "by-task")
+
+	sh.ok("dev", "kill", "directory")
+	east := sh.withEnv("CELLSTONE_ADDR="+sh.addrOf("east-1-n1"), "CELLSTONE_TOKEN="+sh.insist("endpoints").field("token"))
+	west := east.withEnv("CELLSTONE_ADDR=" + sh.addrOf("west-1-n2"))
+	made := east.newToken("reader", "read:default")
+	reader := west.withEnv("CELLSTONE_TOKEN=" + made.field("token"))
+	reader.insist("get", "by-task").has(`{"value": "yes"}`)
+	reader.awaitFailure("forbidden", "put", "by-task", "no")
+	reader.awaitFailure("forbidden", "job", "stop", "writer")
+
+	sh.ok("dev", "cut", "west-1")
+	east.insist("token", "revoke", made.field("name")).says("west-1")
+	sh.ok("dev", "heal")
+	reader.awaitFailure("unauthenticated", "status")
+	west.awaitEvent("admin: token revoke " + made.field("name"))
+	west.awaitEvent(carol.field("name") + ": job run writer")
+}
+
+func (sh shell) addrOf(name string) string {
+	return sh.ok("dev", "list", name).list("nodes")[0]["addr"].(string)
+}

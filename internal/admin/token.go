@@ -1,0 +1,68 @@
+package admin
+
+import (
+	"context"
+	"time"
+)
+
+// The methods for tokens.
+const (
+	MethodCreateToken = "create-token"
+	MethodRevokeToken = "revoke-token"
+	MethodTokens      = "tokens"
+)
+
+// CodeRemoved is the answer to a node that was removed from the fleet.
+const CodeRemoved = "node_removed"
+
+// TokenRequest registers a token. Its caller makes the token up, and sends only the hash.
+type TokenRequest struct {
+	Name  string        `json:"name"`
+	Roles []string      `json:"roles"`
+	TTL   time.Duration `json:"ttl_ns,omitempty"` // Zero for ever.
+	Hash  string        `json:"hash"`
+}
+
+// TokenName names a token, or gives its ID.
+type TokenName struct {
+	Name string `json:"name"`
+}
+
+// A Token describes a token, but does not give it away.
+type Token struct {
+	ID      string    `json:"id"`
+	Name    string    `json:"name"`
+	Roles   []string  `json:"roles"`
+	Created time.Time `json:"created"`
+	Expires time.Time `json:"expires,omitzero"`
+	State   string    `json:"state"`
+}
+
+// A TokenChange says how far a change has spread.
+type TokenChange struct {
+	Token
+
+	// Unreached names the nodes and cells that did not answer. They learn of the
+	// change within seconds of being back in touch.
+	Unreached []string `json:"unreached"`
+
+	Signers []string `json:"signers,omitempty"` // For a join token: where a new node gets its certificate.
+}
+
+// CreateToken returns once every node that answers accepts the token.
+func (c Client) CreateToken(ctx context.Context, req TokenRequest) (change TokenChange, err error) {
+	err = c.Call(ctx, MethodCreateToken, req, &change)
+	return change, err
+}
+
+// RevokeToken returns once every node that answers has hung up on the token's holders.
+func (c Client) RevokeToken(ctx context.Context, name string) (change TokenChange, err error) {
+	err = c.Call(ctx, MethodRevokeToken, TokenName{name}, &change)
+	return change, err
+}
+
+// Tokens lists the tokens, oldest first.
+func (c Client) Tokens(ctx context.Context) (tokens []Token, err error) {
+	err = c.Call(ctx, MethodTokens, nil, &tokens)
+	return tokens, err
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/cellstone/cellstone/internal/access"
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+type originKey struct{}
+
+func withOrigin(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, originKey{}, conn.(peekedConn).from)
+}
+
+// A guard lets through the requests that the rules allow, and ends those whose grant is revoked.
+type guard struct {
+	*doors
+	mux *http.ServeMux
+}
+
+func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	rule := ruleFor(r)
+	grant, err := g.identify(r.Context().Value(originKey{}).(origin), bearer(r))
+	switch {
+	case err == errNeedsTLS, err != nil && rule.need != access.Anyone:
+		deny(w, r, codeOf(err), err.Error())
+		return
+	case !grant.May(rule.need):
+		deny(w, r, wire.RejectForbidden, tooWeak(rule.need))
+		return
+	}
+	ctx, cancel := context.WithCancel(access.With(r.Context(), grant))
+	defer cancel()
+	defer g.warden.Watch(grant, cancel)()
+	if r = r.WithContext(ctx); rule.action.Name != "" && !(grant.Node && rule.need == access.Join) { // A renewal is routine.
+		g.events.Serve(rule.action, g.mux, w, r)
+	} else {
+		g.mux.ServeHTTP(w, r)
+	}
+}
+
+func bearer(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
+// denials says how each protocol puts a refusal. None has changed anything.
+var denials = map[string]struct {
+	grpc connect.Code
+	http int
+	kind admin.ErrorKind
+}{
+	wire.RejectToken:     {connect.CodeUnauthenticated, http.StatusUnauthorized, admin.Invalid},
+	wire.RejectForbidden: {connect.CodePermissionDenied, http.StatusForbidden, admin.Refused},
+	wire.RejectNotReady:  {connect.CodeAborted, http.StatusConflict, admin.Refused},
+	admin.CodeRemoved:    {connect.CodePermissionDenied, http.StatusForbidden, admin.Refused},
+}
+
+// deny refuses in the terms of the protocol that asked.
+func deny(w http.ResponseWriter, r *http.Request, code, why string) {
+	switch {
+	case code == admin.CodeRemoved:
+		w.Header().Set("Connection", "close")
+	case code == wire.RejectToken && bearer(r) == "":
+		why += `; send one as "Authorization: Bearer TOKEN"`
+	}
+	if !strings.HasPrefix(r.URL.Path, admin.PathPrefix) {
+		connect.NewErrorWriter().Write(w, r, connect.NewError(denials[code].grpc, errors.New(why)))
+		return
+	}
+	w.WriteHeader(denials[code].http)
+	json.NewEncoder(w).Encode(admin.Error{Kind: denials[code].kind, Code: code, Message: why})
+}

@@ -1,0 +1,182 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/access"
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/authority"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/node"
+	"github.com/cellstone/cellstone/internal/wire"
+)
+
+func awaitHangUp(t *testing.T, conn net.Conn) {
+	t.Helper()
+	conn.SetDeadline(time.Now().Add(patience))
+	if _, err := io.Copy(io.Discard, conn); os.IsTimeout(err) {
+		t.Error("the connection has stayed open")
+	}
+}
+
+func wantCode(t *testing.T, err error, code string) {
+	t.Helper()
+	if e, ok := errors.AsType[*admin.Error](err); !ok || e.Code != code {
+		t.Errorf("got %v, want %s", err, code)
+	}
+}
+
+// refusedBy waits until a node refuses a token.
+func (c *secureCell) refusedBy(name, token string) {
+	c.t.Helper()
+	eventually(c.t, func(ctx context.Context) error {
+		_, err := admin.Client{Addr: c.nodes[name].addr, Token: token}.Usage(ctx)
+		if e, ok := errors.AsType[*admin.Error](err); ok && e.Code == wire.RejectToken {
+			return nil
+		}
+		return fmt.Errorf("%s has not refused the token: %v", name, err)
+	})
+}
+
+func TestARevocationEndsConnectionsAndReachesANodeThatWasDown(t *testing.T) {
+	c := startSecureCell(t)
+	token := c.token("shop", 0, "write:default")
+	conn, err := wire.Connect(deadline(t), wire.DialTCP, c.nodes["b"].addr, wire.Hello{Purpose: wire.ForClient, Token: token})
+	must(t, err)
+	defer conn.Close()
+
+	c.nodes["c"].stop()
+	change, err := c.at("a").RevokeToken(deadline(t), "shop")
+	if must(t, err); !slices.Contains(change.Unreached, "c") {
+		t.Errorf("it claims to have reached all but %v", change.Unreached)
+	}
+	awaitHangUp(t, conn)
+	c.start(c.configs["c"])
+	c.refusedBy("c", token)
+
+	// Alone, and with no signer, a node goes by its disk.
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	c.start(c.configs["b"])
+	c.refusedBy("b", token)
+	_, err = c.at("b").RevokeToken(deadline(t), "admin")
+	wantCode(t, err, "last_admin")
+}
+
+func TestARemovedNodeIsShutOut(t *testing.T) {
+	c := startSecureCell(t)
+	cfg := c.joiner("d", c.join)
+	cfg.Pool = cell.PoolBatch
+	c.start(cfg)
+	_, err := admin.Finder{Addrs: []string{c.nodes["a"].addr}, Token: c.admin}.Await(deadline(t), admin.AllLive(4), func(string) {})
+	must(t, err)
+	c.nodes["d"].stop()
+	stolen, asAgent := c.papers("d"), wire.Hello{Purpose: wire.ForAgent}
+	task := stolen.Endorse(aTask.Claim())
+	_, asNode := hello(t, c.dialAs(stolen), c.nodes["b"].addr, asAgent)
+	asTask, err := wire.Connect(deadline(t), wire.DialTCP, c.nodes["c"].addr, wire.Hello{Purpose: wire.ForClient, Token: task})
+	must(t, err)
+	defer asTask.Close()
+
+	c.remove("d")
+	awaitHangUp(t, asNode)
+	awaitHangUp(t, asTask)
+	c.refusedBy("a", task)
+	c.refusedBy("a", c.join)
+	if err := node.Run(deadline(t), cfg); !errors.Is(err, node.ErrBadConfig) || !strings.Contains(err.Error(), "removed") {
+		t.Errorf("with its old disk: %v", err)
+	}
+	if err := node.Run(deadline(t), c.joiner("e", c.join)); !errors.Is(err, node.ErrBadConfig) {
+		t.Errorf("with its old join token: %v", err)
+	}
+
+	// The name is free for a new node, and that does the old one no good.
+	cfg = c.joiner("d", c.token("rack-9", time.Hour, "join"))
+	cfg.Pool = cell.PoolBatch
+	c.start(cfg)
+	for papers, want := range map[*authority.Papers]string{stolen: admin.CodeRemoved, c.papers("d"): ""} {
+		if got, _ := hello(t, c.dialAs(papers), c.nodes["b"].addr, asAgent); got != want {
+			t.Errorf("generation %d: got %q, want %q", papers.Identity().Generation, got, want)
+		}
+	}
+}
+
+func (c *secureCell) remove(name string) {
+	eventually(c.t, func(ctx context.Context) error {
+		err := c.at("a").Remove(ctx, admin.RemoveRequest{Node: name})
+		if e, ok := errors.AsType[*admin.Error](err); ok && e.Code == "unknown_node" { // An earlier attempt did it.
+			return nil
+		}
+		return err
+	})
+}
+
+func TestANodeRenewsItsCertificateWithoutAToken(t *testing.T) {
+	c := startSecureCell(t)
+	c.nodes["c"].stop()
+	cfg, old := c.configs["c"], c.papers("c")
+	cfg.Access.JoinToken, cfg.Access.CertNames, cfg.Join = "", []string{"shop.example"}, nil // A name that it lacks makes it due.
+	c.start(cfg)
+	eventually(t, func(ctx context.Context) error {
+		config := c.pin.Config()
+		config.VerifyConnection = func(s tls.ConnectionState) error { return s.PeerCertificates[0].VerifyHostname("shop.example") }
+		conn, err := wire.Secured(wire.DialTCP, config)(ctx, c.nodes["c"].addr)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	if now := c.papers("c"); now.Identity() != old.Identity() || slices.Equal(now.TLS.Leaf.RawSubjectPublicKeyInfo, old.TLS.Leaf.RawSubjectPublicKeyInfo) {
+		t.Errorf("it was %v, is %v, and should have a new key", old.Identity(), now.Identity())
+	}
+}
+
+func TestATokenIsNotGivenToAnotherFleet(t *testing.T) {
+	c := startSecureCell(t)
+	plain := start(t, configOf("plain", t.TempDir()))
+	for addr, token := range map[string]string{c.nodes["a"].addr: access.Mint("secret", strangersPapers(t).Pin()), plain.addr: c.admin} {
+		_, err := admin.Client{Addr: addr, Token: token}.Usage(deadline(t))
+		if wantCode(t, err, wire.RejectToken); !strings.Contains(err.Error(), "not of the fleet") {
+			t.Errorf("the node got to see the token: %v", err)
+		}
+	}
+}
+
+func TestAnEventOutlivesTheNodeThatRecordedIt(t *testing.T) {
+	c := startSecureCell(t)
+	alice := admin.Client{Addr: c.nodes["c"].addr, Token: c.token("alice", 0, "admin")}
+	eventually(t, func(ctx context.Context) error {
+		return alice.Maintain(ctx, admin.MaintenanceRequest{Domain: "rack-b", For: time.Minute})
+	})
+	want := admin.Event{Actor: "alice", Node: "c", Action: "maintenance", Subject: "rack-b", Detail: "for=1m0s", Outcome: admin.OutcomeDone}
+	eventually(t, func(context.Context) error {
+		if text, _ := os.ReadFile(filepath.Join(c.configs["b"].DataDir, "events.jsonl")); !bytes.Contains(text, []byte(`"for=1m0s","outcome":"done"`)) {
+			return fmt.Errorf("b has only %s", text)
+		}
+		return nil
+	})
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	c.start(c.configs["b"])
+	list, err := c.at("b").Events(deadline(t), admin.EventsRequest{})
+	if must(t, err); !slices.ContainsFunc(list.Events, func(e admin.Event) bool {
+		e.ID, e.Time, e.From = "", time.Time{}, ""
+		return e == want
+	}) {
+		t.Errorf("got %v", list)
+	}
+}

@@ -1,0 +1,116 @@
+package warden
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/access"
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/gossip"
+)
+
+// maxTokens counts those that have ended too, since a revocation is kept for ever.
+const maxTokens = 10_000
+
+// Handle adds the warden's methods to mux. The caller checks who may call them.
+func (w *Warden) Handle(mux *http.ServeMux) {
+	for method, h := range map[string]http.Handler{
+		admin.MethodCreateToken: admin.Serve(w.createToken),
+		admin.MethodRevokeToken: admin.Serve(w.revokeToken),
+		admin.MethodTokens:      admin.Serve(w.listTokens),
+		MethodCertify:           admin.Serve(w.certify),
+		MethodTell:              admin.ServeUpTo(gossip.MaxMessageSize, w.hear),
+	} {
+		mux.Handle("POST "+admin.PathPrefix+method, h)
+	}
+}
+
+func (w *Warden) createToken(ctx context.Context, req admin.TokenRequest) (admin.TokenChange, error) {
+	r, err := w.register(req)
+	if err != nil {
+		return admin.TokenChange{}, err
+	}
+	change := admin.TokenChange{Token: w.describe(r), Unreached: w.announce(ctx, access.Keyring{Tokens: []access.Record{r}})}
+	if r.Has(access.RoleJoin) {
+		change.Signers = w.ring.get().SignerAddrs()
+	}
+	return change, nil
+}
+
+func (w *Warden) register(req admin.TokenRequest) (r access.Record, err error) {
+	w.changing.Lock()
+	defer w.changing.Unlock()
+	w.learn(w.removals())
+	if r, err = w.recordFor(req); err != nil {
+		return r, admin.Errorf(admin.Invalid, "bad_request", "%v", err)
+	}
+	switch old, repeated := w.ring.get().Find(r.Hash); {
+	case repeated:
+		return old, nil
+	case r.Has(access.RoleJoin) && !w.SpeaksTLS():
+		return r, errNoTLS
+	case slices.ContainsFunc(w.valid(), func(other access.Record) bool { return other.Name == r.Name }):
+		return r, admin.Errorf(admin.Refused, "name_taken", "there is a token named %s", r.Name).Advise("Choose another name, or revoke that one first.")
+	case len(w.ring.get().Tokens) >= maxTokens:
+		return r, admin.Errorf(admin.Refused, "too_many_tokens", "the fleet has had %d tokens, which is the limit", maxTokens)
+	}
+	w.learn(access.Keyring{Tokens: []access.Record{r}})
+	return r, nil
+}
+
+func (w *Warden) recordFor(req admin.TokenRequest) (r access.Record, err error) {
+	r = access.Record{Hash: req.Hash, Name: req.Name, Created: w.cfg.Now().UTC(), Removals: len(w.ring.get().Removals)}
+	if req.TTL != 0 {
+		r.Expires = r.Created.Add(req.TTL)
+	}
+	if r.Roles, err = access.ParseRoles(req.Roles); err != nil {
+		return r, err
+	}
+	return r, r.Validate()
+}
+
+func (w *Warden) valid() []access.Record {
+	ring, now := w.ring.get(), w.cfg.Now()
+	return slices.DeleteFunc(slices.Clone(ring.Tokens), func(r access.Record) bool { return ring.StateOf(r, now) != access.Valid })
+}
+
+// revokeToken revokes all that have the name: two nodes that were out of touch may each have made one.
+func (w *Warden) revokeToken(ctx context.Context, req admin.TokenName) (admin.TokenChange, error) {
+	named := func(r access.Record) bool { return r.Name == req.Name || r.ID() == req.Name }
+	var news access.Keyring
+	for _, r := range w.byAge() {
+		if r.Revoked = true; named(r) {
+			news.Tokens = append(news.Tokens, r)
+		}
+	}
+	if news.Empty() {
+		return admin.TokenChange{}, admin.Errorf(admin.NotFound, "unknown_token", "there is no token %q", req.Name).Advise("`cellstone token list` shows them.")
+	}
+	admins := slices.DeleteFunc(w.valid(), func(r access.Record) bool { return !r.Has(access.RoleAdmin) })
+	if w.SpeaksTLS() && len(admins) > 0 && len(slices.DeleteFunc(admins, named)) == 0 {
+		return admin.TokenChange{}, admin.Errorf(admin.Refused, "last_admin", "%s is the only token with the role admin", req.Name).Advise("Create another first.")
+	}
+	w.learn(news)
+	return admin.TokenChange{Token: w.describe(news.Tokens[len(news.Tokens)-1]), Unreached: w.announce(ctx, news)}, nil
+}
+
+func (w *Warden) listTokens(context.Context, struct{}) ([]admin.Token, error) {
+	tokens := []admin.Token{}
+	for _, r := range w.byAge() {
+		tokens = append(tokens, w.describe(r))
+	}
+	return tokens, nil
+}
+
+func (w *Warden) byAge() []access.Record {
+	return slices.SortedStableFunc(slices.Values(w.ring.get().Tokens), func(a, b access.Record) int { return a.Created.Compare(b.Created) })
+}
+
+func (w *Warden) describe(r access.Record) admin.Token {
+	t := admin.Token{ID: r.ID(), Name: r.Name, Created: r.Created, Expires: r.Expires, State: string(w.ring.get().StateOf(r, w.cfg.Now()))}
+	for _, role := range r.Roles {
+		t.Roles = append(t.Roles, string(role))
+	}
+	return t
+}
