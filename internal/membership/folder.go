@@ -93,11 +93,12 @@ func (f folder) read(name string, content any) error {
 		return err
 	}
 	var e envelope
-	if json.Unmarshal(data, &e) != nil || codec.Checksum(0, e.Content) != e.Checksum || len(e.Content) == 0 {
-		return fmt.Errorf("%w: %s is damaged; empty the data folder, and the node will be rebuilt from its peers", ErrMisconfigured, path)
+	err = json.Unmarshal(data, &e)
+	if e.Format != 0 && e.Format != folderFormat { // Another format may have another checksum, and is no reason to empty the folder.
+		return fmt.Errorf("%w: %s has format %d, and this build reads %d; run the version that wrote it", ErrMisconfigured, path, e.Format, folderFormat)
 	}
-	if e.Format != folderFormat {
-		return fmt.Errorf("%w: %s has format %d, and this build reads %d", ErrMisconfigured, path, e.Format, folderFormat)
+	if err != nil || e.Format == 0 || codec.Checksum(0, e.Content) != e.Checksum || len(e.Content) == 0 {
+		return fmt.Errorf("%w: %s is damaged; empty the data folder, and the node will be rebuilt from its peers", ErrMisconfigured, path)
 	}
 	return json.Unmarshal(e.Content, content)
 }

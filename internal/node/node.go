@@ -14,7 +14,9 @@ import (
 
 	"github.com/cellstone/cellstone/internal/fault"
 	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/raftlog"
 	"github.com/cellstone/cellstone/internal/runner"
+	"github.com/cellstone/cellstone/internal/store"
 	"github.com/cellstone/cellstone/internal/transport"
 	"github.com/cellstone/cellstone/internal/warden"
 	"github.com/cellstone/cellstone/internal/wire"
@@ -126,6 +128,8 @@ func classify(err error) error {
 		return nil
 	case errors.Is(err, membership.ErrMisconfigured), errors.Is(err, runner.ErrBadSettings), errors.Is(err, warden.ErrMisconfigured):
 		return fmt.Errorf("%w: %w", ErrBadConfig, err)
+	case errors.Is(err, raftlog.ErrFormat), errors.Is(err, store.ErrFormat):
+		return fmt.Errorf("%w: %w; run the version that wrote it", ErrBadConfig, err)
 	case isDiskFailure(err):
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,9 @@ func classify(err error) error {
 // classifyOpen is classify for opening, when Pebble does not mark every kind
 // of damage. Whatever is not the system's complaint is about the files.
 func classifyOpen(err error) error {
+	if strings.Contains(err.Error(), "unknown format major version") { // Pebble has no sentinel for it.
+		return fmt.Errorf("%w: %w", ErrFormat, err)
+	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
 		return err
 	}

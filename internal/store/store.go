@@ -33,6 +33,9 @@ var (
 	// ErrCorrupt marks an error after which the store's files cannot be trusted.
 	ErrCorrupt = errors.New("the store is corrupt")
 
+	// ErrFormat marks sound files that this build cannot read.
+	ErrFormat = errors.New("the store is in a format that this version does not know")
+
 	// ErrFailed marks one after which Pebble will not go on, though its files are sound.
 	ErrFailed = errors.New("the store has failed")
 )
