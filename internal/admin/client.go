@@ -118,6 +118,26 @@ func (c Client) Usage(ctx context.Context) (usage Usage, err error) {
 	return usage, err
 }
 
+// Readiness says whether a node, and those that share a range with it, could each be stopped.
+type Readiness struct {
+	Node     string `json:"node"`
+	WaitsFor string `json:"waits_for,omitempty"` // Empty if so.
+}
+
+// Ready fails unless the node that answers has this name, and its Readiness waits for nothing.
+func (c Client) Ready(ctx context.Context, name string) error {
+	var r Readiness
+	switch err := c.Call(ctx, "readiness", nil, &r); {
+	case err != nil:
+		return err
+	case r.Node != name:
+		return Errorf(Refused, CodeNotReady, "%s answers at the address of %s", r.Node, name)
+	case r.WaitsFor != "":
+		return Errorf(Refused, CodeNotReady, "%s", r.WaitsFor)
+	}
+	return nil
+}
+
 // DrainRequest starts or ends the draining of a node.
 type DrainRequest struct {
 	Node   string `json:"node"`

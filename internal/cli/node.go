@@ -16,7 +16,7 @@ import (
 const drainTimeout = 24 * time.Hour
 
 func (a *app) nodeCommand() *cobra.Command {
-	return noun("node", "Run, drain and remove nodes", a.runCommand(), a.drainCommand(), a.removeCommand(), a.trustCommand())
+	return noun("node", "Run, restart, drain and remove nodes", a.runCommand(), a.nodeWaitCommand(), a.drainCommand(), a.removeCommand(), a.trustCommand())
 }
 
 func (a *app) drainCommand() *cobra.Command {

@@ -25,6 +25,7 @@ func (m *Member) Handler() http.Handler {
 
 	member("status", admin.Serve(func(ctx context.Context, _ none) (admin.Status, error) { return m.Status(ctx) }))
 	member("ranges", admin.Serve(m.ranges))
+	member("readiness", admin.Serve(m.readiness))
 	member("tables", admin.Serve(m.tables))
 	member("create-table", admin.Serve(m.createTable))
 	member("drain", forward[admin.DrainRequest](m, "drain"))

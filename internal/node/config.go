@@ -93,7 +93,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 
 	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away clients beyond this many connections (default: half the limit on open files); nodes and operators have a reserve")
 	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders; between regions, use 1s")
-	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over")
+	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over, and then for gRPC and JSON calls to end")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
 	flags.DurationVar(&c.AuditEvery, "audit-every", c.AuditEvery, "how often a range's replicas compare their contents")
 	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/client"
@@ -27,6 +28,8 @@ const helloTimeout = 10 * time.Second
 
 // doors are the ways into a node. They share one port.
 type doors struct {
+	server atomic.Pointer[http.Server]
+
 	cfg    Config
 	plane  *plane
 	member *membership.Member
@@ -44,6 +47,7 @@ func serve(ctx context.Context, listener net.Listener, d *doors) error {
 	defer d.forwarders.close()
 	web := newHandoff(ctx, listener.Addr())
 	server := d.httpServer(ctx)
+	d.server.Store(server)
 
 	var conns sync.WaitGroup
 	conns.Go(func() { server.Serve(web) })

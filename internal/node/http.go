@@ -14,10 +14,14 @@ type handoff struct {
 	ctx   context.Context
 	addr  net.Addr
 	conns chan net.Conn
+
+	open context.Context // Ends before ctx in a planned stop.
+	shut func()
 }
 
 func newHandoff(ctx context.Context, addr net.Addr) *handoff {
-	return &handoff{ctx: ctx, addr: addr, conns: make(chan net.Conn)}
+	open, shut := context.WithCancel(ctx)
+	return &handoff{ctx: ctx, addr: addr, conns: make(chan net.Conn), open: open, shut: shut}
 }
 
 // lend returns once the server has closed the connection, or the node stops.
@@ -28,6 +32,8 @@ func (h *handoff) lend(conn net.Conn, peeked *bufio.Reader, from origin) {
 	select {
 	case h.conns <- peekedConn{conn, peeked, from, closed}:
 	case <-ctx.Done():
+	case <-h.open.Done():
+		return
 	}
 	<-ctx.Done()
 }
@@ -36,13 +42,13 @@ func (h *handoff) Accept() (net.Conn, error) {
 	select {
 	case conn := <-h.conns:
 		return conn, nil
-	case <-h.ctx.Done():
+	case <-h.open.Done():
 		return nil, net.ErrClosed
 	}
 }
 
 func (h *handoff) Addr() net.Addr { return h.addr }
-func (h *handoff) Close() error   { return nil } // Its context closes it.
+func (h *handoff) Close() error   { h.shut(); return nil }
 
 type peekedConn struct {
 	net.Conn
@@ -56,6 +62,16 @@ func (c peekedConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
 func (c peekedConn) Close() error {
 	defer c.closed()
 	return c.Conn.Close()
+}
+
+// finishCalls tells gRPC and JSON clients to go elsewhere, and answers the calls
+// that they have begun. They cannot tell whether it is safe to send those again.
+func (d *doors) finishCalls(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, d.cfg.StopTimeout)
+	defer cancel()
+	if server := d.server.Load(); server != nil {
+		server.Shutdown(ctx)
+	}
 }
 
 func handleProfiles(mux *http.ServeMux) {

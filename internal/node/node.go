@@ -91,6 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	case <-life.Done():
 	case <-ctx.Done():
 		leave(life, cfg, plane, member)
+		doors.finishCalls(life)
 		end(nil)
 	}
 	if err := classify(context.Cause(life)); errors.Is(err, ErrDisk) {
