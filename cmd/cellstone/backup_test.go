@@ -202,7 +202,8 @@ func TestBackupsGoBetweenACellAndAFleet(t *testing.T) {
 	cell.ok("dev", "down", "--destroy")
 	cell.ok("backup", "verify", ofCell)
 
-	fleet := smallFleet(t, "--cells=3")
+	fleet := smallFleet(t, "--cells=3", "--tls")
+	fleet.subtest("only an admin may", func(sh shell) { sh.refuseWeakToken(ofCell) })
 	fleet.subtest("a damaged backup changes nothing", func(sh shell) { sh.refuseDamaged(ofCell) })
 	fleet.subtest("an interrupted restore is repeated", func(sh shell) { sh.restoreTwice(ofCell) })
 
@@ -215,12 +216,22 @@ func TestBackupsGoBetweenACellAndAFleet(t *testing.T) {
 	stop()
 	fleet.ok("dev", "up", "--detach")
 	fleet.subtest("a span that moves fails a backup cleanly", shell.moveUnderABackup)
+	for _, action := range []string{"backup create", "backup restore", "backup restored"} {
+		fleet.eventually("the event log has "+action, func() bool { return strings.Contains(fleet.ok("events").stdout, `"`+action+`"`) })
+	}
 	fleet.ok("dev", "down")
 
 	cell = smallFleet(t)
 	cell.ok("backup", "restore", ofFleet).says("table orders keeps only the replicas")
 	cell.expectRestored(sequences)
 	cell.ok("get", "--table=carts", "cart-1").has(`{"value": "a lamp"}`)
+}
+
+func (sh shell) refuseWeakToken(dir string) {
+	token := "--token=" + sh.ok("token", "create", "shop", "--role=write:default").object()["token"].(string)
+	for _, args := range [][]string{{"backup", "create", sh.t.TempDir(), token}, {"backup", "restore", dir, token}} {
+		sh.eventually("the token is known, and too weak", func() bool { return strings.Contains(sh.run(args...).exits(3).stdout, `"forbidden"`) })
+	}
 }
 
 func (sh shell) refuseDamaged(dir string) {
