@@ -15,6 +15,34 @@ func (d *draft) evacuate(s fleet.Span) {
 	}
 }
 
+// sendBack goes ahead of new standbys. A cell that has come back is idle while its heirs may
+// be refusing its clients, and the move leaves the span with a standby anyway.
+func (d *draft) sendBack(s fleet.Span) {
+	if origin := d.Notes[s.ID].Origin; d.homeward(s, origin) {
+		d.move(s, origin)
+	}
+}
+
+// homeward reports whether a cell is the one that a span had to leave, and wants it back.
+// One in which its last seed failed must wait like any other.
+func (d *draft) homeward(s fleet.Span, to string) bool {
+	n := d.Notes[s.ID]
+	return to != "" && to == n.Origin && to != n.Shunned && d.live(to) && d.destination(s) == to
+}
+
+// detoured reports whether a span's first standby is being seeded elsewhere, when it could
+// start for home now. Spans turn back one at a time, so that no two count on the same room.
+func (d *draft) detoured(s fleet.Span) bool {
+	origin := d.Notes[s.ID].Origin
+	if s.Standby != nil || s.Incoming == nil || s.Incoming.Cell == origin || !d.homeward(s, origin) {
+		return false
+	}
+	return d.room(s, origin) && !d.broken(s, origin) && !d.standing(s, *s.Incoming).ready() && !slices.ContainsFunc(d.Map.Spans, func(other fleet.Span) bool {
+		return other.Standby == nil && other.Incoming == nil && other.System() == s.System() && d.homeward(other, d.Notes[other.ID].Origin) &&
+			(other.Home.Cell == s.Home.Cell || d.Notes[other.ID].Origin == origin)
+	})
+}
+
 // destination returns the cell that a span must move to, or "".
 func (d *draft) destination(s fleet.Span) string {
 	home, _ := d.Map.Cell(s.Home.Cell)

@@ -14,6 +14,7 @@ func (d *draft) plan() {
 	}
 	d.each(d.setAside)
 	d.each(d.advance)
+	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)
 	d.eachIdle(d.reseed)
 	d.eachIdle(d.evacuate)
@@ -90,6 +91,9 @@ func (d *draft) advance(s fleet.Span) {
 		d.giveUp(s)
 	case d.Notes[s.ID].To != "":
 		d.approach(s)
+	case d.detoured(s):
+		s.Incoming = nil
+		d.put(s, "seed called off")
 	case s.Incoming != nil:
 		d.upgrade(s)
 	}

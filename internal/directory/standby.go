@@ -105,9 +105,13 @@ func (d *draft) leastUsed(s fleet.Span, candidates []string) string {
 	})
 }
 
-// room reports whether a span may be seeded in a cell now. Jobs do not wait for data.
+// room reports whether a span may be seeded in a cell now. Jobs do not wait for data,
+// and a span that is going back waits only for others that are.
 func (d *draft) room(of fleet.Span, to string) bool {
-	rival := func(s fleet.Span) bool { return s.Incoming != nil && s.System() == of.System() }
+	relief := d.homeward(of, to)
+	rival := func(s fleet.Span) bool {
+		return s.Incoming != nil && s.System() == of.System() && (!relief || s.Incoming.Cell == d.Notes[s.ID].Origin)
+	}
 	sending := d.spans(func(s fleet.Span) bool { return rival(s) && s.Home.Cell == of.Home.Cell })
 	taking := d.spans(func(s fleet.Span) bool { return rival(s) && s.Incoming.Cell == to })
 	return len(sending) < d.pace.Seeds && len(taking) < d.pace.Seeds
