@@ -61,6 +61,7 @@ type member struct {
 	feeds    []*feed // They cover the span. Empty until the copy can take shipments.
 	nextPage *seedPlace
 	paging   bool
+	paged    int    // How many this receiver has had.
 	pages    []page // Received, and not yet in a segment.
 }
 

@@ -8,6 +8,9 @@ const (
 
 	minPage = 32 << 10
 
+	// patientPages take about a minute between regions. By then adopted traffic has had its turn.
+	patientPages = 400
+
 	// An answer that takes this long has been queueing on the link.
 	congested = time.Second
 )
@@ -48,13 +51,13 @@ func (p *pace) note(askedAt, now time.Duration, full bool) {
 }
 
 // notePage makes a seed wait its turn. It starts slowly, and goes back toward that
-// pace whenever the clients of either cell feel the load. But it keeps to twice the pace
-// of its span's entries, or it might never catch up with a span that grows.
-func (p *pace) notePage() {
+// pace whenever the clients of either cell feel the load. But the more pages it has had, the
+// nearer it keeps to twice the pace of its span's entries, or it might never catch up with them.
+func (p *pace) notePage(pages int) {
 	if p.crowded {
 		p.page, p.crowded = max(minPage, p.page/2), false
 	} else {
 		p.page = p.page * 9 / 8
 	}
-	p.page, p.live = min(maxLimit, max(p.page, 2*p.live)), 0
+	p.page, p.live = min(maxLimit, max(p.page, 2*p.live*min(pages, patientPages)/patientPages)), 0
 }

@@ -3,11 +3,11 @@ package stream
 import "testing"
 
 func TestASeedSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
-	p := newPace()
+	p, had := newPace(), 0
 	pages := func(n int, crowded bool) int {
 		for range n {
 			p.crowded = p.crowded || crowded
-			p.notePage()
+			p.notePage(had)
 		}
 		return p.page
 	}
@@ -15,7 +15,9 @@ func TestASeedSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
 		t.Errorf("pages were of %d bytes, %d when crowded, and then %d", calm, crowded, again)
 	}
 	pages(6, true)
-	if p.live = 100 << 10; pages(1, true) != 200<<10 {
-		t.Errorf("after 100 KiB of entries, a page was of %d bytes", p.page)
+	for i, want := range []int{minPage, 100 << 10, 200 << 10, 200 << 10} {
+		if p.live, had = 100<<10, i*patientPages/2; pages(1, true) != want {
+			t.Errorf("after 100 KiB of entries, page %d was of %d bytes", had, p.page)
+		}
 	}
 }

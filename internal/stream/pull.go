@@ -150,7 +150,8 @@ func (r *receiver) receive(t *agent.Task, m *member, f *feed, p *eval.Pull, aske
 	}
 	r.pace.note(askedAt, t.Now(), len(entries) >= p.Limit/2)
 	if r.pace.crowded = r.pace.crowded || answer.Crowded; answer.Paged {
-		r.pace.notePage()
+		m.paged++
+		r.pace.notePage(m.paged)
 	}
 	r.queue(t, m, f, p, &answer, codec.NewReader(entries))
 	return true
