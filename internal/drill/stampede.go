@@ -43,10 +43,9 @@ func loseTheBusiestCell(s *stage) {
 	rack := s.darkenARack(heir, others)
 	s.expectAnswers(s.surge.Groups(), adopted.from)
 	s.expectReruns(tasks)
-	s.measureIn("spans that had no new standby yet, when the load ended", float64(s.unprotected(busiest)), nil)
-	s.disperse() // A young store under this load takes minutes to copy.
 	s.settle()
 	s.expectNoneDead(rack...)
+	s.measureIn("seconds from the promotion until the fleet was seen whole, under load", time.Since(adopted.from).Seconds(), nil)
 }
 
 func loseARegion(s *stage) {
@@ -64,21 +63,25 @@ func loseARegion(s *stage) {
 	s.expectNoneDead(s.nodesOf(region)...)
 	calm()
 
-	back := s.returnUnderLoad(lost)
-	s.tabulate("return", back)
-	s.measureNeighbors("as the region returned", usual, back, others)
-	s.expectAnswers(s.surge.Groups(), back.from)
-	s.disperse()
+	back := phase{from: time.Now()}
+	s.failBackTogether(lost)
 	for _, name := range lost {
 		s.bringBack(name)
 	}
+	s.measureIn("seconds from the return until every span was back, under load", time.Since(back.from).Seconds(), nil)
+	s.expectAnswers(s.surge.Groups(), time.Now())
 	s.expectReruns(tasks)
+	after := s.observe(s.Duration / 3)
+	back.to = after.to
+	s.tabulate("return", phase{from: back.from, to: after.from})
+	s.tabulate("after", after)
+	s.measureNeighbors("as the region returned", usual, back, others)
+	s.measureUntil("the return until all traffic was served in full", back, s.surge.Groups().GoodFrom(back.from, back.to, time.Second, servedInFull), 0)
+	s.measureInAtLeast("% of all traffic that was served in the end", 100*after.of(s.surge.Groups()).Served(), 100*crowd.InFull)
 }
 
-// returnUnderLoad brings cells back all at once, and watches until their failback has
-// made room for everybody, or for a few times the drill's duration.
-func (s *stage) returnUnderLoad(lost []string) phase {
-	back := phase{from: time.Now()}
+// failBackTogether brings cells back all at once, and begins to give them their spans.
+func (s *stage) failBackTogether(lost []string) {
 	defer s.note("begin to fail back to", lost)()
 	s.liftAll()
 	for _, name := range lost {
@@ -88,18 +91,6 @@ func (s *stage) returnUnderLoad(lost []string) phase {
 			return err
 		})
 	}
-	for {
-		back.to = s.observe(time.Second).to
-		if inFull := s.surge.Groups().GoodFrom(back.from, back.to, time.Second, servedInFull); inFull.Before(back.to) || back.to.Sub(back.from) > 4*s.Duration {
-			s.measureUntil("the return until all traffic was served in full", back, inFull, 0)
-			return back
-		}
-	}
-}
-
-// unprotected counts the spans that have no standby, or one in a cell that is gone.
-func (s *stage) unprotected(gone string) int {
-	return len(slices.DeleteFunc(s.spans(), func(span admin.SpanStatus) bool { return span.Standby != "" && span.Standby != gone }))
 }
 
 // offerThePeak includes the shoppers of a cell that is gone, who have not gone.

@@ -107,11 +107,6 @@ func (s *stage) keysOf(home string) func(key string) bool {
 	}
 }
 
-// wasHome reports whether a cell was first home to a span, or to the one that it split from.
-func (u *surge) wasHome(home string, span admin.RangeStatus) bool {
-	return slices.ContainsFunc(u.spans, func(r admin.RangeStatus) bool { return r.Cell == home && r.First <= span.First && span.Last <= r.Last })
-}
-
 // findCapacity loads every cell alike, so that each also bears its share of the streams.
 func (s *stage) findCapacity() {
 	defer s.recorder.Fault("find the capacity")()

@@ -118,9 +118,6 @@ func (s *stage) measureLeases(p phase, homes ...string) {
 	if s.Cells == 1 {
 		return
 	}
-	for _, span := range s.ranges() { // A span that is moved begins its new epoch with no lease.
-		homes = slices.DeleteFunc(slices.Clone(homes), func(home string) bool { return span.Cell != home && s.surge.wasHome(home, span) })
-	}
 	s.measureIn("requests that found a healthy home without its lease", float64(p.of(s.shoppersOf(homes...)).NoLease), new(0.0))
 }
 
