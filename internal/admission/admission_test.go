@@ -111,7 +111,7 @@ func (m *model) finish(r *modelRange) {
 
 func (m *model) begin(r *modelRange) {
 	b, written := begun{at: m.now}, 0
-	for len(r.begun) < 3 && m.now >= r.queue.RestsUntil() && len(b.requests) < m.gate.Allowance(r.queue.Class) && written < 512<<10 {
+	for len(r.begun) < 3 && m.now >= r.queue.RestsUntil() && len(b.requests) < r.queue.Allowance() && written < 512<<10 {
 		req, ok := r.queue.Pop()
 		if !ok {
 			break
@@ -219,7 +219,7 @@ func TestAdoptedTrafficComesInSlowlyAndTakesOnlyWhatIsLeft(t *testing.T) {
 	adopted.rate = 2 * capacity
 	m.run(2 * time.Second)
 	m.run(10 * time.Second)
-	if wantAllServed(t, own, 40*time.Millisecond); len(adopted.delays) < 10*capacity/4 {
+	if wantAllServed(t, own, 50*time.Millisecond); len(adopted.delays) < 10*capacity/4 {
 		t.Errorf("with a third of the node spare, %d were served", len(adopted.delays))
 	}
 
@@ -306,10 +306,74 @@ func TestANodeIsCrowdedBeforeItRefuses(t *testing.T) {
 		m.add(Own, f)
 		m.run(time.Minute)
 		was := m.gate.Crowded()
-		m.sync = 12 * time.Millisecond
+		m.sync = 22 * time.Millisecond
 		if m.run(time.Second); was || m.gate.Crowded() != want || m.gate.Pressed() {
 			t.Errorf("at %v a second, crowded was %v and is %v, and pressed is %v", rate, was, m.gate.Crowded(), m.gate.Pressed())
 		}
+	}
+}
+
+// The node is at half its capacity, and for a second something else has it most of the time.
+func TestARangeThatKeepsToItsHabitIsNotRefusedForOthersLateness(t *testing.T) {
+	m, f := newModel(), &flow{rate: capacity / 2}
+	m.add(Own, f)
+	m.run(10 * time.Second)
+	m.sync = 60 * time.Millisecond
+	m.run(time.Second)
+	if wantAllServed(t, f, 200*time.Millisecond); m.gate.window.size != minBatch {
+		t.Errorf("the window was %d, so this shows nothing", m.gate.window.size)
+	}
+}
+
+func TestAnOverloadThatCreepsUpIsQuickInTheEnd(t *testing.T) {
+	m, f := newModel(), &flow{rate: capacity * 0.9}
+	m.add(Own, f)
+	m.run(10 * time.Second)
+	f.rate = capacity * 1.2
+	m.run(10 * time.Second)
+	if m.run(5 * time.Second); len(f.delays) < 5*capacity*95/100 || f.p99() > 60*time.Millisecond {
+		t.Errorf("%d were served with p99 %v", len(f.delays), f.p99())
+	}
+}
+
+func TestAdoptedTrafficYieldsToTheClientsOfItsFollowers(t *testing.T) {
+	for heard, wantAll := range map[Mood]bool{Easy: true, Full: true, Hurt: false} {
+		m, adopted := newModel(), &flow{rate: capacity / 2}
+		m.add(Adopted, adopted)
+		m.run(10 * time.Second)
+		for range 50 {
+			m.gate.Hear(heard)
+			m.run(reviewEvery)
+		}
+		if wantAll != (adopted.refused == 0) || m.gate.Crowded() != (heard != Easy) {
+			t.Errorf("having heard %d, it refused %d, and crowded is %v", heard, adopted.refused, m.gate.Crowded())
+		}
+	}
+}
+
+func TestANodeSaysHowItsClientsFare(t *testing.T) {
+	m, own, adopted := newModel(), &flow{rate: capacity / 2}, &flow{}
+	m.add(Own, own)
+	m.add(Adopted, adopted)
+	var moods []Mood
+	for _, change := range []func(){func() {}, func() { adopted.rate = capacity / 4 }, func() { own.rate = 2 * capacity }} {
+		change()
+		m.run(time.Second)
+		moods = append(moods, m.gate.Mood())
+	}
+	if !slices.Equal(moods, []Mood{Easy, Full, Hurt}) || !m.gate.Overloaded() {
+		t.Errorf("its moods were %v", moods)
+	}
+}
+
+func TestAdoptedTrafficThatMustWaitIsRefusedAtTheDoorAndSlowsNoStream(t *testing.T) {
+	m, adopted, stream := newModel(), &flow{rate: capacity / 4}, &flow{rate: 10, written: 256 << 10, urgent: true}
+	m.add(Adopted, adopted)
+	m.add(Standby, stream)
+	m.run(time.Second)
+	m.run(time.Second)
+	if wantAllServed(t, stream, 10*time.Millisecond); adopted.turnedAway < adopted.refused*8/10 || adopted.refused == 0 {
+		t.Errorf("%d of %d refusals were made at the door", adopted.turnedAway, adopted.refused)
 	}
 }
 

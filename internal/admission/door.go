@@ -63,14 +63,22 @@ func (q *Queue[T]) tendDoor() {
 	}
 	for l := plain; l < lanes; l++ {
 		room := unlimited
-		if q.gate.now < q.shedUntil[l] && q.gate.queued > crowd {
-			room = max(0, max(minBatch, q.tally.served[l]*int(target)/int(reviewEvery))-len(q.lanes[l]))
+		if q.gate.now < q.shedUntil[l] && q.gate.thronged() {
+			room = max(0, max(q.leastRoom(), q.tally.served[l]*int(target)/int(reviewEvery))-len(q.lanes[l]))
 		}
 		if left := q.door.room[l].Swap(int32(room)); left < 0 {
 			q.gate.noteRefusals(q.Class, int(-left))
 			q.shedUntil[l] = q.gate.now + grace
 		}
 	}
+}
+
+// leastRoom keeps a door from starving its range while the node's turns are long.
+func (q *Queue[T]) leastRoom() int {
+	if q.Class == Adopted {
+		return min(minBatch, 3*q.Allowance())
+	}
+	return max(minBatch, q.habit.allowance())
 }
 
 func (q *Queue[T]) markHot() {

@@ -25,6 +25,15 @@ const (
 	Standby              // Another cell's stream, and reads of what it has copied.
 )
 
+// A Mood is how a node's clients fare.
+type Mood uint8
+
+const (
+	Easy Mood = iota
+	Full      // Some are being refused.
+	Hurt      // The cell's own have been refused or kept waiting, for more than a moment.
+)
+
 // A Cost measures work, in small requests.
 type Cost float64
 
@@ -51,14 +60,19 @@ type Gate struct {
 	adopted valve
 	standby valve
 
-	queued  int // In all the node's queues.
-	next    time.Duration
-	refused [Standby + 1]int // Since the last review.
-	doors   atomic.Pointer[Doors]
+	queued     int // In all the node's queues.
+	next       time.Duration
+	turnedAway int              // Between the last two reviews.
+	refused    [Standby + 1]int // Since the last review.
+	doors      atomic.Pointer[Doors]
 
-	pressedUntil time.Duration
-	crowdedUntil time.Duration
-	total        uint64
+	mood, heard Mood
+	suffered    bool // At the last review.
+
+	overloadedUntil time.Duration
+	pressedUntil    time.Duration
+	crowdedUntil    time.Duration
+	total           uint64
 }
 
 const (
@@ -68,7 +82,10 @@ const (
 	// pressure is how long a node counts as pressed after it has refused anything.
 	pressure = time.Second
 
-	// crowd is how many requests must be waiting at a node before it refuses any
+	// linger is how long it counts as crowded or overloaded: long enough for a seed to hear of it.
+	linger = 3 * reviewEvery
+
+	// crowd is how many requests must be waiting at a node, or newly refused, before it refuses any
 	// for delay. Fewer than that are slow for some reason that refusing would not cure.
 	crowd = 128
 )
@@ -95,33 +112,41 @@ func (g *Gate) Advance(now time.Duration) {
 }
 
 func (g *Gate) review(elapsed time.Duration) {
-	foreground := g.refused[Own] + g.refused[Adopted]
-	if foreground > 0 {
+	g.turnedAway = g.refused[Own] + g.refused[Adopted]
+	refusing := g.turnedAway > 0
+	if refusing {
 		g.pressedUntil = g.now + pressure
 	}
-	many := g.own.requests > crowd // A few may be slow for any reason.
-	suffers := g.own.review()
-	if foreground > 0 || many && suffers {
-		g.crowdedUntil = g.now + 3*reviewEvery
+	if g.refused[Own] > 0 {
+		g.overloadedUntil = g.now + linger
 	}
-	g.adopted.review(elapsed, suffers || g.refused[Own] > 0)
-	g.standby.review(elapsed, foreground > 0)
-	g.refused = [Standby + 1]int{}
+	many := g.own.requests > crowd // A few may be slow for any reason.
+	suffers := g.own.review(g.refused[Adopted] > 0) || g.refused[Own] > 0
+	if g.mood = Easy; refusing || many && suffers {
+		g.crowdedUntil = g.now + linger
+	}
+	if suffers && g.suffered && g.now < g.crowdedUntil {
+		g.mood = Hurt
+	} else if refusing {
+		g.mood = Full
+	}
+	if g.heard != Easy {
+		g.crowdedUntil = g.now + linger
+	}
+	g.adopted.review(elapsed, suffers || g.heard == Hurt, g.refused[Own] > 0)
+	g.standby.review(elapsed, false, g.refused[Own] > 0)
+	g.refused, g.suffered, g.heard = [Standby + 1]int{}, suffers, Easy
 }
+
+// Mood returns what the node tells its peers of its clients.
+func (g *Gate) Mood() Mood { return g.mood }
+
+// Hear gives the Mood of a node that follows one of this one's adopted or standby ranges.
+// It bears that range's writes too, and the leader may have no clients to feel them by.
+func (g *Gate) Hear(m Mood) { g.heard = max(g.heard, m) }
 
 // Adopt says that the node's cell has taken over spans. Their traffic starts from a trickle.
 func (g *Gate) Adopt() { g.adopted.rate = g.adopted.floor }
-
-// Allowance returns how many requests a range may put in its next batch.
-func (g *Gate) Allowance(class Class) int {
-	switch class {
-	case System:
-		return MaxBatch
-	case Adopted:
-		return min(g.window.size, g.adopted.portion())
-	}
-	return g.window.size
-}
 
 // Finished tells the Gate how a batch fared.
 func (g *Gate) Finished(b Batch) {
@@ -150,11 +175,17 @@ func (g *Gate) Gather(taken int) time.Duration {
 func (g *Gate) Pressed() bool { return g.now < g.pressedUntil }
 
 // Crowded comes before Pressed: clients are being refused, or only kept waiting longer
-// than is usual. Seeds then slow down.
+// than is usual, here or at a node that it has heard. Seeds into it then slow down.
 func (g *Gate) Crowded() bool { return g.now < g.crowdedUntil }
+
+// Overloaded reports whether the node is refusing its cell's own traffic.
+func (g *Gate) Overloaded() bool { return g.now < g.overloadedUntil }
 
 // Refused returns how many requests the node has refused for load.
 func (g *Gate) Refused() uint64 { return g.total }
+
+// thronged counts those just refused, or a door would fly open whenever it had emptied its queue.
+func (g *Gate) thronged() bool { return max(g.queued, g.turnedAway) > crowd }
 
 func (g *Gate) valveOf(class Class) *valve {
 	switch class {

@@ -57,6 +57,7 @@ type Queue[T any] struct {
 	turn  uint8
 
 	tally tally
+	habit habit
 
 	watch       watch
 	standsUntil time.Duration
@@ -89,6 +90,19 @@ func NewQueue[T any](gate *Gate, refuse func(T)) *Queue[T] {
 // Len returns how many requests are waiting.
 func (q *Queue[T]) Len() int { return q.count }
 
+// Allowance returns how many requests the range may put in its next batch.
+func (q *Queue[T]) Allowance() int {
+	switch g := q.gate; q.Class {
+	case System:
+		return MaxBatch
+	case Own:
+		return max(g.window.size, q.habit.allowance())
+	case Adopted:
+		return min(g.window.size, g.adopted.portion())
+	}
+	return q.gate.window.size
+}
+
 // Push adds a request, or refuses it. An urgent one is the fleet's own, and not a client's.
 func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent bool) {
 	w := waiter[T]{request: request, arrived: q.gate.now, deadline: q.gate.now + GiveUp, size: int32(cmd.Size()), tag: uint8(p)}
@@ -98,6 +112,8 @@ func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent 
 	l, spare := q.door.laneFor(cmd, p), 0
 	if urgent {
 		l, spare = internal, 1
+	} else {
+		q.habit.arrived++
 	}
 	if q.count >= maxQueued<<spare || q.size >= maxQueuedSize<<spare {
 		q.Refuse(request)
@@ -168,10 +184,11 @@ func (q *Queue[T]) Shed() {
 	now := q.gate.now
 	q.closeTally()
 	q.observe()
+	q.habit.advance(now, q.standing())
 	for l := range lanes {
 		for len(q.lanes[l]) > 0 {
 			head := &q.lanes[l][0]
-			if late := now-head.arrived > target; late && l != internal && q.standing() && q.gate.queued > crowd {
+			if late := now-head.arrived > target; late && l != internal && q.standing() && q.gate.thronged() {
 				q.shedUntil[l] = now + grace
 			} else if now < head.deadline {
 				break

@@ -18,35 +18,41 @@ const (
 	wideOpen = Cost(1 << 30)
 
 	// At each review. From its floor, the adopted rate grows a hundredfold in 5 s.
-	opening, closing = 1.1, 0.8
+	opening, easing, closing = 1.1, 0.9, 0.8
 )
 
-func (v *valve) review(elapsed time.Duration, yield bool) {
+// review eases off for delay, and closes sooner for refusals. Delay has other causes too, so
+// a valve that closed much quicker than it opens would shut for them, and relieve nobody.
+func (v *valve) review(elapsed time.Duration, delayed, refused bool) {
 	v.used = max(v.busiest/Cost(elapsed.Seconds()), v.used*closing) // A hiccup must not pass for idleness.
-	if yield {
+	switch {
+	case refused:
 		v.rate = max(v.floor, min(v.rate, 2*v.used)*closing)
-	} else if v.rate < 4*v.used {
+	case delayed:
+		v.rate = max(v.floor, min(v.rate, 2*v.used)*easing)
+	case v.rate < 4*v.used:
 		v.rate = min(wideOpen, v.rate*opening)
 	}
 	v.busiest = 0
 }
 
 // portion returns the requests that a range may send at once without being bursty.
-func (v *valve) portion() int { return 1 + int(v.rate/200) }
+func (v *valve) portion() int { return 1 + int(v.rate/100) }
 
 // comfort watches how long the cell's own requests take, against what is usual.
 type comfort struct {
 	usual    time.Duration
 	total    time.Duration // Since the last review.
 	requests int
+	reviews  int // That usual rests on.
 }
 
 const (
 	// Own traffic suffers at twice its usual delay, within these bounds.
-	leastHurt, mostHurt = 10 * time.Millisecond, 25 * time.Millisecond
+	leastHurt, mostHurt = 20 * time.Millisecond, 40 * time.Millisecond
 
-	// habit is the reviews that it takes for a delay to become usual.
-	habit = 300
+	// custom is the reviews that it takes for a delay to become usual.
+	custom = 300
 )
 
 func (c *comfort) note(b Batch) {
@@ -54,13 +60,18 @@ func (c *comfort) note(b Batch) {
 	c.requests += b.Requests
 }
 
-func (c *comfort) review() (suffers bool) {
+// review learns nothing while adopted traffic is held back. The delay is then whatever
+// the valve allows, and would creep up if it became usual.
+func (c *comfort) review(holdingBack bool) (suffers bool) {
 	if c.requests == 0 {
 		return false
 	}
 	mean := c.total / time.Duration(c.requests)
 	suffers = mean > min(max(2*c.usual, leastHurt), mostHurt)
-	c.usual += (mean - c.usual) / habit
+	if !holdingBack {
+		c.reviews = min(c.reviews+1, custom)
+		c.usual += (mean - c.usual) / time.Duration(c.reviews)
+	}
 	c.total, c.requests = 0, 0
 	return suffers
 }

@@ -152,6 +152,7 @@ func (h *Host) Submit(req *replica.Request) {
 // End finishes a turn, and returns the latest time at which the next must begin.
 func (h *Host) End() time.Duration {
 	h.peers.SetFitness(h.fitness.at(h.now.Mono, h.diskHangs()))
+	h.peers.SetMood(h.gate.Mood())
 	for _, node := range h.peers.Judge() {
 		h.peerChanged(node)
 	}

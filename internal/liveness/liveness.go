@@ -37,10 +37,11 @@ type Fitness struct {
 // A Beat is what one node tells another, again and again.
 type Beat struct {
 	Fitness
-	Hears  bool    // The sender hears the receiver. This exposes a one-way cut.
-	Needs  bool    // The sender wants beats in return, even from a node that has lost its disk.
-	Alert  bool    // The sender wants them at the quick pace.
-	Claims []Claim // Among the ranges that the two share, in order.
+	Mood   admission.Mood // It changes too often to be worth a beat of its own.
+	Hears  bool           // The sender hears the receiver. This exposes a one-way cut.
+	Needs  bool           // The sender wants beats in return, even from a node that has lost its disk.
+	Alert  bool           // The sender wants them at the quick pace.
+	Claims []Claim        // Among the ranges that the two share, in order.
 }
 
 // A Peer is the verdict on one node.
@@ -60,6 +61,7 @@ const (
 type Monitor struct {
 	self     cell.NodeID
 	fitness  Fitness
+	mood     admission.Mood
 	patience patience
 	now      time.Duration
 	nextBeat time.Duration // At the quick pace.
@@ -91,6 +93,10 @@ func (m *Monitor) Interval() time.Duration { return m.patience.base / 3 }
 
 // Silence is how long a peer may be quiet, at present.
 func (m *Monitor) Silence() time.Duration { return m.patience.limit() }
+
+// Leeway is how much longer than usual anything may take, while this node is kept
+// waiting for a processor. It is zero until that is for longer than an Interval.
+func (m *Monitor) Leeway() time.Duration { return 3 * max(0, m.patience.worst-m.Interval()) }
 
 // linger is how long a node stays alert to a peer, and how long beats go on
 // between two nodes that share no range. It must span the gap between slow beats.
@@ -198,6 +204,17 @@ func (m *Monitor) Peer(node cell.NodeID) Peer {
 // Up reports whether this node and another hear each other.
 func (m *Monitor) Up(node cell.NodeID) bool { return m.Peer(node).Up }
 
+// Mood returns what another node last said of its clients, if it is still heard.
+func (m *Monitor) Mood(node cell.NodeID) admission.Mood {
+	if i, ok := m.find(node); ok && m.links[i].hearing {
+		return m.links[i].theirs.Mood
+	}
+	return admission.Easy
+}
+
+// SetMood changes what this node's next beats say of its clients.
+func (m *Monitor) SetMood(mood admission.Mood) { m.mood = mood }
+
 // Claims reports whether a node's last beat made a claim.
 func (m *Monitor) Claims(node cell.NodeID, claim Claim) bool {
 	i, ok := m.find(node)
@@ -271,7 +288,7 @@ func (m *Monitor) Beat(send func(cell.NodeID, Beat)) (next time.Duration) {
 	for _, l := range m.links {
 		quick := m.alert(l) || l.hearing && l.theirs.Alert
 		if m.beatsTo(l) && (l.urgent || slowDue || quick && quickDue) {
-			send(l.node, Beat{Fitness: m.fitness, Hears: l.hearing, Needs: l.shared || m.alert(l), Alert: m.alert(l), Claims: l.claims})
+			send(l.node, Beat{Fitness: m.fitness, Mood: m.mood, Hears: l.hearing, Needs: l.shared || m.alert(l), Alert: m.alert(l), Claims: l.claims})
 			l.urgent = false
 		}
 		if quick {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/admission"
 	"github.com/cellstone/cellstone/internal/cell"
 )
 
@@ -214,6 +215,25 @@ func TestOnlyANodeThatIsOftenVeryLateIsCrowded(t *testing.T) {
 		p := sharing(true)
 		p.delay(c.delays...)
 		within(t, fmt.Sprint("the crowding after ", c.delays), p.a.Crowding(), c.least, c.most)
+	}
+}
+
+func TestLeewayIsOnlyForANodeThatIsKeptWaiting(t *testing.T) {
+	for delay, want := range map[time.Duration]time.Duration{silence / 4: 0, silence: 2 * silence} {
+		p := sharing(true)
+		p.delay(delay)
+		within(t, fmt.Sprint("the leeway after ", delay), p.a.Leeway(), want/2, want)
+	}
+}
+
+func TestAPeersMoodCountsWhileItIsHeard(t *testing.T) {
+	p := sharing(true)
+	p.b.SetMood(admission.Hurt)
+	p.run(silence)
+	heard, changes := p.a.Mood(2), p.a.changes
+	p.b.paused = true
+	if p.run(2 * silence); heard != admission.Hurt || changes != 0 || p.a.Mood(2) != admission.Easy {
+		t.Errorf("its mood was %d, with %d changes, and is %d", heard, changes, p.a.Mood(2))
 	}
 }
 

@@ -63,7 +63,6 @@ func (t *tenure) serve() {
 	}
 	t.eval.Stored(r.stored)
 	t.eval.Begin(r.env.Host.Time())
-	t.eval.SetCrowded(r.env.Gate.Crowded())
 	if t.queue.Len() == 0 && !t.sweep || !t.hasRoom() {
 		return
 	}
@@ -73,6 +72,7 @@ func (t *tenure) serve() {
 	}
 	if r.now() >= t.queue.RestsUntil() {
 		t.queue.Class = t.class()
+		t.giveWay()
 		t.commit(t.evaluate())
 	}
 	if t.queue.Len() > 0 {
@@ -90,6 +90,19 @@ func (t *tenure) class() admission.Class {
 		return admission.Adopted
 	}
 	return admission.Own
+}
+
+// giveWay has a range of a lower class heed the clients of all its replicas' nodes. It also
+// tells seeds when to slow down. Reading a page costs little beside storing it, so a home
+// asks for that only when it must, and an heir with no room can still give spans back.
+func (t *tenure) giveWay() {
+	r, gate := t.replica, t.replica.env.Gate
+	if t.queue.Class > admission.Own {
+		for _, id := range r.state.Range.Voters() {
+			gate.Hear(r.env.Peers.Mood(id.Node()))
+		}
+	}
+	t.eval.SetCrowded(gate.Overloaded() || t.queue.Class == admission.Standby && gate.Crowded())
 }
 
 // strain is the leader's own, or the least that a majority is within. One follower
@@ -116,7 +129,7 @@ func (t *tenure) evaluate() batch {
 			r.env.Host.Halt(err)
 		}
 	}
-	b, full, answered := make(batch, 0, min(t.queue.Len(), r.env.Gate.Allowance(t.queue.Class))), t.full(), 0
+	b, full, answered := make(batch, 0, min(t.queue.Len(), t.queue.Allowance())), t.full(), 0
 	for len(b) < cap(b) && t.eval.Size()+answered < maxEntrySize {
 		req, ok := t.queue.Pop()
 		if !ok {

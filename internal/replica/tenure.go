@@ -210,7 +210,7 @@ func (t *tenure) watchDisk() {
 
 func (t *tenure) diskIsSlow() bool {
 	r := t.replica
-	return t.overdue.index != 0 && r.now()-t.overdue.since >= slowDisk+3*r.env.Peers.Crowding()
+	return t.overdue.index != 0 && r.now()-t.overdue.since >= slowDisk+r.env.Peers.Leeway()
 }
 
 // checkAmnesia looks for a rejection that contradicts an acknowledgment. The
