@@ -16,6 +16,10 @@ type OutputRequest struct {
 	FirstEpoch job.LeaseEpoch `json:"first_epoch,omitempty"` // Runs under older leases are left out.
 	Task       *int           `json:"task,omitempty"`        // By default, all.
 	Cursor     Cursor         `json:"cursor,omitempty"`      // From the last page.
+
+	// Tail asks instead for at most so many of the last lines, from the latest few
+	// runs. It costs little however much they have printed, and gives no cursor.
+	Tail int `json:"tail,omitempty"`
 }
 
 // A Cursor says how far each run has been read.

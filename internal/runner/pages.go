@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,9 @@ import (
 const (
 	pageSize     = 256 << 10
 	lineOverhead = 128 // About what JSON adds.
+
+	tailRuns = 8
+	tailSize = 32 << 10 // Of each run.
 )
 
 // A source is one run's output, and its next line.
@@ -25,6 +29,9 @@ func cursorKey(id runID) string { return fmt.Sprintf("%d.%d", id.Task.Index, id.
 
 // Output merges what a job's runs have printed on this node, ended runs too.
 func (r *Runner) Output(_ context.Context, req admin.OutputRequest) (admin.OutputPage, error) {
+	if req.Tail > 0 {
+		return r.tail(req), nil
+	}
 	page := admin.OutputPage{Lines: []admin.OutputLine{}, Cursor: admin.Cursor{}}
 	var sources []source // Those with a line, the earliest last.
 	advance := func(s source) {
@@ -34,15 +41,13 @@ func (r *Runner) Output(_ context.Context, req admin.OutputRequest) (admin.Outpu
 			sources = slices.Insert(sources, i, s)
 		}
 	}
-	for _, f := range r.site.folders.list() {
-		if id := f.id; id.Task.Job == req.Job && id.Epoch >= req.FirstEpoch && (req.Task == nil || *req.Task == id.Task.Index) {
-			if offset := req.Cursor[cursorKey(id)]; offset > 0 {
-				page.Cursor[cursorKey(id)] = offset
-			}
-			reader := output.NewReader(r.site.folders.path(id), page.Cursor[cursorKey(id)])
-			defer reader.Close()
-			advance(source{id: id, reader: reader})
+	for _, id := range r.runsAskedFor(req) {
+		if offset := req.Cursor[cursorKey(id)]; offset > 0 {
+			page.Cursor[cursorKey(id)] = offset
 		}
+		reader := output.NewReader(r.site.folders.path(id), page.Cursor[cursorKey(id)])
+		defer reader.Close()
+		advance(source{id: id, reader: reader})
 	}
 	for size := 0; len(sources) > 0 && size < pageSize; {
 		next := sources[len(sources)-1]
@@ -54,6 +59,27 @@ func (r *Runner) Output(_ context.Context, req admin.OutputRequest) (admin.Outpu
 	}
 	page.More = len(sources) > 0
 	return page, nil
+}
+
+func (r *Runner) runsAskedFor(req admin.OutputRequest) (ids []runID) {
+	for _, f := range r.site.folders.list() {
+		if id := f.id; id.Task.Job == req.Job && id.Epoch >= req.FirstEpoch && (req.Task == nil || *req.Task == id.Task.Index) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (r *Runner) tail(req admin.OutputRequest) admin.OutputPage {
+	ids, lines := r.runsAskedFor(req), []admin.OutputLine{}
+	slices.SortFunc(ids, func(a, b runID) int { return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), a.Task.Index-b.Task.Index) })
+	for _, id := range ids[:min(len(ids), tailRuns)] {
+		for _, line := range output.Tail(r.site.folders.path(id), tailSize) {
+			lines = append(lines, r.lineOf(source{id: id, line: line}))
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b admin.OutputLine) int { return a.Time.Compare(b.Time) })
+	return admin.OutputPage{Lines: lines[max(len(lines)-req.Tail, 0):]}
 }
 
 func (r *Runner) lineOf(s source) admin.OutputLine {

@@ -87,3 +87,18 @@ func TestWhatTheDiskRefusesIsDropped(t *testing.T) {
 		t.Errorf("got %v", lines)
 	}
 }
+
+func TestATailHasOnlyWholeLines(t *testing.T) {
+	const record = int64(len("1234567890123456 1 1 1 0000\n"))
+	dir := t.TempDir()
+	w := NewWriter(dir, 1000)
+	for i := range 100 {
+		w.Copy(Stdout, strings.NewReader(fmt.Sprintf("1 1 %04d\n", i))) // Its end could pass for a record.
+	}
+	all := texts(readAll(dir, 0))
+	for size := range 40 * record {
+		if got, want := texts(Tail(dir, size)), all[max(len(all)-int(size/record), 0):]; !slices.Equal(got, want) {
+			t.Fatalf("the last %d bytes are %q, not %q", size, got, want)
+		}
+	}
+}

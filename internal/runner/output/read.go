@@ -2,6 +2,7 @@ package output
 
 import (
 	"bufio"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -45,6 +46,32 @@ func NewReader(dir string, offset int64) *Reader {
 		r.starts = append(r.starts, start)
 	}
 	return r
+}
+
+// Tail returns the whole lines among the last size bytes that a run has stored.
+func Tail(dir string, size int64) (lines []Line) {
+	end := endOf(dir)
+	from := max(end-size-1, 0) // With the newline before, if a line starts just there.
+	r := NewReader(dir, from)
+	defer r.Close()
+	if from > 0 && r.open() && r.offset == from {
+		torn, _ := r.buffer.ReadString('\n')
+		r.offset += int64(len(torn))
+	}
+	for line, ok := r.Next(); ok && line.Next <= end; line, ok = r.Next() {
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// endOf returns the offset after all that a run has stored.
+func endOf(dir string) int64 {
+	for _, start := range NewReader(dir, math.MaxInt64).starts {
+		if info, err := os.Stat(segmentPath(dir, start)); err == nil {
+			return start + info.Size()
+		}
+	}
+	return 0
 }
 
 // Next returns the next whole line, if there is one.
