@@ -40,7 +40,7 @@ var layers = []layer{
 	{name: "wiring", packages: "node", imports: "certificates tasks faults doors backups core client operations cell protocol values"},
 	{name: "tasks", packages: "process runner", imports: "operations cell"},
 	{name: "faults", packages: "fault", imports: "protocol"},
-	{name: "doors", packages: "courier events gateway gossip membership metrics operator session transport warden", imports: "backups certificates files core client operations cell protocol values"},
+	{name: "doors", packages: "console courier events gateway gossip health membership metrics operator session transport warden", imports: "backups certificates files core client operations cell protocol values"},
 	{name: "certificates", packages: "authority", imports: "files core protocol"},
 	{name: "files", packages: "durable"},
 	{name: "backups", packages: "backup", imports: "core operations values"},
@@ -50,7 +50,7 @@ var layers = []layer{
 	{name: "operations", packages: "admin", imports: "cell protocol"},
 	{name: "cell", packages: "cell fleet job", imports: "values", pure: true},
 	{name: "protocol", packages: "route wire", imports: "values"},
-	{name: "values", packages: "bytesize codec keyspace kv", pure: true},
+	{name: "values", packages: "bytesize codec keyspace kv traffic", pure: true},
 }
 
 // impure lists the packages and functions that a pure package may not use.

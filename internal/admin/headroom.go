@@ -10,6 +10,15 @@ type Load struct {
 	Busy         float64 `json:"busy"`           // Of its busiest node, from 0 to 1.
 	Refusing     bool    `json:"refusing"`       // For load.
 
+	AnsweredPerS int `json:"answered_per_s"` // Leaves out the fleet's own work, such as standbys' pulls.
+	RefusedPerS  int `json:"refused_per_s"`
+
+	// From a request's arrival at a node to its answer. Both are zero if there was none.
+	P50Ms float64 `json:"p50_ms"`
+	P99Ms float64 `json:"p99_ms"`
+
+	Hottest []HotRange `json:"hot_ranges,omitempty"` // The busiest first.
+
 	// The cell has been seen to refuse load at about CapacityPerS if Reached is set.
 	// Otherwise that is an estimate, and errs low.
 	CapacityPerS int  `json:"capacity_per_s"`
@@ -18,6 +27,15 @@ type Load struct {
 	Copies    map[uint32]int      `json:"requests_by_copy,omitempty"` // A second, by the cell's own IDs.
 	FreeBytes uint64              `json:"free_bytes"`                 // On the disks of its storage nodes.
 	Pools     map[string]PoolLoad `json:"pools,omitempty"`
+}
+
+// A HotRange is one of a cell's busiest.
+type HotRange struct {
+	ID           uint64 `json:"id"`
+	Table        string `json:"table"`
+	Leader       string `json:"leader"`
+	RequestsPerS int    `json:"requests_per_s"`
+	Bytes        uint64 `json:"bytes"`
 }
 
 // PoolLoad is what a pool's tasks have set aside, and what its live nodes have left.

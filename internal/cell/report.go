@@ -1,6 +1,9 @@
 package cell
 
-import "github.com/cellstone/cellstone/internal/keyspace"
+import (
+	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/traffic"
+)
 
 // A Survey is what a node's replicas look like from inside, right now. All of
 // it can be recomputed, so the cell never waits for one.
@@ -17,10 +20,13 @@ type Survey struct {
 
 // Use is how hard a node has worked for clients in the last few seconds.
 type Use struct {
-	Requests    map[keyspace.TableID]int `json:"requests,omitempty"` // A second, in the ranges that it leads.
-	BusyPercent int                      `json:"busy_percent,omitempty"`
-	Refusing    bool                     `json:"refusing,omitempty"` // More than one in a hundred, for load.
-	FreeBytes   uint64                   `json:"free_bytes,omitempty"`
+	Requests     map[keyspace.TableID]int `json:"requests,omitempty"` // A second, in the ranges that it leads.
+	BusyPercent  int                      `json:"busy_percent,omitempty"`
+	Refusing     bool                     `json:"refusing,omitempty"` // More than one in a hundred, for load.
+	FreeBytes    uint64                   `json:"free_bytes,omitempty"`
+	AnsweredPerS int                      `json:"answered_per_s,omitempty"` // Unlike Requests, only clients' own.
+	RefusedPerS  int                      `json:"refused_per_s,omitempty"`
+	Latency      traffic.Histogram        `json:"latency,omitzero"`
 }
 
 // Counters count from the start of a node's process.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/traffic"
 )
 
 const (
@@ -73,6 +74,7 @@ func (e *Estimate) Load(uses []cell.Use) *admin.Load {
 
 func sum(uses []cell.Use) admin.Load {
 	load := admin.Load{Copies: map[uint32]int{}}
+	var latency traffic.Histogram
 	for _, use := range uses {
 		for table, rate := range use.Requests {
 			load.Copies[uint32(table)] += rate
@@ -80,6 +82,11 @@ func sum(uses []cell.Use) admin.Load {
 		}
 		load.Busy, load.Refusing = max(load.Busy, float64(use.BusyPercent)/100), load.Refusing || use.Refusing
 		load.FreeBytes += use.FreeBytes
+		load.AnsweredPerS, load.RefusedPerS = load.AnsweredPerS+use.AnsweredPerS, load.RefusedPerS+use.RefusedPerS
+		latency = latency.Plus(use.Latency)
 	}
+	load.P50Ms, load.P99Ms = millis(latency.Quantile(0.5)), millis(latency.Quantile(0.99))
 	return load
 }
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/traffic"
 )
 
 // Window is long enough that the burst after a stall does not pass for capacity.
@@ -24,6 +25,7 @@ type Gauge struct {
 	commands map[tenure]uint64
 	refused  uint64
 	last     cell.Use
+	timed    traffic.Histogram
 }
 
 type tenure struct {
@@ -39,7 +41,7 @@ func (g *Gauge) Last() cell.Use { return g.last }
 
 // Read closes a window, in which the node was some share busy. An idle node reads
 // the same each time, so that it has nothing to report.
-func (g *Gauge) Read(now time.Duration, survey *cell.Survey, busy float64, freeBytes uint64) {
+func (g *Gauge) Read(now time.Duration, survey *cell.Survey, timed traffic.Histogram, busy float64, freeBytes uint64) {
 	use, commands, served := cell.Use{FreeBytes: roughly(freeBytes)}, map[tenure]uint64{}, uint64(0)
 	byTable := map[keyspace.TableID]uint64{}
 	for _, r := range survey.Replicas {
@@ -49,14 +51,17 @@ func (g *Gauge) Read(now time.Duration, survey *cell.Survey, busy float64, freeB
 			served += r.Commands - g.commands[t]
 		}
 	}
-	if seconds := (now - g.opened).Seconds(); served > 0 {
+	perSecond := func(n uint64) int { return int(math.Round(float64(n) / (now - g.opened).Seconds())) }
+	if served > 0 {
 		use.Requests, use.BusyPercent = map[keyspace.TableID]int{}, int(math.Ceil(100*min(busy, 1)))
 		for table, n := range byTable {
-			use.Requests[table] = int(math.Round(float64(n) / seconds))
+			use.Requests[table] = perSecond(n)
 		}
 	}
 	use.Refusing = survey.Counters.Refused-g.refused > served/100
-	*g = Gauge{now, commands, survey.Counters.Refused, use}
+	use.Latency = timed.Since(g.timed)
+	use.AnsweredPerS, use.RefusedPerS = perSecond(use.Latency.Count()), perSecond(survey.Counters.Refused-g.refused)
+	*g = Gauge{now, commands, survey.Counters.Refused, use, timed}
 }
 
 // roughly rounds down, by at most a sixteenth.

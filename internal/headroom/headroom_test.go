@@ -13,13 +13,14 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/job"
 	"github.com/cellstone/cellstone/internal/keyspace"
+	"github.com/cellstone/cellstone/internal/traffic"
 )
 
 func TestAGaugeFollowsLeadersAndIsStillWhenIdle(t *testing.T) {
 	var g Gauge
 	read := func(at time.Duration, term, commands, refused, free uint64) cell.Use {
 		led := cell.ReplicaSurvey{Range: cell.Range{ID: 2, Bounds: keyspace.Whole(7)}, Term: term, Commands: commands}
-		g.Read(at*Window, &cell.Survey{Replicas: []cell.ReplicaSurvey{led}, Counters: cell.Counters{Refused: refused}}, 0.01*float64(at), free)
+		g.Read(at*Window, &cell.Survey{Replicas: []cell.ReplicaSurvey{led}, Counters: cell.Counters{Refused: refused}}, traffic.Histogram{}, 0.01*float64(at), free)
 		return g.Last()
 	}
 	read(1, 1, 1000, 0, 0)
@@ -31,6 +32,17 @@ func TestAGaugeFollowsLeadersAndIsStillWhenIdle(t *testing.T) {
 	}
 	if a, b := read(4, 2, 400, 500, 1<<40+1<<20), read(5, 2, 400, 500, 1<<40+1<<30); !reflect.DeepEqual(a, b) || a.Refusing {
 		t.Errorf("idle: %+v, and then %+v", a, b)
+	}
+}
+
+func TestACellsLatencyIsThatOfAllItsNodesInTheLastWindow(t *testing.T) {
+	var quick, slow Gauge
+	quick.Read(Window, new(cell.Survey), traffic.Histogram{19: 1000}, 0, 0)
+	quick.Read(2*Window, &cell.Survey{Counters: cell.Counters{Refused: 60}}, traffic.Histogram{3: 98, 19: 1000}, 0, 0)
+	slow.Read(Window, new(cell.Survey), traffic.Histogram{12: 2}, 0, 0)
+	load := new(Estimate).Load([]cell.Use{quick.Last(), slow.Last()})
+	if load.P50Ms < 1 || load.P50Ms > 2 || load.P99Ms != 75 || load.RefusedPerS != 30 || load.AnsweredPerS != 50 {
+		t.Errorf("got %+v", load)
 	}
 }
 

@@ -41,6 +41,9 @@ const (
 	codeCount
 )
 
+// Codes is how many there are.
+const Codes = int(codeCount)
+
 // An Outcome is what a Code tells a caller about the attempt.
 type Outcome uint8
 

@@ -36,7 +36,7 @@ func (p *plane) measure(survey *cell.Survey) {
 	if now := p.now().Mono; m.gauge.Due(now) {
 		next := reading{now, time.Duration(p.worked.Load()), processTime(), coreTime()}
 		disk, _ := p.fs.GetDiskUsage(p.cfg.DataDir) // A disk that cannot tell has no room.
-		m.gauge.Read(now, survey, next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
+		m.gauge.Read(now, survey, p.traffic.Latency(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
 		m.last = next
 	}
 	survey.Use = m.gauge.Last()

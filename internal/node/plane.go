@@ -20,6 +20,7 @@ import (
 	"github.com/cellstone/cellstone/internal/replica"
 	"github.com/cellstone/cellstone/internal/runner"
 	"github.com/cellstone/cellstone/internal/store"
+	"github.com/cellstone/cellstone/internal/traffic"
 	"github.com/cellstone/cellstone/internal/transport"
 	"github.com/cellstone/cellstone/internal/wire"
 )
@@ -47,6 +48,7 @@ type plane struct {
 	changes chan struct{}
 	scales  *scales
 	meter   meter
+	traffic traffic.Meter
 }
 
 var _ membership.Plane = (*plane)(nil)

@@ -21,6 +21,7 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/traffic"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -45,6 +46,9 @@ type Node interface {
 	// Doors returns what a client's request must pass first.
 	Doors() admission.Doors
 
+	// Traffic returns where clients' requests are counted.
+	Traffic() *traffic.Meter
+
 	// Locate asks other nodes, or holds a question, only if it may wait.
 	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)
 
@@ -59,6 +63,7 @@ type session struct {
 	purpose wire.Purpose
 	locates chan struct{}
 	watches chan struct{}
+	traffic *traffic.Meter
 
 	refusals refusals
 
@@ -68,8 +73,9 @@ type session struct {
 	spareRequests []replica.Request
 
 	// Only the node's goroutine touches these.
-	open []byte // The frame being filled.
-	deaf bool   // As of when it was started.
+	open   []byte // The frame being filled.
+	opened time.Time
+	deaf   bool // As of when it was started.
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -81,7 +87,7 @@ type session struct {
 // Serve answers a client, whose hello has been checked, until the connection ends.
 func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wire.Purpose, node Node) {
 	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates), watches: make(chan struct{}, maxWatches)}
-	s.changed.L, s.refusals.send = &s.mu, s.send
+	s.changed.L, s.refusals.send, s.traffic = &s.mu, s.send, node.Traffic()
 	ctx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	helpers.Go(s.write)
@@ -165,6 +171,7 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 // decode allocates nothing for a command that is turned away.
 func (s *session) decode(body []byte) (requests []replica.Request, refused []wire.CallID, err error) {
 	var doors admission.Doors
+	var arrived arrivals
 	if s.purpose != wire.ForAgent {
 		doors = s.node.Doors()
 	}
@@ -180,15 +187,17 @@ func (s *session) decode(body []byte) (requests []replica.Request, refused []wir
 		}
 		if err := s.check(&cmd); err != nil {
 			result := kv.Failure(kv.BadRequest, "%v", err)
+			s.turnedAway(&cmd, result.Code)
 			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
 		} else if p := cmd.Position(); !doors.Admit(&cmd, p) {
 			refused = append(refused, call)
+			s.turnedAway(&cmd, kv.Overloaded)
 		} else {
 			s.spareOps = s.spareOps[min(len(cmd.Ops), len(s.spareOps)):]
 			if len(requests) == cap(requests) {
 				requests = slices.Grow(requests, min(1+r.Len()/bytesPerCommand, maxHandOff))
 			}
-			requests = append(requests, replica.Request{Command: cmd, Position: p, Caller: s, Call: uint64(call), Agent: s.purpose == wire.ForAgent})
+			requests = append(requests, replica.Request{Command: cmd, Position: p, Caller: arrived.callerOf(s, &cmd), Call: uint64(call), Agent: s.purpose == wire.ForAgent})
 		}
 	}
 	s.refused, s.spareRequests = refused, requests[len(requests):]
@@ -211,6 +220,7 @@ func (s *session) check(cmd *kv.Command) error {
 func (s *session) Answer(call uint64, result *kv.Result) {
 	if s.open == nil {
 		s.open, s.deaf = wire.StartFrame(make([]byte, 0, 512), wire.KindResults), s.backlog() >= deafReader
+		s.opened = time.Now()
 		s.node.AfterTurn(s.flush)
 	}
 	if s.deaf && len(result.Items) > 0 {

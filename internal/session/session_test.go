@@ -21,15 +21,17 @@ import (
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
 	"github.com/cellstone/cellstone/internal/replica"
+	"github.com/cellstone/cellstone/internal/traffic"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
 // A rig is both ends of a session: a client's connection, which has no buffer,
 // and a node that holds requests until the test gives it a turn.
 type rig struct {
-	t    *testing.T
-	conn net.Conn
-	gate *admission.Gate
+	t     *testing.T
+	conn  net.Conn
+	gate  *admission.Gate
+	meter traffic.Meter
 
 	mu        sync.Mutex
 	requests  []replica.Request
@@ -62,6 +64,8 @@ func (r *rig) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Rou
 }
 
 func (r *rig) Doors() admission.Doors { return r.gate.Doors() }
+
+func (r *rig) Traffic() *traffic.Meter { return &r.meter }
 
 func (r *rig) AfterTurn(f func()) { r.afterTurn = append(r.afterTurn, f) }
 
@@ -130,6 +134,21 @@ func TestATurnsAnswersLeaveInOneFrame(t *testing.T) {
 		r.turn(r.take(), 10)
 		if codes := r.codes(); len(codes) != 3*maxHandOff {
 			t.Errorf("the frame has %d answers", len(codes))
+		}
+	})
+}
+
+func TestEveryAnswerIsCountedAndTimedFromItsOwnFrame(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		put := kv.Command{Table: 1, ID: kv.RequestID{Seq: 1}, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("k")}}}
+		r.send(gets(2))
+		time.Sleep(30 * time.Millisecond)
+		r.send(wire.Frame(wire.KindCommands, calls(get(1, "a"), get(1, ""), put)))
+		time.Sleep(4 * time.Millisecond)
+		r.turn(r.take(), 10)
+		reads, writes := r.meter.Totals(traffic.Read), r.meter.Totals(traffic.Write)
+		if reads.Codes[kv.OK] != 3 || reads.Codes[kv.BadRequest] != 1 || reads.Time != (34+34+4)*time.Millisecond || writes.Time != 4*time.Millisecond {
+			t.Errorf("got %+v and %+v", reads, writes)
 		}
 	})
 }
@@ -213,7 +232,7 @@ func TestAnswersAfterTheClientHasGoneAreDropped(t *testing.T) {
 		r.conn.Close()
 		synctest.Wait()
 		requests := r.take()
-		if r.turn(requests, fullFrame); requests[0].Caller.(*session).backlog() > 0 {
+		if r.turn(requests, fullFrame); requests[0].Caller.(*arrival).backlog() > 0 {
 			t.Error("they were queued")
 		}
 	})
@@ -245,7 +264,7 @@ func TestAClientThatNeverReadsCostsBoundedMemory(t *testing.T) {
 			for turn := range slices.Chunk(requests, 2) {
 				r.turn(turn, size)
 			}
-			if backlog := requests[0].Caller.(*session).backlog(); backlog > deafReader+size+fullFrame {
+			if backlog := requests[0].Caller.(*arrival).backlog(); backlog > deafReader+size+fullFrame {
 				t.Fatalf("values of %d KiB left %d MiB unsent", size>>10, backlog>>20)
 			}
 			codes := map[wire.CallID]kv.Code{}

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/placement"
 )
 
@@ -42,6 +44,7 @@ func (c *Core) Status(now time.Time, quorum bool) admin.Status {
 	}
 	if quorum {
 		status.Cells[0].Load = c.capacity.Load(c.uses(now))
+		status.Cells[0].Load.Hottest = s.hottest()
 	}
 	status.Verdict = s.verdict(status)
 	return status
@@ -98,6 +101,20 @@ func (s *inspection) canLose() int {
 		least = min(least, s.margin(&s.View.Ranges[i]))
 	}
 	return least
+}
+
+// hottest lists the few ranges of users' tables that run the most commands.
+func (s *inspection) hottest() (hot []admin.HotRange) {
+	const few = 5
+	tables := s.tableNames()
+	for _, r := range s.View.Ranges {
+		table := r.Bounds.Table
+		if r.Load > 0 && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
+			hot = append(hot, admin.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: r.Load, Bytes: r.Bytes})
+		}
+	}
+	slices.SortStableFunc(hot, func(a, b admin.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
+	return hot[:min(few, len(hot))]
 }
 
 func (s *inspection) settled() bool {
@@ -169,12 +186,17 @@ func (s *inspection) verdict(status admin.Status) string {
 	return fmt.Sprintf("Cell %s is serving but not settled, and %s.", summary.Name, spare)
 }
 
-// Ranges describes every range.
-func (c *Core) Ranges(now time.Time) []admin.RangeStatus {
+func (c *Core) tableNames() map[uint32]string {
 	tables := map[uint32]string{}
 	for _, t := range c.m.Tables {
 		tables[uint32(t.ID)] = t.Name
 	}
+	return tables
+}
+
+// Ranges describes every range.
+func (c *Core) Ranges(now time.Time) []admin.RangeStatus {
+	tables := c.tableNames()
 	var ranges []admin.RangeStatus
 	for _, p := range c.m.Ranges {
 		r := c.ranges.view(now, p.Range, c.health)
