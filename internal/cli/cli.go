@@ -70,6 +70,7 @@ input; 3 refused, and nothing changed; 4 outcome unknown.`,
 		SilenceUsage:      true,
 		PersistentPreRunE: a.configure,
 	}
+	root.Version, _ = build()
 	flags := root.PersistentFlags()
 	flags.BoolVar(&a.json, "json", false, "print one JSON object")
 	flags.DurationVar(&a.timeout, "timeout", 0, "how long to wait (default 10s for a request)")
@@ -85,6 +86,7 @@ input; 3 refused, and nothing changed; 4 outcome unknown.`,
 	section(root, "Security", a.initCommand(), a.tokenCommand(), a.eventsCommand())
 	section(root, "Measuring a fleet", a.benchCommand(), a.drillCommand())
 	root.AddCommand(a.versionCommand())
+	a.addCompletions(root)
 	return root
 }
 

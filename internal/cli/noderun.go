@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log"
 	"log/slog"
 	"os"
 	"syscall"
@@ -33,15 +32,19 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 	var cfg node.Config
 	settings := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	cfg.AddFlags(settings)
+	var logging logSettings
+	logging.addFlags(settings)
 	cmd.Flags().AddFlagSet(settings)
 	file := cmd.Flags().String("config", "", "a YAML or JSON `file` of settings [CELLSTONE_CONFIG]")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		log.SetFlags(log.LstdFlags | log.Lmicroseconds) // A failover is over within a second.
 		settings.AddFlag(cmd.Flag("token"))
 		config := cmp.Or(*file, os.Getenv("CELLSTONE_CONFIG"))
 		err := a.fillSettings(settings, config)
 		if info, err := os.Stat(config); err == nil && info.Mode().IsRegular() {
 			cfg.Tasks.Secrets = []string{config}
+		}
+		if err == nil {
+			cfg.Logger, err = logging.apply(a.stderr, cfg.Name, cfg.Cell)
 		}
 		if err == nil {
 			cfg.Access.AdminToken = a.token

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"runtime"
 	"runtime/debug"
 
@@ -13,12 +14,22 @@ func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Show which build this is", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			version := "(devel)"
-			if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-				version = info.Main.Version
-			}
-			object := fields{"version": version, "protocol": wire.Version, "go": runtime.Version()}
+			version, commit := build()
+			object := fields{"version": version, "commit": commit, "protocol": wire.Version, "go": runtime.Version()}
 			return a.say(object, "cellstone %s, protocol %d, built with %s", version, wire.Version, runtime.Version())
 		},
 	}
+}
+
+// build returns what Go stamped on the program. Between releases, the version ends with the commit.
+func build() (version, commit string) {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		version = info.Main.Version
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				commit = setting.Value
+			}
+		}
+	}
+	return cmp.Or(version, "(devel)"), commit
 }
