@@ -191,7 +191,7 @@ func TestDemo(t *testing.T) {
 			t.Fatalf("the demo left %v and %d processes", left, processesUnder(temp))
 		}
 	}
-	r := sh.ok("demo", "--duration=4s", "--rate=200").has(`{"correct": true}`).says("just died")
+	r := sh.ok("demo", "--duration=4s", "--rate=200").has(`{"correct": true}`).says("just died").says("/console#token=")
 	if o := r.object(); len(o["killed"].([]any)) != 2 || o["writes_per_s"].(float64) == 0 {
 		t.Errorf("want two deaths and some writes from %v", r)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/checkout"
 	"github.com/cellstone/cellstone/internal/checkout/celltarget"
+	"github.com/cellstone/cellstone/internal/console"
 	"github.com/cellstone/cellstone/internal/devfleet"
 )
 
@@ -87,12 +89,16 @@ type demo struct {
 
 type demoOutcome struct {
 	checkout.Report
-	Rack   string   `json:"rack"`
-	Killed []string `json:"killed"`
+	Rack    string   `json:"rack"`
+	Killed  []string `json:"killed"`
+	Console string   `json:"console"`
 }
 
 func (d *demo) run(ctx context.Context) error {
 	if err := d.chooseRack(ctx); err != nil {
+		return err
+	}
+	if err := d.announceConsole(); err != nil {
 		return err
 	}
 	addrs, err := d.fleet.Addrs()
@@ -133,6 +139,18 @@ func (d *demo) chooseRack(ctx context.Context) error {
 	nodes, err := d.fleet.Nodes(d.outcome.Rack)
 	d.outcome.Killed = devfleet.Names(nodes)
 	return err
+}
+
+// announceConsole gives the address of a node that will outlive the rack.
+func (d *demo) announceConsole() error {
+	nodes, err := d.fleet.Nodes()
+	if err != nil {
+		return err
+	}
+	survivor := nodes[slices.IndexFunc(nodes, func(n devfleet.Node) bool { return !slices.Contains(d.outcome.Killed, n.Name) })]
+	d.outcome.Console = console.URL("http://"+survivor.Addr, d.fleet.Token())
+	d.tell("Watch it in a browser (--duration gives you longer): " + d.outcome.Console)
+	return nil
 }
 
 func (d *demo) narrate(ctx context.Context, p checkout.Progress) {

@@ -95,7 +95,7 @@ func (a *app) up(ctx context.Context, spec devfleet.Spec) error {
 	}
 	err = a.say(fleetFields(fleet, nodes), "The local fleet is up: %s, with data and logs in %s.", describeFleet(nodes), fleet.Dir())
 	if !spec.Tethered {
-		a.progress("Try `cellstone status`. Stop the fleet with `cellstone dev down`.")
+		a.progress("Try `cellstone status`, or the console that `cellstone endpoints` names. Stop the fleet with `cellstone dev down`.")
 		return err
 	}
 	a.progress("Try `cellstone status` in another terminal. Ctrl-C takes the fleet down.")

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/console"
 	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/metrics"
@@ -141,14 +142,15 @@ func margin(c admin.CellStatus) string {
 }
 
 func (a *app) endpointsCommand() *cobra.Command {
-	return a.askCommand("endpoints", "Show how programs reach a live node", "find a live node", func(ctx context.Context, node contact) error {
+	return a.askCommand("endpoints", "Show how browsers and programs reach a live node", "find a live node", func(ctx context.Context, node contact) error {
 		addr, err := node.servingAddr(ctx)
 		if err != nil {
 			return err
 		}
 		url := admin.URL(addr, node.Token)
-		return a.say(fields{"http": url, "grpc": addr, "metrics": url + metrics.Path, "token": node.Token},
-			"http     %s\ngrpc     %s\nmetrics  %s\ntoken    %s", url, addr, url+metrics.Path, node.Token)
+		page := console.URL(url, node.Token)
+		return a.say(fields{"console": page, "http": url, "grpc": addr, "metrics": url + metrics.Path, "token": node.Token},
+			"console  %s\nhttp     %s\ngrpc     %s\nmetrics  %s\ntoken    %s", page, url, addr, url+metrics.Path, node.Token)
 	})
 }
 

@@ -210,6 +210,9 @@ func (m *Member) Refresh(ctx context.Context) (*cell.Map, error) {
 // one more way in, and proof that there is no cell to found.
 func (m *Member) Suggest(addr string) { m.peers.suggest(addr) }
 
+// IsLeaving reports whether Leaving has been called.
+func (m *Member) IsLeaving() bool { return m.leaving.Load() }
+
 // Leaving tells the steward, if it can, to move no leader here any more.
 func (m *Member) Leaving(ctx context.Context) {
 	m.leaving.Store(true)

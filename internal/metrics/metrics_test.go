@@ -4,35 +4,113 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/kv"
+	"github.com/cellstone/cellstone/internal/traffic"
 )
 
+const alertsFile = "../../deploy/prometheus/alerts.yml"
+
+// A troubledFleet has something to say under every metric.
+type troubledFleet struct{}
+
+func (troubledFleet) Status(context.Context) (admin.Status, error) {
+	return admin.Status{
+		Directory: &admin.DirectoryStatus{Quorum: true},
+		Cells:     []admin.CellStatus{{Name: "a", CanLose: 1, Duty: "active", Load: new(admin.Load)}, {Name: "b", Silent: true, CanLose: -1}},
+		Nodes:     []admin.NodeStatus{{Cell: "a", State: admin.Live}, {Cell: "a", State: admin.Live}, {Cell: "\xff", State: admin.Dead}},
+		Problems:  []admin.Problem{{Cell: "a", Code: "node_away"}, {Cell: "a", Code: "node_away"}},
+		Streams:   []admin.StreamStatus{{Home: "a", Standby: "b", Lag: new(admin.Millis(250))}, {Home: "b", Standby: "a", State: admin.StreamUnknown}},
+		Headroom:  []admin.Forecast{{Lost: "a", Room: admin.NoRoom}},
+	}, nil
+}
+
+func (troubledFleet) Jobs(context.Context) (admin.JobList, error) {
+	j := admin.JobSummary{Pool: "batch", State: admin.Running, Counts: admin.TaskCounts{Queued: 3, Running: 1}}
+	return admin.JobList{Jobs: []admin.JobSummary{j, j}, Silent: []string{"b"}}, nil
+}
+
+func (troubledFleet) Loans(context.Context) ([]admin.Loan, error) {
+	return []admin.Loan{{Name: "sale", State: admin.Returned, Nodes: 2}, {Name: "sale", State: admin.Lending, Nodes: 9, Lent: 6}}, nil
+}
+
+func scrapeOf(path string) string {
+	var meter traffic.Meter
+	meter.Note(traffic.Write, kv.OK, time.Millisecond)
+	meter.Note(traffic.Write, kv.ConditionFailed, time.Minute)
+	meter.Note(traffic.Read, kv.Overloaded, 0)
+	mux, w := http.NewServeMux(), httptest.NewRecorder()
+	Handle(mux, Sources{Traffic: &meter, Expiry: time.Now, Fleet: troubledFleet{}, Node: func(context.Context) (cell.NodeID, cell.Survey, error) {
+		return 2, cell.Survey{Replicas: []cell.ReplicaSurvey{{Leader: 1}, {Leader: 2}, {}}, DiskFull: true, Counters: cell.Counters{RepairBytes: 7}}, nil
+	}})
+	mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+	return w.Body.String()
+}
+
 func TestScrapes(t *testing.T) {
-	mux := http.NewServeMux()
-	Handle(mux, Sources{
-		Node: func(context.Context) (cell.NodeID, cell.Survey, error) {
-			return 2, cell.Survey{Replicas: []cell.ReplicaSurvey{{Leader: 1}, {Leader: 2}, {}}, Counters: cell.Counters{RepairBytes: 7}}, nil
+	scrapes := map[string]string{Path: scrapeOf(Path), NodePath: scrapeOf(NodePath), FleetPath: scrapeOf(FleetPath)}
+	for home, samples := range map[string][]string{
+		NodePath: {
+			`replicas 3`, `leaders 1`, `repair_bytes_total 7`,
+			`requests_total{kind="write",outcome="answered"} 2`, `requests_total{kind="read",outcome="refused"} 1`,
+			`failed_requests_total{code="overloaded"} 1`,
+			`request_duration_seconds_bucket{kind="write",le="5"} 1`, `request_duration_seconds_count{kind="write"} 2`,
 		},
-		Streams: func(context.Context) []admin.StreamStatus {
-			return []admin.StreamStatus{{Home: "a", Standby: "b", Lag: new(admin.Millis(250))}, {Home: "b", Standby: "a", State: admin.StreamUnknown}}
+		FleetPath: {
+			`stream_lag_seconds{home="a",standby="b"} 0.25`, `stream_lag_seconds{home="b",standby="a"} +Inf`,
+			`cell_can_lose{cell="a"} 1`, `cell_up{cell="b"} 0`, `cell_nodes{cell="a",state="live"} 2`, `cell_nodes{cell="a",state="dead"} 0`,
+			`problem{cell="a",code="node_away"} 1`, `jobs{pool="batch",state="running"} 2`, `tasks{pool="batch",state="queued"} 6`,
+			`scrape_complete{part="jobs"} 0`, `loan_asked_nodes{loan="sale"} 9`, `loan_lent_nodes{loan="sale"} 6`,
 		},
-	})
-	scrape := func(path string) string {
-		w := httptest.NewRecorder()
-		mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
-		return w.Body.String()
-	}
-	for sample, ofNode := range map[string]bool{
-		"cellstone_replicas 3": true, "cellstone_leaders 1": true, "cellstone_repair_bytes_total 7": true,
-		`cellstone_stream_lag_seconds{home="a",standby="b"} 0.25`: false,
-		`cellstone_stream_lag_seconds{home="b",standby="a"} +Inf`: false,
 	} {
-		if !strings.Contains(scrape(Path), sample+"\n") || strings.Contains(scrape(NodePath), sample+"\n") != ofNode {
-			t.Errorf("%s is missing, or in the wrong place", sample)
+		for _, sample := range samples {
+			for path, text := range scrapes {
+				if strings.Contains(text, "\ncellstone_"+sample+"\n") != (path == Path || path == home) {
+					t.Errorf("%s is wrong about %s", path, sample)
+				}
+			}
+		}
+	}
+}
+
+func read(t *testing.T, file string) string {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestAlertsNameOnlyWhatIsExported(t *testing.T) {
+	scraped, selectors := scrapeOf(Path), regexp.MustCompile(`(cellstone_\w+)(?:\{(.*?)\})?`).FindAllStringSubmatch(read(t, alertsFile), -1)
+	if len(selectors) == 0 {
+		t.Fatal("the alerts name no metric")
+	}
+	for _, s := range selectors {
+		samples := strings.Join(regexp.MustCompile(`(?m)^`+s[1]+`[{ ].*`).FindAllString(scraped, -1), "\n")
+		if samples == "" {
+			t.Errorf("%s is not exported", s[1])
+		}
+		for _, label := range regexp.MustCompile(`\w+=`).FindAllString(s[2], -1) {
+			if !strings.Contains(samples, label) {
+				t.Errorf("%s has no label %s", s[1], label)
+			}
+		}
+	}
+}
+
+func TestEveryMetricIsDocumented(t *testing.T) {
+	docs := read(t, "../../docs/monitoring.md")
+	for _, family := range regexp.MustCompile(`# TYPE cellstone_(\w+)`).FindAllStringSubmatch(scrapeOf(Path), -1) {
+		if !strings.Contains(docs, "`"+family[1]+"`") {
+			t.Errorf("%s is not in docs/monitoring.md", family[1])
 		}
 	}
 }

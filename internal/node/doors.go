@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,9 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/events"
 	"github.com/cellstone/cellstone/internal/gateway"
+	"github.com/cellstone/cellstone/internal/health"
 	"github.com/cellstone/cellstone/internal/membership"
+	"github.com/cellstone/cellstone/internal/metrics"
 	"github.com/cellstone/cellstone/internal/operator"
 	"github.com/cellstone/cellstone/internal/session"
 	"github.com/cellstone/cellstone/internal/warden"
@@ -127,10 +130,12 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 }
 
 // callsAdmin reports whether an HTTP connection begins as a member's or an operator's does.
+// A node that is full of clients must still be seen, and must not be restarted for it.
 func callsAdmin(reader *bufio.Reader) bool {
 	const opening = "POST " + admin.PathPrefix
 	first, _ := reader.Peek(len(opening))
-	return string(first) == opening
+	return string(first) == opening ||
+		strings.HasPrefix(string(first), "GET "+health.LivePath) || strings.HasPrefix(string(first), "GET "+metrics.Path)
 }
 
 // check returns why a hello must be rejected, if it must.

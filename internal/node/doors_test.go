@@ -169,4 +169,7 @@ func TestAFloodOfConnectionsLeavesRoomForPeers(t *testing.T) {
 		t.Errorf("a peer was answered with %q", code)
 	}
 	must(t, admin.Client{Addr: n.addr, Token: token}.Init(deadline(t)))
+	probe, err := http.Get("http://" + n.addr + "/livez")
+	must(t, err)
+	probe.Body.Close()
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/access"
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/console"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -31,6 +32,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	rule := ruleFor(r)
 	grant, err := g.identify(r.Context().Value(originKey{}).(origin), bearer(r))
 	switch {
+	case err == access.ErrToken && r.URL.Path == console.Path:
+		console.SignIn(w)
+		return
 	case err == errNeedsTLS, err != nil && rule.need != access.Anyone:
 		deny(w, r, codeOf(err), err.Error())
 		return

@@ -2,16 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"github.com/cellstone/cellstone/internal/admin"
-	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/courier"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
-	"github.com/cellstone/cellstone/internal/metrics"
 	"github.com/cellstone/cellstone/internal/operator"
 )
 
@@ -36,7 +33,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	mux.Handle(admin.PathPrefix+methodNudge, admin.Serve(d.plane.fleet.nudged))
 	d.events.Handle(mux)
 	d.warden.Handle(mux)
-	metrics.Handle(mux, metrics.Sources{Node: d.survey, Streams: door.Streams})
+	d.handleWatchers(ctx, mux, door.Self())
 }
 
 // directoryAddrs needs no flag on one of the directory's own nodes.
@@ -45,12 +42,4 @@ func (d *doors) directoryAddrs() []string {
 		return []string{d.cfg.Advertise}
 	}
 	return d.cfg.Directory
-}
-
-func (d *doors) survey(ctx context.Context) (cell.NodeID, cell.Survey, error) {
-	if !d.plane.ready.Load() {
-		return 0, cell.Survey{}, errors.New("the node has not joined its cell")
-	}
-	survey, err := d.plane.Survey(ctx)
-	return d.plane.self, survey, err
 }

@@ -7,7 +7,10 @@ import (
 	"github.com/cellstone/cellstone/internal/access"
 	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/backup"
+	"github.com/cellstone/cellstone/internal/console"
 	"github.com/cellstone/cellstone/internal/events"
+	"github.com/cellstone/cellstone/internal/health"
+	"github.com/cellstone/cellstone/internal/metrics"
 	"github.com/cellstone/cellstone/internal/warden"
 )
 
@@ -41,8 +44,16 @@ var rules = map[string]rule{
 	"/grpc.reflection.v1alpha.ServerReflection/": needs(access.Known),
 	method + admin.MethodLookup:                  needs(access.Known),
 
-	"/metrics":                  needs(access.Look),
-	"/metrics/node":             needs(access.Look),
+	health.LivePath:  needs(access.Anyone),
+	health.ReadyPath: needs(access.Anyone),
+
+	metrics.Path:      needs(access.Look),
+	metrics.NodePath:  needs(access.Look),
+	metrics.FleetPath: needs(access.Look),
+	console.Path:      needs(access.Look),
+	console.FeedPath:  needs(access.Look),
+	console.JobPath:   needs(access.Jobs),
+
 	method + "status":           needs(access.Look),
 	method + "ranges":           needs(access.Look),
 	method + "spans":            needs(access.Look),

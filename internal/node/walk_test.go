@@ -145,6 +145,7 @@ var sensitive = map[string]access.Need{
 	"/admin/v1/failover": access.Admin, "/admin/v1/salvage": access.Admin, "/admin/v1/trust": access.Admin,
 	"/admin/v1/create-token": access.Admin, "/debug/pprof/profile": access.Admin, "/metrics": access.Look,
 	"/admin/v1/certify": access.Join, "/admin/v1/keyring": access.Node, "/admin/v1/keeper/trade": access.Node,
+	"/console": access.Look, "/console/v1/fleet": access.Look, "/console/v1/job": access.Jobs,
 	"/admin/v1/cell/x/steward/remove": access.Node, "/admin/v1/greet": access.Node,
 }
 

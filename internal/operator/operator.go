@@ -76,6 +76,11 @@ func New(cfg Config) *Door {
 // Close drops the door's idle connections.
 func (d *Door) Close() { d.http.CloseIdleConnections() }
 
+// Self returns a client of the door's own node, with the node's authority.
+func (d *Door) Self() admin.Client {
+	return admin.Client{Addr: d.cfg.Addr, Token: d.cfg.Token, HTTP: d.http}
+}
+
 func (d *Door) alone() bool { return len(d.cfg.Directory) == 0 }
 
 // Handler serves everything under admin.PathPrefix. The caller checks the token.

@@ -98,15 +98,6 @@ func (d *Door) cellStatus(ctx context.Context, name string) (admin.Status, error
 	return status, err
 }
 
-// Streams describes every stream in the fleet.
-func (d *Door) Streams(ctx context.Context) []admin.StreamStatus {
-	if d.alone() {
-		return nil
-	}
-	o, _ := d.bestOverview(ctx)
-	return o.Streams
-}
-
 // bestOverview returns the directory's account of the fleet. If that does not come,
 // it asks the standbys themselves about their streams, and returns false.
 func (d *Door) bestOverview(ctx context.Context) (o directory.Overview, directed bool) {

@@ -1,0 +1,147 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/admin"
+)
+
+const (
+	maxWatched = 16 // Jobs or tasks that are open at once, in all browsers together.
+	maxSources = 8  // Nodes asked for one's output.
+	maxLines   = 200
+	maxTasks   = 200
+
+	outputPatience = 3 * time.Second
+	everyTask      = -1
+)
+
+// A jobView is one job, and the end of its output. It leaves out the job's
+// environment and files, where secrets are kept.
+type jobView struct {
+	jobRow
+	Command []string           `json:"command"`
+	Tasks   []admin.TaskStatus `json:"tasks"`
+	Lines   []admin.OutputLine `json:"lines"`
+	Unread  []string           `json:"unread,omitempty"`  // Nodes that did not answer.
+	Unasked int                `json:"unasked,omitempty"` // Nodes beyond maxSources.
+}
+
+// A subject is a job, or one of its tasks.
+type subject struct {
+	job  string
+	task int
+}
+
+// jobViews has a feed for each subject that somebody has open.
+type jobViews struct {
+	mu   sync.Mutex
+	open map[subject]*watched
+}
+
+type watched struct {
+	*feed[jobView]
+	asked time.Time
+}
+
+var errTooManyJobs = errors.New("too many jobs are open in this node's console; try again soon, or use another node's")
+
+func (c *console) serveJob(w http.ResponseWriter, r *http.Request) {
+	s := subject{r.FormValue("name"), everyTask}
+	if task, err := strconv.Atoi(r.FormValue("task")); err == nil && task >= 0 {
+		s.task = task
+	}
+	fetch := func(ctx context.Context) (jobView, error) { return c.viewJob(ctx, s) }
+	c.jobViews.find(time.Now(), s, newFeed(c.ctx, quickly, fetch)).ServeHTTP(w, r)
+}
+
+// find returns a subject's feed, which is the spare if it had none.
+func (v *jobViews) find(now time.Time, s subject, spare *feed[jobView]) http.Handler {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	maps.DeleteFunc(v.open, func(_ subject, w *watched) bool { return now.Sub(w.asked) > slowly && len(w.turn) == 0 })
+	if v.open[s] == nil {
+		if len(v.open) >= maxWatched {
+			return newEdition(jobView{}, errTooManyJobs)
+		}
+		v.open[s] = &watched{feed: spare}
+	}
+	v.open[s].asked = now
+	return v.open[s]
+}
+
+func (c *console) viewJob(ctx context.Context, s subject) (jobView, error) {
+	status, err := c.node.JobPage(ctx, admin.JobRequest{Name: s.job})
+	if err != nil {
+		return jobView{}, err
+	}
+	fleet, err := c.fleet.value(ctx)
+	if err != nil {
+		return jobView{}, err
+	}
+	names := sourcesOf(status, s.task)
+	view := jobView{jobRow: jobRow{status.JobSummary, reasonOf(status)}, Command: status.Spec.Command, Unasked: max(len(names)-maxSources, 0)}
+	view.Tasks = slices.SortedStableFunc(slices.Values(status.Tasks), func(a, b admin.TaskStatus) int { return interest(b) - interest(a) })
+	view.Tasks = view.Tasks[:min(len(view.Tasks), maxTasks)]
+
+	req := admin.OutputRequest{Job: s.job, FirstEpoch: status.FirstEpoch, Tail: maxLines}
+	if s.task != everyTask {
+		req.Task = &s.task
+	}
+	view.Lines, view.Unread = c.tail(ctx, req, names[:len(names)-view.Unasked], fleet.Nodes)
+	return view, nil
+}
+
+func interest(task admin.TaskStatus) int {
+	return slices.Index([]admin.JobState{admin.Queued, admin.Running, admin.Failed}, task.State)
+}
+
+// sourcesOf names the nodes that may have a subject's output, the likeliest first.
+func sourcesOf(status admin.JobStatus, index int) (names []string) {
+	add := func(name string) {
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for _, task := range status.Tasks {
+		if index == task.Index && task.Runs == 1 && task.Node != "" {
+			return []string{task.Node}
+		} else if index == task.Index || index == everyTask {
+			add(task.Node)
+		}
+	}
+	for _, name := range status.Nodes {
+		add(name)
+	}
+	return names
+}
+
+// tail merges the last lines from some nodes, and names those that gave none.
+func (c *console) tail(ctx context.Context, req admin.OutputRequest, names []string, nodes []admin.NodeStatus) (lines []admin.OutputLine, unread []string) {
+	ctx, cancel := context.WithTimeout(ctx, outputPatience)
+	defer cancel()
+	pages := make([]admin.OutputPage, len(names))
+	var asking sync.WaitGroup
+	for i, name := range names {
+		if at := slices.IndexFunc(nodes, func(n admin.NodeStatus) bool { return n.Name == name }); at >= 0 {
+			source := c.node
+			source.Addr = nodes[at].Addr
+			asking.Go(func() { pages[i], _ = source.Output(ctx, req) })
+		}
+	}
+	asking.Wait()
+	for i, page := range pages {
+		if lines = append(lines, page.Lines...); page.Lines == nil {
+			unread = append(unread, names[i])
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b admin.OutputLine) int { return a.Time.Compare(b.Time) })
+	return lines[max(len(lines)-maxLines, 0):], unread
+}

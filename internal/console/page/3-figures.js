@@ -1,0 +1,74 @@
+// The verdict, the problems, and the row of figures with their charts.
+
+function showVerdict(fleet) {
+  const down = fleet.cells.some((c) => c.can_lose < 0 && (c.homes || !fleet.directory));
+  const tone = down ? "bad" : fleet.settled && !fleet.problems?.length ? "good" : "warn";
+  show("verdict", h("span.lamp", { class: tone }), fleet.verdict);
+}
+
+// showProblems has one line for each kind, since one dead rack is many problems.
+function showProblems(fleet) {
+  const kinds = [...Map.groupBy(fleet.problems ?? [], (p) => p.code)];
+  show("problems", kinds.map(([code, [first, ...others]]) => h("p",
+    h("code", code), h("span", first.message),
+    others.length > 0 && link({ problems: code }, `and ${others.length} more`))));
+}
+
+function problemDetail(fleet, code) {
+  const problems = (fleet.problems ?? []).filter((p) => p.code === code);
+  return [heading(code, plural(problems.length, "problem")),
+    table(["Problem", "Waits for"], problems.map((p) => [p.message, p.waits_for?.join(", ")]))];
+}
+
+function showFigures(fleet) {
+  const { samples } = fleet, now = samples.at(-1), many = fleet.cells.length > 1;
+  show("figures",
+    figure("Throughput", [whole(now.requests), h("small", " requests/s")],
+      now.refused ? h("span.bad", `${whole(now.refused)}/s refused`) : "none refused",
+      chart(samples, { requests: "accent", refused: "bad" }, compact)),
+    figure(many ? "Latency in the slowest cell" : "Latency", now.p99 ? [duration(now.p99), h("small", " p99")] : "idle",
+      now.p50 && `${duration(now.p50)} p50`,
+      chart(samples, { p99: "accent", p50: "good" }, duration)),
+    lagFigure(fleet.streams, now, samples),
+    nodesFigure(allNodes(fleet)));
+}
+
+const figure = (title, value, note, picture) =>
+  h("div.panel.figure", h("h2", title), h("div.heading", h("strong", value), h("span.faint", note)), picture);
+
+function lagFigure(streams, now, samples) {
+  const title = "Lag between cells";
+  if (!streams) return figure(title, "none", "no cell has a standby");
+  const tone = lagTone(now.lag), unknown = streams.filter((s) => s.lag_ms == null).length;
+  return figure(title, h("span", { class: tone !== "good" && tone }, duration(now.lag)),
+    `${unknown ? `for ${unknown}` : "worst"} of ${plural(streams.length, "stream")}`,
+    chart(samples, { lag: tone === "good" ? "accent" : tone }, duration));
+}
+
+function nodesFigure(nodes) {
+  const count = (holds) => nodes.filter(holds).length, live = count((n) => n.state === "live");
+  const line = (tone, name, n) => h("div.tally", h("span", name), bar(n, nodes.length, tone), h("b", whole(n)));
+  return figure("Nodes", [whole(live), h("small", ` of ${whole(nodes.length)} live`)], "", h("div",
+    line("warn", "suspect", count((n) => n.state === "suspect")),
+    line("bad", "dead", count((n) => n.state === "dead")),
+    line("lent", "on loan", count((n) => n.loan))));
+}
+
+// chart draws from zero, and leaves a gap where it has no sample.
+function chart(samples, tones, format) {
+  const longestStep = 20e3, end = Date.parse(samples.at(-1).at);
+  const span = Math.max(end - Date.parse(samples[0].at), 60e3);
+  const top = Math.max(...samples.flatMap((s) => Object.keys(tones).map((field) => s[field] ?? 0)));
+  const paths = Object.entries(tones).filter(([field]) => samples.some((s) => s[field])).map(([field, tone]) => {
+    const runs = [[]];
+    samples.forEach((s, i) => {
+      if (s[field] == null || (i > 0 && Date.parse(s.at) - Date.parse(samples[i - 1].at) > longestStep)) runs.push([]);
+      if (s[field] != null) runs.at(-1).push([100 - (100 * (end - Date.parse(s.at))) / span, 100 - (95 * s[field]) / top]);
+    });
+    return runs.filter((run) => run.length > 0).map((run) => [
+      h("path.area", { class: tone, d: `M${run[0][0]},100 L${run.join(" ")} V100` }),
+      h("path.line", { class: tone, d: `M${run[0]} L${run.join(" ")}` })]);
+  });
+  return h("div.chart", h("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, paths),
+    h("div.heading.faint", h("span", `last ${duration(span)}`), top > 0 && h("span", `peak ${format(top)}`)));
+}

@@ -1,0 +1,87 @@
+// Cells by region with their nodes by domain, and the hottest ranges.
+
+const allNodes = (fleet) => [...(fleet.nodes ?? []), ...(fleet.directory?.nodes ?? [])];
+
+// Beyond this many nodes, they are drawn small and domains lose their captions.
+const roomyNodes = 120;
+
+function showCells(fleet) {
+  const nodes = Map.groupBy(fleet.nodes ?? [], (n) => n.cell);
+  const regions = groups(fleet.cells, (c) => c.region).map(([region, cells]) => h("div.region",
+    h("div.heading", h("h3", region), h("span.faint", plural(cells.length, "cell"))),
+    cells.sort((a, b) => byName(a.name, b.name)).map((c) => cellCard(c, nodes.get(c.name) ?? []))));
+  const key = (kind, name) => h("span.key", h("i.node", { class: kind }), name);
+  show("cells",
+    heading("Cells", key("checkout", "checkout"), key("batch", "batch"), key("lent", "on loan"), key("suspect", "suspect"), key("dead", "dead")),
+    h("div.regions", { class: allNodes(fleet).length > roomyNodes && "dense" }, regions),
+    fleet.directory && h("a.directory", { href: linkTo({ cell: "directory" }) },
+      h("b", "directory"), h("span.nodes", fleet.directory.nodes.map(nodeSquare)),
+      margin({ ...fleet.directory, silent: !fleet.directory.quorum })));
+}
+
+function cellCard(cell, nodes) {
+  const domains = groups(nodes, (n) => n.domain).map(([domain, members]) =>
+    h("div.domain", { title: domain, class: members.every((n) => n.state !== "live") && "dark" },
+      h("span.nodes", members.sort(byKind).map(nodeSquare)), h("span.caption", domain)));
+  return h("a.cell", { href: linkTo({ cell: cell.name }), class: cell.can_lose < 0 && "down", "data-cell": cell.name },
+    h("div.summary", h("b", cell.name), h("span.load", loadOf(cell)), margin(cell)),
+    h("div.domains", domains));
+}
+
+// byKind puts storage first, then the lent, and then batch.
+const rank = (n) => (n.loan ? 1 : n.pool === "checkout" ? 0 : 2);
+const byKind = (a, b) => rank(a) - rank(b);
+
+function nodeSquare(n) {
+  const kind = n.state !== "live" ? n.state : n.loan ? "lent" : n.pool;
+  const title = `${n.name} in ${n.domain}: ${n.state}${n.draining ? ", draining" : ""}\n${poolOf(n)}, leads ${n.leaders} of ${plural(n.replicas, "replica")}`;
+  return h("i.node", { class: kind, title, "data-node": n.name });
+}
+
+const poolOf = (n) => (n.loan ? `${n.pool} (loan ${n.loan})` : n.pool);
+
+function loadOf({ load, duty }) {
+  if (duty && duty !== "active") return h("span.warn", duty);
+  if (!load) return "";
+  const rate = `${compact(load.answered_per_s)}/s`;
+  if (load.refusing) return h("span.bad", `${rate}, refusing ${compact(load.refused_per_s)}/s`);
+  return load.p99_ms ? `${rate} · p99 ${duration(load.p99_ms)}` : rate;
+}
+
+// margin says how many more nodes can fail, in the worst case.
+function margin({ silent, quorum, can_lose }) {
+  if (silent) return badge("bad", "no answer");
+  if (can_lose < 0) return badge("bad", "majority lost");
+  if (!quorum) return badge("warn", "no steward");
+  return can_lose === 0 ? badge("warn", "can lose no more") : badge("good", `can lose ${can_lose} more`);
+}
+
+const nodeTones = { live: "good", suspect: "warn", dead: "bad" };
+
+function cellDetail(fleet, name) {
+  const cell = fleet.cells.find((c) => c.name === name), nodes = allNodes(fleet).filter((n) => n.cell === name);
+  const facts = cell && [
+    ["Region", cell.region], ["Ranges", whole(cell.ranges)],
+    cell.duty && ["Spans", `home to ${cell.homes ?? 0}, standby for ${cell.standbys ?? 0}`],
+    cell.load && ["Load", loadOf(cell)],
+    cell.load && ["Busiest node", `${Math.round(100 * cell.load.busy)}%`],
+    cell.load && ["Free", bytes(cell.load.free_bytes)]];
+  const rows = nodes.sort((a, b) => (a.state === "live") - (b.state === "live") || byName(a.domain, b.domain)).map((n) => [
+    h("b", n.name), n.domain, poolOf(n), badge(nodeTones[n.state], n.state, n.draining && ", draining"),
+    n.replicas, n.leaders, bytes(n.bytes), h("code", n.addr)]);
+  return [heading(name, cell && margin(cell)), facts && factList(facts),
+    table(["Node", "Domain", "Pool", "State", ">Replicas", ">Leads", ">Size", "Address"], rows)];
+}
+
+const factList = (facts) => h("dl", facts.filter(Boolean).map(([name, value]) => h("div", h("dt", name), h("dd", value))));
+
+// showRanges has as many rows as fit beside the streams. Each cell names only its five hottest.
+function showRanges(fleet) {
+  const hot = fleet.cells.flatMap((c) => (c.load?.hot_ranges ?? []).map((range) => ({ ...range, cell: c.name })))
+    .sort((a, b) => b.requests_per_s - a.requests_per_s).slice(0, Math.max(5, Math.floor(0.6 * fleet.cells.length)));
+  const rows = hot.map((r) => [
+    h("span.whole", link({ cell: r.cell }, r.cell), ` #${r.id}`), r.table, h("span.whole", r.leader),
+    bar(r.requests_per_s, hot[0].requests_per_s, "accent"), whole(r.requests_per_s)]);
+  show("ranges", heading("Hot ranges"),
+    hot.length > 0 ? table(["Range", "Table", "Leader", "", ">Requests/s"], rows) : nothing("No range has been busy in the last few seconds."));
+}

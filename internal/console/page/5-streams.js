@@ -1,0 +1,42 @@
+// The lag of every stream, and what a failover would lose. A row is a home, and a column a standby.
+
+// Beyond this many cells, a lag is a coloured square with its figure in a tooltip.
+const roomyCells = 6;
+
+const roomWords = { yes: ["good", "fits"], unproven: ["faint", "unproven"], no: ["bad", "no room"] };
+
+function showStreams(fleet) {
+  const title = heading("Lag, and what a failover would lose now", fleet.streams && "from each home to its standbys");
+  if (!fleet.streams) return show("streams", title, nothing("No cell has a standby, so there is nothing to fail over to."));
+  const names = fleet.cells.map((c) => c.name).sort(byName), homes = Map.groupBy(fleet.streams, (s) => s.home);
+  const forecasts = new Map((fleet.headroom ?? []).filter((f) => !f.region).map((f) => [f.lost, f]));
+  show("streams", title, h("div.scroll", h("table.matrix", { class: names.length > roomyCells && "dense" },
+    h("thead", h("tr", h("th", "Home"), names.map((name) => h("th.standby", h("span", name))),
+      h("th.right", "Worst lag"), h("th.right", "Could lose"), h("th.right", "Its load"))),
+    h("tbody", names.map((name) => homeRow(name, names, homes.get(name) ?? [], forecasts.get(name)))))),
+    h("p.footnote", "The loss is a bound: the lag, and the time for which a home that is cut off could still take writes."));
+}
+
+function homeRow(home, names, streams, forecast) {
+  const [tone, words] = roomWords[forecast?.room] ?? [];
+  return h("tr", { "data-home": home }, h("td", link({ cell: home }, home)),
+    names.map((name) => h("td.standby", lagSquare(streams.find((s) => s.standby === name)))),
+    h("td.right", streams.length > 0 && duration(worst(streams.map((s) => s.lag_ms)))),
+    h("td.right.loss", lossOf(streams, forecast?.stranded_spans)),
+    h("td.right", { class: tone, title: forecast?.why }, words));
+}
+
+// A healthy loss is some seconds, for the lease, so its colour is that of the lag.
+function lossOf(streams, stranded) {
+  if (stranded) return h("b.bad", plural(stranded, "whole span"));
+  if (streams.length === 0) return h("span.faint", "nothing");
+  const loss = worst(streams.map((s) => s.possible_loss_ms)), tone = lagTone(worst(streams.map((s) => s.lag_ms)));
+  return [h("b", { class: tone !== "good" && tone }, duration(loss)), loss != null && h("span.faint", " of writes")];
+}
+
+function lagSquare(s) {
+  if (!s) return h("span.lag");
+  const title = [`${s.home} to ${s.standby}: ${plural(s.spans, "span")}, ${s.state}`, `Lag: ${duration(s.lag_ms)}`,
+    s.cut_off && `A failover keeps every write up to ${clock(s.cut_off)}`].filter(Boolean).join("\n");
+  return h("span.lag", { class: s.state === "broken" ? "bad" : lagTone(s.lag_ms), title }, h("span", duration(s.lag_ms)));
+}

@@ -1,0 +1,68 @@
+// Jobs with their output, loans, and events.
+
+const jobTones = { queued: "warn", running: "accent", succeeded: "good", failed: "bad", stopped: "faint" };
+const stateBadge = (state) => badge(jobTones[state], state);
+
+function showJobs({ value, error }) {
+  const { jobs = [], total = 0, tasks, silent } = value ?? {};
+  const rows = jobs.map((j) => [
+    [h("b", link({ job: j.name }, j.name)), j.reason && h("div.reason", j.reason)],
+    stateBadge(j.state), j.kind, j.pool, progressOf(j)]);
+  show("jobs", heading("Jobs", total > 0 && `${plural(tasks.running, "task")} running, ${whole(tasks.queued)} queued`),
+    warning(error), warning(silent && `The jobs of ${silent.join(", ")} are missing.`),
+    rows.length > 0 ? table(["Job", "State", "Kind", "Pool", ">Tasks"], rows) : !error && nothing("There are no jobs."),
+    total > jobs.length && nothing(`And ${plural(total - jobs.length, "more job")}: see cellstone job list.`));
+}
+
+const progressOf = (job) =>
+  h("span.whole", Object.keys(jobTones).filter((state) => job.counts[state]).map((state) => `${whole(job.counts[state])} ${state}`).join(", "));
+
+function jobDetail(name, chosen, { value: job, error } = {}) {
+  if (!job?.name) return [heading(name), error ? warning(error) : nothing("Asking…")];
+  const rows = (job.tasks ?? []).map((t) => [
+    h("span.whole", link({ job: name, task: t.index }, `task ${t.index}`)), stateBadge(t.state), h("span.whole", t.node),
+    t.runs, t.exit_code, h("span.reason", t.reason)]);
+  return [
+    heading(name, stateBadge(job.state)),
+    factList([["Kind", job.kind], ["Pool", job.pool], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),
+    h("div", h("p.command", h("code", job.command.map(quoted).join(" "))), warning(error || job.reason)),
+    h("div.tasks", table(["Task", "State", "Node", ">Runs", ">Exit", "Why"], rows),
+      job.count > rows.length && nothing(`And ${plural(job.count - rows.length, "more task")}: see cellstone job status.`)),
+    heading(chosen ? `Output of task ${chosen}` : "Output", chosen ? link({ job: name }, "show every task") : "the last lines; cellstone job logs has them all"),
+    outputOf(job)];
+}
+
+const quoted = (word) => (/^[\w./=:@-]+$/.test(word) ? word : `'${word}'`);
+
+function outputOf({ lines, unread, unasked }) {
+  const line = (l) => h("div", { class: l.stream === "stderr" && "warn" }, h("span.faint", `${clock(l.time)} [${l.task}] `), l.text);
+  return h("div",
+    h("div.output", h("div", lines?.length > 0 ? lines.map(line) : h("span.faint", "Nothing has been printed."))),
+    warning(unread && `No answer from ${unread.join(", ")}, so what was printed there is missing.`),
+    unasked > 0 && nothing(`${plural(unasked, "more node")} ran this job. Choose a task to see its own output.`));
+}
+
+const loanTones = { lending: "warn", active: "lent", returning: "warn", returned: "faint" };
+
+function showLoans({ value, error, at }) {
+  const ended = (loan) => loan.state === "returned";
+  const loans = [...(value ?? []).filter((loan) => !ended(loan)), ...(value ?? []).filter(ended).slice(-2).reverse()];
+  const rows = loans.map((loan) => [
+    [h("b", loan.name), h("div.reason", `${loan.from} to ${loan.to}`, loan.waits_for && `; waits for ${loan.waits_for}`)],
+    badge(loanTones[loan.state], loan.state), h("span.whole", `${whole(loan.lent)} of ${whole(loan.nodes)}`),
+    !ended(loan) && h("span.whole", { title: new Date(loan.ends).toLocaleString() }, duration(Math.max(Date.parse(loan.ends) - Date.parse(at), 0)))]);
+  show("loans", heading("Loans"), warning(error),
+    rows.length > 0 ? table(["Loan", "State", ">Nodes", ">Ends in"], rows) : !error && nothing("No node is on loan."));
+}
+
+// showEvents merges the fleet's log of what people did with the changes that the console saw.
+function showEvents({ value, error } = {}, changes = []) {
+  const done = (value?.events ?? []).map((e) => ({
+    at: e.time, tone: e.outcome === "done" ? "accent" : "warn",
+    text: [h("b", e.action), ` ${e.subject ?? ""} `, h("span.faint", { title: e.detail }, `by ${e.actor}`, e.outcome !== "done" && ` (${e.outcome})`)],
+  }));
+  const seen = changes.map((c) => ({ ...c, tone: c.bad ? "bad" : "good" }));
+  const events = [...done, ...seen].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
+  const line = (e) => h("li", h("time.faint", { title: new Date(e.at).toLocaleString() }, clock(e.at)), h("span.lamp", { class: e.tone }), h("span", e.text));
+  show("events", heading("Events"), warning(error), events.length > 0 ? h("ol.scroll", events.map(line)) : !error && nothing("Nothing has happened."));
+}

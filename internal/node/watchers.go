@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/console"
+	"github.com/cellstone/cellstone/internal/health"
+	"github.com/cellstone/cellstone/internal/host"
+	"github.com/cellstone/cellstone/internal/metrics"
+)
+
+// handleWatchers serves browsers, Prometheus and probes. What they see of the fleet
+// is what this node would tell an operator.
+func (d *doors) handleWatchers(ctx context.Context, mux *http.ServeMux, self admin.Client) {
+	console.Handle(ctx, mux, self)
+	metrics.Handle(mux, metrics.Sources{Node: d.survey, Traffic: &d.plane.traffic, Fleet: self, Expiry: d.warden.Expiry})
+	health.Handle(mux, d.examine)
+}
+
+func (d *doors) survey(ctx context.Context) (cell.NodeID, cell.Survey, error) {
+	if !d.plane.ready.Load() {
+		return 0, cell.Survey{}, errors.New("the node has not joined its cell")
+	}
+	survey, err := d.plane.Survey(ctx)
+	return d.plane.self, survey, err
+}
+
+// examine asks only the loop, because a question to a hung disk would not return.
+func (d *doors) examine(ctx context.Context) health.Vitals {
+	vitals := health.Vitals{Joined: d.plane.ready.Load(), Stopping: d.member.IsLeaving()}
+	if vitals.Joined {
+		survey, err := ask(ctx, d.plane.loop, (*host.Host).Survey)
+		vitals.Survey, vitals.Stuck = survey, err != nil
+	}
+	return vitals
+}
