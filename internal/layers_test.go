@@ -40,7 +40,7 @@ var layers = []layer{
 	{name: "wiring", packages: "node", imports: "certificates tasks faults doors backups core client operations cell protocol values"},
 	{name: "tasks", packages: "process runner", imports: "operations cell"},
 	{name: "faults", packages: "fault", imports: "protocol"},
-	{name: "doors", packages: "console courier events gateway gossip health membership metrics operator session transport warden", imports: "backups certificates files core client operations cell protocol values"},
+	{name: "doors", packages: "console courier events gateway gossip health membership metrics operator redis session transport warden", imports: "backups certificates files core client operations cell protocol values"},
 	{name: "certificates", packages: "authority", imports: "files core protocol"},
 	{name: "files", packages: "durable"},
 	{name: "backups", packages: "backup", imports: "core operations values"},

@@ -149,8 +149,8 @@ func (a *app) endpointsCommand() *cobra.Command {
 		}
 		url := admin.URL(addr, node.Token)
 		page := console.URL(url, node.Token)
-		return a.say(fields{"console": page, "http": url, "grpc": addr, "metrics": url + metrics.Path, "token": node.Token},
-			"console  %s\nhttp     %s\ngrpc     %s\nmetrics  %s\ntoken    %s", page, url, addr, url+metrics.Path, node.Token)
+		return a.say(fields{"console": page, "http": url, "grpc": addr, "redis": addr, "metrics": url + metrics.Path, "token": node.Token},
+			"console  %s\nhttp     %s\ngrpc     %s\nredis    %s\nmetrics  %s\ntoken    %s", page, url, addr, addr, url+metrics.Path, node.Token)
 	})
 }
 

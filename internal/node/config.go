@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/liveness"
 	"github.com/cellstone/cellstone/internal/placement"
+	"github.com/cellstone/cellstone/internal/redis"
 	"github.com/cellstone/cellstone/internal/runner"
 	"github.com/cellstone/cellstone/internal/warden"
 )
@@ -40,6 +41,7 @@ type Config struct {
 
 	Silence        time.Duration
 	StopTimeout    time.Duration
+	RedisTimeout   time.Duration
 	RetryWindow    time.Duration
 	AuditEvery     time.Duration
 	StreamInterval time.Duration
@@ -65,6 +67,7 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Silence = cmp.Or(c.Silence, liveness.RoomSilence)
 	c.StopTimeout = cmp.Or(c.StopTimeout, 2*time.Second)
+	c.RedisTimeout = cmp.Or(c.RedisTimeout, redis.DefaultTimeout)
 	c.RetryWindow = cmp.Or(c.RetryWindow, 10*time.Minute)
 	c.AuditEvery = cmp.Or(c.AuditEvery, 6*time.Hour)
 	c.LogSize = cmp.Or(c.LogSize, 512<<20)
@@ -93,7 +96,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 
 	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away clients beyond this many connections (default: half the limit on open files); nodes and operators have a reserve")
 	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders; between regions, use 1s")
-	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over, and then for gRPC and JSON calls to end")
+	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over, then for gRPC and JSON calls to end, and then for Redis commands")
+	flags.DurationVar(&c.RedisTimeout, "redis-timeout", c.RedisTimeout, "how long a Redis command waits for its range; keep it under the clients' own timeout, after which they send it again")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
 	flags.DurationVar(&c.AuditEvery, "audit-every", c.AuditEvery, "how often a range's replicas compare their contents")
 	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")
@@ -125,7 +129,7 @@ func (c Config) validate() error {
 		return errors.New("a node that listens on every address needs --advertise, to say which one others should use")
 	case c.Silence < 15*time.Millisecond:
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
-	case min(c.StopTimeout, c.RetryWindow, c.AuditEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
+	case min(c.StopTimeout, c.RedisTimeout, c.RetryWindow, c.AuditEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
 		return errors.New("no duration or limit may be negative")
 	case c.Memory < 128<<20:
 		return errors.New("--memory is at least 128MiB")

@@ -21,6 +21,7 @@ import (
 	"github.com/cellstone/cellstone/internal/membership"
 	"github.com/cellstone/cellstone/internal/metrics"
 	"github.com/cellstone/cellstone/internal/operator"
+	"github.com/cellstone/cellstone/internal/redis"
 	"github.com/cellstone/cellstone/internal/session"
 	"github.com/cellstone/cellstone/internal/warden"
 	"github.com/cellstone/cellstone/internal/wire"
@@ -38,6 +39,7 @@ type doors struct {
 	member *membership.Member
 	warden *warden.Warden
 	events *events.Log
+	redis  *redis.Door
 
 	bareDial   wire.DialFunc // Without the node's certificate.
 	forwarders *forwarders
@@ -92,8 +94,8 @@ func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.W
 	}
 }
 
-// admit serves a connection until it ends. It tells our protocol from HTTP by
-// the first byte.
+// admit serves a connection until it ends. It tells our protocol from HTTP and
+// Redis's by the first bytes.
 func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
 	v.conn.SetReadDeadline(time.Now().Add(helloTimeout))
@@ -102,7 +104,9 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 		return
 	}
 	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
-		if v.seated() || callsAdmin(reader) && v.takeReserved() {
+		if redis.Opens(reader) {
+			d.serveRedis(v, conn, reader, from)
+		} else if v.seated() || callsAdmin(reader) && v.takeReserved() {
 			conn.SetReadDeadline(time.Time{})
 			web.lend(conn, reader, from)
 		}

@@ -79,6 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := doors.openAccess(ctx); err != nil {
 		return classify(err)
 	}
+	doors.openRedis()
 
 	var parts sync.WaitGroup
 	plane.fleet = newFleetDesk(plane, member, doors.warden.TaskToken)
@@ -92,6 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 	case <-ctx.Done():
 		leave(life, cfg, plane, member)
 		doors.finishCalls(life)
+		doors.closeRedis(life)
 		end(nil)
 	}
 	if err := classify(context.Cause(life)); errors.Is(err, ErrDisk) {

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/redis"
+)
+
+func (d *doors) openRedis() {
+	d.redis = redis.New(redis.Config{
+		Gate: d.warden, Timeout: d.cfg.RedisTimeout,
+		ClientFor: func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
+	})
+}
+
+func (d *doors) serveRedis(v *visitor, conn net.Conn, reader *bufio.Reader, from origin) {
+	switch {
+	case d.warden.SpeaksTLS() && !from.secure:
+		io.WriteString(conn, "-ERR this node speaks only TLS; use rediss:// or --tls\r\n")
+	case !v.seated():
+		io.WriteString(conn, "-ERR max number of clients reached\r\n") // Clients know these words.
+	default:
+		d.redis.Serve(conn, reader)
+	}
+}
+
+func (d *doors) closeRedis(life context.Context) {
+	ctx, cancel := context.WithTimeout(life, d.cfg.StopTimeout)
+	defer cancel()
+	if d.redis.Close(ctx) != nil {
+		d.cfg.Logger.Warn("stopping with Redis commands unanswered")
+	}
+}
