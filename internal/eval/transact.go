@@ -55,8 +55,8 @@ func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position) (kv.Result, error
 func (e *Evaluator) find(key []byte, p keyspace.Position) (item kv.Item, expiring bool, err error) {
 	for i := len(e.staged) - 1; i >= 0; i-- {
 		if c := &e.staged[i]; bytes.Equal(c.Key, key) {
-			if c.Deleted {
-				return kv.Item{}, false, nil
+			if c.Deleted || !e.live(c.Row) {
+				return kv.Item{}, !c.Deleted, nil
 			}
 			return itemOf(c.Row), c.Row.Expires != 0, nil
 		}

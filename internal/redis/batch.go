@@ -81,8 +81,8 @@ func (b batch) runDirect(ctx context.Context, done func(error)) {
 	b.table().Start(ctx, ops, nil, func(res client.Result, err error) {
 		if err == nil {
 			b.show(res.Items[len(b[0].call.watches):])
-		} else if len(b) == 1 && len(b[0].call.steps) > 1 && isBadSum(err) {
-			b.runDrafted(ctx, done) // In Redis, the rest of a transaction goes on.
+		} else if len(b) == 1 && b[0].call.multi && isBadSum(err) {
+			b.runDrafted(ctx, done)
 			return
 		}
 		b.finish(ctx, err, done)

@@ -22,12 +22,12 @@ const many = math.MaxInt
 func (c command) takes(args int) bool { return c.min <= args && args <= c.max }
 
 var commands = map[string]command{
-	"GET":      {min: 1, max: 1, needs: reading, plan: look(showValue)},
-	"STRLEN":   {min: 1, max: 1, needs: reading, plan: look(showLength)},
-	"TYPE":     {min: 1, max: 1, needs: reading, plan: look(showType)},
+	"GET":      {min: 1, max: 1, needs: reading, plan: look(read, showValue)},
+	"STRLEN":   {min: 1, max: 1, needs: reading, plan: look(read, showLength)},
+	"TYPE":     {min: 1, max: 1, needs: reading, plan: look(probe, showType)},
 	"GETRANGE": {min: 3, max: 3, needs: reading, plan: getRange},
 	"MGET":     {min: 1, max: many, needs: reading, plan: each(read, showValue, list)},
-	"EXISTS":   {min: 1, max: many, needs: reading, plan: each(read, showFound, sum)},
+	"EXISTS":   {min: 1, max: many, needs: reading, plan: each(probe, showFound, sum)},
 
 	"SET":      {min: 2, max: many, needs: writing, plan: set},
 	"SETNX":    {min: 2, max: 2, needs: writing, plan: setIfAllAbsent},
@@ -55,10 +55,10 @@ var commands = map[string]command{
 	"EXPIREAT":    {min: 2, max: many, needs: writing, plan: expireBy("EXAT")},
 	"PEXPIREAT":   {min: 2, max: many, needs: writing, plan: expireBy("PXAT")},
 	"PERSIST":     {min: 1, max: 1, needs: writing, plan: persist},
-	"TTL":         {min: 1, max: 1, needs: reading, plan: look(showExpiry("EX"))},
-	"PTTL":        {min: 1, max: 1, needs: reading, plan: look(showExpiry("PX"))},
-	"EXPIRETIME":  {min: 1, max: 1, needs: reading, plan: look(showExpiry("EXAT"))},
-	"PEXPIRETIME": {min: 1, max: 1, needs: reading, plan: look(showExpiry("PXAT"))},
+	"TTL":         {min: 1, max: 1, needs: reading, plan: look(probe, showExpiry("EX"))},
+	"PTTL":        {min: 1, max: 1, needs: reading, plan: look(probe, showExpiry("PX"))},
+	"EXPIRETIME":  {min: 1, max: 1, needs: reading, plan: look(probe, showExpiry("EXAT"))},
+	"PEXPIRETIME": {min: 1, max: 1, needs: reading, plan: look(probe, showExpiry("PXAT"))},
 
 	"MULTI":   {act: (*conn).multi},
 	"EXEC":    {act: (*conn).exec},
@@ -78,8 +78,8 @@ var commands = map[string]command{
 }
 
 // look plans a read of one key.
-func look(show func(entry) resp.Reply) func(string, []string) plan {
-	return func(_ string, args []string) plan { return planOf(step{kind: read, key: args[0], show: show}) }
+func look(kind stepKind, show func(entry) resp.Reply) func(string, []string) plan {
+	return func(_ string, args []string) plan { return planOf(step{kind: kind, key: args[0], show: show}) }
 }
 
 // each plans the same step on any number of keys, of any tags.

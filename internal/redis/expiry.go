@@ -63,7 +63,7 @@ func getAndExpire(name string, args []string) plan {
 	case bad.IsError():
 		return always(bad)
 	case o.timing == "":
-		return look(showValue)(name, args)
+		return look(read, showValue)(name, args)
 	}
 	return afterGet(step{kind: expire, key: args[0], expiry: e})
 }

@@ -14,6 +14,7 @@ type plan struct {
 	join  func([]resp.Reply) resp.Reply // Of the steps' replies. If nil, the first is the answer.
 
 	divisible bool   // Its steps may be in many units.
+	multi     bool   // It is a transaction, where one step's error does not stop the rest.
 	watches   []mark // Keys that must not have changed.
 	requestID string // The client's own, for a take.
 }
@@ -36,7 +37,7 @@ func (p *plan) has(is func(stepKind) bool) bool {
 	return slices.ContainsFunc(p.steps, func(s step) bool { return is(s.kind) })
 }
 
-func (p *plan) writes() bool { return p.has(func(k stepKind) bool { return k != read && k != watch }) }
+func (p *plan) writes() bool { return p.has(func(k stepKind) bool { return k >= put }) }
 
 func (p *plan) keysFit() bool {
 	return !slices.ContainsFunc(p.steps, func(s step) bool { return s.key == "" || len(s.key) > client.MaxKeySize })
@@ -110,8 +111,11 @@ type step struct {
 type stepKind uint8
 
 const (
-	read stepKind = iota
-	watch
+	read  stepKind = iota
+	probe          // A read without the value.
+	watch          // A probe that leaves a mark.
+
+	// The rest may write.
 	put
 	remove
 	expire
@@ -127,7 +131,7 @@ func editing(key string, change func(*page) resp.Reply) plan {
 
 func (s *step) op() client.Op {
 	switch s.kind {
-	case watch:
+	case probe, watch:
 		return client.Watch(s.key)
 	case put:
 		return client.Put(s.key, []byte(s.value), s.expiry.option(), client.AllowEmpty())

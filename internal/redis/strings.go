@@ -132,7 +132,7 @@ func setIfAllAbsent(name string, args []string) plan {
 	}
 	p := plan{join: last}
 	for _, s := range puts {
-		p.steps = append(p.steps, step{kind: read, key: s.key})
+		p.steps = append(p.steps, step{kind: probe, key: s.key})
 	}
 	final := &p.steps[len(puts)-1]
 	final.kind, final.edit = edit, func(d *draft) resp.Reply {

@@ -46,7 +46,7 @@ func (t *transaction) watching(key string) bool {
 // plan joins the queued plans into one.
 func (t *transaction) plan() plan {
 	queued := t.queued
-	whole := plan{watches: t.watches, join: func(replies []resp.Reply) resp.Reply {
+	whole := plan{multi: true, watches: t.watches, join: func(replies []resp.Reply) resp.Reply {
 		answers := make([]resp.Reply, len(queued))
 		for i, p := range queued {
 			answers[i], replies = p.answer(replies[:len(p.steps)]), replies[len(p.steps):]

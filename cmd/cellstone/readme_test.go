@@ -1,0 +1,79 @@
+//go:build e2e
+
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
+)
+
+func TestTheExamplesRunAsTheyAreWritten(t *testing.T) {
+	sh := newFleet(t, "--nodes=3", "--batch=0")
+	sh.subtest("curl and redis-cli", curlExample)
+	sh.subtest("python", pythonExample)
+}
+
+func curlExample(sh shell) {
+	script, _ := section(sh.t, "../../README.md", "From other languages")
+	// Its request ids make it safe to run again, if a slow machine made it time out.
+	sh.eventually("the example runs in time", func() bool {
+		out := sh.script(filepath.Dir(fleettest.Binary(sh.t)), script)
+		if strings.Contains(out, "timed out") || strings.Contains(out, "REFUSED") || strings.Contains(out, "UNKNOWN") || strings.Contains(out, `"aborted"`) {
+			return false
+		}
+		if packed := strings.ReplaceAll(out, " ", ""); !strings.Contains(packed, `"applied":true,"value":"10"`) || !strings.HasSuffix(out, "1\n7\n") {
+			sh.t.Fatalf("the example printed:\n%s", out)
+		}
+		return true
+	})
+	sh.ok("get", "{mug}stock").has(`{"value": "7"}`)
+}
+
+func pythonExample(sh shell) {
+	const example = "examples/python"
+	root := sh.t.TempDir() // It writes generated code beside itself.
+	for _, dir := range []string{"api", example} {
+		if err := os.CopyFS(filepath.Join(root, dir), os.DirFS("../../"+dir)); err != nil {
+			sh.t.Fatal(err)
+		}
+	}
+	dir := filepath.Join(root, example)
+	script, want := section(sh.t, dir+"/README.md", "Run")
+	sh = sh.withEnv("PYTHONPATH="+fleettest.PythonPath(sh.t, dir+"/requirements.txt"), "PATH="+filepath.Dir(fleettest.Binary(sh.t))+":"+os.Getenv("PATH"))
+	if out := sh.script(dir, script); want == "" || out != want {
+		sh.t.Fatalf("the example printed:\n%s\nand not:\n%s", out, want)
+	}
+}
+
+// section returns the indented commands under a heading, and any fenced output.
+func section(t *testing.T, file, heading string) (script, output string) {
+	text, err := os.ReadFile(file)
+	_, body, found := strings.Cut(string(text), "\n## "+heading+"\n")
+	if !found {
+		t.Fatalf("%s has no section %q (%v)", file, heading, err)
+	}
+	body, _, _ = strings.Cut(body, "\n## ")
+	for line := range strings.Lines(body) {
+		if command, ok := strings.CutPrefix(line, "    "); ok {
+			script += command
+		}
+	}
+	_, output, _ = strings.Cut(body, "```\n")
+	output, _, _ = strings.Cut(output, "```")
+	return script, output
+}
+
+func (sh shell) script(dir, text string) string {
+	cmd := exec.CommandContext(sh.t.Context(), "sh", "-ec", text)
+	cmd.Dir, cmd.Env, cmd.Stderr = dir, append(sh.command().Env, "no_proxy=127.0.0.1"), sh.t.Output()
+	out, err := cmd.Output()
+	if err != nil {
+		sh.t.Fatalf("%v from:\n%s\nafter:\n%s", err, text, out)
+	}
+	return string(out)
+}

@@ -1,0 +1,22 @@
+package redis
+
+import (
+	"maps"
+	"slices"
+)
+
+const MaxPerConn = maxPerConn
+
+func (d *Door) Held() int64 { return d.room.Load() }
+
+// Waiting counts the units that are in a lane, behind its batch.
+func (d *Door) Waiting() (n int) {
+	d.lanes.mu.Lock()
+	defer d.lanes.mu.Unlock()
+	for _, units := range d.lanes.waiting {
+		n += len(units)
+	}
+	return n
+}
+
+func Commands() []string { return slices.Sorted(maps.Keys(commands)) }
