@@ -11,6 +11,7 @@ From 260 come the drills of overload, the retry budget, and headroom.
 270 is admission. From 300 comes the work on speed.
 From 320 come the benchmark's cases, and the cost of its load.
 From 430 come the console and the metrics.
+From 420 comes the Redis door.
 
 "The prototypes" are throwaway programs that were measured before the project began, on a 32-core virtual machine. They
 had no faults, reads or snapshots. A figure marked *derived* is arithmetic, not a measurement.
