@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
 )
@@ -20,16 +21,8 @@ func TestTheExamplesRunAsTheyAreWritten(t *testing.T) {
 
 func curlExample(sh shell) {
 	script, _ := section(sh.t, "../../README.md", "From other languages")
-	// Its request ids make it safe to run again, if a slow machine made it time out.
-	sh.eventually("the example runs in time", func() bool {
-		out := sh.script(filepath.Dir(fleettest.Binary(sh.t)), script)
-		if strings.Contains(out, "timed out") || strings.Contains(out, "REFUSED") || strings.Contains(out, "UNKNOWN") || strings.Contains(out, `"aborted"`) {
-			return false
-		}
-		if packed := strings.ReplaceAll(out, " ", ""); !strings.Contains(packed, `"applied":true,"value":"10"`) || !strings.HasSuffix(out, "1\n7\n") {
-			sh.t.Fatalf("the example printed:\n%s", out)
-		}
-		return true
+	sh.script(filepath.Dir(fleettest.Binary(sh.t)), script, func(out string) bool {
+		return strings.Contains(strings.ReplaceAll(out, " ", ""), `"applied":true,"value":"10"`) && strings.HasSuffix(out, "1\n7\n")
 	})
 	sh.ok("get", "{mug}stock").has(`{"value": "7"}`)
 }
@@ -45,9 +38,7 @@ func pythonExample(sh shell) {
 	dir := filepath.Join(root, example)
 	script, want := section(sh.t, dir+"/README.md", "Run")
 	sh = sh.withEnv("PYTHONPATH="+fleettest.PythonPath(sh.t, dir+"/requirements.txt"), "PATH="+filepath.Dir(fleettest.Binary(sh.t))+":"+os.Getenv("PATH"))
-	if out := sh.script(dir, script); want == "" || out != want {
-		sh.t.Fatalf("the example printed:\n%s\nand not:\n%s", out, want)
-	}
+	sh.script(dir, script, func(out string) bool { return out == want && want != "" })
 }
 
 // section returns the indented commands under a heading, and any fenced output.
@@ -68,12 +59,19 @@ func section(t *testing.T, file, heading string) (script, output string) {
 	return script, output
 }
 
-func (sh shell) script(dir, text string) string {
-	cmd := exec.CommandContext(sh.t.Context(), "sh", "-ec", text)
-	cmd.Dir, cmd.Env, cmd.Stderr = dir, append(sh.command().Env, "no_proxy=127.0.0.1"), sh.t.Output()
-	out, err := cmd.Output()
-	if err != nil {
-		sh.t.Fatalf("%v from:\n%s\nafter:\n%s", err, text, out)
-	}
-	return string(out)
+// script runs an example with the default timeouts, which a slow machine can pass. Each is
+// safe to repeat, so it is run again after a failure that took long enough for that.
+func (sh shell) script(dir, text string, right func(out string) bool) {
+	sh.eventually("the example runs in time", func() bool {
+		cmd, began := exec.CommandContext(sh.t.Context(), "sh", "-ec", text), time.Now()
+		cmd.Dir, cmd.Env, cmd.Stderr = dir, append(sh.command().Env, "no_proxy=127.0.0.1"), sh.t.Output()
+		out, err := cmd.Output()
+		if err == nil && right(string(out)) {
+			return true
+		}
+		if sh.t.Logf("%s\nprinted:\n%s\nand ended with %v", text, out, err); time.Since(began) < 2*time.Second {
+			sh.t.FailNow()
+		}
+		return false
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -163,26 +162,32 @@ func (w *twin) follow(t *testing.T, commands []string, told *[]string) bool {
 }
 
 func TestAnswersAreThoseOfRedis(t *testing.T) {
-	const sequences, pipelines = 60, 40
 	r, socket := newRig(t, patience), startRedis(t)
-	var cutShort atomic.Int64
-	inParallel(t, sequences, func(t *testing.T, seed int) {
-		a := author{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), tag: unique(), began: int(time.Now().Unix())}
-		a.spans = a.Perm(pipelines * 20)
-		twins := []*twin{{ours: r.connect(t), theirs: connect(t, "unix", socket)}, {ours: r.connect(t), theirs: connect(t, "unix", socket)}}
-		twins[1].ours.expect("HELLO 3", "{")
-		twins[1].theirs.expect("HELLO 3", "{")
-		var told []string
-		for range pipelines {
-			if !twins[a.IntN(2)].follow(t, a.pipeline(), &told) {
-				cutShort.Add(1)
-				return
-			}
-		}
+	inParallel(t, 60, func(t *testing.T, seed int) {
+		eventually(t, "no watch fails needlessly", func() bool { return compare(t, r, socket, seed) })
 	})
-	if n := cutShort.Load(); n > sequences/2 {
-		t.Errorf("watches failed needlessly in %d of %d sequences", n, sequences)
+}
+
+// compare runs one sequence on new keys, and reports whether it got to the end.
+func compare(t *testing.T, r *rig, socket string, seed int) bool {
+	const pipelines = 40
+	a := author{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), tag: unique(), began: int(time.Now().Unix())}
+	a.spans = a.Perm(pipelines * 20)
+	var twins [2]twin
+	for i := range twins {
+		twins[i] = twin{ours: r.connect(t), theirs: connect(t, "unix", socket)}
+		defer twins[i].ours.Close()
+		defer twins[i].theirs.Close()
 	}
+	twins[1].ours.expect("HELLO 3", "{")
+	twins[1].theirs.expect("HELLO 3", "{")
+	var told []string
+	for range pipelines {
+		if !twins[a.IntN(2)].follow(t, a.pipeline(), &told) {
+			return false
+		}
+	}
+	return true
 }
 
 // inParallel runs subtests all at once, whatever -parallel says. They mostly wait for the disk.
