@@ -107,6 +107,7 @@ func TestEveryDoorChecks(t *testing.T) {
 	t.Run("http", func(t *testing.T) { walkPaths(t, c, callers) })
 	t.Run("grpc and json", func(t *testing.T) { walkMethods(t, c, callers) })
 	t.Run("native", func(t *testing.T) { walkPurposes(t, c, callers) })
+	t.Run("redis", func(t *testing.T) { walkRedis(t, c, callers) })
 	checkUntouched(t, c.table(c.admin, "default"))
 }
 

@@ -21,7 +21,7 @@ import (
 //	go test -tags e2e -run '^$' -bench PipelinedSET ./internal/redis
 func BenchmarkPipelinedSET(b *testing.B) {
 	const connections, rounds = 50, 5
-	fleet, nodes := startFleet(b, 3)
+	fleet, nodes := startFleet(b, false)
 	c, err := client.Dial(b.Context(), client.Config{Addrs: []string{nodes[0].Addr}, Token: fleet.Token()})
 	must(b, err)
 	defer c.Close()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,14 +17,15 @@ import (
 
 	goredis "github.com/redis/go-redis/v9"
 
+	"github.com/cellstone/cellstone/internal/authority"
 	"github.com/cellstone/cellstone/internal/devfleet"
 	"github.com/cellstone/cellstone/internal/devfleet/fleettest"
 )
 
 // startFleet returns a cell whose nodes wait for as long as a slow machine needs.
-func startFleet(t testing.TB, nodes int) (*devfleet.Fleet, []devfleet.Node) {
+func startFleet(t testing.TB, tls bool) (*devfleet.Fleet, []devfleet.Node) {
 	fleet := fleettest.Up(t, devfleet.Spec{
-		Shape: devfleet.Shape{Cells: 1, Nodes: nodes, Domains: 3}, NodeFlags: []string{"--redis-timeout=" + patience.String()},
+		Shape: devfleet.Shape{Cells: 1, Nodes: 3, Domains: 3, TLS: tls}, NodeFlags: []string{"--redis-timeout=" + patience.String()},
 	})
 	all, err := fleet.Nodes()
 	must(t, err)
@@ -51,7 +53,7 @@ func (to target) tool(t testing.TB, name, stdin, args string) string {
 }
 
 func TestOnRealNodes(t *testing.T) {
-	fleet, nodes := startFleet(t, 3)
+	fleet, nodes := startFleet(t, false)
 	t.Run("redis-cli", func(t *testing.T) { useCLI(t, targetOf(fleet, nodes[0])) })
 	t.Run("redis-benchmark", func(t *testing.T) { useBenchmark(t, targetOf(fleet, nodes[1])) })
 	t.Run("redis-py", func(t *testing.T) {
@@ -62,6 +64,14 @@ func TestOnRealNodes(t *testing.T) {
 		inTime(t, func() error { return useGo(t.Context(), targetOf(fleet, nodes[0])) })
 	})
 	t.Run("a node is killed", func(t *testing.T) { killUnderLoad(t, fleet, nodes) })
+}
+
+func TestRedisCLIOverTLS(t *testing.T) {
+	fleet, nodes := startFleet(t, true)
+	args := "--no-auth-warning --tls --cacert " + filepath.Join(fleet.AuthorityDir(), authority.CertFile) + " incr visits"
+	if got := targetOf(fleet, nodes[0]).tool(t, "redis-cli", "", args); got != "1\n" {
+		t.Errorf("redis-cli printed %q", got)
+	}
 }
 
 // inTime runs a library with its default timeout of a few seconds, after which it repeats commands. A
