@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"math"
 
@@ -77,8 +78,14 @@ func (d *dump) packs(sec section, bounds keyspace.Bounds, place []byte) (next []
 			from, since = stripe, unsigned(codec.NewReader(birth).Word())
 		}
 	}
+	// One iterator serves the whole page. That may be hundreds of stripes, with a record in each.
+	it, err := openPacks(d.store.db, slot, keyspace.Bounds{Table: bounds.Table, First: from, Last: bounds.Last | stripeMask})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, classify(it.Close())) }()
 	for {
-		stripe, found, err := d.store.firstStripe(slot, keyspace.Bounds{Table: bounds.Table, First: from, Last: bounds.Last})
+		stripe, found, err := firstStripe(it, slot, keyspace.Bounds{Table: bounds.Table, First: from, Last: bounds.Last})
 		if !found {
 			return nil, err
 		}
@@ -89,7 +96,7 @@ func (d *dump) packs(sec section, bounds keyspace.Bounds, place []byte) (next []
 			return codec.AppendWord(dataKey(nil, sec, bounds.Table, from, nil), ordered(since)), nil
 		}
 		stripe.First, stripe.Last = max(stripe.First, bounds.First), min(stripe.Last, bounds.Last)
-		records, until, err := d.store.stripeRecords(slot, stripe, since, d.room)
+		records, until, err := stripeRecords(it, slot, stripe, since, d.room)
 		for _, r := range records {
 			d.into.Retries, d.room = append(d.into.Retries, r), d.room-recordSize(r)
 		}
@@ -105,8 +112,8 @@ func (d *dump) packs(sec section, bounds keyspace.Bounds, place []byte) (next []
 }
 
 // firstStripe returns the first stripe in which a pack starts within bounds.
-func (s *Store) firstStripe(slot int, bounds keyspace.Bounds) (stripe keyspace.Bounds, found bool, err error) {
-	err = eachPack(s.db, slot, bounds, math.MinInt64, func(p pack, _ *pebble.Iterator) (bool, error) {
+func firstStripe(it *pebble.Iterator, slot int, bounds keyspace.Bounds) (stripe keyspace.Bounds, found bool, err error) {
+	err = visitPacks(it, slot, bounds, math.MinInt64, func(p pack, _ *pebble.Iterator) (bool, error) {
 		stripe, found = stripeOf(bounds.Table, p.first), true
 		return false, nil
 	})

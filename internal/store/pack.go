@@ -93,13 +93,24 @@ func unpack(value []byte, visit func(eval.Retry)) error {
 // eachPack visits the packs that start within bounds and may hold a birth from
 // since on, until visit returns false. It reads a pack's value only if asked to.
 func eachPack(r pebble.Reader, slot int, bounds keyspace.Bounds, since kv.Timestamp, visit func(pack, *pebble.Iterator) (bool, error)) error {
+	it, err := openPacks(r, slot, bounds)
+	if err != nil {
+		return err
+	}
+	return errors.Join(visitPacks(it, slot, bounds, since, visit), classify(it.Close()))
+}
+
+func openPacks(r pebble.Reader, slot int, bounds keyspace.Bounds) (*pebble.Iterator, error) {
 	e := extentOf(packSection(slot), bounds)
 	it, err := r.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
-	if err != nil {
-		return classify(err)
-	}
+	return it, classify(err)
+}
+
+// visitPacks is eachPack through an iterator that is open, and covers bounds.
+func visitPacks(it *pebble.Iterator, slot int, bounds keyspace.Bounds, since kv.Timestamp, visit func(pack, *pebble.Iterator) (bool, error)) (err error) {
+	e := extentOf(packSection(slot), bounds)
 	var p, previous pack
-	for more := it.First(); more && err == nil; previous = p {
+	for more := it.SeekGE(e.start); more && err == nil && bytes.Compare(it.Key(), e.end) < 0; previous = p {
 		switch p, err = parsePack(it.Key()); {
 		case err != nil:
 		case p.newest >= since:
@@ -111,7 +122,7 @@ func eachPack(r pebble.Reader, slot int, bounds keyspace.Bounds, since kv.Timest
 			more = it.Next()
 		}
 	}
-	return classify(errors.Join(err, it.Close()))
+	return classify(errors.Join(err, it.Error()))
 }
 
 func unpackAt(it *pebble.Iterator, visit func(eval.Retry)) error {
@@ -125,7 +136,11 @@ func unpackAt(it *pebble.Iterator, visit func(eval.Retry)) error {
 func (s *Store) packedRetry(slot int, table keyspace.TableID, at keyspace.Position, id kv.RequestID) (record []byte, found bool, err error) {
 	stripe := stripeOf(table, at)
 	stripe.Last = at
-	err = eachPack(s.db, slot, stripe, id.Born, func(p pack, it *pebble.Iterator) (_ bool, err error) {
+	packs, err := s.seeker.packsOf(s.db, slot)
+	if err != nil {
+		return nil, false, err
+	}
+	err = visitPacks(packs, slot, stripe, id.Born, func(p pack, it *pebble.Iterator) (_ bool, err error) {
 		if p.oldest <= id.Born && at <= p.last {
 			err = unpackAt(it, func(r eval.Retry) {
 				if r.Position == at && r.ID == id {
@@ -135,7 +150,10 @@ func (s *Store) packedRetry(slot int, table keyspace.TableID, at keyspace.Positi
 		}
 		return !found, err
 	})
-	return record, found && err == nil, err
+	if err != nil {
+		return nil, false, errors.Join(err, classify(s.seeker.close()))
+	}
+	return record, found, nil
 }
 
 // cutPacks gives the right side of a split its records. The batch must be indexed.
@@ -168,15 +186,13 @@ func (s *Store) cutPacks(batch *pebble.Batch, left keyspace.Bounds) error {
 
 // stripeRecords returns about size bytes of a stripe's records within bounds: all that
 // were born from since until some later time. That is the same page on any replica.
-func (s *Store) stripeRecords(slot int, bounds keyspace.Bounds, since kv.Timestamp, size int) (records []eval.Retry, until kv.Timestamp, err error) {
+func stripeRecords(it *pebble.Iterator, slot int, bounds keyspace.Bounds, since kv.Timestamp, size int) (records []eval.Retry, until kv.Timestamp, err error) {
 	type found struct {
 		pack
 		key []byte
 	}
 	var packs []found
-	snapshot := s.db.NewSnapshot()
-	defer snapshot.Close()
-	err = eachPack(snapshot, slot, stripeOf(bounds.Table, bounds.First), since, func(p pack, it *pebble.Iterator) (bool, error) {
+	err = visitPacks(it, slot, stripeOf(bounds.Table, bounds.First), since, func(p pack, it *pebble.Iterator) (bool, error) {
 		packs = append(packs, found{p, bytes.Clone(it.Key())})
 		return true, nil
 	})
@@ -187,10 +203,12 @@ func (s *Store) stripeRecords(slot int, bounds keyspace.Bounds, since kv.Timesta
 			until = packs[i].oldest
 			break
 		}
-		var value []byte
-		value, _, err = get(snapshot, packs[i].key)
-		err = errors.Join(err, unpack(value, func(r eval.Retry) {
+		if !it.SeekGE(packs[i].key) { // It saw that key, so only an error can hide it.
+			return nil, 0, classify(it.Error())
+		}
+		err = classify(unpackAt(it, func(r eval.Retry) {
 			if r.ID.Born >= since && bounds.Contains(bounds.Table, r.Position) {
+				r.Record = bytes.Clone(r.Record)
 				records, gathered = append(records, r), gathered+recordSize(r)
 			}
 		}))

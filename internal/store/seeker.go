@@ -17,6 +17,7 @@ import (
 type seeker struct {
 	iterator *pebble.Iterator
 	key      []byte
+	packs    [eval.Slots]*pebble.Iterator
 }
 
 func (k *seeker) get(db *pebble.DB, sec section, table keyspace.TableID, p keyspace.Position, key []byte) (value []byte, found bool, err error) {
@@ -44,9 +45,21 @@ func (k *seeker) row(db *pebble.DB, key Key) (eval.Row, bool, error) {
 	return row, err == nil, corrupt(err)
 }
 
-func (k *seeker) close() (err error) {
-	if k.iterator != nil {
-		err, k.iterator = k.iterator.Close(), nil
+// packsOf lends an iterator over all of a slot's packs. After an outage most
+// requests are retries, and each of those is looked for in every slot.
+func (k *seeker) packsOf(db *pebble.DB, slot int) (_ *pebble.Iterator, err error) {
+	if sec := byte(packSection(slot)); k.packs[slot] == nil {
+		k.packs[slot], err = db.NewIter(&pebble.IterOptions{LowerBound: []byte{sec}, UpperBound: []byte{sec + 1}})
 	}
+	return k.packs[slot], classify(err)
+}
+
+func (k *seeker) close() (err error) {
+	for _, it := range append(k.packs[:], k.iterator) {
+		if it != nil {
+			err = errors.Join(err, it.Close())
+		}
+	}
+	*k = seeker{key: k.key}
 	return err
 }
