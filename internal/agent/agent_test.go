@@ -168,6 +168,16 @@ func TestASaveWhoseOutcomeIsUnknownEndsTheOwner(t *testing.T) {
 	b.expect(t, `5ms true true "" "new"`)
 }
 
+func TestAConfirmationThatGetsNoAnswerEndsNobody(t *testing.T) {
+	b := newBench(t)
+	b.Go(func(t *Task) {
+		r, _ := Claim[string](t, "c", 1, "k", 1)
+		b.lose = true
+		b.note("%v %v %v", errors.Is(r.Confirm(t), ErrUnconfirmed), r.Confirm(t), r.Save(t, "new"))
+	})
+	b.expect(t, "5ms true <nil> <nil>")
+}
+
 func TestACallSaysWhetherItMayHaveRun(t *testing.T) {
 	b := newBench(t)
 	b.methods = Methods{

@@ -17,6 +17,9 @@ import (
 // what is stored. It must return; if its node still leads, a new one starts.
 var ErrDeposed = errors.New("the agent has lost its record")
 
+// ErrUnconfirmed reports that an agent could not read its record just now.
+var ErrUnconfirmed = errors.New("the agent cannot reach its record")
+
 // A Record is an agent's durable state: one row, which it changes only if nobody
 // else has. Two agents at one address therefore do no harm.
 type Record[T any] struct {
@@ -73,12 +76,21 @@ func (r *Record[T]) Delete(t *Task, with ...kv.Op) error {
 
 // Confirm returns nil if, at some moment during the call, the record was still
 // ours. Nobody else can then have stored anything that Value lacks.
+//
+// A read that gets no answer changes nothing, so it deposes nobody. Otherwise a cell
+// that is merely slow would keep losing its leases and streams, and starting them again.
 func (r *Record[T]) Confirm(t *Task) error {
-	item, err := r.exec(t, kv.Op{Kind: kv.Get, Key: r.key})
-	if r.lost = r.lost || !bytes.HasPrefix(item.Value, r.owner); r.lost && err == nil {
+	if r.lost {
 		return ErrDeposed
 	}
-	return err
+	result := t.Exec(r.cell, kv.Command{Table: r.table, Ops: []kv.Op{{Kind: kv.Get, Key: r.key}}}, Timeout)
+	if result.Code != kv.OK {
+		return fmt.Errorf("%w: %v %s", ErrUnconfirmed, result.Code, result.Detail)
+	}
+	if r.lost = r.lost || !bytes.HasPrefix(result.Items[0].Value, r.owner); r.lost {
+		return ErrDeposed
+	}
+	return nil
 }
 
 // Lost reports whether any call has ended in ErrDeposed.

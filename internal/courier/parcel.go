@@ -3,6 +3,7 @@ package courier
 import (
 	"time"
 
+	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/kv"
@@ -14,7 +15,7 @@ import (
 type class uint8
 
 const (
-	urgent class = iota // Calls, questions about routes, and the table of jobs.
+	urgent class = iota // Calls, questions about routes, the cell group's table, and the table of jobs.
 	bulk
 	classCount
 )
@@ -41,7 +42,7 @@ func newParcel(cmd *kv.Command, timeout time.Duration, done func(kv.Result)) *pa
 	p := &parcel{command: kv.AppendCommand(nil, cmd), class: bulk, table: cmd.Table, deadline: time.Now().Add(timeout), done: done}
 	if len(cmd.Ops) > 0 {
 		p.position = cmd.Position()
-		if cmd.Ops[0].Kind == kv.Call || fleet.IsSystem(cmd.Table) {
+		if cmd.Ops[0].Kind == kv.Call || cmd.Table == cell.GroupTable || fleet.IsSystem(cmd.Table) {
 			p.class = urgent
 		}
 	}
