@@ -54,6 +54,9 @@ type Config struct {
 	Rand   *rand.Rand
 	Logger *slog.Logger
 
+	// Stopwatch reads a clock that runs on during a turn. If nil, work takes no time.
+	Stopwatch func() time.Duration
+
 	Silence      time.Duration // After which a peer's ranges elect other leaders.
 	RetryWindow  time.Duration // For which a request ID gets its first answer.
 	AuditEvery   time.Duration

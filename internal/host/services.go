@@ -33,6 +33,13 @@ func (s services) Changed()           { s.h.changed = true }
 func (s services) Elected()           { s.h.elections++ }
 func (s services) SlowDisk()          { s.h.fitness.slowDisk(s.Now()) }
 
+func (s services) Stopwatch() time.Duration {
+	if read := s.h.config.Stopwatch; read != nil {
+		return read()
+	}
+	return s.Now()
+}
+
 func (s services) Leases() fleet.Leases { return s.h.leases }
 func (s services) LeaseWanted()         { s.h.config.LeaseWanted() }
 

@@ -94,7 +94,7 @@ func (p *plane) runHost() {
 		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Silence: p.cfg.Silence, RetryWindow: p.cfg.RetryWindow, AuditEvery: p.cfg.AuditEvery,
 		SnapshotRate: int64(p.cfg.SnapshotRate), BacklogSize: uint64(p.cfg.BacklogSize),
-		LeaseWanted: p.fleet.hurry, WakeStreams: p.fleet.wake,
+		Stopwatch: func() time.Duration { return time.Since(p.started) }, LeaseWanted: p.fleet.hurry, WakeStreams: p.fleet.wake,
 	}, p.now())
 	if err != nil {
 		p.Halt(err)

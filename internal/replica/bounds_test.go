@@ -66,6 +66,26 @@ func TestScansOfSmallValuesEndABatch(t *testing.T) {
 	}
 }
 
+// Peers, leases and streams all wait for the turn to end.
+func TestCostlyRequestsEndABatch(t *testing.T) {
+	const requests = 60
+	r, ran := newRig(t), 0
+	leader := r.start(2, 1)
+	for range requests {
+		cmd := kv.Command{Table: 2, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("k"), Value: []byte("v")}}}
+		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: new(tally), Fence: func() kv.Code {
+			ran, r.spent = ran+1, r.spent+5*time.Millisecond
+			return kv.OK
+		}})
+	}
+	if leader.Work(); ran == 0 || r.spent > 50*time.Millisecond {
+		t.Errorf("one turn took %v", r.spent)
+	}
+	if r.settle(); ran != requests {
+		t.Errorf("%d of %d requests ran", ran, requests)
+	}
+}
+
 // A follower keeps entries in memory until its store has them, and the leader
 // waits only for its log.
 func TestAFollowerWhoseStoreStallsStopsTakingEntries(t *testing.T) {

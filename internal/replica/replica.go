@@ -34,6 +34,7 @@ const Never = time.Duration(math.MaxInt64)
 // goroutine, and calls Work afterwards.
 type Host interface {
 	Time() eval.Time
+	Stopwatch() time.Duration // Unlike Time, it may run on during a turn.
 	Random() uint64
 	Send(to cell.NodeID, m peer.Message)
 	SendSnapshot(snapshot.Request)

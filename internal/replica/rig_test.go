@@ -30,6 +30,7 @@ type rig struct {
 	store    *store.Store
 	random   *rand.Rand
 	now      time.Duration
+	spent    time.Duration // On work, which the turn's time does not show.
 	replicas []*replica.Replica
 
 	syncs, applies []func()
@@ -82,6 +83,8 @@ func (r *rig) settle() {
 func (r *rig) Time() eval.Time { return eval.Time{Wall: 1, Mono: r.now} }
 func (r *rig) Random() uint64  { return r.random.Uint64() }
 func (r *rig) Changed()        {}
+
+func (r *rig) Stopwatch() time.Duration { return r.now + r.spent }
 
 func (r *rig) Halt(err error) {
 	if err != nil {

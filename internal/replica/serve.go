@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -16,6 +17,10 @@ import (
 const (
 	// A batch ends at this size, or at the Gate's allowance.
 	maxEntrySize = 512 << 10
+
+	// It also ends after this long. Requests can cost a thousand times what they usually
+	// do, and the node's peers, leases and streams all wait for its turn to end.
+	maxEvaluation = 10 * time.Millisecond
 
 	// maxUndecided bounds the batches that wait for a majority. A request that
 	// finds the range idle goes at once; under load the wait is what fills the
@@ -130,7 +135,7 @@ func (t *tenure) evaluate() batch {
 		}
 	}
 	b, full, answered := make(batch, 0, min(t.queue.Len(), t.queue.Allowance())), t.full(), 0
-	for len(b) < cap(b) && t.eval.Size()+answered < maxEntrySize {
+	for due := r.env.Host.Stopwatch() + maxEvaluation; len(b) < cap(b) && t.eval.Size()+answered < maxEntrySize && !t.overruns(b, due); {
 		req, ok := t.queue.Pop()
 		if !ok {
 			break
@@ -161,6 +166,12 @@ func (t *tenure) evaluate() batch {
 	}
 	t.queue.Spend(len(b), t.eval.Size(), t.strain())
 	return b
+}
+
+// overruns looks at the clock only now and then, for that costs a part of what a request does.
+func (t *tenure) overruns(b batch, due time.Duration) bool {
+	const stride = 8
+	return len(b)%stride == stride-1 && t.queue.Class != admission.System && t.replica.env.Host.Stopwatch() > due
 }
 
 func (t *tenure) run(req *Request, full bool) (kv.Result, error) {
