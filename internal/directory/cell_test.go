@@ -23,6 +23,7 @@ type modelCell struct {
 
 	down, cutFromDirectory, cutFromCells bool
 	neverDrains                          bool
+	behind                               time.Duration // Added to the lag of every stream that ends here.
 
 	known  *fleet.Map
 	digest fleet.Digest
@@ -211,7 +212,7 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 	if i < 0 {
 		i, streams = len(streams), append(streams, fleet.StreamReport{
 			Stream: f.Stream, Home: s.Home.Cell, Broken: c.broken[f.Stream], RenewedAgo: c.w.now - c.renewed[s.Home.Cell],
-			Lag: c.w.now - c.flowed[f.Stream], Watermark: wallStart.Add(c.flowed[f.Stream]),
+			Lag: c.w.now - c.flowed[f.Stream] + c.behind, Watermark: wallStart.Add(c.flowed[f.Stream]),
 		})
 	}
 	ready := c.flowed[f.Stream] > 0 && (!f.Seed || c.seeded(f.Table))

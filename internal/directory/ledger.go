@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/codec"
 	"github.com/cellstone/cellstone/internal/fleet"
+	"github.com/cellstone/cellstone/internal/kv"
 )
 
 const ledgerFormat = 2
@@ -40,6 +41,7 @@ type note struct {
 	Shunned   string `json:"shunned,omitempty"`   // The cell in which its last seed was given up.
 	Setbacks  int    `json:"setbacks,omitempty"`  // Seeds and moves given up in a row.
 
+	Sent  kv.Timestamp  `json:"sent,omitempty"` // When To was last set.
 	Began fleet.Reading `json:"began,omitzero"` // Its epoch, or earlier.
 }
 

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/fleet"
 )
@@ -72,7 +73,7 @@ func (d *draft) move(s fleet.Span, to string) {
 	if !d.sound(s) || !seeded && (!d.room(s, to) || d.broken(s, to)) {
 		return
 	}
-	d.amend(s, func(n *note) { n.To = to })
+	d.amend(s, func(n *note) { n.To, n.Sent = to, d.wall })
 	if seeded {
 		d.touched[s.ID] = true
 		d.approach(s)
@@ -106,18 +107,21 @@ func (d *draft) approach(s fleet.Span) {
 		d.giveUp(s)
 	case !wanted:
 		d.amend(s, func(n *note) { n.To = "" })
-	case d.laggard(s) == "" && d.straggler(s) == nil && d.rested(s) && !d.stalled(s, heir):
+	case d.laggard(s) == "" && d.straggler(s, d.allowance(s)) == nil && d.rested(s) && !d.stalled(s, heir):
+		if d.straggler(s, d.pace.Freeze) != nil { // The freeze will need the time that the wait has earned.
+			d.amend(s, func(n *note) { n.Setbacks = d.tries(s) })
+		}
 		s.Phase = fleet.Frozen
 		d.put(s, "frozen")
 	}
 }
 
-// straggler returns a follower that is too far behind for a freeze, or nil. A link
+// straggler returns a follower that is too far behind for a freeze of some length, or nil. A link
 // may never do better than it does, so after a while a longer stall will do.
-func (d *draft) straggler(s fleet.Span) *fleet.Follower {
+func (d *draft) straggler(s fleet.Span, allowed time.Duration) *fleet.Follower {
 	limit := d.pace.MoveLag
-	if d.age(s) >= d.pace.Silence {
-		limit = max(limit, d.pace.Freeze/2)
+	if d.age(s) >= d.pace.Silence || allowed > d.pace.Freeze {
+		limit = max(limit, allowed/2)
 	}
 	for _, f := range s.Followers() {
 		st := d.standing(s, f)
@@ -126,6 +130,27 @@ func (d *draft) straggler(s fleet.Span) *fleet.Follower {
 		}
 	}
 	return nil
+}
+
+// usualTries is how many freezes a span is given before they get any longer.
+const usualTries = 3
+
+// tries counts a span's setbacks. A long wait for a chance to freeze is as good as several.
+func (d *draft) tries(s fleet.Span) int {
+	n := d.Notes[s.ID]
+	if waits := int(min(d.age(s), d.wall.Sub(n.Sent)) / (2 * d.pace.Silence)); waits > 0 {
+		return max(n.Setbacks, usualTries-1+min(waits, 2))
+	}
+	return n.Setbacks
+}
+
+// allowance returns how long a span may stay frozen. That doubles twice as its tries fail:
+// cells that are short of time may never be quicker, and one long stall beats endless short ones.
+func (d *draft) allowance(s fleet.Span) time.Duration {
+	if tries := d.tries(s); tries >= usualTries {
+		return d.pace.Freeze << min(tries+1-usualTries, 2)
+	}
+	return d.pace.Freeze
 }
 
 // stalled reports whether the stream that a span would join has stopped. One of its
@@ -147,7 +172,7 @@ func (d *draft) finishMove(s fleet.Span) {
 	switch {
 	case wanted && d.account(s, s.Home.Cell).Drained:
 		d.handOver(s, heir)
-	case !wanted || d.age(s) >= d.pace.Freeze:
+	case !wanted || d.age(s) >= d.allowance(s):
 		d.amend(s, func(n *note) { n.Setbacks++ })
 		d.resume(s, "move put off")
 	}

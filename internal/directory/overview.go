@@ -141,7 +141,7 @@ func (d *draft) unsettled() string {
 
 // holdUp says what a span waits for, as the end of a sentence.
 func (d *draft) holdUp(s fleet.Span) string {
-	straggler, to := d.straggler(s), cmp.Or(d.Notes[s.ID].To, d.destination(s))
+	straggler, to := d.straggler(s, d.allowance(s)), cmp.Or(d.Notes[s.ID].To, d.destination(s))
 	heir, moving := d.heir(s)
 	switch {
 	case !d.mayRevise(s):

@@ -78,6 +78,7 @@ var faults = map[string]func(*modelCell){
 	"cut-from-cells":     func(c *modelCell) { c.cutFromCells = true },
 	"cut-from-directory": func(c *modelCell) { c.cutFromDirectory = true },
 	"never-drain":        func(c *modelCell) { c.neverDrains = true },
+	"lag":                func(c *modelCell) { c.behind = 1500 * time.Millisecond },
 	"heal": func(c *modelCell) {
 		c.down, c.cutFromCells, c.cutFromDirectory, c.neverDrains = false, false, false, false
 	},
