@@ -104,16 +104,18 @@ func TestAFleetWithTLSNeedsNoDirectoryForTokens(t *testing.T) {
 	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", "--tls")
 	sh.insist("endpoints").says("https://")
 	carol := sh.newToken("carol", "jobs")
-	sh.insist("job", "run", "--token", carol.field("token"), "--name=writer", "--pool=checkout", "--", "sh", "-c",
-		`until "$0" put by-task yes; do sleep 1; done`, fleettest.Binary(t))
-	sh.insist("get", "by-task")
+	const script = `until "$0" put by-task "$CELLSTONE_TOKEN"; do sleep 1; done; exec sleep 3600`
+	sh.insist("job", "run", "--token", carol.field("token"), "--name=writer", "--pool=checkout", "--", "sh", "-c", script, fleettest.Binary(t))
+	task := sh.insist("get", "by-task").field("value")
+	sh.insist("token", "revoke", "--job", "writer")
+	sh.awaitFailure("unauthenticated", "get", "by-task", "--token", task, "--timeout=10s")
 
 	sh.ok("dev", "kill", "directory")
 	east := sh.withEnv("CELLSTONE_ADDR="+sh.addrOf("east-1-n1"), "CELLSTONE_TOKEN="+sh.insist("endpoints").field("token"))
 	west := east.withEnv("CELLSTONE_ADDR=" + sh.addrOf("west-1-n2"))
 	made := east.newToken("reader", "read:default")
 	reader := west.withEnv("CELLSTONE_TOKEN=" + made.field("token"))
-	reader.insist("get", "by-task").has(`{"value": "yes"}`)
+	reader.insist("get", "by-task")
 	reader.awaitFailure("forbidden", "put", "by-task", "no")
 	reader.awaitFailure("forbidden", "job", "stop", "writer")
 

@@ -25,18 +25,20 @@ type Grant struct {
 	Basis Basis
 }
 
-// A Basis is a token of the keyring, or a node's certificate, or neither.
+// A Basis is a token of the keyring, or a node's certificate, or neither. A task's
+// has both the node that it runs on and its job.
 type Basis struct {
 	Token string // Its hash.
 	Node  Identity
+	Job   Identity
 }
 
-// An Identity is a node, as its certificate names it.
+// An Identity is a node, as its certificate names it, or a job.
 type Identity struct {
 	Name string
 
-	// Generation counts the nodes of that name that had been removed when this one
-	// joined. It tells them apart without a clock.
+	// Generation counts the Removals of that name that came before. It tells old
+	// from new without a clock.
 	Generation int
 }
 

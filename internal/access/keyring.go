@@ -16,14 +16,15 @@ import (
 // A Keyring is never changed once it is shared.
 type Keyring struct {
 	Tokens   []Record  `json:"tokens,omitempty"`   // In order of hash.
-	Removals []Removal `json:"removals,omitempty"` // In order of node.
+	Removals []Removal `json:"removals,omitempty"` // Of nodes, in order of name.
+	Jobs     []Removal `json:"jobs,omitempty"`     // Likewise.
 	Signers  []Signer  `json:"signers,omitempty"`  // In order of node.
 }
 
-// A Removal shuts out the certificates that a node had.
+// A Removal shuts out the certificates that a node has had so far, or the tokens of a job's tasks.
 type Removal struct {
-	Node   string `json:"node"`   // As in an Identity.
-	Member string `json:"member"` // Tells it from other nodes that had the name.
+	Name string `json:"name"` // As in an Identity.
+	ID   string `json:"id"`   // Tells it from other removals of that name.
 }
 
 // A Signer is a node that holds the authority's key.
@@ -37,7 +38,8 @@ type Signer struct {
 func (k Keyring) Merge(other Keyring) Keyring {
 	return Keyring{
 		Tokens:   union(k.Tokens, other.Tokens, byHash, revokedFirst),
-		Removals: union(k.Removals, other.Removals, byMember, byMember),
+		Removals: union(k.Removals, other.Removals, byName, byName),
+		Jobs:     union(k.Jobs, other.Jobs, byName, byName),
 		Signers:  union(k.Signers, other.Signers, byNode, latestFirst),
 	}
 }
@@ -45,8 +47,8 @@ func (k Keyring) Merge(other Keyring) Keyring {
 func byHash(a, b Record) int { return strings.Compare(a.Hash, b.Hash) }
 func byNode(a, b Signer) int { return strings.Compare(a.Node, b.Node) }
 
-func byMember(a, b Removal) int {
-	return cmp.Or(strings.Compare(a.Node, b.Node), strings.Compare(a.Member, b.Member))
+func byName(a, b Removal) int {
+	return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.ID, b.ID))
 }
 
 func latestFirst(a, b Signer) int {
@@ -76,7 +78,8 @@ func union[T any](a, b []T, place, rank func(a, b T) int) []T {
 func (k Keyring) Since(old Keyring) Keyring {
 	return Keyring{
 		Tokens:   changed(k.Tokens, old.Tokens, byHash, revokedFirst),
-		Removals: changed(k.Removals, old.Removals, byMember, byMember),
+		Removals: changed(k.Removals, old.Removals, byName, byName),
+		Jobs:     changed(k.Jobs, old.Jobs, byName, byName),
 		Signers:  changed(k.Signers, old.Signers, byNode, latestFirst),
 	}
 }
@@ -89,7 +92,7 @@ func changed[T any](now, old []T, place, rank func(a, b T) int) []T {
 }
 
 // Empty reports whether the keyring holds nothing.
-func (k Keyring) Empty() bool { return len(k.Tokens)+len(k.Removals)+len(k.Signers) == 0 }
+func (k Keyring) Empty() bool { return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers) == 0 }
 
 // Digest tells two keyrings apart without sending either.
 func (k Keyring) Digest() string {
@@ -133,14 +136,19 @@ func (k Keyring) Upholds(b Basis, now time.Time) bool {
 		r, found := k.Find(b.Token)
 		return found && k.StateOf(r, now) == Valid
 	}
-	return b.Node.Generation >= k.Newcomer(b.Node.Name).Generation
+	return b.Node.Generation >= k.Newcomer(b.Node.Name).Generation && b.Job.Generation >= k.JobNow(b.Job.Name).Generation
 }
 
 // Newcomer returns the identity of a node that joins now.
-func (k Keyring) Newcomer(name string) Identity {
+func (k Keyring) Newcomer(name string) Identity { return after(k.Removals, name) }
+
+// JobNow returns the identity of a job whose task starts now.
+func (k Keyring) JobNow(name string) Identity { return after(k.Jobs, name) }
+
+func after(removals []Removal, name string) Identity {
 	id := Identity{Name: name}
-	first, _ := slices.BinarySearchFunc(k.Removals, Removal{Node: name}, byMember)
-	for i := first; i < len(k.Removals) && k.Removals[i].Node == name; i++ {
+	first, _ := slices.BinarySearchFunc(removals, Removal{Name: name}, byName)
+	for i := first; i < len(removals) && removals[i].Name == name; i++ {
 		id.Generation++
 	}
 	return id

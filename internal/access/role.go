@@ -20,7 +20,7 @@ const (
 // AllTables stands for every table, those made later too.
 const AllTables = "*"
 
-const maxRoles, maxRoleSize = 64, 80
+const maxRoles, maxNameSize = 64, 64
 
 // Read returns the role that reads a table.
 func Read(table string) Role { return Role("read:" + table) }
@@ -32,9 +32,9 @@ func Write(table string) Role { return Role("write:" + table) }
 func ParseRoles(texts []string) (roles []Role, err error) {
 	for _, text := range texts {
 		verb, table, _ := strings.Cut(text, ":")
-		onTable := (verb == "read" || verb == "write") && (table == AllTables || isName(table)) && len(text) <= maxRoleSize
+		onTable := (verb == "read" || verb == "write") && (table == AllTables || IsName(table))
 		if !onTable && !slices.Contains([]Role{RoleLook, RoleJobs, RoleAdmin, RoleJoin}, Role(text)) {
-			return nil, fmt.Errorf("a role is read:TABLE, write:TABLE, look, jobs, admin or join, and not %.*q", maxRoleSize, text)
+			return nil, fmt.Errorf("a role is read:TABLE, write:TABLE, look, jobs, admin or join, and not %.80q", text)
 		}
 		roles = append(roles, Role(text))
 	}
@@ -47,6 +47,7 @@ func ParseRoles(texts []string) (roles []Role, err error) {
 	return roles, nil
 }
 
-func isName(text string) bool {
-	return text != "" && strings.Trim(strings.ToLower(text), "abcdefghijklmnopqrstuvwxyz0123456789._-@") == ""
+// IsName reports whether some text can name a token, a table or a job.
+func IsName(text string) bool {
+	return text != "" && len(text) <= maxNameSize && strings.Trim(strings.ToLower(text), "abcdefghijklmnopqrstuvwxyz0123456789._-@") == ""
 }

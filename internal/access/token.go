@@ -3,6 +3,7 @@ package access
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +15,6 @@ import (
 const (
 	tokenPrefix = "cellstone-1." // With the version of the format.
 	idSize      = 12
-	maxNameSize = 64
 )
 
 // Mint makes a token of some random text.
@@ -53,11 +53,11 @@ func (r Record) Has(role Role) bool { return slices.Contains(r.Roles, role) }
 func (r Record) Validate() error {
 	switch sum, err := hex.DecodeString(r.Hash); {
 	case err != nil || len(sum) != sha256.Size || r.Hash != strings.ToLower(r.Hash):
-		return fmt.Errorf("the hash is a SHA-256, in lower-case hexadecimal")
-	case !isName(r.Name) || len(r.Name) > maxNameSize:
+		return errors.New("the hash is a SHA-256, in lower-case hexadecimal")
+	case !IsName(r.Name):
 		return fmt.Errorf("a token's name has 1 to %d letters, digits and any of . _ - @", maxNameSize)
 	case r.Has(RoleJoin) && r.Expires.IsZero():
-		return fmt.Errorf("a join token must expire")
+		return errors.New("a join token must expire")
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 const (
 	MethodCreateToken = "create-token"
 	MethodRevokeToken = "revoke-token"
+	MethodRevokeTasks = "revoke-tasks"
 	MethodTokens      = "tokens"
 )
 
@@ -23,17 +24,17 @@ type TokenRequest struct {
 	Hash  string        `json:"hash"`
 }
 
-// TokenName names a token, or gives its ID.
+// TokenName names a token or a job, or gives a token's ID.
 type TokenName struct {
 	Name string `json:"name"`
 }
 
 // A Token describes a token, but does not give it away.
 type Token struct {
-	ID      string    `json:"id"`
+	ID      string    `json:"id,omitempty"`
 	Name    string    `json:"name"`
-	Roles   []string  `json:"roles"`
-	Created time.Time `json:"created"`
+	Roles   []string  `json:"roles,omitempty"`
+	Created time.Time `json:"created,omitzero"`
 	Expires time.Time `json:"expires,omitzero"`
 	State   string    `json:"state"`
 }
@@ -58,6 +59,12 @@ func (c Client) CreateToken(ctx context.Context, req TokenRequest) (change Token
 // RevokeToken returns once every node that answers has hung up on the token's holders.
 func (c Client) RevokeToken(ctx context.Context, name string) (change TokenChange, err error) {
 	err = c.Call(ctx, MethodRevokeToken, TokenName{name}, &change)
+	return change, err
+}
+
+// RevokeTasks is RevokeToken, for all the tokens that a job's tasks have been given so far.
+func (c Client) RevokeTasks(ctx context.Context, job string) (change TokenChange, err error) {
+	err = c.Call(ctx, MethodRevokeTasks, TokenName{job}, &change)
 	return change, err
 }
 

@@ -27,7 +27,7 @@ func (a *app) createTokenCommand() *cobra.Command {
 
   read:TABLE    read a table; read:* is every table
   write:TABLE   read and write it
-  look          see status, metrics and events, as every role above and below can but join
+  look          see status, metrics and events, as every role but join can
   jobs          run and stop jobs, and read their logs; a task can write every table
   admin         everything that a client can do
   join          give new nodes their certificates; it has no other role, and expires`,
@@ -90,19 +90,23 @@ func (a *app) warnUnreached(names []string, then string) {
 }
 
 func (a *app) revokeTokenCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "revoke NAME|ID", Short: "End a token, and the connections that use it", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return cannot("revoke the token "+brief(args[0]), a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
-				change, err := node.RevokeToken(ctx, args[0])
-				if err != nil {
-					return err
-				}
-				a.warnUnreached(change.Unreached, "will refuse it")
-				return a.say(change, "The token %s is revoked.", change.Name)
-			}))
-		},
+	cmd := &cobra.Command{Use: "revoke NAME|ID", Short: "End a token, and the connections that use it", Args: cobra.ExactArgs(1)}
+	ofJob := cmd.Flags().Bool("job", false, "NAME is a job's: end the tokens that its tasks have been given so far, even if they still run")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		revoke, what := admin.Client.RevokeToken, "the token "
+		if *ofJob {
+			revoke, what = admin.Client.RevokeTasks, "the tokens of job "
+		}
+		return cannot("revoke "+what+brief(args[0]), a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
+			change, err := revoke(node.Client, ctx, args[0])
+			if err != nil {
+				return err
+			}
+			a.warnUnreached(change.Unreached, "will hear of it")
+			return a.say(change, "Revoked %s%s.", what, change.Name)
+		}))
 	}
+	return cmd
 }
 
 func (a *app) listTokensCommand() *cobra.Command {

@@ -18,9 +18,13 @@ import (
 	"github.com/cellstone/cellstone/internal/admin"
 )
 
-// maxKept bounds the events about jobs, and all the others, apart. However many
+// maxKept bounds the routine events, and all the others, apart. However many
 // jobs are submitted, they push no failover out.
 const maxKept = 5000
+
+func routine(e admin.Event) bool {
+	return strings.HasPrefix(e.Action, "job ") || e.Action == "node join"
+}
 
 // A book is the newest events that a node knows of, and a file with a line for each.
 type book struct {
@@ -61,8 +65,7 @@ func (b *book) trim() {
 	}
 	kept := map[bool]int{}
 	for _, e := range slices.Backward(slices.SortedFunc(maps.Values(b.events), byTime)) {
-		aboutJob := strings.HasPrefix(e.Action, "job ")
-		if kept[aboutJob]++; kept[aboutJob] > maxKept {
+		if kept[routine(e)]++; kept[routine(e)] > maxKept {
 			delete(b.events, e.ID)
 		}
 	}

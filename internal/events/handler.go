@@ -64,7 +64,7 @@ func describe(body []byte) (subject, detail string) {
 	var fields map[string]any
 	json.Unmarshal(body, &named)
 	json.Unmarshal(body, &fields)
-	subject = cmp.Or(named.Name, named.Node, named.Cell, named.Domain, named.Spec.Name)
+	subject = cmp.Or(named.Spec.Name, named.Name, named.Node, named.Cell, named.Domain)
 	var details []string
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
 		if text := phrase(key, fields[key]); text != "" && text != key+"="+subject && !slices.Contains(noise, key) {

@@ -39,7 +39,7 @@ type Circle struct {
 	Directory []string
 	Cells     map[string][]string // A few nodes of each other cell.
 
-	Names map[string]string // Of the cell's nodes.
+	NameOf func(addr string) string // For people.
 }
 
 // Abroad returns a node of the directory and one of some other cell, if this node

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/access"
+	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/fleet"
 	"github.com/cellstone/cellstone/internal/gossip"
 )
@@ -15,7 +16,7 @@ func (c Config) identity(node string) string { return c.Cell + "/" + node }
 
 // Circle implements warden.Fleet.
 func (d *doors) Circle() gossip.Circle {
-	c := gossip.Circle{Directory: d.cfg.Directory, Cells: map[string][]string{}, Names: map[string]string{}}
+	c := gossip.Circle{Directory: d.cfg.Directory, Cells: map[string][]string{}, NameOf: d.nameAt}
 	for _, other := range d.operator.Cells() {
 		if other.Name != d.cfg.Cell && other.Name != fleet.DirectoryCell {
 			c.Cells[other.Name] = other.Addrs
@@ -35,11 +36,20 @@ func (d *doors) Circle() gossip.Circle {
 			c.InGroup = inGroup
 			continue
 		}
-		if c.Cell, c.Names[n.Addr] = append(c.Cell, n.Addr), n.Name; inGroup {
+		if c.Cell = append(c.Cell, n.Addr); inGroup {
 			c.Group = append(c.Group, n.Addr)
 		}
 	}
 	return c
+}
+
+func (d *doors) nameAt(addr string) string {
+	if m := d.member.Map(); m != nil {
+		if i := slices.IndexFunc(m.Nodes, func(n cell.Node) bool { return n.Addr == addr }); i >= 0 {
+			return m.Nodes[i].Name
+		}
+	}
+	return addr
 }
 
 // Removals implements warden.Fleet. A node leaves its own removal to the others, so that
@@ -51,7 +61,7 @@ func (d *doors) Removals() (removals []access.Removal) {
 	}
 	for _, r := range m.Removed {
 		if r.Node != d.plane.self {
-			removals = append(removals, access.Removal{Node: d.cfg.identity(r.Name), Member: fmt.Sprint(m.CellID, "/", r.Node)})
+			removals = append(removals, access.Removal{Name: d.cfg.identity(r.Name), ID: fmt.Sprint(m.CellID, "/", r.Node)})
 		}
 	}
 	return removals

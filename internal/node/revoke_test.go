@@ -85,7 +85,7 @@ func TestARemovedNodeIsShutOut(t *testing.T) {
 	must(t, err)
 	c.nodes["d"].stop()
 	stolen, asAgent := c.papers("d"), wire.Hello{Purpose: wire.ForAgent}
-	task := stolen.Endorse(aTask.Claim())
+	task := stolen.Endorse(aClaim)
 	_, asNode := hello(t, c.dialAs(stolen), c.nodes["b"].addr, asAgent)
 	asTask, err := wire.Connect(deadline(t), wire.DialTCP, c.nodes["c"].addr, wire.Hello{Purpose: wire.ForClient, Token: task})
 	must(t, err)

@@ -97,6 +97,7 @@ var rules = map[string]rule{
 	method + admin.MethodTokens:      needs(access.Admin),
 	method + admin.MethodCreateToken: needs(access.Admin).logged("token create"),
 	method + admin.MethodRevokeToken: needs(access.Admin).logged("token revoke"),
+	method + admin.MethodRevokeTasks: needs(access.Admin).logged("token revoke --job"),
 	method + warden.MethodCertify:    needs(access.Join).logged("node join"),
 
 	method + warden.MethodTell: needs(access.Node),

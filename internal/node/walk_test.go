@@ -43,7 +43,10 @@ type caller struct {
 	write bool
 }
 
-var aTask = permit.Holder{Cell: "east-1", Task: job.TaskID{Job: "report"}, Epoch: 1}
+var (
+	aTask  = permit.Holder{Cell: "east-1", Task: job.TaskID{Job: "report"}, Epoch: 1}
+	aClaim = aTask.Claim() + ".0" // With the generation of its job.
+)
 
 // strangersPapers are sound, but from another fleet.
 func strangersPapers(t *testing.T) *authority.Papers {
@@ -70,10 +73,10 @@ func (c *secureCell) callers() map[string]caller {
 		"a revoked token":   {token: revoked},
 		"an expired token":  {token: c.token("expired", time.Nanosecond, "admin")},
 		"an unsigned task":  {token: c.pin.Seal(aTask.Token(""))},
-		"a stranger's task": {token: c.pin.Seal(strings.TrimSuffix(stranger.Endorse(aTask.Claim()), stranger.Pin().Seal("")))},
+		"a stranger's task": {token: c.pin.Seal(strings.TrimSuffix(stranger.Endorse(aClaim), stranger.Pin().Seal("")))},
 
 		"join":         {token: c.join, meets: []access.Need{access.Join}},
-		"a task":       {token: c.papers("b").Endorse(aTask.Claim()), meets: []access.Need{access.Known}, reads: true, write: true},
+		"a task":       {token: c.papers("b").Endorse(aClaim), meets: []access.Need{access.Known}, reads: true, write: true},
 		"look":         {token: c.token("look", 0, "look"), meets: looks},
 		"other tables": {token: c.token("others", 0, "write:orders", "read:Default"), meets: looks},
 		"read":         {token: c.token("read", 0, "read:default"), meets: looks, reads: true},

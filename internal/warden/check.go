@@ -2,6 +2,9 @@ package warden
 
 import (
 	"crypto/subtle"
+	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/access"
@@ -48,7 +51,7 @@ func (w *Warden) TaskToken(h permit.Holder) string {
 	if !w.SpeaksTLS() {
 		return h.Token(w.cfg.NodeSecret)
 	}
-	return w.papers.Load().Endorse(h.Claim())
+	return w.papers.Load().Endorse(fmt.Sprint(h.Claim(), ".", w.ring.get().JobNow(h.Task.Job).Generation))
 }
 
 func (w *Warden) checkTask(token string) (access.Grant, error) {
@@ -57,6 +60,9 @@ func (w *Warden) checkTask(token string) (access.Grant, error) {
 		if grant, ok = w.verifyTask(token); ok {
 			w.tasks.put(token, grant)
 		}
+	}
+	if w.SpeaksTLS() {
+		<-w.caughtUp
 	}
 	if !ok || !w.ring.upholds(grant.Basis) {
 		return access.Grant{}, access.ErrToken
@@ -69,8 +75,10 @@ func (w *Warden) verifyTask(token string) (grant access.Grant, ok bool) {
 	if !w.SpeaksTLS() {
 		*grant.Task, ok = permit.Verify(token, w.cfg.NodeSecret)
 	} else if claim, by, endorsed := w.papers.Load().Endorser(token); endorsed {
-		*grant.Task, ok = permit.ParseClaim(claim)
-		grant.Basis.Node = by
+		last := strings.LastIndexByte(claim, '.')
+		generation, _ := strconv.Atoi(claim[last+1:])
+		*grant.Task, ok = permit.ParseClaim(claim[:max(last, 0)])
+		grant.Basis = access.Basis{Node: by, Job: access.Identity{Name: grant.Task.Task.Job, Generation: generation}}
 	}
 	return grant, ok
 }

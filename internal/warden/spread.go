@@ -1,7 +1,6 @@
 package warden
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -163,7 +162,7 @@ func (w *Warden) tellCell(ctx context.Context, news access.Keyring) (unreached [
 	circle := w.fleet.Circle()
 	_, missed := w.tellAll(ctx, circle.Cell, news)
 	for _, addr := range missed {
-		unreached = append(unreached, cmp.Or(circle.Names[addr], addr))
+		unreached = append(unreached, circle.NameOf(addr))
 	}
 	return unreached
 }

@@ -2,6 +2,7 @@ package warden
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"slices"
 
@@ -13,11 +14,14 @@ import (
 // maxTokens counts those that have ended too, since a revocation is kept for ever.
 const maxTokens = 10_000
 
+var errTooMany = admin.Errorf(admin.Refused, "too_many_tokens", "the fleet has had %d tokens, which is the limit", maxTokens)
+
 // Handle adds the warden's methods to mux. The caller checks who may call them.
 func (w *Warden) Handle(mux *http.ServeMux) {
 	for method, h := range map[string]http.Handler{
 		admin.MethodCreateToken: admin.Serve(w.createToken),
 		admin.MethodRevokeToken: admin.Serve(w.revokeToken),
+		admin.MethodRevokeTasks: admin.Serve(w.revokeTasks),
 		admin.MethodTokens:      admin.Serve(w.listTokens),
 		MethodCertify:           admin.Serve(w.certify),
 		MethodTell:              admin.ServeUpTo(gossip.MaxMessageSize, w.hear),
@@ -53,7 +57,7 @@ func (w *Warden) register(req admin.TokenRequest) (r access.Record, err error) {
 	case slices.ContainsFunc(w.valid(), func(other access.Record) bool { return other.Name == r.Name }):
 		return r, admin.Errorf(admin.Refused, "name_taken", "there is a token named %s", r.Name).Advise("Choose another name, or revoke that one first.")
 	case len(w.ring.get().Tokens) >= maxTokens:
-		return r, admin.Errorf(admin.Refused, "too_many_tokens", "the fleet has had %d tokens, which is the limit", maxTokens)
+		return r, errTooMany
 	}
 	w.learn(access.Keyring{Tokens: []access.Record{r}})
 	return r, nil
@@ -93,6 +97,20 @@ func (w *Warden) revokeToken(ctx context.Context, req admin.TokenName) (admin.To
 	}
 	w.learn(news)
 	return admin.TokenChange{Token: w.describe(news.Tokens[len(news.Tokens)-1]), Unreached: w.announce(ctx, news)}, nil
+}
+
+// revokeTasks ends the tokens that a job's tasks have been given so far.
+func (w *Warden) revokeTasks(ctx context.Context, req admin.TokenName) (change admin.TokenChange, err error) {
+	switch {
+	case !w.SpeaksTLS():
+		return change, admin.Errorf(admin.Invalid, "no_tls", "without TLS, the tokens of tasks end only when --node-secret is changed")
+	case !access.IsName(req.Name):
+		return change, admin.Errorf(admin.Invalid, "bad_request", "that is not the name of a job")
+	case len(w.ring.get().Jobs) >= maxTokens:
+		return change, errTooMany
+	}
+	news := w.learn(access.Keyring{Jobs: []access.Removal{{Name: req.Name, ID: rand.Text()[:8]}}})
+	return admin.TokenChange{Token: admin.Token{Name: req.Name, State: string(access.Revoked)}, Unreached: w.announce(ctx, news)}, nil
 }
 
 func (w *Warden) listTokens(context.Context, struct{}) ([]admin.Token, error) {
