@@ -26,8 +26,8 @@ func (a *app) eventsCommand() *cobra.Command {
 			return err
 		}
 		return a.print(found, func(w io.Writer) {
-			columns(w, "TIME WHO FROM OUTCOME ACTION", found.Events, func(e admin.Event) []any {
-				return []any{e.Time.Format(time.RFC3339), e.Actor, e.From, e.Outcome, strings.Join(strings.Fields(e.Action+" "+e.Subject+" "+e.Detail), " ")}
+			columns(w, "TIME WHO FROM NODE OUTCOME ACTION", found.Events, func(e admin.Event) []any {
+				return []any{e.Time.Format(time.RFC3339), e.Actor, e.From, e.Node, e.Outcome, strings.Join(strings.Fields(e.Action+" "+e.Subject+" "+e.Detail), " ")}
 			})
 		})
 	})

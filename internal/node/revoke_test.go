@@ -81,8 +81,7 @@ func TestARemovedNodeIsShutOut(t *testing.T) {
 	cfg := c.joiner("d", c.join)
 	cfg.Pool = cell.PoolBatch
 	c.start(cfg)
-	_, err := admin.Finder{Addrs: []string{c.nodes["a"].addr}, Token: c.admin}.Await(deadline(t), admin.AllLive(4), func(string) {})
-	must(t, err)
+	c.awaitLive(4)
 	c.nodes["d"].stop()
 	stolen, asAgent := c.papers("d"), wire.Hello{Purpose: wire.ForAgent}
 	task := stolen.Endorse(aClaim)
@@ -112,6 +111,26 @@ func TestARemovedNodeIsShutOut(t *testing.T) {
 			t.Errorf("generation %d: got %q, want %q", papers.Identity().Generation, got, want)
 		}
 	}
+}
+
+func TestASignerWithAnEmptyDiskCanTakeTheNameOfARemovedNode(t *testing.T) {
+	c := startSecureCell(t)
+	for generation := range 2 {
+		cfg := c.joiner("d", "")
+		cfg.Pool, cfg.Access = cell.PoolBatch, c.configs["a"].Access
+		c.start(cfg)
+		c.awaitLive(4)
+		if c.nodes["d"].stop(); c.papers("d").Identity().Generation != generation {
+			t.Errorf("it is %v", c.papers("d").Identity())
+		}
+		c.remove("d")
+		c.refusedBy("a", c.papers("d").Endorse(aClaim))
+	}
+}
+
+func (c *secureCell) awaitLive(nodes int) {
+	_, err := admin.Finder{Addrs: []string{c.nodes["a"].addr}, Token: c.admin}.Await(deadline(c.t), admin.AllLive(nodes), func(string) {})
+	must(c.t, err)
 }
 
 func (c *secureCell) remove(name string) {
