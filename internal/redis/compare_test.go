@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,8 @@ func startRedis(t *testing.T) string {
 	must(t, err)
 	socket := filepath.Join(dir, "s")
 	server := exec.Command("redis-server", "--port", "0", "--unixsocket", socket, "--save", "", "--dir", dir)
+	runtime.LockOSThread() // The signal comes when this thread ends, so nobody else may have it.
+	t.Cleanup(runtime.UnlockOSThread)
 	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, server.Start())
 	t.Cleanup(func() { server.Process.Kill(); server.Wait(); os.RemoveAll(dir) })

@@ -51,7 +51,7 @@ func (c *conn) serve() {
 	c.logIn(defaultTable, "") // A fleet may need no token.
 
 	var sender sync.WaitGroup
-	sender.Go(func() { c.out.send(c.socket) })
+	sender.Go(func() { c.out.send(c.socket, max(writeTimeout, c.door.cfg.Timeout)) })
 	for !c.leaving {
 		c.out.awaitRoom()
 		c.next()

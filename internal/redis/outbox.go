@@ -13,7 +13,7 @@ const (
 	// window bounds what one connection has at the store, in steps or in 4 KiB.
 	window = 1024
 
-	// writeTimeout ends a connection whose client takes no replies.
+	// writeTimeout ends a connection whose client takes no replies, unless a command may take longer.
 	writeTimeout = time.Minute
 )
 
@@ -98,8 +98,8 @@ func (o *outbox) close() {
 	o.ready.Signal()
 }
 
-func (o *outbox) send(socket net.Conn) {
-	w := bufio.NewWriterSize(impatientWriter{socket}, 16<<10)
+func (o *outbox) send(socket net.Conn, patience time.Duration) {
+	w := bufio.NewWriterSize(impatientWriter{socket, patience}, 16<<10)
 	for s, count := o.next(0); count > 0; s, count = o.next(count) {
 		held := 0
 		for range count {
@@ -131,9 +131,12 @@ func (o *outbox) next(sent int) (first *slot, count int) {
 	return first, count
 }
 
-type impatientWriter struct{ net.Conn }
+type impatientWriter struct {
+	net.Conn
+	patience time.Duration
+}
 
 func (w impatientWriter) Write(b []byte) (int, error) {
-	w.SetWriteDeadline(time.Now().Add(writeTimeout))
+	w.SetWriteDeadline(time.Now().Add(w.patience))
 	return w.Conn.Write(b)
 }

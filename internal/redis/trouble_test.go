@@ -3,6 +3,7 @@ package redis_test
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -108,6 +109,31 @@ func TestAWholePipelineMayBeSentBeforeAnyReplyIsRead(t *testing.T) {
 	if replies := c.pipeline(slices.Repeat([]string{"ECHO " + text}, 1000)...); replies[999] != `"`+text+`"` {
 		t.Fatalf("got %.100s", replies[999])
 	}
+}
+
+// A panic here would stop the whole node.
+func TestEveryCommandAnswersAnyArguments(t *testing.T) {
+	c, tag := newRig(t, patience).connect(t), "{"+unique()+"}"
+	words := strings.Fields(tag + " " + tag + "b " + tag + `c "" 0 1 -1 2 3 9223372036854775807 -9223372036854775808 1e999999999 0e-999999999 inf nan
+		NX XX GT GET EX PXAT KEEPTTL PERSIST MIN AUTH SETNAME [`)
+	random := rand.New(rand.NewPCG(1, 0))
+	commands := slices.DeleteFunc(redis.Commands(), func(name string) bool { return name == "QUIT" })
+	for range 40 {
+		var pipeline []string
+		for range 100 {
+			command := commands[random.IntN(len(commands))]
+			for i := range random.IntN(6) {
+				choices := words
+				if i == 0 && random.IntN(2) == 0 {
+					choices = words[:3]
+				}
+				command += " " + choices[random.IntN(len(choices))]
+			}
+			pipeline = append(pipeline, command)
+		}
+		c.pipeline(append(pipeline, "EXEC")...)
+	}
+	c.expect("PING", "+PONG")
 }
 
 // The cell takes any caller, so only the sort of request keeps these out.
