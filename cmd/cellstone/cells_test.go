@@ -126,7 +126,12 @@ func TestAnyNodeAnswersForTheFleet(t *testing.T) {
 		streams := status.list("streams")
 		return len(status.list("nodes")) == 9 && streams[0]["home"] == "east-1" && streams[0]["lag_ms"] != nil && streams[0]["lag_ms"].(float64) > 3000
 	})
-	if text := sh.metrics(); !strings.Contains(text, `cellstone_stream_lag_seconds{home="west-1",standby="east-1"} +Inf`) {
+	var text string
+	sh.eventually("a scrape gets the status in time", func() bool {
+		text = sh.metrics()
+		return strings.Contains(text, `cellstone_scrape_complete{part="status"} 1`)
+	})
+	if !strings.Contains(text, `cellstone_stream_lag_seconds{home="west-1",standby="east-1"} +Inf`) {
 		t.Errorf("got %s", text)
 	}
 	sh.ok("table", "list").has(`{"tables": [{"name": "default"}]}`)
