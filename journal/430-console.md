@@ -52,6 +52,8 @@ eight latest runs. The console asks at most eight nodes, for at most sixteen ope
 
 - We drew throughput from the rate that headroom uses. An idle fleet showed 22 requests a second:
   that rate counts the standbys' pulls. The console now uses the count of answers to clients ([431](431-timing-every-request.md)).
+- Hot ranges first used the ten-second windows that decide splits. Seven seconds after a rack died under load, the panel said that no range was busy,
+  because a new steward or leader starts those afresh. It now has a two-second window of its own.
 - We meant to colour a failover's possible loss as we do lag. It is about 9 s in a healthy fleet, because of the lease, so every row would have been red.
 - At 1,026 nodes, healthy green and purple drowned the one suspect node. Healthy nodes are now paler there, and trouble has its own shapes.
 - In the grid of homes by standbys, a lost cell is one red row and one red column. But at 27 cells the squares have no room for figures, so each row got its worst lag.

@@ -51,7 +51,7 @@ func TestPausedStewardWaitsAgain(t *testing.T) {
 func TestStatusNamesTheHottestRanges(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
 	w.model.Range(cell.GroupRange).Load, w.model.Range(2).Load, w.model.Range(3).Load = 900, 100, 400
-	w.run(30 * time.Second)
+	w.run(7 * time.Second)
 	hot := w.status().Cells[0].Load.Hottest
 	if len(hot) != 2 || hot[0].ID != 3 || hot[0].Table != cell.DefaultTable || hot[0].RequestsPerS < 300 || hot[0].Leader == "" {
 		t.Fatalf("the hottest are %+v", hot)

@@ -108,9 +108,9 @@ func (s *inspection) hottest() (hot []admin.HotRange) {
 	const few = 5
 	tables := s.tableNames()
 	for _, r := range s.View.Ranges {
-		table := r.Bounds.Table
-		if r.Load > 0 && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
-			hot = append(hot, admin.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: r.Load, Bytes: r.Bytes})
+		table, load := r.Bounds.Table, s.ranges.byID[r.ID].glance.load
+		if load > 0 && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
+			hot = append(hot, admin.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: load, Bytes: r.Bytes})
 		}
 	}
 	slices.SortStableFunc(hot, func(a, b admin.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })

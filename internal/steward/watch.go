@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/cell"
+	"github.com/cellstone/cellstone/internal/headroom"
 	"github.com/cellstone/cellstone/internal/keyspace"
 	"github.com/cellstone/cellstone/internal/placement"
 )
@@ -29,6 +30,7 @@ type watch struct {
 	lopsided bool
 	lags     []lag
 	meter    meter
+	glance   meter // Over a short window, for people to watch. Nothing is decided from it.
 }
 
 // A lag is a time during which every survey showed a replica behind.
@@ -100,6 +102,7 @@ func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey, l
 func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.Policy) {
 	w.bytes, w.lopsided = s.Bytes, s.Lopsided
 	w.meter.read(now, s, policy.SteadyAfter)
+	w.glance.read(now, s, headroom.Window)
 	for i := range w.lags {
 		l := &w.lags[i]
 		if l.ended = l.ended || !slices.Contains(s.Behind, l.node); !l.ended {
