@@ -18,8 +18,8 @@ type chore struct {
 	what string
 }
 
-// balance takes one step at a time for each table, so that it never crowds out
-// the seeds that restore a standby.
+// balance takes one step at a time for each table, except that every home may be
+// spreading its standbys at once. A region that comes back has many to take.
 func (d *draft) balance(table fleet.Table) {
 	if c, needed := d.nextChore(table); needed && d.idle(c.span) {
 		c.do()
@@ -32,21 +32,28 @@ func (d *draft) nextChore(table fleet.Table) (chore, bool) {
 	spans, homes := d.spans(ofTable(table.Name)), d.homes(table)
 	unsteady := func(s fleet.Span) bool {
 		// With a span outside the homes, all of them could be short of their shares.
-		return d.busy(s) || d.touched[s.ID] || d.destination(s) != "" || !slices.Contains(homes, s.Home.Cell)
+		return d.busy(s) && !d.spreading(s) || d.touched[s.ID] || d.destination(s) != "" || !slices.Contains(homes, s.Home.Cell)
 	}
 	if len(d.onlyLive(homes)) < len(homes) || slices.ContainsFunc(spans, unsteady) {
 		return chore{}, false
 	}
+	still := !slices.ContainsFunc(spans, d.busy)
 	if c, needed := d.shareOut(table, homes); needed {
-		return c, true
+		return c, still
 	}
 	for _, home := range homes {
 		own := slices.DeleteFunc(slices.Clone(spans), func(s fleet.Span) bool { return s.Home.Cell != home })
-		if c, needed := d.spreadOut(own, d.standbys(table, home)); needed {
+		if c, needed := d.spreadOut(own, d.standbys(table, home)); needed && !slices.ContainsFunc(own, d.busy) {
 			return c, true
 		}
 	}
-	return d.levelStandbys(table, homes)
+	c, needed := d.levelStandbys(table, homes)
+	return c, needed && still
+}
+
+// spreading reports whether a span that has a good standby is being given another.
+func (d *draft) spreading(s fleet.Span) bool {
+	return s.Phase == fleet.Serving && s.Incoming != nil && d.Notes[s.ID].To == "" && !d.exposed(s) && !reseeding(s)
 }
 
 // surpluses returns how much more than its fair share of a table each home will have.

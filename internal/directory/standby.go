@@ -7,12 +7,15 @@ import (
 	"github.com/cellstone/cellstone/internal/fleet"
 )
 
-// protect finds a standby for a span that has none, or as good as none.
+// protect finds a standby for a span that is exposed.
 func (d *draft) protect(s fleet.Span) {
-	if s.Standby == nil || d.Notes[s.ID].Condemned {
+	if d.exposed(s) {
 		d.seedAmong(s, d.usable(s, d.protectors(s)))
 	}
 }
+
+// exposed reports whether a span has no standby, or as good as none.
+func (d *draft) exposed(s fleet.Span) bool { return s.Standby == nil || d.Notes[s.ID].Condemned }
 
 // protectors returns the cells that may stand by for a span that has no standby.
 // A drained one is better than none.
@@ -105,12 +108,15 @@ func (d *draft) leastUsed(s fleet.Span, candidates []string) string {
 	})
 }
 
-// room reports whether a span may be seeded in a cell now. Jobs do not wait for data,
-// and a span that is going back waits only for others that are.
+// room reports whether a span may be seeded in a cell now. Jobs do not wait for data, nor
+// an exposed span for one that is spreading. One that is going back waits only for others that are.
 func (d *draft) room(of fleet.Span, to string) bool {
 	relief := d.homeward(of, to)
 	rival := func(s fleet.Span) bool {
-		return s.Incoming != nil && s.System() == of.System() && (!relief || s.Incoming.Cell == d.Notes[s.ID].Origin)
+		if s.Incoming == nil || s.System() != of.System() || d.exposed(of) && d.spreading(s) {
+			return false
+		}
+		return !relief || s.Incoming.Cell == d.Notes[s.ID].Origin
 	}
 	sending := d.spans(func(s fleet.Span) bool { return rival(s) && s.Home.Cell == of.Home.Cell })
 	taking := d.spans(func(s fleet.Span) bool { return rival(s) && s.Incoming.Cell == to })
