@@ -3,8 +3,9 @@ package stream
 import "time"
 
 const (
-	minLimit = 4 << 10
-	maxLimit = 1 << 20
+	minLimit  = 4 << 10
+	easyLimit = 64 << 10 // A little over a MiB a second, for each range.
+	maxLimit  = 1 << 20
 
 	minPage = 32 << 10
 
@@ -28,7 +29,7 @@ type pace struct {
 	live    int  // Bytes of entries, since then.
 }
 
-func newPace() pace { return pace{limit: 64 << 10, page: minPage} }
+func newPace() pace { return pace{limit: easyLimit, page: minPage} }
 
 // depth is how many pulls may be on their way for one range.
 func (p *pace) depth() int {
@@ -38,13 +39,17 @@ func (p *pace) depth() int {
 	return maxAsking
 }
 
-func (p *pace) note(askedAt, now time.Duration, full bool) {
+// note also heeds a home that is refusing its own clients. Pulls go ahead of those, so a
+// standby that came back with much to catch up on could take every batch.
+func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 	if askedAt < p.changedAt {
 		return // It says nothing of the present limit.
 	}
 	switch p.slow = now-askedAt > congested; {
 	case p.slow:
 		p.limit, p.changedAt = max(minLimit, p.limit/2), now
+	case overloaded && p.limit >= easyLimit:
+		p.limit, p.changedAt = max(easyLimit, p.limit/2), now
 	case full && now-askedAt < congested/2:
 		p.limit, p.changedAt = min(maxLimit, p.limit*3/2), now
 	}

@@ -1,6 +1,23 @@
 package stream
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
+
+func TestAStandbyCatchesUpSlowlyWhileItsHomeIsOverloaded(t *testing.T) {
+	p, now := newPace(), time.Duration(0)
+	answers := func(overloaded bool) int {
+		for range 10 {
+			now += 100 * time.Millisecond
+			p.note(now-100*time.Millisecond, now, true, overloaded)
+		}
+		return p.limit
+	}
+	if calm, overloaded, again := answers(false), answers(true), answers(false); calm != maxLimit || overloaded != easyLimit || again != maxLimit {
+		t.Errorf("answers were of %d bytes, %d under overload, and then %d", calm, overloaded, again)
+	}
+}
 
 func TestASeedSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
 	p, had := newPace(), 0
