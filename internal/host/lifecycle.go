@@ -103,7 +103,7 @@ func (h *Host) Create(r cell.Range) {
 	state := replica.Initial(r, eval.Meta{})
 	// Its log would mean nothing after a crash without this state to start from.
 	h.disk.apply(store.Update{State: state, Reshaped: true}, false, func() {
-		h.config.Shell.Background(h.config.Store.Flush, func() { h.start(state, nil) })
+		h.config.Shell.Background(func() error { return h.config.Store.FlushWithin(r.Bounds) }, func() { h.start(state, nil) })
 	})
 }
 

@@ -2,15 +2,26 @@ package node
 
 import (
 	"cmp"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/bytesize"
+	"github.com/cellstone/cellstone/internal/cell"
 )
 
 func (c Config) cacheSize() bytesize.Size { return cmp.Or(c.CacheSize, c.Memory/3) }
+
+// staggered gives each node memtables of its own size, within a sixth of the usual. Replicas
+// take the same writes, so they would otherwise all flush, and compact, at the same moment.
+func (c Config) staggered(self cell.NodeID) Config {
+	if _, spread := math.Modf(float64(self) * math.Phi); c.MemTableSize == 0 {
+		c.MemTableSize = bytesize.Size(float64(c.memTableSize()) * (5.0/6 + spread/3))
+	}
+	return c
+}
 
 // memTableSize stops growing where a restart would have too much log to replay.
 func (c Config) memTableSize() bytesize.Size {

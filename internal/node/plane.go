@@ -62,7 +62,7 @@ func newPlane(ctx context.Context, fail func(error), cfg Config, fs vfs.FS, dial
 
 func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 	p.self, p.cellID = self, m.CellID
-	if p.log, p.store, err = openDisk(p.fs, p.cfg, p.fail); err != nil {
+	if p.log, p.store, err = openDisk(p.fs, p.cfg.staggered(self), p.fail); err != nil {
 		return err
 	}
 	p.mesh = transport.New(p.ctx, transport.Config{

@@ -184,6 +184,15 @@ func (s *Store) Flush() error {
 	return classify(s.db.Flush())
 }
 
+// FlushWithin is Flush for the ranges within some bounds. The others keep their buffers,
+// which would take a busy node's processor to spill all at once, and again to read back.
+func (s *Store) FlushWithin(bounds keyspace.Bounds) error {
+	if err := s.Settle(bounds); err != nil {
+		return err
+	}
+	return classify(s.db.Flush())
+}
+
 // Debt says how far flushes and compactions are behind. It is at most 0 while they
 // keep up, and 1 a little before Pebble would stall, or when the buffers are Brimful.
 func (s *Store) Debt() float64 {

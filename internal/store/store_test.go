@@ -169,6 +169,21 @@ func TestPowerLossLeavesAPrefixThatHasTheLastFlush(t *testing.T) {
 	}
 }
 
+func TestAFlushWithinBoundsKeepsThoseAndSpillsNoOthers(t *testing.T) {
+	fs, cuts := cutPowerAtEachStep(1)
+	r := open(t, fs)
+	defer r.close()
+	kept, other := stateOf(1, keyspace.Whole(1)), stateOf(2, keyspace.Whole(2))
+	r.apply(&kept, filling("kept", 0))
+	r.apply(&other, filling("old", 0))
+	r.must(r.Apply([]Update{quick(&kept, filling("newest", 0)), quick(&other, filling("buffered", 0))}))
+	r.must(r.FlushWithin(kept.Range.Bounds))
+	disks := cuts()
+	if got := dumpOf(t, disks[len(disks)-1]); !strings.Contains(got, "newest") || strings.Contains(got, "buffered") {
+		t.Errorf("a power cut leaves\n%s", got)
+	}
+}
+
 // A store that is called corrupt is set aside, so a mere failure must not be.
 func TestOpenTellsDamageFromFailure(t *testing.T) {
 	fs := vfs.NewMem()
