@@ -325,6 +325,33 @@ func TestARangeThatKeepsToItsHabitIsNotRefusedForOthersLateness(t *testing.T) {
 	}
 }
 
+func TestAStandingQueueStillFillsBatchesThatAreFarApart(t *testing.T) {
+	m, f := newModel(), &flow{rate: 1000}
+	r := m.add(Own, f)
+	m.run(10 * time.Second)
+	m.add(Own, &flow{rate: 5 * capacity}).stalled = true // It keeps the node thronged.
+	served := 0
+	for range 20 {
+		r.queue.standsUntil, r.queue.restUntil = m.now+grace, m.now+35*time.Millisecond
+		m.run(36 * time.Millisecond)
+		served += len(f.delays)
+	}
+	if served < 20*30 {
+		t.Errorf("of about %d, %d were served", 20*36, served)
+	}
+}
+
+func TestACrowdedNodeGathersEvenAFew(t *testing.T) {
+	m, f := newModel(), &flow{rate: 100}
+	m.add(Own, f)
+	m.run(time.Second)
+	calm := m.gate.Gather(1)
+	m.gate.Hear(Full)
+	if m.run(2 * reviewEvery); calm != 0 || m.gate.Gather(1) == 0 || m.gate.Gather(0) != 0 {
+		t.Errorf("one request is kept %v, and then %v", calm, m.gate.Gather(1))
+	}
+}
+
 func TestAnOverloadThatCreepsUpIsQuickInTheEnd(t *testing.T) {
 	m, f := newModel(), &flow{rate: capacity * 0.9}
 	m.add(Own, f)

@@ -162,10 +162,12 @@ func (g *Gate) Finished(b Batch) {
 // Gather returns how long a node should let requests gather, after taking so many at
 // once. A round of replication costs as much as dozens of requests, so a crowd is
 // worth waiting for, and the more so where rounds are slow. A few clients, each
-// waiting for its last answer, are never kept.
+// waiting for its last answer, are never kept, unless the node or its followers need the time.
 func (g *Gate) Gather(taken int) time.Duration {
 	const few, each, usual, longest = 12, 100 * time.Microsecond, 2 * time.Millisecond, 8 * time.Millisecond
-	if taken < few {
+	if taken > 0 && g.Crowded() {
+		return min(max(g.window.usual/2, longest/2), longest)
+	} else if taken < few {
 		return 0
 	}
 	return max(min(time.Duration(taken)*each, usual), min(g.window.usual/2, longest))

@@ -20,21 +20,22 @@ const (
 // compaction is, or a greedy neighbor, or another cell's traffic. Smaller batches would
 // make it no quicker, and would have it refuse what it can serve.
 type habit struct {
-	rate    float64 // Requests a second.
-	excess  float64 // Requests beyond the leeway, less those that it has since gone without.
-	arrived int     // Since at.
-	at      time.Duration
+	rate   float64 // Requests a second.
+	excess float64 // Requests beyond the leeway, less those that it has since gone without.
+
+	arrived, served int // Since at.
+	at              time.Duration
 }
 
 func (h *habit) advance(now time.Duration, standing bool) {
-	elapsed, arrived := (now - h.at).Seconds(), float64(h.arrived)
-	h.excess = min(max(h.excess+arrived-habitLeeway*h.rate*elapsed, 0), 2*h.burst())
+	elapsed := (now - h.at).Seconds()
+	h.excess = min(max(h.excess+float64(h.arrived)-habitLeeway*h.rate*elapsed, 0), 2*h.burst())
 	if standing {
 		h.rate *= max(1-elapsed/habitFades.Seconds(), 0)
 	} else {
-		h.rate = h.rate*max(1-elapsed/habitForms.Seconds(), 0) + arrived/habitForms.Seconds()
+		h.rate = h.rate*max(1-elapsed/habitForms.Seconds(), 0) + float64(h.served)/habitForms.Seconds()
 	}
-	h.at, h.arrived = now, 0
+	h.at, h.arrived, h.served = now, 0, 0
 }
 
 func (h *habit) burst() float64 { return h.rate * habitBurst.Seconds() }

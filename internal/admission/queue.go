@@ -143,6 +143,7 @@ func (q *Queue[T]) Pop() (request T, ok bool) {
 		w := q.take(l)
 		if q.gate.now < w.deadline {
 			q.tally.serving[l]++
+			q.habit.served++
 			q.watch.served = true
 			return w.request, true
 		}
@@ -188,7 +189,7 @@ func (q *Queue[T]) Shed() {
 	for l := range lanes {
 		for len(q.lanes[l]) > 0 {
 			head := &q.lanes[l][0]
-			if late := now-head.arrived > target; late && l != internal && q.standing() && q.gate.thronged() {
+			if late := now-head.arrived > target; late && q.surplus(l) && q.standing() && q.gate.thronged() {
 				q.shedUntil[l] = now + grace
 			} else if now < head.deadline {
 				break
@@ -197,6 +198,12 @@ func (q *Queue[T]) Shed() {
 		}
 	}
 	q.tendDoor()
+}
+
+// surplus reports whether a lane has more than its next batch is sure to take. Batches may be
+// further apart than the target, and refusing what would fit in one makes it no quicker.
+func (q *Queue[T]) surplus(l lane) bool {
+	return l > plain || l == plain && len(q.lanes[l]) > q.habit.allowance()
 }
 
 func (q *Queue[T]) closeTally() {

@@ -14,7 +14,7 @@ const (
 
 	// readDelay follows a frame that was partly refused, if no other is waiting, so
 	// that the next read finds several.
-	readDelay = time.Millisecond
+	readDelay = 4 * time.Millisecond
 )
 
 // refusals gathers the answers to requests that were turned away at the door.
