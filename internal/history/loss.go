@@ -32,6 +32,9 @@ type promotion struct {
 	opened     time.Duration // When the heir first answered.
 	asked      []*Failover   // Empty if somebody else asked.
 	lost, kept []*entry      // That were acknowledged in the epochs that it ended.
+
+	list  *list // With the first of those epochs.
+	reign *reign
 }
 
 // checkLosses demands a failover for every entry that is gone, and holds the
@@ -67,7 +70,7 @@ func (c *checker) promotions(lists []*list) (all []*promotion, ends map[*reign]*
 	}
 	slices.SortStableFunc(ended, func(a, b *reign) int { return cmp.Compare(a.next.opened, b.next.opened) })
 	for _, r := range ended {
-		if i := slices.IndexFunc(all, func(p *promotion) bool { return p.includes(r, ends[r]) }); i >= 0 {
+		if i := slices.IndexFunc(all, func(p *promotion) bool { return p.includes(r, ends[r]) && !c.spared(p, ends[r]) }); i >= 0 {
 			ends[r] = all[i]
 		} else {
 			all = append(all, ends[r])
@@ -82,6 +85,15 @@ func (p *promotion) includes(r *reign, own *promotion) bool {
 	sameRequest := own.asked == nil && p.asked == nil || own.asked != nil && slices.Contains(p.asked, own.asked[0])
 	onlyRequest := len(own.asked) == 1 && len(p.asked) == 1
 	return sameRequest && own.home == p.home && own.heir == p.heir && (onlyRequest || r.lastSent < p.opened)
+}
+
+// spared reports whether a reign began after a failover was asked for, and one status showed it
+// unfenced when the promotion was over. It ended some other way, such as a failback to the same heir.
+func (c *checker) spared(p, own *promotion) bool {
+	return p.asked != nil && own.reign.opened > p.asked[0].Sent && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+		span := c.spanOf(own.list, &s)
+		return c.spanOf(p.list, &s).Epoch > p.reign.epoch && span.Epoch == own.reign.epoch && span.Home == own.home && span.Phase == "serving"
+	})
 }
 
 // endOf returns the time by which a failover was over. One that got no reply may
@@ -114,7 +126,7 @@ func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
 	if r.next == nil {
 		return nil, false
 	}
-	p := &promotion{home: r.home, opened: r.next.opened}
+	p := &promotion{home: r.home, opened: r.next.opened, list: l, reign: r}
 	if r.next.epoch == r.epoch+1 {
 		p.heir = r.next.home
 	}
