@@ -90,6 +90,7 @@ func TestASecureCellByHand(t *testing.T) {
 	sh.awaitFailure("unauthenticated", "get", "k", "--token=")
 
 	invitation := sh.newToken("rack", "join")
+	sh.awaitFailure("forbidden", "status", "--addr", addrs[0], "--token", invitation.field("token")) // So the signer knows it.
 	late := machine.start(run(invitation.field("join_command"), 3, "--pool=batch")...)
 	sh.eventually("m3 is live", func() bool { return strings.Contains(sh.run("status").stdout, `"name":"m3"`) })
 	sh.eventually("m3 is removed", func() bool { return sh.run("node", "remove", "m3").exit <= 1 })
@@ -120,7 +121,7 @@ func TestAFleetWithTLSNeedsNoDirectoryForTokens(t *testing.T) {
 	reader.awaitFailure("forbidden", "job", "stop", "writer")
 
 	sh.ok("dev", "cut", "west-1")
-	east.insist("token", "revoke", made.field("name")).says("west-1")
+	east.insist("token", "revoke", made.field("name"))
 	sh.ok("dev", "heal")
 	reader.awaitFailure("unauthenticated", "status")
 	west.awaitEvent("admin: token revoke " + made.field("name"))

@@ -178,9 +178,9 @@ func TestAnEventOutlivesTheNodeThatRecordedIt(t *testing.T) {
 	c := startSecureCell(t)
 	alice := admin.Client{Addr: c.nodes["c"].addr, Token: c.token("alice", 0, "admin")}
 	eventually(t, func(ctx context.Context) error {
-		return alice.Maintain(ctx, admin.MaintenanceRequest{Domain: "rack-b", For: time.Minute})
+		return alice.Maintain(ctx, admin.MaintenanceRequest{Domain: "rack-c", For: time.Minute})
 	})
-	want := admin.Event{Actor: "alice", Node: "c", Action: "maintenance", Subject: "rack-b", Detail: "for=1m0s", Outcome: admin.OutcomeDone}
+	want := admin.Event{Actor: "alice", Node: "c", Action: "maintenance", Subject: "rack-c", Detail: "for=1m0s", Outcome: admin.OutcomeDone}
 	eventually(t, func(context.Context) error {
 		if text, _ := os.ReadFile(filepath.Join(c.configs["b"].DataDir, "events.jsonl")); !bytes.Contains(text, []byte(`"for=1m0s","outcome":"done"`)) {
 			return fmt.Errorf("b has only %s", text)

@@ -55,6 +55,15 @@ func startSecureCell(t *testing.T) *secureCell {
 		_, err := table.Put(ctx, "key", []byte("untouched"))
 		return err
 	})
+	for _, n := range c.nodes {
+		eventually(t, func(ctx context.Context) error {
+			conn, err := wire.Connect(ctx, wire.DialTCP, n.addr, wire.Hello{Purpose: wire.ForClient, Token: c.admin})
+			if err == nil {
+				conn.Close()
+			}
+			return err
+		})
+	}
 	return c
 }
 

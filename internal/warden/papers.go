@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -114,7 +115,7 @@ func (w *Warden) enrol(ctx context.Context) error {
 	if len(w.cfg.Contacts) == 0 {
 		return fmt.Errorf("%w: a --join-token needs --join or --directory, to say where the fleet is", ErrMisconfigured)
 	}
-	for logged := ""; ; {
+	for logged := (time.Time{}); ; {
 		err := w.askSigners(func(addr string, req authority.Request, reply *certification) error {
 			ctx, cancel := context.WithTimeout(ctx, signingPatience)
 			defer cancel()
@@ -123,9 +124,9 @@ func (w *Warden) enrol(ctx context.Context) error {
 		if err == nil || errors.Is(err, errTurnedDown) {
 			return err
 		}
-		if err.Error() != logged {
-			logged = err.Error()
-			w.cfg.Logger.Info("waiting for a certificate", "reason", logged)
+		if now := w.cfg.Now(); now.Sub(logged) >= 30*time.Second {
+			logged = now
+			w.cfg.Logger.Info("waiting for a certificate", "reason", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -137,15 +138,16 @@ func (w *Warden) enrol(ctx context.Context) error {
 
 var errTurnedDown = fmt.Errorf("%w: its join token was turned down; get another with `cellstone token create NAME --role join`", ErrMisconfigured)
 
+// A certifyCall calls MethodCertify at one address.
+type certifyCall func(addr string, req authority.Request, reply *certification) error
+
 // askSigners tries the signers that are known, and then the contacts, who may name more.
-func (w *Warden) askSigners(call func(addr string, req authority.Request, reply *certification) error) error {
+// A refusal is final only if all have answered: a token may be too new for some to know it.
+func (w *Warden) askSigners(call certifyCall) error {
 	return w.replacePapers(func(req authority.Request) (authority.Chain, error) {
-		reason := errors.New("no signer has answered")
-		for asked := []string{w.cfg.Addr}; ; {
-			addr, ok := w.nextToAsk(asked)
-			if !ok {
-				return nil, reason
-			}
+		var refusal, silence error
+		asked := []string{w.cfg.Addr}
+		for addr, ok := w.nextToAsk(asked); ok; addr, ok = w.nextToAsk(asked) {
 			asked = append(asked, addr)
 			var reply certification
 			err := call(addr, req, &reply)
@@ -153,9 +155,15 @@ func (w *Warden) askSigners(call func(addr string, req authority.Request, reply 
 				return reply.Chain, nil
 			}
 			if e, ok := errors.AsType[*admin.Error](err); ok && (e.Kind == admin.Invalid || e.Code == wire.RejectForbidden) {
-				reason = fmt.Errorf("%w (%s: %s)", errTurnedDown, addr, e.Message)
+				refusal = fmt.Errorf("%w (%s: %s)", errTurnedDown, addr, e.Message)
+			} else if err != nil {
+				silence = err
 			}
 		}
+		if refusal != nil && silence != nil {
+			return nil, errors.New("its join token was turned down, but not every node has answered")
+		}
+		return nil, cmp.Or(refusal, silence, errors.New("none of those who answered is a signer, or knows of one"))
 	})
 }
 
@@ -190,7 +198,7 @@ func (w *Warden) renew(ctx context.Context) error {
 	}
 	if now := w.cfg.Now(); err != nil && ctx.Err() == nil && now.Sub(w.warned) >= time.Hour {
 		w.warned = now
-		w.cfg.Logger.Warn("cannot renew the certificate, because no signer will", "expires", papers.Expires())
+		w.cfg.Logger.Warn("cannot renew the certificate", "expires", papers.Expires(), "error", err)
 	}
 	return nil
 }

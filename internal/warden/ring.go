@@ -25,6 +25,7 @@ type ring struct {
 
 	saving sync.Mutex // Apart from mu, so that a hung disk holds up no door.
 	saved  *edition
+	closed bool
 
 	mu       sync.Mutex
 	watchers map[*watcher]struct{}
@@ -79,7 +80,7 @@ func (r *ring) save() error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
 	latest := r.get()
-	if latest == r.saved {
+	if latest == r.saved || r.closed {
 		return nil
 	}
 	text, _ := json.Marshal(latest) // Plain data.
@@ -88,6 +89,15 @@ func (r *ring) save() error {
 	}
 	r.saved = latest
 	return nil
+}
+
+// close saves for the last time. A call that is still being answered then writes to
+// no folder that the node has let go of.
+func (r *ring) close() {
+	r.save()
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	r.closed = true
 }
 
 func (r *ring) upholds(b access.Basis) bool { return r.get().Upholds(b, r.now()) }

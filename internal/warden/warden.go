@@ -89,6 +89,7 @@ func Open(ctx context.Context, cfg Config, fleet Fleet) (w *Warden, err error) {
 
 // Run keeps the keyring and the certificate up to date, until ctx ends or the node is removed.
 func (w *Warden) Run(ctx context.Context) error {
+	defer w.ring.close()
 	defer w.caller.Close()
 	w.catchUp(ctx)
 	group, ctx := errgroup.WithContext(ctx)
