@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -52,6 +53,14 @@ func (sh shell) keepCallingOverGRPC() (stop func()) {
 	return func() { end(); callers.Wait(); conn.Close() }
 }
 
+// stopPatiently is `dev stop`, for a node that may take all of a long --stop-timeout.
+func (sh shell) stopPatiently(name string) {
+	nodes, err := sh.fleet().Nodes(name)
+	sh.must(err)
+	sh.must(syscall.Kill(nodes[0].Process.PID, syscall.SIGTERM))
+	sh.eventually(name+" has stopped", nodes[0].Process.Exited)
+}
+
 func TestARollingRestartGivesNoClientAnError(t *testing.T) {
 	t.Parallel()
 	defer fleettest.Room(t, 3)()
@@ -61,7 +70,7 @@ func TestARollingRestartGivesNoClientAnError(t *testing.T) {
 	defer sh.keepCallingOverGRPC()()
 	for _, node := range []string{"east-1-n1", "east-1-n2", "east-1-n3"} {
 		sh.ok("node", "wait", node)
-		sh.ok("dev", "stop", node)
+		sh.stopPatiently(node)
 		for _, other := range []string{"east-1-n1", "east-1-n2"} {
 			sh.run("node", "wait", other, "--timeout=500ms").fails(1, "not_ready")
 		}
