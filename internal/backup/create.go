@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
@@ -55,7 +56,7 @@ func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 		return nil, err
 	}
 	m.Cut, m.Tables = c.at, layout.Tables
-	r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading")}
+	r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
 	m.Files, err = r.readAll(ctx)
 	return m, err
 }
@@ -67,18 +68,29 @@ type reader struct {
 	tables int
 	pacer  *pacer
 	meter  *meter
+	done   []atomic.Bool // For each part.
+}
+
+func (r *reader) unread() (parts []Part) {
+	for i, p := range r.parts {
+		if !r.done[i].Load() {
+			parts = append(parts, p)
+		}
+	}
+	return parts
 }
 
 func (r *reader) readAll(ctx context.Context) ([]File, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var keeper sync.WaitGroup
-	keeper.Go(func() { stop(r.keep(ctx)) })
+	keeper.Go(func() { stop(r.keep(ctx, r.unread)) })
 	defer keeper.Wait()
 	defer stop(nil)
 
 	files := make([]File, len(r.parts))
 	err := inEachCell(ctx, r.parts, readsAtOnce, func(ctx context.Context, i int) error {
 		p := r.parts[i]
+		defer r.done[i].Store(true)
 		files[i] = File{Name: fileName(i), Table: p.Table, Cell: p.Cell, First: p.Bounds.First, Last: p.Bounds.Last}
 		return files[i].write(r.dir, func(add func([]byte, int) error) error { return r.readPart(ctx, p, add) })
 	})

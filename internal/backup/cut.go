@@ -33,7 +33,7 @@ type cut struct {
 func (c *cut) take(ctx context.Context) (err error) {
 	for lead := leastLead; lead <= patience; lead *= 2 {
 		began, clocks := time.Now(), make([]kv.Timestamp, len(c.parts))
-		err = c.visit(ctx, eval.Step{Verb: eval.Look}, func(i int, r eval.Report) error {
+		err = c.visit(ctx, c.parts, eval.Step{Verb: eval.Look}, func(i int, r eval.Report) error {
 			clocks[i] = max(clocks[i], r.Clock)
 			return nil
 		})
@@ -43,16 +43,16 @@ func (c *cut) take(ctx context.Context) (err error) {
 		// A range whose clock is far behind is raised, or the backup would wait for it as long.
 		highest := slices.Max(clocks)
 		c.at = max(c.at+1, highest.Add(lead+min(2*time.Since(began), 4*lead)))
-		if err = c.mark(ctx, highest); !hasCode(err, CodeCutLost) {
+		if err = c.mark(ctx, c.parts, highest); !hasCode(err, CodeCutLost) {
 			return err
 		}
 	}
 	return err
 }
 
-func (c *cut) mark(ctx context.Context, atLeast kv.Timestamp) error {
-	return c.visit(ctx, eval.Step{Verb: eval.Mark, Backup: c.backup, At: c.at, AtLeast: atLeast}, func(i int, r eval.Report) error {
-		return refusal(c.parts[i], r.Verdict)
+func (c *cut) mark(ctx context.Context, parts []Part, atLeast kv.Timestamp) error {
+	return c.visit(ctx, parts, eval.Step{Verb: eval.Mark, Backup: c.backup, At: c.at, AtLeast: atLeast}, func(i int, r eval.Report) error {
+		return refusal(parts[i], r.Verdict)
 	})
 }
 
@@ -72,11 +72,11 @@ func errCutLost(p Part) error {
 		Advise("Run the backup again, once no span is moving.")
 }
 
-// keep renews the cut until ctx ends, or that fails.
-func (c *cut) keep(ctx context.Context) (err error) {
+// keep renews the cut where it is still needed, until ctx ends or that fails.
+func (c *cut) keep(ctx context.Context, needed func() []Part) (err error) {
 	for err == nil {
 		if err = sleep(ctx, renewEvery); err == nil {
-			err = c.mark(ctx, 0)
+			err = c.mark(ctx, needed(), 0)
 		}
 	}
 	return err
@@ -92,9 +92,9 @@ func (c *cut) release(ctx context.Context) {
 	})
 }
 
-func (c *cut) visit(ctx context.Context, s eval.Step, heard func(part int, r eval.Report) error) error {
-	return inEachCell(ctx, c.parts, visitsAtOnce, func(ctx context.Context, i int) error {
-		return walk(ctx, c.fleet, c.parts[i], s, func(r eval.Report) error { return heard(i, r) })
+func (c *cut) visit(ctx context.Context, parts []Part, s eval.Step, heard func(part int, r eval.Report) error) error {
+	return inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
+		return walk(ctx, c.fleet, parts[i], s, func(r eval.Report) error { return heard(i, r) })
 	})
 }
 

@@ -17,7 +17,8 @@ import (
 	"github.com/cellstone/cellstone/internal/kv"
 )
 
-const stepTimeout = 10 * time.Second
+// stepTimeout is longer than a range lets a command wait, in its queue and then for a majority.
+const stepTimeout = 5 * time.Second
 
 func (d *Door) backupHandlers() map[string]http.Handler {
 	return map[string]http.Handler{
