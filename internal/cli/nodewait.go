@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,10 @@ func (a *app) awaitNode(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		return node.Ready(ctx, name)
+		if err = node.Ready(ctx, name); hasCode(err, admin.CodeNotJoined) { // Its own advice is for a new cell.
+			return errors.New(name + " is starting")
+		}
+		return err
 	})
 	if err != nil && ctx.Err() != nil {
 		return fail(exitFailed, admin.CodeNotReady, "%v", err).advise("Stop no other node of its cell. `cellstone status` says more.")
