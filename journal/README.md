@@ -11,6 +11,7 @@ From 260 come the drills of overload, the retry budget, and headroom.
 270 is admission. From 300 comes the work on speed.
 From 320 come the benchmark's cases, and the cost of its load.
 From 400 come TLS, tokens and the event log.
+330 is a cell that its own load kept down.
 From 430 come the console and the metrics.
 From 420 comes the Redis door.
 From 440 come backups, and rolling restarts.
