@@ -84,6 +84,7 @@ type Evaluator struct {
 	vouched  confirmation  // The standby's last that is on this tenure's Time.
 	resting  bool          // The last pull was from a stream at rest.
 	crowded  bool
+	round    time.Duration
 
 	batch Effects // Its Meta is always current.
 	size  int
@@ -133,6 +134,10 @@ func (e *Evaluator) Begin(now Time) {
 // SetCrowded says whether clients are feeling the load on this node. Streams are
 // told, so that their seeds can wait their turn.
 func (e *Evaluator) SetCrowded(crowded bool) { e.crowded = crowded }
+
+// SetRound says how long the range's batches have been taking. Streams are told, so
+// that they do not take a slow home for a narrow link.
+func (e *Evaluator) SetRound(round time.Duration) { e.round = round }
 
 // observe makes all later writes come after a clock of another range's.
 func (e *Evaluator) observe(clock kv.Timestamp) {

@@ -48,6 +48,7 @@ type Pulled struct {
 	Bounds  keyspace.Bounds // The range's.
 	Lost    bool            `json:",omitempty"`
 	Crowded bool            `json:",omitempty"`
+	Round   time.Duration   `json:",omitempty"` // See SetRound.
 	Ready   bool            // The range is a home that knows the follower.
 	Census  fleet.Census    `json:",omitempty"`
 
@@ -81,7 +82,7 @@ type feed struct {
 
 func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	span := &e.batch.Meta.Span
-	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time, Tenure: e.opened, Crowded: e.crowded, Census: span.Census}
+	answer = Pulled{Bounds: e.bounds, Last: span.Outbox.Last, Time: e.batch.Meta.Time, Tenure: e.opened, Crowded: e.crowded, Round: e.round, Census: span.Census}
 	f := span.Outbox.follower(p.Follower)
 	if mode := span.Role.Mode; f == nil || span.Role.Epoch != p.Epoch || mode != Home && mode != Frozen {
 		return answer, nil, nil

@@ -78,6 +78,7 @@ func (t *tenure) serve() {
 	if r.now() >= t.queue.RestsUntil() {
 		t.queue.Class = t.class()
 		t.giveWay()
+		t.eval.SetRound(t.round)
 		t.commit(t.evaluate())
 	}
 	if t.queue.Len() > 0 {
@@ -238,6 +239,7 @@ func (t *tenure) confirm(states []raft.ReadState) {
 func (r *Replica) time(b batch, wrote bool) {
 	if t := r.tenure; t != nil && len(b) > 0 {
 		first := b[0]
+		t.round = max(r.now()-first.arrived, t.round*7/8)
 		r.env.Gate.Finished(admission.Batch{
 			Class: t.queue.Class, Requests: len(b), Wrote: wrote, Waited: first.begun - first.arrived, Took: r.now() - first.begun,
 		})

@@ -34,6 +34,7 @@ type tenure struct {
 	entry      []byte
 	sweep      bool
 	load       load
+	round      time.Duration // From a batch's arrival to its answer, at worst, lately.
 	held       []*Request    // Committed; see answer.go.
 	unleased   time.Duration // Since when requests have found no lease, or zero.
 	yielding   bool          // It has long been without a lease.

@@ -14,6 +14,12 @@ const (
 
 	// An answer that takes this long has been queueing on the link.
 	congested = time.Second
+
+	// maxExcuse bounds the part of an answer's time that is put down to slow cells.
+	maxExcuse = 4 * time.Second
+
+	// pageEvery is about how often a page comes, between cells that are at ease.
+	pageEvery = 200 * time.Millisecond
 )
 
 // pace keeps what is on its way to about what the link can carry in a second.
@@ -23,6 +29,8 @@ type pace struct {
 	limit     int // Bytes in one answer.
 	changedAt time.Duration
 	slow      bool
+
+	homeRound, ownRound time.Duration // What a batch takes in the home, and a segment here.
 
 	page    int  // Bytes in one page of a seed.
 	crowded bool // Since the last page, either cell has said so.
@@ -39,18 +47,25 @@ func (p *pace) depth() int {
 	return maxAsking
 }
 
+// excuse returns how much of an answer's time is no fault of the link's. Cells that are
+// short of time need large answers more than ever, or the stream falls behind for good.
+func (p *pace) excuse() time.Duration { return min(2*p.homeRound+p.ownRound, maxExcuse) }
+
+func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRound*3/4) }
+
 // note also heeds a home that is refusing its own clients. Pulls go ahead of those, so a
 // standby that came back with much to catch up on could take every batch.
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 	if askedAt < p.changedAt {
 		return // It says nothing of the present limit.
 	}
-	switch p.slow = now-askedAt > congested; {
+	onLink := now - askedAt - p.excuse()
+	switch p.slow = onLink > congested; {
 	case p.slow:
 		p.limit, p.changedAt = max(minLimit, p.limit/2), now
 	case overloaded && p.limit >= easyLimit:
 		p.limit, p.changedAt = max(easyLimit, p.limit/2), now
-	case full && now-askedAt < congested/2:
+	case full && onLink < congested/2:
 		p.limit, p.changedAt = min(maxLimit, p.limit*3/2), now
 	}
 }
@@ -58,11 +73,13 @@ func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 // notePage makes a seed wait its turn. It starts slowly, and goes back toward that
 // pace whenever the clients of either cell feel the load. But the more pages it has had, the
 // nearer it keeps to twice the pace of its span's entries, or it might never catch up with them.
+// And where slow cells make pages rarer, they are larger.
 func (p *pace) notePage(pages int) {
 	if p.crowded {
 		p.page, p.crowded = max(minPage, p.page/2), false
 	} else {
 		p.page = p.page * 9 / 8
 	}
-	p.page, p.live = min(maxLimit, max(p.page, 2*p.live*min(pages, patientPages)/patientPages)), 0
+	least := minPage * min(1+int(p.excuse()/pageEvery), 8)
+	p.page, p.live = min(maxLimit, max(p.page, least, 2*p.live*min(pages, patientPages)/patientPages)), 0
 }

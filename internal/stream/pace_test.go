@@ -38,3 +38,26 @@ func TestASeedSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowCellsAreNotTakenForANarrowLink(t *testing.T) {
+	const took = 1500 * time.Millisecond
+	for name, tc := range map[string]struct {
+		home, own   time.Duration
+		limit, page int
+	}{
+		"a narrow link":  {5 * time.Millisecond, 10 * time.Millisecond, minLimit, minPage},
+		"a slow home":    {700 * time.Millisecond, 10 * time.Millisecond, maxLimit, 8 * minPage},
+		"a slow standby": {5 * time.Millisecond, 1200 * time.Millisecond, maxLimit, 7 * minPage},
+	} {
+		p := newPace()
+		for now := took; now < time.Minute; now += took {
+			p.homeRound, p.crowded = tc.home, true
+			p.noteSegment(tc.own)
+			p.note(now-took, now, true, false)
+			p.notePage(0)
+		}
+		if p.limit != tc.limit || p.page != tc.page {
+			t.Errorf("with %s, answers are of %d bytes and pages of %d", name, p.limit, p.page)
+		}
+	}
+}

@@ -148,6 +148,7 @@ func (r *receiver) receive(t *agent.Task, m *member, f *feed, p *eval.Pull, aske
 	if err != nil || answer.From > f.closed {
 		return false
 	}
+	r.pace.homeRound = answer.Round
 	r.pace.note(askedAt, t.Now(), len(entries) >= p.Limit/2, answer.Crowded)
 	if r.pace.crowded = r.pace.crowded || answer.Crowded; answer.Paged {
 		m.paged++

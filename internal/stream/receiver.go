@@ -132,11 +132,13 @@ func (r *receiver) Run(t *agent.Task) error {
 		shipments := r.cut(&next)
 		r.describe(&next)
 
+		began := t.Now()
 		r.begun = next.Segment
 		if err := r.storeSegment(t, &next, shipments); err != nil {
 			return err
 		}
 		r.apply(t, shipments)
+		r.pace.noteSegment(t.Now() - began)
 		r.settle(next)
 	}
 }
