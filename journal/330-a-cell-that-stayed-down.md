@@ -25,6 +25,9 @@ three minutes, when we stopped it. That was our reproduction. The simulation cou
    The race detector makes an iterator far dearer, as a cold disk would. With the first cause gone, turns still took up to 2.5 s.
 4. **Moves that must be quick.** A span was frozen only within a second of lag, and for 2 s. A cell that is slower than that never
    gets rid of the spans that make it slow.
+5. **Slow cells taken for a narrow link.** A stream halved its answers whenever one took a second, down to 4 KiB, and a seed's pages
+   with them. That is right for a link, and ruin for a busy cell, where a small answer takes as long as a large one. We found this one
+   in three more failures on machines of eight cores, where seeds took four and five minutes.
 
 ## Options for the questions
 Only the last was built, so the objections to the others are reasoning.
@@ -40,7 +43,8 @@ Answers now come from a board that the host posts when something changes, so the
 asked once for the span, and not by each range. The client's alarm, which looks at every range, may take a fifth of its lock's time.
 
 The rest needed no choice. A read that fails deposes nobody, since it changed nothing. A batch ends after 10 ms. Iterators are
-reused. A move that keeps failing gets a freeze of 4 s and then 8 s.
+reused. A move that keeps failing gets a freeze of 4 s and then 8 s. A home says how long its batches take, a standby knows how long its
+segments do, and only the rest of an answer's time counts against the link. Pages that come more rarely for that reason are larger.
 
 ## Results
 Single runs on a shared machine, so only the large differences mean anything.
@@ -51,6 +55,8 @@ Single runs on a shared machine, so only the large differences mean anything.
 | The longest turn in such a run | 2.5 s, with only the questions mended | 0.8 s, and 1.2 s with another seed |
 | 38 nodes and a driver with the race detector, on two cores: how late the load was sent, p99 | 25.6 s | 2.2 s |
 | The same: checkout's p50 | 9.6 s | 0.27 s |
+| The longest seed of a standby in one run, on three cores | 112 s, with all else mended | 23 s |
+| `reshape` with the race detector, a seed that had never recovered on a shared machine | no answer in 5 minutes | passed in 99 s on three cores |
 | Six nodes at ease, stall when a leader is paused | 159 ms | 152 ms |
 
 ## Wrong guesses
@@ -62,5 +68,5 @@ Single runs on a shared machine, so only the large differences mean anything.
   loosest limits.
 
 ## Still so
-A node has no way to make a request cheaper. With the race detector on fewer than three cores, this fleet is offered more than it can
-do for good, and its leases and seeds suffer with its clients.
+A node has no way to make a request cheaper. With the race detector on three cores, this fleet is offered more than it can do for
+good. It keeps its chiefs, and moves its spans one by one, but streams run 5 to 9 s behind, and a failback can take minutes.
