@@ -150,6 +150,18 @@ func TestAWriteAfterOneBeyondTheCutIsBeyondItWhateverTheClocks(t *testing.T) {
 	}
 }
 
+func TestNoWriterCanRunARangesClockOut(t *testing.T) {
+	r, hostile := newRig(t), command(put("a", "1"))
+	defer r.close()
+	hostile.Seen = kv.MaxTimestamp
+	results, _ := r.run(hostile)
+
+	honest := command(put("b", "1"))
+	honest.Seen = results[0].Items[0].Version
+	r.must(honest.Validate())
+	r.expect(eval.Done, eval.Step{Verb: eval.Mark, Backup: 1, At: honest.Seen.Add(time.Second), AtLeast: honest.Seen})
+}
+
 func TestACutIsHeldByOneBackupUntilItLapses(t *testing.T) {
 	r, at := newRig(t), start.Add(time.Second)
 	defer r.close()

@@ -139,6 +139,10 @@ func (e *Evaluator) SetCrowded(crowded bool) { e.crowded = crowded }
 // that they do not take a slow home for a narrow link.
 func (e *Evaluator) SetRound(round time.Duration) { e.round = round }
 
+// maxLead is how far ahead a client can push a range's clock. The clock never goes back,
+// and spreads to other tables. At kv.MaxTimestamp, every write that had seen it would be invalid.
+const maxLead = 10 * 365 * 24 * time.Hour
+
 // observe makes all later writes come after a clock of another range's.
 func (e *Evaluator) observe(clock kv.Timestamp) {
 	e.paced, e.batch.Meta.Clock = max(e.paced, clock), max(e.batch.Meta.Clock, clock)
@@ -219,7 +223,7 @@ func (e *Evaluator) serve(cmd *kv.Command, p keyspace.Position, full bool) (kv.R
 		if refusal := e.writeRefusal(cmd); refusal.Code != kv.OK {
 			return refusal, nil
 		}
-		e.observe(cmd.Seen)
+		e.observe(min(cmd.Seen, e.batch.Meta.Time.Add(maxLead)))
 	}
 	result, err := e.transact(cmd.Ops, p)
 	if once && err == nil {
