@@ -45,8 +45,9 @@ func (d *doors) shutOut(ctx context.Context) { d.warden.ShutOut(ctx) }
 
 // An origin is what a connection has proved before it gives any token.
 type origin struct {
-	secure bool
-	node   *access.Grant // Set if it showed a node's certificate.
+	visitor *visitor
+	secure  bool
+	node    *access.Grant // Set if it showed a node's certificate.
 }
 
 // tlsHandshake is the first byte that a TLS client sends.

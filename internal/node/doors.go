@@ -1,25 +1,20 @@
 package node
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/access"
-	"github.com/cellstone/cellstone/internal/admin"
 	"github.com/cellstone/cellstone/internal/events"
 	"github.com/cellstone/cellstone/internal/gateway"
-	"github.com/cellstone/cellstone/internal/health"
 	"github.com/cellstone/cellstone/internal/membership"
-	"github.com/cellstone/cellstone/internal/metrics"
 	"github.com/cellstone/cellstone/internal/operator"
 	"github.com/cellstone/cellstone/internal/redis"
 	"github.com/cellstone/cellstone/internal/session"
@@ -29,6 +24,9 @@ import (
 
 // helloTimeout is how long a new connection has to say what it is.
 const helloTimeout = 10 * time.Second
+
+// maxHeaderSize bounds what an HTTP connection can make a node hold before its token is checked.
+const maxHeaderSize = 32 << 10
 
 // doors are the ways into a node. They share one port.
 type doors struct {
@@ -70,8 +68,7 @@ func serve(ctx context.Context, listener net.Listener, d *doors) error {
 
 func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.WaitGroup, web *handoff) {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	hall := newHall(d.cfg.MaxConnections)
-	var warned time.Time
+	hall := newHall(d.cfg.MaxConnections, d.cfg.Logger)
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -83,10 +80,6 @@ func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.W
 			continue
 		}
 		v := hall.enter(conn)
-		if !v.seated() && time.Since(warned) >= time.Minute {
-			d.cfg.Logger.Warn("turning clients away; see --max-connections")
-			warned = time.Now()
-		}
 		conns.Go(func() {
 			defer v.leave()
 			d.admit(ctx, v, web)
@@ -100,13 +93,13 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
 	v.conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	conn, reader, from, err := d.unwrap(ctx, v.conn)
-	if err != nil {
+	if from.visitor = v; err != nil {
 		return
 	}
 	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
 		if redis.Opens(reader) {
-			d.serveRedis(v, conn, reader, from)
-		} else if v.seated() || callsAdmin(reader) && v.takeReserved() {
+			d.serveRedis(conn, reader, from)
+		} else {
 			conn.SetReadDeadline(time.Time{})
 			web.lend(conn, reader, from)
 		}
@@ -116,11 +109,14 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	if errors.Is(err, wire.ErrMalformed) {
 		wire.Reject(conn, wire.RejectMalformed, err.Error())
 	}
-	if err != nil || !v.seated() && (hello.Purpose == wire.ForClient || !v.takeReserved()) {
+	if err != nil {
 		return
 	}
 	conn.SetReadDeadline(time.Time{})
 	grant, err := d.identify(from, hello.Token)
+	if err == nil && !v.sit(grant.Node && hello.Purpose != wire.ForClient) {
+		return
+	}
 	if code, why := d.check(hello, grant, err); code != "" {
 		wire.Reject(conn, code, why)
 		return
@@ -131,15 +127,6 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	} else {
 		session.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(grant))
 	}
-}
-
-// callsAdmin reports whether an HTTP connection begins as a member's or an operator's does.
-// A node that is full of clients must still be seen, and must not be restarted for it.
-func callsAdmin(reader *bufio.Reader) bool {
-	const opening = "POST " + admin.PathPrefix
-	first, _ := reader.Peek(len(opening))
-	return string(first) == opening ||
-		strings.HasPrefix(string(first), "GET "+health.LivePath) || strings.HasPrefix(string(first), "GET "+metrics.Path)
 }
 
 // check returns why a hello must be rejected, if it must.
@@ -182,6 +169,7 @@ func (d *doors) httpServer(ctx context.Context) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler: guard{d, mux}, Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
+		MaxHeaderBytes: maxHeaderSize, HTTP2: &http.HTTP2Config{MaxReadFrameSize: maxHeaderSize},
 		ConnContext: withOrigin,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -130,36 +131,68 @@ func TestANodeOutsideAnyCellServesNobody(t *testing.T) {
 	}
 }
 
-func TestConnectionsBeyondTheLimitAreTurnedAway(t *testing.T) {
+// hold leaves a connection open after one request over HTTP, and returns the status line.
+func (n *testNode) hold(t *testing.T, path, headers string) (net.Conn, string) {
+	conn, err := net.Dial("tcp", n.addr)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(patience))
+	io.WriteString(conn, "GET "+path+" HTTP/1.1\r\nHost: a\r\n"+headers+"\r\n")
+	status, _ := bufio.NewReader(conn).ReadString('\n')
+	return conn, status
+}
+
+func startSmallNode(t *testing.T, maxConnections int) *testNode {
 	cfg := configOf("a", t.TempDir())
-	cfg.MaxConnections = 2
-	n := start(t, cfg)
-	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient})
+	cfg.MaxConnections = maxConnections
+	return start(t, cfg)
+}
+
+func TestConnectionsBeyondTheLimitAreTurnedAway(t *testing.T) {
+	const limit, path, signed = 2, admin.PathPrefix + admin.MethodLookup, "Authorization: Bearer " + token + "\r\n"
+	n := startSmallNode(t, limit)
+	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token})
 	var held []net.Conn
-	for range cfg.MaxConnections {
-		conn, err := net.Dial("tcp", n.addr)
-		must(t, err)
-		io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n") // Which the node keeps alive.
+	for range limit {
+		conn, _ := n.hold(t, path, signed)
 		held = append(held, conn)
 	}
 	if code := n.knock(t, hello); code != "" {
 		t.Errorf("one too many was answered with %q", code)
 	}
+	must(t, n.admin().Call(deadline(t), admin.MethodTokens, nil, new([]admin.Token))) // An operator has a reserved seat.
+	if _, status := n.hold(t, path, signed); !strings.Contains(status, "409") {
+		t.Errorf("one too many was answered with %q", status)
+	}
+	if word, _ := askRedis(t, wire.DialTCP, n.addr, token, "PING"); word != "-ERR" {
+		t.Errorf("one too many was answered with %q", word)
+	}
 	for _, conn := range held {
 		conn.Close()
 	}
 	eventually(t, func(context.Context) error {
-		if n.knock(t, hello) != wire.RejectToken {
+		if n.knock(t, hello) != wire.RejectNotReady {
 			return errors.New("there is no room, though the connections have ended")
 		}
 		return nil
 	})
 }
 
+func TestStrangersTakeNobodysSeat(t *testing.T) {
+	n := startSmallNode(t, 2)
+	for _, path := range []string{"/livez", "/readyz", "/console", "/metrics"} {
+		n.hold(t, path, "")
+	}
+	if word, _ := askRedis(t, wire.DialTCP, n.addr, token, "PING"); word != "+PONG" {
+		t.Errorf("a client with a token was answered with %q", word)
+	}
+	if _, status := n.hold(t, "/livez", "Padding: "+strings.Repeat("x", 64<<10)+"\r\n"); strings.Contains(status, "200") {
+		t.Error("a stranger's long header was read to its end")
+	}
+}
+
 func TestAFloodOfConnectionsLeavesRoomForPeers(t *testing.T) {
-	cfg := configOf("a", t.TempDir())
-	cfg.MaxConnections = 2
-	n := start(t, cfg)
+	n := startSmallNode(t, 2)
 	for range 300 {
 		conn, err := net.Dial("tcp", n.addr)
 		must(t, err)

@@ -29,8 +29,8 @@ type guard struct {
 }
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	rule := ruleFor(r)
-	grant, err := g.identify(r.Context().Value(originKey{}).(origin), bearer(r))
+	rule, from := ruleFor(r), r.Context().Value(originKey{}).(origin)
+	grant, err := g.identify(from, bearer(r))
 	switch {
 	case err == access.ErrToken && r.URL.Path == console.Path:
 		console.SignIn(w)
@@ -40,6 +40,10 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case !grant.May(rule.need):
 		deny(w, r, wire.RejectForbidden, tooWeak(rule.need))
+		return
+	case rule.need != access.Anyone && !from.visitor.sit(rule.need != access.Known): // A node that is full of clients must still be seen.
+		w.Header().Set("Connection", "close")
+		deny(w, r, wire.RejectNotReady, "this node has all the connections that it can take; nothing was changed")
 		return
 	}
 	ctx, cancel := context.WithCancel(access.With(r.Context(), grant))

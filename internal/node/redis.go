@@ -17,15 +17,12 @@ func (d *doors) openRedis() {
 	})
 }
 
-func (d *doors) serveRedis(v *visitor, conn net.Conn, reader *bufio.Reader, from origin) {
-	switch {
-	case d.warden.SpeaksTLS() && !from.secure:
+func (d *doors) serveRedis(conn net.Conn, reader *bufio.Reader, from origin) {
+	if d.warden.SpeaksTLS() && !from.secure {
 		io.WriteString(conn, "-ERR this node speaks only TLS; use rediss:// or --tls\r\n")
-	case !v.seated():
-		io.WriteString(conn, "-ERR max number of clients reached\r\n") // Clients know these words.
-	default:
-		d.redis.Serve(conn, reader)
+		return
 	}
+	d.redis.Serve(conn, reader, func() bool { return from.visitor.sit(false) })
 }
 
 func (d *doors) closeRedis(life context.Context) {

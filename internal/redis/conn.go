@@ -20,6 +20,7 @@ const maxCommandSize = 2 * client.MaxRequestSize
 type conn struct {
 	door    *Door
 	socket  net.Conn
+	admit   func() bool
 	in      resp.Reader
 	out     *outbox
 	account account
@@ -38,8 +39,8 @@ type conn struct {
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 
-func newConn(d *Door, socket net.Conn, in *bufio.Reader) *conn {
-	c := &conn{door: d, socket: socket, id: d.serial.Add(1), version: 2}
+func newConn(d *Door, socket net.Conn, in *bufio.Reader, admit func() bool) *conn {
+	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2}
 	c.account.room = &d.room
 	c.in, c.out = resp.Reader{In: in, Afford: c.afford}, newOutbox(&c.account)
 	return c
@@ -48,7 +49,9 @@ func newConn(d *Door, socket net.Conn, in *bufio.Reader) *conn {
 func (c *conn) serve() {
 	c.socket.SetReadDeadline(time.Now().Add(loginTimeout))
 	defer context.AfterFunc(c.door.open, c.stopReading)()
-	c.logIn(defaultTable, "") // A fleet may need no token.
+	if reply := c.logIn(defaultTable, ""); c.leaving { // A fleet may need no token.
+		c.reply(reply)
+	}
 
 	var sender sync.WaitGroup
 	sender.Go(func() { c.out.send(c.socket, max(writeTimeout, c.door.cfg.Timeout)) })

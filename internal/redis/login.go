@@ -54,6 +54,9 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		return resp.Errorf("WRONGPASS %v", err)
 	case !grant.May(access.Known):
 		return resp.Errorf("WRONGPASS this is not a client's token")
+	case !c.admit():
+		c.leaving = true
+		return resp.Errorf("ERR max number of clients reached") // Clients know these words.
 	}
 	store, release, err := c.door.cfg.ClientFor(token)
 	if err != nil {
