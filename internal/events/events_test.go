@@ -47,6 +47,7 @@ func TestWhatACallLeavesInTheLog(t *testing.T) {
 		`{"cell": "east-1", "dry_run": true}`:                        "",
 		`{"cell": "east-1", "dry_run": true, "DRY_RUN": false}`:      "alice: act east-1 [DRY_RUN=false dry_run=true] done\n",
 		`{"spec": {"name": "shop", "env": {"KEY": "a secret"}}}`:     "alice: act shop [] done\n",
+		`{"name": "shop", "spec": {"name": "decoy"}}`:                "alice: act decoy shop [name=shop] done\n",
 		`{"name": "two\nlines\u001b[2J", "roles": ["look", "jobs"]}`: "alice: act twolines[2J [roles=[look jobs]] done\n",
 	} {
 		l, ctx := open(t, t.TempDir()), access.With(t.Context(), access.Grant{Name: "alice"})

@@ -2,7 +2,6 @@ package events
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -64,14 +63,22 @@ func describe(body []byte) (subject, detail string) {
 	var fields map[string]any
 	json.Unmarshal(body, &named)
 	json.Unmarshal(body, &fields)
-	subject = cmp.Or(named.Spec.Name, named.Name, named.Node, named.Cell, named.Domain)
+	subject = subjectOf(named.Spec.Name, named.Name, named.Node, named.Cell, named.Domain)
 	var details []string
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
-		if text := phrase(key, fields[key]); text != "" && text != key+"="+subject && !slices.Contains(noise, key) {
+		if text := phrase(key, fields[key]); text != "" && clip(text, maxDetail) != key+"="+subject && !slices.Contains(noise, key) {
 			details = append(details, text)
 		}
 	}
-	return clip(subject, maxSubject), clip(strings.Join(details, " "), maxDetail)
+	return subject, clip(strings.Join(details, " "), maxDetail)
+}
+
+// subjectOf gives every name. A method reads one and ignores the rest, which could be decoys.
+func subjectOf(names ...string) string {
+	for i := range names {
+		names[i] = clip(names[i], maxSubject)
+	}
+	return strings.Join(slices.DeleteFunc(names, func(name string) bool { return name == "" }), " ")
 }
 
 func phrase(key string, value any) string {
