@@ -114,11 +114,25 @@ func (r *ring) watch(basis access.Basis, revoked func()) (stop func()) {
 	if !r.upholds(basis) { // It fell just after it was checked.
 		r.sweep()
 	}
-	return func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		delete(r.watchers, w)
+	record, _ := r.get().Find(basis.Token)
+	if record.Expires.IsZero() {
+		return func() { r.forget(w) }
 	}
+	expiry := time.AfterFunc(record.Expires.Sub(r.now()), func() {
+		if !r.upholds(basis) && r.forget(w) { // If the clock has stepped back, a sweep will see to it.
+			revoked()
+		}
+	})
+	return func() { expiry.Stop(); r.forget(w) }
+}
+
+// forget reports whether the watcher was still waiting.
+func (r *ring) forget(w *watcher) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, waiting := r.watchers[w]
+	delete(r.watchers, w)
+	return waiting
 }
 
 // sweep tells the watchers whose basis has been revoked or has expired.
