@@ -104,7 +104,7 @@ func (a *app) removeCommand() *cobra.Command {
 
 func (a *app) remove(ctx context.Context, name string) error {
 	err := a.askAbout(ctx, name, func(ctx context.Context, node contact) error {
-		return node.Remove(ctx, admin.RemoveRequest{Node: name})
+		return node.otherThan(ctx, name).Remove(ctx, admin.RemoveRequest{Node: name})
 	})
 	if err != nil {
 		return err

@@ -88,6 +88,25 @@ func (c contact) inCell(ctx context.Context, fleet admin.Status, name string) (c
 	return contact{node, status}, unanswered(exitRefused, err)
 }
 
+// otherThan avoids one node of the contact's cell, if another answers. A node that is being
+// removed leaves it to gossip to shut it out, and may be the last that should be trusted.
+func (c contact) otherThan(ctx context.Context, name string) admin.Client {
+	avoided, _ := findNode(c.status, name)
+	if avoided.Addr != c.Addr {
+		return c.Client
+	}
+	finder := admin.Finder{Token: c.Token, Scope: admin.OwnCell}
+	for _, n := range c.status.AllNodes() {
+		if n.Cell == avoided.Cell && n.Name != name && n.State == admin.Live {
+			finder.Addrs = append(finder.Addrs, n.Addr)
+		}
+	}
+	if other, _, err := finder.Find(ctx); err == nil {
+		return other
+	}
+	return c.Client
+}
+
 // askCellOf is ask for a call that only one cell can take: the one that has
 // matching nodes. If none has, any cell can say so.
 func (a *app) askCellOf(ctx context.Context, kind, name string, match func(admin.NodeStatus) bool, call func(context.Context, contact) error) error {
