@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // A Role is one thing that a token is good for.
@@ -45,6 +46,13 @@ func ParseRoles(texts []string) (roles []Role, err error) {
 		return nil, fmt.Errorf("a token with the role %s has no other, since a client must not be able to become a node", RoleJoin)
 	}
 	return roles, nil
+}
+
+// IsNodeName reports whether some text is a CELL/NODE that the event log can show
+// whole, so that whoever got a certificate for it can be named again.
+func IsNodeName(text string) bool {
+	return strings.Contains(text, "/") && len(text) <= 2*maxNameSize &&
+		!strings.ContainsFunc(text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) })
 }
 
 // IsName reports whether some text can name a token, a table or a job.

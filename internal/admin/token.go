@@ -10,6 +10,7 @@ const (
 	MethodCreateToken = "create-token"
 	MethodRevokeToken = "revoke-token"
 	MethodRevokeTasks = "revoke-tasks"
+	MethodRevokeNode  = "revoke-node"
 	MethodTokens      = "tokens"
 )
 
@@ -24,7 +25,7 @@ type TokenRequest struct {
 	Hash  string        `json:"hash"`
 }
 
-// TokenName names a token or a job, or gives a token's ID.
+// TokenName names a token, a job or a node, or gives a token's ID.
 type TokenName struct {
 	Name string `json:"name"`
 }
@@ -65,6 +66,13 @@ func (c Client) RevokeToken(ctx context.Context, name string) (change TokenChang
 // RevokeTasks is RevokeToken, for all the tokens that a job's tasks have been given so far.
 func (c Client) RevokeTasks(ctx context.Context, job string) (change TokenChange, err error) {
 	err = c.Call(ctx, MethodRevokeTasks, TokenName{job}, &change)
+	return change, err
+}
+
+// RevokeNode is RevokeToken, for all the certificates that have been given so far to a
+// node, which is named as CELL/NODE. It does not need that cell.
+func (c Client) RevokeNode(ctx context.Context, node string) (change TokenChange, err error) {
+	err = c.Call(ctx, MethodRevokeNode, TokenName{node}, &change)
 	return change, err
 }
 

@@ -92,10 +92,14 @@ func (a *app) warnUnreached(names []string, then string) {
 func (a *app) revokeTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NAME|ID", Short: "End a token, and the connections that use it", Args: cobra.ExactArgs(1)}
 	ofJob := cmd.Flags().Bool("job", false, "NAME is a job's: end the tokens that its tasks have been given so far, even if they still run")
+	ofNode := cmd.Flags().Bool("node", false, `NAME is CELL/NODE: end its certificates, for a node that "node remove" cannot find; one that runs exits`)
+	cmd.MarkFlagsMutuallyExclusive("job", "node")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		revoke, what := admin.Client.RevokeToken, "the token "
 		if *ofJob {
 			revoke, what = admin.Client.RevokeTasks, "the tokens of job "
+		} else if *ofNode {
+			revoke, what = admin.Client.RevokeNode, "the certificates of "
 		}
 		return cannot("revoke "+what+brief(args[0]), a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
 			change, err := revoke(node.Client, ctx, args[0])

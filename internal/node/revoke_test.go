@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"github.com/cellstone/cellstone/internal/authority"
 	"github.com/cellstone/cellstone/internal/cell"
 	"github.com/cellstone/cellstone/internal/node"
+	"github.com/cellstone/cellstone/internal/warden"
 	"github.com/cellstone/cellstone/internal/wire"
 )
 
@@ -111,6 +113,33 @@ func TestARemovedNodeIsShutOut(t *testing.T) {
 			t.Errorf("generation %d: got %q, want %q", papers.Identity().Generation, got, want)
 		}
 	}
+}
+
+func TestACertificateThatIsInNoCellCanBeRevoked(t *testing.T) {
+	c := startSecureCell(t)
+	c.awaitLive(3)
+	key, asAgent := authority.NewKey(), wire.Hello{Purpose: wire.ForAgent}
+	public, _ := x509.MarshalPKIXPublicKey(key.Public())
+	var signed struct{ Chain authority.Chain }
+	certify := func(ctx context.Context, name string) error {
+		return admin.Client{Addr: c.nodes["a"].addr, Token: c.join}.Call(ctx, warden.MethodCertify, authority.Request{Node: name, Key: public}, &signed)
+	}
+	eventually(t, func(ctx context.Context) error { return certify(ctx, "nowhere/ghost") })
+	if certify(deadline(t), "nowhere/un\x01seen") == nil {
+		t.Fatal("it has certified a name that the event log cannot show")
+	}
+	ghost, err := authority.NewPapers(key, signed.Chain)
+	must(t, err)
+	_, conn := hello(t, c.dialAs(ghost), c.nodes["b"].addr, asAgent)
+
+	c.everywhere(func(ctx context.Context) (admin.TokenChange, error) {
+		return c.at("a").RevokeNode(ctx, "nowhere/ghost")
+	})
+	awaitHangUp(t, conn)
+	if got, _ := hello(t, c.dialAs(ghost), c.nodes["b"].addr, asAgent); got != admin.CodeRemoved {
+		t.Errorf("got %q", got)
+	}
+	c.refusedBy("a", c.join)
 }
 
 func TestASignerWithAnEmptyDiskCanTakeTheNameOfARemovedNode(t *testing.T) {

@@ -98,6 +98,7 @@ var rules = map[string]rule{
 	method + admin.MethodCreateToken: needs(access.Admin).logged("token create"),
 	method + admin.MethodRevokeToken: needs(access.Admin).logged("token revoke"),
 	method + admin.MethodRevokeTasks: needs(access.Admin).logged("token revoke --job"),
+	method + admin.MethodRevokeNode:  needs(access.Admin).logged("token revoke --node"),
 	method + warden.MethodCertify:    needs(access.Join).logged("node join"),
 
 	method + warden.MethodTell: needs(access.Node),

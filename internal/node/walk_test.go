@@ -150,7 +150,7 @@ var sensitive = map[string]access.Need{
 	"/admin/v1/create-token": access.Admin, "/debug/pprof/profile": access.Admin, "/metrics": access.Look,
 	"/admin/v1/certify": access.Join, "/admin/v1/keyring": access.Node, "/admin/v1/keeper/trade": access.Node,
 	"/console": access.Look, "/console/v1/fleet": access.Look, "/console/v1/job": access.Jobs,
-	"/admin/v1/cell/x/steward/remove": access.Node, "/admin/v1/greet": access.Node,
+	"/admin/v1/cell/x/steward/remove": access.Node, "/admin/v1/greet": access.Node, "/admin/v1/revoke-node": access.Admin,
 }
 
 func walkPaths(t *testing.T, c *secureCell, callers map[string]caller) {

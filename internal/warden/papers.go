@@ -215,6 +215,8 @@ func (w *Warden) certify(ctx context.Context, req authority.Request) (reply cert
 		return reply, admin.Errorf(admin.Invalid, "bad_request", "%s cannot renew the certificate of %s", grant.Name, req.Node)
 	case grant.Node:
 		id = grant.Basis.Node
+	case !access.IsNodeName(req.Node):
+		return certification{}, errNodeName
 	}
 	if w.signer == nil {
 		return certification{Keyring: access.Keyring{Signers: reply.Keyring.Signers}}, nil

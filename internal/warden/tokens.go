@@ -22,6 +22,7 @@ func (w *Warden) Handle(mux *http.ServeMux) {
 		admin.MethodCreateToken: admin.Serve(w.createToken),
 		admin.MethodRevokeToken: admin.Serve(w.revokeToken),
 		admin.MethodRevokeTasks: admin.Serve(w.revokeTasks),
+		admin.MethodRevokeNode:  admin.Serve(w.revokeNode),
 		admin.MethodTokens:      admin.Serve(w.listTokens),
 		MethodCertify:           admin.Serve(w.certify),
 		MethodTell:              admin.ServeUpTo(gossip.MaxMessageSize, w.hear),
@@ -112,6 +113,22 @@ func (w *Warden) revokeTasks(ctx context.Context, req admin.TokenName) (change a
 	news := w.learn(access.Keyring{Jobs: []access.Removal{{Name: req.Name, ID: rand.Text()[:8]}}})
 	return admin.TokenChange{Token: admin.Token{Name: req.Name, State: string(access.Revoked)}, Unreached: w.announce(ctx, news)}, nil
 }
+
+// revokeNode shuts out a node that no cell can remove: its own is lost, or it never joined one.
+func (w *Warden) revokeNode(ctx context.Context, req admin.TokenName) (change admin.TokenChange, err error) {
+	switch {
+	case !w.SpeaksTLS():
+		return change, errNoTLS
+	case !access.IsNodeName(req.Name):
+		return change, errNodeName
+	case req.Name == w.cfg.Node:
+		return change, admin.Errorf(admin.Refused, "in_cell", "%s is the node that answers", req.Name).Advise("Use `cellstone node remove`.")
+	}
+	news := w.learn(access.Keyring{Removals: []access.Removal{{Name: req.Name, ID: rand.Text()[:8]}}})
+	return admin.TokenChange{Token: admin.Token{Name: req.Name, State: string(access.Revoked)}, Unreached: w.announce(ctx, news)}, nil
+}
+
+var errNodeName = admin.Errorf(admin.Invalid, "bad_request", "a node is named as CELL/NODE, in at most 128 bytes and with no spaces")
 
 func (w *Warden) listTokens(context.Context, struct{}) ([]admin.Token, error) {
 	tokens := []admin.Token{}
