@@ -15,6 +15,7 @@ From 400 come TLS, tokens and the event log.
 From 430 come the console and the metrics.
 From 420 comes the Redis door.
 From 440 come backups, and rolling restarts.
+450 is a review of security, the Redis door and backups.
 
 "The prototypes" are throwaway programs that were measured before the project began, on a 32-core virtual machine. They
 had no faults, reads or snapshots. A figure marked *derived* is arithmetic, not a measurement.
