@@ -13,6 +13,7 @@ func (d *draft) plan() {
 		return
 	}
 	d.each(d.setAside)
+	d.each(d.pardon)
 	d.each(d.advance)
 	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)

@@ -17,6 +17,20 @@ func (d *draft) protect(s fleet.Span) {
 // exposed reports whether a span has no standby, or as good as none.
 func (d *draft) exposed(s fleet.Span) bool { return s.Standby == nil || d.Notes[s.ID].Condemned }
 
+// pardon keeps a standby that was written off, once its cell has been failed back and it is
+// following again. To replace it would burden the heirs, and it would only have to come back.
+func (d *draft) pardon(s fleet.Span) {
+	if n := d.Notes[s.ID]; !n.Condemned || n.To != "" || s.Standby == nil || s.Phase != fleet.Serving || reseeding(s) {
+		return
+	}
+	c, _ := d.Map.Cell(s.Standby.Cell)
+	if st := d.standing(s, *s.Standby); c.Duty == fleet.Active && d.live(c.Name) && !d.failingOver(c.Name) && st.ready() && !st.stream.Broken {
+		d.amend(s, func(n *note) { n.Condemned = false })
+		s.Incoming = nil
+		d.put(s, "kept its standby")
+	}
+}
+
 // protectors returns the cells that may stand by for a span that has no standby.
 // A drained one is better than none.
 func (d *draft) protectors(s fleet.Span) []string {

@@ -9,8 +9,8 @@ const (
 
 	minPage = 32 << 10
 
-	// patientPages take about a minute between regions. By then adopted traffic has had its turn.
-	patientPages = 400
+	// patientPages take a minute or two between regions. By then adopted traffic has had its turn.
+	patientPages = 600
 
 	// An answer that takes this long has been queueing on the link.
 	congested = time.Second
@@ -72,7 +72,7 @@ func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 
 // notePage makes a seed wait its turn. It starts slowly, and goes back toward that
 // pace whenever the clients of either cell feel the load. But the more pages it has had, the
-// nearer it keeps to twice the pace of its span's entries, or it might never catch up with them.
+// nearer it keeps to four times the pace of its span's entries, or it might never catch up with them.
 // And where slow cells make pages rarer, they are larger.
 func (p *pace) notePage(pages int) {
 	if p.crowded {
@@ -81,5 +81,5 @@ func (p *pace) notePage(pages int) {
 		p.page = p.page * 9 / 8
 	}
 	least := minPage * min(1+int(p.excuse()/pageEvery), 8)
-	p.page, p.live = min(maxLimit, max(p.page, least, 2*p.live*min(pages, patientPages)/patientPages)), 0
+	p.page, p.live = min(maxLimit, max(p.page, least, 4*p.live*min(pages, patientPages)/patientPages)), 0
 }

@@ -32,7 +32,7 @@ func TestASeedSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
 		t.Errorf("pages were of %d bytes, %d when crowded, and then %d", calm, crowded, again)
 	}
 	pages(6, true)
-	for i, want := range []int{minPage, 100 << 10, 200 << 10, 200 << 10} {
+	for i, want := range []int{minPage, 200 << 10, 400 << 10, 400 << 10} {
 		if p.live, had = 100<<10, i*patientPages/2; pages(1, true) != want {
 			t.Errorf("after 100 KiB of entries, page %d was of %d bytes", had, p.page)
 		}
