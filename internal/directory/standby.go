@@ -24,7 +24,7 @@ func (d *draft) pardon(s fleet.Span) {
 		return
 	}
 	c, _ := d.Map.Cell(s.Standby.Cell)
-	if st := d.standing(s, *s.Standby); c.Duty == fleet.Active && d.live(c.Name) && !d.failingOver(c.Name) && st.ready() && !st.stream.Broken {
+	if st := d.standing(s, *s.Standby); c.Duty == fleet.Active && d.live(c.Name) && !d.failingOver(c.Name) && st.ready() {
 		d.amend(s, func(n *note) { n.Condemned = false })
 		s.Incoming = nil
 		d.put(s, "kept its standby")
