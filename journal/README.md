@@ -8,7 +8,7 @@ Numbers are grouped by area: 001 the core, 010 the client, 020 the benchmark, 03
 185 is a review of the faster store, and 190 a check of the promises from outside. From 200 comes the scheduler, and from 220 tasks on a node. From 230 come the fence for tasks, and loans. From 240 come the drills of jobs.
 At 250 jobs enter the simulation.
 From 260 come the drills of overload, the retry budget, and headroom.
-270 is admission. From 300 comes the work on speed.
+270 is admission, and 271 how a lost cell's neighbors are kept. From 300 comes the work on speed.
 From 320 come the benchmark's cases, and the cost of its load.
 From 400 come TLS, tokens and the event log.
 330 is a cell that its own load kept down.
