@@ -58,7 +58,7 @@ func (h *holding) lacks(name counterName) bool {
 // tendFilters lets go of what lookups no longer need, and builds one filter if that would pay.
 func (s *Store) tendFilters(ctx context.Context) error {
 	s.mu.Lock()
-	err := classify(s.seeker.close()) // It may be keeping files that a compaction has replaced.
+	err := s.closeSeekers() // It may be keeping files that a compaction has replaced.
 	room, wanting := s.filterRoom, new(holding)
 	for _, h := range s.holdings {
 		if h.idle++; h.idle > maxIdle {

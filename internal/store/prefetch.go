@@ -54,19 +54,18 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 // Fetch reads rows ahead of need, on any goroutine, so that the one which runs
 // commands need not wait for the disk. It changes no answer.
 func (s *Store) Fetch(misses []Miss) (err error) {
-	s.mu.Lock()
-	commits := s.commits
-	s.mu.Unlock()
-	var own seeker
+	own, commits := s.borrowSeeker()
 	rows := make([]fetchedRow, len(misses))
 	for i := 0; i < len(misses) && err == nil; i++ {
 		rows[i].Row, rows[i].found, err = own.row(s.db, misses[i].key)
 	}
-	if err = errors.Join(err, classify(own.close())); err != nil {
-		return err
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err == nil && s.commits == commits && len(s.spareSeekers) < maxSpareSeekers {
+		s.spareSeekers = append(s.spareSeekers, own)
+	} else if err = errors.Join(err, classify(own.close())); err != nil {
+		return err
+	}
 	for i := 0; i < len(misses) && s.commits == commits; i++ {
 		if !rows[i].found {
 			misses[i].holding.wasted++
@@ -76,6 +75,31 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 		}
 	}
 	return nil
+}
+
+// maxSpareSeekers bounds those that are kept between fetches. A new one must open a
+// file in every layer of the tree, which costs far more than finding a row.
+const maxSpareSeekers = 16
+
+// borrowSeeker returns one that sees all of so many commits.
+func (s *Store) borrowSeeker() (k *seeker, commits uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.spareSeekers) - 1; last >= 0 {
+		k, s.spareSeekers = s.spareSeekers[last], s.spareSeekers[:last]
+		return k, s.commits
+	}
+	return new(seeker), s.commits
+}
+
+// closeSeekers needs the lock.
+func (s *Store) closeSeekers() error {
+	err := s.seeker.close()
+	for _, k := range s.spareSeekers {
+		err = errors.Join(err, k.close())
+	}
+	s.spareSeekers = nil
+	return classify(err)
 }
 
 func (f *fetched) put(name counterName, row fetchedRow) {
@@ -100,5 +124,5 @@ func (s *Store) changed() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.commits, s.fetched = s.commits+1, fetched{}
-	return classify(s.seeker.close())
+	return s.closeSeekers()
 }

@@ -72,18 +72,19 @@ type Store struct {
 	tended  int   // Only Tend touches these two.
 	flushes int64 // As of its last look for garbage.
 
-	mu         sync.Mutex
-	holdings   holdings
-	lives      uint64
-	buffered   int
-	bufferSize int
-	filterRoom int // In words.
-	counters   counters
-	seeker     seeker
-	fetched    fetched
-	commits    uint64
-	erased     []keyspace.Bounds // The latest few, until they are reclaimed.
-	parsed     []eval.Effects    // Scratch.
+	mu           sync.Mutex
+	holdings     holdings
+	lives        uint64
+	buffered     int
+	bufferSize   int
+	filterRoom   int // In words.
+	counters     counters
+	seeker       seeker
+	spareSeekers []*seeker // For fetches.
+	fetched      fetched
+	commits      uint64
+	erased       []keyspace.Bounds // The latest few, until they are reclaimed.
+	parsed       []eval.Effects    // Scratch.
 }
 
 // State is how far a replica has applied its log, and what it found there.
