@@ -28,6 +28,8 @@ three minutes, when we stopped it. That was our reproduction. The simulation cou
 5. **Slow cells taken for a narrow link.** A stream halved its answers whenever one took a second, down to 4 KiB, and a seed's pages
    with them. That is right for a link, and ruin for a busy cell, where a small answer takes as long as a large one. We found this one
    in three more failures on machines of eight cores, where seeds took four and five minutes.
+6. **Reading ahead.** Each fetch opened an iterator of its own, and the slower fetches were, the fewer rows each was given. With all
+   else mended, this was 17% of a slow run's profile, or about a third of what the profile could attribute.
 
 ## Options for the questions
 Only the last was built, so the objections to the others are reasoning.
@@ -57,6 +59,7 @@ Single runs on a shared machine, so only the large differences mean anything.
 | The same: checkout's p50 | 9.6 s | 0.27 s |
 | The longest seed of a standby in one run, on three cores | 112 s, with all else mended | 23 s |
 | `reshape` with the race detector, a seed that had never recovered on a shared machine | no answer in 5 minutes | passed in 99 s on three cores |
+| Seed 30663153 on four cores | 318 s, with all but the fetches mended | 138 s |
 | Six nodes at ease, stall when a leader is paused | 159 ms | 152 ms |
 
 ## Wrong guesses
@@ -68,5 +71,6 @@ Single runs on a shared machine, so only the large differences mean anything.
   loosest limits.
 
 ## Still so
-A node has no way to make a request cheaper. With the race detector on three cores, this fleet is offered more than it can do for
-good. It keeps its chiefs, and moves its spans one by one, but streams run 5 to 9 s behind, and a failback can take minutes.
+With the race detector on four cores, four new seeds passed in 42 to 86 s, and on three cores, two in 178 and 208 s. So on three the fleet
+is at its limit, and with much less it would be offered more than it can do. Busy nodes also still elect needlessly, up to 280 times
+a minute in the slowest run, and the steward then moves the leaders back.
