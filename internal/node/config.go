@@ -138,3 +138,11 @@ func (c Config) validate() error {
 	}
 	return c.Access.Validate()
 }
+
+// asWritten returns a listener's address with the host as the operator wrote it. If that
+// was a name, clients will use the name, so the certificate must have it.
+func asWritten(listen string, bound net.Addr) string {
+	host, _, _ := net.SplitHostPort(listen)
+	_, port, _ := net.SplitHostPort(bound.String())
+	return net.JoinHostPort(host, port)
+}

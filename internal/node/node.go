@@ -53,7 +53,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer listener.Close()
-	cfg.Advertise = cmp.Or(cfg.Advertise, listener.Addr().String())
+	cfg.Advertise = cmp.Or(cfg.Advertise, asWritten(cfg.Listen, listener.Addr()))
 
 	cfg.Policy.InFleet = cfg.inFleet()
 	doors := &doors{cfg: cfg, bareDial: dial}
