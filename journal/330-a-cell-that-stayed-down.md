@@ -71,6 +71,6 @@ Single runs on a shared machine, so only the large differences mean anything.
   loosest limits.
 
 ## Still so
-With the race detector on four cores, four new seeds passed in 42 to 86 s, and on three cores, two in 178 and 208 s. So on three the fleet
+With the race detector on four cores, four new seeds passed in 42 to 86 s, and on three cores, three in 72 to 208 s. So on three the fleet
 is at its limit, and with much less it would be offered more than it can do. Busy nodes also still elect needlessly, up to 280 times
 a minute in the slowest run, and the steward then moves the leaders back.
