@@ -32,6 +32,8 @@ type pace struct {
 
 	homeRound, ownRound time.Duration // What a batch takes in the home, and a segment here.
 
+	heardAt, pagedAt time.Duration // The last answer, and the last with a page.
+
 	page    int  // Bytes in one page of a seed.
 	crowded bool // Since the last page, either cell has said so.
 	live    int  // Bytes of entries, since then.
@@ -56,7 +58,7 @@ func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRou
 // note also heeds a home that is refusing its own clients. Pulls go ahead of those, so a
 // standby that came back with much to catch up on could take every batch.
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
-	if askedAt < p.changedAt {
+	if p.heardAt = now; askedAt < p.changedAt {
 		return // It says nothing of the present limit.
 	}
 	onLink := now - askedAt - p.excuse()
@@ -73,13 +75,15 @@ func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 // notePage makes a seed wait its turn. It starts slowly, and goes back toward that
 // pace whenever the clients of either cell feel the load. But the more pages it has had, the
 // nearer it keeps to four times the pace of its span's entries, or it might never catch up with them.
-// And where slow cells make pages rarer, they are larger.
+// And where slow cells make pages rarer, they are larger. A slow standby alone may not: it would
+// then be sent the most when it has the least time.
 func (p *pace) notePage(pages int) {
 	if p.crowded {
 		p.page, p.crowded = max(minPage, p.page/2), false
 	} else {
 		p.page = p.page * 9 / 8
 	}
-	least := minPage * min(1+int(p.excuse()/pageEvery), 8)
+	least := minPage * min(1+int(min(p.excuse(), p.heardAt-p.pagedAt)/pageEvery), 8)
+	p.pagedAt = p.heardAt
 	p.page, p.live = min(maxLimit, max(p.page, least, 4*p.live*min(pages, patientPages)/patientPages)), 0
 }

@@ -61,3 +61,17 @@ func TestSlowCellsAreNotTakenForANarrowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowStandbyIsSentNoLargerPagesUnlessTheyAreRarer(t *testing.T) {
+	const every = pageEvery / 2
+	p := newPace()
+	for now := every; now < time.Minute; now += every {
+		p.crowded = true
+		p.noteSegment(time.Second)
+		p.note(now-every, now, false, false)
+		p.notePage(0)
+	}
+	if p.page != minPage {
+		t.Errorf("pages are of %d bytes", p.page)
+	}
+}
