@@ -68,6 +68,30 @@ cellstone drill stampede --cells 4 --cores 2 --only region --capacity 23305 --se
 ```
 
 With admission put right. Half the fleet is lost, and the heirs keep 92% of their own traffic until it returns, and then 68%.
-The unguarded run was stopped for time before it had reported, so there is nothing yet to set beside this.
+That was before [271](271-keeping-the-neighbors.md).
 
 ![The heirs keep most of their own traffic, and one lost cell gets almost nothing](263-stampede-region.svg)
+
+## A region without admission
+
+```sh
+cellstone drill stampede --only region --capacity 9157 --seed 7    # unguarded, also --patience 90s
+```
+
+After 271, with six cells of one core.
+
+| | Verdict | Worst neighbor kept | Neighbors' p99 after the promotion, ms | Their writes a second that ended unknown | Lost traffic served | Spans back after |
+| --- | --- | --- | --- | --- | --- | --- |
+| As shipped | Passed | 89% | 205 to 377 | 1 | 38% | 45 s |
+| `no-admission` | **Failed**: `no_progress`, and a job left queued | 88% | 360 to 1,442 | 1,860 | 90% | Not in 90 s |
+
+For its first 30 s the unguarded fleet again served more, and later. Then it could not fail back.
+Ours gives the lost cells' shoppers much less than there was room for, and that is still to be put right.
+
+As shipped:
+
+![The heirs refuse the excess, and all is served after the return](263-stampede-region-guarded.svg)
+
+Unguarded:
+
+![The fleet does not recover](263-stampede-region-unguarded.svg)

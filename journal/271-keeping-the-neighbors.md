@@ -46,6 +46,8 @@ Failback queued behind new standbys, and those were slow because the heirs were 
    a time, 19 s and more each. Homes now do that together.
 3. That was still not enough: on an older store they took a minute each, and we stopped a run that had not settled after 145 s. The
    standbys in the returning cells were good all along. One that has not yet been replaced is now kept.
+4. Pages had meanwhile been made larger between slow cells. A crowded standby is slow, so it was sent up to eight times
+   as much. One run kept 84% and 78%. With pages larger only if they are also rarer, the next kept 89% and 91%. The noise is about as large.
 
 ## Two checks, restored
 
@@ -61,7 +63,7 @@ of its spans had moved. Both are as they first were. The first is what found 2 a
 | 7,045 | 50 s | 7,049 | 119 |
 
 So for `overload` and `midnight`, whose scenes last 10 s, the probe is right about the rate, and it stays. It is too hopeful about p99.
-But after a probe of 15,633, cells could not hold two thirds of that two minutes later, with almost nothing adopted. Compaction then had 32%
+But after a probe of 15,627, cells could not hold two thirds of that two minutes later, with almost nothing adopted. Compaction then had 32%
 of their time, against 9% in a younger run. The machine had also become busier, and we could not tell the two apart.
 
 `stampede` lasts minutes, so it now offers the probe's rate for 50 s, and takes what is completed in the last 20, however late. Holding
@@ -75,3 +77,5 @@ p99 against it would have given a lower figure, and easier targets. It reports b
 - A surge's first second is the worst of it. Its backlog is in the sockets, where no queue sees it.
 - Before its failback, a cell that has returned may be given the standby of another's span, which must then be copied again.
 - A new leader has no habit.
+- Adopted traffic gets less than there is room for, and on one core even the slowest seeds are a burden.
+- Standbys that were replaced before a failback take a minute each to move back, under load.
