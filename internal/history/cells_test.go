@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/admin"
+	"github.com/cellstone/cellstone/internal/keyspace"
 )
 
 // A saga is a hand-made record of two lists, whose home is east and whose standby
@@ -108,14 +109,17 @@ func (s *saga) salvage(entries ...Item) {
 }
 
 func (s *saga) readBack() {
-	for _, list := range []string{listA, listB} {
-		length, keys := s.length(list, len(s.held[list])), map[string]Item{}
-		length.Key = list + lengthKey
-		for _, item := range s.held[list] {
-			keys[item.Key] = item
-		}
-		s.call(append(inOrder(keys), length), Op{Kind: Scan, Key: list}).Final = true
+	s.readBackList(listA)
+	s.readBackList(listB)
+}
+
+func (s *saga) readBackList(list string) {
+	length, keys := s.length(list, len(s.held[list])), map[string]Item{}
+	length.Key = list + lengthKey
+	for _, item := range s.held[list] {
+		keys[item.Key] = item
 	}
+	s.call(append(inOrder(keys), length), Op{Kind: Scan, Key: list}).Final = true
 }
 
 func honestFailover(s *saga) {
@@ -134,6 +138,48 @@ func twoClients(s *saga) {
 	s.append(listB).Caller = "other"
 	s.remote(listB, 2, time.Minute)
 	s.remote(listA, 1, time.Minute)
+}
+
+// listC begins late, and has a span of its own.
+const listC = "{r" + listMark + "c}"
+
+func spanOf(list, home string, epoch uint64, phase string) admin.SpanStatus {
+	position := fmt.Sprintf("%x", uint64(keyspace.PositionOf([]byte(list))))
+	return admin.SpanStatus{Table: "t", First: position, Last: position, Epoch: epoch, Home: home, Phase: phase}
+}
+
+func (s *saga) show(spans ...admin.SpanStatus) {
+	survey := s.status(0, 0)
+	survey.Spans, survey.Streams = spans, nil
+}
+
+// A straggle is a failover with no reply that drops a write from A. East is
+// still C's home after that, and west takes C over only later.
+type straggle struct {
+	before  uint64 // C's epoch when the failover was asked for. At east it is 2.
+	phase   string // C's, once A has been promoted.
+	kept    int    // Of C's two entries.
+	remnant bool   // Whether C's move left one.
+}
+
+func (g straggle) tell(s *saga) {
+	s.show(spanOf(listC, "", g.before, "serving"))
+	s.append(listA)
+	s.Failovers = append(s.Failovers, Failover{Request: admin.FailoverRequest{Cell: "east", MaxLoss: time.Minute}, Sent: s.now, Outcome: Unknown})
+	s.move(1, 1)
+	s.home = "east"
+	s.append(listC)
+	s.append(listC)
+	s.show(spanOf(listA, "west", 2, "serving"), spanOf(listC, "east", 2, g.phase))
+	s.held[listC] = s.held[listC][:g.kept]
+	moved := spanOf(listC, "west", 3, "serving")
+	if g.remnant {
+		moved.Remnants = []string{"east"}
+	}
+	s.show(moved)
+	s.home, s.epoch = "west", 3
+	s.readBackList(listC)
+	s.epoch = 2
 }
 
 var sagas = map[string]struct {
@@ -159,6 +205,12 @@ var sagas = map[string]struct {
 		s.move(1, 1)
 		s.status(0, 0).Spans[0].Remnants = []string{"east"}
 	}},
+	"a spared span that is failed back to the same heir": {tell: straggle{before: 1, phase: "serving", kept: 2}.tell},
+	"a spared span that is failed over afterward":        {tell: straggle{before: 1, phase: "serving", kept: 1, remnant: true}.tell},
+
+	"a spared span that loses a write as it is failed back":       {straggle{before: 1, phase: "serving", kept: 1}.tell, []Check{WriteLost}},
+	"a fenced span that is promoted after the rest of its stream": {straggle{before: 1, phase: "fenced", kept: 2, remnant: true}.tell, []Check{NotAPrefix}},
+	"an old span with a young list that the fence misses":         {straggle{before: 2, phase: "serving", kept: 2, remnant: true}.tell, []Check{NotAPrefix}},
 
 	"a planned move that loses a write": {func(s *saga) { s.append(listA); s.move(1, 1) }, []Check{WriteLost}},
 	"a loss in a span that the failover left behind": {func(s *saga) {

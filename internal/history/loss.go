@@ -70,10 +70,15 @@ func (c *checker) promotions(lists []*list) (all []*promotion, ends map[*reign]*
 	}
 	slices.SortStableFunc(ended, func(a, b *reign) int { return cmp.Compare(a.next.opened, b.next.opened) })
 	for _, r := range ended {
-		if i := slices.IndexFunc(all, func(p *promotion) bool { return p.includes(r, ends[r]) && !c.spared(p, ends[r]) }); i >= 0 {
+		own := ends[r]
+		alike := func(p *promotion) bool { return p.includes(r, own) }
+		switch i := slices.IndexFunc(all, func(p *promotion) bool { return alike(p) && !c.spared(p, own) }); {
+		case i >= 0:
 			ends[r] = all[i]
-		} else {
-			all = append(all, ends[r])
+		case slices.ContainsFunc(all, alike) && !c.mayHaveFollowed(own):
+			delete(ends, r) // It was a planned move, which may lose nothing.
+		default:
+			all = append(all, own)
 		}
 	}
 	return all, ends
@@ -87,12 +92,27 @@ func (p *promotion) includes(r *reign, own *promotion) bool {
 	return sameRequest && own.home == p.home && own.heir == p.heir && (onlyRequest || r.lastSent < p.opened)
 }
 
-// spared reports whether a reign began after a failover was asked for, and one status showed it
-// unfenced when the promotion was over. It ended some other way, such as a failback to the same heir.
+// spared reports whether a span came to its home after a failover was asked for, and one status showed it
+// unfenced when the promotion was over. It left some other way, such as a failback to the same heir.
 func (c *checker) spared(p, own *promotion) bool {
-	return p.asked != nil && own.reign.opened > p.asked[0].Sent && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+	return p.asked != nil && !c.beganBy(own, p.asked[0].Sent) && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
 		span := c.spanOf(own.list, &s)
 		return c.spanOf(p.list, &s).Epoch > p.reign.epoch && span.Epoch == own.reign.epoch && span.Home == own.home && span.Phase == "serving"
+	})
+}
+
+// beganBy reports whether the epoch that p ended had begun by then. A list may be younger than its epoch.
+func (c *checker) beganBy(p *promotion, then time.Duration) bool {
+	return p.reign.opened <= then || slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+		return s.Returned <= then && c.spanOf(p.list, &s).Epoch == p.reign.epoch
+	})
+}
+
+// mayHaveFollowed reports whether a span that one promotion spared may have had another.
+func (c *checker) mayHaveFollowed(own *promotion) bool {
+	return len(own.asked) > 1 || slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+		span := c.spanOf(own.list, &s)
+		return span.Epoch > own.reign.epoch && slices.Contains(span.Remnants, own.home)
 	})
 }
 
