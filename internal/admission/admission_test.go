@@ -306,7 +306,7 @@ func TestANodeIsCrowdedBeforeItRefuses(t *testing.T) {
 		m.add(Own, f)
 		m.run(time.Minute)
 		was := m.gate.Crowded()
-		m.sync = 22 * time.Millisecond
+		m.sync = 12 * time.Millisecond
 		if m.run(time.Second); was || m.gate.Crowded() != want || m.gate.Pressed() {
 			t.Errorf("at %v a second, crowded was %v and is %v, and pressed is %v", rate, was, m.gate.Crowded(), m.gate.Pressed())
 		}
