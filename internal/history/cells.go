@@ -46,25 +46,35 @@ func (c CellCounts) String() string {
 		c.Appends, c.Waited, c.RemoteReads, c.Surveys, c.Moves, c.Dropped, c.Salvaged)
 }
 
-// ordinaryCalls leaves out the lists, and the tags that a failover may have set
-// back. All others must be linearizable, across planned moves too.
+// ordinaryCalls leaves out the lists, and the tags that a failover may have set back,
+// which takes a new epoch. All others must be linearizable, across planned moves too.
 func (c *checker) ordinaryCalls() []Call {
-	lastFailover := map[string]time.Duration{}
-	for _, f := range c.Failovers {
-		if f.Outcome != Refused && !f.Request.DryRun {
-			lastFailover[f.Request.Cell] = max(lastFailover[f.Request.Cell], c.endOf(f))
-		}
-	}
-	for _, cell := range c.failedByOthers() {
-		lastFailover[cell] = forever
-	}
-	exposed := map[string]bool{}
+	lastEpoch := map[string]uint64{}
 	for i := range c.Calls {
-		if call := &c.Calls[i]; call.settled() && call.Sent < lastFailover[call.Cell] {
+		tag := c.Calls[i].tag()
+		lastEpoch[tag] = max(lastEpoch[tag], c.Calls[i].Epoch)
+	}
+	exposed, lastFailover := map[string]bool{}, c.lastFailovers()
+	for i := range c.Calls {
+		if call := &c.Calls[i]; call.settled() && call.Sent < lastFailover[call.Cell] && call.Epoch < lastEpoch[call.tag()] {
 			exposed[call.tag()] = true
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(c.Calls), func(call Call) bool { return call.onList() || exposed[call.tag()] })
+}
+
+// lastFailovers returns the time by which each cell's failovers were over.
+func (c *checker) lastFailovers() map[string]time.Duration {
+	last := map[string]time.Duration{}
+	for _, f := range c.Failovers {
+		if f.Outcome != Refused && !f.Request.DryRun {
+			last[f.Request.Cell] = max(last[f.Request.Cell], c.endOf(f))
+		}
+	}
+	for _, cell := range c.failedByOthers() {
+		last[cell] = forever
+	}
+	return last
 }
 
 // checkCells judges the lists.

@@ -363,6 +363,20 @@ func TestEachCheckBetweenCellsCanFail(t *testing.T) {
 	}
 }
 
+// A failover with no reply may go on for ever, but it has set nothing back until an epoch ends.
+func TestOtherKeysAreJudgedUnlessTheirEpochHasEnded(t *testing.T) {
+	for epoch, judged := range map[uint64]bool{1: true, 2: false} {
+		s := newSaga()
+		s.Failovers = []Failover{{Request: admin.FailoverRequest{Cell: "east"}, Outcome: Unknown}}
+		s.call([]Item{{Found: true, Version: 1}}, Op{Kind: Put, Key: "{k}", Value: "v"})
+		s.call([]Item{{}}, Op{Kind: Get, Key: "{k}"}).Epoch = epoch
+		s.readBack()
+		if verdict := s.Check(); verdict.Findings.Has(NotLinearizable) != judged || (verdict.Counts.Writes == 1) != judged {
+			t.Errorf("a write that is gone in epoch %d: %v\n%v", epoch, verdict.Counts, verdict.Findings)
+		}
+	}
+}
+
 func TestAListMustBeReadBackToItsEnd(t *testing.T) {
 	s := newSaga()
 	s.readBack()
