@@ -16,6 +16,7 @@ From 430 come the console and the metrics.
 From 420 comes the Redis door.
 From 440 come backups, and rolling restarts.
 450 is a review of security, the Redis door and backups.
+460 is what the checker lets a failover excuse, and 461 a second check of the promises from outside.
 
 "The prototypes" are throwaway programs that were measured before the project began, on a 32-core virtual machine. They
 had no faults, reads or snapshots. A figure marked *derived* is arithmetic, not a measurement.
