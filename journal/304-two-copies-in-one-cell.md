@@ -23,3 +23,7 @@ directory, or for as long as the directory is down if it goes just then.
 ## A wrong guess
 That the obvious story would show it. `TestStoryAReplacedCopyServesNoReadsThoughItsCellHasNotHeard` first passed without the fix, because the standby is usually
 the first cell to hear. It fails once the directory's messages to it are slow. The simulation never held status against a read, which is why no seed found this.
+
+## What a review added
+The pause can be longer than we said. If one span's seed is given up after its stream has been relieved, the others refuse remote reads until it has been seeded
+again. And an old receiver that cannot store the news holds up the swap. Both cost time only, and are left.

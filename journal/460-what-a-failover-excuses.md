@@ -38,3 +38,8 @@ a run passed, and part of it went unjudged.
 
 That record now has 5,909 writes and 9,906 reads judged, and passes. Seed 4238964521 went from 13,545 writes to 18,373. Thirteen other
 records kept their verdicts, among them one with a real `not_a_prefix`.
+
+## A third look
+Another review built histories that the first checker caught and this one did not. A span counted as a newcomer when no status had shown it at all. And a remnant
+was taken for a second failover, though the record's only operator had asked for one. A newcomer now needs a status from before its epoch, and a second
+promotion needs a second request, or another operator.

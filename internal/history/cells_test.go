@@ -206,7 +206,17 @@ var sagas = map[string]struct {
 		s.status(0, 0).Spans[0].Remnants = []string{"east"}
 	}},
 	"a spared span that is failed back to the same heir": {tell: straggle{before: 1, phase: "serving", kept: 2}.tell},
-	"a spared span that is failed over afterward":        {tell: straggle{before: 1, phase: "serving", kept: 1, remnant: true}.tell},
+	"a spared span that somebody else fails over afterward": {tell: func(s *saga) {
+		s.SoleOperator = false
+		straggle{before: 1, phase: "serving", kept: 1, remnant: true}.tell(s)
+	}},
+
+	"a newcomer that one request promotes later": {straggle{before: 1, phase: "serving", kept: 2, remnant: true}.tell, []Check{NotAPrefix}},
+	"a newcomer that loses a write in that way":  {straggle{before: 1, phase: "serving", kept: 1, remnant: true}.tell, []Check{NotAPrefix}},
+	"a span that no status shows to be a newcomer": {func(s *saga) {
+		straggle{before: 2, phase: "serving", kept: 2}.tell(s)
+		s.Surveys = s.Surveys[1:]
+	}, []Check{NotAPrefix}},
 
 	"a spared span that loses a write as it is failed back":       {straggle{before: 1, phase: "serving", kept: 1}.tell, []Check{WriteLost}},
 	"a fenced span that is promoted after the rest of its stream": {straggle{before: 1, phase: "fenced", kept: 2, remnant: true}.tell, []Check{NotAPrefix}},

@@ -95,25 +95,42 @@ func (p *promotion) includes(r *reign, own *promotion) bool {
 // spared reports whether a span came to its home after a failover was asked for, and one status showed it
 // unfenced when the promotion was over. It left some other way, such as a failback to the same heir.
 func (c *checker) spared(p, own *promotion) bool {
-	return p.asked != nil && !c.beganBy(own, p.asked[0].Sent) && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+	if p.asked == nil || !c.cameAfter(own, p.asked[0].Sent) || c.leftRemnant(own) && !c.mayHaveFollowed(own) {
+		return false
+	}
+	return slices.ContainsFunc(c.Surveys, func(s Survey) bool {
 		span := c.spanOf(own.list, &s)
 		return c.spanOf(p.list, &s).Epoch > p.reign.epoch && span.Epoch == own.reign.epoch && span.Home == own.home && span.Phase == "serving"
 	})
 }
 
-// beganBy reports whether the epoch that p ended had begun by then. A list may be younger than its epoch.
-func (c *checker) beganBy(p *promotion, then time.Duration) bool {
-	return p.reign.opened <= then || slices.ContainsFunc(c.Surveys, func(s Survey) bool {
-		return s.Returned <= then && c.spanOf(p.list, &s).Epoch == p.reign.epoch
-	})
+// cameAfter reports whether status showed a span before the epoch that p ended, and
+// nothing shows that epoch to have begun by then. A list may be younger than its epoch.
+func (c *checker) cameAfter(p *promotion, then time.Duration) (seenBefore bool) {
+	for _, s := range c.Surveys {
+		epoch := c.spanOf(p.list, &s).Epoch
+		if s.Returned <= then && epoch == p.reign.epoch {
+			return false
+		}
+		seenBefore = seenBefore || 0 < epoch && epoch < p.reign.epoch
+	}
+	return seenBefore && p.reign.opened > then
+}
+
+// leftRemnant reports whether status showed that the epoch which p ended left one more remnant in its home.
+func (c *checker) leftRemnant(p *promotion) bool {
+	most := map[uint64]int{}
+	for _, s := range c.Surveys {
+		span := c.spanOf(p.list, &s)
+		inHome := slices.DeleteFunc(slices.Clone(span.Remnants), func(cell string) bool { return cell != p.home })
+		most[span.Epoch] = max(most[span.Epoch], len(inHome))
+	}
+	return most[p.reign.epoch+1] > most[p.reign.epoch]
 }
 
 // mayHaveFollowed reports whether a span that one promotion spared may have had another.
 func (c *checker) mayHaveFollowed(own *promotion) bool {
-	return len(own.asked) > 1 || slices.ContainsFunc(c.Surveys, func(s Survey) bool {
-		span := c.spanOf(own.list, &s)
-		return span.Epoch > own.reign.epoch && slices.Contains(span.Remnants, own.home)
-	})
+	return len(own.asked) > 1 || !c.SoleOperator && c.leftRemnant(own)
 }
 
 // endOf returns the time by which a failover was over. One that got no reply may
