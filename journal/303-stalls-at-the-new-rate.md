@@ -14,8 +14,24 @@ pause counts as a whole second of lateness (161), so a node that was paused in o
 election needs both followers, so the more patient one decides.
 
 ## What to try
-Count only lateness that repeats. Or let a patient follower believe a candidate, once it too has heard nothing for a plain silence. Neither
-is built. The same timers keep a crowded machine from an election storm, so a change needs the two-core runs as well.
+Count only lateness that repeats. Or let a patient follower believe a candidate, once it too has heard nothing for a plain silence. The
+same timers keep a crowded machine from an election storm, so we counted new terms in 60 runs of the story of three starved nodes, which allows 120.
+
+| | New terms |
+| --- | --- |
+| As it was | 29 |
+| Count only lateness that repeats | 132 |
+| Believe a candidate after a plain silence | 37 |
+| Both | 140 |
+| **Believe a candidate, and let patience fade in 2 s of being on time, not in 10 s of any time** | 41 |
+| The same with 1 s | 42 |
+
+Counting repeats was our favorite, and failed: a starved node took too long to learn. The chosen rule is `8fcca95`.
+
+**We have not shown that it helps.** The two versions took turns, three times each, on a host that withheld little. The worst stalls for a pause were
+290, 197 and 186 ms before, and 409, 214 and 190 after. For a dark domain they were 222, 202 and 328, and then 218, 196 and 397. Neither had a stall of seconds, so those
+may have been the host's doing alone. We kept the change for what it does by arithmetic: a hiccup of half a second now slows failovers for about 5 s, and did for 27 (*derived*).
+The runs on two real cores have not been repeated.
 
 ## A second wrong guess
 Ten thousand seeds passed before the store changed. Afterwards seed 3811 did not. A leader began a swap in which two of the three incoming

@@ -74,3 +74,7 @@ Single runs on a shared machine, so only the large differences mean anything.
 With the race detector on four cores, four new seeds passed in 42 to 86 s, and on three cores, three in 72 to 208 s. So on three the fleet
 is at its limit, and with much less it would be offered more than it can do. Busy nodes also still elect needlessly, up to 280 times
 a minute in the slowest run, and the steward then moves the leaders back.
+
+## On separate machines
+On machines of eight cores, with the race detector in the nodes, five of about ten runs of `cell-chaos` failed before these fixes: three made no progress, and two were the checker's
+fault (460). Afterwards, mostly two at a time on each machine, 120 passed and one failed, again through the checker (461). Its record passes the mended one.

@@ -10,11 +10,8 @@ At 250 jobs enter the simulation.
 From 260 come the drills of overload, the retry budget, and headroom.
 270 is admission, and 271 how a lost cell's neighbors are kept. From 300 comes the work on speed.
 From 320 come the benchmark's cases, and the cost of its load.
-From 400 come TLS, tokens and the event log.
-330 is a cell that its own load kept down.
-From 430 come the console and the metrics.
-From 420 comes the Redis door.
-From 440 come backups, and rolling restarts.
+304 is a standby's two copies, 305 a trial of the deployment guide, and 330 a cell that its own load kept down.
+From 400 come TLS, tokens and the event log; from 420 the Redis door; from 430 the console and the metrics; and from 440 backups and rolling restarts.
 450 is a review of security, the Redis door and backups.
 460 is what the checker lets a failover excuse, and 461 a second check of the promises from outside.
 
