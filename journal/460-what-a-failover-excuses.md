@@ -43,3 +43,7 @@ records kept their verdicts, among them one with a real `not_a_prefix`.
 Another review built histories that the first checker caught and this one did not. A span counted as a newcomer when no status had shown it at all. And a remnant
 was taken for a second failover, though the record's only operator had asked for one. A newcomer now needs a status from before its epoch, and a second
 promotion needs a second request, or another operator.
+
+**Two holes are left.** A further review put 288 hand-made histories through each version. A span that no status shows to be a newcomer may now lose a write as it is failed
+back, as in the first checker, though the second caught that. And a newcomer that is promoted late passes if its remnant is first shown two epochs on, though the first checker
+caught that. The mends are to hold an unproven newcomer to both the cut and no loss, and to look for the remnant in later epochs.
