@@ -36,6 +36,8 @@ type memoryPlan struct {
 	pool    int // What is left of the pool. Negative after the receiver's part has shrunk.
 	node    int // What is left of the node's limit. Negative after an entry was let through to avoid a deadlock.
 
+	perPull int // What one pull may ask for, unless its next entry is larger.
+
 	overdraftLimit int
 	overdraftUsed  int // By entries that are waiting, and by pulls that are on their way.
 }
@@ -47,7 +49,7 @@ type memberFeed struct {
 }
 
 // held returns the memory that the feed's entries take, and that its pulls have reserved.
-func (f *feed) held() int { return f.size + f.reserved }
+func (f *feed) held() int { return f.size - f.exempt + f.reserved }
 
 // feedsOldestFirst returns every feed, beginning with the one that is furthest behind.
 func (r *receiver) feedsOldestFirst() (feeds []memberFeed) {
@@ -67,6 +69,19 @@ func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
 	plan.overdraftLimit = part / overdraftDivisor
 	plan.overdraftUsed = r.overdraftWaiting()
 	r.held = 0
+	behind, exempted := 0, map[*member]bool{}
+	for _, f := range feeds {
+		if f.nextSize > 0 {
+			behind++
+		}
+		// The page that a backfill may always have must not take the room of the entries that it waits for.
+		f.exempt = 0
+		if i := slices.IndexFunc(f.waiting, func(s shipment) bool { return s.page }); i >= 0 && !exempted[f.member] {
+			f.exempt, exempted[f.member] = len(f.waiting[i].effects), true
+		}
+	}
+	// The watermark moves at the pace of the slowest range, so the oldest must not take the whole pool for one pull.
+	plan.perPull = plan.perFeed + plan.pool/max(1, behind)
 	for _, f := range feeds {
 		plan.overdraftUsed += f.overdraftReserved
 		r.held += f.held()
@@ -79,6 +94,17 @@ func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
 	}
 	plan.node -= r.held
 	return plan
+}
+
+// releaseMemory gives up all that a broken stream holds. Such a stream applies nothing more, and plans no further round
+// of pulls. Its receiver lasts until the replacement has been backfilled, and the replacement may run on the same node.
+func (r *receiver) releaseMemory() {
+	for _, m := range r.members {
+		for _, f := range m.feeds {
+			f.waiting, f.size = nil, 0
+		}
+	}
+	r.held, r.overdraftFull = 0, false
 }
 
 // ownRoom returns what is left of a feed's equal share.
@@ -103,7 +129,7 @@ func (p *memoryPlan) roomForEntries(f *feed, limit int) (room int, starved bool)
 	if f.largest > 0 || f.nextSize > 0 {
 		available = p.anyRoom(f)
 	}
-	room = min(wanted, available, eval.MaxEntrySize)
+	room = min(wanted, max(p.perPull, f.nextSize), available, eval.MaxEntrySize)
 	switch {
 	case room > 0 && room >= f.nextSize:
 		return room, false
