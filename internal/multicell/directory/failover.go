@@ -278,9 +278,22 @@ func (d *Directory) awaitNewHomes(t *actor.Task, failovers []fleet.Failover) (op
 	}
 	// Waiting for the exact cuts as well lets a salvage follow at once. The spans serve without them.
 	pending := func(s fleet.Span) bool { return closed(s) || promoted(s) && awaitsCut(s) }
-	t.Until(openPatience, func() bool { return !slices.ContainsFunc(d.Map().Spans, pending) })
+	opened := map[fleet.SpanID]fleet.Epoch{}
+	t.Until(openPatience, func() bool {
+		for _, s := range d.Map().Spans {
+			if promoted(s) && !closed(s) {
+				opened[s.ID] = s.Epoch
+			}
+		}
+		return !slices.ContainsFunc(d.Map().Spans, pending)
+	})
 	for _, s := range d.record.Value.spans(closed) {
-		opening = append(opening, s.Home.Cell)
+		// The record may just have been revised, as when a backfill is given up. A home that has opened the span goes on
+		// serving it, although it has yet to hear of that.
+		stillOpen := opened[s.ID] == s.Epoch && s.Phase != fleet.Fenced && d.look(t).live(s.Home.Cell)
+		if !stillOpen {
+			opening = append(opening, s.Home.Cell)
+		}
 	}
 	slices.Sort(opening)
 	return slices.Compact(opening)
