@@ -129,10 +129,12 @@ func (cs *chores) finishWrite() {
 	defer cs.runner.Unlock()
 }
 
-// jammed reports whether a story has stopped the store on a spill. Reading the store
+// jammed reports whether a story has stopped the store on a spill, or slowed its spills. Reading the store
 // would spill for it, and so undo the story.
 func (cs *chores) jammed() bool {
-	return cs.process.site.settings.bufferSize == 1 && slices.ContainsFunc(cs.undone, func(c *chore) bool { return c.hung })
+	slowed := cs.process.machine.sickness.flushDelay != 0
+	hung := slices.ContainsFunc(cs.undone, func(c *chore) bool { return c.hung })
+	return cs.process.site.settings.bufferSize == 1 && (slowed || hung)
 }
 
 // release lets the hung chores go on.

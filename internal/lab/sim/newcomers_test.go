@@ -31,7 +31,8 @@ func (sc *scene) loseHomeAfterBoth(newcomer fleet.Span) {
 		return s.ID != newcomer.ID && s.Table == plainTable.Name && s.Epoch == 1 && s.Standby != nil && s.Standby.Stream == newcomer.Standby.Stream
 	})
 	sc.must(i >= 0, "the newcomer has its stream to itself")
-	shopper, home := sc.shoppers.newShopper(nil), sc.site(newcomer.Home.Cell)
+	home := sc.site(newcomer.Home.Cell)
+	shopper := sc.shoppers.newShopper(home) // Another cell may be kept from hearing of the newcomer, and has no route to it.
 	for _, s := range []fleet.Span{newcomer, sc.chronicle.Map.Spans[i]} {
 		answer := sc.answerTo(shopper.write(sc.listIn(s), false))
 		sc.must(answer.Code == kv.OK, "a write ended in %v", answer.Code)
