@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	folderFormat = 2 // It stands for the whole folder. Version 1 kept every retry record under a key of its own.
+	folderFormat = 3 // It stands for the whole folder. Version 1 kept every retry record under a key of its own.
 	identityFile = "identity.json"
 	mapFile      = "map.json"
 	fleetMapFile = "fleet-map.json"

@@ -15,7 +15,7 @@ import (
 const Magic = "\xceLLS"
 
 // Version is the protocol that this build speaks.
-const Version = 7
+const Version = 8
 
 const maxHelloSize = 16 << 10
 

@@ -31,12 +31,17 @@ type Change struct {
 	// Superseded says that a later change in the same entry replaces this one. It
 	// is there only so that a failover's salvage can list it.
 	Superseded bool
+
+	// Swept says that the sweep made this deletion, to free the space of an expired row. No client asked for it, so a
+	// failover's salvage leaves it out.
+	Swept bool
 }
 
 const (
 	changeDeleted = 1 << iota
 	changeWasExpiring
 	changeSuperseded
+	changeSwept
 	changeFlags = 1<<iota - 1
 )
 
@@ -145,7 +150,8 @@ func (e *Effects) appendChanges(b []byte, changes []Change) []byte {
 	for i := range changes {
 		c := &changes[i]
 		b = codec.AppendBytes(codec.AppendWord(b, c.Position), c.Key)
-		b = codec.AppendUint(b, codec.Flag(c.Deleted, changeDeleted)|codec.Flag(c.WasExpiring, changeWasExpiring)|codec.Flag(c.Superseded, changeSuperseded))
+		b = codec.AppendUint(b, codec.Flag(c.Deleted, changeDeleted)|codec.Flag(c.WasExpiring, changeWasExpiring)|
+			codec.Flag(c.Superseded, changeSuperseded)|codec.Flag(c.Swept, changeSwept))
 		b = codec.AppendInt(codec.AppendInt(b, e.Meta.Clock-c.Row.Version), c.Row.Expires)
 		b = codec.AppendBytes(b, c.Row.Value)
 	}
@@ -175,7 +181,8 @@ func (e *Effects) readChanges(r *codec.Reader, changes []Change) []Change {
 		p, key, flags := keyspace.Position(r.Word()), r.Bytes(), r.UintUpTo(changeFlags)
 		changes = append(changes, Change{
 			Position: p, Key: key,
-			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0, Superseded: flags&changeSuperseded != 0,
+			Deleted: flags&changeDeleted != 0, WasExpiring: flags&changeWasExpiring != 0,
+			Superseded: flags&changeSuperseded != 0, Swept: flags&changeSwept != 0,
 			Row: Row{Version: e.Meta.Clock - kv.Version(r.Int()), Expires: kv.Timestamp(r.Int()), Value: r.Bytes()},
 		})
 	}

@@ -117,9 +117,11 @@ func (e *Evaluator) salvageOutbox(answer *Salvaged, wanted keyspace.Bounds, afte
 	return nil
 }
 
-// add lists a change, unless it is in an entry from before a split, and belongs
-// to the other side.
+// add lists a change that a client made, unless it is in an entry from before a split, and belongs to the other side.
 func (s *Salvaged) add(wanted keyspace.Bounds, c Change) {
+	if c.Swept {
+		return
+	}
 	if wanted.Contains(s.Bounds.Table, c.Position) && s.Bounds.Contains(s.Bounds.Table, c.Position) {
 		s.Writes = append(s.Writes, fleet.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted, Version: c.Row.Version})
 	}

@@ -278,6 +278,35 @@ func TestSalvageListsEveryWriteAfterTheCut(t *testing.T) {
 	}
 }
 
+// A home goes on sweeping until it learns that it was failed over, which may be long after its last client.
+func TestSalvageListsAClientsDeletesAndNotTheSweeps(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	r.batch(command(putFor("expired", "v", time.Second)), command(putFor("rewritten", "v", time.Second)))
+	r.batch(command(putFor("deleted", "v", time.Hour)))
+	cut := r.write("kept", "v").Clock
+	r.batch(command(kv.Op{Kind: kv.Delete, Key: []byte("deleted")}))
+	r.catchUp()
+
+	r.wait(2 * time.Second)
+	r.leader.Begin(r.now)
+	_, err := r.leader.Sweep()
+	r.must(err)
+	r.write("rewritten", "again") // In the same entry as the sweep's deletion of it.
+	if keys := r.expiring(); len(keys) > 0 {
+		t.Fatalf("the sweep left %q", keys)
+	}
+
+	r.assign(eval.Role{Epoch: 2, Revision: 2, Mode: eval.Retired})
+	answer, _ := control[eval.Salvaged](r, eval.Control{Salvage: &eval.Salvage{Bounds: wholeCopy, Cut: cut}})
+	var listed []string
+	for _, w := range answer.Writes {
+		listed = append(listed, fmt.Sprintf("%s deleted=%t", w.Key, w.Deleted))
+	}
+	if want := []string{"deleted deleted=true", "rewritten deleted=false"}; !slices.Equal(listed, want) {
+		t.Errorf("got %q, want %q", listed, want)
+	}
+}
+
 func TestAHomesLagRestsOnlyOnItsOwnTenure(t *testing.T) {
 	r := newHome(t, standbyCopy)
 	heard, _ := r.pull(eval.Pull{Follower: standbyCopy})

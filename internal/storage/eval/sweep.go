@@ -109,7 +109,7 @@ func (e *Evaluator) sweepEntry(entry Keyed, page *sweptPage) error {
 		return nil
 	}
 	// If there is no row, this removes only the entry.
-	deletion := Change{Position: entry.Position, Key: entry.Key, Deleted: true, WasExpiring: true}
+	deletion := Change{Position: entry.Position, Key: entry.Key, Deleted: true, WasExpiring: true, Swept: true}
 	deletion.Row.Version = e.batch.Meta.Clock
 	e.write(deletion)
 	return nil
