@@ -38,6 +38,7 @@ var layers = []layer{
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
 	{name: "planted bugs", packages: "lab/mutants"},
 	{name: "simulated time for tests", packages: "lab/bubble"},
+	{name: "expected failures", packages: "lab/knownbug"},
 	{name: "examples", packages: "/examples", imports: "client"},
 	{name: "test cells", packages: "lab/testcell", imports: "wiring doors operations"},
 	{name: "wiring", packages: "server/node", imports: "certificates files tasks faults doors backups core client operations cell protocol values"},
