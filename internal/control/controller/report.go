@@ -45,6 +45,9 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	if !member || r.Boot < n.Boot {
 		return reply, false // The map will tell it that it was removed or replaced.
 	}
+	if last := c.reports[r.Node]; last != nil && r.Boot < last.Boot {
+		return reply, false // The map is about to record the later process.
+	}
 	if r.Same {
 		last := c.reports[r.Node]
 		if last == nil || last.Boot != r.Boot || last.Serial != r.Serial {

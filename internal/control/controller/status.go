@@ -37,7 +37,7 @@ func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 	s.findProblems(quorum)
 	status := adminapi.Status{
 		Settled:     quorum && s.settled(),
-		Cells:       []adminapi.CellStatus{{Name: c.m.Name, Region: c.m.Region, Ranges: len(c.m.Ranges), Quorum: quorum, CanLose: s.canLose()}},
+		Cells:       []adminapi.CellStatus{{Name: c.m.Name, ID: c.m.CellID, Region: c.m.Region, Ranges: len(c.m.Ranges), Quorum: quorum, CanLose: s.canLose()}},
 		Nodes:       s.nodes(),
 		RepairBytes: c.m.Ledger.Totals.RepairBytes,
 		Elections:   c.m.Ledger.Totals.Elections,

@@ -11,13 +11,18 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
 const (
-	folderFormat = 3 // It stands for the whole folder. Version 1 kept every retry record under a key of its own.
-	identityFile = "identity.json"
-	mapFile      = "map.json"
-	fleetMapFile = "fleet-map.json"
+	// folderFormat stands for the whole folder. Version 1 kept every retry record under a key of its own, and
+	// version 2 did not say which of its node's disks it was, or whether its cell was in a fleet.
+	folderFormat = 3
+
+	identityFile  = "identity.json"
+	mapFile       = "map.json"
+	fleetMapFile  = "fleet-map.json"
+	processesFile = "processes.json"
 )
 
 // An identity says whose data a folder holds. It is on disk before any of that
@@ -28,6 +33,9 @@ type identity struct {
 	Name   string      `json:"name"`
 	Cell   string      `json:"cell"`
 	Domain string      `json:"domain"`
+	Disk   int         `json:"disk,omitempty"` // See cell.Boot.
+
+	cellSettings
 
 	// Founding is set from Init until the cell group holds the first map. Until
 	// then nobody is admitted, so creating the group again can lose nothing.
@@ -42,7 +50,34 @@ func (id identity) check(cfg Config) error {
 		return fmt.Errorf("%w: %s belongs to node %s of cell %s, not to node %s of cell %s; nothing was changed",
 			ErrForeignFolder, cfg.Dir, id.Name, id.Cell, cfg.Name, cfg.Cell)
 	}
+	if err := id.cellSettings.check(cfg); err != nil {
+		return err
+	}
 	return checkDomain(id.Domain, cfg)
+}
+
+// cellSettings are fixed when a cell is founded. The flags of each of its nodes must agree with them.
+type cellSettings struct {
+	Region  string `json:"region,omitempty"`
+	InFleet bool   `json:"in_fleet,omitempty"`
+}
+
+func settingsOf(m *cell.Map) cellSettings { return cellSettings{Region: m.Region, InFleet: m.InFleet} }
+
+// check refuses a node that would serve other tables than the rest of its cell, or register it in another region.
+func (s cellSettings) check(cfg Config) error {
+	switch {
+	case s.InFleet && !cfg.Policy.InFleet:
+		return fmt.Errorf("%w: cell %s is part of a fleet, so its nodes need --directory; nothing was changed",
+			ErrMisconfigured, cfg.Cell)
+	case !s.InFleet && cfg.Policy.InFleet:
+		return fmt.Errorf("%w: cell %s was founded without --directory, and cannot take its tables into a fleet; "+
+			"nothing was changed. Leave out --directory, or found the cell again on empty folders", ErrMisconfigured, cfg.Cell)
+	case s.Region != cfg.Region && cfg.Cell != fleet.DirectoryCell: // The directory's nodes are spread over regions.
+		return fmt.Errorf("%w: cell %s was founded in region %s, not %s; nothing was changed. Correct --region",
+			ErrMisconfigured, cfg.Cell, s.Region, cfg.Region)
+	}
+	return nil
 }
 
 // A node's replicas were placed for its domain, so it cannot take them to another.

@@ -35,6 +35,7 @@ func (m *Member) awaitInit(ctx context.Context, d time.Duration) (founded bool, 
 			return false, nil
 		}
 		first := cell.Founding(rand.Text(), m.cfg.Cell, m.cfg.Region, m.ownNode())
+		first.InFleet = m.cfg.Policy.InFleet
 		if err = m.become(first.Nodes[0], first, true); err == nil {
 			m.plane.Vouch()
 		}
@@ -47,6 +48,7 @@ func (m *Member) awaitInit(ctx context.Context, d time.Duration) (founded bool, 
 	return false, ctx.Err()
 }
 
+// mayFound refuses unless every join address answers that it is in no cell. One that is silent may be in this one.
 func (m *Member) mayFound(ctx context.Context) error {
 	refuse := func(format string, args ...any) error {
 		return adminapi.Errorf(adminapi.Refused, "cell_exists", "%s will not found a second cell: %s", m.cfg.Name, fmt.Sprintf(format, args...))
@@ -54,13 +56,18 @@ func (m *Member) mayFound(ctx context.Context) error {
 	if m.identity.Node != 0 {
 		return refuse("its data folder belongs to one, whose map it is looking for")
 	}
+	silent := slices.Clone(m.cfg.Join)
 	for g := range gather(ctx, m.peers.contacts(), m.greet) {
-		if g.CellID != "" || g.Founding && g.Instance != m.instance {
+		if g.CellID != "" || g.Returned || g.Founding && g.Instance != m.instance {
 			return refuse("%s, at %s, is in cell %s", g.Name, g.Addr, g.Cell)
 		}
+		silent = slices.DeleteFunc(silent, func(addr string) bool { return addr == g.Addr })
 	}
 	if suggested := m.peers.suggestions(); len(suggested) > 0 {
 		return refuse("a member of one, at %s, has been looking for it", suggested[0])
+	}
+	if len(silent) > 0 {
+		return refuse("%s does not answer, and may be in one; start that node, or take it out of --join", silent[0])
 	}
 	return ctx.Err()
 }

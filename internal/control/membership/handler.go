@@ -22,6 +22,7 @@ func (m *Member) Handler() http.Handler {
 	anyNode("init", adminapi.Serve(func(ctx context.Context, _ none) (none, error) { return nil, m.found(ctx) }))
 	anyNode("usage", adminapi.Serve(m.usage))
 	anyNode("greet", adminapi.Serve(m.answerGreeting))
+	anyNode("latest-process", adminapi.Serve(m.answerAboutProcess))
 
 	member("status", adminapi.Serve(func(ctx context.Context, _ adminapi.StatusRequest) (adminapi.Status, error) { return m.Status(ctx) }))
 	member("ranges", adminapi.Serve(m.ranges))

@@ -24,6 +24,3 @@ func (m *Member) Hold(ctx context.Context, serial uint64, holdings []fleet.Holdi
 	}
 	return err
 }
-
-// Boot names this run of the node.
-func (m *Member) Boot() cell.Boot { return cell.Boot(m.boot.Load()) }

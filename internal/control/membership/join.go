@@ -48,8 +48,19 @@ func (m *Member) resume(ctx context.Context, found *cell.Map) error {
 		return err
 	}
 	// Silence at an old address is no obstacle to a node that has its disk.
-	if err := m.checkVacant(ctx, found, n); errors.Is(err, ErrNameInUse) {
+	latest := m.askAboutProcess(ctx, found, n.ID, true)
+	if err := m.checkSuccession(ctx, found, latest); err != nil && !errors.As(err, new(notYet)) {
 		return err
+	}
+	if latest.Boot.Disk() > m.identity.Disk {
+		m.log.Warn("this node has run on another data folder since it last ran on this one")
+		if err := m.moveToNextDisk(latest); err != nil {
+			return err
+		}
+		m.identity.Disk = m.Boot().Disk()
+		if err := m.folder.saveIdentity(m.identity); err != nil {
+			return err
+		}
 	}
 	return m.start(n, found)
 }
@@ -69,9 +80,7 @@ func (m *Member) start(n cell.Node, found *cell.Map) error {
 	if n.Pool != m.cfg.Pool {
 		m.log.Warn("the cell decides a member's pool, so --pool is ignored", "pool", n.Pool)
 	}
-	if n.Boot > cell.Boot(m.boot.Load()) {
-		m.boot.Store(int64(n.Boot) + 1) // The clock has gone back.
-	}
+	m.fixBoot(n.ID)
 	m.self = n.ID
 	if err := m.plane.Start(m.self, found, m.identity.Founding); err != nil {
 		return err
@@ -86,6 +95,9 @@ func (m *Member) start(n cell.Node, found *cell.Map) error {
 func (m *Member) join(ctx context.Context, waited time.Duration) error {
 	var reason error = notYet("no join address is in cell " + m.cfg.Cell + "; if the cell is new, run `cellstone cell init`")
 	for _, g := range m.findMembers(ctx) {
+		if err := g.Settings.check(m.cfg); err != nil {
+			return err
+		}
 		request := joinRequest{Known: m.identity.Node != 0, Node: m.ownNode()}
 		var d cell.Delta
 		if err := m.peers.call(ctx, mapTimeout, g.Addr, inCell(g.CellID, "join"), request, &d); err != nil {
@@ -100,7 +112,7 @@ func (m *Member) join(ctx context.Context, waited time.Duration) error {
 }
 
 func (m *Member) ownNode() cell.Node {
-	return cell.Node{Name: m.cfg.Name, Addr: m.cfg.Addr, Domain: m.cfg.Domain, Pool: m.cfg.Pool, Boot: cell.Boot(m.boot.Load())}
+	return cell.Node{Name: m.cfg.Name, Addr: m.cfg.Addr, Domain: m.cfg.Domain, Pool: m.cfg.Pool, Boot: m.Boot()}
 }
 
 // findMembers returns the contacts that are in this node's cell, the best informed first.
@@ -131,9 +143,16 @@ func (m *Member) accept(ctx context.Context, found *cell.Map, waited time.Durati
 	if err := checkDomain(n.Domain, m.cfg); err != nil {
 		return err
 	}
-	// A process that is only paused would wake to find its votes cast for it.
-	err := m.checkVacant(ctx, found, n)
+	if n.Boot == m.Boot() && n.Addr == m.cfg.Addr { // The row was made for this process.
+		return m.become(n, found, false)
+	}
+	// A machine that is only paused or cut off is given the time to come back, since it cannot once it is replaced.
+	latest := m.askAboutProcess(ctx, found, n.ID, false)
+	err := m.checkVacant(ctx, found, latest.Addr)
 	if errors.Is(err, ErrNameInUse) || err != nil && max(n.Silence, waited) < m.cfg.Policy.DeadAfter {
+		return err
+	}
+	if err := m.moveToNextDisk(latest); err != nil {
 		return err
 	}
 	return m.become(n, found, false)
@@ -141,7 +160,10 @@ func (m *Member) accept(ctx context.Context, found *cell.Map, waited time.Durati
 
 // become saves the map before the identity, so an identity always has a map.
 func (m *Member) become(n cell.Node, found *cell.Map, founder bool) error {
-	m.identity = identity{CellID: found.CellID, Node: n.ID, Name: n.Name, Cell: found.Name, Domain: n.Domain, Founding: founder}
+	m.identity = identity{
+		CellID: found.CellID, Node: n.ID, Name: n.Name, Cell: found.Name, Domain: n.Domain,
+		Disk: m.Boot().Disk(), cellSettings: settingsOf(found), Founding: founder,
+	}
 	if err := m.folder.saveMap(found); err != nil {
 		return err
 	}
@@ -151,18 +173,18 @@ func (m *Member) become(n cell.Node, found *cell.Map, founder bool) error {
 	return m.start(n, found)
 }
 
-// checkVacant makes sure that no other process is this node at the address that
-// the map gives it. The error is a notYet if that address is silent.
-func (m *Member) checkVacant(ctx context.Context, found *cell.Map, n cell.Node) error {
-	if n.Addr == m.cfg.Addr {
+// checkVacant makes sure that no other process is this node at an address where
+// one has been. The error is a notYet if that address is silent.
+func (m *Member) checkVacant(ctx context.Context, found *cell.Map, addr string) error {
+	if addr == m.cfg.Addr {
 		return nil
 	}
-	g, err := m.greet(ctx, n.Addr)
+	g, err := m.greet(ctx, addr)
 	switch {
 	case os.IsTimeout(err) || ctx.Err() != nil || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH):
-		return notYet(fmt.Sprintf("%s may still be running at %s; waiting until it is found dead", n.Name, n.Addr))
-	case err == nil && g.Instance != m.instance && g.Name == n.Name && g.Cell == found.Name && cmp.Or(g.CellID, found.CellID) == found.CellID:
-		return fmt.Errorf("%w: %s is running at %s; stop that process, or choose another --name", ErrNameInUse, n.Name, n.Addr)
+		return notYet(fmt.Sprintf("%s may still be running at %s; waiting until it is found dead", m.cfg.Name, addr))
+	case err == nil && g.Instance != m.instance && g.Name == m.cfg.Name && g.Cell == found.Name && cmp.Or(g.CellID, found.CellID) == found.CellID:
+		return fmt.Errorf("%w: %s is running at %s; stop that process, or choose another --name", ErrNameInUse, m.cfg.Name, addr)
 	}
 	return nil
 }

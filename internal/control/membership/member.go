@@ -86,6 +86,8 @@ type Config struct {
 	Dial   wire.DialFunc // Nil for TCP.
 	Logger *slog.Logger  // Nil for none.
 	Policy placement.Policy
+
+	Now func() time.Time // The machine's wall clock. Nil for the real one.
 }
 
 // ErrMisconfigured is wrapped by every error that only a person can put right,
@@ -95,8 +97,12 @@ var (
 
 	ErrForeignFolder = fmt.Errorf("%w: its data folder is not its own", ErrMisconfigured)
 	ErrNameInUse     = fmt.Errorf("%w: its name is in use", ErrMisconfigured)
+	ErrReplaced      = fmt.Errorf("%w: another data folder has taken its place", ErrNameInUse)
 	ErrRemoved       = fmt.Errorf("%w: it was removed from the cell", ErrMisconfigured)
 )
+
+// ErrSuperseded ends a process that has learned of a later one, which does not answer. A new start may well succeed.
+var ErrSuperseded = errors.New("a later process has run as this node")
 
 // A Member is one node's part in its cell.
 type Member struct {
@@ -115,6 +121,9 @@ type Member struct {
 	self     cell.NodeID     // Set before joined is closed.
 	boot     atomic.Int64
 	leaving  atomic.Bool
+
+	folderCellID string // The cell that the data folder named when the process began.
+	processes    processTable
 
 	learning sync.Mutex // Keeps the maps that the plane is given in order.
 	identity identity   // Belongs to Run until joined, and then to learning.
@@ -149,8 +158,8 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 		unsaved:  newSignal(), report: newSignal(), recheck: newSignal(), farewell: newSignal(),
 
 		fleetMapUnsaved: newSignal(),
+		processes:       processTable{latest: cell.Processes{}, unsaved: newSignal()},
 	}
-	m.boot.Store(time.Now().UnixMicro())
 	var err error
 	if m.identity, err = m.folder.identity(); err != nil {
 		return nil, err
@@ -159,6 +168,11 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 		return nil, err
 	}
 	m.returned = m.identity.Node != 0
+	m.folderCellID = m.identity.CellID
+	m.boot.Store(int64(cell.NewBoot(m.identity.Disk, cfg.Now())))
+	if m.returned {
+		m.loadProcesses()
+	}
 	return m, nil
 }
 
@@ -173,6 +187,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
 	}
 	if cfg.Dial == nil {
 		cfg.Dial = wire.DialTCP
@@ -194,6 +211,7 @@ func (m *Member) Run(ctx context.Context) error {
 		group.Go(func() error { return m.keepSteward(ctx) })
 		group.Go(func() error { return m.keepMapSaved(ctx) })
 		group.Go(func() error { return m.keepFleetMapSaved(ctx) })
+		group.Go(func() error { return m.keepProcessesSaved(ctx) })
 		group.Go(func() error { return m.resumeFounding(ctx) })
 		err = group.Wait()
 	}
@@ -248,6 +266,7 @@ func (m *Member) update(change func(*cell.Map) *cell.Map) {
 	defer m.learning.Unlock()
 	old := m.Map()
 	if next := change(old); next != old {
+		m.processes.noteMap(next)
 		m.current.Store(next)
 		m.plane.Learn(next)
 		m.unsaved.raise()

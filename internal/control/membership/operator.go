@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // Status describes this node's cell, even when it has no quorum.
@@ -103,7 +104,11 @@ func hasCode(err error, code string) bool {
 	return errors.As(err, &failure) && failure.Code == code
 }
 
-func (m *Member) trust(context.Context, none) (none, error) {
+func (m *Member) trust(_ context.Context, req adminapi.TrustRequest) (none, error) {
+	if req.Node != "" && req.Node != m.cfg.Name || req.CellID != "" && req.CellID != m.Map().CellID {
+		return nil, adminapi.Errorf(adminapi.Refused, wire.RejectWrongNode,
+			"%s of cell %s answers at the address of %s; nothing was changed", m.cfg.Name, m.cfg.Cell, req.Node)
+	}
 	m.log.Warn("an operator has told this node to trust its disk")
 	m.plane.Trust()
 	return nil, nil

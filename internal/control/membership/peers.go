@@ -85,12 +85,13 @@ type greeting struct {
 	Returned bool   `json:"returned,omitempty"` // It has a map on disk, even if it has yet to read it.
 
 	// Only a member fills in the rest.
-	CellID    string      `json:"cell_id,omitempty"`
-	Node      cell.NodeID `json:"node,omitempty"`
-	Version   uint64      `json:"version,omitempty"`
-	Steward   cell.NodeID `json:"steward,omitempty"`
-	Term      uint64      `json:"term,omitempty"`      // Zero if Steward is hearsay.
-	Addresses []address   `json:"addresses,omitempty"` // Its own, and the cell group's.
+	CellID    string       `json:"cell_id,omitempty"`
+	Settings  cellSettings `json:"settings,omitzero"`
+	Node      cell.NodeID  `json:"node,omitempty"`
+	Version   uint64       `json:"version,omitempty"`
+	Steward   cell.NodeID  `json:"steward,omitempty"`
+	Term      uint64       `json:"term,omitempty"`      // Zero if Steward is hearsay.
+	Addresses []address    `json:"addresses,omitempty"` // Its own, and the cell group's.
 }
 
 type address struct {
@@ -106,10 +107,11 @@ func (m *Member) greeting() greeting {
 		return g
 	}
 	g.CellID, g.Node, g.Version = current.CellID, m.self, current.Version
+	g.Settings = settingsOf(current)
 	if g.Steward, g.Term = m.plane.Group(); g.Steward == 0 {
 		g.Steward, g.Term = m.finder.inTouch(), 0
 	}
-	g.Addresses = []address{{m.self, m.cfg.Addr, cell.Boot(m.boot.Load())}}
+	g.Addresses = []address{{m.self, m.cfg.Addr, m.Boot()}}
 	for _, replica := range current.Group().Replicas {
 		if n, ok := current.Node(replica.ID.Node()); ok {
 			g.Addresses = append(g.Addresses, address{n.ID, n.Addr, n.Boot})

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"time"
@@ -124,7 +123,7 @@ func (r *reporter) abridge(report controller.Report) controller.Report {
 func (m *Member) makeReport(ctx context.Context, timeout time.Duration) controller.Report {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	report := controller.Report{Node: m.self, Boot: cell.Boot(m.boot.Load()), Addr: m.cfg.Addr, Version: m.Map().Version, Leaving: m.leaving.Load()}
+	report := controller.Report{Node: m.self, Boot: m.Boot(), Addr: m.cfg.Addr, Version: m.Map().Version, Leaving: m.leaving.Load()}
 	switch survey, err := m.surveyor.survey(ctx); {
 	case err != nil:
 		report.Stuck = fmt.Sprintf("its replicas do not answer (%v)", err)
@@ -134,20 +133,4 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) controll
 		report.Survey = survey
 	}
 	return report
-}
-
-// checkStanding fails if the node was removed, or a later process has its name.
-func (m *Member) checkStanding(ctx context.Context) error {
-	current := m.Map()
-	n, err := m.ownRow(current, m.self)
-	if err != nil || n.Boot <= cell.Boot(m.boot.Load()) {
-		return err
-	}
-	switch err := m.checkVacant(ctx, current, n); {
-	case errors.Is(err, ErrNameInUse):
-		return err
-	case err == nil:
-		m.boot.Store(int64(n.Boot) + 1) // That process has ended, so this one is the latest.
-	}
-	return nil
 }

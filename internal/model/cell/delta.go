@@ -39,7 +39,7 @@ func keep[T any](rows []T, wanted func(*T) bool) (kept []T) {
 
 // Header returns m without its rows.
 func (m *Map) Header() Map {
-	return Map{CellID: m.CellID, Name: m.Name, Region: m.Region, Version: m.Version, Ledger: m.Ledger}
+	return Map{CellID: m.CellID, Name: m.Name, Region: m.Region, Version: m.Version, InFleet: m.InFleet, Ledger: m.Ledger}
 }
 
 // Next returns an empty delta to the version after m, for the caller to fill.

@@ -24,12 +24,6 @@ const (
 // DefaultTable is the table that every cell starts with.
 const DefaultTable = "default"
 
-// A Boot names one run of a node's process. A later run has a higher Boot.
-type Boot int64
-
-// Time returns about when the run began, by its node's clock.
-func (b Boot) Time() time.Time { return time.UnixMicro(int64(b)) }
-
 // A Node is a member of the cell.
 type Node struct {
 	ID     NodeID `json:"id"`
@@ -140,6 +134,10 @@ type Map struct {
 	Name    string `json:"name"`
 	Region  string `json:"region"`
 	Version uint64 `json:"version"`
+
+	// InFleet says that the cell keeps copies for a fleet, or is its directory, and has no tables of its own.
+	// Like the region, it is fixed when the cell is founded.
+	InFleet bool `json:"in_fleet,omitempty"`
 
 	Nodes  []Node      `json:"nodes"`  // In order of ID.
 	Tables []Table     `json:"tables"` // In order of ID, without GroupTable.

@@ -41,6 +41,7 @@ type Status struct {
 // CellStatus sums up one cell.
 type CellStatus struct {
 	Name   string `json:"name"`
+	ID     string `json:"id,omitempty"` // A cell that is founded again under its old name has a new one.
 	Region string `json:"region"`
 	Ranges int    `json:"ranges"`
 

@@ -181,7 +181,16 @@ func (c Client) Maintain(ctx context.Context, req MaintenanceRequest) error {
 
 // Trust tells this node's waiting replicas to trust their disk without the
 // word of the peers that they wait for. If the disk is old, writes are lost.
-func (c Client) Trust(ctx context.Context) error { return c.Call(ctx, "trust", nil, nil) }
+func (c Client) Trust(ctx context.Context, req TrustRequest) error {
+	return c.Call(ctx, "trust", req, nil)
+}
+
+// TrustRequest names the node that is meant, because another may have taken over its address. A field that is empty
+// matches whichever node answers.
+type TrustRequest struct {
+	Node   string `json:"node,omitempty"`
+	CellID string `json:"cell_id,omitempty"`
+}
 
 // Call posts request to a method, and decodes the reply unless it is nil.
 func (c Client) Call(ctx context.Context, method string, request, reply any) error {

@@ -40,15 +40,16 @@ type Kind uint8
 
 // The values are part of the wire format.
 const (
-	KindHello    Kind = iota + 1 // Hello, as JSON.
-	KindWelcome                  // Empty.
-	KindError                    // Rejection, as JSON. The sender then hangs up.
-	KindCommands                 // See AppendCall.
-	KindResults                  // See AppendAnswer.
-	KindLocate                   // Locate, as JSON.
-	KindRoutes                   // Routes, as JSON.
-	KindPeer                     // Messages between two nodes' replicas.
-	KindPing                     // Empty. A node sends a client's back.
+	KindHello     Kind = iota + 1 // Hello, as JSON.
+	KindWelcome                   // Empty, except to a peer: see WelcomePeer.
+	KindError                     // Rejection, as JSON. The sender then hangs up.
+	KindCommands                  // See AppendCall.
+	KindResults                   // See AppendAnswer.
+	KindLocate                    // Locate, as JSON.
+	KindRoutes                    // Routes, as JSON.
+	KindPeer                      // Messages between two nodes' replicas.
+	KindPing                      // Empty. A node sends a client's back.
+	KindProcesses                 // The latest process of each node, as JSON. It opens a connection between peers.
 )
 
 // StartFrame appends the header of a frame to b. The caller appends the body,

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -94,6 +95,10 @@ type Hello struct {
 type Rejection struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
+
+	// With RejectSuperseded, these are the Boot and the address of the later process.
+	Boot int64  `json:"boot,omitempty"`
+	Addr string `json:"addr,omitempty"`
 }
 
 // The codes of a Rejection. Only RejectNotReady passes by itself.
@@ -104,6 +109,8 @@ const (
 	RejectWrongNode = "wrong_node"
 	RejectNotReady  = "not_ready"
 	RejectMalformed = "malformed_frame"
+
+	RejectSuperseded = "superseded" // The dialer's node has a later process.
 )
 
 func (r *Rejection) Error() string { return fmt.Sprintf("%s (%s)", r.Message, r.Code) }
@@ -120,39 +127,47 @@ func ParseRejection(body []byte) error {
 // Connect dials addr and says hello. It returns once the node has accepted;
 // if the node declines, the error is a *Rejection. It speaks TLS if the token has a Pin.
 func Connect(ctx context.Context, dial DialFunc, addr string, hello Hello) (net.Conn, error) {
+	conn, _, err := ConnectPeer(ctx, dial, addr, hello)
+	return conn, err
+}
+
+// ConnectPeer is Connect, and also returns the Boot that the other end gave to WelcomePeer.
+func ConnectPeer(ctx context.Context, dial DialFunc, addr string, hello Hello) (_ net.Conn, boot int64, _ error) {
 	if pin := PinIn(hello.Token); pin != "" {
 		dial = Secured(dial, pin.ConfigAt(clockOf(ctx)))
 	}
 	conn, err := dial(ctx, addr)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	disarm := context.AfterFunc(ctx, func() { conn.Close() })
-	err = greet(conn, hello)
+	boot, err = greet(conn, hello)
 	if !disarm() {
-		return nil, ctx.Err()
+		return nil, 0, ctx.Err()
 	}
 	if err != nil {
 		conn.Close()
-		return nil, err
+		return nil, 0, err
 	}
-	return conn, nil
+	return conn, boot, nil
 }
 
-func greet(conn net.Conn, hello Hello) error {
+func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
 	hello.Version = Version
 	if _, err := conn.Write(append([]byte(Magic), JSONFrame(KindHello, hello)...)); err != nil {
-		return err
+		return 0, err
 	}
 	switch kind, body, err := readFrame(conn, maxHelloSize); {
 	case err != nil:
-		return err
+		return 0, err
 	case kind == KindError:
-		return ParseRejection(body)
+		return 0, ParseRejection(body)
 	case kind != KindWelcome:
-		return ErrMalformed
+		return 0, ErrMalformed
+	case len(body) == 8:
+		return int64(binary.BigEndian.Uint64(body)), nil
 	}
-	return nil
+	return 0, nil
 }
 
 // ReadHello reads the opening of a connection, Magic included. The caller then
@@ -186,9 +201,20 @@ func Welcome(conn net.Conn) error {
 	return err
 }
 
+// WelcomePeer accepts a peer's hello, and tells it which process it has reached.
+func WelcomePeer(conn net.Conn, boot int64) error {
+	_, err := conn.Write(Frame(KindWelcome, binary.BigEndian.AppendUint64(nil, uint64(boot))))
+	return err
+}
+
 // Reject tells the other end why, if it will listen, and hangs up.
 func Reject(conn net.Conn, code, message string) {
+	Rejection{Code: code, Message: message}.Send(conn)
+}
+
+// Send is Reject, for a rejection that has more than a code and a message.
+func (r Rejection) Send(conn net.Conn) {
 	conn.SetWriteDeadline(time.Now().Add(time.Second))
-	conn.Write(JSONFrame(KindError, Rejection{Code: code, Message: message}))
+	conn.Write(JSONFrame(KindError, r))
 	conn.Close()
 }

@@ -65,7 +65,7 @@ func TestConnect(t *testing.T) {
 		want  error
 	}{
 		"welcome":   {func(c net.Conn) { Welcome(c) }, nil},
-		"rejection": {func(c net.Conn) { Reject(c, RejectToken, "no") }, &Rejection{RejectToken, "no"}},
+		"rejection": {func(c net.Conn) { Reject(c, RejectToken, "no") }, &Rejection{Code: RejectToken, Message: "no"}},
 		"nonsense":  {func(c net.Conn) { c.Write(Frame(KindResults, nil)) }, ErrMalformed},
 		"silence":   {func(net.Conn) {}, context.DeadlineExceeded},
 	} {

@@ -15,7 +15,7 @@
 //
 // The package reads no clock and does no I/O. It relies on two things from its
 // caller. Once a node has read a message from a process, it reads none from
-// that process's predecessor. And a replica grants a pre-vote for a term only
+// that process's predecessor (see cell.Processes). And a replica grants a pre-vote for a term only
 // from the term before, so that no candidate is more than one term ahead of
 // some majority.
 package rejoin

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -53,6 +54,8 @@ type link struct {
 	queue  net.Buffers
 	queued int
 	hangUp context.CancelFunc // Of the present connection.
+	target cell.Process       // That it goes to. Its Boot is only what was expected until the peer has said.
+	open   bool               // The peer has accepted it.
 
 	enqueuedAt time.Time // Of the latest frame.
 }
@@ -78,6 +81,16 @@ func (l *link) enqueue(frame []byte) {
 	l.enqueuedAt = time.Now()
 	l.mu.Unlock()
 	signal(l.filled)
+}
+
+// follow ends the present connection if it goes to a predecessor of p. A dial of p's own address is left to finish.
+func (l *link) follow(p cell.Process) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.target.Boot < p.Boot && (l.open || l.target.Addr != p.Addr) {
+		l.hangUp()
+		signal(l.reachable)
+	}
 }
 
 // idleFor returns the time since the latest frame.
@@ -133,15 +146,29 @@ func (l *link) run() {
 func (l *link) converse() error {
 	ctx, hangUp := context.WithCancel(l.mesh.ctx)
 	defer hangUp()
+	target := l.mesh.processOf(l.to)
 	l.mu.Lock()
 	l.hangUp = hangUp
+	l.target = target
+	l.open = false
 	l.mu.Unlock()
 
-	conn, err := l.connect(ctx)
+	conn, reached, err := l.connect(ctx, target.Addr)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
+	l.mu.Lock()
+	l.target.Boot = reached
+	l.open = true
+	l.mu.Unlock()
+	known := l.mesh.processes() // From here on, follow sees to any later process.
+	if known.Superseded(l.to, reached) {
+		return errSuperseded
+	}
+	if _, err := conn.Write(wire.JSONFrame(wire.KindProcesses, known)); err != nil {
+		return err
+	}
 	l.mesh.links.Go(func() {
 		io.Copy(io.Discard, conn) // The peer says nothing, so this returns when it goes.
 		hangUp()
@@ -157,10 +184,14 @@ func (l *link) converse() error {
 	}
 }
 
-func (l *link) connect(ctx context.Context) (net.Conn, error) {
+func (l *link) connect(ctx context.Context, addr string) (_ net.Conn, reached cell.Boot, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	hello := l.mesh.config.Hello
 	hello.Purpose, hello.To = wire.ForPeer, uint32(l.to)
-	return wire.Connect(ctx, l.mesh.config.Dial, l.mesh.address(l.to), hello)
+	conn, boot, err := wire.ConnectPeer(ctx, l.mesh.config.Dial, addr, hello)
+	if r, ok := errors.AsType[*wire.Rejection](err); ok && r.Code == wire.RejectSuperseded {
+		l.mesh.note(cell.Processes{cell.NodeID(hello.From): {Boot: cell.Boot(r.Boot), Addr: r.Addr}})
+	}
+	return conn, cell.Boot(boot), err
 }

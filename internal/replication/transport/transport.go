@@ -3,13 +3,17 @@
 // Each node dials the peers that it sends to, and reads the connections that
 // they dial. Sending never blocks. Frames from one node are delivered in order;
 // if any are lost, that shows as the end of a connection, and nothing from an
-// older connection is delivered after a newer one has begun.
+// older connection is delivered after a newer one has begun. Nothing is
+// delivered from a process once a later one of its node is known; see cell.Processes.
 package transport
 
 import (
 	"bufio"
 	"context"
+	"encoding/json"
+	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -29,6 +33,11 @@ type Config struct {
 	Hello  wire.Hello // With this node's identity.
 	Dial   wire.DialFunc
 	Logger *slog.Logger
+
+	// Processes is what the node knew before the Mesh began. Learned, if set, is told of each later process, this
+	// node's own successor included. It must not block or call the Mesh.
+	Processes cell.Processes
+	Learned   func(cell.NodeID, cell.Process)
 
 	// MaxQueued bounds the bytes that wait for all peers together; see link.enqueue. Zero for no such bound.
 	MaxQueued int64
@@ -52,25 +61,31 @@ type Mesh struct {
 	frames *wire.FrameMemory
 
 	mu       sync.Mutex
-	addrs    map[cell.NodeID]string
+	latest   cell.Processes
 	outbound map[cell.NodeID]*link
 	inbound  map[cell.NodeID]*inbound
 	boots    map[cell.NodeID]cell.Boot // Of the process that last connected from each node.
 }
 
 type inbound struct {
-	conn net.Conn
-	addr string // Where the peer says it listens, which is fresher than any map.
-	done chan struct{}
+	conn    net.Conn
+	process cell.Process // As its hello gave it.
+	done    chan struct{}
+
+	superseded atomic.Bool // Frames that have arrived already must be dropped too.
 }
+
+var errSuperseded = errors.New("a later process has replaced this one")
 
 // New returns a Mesh that sends until ctx ends.
 func New(ctx context.Context, config Config) *Mesh {
-	return &Mesh{
+	m := &Mesh{
 		config: config, ctx: ctx, frames: wire.NewFrameMemory(config.MaxArriving, framePartTime),
-		addrs: map[cell.NodeID]string{}, outbound: map[cell.NodeID]*link{}, inbound: map[cell.NodeID]*inbound{},
+		latest: cell.Processes{}, outbound: map[cell.NodeID]*link{}, inbound: map[cell.NodeID]*inbound{},
 		boots: map[cell.NodeID]cell.Boot{},
 	}
+	maps.Copy(m.latest, config.Processes)
+	return m
 }
 
 // Wait returns once the Mesh's context has ended and it has hung up. Send must
@@ -82,17 +97,50 @@ func (m *Mesh) SetAddresses(nodes []cell.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, node := range nodes {
-		m.addrs[node.ID] = node.Addr
+		m.noteLocked(node.ID, node.Process())
 	}
 }
 
-func (m *Mesh) address(node cell.NodeID) string {
+func (m *Mesh) note(processes cell.Processes) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if in := m.inbound[node]; in != nil {
-		return in.addr
+	for node, p := range processes {
+		m.noteLocked(node, p)
 	}
-	return m.addrs[node]
+}
+
+// noteLocked records a process, and ends the connections to and from its predecessors. Nothing else would end them if
+// such a process hangs, and its replacement, which has no replicas and so dials nobody, would never be sent any.
+func (m *Mesh) noteLocked(node cell.NodeID, p cell.Process) {
+	if !m.latest.Note(node, p) {
+		return
+	}
+	if in := m.inbound[node]; in != nil && in.process.Boot < p.Boot {
+		in.superseded.Store(true)
+		in.conn.SetReadDeadline(time.Now()) // Closing can block under TLS.
+	}
+	if l := m.outbound[node]; l != nil {
+		l.follow(p)
+	}
+	if m.config.Learned != nil {
+		m.config.Learned(node, p)
+	}
+}
+
+func (m *Mesh) processes() cell.Processes {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.latest)
+}
+
+// processOf returns the process to dial. An open connection from it is a fresher source for its address than any map.
+func (m *Mesh) processOf(node cell.NodeID) cell.Process {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if in := m.inbound[node]; in != nil && !in.superseded.Load() {
+		return in.process
+	}
+	return m.latest[node]
 }
 
 // BootOf returns the run of a node that last connected to this process, or zero if none has.
@@ -130,15 +178,17 @@ func (m *Mesh) KeepAlive(idle time.Duration) {
 // Serve reads a peer's connection, whose hello has been checked, until it ends.
 func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 	from := cell.NodeID(hello.From)
-	in := &inbound{conn: conn, addr: hello.Addr, done: make(chan struct{})}
-	m.succeed(from, in)
-	m.mu.Lock()
-	m.boots[from] = cell.Boot(hello.Boot)
-	m.mu.Unlock()
-	err := wire.Welcome(conn)
-	for err == nil {
-		err = m.deliver(from, conn, reader)
+	in := &inbound{conn: conn, process: cell.Process{Boot: cell.Boot(hello.Boot), Addr: hello.Addr}, done: make(chan struct{})}
+	if !m.succeed(from, in) {
+		later := m.processOf(from)
+		wire.Rejection{Code: wire.RejectSuperseded, Message: errSuperseded.Error(), Boot: int64(later.Boot), Addr: later.Addr}.Send(conn)
+		return
 	}
+	err := wire.WelcomePeer(conn, m.config.Hello.Boot)
+	for err == nil {
+		err = m.deliver(from, in, reader)
+	}
+	conn.Close()
 	m.config.Logger.Debug("a peer's connection ended", "node", from, "error", err)
 	m.config.Lost(from)
 	close(in.done)
@@ -150,9 +200,15 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 	}
 }
 
-// succeed makes in a node's connection, once the last has been read to its end.
-func (m *Mesh) succeed(from cell.NodeID, in *inbound) {
+// succeed makes in a node's connection, once the last has been read to its end. It refuses a process that has
+// been superseded.
+func (m *Mesh) succeed(from cell.NodeID, in *inbound) bool {
 	m.mu.Lock()
+	if m.latest.Superseded(from, in.process.Boot) {
+		m.mu.Unlock()
+		return false
+	}
+	m.noteLocked(from, in.process)
 	previous, back := m.inbound[from], m.outbound[from]
 	m.inbound[from] = in
 	m.mu.Unlock()
@@ -160,15 +216,32 @@ func (m *Mesh) succeed(from cell.NodeID, in *inbound) {
 		previous.conn.Close()
 		<-previous.done
 	}
+	m.mu.Lock()
+	m.boots[from] = in.process.Boot
+	m.mu.Unlock()
 	if back != nil {
 		signal(back.reachable)
 	}
+	return true
 }
 
-func (m *Mesh) deliver(from cell.NodeID, conn net.Conn, reader *bufio.Reader) error {
-	kind, body, reservation, err := m.frames.ReadFrame(m.ctx, conn, reader)
+func (m *Mesh) deliver(from cell.NodeID, in *inbound, reader *bufio.Reader) error {
+	kind, body, reservation, err := m.frames.ReadFrame(m.ctx, in.conn, reader)
 	if err != nil {
 		return err
+	}
+	if in.superseded.Load() {
+		reservation.Release()
+		return errSuperseded
+	}
+	if kind == wire.KindProcesses {
+		defer reservation.Release()
+		var theirs cell.Processes
+		if json.Unmarshal(body, &theirs) != nil {
+			return wire.ErrMalformed
+		}
+		m.note(theirs)
+		return nil
 	}
 	messages, err := message.Parse(body)
 	if kind != wire.KindPeer || err != nil {

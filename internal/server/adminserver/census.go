@@ -29,6 +29,7 @@ type cellAnswer struct {
 // status sums a census up.
 func (c *census) status() adminapi.Status {
 	status := adminapi.Status{Settled: c.Unsettled == "", Streams: c.Streams, Directory: c.directory()}
+	namesakes := c.setNamesakesAside()
 	status.Failovers = directory.DescribeFailovers(c.Map.Failovers)
 	switch {
 	case !c.directed:
@@ -36,6 +37,7 @@ func (c *census) status() adminapi.Status {
 	case c.Unsettled != "":
 		status.Problems = []adminapi.Problem{{Code: "spans_unsettled", Message: c.Unsettled}}
 	}
+	status.Problems = append(status.Problems, namesakes...)
 	for _, p := range c.Problems {
 		status.Problems = append(status.Problems, c.explain(p))
 	}
@@ -49,6 +51,23 @@ func (c *census) status() adminapi.Status {
 	status.Verdict = verdict(status, c.unleasedHomes())
 	status.Headroom = capacity.Forecast(c.Map, status)
 	return status
+}
+
+// setNamesakesAside counts a cell as silent if the cell that answered to its name is another, and returns a problem for each.
+func (c *census) setNamesakesAside() (problems []adminapi.Problem) {
+	for _, member := range c.Map.Cells {
+		answer := c.cells[member.Name]
+		if len(answer.Cells) != 1 || answer.Cells[0].ID == "" || answer.Cells[0].ID == member.CellID {
+			continue
+		}
+		c.cells[member.Name] = cellAnswer{silent: true}
+		if !answer.silent {
+			problems = append(problems, adminapi.Problem{Code: "cell_name_in_use", Cell: member.Name, Message: fmt.Sprintf(
+				"a new cell named %s answers, which has none of the old one's data; "+
+					"fail the old one over and forget it, and the new one is admitted", member.Name)})
+		}
+	}
+	return problems
 }
 
 // explain corrects the directory's advice about a cell that has stopped reporting, if that cell's

@@ -57,6 +57,16 @@ func TestACellThatLacksOnlyItsMetadataRangeIsNotCalledLost(t *testing.T) {
 	}
 }
 
+func TestANewCellIsNotTakenForTheOneWhoseNameItHas(t *testing.T) {
+	c := healthyCensus()
+	c.Map.Cells[2].CellID = "lost"
+	c.cells["west-1"].Cells[0].ID = "new"
+	status := c.status()
+	if !status.Cells[2].Silent || status.Settled || status.Problems[0].Code != "cell_name_in_use" {
+		t.Errorf("status is %+v", status)
+	}
+}
+
 func TestACensusAddsUpToAStatus(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*census)

@@ -60,7 +60,10 @@ func newFleetDesk(p *plane, member *membership.Member, taskToken func(fence.Clai
 func (d *fleetDesk) resolve(name string) (cellID string, addrs []string) {
 	switch cfg := d.plane.cfg; {
 	case name == cfg.Cell:
-		return "", []string{cfg.Advertise}
+		if m := d.member.Map(); m != nil {
+			cellID = m.CellID // Another cell of the same name may have taken over the addresses of this one's nodes.
+		}
+		return cellID, []string{cfg.Advertise}
 	case name == fleet.DirectoryCell:
 		return "", cfg.Directory
 	}

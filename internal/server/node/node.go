@@ -64,12 +64,12 @@ func Run(ctx context.Context, cfg Config) error {
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
 		Addr: cfg.Advertise, Join: cfg.Join, Token: cfg.Access.NodeSecret, Removed: doors.shutOut,
-		Dir: cfg.DataDir, FS: fs, Dial: doors.dial, Logger: cfg.Logger, Policy: cfg.Policy,
+		Dir: cfg.DataDir, FS: fs, Dial: doors.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
 	}, plane)
 	if err != nil {
 		return classify(err)
 	}
-	plane.boot = member.Boot
+	plane.member = member
 	if !member.HasIdentity() && holdsData(fs, cfg.DataDir) {
 		return fmt.Errorf("%w: %s holds data, but does not say whose; nothing was changed. Give the node an empty folder", ErrBadConfig, cfg.DataDir)
 	}

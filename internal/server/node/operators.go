@@ -24,8 +24,15 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 			carrier.Ranges(cell, table, done)
 		},
 	})
+	// A cell that stands alone is in no map, and its addresses can pass to another cell of the same name.
+	resolve := func(name string) (cellID string, addrs []string) {
+		if cellID, addrs = door.Resolve(name); cellID == "" && name == d.cfg.Cell {
+			cellID, _ = d.plane.fleet.resolve(name)
+		}
+		return cellID, addrs
+	}
 	carrier = rangeclient.New(ctx, rangeclient.Config{
-		Dial: d.dial, Token: d.cfg.Access.NodeSecret, Logger: d.cfg.Logger, Resolve: door.Resolve, Relays: d.plane.fleet.relays,
+		Dial: d.dial, Token: d.cfg.Access.NodeSecret, Logger: d.cfg.Logger, Resolve: resolve, Relays: d.plane.fleet.relays,
 	})
 	context.AfterFunc(ctx, door.Close)
 	d.operator = door

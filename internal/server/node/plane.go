@@ -38,7 +38,7 @@ type plane struct {
 
 	reserve   *reserve.FS // It wraps fs, for the log and the store.
 	shortages chan struct{}
-	boot      func() cell.Boot // Returns this run of the process. It is set before Start.
+	member    *membership.Member // It is set before Start.
 
 	// Start sets these, and then ready.
 	self   cell.NodeID
@@ -80,8 +80,9 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 	p.mesh = transport.New(p.ctx, transport.Config{
 		Hello: wire.Hello{
 			Token: p.cfg.Access.NodeSecret, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise,
-			Boot: int64(p.boot()),
+			Boot: int64(p.member.Boot()),
 		},
+		Processes: p.member.Processes(), Learned: p.member.NoteProcess,
 		Dial: p.dial, Logger: p.cfg.Logger, MaxQueued: int64(p.cfg.peerQueueMemory()),
 		MaxArriving: int64(p.cfg.nodeFrameMemory()), Deliver: p.deliver,
 		Lost: func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },

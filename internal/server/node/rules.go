@@ -105,6 +105,7 @@ var rules = map[string]rule{
 	method + auditlog.NodePrefix:    needs(access.Node),
 	method + "cell/":                needs(access.Node),
 	method + "greet":                needs(access.Node),
+	method + "latest-process":       needs(access.Node),
 	method + methodNudge:            needs(access.Node),
 }
 

@@ -26,6 +26,7 @@ func (a *app) cellInitCommand() *cobra.Command {
 		Use: "init", Short: "Found a cell on nodes that have been started", Args: cobra.NoArgs,
 		Long: `Found a cell on the first node in --addr, and wait until the others have joined
 and, if the cell stands alone, the table "default" serves. No node founds a cell by itself.
+Every address in that node's --join must answer first, so that no second cell is founded.
 This is safe to repeat, and waits up to 5 minutes unless --timeout says otherwise.`,
 	}
 	nodes := cmd.Flags().Int("nodes", defaultReplicas, "wait for this many nodes")

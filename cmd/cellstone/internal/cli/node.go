@@ -164,7 +164,8 @@ func (a *app) trust(ctx context.Context, via contact, name string, accept, dryRu
 		return fail(exitRefused, "loss_not_accepted", "if the disk of %s is an old copy, trusting it loses acknowledged writes", name).
 			advise("Bring back the nodes that --dry-run names, or if they are gone for good, add --accept-loss.")
 	}
-	if err := (adminapi.Client{Addr: node.Addr, Token: via.Token}).Trust(ctx); err != nil {
+	req := adminapi.TrustRequest{Node: name, CellID: via.status.Cells[0].ID}
+	if err := (adminapi.Client{Addr: node.Addr, Token: via.Token}).Trust(ctx, req); err != nil {
 		return err
 	}
 	return a.say(object, "%s now trusts its disk. If that disk was old, acknowledged writes have been lost.", name)

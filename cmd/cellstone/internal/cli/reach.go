@@ -85,6 +85,9 @@ func (c contact) inCell(ctx context.Context, fleet adminapi.Status, name string)
 		return c, fail(exitRefused, adminapi.CodeCellUnreachable, "no node of %s answers", name)
 	}
 	node, status, err := finder.Find(ctx)
+	if err == nil && status.Cells[0].Name != name { // Addresses get reused.
+		return c, fail(exitRefused, adminapi.CodeCellUnreachable, "a node of %s answers at %s, where one of %s was", status.Cells[0].Name, node.Addr, name)
+	}
 	return contact{node, status}, unanswered(exitRefused, err)
 }
 
