@@ -165,7 +165,13 @@ type SalvageCursor struct {
 	Table keyspace.TableID  `json:"table"`
 	From  keyspace.Position `json:"from"`
 	Place []byte            `json:"place,omitempty"`
+
+	// AllowUncertain lists a retired copy even if its cut-off is not known. Without it, that is refused.
+	AllowUncertain bool `json:"allow_uncertain,omitempty"`
 }
+
+// CodeCutoffUnknown is the code of that refusal.
+const CodeCutoffUnknown = "cutoff_unknown"
 
 // A SalvagePage lists some of the writes that failovers dropped from a cell.
 type SalvagePage struct {
@@ -175,6 +181,9 @@ type SalvagePage struct {
 	// Partial says that the backlog had overflowed, so that from that time only
 	// each key's last value is listed.
 	Partial bool `json:"partial,omitempty"`
+
+	// Uncertain says that the cut-off is not known, so that the page also lists writes that were kept.
+	Uncertain bool `json:"uncertain,omitempty"`
 }
 
 // A DroppedWrite was committed in an old home and never reached its heir.

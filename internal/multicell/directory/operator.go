@@ -163,7 +163,8 @@ func (d *draft) progress(cellName string, awaited func(fleet.Span) bool) adminap
 func (d *draft) forget(req adminapi.ForgetRequest) (struct{}, error) {
 	for _, s := range d.spans(remnantIn(req.Cell)) {
 		kept := slices.DeleteFunc(slices.Clone(s.Remnants), func(r fleet.Remnant) bool {
-			return r.Cell == req.Cell && (req.All || slices.Contains(req.Remnants, adminapi.Remnant{Copy: uint32(r.Table), Epoch: uint64(r.Epoch)}))
+			covers := func(listed adminapi.Remnant) bool { return listed.Covers(adminapi.NameRemnant(s, r)) }
+			return r.Cell == req.Cell && (req.All || slices.ContainsFunc(req.Remnants, covers))
 		})
 		if len(kept) == len(s.Remnants) {
 			continue

@@ -37,6 +37,13 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	if len(wrecks) == 0 {
 		return page, nil
 	}
+	for _, w := range wrecks {
+		// Without its cut-off, a retired copy would list all that was written in its epoch.
+		if !w.CutKnown && !cursor.AllowUncertain {
+			return page, adminapi.Errorf(adminapi.Refused, fleet.CodeCutoffUnknown,
+				"%s has yet to say which writes of table %s it has, so what was dropped is not known yet", w.Heir.Cell, w.name)
+		}
+	}
 	w := wrecks[0]
 	if w.Table == cursor.Table {
 		w.bounds.First = max(w.bounds.First, cursor.From)
@@ -46,7 +53,7 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 	}
-	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial}
+	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial, Uncertain: !w.CutKnown}
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}

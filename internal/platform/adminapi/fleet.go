@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
 // The codes of refusals in a fleet of many cells.
@@ -194,6 +196,10 @@ func (c Client) Vouch(ctx context.Context, req CellRequest) error {
 type SalvageRequest struct {
 	Cell   string          `json:"cell"`
 	Cursor json.RawMessage `json:"cursor,omitempty"` // The last page's Next.
+
+	// AllowUncertain asks for all that may have been dropped, where a new home has not reported its cut-off, or
+	// the directory does not answer. Without it, such a request is refused.
+	AllowUncertain bool `json:"allow_uncertain,omitempty"`
 }
 
 // A SalvagePage lists some dropped writes.
@@ -204,6 +210,8 @@ type SalvagePage struct {
 	// Partial says that the backlog had overflowed, so that from that time only
 	// each key's last value is listed.
 	Partial bool `json:"partial,omitempty"`
+
+	Uncertain bool `json:"uncertain,omitempty"` // It may list writes that were kept, or miss a failover.
 
 	Remnants []Remnant `json:"remnants,omitempty"` // On the first page: all that the listing covers.
 }
@@ -218,10 +226,28 @@ type DroppedWrite struct {
 	Epoch   uint64 `json:"epoch"`
 }
 
-// A Remnant names what one failover left of a copy.
+// A Remnant names what one failover left of a copy. The halves of a split span share a copy and an epoch, and may be
+// retired at different times, so the name includes the positions.
 type Remnant struct {
-	Copy  uint32 `json:"copy"`
-	Epoch uint64 `json:"epoch"`
+	Copy     uint32 `json:"copy"`
+	Epoch    uint64 `json:"epoch"`
+	Failover uint64 `json:"failover,omitempty"`
+	First    uint64 `json:"first"`
+	Last     uint64 `json:"last"`
+}
+
+// NameRemnant returns the name of one of a span's remnants.
+func NameRemnant(s fleet.Span, r fleet.Remnant) Remnant {
+	return Remnant{
+		Copy: uint32(r.Table), Epoch: uint64(r.Epoch), Failover: uint64(r.Failover),
+		First: uint64(s.First), Last: uint64(s.Last),
+	}
+}
+
+// Covers reports whether other is r, or a part of it after a split.
+func (r Remnant) Covers(other Remnant) bool {
+	sameCopy := r.Copy == other.Copy && r.Epoch == other.Epoch && r.Failover == other.Failover
+	return sameCopy && r.First <= other.First && other.Last <= r.Last
 }
 
 // Salvage returns a page of dropped writes. The cell must be up.

@@ -17,12 +17,21 @@ const salvageTimeout = 15 * time.Second // For one page.
 func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page adminapi.SalvagePage, err error) {
 	var cursor fleet.SalvageCursor
 	if req.Cursor == nil {
-		if page.Remnants, err = d.retiredRemnants(ctx, req.Cell); len(page.Remnants) == 0 {
+		// Without the directory, this node may not have heard of a failover, and cannot say that a list is complete.
+		noDirectory := d.refresh(ctx, actor.Timeout)
+		m := d.knownMap()
+		if noDirectory != nil && !(req.AllowUncertain && hasRemnantIn(m, req.Cell)) {
+			return page, noDirectory
+		}
+		page.Uncertain = noDirectory != nil
+		page.Remnants, err = d.retiredRemnants(ctx, m, req.Cell)
+		if len(page.Remnants) == 0 {
 			return page, err
 		}
 	} else if err := json.Unmarshal(req.Cursor, &cursor); err != nil {
 		return page, adminapi.Errorf(adminapi.Invalid, "bad_request", "cannot read the cursor: %v", err)
 	}
+	cursor.AllowUncertain = req.AllowUncertain
 	found, err := call[fleet.SalvagePage](ctx, d, salvageTimeout, req.Cell, fleet.MethodSalvage, cursor)
 	if err != nil {
 		return page, unreadable(err)
@@ -30,6 +39,7 @@ func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page a
 	for _, w := range found.Writes {
 		page.Writes = append(page.Writes, adminapi.DroppedWrite{Table: w.Table, Key: w.Key, Value: w.Value, Deleted: w.Deleted, Version: int64(w.Version), Epoch: uint64(w.Epoch)})
 	}
+	page.Uncertain = page.Uncertain || found.Uncertain
 	if page.Partial = found.Partial; found.Next != nil {
 		page.Next, err = json.Marshal(found.Next)
 	}
@@ -38,12 +48,7 @@ func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page a
 
 // retiredRemnants lists a cell's remnants, once it knows of them all. A cell that
 // has only just returned would otherwise list too little, and think it complete.
-func (d *Door) retiredRemnants(ctx context.Context, cellName string) (remnants []adminapi.Remnant, err error) {
-	noDirectory := d.refresh(ctx, actor.Timeout)
-	m := d.knownMap()
-	if noDirectory != nil && !hasRemnantIn(m, cellName) {
-		return nil, noDirectory // This node may not have heard of a failover, and must not say that nothing was dropped.
-	}
+func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName string) (remnants []adminapi.Remnant, err error) {
 	if _, known := m.Cell(cellName); !known {
 		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_cell", "the fleet has no cell named %q", cellName)
 	}
@@ -55,7 +60,7 @@ func (d *Door) retiredRemnants(ctx context.Context, cellName string) (remnants [
 		}
 		for _, r := range s.Remnants {
 			if r.Cell == cellName {
-				spans, remnants = append(spans, s), append(remnants, adminapi.Remnant{Copy: uint32(r.Table), Epoch: uint64(r.Epoch)})
+				spans, remnants = append(spans, s), append(remnants, adminapi.NameRemnant(s, r))
 			}
 		}
 	}
@@ -90,7 +95,12 @@ func (d *Door) retire(ctx context.Context, cellName string, m *fleet.Map, spans 
 
 // unreadable makes a refusal of a read's failure, whatever became of the call.
 func unreadable(err error) error {
-	if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Kind != adminapi.Invalid {
+	failure, ok := errors.AsType[*adminapi.Error](err)
+	if ok && failure.Code == fleet.CodeCutoffUnknown {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s", failure.Message).
+			Advise("Try again once that cell is up. If it is gone for good, --allow-uncertain lists all that it may have lacked.")
+	}
+	if ok && failure.Kind != adminapi.Invalid {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s", failure.Message).Advise("Only the old home has the dropped writes. Try again when it is up.")
 	}
 	return err

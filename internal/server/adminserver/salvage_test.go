@@ -42,3 +42,36 @@ func TestASalvageIsEmptyOnlyIfNothingWasDropped(t *testing.T) {
 		}
 	}
 }
+
+// The node knows of one failover, and may not have heard of a second.
+func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
+	retired := fleet.Remnant{Copy: fleet.Copy{Cell: "east-1"}, CutKnown: true}
+	m := &fleet.Map{
+		Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}},
+		Spans: []fleet.Span{{Home: fleet.Copy{Cell: "west-1"}, Phase: fleet.Serving, Remnants: []fleet.Remnant{retired}}},
+	}
+	oldHome := actor.Methods{
+		fleet.MethodTell: actor.Typed(func(*actor.Task, *fleet.Map) (fleet.Report, error) {
+			return fleet.Report{Spans: []fleet.SpanReport{{Enacted: true}}}, nil
+		}),
+		fleet.MethodSalvage: actor.Typed(func(*actor.Task, fleet.SalvageCursor) (fleet.SalvagePage, error) {
+			return fleet.SalvagePage{Writes: make([]fleet.DroppedWrite, 1)}, nil
+		}),
+	}
+	door := New(Config{
+		Map: func() *fleet.Map { return m },
+		Do: func(_ context.Context, cellName string, cmd kv.Command) kv.Result {
+			if cellName != "east-1" {
+				return kv.Result{Code: kv.NoQuorum}
+			}
+			return oldHome.Serve(nil, &cmd)
+		},
+	})
+	if page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1"}); err == nil {
+		t.Errorf("it gave %+v as the whole list", page)
+	}
+	page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1", AllowUncertain: true})
+	if err != nil || !page.Uncertain || len(page.Writes) != 1 {
+		t.Errorf("when it may be uncertain, it gave %+v, %v", page, err)
+	}
+}

@@ -31,8 +31,9 @@ type app struct {
 	token   string
 	dir     string
 
-	stdin          io.Reader
-	stdout, stderr io.Writer
+	stdin  io.Reader
+	stdout *checkedWriter
+	stderr io.Writer
 
 	parsed  bool // The command line made sense.
 	printed bool // The one JSON object is out.
@@ -40,21 +41,26 @@ type app struct {
 
 // Run runs a command line, without the program's name, and returns its exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	a := &app{stdin: stdin, stdout: &checkedWriter{to: stdout}, stderr: stderr}
 	root := a.rootCommand()
 	root.SetArgs(append([]string{}, args...))
-	root.SetOut(stdout)
+	root.SetOut(a.stdout)
 	root.SetErr(stderr)
 	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return exitDone
+	exit := exitDone
+	if err != nil && !hasCode(err, codeOutputFailed) {
+		if !a.parsed {
+			// Parsing may have stopped before it came to --json.
+			a.json = a.json || slices.Contains(args, "--json")
+			err = badUsage("%v", err).advise("See `%s --help`.", cmd.CommandPath())
+		}
+		exit = a.report(cannot("run `"+cmd.CommandPath()+"`", err))
 	}
-	if !a.parsed {
-		// Parsing may have stopped before it came to --json.
-		a.json = a.json || slices.Contains(args, "--json")
-		err = badUsage("%v", err).advise("See `%s --help`.", cmd.CommandPath())
+	// This comes last, because the report of another failure is output too.
+	if err := a.stdout.Err(); err != nil {
+		return a.report(cannot("write the output of `"+cmd.CommandPath()+"`", err))
 	}
-	return a.report(cannot("run `"+cmd.CommandPath()+"`", err))
+	return exit
 }
 
 func (a *app) rootCommand() *cobra.Command {
@@ -65,7 +71,8 @@ func (a *app) rootCommand() *cobra.Command {
 Try "cellstone demo", or start a local fleet with "cellstone dev up".
 
 Exit codes: 0 done; 1 not found, or a condition or check failed; 2 bad usage or
-input; 3 refused, and nothing changed; 4 outcome unknown.`,
+input; 3 refused, and nothing changed; 4 outcome unknown; 5 the output could
+not be written, though the command may have taken effect.`,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: a.configure,

@@ -103,7 +103,7 @@ func FuzzTransactionFile(f *testing.F) {
 func TestAnUnknownOutcomeSaysHowToRetry(t *testing.T) {
 	var stdout, stderr strings.Builder
 	err := &client.Error{Outcome: client.ErrUnknown, Code: "timeout", Message: "no answer came", RequestID: "r7"}
-	exit := (&app{json: true, stdout: &stdout, stderr: &stderr}).report(cannot("put stock", err))
+	exit := (&app{json: true, stdout: &checkedWriter{to: &stdout}, stderr: &stderr}).report(cannot("put stock", err))
 	const wantText = `error: cannot put stock (timeout)
   No answer came. The write may take effect, once, even later.
   To learn the answer, run it again with --request-id=r7
@@ -141,6 +141,39 @@ func TestBadConfigFiles(t *testing.T) {
 		settings.Duration("wait", 0, "")
 		if err := (&app{stdin: strings.NewReader(file)}).fillSettings(settings, "-"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+// fullDisk takes some bytes, and then fails.
+type fullDisk struct{ room int }
+
+func (d *fullDisk) Write(b []byte) (int, error) {
+	n := min(len(b), d.room)
+	d.room -= n
+	if n < len(b) {
+		return n, errors.New("no space left on device")
+	}
+	return n, nil
+}
+
+func TestOutputThatCannotBeWrittenHasItsOwnExitCode(t *testing.T) {
+	t.Setenv("CELLSTONE_ADDR", "")
+	t.Setenv("CELLSTONE_DIR", filepath.Join(t.TempDir(), "none"))
+	for line, alsoSays := range map[string]string{
+		"version":         "",
+		"version --json":  "",
+		"--version":       "",
+		"--help":          "",
+		"completion bash": "",
+		"dev down":        "",
+		"get k --json":    "no_fleet",
+	} {
+		var stderr strings.Builder
+		exit := Run(t.Context(), strings.Fields(line), nil, &fullDisk{room: 3}, &stderr)
+		said := stderr.String()
+		if exit != exitOutput || strings.Count(said, codeOutputFailed) != 1 || !strings.Contains(said, alsoSays) {
+			t.Errorf("%s: exit %d, and on stderr: %s", line, exit, said)
 		}
 	}
 }

@@ -19,7 +19,10 @@ const (
 	exitInvalid = 2
 	exitRefused = 3
 	exitUnknown = 4
+	exitOutput  = 5 // The output could not be written. This says nothing about what the command did.
 )
+
+const codeOutputFailed = "output_failed"
 
 // A failure is why a command did not succeed, ready for a person or a script.
 type failure struct {
@@ -140,7 +143,8 @@ type errorObject struct {
 }
 
 func (f *failure) outcome() string {
-	return [...]string{exitFailed: "failed", exitInvalid: "invalid", exitRefused: "refused", exitUnknown: "unknown"}[f.exit]
+	return [...]string{exitFailed: "failed", exitInvalid: "invalid", exitRefused: "refused", exitUnknown: "unknown",
+		exitOutput: "unknown"}[f.exit]
 }
 
 func (f *failure) consequence() string {
@@ -153,6 +157,8 @@ func (f *failure) consequence() string {
 		return "The write may take effect, once, even later."
 	case f.exit == exitUnknown:
 		return "It may still take effect."
+	case f.exit == exitOutput:
+		return "The output is incomplete. A command that changes something may have taken effect."
 	}
 	return ""
 }

@@ -4,17 +4,69 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"strings"
+	"sync"
 	"text/tabwriter"
 )
 
+// A checkedWriter is the standard output of every command. It remembers the first write that failed, so that code which
+// formats text need not check each one, and Run reports that failure. Later writes are refused, so that the output is
+// always a prefix of what was meant.
+type checkedWriter struct {
+	to io.Writer
+
+	mu  sync.Mutex
+	err error
+}
+
+func (w *checkedWriter) Write(b []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err != nil {
+		return 0, w.err
+	}
+	n, err := w.to.Write(b)
+	w.note(err)
+	return n, w.err
+}
+
+// Sync makes the output durable, if it goes to a file. Some file systems report a full disk only then.
+func (w *checkedWriter) Sync() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	file, isFile := w.to.(*os.File)
+	if w.err != nil || !isFile {
+		return w.err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode().IsRegular() {
+		err = file.Sync()
+	}
+	w.note(err)
+	return w.err
+}
+
+// Err returns the first failure, if there has been one.
+func (w *checkedWriter) Err() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.err
+}
+
+func (w *checkedWriter) note(err error) {
+	if err != nil {
+		w.err = fail(exitOutput, codeOutputFailed, "%v", err)
+	}
+}
+
 // print writes a command's result: object with --json, and otherwise whatever
-// text writes.
+// text writes. It fails if any of the command's output could not be written.
 func (a *app) print(object any, text func(io.Writer)) error {
 	a.printed = true
 	if !a.json {
 		text(a.stdout)
-		return nil
+		return a.stdout.Err()
 	}
 	encoder := json.NewEncoder(a.stdout)
 	encoder.SetEscapeHTML(false)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,19 +18,27 @@ func (a *app) salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "salvage CELL", Short: "List the writes that a failover dropped from a cell", Args: cobra.ExactArgs(1),
 		Long: `List every write that a cell committed and its heirs never got. The cell must be
-up. It keeps those writes, and a whole copy of each span, until --forget.`,
-		Example: "  cellstone cell salvage east-1 --json > dropped.json\n  cellstone cell salvage east-1 --forget",
+up. It keeps those writes, and a whole copy of each span, until --forget. That
+deletes only what this run has listed, and only once the list is written out.`,
+		Example: "  cellstone cell salvage east-1 --json > dropped.json\n  cellstone cell salvage east-1 --json --forget > forgotten.json",
 	}
 	forget := cmd.Flags().Bool("forget", false, "list the writes one last time, and then delete them")
+	uncertain := cmd.Flags().Bool("allow-uncertain", false,
+		"list what may have been dropped, even if a new home or the directory cannot confirm it")
+	cmd.MarkFlagsMutuallyExclusive("forget", "allow-uncertain")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := a.within(cmd.Context(), salvageTimeout)
 		defer cancel()
-		all, err := a.salvage(ctx, args[0])
+		all, err := a.salvage(ctx, adminapi.SalvageRequest{Cell: args[0], AllowUncertain: *uncertain})
 		if err == nil {
 			err = a.printSalvage(all)
 		}
 		if err != nil || !*forget {
 			return cannot("salvage "+args[0], err)
+		}
+		// The list is about to be the only copy of these writes.
+		if err := a.stdout.Sync(); err != nil {
+			return err
 		}
 		err = a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], Remnants: all.Remnants})
 		if err != nil && classify(err).exit == exitUnknown {
@@ -42,25 +51,49 @@ up. It keeps those writes, and a whole copy of each span, until --forget.`,
 }
 
 // salvage joins all the pages into one.
-func (a *app) salvage(ctx context.Context, cellName string) (all adminapi.SalvagePage, err error) {
-	req := adminapi.SalvageRequest{Cell: cellName}
-	err = a.insist(ctx, false, func(ctx context.Context, node contact) error {
-		for {
-			page, err := node.Salvage(ctx, req)
-			if err != nil {
-				return err
-			}
-			all.Writes, all.Remnants, all.Partial = append(all.Writes, page.Writes...), append(all.Remnants, page.Remnants...), all.Partial || page.Partial
-			if req.Cursor = page.Next; req.Cursor == nil {
-				return nil
-			}
+func (a *app) salvage(ctx context.Context, req adminapi.SalvageRequest) (adminapi.SalvagePage, error) {
+	listing := salvageListing{request: req}
+	err := a.insist(ctx, false, func(ctx context.Context, node contact) error { return listing.finish(ctx, node.Salvage) })
+	return listing.all, err
+}
+
+// A salvageListing collects the pages of a salvage, and survives a failure to get one.
+type salvageListing struct {
+	request  adminapi.SalvageRequest // For the next page.
+	all      adminapi.SalvagePage
+	complete bool // All has the last page.
+}
+
+// finish gets the remaining pages. A failover or another operator's --forget may change the cell's retired copies
+// between two pages, which would leave the list with a part of one. So the listing starts again unless they are the
+// same after the last page as before the first.
+func (l *salvageListing) finish(ctx context.Context,
+	getPage func(context.Context, adminapi.SalvageRequest) (adminapi.SalvagePage, error)) error {
+	for {
+		page, err := getPage(ctx, l.request)
+		if err != nil {
+			return err
 		}
-	})
-	return all, err
+		if l.complete && slices.Equal(page.Remnants, l.all.Remnants) {
+			return nil
+		}
+		if l.request.Cursor == nil {
+			l.all = adminapi.SalvagePage{Remnants: page.Remnants}
+		}
+		l.all.Writes = append(l.all.Writes, page.Writes...)
+		l.all.Partial = l.all.Partial || page.Partial
+		l.all.Uncertain = l.all.Uncertain || page.Uncertain
+		l.request.Cursor = page.Next
+		l.complete = page.Next == nil
+	}
 }
 
 func (a *app) printSalvage(all adminapi.SalvagePage) error {
-	if all.Partial {
+	switch {
+	case all.Uncertain:
+		a.progress("A new home or the directory could not confirm this list. It may have writes that were kept, " +
+			"have only the last value of a key, or lack what a later failover dropped.")
+	case all.Partial:
 		a.progress("The backlog had overflowed, so from that time only each key's last value is listed.")
 	}
 	writes := make([]fields, len(all.Writes))
@@ -69,14 +102,18 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 		setText(writes[i], "key", w.Key)
 		setText(writes[i], "value", w.Value)
 	}
-	return a.print(fields{"writes": writes, "partial": all.Partial}, func(out io.Writer) {
+	return a.print(fields{"writes": writes, "partial": all.Partial, "uncertain": all.Uncertain}, func(out io.Writer) {
 		for _, w := range all.Writes {
 			if w.Deleted {
 				w.Value = []byte("(deleted)")
 			}
 			fmt.Fprintf(out, "%s\t%s\t%s\n", w.Table, w.Key, w.Value)
 		}
-		a.progress(count(len(all.Writes), "dropped write") + ".")
+		if all.Uncertain {
+			a.progress(count(len(all.Writes), "write") + " may have been dropped.")
+		} else {
+			a.progress(count(len(all.Writes), "dropped write") + ".")
+		}
 	})
 }
 

@@ -1,0 +1,69 @@
+package directory
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// The halves of a split span share a copy and an epoch. If one half is failed over after the other's dropped writes
+// were listed, forgetting the listed ones must leave the later ones.
+func TestForgettingASalvageKeepsWhatALaterFailoverDropped(t *testing.T) {
+	w := newWorld(1, t.Fatalf)
+	defer w.scheduler.Close()
+	settle := func() {
+		if w.run(2 * time.Second); !w.until(10*time.Minute, w.settled) {
+			t.Fatal("the fleet did not settle")
+		}
+	}
+	w.addCell("east-1", 6)
+	w.addCell("west-1", 6)
+	settle()
+	w.addCell("north-1", 3) // The spans are split, so that each home uses both of the other cells.
+	settle()
+
+	spans := w.stored.Spans
+	i := slices.IndexFunc(spans, func(a fleet.Span) bool {
+		return slices.ContainsFunc(spans, func(b fleet.Span) bool {
+			return a.Home == b.Home && a.Epoch == b.Epoch && a.Standby.Cell != b.Standby.Cell
+		})
+	})
+	if i < 0 {
+		t.Fatal("the story needs two spans with one home copy and different standbys")
+	}
+	home, lateStandby := spans[i].Home.Cell, spans[i].Standby.Cell
+	failOver := func() {
+		req := adminapi.FailoverRequest{Cell: home, MaxLoss: time.Hour, Partial: true}
+		if _, err := perform[adminapi.Failover](w, MethodFailover, req); err != nil {
+			t.Fatal(err)
+		}
+		w.run(10 * time.Second)
+	}
+	kept := func() []fleet.Span { return w.current.record.Value.spans(remnantIn(home)) }
+
+	w.cell(lateStandby).down = true
+	failOver()
+	listed, forget := kept(), adminapi.ForgetRequest{Cell: home}
+	for _, s := range listed {
+		forget.Remnants = append(forget.Remnants, adminapi.NameRemnant(s, s.Remnants[0]))
+	}
+
+	w.cell(lateStandby).down = false
+	w.cell(home).down = true
+	w.run(2 * time.Second)
+	failOver()
+	unlisted := len(kept()) - len(listed)
+	if unlisted == 0 {
+		t.Fatal("the story needs a second failover that promotes a span")
+	}
+
+	if _, err := perform[struct{}](w, MethodForget, forget); err != nil {
+		t.Fatal(err)
+	}
+	if len(kept()) != unlisted {
+		t.Fatalf("%d spans were failed over after the listing, and the dropped writes of %d are kept", unlisted, len(kept()))
+	}
+}
