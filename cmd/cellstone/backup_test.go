@@ -273,3 +273,51 @@ func (sh shell) moveUnderABackup() {
 		sh.t.Errorf("got %v, and the folder has %v", err, left)
 	}
 }
+
+func TestADryRunRefusesARestoreThatLacksNodes(t *testing.T) {
+	t.Parallel()
+	defer fleettest.Room(t, 15)()
+	large, dir := smallFleet(t, "--nodes=5", "--domains=5"), t.TempDir()
+	large.ok("table", "create", "carts")
+	large.ok("table", "create", "orders", "--replicas=5")
+	large.ok("backup", "create", dir)
+	large.ok("dev", "down", "--destroy")
+
+	for cells, code := range map[string]string{"--cells=1": "too_few_domains", "--cells=2": "no_cell"} {
+		small := smallFleet(t, cells)
+		small.run("backup", "restore", dir, "--dry-run").fails(3, code)
+		small.run("backup", "restore", dir).fails(3, code)
+		small.ok("table", "create", "orders")
+		small.ok("backup", "restore", dir, "--dry-run")
+		if tables := small.ok("table", "list").stdout; strings.Contains(tables, "carts") {
+			t.Errorf("a dry run or a refused restore made a table: %s", tables)
+		}
+		small.ok("dev", "down", "--destroy")
+	}
+}
+
+func TestTheEventLogSaysDoneOnlyOfWhatIsDone(t *testing.T) {
+	t.Parallel()
+	defer fleettest.Room(t, 3)()
+	sh := smallFleet(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if backUp(ctx, sh.tapped(func(*eval.Step) { cancel() }), t.TempDir()) == nil {
+		t.Fatal("the canceled backup succeeded")
+	}
+	whole := t.TempDir()
+	sh.must(backUp(t.Context(), sh.tapped(func(*eval.Step) {}), whole))
+	id := sh.ok("backup", "verify", whole).object()["id"]
+	sh.run("node", "drain", "east-1-n1", "--timeout=2s") // Its replicas have nowhere to go.
+
+	var done []string
+	for _, e := range sh.ok("events").list("events") {
+		action := e["action"].(string)
+		if e["outcome"] == "done" && (strings.HasPrefix(action, "backup") || action == "node drain") {
+			done = append(done, fmt.Sprint(action, " ", e["subject"]))
+		}
+	}
+	if want := fmt.Sprint("backup created ", id); len(done) != 1 || done[0] != want {
+		t.Errorf("the log says that %q are done, and only %q is", done, want)
+	}
+}

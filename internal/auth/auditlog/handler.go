@@ -27,6 +27,9 @@ var noise = []string{"hash", "key", "request_id"}
 type Action struct {
 	Name string
 
+	// Begins says that the method only begins the action, so that its success is not adminapi.OutcomeDone.
+	Begins bool
+
 	// Harmless, if set, reports whether a request only asks: a dry run, say.
 	Harmless func(body []byte) bool
 }
@@ -50,6 +53,10 @@ func (l *Log) Serve(action Action, h http.Handler, w http.ResponseWriter, r *htt
 	}
 	subject, detail := describe(body)
 	reply := &witness{ResponseWriter: w, end: l.Begin(r.Context(), adminapi.Event{Action: action.Name, Subject: subject, Detail: detail, From: r.RemoteAddr})}
+	reply.success = adminapi.OutcomeDone
+	if action.Begins {
+		reply.success = adminapi.OutcomeAccepted
+	}
 	h.ServeHTTP(reply, r)
 	reply.Write(nil)
 }
@@ -111,8 +118,9 @@ func clip(text string, size int) string {
 // A witness ends an event before its caller hears the outcome.
 type witness struct {
 	http.ResponseWriter
-	status int
-	end    func(outcome string) // Nil once called.
+	status  int
+	success string               // The outcome, unless the reply is an error.
+	end     func(outcome string) // Nil once called.
 }
 
 func (w *witness) WriteHeader(status int) {
@@ -122,7 +130,7 @@ func (w *witness) WriteHeader(status int) {
 
 func (w *witness) Write(p []byte) (int, error) {
 	if w.end != nil {
-		failure := adminapi.Error{Code: adminapi.OutcomeDone}
+		failure := adminapi.Error{Code: w.success}
 		if w.status >= http.StatusMultipleChoices {
 			failure.Code = "failed"
 			json.Unmarshal(p, &failure)

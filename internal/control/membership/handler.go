@@ -29,6 +29,7 @@ func (m *Member) Handler() http.Handler {
 	member("readiness", adminapi.Serve(m.readiness))
 	member("tables", adminapi.Serve(m.tables))
 	member("create-table", adminapi.Serve(m.createTable))
+	member(adminapi.MethodCheckTables, forward[adminapi.CheckTablesRequest](m, adminapi.MethodCheckTables))
 	member("drain", forward[adminapi.DrainRequest](m, "drain"))
 	member("remove", adminapi.Serve(m.remove))
 	member("maintain", forward[adminapi.MaintenanceRequest](m, "maintain"))

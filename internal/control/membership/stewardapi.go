@@ -32,6 +32,15 @@ func (m *Member) stewardMethods() map[string]http.Handler {
 		"status": look(m, func(c core, now time.Time, _ none) adminapi.Status { return c.Status(now, true) }),
 		"ranges": look(m, func(c core, now time.Time, _ none) []adminapi.RangeStatus { return c.Ranges(now) }),
 
+		adminapi.MethodCheckTables: change(m, func(c core, now time.Time, req adminapi.CheckTablesRequest) (*cell.Delta, error) {
+			for _, spec := range req.Tables {
+				if _, err := c.CreateTable(now, spec); err != nil {
+					return nil, err
+				}
+			}
+			return nil, nil // The changes that CreateTable proposes are discarded.
+		}),
+
 		"create-table": change(m, core.CreateTable),
 		"maintain":     change(m, core.Maintain),
 		"drain":        change(m, func(c core, _ time.Time, req adminapi.DrainRequest) (*cell.Delta, error) { return c.Drain(req) }),

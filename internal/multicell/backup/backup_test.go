@@ -99,6 +99,9 @@ func TestALaterFormatIsNotCalledDamage(t *testing.T) {
 type layoutOnly Layout
 
 func (l layoutOnly) Call(_ context.Context, method string, _, reply any) error {
+	if method == adminapi.MethodCheckTables {
+		return nil
+	}
 	if method != MethodLayout {
 		return adminapi.Errorf(adminapi.Invalid, "unexpected", "%s", method)
 	}

@@ -31,6 +31,11 @@ func Create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, manifestFile)), os.RemoveAll(filepath.Join(dir, rowsFolder)))
 	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := call[struct{}](ctx, f, MethodEnd, Named{m.ID}); err != nil {
+		o.Notice("The backup is whole, but the event log may show only that it began.")
+	}
 	return m, nil
 }
 
@@ -50,15 +55,25 @@ func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 	if _, err := call[struct{}](ctx, f, MethodBegin, Named{m.ID}); err != nil {
 		return nil, err
 	}
-	c.parts = layout.Parts
 	defer c.release(ctx)
-	if err := c.take(ctx); err != nil {
-		return nil, err
+	for {
+		c.parts = layout.Parts
+		if err := c.take(ctx); err != nil {
+			return nil, err
+		}
+		m.Cut, m.Tables = c.at, layout.Tables
+		r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
+		m.Files, err = r.readAll(ctx)
+		if !errors.Is(err, errNewTable) {
+			return m, err
+		}
+		// Nothing has been read yet.
+		o.Notice("A table has just been created, so the backup is taking a later cut.")
+		layout, err = call[Layout](ctx, f, MethodLayout, nil)
+		if err != nil {
+			return nil, err
+		}
 	}
-	m.Cut, m.Tables = c.at, layout.Tables
-	r := reader{cut: c, dir: dir, tables: len(m.Tables), pacer: o.pacer(), meter: o.meter("reading"), done: make([]atomic.Bool, len(c.parts))}
-	m.Files, err = r.readAll(ctx)
-	return m, err
 }
 
 // A reader copies the rows of a cut into files, one for each part.
@@ -87,6 +102,9 @@ func (r *reader) readAll(ctx context.Context) ([]File, error) {
 	defer keeper.Wait()
 	defer stop(nil)
 
+	if err := r.checkTables(ctx); err != nil {
+		return nil, err
+	}
 	files := make([]File, len(r.parts))
 	err := inEachCell(ctx, r.parts, readsAtOnce, func(ctx context.Context, i int) error {
 		p := r.parts[i]

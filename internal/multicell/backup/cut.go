@@ -56,6 +56,29 @@ func (c *cut) mark(ctx context.Context, parts []Part, atLeast kv.Timestamp) erro
 	})
 }
 
+// errNewTable says that a cut must be taken again, because it does not cover every table.
+var errNewTable = errors.New("a table was created while the cut was being taken")
+
+// checkTables waits until every range has passed the cut, and then fails if the fleet has a table that the cut lacks.
+// Such a table may hold writes from before the cut. One that is created later cannot.
+func (c *cut) checkTables(ctx context.Context) error {
+	await := eval.Step{Verb: eval.Await, Backup: c.backup, At: c.at}
+	err := c.visit(ctx, c.parts, await, func(i int, r eval.Report) error { return refusal(c.parts[i], r.Verdict) })
+	if err != nil {
+		return err
+	}
+	layout, err := call[Layout](ctx, c.fleet, MethodLayout, nil)
+	if err != nil {
+		return err
+	}
+	for _, table := range layout.Tables {
+		if !slices.ContainsFunc(c.parts, func(p Part) bool { return p.Table == table.Name }) {
+			return errNewTable
+		}
+	}
+	return nil
+}
+
 func refusal(p Part, verdict eval.Verdict) error {
 	switch verdict {
 	case eval.Taken:
@@ -136,7 +159,7 @@ func hasMoved(ctx context.Context, f Fleet, p Part) bool {
 		return false
 	}
 	now, ok := layout.partAt(p.Table, p.Bounds.First)
-	return ok && (now.Cell != p.Cell || now.Bounds.Table != p.Bounds.Table)
+	return ok && !now.sameCopy(p)
 }
 
 func hasCode(err error, code string) bool {

@@ -29,6 +29,7 @@ const (
 	MethodLayout       = "backup-layout"
 	MethodStep         = "backup-step"
 	MethodBegin        = "backup-begin" // It only tells the event log.
+	MethodEnd          = "backup-end"   // So does this one, once the backup is whole.
 	MethodBeginRestore = "restore-begin"
 	MethodEndRestore   = "restore-end"
 )
@@ -51,6 +52,12 @@ type Part struct {
 
 func (p Part) String() string {
 	return fmt.Sprintf("table %s in %s, from position %016x", p.Table, p.Cell, uint64(p.Bounds.First))
+}
+
+// sameCopy reports whether two parts are in the same copy of their table. The copy that a failover retires never
+// serves again.
+func (p Part) sameCopy(other Part) bool {
+	return p.Cell == other.Cell && p.Bounds.Table == other.Bounds.Table
 }
 
 // A StepRequest takes a step to a range in some cell.

@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -14,14 +16,71 @@ const (
 
 	// A step that fails has the layout fetched again, unless it is this fresh.
 	layoutLasts = time.Second
+
+	// A healthy standby has a write within a second, so only a longer wait is worth a notice.
+	mentionStandbysAfter = 3 * time.Second
 )
 
+// A loading is one file, and where its rows have been stored.
+type loading struct {
+	File
+	homes []Part // Each begins at the first row that went there.
+}
+
+// loadAll returns once every row is in its present home, and in that home's standby.
+//
+// A failover drops rows that the old home had acknowledged. So after each pass, the files that went to a copy which is no
+// longer a home are loaded again. That is safe, because a load never replaces a key. The standbys are waited for first:
+// a failover that the last check of the homes comes too early to see then keeps every row.
 func (r *Restore) loadAll(ctx context.Context) error {
-	m, pacer, meter := r.Manifest, r.options.pacer(), r.options.meter("restoring")
-	_, size := m.Totals()
-	err := each(ctx, len(m.Files), loadsAtOnce, func(ctx context.Context, i int) error {
-		return m.Files[i].read(r.dir, func(b block) error {
-			err := r.load(ctx, m.Files[i].Table, b.rows, pacer)
+	var files []*loading
+	for _, f := range r.Manifest.Files {
+		files = append(files, &loading{File: f})
+	}
+	for due := files; len(due) > 0; {
+		if err := r.loadFiles(ctx, due); err != nil {
+			return err
+		}
+		if err := r.awaitStandbys(ctx, due); err != nil {
+			return err
+		}
+		layout, err := call[Layout](ctx, r.fleet, MethodLayout, nil)
+		if err != nil {
+			return err
+		}
+		r.layout = layout
+		due = slices.DeleteFunc(slices.Clone(files), func(f *loading) bool { return layout.hasHomes(f.homes) })
+		if len(due) > 0 {
+			r.options.Notice("A span has changed its home, which may have dropped keys, so those are being loaded again.")
+		}
+	}
+	return nil
+}
+
+// hasHomes reports whether all the positions of some parts are still served by the same copies.
+func (l *Layout) hasHomes(parts []Part) bool {
+	for _, was := range parts {
+		for _, now := range l.Parts {
+			overlaps := now.Table == was.Table && now.Bounds.First <= was.Bounds.Last && was.Bounds.First <= now.Bounds.Last
+			if overlaps && !now.sameCopy(was) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
+	pacer, meter := r.options.pacer(), r.options.meter("restoring")
+	var size int64
+	for _, f := range files {
+		size += f.Size
+	}
+	err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
+		f := files[i]
+		f.homes = nil
+		return f.read(r.dir, func(b block) error {
+			err := r.load(ctx, f, b.rows, pacer)
 			if err == nil {
 				meter.add(float64(b.size)/float64(size), len(b.rows), b.encoded)
 			}
@@ -35,22 +94,77 @@ func (r *Restore) loadAll(ctx context.Context) error {
 }
 
 // load offers rows to the range of the first, which takes as many as are its own.
-func (r *Restore) load(ctx context.Context, table string, rows []eval.Keyed, pacer *pacer) error {
+func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer *pacer) error {
 	for len(rows) > 0 {
 		var encoded []byte
 		for _, row := range rows {
 			encoded = eval.AppendBackedUp(encoded, row)
 		}
-		p, reply, err := r.stepAt(ctx, table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, encoded)
+		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, encoded)
 		if err == nil {
 			err = sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded))
 		}
 		if err != nil {
 			return err
 		}
+		f.noteHome(p)
 		rows = rows[reply.Rows:]
 	}
 	return nil
+}
+
+func (f *loading) noteHome(p Part) {
+	covers := func(known Part) bool {
+		return known.sameCopy(p) && known.Bounds.First <= p.Bounds.First && p.Bounds.Last <= known.Bounds.Last
+	}
+	if !slices.ContainsFunc(f.homes, covers) {
+		f.homes = append(f.homes, p)
+	}
+}
+
+// awaitStandbys returns once the standby of every range that took some of the files' rows has them too.
+func (r *Restore) awaitStandbys(ctx context.Context, files []*loading) error {
+	if r.layout.Alone {
+		return nil
+	}
+	var parts []Part
+	for _, f := range files {
+		parts = append(parts, f.homes...)
+	}
+	slow := time.AfterFunc(mentionStandbysAfter, func() {
+		r.options.Notice("The keys are loaded, and the restore is waiting for the standbys to have them.")
+	})
+	defer slow.Stop()
+	return inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
+		for first := parts[i].Bounds.First; ; {
+			last, err := r.awaitStandby(ctx, parts[i].Table, first)
+			if err != nil || last >= parts[i].Bounds.Last {
+				return err
+			}
+			first = last + 1
+		}
+	})
+}
+
+// awaitStandby waits for the standby of the range at a position, for as long as that standby makes progress.
+// It returns the last position that this covers.
+func (r *Restore) awaitStandby(ctx context.Context, table string, at keyspace.Position) (keyspace.Position, error) {
+	_, before, err := r.stepAt(ctx, table, at, eval.Step{Verb: eval.Look}, nil)
+	if err != nil {
+		return 0, err
+	}
+	confirm := eval.Step{Verb: eval.Confirm, At: before.Clock}
+	for copied := before.Copied; ; {
+		p, reply, err := r.stepAt(ctx, table, at, confirm, nil)
+		if reply.Verdict != eval.Lagging || ctx.Err() != nil {
+			return min(before.Last, reply.Last), err
+		}
+		if reply.Copied <= copied {
+			return 0, adminapi.Errorf(adminapi.Refused, CodeUnavailable,
+				"the standby of %v, lacks restored keys, and has not advanced for %v", p, patience)
+		}
+		copied = reply.Copied
+	}
 }
 
 // stepAt takes a step wherever a position's home is by now.

@@ -48,6 +48,10 @@ func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err 
 	for i := 0; i < len(r.Manifest.Tables) && err == nil; i++ {
 		err = r.planTable(r.Manifest.Tables[i])
 	}
+	if err == nil && len(r.Creates) > 0 {
+		// Only those who would create the tables know whether there are nodes for them.
+		_, err = call[struct{}](ctx, f, adminapi.MethodCheckTables, adminapi.CheckTablesRequest{Tables: r.Creates})
+	}
 	return r, err
 }
 
@@ -104,23 +108,30 @@ func (r *Restore) planTable(spec adminapi.TableSpec) error {
 	return nil
 }
 
-// ErrInterrupted is in the error of a Run that may have stored some keys.
+// ErrInterrupted is in the error of a Run that may have made some tables, or stored some keys.
 var ErrInterrupted = errors.New("the restore did not finish")
 
 // ErrEndUnconfirmed is in it too if only the last step failed. The fleet may have taken that step,
 // and then refuses a repeat, as it refuses any restore into tables that have keys.
 var ErrEndUnconfirmed = errors.New("every key is stored, but the fleet has not confirmed the end of the restore")
 
+// changedNothing reports whether a call was refused, and not merely given up after attempts that had no answer.
+func changedNothing(err error) bool { return isFinal(err) && !hasCode(err, CodeUnavailable) }
+
 // Run makes the tables, and fills them. If it fails, it can be planned and run again.
 func (r *Restore) Run(ctx context.Context) error {
-	for _, spec := range r.Creates {
-		if _, err := call[struct{}](ctx, r.fleet, "create-table", spec); err != nil {
+	for i, spec := range r.Creates {
+		_, err := call[struct{}](ctx, r.fleet, "create-table", spec)
+		if i == 0 && changedNothing(err) {
 			return err
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInterrupted, err)
 		}
 	}
 	// From here on, the fleet knows that the keys in those tables are this backup's.
 	_, err := call[struct{}](ctx, r.fleet, MethodBeginRestore, Named{r.Manifest.ID})
-	if isFinal(err) && !hasCode(err, CodeUnavailable) {
+	if len(r.Creates) == 0 && changedNothing(err) {
 		return err
 	}
 	if err == nil {

@@ -16,6 +16,7 @@ const (
 	MethodOverview    = "overview"     // Nothing, and an Overview.
 	MethodLocate      = "locate"       // A table's name, and a *fleet.Map without the other tables' spans.
 	MethodCreateTable = "create-table" // TableSpec, Progress.
+	MethodCheckTables = "check-tables" // CheckTablesRequest, and nothing.
 	MethodDrain       = "drain"        // CellRequest, Progress.
 	MethodFailback    = "failback"     // CellRequest, Progress.
 	MethodFailover    = "failover"     // FailoverRequest, Failover. It takes over fleet.LeaseWait.
@@ -32,6 +33,7 @@ func (d *Directory) Methods() actor.Methods {
 		MethodOverview:     actor.Typed(d.overview),
 		MethodMap:          actor.Typed(d.confirmedMap),
 		MethodCreateTable:  decision(d, (*draft).provideTable),
+		MethodCheckTables:  actor.Typed(d.checkTables),
 		MethodDrain:        d.reassignment(fleet.Draining, (*draft).drain),
 		MethodFailback:     d.reassignment(fleet.Active, (*draft).failback),
 		MethodForget:       decision(d, (*draft).forget),
@@ -85,6 +87,20 @@ func (d *Directory) reassignment(duty fleet.Duty, rule func(*draft, adminapi.Cel
 		}
 		return decide(t, d, rule, req)
 	})
+}
+
+// checkTables creates tables in a draft that is never stored.
+func (d *Directory) checkTables(t *actor.Task, req adminapi.CheckTablesRequest) (none struct{}, _ error) {
+	if _, err := d.confirmedMap(t, none); err != nil {
+		return none, err
+	}
+	trial := d.draft(t)
+	for _, spec := range req.Tables {
+		if _, err := trial.provideTable(spec); err != nil {
+			return none, err
+		}
+	}
+	return none, nil
 }
 
 func (d *draft) provideTable(spec adminapi.TableSpec) (adminapi.Progress, error) {

@@ -132,6 +132,14 @@ type TableSpec struct {
 	LagLimit  Millis   `json:"lag_limit_ms,omitempty"` // Zero for none.
 }
 
+// MethodCheckTables takes a CheckTablesRequest. It fails as creating those tables would, and changes nothing.
+const MethodCheckTables = "check-tables"
+
+// A CheckTablesRequest lists tables that the caller means to create.
+type CheckTablesRequest struct {
+	Tables []TableSpec `json:"tables"`
+}
+
 // Usage is what one node's process has consumed since it started.
 type Usage struct {
 	Node       string  `json:"node"`

@@ -16,7 +16,7 @@ type Event struct {
 	Subject string    `json:"subject,omitempty"`
 	Detail  string    `json:"detail,omitempty"`
 
-	// Outcome is OutcomeStarted, OutcomeDone, OutcomePromoted, or the code of an error.
+	// Outcome is OutcomeStarted, OutcomeDone, OutcomeAccepted, OutcomePromoted, or the code of an error.
 	Outcome string `json:"outcome"`
 
 	// Failover is set in the event that the directory adds when it promotes standbys.
@@ -27,6 +27,9 @@ type Event struct {
 const (
 	OutcomeStarted = "started"
 	OutcomeDone    = "done"
+
+	// OutcomeAccepted ends the event of a request that only begins some work. It does not say whether that work ended.
+	OutcomeAccepted = "accepted"
 
 	// OutcomePromoted marks the directory's own event for a failover, which has the figures.
 	OutcomePromoted = "promoted"

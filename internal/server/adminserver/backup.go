@@ -25,6 +25,7 @@ func (d *Door) backupHandlers() map[string]http.Handler {
 		backup.MethodLayout:       adminapi.Serve(d.layout),
 		backup.MethodStep:         adminapi.ServeUpTo(backup.MaxStepSize, d.step),
 		backup.MethodBegin:        adminapi.Serve(func(context.Context, backup.Named) (none struct{}, _ error) { return }),
+		backup.MethodEnd:          adminapi.Serve(func(context.Context, backup.Named) (none struct{}, _ error) { return }),
 		backup.MethodBeginRestore: adminapi.Serve(d.beginRestore),
 		backup.MethodEndRestore:   adminapi.Serve(d.endRestore),
 	}

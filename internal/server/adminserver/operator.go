@@ -122,6 +122,7 @@ func (d *Door) Handler() http.Handler {
 	if !d.alone() {
 		handle("tables", adminapi.Serve(d.tables))
 		handle("create-table", adminapi.Serve(d.createTable))
+		handle(adminapi.MethodCheckTables, relay[adminapi.CheckTablesRequest, struct{}](d, directory.MethodCheckTables))
 	}
 	return mux
 }

@@ -29,6 +29,13 @@ func needs(need access.Need) rule { return rule{need: need} }
 
 func (r rule) logged(as string) rule { r.action.Name = as; return r }
 
+// begins is logged for a request whose work goes on after it has been answered.
+func (r rule) begins(as string) rule {
+	r.action.Name = as
+	r.action.Begins = true
+	return r
+}
+
 func (r rule) unless(harmless func([]byte) bool) rule { r.action.Harmless = harmless; return r }
 
 var (
@@ -68,31 +75,33 @@ var rules = map[string]rule{
 
 	method + "job-status":          needs(access.Jobs), // A spec may hold secrets.
 	method + adminapi.MethodOutput: needs(access.Jobs),
-	method + "submit-job":          needs(access.Jobs).logged("job run"),
-	method + "stop-job":            needs(access.Jobs).logged("job stop"),
-	method + "scale-job":           needs(access.Jobs).logged("job scale"),
+	method + "submit-job":          needs(access.Jobs).begins("job run"),
+	method + "stop-job":            needs(access.Jobs).begins("job stop"),
+	method + "scale-job":           needs(access.Jobs).begins("job scale"),
 
 	"/debug/pprof/":         needs(access.Admin),
 	method + "salvage":      needs(access.Admin),
 	method + "init":         needs(access.Admin).logged("cell init"),
 	method + "create-table": needs(access.Admin).logged("table create"),
-	method + "drain":        needs(access.Admin).logged("node drain"),
+	method + "drain":        needs(access.Admin).begins("node drain"),
 	method + "remove":       needs(access.Admin).logged("node remove"),
 	method + "trust":        needs(access.Admin).logged("node trust"),
 	method + "maintain":     needs(access.Admin).logged("maintenance"),
 	method + "failover":     needs(access.Admin).logged("cell failover").unless(dryRun),
-	method + "drain-cell":   needs(access.Admin).logged("cell drain").unless(watching),
-	method + "failback":     needs(access.Admin).logged("cell failback").unless(watching),
+	method + "drain-cell":   needs(access.Admin).begins("cell drain").unless(watching),
+	method + "failback":     needs(access.Admin).begins("cell failback").unless(watching),
 	method + "forget":       needs(access.Admin).logged("cell forget"),
 	method + "vouch":        needs(access.Admin).logged("cell vouch"),
-	method + "create-loan":  needs(access.Admin).logged("loan create"),
-	method + "return-loan":  needs(access.Admin).logged("loan return"),
+	method + "create-loan":  needs(access.Admin).begins("loan create"),
+	method + "return-loan":  needs(access.Admin).begins("loan return"),
 
-	method + backup.MethodLayout:       needs(access.Admin),
-	method + backup.MethodStep:         needs(access.Admin),
-	method + backup.MethodBegin:        needs(access.Admin).logged("backup create"),
-	method + backup.MethodBeginRestore: needs(access.Admin).logged("backup restore"),
-	method + backup.MethodEndRestore:   needs(access.Admin).logged("backup restored"),
+	method + backup.MethodLayout:        needs(access.Admin),
+	method + backup.MethodStep:          needs(access.Admin),
+	method + backup.MethodBegin:         needs(access.Admin).begins("backup create"),
+	method + backup.MethodEnd:           needs(access.Admin).logged("backup created"),
+	method + adminapi.MethodCheckTables: needs(access.Admin),
+	method + backup.MethodBeginRestore:  needs(access.Admin).begins("backup restore"),
+	method + backup.MethodEndRestore:    needs(access.Admin).logged("backup restored"),
 
 	method + adminapi.MethodTokens:      needs(access.Admin),
 	method + adminapi.MethodCreateToken: needs(access.Admin).logged("token create"),

@@ -27,13 +27,15 @@ type Step struct {
 // A Verb says what a Step does.
 type Verb string
 
-// A backup takes the first four in order.
+// A backup takes the first five in order, and a restore the last two.
 const (
 	Look    Verb = "look" // Only report.
 	Mark    Verb = "mark"
+	Await   Verb = "await" // Only report whether the range has passed the cut, as Read does first.
 	Read    Verb = "read"
 	Release Verb = "release"
-	Load    Verb = "load" // Store the rows that come with it, where their keys are absent.
+	Load    Verb = "load"    // Store the rows that come with it, where their keys are absent.
+	Confirm Verb = "confirm" // Only report whether a failover would keep the range's writes up to At.
 )
 
 // Command returns the command that takes a step. Those that carry rows are batch work.
@@ -54,7 +56,7 @@ const (
 	Taken   Verdict = "taken"    // It has another backup's.
 	NotHome Verdict = "not_home" // It does not serve these keys, or not just now.
 	Full    Verdict = "full"     // Its disks have no room.
-	Lagging Verdict = "lagging"  // Its standby is further behind than its table allows.
+	Lagging Verdict = "lagging"  // Its standby is further behind than its table allows, or than Confirm asks.
 )
 
 // A Report answers a Step.
@@ -63,6 +65,9 @@ type Report struct {
 	Last    keyspace.Position // The step reached no further than this.
 	Clock   kv.Timestamp
 	Crowded bool `json:",omitempty"` // Clients or the standby are feeling the load.
+
+	// Copied is the clock up to which the standby and any incoming copy have the range's writes.
+	Copied kv.Timestamp `json:",omitempty"`
 
 	HasRows bool   `json:",omitempty"` // Look.
 	Rows    int    `json:",omitempty"` // How many Read returns, or Load has dealt with.
@@ -118,6 +123,13 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 		report.HasRows, err = e.hasRows(bounds)
 	case s.Verb == Mark && s.At > 0:
 		report.Verdict = e.mark(s)
+	case s.Verb == Await:
+		report.Verdict = e.passedCut(s)
+	case s.Verb == Confirm:
+		outbox := &meta.Span.Outbox
+		if outbox.protected() && !e.Copied(min(s.At, outbox.Last)) {
+			report.Verdict = Lagging
+		}
 	case s.Verb == Read:
 		out, err = e.read(s, bounds, &report)
 	case s.Verb == Load && full:
@@ -128,6 +140,9 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 		return nil, nil, nil
 	}
 	report.Clock = meta.Clock
+	if slowest := meta.Span.Outbox.slowest(); slowest != nil {
+		report.Copied = slowest.Copied
+	}
 	return report, out, err
 }
 

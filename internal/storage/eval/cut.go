@@ -74,16 +74,25 @@ const pageSize = 64 << 10
 // rows, and each of those may end with a row of the largest size.
 const MaxBackupPageSize = 2 * (pageSize + maxRowSize)
 
-// read returns the next rows as they were at the cut.
-func (e *Evaluator) read(s Step, bounds keyspace.Bounds, report *Report) (rows []byte, err error) {
+// passedCut returns Done if the range has a step's cut, and can take no more writes within it.
+func (e *Evaluator) passedCut(s Step) Verdict {
 	meta := &e.batch.Meta
 	if cut := meta.Span.Cut; cut.At == 0 || cut.Backup != s.Backup || cut.At != s.At {
-		report.Verdict = Missed
-		return nil, nil
+		return Missed
 	}
 	if e.view.stored < s.At {
 		// Once the store has an entry from beyond the cut, no leader can stamp a write within it.
-		report.Verdict, e.stamp = Early, e.stamp || meta.Clock >= s.At
+		e.stamp = e.stamp || meta.Clock >= s.At
+		return Early
+	}
+	return Done
+}
+
+// read returns the next rows as they were at the cut.
+func (e *Evaluator) read(s Step, bounds keyspace.Bounds, report *Report) (rows []byte, err error) {
+	meta := &e.batch.Meta
+	report.Verdict = e.passedCut(s)
+	if report.Verdict != Done {
 		return nil, nil
 	}
 	// A row that is replaced between these two reads is in both, and never in neither.

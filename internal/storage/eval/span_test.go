@@ -307,6 +307,27 @@ func TestSalvageListsAClientsDeletesAndNotTheSweeps(t *testing.T) {
 	}
 }
 
+func TestARangeConfirmsOnlyWhatItsStandbyHas(t *testing.T) {
+	confirm := func(r copyRig, at kv.Timestamp) eval.Verdict {
+		report, _ := control[eval.Report](r, eval.Control{Step: &eval.Step{Verb: eval.Confirm, Bounds: wholeCopy, At: at}})
+		return report.Verdict
+	}
+	alone := newHome(t)
+	if verdict := confirm(alone, alone.write("k", "v").Clock); verdict != eval.Done {
+		t.Errorf("with no standby: %s", verdict)
+	}
+	r := newHome(t, standbyCopy)
+	first, second := r.write("k", "first").Clock, r.write("k", "second").Clock
+	r.pull(eval.Pull{Follower: standbyCopy, Copied: first})
+	if a, b := confirm(r, first), confirm(r, second); a != eval.Done || b != eval.Lagging {
+		t.Errorf("the copied write is %s, and the other %s", a, b)
+	}
+	r.pull(eval.Pull{Follower: standbyCopy, Copied: second})
+	if verdict := confirm(r, second.Add(time.Minute)); verdict != eval.Done {
+		t.Errorf("with nothing left to copy: %s", verdict)
+	}
+}
+
 func TestAHomesLagRestsOnlyOnItsOwnTenure(t *testing.T) {
 	r := newHome(t, standbyCopy)
 	heard, _ := r.pull(eval.Pull{Follower: standbyCopy})

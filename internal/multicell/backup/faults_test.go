@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/bubble"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+// A failingFleet has one span, whose standby gets the home's keys only when the test says so.
+type failingFleet struct {
+	mu            sync.Mutex
+	failedOver    bool
+	home, standby map[string]bool
+	copied        kv.Timestamp
+	restoring     string
+
+	before func(method string, verb eval.Verb) // It is called first in each call.
+}
+
+func newFailingFleet() *failingFleet {
+	return &failingFleet{home: map[string]bool{}, standby: map[string]bool{}}
+}
+
+func (f *failingFleet) catchUp() { f.standby = maps.Clone(f.home) }
+
+// failOver promotes the standby, which then has none of its own.
+func (f *failingFleet) failOver() {
+	if !f.failedOver {
+		f.failedOver = true
+		f.home = f.standby
+	}
+}
+
+func (f *failingFleet) part() Part {
+	if f.failedOver {
+		return Part{Table: "t", Cell: "west-1", Bounds: keyspace.Whole(fleet.FirstCopy + 1)}
+	}
+	return Part{Table: "t", Cell: "east-1", Bounds: keyspace.Whole(fleet.FirstCopy)}
+}
+
+func (f *failingFleet) Call(_ context.Context, method string, request, reply any) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	req, _ := request.(StepRequest)
+	f.before(method, req.Step.Verb)
+	switch method {
+	case MethodLayout:
+		*reply.(*Layout) = Layout{Tables: []adminapi.TableSpec{{Name: "t"}}, Parts: []Part{f.part()}, Restoring: f.restoring}
+	case MethodBeginRestore:
+		f.restoring = request.(Named).Backup
+	case MethodEndRestore:
+		f.restoring = ""
+	case MethodStep:
+		if req.Cell != f.part().Cell {
+			return errors.New("the cell does not answer")
+		}
+		rows, err := eval.ParseBackedUp(req.Rows)
+		for _, row := range rows {
+			f.home[string(row.Key)] = true
+		}
+		report := eval.Report{Verdict: eval.Done, Last: req.Step.Bounds.Last, Rows: len(rows), Copied: f.copied}
+		report.HasRows = len(f.home) > 0
+		if req.Step.Verb == eval.Confirm && !f.failedOver && len(f.standby) < len(f.home) {
+			report.Verdict = eval.Lagging
+		}
+		reply.(*StepReply).Report = report
+		return err
+	}
+	return nil
+}
+
+func restoreInto(t *testing.T, f Fleet, dir string) error {
+	r, err := Plan(t.Context(), f, dir, quiet)
+	must(t, err)
+	return r.Run(t.Context())
+}
+
+// The failover comes before each of the restore's calls in turn, and at last just after the restore has ended.
+func TestARestoreThatSucceedsAcrossAFailoverHasStoredEveryKey(t *testing.T) {
+	dir, m := smallBackup(t, adminapi.TableSpec{Name: "t"})
+	want, _ := m.Totals()
+	for failAt, ended := 1, false; !ended; failAt++ {
+		bubble.Test(t, func(t *testing.T) {
+			f := newFailingFleet()
+			calls, confirms := 0, 0
+			f.before = func(_ string, verb eval.Verb) {
+				calls++
+				if calls == failAt {
+					f.failOver()
+				}
+				if verb == eval.Confirm {
+					confirms++
+				}
+				if confirms > 8 {
+					f.catchUp()
+				}
+			}
+			must(t, restoreInto(t, f, dir))
+			ended = !f.failedOver
+			f.failOver()
+			if int64(len(f.home)) != want {
+				t.Errorf("with a failover at call %d of %d, the fleet has %d of %d keys", failAt, calls, len(f.home), want)
+			}
+		})
+	}
+}
+
+func TestARestoreWaitsForASlowStandbyAndCanBeRepeatedAfterADeadOne(t *testing.T) {
+	dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
+	bubble.Test(t, func(t *testing.T) {
+		f := newFailingFleet()
+		f.before = func(string, eval.Verb) {}
+		if err := restoreInto(t, f, dir); !errors.Is(err, ErrInterrupted) || errors.Is(err, ErrEndUnconfirmed) {
+			t.Fatalf("with a standby that gets nothing, the restore gave %v", err)
+		}
+		began := time.Now()
+		f.before = func(string, eval.Verb) {
+			f.copied++
+			if time.Since(began) > 3*patience {
+				f.catchUp()
+			}
+		}
+		must(t, restoreInto(t, f, dir))
+		if len(f.standby) == 0 {
+			t.Error("the restore did not wait for the standby")
+		}
+	})
+}
+
+// A growingFleet has empty tables, whose ranges pass a cut once they have been asked a few times. It gains a table
+// at the first step with some verb.
+type growingFleet struct {
+	mu      sync.Mutex
+	tables  []string
+	growsAt eval.Verb
+	early   int // How many more times a range says that the cut is still ahead.
+	calls   []string
+
+	losesCut bool
+}
+
+func (f *growingFleet) Call(_ context.Context, method string, request, reply any) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.calls = append(f.calls, method)
+	if method == MethodLayout {
+		layout := reply.(*Layout)
+		for i, name := range f.tables {
+			layout.Tables = append(layout.Tables, adminapi.TableSpec{Name: name})
+			layout.Parts = append(layout.Parts, Part{Table: name, Bounds: keyspace.Whole(keyspace.TableID(i + 1))})
+		}
+	}
+	req, isStep := request.(StepRequest)
+	if !isStep {
+		return nil
+	}
+	report := eval.Report{Verdict: eval.Done, Last: req.Step.Bounds.Last}
+	verb := req.Step.Verb
+	if (verb == eval.Await || verb == eval.Read) && f.early > 0 {
+		f.early--
+		report.Verdict = eval.Early
+		verb = eval.Await
+	}
+	if verb == f.growsAt && len(f.tables) == 1 {
+		f.tables = append(f.tables, "new")
+	}
+	if verb == eval.Read && f.losesCut {
+		report.Verdict = eval.Missed
+	}
+	reply.(*StepReply).Report = report
+	return nil
+}
+
+func TestABackupHasEveryTableFromBeforeItsCut(t *testing.T) {
+	for growsAt, want := range map[eval.Verb]int{eval.Look: 2, eval.Mark: 2, eval.Await: 2, eval.Read: 1} {
+		bubble.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			_, err := Create(t.Context(), &growingFleet{tables: []string{"old"}, growsAt: growsAt, early: 3}, dir, quiet)
+			must(t, err)
+			m, err := Verify(t.Context(), dir, quiet)
+			must(t, err)
+			if len(m.Tables) != want {
+				t.Errorf("with a table that is created during %s, the backup has %v", growsAt, m.Tables)
+			}
+		})
+	}
+}
+
+func TestOnlyAWholeBackupIsReportedAsCreated(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		f := &growingFleet{tables: []string{"old"}, losesCut: fails}
+		_, err := Create(t.Context(), f, t.TempDir(), quiet)
+		if reported := slices.Contains(f.calls, MethodEnd); (err != nil) != fails || reported == fails {
+			t.Errorf("the backup gave %v, and made the calls %q", err, f.calls)
+		}
+	}
+}
