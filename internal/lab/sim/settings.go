@@ -67,3 +67,11 @@ func randomSettings(d dice) settings {
 	s.limits = randomNodeLimits(d)
 	return s
 }
+
+// makeRangesOutgrowTheirLimit has the controller split a range by its size. If that were left to chance, one series of
+// 36 seeds in four would have no such split.
+func (s *settings) makeRangesOutgrowTheirLimit() {
+	s.bulky = true
+	s.logSize *= 4
+	s.policy.SplitSize = 128 << 10
+}

@@ -34,10 +34,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		settings.makeRoomForLargeRequests()
 	}
 	if seed%12 == 2 {
-		// By chance alone, one series of 36 seeds in four has no range that grows large enough to be split.
-		settings.bulky = true
-		settings.logSize *= 4
-		settings.policy.SplitSize = 128 << 10
+		settings.makeRangesOutgrowTheirLimit()
 	}
 	return play(w, settings, func(s *site) {
 		if s.settings.nodes >= 5 && s.chance(0.7) {
