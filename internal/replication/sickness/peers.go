@@ -63,7 +63,13 @@ func (d *Detector) Heartbeat(to cell.NodeID, now time.Duration) Message {
 		m.Delays[resource] = max(d.history[resource].recent(now), d.peaks[resource].value(now))
 	}
 	m.Delays[Network] = d.networkDelay // Stalls are too rare for a history of a few windows.
-	if p := d.findPeer(to); p != nil && p.echo != 0 {
+	p := d.findPeer(to)
+	if p != nil && d.networkDelay != unknown && p.roundTrips.value()-d.usualRTT <= d.networkDelay {
+		// The link to this peer is not among the slower ones, so it is left out. The peer needs to know whether the
+		// links that it has no part in are slow too, and must learn that before its own stalls make it sick.
+		m.Delays[Network] = d.nextNetworkDelay
+	}
+	if p != nil && p.echo != 0 {
 		m.Echo = p.echo
 		m.Held = now - p.echoArrived
 		p.echo = 0
@@ -119,5 +125,7 @@ func (d *Detector) updateNetworkDelay() {
 		return
 	}
 	slices.Sort(worst)
-	d.networkDelay = max(time.Microsecond, worst[(len(worst)-1)/2]-d.usualRTT)
+	middle := (len(worst) - 1) / 2
+	d.networkDelay = max(time.Microsecond, worst[middle]-d.usualRTT)
+	d.nextNetworkDelay = max(time.Microsecond, worst[middle+1]-d.usualRTT)
 }

@@ -106,8 +106,9 @@ type Detector struct {
 	probation probation
 	hungUntil time.Duration
 
-	usualRTT     time.Duration
-	networkDelay time.Duration // See updateNetworkDelay.
+	usualRTT         time.Duration
+	networkDelay     time.Duration // See updateNetworkDelay.
+	nextNetworkDelay time.Duration // That of the next slower link.
 }
 
 // A window holds the samples of about one windowLength.
