@@ -127,7 +127,8 @@ func (w *Warden) enrol(ctx context.Context) error {
 		err := w.askSigners(func(addr string, req ca.Request, reply *certification) error {
 			ctx, cancel := context.WithTimeout(ctx, signingPatience)
 			defer cancel()
-			return adminapi.Client{Addr: addr, Token: w.cfg.JoinToken}.Call(ctx, MethodCertify, req, reply)
+			web := adminapi.WithinFleet(adminapi.HTTPFor(w.cfg.JoinToken), w.cfg.Member)
+			return adminapi.Client{Addr: addr, Token: w.cfg.JoinToken, HTTP: web}.Call(ctx, MethodCertify, req, reply)
 		})
 		if err == nil || errors.Is(err, errTurnedDown) {
 			return err

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/auth/ca"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/gossip"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	Addr     string   // Where others reach it.
 	Contacts []string // Where it may find a signer.
 	Dir      string   // The data folder.
+
+	Member adminapi.FleetMember // Keeps the keyrings of two fleets apart. Nil for no such check.
 
 	Dial   wire.DialFunc // Without TLS.
 	Logger *slog.Logger
@@ -86,7 +89,7 @@ func Open(ctx context.Context, cfg Config, fleet Fleet) (w *Warden, err error) {
 		}
 		w.dial = w.mutualDial()
 	}
-	w.caller = gossip.NewCaller(w.dial, cfg.NodeSecret)
+	w.caller = gossip.NewCaller(w.dial, cfg.NodeSecret).Within(cfg.Member)
 	return w, nil
 }
 

@@ -29,6 +29,16 @@ func (c *Core) Admit(n cell.Node) (*cell.Delta, error) {
 	return d, nil
 }
 
+// JoinFleet records the ID of the cell's fleet, unless the map has one.
+func (c *Core) JoinFleet(id string) *cell.Delta {
+	if c.m.Ledger.Fleet != "" {
+		return nil
+	}
+	d := c.m.Next()
+	d.Rows.Ledger.Fleet = id
+	return d
+}
+
 var tableName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
 // CreateTable lays a new table out over the live nodes.

@@ -22,6 +22,7 @@ const (
 	identityFile  = "identity.json"
 	mapFile       = "map.json"
 	fleetMapFile  = "fleet-map.json"
+	fleetIDFile   = "fleet-id.json"
 	processesFile = "processes.json"
 )
 

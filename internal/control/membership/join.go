@@ -80,6 +80,9 @@ func (m *Member) start(n cell.Node, found *cell.Map) error {
 	if n.Pool != m.cfg.Pool {
 		m.log.Warn("the cell decides a member's pool, so --pool is ignored", "pool", n.Pool)
 	}
+	if err := m.adoptCellsFleet(fleetOf(found)); err != nil {
+		return err
+	}
 	m.fixBoot(n.ID)
 	m.self = n.ID
 	if err := m.plane.Start(m.self, found, m.identity.Founding); err != nil {
@@ -96,6 +99,9 @@ func (m *Member) join(ctx context.Context, waited time.Duration) error {
 	var reason error = notYet("no join address is in cell " + m.cfg.Cell + "; if the cell is new, run `cellstone cell init`")
 	for _, g := range m.findMembers(ctx) {
 		if err := g.Settings.check(m.cfg); err != nil {
+			return err
+		}
+		if err := m.adoptCellsFleet(g.Fleet); err != nil {
 			return err
 		}
 		request := joinRequest{Known: m.identity.Node != 0, Node: m.ownNode()}

@@ -74,9 +74,10 @@ type Plane interface {
 type Config struct {
 	Name, Cell, Region, Domain, Pool string
 
-	Addr  string   // Where other nodes reach this one.
-	Join  []string // Addresses of nodes that are, or will be, in the cell.
-	Token string   // The nodes' secret, if they have no certificates.
+	Addr      string   // Where other nodes reach this one.
+	Join      []string // Addresses of nodes that are, or will be, in the cell.
+	Directory []string // Addresses of the directory's nodes, if the cell is in a fleet.
+	Token     string   // The nodes' secret, if they have no certificates.
 
 	// Removed, if set, is called once the map shows a removal that an operator has asked this node for.
 	Removed func(context.Context)
@@ -124,6 +125,7 @@ type Member struct {
 
 	folderCellID string // The cell that the data folder named when the process began.
 	processes    processTable
+	fleet        fleetBinding
 
 	learning sync.Mutex // Keeps the maps that the plane is given in order.
 	identity identity   // Belongs to Run until joined, and then to learning.
@@ -173,6 +175,7 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	if m.returned {
 		m.loadProcesses()
 	}
+	m.loadFleetID()
 	return m, nil
 }
 
@@ -212,6 +215,8 @@ func (m *Member) Run(ctx context.Context) error {
 		group.Go(func() error { return m.keepMapSaved(ctx) })
 		group.Go(func() error { return m.keepFleetMapSaved(ctx) })
 		group.Go(func() error { return m.keepProcessesSaved(ctx) })
+		group.Go(func() error { return m.settleFleet(ctx) })
+		group.Go(func() error { return m.checkDirectory(ctx) })
 		group.Go(func() error { return m.resumeFounding(ctx) })
 		err = group.Wait()
 	}

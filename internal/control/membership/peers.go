@@ -81,6 +81,7 @@ type greeting struct {
 	Cell     string `json:"cell"`
 	Addr     string `json:"addr"`
 	Instance uint64 `json:"instance"`
+	Fleet    string `json:"fleet,omitempty"`
 	Founding bool   `json:"founding,omitempty"`
 	Returned bool   `json:"returned,omitempty"` // It has a map on disk, even if it has yet to read it.
 
@@ -102,6 +103,7 @@ type address struct {
 
 func (m *Member) greeting() greeting {
 	g := greeting{Name: m.cfg.Name, Cell: m.cfg.Cell, Addr: m.cfg.Addr, Instance: m.instance, Founding: m.founding.Load(), Returned: m.returned}
+	g.Fleet = m.FleetID()
 	current := m.Map()
 	if current == nil {
 		return g

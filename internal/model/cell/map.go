@@ -113,6 +113,7 @@ type Ledger struct {
 	Totals      Counters    `json:"totals"`     // Over every run of every node.
 	Maintenance Maintenance `json:"maintenance,omitzero"`
 	Holdings    uint64      `json:"holdings,omitempty"` // The serial of the fleet map that the copies follow.
+	Fleet       string      `json:"fleet,omitempty"`    // The ID of the cell's fleet, once that has one. It never changes.
 }
 
 // Maintenance excuses one domain's absence for a while.

@@ -44,6 +44,9 @@ func (m *Map) Hears(cell string) bool { return slices.Contains(m.orEmpty().Heard
 // the directory or from a cell.
 func (m *Map) Believes(other *Map, from string) bool {
 	m, other = m.orEmpty(), other.orEmpty()
+	if m.Foreign(other) {
+		return false
+	}
 	if from == DirectoryCell {
 		return other.Era >= m.Era
 	}

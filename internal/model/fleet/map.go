@@ -74,11 +74,21 @@ type Map struct {
 	// Failovers are in order of cell and number. Those of one cell are all from one outage.
 	Failovers []Failover `json:"failovers,omitempty"`
 
+	// Fleet tells this fleet from any other, and outlives its directory. It is empty until the first table is laid
+	// out, and a new directory takes it from the first cell that has it.
+	Fleet string `json:"fleet,omitempty"`
+
 	Era   Era      `json:"era,omitempty"`
 	Heard []string `json:"heard,omitempty"` // By the directory, in this era. In order.
 }
 
 func (m *Map) orEmpty() *Map { return cmp.Or(m, new(Map)) }
+
+// Foreign reports whether two maps are known to be of different fleets. They must never be merged.
+func (m *Map) Foreign(other *Map) bool {
+	ours, theirs := m.orEmpty().Fleet, other.orEmpty().Fleet
+	return ours != "" && theirs != "" && ours != theirs
+}
 
 // Cell finds a cell by its name.
 func (m *Map) Cell(name string) (Cell, bool) {
@@ -122,7 +132,7 @@ func (m *Map) Merge(other *Map) *Map {
 	m, other = m.orEmpty(), other.orEmpty()
 	era, heard := mergeEras(m, other)
 	return &Map{
-		Era: era, Heard: heard,
+		Fleet: cmp.Or(m.Fleet, other.Fleet), Era: era, Heard: heard,
 		Cells: newest(slices.Concat(m.Cells, other.Cells),
 			func(a, b Cell) int { return cmp.Compare(a.Name, b.Name) },
 			func(a, b Cell) int { return cmp.Compare(a.Revision, b.Revision) }),

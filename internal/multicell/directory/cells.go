@@ -13,6 +13,9 @@ func (d *draft) admit(r fleet.Report) error {
 	if r.Cell == "" || r.Cell == fleet.DirectoryCell || r.CellID == "" || r.Region == "" {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", "a cell needs a region, and a name other than %q", fleet.DirectoryCell)
 	}
+	if d.Map.Foreign(r.Map) {
+		return adminapi.Errorf(adminapi.Refused, "wrong_fleet", "cell %s is part of another fleet; correct its --directory", r.Cell)
+	}
 	d.learn(r.Map)
 	c, known := d.Map.Cell(r.Cell)
 	switch {

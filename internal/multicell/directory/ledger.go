@@ -66,6 +66,7 @@ func (l ledger) clone() ledger {
 	if l.Map != nil {
 		m = &fleet.Map{Cells: slices.Clone(l.Map.Cells), Tables: slices.Clone(l.Map.Tables), Spans: slices.Clone(l.Map.Spans), Era: l.Map.Era, Heard: l.Map.Heard}
 		m.Failovers = slices.Clone(l.Map.Failovers)
+		m.Fleet = l.Map.Fleet
 	}
 	return ledger{
 		Format: ledgerFormat, Map: m, Boots: l.Boots,

@@ -101,7 +101,9 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 			first = last + 1
 		}
 	}
-	d.Map = d.Map.Merge(&fleet.Map{Tables: []fleet.Table{table}})
+	// The first table gives the fleet its ID. A cell's ID will do, because it is random and the cell is in no other fleet.
+	firstHome, _ := d.Map.Cell(homes[0])
+	d.Map = d.Map.Merge(&fleet.Map{Fleet: firstHome.CellID, Tables: []fleet.Table{table}})
 }
 
 func (d *draft) addSpan(s fleet.Span, standbys []string) {

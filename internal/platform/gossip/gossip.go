@@ -80,6 +80,12 @@ func NewCaller(dial wire.DialFunc, secret string) *Caller {
 	}}}
 }
 
+// Within confines the Caller to the nodes of one fleet, and returns it.
+func (c *Caller) Within(member adminapi.FleetMember) *Caller {
+	c.http = adminapi.WithinFleet(c.http, member)
+	return c
+}
+
 // Call calls a method of the admin protocol.
 func (c *Caller) Call(ctx context.Context, timeout time.Duration, addr, method string, request, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -42,7 +42,11 @@ func (o *office) newLink(l line) (context.Context, *link) {
 }
 
 func (o *office) hello() wire.Hello {
-	return wire.Hello{Purpose: wire.ForAgent, Token: o.cfg.Token, Cell: o.cell, CellID: o.atlas.wantID}
+	hello := wire.Hello{Purpose: wire.ForAgent, Token: o.cfg.Token, Cell: o.cell, CellID: o.atlas.wantID}
+	if o.cfg.FleetID != nil {
+		hello.Fleet = o.cfg.FleetID()
+	}
+	return hello
 }
 
 // run ends when the link is hung up, or the courier's context ends.

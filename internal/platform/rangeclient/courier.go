@@ -34,6 +34,9 @@ type Config struct {
 	// Relays returns the addresses of nodes that can relay a connection around a cut link.
 	// If it is nil, every connection is direct. It is called on any goroutine.
 	Relays func() []string
+
+	// FleetID, if set, names the only fleet whose nodes may answer, or returns "" for any. It must not wait.
+	FleetID func() string
 }
 
 // A Courier is safe for concurrent use. Each callback runs on a goroutine of its own.

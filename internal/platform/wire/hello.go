@@ -81,10 +81,11 @@ type Hello struct {
 	Cell   string `json:"cell,omitempty"` // Likewise, for a dialer that knows only the name.
 
 	// Between nodes only.
-	From uint32 `json:"from,omitempty"`
-	To   uint32 `json:"to,omitempty"`
-	Addr string `json:"addr,omitempty"` // Where the dialer listens.
-	Boot int64  `json:"boot,omitempty"` // Which run of the dialer's process this is: a cell.Boot.
+	Fleet string `json:"fleet,omitempty"` // The dialer's, if it knows it. A node of any other fleet rejects the hello.
+	From  uint32 `json:"from,omitempty"`
+	To    uint32 `json:"to,omitempty"`
+	Addr  string `json:"addr,omitempty"` // Where the dialer listens.
+	Boot  int64  `json:"boot,omitempty"` // Which run of the dialer's process this is: a cell.Boot.
 
 	// RelayTo, if set, asks the node to pass the connection on to the node at this address, which the dialer cannot
 	// reach directly. Cell and CellID then describe that node. It goes only with ForAgent.

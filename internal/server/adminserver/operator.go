@@ -54,6 +54,8 @@ type Config struct {
 
 	Dial  wire.DialFunc
 	Token string
+
+	Member adminapi.FleetMember // Keeps calls within the node's fleet. Nil for no such check.
 }
 
 // A Door is safe for concurrent use.
@@ -76,7 +78,8 @@ func New(cfg Config) *Door {
 		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Dial(ctx, addr) },
 		IdleConnTimeout: 30 * time.Second,
 	}
-	return &Door{cfg: cfg, http: &http.Client{Transport: transport}, lastSeen: map[string]adminapi.Status{}}
+	client := adminapi.WithinFleet(&http.Client{Transport: transport}, cfg.Member)
+	return &Door{cfg: cfg, http: client, lastSeen: map[string]adminapi.Status{}}
 }
 
 // Close drops the door's idle connections.

@@ -24,7 +24,7 @@ func (d *doors) openAccess(ctx context.Context) (err error) {
 	}
 	d.warden, err = credentials.Open(ctx, credentials.Config{
 		Settings: cfg.Access, Node: cfg.identity(cfg.Name), Addr: cfg.Advertise, Contacts: contacts, Dir: cfg.DataDir,
-		Dial: d.bareDial, Logger: cfg.Logger, Now: d.plane.date, TimeAgreed: d.timeAgreed,
+		Dial: d.bareDial, Logger: cfg.Logger, Now: d.plane.date, TimeAgreed: d.timeAgreed, Member: d.member,
 	}, d)
 	if err != nil {
 		return err

@@ -148,6 +148,8 @@ func (d *doors) check(hello wire.Hello, grant access.Grant, unproven error) (cod
 		return wire.RejectForbidden, tooWeak(access.Node)
 	case hello.RelayTo != "" && hello.Purpose != wire.ForAgent:
 		return wire.RejectForbidden, "only the internal commands of another node can be relayed"
+	case d.isForeign(hello.Fleet):
+		return wire.RejectWrongNode, inAnotherFleet
 	case hello.RelayTo != "":
 		return "", "" // The target checks the rest.
 	case !d.plane.ready.Load() || d.member.Map() == nil:
@@ -161,6 +163,14 @@ func (d *doors) check(hello wire.Hello, grant access.Grant, unproven error) (cod
 		return wire.RejectWrongNode, "this is " + d.cfg.Name
 	}
 	return "", ""
+}
+
+const inAnotherFleet = "this node is in another fleet; check the caller's --directory"
+
+// isForeign reports whether a caller's fleet is known to be another than this node's.
+func (d *doors) isForeign(fleetID string) bool {
+	ours := d.member.FleetID()
+	return fleetID != "" && ours != "" && fleetID != ours
 }
 
 func (d *doors) httpServer(ctx context.Context) *http.Server {

@@ -53,6 +53,7 @@ func newFleetDesk(p *plane, member *membership.Member, taskToken func(fence.Clai
 	d := &fleetDesk{plane: p, member: member, nudger: newNudger(p.dial), taskToken: taskToken, posted: make(chan struct{}, 1)}
 	d.courier = rangeclient.New(p.ctx, rangeclient.Config{
 		Dial: p.dial, Token: p.cfg.Access.NodeSecret, Logger: p.cfg.Logger, Resolve: d.resolve, Relays: d.relays,
+		FleetID: member.FleetID,
 	})
 	return d
 }
@@ -234,6 +235,7 @@ func (d *fleetDesk) VoterBoots() (boots []cell.Boot) {
 
 // SetMap implements liaison.Node.
 func (d *fleetDesk) SetMap(m *fleet.Map) {
+	d.member.NoteFleetMap(m)
 	d.current.Store(m)
 	d.auditLog.Add(directory.FailoverEvents(m))
 	adopted := m.Adopted(d.plane.cfg.Cell)

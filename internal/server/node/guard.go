@@ -32,6 +32,7 @@ type guard struct {
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	rule, from := ruleFor(r), r.Context().Value(originKey{}).(origin)
 	grant, err := g.identify(from, bearer(r))
+	callersFleet := r.Header.Get(adminapi.FleetHeader)
 	switch {
 	case err == access.ErrToken && r.URL.Path == console.Path:
 		console.SignIn(w)
@@ -41,6 +42,12 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case !grant.May(rule.need):
 		deny(w, r, wire.RejectForbidden, tooWeak(rule.need))
+		return
+	case g.isForeign(callersFleet):
+		deny(w, r, wire.RejectWrongNode, inAnotherFleet)
+		return
+	case callersFleet != "" && g.member.FleetID() == "" && g.member.Map() == nil: // The caller may only have this address by mistake.
+		deny(w, r, wire.RejectNotReady, "this node does not know its fleet yet")
 		return
 	case rule.need != access.Anyone && !from.visitor.sit(rule.need != access.Known): // A node that is full of clients must still be seen.
 		w.Header().Set("Connection", "close")
@@ -53,6 +60,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			deny(w, r, code.String(), "this task's lease has ended, or its scheduler has not confirmed the lease")
 			return
 		}
+	}
+	if id := g.member.FleetID(); id != "" && (grant.Node || rule.need == access.Join) {
+		w.Header().Set(adminapi.FleetHeader, id)
 	}
 	ctx, cancel := context.WithCancel(access.With(r.Context(), grant))
 	defer cancel()
@@ -76,6 +86,7 @@ var denials = map[string]struct {
 }{
 	wire.RejectToken:       {connect.CodeUnauthenticated, http.StatusUnauthorized, adminapi.Invalid},
 	wire.RejectForbidden:   {connect.CodePermissionDenied, http.StatusForbidden, adminapi.Refused},
+	wire.RejectWrongNode:   {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	wire.RejectNotReady:    {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	kv.Superseded.String(): {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	kv.NoPermit.String():   {connect.CodeAborted, http.StatusConflict, adminapi.Refused},

@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	plane.wall = wall
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
-		Addr: cfg.Advertise, Join: cfg.Join, Token: cfg.Access.NodeSecret, Removed: doors.shutOut,
+		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: doors.shutOut,
 		Dir: cfg.DataDir, FS: fs, Dial: doors.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
 	}, plane)
 	if err != nil {

@@ -18,7 +18,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *rangeclient.Courier
 	door := adminserver.New(adminserver.Config{
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
-		Map: d.plane.fleet.Map, Now: d.plane.date,
+		Map: d.plane.fleet.Map, Now: d.plane.date, Member: d.member,
 		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
 		Ranges: func(cell string, table keyspace.TableID, done func([]keyspace.Bounds)) {
 			carrier.Ranges(cell, table, done)
@@ -33,6 +33,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	}
 	carrier = rangeclient.New(ctx, rangeclient.Config{
 		Dial: d.dial, Token: d.cfg.Access.NodeSecret, Logger: d.cfg.Logger, Resolve: resolve, Relays: d.plane.fleet.relays,
+		FleetID: d.member.FleetID,
 	})
 	context.AfterFunc(ctx, door.Close)
 	d.operator = door

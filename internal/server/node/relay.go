@@ -17,7 +17,7 @@ const relayDialTimeout = 5 * time.Second
 // Nodes use it to get around one cut link; package courier explains when. The caller has checked that the hello came from a
 // node. The onward hello names no further target, so a connection is relayed at most once and cannot loop.
 func (d *doors) relay(ctx context.Context, caller net.Conn, fromCaller io.Reader, hello wire.Hello) {
-	onward := wire.Hello{Purpose: wire.ForAgent, Token: d.cfg.Access.NodeSecret, Cell: hello.Cell, CellID: hello.CellID}
+	onward := wire.Hello{Purpose: wire.ForAgent, Token: d.cfg.Access.NodeSecret, Cell: hello.Cell, CellID: hello.CellID, Fleet: hello.Fleet}
 	dialCtx, cancel := context.WithTimeout(ctx, relayDialTimeout)
 	target, err := wire.Connect(dialCtx, d.dial, hello.RelayTo, onward)
 	cancel()
