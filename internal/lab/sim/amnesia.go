@@ -45,7 +45,7 @@ func (m *machine) fixDebt() {
 }
 
 func (m *machine) caughtUp() bool {
-	if m.forgetful != nil && m.forgetful.indexes != nil && m.up() && m.hasRepaid() {
+	if m.forgetful != nil && m.forgetful.indexes != nil && m.predecessor == nil && m.up() && m.hasRepaid() {
 		m.site.tracef(m, "has caught up")
 		m.forgetful = nil
 	}

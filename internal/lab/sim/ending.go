@@ -29,6 +29,7 @@ func (s *site) heal() {
 	}
 	s.network.unclog(s.network.all)
 	for _, m := range s.machines {
+		m.scrapPredecessor()
 		m.mend()
 	}
 }

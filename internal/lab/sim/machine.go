@@ -31,6 +31,9 @@ type machine struct {
 	boots   int
 	outages int
 
+	predecessor *machine // The node's last machine, for as long as that runs beside this one.
+	replaced    bool     // This is such a machine. It never starts again.
+
 	skew      time.Duration // Of its wall clock.
 	drift     float64       // The share by which its monotonic clock runs fast.
 	space     multiraft.Space
@@ -57,7 +60,8 @@ type drive struct {
 	store *vfs.MemFS
 	known *cell.Map
 
-	fleetMap *fleet.Map // Nil until the node has saved one.
+	fleetMap  *fleet.Map // Nil until the node has saved one.
+	processes cell.Processes
 }
 
 func newDrive(d dice, known *cell.Map) *drive {
@@ -70,7 +74,7 @@ func newDrive(d dice, known *cell.Map) *drive {
 func (d *drive) image() *drive {
 	return &drive{
 		log: d.log.AfterPowerLoss(), store: d.store.CrashClone(vfs.CrashCloneCfg{}),
-		known: d.known, fleetMap: d.fleetMap,
+		known: d.known, fleetMap: d.fleetMap, processes: d.processes,
 	}
 }
 
@@ -110,7 +114,7 @@ func (m *machine) trueTime(d time.Duration) time.Duration {
 
 // start starts the node, unless it is up.
 func (m *machine) start() {
-	if m.up() || m.detained || m.site.destroyed {
+	if m.up() || m.detained || m.replaced || m.site.destroyed {
 		return
 	}
 	m.boots++

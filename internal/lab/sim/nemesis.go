@@ -77,7 +77,7 @@ func (n *nemesis) eventually(undo func()) { n.within(10*ms, n.longest, undo) }
 func (n *nemesis) strike(m *machine) { pick(n.dice, n.faults...)(n, m) }
 
 func (n *nemesis) spring(what Happening, m *machine) {
-	if what == n.trap {
+	if what == n.trap && !m.replaced {
 		n.trap = ""
 		n.within(10*us, 4*n.settings.diskDelay, func() { n.strike(m) })
 	}

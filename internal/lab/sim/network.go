@@ -12,11 +12,13 @@ import (
 
 // A network carries frames over connections, as package transport does, and
 // while it is unruly does worse than TCP ever would. It keeps two rules: a node
-// that has read from a process reads nothing from an earlier one, and a frame
-// reaches only the process that it was sent to, or the next.
+// that has read from a process reads nothing from an earlier one on the same
+// machine, and a frame reaches only the process that it was sent to, or the next.
+// Both follow from TCP and from the transport's one connection for each peer.
+// A process that lives on beside its successor is in replacement.go.
 type network struct {
 	site       *site
-	links      map[[2]cell.NodeID]*link
+	links      map[[2]*machine]*link
 	all        []*link // Those used so far, so a large cell pays only for its peers.
 	unruliness float64
 }
@@ -26,10 +28,12 @@ type link struct {
 	from, to *machine
 
 	// The sender's end.
-	connection int // Each has the next number.
-	ends       [2]int
-	redialAt   time.Duration
-	lastDue    time.Duration
+	connection   int // Each has the next number.
+	ends         [2]int
+	redialAt     time.Duration
+	lastDue      time.Duration
+	introduced   int            // The connection that the introduction is of.
+	introduction cell.Processes // What its sender knew as it opened.
 
 	severed int // The connections up to this one have lost what was in flight.
 	cut     bool
@@ -48,12 +52,14 @@ type frame struct {
 	connection int
 	ends       [2]int // The boots of the sender, and of whom it was sent to.
 	stray      bool   // It keeps no order.
+
+	introduction cell.Processes // Of its connection. Each frame has it, since the first may be lost.
 }
 
-func newNetwork(s *site) *network { return &network{site: s, links: map[[2]cell.NodeID]*link{}} }
+func newNetwork(s *site) *network { return &network{site: s, links: map[[2]*machine]*link{}} }
 
 func (n *network) link(from, to *machine) *link {
-	key := [2]cell.NodeID{from.id, to.id}
+	key := [2]*machine{from, to}
 	if n.links[key] == nil {
 		n.links[key] = &link{from: from, to: to}
 		n.all = append(n.all, n.links[key])
@@ -66,12 +72,16 @@ func (n *network) delay() time.Duration {
 }
 
 func (n *network) send(sender *process, to cell.NodeID, data []byte) {
-	s, l := n.site, n.link(sender.machine, n.site.machine(to))
+	s, l := n.site, n.link(sender.machine, sender.machineOf(to))
 	s.absorb(data)
 	if ends := [2]int{sender.boot, l.to.boots}; ends != l.ends {
 		l.ends, l.connection = ends, l.connection+1
 	}
-	f := frame{messages: n.parse(data), connection: l.connection, ends: l.ends}
+	if l.introduced != l.connection {
+		l.introduced = l.connection
+		l.introduction = sender.introduction()
+	}
+	f := frame{messages: n.parse(data), connection: l.connection, ends: l.ends, introduction: l.introduction}
 	s.wiretap.hear(l.from, l.to, f.messages)
 	if l.loses != nil {
 		f.messages = slices.DeleteFunc(f.messages, l.loses)
@@ -108,6 +118,9 @@ func (n *network) arrive(l *link, f frame) {
 	case l.cut:
 		l.held = append(l.held, f)
 	case p == nil || p.boot > f.ends[1]+1 || f.ends[0] < l.heardRun:
+	case l.from.replaced && p.knowsReplaced(l.from):
+		n.site.note(replacedRefused, nil)
+		l.close()
 	case f.messages == nil:
 		if f.connection == l.reading {
 			l.close()
@@ -122,6 +135,7 @@ func (n *network) deliver(l *link, f frame, p *process) {
 		l.close()
 		l.reading = f.connection
 	}
+	p.noteProcesses(f.introduction)
 	l.open, l.reader, l.heardRun = true, p, f.ends[0]
 	if !l.from.up() || l.from.boots > f.ends[0] {
 		n.site.note(frameFromTheDead, nil)

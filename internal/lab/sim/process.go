@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -33,7 +34,8 @@ type process struct {
 	member member
 	desk   *desk
 
-	cellTime celltime.Published
+	cellTime  celltime.Published
+	processes cell.Processes
 
 	events, requests []func()      // Waiting for a turn.
 	nudged           bool          // One is on its way.
@@ -53,6 +55,8 @@ var _ multiraft.Shell = (*process)(nil)
 
 func newProcess(m *machine) *process {
 	p := &process{site: m.site, machine: m, boot: m.boots, started: m.site.now}
+	p.processes = cell.Processes{}
+	maps.Copy(p.processes, m.drive.processes)
 	p.chores, p.member = chores{process: p}, member{process: p}
 	return p
 }

@@ -27,6 +27,8 @@ type site struct {
 	tampered *machine // A story has changed its store, so it is not compared.
 	unguided bool     // The stewards' orders are lost, so that only a script gives any.
 
+	hasReplacements bool // A running machine has been replaced.
+
 	lastRange cell.RangeID // Of a meddler's. Far above any that a steward will give out.
 }
 
@@ -111,6 +113,9 @@ func (s *site) close() {
 	for _, m := range s.machines {
 		if m.process != nil {
 			m.process.release()
+		}
+		if old := m.predecessor; old != nil && old.up() {
+			old.process.release()
 		}
 	}
 }

@@ -107,6 +107,9 @@ func (w *wiretap) entry(from *machine, id cell.RangeID, entry *pb.Entry) {
 }
 
 func (w *wiretap) vote(from *machine, term slot, candidate uint64) {
+	if from.replaced {
+		return // It may vote where its replacement does. No majority may count both.
+	}
 	if w.votes[from.id] == nil {
 		w.votes[from.id] = map[slot]uint64{}
 	}
