@@ -53,7 +53,7 @@ func (cs *clients) present(r *request, m *machine, then func(kv.Result)) {
 			if err := attempt.Answer(s.now, result); err != nil {
 				s.failf("%v: %v", m, err)
 			}
-			cs.judge(r, m, &result)
+			cs.judge(r, p.machine, &result) // If m has been replaced since, the process is on the old machine.
 			then(result)
 		}
 	})

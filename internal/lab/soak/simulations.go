@@ -27,6 +27,7 @@ type simulation struct {
 var simulations = []simulation{
 	{"cell-simulation", "TestSeeds", 30},
 	{"slow-machine-simulation", "TestSlowMachineSeeds", 10},
+	{"replacement-simulation", "TestReplacementSeeds", 7},
 	{"fleet-simulation", "TestFleetSeeds", 4},
 	{"job-simulation", "TestJobSeeds", 8},
 	{"fleet-job-simulation", "TestFleetJobSeeds", 2},

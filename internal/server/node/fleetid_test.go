@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -93,6 +94,30 @@ func TestFleetsThatShareAnAuthorityStayApart(t *testing.T) {
 	}
 	checkUntouched(t, shop.table(shop.admin, "default"))
 	checkUntouched(t, staging.table(staging.admin, "default"))
+}
+
+// Another cell of the same name may have taken over an address that the node knows.
+func TestANodeNamesItsOwnCellAndFleetWhenItCallsThem(t *testing.T) {
+	t.Parallel()
+	advertised, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer advertised.Close()
+	context.AfterFunc(deadline(t), func() { advertised.Close() })
+	cfg := configOf("a", usedFolder(t))
+	cfg.Advertise = advertised.Addr().String()
+	start(t, cfg)
+	for {
+		conn, err := advertised.Accept()
+		must(t, err)
+		hello, err := wire.ReadHello(conn)
+		conn.Close()
+		if err == nil && hello.Purpose == wire.ForAgent {
+			if hello.CellID == "" || hello.Fleet == "" {
+				t.Errorf("its hello is %+v", hello)
+			}
+			return
+		}
+	}
 }
 
 func TestANodeRefusesTheCallsOfAnotherFleet(t *testing.T) {
