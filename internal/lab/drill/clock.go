@@ -79,6 +79,10 @@ func (s *stage) expectTrueTime() {
 			if !item.Found || dated.Before(before.Add(-maxTimeError)) || dated.After(after.Add(maxTimeError)) {
 				s.fail(TimeMoved, "at %v, range %d dated a write %v", after.UTC(), r.ID, dated.UTC())
 			}
+			// An expiry is reported in the cell time, so only the version shows a range whose own time has stayed ahead.
+			if stamped := time.UnixMicro(int64(item.Version)); stamped.After(after.Add(maxTimeError)) {
+				s.fail(TimeMoved, "at %v, range %d gave a write the version of %v", after.UTC(), r.ID, stamped.UTC())
+			}
 			return ""
 		})
 	}

@@ -179,6 +179,7 @@ func (e *Evaluator) load(rows []Keyed, after kv.Timestamp, bounds keyspace.Bound
 		if err != nil {
 			return err
 		}
+		row.Expires = shiftExpiry(row.Expires, e.lead())
 		if row.Version = meta.Clock; (!exists || !e.live(old)) && !row.expiredAt(meta.Time) {
 			e.write(Change{Position: row.Position, Key: row.Key, Row: row.Row, WasExpiring: exists})
 		}

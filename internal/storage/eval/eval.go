@@ -133,6 +133,7 @@ func (e *Evaluator) Shrink(bounds keyspace.Bounds) { e.bounds, e.sweep = bounds,
 //
 // The range's time never goes back and is never behind the cell time. When it is ahead of the cell time, it advances with the
 // leader's monotonic clock, so that keys go on expiring, less whatever slowdown removes a small lead.
+// Only a following range's time may go back: see dates.go.
 func (e *Evaluator) Begin(now Time) {
 	elapsed := now.Mono.Truncate(time.Microsecond) - e.now.Mono.Truncate(time.Microsecond)
 	meta := &e.batch.Meta
@@ -145,6 +146,7 @@ func (e *Evaluator) Begin(now Time) {
 	meta.Clock = max(meta.Clock, e.paced)
 	meta.Window.Age += elapsed
 	e.now = now
+	e.dropStandbyLead()
 }
 
 const (

@@ -39,6 +39,9 @@ type Pull struct {
 	Confirmed kv.Timestamp  `json:",omitempty"`
 	Tenure    time.Duration `json:",omitempty"`
 
+	// Now is the cell time at the follower. See leadForStandby.
+	Now kv.Timestamp `json:",omitempty"`
+
 	// Page also asks for a page of rows and retry records, from Place on, to seed
 	// the follower with.
 	Page      *keyspace.Bounds `json:",omitempty"`
@@ -218,6 +221,10 @@ func (e *Evaluator) shipments(p Pull, after, closed kv.Timestamp, answer *Pulled
 			answer.NextSize = len(entry)
 			return b, err
 		}
+		entry, err = entryWithoutLead(entry, e.leadForStandby(p))
+		if err != nil {
+			return nil, err
+		}
 		b = codec.AppendBytes(b, entry)
 		after = clock
 		room = min(room, p.Limit, maxPull) // Only the first entry may pass the limit.
@@ -245,5 +252,6 @@ func (e *Evaluator) page(b []byte, p Pull) (_, place []byte, err error) {
 	if bounds.First <= bounds.Last {
 		place, err = e.view.reader.Dump(bounds, p.Place, min(cmp.Or(p.PageLimit, p.Limit), p.Limit, maxPull), &page)
 	}
+	page.subtractLead(e.leadForStandby(p))
 	return codec.AppendBytes(b, AppendEffects(nil, &page)), place, err
 }

@@ -24,10 +24,11 @@ func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position, recorded bool) (k
 		if err != nil {
 			return kv.Result{}, err
 		}
-		item, change, code := step(op, found, e.batch.Meta.Clock+1, e.batch.Meta.Time)
+		item, change, code := step(e.inRangeTime(op), found, e.batch.Meta.Clock+1, e.batch.Meta.Time)
 		if code != kv.OK {
-			return failure(code, i, op, found), nil
+			return failure(code, i, op, e.inCellTime(found)), nil
 		}
+		item = e.inCellTime(item)
 		if size += len(item.Value); size > kv.MaxCommandSize {
 			return kv.Failure(kv.BadRequest, "the values read pass the limit of %d bytes", kv.MaxCommandSize), nil
 		}
@@ -208,7 +209,7 @@ func (e *Evaluator) scan(op *kv.Op, p keyspace.Position) (kv.Result, error) {
 		if page.More = len(page.Items) == op.Limit || size > kv.MaxCommandSize; page.More {
 			break
 		}
-		item := itemOf(row.Row)
+		item := e.inCellTime(itemOf(row.Row))
 		item.Key = row.Key
 		page.Items = append(page.Items, item)
 	}

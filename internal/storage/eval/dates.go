@@ -1,0 +1,79 @@
+package eval
+
+import "github.com/cellstone/cellstone/internal/model/kv"
+
+// A range's time never goes back, so that an expired key stays expired. If most of a cell's clocks were ahead and are
+// put right, the range's time therefore stays ahead of the cell time. Rows store their expiries in the range's time,
+// and everybody else counts in the cell time: clients, backups and standbys. This file converts expiries as they enter
+// and leave a range. Without that, a key that is to expire in an hour would be deleted at once by a range that is a day
+// ahead. See journal/820-dated-expiries-after-clocks-were-ahead.md.
+
+// leadOver returns how far the range's time is ahead of a clock. A lead that slowing down will remove counts as none,
+// so that a date normally reads back exactly as it was given.
+func (e *Evaluator) leadOver(clock kv.Timestamp) kv.Timestamp {
+	if e.batch.Meta.Time.Sub(clock) <= maxSlowedLead {
+		return 0
+	}
+	return e.batch.Meta.Time - clock
+}
+
+// lead returns how far the range's time is ahead of the cell time.
+func (e *Evaluator) lead() kv.Timestamp { return e.leadOver(e.now.Wall) }
+
+// shiftExpiry moves an expiry. Zero means never, so it is neither moved nor ever the result of a move.
+func shiftExpiry(expires, by kv.Timestamp) kv.Timestamp {
+	if expires == 0 || by == 0 {
+		return expires
+	}
+	return max(expires+by, 1)
+}
+
+// inRangeTime converts the date that a client's operation gives, if it gives one.
+func (e *Evaluator) inRangeTime(op *kv.Op) *kv.Op {
+	if op.Until == 0 || e.lead() == 0 {
+		return op
+	}
+	converted := *op
+	converted.Until = shiftExpiry(op.Until, e.lead())
+	return &converted
+}
+
+// inCellTime converts the expiry of an item that a client will see.
+func (e *Evaluator) inCellTime(item kv.Item) kv.Item {
+	item.Expires = shiftExpiry(item.Expires, -e.lead())
+	return item
+}
+
+// leadForStandby returns what to subtract from the expiries that answer a pull. The standby keeps those dates, so both
+// cells must agree that the range is ahead. If this cell's clocks are behind, the range's time is the right one.
+func (e *Evaluator) leadForStandby(p Pull) kv.Timestamp { return e.leadOver(max(e.now.Wall, p.Now)) }
+
+// subtractLead converts the expiries of effects that go to a standby.
+func (e *Effects) subtractLead(lead kv.Timestamp) {
+	for i := range e.Changes {
+		row := &e.Changes[i].Row
+		row.Expires = shiftExpiry(row.Expires, -lead)
+	}
+}
+
+// entryWithoutLead is subtractLead for an encoded entry. The result is no longer than the entry.
+func entryWithoutLead(entry []byte, lead kv.Timestamp) ([]byte, error) {
+	if lead == 0 {
+		return entry, nil
+	}
+	var effects Effects
+	if err := effects.Parse(entry); err != nil {
+		return nil, err
+	}
+	effects.subtractLead(lead)
+	return AppendEffects(nil, &effects), nil
+}
+
+// dropStandbyLead sets a following range's time back to the cell time. Such a range deletes nothing by its own time,
+// and its rows are dated by their home. If it kept a lead, it would expire them all early once it was promoted.
+func (e *Evaluator) dropStandbyLead() {
+	if e.Following() && e.lead() != 0 {
+		e.batch.Meta.Time = e.now.Wall
+		e.vouched = confirmation{} // It was measured on the time that has just been given up.
+	}
+}
