@@ -99,6 +99,12 @@ func (p *Papers) Due(now time.Time, hosts []string) bool {
 	return now.Sub(issued) >= p.Expires().Sub(issued)/3 || !p.Covers(hosts)
 }
 
+// InLastThird reports whether the certificate has less than a third of its life left, or none.
+func (p *Papers) InLastThird(now time.Time) bool {
+	issued := p.TLS.Leaf.NotBefore.Add(backdating)
+	return p.Expires().Sub(now) < p.Expires().Sub(issued)/3
+}
+
 var encoding = base64.RawURLEncoding
 
 // Endorse returns a token: a claim, the node's certificate, its signature of the claim,

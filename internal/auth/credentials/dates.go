@@ -19,22 +19,9 @@ import (
 
 // Certificates are dated and checked by the cell time. But a node gets the cell time from its peers, over connections
 // that need certificates, so a node that starts with a wrong clock would be locked out, and a signer would give out
-// certificates that nobody accepts. This file has the rules for the moments before the time is agreed. Network Time
-// Security has the same problem (RFC 8915, section 8.5). See journal/541-certificates-before-the-time-is-known.md.
-
-// verifyNode checks another node's certificate chain.
-//
-// Until the time is agreed, it is enough that the certificate had not yet expired when this node's own became valid.
-// That date is known to be in the past, whatever the clock says. A removed node is refused regardless, by the keyring.
-func (w *Warden) verifyNode(chain []*x509.Certificate) error {
-	own := w.papers.Load()
-	now := w.cfg.Now()
-	if len(chain) > 0 && !w.cfg.TimeAgreed() {
-		beginnings := []time.Time{chain[0].NotBefore, own.TLS.Leaf.NotBefore, own.Root.NotBefore}
-		now = slices.MaxFunc(beginnings, time.Time.Compare)
-	}
-	return own.Pin().Verify(chain, now)
-}
+// certificates that nobody accepts. This file and peerdates.go have the rules for the moments before the time is
+// agreed. Network Time Security has the same problem (RFC 8915, section 8.5).
+// See journal/541-certificates-before-the-time-is-known.md.
 
 // hasExpired reports whether a starting node's certificate has expired. If the node's clock says so, other nodes are
 // asked, because the clock may be what is wrong. It waits until one of them accepts or refuses the certificate, since
@@ -48,7 +35,9 @@ func (w *Warden) hasExpired(ctx context.Context, papers *ca.Papers) (bool, error
 	for !w.cfg.Now().Before(papers.Expires()) {
 		var refused atomic.Bool
 		accepted, _ := gossip.Each(others, func(addr string) error {
-			err := caller.Call(ctx, gossip.Patience, addr, MethodTell, telling{}, new(hearing))
+			var answer hearing
+			err := caller.Call(ctx, gossip.Patience, addr, MethodTell, telling{}, &answer)
+			w.reportedTime.add(answer.Now)
 			if isRefusal(err) {
 				refused.Store(true)
 			}

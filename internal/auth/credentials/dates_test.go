@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"crypto/x509"
 	"log/slog"
 	"slices"
 	"testing"
@@ -100,4 +101,51 @@ func TestASignerThatMovesIsFoundWhateverItsClockSaid(t *testing.T) {
 			t.Errorf("with the offsets %v, the keyring says that the signer is at %v", offsets, got)
 		}
 	}
+}
+
+func TestACallerIsJudgedByTheReportedTimeOnlyIfTheClockIsInDoubt(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		offset    time.Duration
+		reports   []time.Duration // How wrong the clocks of the dialed nodes are.
+		wantValid bool
+	}{
+		"right, alone":             {wantValid: true},
+		"right, with a slow peer":  {reports: []time.Duration{-day}, wantValid: true},
+		"ahead, alone":             {offset: year},
+		"ahead, with a right peer": {offset: year, reports: []time.Duration{0}, wantValid: true},
+		"ahead, with both":         {offset: year, reports: []time.Duration{0, -day}, wantValid: true},
+		"behind, alone":            {offset: -year},
+		"behind, with a peer":      {offset: -year, reports: []time.Duration{0}, wantValid: true},
+	} {
+		authority, dir := newAuthority(t)
+		dataDir := t.TempDir()
+		openSigner(t, dir, dataDir, &testClock{agreed: true})
+		w := openSigner(t, dir, dataDir, &testClock{offset: c.offset})
+		for _, offset := range c.reports {
+			w.reportedTime.add(time.Now().Add(offset))
+		}
+		for lifetime, want := range map[time.Duration]bool{day: c.wantValid, -time.Minute: false} {
+			papers := signedPapers(t, authority, time.Now(), lifetime)
+			err := w.verifyCaller([]*x509.Certificate{papers.TLS.Leaf, papers.Root})
+			if (err == nil) != want {
+				t.Errorf("%s: a certificate with %v left got the error %v", name, lifetime, err)
+			}
+		}
+	}
+}
+
+func signedPapers(t *testing.T, authority *ca.Authority, issued time.Time, lifetime time.Duration) *ca.Papers {
+	t.Helper()
+	key := ca.NewKey()
+	public, _ := x509.MarshalPKIXPublicKey(key.Public())
+	chain, err := authority.Sign(ca.Request{Node: "east-1/b", Key: public}, 0, issued, lifetime)
+	if err != nil {
+		t.Fatal(err)
+	}
+	papers, err := ca.NewPapers(key, chain)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return papers
 }

@@ -46,7 +46,7 @@ func (w *Warden) getPapers(ctx context.Context) error {
 	if w.fresh = err != nil; !w.fresh && papers.Identity().Name != w.cfg.Node {
 		return fmt.Errorf("%w: %s belongs to %s, not to %s; nothing was changed", ErrMisconfigured, w.cfg.Dir, papers.Identity().Name, w.cfg.Node)
 	}
-	w.papers.Store(papers)
+	w.setPapers(papers)
 	if !w.fresh && w.cfg.Authority == "" {
 		expired, stopped := w.hasExpired(ctx, papers)
 		if stopped != nil {
@@ -113,7 +113,7 @@ func (w *Warden) replacePapers(sign func(ca.Request) (ca.Chain, error)) error {
 	if err := papers.Save(w.papersPath()); err != nil {
 		w.cfg.Logger.Warn("cannot save the certificate", "error", err)
 	}
-	w.papers.Store(papers)
+	w.setPapers(papers)
 	w.cfg.Logger.Info("got a certificate", "expires", papers.Expires())
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -28,6 +29,7 @@ type telling struct {
 type hearing struct {
 	Keyring   *access.Keyring `json:"keyring,omitempty"`
 	Unreached []string        `json:"unreached,omitempty"`
+	Now       time.Time       `json:"now,omitzero"` // See timeToReport.
 }
 
 // learn returns what was news. The next round saves what this one could not.
@@ -50,6 +52,7 @@ func (w *Warden) hear(ctx context.Context, t telling) (h hearing, err error) {
 	if t.Relay {
 		h.Unreached = w.tellCell(ctx, t.News)
 	}
+	h.Now = w.timeToReport()
 	return h, err
 }
 
@@ -60,6 +63,7 @@ func (w *Warden) tell(ctx context.Context, addr string, t telling) (h hearing, e
 	}
 	papers := w.papers.Load()
 	err = w.caller.Call(ctx, patience, addr, MethodTell, t, &h)
+	w.reportedTime.add(h.Now)
 	if e, ok := errors.AsType[*adminapi.Error](err); ok && e.Code == adminapi.CodeRemoved {
 		w.rebuffed.Store(papers)
 	}

@@ -25,7 +25,7 @@ func (w *Warden) Accept(ctx context.Context, raw net.Conn) (net.Conn, *access.Gr
 	if err != nil {
 		return nil, nil, err
 	}
-	// A client can send a certificate only if it was asked for one, and then verifyNode has checked it.
+	// A client can send a certificate only if it was asked for one, and then verifyCaller has checked it.
 	if chain := conn.ConnectionState().PeerCertificates; len(chain) > 0 {
 		id := ca.IdentityOf(chain[0])
 		return conn, &access.Grant{Name: id.Name, Node: true, Basis: access.Basis{Node: id}}, nil
@@ -65,7 +65,7 @@ func (w *Warden) serverConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if hello.ServerName == asNode {
 		config.MinVersion = tls.VersionTLS13
 		config.ClientAuth = tls.RequireAnyClientCert
-		config.VerifyConnection = func(s tls.ConnectionState) error { return w.verifyNode(s.PeerCertificates) }
+		config.VerifyConnection = func(s tls.ConnectionState) error { return w.verifyCaller(s.PeerCertificates) }
 	}
 	return config, nil
 }
@@ -76,7 +76,7 @@ func (w *Warden) mutualDial() wire.DialFunc {
 	config.ServerName = asNode
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &w.papers.Load().TLS, nil }
 	config.VerifyConnection = func(s tls.ConnectionState) error {
-		if err := w.verifyNode(s.PeerCertificates); err != nil || w.ring.upholds(basisOf(s)) {
+		if err := w.verifyCallee(s.PeerCertificates); err != nil || w.ring.upholds(basisOf(s)) {
 			return err
 		}
 		return ErrRemoved

@@ -62,8 +62,12 @@ type Warden struct {
 
 	signer *ca.Authority             // Nil unless this node is one.
 	papers atomic.Pointer[ca.Papers] // Nil without TLS.
+	dated  atomic.Pointer[ca.Papers] // The latest that were not provisional, or nil.
 	fresh  bool                      // It had no papers when it started.
 	warned time.Time                 // Of a renewal that failed.
+
+	reportedTime reportedTime
+	timeWanted   chan struct{} // Wakes askForTime.
 
 	ring     *ring
 	caughtUp chan struct{}             // Closed once the node has asked what it missed while it was down.
@@ -79,7 +83,7 @@ var _ access.Gate = (*Warden)(nil)
 // Open reads the data folder. A node that has no certificate waits here until a
 // signer has given it one.
 func Open(ctx context.Context, cfg Config, fleet Fleet) (w *Warden, err error) {
-	w = &Warden{cfg: cfg, fleet: fleet, dial: cfg.Dial, caughtUp: make(chan struct{})}
+	w = &Warden{cfg: cfg, fleet: fleet, dial: cfg.Dial, caughtUp: make(chan struct{}), timeWanted: make(chan struct{}, 1)}
 	if w.ring, err = openRing(cfg.Dir, cfg.Now); err != nil {
 		return nil, err
 	}
@@ -102,6 +106,7 @@ func (w *Warden) Run(ctx context.Context) error {
 	group.Go(func() error { return every(ctx, w.gossip) })
 	if w.SpeaksTLS() {
 		group.Go(func() error { return every(ctx, w.renew) })
+		group.Go(func() error { return w.askForTime(ctx) })
 	}
 	return group.Wait()
 }

@@ -207,3 +207,77 @@ func TestANodeThatDoesNotKnowTheTimeCallsNoTokenExpired(t *testing.T) {
 		t.Errorf("a valid token got %v", err)
 	}
 }
+
+// After a power cut, the node that is up first has no cell time for as long as it is alone.
+func TestANodeWithoutTheCellTimeRefusesAnExpiredCertificate(t *testing.T) {
+	for name, first := range map[string]struct {
+		node   string
+		offset time.Duration
+	}{
+		"a right clock":         {"b", 0},
+		"70 days ahead":         {"b", 70 * 24 * time.Hour},
+		"a year behind":         {"b", -year},
+		"a signer":              {"a", 0},
+		"a signer a year ahead": {"a", year},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startSecureCell(t)
+			expired := c.papersWithLifetime("c", -time.Minute)
+			c.stopAll()
+			c.start(c.configWithClock(first.node, first.offset))
+			hello := wire.Hello{Purpose: wire.ForAgent}
+			conn, err := wire.Connect(deadline(t), c.dialAs(expired), c.nodes[first.node].addr, hello)
+			if err == nil {
+				conn.Close()
+			}
+			if _, answered := errors.AsType[*wire.Rejection](err); err == nil || answered {
+				t.Errorf("a certificate that expired a minute ago got through the handshake: %v", err)
+			}
+		})
+	}
+}
+
+// The node with the wrong clock is up first, so it finds nobody to ask for the time as it starts.
+func TestACellRestartsThoughItsSignerIsUpFirstWithAWrongClock(t *testing.T) {
+	for _, offset := range []time.Duration{year, -year} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			c := startSecureCell(t)
+			c.stopAll()
+			c.start(c.configWithClock("a", offset))
+			c.start(c.configWithClock("b", 0))
+			c.start(c.configWithClock("c", 0))
+			c.awaitOffset("a", offset)
+			table := c.table(c.admin, "default")
+			eventually(t, func(ctx context.Context) error {
+				_, err := table.Get(ctx, "key")
+				return err
+			})
+		})
+	}
+}
+
+// After a power cut, a node whose certificate has really expired asks a peer that has just started too. If that peer
+// let it in, it would keep the certificate, and be refused for good once the time was agreed.
+func TestANodeWithAnExpiredCertificateAndAJoinTokenNeedsOneStart(t *testing.T) {
+	c := startSecureCell(t)
+	c.stopAll()
+	cfg := c.configWithClock("b", 0)
+	must(t, c.papersWithLifetime("b", -time.Minute).Save(filepath.Join(cfg.DataDir, "node.pem")))
+	cfg.Join = []string{c.nodes["a"].addr, c.nodes["c"].addr}
+	c.start(c.configWithClock("c", 0))
+	waiting, ended := c.launch(cfg)
+	select {
+	case <-waiting:
+	case err := <-ended:
+		t.Fatalf("the node gave up: %v", err)
+	case <-deadline(t).Done():
+		t.Fatal("the node did not wait for a signer")
+	}
+	c.start(c.configWithClock("a", 0)) // The signer.
+	eventually(t, func(context.Context) error {
+		if end := c.papers("b").Expires(); end.Before(time.Now()) {
+			return fmt.Errorf("the signer is up, and b still has a certificate that ended at %v", end)
+		}
+		return nil
+	})
+}
