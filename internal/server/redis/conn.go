@@ -36,6 +36,9 @@ type conn struct {
 	held    int
 	skipped resp.Reply
 
+	// overdrawn says that the command's name was kept, though there was no room for it. See afford.
+	overdrawn bool
+
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 
@@ -79,16 +82,45 @@ func (c *conn) afford(size int) bool {
 		c.held += size + overhead
 		return true
 	}
+	if c.held > 0 || size > len("DISCARD") {
+		return false
+	}
+	// This is a name, and short enough to be that of a command on which the meaning of later ones depends. Keeping it
+	// takes little memory, because a connection that has no room reads one command at a time.
+	c.held = size + overhead
+	c.account.charge(c.held)
+	c.overdrawn = true
+	return true
+}
+
+// needsNoRoom reports whether a command runs even when there is no room for it. Clients send MULTI, the commands and EXEC
+// together. If only the MULTI were refused, the commands would run one by one, with no regard for a WATCH. If the
+// EXEC were refused, all later commands would be queued. None of these keeps any memory once it is answered.
+func (c *conn) needsNoRoom(name string) bool {
+	switch name {
+	case "MULTI", "EXEC", "DISCARD", "QUIT":
+		return true
+	case "UNWATCH":
+		return !c.txn.open
+	}
 	return false
 }
 
 func (c *conn) next() {
-	switch words, err := c.in.Next(); {
-	case err == nil:
-		c.obey(strings.ToUpper(words[0]), words[1:])
-	case errors.Is(err, resp.ErrSkipped):
-		c.txn.blind = c.txn.blind || !c.txn.open && (len(words) == 0 || strings.EqualFold(words[0], "WATCH"))
-		c.reject(c.skipped)
+	c.overdrawn = false
+	words, err := c.in.Next()
+	name := ""
+	if len(words) > 0 {
+		name = strings.ToUpper(words[0])
+	}
+	switch {
+	case err == nil && (!c.overdrawn || c.needsNoRoom(name)):
+		c.obey(name, words[1:])
+	case err == nil || errors.Is(err, resp.ErrSkipped):
+		if name == "AUTH" || name == "HELLO" {
+			c.abandonLogin()
+		}
+		c.refuse(name, c.skipped)
 	case errors.Is(err, resp.ErrProtocol):
 		c.reply(resp.Errorf("ERR %v", err))
 		fallthrough
@@ -106,9 +138,9 @@ func (c *conn) obey(name string, args []string) {
 	case !known:
 		c.reject(resp.Errorf("ERR unknown command '%.64s': Cellstone has only strings, counters, expiry and transactions", name))
 	case !cmd.takes(len(args)):
-		c.reject(wrongArity(name))
+		c.refuse(name, wrongArity(name))
 	case !c.login.allows(cmd.needs):
-		c.reject(resp.Errorf("NOPERM this token has no role that allows '%s' on the table %q", strings.ToLower(name), c.login.table.Name()))
+		c.refuse(name, resp.Errorf("NOPERM this token has no role that allows '%s' on the table %q", strings.ToLower(name), c.login.table.Name()))
 	case c.txn.open && cmd.notInMulti:
 		c.reject(resp.Errorf("ERR '%s' is not allowed inside MULTI", strings.ToLower(name)))
 	case cmd.act != nil:
@@ -167,6 +199,18 @@ func (c *conn) answer(reply resp.Reply, held int) { c.out.fill(c.newSlot(0), rep
 func (c *conn) reply(reply resp.Reply) {
 	c.account.charge(reply.Size())
 	c.answer(reply, reply.Size())
+}
+
+// refuse is reject for a command that may be part of a transaction's frame. As in Redis, an EXEC always ends its transaction.
+func (c *conn) refuse(name string, why resp.Reply) {
+	switch {
+	case name == "EXEC" && c.txn.open:
+		c.endTransaction()
+		why = resp.Errorf("EXECABORT Transaction discarded because EXEC takes no arguments.")
+	case name == "WATCH" && !c.txn.open:
+		c.txn.blind = true
+	}
+	c.reject(why)
 }
 
 // reject answers a command that cannot even be queued, and so dooms its transaction.

@@ -49,6 +49,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 	grant, err := c.door.cfg.Gate.Check(token)
 	switch {
 	case errors.Is(err, access.ErrUninformed):
+		c.abandonLogin()
 		return resp.Errorf("LOADING %v", err)
 	case err != nil:
 		return resp.Errorf("WRONGPASS %v", err)
@@ -60,6 +61,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 	}
 	store, release, err := c.door.cfg.ClientFor(token)
 	if err != nil {
+		c.abandonLogin()
 		return resp.Errorf("REFUSED %v", err)
 	}
 	c.logOut()
@@ -74,6 +76,14 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		c.stopReading()
 	}
 	return resp.OK
+}
+
+// abandonLogin follows an AUTH or a HELLO that failed through no fault of the client's. If there is an earlier login, it
+// ends the connection, because the commands that were sent behind this one may be meant for another table.
+func (c *conn) abandonLogin() {
+	if c.login != nil {
+		c.leaving = true
+	}
 }
 
 func (c *conn) logOut() {
