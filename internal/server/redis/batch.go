@@ -38,7 +38,13 @@ func (u *unit) way() way {
 
 // run ends every unit, and then calls done. Trouble is an error that the next batch
 // would likely meet too. It does not block.
-func (b batch) run(ctx context.Context, done func(trouble error)) {
+func (b batch) run(done func(trouble error)) {
+	b, due := b.dropLate()
+	if len(b) == 0 {
+		done(nil)
+		return
+	}
+	ctx := due.ctx
 	switch b[0].way() {
 	case direct:
 		b.runDirect(ctx, done)
@@ -88,6 +94,9 @@ func (b batch) runDirect(ctx context.Context, done func(error)) {
 		} else if len(b) == 1 && b[0].call.multi && isBadSum(err) {
 			b.runDrafted(ctx, done)
 			return
+		} else if len(b) > 1 && isBadSum(err) {
+			go b.finishBadSums(ctx, err, done)
+			return
 		}
 		b.finish(err, done)
 	})
@@ -96,6 +105,21 @@ func (b batch) runDirect(ctx context.Context, done func(error)) {
 func isBadSum(err error) bool {
 	code := reasonOf(err).Code
 	return code == kv.NotANumber.String() || code == kv.Overflow.String()
+}
+
+// finishBadSums follows a batch in which a counter was no number, or overflowed. If a read shows that none of its units
+// would change anything, that answers them all. Halving would take two round trips for each unit that fails, and so
+// one client that goes on counting on a key with text would use up the time of all the others on its tag.
+func (b batch) finishBadSums(ctx context.Context, badSum error, done func(error)) {
+	hasWatch := slices.ContainsFunc(b, func(u *unit) bool { return u.call.marks != nil }) // A draft leaves no marks.
+	if !hasWatch {
+		d, err := b.read(ctx)
+		if err == nil && d.work(b) == nil && !d.changed() {
+			b.finish(nil, done)
+			return
+		}
+	}
+	b.finish(badSum, done)
 }
 
 func (b batch) show(items []client.Item) {
@@ -116,8 +140,7 @@ func (b batch) runDrafted(ctx context.Context, done func(error)) {
 }
 
 // finish ends the batch, unless it was invalid. Nothing has changed then, and halving it finds the unit that is to
-// blame. If the units are only too large together, it finds batches that fit. Each half has a whole timeout, as it
-// would have had if the lane had sent it separately, or a long pipeline of large values would run out of time.
+// blame. If the units are only too large together, it finds batches that fit.
 func (b batch) finish(err error, done func(error)) {
 	if len(b) == 1 || !errors.Is(err, client.ErrInvalid) {
 		b.end(err)
@@ -125,10 +148,9 @@ func (b batch) finish(err error, done func(error)) {
 		return
 	}
 	front, back := b[:len(b)/2], b[len(b)/2:]
-	lanes := b[0].call.conn.door.lanes
-	front.run(lanes.newDeadline(), func(trouble error) {
+	front.run(func(trouble error) {
 		if trouble == nil {
-			back.run(lanes.newDeadline(), done)
+			back.run(done)
 			return
 		}
 		back.end(as(client.ErrRefused, trouble))

@@ -39,11 +39,16 @@ type conn struct {
 	// overdrawn says that the command's name was kept, though there was no room for it. See afford.
 	overdrawn bool
 
+	// arrival is when the end of the present command was read from the socket. The commands of a pipeline are read
+	// together, so a wait for the earlier ones counts. The deadline is nil until a command of that arrival needs it.
+	arrival  time.Time
+	deadline *deadline
+
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 
 func newConn(d *Door, socket net.Conn, in *bufio.Reader, admit func() bool) *conn {
-	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2}
+	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
 	c.account.room = &d.room
 	c.in, c.out = resp.Reader{In: in, Afford: c.afford}, newOutbox(&c.account)
 	return c
@@ -59,13 +64,28 @@ func (c *conn) serve() {
 	var sender sync.WaitGroup
 	sender.Go(func() { c.out.send(c.socket, max(writeTimeout, c.door.cfg.Timeout)) })
 	for !c.leaving {
-		c.out.awaitRoom()
+		if unread := c.out.awaitRoom(); unread > 0 {
+			c.setArrival(c.arrival.Add(unread))
+		}
 		c.next()
 	}
 	c.out.close()
 	sender.Wait()
 	c.logOut()
 	c.account.charge(-c.held - c.txn.held)
+}
+
+func (c *conn) setArrival(arrival time.Time) {
+	c.arrival = arrival
+	c.deadline = nil
+}
+
+// commandDeadline returns the deadline of the present command.
+func (c *conn) commandDeadline() *deadline {
+	if c.deadline == nil {
+		c.deadline = c.door.deadlines.from(c.arrival)
+	}
+	return c.deadline
 }
 
 func (c *conn) stopReading() { c.socket.SetReadDeadline(time.Unix(1, 0)) }
@@ -109,6 +129,9 @@ func (c *conn) needsNoRoom(name string) bool {
 func (c *conn) next() {
 	c.overdrawn = false
 	words, err := c.in.Next()
+	if !c.in.WasBuffered() {
+		c.setArrival(time.Now())
+	}
 	name := ""
 	if len(words) > 0 {
 		name = strings.ToUpper(words[0])

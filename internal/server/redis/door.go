@@ -39,7 +39,7 @@ type Config struct {
 	// ClientFor lends a client that has a token which the Gate has accepted.
 	ClientFor func(token string) (c *client.Client, release func(), err error)
 
-	// Timeout is how long a command waits for a range that does not answer.
+	// Timeout is how long a command may take, from its arrival to its answer.
 	Timeout time.Duration
 
 	// Now returns the cell time, which expiries are compared with. Nil for the machine's clock.
@@ -56,6 +56,8 @@ type Door struct {
 	room   atomic.Int64 // The bytes that all accounts hold.
 	serial atomic.Int64
 
+	deadlines deadlines
+
 	open  context.Context
 	shut  func()
 	seats *semaphore.Weighted // One for each connection, so that Close can wait by taking all.
@@ -69,7 +71,8 @@ func New(cfg Config) *Door {
 	if cfg.HasCellTime == nil {
 		cfg.HasCellTime = func() bool { return true }
 	}
-	d := &Door{cfg: cfg, lanes: newLanes(cfg.Timeout), seats: semaphore.NewWeighted(math.MaxInt32)}
+	d := &Door{cfg: cfg, lanes: newLanes(), seats: semaphore.NewWeighted(math.MaxInt32)}
+	d.deadlines.timeout = cfg.Timeout
 	d.open, d.shut = context.WithCancel(context.Background())
 	return d
 }

@@ -41,7 +41,7 @@ func (b batch) redraft(ctx context.Context) error {
 		if err == nil && !hasCellTime && slices.ContainsFunc(d.pages, func(p page) bool { return p.dependsOnTime }) {
 			return errNoCellTime
 		}
-		if err != nil || !slices.ContainsFunc(d.pages, func(p page) bool { return p.changed }) {
+		if err != nil || !d.changed() {
 			return err
 		}
 		if _, err = b.table().Txn(ctx, d.appendWrites(b.checks())); !errors.Is(err, client.ErrConditionFailed) {
@@ -69,6 +69,10 @@ func (b batch) read(ctx context.Context) (*draft, error) {
 		d.pages[i].stored, d.pages[i].entry = item, entryOf(item, now)
 	}
 	return d, nil
+}
+
+func (d *draft) changed() bool {
+	return slices.ContainsFunc(d.pages, func(p page) bool { return p.changed })
 }
 
 func (d *draft) page(key string) *page {

@@ -31,6 +31,9 @@ var (
 	errTooMuch   = &client.Error{Outcome: client.ErrInvalid, Code: kv.BadRequest.String(), Message: "the values read pass the limit of 2 MiB"}
 	errContended = &client.Error{Outcome: client.ErrRefused, Code: "contended", Message: "other clients kept changing the keys"}
 
+	errWaitedTooLong = &client.Error{
+		Outcome: client.ErrRefused, Code: kv.Overloaded.String(), Message: "the commands ahead of this one took too much of its time",
+	}
 	errNoCellTime = &client.Error{
 		Outcome: client.ErrRefused, Code: wire.RejectNotReady, Message: "this node has yet to learn its cell's time",
 	}

@@ -10,9 +10,9 @@ import (
 	"time"
 )
 
-// Every command here is invalid, so the door halves their batch down to single commands, in about 250 round trips.
+// Every command here is invalid. Halving their batch down to single commands would take about 250 round trips.
 // Each round trip is far shorter than the door's timeout, and together they are longer.
-func TestEachHalfOfABatchHasAWholeTimeout(t *testing.T) {
+func TestAPipelineOfFailingCountersIsAnsweredWithinItsTimeout(t *testing.T) {
 	const commands, roundTrip, timeout = 128, 50 * time.Millisecond, 8 * time.Second
 	r, key := newRig(t, timeout), unique()
 	c := r.connect(t)

@@ -1,9 +1,7 @@
 package redis
 
 import (
-	"context"
 	"sync"
-	"time"
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -16,14 +14,8 @@ import (
 // door's clients get the answers that a server with a single thread would give.
 // The connections' windows bound what waits here.
 type lanes struct {
-	timeout time.Duration
-
 	mu      sync.Mutex
 	waiting map[laneKey][]*unit // A lane is here for as long as it has a batch out.
-
-	// Batches that start together share a context, which is cheap for the client.
-	ctx   context.Context
-	stale time.Time
 }
 
 type laneKey struct {
@@ -41,8 +33,8 @@ func (u *unit) lane() laneKey {
 	return key
 }
 
-func newLanes(timeout time.Duration) *lanes {
-	return &lanes{timeout: timeout, waiting: map[laneKey][]*unit{}}
+func newLanes() *lanes {
+	return &lanes{waiting: map[laneKey][]*unit{}}
 }
 
 // enter puts all the units of one call in their lanes at once.
@@ -59,33 +51,15 @@ func (l *lanes) enter(units []unit) {
 		u.call.conn.entered++
 		u.serial = u.call.conn.entered
 	}
-	ctx := l.deadline()
 	l.mu.Unlock()
 	for _, u := range first {
-		l.send(ctx, batch{u})
+		l.send(batch{u})
 	}
 }
 
-// newDeadline returns the context for a batch that starts now.
-func (l *lanes) newDeadline() context.Context {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.deadline()
-}
-
-// deadline is newDeadline for a caller that holds the lock.
-func (l *lanes) deadline() context.Context {
-	if now := time.Now(); now.After(l.stale) {
-		ctx, cancel := context.WithDeadline(context.Background(), now.Add(l.timeout))
-		time.AfterFunc(2*l.timeout, cancel)
-		l.ctx, l.stale = ctx, now.Add(min(l.timeout/32, time.Second))
-	}
-	return l.ctx
-}
-
-func (l *lanes) send(ctx context.Context, b batch) {
+func (l *lanes) send(b batch) {
 	key := b[0].lane()
-	b.run(ctx, func(trouble error) { l.advance(key, trouble) })
+	b.run(func(trouble error) { l.advance(key, trouble) })
 }
 
 // advance follows a batch. If that met trouble, all that waited behind it is refused:
@@ -102,11 +76,11 @@ func (l *lanes) advance(key laneKey, trouble error) {
 		return
 	}
 	n := together(waiting)
-	next, ctx := append(batch(nil), waiting[:n]...), l.deadline()
+	next := append(batch(nil), waiting[:n]...)
 	clear(waiting[:n])
 	l.waiting[key] = waiting[n:]
 	l.mu.Unlock()
-	l.send(ctx, next)
+	l.send(next)
 }
 
 // together returns how many of the first units can be one batch.

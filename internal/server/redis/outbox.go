@@ -74,18 +74,27 @@ func (o *outbox) fill(s *slot, reply resp.Reply, held int) {
 	}
 }
 
-// awaitRoom waits until another command may be read.
-func (o *outbox) awaitRoom() {
-	o.await(func() bool { return o.unsent == 0 || o.running < window && !o.account.tight() })
+// awaitRoom waits until another command may be read. It returns for how long it waited only for the client to take
+// replies that were ready. That time is the client's own, and does not count toward the deadlines of its commands.
+func (o *outbox) awaitRoom() (unread time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.unsent > 0 && (o.running >= window || o.account.tight()) {
+		allReady := o.running == 0
+		began := time.Now()
+		o.eased.Wait()
+		if allReady {
+			unread += time.Since(began)
+		}
+	}
+	return unread
 }
 
 // awaitIdle waits until no command is at the store.
-func (o *outbox) awaitIdle() { o.await(func() bool { return o.running == 0 }) }
-
-func (o *outbox) await(done func() bool) {
+func (o *outbox) awaitIdle() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for !done() {
+	for o.running > 0 {
 		o.eased.Wait()
 	}
 }

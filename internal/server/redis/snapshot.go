@@ -1,7 +1,7 @@
 package redis
 
 import (
-	"time"
+	"errors"
 
 	"github.com/cellstone/cellstone/internal/server/redis/resp"
 )
@@ -14,23 +14,30 @@ func (c *conn) snapshot(p plan) (reply resp.Reply, held int) {
 	for i, s := range p.steps {
 		watches.steps[i] = step{kind: watch, key: s.key}
 	}
-	deadline := time.Now().Add(c.door.cfg.Timeout)
+	contended := false
 	before := c.run(watches)
 	for before.err() == nil {
 		values := c.run(p)
 		if values.err() != nil {
-			return values.reply(), values.held
+			return snapshotFailure(values.err(), contended), values.held
 		}
 		after := c.run(watches)
 		if after.err() == nil && changedUnits(before, after) <= 1 {
 			return values.reply(), values.held
 		}
-		if c.account.charge(-values.held); after.err() == nil && time.Now().After(deadline) {
-			return failure(errContended, false), 0
-		}
+		c.account.charge(-values.held)
+		contended = contended || after.err() == nil
 		before = after
 	}
-	return before.reply(), 0
+	return snapshotFailure(before.err(), contended), 0
+}
+
+// snapshotFailure blames other clients if the command ran out of time after their writes had spoiled a try.
+func snapshotFailure(err error, contended bool) resp.Reply {
+	if contended && errors.Is(err, errWaitedTooLong) {
+		err = errContended
+	}
+	return failure(err, false)
 }
 
 func changedUnits(before, after *call) (n int) {

@@ -31,12 +31,14 @@ type Reader struct {
 	Afford func(size int) bool
 
 	words []string
+	ahead int // The bytes that were in the buffer when Next was called, less those that it has consumed.
 }
 
 // Next returns the words of a command, of which there is at least one. The
 // slice is reused by the next call. With ErrSkipped, it has those that were kept.
 func (r *Reader) Next() ([]string, error) {
 	clear(r.words)
+	r.ahead = r.In.Buffered()
 	for r.words = r.words[:0]; len(r.words) == 0; {
 		line, err := r.line()
 		if err == nil && len(line) > 0 && line[0] == byte(array) {
@@ -51,8 +53,12 @@ func (r *Reader) Next() ([]string, error) {
 	return r.words, nil
 }
 
+// WasBuffered reports whether all of the last command had already been read from the connection when Next was called.
+func (r *Reader) WasBuffered() bool { return r.ahead >= 0 }
+
 func (r *Reader) line() ([]byte, error) {
 	line, err := r.In.ReadSlice('\n')
+	r.ahead -= len(line)
 	if err == bufio.ErrBufferFull {
 		return nil, fmt.Errorf("%w: the line is too long", ErrProtocol)
 	}
@@ -89,6 +95,7 @@ func (r *Reader) argument(wanted bool) (kept bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	r.ahead -= size
 	if kept = wanted && r.Afford(size); kept {
 		err = r.keep(size)
 	} else {

@@ -1,0 +1,97 @@
+package redis_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
+func (r *rig) slowDown(t testing.TB, roundTrip time.Duration) (restore func()) {
+	var slowing sync.WaitGroup
+	done := make(chan struct{})
+	slowing.Go(func() {
+		for stopped := false; !stopped; {
+			r.deafness.Lock()
+			select {
+			case <-time.After(roundTrip):
+			case <-done:
+				stopped = true
+			}
+			r.deafness.Unlock()
+		}
+	})
+	restore = sync.OnceFunc(func() { close(done); slowing.Wait() })
+	t.Cleanup(restore)
+	return restore
+}
+
+// Each transaction with a watch takes a round trip of its own. The time that a command spends behind those of other
+// connections must count toward its timeout, or it is applied after its client has given up and sent it again.
+func TestACommandsWaitForOtherConnectionsCountsTowardItsTimeout(t *testing.T) {
+	const others, roundTrip, timeout = 120, 100 * time.Millisecond, time.Second
+	r, tag := newRig(t, timeout), "{"+unique()+"}"
+	var callers []*caller
+	for i := range others {
+		c := r.connect(t)
+		eventually(t, "the key is watched", func() bool { return c.pipeline("UNWATCH", fmt.Sprint("WATCH ", tag, i))[1] == "+OK" })
+		callers = append(callers, c)
+	}
+	c := r.connect(t)
+	r.slowDown(t, roundTrip)
+	for i, other := range callers {
+		must(t, other.send("MULTI", fmt.Sprint("SET ", tag, i, " 1"), "EXEC"))
+	}
+	must(t, c.send("INCR "+tag))
+
+	// Only so many round trips can begin within a timeout. The margin is for commands that are read late.
+	applied := 0
+	for _, other := range callers {
+		replies, err := other.receiveAll(3)
+		must(t, err)
+		if replies[2] == "[+OK]" {
+			applied++
+		}
+	}
+	if applied > others/2 {
+		t.Errorf("%d transactions of %v each were run, though all had a timeout of %v", applied, roundTrip, timeout)
+	}
+	reply, err := c.receive()
+	must(t, err)
+	if strings.HasPrefix(reply, "-REFUSED") {
+		newRig(t, patience).connect(t).expect("GET "+tag, "nil")
+	}
+}
+
+// A connection takes up its next command only once a WATCH has been answered. The rest of the pipeline has arrived by
+// then, and its client's timeout is running.
+func TestACommandsWaitForItsOwnPipelineCountsTowardItsTimeout(t *testing.T) {
+	const watches, roundTrip, timeout = 40, 100 * time.Millisecond, time.Second
+	r, tag := newRig(t, timeout), "{"+unique()+"}"
+	c := r.connect(t)
+	var commands []string
+	for i := range watches {
+		commands = append(commands, fmt.Sprint("WATCH ", tag, i))
+	}
+	r.slowDown(t, roundTrip)
+	if reply := c.pipeline(append(commands, "INCR "+tag)...)[watches]; !strings.HasPrefix(reply, "-REFUSED") {
+		t.Errorf("an INCR that had waited for %v got %s", watches*roundTrip, reply)
+	}
+	newRig(t, patience).connect(t).expect("GET "+tag, "nil")
+}
+
+func TestCommandsBesideFailingCountersGetTheirOwnAnswers(t *testing.T) {
+	c, tag := newRig(t, patience).connect(t), "{"+unique()+"}"
+	c.expect("SET "+tag+"text word", "+OK")
+	const failed = "-ERR value is not an integer or out of range"
+	incr := "INCR " + tag + "text"
+	for other, want := range map[string]string{"GET " + tag + "text": `"word"`, "INCR " + tag + "number": ":1"} {
+		replies := c.pipeline(incr, incr, other, incr)
+		if !slices.Equal(replies, []string{failed, failed, want, failed}) {
+			t.Errorf("got %q", replies)
+		}
+	}
+}
