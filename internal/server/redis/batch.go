@@ -66,7 +66,21 @@ func (b batch) end(err error) {
 	}
 }
 
+// refusesOnlyWrites reports whether a range turned a request away for a reason that spares its reads.
+func refusesOnlyWrites(err error) bool {
+	if !errors.Is(err, client.ErrRefused) {
+		return false
+	}
+	code := reasonOf(err).Code
+	return code == kv.DiskFull.String() || code == kv.Lagging.String()
+}
+
+// troubleIn returns err if the commands that wait behind it must be refused too. They need not be if the range has
+// answered, and will not apply the request.
 func troubleIn(err error) error {
+	if err == nil || refusesOnlyWrites(err) || reasonOf(err).Code == kv.TooOld.String() {
+		return nil
+	}
 	if errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnknown) {
 		return err
 	}
@@ -142,11 +156,42 @@ func (b batch) runDrafted(ctx context.Context, done func(error)) {
 // finish ends the batch, unless it was invalid. Nothing has changed then, and halving it finds the unit that is to
 // blame. If the units are only too large together, it finds batches that fit.
 func (b batch) finish(err error, done func(error)) {
-	if len(b) == 1 || !errors.Is(err, client.ErrInvalid) {
+	switch {
+	case len(b) > 1 && errors.Is(err, client.ErrInvalid):
+		b.runInHalves(done)
+	case len(b) > 1 && refusesOnlyWrites(err):
+		b.runWithoutWrites(err, done)
+	default:
 		b.end(err)
 		done(troubleIn(err))
-		return
 	}
+}
+
+// runWithoutWrites follows a batch whose writes were refused. It gives that answer to the units that would get it if
+// they were alone, and runs the others again: the reads, and on full disks the deletes too.
+func (b batch) runWithoutWrites(refusal error, done func(error)) {
+	diskFull := reasonOf(refusal).Code == kv.DiskFull.String()
+	var spared batch
+	for _, u := range b {
+		refused := false
+		for _, s := range u.all {
+			// Whether an edit stores anything depends on what it reads.
+			refused = refused || s.kind >= put && s.kind != edit && (s.kind != remove || !diskFull)
+		}
+		if refused {
+			u.end(refusal)
+		} else {
+			spared = append(spared, u)
+		}
+	}
+	if len(spared) == len(b) {
+		b.runInHalves(done)
+	} else {
+		spared.run(done)
+	}
+}
+
+func (b batch) runInHalves(done func(error)) {
 	front, back := b[:len(b)/2], b[len(b)/2:]
 	front.run(func(trouble error) {
 		if trouble == nil {

@@ -73,6 +73,34 @@ func (c *conn) serve() {
 	sender.Wait()
 	c.logOut()
 	c.account.charge(-c.held - c.txn.held)
+	if c.login != nil {
+		c.linger()
+	}
+}
+
+const (
+	// A connection that has been quiet for lingerQuiet has had its replies delivered, even between continents.
+	lingerQuiet = time.Second
+
+	// maxLinger bounds how long a client that never stops sending can delay its node's stop.
+	maxLinger = 10 * time.Second
+)
+
+// linger lets the client take its last replies, and discards what it still sends. Closing a socket that has unread
+// input resets the connection, and the kernel then drops the replies that it has yet to deliver.
+func (c *conn) linger() {
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
+		half.CloseWrite()
+	}
+	discarded := make([]byte, 4<<10)
+	began := time.Now()
+	for active := c.out.lastSent; time.Since(began) < maxLinger; active = time.Now() {
+		// Input that has already arrived must be read even on a connection that was idle.
+		c.socket.SetReadDeadline(time.Now().Add(max(lingerQuiet-time.Since(active), lingerQuiet/100)))
+		if _, err := c.socket.Read(discarded); err != nil {
+			return
+		}
+	}
 }
 
 func (c *conn) setArrival(arrival time.Time) {

@@ -22,6 +22,8 @@ const (
 type outbox struct {
 	account *account
 
+	lastSent time.Time // When send last wrote. Others may read it only once send has returned.
+
 	mu         sync.Mutex
 	ready      sync.Cond // The first slot is filled, or the outbox is closed.
 	eased      sync.Cond // There may be room for another command.
@@ -118,6 +120,7 @@ func (o *outbox) send(socket net.Conn, patience time.Duration) {
 		if w.Flush() != nil {
 			socket.Close() // The reader then stops too. What is running must still end.
 		}
+		o.lastSent = time.Now()
 		o.account.charge(-held)
 	}
 }

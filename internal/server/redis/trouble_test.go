@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -50,6 +51,28 @@ func TestClosingAnswersAllThatWasRead(t *testing.T) {
 		t.Fatalf("got %q and %v", replies, err)
 	}
 	c.expectHangUp()
+}
+
+// The client is still sending when the listener closes, and the kernel still holds replies that it has yet to take.
+func TestClosingDeliversTheRepliesOfAClientThatIsStillSending(t *testing.T) {
+	const pairs = 100
+	r, tag := newRig(t, patience), "{"+unique()+"}"
+	c := r.connect(t)
+	c.expect("SET "+tag+"page "+strings.Repeat("x", 4<<10), "+OK")
+	must(t, c.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	hear := r.deafen(t)
+	must(t, c.send(slices.Repeat([]string{"GET " + tag + "page", "INCR " + tag}, pairs)...))
+	eventually(t, "the door has read them", func() bool { return r.Waiting() == 2*pairs-1 })
+	var closer sync.WaitGroup
+	defer closer.Wait()
+	closer.Go(func() { r.Close(t.Context()) })
+	eventually(t, "the door is closed", func() bool { _, err := connect(t, "tcp", r.addr).try("PING"); return err != nil })
+	must(t, c.send(slices.Repeat([]string{"PING"}, 1000)...))
+	hear()
+	time.Sleep(500 * time.Millisecond) // The replies fill the kernel's buffers meanwhile.
+	if replies, err := c.receiveAll(2 * pairs); err != nil || replies[2*pairs-1] != fmt.Sprint(":", pairs) {
+		t.Fatalf("the last INCR got %q, and the connection %v", replies[2*pairs-1], err)
+	}
 }
 
 func TestRevocationHangsUp(t *testing.T) {
