@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/cellstone/cellstone/internal/model/jsonyaml"
 )
 
 // Parse reads a valid Spec from YAML or JSON, and fills in its defaults. Its
@@ -36,6 +38,10 @@ func Parse(text []byte) (Spec, error) {
 func oneDocument(text []byte) (*yaml.Node, error) {
 	if len(text) > MaxSize {
 		return nil, fmt.Errorf("a job's file is at most %v; fetch large inputs as files", Bytes(MaxSize))
+	}
+	text, err := jsonyaml.Normalize(text)
+	if err != nil {
+		return nil, err
 	}
 	var first, second yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(text))

@@ -214,6 +214,9 @@ func TestBadInputReachesNoNode(t *testing.T) {
 	d := openDoor(t, kv.Result{})
 	for _, tc := range []struct{ method, request, says string }{
 		{"Put", `{"key":"k","value":"v","conditon":{"exists":false}}`, "unknown field"},
+		{"Put", `{"key":"k","value":"v","condition":null}`, "condition is null"},
+		{"Add", `{"key":"k","by":-5,"min":null}`, "min is null"},
+		{"Txn", `{"ops":[{"add":{"key":"k","by":5,"max":null}}]}`, "max is null"},
 		{"Put", `{"key":"k","value":"v","condition":{}}`, "a condition needs"},
 		{"Put", `{"key":"k","value":"v","value_bytes":"dg=="}`, "not both"},
 		{"Put", `{"key":"k","value":"v","ttl":"-1s"}`, "ttl"},

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -26,7 +28,29 @@ func (strictJSON) Marshal(message any) ([]byte, error) {
 }
 
 func (strictJSON) Unmarshal(data []byte, message any) error {
-	return protojson.Unmarshal(data, message.(proto.Message))
+	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
+		return err
+	}
+	return rejectNullGuards(data)
+}
+
+// rejectNullGuards looks for a guard that is null in valid JSON. Protobuf takes that for no guard, but it is also what
+// a missing variable, or JavaScript's NaN, is encoded as.
+func rejectNullGuards(data []byte) error {
+	if !bytes.Contains(data, []byte("null")) {
+		return nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	var previous json.Token
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		// No request has a list of strings, so a string that comes just before a null is a field's name.
+		if token == nil && (previous == "min" || previous == "max" || previous == "condition") {
+			return fmt.Errorf("%s is null; give it a value, or leave it out", previous)
+		}
+		previous = token
+	}
+	return nil
 }
 
 func rejectUnknownFields(request any) error {

@@ -90,6 +90,43 @@ func TestBadTransactionFiles(t *testing.T) {
 	}
 }
 
+func TestAGuardThatIsEmptyOrFalseIsAnError(t *testing.T) {
+	const add = "ops:\n- op: add\n  key: stock\n  by: -5\n"
+	for file, want := range map[string]string{
+		add + "  min:":              "min is empty",
+		add + "  max: ~":            "max is empty",
+		add + "  if_version:":       "if_version is empty",
+		add + "  if_value:":         "if_value is empty",
+		add + "  if_absent:":        "if_absent is empty",
+		add + "  <<: {min: }":       "min is empty",
+		add + "  ttl:":              "ttl is empty",
+		add + "  ttl: 0s":           "above zero",
+		add + "  if_present: false": "can only be true",
+		add + "  if_absent: no":     "can only be true",
+		add + "-":                   "operation 2: it is empty",
+
+		`{"ops": [{"op": "add", "key": "stock", "by": -5, "min": null}]}`: "min is empty",
+	} {
+		expectError(t, exitInvalid, "bad_file", want, file, "txn", "-", nowhere, "--timeout=100ms")
+	}
+	expectError(t, exitInvalid, "bad_usage", "above zero", "", "put", "k", "v", "--ttl=0s")
+}
+
+func TestTheStringsOfAJSONTransactionAreKeptAsWritten(t *testing.T) {
+	for written, want := range map[string]string{
+		"a\u0085b \u2028 c": "a\u0085b \u2028 c",
+		`a\/b \ud83d\ude00`: "a/b \U0001f600",
+	} {
+		file := `{"ops": [{"op": "put", "key": "k", "value": "` + written + `"}]}`
+		steps, _, err := (&app{stdin: strings.NewReader(file)}).readTxn("-")
+		if err != nil {
+			t.Errorf("%q: %v", written, err)
+		} else if got := *steps[0].Value; got != want {
+			t.Errorf("%q was read as %q", written, got)
+		}
+	}
+}
+
 func FuzzTransactionFile(f *testing.F) {
 	f.Add("ops: [{op: add, key: a, by: -1, min: 0, ttl: 1s}, {op: check, key: a, if_version: 3}]")
 	f.Fuzz(func(t *testing.T, file string) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,8 +42,9 @@ func optionFlag(cmd *cobra.Command, name string) func() client.Option {
 		n := decimalFlag(cmd, name, "only if the sum is at most this `number`")
 		return func() client.Option { return client.Max(*n) }
 	case "ttl":
-		d := cmd.Flags().Duration(name, 0, "expire the key after this long")
-		return func() client.Option { return client.TTL(*d) }
+		d := new(positiveDuration)
+		cmd.Flags().Var(d, name, "expire the key after this long")
+		return func() client.Option { return client.TTL(time.Duration(*d)) }
 	case "wait-remote":
 		set := cmd.Flags().Bool(name, false, "succeed only once the standby has the write, so that it survives the loss of its cell")
 		return func() client.Option { return when(*set, client.WaitRemote()) }
@@ -71,6 +73,30 @@ func when(given bool, option client.Option) client.Option {
 	}
 	return client.Option{}
 }
+
+// A positiveDuration refuses zero, which the client would take for no ttl at all.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) Set(text string) error {
+	parsed, err := time.ParseDuration(text)
+	if err != nil {
+		return err
+	}
+	if parsed <= 0 {
+		return errors.New("it must be above zero")
+	}
+	*d = positiveDuration(parsed)
+	return nil
+}
+
+func (d *positiveDuration) String() string {
+	if *d == 0 {
+		return "" // Help then shows no default.
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *positiveDuration) Type() string { return "duration" }
 
 // A decimal is a whole number in base 10. The flag and YAML libraries would
 // read 010 as eight, and the second would read 1.5 as one.

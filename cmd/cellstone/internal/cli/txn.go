@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/jsonyaml"
 )
 
 // maxTxnFile leaves room for the largest request, however it is quoted.
@@ -69,17 +72,17 @@ func (a *app) printTxn(steps []txnStep, res client.Result, err error) error {
 
 // A txnStep is one operation as a file spells it.
 type txnStep struct {
-	Op        string        `yaml:"op"`
-	Key       string        `yaml:"key"`
-	Value     *string       `yaml:"value"`
-	By        *decimal      `yaml:"by"`
-	Min       *decimal      `yaml:"min"`
-	Max       *decimal      `yaml:"max"`
-	TTL       time.Duration `yaml:"ttl"`
-	IfAbsent  bool          `yaml:"if_absent"`
-	IfPresent bool          `yaml:"if_present"`
-	IfVersion *decimal      `yaml:"if_version"`
-	IfValue   *string       `yaml:"if_value"`
+	Op        string         `yaml:"op"`
+	Key       string         `yaml:"key"`
+	Value     *string        `yaml:"value"`
+	By        *decimal       `yaml:"by"`
+	Min       *decimal       `yaml:"min"`
+	Max       *decimal       `yaml:"max"`
+	TTL       *time.Duration `yaml:"ttl"`
+	IfAbsent  *bool          `yaml:"if_absent"`
+	IfPresent *bool          `yaml:"if_present"`
+	IfVersion *decimal       `yaml:"if_version"`
+	IfValue   *string        `yaml:"if_value"`
 }
 
 type txnFile struct {
@@ -95,6 +98,16 @@ func (a *app) readTxn(name string) (steps []txnStep, ops []client.Op, err error)
 	if err := decodeYAML(data, &file); err != nil {
 		return nil, nil, err
 	}
+	// Decoding into a struct loses the difference between a field that is empty and one that is not there.
+	var written struct{ Ops []map[string]any }
+	if err := decodeYAML(data, &written); err != nil {
+		return nil, nil, err
+	}
+	for i, given := range written.Ops {
+		if err := checkNoneIsEmpty(given); err != nil {
+			return nil, nil, fail(exitInvalid, "bad_file", "operation %d: %v", i+1, err)
+		}
+	}
 	for i, step := range file.Ops {
 		op, err := step.op()
 		if err != nil {
@@ -105,9 +118,27 @@ func (a *app) readTxn(name string) (steps []txnStep, ops []client.Op, err error)
 	return file.Ops, ops, nil
 }
 
+// checkNoneIsEmpty refuses what an unset variable leaves in a template. To take that for a field that was left out
+// would run the operation without its guard.
+func checkNoneIsEmpty(given map[string]any) error {
+	if len(given) == 0 {
+		return errors.New("it is empty")
+	}
+	for _, name := range slices.Sorted(maps.Keys(given)) {
+		if given[name] == nil {
+			return fmt.Errorf("%s is empty; give it a value, or leave it out", name)
+		}
+	}
+	return nil
+}
+
 func (s txnStep) op() (client.Op, error) {
 	options := s.options()
 	switch {
+	case s.IfAbsent != nil && !*s.IfAbsent, s.IfPresent != nil && !*s.IfPresent:
+		return client.Op{}, errors.New("if_absent and if_present can only be true; use the other one, or leave it out")
+	case s.TTL != nil && *s.TTL <= 0:
+		return client.Op{}, errors.New("a ttl must be above zero; leave it out for no expiry")
 	case (s.Value != nil) != (s.Op == "put"):
 		return client.Op{}, errors.New("a put needs a value, and no other op takes one")
 	case (s.By != nil) != (s.Op == "add"):
@@ -131,10 +162,10 @@ func (s txnStep) op() (client.Op, error) {
 }
 
 func (s txnStep) options() (options []client.Option) {
-	if s.IfAbsent {
+	if s.IfAbsent != nil {
 		options = append(options, client.IfAbsent())
 	}
-	if s.IfPresent {
+	if s.IfPresent != nil {
 		options = append(options, client.IfPresent())
 	}
 	if s.IfVersion != nil {
@@ -149,8 +180,8 @@ func (s txnStep) options() (options []client.Option) {
 	if s.Max != nil {
 		options = append(options, client.Max(int64(*s.Max)))
 	}
-	if s.TTL != 0 {
-		options = append(options, client.TTL(s.TTL))
+	if s.TTL != nil {
+		options = append(options, client.TTL(*s.TTL))
 	}
 	return options
 }
@@ -167,9 +198,13 @@ var yamlNoise = regexp.MustCompile(`^yaml: (unmarshal errors:\s*)?| in type \S+`
 
 // decodeYAML reads exactly one YAML or JSON document, with no unknown field.
 func decodeYAML(data []byte, into any) error {
+	data, err := jsonyaml.Normalize(data)
+	if err != nil {
+		return fail(exitInvalid, "bad_file", "%v", err)
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
-	err := decoder.Decode(into)
+	err = decoder.Decode(into)
 	if err == nil && decoder.Decode(new(any)) != io.EOF {
 		err = errors.New("the file goes on after its first document")
 	}

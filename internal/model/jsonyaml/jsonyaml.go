@@ -1,0 +1,65 @@
+// Package jsonyaml lets a YAML parser read a JSON document exactly.
+//
+// JSON is nearly a subset of YAML. But the YAML library lacks the escape \/ and surrogate pairs, refuses some control
+// characters, and takes U+0085, U+2028 and U+2029 for line breaks, which it folds into spaces.
+package jsonyaml
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// Normalize respells the strings of a JSON document so that YAML gives them the same values. Lines keep their
+// numbers. Any other text is returned as it is.
+func Normalize(text []byte) ([]byte, error) {
+	rest := bytes.TrimPrefix(text, []byte("\ufeff"))
+	if !json.Valid(rest) {
+		return text, nil
+	}
+	// In valid JSON, a backslash or a byte beyond ASCII can only be in a string, and every escape is complete.
+	out := make([]byte, 0, len(rest))
+	for len(rest) > 0 {
+		r, size := utf8.DecodeRune(rest)
+		switch {
+		case r == utf8.RuneError && size == 1:
+			return nil, errors.New("the file is not valid UTF-8")
+		case r >= 0x7f:
+			out = fmt.Appendf(out, `\U%08x`, r)
+		case r == '\t': // It is between two tokens, where YAML does not always allow it.
+			out = append(out, ' ')
+		case r != '\\':
+			out = append(out, byte(r))
+		case rest[1] == '/':
+			size = 2
+			out = append(out, '/')
+		case utf16.IsSurrogate(codeUnit(rest)):
+			size = 2 * escapeSize
+			r = utf16.DecodeRune(codeUnit(rest), codeUnit(rest[escapeSize:]))
+			if r == utf8.RuneError {
+				return nil, fmt.Errorf("%s is half of a surrogate pair", rest[:escapeSize])
+			}
+			out = fmt.Appendf(out, `\U%08x`, r)
+		default:
+			size = 2
+			out = append(out, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	return out, nil
+}
+
+const escapeSize = len(`\u0000`)
+
+// codeUnit returns the value of the escape \uXXXX with which valid JSON text begins, or zero if it begins otherwise.
+func codeUnit(text []byte) rune {
+	if !bytes.HasPrefix(text, []byte(`\u`)) {
+		return 0
+	}
+	n, _ := strconv.ParseUint(string(text[2:escapeSize]), 16, 16)
+	return rune(n)
+}
