@@ -91,6 +91,14 @@ func changed[T any](now, old []T, place, rank func(a, b T) int) []T {
 	})
 }
 
+// WithoutExpired returns the keyring less the tokens that expired before a time. The revocation of such a token goes
+// with it: if an older record of the token comes back, that has expired too.
+func (k Keyring) WithoutExpired(before time.Time) Keyring {
+	expired := func(r Record) bool { return !r.Expires.IsZero() && r.Expires.Before(before) }
+	k.Tokens = slices.DeleteFunc(slices.Clone(k.Tokens), expired)
+	return k
+}
+
 // Empty reports whether the keyring holds nothing.
 func (k Keyring) Empty() bool { return len(k.Tokens)+len(k.Removals)+len(k.Jobs)+len(k.Signers) == 0 }
 

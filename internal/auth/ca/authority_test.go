@@ -69,7 +69,7 @@ func TestANodeCannotCertifyAnother(t *testing.T) {
 func TestNoPartOfAnEndorsementCanBeChanged(t *testing.T) {
 	a := must(New(born))
 	token, reader := papersFrom(a).Endorse("a.claim"), papersFrom(a)
-	if claim, by, ok := reader.Endorser(token); claim != "a.claim" || by.Name != "east-1/n7" || !ok {
+	if claim, by, ok := reader.Endorser(token); claim != "a.claim" || !ok || by.Subject.CommonName != "east-1/n7" {
 		t.Fatalf("got %q, %v, %v", claim, by, ok)
 	}
 	for i := range token {

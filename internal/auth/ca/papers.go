@@ -3,6 +3,7 @@ package ca
 import (
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -11,6 +12,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"slices"
 	"strings"
@@ -107,29 +109,48 @@ func (p *Papers) InLastThird(now time.Time) bool {
 
 var encoding = base64.RawURLEncoding
 
-// Endorse returns a token: a claim, the node's certificate, its signature of the claim,
-// and the pin. It lasts for as long as the node is not removed.
+// Endorse returns a token: a claim, the node's certificate, its signature of both, and the pin. Nobody without the
+// node's key can make a second spelling of it.
 func (p *Papers) Endorse(claim string) string {
-	signature, _ := p.TLS.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest(claim), crypto.SHA256) // It cannot fail.
-	return p.Pin().Seal(claim + "." + encoding.EncodeToString(p.TLS.Leaf.Raw) + "." + encoding.EncodeToString(signature))
-}
-
-// Endorser returns a token's claim, and which node of this fleet endorsed it.
-func (p *Papers) Endorser(token string) (claim string, by access.Identity, ok bool) {
-	rest, sealed := strings.CutSuffix(token, p.Pin().Seal(""))
-	rest, signature := cutLast(rest)
-	claim, der := cutLast(rest)
-	cert, err := x509.ParseCertificate(der)
-	if !sealed || err != nil || cert.CheckSignatureFrom(p.Root) != nil {
-		return "", by, false
+	signed := claim + "." + encoding.EncodeToString(p.TLS.Leaf.Raw)
+	key := p.TLS.PrivateKey.(*ecdsa.PrivateKey)
+	r, s, _ := ecdsa.Sign(rand.Reader, key, digest(signed)) // It cannot fail.
+	if !isLowS(s) {
+		s.Sub(elliptic.P256().Params().N, s)
 	}
-	key, ok := cert.PublicKey.(*ecdsa.PublicKey)
-	return claim, IdentityOf(cert), ok && ecdsa.VerifyASN1(key, digest(claim), signature)
+	signature := slices.Concat(r.FillBytes(make([]byte, scalarSize)), s.FillBytes(make([]byte, scalarSize)))
+	return p.Pin().Seal(signed + "." + encoding.EncodeToString(signature))
 }
 
+// scalarSize is the size of each half of a signature by a key from NewKey.
+const scalarSize = 32
+
+// isLowS tells apart the two forms of an ECDSA signature, either of which anybody can compute from the other.
+func isLowS(s *big.Int) bool { return s.Cmp(new(big.Int).Rsh(elliptic.P256().Params().N, 1)) <= 0 }
+
+// Endorser returns a token's claim, and the certificate of the node of this fleet that endorsed it. The caller must
+// judge that certificate's dates.
+func (p *Papers) Endorser(token string) (claim string, by *x509.Certificate, ok bool) {
+	rest, sealed := strings.CutSuffix(token, p.Pin().Seal(""))
+	signed, signature := cutLast(rest)
+	claim, der := cutLast(signed)
+	cert, err := x509.ParseCertificate(der)
+	if !sealed || len(signature) != 2*scalarSize || err != nil || cert.CheckSignatureFrom(p.Root) != nil {
+		return "", nil, false
+	}
+	r := new(big.Int).SetBytes(signature[:scalarSize])
+	s := new(big.Int).SetBytes(signature[scalarSize:])
+	key, ok := cert.PublicKey.(*ecdsa.PublicKey)
+	return claim, cert, ok && isLowS(s) && ecdsa.Verify(key, digest(signed), r, s)
+}
+
+// cutLast decodes what follows the last dot. It returns nil for that unless it is spelled as Endorse would spell it.
 func cutLast(text string) (rest string, last []byte) {
 	i := strings.LastIndexByte(text, '.')
-	last, _ = encoding.DecodeString(text[i+1:])
+	last, err := encoding.DecodeString(text[i+1:])
+	if err != nil || encoding.EncodeToString(last) != text[i+1:] {
+		last = nil
+	}
 	return text[:max(i, 0)], last
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/auth/ca"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
 )
 
@@ -61,9 +62,10 @@ func (w *Warden) TaskToken(claims fence.Claims) string {
 func (w *Warden) checkTask(token string) (access.Grant, error) {
 	grant, ok := w.tasks.get(token)
 	if !ok {
-		grant, ok = w.verifyTask(token)
-		if !ok {
-			return access.Grant{}, access.ErrToken
+		var err error
+		grant, err = w.verifyTask(token)
+		if err != nil {
+			return access.Grant{}, err
 		}
 		w.tasks.put(token, grant)
 	}
@@ -84,22 +86,37 @@ func (w *Warden) checkTask(token string) (access.Grant, error) {
 }
 
 // verifyTask checks the signature of a task's token. It does not check for revocations.
-func (w *Warden) verifyTask(token string) (access.Grant, bool) {
+func (w *Warden) verifyTask(token string) (access.Grant, error) {
 	if !w.SpeaksTLS() {
 		claims, ok := fence.Verify(token, w.cfg.NodeSecret)
-		return taskGrant(claims), ok
+		if !ok {
+			return access.Grant{}, access.ErrToken
+		}
+		return taskGrant(claims), nil
 	}
 	signed, signer, ok := w.papers.Load().Endorser(token)
 	if !ok {
-		return access.Grant{}, false
+		return access.Grant{}, access.ErrToken
 	}
 	last := strings.LastIndexByte(signed, '.')
 	generation, _ := strconv.Atoi(signed[last+1:])
 	claims, ok := fence.ParseClaims(signed[:max(last, 0)])
+	if !ok {
+		return access.Grant{}, access.ErrToken
+	}
+	// A token outlives the certificate that signed it, but an expired certificate signs for no later lease.
+	if claims.Epoch.Date().After(signer.NotAfter) {
+		if w.cfg.Now().After(signer.NotAfter) {
+			return access.Grant{}, access.ErrToken
+		}
+		if !w.cfg.TimeAgreed() {
+			return access.Grant{}, access.ErrUninformed
+		}
+	}
 	grant := taskGrant(claims)
-	grant.Basis.Node = signer
+	grant.Basis.Node = ca.IdentityOf(signer)
 	grant.Basis.Job = access.Identity{Name: claims.Task.Job, Generation: generation}
-	return grant, ok
+	return grant, nil
 }
 
 func taskGrant(claims fence.Claims) access.Grant {

@@ -23,6 +23,8 @@ type ring struct {
 	now     func() time.Time
 	current atomic.Pointer[edition]
 
+	timeAgreed func() bool // Nil for never.
+
 	saving sync.Mutex // Apart from mu, so that a hung disk holds up no door.
 	saved  *edition
 	closed bool
@@ -68,12 +70,28 @@ func (r *ring) get() *edition { return r.current.Load() }
 func (r *ring) learn(k access.Keyring) (news access.Keyring, err error) {
 	r.mu.Lock()
 	old := r.get()
-	if news = k.Since(old.Keyring); !news.Empty() {
-		r.current.Store(editionOf(old.Merge(news)))
+	news = k.Since(old.Keyring)
+	kept := old.Keyring
+	if r.mayForget(len(old.Tokens) + len(news.Tokens)) {
+		longAgo := r.now().Add(-keepExpired)
+		news = news.WithoutExpired(longAgo)
+		kept = kept.WithoutExpired(longAgo)
+	}
+	if !news.Empty() || len(kept.Tokens) < len(old.Tokens) {
+		r.current.Store(editionOf(kept.Merge(news)))
 	}
 	r.mu.Unlock()
 	r.sweep()
 	return news, r.save()
+}
+
+// keepExpired is how long the record of a token is kept after its expiry, at least.
+const keepExpired = 30 * 24 * time.Hour
+
+// mayForget reports whether a keyring of so many tokens should forget those that expired long ago. Forgetting goes
+// by the clock and cannot be undone, so it waits until the time is agreed and the room is needed.
+func (r *ring) mayForget(tokens int) bool {
+	return tokens > maxTokens/2 && r.timeAgreed != nil && r.timeAgreed()
 }
 
 func (r *ring) save() error {

@@ -11,7 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/gossip"
 )
 
-// maxTokens counts those that have ended too, since a revocation is kept for ever.
+// maxTokens counts those that have ended too, since a revocation is kept until its token has long expired.
 const maxTokens = 10_000
 
 var errTooMany = adminapi.Errorf(adminapi.Refused, "too_many_tokens", "the fleet has had %d tokens, which is the limit", maxTokens)

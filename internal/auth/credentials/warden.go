@@ -87,6 +87,7 @@ func Open(ctx context.Context, cfg Config, fleet Fleet) (w *Warden, err error) {
 	if w.ring, err = openRing(cfg.Dir, cfg.Now); err != nil {
 		return nil, err
 	}
+	w.ring.timeAgreed = cfg.TimeAgreed
 	if !cfg.Insecure {
 		if err := w.getPapers(ctx); err != nil {
 			return nil, err

@@ -28,6 +28,18 @@ func (id TaskID) Compare(other TaskID) int {
 // 2^53, so that any reader of JSON can hold it.
 type LeaseEpoch uint64
 
+// The low bits of a lease epoch are a counter that is never less than the time of the grant, in these terms.
+const (
+	EpochCountBits = 38
+	EpochCountUnit = 10 * time.Millisecond
+	EpochCountFrom = 1_735_689_600_000_000 // The start of 2025, in microseconds since 1970.
+)
+
+// Date returns a time that is no earlier than the lease's grant, to within EpochCountUnit.
+func (e LeaseEpoch) Date() time.Time {
+	return time.UnixMicro(EpochCountFrom).Add(time.Duration(e&(1<<EpochCountBits-1)) * EpochCountUnit)
+}
+
 // What a task finds in its environment, beside what its job asks for.
 const (
 	EnvJob        = "CELLSTONE_JOB"

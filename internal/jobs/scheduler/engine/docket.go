@@ -52,10 +52,10 @@ type header struct {
 type reign uint64
 
 const (
-	countBits = 38
-	countUnit = 10 * time.Millisecond
-	countFrom = kv.Timestamp(1_735_689_600_000_000) // 2025.
-	maxByTime = 1<<countBits - 1<<32                // A wild clock still leaves room.
+	countBits = job.EpochCountBits
+	countUnit = job.EpochCountUnit
+	countFrom = kv.Timestamp(job.EpochCountFrom)
+	maxByTime = 1<<countBits - 1<<32 // A wild clock still leaves room.
 )
 
 func reignOf(e job.LeaseEpoch) reign  { return reign(e >> countBits) }

@@ -1,0 +1,118 @@
+package credentials
+
+import (
+	"crypto/elliptic"
+	"encoding/base64"
+	"fmt"
+	"math/big"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/auth/ca"
+	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/gossip"
+)
+
+type noPeers struct{}
+
+func (noPeers) Circle() gossip.Circle      { return gossip.Circle{} }
+func (noPeers) Removals() []access.Removal { return nil }
+
+func openLoneSigner(t *testing.T) (*Warden, *ca.Authority) {
+	authority, dir := newAuthority(t)
+	w := openSigner(t, dir, t.TempDir(), &testClock{agreed: true})
+	w.fleet = noPeers{}
+	close(w.caughtUp)
+	return w, authority
+}
+
+// Each `node remove` ends every join token, so a fleet that replaces 30 machines a day makes 10,000 within a year.
+func TestTokensThatExpiredLongAgoDoNotKeepNodesFromJoining(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	var old access.Keyring
+	for i := range 10_000 {
+		made := time.Now().Add(-year + time.Duration(i)*24*time.Hour/30)
+		old.Tokens = append(old.Tokens, access.Record{
+			Hash: access.Hash(fmt.Sprint(i)), Name: fmt.Sprint("join-", i), Roles: []access.Role{access.RoleJoin}, Created: made, Expires: made.Add(time.Hour),
+		})
+	}
+	w.learn(access.Keyring{}.Merge(old))
+	if _, err := w.register(adminapi.TokenRequest{Name: "next", Roles: []string{"join"}, TTL: time.Hour, Hash: access.Hash("next")}); err != nil {
+		t.Errorf("all those tokens expired over a month ago, and a new one is refused: %v", err)
+	}
+}
+
+// claimsAt describes a lease that a scheduler granted at some time, as engine.Docket.epochAfter numbers it.
+func claimsAt(granted time.Time) fence.Claims {
+	epoch := job.LeaseEpoch(1<<38 + granted.Sub(time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC))/(10*time.Millisecond))
+	return fence.Claims{
+		Holder:     fence.Holder{Cell: "east-1", Task: job.TaskID{Job: "shop"}, Epoch: epoch},
+		Delegation: job.Delegation{Tables: job.TableAccess{Write: []string{access.AllTables}}},
+	}
+}
+
+func TestAnExpiredCertificateSignsNoTokenForALaterLease(t *testing.T) {
+	w, authority := openLoneSigner(t)
+	issued := time.Now().Add(-year)
+	old := signedPapers(t, authority, issued, usualLifetime)
+	if _, err := w.Check(old.Endorse(claimsAt(issued.Add(time.Hour)).Encode() + ".0")); err != nil {
+		t.Errorf("a task that has run for a year has lost its token: %v", err)
+	}
+	if grant, err := w.Check(old.Endorse(claimsAt(time.Now()).Encode() + ".0")); err == nil {
+		t.Errorf("a certificate that expired nine months ago signed a token for today's lease, with write:%v", grant.Tables().Write)
+	}
+}
+
+// A node keeps a forwarder for each spelling, and has 256 for all tasks together.
+func TestATasksTokenHasOneSpelling(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	pin, accepted := w.papers.Load().Pin(), 0
+	for range 20 {
+		token := strings.TrimSuffix(w.TaskToken(claimsAt(time.Now())), pin.Seal(""))
+		for i := range 50 {
+			if _, err := w.Check(pin.Seal(fmt.Sprint(token, "!", i))); err == nil {
+				accepted++
+			}
+		}
+		if _, err := w.Check(pin.Seal(token)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := w.Check(pin.Seal(withNegatedSignature(token))); err == nil {
+			t.Error("the other form of the signature was accepted")
+		}
+	}
+	if accepted > 0 {
+		t.Errorf("%d of 1000 tokens were accepted with something added", accepted)
+	}
+}
+
+// withNegatedSignature turns the ECDSA signature (r, s) into (r, -s), which is just as valid.
+func withNegatedSignature(token string) string {
+	start := strings.LastIndexByte(token, '.') + 1
+	signature, _ := base64.RawURLEncoding.DecodeString(token[start:])
+	s := signature[len(signature)-32:]
+	new(big.Int).Sub(elliptic.P256().Params().N, new(big.Int).SetBytes(s)).FillBytes(s)
+	return token[:start] + base64.RawURLEncoding.EncodeToString(signature)
+}
+
+func TestAClockThatIsAheadForgetsNoToken(t *testing.T) {
+	for _, c := range []struct {
+		tokens int
+		agreed bool
+	}{{maxTokens, false}, {10, true}} {
+		_, dir := newAuthority(t)
+		w := openSigner(t, dir, t.TempDir(), &testClock{offset: year, agreed: c.agreed})
+		var valid access.Keyring
+		for i := range c.tokens {
+			valid.Tokens = append(valid.Tokens, access.Record{Hash: access.Hash(fmt.Sprint(i)), Expires: time.Now().Add(time.Hour)})
+		}
+		w.learn(access.Keyring{}.Merge(valid))
+		if kept := len(w.ring.get().Tokens); kept < c.tokens {
+			t.Errorf("%d of %d tokens were kept", kept, c.tokens)
+		}
+	}
+}
