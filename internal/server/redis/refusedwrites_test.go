@@ -15,7 +15,7 @@ func TestReadsAndDeletesGoOnBesideWritesThatFullDisksRefuse(t *testing.T) {
 	c := connect(t, "tcp", nodes[0].Addr)
 	eventually(t, "the token is accepted", func() bool { return c.do("AUTH "+fleet.Token()) == "+OK" })
 	c.expect("MSET {mug}stock 10 {mug}cart x", "+OK")
-	must(t, fleet.SetDisk(fault.Disk{Capacity: 300 << 20}, "east-1"))
+	must(t, fleet.SetDisk(fault.Disk{Capacity: 480 << 20}, "east-1")) // That leaves room for deletes.
 	eventually(t, "the disks are full", func() bool { return strings.Contains(c.do("SET {mug}other 1"), "disk_full") })
 
 	var commands, want []string

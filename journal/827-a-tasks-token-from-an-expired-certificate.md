@@ -1,0 +1,37 @@
+# A task's token from an expired certificate
+
+- Bug: suspects-16
+- Status: partly fixed
+- What happened: an expired certificate could sign a task's token with any rights, and one token had many spellings.
+- Test: `TestAnExpiredCertificateSignsNoTokenForALaterLease` in `internal/auth/credentials`
+- Found by a random generator: no
+
+This entry is about the two faults of that finding that concern a task's token. [828](828-ten-thousand-tokens.md) has a third.
+
+## How it showed
+
+In an independent review, a certificate that had expired nine months before signed a token with `write:*` for a new lease. And 300 of 1,000
+tokens were accepted with text added, each of which would get a forwarder of its own.
+
+## The cause
+
+A token must outlive its certificate, so the certificate's dates were not checked. Errors in decoding the signature were ignored.
+
+## The fix
+
+A lease's epoch holds a time that is no earlier than its grant. An expired certificate signs for no lease whose epoch is later than its end.
+
+A token must be in canonical base64. An ECDSA signature has two valid forms, and so has the signature within the certificate. So only the form with
+the lower s is accepted, and the token's signature covers the certificate too.
+
+An expired certificate can still sign for a lease that began before it expired and still runs, if its holder learns that lease's epoch. Closing
+that needs the scheduler to record each token's hash, or tasks to be given new tokens. Neither was built. `node remove` ends such a certificate.
+
+## The tests
+
+The test above and `TestATasksTokenHasOneSpelling` fail without the fix.
+
+## The cost
+
+The signature in a task's token has a new format. If a cell's clocks were once ahead by more than a certificate's remaining life, its epochs stay
+ahead, and a task then loses its token when the certificate that signed it expires.
