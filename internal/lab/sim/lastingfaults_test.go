@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/replication/message"
+	"github.com/cellstone/cellstone/internal/replication/multiraft"
+)
+
+// In these stories the faults do not end before the range must serve, or be repaired. Seeded runs check for progress
+// only after every fault has ended.
+
+// Each follower has a disk that works, and the two serve the range well if the leader is killed.
+func TestStoryALeaderWhoseDiskHangsYieldsToFollowersThatAreOnlyUnfit(t *testing.T) {
+	for name, impair := range map[string]func(*machine){
+		"dead":      (*machine).kill,
+		"hung disk": func(m *machine) { m.sickness = sickness{share: 1} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Bug{ID: "replication-6", Symptom: `no node served .* for 40s`, ByChance: true}
+			if name != "dead" && knownbug.Expect(t, bug) {
+				return
+			}
+			tell(t, threeNodes(), func(st *stage) {
+				a, b, c := st.cast()
+				b.stepClock(time.Minute)
+				c.setSpace(multiraft.Low)
+				st.wait(5 * time.Second)
+				st.write()
+				st.must(st.leader() == a, "the only fit node does not lead")
+
+				impair(a)
+				st.ask(a, count(st.family))
+				st.wait(3 * time.Second)
+				st.read()
+			})
+		})
+	}
+}
+
+// One node is dead, and another takes 350 to 700 ms for each sync. A leader that is in office serves with that.
+func TestStoryAnElectionWaitsForAVoterWithASlowDisk(t *testing.T) {
+	for _, victim := range []string{"follower", "leader"} {
+		t.Run("dead "+victim, func(t *testing.T) {
+			bug := knownbug.Bug{ID: "replication-4", Symptom: `no node served .* for 40s`, ByChance: true}
+			if victim == "leader" && knownbug.Expect(t, bug) {
+				return
+			}
+			tell(t, threeNodes(), func(st *stage) {
+				st.clients.start()
+				_, slow, _ := st.cast()
+				slow.sickness = sickness{share: 1, delay: 700 * ms}
+				st.wait(3 * time.Second)
+				dead := st.leader()
+				if victim == "follower" {
+					dead = st.besides(dead, slow)[0]
+				}
+				dead.kill()
+				st.wait(time.Second)
+				st.read()
+			})
+		})
+	}
+}
+
+// The leader and the full node are a majority, and the range could answer reads, as it does if the third node is dead.
+func TestStoryAnExhaustedDiskStillCommitsWhenItsOtherPeerCannot(t *testing.T) {
+	for name, impair := range map[string]func(st *stage, leader, other *machine){
+		"dead":      func(_ *stage, _, other *machine) { other.kill() },
+		"hung disk": func(_ *stage, _, other *machine) { other.sickness = sickness{share: 1} },
+		"cut link":  func(st *stage, leader, other *machine) { st.network.part([]*machine{leader}, []*machine{other}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Bug{ID: "replication-7", Symptom: `no node served .* for 40s`, ByChance: true}
+			if name != "dead" && knownbug.Expect(t, bug) {
+				return
+			}
+			tell(t, threeNodes(), func(st *stage) {
+				a, b, c := st.cast()
+				c.setSpace(multiraft.Exhausted)
+				st.wait(time.Second)
+				st.write()
+				impair(st, a, b)
+				st.ask(a, count(st.family))
+				st.wait(3 * time.Second)
+				st.read()
+			})
+		})
+	}
+}
+
+// A node has died, and the one that was chosen to replace it cannot be reached by the leader. Two other nodes could.
+func TestStoryARepairGoesElsewhereIfItsLeaderCannotReachTheNewReplica(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "replication-8", Symptom: `after 60 times --dead-after`, ByChance: true}) {
+		return
+	}
+	tell(t, sixNodes(), func(st *stage) {
+		h := st.watched()
+		steward := st.machine(st.ranges.byID[cell.GroupRange].leader)
+		if leader, b, _ := st.cast(); leader == steward {
+			st.lead(h, b)
+		}
+		leader, b, c := st.cast()
+		lost := b
+		if b == steward {
+			lost = c
+		}
+		stopLosing := st.loseSnapshotsOf(h.ID, leader)
+		st.unguided = false
+		lost.cutPower()
+		st.expect("a repair began", func() bool { return len(h.With(cell.Learner)) > 0 })
+		learner := st.machine(h.With(cell.Learner)[0].Node())
+		st.network.part([]*machine{st.leader()}, []*machine{learner})
+		stopLosing()
+
+		repaired := st.until(60*st.settings.policy.DeadAfter, func() bool { return !slices.Contains(st.holders(h), lost) })
+		st.must(repaired, "after 60 times --dead-after, r%d is still on %v, where %v is dead, and only the link between %v and %v is cut",
+			h.ID, h.Replicas, lost, st.leader(), learner)
+	})
+}
+
+// loseSnapshotsOf makes the network lose a node's offers of one range, until the result is called.
+func (st *stage) loseSnapshotsOf(id cell.RangeID, from *machine) (stop func()) {
+	losing := true
+	for _, to := range st.besides(from) {
+		st.network.link(from, to).loses = func(m message.Message) bool {
+			return losing && m.Snapshot != nil && m.Snapshot.State != nil && m.Snapshot.State.Range.ID == id
+		}
+	}
+	return func() { losing = false }
+}

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+)
+
+// docs/cells.md says that a standby's lag is stored on the clocks of its own replicas and of the directory's leader, and
+// "is unknown only if neither the stream nor the directory now runs on one of those machines, or both machines have been
+// rebooted". The directory is not touched here, so a failover must always be able to state its loss.
+func TestStoryALossIsStillBoundedInACellOfMoreThanAFewNodes(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "aging-2", Symptom: `lag_unknown`, ByChance: true}) {
+		return
+	}
+	settings := plainFleet()
+	settings.cell.nodes = 30
+	settings.cell.policy.RangesPerNode = 2 // The default of a real node.
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.wait(3 * time.Second)
+		sc.home.destroy()
+		sc.wait(3 * time.Second)
+		replicas := sc.standby.replicasOf(sc.streamRange())
+		for _, m := range replicas {
+			m.cutPower()
+		}
+		for _, m := range replicas {
+			m.start()
+		}
+		sc.wait(8 * time.Second)
+		sc.failOver(sc.home, time.Minute)
+	})
+}
+
+// streamRange returns the standby's range that holds the watched span's stream.
+func (sc *scene) streamRange() *history {
+	at := stream.Address(sc.standby.name, sc.span().Standby.Stream)
+	return sc.standby.rangeAt(at.Table, at.Position)
+}

@@ -1,0 +1,28 @@
+package stream
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+)
+
+// docs/overload.md says that, so that a backfill ends, its least pace rises over a minute or two to four times that at which
+// its span is being written. A home gives no more for a page than the lesser of Pull.PageLimit and Pull.Limit.
+func TestABackfillFromAnOverloadedHomeReachesFourTimesItsSpansPace(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "load-7", Symptom: `a page has 64 KiB`}) {
+		return
+	}
+	const written, roundTrip = 50 << 10, 100 * time.Millisecond // Between two pages.
+	p, now := newPace(), time.Duration(0)
+	for pages := 1; pages <= 2*patientPages; pages++ {
+		now += pageEvery
+		p.live += written
+		p.crowded = true
+		p.note(now-roundTrip, now, true, true)
+		p.notePage(pages)
+	}
+	if page := min(p.page, p.limit); page < 4*written {
+		t.Errorf("after %v, a page has %d KiB, while %d KiB are written between two pages", now, page>>10, written>>10)
+	}
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// Any replica may have to lead at any moment, and a leader with no Bloom filter searches Pebble for every new key and
+// request ID. So when the keys outgrow the memory for filters, every filter must get a little worse. None may be missing.
+func TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this test takes seconds")
+	}
+	if knownbug.Expect(t, knownbug.Bug{ID: "load-5", Symptom: `lookups for new keys, \d+ searched Pebble`}) {
+		return
+	}
+	const replicas, orders = 6, 20000 // Each order has a row and a request ID.
+	const room = replicas * 2 * orders / keysPerWord * 2 / 3
+	fs := vfs.NewMem()
+	r := open(t, fs)
+	r.filterRoom = room
+	var states [replicas]State
+	for i := range states {
+		states[i] = stateOf(cell.RangeID(i+1), keyspace.Whole(keyspace.TableID(i+1)))
+		r.addOrders(&states[i], 0, orders)
+		r.addIncompressibleRows(&states[i], 2*minWarmUpSize)
+	}
+	r.must(r.db.Flush())
+	r.close()
+
+	r = open(t, fs)
+	defer r.close()
+	r.filterRoom = room
+	for i := range states {
+		r.addOrders(&states[i], orders, 10)
+	}
+	r.must(r.Tend(t.Context()))
+	words := 0
+	for i := range states {
+		table := keyspace.TableID(i + 1)
+		words += len(r.holdings.at(table, 0).filter)
+		if found, _ := r.lookUp(table, 0, orders); found != 2*orders {
+			t.Errorf("replica %d: %d of %d rows and records were found", i+1, found, 2*orders)
+		}
+		if _, wasted := r.lookUp(table, 2*orders, 1000); wasted > 200 {
+			t.Errorf("replica %d has warmed up, but of 2,000 lookups for new keys, %d searched Pebble", i+1, wasted)
+		}
+	}
+	if words > room {
+		t.Errorf("the filters have %d words, and there is room for %d", words, room)
+	}
+}
