@@ -38,7 +38,7 @@ type config struct {
 func main() {
 	var cfg config
 	pflag.DurationVar(&cfg.duration, "for", time.Hour, "start no run after this long; those under way are finished")
-	pflag.StringVar(&cfg.only, "only", "", "run only the simulations or only the drills")
+	pflag.StringVar(&cfg.only, "only", "", "run only the simulations, the drills, or (through scripts/soak) the known-bugs")
 	pflag.Uint64Var(&cfg.firstSeed, "seed", 0, "the first seed (default: random)")
 	pflag.IntVar(&cfg.cores, "cores", runtime.GOMAXPROCS(0), "how many cores to keep busy; allow 1 GB of memory for each")
 	pflag.StringVar(&cfg.out, "out", "soak", "the `folder` in which the output of failed runs is kept")

@@ -1,0 +1,231 @@
+//go:build e2e
+
+package reproduce
+
+import "github.com/cellstone/cellstone/internal/lab/knownbug"
+
+// When a bug is fixed, remove its entries here, and the files in testdata that no other entry names.
+var scripts = []script{
+	{
+		command: "old-dead-nodes-hold-repair.py",
+		bug:     knownbug.Bug{ID: "aging-7", Symptom: `repair is held while`, ByChance: true, Soak: true},
+	},
+	{
+		command: "saturated-link.py progress",
+		needs:   "tc sysctl",
+		bug:     knownbug.Bug{ID: "cells-2", Symptom: `advanced at -?1?\d% of real time`, ByChance: true, Soak: true},
+	},
+	{
+		command: "saturated-link.py leases",
+		needs:   "tc sysctl",
+		bug:     knownbug.Bug{ID: "cells-2", Symptom: `A home did not serve for [1-9]\d* s`, ByChance: true, Soak: true},
+	},
+	{
+		command: "lost-span-cannot-be-given-up.sh",
+		bug:     knownbug.Bug{ID: "cells-8", Symptom: `[1-9] of 9 writes to the table carts failed`, ByChance: true},
+	},
+	{
+		command: "gateway-request-memory.py",
+		bug:     knownbug.Bug{ID: "clients-2", Symptom: `After 64 requests .* it reached \d+ MiB`, ByChance: true},
+	},
+	{
+		command: "gateway-reply-memory.py",
+		bug:     knownbug.Bug{ID: "clients-2", Symptom: `replies unread it reached \d+ MiB`, ByChance: true, Soak: true},
+	},
+	{
+		command: "go-protocol-reply-memory.py",
+		bug:     knownbug.Bug{ID: "clients-2", Symptom: `answers unread it reached \d+ MiB`, ByChance: true, Soak: true},
+	},
+	{
+		command: "redis-draft-memory.py",
+		bug:     knownbug.Bug{ID: "clients-2", Symptom: `bytes of commands it reached \d+ MiB`, ByChance: true, Soak: true},
+	},
+	{
+		command: "gateway-unread-replies-shut-out-other-callers.py",
+		bug:     knownbug.Bug{ID: "clients-2", Symptom: `another token's put got .*overloaded`, ByChance: true, Soak: true},
+	},
+	{
+		command: "gateway-remote-read-goes-backward.py",
+		bug:     knownbug.Bug{ID: "clients-4", Symptom: `Then another read value`, ByChance: true},
+	},
+	{
+		command: "redis-planned-stop-drops-replies.py",
+		bug:     knownbug.Bug{ID: "clients-5", Symptom: `INCRs took effect, and \d+ were answered`, ByChance: true},
+	},
+	{
+		command: "redis-reads-refused-with-others-writes.py",
+		bug:     knownbug.Bug{ID: "clients-7", Symptom: `The others got: .*disk_full`, ByChance: true},
+	},
+	{
+		command: "gateway-scan-lists-an-expired-key.py",
+		bug:     knownbug.Bug{ID: "clients-9", Symptom: `The scan answered .*"found": false`, ByChance: true},
+	},
+	{
+		command: "cut-off-cell-denies-a-table.py",
+		bug:     knownbug.Bug{ID: "clients-10", Symptom: `Through north-1: exit 2, .*unknown_table`, ByChance: true},
+	},
+	{
+		command: "hung-disk-keeps-its-tasks.sh",
+		needs:   "mkfs.ext4 fsfreeze",
+		bug:     knownbug.Bug{ID: "jobs-5", Symptom: `(?s)It is gone.*2 running \(2 healthy\)`, ByChance: true},
+	},
+	{
+		command: "task-with-many-threads-kills-its-node.sh",
+		needs:   "/usr/bin/python3",
+		bug:     knownbug.Bug{ID: "jobs-8", Symptom: `has (5[7-9]\d|600) of its 600 threads|pthread_create failed`, ByChance: true},
+	},
+	{
+		command: "deleted-file-keeps-the-disk-full.sh",
+		needs:   "/usr/bin/python3",
+		bug:     knownbug.Bug{ID: "jobs-12", Symptom: `cannot put "order-1" \(disk_full\)`, ByChance: true},
+	},
+	{
+		command: "reason-shows-a-restricted-jobs-files.sh",
+		bug:     knownbug.Bug{ID: "jobs-13", Symptom: `"restricted":true.*MARKER-IN-A-PATH`},
+	},
+	{
+		command:  "prefetch-threads.py",
+		realDisk: true,
+		bug:      knownbug.Bug{ID: "load-2", Symptom: `it has ended: runtime.*thread`, ByChance: true, Soak: true},
+	},
+	{
+		command:  "open-files.py",
+		realDisk: true,
+		bug:      knownbug.Bug{ID: "load-2", Symptom: `has ended: .*too many open files`, ByChance: true, Soak: true},
+	},
+	{
+		command:  "memory-limit.py",
+		realDisk: true,
+		bug:      knownbug.Bug{ID: "load-4", Symptom: `was killed by the kernel`, ByChance: true, Soak: true},
+	},
+	{
+		command: "full-disks-and-resent-writes.py",
+		bug:     knownbug.Bug{ID: "load-6", Symptom: `Beside the resent writes, [1-9]\d* of \d+ were not`, ByChance: true},
+	},
+	{
+		command: "stampede-takes-the-neighbors-traffic.sh",
+		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `own traffic`, ByChance: true, Soak: true},
+	},
+	{
+		command: "cut-off-cell-raises-no-alert.sh",
+		needs:   "prometheus",
+		bug:     knownbug.Bug{ID: "operations-6", Symptom: `critical alerts, pending or firing: none`, ByChance: true, Soak: true},
+	},
+	{
+		command: "maintenance-of-a-retired-rack.sh",
+		bug:     knownbug.Bug{ID: "operations-9", Symptom: `cannot start the maintenance of rack-2 \(maintenance_in_progress\)`},
+	},
+	{
+		command: "forgotten-cell-stays-a-problem.sh",
+		bug:     knownbug.Bug{ID: "operations-10", Symptom: `no node of north-1 answers|restart loop stops at north-1`, ByChance: true},
+	},
+	{
+		command: "drain-says-done-while-tasks-run.sh",
+		bug:     knownbug.Bug{ID: "operations-commands", Symptom: `a task still runs on .* It can be stopped`, ByChance: true},
+	},
+	{
+		command: "one-cut-link-stops-json-and-redis.sh",
+		needs:   "redis-cli",
+		bug:     knownbug.Bug{ID: "records-K4", Symptom: `s after \S+ was cut from \S+: [1-9]\d* \d+ of 24`, ByChance: true},
+	},
+	{
+		command: "failover-exits-0-while-its-spans-do-not-serve.sh",
+		bug:     knownbug.Bug{ID: "records-K11", Symptom: `the repeat exited 0, and [1-9]\d* of`, ByChance: true},
+	},
+	{
+		command: "failover-hangs-when-its-node-is-paused.sh",
+		needs:   "ss",
+		bug:     knownbug.Bug{ID: "records-K12", Symptom: `the command exited 4 after 6\d s`, ByChance: true},
+	},
+	{
+		command: "status-calls-served-keys-out-of-reach.sh",
+		bug:     knownbug.Bug{ID: "records-K13", Symptom: `0 of 30 writes failed, .* Some keys are out of reach`, ByChance: true},
+	},
+	{
+		command: "lag-limit-lapses-after-a-failover.sh",
+		bug:     knownbug.Bug{ID: "records-K14", Symptom: `a promoted key: .*"applied":true`, ByChance: true},
+	},
+	{
+		command: "large-write-on-a-slow-link-inside-a-cell.sh",
+		needs:   "tc",
+		bug:     knownbug.Bug{ID: "records-K16", Symptom: `writes failed, with \d\d+ elections`, ByChance: true, Soak: true},
+	},
+	{
+		command: "snapshot-fills-the-disk.sh",
+		bug:     knownbug.Bug{ID: "storage-1", Symptom: `cannot put "probe-1" \(disk_full\)|refuses writes to \d+ of its`, ByChance: true, Soak: true},
+	},
+	{
+		command: "tasks-die-with-their-record.sh low-space",
+		bug:     knownbug.Bug{ID: "suspects-3", Symptom: `after the fault, [0-3] of 4 tasks run`, ByChance: true},
+	},
+	{
+		command: "tasks-die-with-their-record.sh jobs-range",
+		bug:     knownbug.Bug{ID: "suspects-3", Symptom: `after the fault, [0-3] of 4 tasks run`, ByChance: true, Soak: true},
+	},
+	{
+		command: "tasks-die-with-their-record.sh metadata",
+		bug:     knownbug.Bug{ID: "suspects-3", Symptom: `after the fault, [0-3] of 4 tasks run`, ByChance: true, Soak: true},
+	},
+	{
+		command: "all-disks-are-slow.sh",
+		bug:     knownbug.Bug{ID: "suspects-4", Symptom: `[0-5] of 6 keys can be read|0 of 3 nodes are ready`, ByChance: true},
+	},
+	{
+		command:  "compaction-takes-the-last-space.py",
+		realDisk: true,
+		bug:      knownbug.Bug{ID: "suspects-5", Symptom: `MiB free, and \d+ of 24 deletes are refused`, ByChance: true, Soak: true},
+	},
+	{
+		command: "failover-onto-low-disks.sh",
+		bug:     knownbug.Bug{ID: "suspects-6", Symptom: `\b0 of east-1's \d+ keys can be read`, ByChance: true},
+	},
+	{
+		command: "stranger-holds-answers-open.py",
+		bug:     knownbug.Bug{ID: "suspects-7", Symptom: `The node went from \d+ MiB to \d+ MiB`, ByChance: true},
+	},
+	{
+		command: "can-lose-counts-a-full-disk.sh",
+		bug:     knownbug.Bug{ID: "suspects-8", Symptom: `can_lose was 1, east-1-n1 was killed`, ByChance: true},
+	},
+	{
+		command: "refused-job-runs.sh",
+		bug:     knownbug.Bug{ID: "suspects-9", Symptom: `job run exited 3, and the job wrote: charged`, ByChance: true},
+	},
+	{
+		command: "directory-dies-during-a-move.sh status",
+		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `(?s)[1-9]\d* of 20 keys cannot be read.*cells go on`, ByChance: true},
+	},
+	{
+		command: "directory-dies-during-a-move.sh",
+		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
+	},
+	{
+		command: "fourth-start-on-a-full-disk.sh tmpfs",
+		bug:     knownbug.Bug{ID: "suspects-11", Symptom: `after round \d of restarts, (\d|1[01]) of 12 keys`, ByChance: true},
+	},
+	{
+		command: "fourth-start-on-a-full-disk.sh ext4",
+		needs:   "mkfs.ext4",
+		bug:     knownbug.Bug{ID: "suspects-11", Symptom: `after round \d of restarts, (\d|1[01]) of 12 keys`, ByChance: true, Soak: true},
+	},
+	{
+		command: "task-fills-the-disk-through-tmp.sh",
+		bug:     knownbug.Bug{ID: "suspects-12", Symptom: `cannot put "order-2" \(disk_full\)`, ByChance: true},
+	},
+	{
+		command: "backup-on-a-narrow-link.sh",
+		bug:     knownbug.Bug{ID: "suspects-13", Symptom: `the backup of 8 MiB over 2mbit exited [1-9]`, ByChance: true, Soak: true},
+	},
+	{
+		command: "waiting-writes-on-a-slow-link.sh put",
+		bug:     knownbug.Bug{ID: "suspects-14", Symptom: `cannot put .*order.* \(interrupted\)`, ByChance: true},
+	},
+	{
+		command: "waiting-writes-on-a-slow-link.sh jobs",
+		bug:     knownbug.Bug{ID: "suspects-14", Symptom: `error: .*job`, ByChance: true},
+	},
+	{
+		command: "redis-reads-refused-by-a-lag-limit.py",
+		bug:     knownbug.Bug{ID: "suspects-15", Symptom: `Beside four writers, \d+ of 500 are`, ByChance: true},
+	},
+}
