@@ -24,6 +24,10 @@ such file. The order matters: a failover that comes after the standbys have conf
 
 If a standby makes no progress for two minutes, the restore exits 4. The fleet still remembers it, so it can be run again.
 
+The first version waited for every standby, and the review's script showed that to be wrong. In a fleet of two cells, the failed cell still holds the
+other's standbys, and nothing can replace them, so the restore could never end. A standby in a cell that has been failed over is now waited for only
+while it advances (`TestARestoreDoesNotWaitForAStandbyWhoseCellIsFailedOver`).
+
 A relative: a restore that had created one table and failed at the next said that nothing was changed. It now says that it was interrupted.
 
 ## The tests
@@ -34,5 +38,6 @@ checks the new step.
 
 ## The cost
 
-A restore now lasts until its standbys have caught up, and does not exit 0 while the standby of a restored range is down. A planned move during a
+A restore now lasts until its standbys have caught up, and does not exit 0 while the standby of a restored range is down and its cell has not been failed over.
+A planned move during a
 restore has that span's files loaded twice, though it drops nothing.

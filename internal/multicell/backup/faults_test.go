@@ -21,6 +21,7 @@ import (
 type failingFleet struct {
 	mu            sync.Mutex
 	failedOver    bool
+	standbyFailed bool
 	home, standby map[string]bool
 	copied        kv.Timestamp
 	restoring     string
@@ -46,7 +47,7 @@ func (f *failingFleet) part() Part {
 	if f.failedOver {
 		return Part{Table: "t", Cell: "west-1", Bounds: keyspace.Whole(fleet.FirstCopy + 1)}
 	}
-	return Part{Table: "t", Cell: "east-1", Bounds: keyspace.Whole(fleet.FirstCopy)}
+	return Part{Table: "t", Cell: "east-1", Bounds: keyspace.Whole(fleet.FirstCopy), StandbyFailed: f.standbyFailed}
 }
 
 func (f *failingFleet) Call(_ context.Context, method string, request, reply any) error {
@@ -135,6 +136,16 @@ func TestARestoreWaitsForASlowStandbyAndCanBeRepeatedAfterADeadOne(t *testing.T)
 		if len(f.standby) == 0 {
 			t.Error("the restore did not wait for the standby")
 		}
+	})
+}
+
+func TestARestoreDoesNotWaitForAStandbyWhoseCellIsFailedOver(t *testing.T) {
+	dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
+	bubble.Test(t, func(t *testing.T) {
+		f := newFailingFleet()
+		began := time.Now()
+		f.before = func(string, eval.Verb) { f.standbyFailed = time.Since(began) > patience/2 }
+		must(t, restoreInto(t, f, dir))
 	})
 }
 

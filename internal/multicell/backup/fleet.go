@@ -48,6 +48,8 @@ type Part struct {
 	Table  string          `json:"table"`
 	Cell   string          `json:"cell"`
 	Bounds keyspace.Bounds `json:"bounds"`
+
+	StandbyFailed bool `json:"standby_failed,omitempty"` // Its standby is in a cell that has been failed over.
 }
 
 func (p Part) String() string {
@@ -148,6 +150,10 @@ func step(ctx context.Context, f Fleet, p Part, s eval.Step, rows []byte) (reply
 	switch reply.Verdict {
 	case eval.Done, eval.Missed, eval.Taken:
 		return reply, nil
+	case eval.Lagging:
+		if s.Verb == eval.Confirm {
+			return reply, nil
+		}
 	}
 	return reply, fmt.Errorf("the range answers %q", reply.Verdict)
 }

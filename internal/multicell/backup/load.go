@@ -19,6 +19,10 @@ const (
 
 	// A healthy standby has a write within a second, so only a longer wait is worth a notice.
 	mentionStandbysAfter = 3 * time.Second
+
+	// A standby whose cell has been failed over may never return, and a small fleet has no cell to replace it. It is
+	// waited for only while it advances.
+	failedStandbyPatience = 3 * time.Second
 )
 
 // A loading is one file, and where its rows have been stored.
@@ -27,7 +31,7 @@ type loading struct {
 	homes []Part // Each begins at the first row that went there.
 }
 
-// loadAll returns once every row is in its present home, and in that home's standby.
+// loadAll returns once every row is in its present home, and in that home's standby unless that is written off.
 //
 // A failover drops rows that the old home had acknowledged. So after each pass, the files that went to a copy which is no
 // longer a home are loaded again. That is safe, because a load never replaces a key. The standbys are waited for first:
@@ -153,17 +157,34 @@ func (r *Restore) awaitStandby(ctx context.Context, table string, at keyspace.Po
 	if err != nil {
 		return 0, err
 	}
-	confirm := eval.Step{Verb: eval.Confirm, At: before.Clock}
-	for copied := before.Copied; ; {
-		p, reply, err := r.stepAt(ctx, table, at, confirm, nil)
-		if reply.Verdict != eval.Lagging || ctx.Err() != nil {
-			return min(before.Last, reply.Last), err
+	copied := before.Copied
+	advanced := time.Now()
+	for {
+		_, reply, err := r.stepAt(ctx, table, at, eval.Step{Verb: eval.Confirm, At: before.Clock}, nil)
+		last := min(before.Last, reply.Last)
+		if err != nil || reply.Verdict == eval.Done {
+			return last, err
 		}
-		if reply.Copied <= copied {
+		if reply.Copied > copied {
+			copied = reply.Copied
+			advanced = time.Now()
+		}
+		p, err := r.locate(ctx, table, at, true) // A failover may have changed the home, or written the standby off.
+		switch stalled := time.Since(advanced); {
+		case err != nil:
+			return 0, err
+		case p.StandbyFailed && stalled > failedStandbyPatience:
+			r.mentionFailedStandby.Do(func() {
+				r.options.Notice("Some restored keys are only in their home, because its standby's cell has been failed over.")
+			})
+			return last, nil
+		case stalled > patience:
 			return 0, adminapi.Errorf(adminapi.Refused, CodeUnavailable,
 				"the standby of %v, lacks restored keys, and has not advanced for %v", p, patience)
 		}
-		copied = reply.Copied
+		if err := sleep(ctx, retryAfter); err != nil {
+			return 0, err
+		}
 	}
 }
 

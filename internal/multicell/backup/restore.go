@@ -23,6 +23,8 @@ type Restore struct {
 	dir     string
 	options Options
 
+	mentionFailedStandby sync.Once
+
 	mu      sync.Mutex
 	layout  Layout
 	learned time.Time

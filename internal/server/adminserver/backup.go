@@ -79,10 +79,15 @@ func (d *Door) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 	parts := make([][]backup.Part, len(spans))
 	var asking sync.WaitGroup
 	for i, s := range spans {
+		whole := backup.Part{Table: s.Table, Cell: s.Home.Cell, Bounds: s.Bounds(s.Home)}
+		if s.Standby != nil {
+			c, _ := m.Cell(s.Standby.Cell)
+			whole.StandbyFailed = c.Duty == fleet.Failed
+		}
 		asking.Add(1)
 		d.cfg.Ranges(s.Home.Cell, s.Home.Table, func(ranges []keyspace.Bounds) {
 			defer asking.Done()
-			parts[i] = divide(backup.Part{Table: s.Table, Cell: s.Home.Cell, Bounds: s.Bounds(s.Home)}, ranges)
+			parts[i] = divide(whole, ranges)
 		})
 	}
 	asking.Wait()
