@@ -236,6 +236,20 @@ func TestStaleAnswersDoNotUndoANewLeader(t *testing.T) {
 	})
 }
 
+// A cell that is restored from old disks goes back to earlier terms, and the machine that led last may be gone.
+func TestARestoredCellIsFoundThoughItsLastLeaderIsGone(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.setRoutes(testRoute(2, 4, 0, end, "abc", "b", 9))
+		table := f.table(Config{})
+		startBurst(t.Context(), table, "k", 1).mustSucceed(t)
+		f.setRoutes(testRoute(2, 1, 0, end, "abc", "c", 3))
+		f.kill("b")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		startBurst(ctx, table, "k", 1).mustSucceed(t)
+	})
+}
+
 func TestSeedAndAllKnownReplicasCanDie(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		f.setRoutes(testRoute(2, 1, 0, half-1, "abc", "a", 1), testRoute(3, 1, half, end, "def", "d", 1))

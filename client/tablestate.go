@@ -190,6 +190,11 @@ func (t *tableState) learn(from *cellState, routes *wire.Routes, now time.Time) 
 	if !t.mayUse(from) {
 		return
 	}
+	for _, route := range routes.Ranges {
+		if t.mayHaveGoneBack(from, route, now) {
+			t.routesOf(place{from, route.Bounds.Table}).Forget(route.Bounds.First, route.Bounds.Last)
+		}
+	}
 	bounds, changed := t.merge(from, spansOf(routes, t.router.nodes), routes.Ranges)
 	if !changed {
 		return
@@ -199,6 +204,37 @@ func (t *tableState) learn(from *cellState, routes *wire.Routes, now time.Time) 
 			t.replaceQueues(kind, bounds, now)
 		}
 	}
+}
+
+// goneBackAfter is how long a range must have failed before a route from an earlier term may replace its own. Any
+// election is over long before, and a route that was merely stale is put right by the next answer.
+const goneBackAfter = 5 * time.Second
+
+// mayHaveGoneBack reports whether a route is older than the one that the client has, and yet is the better guess because
+// that one has long led nowhere. A cell that is restored from old disks goes back to earlier terms.
+func (t *tableState) mayHaveGoneBack(from *cellState, route wire.Route, now time.Time) bool {
+	if route.Leader == "" || len(route.Replicas) == 0 || route.Bounds.First > route.Bounds.Last {
+		return false
+	}
+	for kind := range t.queues {
+		queues := t.queues[kind].Load()
+		if queues == nil {
+			continue
+		}
+		for _, q := range (*queues)[queues.index(route.Bounds.First) : queues.index(route.Bounds.Last)+1] {
+			older := route.Generation < q.Route.Generation || route.Range == q.Route.Range && route.Term < q.Route.Term
+			if older && q.place == (place{from, route.Bounds.Table}) && q.hasFailedFor(goneBackAfter, now) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (q *rangeQueue) hasFailedFor(d time.Duration, now time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.watch.awaitingAnswer && now.Sub(q.watch.progressAt) >= d
 }
 
 // replaceQueues gives each target within some bounds a new queue, unless the target has not changed. It then retires

@@ -149,13 +149,14 @@ func (o *office) watch(p *parcel, now time.Time) {
 }
 
 func (o *office) expire(p *parcel) {
+	if !p.isSurvey() && (p.link == nil || p.link.answered.IsZero() && p.call == 0) {
+		// A cell that was restored from old disks has gone back to older routes, which would never displace the ones
+		// that are known. The leader in those may answer that it does not lead, or it may be gone.
+		delete(o.atlas.tables, p.table)
+	}
 	if p.link != nil {
 		o.end(p, p.failure("no answer came from "+p.link.addr))
 		return
-	}
-	if !p.moved.IsZero() {
-		// A cell that was restored from old disks has gone back to older routes.
-		delete(o.atlas.tables, p.table)
 	}
 	o.end(p, p.failure("no leader was found in "+o.cell+o.trouble))
 }

@@ -76,6 +76,14 @@ func (m *Map) Learn(heard wire.Route) (changed bool) {
 	return changed
 }
 
+// Forget drops the routes of the stretches that overlap some positions, so that any route that is heard next will do.
+// It is for a cell that may have been restored from old disks, whose generations and terms have gone back.
+func (m Map) Forget(first, last keyspace.Position) {
+	for i := m.Find(first); i < len(m) && m[i].First <= last; i++ {
+		m[i].Route = wire.Route{}
+	}
+}
+
 // cut makes two stretches of the i-th. The second starts at p.
 func (m *Map) cut(i int, p keyspace.Position) {
 	*m = slices.Insert(*m, i, (*m)[i])
