@@ -51,9 +51,9 @@ func (k *Keeper) Get(t *actor.Task, holder Holder) *Permit {
 		}
 		k.add(p)
 	}
-	if p.Check(t.Now()) == kv.NoPermit && !p.doubted {
-		p.askAt, k.dockets[holder.Cell].hurried = t.Now(), true
-		t.Until(2*askTimeout, func() bool { return p.doubted || p.superseded.Load() || int64(t.Now()) < p.until.Load() })
+	if p.Check(t.LeaseNow()) == kv.NoPermit && !p.doubted {
+		p.askAt, k.dockets[holder.Cell].hurried = t.LeaseNow(), true
+		t.Until(2*askTimeout, func() bool { return p.doubted || p.superseded.Load() || int64(t.LeaseNow()) < p.until.Load() })
 	}
 	return p
 }
@@ -71,10 +71,10 @@ func (k *Keeper) add(p *Permit) {
 // keep renews a cell's permits until none is in use.
 func (k *Keeper) keep(t *actor.Task, cell string) {
 	d := k.dockets[cell]
-	for ; len(d.permits) > 0; k.dropIdle(d, t.Now()) {
+	for ; len(d.permits) > 0; k.dropIdle(d, t.LeaseNow()) {
 		d.hurried = false
 		pause := renewEvery
-		if !ask(t, cell, d.due(t.Now())) {
+		if !ask(t, cell, d.due(t.LeaseNow())) {
 			pause = retryEvery
 		}
 		t.Until(pause, func() bool { return d.hurried })
@@ -101,7 +101,7 @@ func ask(t *actor.Task, cell string, permits []*Permit) (clear bool) {
 	for i, p := range permits {
 		holders[i] = p.holder
 	}
-	askedAt := t.Now()
+	askedAt := t.LeaseNow()
 	answers, err := actor.Call[[]Answer](t, actor.Chief(cell), Method, holders, askTimeout)
 	if err != nil || len(answers) != len(permits) {
 		answers = make([]Answer, len(permits))

@@ -44,7 +44,7 @@ type Answer struct {
 type Permit struct {
 	holder Holder
 
-	// Times are on the Keeper's clock.
+	// Times are on the Keeper's lease clock: see actor.Task.LeaseNow.
 	until, used atomic.Int64
 	superseded  atomic.Bool
 

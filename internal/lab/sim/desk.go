@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/server/actorhost"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -38,6 +39,7 @@ func newDesk(p *process, config *multiraft.Config) *desk {
 		Cell: s.name, Region: s.region, CellID: s.latest.CellID, Origin: p.machine.reading(p.started), World: newCourier(s, p), Node: d,
 		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace, Alone: s.globe == nil, Jobs: d.jobs(),
 		StreamMemory: s.settings.limits.streamMemory,
+		Skipped:      func() time.Duration { return p.cellTime.Skipped(p.time()) },
 		SavedMap:     p.machine.drive.fleetMap,
 	})
 	if s.globe == nil {
@@ -140,17 +142,21 @@ func (d *desk) Boots() (self cell.Boot, all []cell.Boot) {
 	return cell.Boot(d.process.machine.id)<<16 | cell.Boot(d.process.boot), all
 }
 
-// VoterBoots numbers the runs as Boots does.
-func (d *desk) VoterBoots() (boots []cell.Boot) {
+// Voters numbers the runs as Boots does.
+func (d *desk) Voters(done func([]directory.Voter)) {
 	p := d.process
-	for _, voter := range p.member.known.Group().Voters() {
-		var boot cell.Boot
-		if l := p.site.network.link(p.site.machine(voter.Node()), p.machine); l.reader == p {
-			boot = cell.Boot(voter.Node())<<16 | cell.Boot(l.heardRun)
+	var voters []directory.Voter
+	for _, id := range p.member.known.Group().Voters() {
+		node := id.Node()
+		voter := directory.Voter{Silent: p.host.IsSilent(node), Trust: p.host.TrustOf(node)}
+		if node == p.machine.id {
+			voter.Boot, _ = d.Boots()
+		} else if l := p.site.network.link(p.site.machine(node), p.machine); l.reader == p {
+			voter.Boot = cell.Boot(node)<<16 | cell.Boot(l.heardRun)
 		}
-		boots = append(boots, boot)
+		voters = append(voters, voter)
 	}
-	return boots
+	done(voters)
 }
 
 func (d *desk) HoldsStreams() bool {

@@ -223,6 +223,7 @@ func (m *machine) resume() {
 	if p := m.process; p != nil && p.paused && !m.detained {
 		m.site.tracef(m, "resumes")
 		p.paused = false
+		p.restartClocks()
 		p.nudge()
 	}
 }

@@ -36,6 +36,7 @@ type process struct {
 
 	cellTime  celltime.Published
 	processes cell.Processes
+	frozen    *frozenClocks // Nil unless it is paused together with its clocks.
 
 	events, requests []func()      // Waiting for a turn.
 	nudged           bool          // One is on its way.

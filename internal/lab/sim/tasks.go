@@ -46,7 +46,7 @@ func (d *desk) submitFenced(holder fence.Holder, cmd kv.Command, then caller) {
 	p := d.process
 	d.post(func() {
 		d.liaison.Permit(holder, func(held *fence.Permit) {
-			fence := func() kv.Code { return held.Check(p.time().Mono) }
+			fence := func() kv.Code { return held.Check(p.cellTime.LeaseTime(p.time())) }
 			p.post(func() {
 				p.host.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: then, Fence: fence})
 			})

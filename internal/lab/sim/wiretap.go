@@ -42,7 +42,7 @@ func newWiretap(s *site) *wiretap {
 
 func (w *wiretap) hear(from, to *machine, messages []message.Message) {
 	for _, m := range messages {
-		if m.Beat != nil || m.Clock != nil || m.Delays != nil {
+		if m.Beat != nil || m.Clock != nil || m.Delays != nil || m.Trusted != nil {
 			continue
 		}
 		if w.lastWord = w.site.now; w.site.trace != nil {

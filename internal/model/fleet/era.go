@@ -53,6 +53,11 @@ func (m *Map) Believes(other *Map, from string) bool {
 	return other.Era == m.Era && other.Hears(from)
 }
 
+// Supersedes reports whether a map that came with a directory's answer is from an earlier era than this one. That
+// directory has been replaced, and knows nothing of its successor's fences, so its leases count for nothing. An answer
+// has no map if the directory's is the same as the asker's.
+func (m *Map) Supersedes(answer *Map) bool { return answer != nil && answer.Era < m.orEmpty().Era }
+
 // mergeEras returns the later of two maps' eras, and all who were heard in it.
 func mergeEras(a, b *Map) (era Era, heard []string) {
 	era = max(a.Era, b.Era)

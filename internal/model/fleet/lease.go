@@ -52,7 +52,7 @@ type Lease struct {
 	Bounds keyspace.Bounds `json:"bounds"`
 	Epoch  Epoch           `json:"epoch"`
 
-	// Until is on the holder's monotonic clock. In a message it counts from the
+	// Until is on the holder's lease clock (see package celltime). In a message it counts from the
 	// moment at which the receiver asked.
 	Until time.Duration `json:"until_ns"`
 
@@ -165,6 +165,15 @@ func (ls Leases) Cover(table keyspace.TableID, p keyspace.Position, need LeaseNe
 	}
 	var none [2]keyspace.TableID
 	return need.Secondaries != none && missing == none
+}
+
+// EndingSooner returns the same leases, with each end moved back by d.
+func (ls Leases) EndingSooner(d time.Duration) Leases {
+	sooner := slices.Clone(ls)
+	for i := range sooner {
+		sooner[i].Until -= d
+	}
+	return sooner
 }
 
 // Renew returns the latest leases, with each of ls that outlasts them. A new span

@@ -131,18 +131,50 @@ func (m *Map) Digest() Digest {
 func (m *Map) Merge(other *Map) *Map {
 	m, other = m.orEmpty(), other.orEmpty()
 	era, heard := mergeEras(m, other)
+	spans := newest(slices.Concat(m.Spans, other.Spans), compareSpans, Span.compareAge)
 	return &Map{
 		Fleet: cmp.Or(m.Fleet, other.Fleet), Era: era, Heard: heard,
 		Cells: newest(slices.Concat(m.Cells, other.Cells),
 			func(a, b Cell) int { return cmp.Compare(a.Name, b.Name) },
-			func(a, b Cell) int { return cmp.Compare(a.Revision, b.Revision) }),
+			func(a, b Cell) int { return compareCells(a, b, spans) }),
 		Tables: newest(slices.Concat(m.Tables, other.Tables),
 			func(a, b Table) int { return cmp.Compare(a.Name, b.Name) },
 			func(Table, Table) int { return 0 }),
-		Spans: newest(slices.Concat(m.Spans, other.Spans), compareSpans, Span.compareAge),
+		Spans: spans,
 
 		Failovers: mergeFailovers(m.Failovers, other.Failovers),
 	}
+}
+
+// compareCells orders two records of one name, the loser first. Two directories each count revisions from 1, so
+// between two different cells it is the spans that decide: the name stays with the cell that has their data. A
+// directory passes a name on only once no span has a copy in the old cell, and gives the new one a later revision.
+func compareCells(a, b Cell, spans []Span) int {
+	byRevision := cmp.Compare(a.Revision, b.Revision)
+	if a.Name != b.Name || a.CellID == b.CellID {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), byRevision)
+	}
+	return cmp.Or(cmp.Compare(countHeld(a, spans), countHeld(b, spans)), byRevision)
+}
+
+func countHeld(c Cell, spans []Span) (count int) {
+	for _, s := range spans {
+		if s.Holders[c.Name] == c.CellID {
+			count++
+		}
+	}
+	return count
+}
+
+// HoldersOf returns the Holders for a span whose copies may have changed. A name that is new to the span means the
+// cell that has the name now.
+func (m *Map) HoldersOf(s Span) map[string]string {
+	holders := map[string]string{}
+	for _, c := range s.Copies() {
+		present, _ := m.Cell(c.Cell)
+		holders[c.Cell] = cmp.Or(s.Holders[c.Cell], present.CellID)
+	}
+	return holders
 }
 
 // compareSpans calls spans that overlap equal.

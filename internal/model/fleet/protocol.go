@@ -139,6 +139,9 @@ type MemberReport struct {
 type BriefRequest struct {
 	Serial uint64  `json:"serial"`       // Of the map that the node has.
 	Now    Reading `json:"now,omitzero"` // If it may come to run a receiver.
+
+	// CellTime is the node's. It tells a span manager whose clocks have stood still that its leases are older than it thinks.
+	CellTime kv.Timestamp `json:"cell_time,omitempty"`
 }
 
 // A Brief is what a node needs from its envoy.

@@ -85,6 +85,10 @@ type Span struct {
 	Incoming *Follower `json:"incoming,omitempty"`
 
 	Remnants []Remnant `json:"remnants,omitempty"`
+
+	// Holders gives, for the name of each cell that has a copy, that cell's ID. A cell that is founded again under an
+	// old name has none of the old one's data, so the name alone must never make it a home or a standby.
+	Holders map[string]string `json:"holders,omitempty"`
 }
 
 // A Remnant is a home that a failover replaced. It is kept, serving nobody,
@@ -164,6 +168,12 @@ func (s Span) Copies() []Copy {
 		copies = append(copies, r.Copy)
 	}
 	return copies
+}
+
+// Disowns reports whether the span's copies under a cell's name belong to another cell of that name.
+func (s Span) Disowns(name, cellID string) bool {
+	holder, named := s.Holders[name]
+	return named && holder != cellID
 }
 
 func (s Span) overlaps(other Span) bool {

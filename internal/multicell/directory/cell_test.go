@@ -114,6 +114,9 @@ func (c *modelCell) keepReporting(t *actor.Task) {
 		}
 		c.learn(renewal.Map, fleet.DirectoryCell)
 		ahead = renewal.Digest != c.digest
+		if c.known.Supersedes(renewal.Map) {
+			continue
+		}
 		for _, s := range c.homes {
 			if grants(renewal.Grants, s, s.Revision) {
 				c.hold(s, asked)

@@ -37,6 +37,9 @@ func (d *draft) admit(r fleet.Report) error {
 	if r.Era == d.Map.Era && !d.Map.Hears(r.Cell) {
 		d.Map = d.Map.Merge(&fleet.Map{Era: r.Era, Heard: []string{r.Cell}})
 		d.Confirmed[r.Cell], d.changed = true, true
+		if d.Successor {
+			d.renewed[r.Cell] = d.now // It may have taken leases from the earlier directory until just now.
+		}
 	}
 	return nil
 }
@@ -59,9 +62,24 @@ func (d *draft) learn(m *fleet.Map) {
 			}
 		}
 	}
+	// Only this directory writes in its era, so news from that era shows that it has lost state.
+	forgetful := slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
+		known, _ := d.Map.Span(s.ID)
+		return s.Revision.Era() == d.Map.Era && s.Revision != known.Revision
+	})
 	overtaken := merged.Era != d.Map.Era
-	if d.Map = merged; overtaken {
-		d.beginEra(d.boot)
+	d.Successor = d.Successor || overtaken
+	for _, c := range merged.Cells {
+		before, known := d.Map.Cell(c.Name)
+		if before.CellID != c.CellID {
+			d.Successor = true // Another directory registered that cell.
+			delete(d.Sizes, c.Name)
+			forgetful = forgetful || known // What was confirmed under this name was another cell's word.
+		}
+	}
+	d.Map = merged
+	if overtaken || forgetful {
+		d.beginEra()
 	}
 	d.tell("learned of changes that it had forgotten", fleet.Span{})
 }

@@ -47,9 +47,9 @@ type Config struct {
 	Boot  cell.Boot
 	Boots func() []cell.Boot
 
-	// VoterBoots has an entry for each of the directory's voters: the run of that node which last
-	// connected to this process, or zero. Unlike Boots, it is never read from a disk.
-	VoterBoots []cell.Boot
+	// Voters describes each of the directory's voters, as of all the messages that the node has
+	// read before the call. It calls done as an actor.World would.
+	Voters func(done func([]Voter))
 
 	// Stored is called with each map, before the directory tries to reach its cells.
 	Stored func(*fleet.Map)
@@ -86,17 +86,11 @@ func Open(t *actor.Task, cfg Config) (*Directory, error) {
 		return nil, fmt.Errorf("the directory's ledger has format %d, and this version reads up to %d", record.Value.Format, ledgerFormat)
 	}
 	d := &Directory{cfg: cfg, record: record, view: newView(t.Now(), cfg.Origin, cfg.Boot), tended: map[string]bool{}, promotions: map[string]*promotion{}}
-	inherited := record.Value.clone()
-	if !inherited.ranThroughout(cfg.Boot, cfg.VoterBoots) {
-		inherited.beginEra(cfg.Boot)
-	}
-	inherited.Boots, d.digests = d.boots(), []fleet.Digest{inherited.Map.Digest()}
+	inherited := d.draft(t)
+	inherited.checkVoters(cfg.Boots(), actor.Await(t, cfg.Voters))
+	d.digests = []fleet.Digest{inherited.Map.Digest()}
 	cfg.Stored(inherited.Map)
-	return d, record.Save(t, inherited)
-}
-
-func (d *Directory) boots() []cell.Boot {
-	return slices.Compact(slices.Sorted(slices.Values(append([]cell.Boot{d.cfg.Boot}, d.cfg.Boots()...))))
+	return d, record.Save(t, inherited.ledger)
 }
 
 // Map returns the map as stored.
@@ -119,6 +113,10 @@ func (d *Directory) Run(t *actor.Task) error {
 // step plans once, and starts the tasks that the ledger calls for.
 func (d *Directory) step(t *actor.Task) error {
 	d.news = false
+	voters := actor.Await(t, d.cfg.Voters)
+	if d.record.Value.mayHaveLostState(d.cfg.Boot, voters) && d.confirm(t) != nil {
+		return nil // A leader that merely has no majority must not begin an era. Run notices a deposal.
+	}
 	for _, c := range d.Map().Cells {
 		if !d.tended[c.Name] {
 			d.tended[c.Name] = true
@@ -133,8 +131,8 @@ func (d *Directory) step(t *actor.Task) error {
 		}
 	}
 	return d.change(t, func(next *draft) error {
-		if boots := d.boots(); !slices.Equal(boots, next.Boots) {
-			next.Boots, next.changed = boots, true
+		if !next.mayHaveLostState(d.cfg.Boot, voters) {
+			next.checkVoters(d.cfg.Boots(), voters)
 		}
 		next.plan()
 		return nil
@@ -165,6 +163,11 @@ func (d *Directory) change(t *actor.Task, decide func(*draft) error) error {
 		return err
 	}
 	d.look(t).follow(before.Map, next.Map)
+	if before.Map.Era != next.Map.Era {
+		// Whoever led in the history that was forgotten may have renewed every home until now.
+		d.view.started = t.Now()
+		clear(d.view.cells)
+	}
 	if !maps.Equal(before.Sizes, next.Sizes) {
 		d.view.grown = t.Now()
 	}

@@ -55,16 +55,21 @@ func newDraft(l ledger, v *view, pace Pace, random *rand.Rand) *draft {
 	return &draft{ledger: l.clone(), view: v, pace: pace, rand: random, touched: map[fleet.SpanID]bool{}}
 }
 
-// put revises a span's record. One that may be out of date stays in its era, or it
+// put revises a span's record, and logs why.
+func (d *draft) put(s fleet.Span, what string) { d.tell(what, d.revise(s)) }
+
+// revise gives a span a new record, which it returns. One that may be out of date stays in its era, or it
 // would outrank the truth.
-func (d *draft) put(s fleet.Span, what string) {
+func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
+	s.Holders = d.Map.HoldersOf(s)
 	if s.Revision++; d.trusts(d.Map.Spans[i]) {
 		s.Revision = s.Revision.In(d.Map.Era)
 	}
 	d.Map.Spans[i] = s
 	d.touched[s.ID] = true
-	d.tell(what, s)
+	d.changed = true
+	return s
 }
 
 func (d *draft) tell(what string, s fleet.Span) {

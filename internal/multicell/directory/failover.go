@@ -59,7 +59,7 @@ func (d *Directory) failover(t *actor.Task, req adminapi.FailoverRequest) (admin
 // For a dry run it only returns what would be promoted.
 func (d *Directory) promote(t *actor.Task, req adminapi.FailoverRequest) (assessment, error) {
 	sightings := d.survey(t, d.record.Value.spans(homedIn(req.Cell)), false)
-	if err := d.record.Confirm(t); err != nil {
+	if err := d.confirm(t); err != nil {
 		return assessment{}, err
 	}
 	var a assessment
@@ -78,8 +78,7 @@ func (d *Directory) promote(t *actor.Task, req adminapi.FailoverRequest) (assess
 	}
 	t.Until(actor.Forever, func() bool { return p.ended || d.record.Lost() })
 	if joined && p.err == nil && !p.outcome.satisfies(req) {
-		// A restored directory carries on with a failover that had been called off, and whose spans are no longer
-		// fenced. That one ends without an error, but it has not done what this caller asks for.
+		// The other failover ended without an error, but it has not done what this caller asks for.
 		return d.promote(t, req)
 	}
 	return p.outcome, p.err

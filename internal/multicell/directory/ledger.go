@@ -5,16 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-const ledgerFormat = 3
+const ledgerFormat = 4
 
 // A ledger is all that the directory stores. Cells can give it the map again if
 // it is lost; the rest is intent, which only makes for less work.
@@ -31,6 +28,13 @@ type ledger struct {
 	// last such moment, or that were vouched for, and Boots are processes that have run since it.
 	Confirmed map[string]bool `json:"confirmed"`
 	Boots     []cell.Boot     `json:"boots"`
+
+	// Trusts are the latest values of Voter.Trust for which an era has been begun.
+	Trusts []uint64 `json:"trusts,omitempty"`
+
+	// Successor says that the cells have known another directory, which may still be running. It is cleared once
+	// every span has a record of the present era.
+	Successor bool `json:"successor,omitempty"`
 }
 
 // A note is what the directory remembers of a span besides its record.
@@ -69,7 +73,7 @@ func (l ledger) clone() ledger {
 		m.Fleet = l.Map.Fleet
 	}
 	return ledger{
-		Format: ledgerFormat, Map: m, Boots: l.Boots,
+		Format: ledgerFormat, Map: m, Boots: l.Boots, Trusts: l.Trusts, Successor: l.Successor,
 		Sizes: cloneMap(l.Sizes), Notes: cloneMap(l.Notes), Failovers: cloneMap(l.Failovers), Confirmed: cloneMap(l.Confirmed),
 	}
 }
@@ -78,33 +82,6 @@ func cloneMap[K comparable, V any](m map[K]V) map[K]V {
 	clone := make(map[K]V, len(m))
 	maps.Copy(clone, m)
 	return clone
-}
-
-// ranThroughout reports whether a new leader can tell that the directory's disks were not
-// all replaced by old copies since the state was stored. It can if the state lists its own
-// process. It also can if the state lists the processes of a majority of the voters, and those
-// very processes have connected to it: then only a minority of disks can be old, which the restart
-// protocol (package rejoin) makes harmless.
-//
-// Without the second case, one node that restarts and at once wins an election would begin a
-// new era. With a region lost, that would stop every span whose standby is in that region.
-func (l ledger) ranThroughout(leader cell.Boot, voters []cell.Boot) bool {
-	if slices.Contains(l.Boots, leader) {
-		return true
-	}
-	listed := 0
-	for _, boot := range voters {
-		if boot != 0 && slices.Contains(l.Boots, boot) {
-			listed++
-		}
-	}
-	return listed > len(voters)/2
-}
-
-// beginEra distrusts all that the ledger says, until the cells have been heard anew.
-func (l *ledger) beginEra(boot cell.Boot) {
-	l.Map.Era, l.Map.Heard = l.Map.Era.Next(xxhash.Sum64(codec.AppendWord(nil, uint64(boot)))), nil
-	clear(l.Confirmed)
 }
 
 // unconfirmed returns a follower's cell that may know of a promotion which this

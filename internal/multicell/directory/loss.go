@@ -153,6 +153,9 @@ func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *adminapi.
 	case !d.Confirmed[s.Home.Cell] && d.unheard(s.Home.Cell) != "": // The standby may never have heard that it was replaced.
 		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which may follow span %d of table %s; "+
 			"if it is gone too, see `cellstone cell vouch`", d.unheard(s.Home.Cell), s.ID, s.Table)
+	case d.mayHaveRival(s.Home.Cell):
+		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "%s has not reported since this directory took the place of another, which may still be "+
+			"renewing its leases; if that directory or the cell is gone for good, see `cellstone cell vouch`", s.Home.Cell)
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (d *Directory) locate(_ *actor.Task, table string) (*fleet.Map, error) {
 
 // confirmedMap fails in a leader that has been deposed, and would give a stale answer.
 func (d *Directory) confirmedMap(t *actor.Task, _ struct{}) (*fleet.Map, error) {
-	if err := d.record.Confirm(t); err != nil {
+	if err := d.confirm(t); err != nil {
 		return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodeNoDirectory, "the directory has no leader just now")
 	}
 	return d.Map(), nil

@@ -164,6 +164,8 @@ func (d *draft) holdUp(s fleet.Span) string {
 		return d.waitsOn(d.laggard(s), "to take it up")
 	case s.Incoming != nil && !d.standing(s, *s.Incoming).Ready:
 		return d.waitsOn(s.Incoming.Cell, fmt.Sprintf("to be seeded (%.0f%%)", 100*d.standing(s, *s.Incoming).Seeded))
+	case d.catchingUp(s):
+		return d.waitsOn(s.Incoming.Cell, "to be as current as its standby in "+s.Standby.Cell)
 	case straggler != nil && (to != "" || !d.standing(s, *straggler).ready()):
 		return d.waitsOn(straggler.Cell, "to catch up")
 	case moving && d.stalled(s, heir):

@@ -6,12 +6,14 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A promotion carries a failover from the fence to the new epoch.
 type promotion struct {
 	*Directory
 	cell           string
+	era            fleet.Era // In which it began. It ends with that era.
 	started, ended bool
 	outcome        assessment
 	err            error
@@ -19,17 +21,23 @@ type promotion struct {
 
 // promotionOf returns the promotion for a failover that the ledger has, or is about to.
 func (d *Directory) promotionOf(cellName string) *promotion {
-	if p := d.promotions[cellName]; p == nil || p.ended {
-		d.promotions[cellName] = &promotion{Directory: d, cell: cellName, err: actor.ErrDeposed}
+	if p := d.promotions[cellName]; p == nil || p.ended || p.era != d.Map().Era {
+		d.promotions[cellName] = &promotion{Directory: d, cell: cellName, era: d.Map().Era, err: actor.ErrDeposed}
 	}
 	return d.promotions[cellName]
 }
 
 var errOutdated = errors.New("a cell knew of a later record than the one that was fenced")
 
+var errNewEra = adminapi.Errorf(adminapi.Unknown, adminapi.CodeNotReady,
+	"the directory may have lost data during the failover, and has not finished it").Advise("Run the command again.")
+
 func (p *promotion) run(t *actor.Task) {
 	a, refusal := p.outwait(t)
 	p.err = p.change(t, func(next *draft) error {
+		if next.Map.Era != p.era {
+			return errNewEra
+		}
 		if refusal == nil && slices.ContainsFunc(a.promoted, next.outdated) {
 			refusal = errOutdated
 		}
@@ -67,10 +75,16 @@ func (p *promotion) outwait(t *actor.Task) (assessment, error) {
 	expiry := t.Now() + fleet.LeaseWait
 	p.cfg.Logger.Warn("failing over", "cell", p.cell, "spans", a.Spans, "possible_loss", a.Loss)
 	err = p.change(t, func(next *draft) error {
+		if next.Map.Era != p.era {
+			return errNewEra
+		}
 		next.accept(a)
 		return nil
 	})
 	t.Sleep(expiry - t.Now())
+	if err == nil && t.Now()-expiry > fleet.RenewEvery {
+		err = p.confirm(t) // This process was paused, and the other voters' disks may have been put back meanwhile.
+	}
 	return a, err
 }
 

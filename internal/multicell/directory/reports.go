@@ -16,7 +16,7 @@ func (d *Directory) report(t *actor.Task, r fleet.Report) (renewal fleet.Renewal
 	if err := d.hear(t, r); err != nil {
 		return renewal, err
 	}
-	if err := d.record.Confirm(t); err != nil {
+	if err := d.confirm(t); err != nil {
 		return renewal, err
 	}
 	renewal.Now = d.look(t).reading()
@@ -29,7 +29,7 @@ func (d *Directory) report(t *actor.Task, r fleet.Report) (renewal fleet.Renewal
 
 // renewDirect serves fleet.MethodRenewDirect. It stores nothing, so many nodes can ask at once.
 func (d *Directory) renewDirect(t *actor.Task, req fleet.DirectRenewRequest) (fleet.DirectRenewal, error) {
-	if err := d.record.Confirm(t); err != nil {
+	if err := d.confirm(t); err != nil {
 		return fleet.DirectRenewal{}, err
 	}
 	grants := d.grant(t, req.Cell, req.CellID)
@@ -69,6 +69,8 @@ func (d *Directory) hear(t *actor.Task, r fleet.Report) error {
 	if d.knows(r) {
 		d.look(t).observe(r)
 		d.news = true
+	} else if _, taken := d.Map().Cell(r.Cell); taken {
+		d.view.refounded[r.Cell] = true
 	}
 	if r.Map == nil && (d.routine(r) || r.Digest != emptyDigest && !slices.Contains(d.digests, r.Digest)) {
 		return nil
@@ -103,12 +105,15 @@ func (d *Directory) keepTelling(t *actor.Task, cellName string) {
 	}
 }
 
-// keepWatching surveys a cell for as long as a move waits for it to be close behind.
+// keepWatching surveys a cell for as long as a move, or the replacement of a standby, waits for it to be close behind.
 // Routine reports are too old to show that.
 func (d *Directory) keepWatching(t *actor.Task, cellName string) {
 	awaited := func(s fleet.Span) bool {
-		return d.record.Value.Notes[s.ID].To != "" && s.Phase == fleet.Serving &&
-			slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == cellName })
+		if s.Phase != fleet.Serving || !slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == cellName }) {
+			return false
+		}
+		stored := draft{ledger: d.record.Value, view: d.look(t)} // It is only read.
+		return stored.Notes[s.ID].To != "" || stored.catchingUp(s)
 	}
 	for ; ; t.Sleep(planEvery) {
 		if slices.ContainsFunc(d.Map().Spans, awaited) {

@@ -3,8 +3,10 @@ package directory
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // protect finds a standby for a span that is exposed.
@@ -160,6 +162,9 @@ func (d *draft) giveUp(s fleet.Span) {
 // upgrade makes a seeded copy the standby. The copies that replace a broken
 // stream wait for each other, so that the cell always holds one consistent cut.
 func (d *draft) upgrade(s fleet.Span) {
+	if d.replacementLags(s) {
+		return
+	}
 	group := []fleet.Span{s}
 	if reseeding(s) {
 		group = d.spans(func(other fleet.Span) bool { return other.Standby != nil && other.Standby.Stream == s.Standby.Stream })
@@ -180,6 +185,36 @@ func (d *draft) upgrade(s fleet.Span) {
 		d.amend(member, func(n *note) { n.Condemned, n.Shunned, n.Setbacks = false, "", 0 })
 		d.put(member, "seeded")
 	}
+}
+
+// replacementSlack is how much further behind than a standby its replacement may be. A stream with nothing to copy
+// is up to a second behind, so a smaller difference says nothing.
+const replacementSlack = time.Second
+
+// replacementLags reports whether a span's incoming copy is too far behind to replace its standby. Acknowledgments
+// have stated that standby's lag, and a lag limit has gone by it, so to delete it would make them false.
+//
+// A standby that does not report may be working all the same, and is taken to be current. Only an operator's
+// failover of its cell says otherwise. A copy that replaces a broken stream's began after that stream had stopped.
+func (d *draft) replacementLags(s fleet.Span) bool {
+	if s.Standby == nil || reseeding(s) {
+		return false
+	}
+	present := d.standing(s, *s.Standby)
+	allowed := replacementSlack
+	switch {
+	case present.heard && present.stream.Lag != kv.LagUnknown:
+		allowed += present.stream.Lag
+	case present.stream.Broken || d.Notes[s.ID].Condemned:
+		return false
+	}
+	lag := d.standing(s, *s.Incoming).stream.Lag
+	return lag == kv.LagUnknown || lag+d.silence(s.Incoming.Cell) > allowed
+}
+
+// catchingUp reports whether a span's next standby is complete, and waits only to be as current as the present one.
+func (d *draft) catchingUp(s fleet.Span) bool {
+	return s.Incoming != nil && d.Notes[s.ID].To == "" && d.standing(s, *s.Incoming).ready() && d.replacementLags(s)
 }
 
 // relieve asks a cell to stop serving reads from the spans' old copies, and reports whether it has.

@@ -23,6 +23,8 @@ type view struct {
 	started time.Duration // No earlier leader has renewed a lease since.
 	grown   time.Duration // When a cell last registered, or changed its size.
 
+	refounded map[string]bool // Names under which a cell other than the map's has reported.
+
 	cells   map[string]sighting
 	renewed map[string]time.Duration       // By home: no lease from here was asked for later.
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
@@ -31,7 +33,8 @@ type view struct {
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
+		refounded: map[string]bool{},
+		cells:     map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
 

@@ -31,6 +31,7 @@ type world struct {
 
 	row     kv.Item // The directory's one row.
 	boot    cell.Boot
+	voters  []Voter // Besides the leader.
 	leader  *actor.Task
 	current *Directory // Nil while there is none.
 	stored  *fleet.Map // By the last leader.
@@ -57,7 +58,7 @@ func (w *world) wall() kv.Timestamp { return wallStart.Add(w.now) }
 func (w *world) elect() {
 	w.halt()
 	w.leader = w.scheduler.Go(func(t *actor.Task) {
-		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs})
+		d, err := Open(t, Config{Rand: w.rand, Logger: w.logger, Origin: fleet.Reading{Clock: 1}, Boot: w.boot, Boots: func() []cell.Boot { return nil }, Voters: w.describeVoters, Stored: w.checkMap, Pace: w.pace, Jobs: w.jobs})
 		if err != nil {
 			w.elect() // Its predecessor's last write got in first.
 			return
@@ -65,6 +66,10 @@ func (w *world) elect() {
 		w.current = d
 		w.failf("the directory stopped: %v", d.Run(t))
 	})
+}
+
+func (w *world) describeVoters(done func([]Voter)) {
+	done(append([]Voter{{Boot: w.boot}}, w.voters...))
 }
 
 // halt ends the leader. What it has sent still arrives.

@@ -84,6 +84,7 @@ func Open(t *actor.Task, config Config) (*Envoy, error) {
 		leases: newLeases(), renewed: map[string]time.Duration{}, grantors: map[string]*actor.Task{},
 		duties: map[fleet.SpanID]*duty{}, streams: map[fleet.StreamID]streamNews{},
 	}
+	e.leases.started = t.LeaseNow()
 	e.adopt()
 	return e, nil
 }
@@ -147,7 +148,7 @@ func (e *Envoy) adopt() {
 	e.digest, e.spans = e.fleet.Digest(), nil
 	for _, s := range e.fleet.Spans {
 		s, _ = s.SetAside(e.record.Value.Strays) // At once, or the copy would be deleted, or overwritten.
-		if e.is(e.config.Name, e.config.CellID) && len(e.copiesHere(s)) > 0 {
+		if e.is(e.config.Name, e.config.CellID) && !s.Disowns(e.config.Name, e.config.CellID) && len(e.copiesHere(s)) > 0 {
 			e.spans = append(e.spans, s)
 		}
 	}
@@ -173,9 +174,15 @@ func (e *Envoy) copiesHere(s fleet.Span) (copies []fleet.Copy) {
 	return copies
 }
 
-// waitForMap waits for a map later than serial, for at most a renewal's interval.
+// waitForMap waits for a map later than serial, for at most a renewal's interval since a time on the lease clock.
 func (e *Envoy) waitForMap(t *actor.Task, serial uint64, since time.Duration) {
-	t.Until(max(retryAfter, since+fleet.RenewEvery-t.Now()), func() bool { return e.serial != serial })
+	due := max(t.LeaseNow()+retryAfter, since+fleet.RenewEvery)
+	waitUntil(t, due, func() bool { return e.serial != serial })
+}
+
+// waitUntil waits for a condition, or for a time on the lease clock, so that a jump of that clock brings a renewal at once.
+func waitUntil(t *actor.Task, due time.Duration, condition func() bool) {
+	t.Until(due-t.LeaseNow(), func() bool { return condition() || t.LeaseNow() > due })
 }
 
 const retryAfter = 20 * time.Millisecond

@@ -7,10 +7,12 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
 )
 
-// leases works out what the cell holds from what it has been granted.
+// leases works out what the cell holds from what it has been granted. Its times are on the lease clock.
 type leases struct {
+	started   time.Duration
 	held      fleet.Leases
 	renewals  map[string]renewal // The latest from each grantor.
 	confirmed time.Duration      // Before the record was last confirmed, or zero.
@@ -75,7 +77,7 @@ func (e *Envoy) homes() []fleet.Span {
 // confirm must come before every petition. A deposed envoy could otherwise go on
 // renewing with a standby that its cell has stopped relying on.
 func (e *Envoy) confirm(t *actor.Task) (askedAt time.Duration, err error) {
-	askedAt = t.Now()
+	askedAt = t.LeaseNow()
 	if err = e.record.Confirm(t); err == nil {
 		e.leases.confirmed = max(e.leases.confirmed, askedAt)
 	}
@@ -85,10 +87,10 @@ func (e *Envoy) confirm(t *actor.Task) (askedAt time.Duration, err error) {
 // keepGranting renews the leases that need no grantor, and notices a deposal.
 func (e *Envoy) keepGranting(t *actor.Task) {
 	for {
-		serial := e.serial
-		askedAt, _ := e.confirm(t)
+		serial, since := e.serial, t.LeaseNow()
+		e.confirm(t)
 		e.leases.extend(e.homes())
-		e.waitForMap(t, serial, askedAt)
+		e.waitForMap(t, serial, since)
 	}
 }
 
@@ -114,6 +116,9 @@ func (e *Envoy) ask(t *actor.Task, p *petitioner, call func(fleet.Petition) (fle
 	}
 	if err != nil {
 		return err
+	}
+	if p.grantor == fleet.DirectoryCell && e.fleet.Supersedes(answer.Map) {
+		answer.Grants = nil
 	}
 	p.behind, e.clocks = answer.Digest != e.digest, e.clocks.With(answer.Now)
 	e.leases.renewals[p.grantor] = renewal{askedAt, answer.Grants}
@@ -141,7 +146,7 @@ func (e *Envoy) keepPetitioning(t *actor.Task, name string) {
 		return slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == name })
 	}
 	for p := (petitioner{grantor: name}); slices.ContainsFunc(e.homes(), follows); {
-		serial, since, wasBehind := e.serial, t.Now(), p.behind
+		serial, since, wasBehind := e.serial, t.LeaseNow(), p.behind
 		e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
 			return actor.Call[fleet.Renewal](t, actor.Chief(name), fleet.MethodRenew, petition, actor.Timeout)
 		})
@@ -205,13 +210,19 @@ const stalledAfter = 2 * fleet.RenewEvery
 // An answer does not show that the metadata range works. If a majority of its voters have hung disks,
 // they still answer heartbeats, so this node stays the leader while nothing commits.
 func (e *Envoy) brief(t *actor.Task, req fleet.BriefRequest) (fleet.Brief, error) {
-	sinceConfirmed := t.Now() - max(e.started, e.leases.confirmed)
+	sinceConfirmed := t.LeaseNow() - max(e.leases.started, e.leases.confirmed)
 	brief := fleet.Brief{Serial: e.serial, Stalled: sinceConfirmed > stalledAfter}
 	if e.clocks = e.clocks.With(req.Now); req.Serial < e.serial {
 		brief.Map = e.fleet
 	}
+	now := t.LeaseNow()
+	if req.CellTime > t.Wall().Add(celltime.Tolerance) {
+		// This machine may have stood still with all its clocks, and have yet to hear from a peer.
+		now += min(req.CellTime, t.Wall().Add(fleet.LeaseTerm)).Sub(t.Wall())
+	}
 	for _, lease := range e.leases.held {
-		if lease.Until -= t.Now(); lease.Until > 0 {
+		lease.Until -= now
+		if lease.Until > 0 {
 			brief.Leases = append(brief.Leases, lease)
 		}
 	}

@@ -19,7 +19,7 @@ func (e *Envoy) keepDetouring(t *actor.Task) {
 	for failures := 0; ; {
 		t.Sleep(fleet.RenewEvery / 2)
 		neighbors := e.neighbors()
-		if len(neighbors) == 0 || t.Now()-max(e.started, e.leases.renewals[fleet.DirectoryCell].askedAt) < overdue {
+		if len(neighbors) == 0 || t.LeaseNow()-max(e.leases.started, e.leases.renewals[fleet.DirectoryCell].askedAt) < overdue {
 			failures = 0
 			continue
 		}

@@ -18,7 +18,7 @@ type streamNews struct {
 
 func (e *Envoy) keepReporting(t *actor.Task) {
 	for p := (petitioner{grantor: fleet.DirectoryCell}); ; {
-		serial, news, since, wasBehind := e.serial, e.news, t.Now(), p.behind
+		serial, news, since, wasBehind := e.serial, e.news, t.LeaseNow(), p.behind
 		err := e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
 			return actor.Call[fleet.Renewal](t, actor.Chief(fleet.DirectoryCell), fleet.MethodReport, e.report(t, petition), actor.Timeout)
 		})
@@ -27,7 +27,7 @@ func (e *Envoy) keepReporting(t *actor.Task) {
 			t.Sleep(10 * retryAfter)
 		}
 		if !p.behind || wasBehind {
-			t.Until(since+fleet.RenewEvery-t.Now(), func() bool { return e.serial != serial || e.news != news })
+			waitUntil(t, since+fleet.RenewEvery, func() bool { return e.serial != serial || e.news != news })
 		}
 	}
 }
@@ -56,7 +56,7 @@ func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 
 func (e *Envoy) keepWatchingStreams(t *actor.Task) {
 	for {
-		serial, since := e.serial, t.Now()
+		serial, since := e.serial, t.LeaseNow()
 		e.watchStreams(t)
 		e.waitForMap(t, serial, since)
 	}

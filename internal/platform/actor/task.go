@@ -20,11 +20,12 @@ const Forever = time.Duration(math.MaxInt64 / 2)
 
 // A Scheduler runs one node's tasks. It is not safe for concurrent use.
 type Scheduler struct {
-	world World
-	mono  time.Duration
-	wall  kv.Timestamp
-	tasks []*Task
-	spare []*stack
+	world   World
+	mono    time.Duration
+	wall    kv.Timestamp
+	skipped time.Duration
+	tasks   []*Task
+	spare   []*stack
 }
 
 // A Task is one line of work. Its waiting methods are for its own function alone.
@@ -54,6 +55,9 @@ func (s *Scheduler) spawn(parent *Task, f func(*Task)) *Task {
 	s.tasks = append(s.tasks, t)
 	return t
 }
+
+// SetSkipped says how far the lease clock is ahead of the monotonic one, from the next Run on.
+func (s *Scheduler) SetSkipped(skipped time.Duration) { s.skipped = skipped }
 
 // Run runs tasks until all are waiting, and returns the time of the next timeout.
 // Call it also after any answer from the World.
@@ -99,6 +103,10 @@ func (t *Task) Ended() bool { return t.ended || t.parent != nil && t.parent.Ende
 // Now returns the monotonic time. It stands still while tasks run, so it is
 // never later than the moment at which anything is really sent.
 func (t *Task) Now() time.Duration { return t.scheduler.mono }
+
+// LeaseNow returns the time on the lease clock, which jumps forward whenever the monotonic clock
+// may have stood still. The holder of a lease must count by it, and a grantor must not.
+func (t *Task) LeaseNow() time.Duration { return t.scheduler.mono + t.scheduler.skipped }
 
 // Wall returns the wall clock, which may step.
 func (t *Task) Wall() kv.Timestamp { return t.scheduler.wall }

@@ -60,6 +60,8 @@ type Published struct {
 
 	// agreed says that origin came from clocks that agreed. It is never cleared.
 	agreed atomic.Bool
+
+	lease leaseClock
 }
 
 // Now returns the cell time. A node that has none gets its own wall clock, which is all that a cell of one node has.
@@ -143,7 +145,10 @@ func (c *Clock) Follow(cellTime kv.Timestamp, sent, arrived time.Duration, now R
 func (c *Clock) currentOrigin() kv.Timestamp { return kv.Timestamp(c.origin.Load()) }
 
 // setOrigin keeps a clock that was reset to 1970 from storing zero, which would mean that there is no cell time.
-func (c *Clock) setOrigin(origin kv.Timestamp) { c.origin.Store(int64(max(origin, 1))) }
+func (c *Clock) setOrigin(origin kv.Timestamp) {
+	c.noteCorrection(origin.Sub(c.currentOrigin()))
+	c.origin.Store(int64(max(origin, 1)))
+}
 
 func (c *Clock) tolerance() time.Duration { return Tolerance + c.config.RoundTrip }
 

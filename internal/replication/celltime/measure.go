@@ -29,6 +29,8 @@ type link struct {
 	stamp   uint64        // The last that the other node sent.
 	arrived time.Duration // When that arrived.
 
+	lead time.Duration // How far its cell time is ahead of this node's, as far as the lease clock has counted that.
+
 	measured   bool
 	measuredAt time.Duration // The other node read its clock no earlier than this.
 	origins    interval      // Where the origin of its wall clock was then.
@@ -64,6 +66,7 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 	}
 	l.stamp = m.Stamp
 	l.arrived = arrived
+	c.notePeerAhead(l, m.CellTime, arrived)
 
 	// The sender read its clocks after it had held our stamp for a while, and before its message arrived here.
 	sent := time.Duration(m.Echo - c.config.Nonce)

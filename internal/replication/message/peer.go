@@ -37,6 +37,9 @@ type Message struct {
 	Snapshot *snapshot.Message
 	Notice   *Notice
 
+	// Trusted is a random number for the last time that an operator told the sender to trust its disk.
+	Trusted *uint64
+
 	// Unhurried says that no client waits for it, so it may go with the next frame. It is not sent.
 	Unhurried bool
 }
@@ -70,6 +73,7 @@ const (
 	kindNotice
 	kindClock
 	kindDelays
+	kindTrusted
 )
 
 // Append appends the encoding of m.
@@ -83,6 +87,8 @@ func Append(b []byte, m Message) []byte {
 		return appendClock(append(b, kindClock), m.Clock)
 	case m.Delays != nil:
 		return appendDelays(append(b, kindDelays), m.Delays)
+	case m.Trusted != nil:
+		return codec.AppendWord(append(b, kindTrusted), *m.Trusted)
 	case m.Snapshot != nil:
 		return appendSnapshot(append(b, kindSnapshot), m.Snapshot)
 	}
@@ -103,6 +109,8 @@ func Parse(body []byte) (messages []Message, err error) {
 			m.Clock = readClock(r)
 		case kindDelays:
 			m.Delays = readDelays(r)
+		case kindTrusted:
+			m.Trusted = new(r.Word())
 		case kindSnapshot:
 			m.Snapshot = readSnapshot(r)
 		case kindNotice:

@@ -22,6 +22,11 @@ func (h *Host) FollowCellTime(cellTime kv.Timestamp, sent, arrived time.Duration
 func (h *Host) setTime(reading celltime.Reading) {
 	h.reading = reading
 	h.now = eval.Time{Wall: h.clock.Now(reading), Mono: reading.Mono}
+	skipped := h.clock.Skipped(reading)
+	if skipped != h.skipped {
+		h.leases = h.leases.EndingSooner(skipped - h.skipped)
+		h.skipped = skipped
+	}
 }
 
 // updateClock runs a change to the cell time, and wakes the leaders if they were waiting for the node to have one.

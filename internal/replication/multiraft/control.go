@@ -21,6 +21,7 @@ func (h *Host) Order(order cell.Order) {
 // Trust ends every replica's wait for witnesses, on an operator's word. A
 // replica that has been lost may then be copied from any survivor.
 func (h *Host) Trust() {
+	h.noteTrust()
 	h.each((*replica.Replica).Trust)
 	h.markWhole()
 }
@@ -51,8 +52,8 @@ func (h *Host) SetAdopted(spans []keyspace.Bounds) {
 	h.adopted = spans
 }
 
-// SetLeases replaces the leases, whose ends are on the host's own clock.
-func (h *Host) SetLeases(leases fleet.Leases) { h.leases = leases }
+// SetLeases replaces the leases, whose ends are on the lease clock of package celltime.
+func (h *Host) SetLeases(leases fleet.Leases) { h.leases = leases.EndingSooner(h.skipped) }
 
 // LeasedRanges returns the ranges that need a lease and have a replica here. It includes those
 // that the node does not lead, because an election must not have to wait for a lease.

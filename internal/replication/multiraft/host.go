@@ -115,8 +115,10 @@ type Host struct {
 	changed    bool
 	nextChores time.Duration
 	elections  uint64
-	unstored   uint64 // See takesEntries.
-	leases     fleet.Leases
+	unstored   uint64                 // See takesEntries.
+	leases     fleet.Leases           // Their ends are on the monotonic clock.
+	skipped    time.Duration          // How far the lease clock is ahead of that.
+	trusts     map[cell.NodeID]uint64 // See TrustOf.
 	adopted    []keyspace.Bounds
 
 	nextBacklogReview time.Duration
@@ -129,6 +131,7 @@ func New(config Config, now celltime.Reading) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{config: config, wake: now.Mono, replaying: true, gate: cmp.Or(config.Gate, admission.NewGate())}
+	h.trusts = map[cell.NodeID]uint64{}
 	h.roster = newRoster(tombstones)
 	if h.roster.whole, err = config.Store.Whole(); err != nil {
 		return nil, err

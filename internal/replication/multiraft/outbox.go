@@ -23,6 +23,8 @@ type outbox struct {
 	shell  Shell
 	now    time.Duration
 	frames []openFrame
+
+	trusted *uint64 // If not nil, it is the first message of each frame.
 }
 
 type openFrame struct {
@@ -36,6 +38,9 @@ func (o *outbox) add(to cell.NodeID, m message.Message) {
 	if i < 0 {
 		i = len(o.frames)
 		o.frames = append(o.frames, openFrame{to: to, data: wire.StartFrame(make([]byte, 0, 256), wire.KindPeer), due: o.now + dawdle})
+		if o.trusted != nil {
+			o.frames[i].data = message.Append(o.frames[i].data, message.Message{Trusted: o.trusted})
+		}
 	}
 	if !m.Unhurried {
 		o.frames[i].due = o.now
@@ -43,6 +48,14 @@ func (o *outbox) add(to cell.NodeID, m message.Message) {
 	if o.frames[i].data = message.Append(o.frames[i].data, m); len(o.frames[i].data) >= fullFrame {
 		o.shell.Send(to, wire.SealFrame(o.frames[i].data))
 		o.frames = slices.Delete(o.frames, i, i+1)
+	}
+}
+
+// announceTrust puts a mark ahead of every message that is added from now on.
+func (o *outbox) announceTrust(mark uint64) {
+	o.trusted = &mark
+	for i := range o.frames {
+		o.frames[i].data = message.Append(o.frames[i].data, message.Message{Trusted: o.trusted})
 	}
 }
 

@@ -21,6 +21,8 @@ func (h *Host) Receive(from cell.NodeID, messages []message.Message) {
 			h.peers.Observe(from, *m.Beat)
 		case m.Clock != nil:
 			h.receiveClock(from, *m.Clock)
+		case m.Trusted != nil:
+			h.trusts[from] = *m.Trusted
 		case m.Delays != nil:
 			h.detector.Receive(from, *m.Delays, h.now.Mono)
 		case m.Snapshot != nil:

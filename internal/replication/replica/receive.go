@@ -158,6 +158,9 @@ func (r *Replica) Trust() {
 	}
 }
 
+// Sound reports whether the replica has caught up since its start, and so waits for no witness.
+func (r *Replica) Sound() bool { return r.inquiry.Sound() }
+
 // Vouch lets the replica lead if it is its range's only voter.
 func (r *Replica) Vouch() { r.inquiry.Vouch() }
 

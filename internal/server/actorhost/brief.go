@@ -44,9 +44,10 @@ func (l *Liaison) keepBriefed(t *actor.Task) {
 }
 
 func (l *Liaison) brief(t *actor.Task) (ok bool) {
-	askedAt, req := t.Now(), fleet.BriefRequest{Serial: l.serial}
+	askedAt := t.LeaseNow()
+	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall()}
 	if l.config.Node.HoldsStreams() {
-		req.Now = l.config.Origin.Add(askedAt)
+		req.Now = l.config.Origin.Add(t.Now())
 	}
 	brief, err := actor.Call[fleet.Brief](t, actor.Chief(l.config.Cell), fleet.MethodBrief, req, fleet.RenewEvery)
 	if err != nil || brief.Serial < l.serial {
@@ -54,7 +55,7 @@ func (l *Liaison) brief(t *actor.Task) (ok bool) {
 		return false
 	}
 	l.learn(brief.Serial, brief.Map)
-	l.leases.add(brief.Leases, askedAt, t.Now())
+	l.leases.add(brief.Leases, askedAt, t.LeaseNow())
 	l.leases.setManagerWorks(!brief.Stalled)
 	return l.serial > 0
 }

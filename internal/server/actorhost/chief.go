@@ -87,7 +87,7 @@ func (l *Liaison) openDirectory(t *actor.Task) (*directory.Directory, error) {
 	boot, _ := c.Node.Boots()
 	boots := func() []cell.Boot { _, all := c.Node.Boots(); return all }
 	return directory.Open(t, directory.Config{
-		Rand: c.Rand, Logger: c.Logger, Origin: c.Origin, Boot: boot, Boots: boots, VoterBoots: c.Node.VoterBoots(),
+		Rand: c.Rand, Logger: c.Logger, Origin: c.Origin, Boot: boot, Boots: boots, Voters: c.Node.Voters,
 		Stored: c.Node.SetMap, Pace: c.Pace, Jobs: c.Jobs != nil,
 	})
 }

@@ -30,7 +30,7 @@ type LeaseHolder interface {
 	// SetMap gives the map by which the node routes clients and reaches other cells.
 	SetMap(*fleet.Map)
 
-	// SetLeases gives the node's leases, on the clock that Run is given.
+	// SetLeases gives the node's leases, on the lease clock.
 	SetLeases(fleet.Leases)
 
 	// LeasedRanges lists the ranges that need a lease and have a replica on the node. It calls
@@ -117,7 +117,9 @@ func (k *leaseKeeper) run(t *actor.Task) {
 }
 
 func (k *leaseKeeper) renewIfDue(t *actor.Task, r fleet.LeasedRange) {
-	lasts := func(d time.Duration) bool { return k.held.Cover(r.Bounds.Table, r.Bounds.First, r.Need, t.Now()+d) }
+	lasts := func(d time.Duration) bool {
+		return k.held.Cover(r.Bounds.Table, r.Bounds.First, r.Need, t.LeaseNow()+d)
+	}
 	if lasts(askSecondariesAt) {
 		return
 	}
@@ -143,7 +145,7 @@ func (k *leaseKeeper) secondariesOf(bounds keyspace.Bounds) []fleet.Follower {
 // ask sends a request to a grantor, unless one was sent within the last RenewEvery. It does not
 // wait, so a grantor that is slow or out of reach delays no other.
 func (k *leaseKeeper) ask(t *actor.Task, grantor string) {
-	askedAt := t.Now()
+	askedAt := t.LeaseNow()
 	if last, asked := k.askedAt[grantor]; asked && askedAt-last < fleet.RenewEvery {
 		return
 	}
@@ -159,7 +161,10 @@ func (k *leaseKeeper) ask(t *actor.Task, grantor string) {
 			k.log.Debug("cannot renew leases directly", "grantor", grantor, "error", err)
 			return
 		}
-		k.add(answer.Leases, askedAt, t.Now())
+		if grantor == fleet.DirectoryCell && k.routes.Supersedes(answer.Map) {
+			return
+		}
+		k.add(answer.Leases, askedAt, t.LeaseNow())
 		if answer.Map != nil && !k.managerWorks && k.routes.Believes(answer.Map, grantor) {
 			k.setRoutes(k.routes.Merge(answer.Map))
 		}

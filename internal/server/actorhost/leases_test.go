@@ -202,3 +202,17 @@ func TestAReplacedStandbyAndARestoredDirectoryRenewNothing(t *testing.T) {
 		t.Errorf("a range whose standby is north serves under %+v", r.leases)
 	}
 }
+
+func TestANodeTakesNoLeaseFromADirectoryOfAnEarlierEra(t *testing.T) {
+	r := newRig(t)
+	later := *westMap
+	later.Era = later.Era.Next(0)
+	r.keeper.setCellMap(&later)
+	r.west.Down = true
+	r.keeper.setManagerWorks(false)
+	r.Pass(2 * fleet.LeaseTerm)
+	r.mustHaveAsked(r.directory, 1, 16)
+	if r.covered(r.Now()) {
+		t.Errorf("a directory that has been replaced gave the node %+v", r.leases)
+	}
+}

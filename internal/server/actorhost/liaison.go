@@ -36,9 +36,8 @@ type Node interface {
 	// Boots returns this run of the node, and the present runs of its cell's nodes.
 	Boots() (self cell.Boot, all []cell.Boot)
 
-	// VoterBoots has an entry for each voter of the metadata range: the run of that node
-	// which last connected to this process, or zero if none has.
-	VoterBoots() []cell.Boot
+	// Voters describes each voter of the metadata range, this node too. See directory.Config.Voters.
+	Voters(done func([]directory.Voter))
 
 	// HoldsStreams reports whether the node has a replica of fleet.StreamTable.
 	HoldsStreams() bool
@@ -57,6 +56,9 @@ type Config struct {
 
 	// Origin is the machine's clock, when the one that Run is given stood at zero.
 	Origin fleet.Reading
+
+	// Skipped returns how far the lease clock is ahead of the one that Run is given. See package celltime.
+	Skipped func() time.Duration
 
 	// SavedMap is the last map that an earlier run of the node saved, or nil. It may be of any
 	// age, and it is used only until the span manager answers.
@@ -128,7 +130,10 @@ func New(config Config) *Liaison {
 }
 
 // Run does all that can be done, and returns when to call it again at the latest.
-func (l *Liaison) Run(now eval.Time) time.Duration { return l.scheduler.Run(now.Mono, now.Wall) }
+func (l *Liaison) Run(now eval.Time) time.Duration {
+	l.scheduler.SetSkipped(l.config.Skipped())
+	return l.scheduler.Run(now.Mono, now.Wall)
+}
 
 // Close ends every agent.
 func (l *Liaison) Close() { l.scheduler.Close() }

@@ -98,7 +98,7 @@ func (b *board) awaitNews(ctx context.Context, have wire.Have, seen func(*notice
 
 // doubt tells the host that somebody is looking for a range's leader, who may be silent.
 func (p *plane) doubt(n *notice) {
-	if n.Leader != 0 && n.Leader != p.self && n.mayDoubt(time.Since(p.started)) {
+	if n.Leader != 0 && n.Leader != p.self && n.mayDoubt(p.uptime.read()) {
 		select {
 		case p.events <- func() { p.host.Doubt(n.Range.ID) }:
 		default: // So busy a host is alert already.

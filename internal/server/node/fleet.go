@@ -84,11 +84,12 @@ func (d *fleetDesk) run() {
 		savedMap = d.member.SavedFleetMap()
 	}
 	l := actorhost.New(actorhost.Config{
-		Cell: p.cfg.Cell, Region: p.cfg.Region, CellID: d.member.Map().CellID, Origin: originOf(p.started), World: d, Node: d,
+		Cell: p.cfg.Cell, Region: p.cfg.Region, CellID: d.member.Map().CellID, Origin: originOf(p.uptime), World: d, Node: d,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.cfg.Logger, StreamInterval: p.cfg.StreamInterval,
 		StreamMemory: int(p.cfg.streamMemory()),
 		Alone:        !p.cfg.inFleet(),
 		Jobs:         &actorhost.Jobs{Node: p.cfg.Name, Token: d.taskToken, Runner: p.runner, Cell: d},
+		Skipped:      p.skipped,
 		SavedMap:     savedMap,
 	})
 	defer l.Close()
@@ -225,12 +226,23 @@ func (d *fleetDesk) Boots() (self cell.Boot, all []cell.Boot) {
 	return d.member.Boot(), all
 }
 
-// VoterBoots implements liaison.Node.
-func (d *fleetDesk) VoterBoots() (boots []cell.Boot) {
-	for _, voter := range d.member.Map().Group().Voters() {
-		boots = append(boots, d.plane.mesh.BootOf(voter.Node()))
-	}
-	return boots
+// Voters implements actorhost.Node.
+func (d *fleetDesk) Voters(done func([]directory.Voter)) {
+	p := d.plane
+	members := d.member.Map().Group().Voters()
+	ownBoot := d.member.Boot()
+	p.post(func() {
+		var voters []directory.Voter
+		for _, id := range members {
+			node := id.Node()
+			voter := directory.Voter{Boot: p.mesh.BootOf(node), Silent: p.host.IsSilent(node), Trust: p.host.TrustOf(node)}
+			if node == p.self {
+				voter.Boot = ownBoot
+			}
+			voters = append(voters, voter)
+		}
+		later(d, done)(voters)
+	})
 }
 
 // SetMap implements liaison.Node.

@@ -29,7 +29,7 @@ type loop struct {
 	gate    *admission.Gate
 	mesh    *transport.Mesh
 	changed func()
-	started time.Time
+	uptime  *uptime
 
 	wall     func() time.Time // The machine's wall clock. Use CellTime to date anything.
 	cellTime celltime.Published
@@ -51,7 +51,7 @@ type loop struct {
 
 func newLoop(ctx context.Context, fail func(error)) *loop {
 	return &loop{
-		ctx: ctx, fail: fail, started: time.Now(), wall: time.Now, gate: admission.NewGate(),
+		ctx: ctx, fail: fail, uptime: newUptime(), wall: time.Now, gate: admission.NewGate(),
 		events: make(chan func(), 256), requests: make(chan []replica.Request, 256),
 		keepAlive: newKeepAlive(),
 		cpuProbe:  newCPUProbe(),
@@ -60,7 +60,7 @@ func newLoop(ctx context.Context, fail func(error)) *loop {
 
 // readClocks reads the machine's own clocks.
 func (l *loop) readClocks() celltime.Reading {
-	return celltime.Reading{Wall: kv.TimestampOf(l.wall()), Mono: time.Since(l.started)}
+	return celltime.Reading{Wall: kv.TimestampOf(l.wall()), Mono: l.uptime.read()}
 }
 
 // now returns the cell time and the monotonic time. Any goroutine may call it.
@@ -68,6 +68,12 @@ func (l *loop) now() eval.Time {
 	reading := l.readClocks()
 	return eval.Time{Wall: l.cellTime.Now(reading), Mono: reading.Mono}
 }
+
+// skipped returns how far the lease clock is ahead of the monotonic one. Any goroutine may call it.
+func (l *loop) skipped() time.Duration { return l.cellTime.Skipped(l.readClocks()) }
+
+// leaseTime reads the lease clock. Any goroutine may call it.
+func (l *loop) leaseTime() time.Duration { return l.cellTime.LeaseTime(l.readClocks()) }
 
 // date returns the cell time, which is the node's time of day for every purpose.
 func (l *loop) date() time.Time { return time.UnixMicro(int64(l.now().Wall)) }
@@ -80,9 +86,10 @@ func (l *loop) CellTime() (now time.Time, agreed bool) {
 
 // FollowCellTime implements membership.Plane.
 func (l *loop) FollowCellTime(cellTime kv.Timestamp, sent time.Time) {
-	arrived := time.Since(l.started)
+	arrived := l.uptime.read()
+	sentAt := arrived - time.Since(sent)
 	select {
-	case l.events <- func() { l.host.FollowCellTime(cellTime, sent.Sub(l.started), arrived) }:
+	case l.events <- func() { l.host.FollowCellTime(cellTime, sentAt, arrived) }:
 	default: // The next report brings another.
 	}
 }
@@ -98,8 +105,9 @@ func (l *loop) run() {
 		case event = <-l.events:
 		case requests = <-intake:
 		}
-		wake, now := l.turn(event, requests), time.Since(l.started)
-		l.keepAlive.expect(max(wake, now), l.host.PromisesFrames())
+		wake, now := l.turn(event, requests), l.uptime.read()
+		suspended := time.Duration(l.uptime.suspended.Load()) // The keep-alive goes by Go's clock.
+		l.keepAlive.expect(max(wake, now)-suspended, l.host.PromisesFrames())
 		if intake = l.requests; now < l.nextIntake {
 			intake, wake = nil, min(wake, l.nextIntake)
 		}
@@ -110,7 +118,7 @@ func (l *loop) run() {
 // turn takes what woke the loop, and all else that had arrived by then.
 func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duration) {
 	began := l.readClocks()
-	defer func() { l.iterations.Note(time.Since(l.started) - began.Mono) }()
+	defer func() { l.iterations.Note(l.uptime.read() - began.Mono) }()
 	defer trace.StartRegion(l.ctx, "iteration").End() // An execution trace then shows what a long one waited for.
 	l.host.Begin(began)
 	if event != nil {

@@ -92,7 +92,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 		p.post(func() { p.host.Create(m.Group().Range) })
 	}
 	p.running.Go(p.runHost)
-	p.running.Go(func() { p.keepAlive.run(p.ctx, p.started, p.mesh.KeepAlive) })
+	p.running.Go(func() { p.keepAlive.run(p.ctx, p.uptime.started, p.mesh.KeepAlive) })
 	p.running.Go(func() {
 		if err := p.scales.run(p.ctx, p.store, p.cfg.Policy.WithDefaults().SplitSize); err != nil {
 			p.fail(err)
@@ -123,7 +123,7 @@ func (p *plane) runHost() {
 		SnapshotRate: int64(p.cfg.SnapshotRate), BacklogSize: uint64(p.cfg.BacklogSize),
 		NodeBacklogSize: uint64(p.cfg.nodeBacklogSize(p.fs)),
 		RequestMemory:   int(p.cfg.requestMemory()), UnstoredMemory: uint64(p.cfg.unstoredMemory()),
-		Stopwatch: func() time.Duration { return time.Since(p.started) }, LeaseWanted: p.fleet.hurry, WakeStreams: p.fleet.wake,
+		Stopwatch: p.uptime.read, LeaseWanted: p.fleet.hurry, WakeStreams: p.fleet.wake,
 		CellTime: &p.cellTime,
 	}, p.readClocks())
 	if err != nil {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -43,7 +42,7 @@ func (d *taskDoor) currentFence(ctx context.Context) func() kv.Code {
 	if d.fence == nil || d.fence() == kv.NoPermit {
 		p := d.plane.fleet.permit(ctx, d.holder)
 		// The turn's own time will not do: the node may have been paused since it began.
-		d.fence = func() kv.Code { return p.Check(d.plane.now().Mono) }
+		d.fence = func() kv.Code { return p.Check(d.plane.leaseTime()) }
 	}
 	return d.fence
 }
@@ -53,5 +52,5 @@ func (p *plane) checkLease(ctx context.Context, holder fence.Holder) kv.Code {
 	ctx, cancel := context.WithTimeout(ctx, fence.Term)
 	defer cancel()
 	held := p.fleet.permit(ctx, holder)
-	return held.Check(time.Since(p.started))
+	return held.Check(p.leaseTime())
 }

@@ -1,0 +1,42 @@
+package directory
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+func TestAStandbyIsKeptUntilItsReplacementIsAsCurrent(t *testing.T) {
+	w := settledWorld(t, 1)
+	standbysInWest := func() int { return len(ledger{Map: w.stored}.spans(standingByIn("west-1"))) }
+	w.cell("east-1").behind = 10 * time.Second
+	w.cell("north-1").behind = 10 * time.Second
+	drain := adminapi.CellRequest{Cell: "west-1"}
+	perform[adminapi.Progress](w, MethodDrain, drain)
+	w.run(time.Minute)
+	if standbysInWest() != 4 { // It had two, and stands by for the two spans that have left it.
+		t.Fatalf("west-1 has %d of its 4 current standbys left", standbysInWest())
+	}
+	for _, s := range (ledger{Map: w.stored}).spans(standingByIn("west-1")) {
+		reason := newDraft(w.current.record.Value, w.current.view, w.current.cfg.Pace, nil).holdUp(s)
+		if !strings.Contains(reason, "as current as") {
+			t.Errorf("the drain says that a span %s", reason)
+		}
+	}
+
+	w.cell("west-1").cutFromDirectory = true // It still follows its homes.
+	w.run(time.Minute)
+	if standbysInWest() != 4 {
+		t.Fatalf("west-1 has %d of its 4 standbys left, after it stopped reporting", standbysInWest())
+	}
+
+	w.healAll()
+	w.cell("east-1").behind = 0
+	w.cell("north-1").behind = 0
+	w.mustSettle(5 * time.Minute)
+	if standbysInWest() != 0 {
+		t.Errorf("west-1 still has %d standbys", standbysInWest())
+	}
+}

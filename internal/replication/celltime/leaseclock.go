@@ -1,0 +1,85 @@
+package celltime
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// This file keeps the lease clock, by which a node counts the leases and permits that it holds.
+//
+// A hypervisor can stop a machine together with its monotonic clock. When the machine wakes, its leases seem to have
+// time left, though the grantor has waited them out and another cell may be the home. Two things can show what
+// happened: the machine's wall clock is put forward, or a peer's cell time is ahead of its own. The lease clock is the
+// monotonic clock plus all the time that either has shown it to have skipped.
+//
+// The evidence may be false, as when a wall clock is simply wrong. That is safe, because a holder whose clock runs
+// fast only asks for a renewal sooner. For the same reason nobody may wait a lease out by this clock.
+// See journal/744-a-suspended-machine.md.
+
+// longestSkip outlasts every lease. It keeps a clock that is wrong by centuries from overflowing the sum.
+const longestSkip = time.Minute
+
+type leaseClock struct {
+	mu         sync.Mutex
+	skipped    time.Duration
+	wallOrigin kv.Timestamp // The lowest since the wall clock last stepped forward. Zero before the first reading.
+}
+
+// Skipped returns how far the lease clock is ahead of the monotonic clock. It never decreases.
+func (p *Published) Skipped(now Reading) time.Duration {
+	c := &p.lease
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch origin := now.origin(); {
+	case c.wallOrigin == 0 || origin < c.wallOrigin:
+		c.wallOrigin = origin
+	case origin > c.wallOrigin.Add(Tolerance):
+		c.skipped += min(origin, c.wallOrigin.Add(longestSkip)).Sub(c.wallOrigin)
+		c.wallOrigin = origin
+	}
+	return c.skipped
+}
+
+// LeaseTime reads the lease clock.
+func (p *Published) LeaseTime(now Reading) time.Duration { return now.Mono + p.Skipped(now) }
+
+// notePeerAhead skips the lease clock forward if a peer's cell time, which it read before arrived, is ahead of this
+// node's. A lead is counted once, however many peers show it, and for however long the cell time takes to follow.
+func (c *Clock) notePeerAhead(l *link, cellTime kv.Timestamp, arrived time.Duration) {
+	if cellTime == 0 || !c.Known() {
+		return
+	}
+	own := c.currentOrigin().Add(arrived)
+	lead := max(cellTime, own).Sub(own)
+	if lead-l.lead <= Tolerance {
+		l.lead = min(l.lead, lead)
+		return
+	}
+	c.skipTo(lead)
+	l.lead = lead
+}
+
+// noteCorrection skips the lease clock forward with the cell time. A node that wakes to a queue of heartbeats is
+// corrected a little by each, so that no peer need ever seem far ahead.
+func (c *Clock) noteCorrection(forward time.Duration) {
+	if forward <= 0 || !c.Known() {
+		return
+	}
+	c.skipTo(forward)
+	for _, l := range c.links {
+		l.lead = max(0, l.lead-forward)
+	}
+}
+
+// skipTo counts whatever part of a lead over this node's cell time has not been counted yet.
+func (c *Clock) skipTo(lead time.Duration) {
+	var counted time.Duration
+	for _, l := range c.links {
+		counted = max(counted, l.lead)
+	}
+	c.lease.mu.Lock()
+	defer c.lease.mu.Unlock()
+	c.lease.skipped += min(max(0, lead-counted), longestSkip)
+}

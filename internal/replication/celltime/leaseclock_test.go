@@ -1,0 +1,62 @@
+package celltime_test
+
+import (
+	"testing"
+	"time"
+)
+
+func (n *network) expectSkipped(at *node, least, most time.Duration) {
+	n.t.Helper()
+	if got := at.Skipped(n.read(at)); got < least || got > most {
+		n.t.Fatalf("the lease clock of node %d has skipped %v, want %v to %v", at.id, got, least, most)
+	}
+}
+
+// freeze stops a node and its monotonic clock for a while.
+func (n *network) freeze(frozen *node, d time.Duration) {
+	frozen.down = true
+	began := n.now
+	n.run(d)
+	frozen.started += n.now - began
+	frozen.down = false
+}
+
+func TestTheLeaseClockSkipsWhatTheWallClockShows(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0)
+	a := n.nodes[0]
+	n.run(time.Minute)
+	n.expectSkipped(a, 0, 0)
+	n.freeze(a, 20*time.Second)
+	n.expectSkipped(a, 20*time.Second, 21*time.Second)
+}
+
+func TestTheLeaseClockSkipsWhatPeersShowAndOnlyOnce(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0, 0, 0)
+	a := n.nodes[0]
+	n.run(time.Minute)
+	for i := range time.Duration(2) {
+		n.expectSkipped(a, i*19*time.Second, i*21*time.Second)
+		started := a.started
+		n.freeze(a, 20*time.Second)
+		a.skew -= a.started - started // Its wall clock stood still too.
+		n.deliver(n.nodes[1], a, n.nodes[1].Heartbeat(a.id, n.read(n.nodes[1])))
+		n.expectSkipped(a, (i+1)*19*time.Second, (i+1)*21*time.Second)
+		n.run(time.Minute)
+	}
+	n.expectSkipped(a, 38*time.Second, 42*time.Second)
+}
+
+func TestAWrongWallClockSkipsOnlyItsOwnLeaseClockAndHidesNoFreeze(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0)
+	a, b := n.nodes[0], n.nodes[1]
+	n.run(time.Minute)
+	n.expectSkipped(a, 0, 0)
+	a.skew = 200 * year
+	n.run(time.Minute)
+	n.expectSkipped(a, time.Minute, time.Minute)
+	n.expectSkipped(b, 0, 0)
+	a.skew = 0
+	n.expectSkipped(a, time.Minute, time.Minute)
+	n.freeze(a, 20*time.Second)
+	n.expectSkipped(a, 80*time.Second, 81*time.Second)
+}
