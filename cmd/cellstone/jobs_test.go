@@ -66,7 +66,7 @@ func testService(sh shell) {
 	run := func(command string) reply {
 		return sh.ok("job", "run", "--name=web", "--service", "--count=2", "--cpu=3", "--port=http", "--", "sh", "-c", command)
 	}
-	run("echo $CELLSTONE_TOKEN > " + token + ".$$; mv " + token + ".$$ " + token + "; exec sleep 1000")
+	run("echo $CELLSTONE_TOKEN > " + token + ".$CELLSTONE_LEASE_EPOCH; mv " + token + ".$CELLSTONE_LEASE_EPOCH " + token + "; exec sleep 1000")
 	sh.ok("job", "wait", "web")
 	var credential []byte
 	sh.eventually("a task has left its token", func() bool { credential, _ = os.ReadFile(token); return len(credential) > 0 })

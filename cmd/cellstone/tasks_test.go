@@ -52,10 +52,24 @@ func testSecrets(sh shell, fleet *localfleet.Fleet) {
 		places = append(places, node.Process.Path("environ"), node.Process.Path("cmdline"))
 	}
 	sh.ok("job", "run", "--name=spy", "--wait", "--", "sh", "-c", "env; cat "+strings.Join(places, " ")+"; true")
-	seen := sh.ok("job", "logs", "spy").says("xxxxxxxx").stdout
+	seen := sh.ok("job", "logs", "spy").says("CELLSTONE_JOB=spy").stdout
+	// A task in a PID namespace sees no command line of the host's. Any other task sees what this test does.
+	args := strings.Join(proc.Of(watcher.cmd.Process.Pid).Args(), " ")
+	for _, node := range nodes {
+		args += strings.Join(node.Process.Args(), " ")
+	}
+	if !strings.Contains(args, "xxxxxxxx") || strings.Contains(args, fleet.Token()) {
+		sh.t.Errorf("the token is not blanked in %q", args)
+	}
 	if found, root := strings.Contains(seen, fleet.Token()), os.Geteuid() == 0; found == root {
 		sh.t.Errorf("the node is root: %v; its task found the token: %v", root, found)
 	}
+	// A node that cannot keep its secrets says so.
+	sh.eventually("status says whether tasks are kept apart", func() bool {
+		_, exposed := sh.node(nodes[0].Name)["task_exposure"]
+		printed := strings.Contains(sh.text("status").stdout, "Tasks are not kept apart on")
+		return exposed == printed && exposed == (os.Geteuid() != 0)
+	})
 	_, credential, _ := strings.Cut(watcher.output(), "cellstone-task-")
 	for _, token := range []string{"", "cellstone-task-" + strings.Fields(credential)[0]} {
 		_, err := adminapi.Client{Addr: nodes[0].Addr, Token: token}.Output(sh.t.Context(), adminapi.OutputRequest{Job: "spy"})

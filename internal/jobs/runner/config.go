@@ -3,18 +3,13 @@ package runner
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
-	"os/user"
 	"runtime"
-	"strconv"
 
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
-	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
@@ -26,13 +21,15 @@ var ErrBadSettings = errors.New("tasks cannot run")
 type Settings struct {
 	Capacity  job.Resources
 	NoCgroups bool
-	User      string
+	User      string // If it is empty, each run gets a user ID of its own.
 	Ports     PortRange
 
 	OutputSize job.Bytes
 	CacheSize  job.Bytes
 
 	Secrets []string // Files that a root node's tasks must not read, whatever their mode.
+
+	noPIDNamespaces bool // Lets a test play a container in which root may not make them.
 }
 
 // Config is what a Runner is made from.
@@ -55,7 +52,6 @@ type Config struct {
 
 func (s Settings) withDefaults() Settings {
 	s.Capacity.CPU = cmp.Or(s.Capacity.CPU, job.CPU(runtime.NumCPU())*job.Core)
-	s.User = cmp.Or(s.User, "nobody")
 	s.Ports = cmp.Or(s.Ports, DefaultPorts)
 	s.OutputSize = cmp.Or(s.OutputSize, 16<<20)
 	s.CacheSize = cmp.Or(s.CacheSize, 4<<30)
@@ -86,30 +82,11 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 		"the memory that its tasks may use together (default: three quarters, or less to leave room for --memory)")
 	flags.BoolVar(&s.NoCgroups, "no-cgroups", s.NoCgroups,
 		"do not use cgroups; the CPU of tasks is then not limited, and their memory is only polled")
-	flags.StringVar(&s.User, "task-user", s.User, "whom tasks run as, if the node runs as root: a `name` or a number")
+	flags.StringVar(&s.User, "task-user", s.User,
+		"a user that all tasks share, if the node runs as root: a `name` or a number (default: an ID for each run)")
 	flags.Var(&s.Ports, "task-ports", "the ports that it may give to tasks")
 	flags.Var(&s.OutputSize, "task-output-size", "how much of its latest output each task keeps")
 	flags.Var(&s.CacheSize, "file-cache-size", "how much of the files that tasks fetched it keeps")
-}
-
-// taskUser returns nil if tasks run as the node does.
-func (s Settings) taskUser() (*sandbox.User, error) {
-	if os.Geteuid() != 0 {
-		return nil, nil
-	}
-	u := &sandbox.User{Name: s.User, UID: 65534, GID: 65534} // Nobody, on a machine with no list of users.
-	if id, err := strconv.ParseUint(s.User, 10, 31); err == nil {
-		u.UID, u.GID = int(id), int(id)
-	} else if found, err := user.Lookup(s.User); err == nil {
-		u.UID, _ = strconv.Atoi(found.Uid)
-		u.GID, _ = strconv.Atoi(found.Gid)
-	} else if s.User != "nobody" {
-		return nil, fmt.Errorf("%w: --task-user: %w", ErrBadSettings, err)
-	}
-	if u.UID == 0 {
-		return nil, nil
-	}
-	return u, nil
 }
 
 func (c Config) cgroups() cgroup.Group {

@@ -19,7 +19,7 @@ import (
 
 // In the data folder, and in a run's folder.
 const (
-	tasksDir = "tasks"
+	tasksDir = supervisor.RunsDir
 	cacheDir = "files"
 
 	recordFile = "run-v1.json"
@@ -38,6 +38,8 @@ const (
 // A record is what the next boot needs to adopt a run. It holds no secret.
 type record struct {
 	runID
+	Origin origin `json:"origin"`
+
 	Ports  map[string]int `json:"ports,omitempty"`
 	Health *job.Health    `json:"health,omitempty"`
 	Grace  time.Duration  `json:"grace_ns"`

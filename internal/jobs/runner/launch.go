@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -24,6 +23,7 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 		return err
 	}
 	r.record = record{runID: r.id, Grace: order.Grace, Memory: cmp.Or(order.Spec.Memory, r.site.Capacity.Memory), Ports: map[string]int{}}
+	r.record.Origin = r.site.origin
 	r.record.SetAside = order.Spec.Needs().Memory
 	r.record.Tables = order.Spec.Delegation.Tables
 	if check, ok := order.Spec.Check(); ok {
@@ -38,6 +38,15 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 		defer ticket.Close()
 		r.record.Ports[name], tickets = port, append(tickets, ticket)
 	}
+	user, ticket, err := r.site.reserveUser()
+	if err != nil {
+		return err
+	}
+	if ticket != nil {
+		defer ticket.Close()
+		tickets = append(tickets, ticket)
+	}
+	r.user = user
 	dir, err := r.site.folders.create(r.record)
 	if err == nil {
 		err = r.furnish(ctx, filepath.Join(dir, workDir), order.Spec.Files)
@@ -77,15 +86,17 @@ func (r *run) furnish(ctx context.Context, dir string, files []job.File) error {
 			return err
 		}
 	}
-	return r.site.user.Give(dir)
+	return r.user.Give(dir)
 }
 
 func (r *run) plan(dir string, order job.Assignment) supervisor.Plan {
 	s := r.site
 	return supervisor.Plan{
-		Sandbox: sandbox.Spec{Command: order.Spec.Command, Env: r.environment(order), Dir: filepath.Join(dir, workDir), User: s.user, Hide: s.Secrets},
-		// Nodes on one machine may share a cgroup, and fleets the names of their jobs.
-		Group:      s.cgroups.Child(fmt.Sprintf("cellstone-%08x-%s", crc32.ChecksumIEEE([]byte(s.Dir)), filepath.Base(dir))),
+		Sandbox: sandbox.Spec{
+			Command: order.Spec.Command, Env: r.environment(order), Dir: filepath.Join(dir, workDir),
+			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace,
+		},
+		Group:      s.cgroups.Child(supervisor.GroupName(dir)),
 		Limits:     cgroup.Limits{MilliCores: int64(order.Spec.CPU), Bytes: int64(r.record.Memory)},
 		OutputSize: int64(s.OutputSize),
 	}

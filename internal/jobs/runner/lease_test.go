@@ -4,6 +4,7 @@ package runner
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -212,9 +213,74 @@ func TestAnEmptyDiskVouchesForNothing(t *testing.T) {
 	r.ends(r.assign(lease), job.Lost, "its node restarted")
 }
 
-func TestANewLeaseEndsTheOldOneFirst(t *testing.T) {
+// A copy of a disk, like an empty one, may be in a new machine while the old one still runs the node's tasks. A
+// scheduler that is told of an exit grants the task again at once.
+func TestACopiedDiskReportsOnlyTheExitsThatItHasOnRecord(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Settings{})
+	ended := r.start(shell("true"))
+	r.ends(ended, job.Succeeded, "")
+	b, _ := r.breed("", 0)
+	r.Close()
+
+	successor := &rig{T: t, config: r.config}
+	successor.config.Dir = filepath.Join(t.TempDir(), "copy")
+	r.check(exec.Command("cp", "-a", r.config.Dir, successor.config.Dir).Run())
+	for range 2 { // A second start must be as careful as the first.
+		successor.open()
+		successor.ends(ended, job.Succeeded, "")
+		if report := successor.reportOf(b.Lease); report.State != "" {
+			t.Errorf("the task runs beside the original disk, and the copy says %+v", report)
+		}
+		successor.Close()
+	}
+	if slices.ContainsFunc(b.members, proc.Process.Exited) {
+		t.Error("the copy's node has killed a task of the original's")
+	}
+}
+
+// The folder has the same path here, as it would after a disk was attached to another machine or container.
+func TestAMovedDiskReportsNoExitUntilTheLeaseHasRunOut(t *testing.T) {
+	t.Parallel()
+	for name, move := range map[string]func(*origin){
+		"another machine":   func(o *origin) { o.BootID = "another" },
+		"another container": func(o *origin) { o.PIDNamespace = "pid:[1]" },
+		"another user":      func(o *origin) { o.UID++ },
+		"no origin":         func(o *origin) { *o = origin{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Settings{})
+			lease := r.grant(shell("true"))
+			left := record{runID: runID{lease.Task, lease.Epoch}, Origin: r.site.origin}
+			move(&left.Origin)
+			r.Close()
+			dir, err := r.site.folders.create(left)
+			r.check(err)
+			r.open()
+			r.Close() // From here on, only the test collects.
+			hasWork := func() bool {
+				r.collect()
+				_, err := os.Stat(filepath.Join(dir, workDir))
+				return err == nil
+			}
+
+			if reports := r.Reports(); len(reports) > 0 {
+				t.Errorf("the task may run elsewhere, and the node says %+v", reports)
+			}
+			if !hasWork() && r.site.inDoubt() {
+				t.Error("the task may still be using its work folder, which was deleted")
+			}
+			r.site.doubtEnds = 0
+			if hasWork() {
+				t.Error("the lease has run out, and the work folder is still there")
+			}
+		})
+	}
+}
+
+func TestANewLeaseEndsTheOldOneFirst(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Settings{noPIDNamespaces: true}) // The new run has to be able to see the old one.
 	b, _ := r.breed("env -i", 0)
 	next := r.grant(shell("for p in $OLD; do ! test -e /proc/$p || exit; done"))
 	next.Task, next.Env = b.Lease.Task, map[string]string{}

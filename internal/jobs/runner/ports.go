@@ -36,7 +36,7 @@ func (r PortRange) reserve() (port int, ticket *os.File, err error) {
 	count := r.Last - r.First + 1
 	for i, start := 0, rand.IntN(count); i < count; i++ {
 		port = r.First + (start+i)%count
-		if ticket, err = takeTicket(port); err != nil {
+		if ticket, err = takeTicket("port", port); err != nil {
 			continue
 		}
 		if isFree(port) {
@@ -57,12 +57,12 @@ func isFree(port int) bool {
 
 // takeTicket binds an abstract socket: a name that all users share, and that the
 // kernel frees when its holder dies.
-func takeTicket(port int) (*os.File, error) {
+func takeTicket(kind string, number int) (*os.File, error) {
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprint("@cellstone-port-", port)
+	name := fmt.Sprintf("@cellstone-%s-%d", kind, number)
 	if err := unix.Bind(fd, &unix.SockaddrUnix{Name: name}); err != nil {
 		unix.Close(fd)
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -226,12 +227,9 @@ func (r *rig) breed(disguise string, term time.Duration) (b bred, ok bool) {
 		report := r.reportOf(b.Lease)
 		return report.State == job.Exited || report.State == job.Running && len(r.printed(b.Lease)) == 4
 	})
+	b.Tree = r.treeOf(b.Lease)
 	for _, line := range r.printed(b.Lease) {
-		pid, _ := strconv.Atoi(line)
-		b.members = append(b.members, proc.Of(pid))
-	}
-	for _, tree := range supervisor.Find(r.site.folders.path(runID{b.Lease.Task, b.Epoch})) {
-		b.Tree = tree
+		b.members = append(b.members, r.processCalled(line, b.Tree))
 	}
 	if term != 0 && r.Now() >= b.Until-supervisor.KillMargin {
 		return b, false
@@ -240,6 +238,29 @@ func (r *rig) breed(disguise string, term time.Duration) (b bred, ok bool) {
 		r.Fatalf("the brood is %+v, its tree %+v, and its report %+v", b.members, b.Tree, r.reportOf(b.Lease))
 	}
 	return b, true
+}
+
+func (r *rig) treeOf(lease job.Lease) supervisor.Tree {
+	for _, tree := range supervisor.Find(r.site.folders.path(runID{lease.Task, lease.Epoch})) {
+		return tree
+	}
+	return supervisor.Tree{}
+}
+
+// processCalled returns the process that a task knows by this ID. If there is none, the result has exited.
+func (r *rig) processCalled(id string, tree supervisor.Tree) proc.Process {
+	if !r.site.pidNamespace {
+		pid, _ := strconv.Atoi(id)
+		return proc.Of(pid)
+	}
+	// The line has the process's ID in each namespace, the innermost last.
+	innermost := regexp.MustCompile(`(?m)^NSpid:.*\s` + regexp.QuoteMeta(id) + `$`)
+	for _, p := range tree.Task {
+		if status, _ := os.ReadFile(p.Path("status")); innermost.Match(status) {
+			return p
+		}
+	}
+	return proc.Process{}
 }
 
 // breedBriefly gives a brood the shortest lease in which this machine can start it.
@@ -271,13 +292,28 @@ func (r *rig) pause(processes ...proc.Process) {
 	}
 }
 
-// eitherWay runs a test with cgroups, where there are any, and without.
+// eitherWay runs a test with cgroups, where there are any, and without. Root also runs it without PID namespaces.
 func eitherWay(t *testing.T, test func(*rig)) {
 	t.Parallel()
 	for _, off := range []bool{false, true} {
 		t.Run(fmt.Sprint("no-cgroups=", off), func(t *testing.T) {
+			withAndWithoutPIDNamespaces(t, Settings{NoCgroups: off}, test)
+		})
+	}
+}
+
+// withAndWithoutPIDNamespaces runs a test once for an ordinary user, who never has them.
+func withAndWithoutPIDNamespaces(t *testing.T, settings Settings, test func(*rig)) {
+	t.Parallel()
+	for _, off := range []bool{false, true} {
+		if off && os.Geteuid() != 0 {
+			return
+		}
+		t.Run(fmt.Sprint("no-pid-namespaces=", off), func(t *testing.T) {
 			t.Parallel()
-			test(newRig(t, Settings{NoCgroups: off}))
+			own := settings
+			own.noPIDNamespaces = off
+			test(newRig(t, own))
 		})
 	}
 }

@@ -77,3 +77,15 @@ func TestTasksAreOfferedTheMemoryThatTheNodeDoesNotNeed(t *testing.T) {
 		}
 	}
 }
+
+func TestTasksGetUserIDsThatTheNodesUserNamespaceHas(t *testing.T) {
+	for mapping, want := range map[string]idRange{
+		"         0          0 4294967295\n": taskUserIDs[0],
+		"0 1000 1\n1 100000 65536\n":         taskUserIDs[1],
+		"0 1000 1\n":                         {},
+	} {
+		if got := usableUserIDs(mapping); got != want {
+			t.Errorf("%q: got %v, want %v", mapping, got, want)
+		}
+	}
+}

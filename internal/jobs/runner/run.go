@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
+	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
@@ -22,6 +23,7 @@ type run struct {
 	id      runID
 	record  record
 	adopted bool
+	user    *sandbox.User // Set only for the launch. It is nil if the task runs as the node does.
 	handle  *supervisor.Handle
 	amended chan struct{}
 	exited  chan struct{} // Closed once its processes and its files are gone.

@@ -97,7 +97,7 @@ func (r *Runner) news() {
 func (r *Runner) Fitness() job.Fitness {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return job.Fitness{Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem()}
+	return job.Fitness{Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem(), Exposure: r.site.warning}
 }
 
 // Reports implements job.Runner.
@@ -177,6 +177,10 @@ func (r *Runner) remember(id runID) {
 // collect forgets the runs that are over, and clears up after them.
 func (r *Runner) collect() {
 	var over []runID
+	if !r.site.inDoubt() {
+		// Until now their tasks may have been using these very folders, if the disk is shared or was only renamed.
+		over, r.site.elsewhere = r.site.elsewhere, nil
+	}
 	r.mu.Lock()
 	for id, known := range r.runs {
 		// A run stays known until its files are gone, so that diskEvictions can wait for that.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
-	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
@@ -24,16 +23,21 @@ const convalescence = 10 * time.Second
 // A site is the machine, as all of a node's runs share it.
 type site struct {
 	Config
+	isolation
+	origin  origin
 	host    string
-	user    *sandbox.User
 	cgroups cgroup.Group
 	folders *folders
 	cache   *fetch.Cache
 	news    func()
 
-	// An empty disk may be in a new machine, while the old one still runs the
-	// node's tasks. Their leases have ended by then.
+	// An empty, copied or moved disk may be in a new machine, while the old one still runs the node's tasks. Their
+	// leases have ended by then.
 	doubtEnds time.Duration
+
+	// elsewhere holds the runs on the disk that may still have processes where this node cannot see them. Only the
+	// goroutine of Runner.collect uses it after the start.
+	elsewhere []runID
 
 	mu          sync.Mutex
 	full        error
@@ -50,9 +54,6 @@ func openSite(config Config, news func()) (s *site, err error) {
 	if s.host, _, err = net.SplitHostPort(config.Addr); err != nil {
 		return nil, err
 	}
-	if s.user, err = config.taskUser(); err != nil {
-		return nil, err
-	}
 	if s.Dir, err = realPath(config.Dir); err != nil {
 		return nil, err
 	}
@@ -62,16 +63,15 @@ func openSite(config Config, news func()) (s *site, err error) {
 			return nil, err
 		}
 	}
-	if s.user != nil {
-		if err := os.Chmod(s.Dir, 0o700); err != nil {
-			return nil, fmt.Errorf("%w: they could read the data folder: %w", ErrBadSettings, err)
-		}
+	if err := s.isolate(); err != nil {
+		return nil, err
 	}
+	s.origin = currentOrigin(s.Dir)
 	s.folders = &folders{dir: filepath.Join(s.Dir, tasksDir)}
 	if os.Mkdir(s.folders.dir, 0o700) == nil {
 		s.doubtEnds = supervisor.Now() + job.LeaseWait
 	}
-	s.cache = fetch.Open(fetch.Config{Dir: filepath.Join(s.Dir, cacheDir), Size: int64(s.CacheSize), Open: s.user.Open, Room: s.room})
+	s.cache = fetch.Open(fetch.Config{Dir: filepath.Join(s.Dir, cacheDir), Size: int64(s.CacheSize), Open: s.openSource, Room: s.room})
 	return s, nil
 }
 
@@ -84,13 +84,26 @@ func realPath(path string) (string, error) {
 }
 
 // inheritance returns the runs that an earlier node had not finished with. It
-// kills any that the disk knows nothing of.
+// kills any that the disk knows nothing of, and leaves out those that may be running
+// elsewhere.
 func (s *site) inheritance(ctx context.Context) (runs []*run) {
-	live := supervisor.Find(s.folders.dir)
+	live := supervisor.Find(s.Dir)
 	for _, record := range s.folders.open() {
 		tree := supervisor.Tree{Dir: s.folders.path(record.runID)}
-		if i := slices.IndexFunc(live, func(t supervisor.Tree) bool { return t.Dir == tree.Dir }); i >= 0 {
+		i := slices.IndexFunc(live, func(t supervisor.Tree) bool { return t.Dir == tree.Dir })
+		if i >= 0 {
 			tree = live[i]
+		}
+		if !record.Origin.is(s.origin) && tree.Guard.PID == 0 && !supervisor.HasEnded(tree.Dir) {
+			// To report the run at all would be to say that it has no process, and the scheduler would grant the task
+			// again at once. A lease that its node does not mention has to run out first.
+			s.Logger.Warn("a task was started before a reboot, or from another copy of the disk; its lease must run out",
+				"task", record.Task, "epoch", record.Epoch)
+			s.elsewhere = append(s.elsewhere, record.runID)
+			s.doubtEnds = supervisor.Now() + job.LeaseWait
+			continue
+		}
+		if i >= 0 {
 			live = slices.Delete(live, i, i+1)
 		}
 		runs = append(runs, adoptRun(s, record, supervisor.Adopt(tree)))

@@ -58,8 +58,15 @@ func TestExits(t *testing.T) {
 		r.ends(r.start(job.Template{Command: job.Command{"/no/such/program"}}), job.Failed, "no such file")
 		r.ends(r.start(job.Template{Command: job.Command{"/etc/passwd"}}), job.Failed, "permission denied")
 
-		left := r.run(shell("setsid sleep 3000 & echo $!"))
-		if pid, _ := strconv.Atoi(left[0]); !proc.Of(pid).Exited() {
+		// The child prints its ID, and the task exits once the test has found the child.
+		parent := r.start(shell("trap 'exit 0' USR1; setsid sleep 3000 & echo $!; while :; do sleep 0.1; done"))
+		r.await("the child", func() bool { return len(r.printed(parent)) > 0 && r.reportOf(parent).PID != 0 })
+		child := r.processCalled(r.printed(parent)[0], r.treeOf(parent))
+		if child.Exited() {
+			r.Fatal("the child was not found")
+		}
+		r.signal(syscall.SIGUSR1, proc.Of(r.reportOf(parent).PID))
+		if r.ends(parent, job.Succeeded, ""); !child.Exited() {
 			r.Error("a child outlived its task")
 		}
 		if problem := r.Fitness().Problem; problem != "" {
@@ -71,8 +78,10 @@ func TestExits(t *testing.T) {
 
 // An ordinary user's tasks are that user, and this shows that the attempts are sound.
 func TestOnlyRootCanKeepSecrets(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, Settings{})
+	withAndWithoutPIDNamespaces(t, Settings{}, testOnlyRootCanKeepSecrets)
+}
+
+func testOnlyRootCanKeepSecrets(r *rig) {
 	secret := filepath.Join(r.config.Dir, "secret")
 	r.check(os.WriteFile(secret, []byte("true"), 0o644))
 	held, err := os.Open(secret)
@@ -262,8 +271,7 @@ CELLSTONE_SUPERVISOR=$work sh -c 'echo forged; exec sleep 3000'`, victim.Process
 	r.awaitLine(forger, "forged")
 	r.Close()
 	r.check(Sweep(t.Context(), r.site.Dir))
-	// An ordinary user's task could have killed it anyway.
-	if killed := proc.Of(victim.Process.Pid).Exited(); killed == (os.Geteuid() == 0) {
-		t.Errorf("as user %d, killed: %v", os.Geteuid(), killed)
+	if proc.Of(victim.Process.Pid).Exited() {
+		t.Errorf("as user %d, it killed the process that a task had named", os.Geteuid())
 	}
 }

@@ -129,6 +129,9 @@ type Fitness struct {
 	Boot     cell.Boot `json:"boot"`
 	Capacity Resources `json:"capacity"`
 	Problem  string    `json:"problem,omitempty"` // Why it cannot start tasks now.
+
+	// Exposure says what its tasks can reach that they should not. It is empty if the node keeps them apart.
+	Exposure string `json:"exposure,omitempty"`
 }
 
 // A Runner runs a node's tasks. No method waits for a disk or a process, and all

@@ -94,6 +94,10 @@ type NodeStatus struct {
 	// ClockOffset is how far its wall clock is ahead of its cell's time. It is left out if they are within 100 ms.
 	ClockOffset Millis `json:"clock_offset_ms,omitempty"`
 
+	// TaskExposure says what its tasks can reach that they should not. It is left out if the node keeps them apart, and
+	// while the cell's scheduler does not answer or has had no check-in from the node.
+	TaskExposure string `json:"task_exposure,omitempty"`
+
 	// The command line fills these in for a local fleet.
 	PID     int    `json:"pid,omitempty"`
 	DataDir string `json:"data_dir,omitempty"`

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Process is an ID, and the moment at which its holder started.
@@ -78,6 +80,24 @@ func Of(pid int) Process {
 	s, _ := readStat(p.Path(""))
 	p.Started = s.started
 	return p
+}
+
+// ShownPID returns the ID under which /proc shows a child of this process. The two differ if this process is in a PID
+// namespace below that of /proc. The child must not have been reaped.
+func ShownPID(child int) (int, error) {
+	fd, err := unix.PidfdOpen(child, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("pidfd_open", err)
+	}
+	defer unix.Close(fd)
+	text, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
+	if err != nil {
+		return 0, err
+	}
+	var pid int
+	_, after, _ := strings.Cut(string(text), "\nPid:")
+	_, err = fmt.Sscan(after, &pid)
+	return pid, err
 }
 
 // Path returns the path of one of the process's files in /proc.

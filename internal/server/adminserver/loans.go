@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/jobs/loan"
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -35,16 +36,17 @@ func (d *Door) ownStatus(ctx context.Context) (adminapi.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var asking sync.WaitGroup
-	var pools map[string]adminapi.PoolLoad
+	var taskNodes []engine.NodeStatus
 	asking.Go(func() { d.refreshPostings(ctx) })
-	asking.Go(func() { pools = d.poolLoads(ctx) })
+	asking.Go(func() { taskNodes = d.taskNodes(ctx) })
 	status, err := d.cfg.Cell.Status(ctx)
 	if !status.HasQuorum() {
 		cancel() // The last answer will have to do.
 	}
 	if asking.Wait(); len(status.Cells) == 1 && status.Cells[0].Load != nil {
-		status.Cells[0].Load.Pools = pools
+		status.Cells[0].Load.Pools = poolLoads(taskNodes)
 	}
+	noteExposures(status.Nodes, taskNodes)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, n := range status.Nodes {

@@ -9,13 +9,31 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// poolLoads returns nil if the cell's scheduler does not answer.
-func (d *Door) poolLoads(ctx context.Context) map[string]adminapi.PoolLoad {
+// taskNodes returns what the cell's scheduler knows of each node, or nil if it does not answer.
+func (d *Door) taskNodes(ctx context.Context) []engine.NodeStatus {
 	if d.cfg.Name == fleet.DirectoryCell {
 		return nil
 	}
 	nodes, err := call[[]engine.NodeStatus](ctx, d, statusPatience, d.cfg.Name, scheduler.MethodNodes, nil)
 	if err != nil {
+		return nil
+	}
+	return nodes
+}
+
+// noteExposures marks the nodes that do not keep their tasks apart.
+func noteExposures(nodes []adminapi.NodeStatus, taskNodes []engine.NodeStatus) {
+	exposures := map[string]string{}
+	for _, n := range taskNodes {
+		exposures[n.Name] = n.Exposure
+	}
+	for i := range nodes {
+		nodes[i].TaskExposure = exposures[nodes[i].Name]
+	}
+}
+
+func poolLoads(nodes []engine.NodeStatus) map[string]adminapi.PoolLoad {
+	if nodes == nil {
 		return nil
 	}
 	pools := map[string]adminapi.PoolLoad{}

@@ -47,6 +47,8 @@ func startTask(t *testing.T, submitter adminapi.Client, name, fields string) *li
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	must(t, os.Chmod(dir, 0o777))
 	task := &liveTask{tokenFile: filepath.Join(dir, "token")}
+	must(t, os.WriteFile(task.tokenFile, nil, 0o600))
+	must(t, os.Chmod(task.tokenFile, 0o666)) // Each run of a root node is another user.
 	task.spec = serviceWith(t, name, task.tokenFile, fields)
 	must(t, submit(t, submitter, task.spec))
 	task.awaitNewToken(t)

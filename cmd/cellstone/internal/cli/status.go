@@ -96,6 +96,7 @@ func writeStatus(w io.Writer, status adminapi.Status, local map[string]localflee
 	writeHeadroom(w, status)
 	fmt.Fprintln(w)
 	writeNodes(w, status.AllNodes(), local)
+	writeTaskExposures(w, status.Nodes)
 	fmt.Fprintf(w, "\nSo far: %s, %s repaired.\n", count(status.Elections, "election"), size(status.RepairBytes))
 }
 
@@ -134,6 +135,23 @@ func writeNodes(w io.Writer, nodes []adminapi.NodeStatus, local map[string]local
 		}
 		return row
 	})
+}
+
+// writeTaskExposures names the nodes that do not keep their tasks apart, in one line for each reason.
+func writeTaskExposures(w io.Writer, nodes []adminapi.NodeStatus) {
+	names := map[string][]string{}
+	for _, n := range nodes {
+		if n.TaskExposure != "" {
+			names[n.TaskExposure] = append(names[n.TaskExposure], n.Name)
+		}
+	}
+	for _, exposure := range slices.Sorted(maps.Keys(names)) {
+		where := names[exposure][0]
+		if others := len(names[exposure]) - 1; others > 0 {
+			where += " and " + count(others, "other node")
+		}
+		fmt.Fprintf(w, "\nTasks are not kept apart on %s: %s.\n", where, exposure)
+	}
 }
 
 func margin(c adminapi.CellStatus) string {

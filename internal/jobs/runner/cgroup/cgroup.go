@@ -16,6 +16,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // cpuPeriod is the time, in microseconds, over which CPU is rationed.
@@ -56,6 +58,19 @@ func (g Group) Child(name string) Group {
 		}
 	}
 	return g
+}
+
+// Sibling names a group beside g. It is the zero Group unless g's parents are all cgroups.
+func (g Group) Sibling(name string) Group {
+	parent := g.Child("..")
+	for _, dir := range parent.dirs() {
+		var system unix.Statfs_t
+		err := unix.Statfs(dir, &system)
+		if err != nil || system.Type != unix.CGROUP_SUPER_MAGIC && system.Type != unix.CGROUP2_SUPER_MAGIC {
+			return Group{}
+		}
+	}
+	return parent.Child(name)
 }
 
 // Create makes the group. Swap is no way round the limit on memory.

@@ -1,8 +1,8 @@
 // Package sandbox starts a task's first process, with no more than it should have.
 //
-// It is not a container. A task sees the host's files, network and process IDs.
-// But it inherits nothing by accident, cannot gain privileges, and on a root node
-// runs as another user.
+// It is not a container. A task sees the host's files and network. But it inherits
+// nothing by accident and cannot gain privileges. On a root node it runs as another
+// user, and sees only its own processes if the node may make a PID namespace.
 package sandbox
 
 import (
@@ -32,6 +32,9 @@ type Spec struct {
 
 	User *User
 	Hide []string // Files that User must not read, whatever their mode.
+
+	// PIDNamespace is set if the caller of Start is the first process of a PID namespace that was made for this task.
+	PIDNamespace bool
 }
 
 // Start starts the process in a session of its own. Call it under OnOwnThread:
@@ -72,16 +75,23 @@ func enter(spec Spec) (home string, err error) {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return "", fmt.Errorf("cannot give up privileges: %w", err)
 	}
-	home = spec.Dir
-	if spec.User != nil {
-		switch err := openPath(spec); {
-		case errors.Is(err, errNoMounts):
-			home = "/proc/self/cwd"
-		case err != nil:
-			return "", err
-		}
+	if spec.User == nil && !spec.PIDNamespace {
+		return spec.Dir, os.Chdir(spec.Dir)
 	}
-	return home, os.Chdir(spec.Dir)
+	err = ownMounts()
+	if err != nil && !spec.PIDNamespace {
+		return "/proc/self/cwd", os.Chdir(spec.Dir) // The lot of root in most containers.
+	}
+	if err == nil && spec.PIDNamespace {
+		err = mountProc()
+	}
+	if err == nil && spec.User != nil {
+		err = openPath(spec)
+	}
+	if err != nil {
+		return "", err
+	}
+	return spec.Dir, os.Chdir(spec.Dir)
 }
 
 func environ(vars map[string]string, home string) (env []string) {

@@ -15,6 +15,9 @@ import (
 type User struct {
 	Name     string
 	UID, GID int
+
+	// SpareUID is set if UID belongs to one run alone. It is an ID that no process has, which KillAll needs.
+	SpareUID int
 }
 
 // Give makes the user the owner of a folder that nobody else can yet write to,
@@ -63,7 +66,7 @@ func (u *User) As(f func() error) error {
 		if err := errors.Join(unix.Setgroups(nil), unix.Setfsgid(u.GID), unix.Setfsuid(u.UID)); err != nil {
 			result <- err
 		} else if now, _ := unix.SetfsuidRetUid(-1); now != u.UID {
-			result <- fmt.Errorf("cannot act as %s", u.Name)
+			result <- fmt.Errorf("cannot act as the user %d", u.UID)
 		} else {
 			result <- f()
 		}

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,20 +9,53 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// errNoMounts is the lot of root in most containers.
-var errNoMounts = errors.New("this process may not mount")
+// ownMounts gives this thread mounts of its own. It still sees those that the host makes later.
+func ownMounts() error {
+	err := unix.Unshare(unix.CLONE_NEWNS)
+	if err == nil {
+		err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
+	}
+	if err != nil {
+		return fmt.Errorf("cannot make a mount namespace: %w", err)
+	}
+	return nil
+}
+
+// mountProc covers /proc with one that shows this process's PID namespace. Call ownMounts first.
+func mountProc() error {
+	err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "")
+	if err != nil {
+		return fmt.Errorf("cannot mount /proc: %w", err)
+	}
+	return nil
+}
+
+// CanMount reports whether this process may give a task mounts of its own. In most containers even root may not.
+func CanMount() bool {
+	return tryOnOwnThread(func() bool { return ownMounts() == nil })
+}
+
+// CanMakePIDNamespace reports whether this process may give a task a PID namespace, and a /proc to go with it.
+func CanMakePIDNamespace() bool {
+	return tryOnOwnThread(func() bool {
+		return ownMounts() == nil && mountProc() == nil && unix.Unshare(unix.CLONE_NEWPID) == nil
+	})
+}
+
+func tryOnOwnThread(try func() bool) bool {
+	result := make(chan bool)
+	OnOwnThread(func() { result <- try() })
+	return <-result
+}
 
 // openPath lets the user reach its work folder by its real path, which leads
 // through the node's data folder and perhaps other private ones.
 //
-// It gives the thread mounts of its own, covers the first folder that would stop
-// the user, and rebuilds just that path on the cover. What is hidden was out of
-// the user's reach anyway.
+// Call ownMounts first. It covers the first folder that would stop the user, and
+// rebuilds just that path on the cover. What is hidden was out of the user's reach
+// anyway.
 func openPath(spec Spec) error {
 	barrier := firstBarrier(spec.User, spec.Dir)
-	if unix.Unshare(unix.CLONE_NEWNS) != nil || unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "") != nil {
-		return errNoMounts
-	}
 	for _, secret := range spec.Hide {
 		if err := unix.Mount(os.DevNull, secret, "", unix.MS_BIND, ""); err != nil && err != unix.ENOENT {
 			return fmt.Errorf("cannot hide %s: %w", secret, err)

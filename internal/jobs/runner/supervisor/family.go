@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
@@ -16,10 +17,14 @@ type family struct {
 	firstEnded chan struct{}
 	code       int // The first child's, once it has ended.
 	allEnded   chan struct{}
+
+	// With either of these, the task can be killed in one step.
+	user      *sandbox.User
+	namespace bool // The family is all the others in this process's PID namespace. The IDs in /proc are not ours.
 }
 
-func newFamily() *family {
-	return &family{firstEnded: make(chan struct{}), allEnded: make(chan struct{})}
+func newFamily(user *sandbox.User, namespace bool) *family {
+	return &family{firstEnded: make(chan struct{}), allEnded: make(chan struct{}), user: user, namespace: namespace}
 }
 
 // reap returns when no child is left.
@@ -46,14 +51,24 @@ func (f *family) kill() {
 		case <-f.allEnded:
 			return
 		case <-time.After(pause):
-			proc.Signal(proc.Descendants(), syscall.SIGKILL)
 		}
+		if f.namespace {
+			sandbox.SignalNamespace(syscall.SIGKILL)
+			continue
+		}
+		// A supervisor dies before its task does, so it cannot take the task's death for a failure of the task's own.
+		proc.Signal(proc.Descendants(), syscall.SIGKILL)
+		f.user.KillAll()
 	}
 }
 
 // terminate sends each member one SIGTERM. What they start in order to clean up
 // gets none.
 func (f *family) terminate(group int) {
+	if f.namespace {
+		sandbox.SignalNamespace(syscall.SIGTERM)
+		return
+	}
 	members := proc.Descendants()
 	all := len(members)
 	outside := slices.DeleteFunc(members, func(p proc.Process) bool { return p.Group() == group })

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -36,8 +35,8 @@ func (t Tree) Processes() []proc.Process {
 	return slices.DeleteFunc(all, func(p proc.Process) bool { return p.PID == 0 })
 }
 
-// Find returns the runs in or under some folders that still have a process. It
-// asks the kernel, so it needs neither the node nor its disk.
+// Find returns the runs that still have a process, given their folders or their nodes'
+// data folders. It asks the kernel, so it needs neither the node nor its disk.
 func Find(under ...string) (trees []Tree) {
 	s := search{under: under, table: proc.List(), trees: map[string]*Tree{}}
 	for _, p := range s.table.All {
@@ -57,21 +56,45 @@ type search struct {
 
 // tree returns nil for a run that is not wanted.
 func (s *search) tree(dir string) *Tree {
-	wanted := slices.ContainsFunc(s.under, func(top string) bool { return strings.HasPrefix(dir+"/", top+"/") })
-	if wanted && s.trees[dir] == nil && filepath.Clean(dir) == dir {
+	wanted := slices.ContainsFunc(s.under, func(top string) bool { return isRunFolder(dir, top) })
+	if wanted && s.trees[dir] == nil {
 		s.trees[dir] = &Tree{Dir: dir}
 	}
 	return s.trees[dir]
 }
 
-func (s *search) consider(p proc.Process) {
+// keeperArgs returns the command line of a guard or a supervisor, and nil for any other process.
+func keeperArgs(p proc.Process) []string {
 	args := p.Args()
 	if len(args) != 2 || args[0] != guardName && args[0] != supervisorName {
-		s.considerStray(p)
-		return
+		return nil
 	}
 	// Anybody can take those names. And a child has its parent's, until its exec.
 	if uid, _ := p.Owner(); uid != os.Geteuid() || slices.Equal(args, proc.Of(p.Parent()).Args()) {
+		return nil
+	}
+	return args
+}
+
+// hasKeeper reports whether a process descends from the guard or the supervisor of any run.
+func (s *search) hasKeeper(p proc.Process) bool {
+	// Reused IDs could make a cycle.
+	for range s.table.All {
+		p = proc.Of(p.Parent())
+		if p.PID == 0 {
+			return false
+		}
+		if keeperArgs(p) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *search) consider(p proc.Process) {
+	args := keeperArgs(p)
+	if args == nil {
+		s.considerStray(p)
 		return
 	}
 	switch tree := s.tree(args[1]); {
@@ -92,9 +115,15 @@ func (s *search) considerStray(p proc.Process) {
 		}
 	}
 	for _, variable := range environ {
-		if dir, marked := strings.CutPrefix(variable, mark+"="); marked && s.tree(dir) != nil {
+		dir, marked := strings.CutPrefix(variable, mark+"=")
+		if !marked || !slices.ContainsFunc(s.under, func(top string) bool { return isRunFolder(dir, top) }) {
+			continue
+		}
+		// A task can give its children any mark. One that still has a keeper belongs to that keeper's run.
+		if !s.hasKeeper(p) {
 			s.tree(dir).Task = append(s.tree(dir).Task, p)
 		}
+		return
 	}
 }
 
@@ -114,12 +143,12 @@ func (s *search) complete(t Tree) Tree {
 	return t
 }
 
-// Sweep kills all that is left of the runs in or under some folders, and deletes
+// Sweep kills all that is left of the runs that Find would look for, and deletes
 // their cgroups. Their supervisors get no chance to record an end.
 func Sweep(ctx context.Context, under ...string) error {
 	groups := map[cgroup.Group]bool{}
 	for _, dir := range under {
-		groups[readStatus(dir).Group] = true
+		groups[groupOf(dir, readStatus(dir))] = true
 	}
 	for {
 		var left []proc.Process
@@ -144,7 +173,8 @@ func Sweep(ctx context.Context, under ...string) error {
 
 // group asks the guard if the folder has been deleted.
 func (t Tree) group() cgroup.Group {
-	return cmp.Or(readStatus(t.Dir).Group, readStatusFile(t.Guard.Path(fmt.Sprint("fd/", statusFD)), 0).Group)
+	held := readStatusFile(t.Guard.Path(fmt.Sprint("fd/", statusFD)), 0)
+	return cmp.Or(groupOf(t.Dir, readStatus(t.Dir)), groupOf(t.Dir, held))
 }
 
 // disband deletes the groups that are empty, and returns the members of the others.

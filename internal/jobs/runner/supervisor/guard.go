@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 )
 
 // guard runs the supervisor, and cleans up after it. It has an Exit only if the
 // supervisor failed. It touches no disk while the task lives.
 func guard(p post) Exit {
+	plan, err := readPlan()
+	if err != nil {
+		return broken(err)
+	}
 	// With a writer of our own, the pipe outlasts the node, and the next node can open it.
 	writer, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", termsFD), os.O_WRONLY, 0)
 	if err != nil {
@@ -21,17 +26,21 @@ func guard(p post) Exit {
 		return broken(err)
 	}
 	defer relay.Close()
-	pid, err := spawn(supervisorName, p.dir, []uintptr{planFD, 1, 2, relayed.Fd(), newsFD, statusFD}, nil)
+	var attr syscall.SysProcAttr
+	if plan.Sandbox.PIDNamespace {
+		attr.Cloneflags = syscall.CLONE_NEWPID
+	}
+	pid, err := spawn(supervisorName, p.dir, []uintptr{planFD, 1, 2, relayed.Fd(), newsFD, statusFD}, &attr)
 	if err != nil {
 		return broken(fmt.Errorf("cannot start its supervisor: %w", err))
 	}
 	relayed.Close()
 
-	children := newFamily()
+	children := newFamily(plan.Sandbox.User, false)
 	go children.reap(pid)
 	exit := p.stand(children, readTerms(io.TeeReader(p.terms, relay)))
 	children.kill()
-	readStatus(p.dir).Group.Remove()
+	plan.Group.Remove()
 	return exit
 }
 

@@ -150,7 +150,7 @@ func (h *Handle) Wait(ctx context.Context, started func(pid int)) (Exit, error) 
 
 // Kill ends a supervisor that is not doing its job, and its task.
 func (h *Handle) Kill(ctx context.Context) error {
-	if h.vacant && h.Status().Group.Remove() == nil {
+	if h.vacant && groupOf(h.dir, h.Status()).Remove() == nil {
 		return nil
 	}
 	// A guard is not found by its name until its exec, but holds the lock from its fork.

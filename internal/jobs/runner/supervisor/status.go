@@ -25,17 +25,22 @@ const (
 // that a full disk has already given. It is never synced: after a power cut, a
 // task with no Exit is run again.
 type Status struct {
+	// Group says only under which cgroup the node that launched the run made its groups. See groupOf.
 	Group cgroup.Group `json:"cgroup,omitzero"`
 	PID   int          `json:"pid,omitempty"`
 	Exit  *Exit        `json:"exit,omitempty"`
 }
 
+// HasEnded reports whether the end of a run is on record in its folder. An end is recorded only once no process of the
+// task is left, so it is true on every copy of the disk.
+func HasEnded(dir string) bool { return readStatus(dir).Exit != nil }
+
 func readStatus(dir string) Status {
 	return readStatusFile(filepath.Join(dir, statusFile), syscall.O_NOFOLLOW)
 }
 
-// readStatusFile believes only our own files. A task can name any folder as its
-// run's, and a forged cgroup would have Sweep kill whom it liked.
+// readStatusFile believes only our own files. That alone proves little, because the node owns a job's files while it
+// fetches them. So callers read only from a run's folder, in which a job can place nothing: see isRunFolder.
 func readStatusFile(path string, flags int) (s Status) {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK|flags, 0)
 	if err != nil {

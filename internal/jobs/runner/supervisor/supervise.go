@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
 	"github.com/cellstone/cellstone/internal/jobs/runner/output"
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
+	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
 // drainPatience bounds the wait for output once the task is dead. Only a
@@ -29,17 +32,28 @@ type Plan struct {
 // A ward is a task, as its supervisor has it.
 type ward struct {
 	plan    Plan
-	pid     int
+	pid     int // In the supervisor's PID namespace.
+	nodePID int // The same process, in the node's.
 	family  *family
 	copying sync.WaitGroup
 }
 
+// readPlan leaves the descriptor's offset alone, because the guard and the supervisor share it.
+func readPlan() (plan Plan, err error) {
+	err = json.NewDecoder(io.NewSectionReader(os.Stdin, 0, math.MaxInt64)).Decode(&plan)
+	if err != nil {
+		return plan, fmt.Errorf("its supervisor got no plan: %w", err)
+	}
+	return plan, nil
+}
+
 // supervise runs one task, and returns once nothing is left of it.
 func supervise(p post) Exit {
-	w := &ward{family: newFamily()}
-	if err := json.NewDecoder(os.Stdin).Decode(&w.plan); err != nil {
-		return broken(fmt.Errorf("its supervisor got no plan: %w", err))
+	plan, err := readPlan()
+	if err != nil {
+		return broken(err)
 	}
+	w := &ward{plan: plan, family: newFamily(plan.Sandbox.User, plan.Sandbox.PIDNamespace)}
 	defer w.plan.Group.Remove()
 	if err := w.plan.Group.Create(w.plan.Limits); err != nil {
 		return broken(fmt.Errorf("cannot set its limits: %w", err))
@@ -52,6 +66,8 @@ func supervise(p post) Exit {
 	switch err := w.start(p.dir); {
 	case errors.Is(err, sandbox.ErrProgram):
 		return Exit{Cause: BadProgram, Detail: err.Error(), Code: NoCode}
+	case err != nil && w.pid != 0:
+		return w.end(broken(err))
 	case err != nil:
 		return broken(err)
 	}
@@ -59,7 +75,7 @@ func supervise(p post) Exit {
 	if err != nil {
 		return w.end(broken(fmt.Errorf("cannot tie it to its supervisor: %w", err)))
 	}
-	tell(Status{PID: w.pid})
+	tell(Status{PID: w.nodePID})
 	exit := w.watch(p.alarm, terms, news)
 	wire.cut()
 	return w.end(exit)
@@ -78,15 +94,28 @@ func (w *ward) start(dir string) error {
 		w.copying.Go(func() { sink.Copy(stream, reader) })
 	}
 	started := make(chan error)
+	mayReap := make(chan struct{})
+	defer close(mayReap)
 	sandbox.OnOwnThread(func() {
 		restore := preferForOOMKill()
 		pid, err := sandbox.Start(w.plan.Sandbox, w.plan.Group, pipes[output.Stdout], pipes[output.Stderr])
 		restore()
 		w.pid = pid
 		started <- err
+		<-mayReap
 		w.family.reap(pid)
 	})
-	return <-started
+	if err := <-started; err != nil {
+		return err
+	}
+	w.nodePID = w.pid
+	if !w.plan.Sandbox.PIDNamespace {
+		return nil
+	}
+	// Only the task's thread has a new /proc. This one still has the node's.
+	var err error
+	w.nodePID, err = proc.ShownPID(w.pid)
+	return err
 }
 
 // preferForOOMKill makes this process the kernel's first choice when the machine runs out of memory, until restore is

@@ -11,8 +11,10 @@
 // from under them. Both watch the lease, and each kills the task if the other
 // dies. Neither needs the node, which can restart and Adopt them.
 //
-// If both die at once, the kernel kills the task's process group, and Sweep
-// finds the rest.
+// Where the node may make a PID namespace, the supervisor is the first process in
+// it, so the kernel kills the whole task when the supervisor dies. Elsewhere, if
+// both die at once, the kernel kills the task's process group, and Sweep finds the
+// rest.
 package supervisor
 
 import (

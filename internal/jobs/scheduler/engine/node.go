@@ -164,6 +164,7 @@ type NodeStatus struct {
 	Live     bool   `json:"live"`
 	Draining bool   `json:"draining,omitempty"`
 	Problem  string `json:"problem,omitempty"`
+	Exposure string `json:"exposure,omitempty"` // See job.Fitness.
 }
 
 // Nodes describes the cell's members, in order of name.
@@ -172,7 +173,7 @@ func (b *Board) Nodes() (nodes []NodeStatus) {
 		status := NodeStatus{
 			Name: n.name, Domain: n.domain, OwnPool: n.ownPool, Pool: n.pool,
 			Leaving: n.leaving(), Live: n.live, Draining: n.draining, Problem: n.fitness.Problem,
-			Used: n.used, Offers: n.fitness.Capacity,
+			Used: n.used, Offers: n.fitness.Capacity, Exposure: n.fitness.Exposure,
 		}
 		if loan := b.loans[n.name]; loan.Pool != "" || status.Leaving > 0 {
 			status.Loan = loan.Name
