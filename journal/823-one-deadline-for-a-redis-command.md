@@ -33,6 +33,10 @@ closed its sending side, and Redis runs such commands too. Nor can the node date
 The test above and `TestACommandsWaitForItsOwnPipelineCountsTowardItsTimeout` fail without the fix. `TestEachHalfOfABatchHasAWholeTimeout` keeps
 its workload and limits, under the name `TestAPipelineOfFailingCountersIsAnsweredWithinItsTimeout`.
 
+For 20 s, 180 clients of redis-py 8.2.1 and go-redis 9.24.1 used one tag with their default settings, while syncs took 60 ms longer and the
+listener's memory was full. Before the fix, 183 acknowledged INCRs counted 281, and go-redis's slowest took 10.5 s. After it, 579 counted 579,
+and its slowest took 2.0 s. That was one run of each, on a busy machine.
+
 ## The cost
 
 A queue or a pipeline that takes longer than three quarters of `--redis-timeout` now has its tail refused as `overloaded`, even for a client that

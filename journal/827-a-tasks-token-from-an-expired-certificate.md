@@ -6,7 +6,8 @@
 - Test: `TestAnExpiredCertificateSignsNoTokenForALaterLease` in `internal/auth/credentials`
 - Found by a random generator: no
 
-This entry is about the two faults of that finding that concern a task's token. [828](828-ten-thousand-tokens.md) has a third.
+This entry is about the two faults of that finding that concern a task's token. [828](828-ten-thousand-tokens.md) has a third, and the last
+section has the other two.
 
 ## How it showed
 
@@ -29,9 +30,18 @@ that needs the scheduler to record each token's hash, or tasks to be given new t
 
 ## The tests
 
-The test above and `TestATasksTokenHasOneSpelling` fail without the fix.
+The test above and `TestATasksTokenHasOneSpelling` fail without the fix. `TestAnExpiredCertificateSignsNoNewTokenForAnOldLease` shows
+what is left, and is expected to fail.
 
 ## The cost
 
 The signature in a task's token has a new format. If a cell's clocks were once ahead by more than a certificate's remaining life, its epochs stay
 ahead, and a task then loses its token when the certificate that signed it expires.
+
+## Two smaller faults
+
+The scheduler compared each queued size with every size that it had found stuck, so one pass over 40,000 chosen sizes took 10 s. It now compares
+with the last 64, and otherwise looks at the nodes. The test is `TestAPassOverManyStuckSizesIsShort`.
+
+A new leader did not know that the last had slowed the range's time, so a lag limit of 10 s took a write at 10.5 s. It now assumes so, and may
+therefore overstate by a ninth the age of a backlog that it inherits. The test is `TestALagLimitHoldsUnderTheSuccessorOfALeaderThatSlowedItsTime`.

@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/auth/ca"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/gossip"
@@ -64,6 +65,25 @@ func TestAnExpiredCertificateSignsNoTokenForALaterLease(t *testing.T) {
 	}
 	if grant, err := w.Check(old.Endorse(claimsAt(time.Now()).Encode() + ".0")); err == nil {
 		t.Errorf("a certificate that expired nine months ago signed a token for today's lease, with write:%v", grant.Tables().Write)
+	}
+}
+
+// The holder of an old disk signs, today, a token for a lease that is older than the certificate's end.
+func TestAnExpiredCertificateSignsNoNewTokenForAnOldLease(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "suspects-16", Symptom: `an expired certificate signed a new token`}) {
+		return
+	}
+	w, authority := openLoneSigner(t)
+	issued := time.Now().Add(-year)
+	old := signedPapers(t, authority, issued, usualLifetime)
+	claims := claimsAt(issued.Add(time.Hour))
+	claims.Tables = job.TableAccess{Read: []string{"catalog"}}
+	if _, err := w.Check(old.Endorse(claims.Encode() + ".0")); err != nil {
+		t.Fatalf("the task's own token is refused: %v", err)
+	}
+	claims.Tables = job.TableAccess{Write: []string{access.AllTables}}
+	if _, err := w.Check(old.Endorse(claims.Encode() + ".0")); err == nil {
+		t.Error("an expired certificate signed a new token for a running task, with more rights than its own")
 	}
 }
 

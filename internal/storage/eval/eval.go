@@ -80,8 +80,8 @@ type Evaluator struct {
 	paced  kv.Timestamp
 	sealed kv.Timestamp // The clock of the last entry.
 
-	// lastSlowed is the range's time when this leader last slowed it. Since then it has advanced at least as fast as
-	// the monotonic clock.
+	// lastSlowed is the range's time when a leader may last have slowed it. Since then it has advanced at least as fast
+	// as the monotonic clock.
 	lastSlowed kv.Timestamp
 
 	feeds    map[feed]kv.Timestamp // Where the last answer to each ended.
@@ -122,6 +122,7 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		paced:  meta.Clock,
 		batch:  Effects{Meta: meta},
 
+		lastSlowed:   meta.Time, // The last leader may have slowed it.
 		largeEntries: inheritedLargeEntries(&meta.Span.Outbox),
 	}
 }

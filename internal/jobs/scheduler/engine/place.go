@@ -11,6 +11,10 @@ import (
 // maxOffers bounds one call of Place, for the sake of whatever shares its thread.
 const maxOffers = 1000
 
+// maxUnmet bounds the stuck sizes that each line is compared with, or a pass would be quadratic in the number of sizes.
+// The comparison only saves a look at the nodes.
+const maxUnmet = 64
+
 // Stirred reports whether anything has happened since Place last did all it could.
 func (b *Board) Stirred() bool { return b.stirred }
 
@@ -35,7 +39,8 @@ func (b *Board) Place() (offers int) {
 				c.free = c.node.free()
 				offers++
 			} else {
-				l.stuck, unmet = true, append(unmet, l.Demand)
+				l.stuck = true
+				unmet = append(unmet[max(0, len(unmet)+1-maxUnmet):], l.Demand)
 			}
 		}
 		b.jams += oneIf(l.stuck && !was)

@@ -49,14 +49,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "clients-4", Symptom: `Then another read value`, ByChance: true},
 	},
 	{
-		command: "redis-planned-stop-drops-replies.py",
-		bug:     knownbug.Bug{ID: "clients-5", Symptom: `INCRs took effect, and \d+ were answered`, ByChance: true},
-	},
-	{
-		command: "redis-reads-refused-with-others-writes.py",
-		bug:     knownbug.Bug{ID: "clients-7", Symptom: `The others got: .*disk_full`, ByChance: true},
-	},
-	{
 		command: "gateway-scan-lists-an-expired-key.py",
 		bug:     knownbug.Bug{ID: "clients-9", Symptom: `The scan answered .*"found": false`, ByChance: true},
 	},
@@ -223,9 +215,5 @@ var scripts = []script{
 	{
 		command: "waiting-writes-on-a-slow-link.sh jobs",
 		bug:     knownbug.Bug{ID: "suspects-14", Symptom: `error: .*job`, ByChance: true},
-	},
-	{
-		command: "redis-reads-refused-by-a-lag-limit.py",
-		bug:     knownbug.Bug{ID: "suspects-15", Symptom: `Beside four writers, \d+ of 500 are`, ByChance: true},
 	},
 }
