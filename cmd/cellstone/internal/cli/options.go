@@ -42,7 +42,7 @@ func optionFlag(cmd *cobra.Command, name string) func() client.Option {
 		n := decimalFlag(cmd, name, "only if the sum is at most this `number`")
 		return func() client.Option { return client.Max(*n) }
 	case "ttl":
-		d := new(positiveDuration)
+		d := new(nonzeroDuration)
 		cmd.Flags().Var(d, name, "expire the key after this long")
 		return func() client.Option { return client.TTL(time.Duration(*d)) }
 	case "wait-remote":
@@ -74,29 +74,29 @@ func when(given bool, option client.Option) client.Option {
 	return client.Option{}
 }
 
-// A positiveDuration refuses zero, which the client would take for no ttl at all.
-type positiveDuration time.Duration
+// A nonzeroDuration refuses zero, which the client would take for no ttl at all. The client refuses a negative one.
+type nonzeroDuration time.Duration
 
-func (d *positiveDuration) Set(text string) error {
+func (d *nonzeroDuration) Set(text string) error {
 	parsed, err := time.ParseDuration(text)
 	if err != nil {
 		return err
 	}
-	if parsed <= 0 {
+	if parsed == 0 {
 		return errors.New("it must be above zero")
 	}
-	*d = positiveDuration(parsed)
+	*d = nonzeroDuration(parsed)
 	return nil
 }
 
-func (d *positiveDuration) String() string {
+func (d *nonzeroDuration) String() string {
 	if *d == 0 {
 		return "" // Help then shows no default.
 	}
 	return time.Duration(*d).String()
 }
 
-func (d *positiveDuration) Type() string { return "duration" }
+func (d *nonzeroDuration) Type() string { return "duration" }
 
 // A decimal is a whole number in base 10. The flag and YAML libraries would
 // read 010 as eight, and the second would read 1.5 as one.
