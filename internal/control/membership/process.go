@@ -75,7 +75,8 @@ func (m *Member) loadProcesses() {
 	maps.Copy(m.processes.latest, saved)
 }
 
-// keepProcessesSaved writes the table as soon as it changes, but no more often in a large cell than its size warrants.
+// keepProcessesSaved writes the table as soon as it changes. It then pauses for 10 ms for each node, so that a large cell
+// that restarts does not keep every disk busy.
 func (m *Member) keepProcessesSaved(ctx context.Context) error {
 	saved, failing := m.processes.all(), false
 	save := func() {
@@ -94,6 +95,10 @@ func (m *Member) keepProcessesSaved(ctx context.Context) error {
 	defer save() // A process that ends for a later Boot leaves that Boot for the next start to outrank.
 	for m.processes.unsaved.wait(ctx) {
 		save()
+		if failing { // The next change may be a long time coming.
+			m.processes.unsaved.raise()
+			sleep(ctx, m.cfg.Policy.ReportInterval)
+		}
 		sleep(ctx, time.Duration(len(saved))*10*time.Millisecond)
 	}
 	return nil
