@@ -118,8 +118,13 @@ func (m *Member) checkDirectory(ctx context.Context) error {
 	if ours == "" || m.cfg.Cell == fleet.DirectoryCell {
 		return nil
 	}
+	const timeout = 10 * time.Second // The directory may be regions away, and nothing waits for this.
+	ask := func(ctx context.Context, addr string) (g greeting, err error) {
+		err = m.peers.call(ctx, timeout, addr, "greet", m.greeting(), &g)
+		return g, err
+	}
 	foreign := 0
-	for g := range gather(ctx, addrs, m.greet) {
+	for g := range gather(ctx, addrs, ask) {
 		if g.Fleet == ours {
 			return nil
 		}
