@@ -93,3 +93,17 @@ func TestTrustEndsTheWaitForALostNode(t *testing.T) {
 	sh.ok("node", "trust", "east-1-n2", "--accept-loss")
 	sh.ok("get", "k").has(`{"value": "v"}`)
 }
+
+func TestTrustShowsLostDisksBeforeItGivesThemUp(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0")
+	sh.ok("put", "k", "v")
+	sh.awaitSettled()
+	sh.ok("dev", "kill", "east-1-n1", "east-1-n2")
+	sh.ok("dev", "wipe", "east-1-n1", "east-1-n2")
+	sh.ok("dev", "restart", "east-1-n1", "east-1-n2")
+	sh.eventually("the dry run lists every range", func() bool {
+		shown := sh.run("node", "trust", "east-1-n1", "--dry-run").stdout
+		return strings.Contains(shown, "range 1: east-1-n1") && strings.Contains(shown, "range 2: east-1-n1")
+	})
+}

@@ -36,6 +36,7 @@ type Core struct {
 	plan    placement.Plan
 	orders  map[cell.NodeID][]cell.Order
 	deltas  map[uint64]*cell.Delta // To the present version, by the version that they start from.
+	stamp   cell.Stamp             // Of the version that News was last asked for.
 
 	cellTimeOffset time.Duration // See SetCellTime.
 

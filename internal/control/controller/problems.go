@@ -83,7 +83,7 @@ func (s *inspection) findProblems(quorum bool) {
 	if !quorum {
 		s.problems.add(adminapi.CodeNoSteward, 0, s.names(s.absent(s.m.Group().Range)),
 			"the metadata range does not answer, so this is one node's view; ranges that have a majority go on serving, "+
-				"but the cell runs no jobs, and repairs, splits and moves wait")
+				"unless most of their nodes restart together, but the cell runs no jobs, and repairs, splits and moves wait")
 	}
 	for i := range s.View.Ranges {
 		s.checkService(&s.View.Ranges[i])
@@ -117,6 +117,13 @@ func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
 	return r != nil && !slices.ContainsFunc(r.Survey.Replicas, func(replica cell.ReplicaSurvey) bool { return replica.Range.ID == id })
 }
 
+// lost reports whether a node has neither a replica of a range, nor one from which that has yet to be split.
+func (s *inspection) lost(node cell.NodeID, r cell.Range) bool {
+	return s.lacks(node, r.ID) && !slices.ContainsFunc(s.reports[node].Survey.Replicas, func(replica cell.ReplicaSurvey) bool {
+		return replica.Range.Bounds.Contains(r.Bounds.Table, r.Bounds.First)
+	})
+}
+
 func (s *inspection) roomy(node cell.NodeID) bool {
 	r := s.reports[node]
 	return r == nil || !r.Survey.DiskFull
@@ -135,10 +142,13 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.votesIn(r)):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
-	case r.Leader == 0 && !r.HasQuorum(func(id cell.NodeID) bool { return !s.lacks(id, r.ID) }):
-		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lacks(id, r.ID) }))
+	case r.Leader == 0 && !r.HasQuorum(func(id cell.NodeID) bool { return !s.lost(id, r.Range) }):
+		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
 		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the rest may lack writes; put a disk back, or accept that with `cellstone node trust %s`",
 			r.ID, strings.Join(lost, " and "), lost[0])
+		if s.problems.count[codeNoQuorum] <= mostOfAKind {
+			s.problems.found[len(s.problems.found)-1].DisksLost = true
+		}
 	case r.Leader == 0 && len(r.Voters()) == 1:
 		founder := s.name(r.Voters()[0].Node())
 		s.problems.add(codeDistrusted, r.ID, nil, "%s restarted before its cell had formed, and waits for another node, and for all that it knows of, to show that its disk is not old", founder)
@@ -156,7 +166,15 @@ func (s *inspection) checkService(r *placement.Range) {
 		s.problems.add(adminapi.CodeWritesRefused, r.ID, full, "range %d refuses writes, because the disks of %s are nearly full", r.ID, strings.Join(full, ", "))
 	}
 	for _, id := range nodesOf(r.Voters()) {
-		if peers := s.names(s.waiting[r.ID][id]); peers != nil {
+		awaited := s.waiting[r.ID][id]
+		if slices.Contains(awaited, id) {
+			s.problems.add(codeDistrusted, r.ID, s.names(s.absent(s.m.Group().Range)),
+				"range %d: %s %s", r.ID, s.name(id), waitsForMetadata)
+		}
+		others := slices.DeleteFunc(slices.Clone(awaited), func(peer cell.NodeID) bool {
+			return peer == id || slices.Contains(s.waiting[r.ID][peer], peer) // That peer's own wait is shown.
+		})
+		if peers := s.names(others); peers != nil {
 			s.problems.add(codeDistrusted, r.ID, peers, "range %d: %s waits for %s to show that its disk is not old",
 				r.ID, s.name(id), strings.Join(peers, " and "))
 		}

@@ -25,9 +25,15 @@ type Report struct {
 	Same   bool   `json:"same,omitempty"`
 }
 
+// News brings a node's map up to the controller's, and lets the node check that the two are then the same.
+type News struct {
+	Delta *cell.Delta `json:"delta,omitempty"`
+	Stamp cell.Stamp  `json:"stamp"`
+}
+
 // A Reply answers a Report.
 type Reply struct {
-	Delta  *cell.Delta   `json:"delta,omitempty"`
+	News
 	Orders []cell.Order  `json:"orders,omitempty"`
 	Next   time.Duration `json:"next"`          // Until the next report is due.
 	Has    uint64        `json:"has,omitempty"` // The Serial of the survey that the steward holds.
@@ -40,7 +46,7 @@ type Reply struct {
 // that is worth a Step before the next is due.
 func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	c.health.wake(now, c.m)
-	reply = Reply{Delta: c.Since(r.Version), Next: c.nextReport(now, r.Node, c.pace(now))}
+	reply = Reply{News: c.News(r.Version), Next: c.nextReport(now, r.Node, c.pace(now))}
 	n, member := c.m.Node(r.Node)
 	if !member || r.Boot < n.Boot {
 		return reply, false // The map will tell it that it was removed or replaced.
@@ -51,7 +57,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	if r.Same {
 		last := c.reports[r.Node]
 		if last == nil || last.Boot != r.Boot || last.Serial != r.Serial {
-			return Reply{Delta: reply.Delta}, false // It will send the whole at once.
+			return Reply{News: reply.News}, false // It will send the whole at once.
 		}
 		r.Survey = last.Survey
 	}
@@ -72,6 +78,14 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	}
 	reply.Orders, reply.Has = c.orders[r.Node], r.Serial
 	return reply, news
+}
+
+// News is for a node whose map has a version.
+func (c *Core) News(version uint64) News {
+	if c.stamp.Version != c.m.Version {
+		c.stamp = c.m.Stamp()
+	}
+	return News{Delta: c.Since(version), Stamp: c.stamp}
 }
 
 // Since is Map().Since, but cheap when many nodes ask for the same.

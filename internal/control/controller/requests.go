@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -62,9 +63,27 @@ func (c *Core) CreateTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta,
 }
 
 func (c *Core) layOut(now time.Time, view placement.View, spec adminapi.TableSpec) (*cell.Delta, error) {
-	table := cell.Table{ID: keyspace.TableID(len(c.m.Tables) + 1), Name: spec.Name, Replicas: spec.Replicas}
+	table := cell.Table{ID: c.newTableID(now, spec.Name), Name: spec.Name, Replicas: spec.Replicas}
 	ranges, err := placement.Layout(view, c.policy, table, c.m.Ledger.LastRange+1)
 	return c.addTable(now, table, ranges, err)
+}
+
+// newTableID draws an ID from the clock. A counter would go back if the cell's disks were restored, and a client or a
+// node that still knew a lost table would then write to the table that took its ID. See journal/722.
+func (c *Core) newTableID(now time.Time, name string) keyspace.TableID {
+	const (
+		defaultID = 1
+		choices   = uint64(fleet.StreamTable) - defaultID - 1
+	)
+	if _, taken := c.m.TableByID(defaultID); name == cell.DefaultTable && !taken {
+		return defaultID
+	}
+	for draw := uint64(now.UnixMicro()); ; draw++ {
+		id := keyspace.TableID(defaultID + 1 + draw%choices)
+		if _, taken := c.m.TableByID(id); !taken {
+			return id
+		}
+	}
 }
 
 func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, err error) (*cell.Delta, error) {

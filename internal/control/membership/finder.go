@@ -17,13 +17,42 @@ type finder struct {
 	mu        sync.Mutex
 	node      cell.NodeID
 	term      uint64
-	confirmed bool // The last call to it was answered. Only then is it passed on.
+	confirmed bool    // The last call to it was answered. Only then is it passed on.
+	hearsay   address // Of the last that a peer named, in case the map lacks that node.
+	via       string  // The address of a peer that named a steward in the last search.
 }
 
-func (f *finder) suggest(node cell.NodeID, term uint64) {
+func (f *finder) suggest(g greeting) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.node, f.term, f.confirmed = node, term, f.confirmed && f.node == node
+	f.node, f.term, f.confirmed = g.Steward, g.Term, f.confirmed && f.node == g.Steward
+	for _, a := range g.Addresses {
+		if a.Node == g.Steward {
+			f.hearsay = a
+		}
+	}
+}
+
+func (f *finder) setRelay(addr string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.via = addr
+}
+
+// relay returns the address of a peer that can probably reach the steward, or "".
+func (f *finder) relay() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.via
+}
+
+func (f *finder) addressOf(node cell.NodeID) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.hearsay.Node != node {
+		return ""
+	}
+	return f.hearsay.Addr
 }
 
 func (f *finder) called(node cell.NodeID, answered bool) {
@@ -61,6 +90,7 @@ func (m *Member) whereIsSteward() cell.NodeID {
 func (m *Member) search(ctx context.Context) {
 	current := m.Map()
 	var newest, best greeting
+	var relays []string
 	for g := range gather(ctx, m.whomToAsk(current), m.greet) {
 		if g.CellID != current.CellID {
 			continue
@@ -68,21 +98,42 @@ func (m *Member) search(ctx context.Context) {
 		if g.Version > newest.Version {
 			newest = g
 		}
+		if g.Steward != 0 && g.Node != m.self {
+			relays = append(relays, g.Addr)
+		}
 		if g.Steward != 0 && g.Term >= best.Term {
 			if best = g; g.Steward == g.Node {
 				break
 			}
 		}
 	}
+	relay := ""
+	if len(relays) > 0 {
+		relay = relays[rand.N(len(relays))]
+	}
+	m.finder.setRelay(relay)
 	if newest.Version > m.Map().Version {
 		var d *cell.Delta
-		if m.peers.call(ctx, mapTimeout, newest.Addr, inCell(current.CellID, "cached-map"), m.Map().Version, &d) == nil {
-			m.learn(d)
+		if m.peers.call(ctx, mapTimeout, newest.Addr, inCell(current.CellID, "cached-map"), m.Map().Version, &d) == nil && d != nil {
+			m.learnFromPeer(d)
 		}
 	}
 	if best.Steward != 0 {
-		m.finder.suggest(best.Steward, best.Term)
+		m.finder.suggest(best)
 	}
+}
+
+// learnFromPeer takes a peer's map, unless it would stop this node for good. That map may be from a history that the
+// cell has lost, so a node takes such news only from the controller.
+func (m *Member) learnFromPeer(d *cell.Delta) {
+	m.update(func(old *cell.Map) *cell.Map {
+		next := old.Apply(d)
+		if own, ok := next.Node(m.self); !ok || own.Name != m.cfg.Name {
+			m.unconfirmed.raise()
+			return old
+		}
+		return next
+	})
 }
 
 // whomToAsk returns the cell group as the map has it, and a few others in case
@@ -114,13 +165,15 @@ func (m *Member) callSteward(ctx context.Context, timeout time.Duration, id cell
 	return err
 }
 
-// addressOf returns "" for a node that is newer than this node's map.
+// addressOf returns "" for a node that neither the map nor a peer has placed.
 func (m *Member) addressOf(id cell.NodeID) string {
 	if id == m.self {
 		return m.cfg.Addr
 	}
-	n, _ := m.Map().Node(id)
-	return n.Addr
+	if n, ok := m.Map().Node(id); ok {
+		return n.Addr
+	}
+	return m.finder.addressOf(id)
 }
 
 // answered reports whether a call's outcome is a steward's own answer.

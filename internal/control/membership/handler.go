@@ -33,10 +33,12 @@ func (m *Member) Handler() http.Handler {
 	member("drain", forward[adminapi.DrainRequest](m, "drain"))
 	member("remove", adminapi.Serve(m.remove))
 	member("maintain", forward[adminapi.MaintenanceRequest](m, "maintain"))
+	member("waits", adminapi.Serve(m.waits))
 	member("trust", adminapi.Serve(m.trust))
 
 	peer("join", adminapi.Serve(m.answerJoin))
 	peer("cached-map", adminapi.Serve(func(_ context.Context, since uint64) (*cell.Delta, error) { return m.Map().Since(since), nil }))
+	peer("relay-confirm", adminapi.Serve(m.askForNews))
 	peer("survey", adminapi.Serve(func(ctx context.Context, _ none) (controller.Report, error) {
 		return m.makeReport(ctx, greetTimeout), nil
 	}))

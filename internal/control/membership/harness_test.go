@@ -34,6 +34,7 @@ type fleet struct {
 	model     celltest.Cell
 	listeners map[string]*process
 	processes []*process
+	cut       map[string]string // A node at the first address cannot dial the second.
 }
 
 type node struct {
@@ -226,12 +227,13 @@ type process struct {
 	err    error // From Run, once it has ended.
 
 	// Guarded by fleet.mu.
-	id       cell.NodeID
-	founder  bool
-	vouched  bool
-	frozen   bool
-	slowness time.Duration // Of a survey.
-	known    *cell.Map
+	id        cell.NodeID
+	founder   bool
+	vouched   bool
+	frozen    bool
+	slowness  time.Duration // Of a survey.
+	known     *cell.Map
+	confirmed *cell.Map
 }
 
 func (p *process) run() {
@@ -282,6 +284,13 @@ func (p listener) Accept() (net.Conn, error) {
 }
 
 func (p *process) dial(ctx context.Context, addr string) (net.Conn, error) {
+	p.fleet.mu.Lock()
+	cut := p.fleet.cut[p.addr] == addr
+	p.fleet.mu.Unlock()
+	if cut {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	conn, err := p.fleet.dial(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -367,6 +376,12 @@ func (p *process) Learn(m *cell.Map) {
 	p.model(func(c *celltest.Cell) {
 		p.known = m
 		p.fleet.connect()
+	})
+}
+
+func (p *process) Confirm(m *cell.Map) {
+	p.model(func(c *celltest.Cell) {
+		p.confirmed = m
 		c.Learn(p.id, m)
 	})
 }

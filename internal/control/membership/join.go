@@ -70,8 +70,10 @@ func (m *Member) ownRow(found *cell.Map, id cell.NodeID) (cell.Node, error) {
 	switch {
 	case found.WasRemoved(id):
 		return n, fmt.Errorf("%w; to bring %s back as a new node, empty %s", ErrRemoved, m.cfg.Name, m.cfg.Dir)
-	case !ok:
+	case !ok && m.Map() == nil:
 		return n, notYet("the map that was found is older than this node")
+	case n.Name != m.cfg.Name:
+		return n, fmt.Errorf("%w: the cell has gone back to before %s joined; to bring it in as a new node, empty %s", ErrMisconfigured, m.cfg.Name, m.cfg.Dir)
 	}
 	return n, nil
 }

@@ -35,10 +35,14 @@ type Plane interface {
 	// it already: a crash can interrupt a founding, which is then done again.
 	Start(self cell.NodeID, m *cell.Map, founder bool) error
 
-	// Learn gives a newer map, or the same version with newer addresses. The
-	// plane takes addresses from it, creates the ranges placed on it that have
-	// not started (never the cell group), and drops replicas that are gone.
+	// Learn gives the node's copy of the map, which any peer may have passed on.
+	// The plane takes from it addresses, and reasons to wait.
 	Learn(m *cell.Map)
+
+	// Confirm gives a map that is the controller's, and no older than this process.
+	// The plane creates the ranges placed on it that have not started (never the
+	// cell group), and drops replicas that are gone.
+	Confirm(m *cell.Map)
 
 	// Order is carried out if this node leads that range at that generation.
 	// It never blocks.
@@ -131,6 +135,11 @@ type Member struct {
 	identity identity   // Belongs to Run until joined, and then to learning.
 	current  atomic.Pointer[cell.Map]
 	unsaved  signal
+	saving   sync.Mutex // Keeps the maps that are written to disk in order.
+
+	confirmed      *cell.Map // The last that the plane was given as such. It belongs to learning.
+	confirmedStamp cell.Stamp
+	unconfirmed    signal // Asks for the map to be confirmed.
 
 	fleetMap        atomic.Pointer[fleet.Map] // The last that SaveFleetMap was given.
 	fleetMapUnsaved signal
@@ -160,6 +169,7 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 		unsaved:  newSignal(), report: newSignal(), recheck: newSignal(), farewell: newSignal(),
 
 		fleetMapUnsaved: newSignal(),
+		unconfirmed:     newSignal(),
 		processes:       processTable{latest: cell.Processes{}, unsaved: newSignal()},
 	}
 	var err error
@@ -213,6 +223,7 @@ func (m *Member) Run(ctx context.Context) error {
 		group.Go(func() error { return m.keepReporting(ctx) })
 		group.Go(func() error { return m.keepSteward(ctx) })
 		group.Go(func() error { return m.keepMapSaved(ctx) })
+		group.Go(func() error { return m.keepMapConfirmed(ctx) })
 		group.Go(func() error { return m.keepFleetMapSaved(ctx) })
 		group.Go(func() error { return m.keepProcessesSaved(ctx) })
 		group.Go(func() error { return m.settleFleet(ctx) })
@@ -278,13 +289,21 @@ func (m *Member) update(change func(*cell.Map) *cell.Map) {
 	}
 }
 
+// saveMap writes the node's copy of the map to disk, and returns it.
+func (m *Member) saveMap() (*cell.Map, error) {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	latest := m.Map()
+	return latest, m.folder.saveMap(latest)
+}
+
 // keepMapSaved copies the map to disk, at leisure. An old copy is enough to
 // find the cell again, and this one is never trusted for more.
 func (m *Member) keepMapSaved(ctx context.Context) error {
 	saved, failing := m.Map(), false
 	save := func() {
-		if latest := m.Map(); latest != saved {
-			err := m.folder.saveMap(latest)
+		if m.Map() != saved {
+			latest, err := m.saveMap()
 			if err == nil {
 				saved = latest
 			} else if !failing {

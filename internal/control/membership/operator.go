@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -59,7 +61,8 @@ func (m *Member) tables(ctx context.Context, _ none) ([]adminapi.TableSpec, erro
 		current = m.Map()
 	}
 	tables := []adminapi.TableSpec{}
-	for _, t := range current.Tables {
+	oldestFirst := func(a, b cell.Table) int { return cmp.Compare(a.Changed, b.Changed) }
+	for _, t := range slices.SortedStableFunc(slices.Values(current.Tables), oldestFirst) {
 		if !t.Copy {
 			tables = append(tables, adminapi.TableSpec{Name: t.Name, Replicas: t.Replicas})
 		}
@@ -104,10 +107,29 @@ func hasCode(err error, code string) bool {
 	return errors.As(err, &failure) && failure.Code == code
 }
 
-func (m *Member) trust(_ context.Context, req adminapi.TrustRequest) (none, error) {
+// waits lists what trust would end.
+func (m *Member) waits(ctx context.Context, req adminapi.TrustRequest) ([]adminapi.Problem, error) {
+	if err := m.checkAddressee(req); err != nil {
+		return nil, err
+	}
+	survey, err := m.surveyor.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return controller.WaitsOf(m.Map(), m.self, survey), nil
+}
+
+func (m *Member) checkAddressee(req adminapi.TrustRequest) error {
 	if req.Node != "" && req.Node != m.cfg.Name || req.CellID != "" && req.CellID != m.Map().CellID {
-		return nil, adminapi.Errorf(adminapi.Refused, wire.RejectWrongNode,
+		return adminapi.Errorf(adminapi.Refused, wire.RejectWrongNode,
 			"%s of cell %s answers at the address of %s; nothing was changed", m.cfg.Name, m.cfg.Cell, req.Node)
+	}
+	return nil
+}
+
+func (m *Member) trust(_ context.Context, req adminapi.TrustRequest) (none, error) {
+	if err := m.checkAddressee(req); err != nil {
+		return nil, err
 	}
 	m.log.Warn("an operator has told this node to trust its disk")
 	m.plane.Trust()

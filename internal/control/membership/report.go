@@ -42,6 +42,7 @@ func (m *Member) keepReporting(ctx context.Context) error {
 			retry = 0
 		} else {
 			m.search(ctx)
+			m.confirmWithoutReports()
 			next, retry = retry, min(2*retry+interval/20, interval/2)
 		}
 		due.Reset(next)
@@ -68,7 +69,7 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 		r.plane.FollowCellTime(reply.CellTime, sent)
 	}
 	r.has = reply.Has
-	r.learn(reply.Delta)
+	r.takeNews(reply.News)
 	for _, order := range reply.Orders {
 		r.plane.Order(order)
 	}

@@ -28,6 +28,8 @@ func (m *Member) stewardMethods() map[string]http.Handler {
 			return nil, s.AwaitTable(ctx, name)
 		}),
 
+		"confirm": look(m, func(c core, _ time.Time, since uint64) controller.News { return c.News(since) }),
+
 		"map":    look(m, func(c core, _ time.Time, since uint64) *cell.Delta { return c.Since(since) }),
 		"status": look(m, func(c core, now time.Time, _ none) adminapi.Status { return c.Status(now, true) }),
 		"ranges": look(m, func(c core, now time.Time, _ none) []adminapi.RangeStatus { return c.Ranges(now) }),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/check/history"
@@ -28,6 +29,7 @@ var metadataDown = Drill{
 			}
 			outage.restartWholeRange()
 			outage.expectServingThroughALease()
+			outage.restartWholeRangeAtOnce()
 		}},
 		{Name: "no-directory", needs: hasSpares, play: func(s *stage) {
 			outage := killMetadataMajority(s)
@@ -143,18 +145,55 @@ func (o *metadataOutage) replaceLeader() {
 	s.restart(leader)
 }
 
-// restartWholeRange leaves one range with no lease and no map in any node's memory. Then a new client
-// that knows only one of those nodes must be able to write to it.
+// restartWholeRange leaves one range with no lease and no map in any node's memory, by restarting its nodes in
+// turn. Then a new client that knows only one of those nodes must be able to write to it.
 //
 // Other ranges may stop until the outage ends, because a restarted replica waits for its dead peer.
 func (o *metadataOutage) restartWholeRange() {
 	s := o.stage
-	s.kill(o.whole.Replicas...)
-	s.restart(o.whole.Replicas...)
+	for _, node := range o.whole.Replicas {
+		o.awaitRejoined()
+		s.kill(node)
+		s.restart(node)
+	}
 	o.serving = []adminapi.RangeStatus{o.whole}
 
 	newcomer := s.newCaller("new in "+o.cell, everywhere, s.doorIn(o.whole.Replicas...).Addr)
 	o.expectWriteFrom(newcomer)
+}
+
+// restartWholeRangeAtOnce leaves a range that cannot tell whether it has moved to the dead nodes. Each of its nodes must
+// say that it waits for the metadata range. The end of the scene shows that it then recovers unaided.
+func (o *metadataOutage) restartWholeRangeAtOnce() {
+	o.stage.kill(o.whole.Replicas...)
+	o.stage.restart(o.whole.Replicas...)
+	o.awaitWaits("wait for the metadata range", func(wait string) bool { return strings.Contains(wait, "metadata range") })
+}
+
+func (o *metadataOutage) awaitRejoined() {
+	o.awaitWaits("rejoin", func(wait string) bool { return wait == "" })
+}
+
+// awaitWaits returns once what each replica of the whole range waits for, or "" for nothing, passes a test.
+func (o *metadataOutage) awaitWaits(what string, test func(wait string) bool) {
+	for _, name := range o.whole.Replicas {
+		o.stage.insist("see "+name+" "+what, []string{name}, func(ctx context.Context, node adminapi.Client) error {
+			waits, err := node.Waits(ctx, adminapi.TrustRequest{Node: name})
+			if err != nil {
+				return err
+			}
+			wait := ""
+			for _, p := range waits {
+				if p.Range == o.whole.ID {
+					wait = p.Message
+				}
+			}
+			if !test(wait) {
+				return fmt.Errorf("its wait is %q", wait)
+			}
+			return nil
+		})
+	}
 }
 
 func (o *metadataOutage) expectWriteFrom(caller history.Caller) {

@@ -84,12 +84,13 @@ func (s *site) mapTrouble() error {
 	var next keyspace.Position // It wraps round at the end of each table.
 	for _, p := range m.Ranges {
 		h := s.ranges.byID[p.ID]
+		table, _ := m.TableByID(p.Bounds.Table)
 		switch {
 		case h == nil || p.Generation != h.Generation || !p.Started:
 			return fmt.Errorf("the map is behind on %+v", p)
 		case p.Bounds.First != next:
 			return fmt.Errorf("the map has a gap or an overlap before %+v", p)
-		case !p.Settled() || p.ID != cell.GroupRange && len(p.Replicas) != m.Tables[p.Bounds.Table-1].Replicas:
+		case !p.Settled() || p.ID != cell.GroupRange && len(p.Replicas) != table.Replicas:
 			return fmt.Errorf("r%d is on %v", p.ID, p.Replicas)
 		}
 		next = p.Bounds.Last + 1

@@ -93,6 +93,38 @@ func (sc *scene) mustHoldLeases(d time.Duration) {
 	}
 }
 
+// restartInTurn cuts the power of each machine, and gives it time to rejoin before the next.
+func (sc *scene) restartInTurn(machines []*machine) {
+	for _, m := range machines {
+		m.cutPower()
+		m.start()
+		sc.wait(3 * time.Second)
+	}
+}
+
+// A range whose nodes restart together cannot tell that it has not moved to the nodes that are silent. So it waits, and
+// serves again as soon as the metadata range is back. See journal/721.
+func TestStoryARangeThatRestartsWholeWaitsOnlyForTheMetadataRange(t *testing.T) {
+	tellOfFleet(t, largeCells(2), func(sc *scene) {
+		victims, replicas := sc.spareWatchedRange()
+		sc.home.stopMetadataRange(victims, (*machine).pause)
+		for _, m := range replicas {
+			m.cutPower()
+			m.start()
+		}
+		sc.mustNotServe(sc.span().Home)
+		for _, m := range replicas {
+			waitsFor := m.replicas()[sc.watchedRange(sc.span().Home).ID].WaitsFor
+			sc.must(slices.Contains(waitsFor, m.id), "%v does not report that its map is unconfirmed", m)
+		}
+		for _, m := range victims {
+			m.resume()
+		}
+		sc.wait(3 * time.Second)
+		sc.serve(sc.write())
+	})
+}
+
 func TestStoryRangesServeWithoutTheMetadataRange(t *testing.T) {
 	for name, strike := range map[string]func(*scene){
 		"both grantors":      func(*scene) {},
@@ -114,11 +146,7 @@ func TestStoryRangesServeWithoutTheMetadataRange(t *testing.T) {
 				sc.wait(2 * time.Second)
 
 				// No node of the range now has anything in memory, or a span manager to ask.
-				for _, m := range replicas {
-					m.cutPower()
-					m.start()
-				}
-				sc.wait(3 * time.Second)
+				sc.restartInTurn(replicas)
 				sc.mustHoldLeases(pastEveryLease)
 				for _, m := range replicas {
 					_, routes := spanOf(m.process.desk.fleet, sc.list)
@@ -220,11 +248,7 @@ func TestStoryAStreamFlowsBetweenCellsWithoutTheirMetadataRanges(t *testing.T) {
 		waitForStandby()
 
 		// Each node that could run the receiver now knows of the stream only from its disk.
-		for _, m := range receivers {
-			m.cutPower()
-			m.start()
-		}
-		sc.wait(3 * time.Second)
+		sc.restartInTurn(receivers)
 		waitForStandby()
 		for _, l := range slices.Concat(sc.home.network.all, sc.standby.network.all) {
 			l.loses = nil

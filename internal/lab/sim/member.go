@@ -18,6 +18,8 @@ type member struct {
 	reportAt time.Duration
 	leads    uint64 // The term in which it leads the cell group, or zero.
 	steward  *stewardship
+
+	confirmed *cell.Map // The last that the host was given as such.
 }
 
 func (m *member) begin(saved *cell.Map) {
@@ -33,7 +35,39 @@ func (m *member) learn(d *cell.Delta) {
 	if next != m.known {
 		m.known = next
 		p.host.Learn(next)
-		p.later(p.site.settings.policy.ReportInterval, func() { p.machine.drive.known = next })
+		p.later(p.site.settings.policy.ReportInterval, func() { m.save(next) })
+	}
+}
+
+func (m *member) save(known *cell.Map) {
+	if drive := m.process.machine.drive; known.Version > drive.known.Version {
+		drive.known = known
+	}
+}
+
+// takeNews takes the news in a steward's reply, as package membership does.
+func (m *member) takeNews(from *stewardship, news controller.News) {
+	p, s := m.process, m.process.site
+	if m.learn(news.Delta); m.confirmed != nil && m.known.Stamp() == news.Stamp {
+		m.confirm(m.known)
+		return
+	}
+	s.network.call(p, from.process, func() {
+		from.inspect(func(current *cell.Map) { s.network.call(from.process, p, func() { m.confirm(current) }) })
+	})
+}
+
+func (m *member) confirm(current *cell.Map) {
+	if m.learn(current.Since(m.known.Version)); m.known.Version == current.Version && m.known.Stamp() != current.Stamp() {
+		m.known = current // A node that missed a split keeps the parent's row after the left side is given up.
+		m.process.host.Learn(current)
+	}
+	if m.confirmed == nil {
+		m.save(m.known)
+	}
+	if m.confirmed == nil || current != m.confirmed && current.Version >= m.confirmed.Version {
+		m.confirmed = current
+		m.process.host.Confirm(current)
 	}
 }
 
@@ -99,6 +133,7 @@ func (m *member) report() {
 				if reply.CellTime != 0 {
 					p.host.FollowCellTime(reply.CellTime, sent, p.time().Mono)
 				}
+				m.takeNews(to, reply.News)
 				m.obey(reply)
 			})
 		}
@@ -107,7 +142,6 @@ func (m *member) report() {
 
 func (m *member) obey(reply controller.Reply) {
 	p := m.process
-	m.learn(reply.Delta)
 	m.reportWithin(reply.Next)
 	if p.site.unguided {
 		return

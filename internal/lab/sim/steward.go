@@ -75,6 +75,22 @@ func (st *stewardship) report(r controller.Report) controller.Reply {
 	return reply
 }
 
+// inspect calls then with the map, if a majority confirms that it holds all that was committed before the call.
+func (st *stewardship) inspect(then func(*cell.Map)) {
+	if st.over() {
+		return
+	}
+	var stored *cell.Map
+	st.execute(nil, func(exec controller.Exec) (err error) {
+		stored, err = controller.Load(context.Background(), exec)
+		return err
+	}, func(err error) {
+		if err == nil && stored != nil && st.core.Map().Version >= stored.Version {
+			then(st.core.Map())
+		}
+	})
+}
+
 func (st *stewardship) stepSoon() { st.stepWithin(10 * ms) }
 
 func (st *stewardship) stepWithin(d time.Duration) {

@@ -74,8 +74,12 @@ type ReplicaSurvey struct {
 	Lopsided bool `json:"lopsided,omitempty"`
 
 	// WaitsFor names the nodes that a restarted replica must hear from before
-	// it can trust its own disk.
+	// it can trust its own disk. It includes the replica's own node while that
+	// node's map is unconfirmed.
 	WaitsFor []NodeID `json:"waits_for,omitempty"`
+
+	// Recovering says that a restarted replica waits for those nodes, or for entries that they have shown it to lack.
+	Recovering bool `json:"recovering,omitempty"`
 
 	// Only a leader fills in the rest.
 	Commands   uint64            `json:"commands,omitempty"`    // Run since it began to lead.

@@ -110,6 +110,9 @@ type Problem struct {
 	Cell     string   `json:"cell,omitempty"` // In a fleet of many, if it lies within one.
 	Range    uint64   `json:"range,omitempty"`
 	WaitsFor []string `json:"waits_for,omitempty"` // Node names.
+
+	// DisksLost says that nodes are up, but no longer have the range. Trusting one of them would end the wait.
+	DisksLost bool `json:"disks_lost,omitempty"`
 }
 
 // RangeStatus describes one range.

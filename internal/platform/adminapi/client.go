@@ -192,6 +192,12 @@ type TrustRequest struct {
 	CellID string `json:"cell_id,omitempty"`
 }
 
+// Waits lists what Trust would end on this node.
+func (c Client) Waits(ctx context.Context, req TrustRequest) (waits []Problem, _ error) {
+	err := c.Call(ctx, "waits", req, &waits)
+	return waits, err
+}
+
 // Call posts request to a method, and decodes the reply unless it is nil.
 func (c Client) Call(ctx context.Context, method string, request, reply any) error {
 	req, err := c.NewRequest(ctx, method, request)

@@ -24,6 +24,17 @@ func (h *Host) Trust() {
 	h.noteTrust()
 	h.each((*replica.Replica).Trust)
 	h.markWhole()
+	if h.known == nil || h.replaying {
+		return
+	}
+	if h.confirmed == nil {
+		h.place(h.known) // The metadata range may be the one that waits.
+	}
+	for id, r := range h.roster.placed {
+		if member, _ := r.ReplicaOn(h.config.Self); h.roster.byID[id] == nil && member.Role != cell.Learner {
+			h.roster.givenUp[id] = true
+		}
+	}
 }
 
 // Vouch says that the cell group has not outgrown this node, its founder.

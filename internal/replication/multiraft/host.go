@@ -110,7 +110,8 @@ type Host struct {
 	// replaying lasts until every replica has applied what it knew to be
 	// committed. Till then a range may be hidden in its parent's log.
 	replaying  bool
-	known      *cell.Map // The latest. It is acted on once that is over.
+	confirmed  *cell.Map // See Confirm. It is acted on once that is over.
+	known      *cell.Map // See Learn.
 	vouched    bool      // See Vouch.
 	changed    bool
 	nextChores time.Duration
@@ -153,7 +154,12 @@ func New(config Config, now celltime.Reading) (*Host, error) {
 		Limits: eval.Limits{RetryWindow: config.RetryWindow, Backlog: config.BacklogSize, SweepPause: config.SweepPause},
 	}
 	for _, state := range states {
-		h.start(state, nil)
+		// A crash between the installing of a snapshot and the next sync of the log loses the replica's mark.
+		unmarked := !h.roster.whole && state.Index > 1 && !config.Log.Has(state.Range.ID)
+		r := h.start(state, nil)
+		if unmarked {
+			r.MarkRefilled()
+		}
 		h.disk.applied[state.Range.ID] = state.Index
 	}
 	return h, nil
@@ -271,8 +277,8 @@ func (h *Host) finishReplay() {
 		_, erased := h.disk.erased[id]
 		return erased || h.roster.byID[id] != nil
 	})
-	if h.known != nil {
-		h.Learn(h.known)
+	if h.confirmed != nil {
+		h.Confirm(h.confirmed)
 	}
 }
 

@@ -19,6 +19,10 @@ func (h *Host) start(state store.State, inquiry *rejoin.Inquiry) *replica.Replic
 	r := replica.New(h.env, state, inquiry)
 	h.roster.add(r)
 	h.vouchFor(r)
+	if h.roster.givenUp[state.Range.ID] {
+		delete(h.roster.givenUp, state.Range.ID)
+		r.SkipLostTerms()
+	}
 	delete(h.disk.erased, state.Range.ID)
 	h.takeStock()
 	h.changed = true
@@ -32,37 +36,68 @@ func (h *Host) stop(r *replica.Replica) *rejoin.Inquiry {
 	return inquiry
 }
 
-// Learn follows the cell's map: it creates the new ranges that are placed here,
-// and drops the replicas that have been moved away. It may be called again.
-func (h *Host) Learn(m *cell.Map) {
-	if h.known = m; h.replaying {
+// Learn takes the node's copy of the cell's map. That may be of any age, or from a history that the cell has lost, so it
+// is only ever a reason to wait or to refuse.
+func (h *Host) Learn(m *cell.Map) { h.known = m }
+
+// Confirm follows a map that is the controller's, and has all that was committed before this process began. It creates
+// the new ranges that are placed here, and drops the replicas that have been moved away. It may be called again.
+func (h *Host) Confirm(m *cell.Map) {
+	h.confirmed = m
+	if h.replaying {
 		return // A replica that is dropped now would take its splits with it.
 	}
 	h.dropAbandoned()
+	for _, placement := range m.Ranges {
+		if s := h.roster.byID[placement.ID]; s != nil {
+			s.Learn(placement.Range)
+		}
+	}
+	h.place(m)
+}
+
+// place notes what a map places here, and creates what is new.
+func (h *Host) place(m *cell.Map) {
 	h.roster.placed = map[cell.RangeID]cell.Range{}
 	for _, placement := range m.Ranges {
 		if _, ok := placement.ReplicaOn(h.config.Self); ok {
 			h.roster.placed[placement.ID] = placement.Range
 		}
-		if s := h.roster.byID[placement.ID]; s != nil {
-			s.Learn(placement.Range)
-		} else if !placement.Started && placement.Generation == 1 && placement.ID != cell.GroupRange {
+		if !placement.Started && placement.Generation == 1 && placement.ID != cell.GroupRange {
 			h.Create(placement.Range)
 		}
 	}
 	h.takeStock()
 }
 
-// takeStock notices when a new disk first has all that the map places on it.
+// mapped returns a range as a map has it, or nil. The bounds may be those of any of its generations.
+func mapped(m *cell.Map, id cell.RangeID, bounds keyspace.Bounds) *cell.Range {
+	if m != nil {
+		if p, ok := m.RangeAt(bounds); ok && p.ID == id {
+			return &p.Range
+		}
+	}
+	return nil
+}
+
+// unconfirmed reports whether the node's map may be older than what a lost disk knew of a range. Any disk may be an old
+// copy, so that holds after every start. The cell group cannot wait for it to end, because it may need this node before
+// it can confirm anything.
+func (h *Host) unconfirmed(id cell.RangeID) bool {
+	return id != cell.GroupRange && h.confirmed == nil
+}
+
+// takeStock notices when a new disk first has all that a confirmed map places on it.
 func (h *Host) takeStock() {
 	if !h.roster.whole && h.roster.complete() {
 		h.markWhole()
 	}
 }
 
+// markWhole stores the flag only after the log is synced, so that the marks of refilled replicas reach the disk first.
 func (h *Host) markWhole() {
 	h.roster.whole = true
-	h.config.Shell.Background(h.config.Store.MarkWhole, func() {})
+	h.disk.afterSync(func() { h.config.Shell.Background(h.config.Store.MarkWhole, func() {}) })
 }
 
 // dropAbandoned is also a chore, for a replica that was on its way when the map came.
@@ -71,7 +106,7 @@ func (h *Host) dropAbandoned() {
 		return
 	}
 	for _, s := range h.roster.snapshot() {
-		if h.abandoned(s.Range().Bounds) {
+		if abandoned(h.confirmed, s.Range().Bounds) {
 			h.config.Logger.Info("deleting a range of a copy that has been given up", "range", s.Range().ID)
 			h.erase(s.Replica, nil)
 		}
@@ -80,16 +115,16 @@ func (h *Host) dropAbandoned() {
 
 // abandoned reports whether a replica's range has been given up. One that has missed
 // a split reaches too far, and has nobody left to tell it so.
-func (h *Host) abandoned(bounds keyspace.Bounds) bool {
-	if h.known == nil || !h.known.Abandons(keyspace.Bounds{Table: bounds.Table, First: bounds.First, Last: bounds.First}) {
+func abandoned(m *cell.Map, bounds keyspace.Bounds) bool {
+	if m == nil || !m.Abandons(keyspace.Bounds{Table: bounds.Table, First: bounds.First, Last: bounds.First}) {
 		return false
 	}
-	for _, p := range h.known.Ranges {
+	for _, p := range m.Ranges {
 		if p.Bounds.Table == bounds.Table && bounds.CanSplitAt(p.Bounds.First) {
 			bounds, _ = bounds.SplitAt(p.Bounds.First)
 		}
 	}
-	return h.known.Abandons(bounds)
+	return m.Abandons(bounds)
 }
 
 // Create starts an empty replica of a new range, unless this node has known it.
@@ -129,7 +164,7 @@ func (h *Host) erase(r *replica.Replica, tombstone *cell.Range) {
 func (h *Host) wants(state *store.State) bool {
 	offered := state.Range
 	member, ok := offered.ReplicaOn(h.config.Self)
-	if !ok || h.replaying || h.abandoned(offered.Bounds) || h.fitness.space != Roomy && offered.ID != cell.GroupRange {
+	if !ok || h.replaying || abandoned(h.known, offered.Bounds) || h.fitness.space != Roomy && offered.ID != cell.GroupRange {
 		return false
 	}
 	if s := h.roster.byID[offered.ID]; s != nil {
@@ -137,6 +172,9 @@ func (h *Host) wants(state *store.State) bool {
 	}
 	if tombstone, ok := h.roster.tombstones[offered.ID]; ok && tombstone.Dropped(member.ID) {
 		return false
+	}
+	if latest := mapped(h.confirmed, offered.ID, offered.Bounds); latest != nil && latest.Dropped(member.ID) {
+		return false // The tombstone went with an earlier disk.
 	}
 	s := h.roster.byID[offered.ID]
 	needed := s == nil || s.ID() == member.ID && s.Needs(raftlog.Position{Term: state.Term, Index: state.Index})
@@ -148,7 +186,9 @@ func (h *Host) wants(state *store.State) bool {
 func (h *Host) install(state *store.State, im *store.Import, done func()) {
 	id, replaces := state.Range.ID, state.Range.Bounds
 	var inquiry *rejoin.Inquiry
+	refilled := !h.roster.whole
 	if s := h.roster.byID[id]; s != nil {
+		refilled = s.Refilled()
 		inquiry = h.stop(s.Replica)
 		replaces = s.Range().Bounds
 	} else if h.roster.newborn(state.Range) {
@@ -159,7 +199,10 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 		h.config.Shell.Background(func() error { return im.Install(replaces) }, func() {
 			h.config.Logger.Info("installed a snapshot", "range", id, "index", state.Index)
 			h.disk.applied[id] = state.Index
-			h.start(*state, inquiry)
+			r := h.start(*state, inquiry)
+			if refilled {
+				r.MarkRefilled()
+			}
 			done()
 		})
 	})

@@ -111,10 +111,12 @@ func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *message.Notic
 	case s != nil:
 		s.Notice(from, n)
 		s.wake = 0
-	case n.Question != nil && h.abandoned(n.Question.Bounds):
+	case n.Question != nil && abandoned(h.known, n.Question.Bounds):
 		// It has erased its votes, and would pass for a node that never had any.
 	case n.Question != nil:
 		testimony := rejoin.Testimony{Nonce: n.Question.Nonce, Awaits: h.roster.awaits(id, h.config.Self)}
+		testimony.Mapped = mapped(h.known, id, n.Question.Bounds)
+		testimony.Unconfirmed = h.unconfirmed(id)
 		if tombstone, ok := h.roster.tombstones[id]; ok {
 			testimony.Range = &tombstone
 		}

@@ -18,6 +18,7 @@ type roster struct {
 	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
 	tombstones map[cell.RangeID]cell.Range
 	placed     map[cell.RangeID]cell.Range // What the cell's map says it holds.
+	givenUp    map[cell.RangeID]bool       // Those of them that it lacked when an operator trusted it, until they arrive.
 	ended      map[cell.RangeID]forebear
 	whole      bool // This disk has held all of that, at some time.
 }
@@ -39,6 +40,7 @@ func newRoster(tombstones []cell.Range) roster {
 	r := roster{
 		byID: map[cell.RangeID]*seat{}, reserved: map[cell.RangeID]keyspace.Bounds{},
 		tombstones: map[cell.RangeID]cell.Range{}, ended: map[cell.RangeID]forebear{},
+		givenUp: map[cell.RangeID]bool{},
 	}
 	for _, tombstone := range tombstones {
 		r.tombstones[tombstone.ID] = tombstone

@@ -47,6 +47,15 @@ func (s services) Adopted(b keyspace.Bounds) bool {
 }
 func (s services) TakesEntries(r *replica.Replica) bool { return s.h.takesEntries(r) }
 
+func (s services) Mapped(r cell.Range) (_ *cell.Range, unconfirmed bool) {
+	return mapped(s.h.known, r.ID, r.Bounds), s.h.unconfirmed(r.ID)
+}
+
+func (s services) Recorded(r cell.Range) bool {
+	recorded := mapped(s.h.confirmed, r.ID, r.Bounds)
+	return recorded != nil && recorded.Generation >= r.Generation
+}
+
 func (s services) Pressed() bool { return s.h.gate.Pressed() }
 
 func (s services) WakeStreams(b keyspace.Bounds) {

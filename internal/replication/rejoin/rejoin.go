@@ -8,16 +8,20 @@
 // holds all that it can have helped to commit. From then on it keeps to that
 // term, and helps to elect nobody, itself included, whose log is below the floor.
 //
-// A range of 2f+1 voters is safe with up to f old or empty disks at a time. An
-// old disk leads to the present only by way of the voters that it lists, so
-// those count too, even if they have left the range since. One that lists no
-// other voter leads nowhere, so a cell's founder waits until it is vouched for.
+// A range of 2f+1 voters is safe with up to f old or empty disks at a time. But
+// an old disk lists the voters of its own day, which may all have left. Sound
+// witnesses lead to the present by their logs. Where there are too few of those,
+// every witness says what the cell's map shows, the voters named there must be
+// heard too, and a witness counts only once its map is known to be no older than
+// its loss. A disk that lists no other voter leads nowhere, so a cell's founder
+// waits until it is vouched for. See journal/720 for the argument, and 721 for
+// what it costs.
 //
-// The package reads no clock and does no I/O. It relies on two things from its
+// The package reads no clock and does no I/O. It relies on three things from its
 // caller. Once a node has read a message from a process, it reads none from
-// that process's predecessor (see cell.Processes). And a replica grants a pre-vote for a term only
-// from the term before, so that no candidate is more than one term ahead of
-// some majority.
+// that process's predecessor (see cell.Processes). A replica grants a pre-vote for
+// a term only from the term before, so that no candidate is more than one term ahead of
+// some majority. And a range lets no voter go until the map names its successor.
 package rejoin
 
 import (
@@ -55,6 +59,15 @@ type Testimony struct {
 	// Awaits is the replica that a node with no trace of the range should hold,
 	// according to the cell's map, and can show that it never has.
 	Awaits cell.ReplicaID `json:"awaits,omitempty"`
+
+	// Mapped is the range as the witness's copy of the cell's map has it. If it is
+	// Unconfirmed, that copy may be older than what a lost disk of the node's knew.
+	Mapped      *cell.Range `json:"mapped,omitempty"`
+	Unconfirmed bool        `json:"unconfirmed,omitempty"`
+
+	// Refilled says that the disk is new, and all that it has is a snapshot which it
+	// has yet to check. A deposed leader sends those too, so it says no more than a blank.
+	Refilled bool `json:"refilled,omitempty"`
 }
 
 // electable reports whether a witness takes itself for a voter, or will once it
@@ -184,10 +197,10 @@ func (q *Inquiry) Judge(own Testimony, now time.Duration) {
 
 func (q *Inquiry) convinced(own Testimony, term uint64, now time.Duration) bool {
 	electorates := q.electorates(own)
-	everyone := len(q.WaitsFor(own)) == 0
+	everyone := len(q.unheard(own)) == 0
 	patient := now < q.hurryAt
 	switch {
-	case everyone:
+	case everyone && (q.enough(electorates) || len(q.doubts(own)) == 0):
 		return q.vouched || len(q.voters(own)) > 0
 	case !q.enough(electorates):
 		return false
@@ -271,17 +284,53 @@ func (q *Inquiry) voters(own Testimony) (nodes []cell.NodeID) {
 
 // Witnesses returns the nodes to ask, again and again, until the replica is Sound.
 func (q *Inquiry) Witnesses(own Testimony) []cell.NodeID {
-	return distinct(append(q.voters(own), q.hints...))
+	return distinct(slices.Concat(q.voters(own), q.mappedVoters(own), q.hints))
 }
 
-// WaitsFor returns the voters that have not answered in this round. Those with
+// mappedVoters returns the voters of each generation that some map shows, and no replica does. They must be heard, but
+// need not have it: if none does, the map is from a history that every disk has lost, and waiting brings nothing back.
+func (q *Inquiry) mappedVoters(own Testimony) (nodes []cell.NodeID) {
+	newest := q.generations(own)[0].Generation
+	for _, t := range append(slices.Collect(maps.Values(q.answers)), own) {
+		if t.Mapped == nil || t.Mapped.Generation <= newest {
+			continue
+		}
+		for _, id := range t.Mapped.Voters() {
+			if id.Node() != q.self.Node() {
+				nodes = append(nodes, id.Node())
+			}
+		}
+	}
+	return nodes
+}
+
+// doubts returns the nodes, this one included, that leave it open whether the voters are still the range's.
+func (q *Inquiry) doubts(own Testimony) (nodes []cell.NodeID) {
+	if own.Unconfirmed {
+		nodes = append(nodes, q.self.Node())
+	}
+	mapped := q.mappedVoters(own)
+	for _, node := range append(q.voters(own), mapped...) {
+		if t, answered := q.answers[node]; !answered || t.Nonce != q.nonce || t.Unconfirmed && !t.Sound {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// WaitsFor returns the nodes whose word is missing, or does not count yet.
+func (q *Inquiry) WaitsFor(own Testimony) []cell.NodeID {
+	return distinct(append(q.unheard(own), q.doubts(own)...))
+}
+
+// unheard returns the voters that have not answered in this round. Those with
 // no trace of the range have not, unless the rest are a majority: the range may
 // have moved on without them, and left nobody to say where. One that the map
 // still places there is only waiting for its copy, which may never have come.
-func (q *Inquiry) WaitsFor(own Testimony) []cell.NodeID {
+func (q *Inquiry) unheard(own Testimony) []cell.NodeID {
 	blank := func(id cell.ReplicaID) bool {
 		t, answered := q.answers[id.Node()]
-		return answered && t.Range == nil && t.Awaits != id
+		return answered && (t.Range == nil && t.Awaits != id || t.Refilled) || id == q.self && own.Refilled
 	}
 	forgotten := slices.ContainsFunc(q.generations(own), func(r cell.Range) bool {
 		voters := r.With(cell.Voter, cell.Outgoing) // Until a swap ends, nothing commits without these.
@@ -289,7 +338,7 @@ func (q *Inquiry) WaitsFor(own Testimony) []cell.NodeID {
 	})
 	return distinct(slices.DeleteFunc(q.voters(own), func(node cell.NodeID) bool {
 		t, answered := q.answers[node]
-		return answered && t.Nonce == q.nonce && (t.Range != nil || !forgotten)
+		return answered && t.Nonce == q.nonce && (t.Range != nil && !t.Refilled || !forgotten)
 	}))
 }
 

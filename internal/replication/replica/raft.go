@@ -61,7 +61,11 @@ type storage struct {
 }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return s.HardState(), confState(s.replica.state.Range), nil
+	state := s.HardState()
+	if state.GetVote() == refilledVote {
+		state.Vote = new(raft.None)
+	}
+	return state, confState(s.replica.state.Range), nil
 }
 
 // Entries holds back old entries that would pass the limit for catching up; see catchup.go. Raft treats an empty

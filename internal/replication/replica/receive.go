@@ -28,9 +28,41 @@ func (r *Replica) Step(m *pb.Message) {
 		r.notify(from.Node(), message.Notice{Dropped: new(r.state.Range)})
 	case r.inquiry.Mute():
 		r.inquiry.Hint(from.Node())
+	case r.contradicts(m):
+		r.logger.Warn("the leader lacks entries that this replica committed, as happens after `node trust`")
+		r.env.Host.Diverged(r.state.Range.ID)
 	case r.admit(m):
 		r.raft.Step(m)
 	}
+}
+
+// contradicts reports whether a current leader has another entry where this replica has committed one. That happens
+// when a node returns after an operator has given up its writes. Raft would answer with the replica's commit index,
+// which the leader would take for an acknowledgment of its own entries. See journal/725.
+func (r *Replica) contradicts(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp || m.GetTerm() < r.raft.BasicStatus().GetTerm() {
+		return false
+	}
+	if r.committedAnother(m.GetIndex(), m.GetLogTerm()) {
+		return true
+	}
+	for _, entry := range m.Entries {
+		if r.committedAnother(entry.GetIndex(), entry.GetTerm()) {
+			return true
+		}
+	}
+	return false
+}
+
+// committedAnother reports whether the replica can tell that its committed entry at an index has another term.
+func (r *Replica) committedAnother(index, term uint64) bool {
+	if index > r.log.Committed() || term == 0 {
+		return false
+	}
+	if own, err := r.log.Term(index); err == nil && own != 0 {
+		return own != term
+	}
+	return index <= r.state.Index && term > r.state.Term // The entry was compacted, but terms never fall.
 }
 
 // admit applies the rules that the library lacks, because it trusts every disk.
@@ -155,11 +187,20 @@ func (r *Replica) Trust() {
 	if !r.inquiry.Sound() {
 		r.logger.Warn("trusting the disk on an operator's word")
 		r.inquiry.Trust(r.testimony())
+		r.SkipLostTerms()
 	}
 }
 
 // Sound reports whether the replica has caught up since its start, and so waits for no witness.
 func (r *Replica) Sound() bool { return r.inquiry.Sound() }
+
+// lostTerms is more elections than a range holds in years of ordinary faults.
+const lostTerms = 1 << 20
+
+// SkipLostTerms moves past every term in which the nodes that an operator has given up can have written. Otherwise one
+// that returned could win an election, and overwrite what has been acknowledged since. It could also have other entries
+// with the same terms and indexes, which Raft would take for the same.
+func (r *Replica) SkipLostTerms() { r.raiseTerm(r.term + lostTerms) }
 
 // Vouch lets the replica lead if it is its range's only voter.
 func (r *Replica) Vouch() { r.inquiry.Vouch() }
@@ -204,6 +245,8 @@ func (r *Replica) testify(to cell.NodeID, q rejoin.Question) {
 
 func (r *Replica) testimony() rejoin.Testimony {
 	t := rejoin.Testimony{Range: new(r.state.Range), Term: r.term, Last: r.log.Last(), Sound: r.inquiry.Sound()}
+	t.Mapped, t.Unconfirmed = r.env.Host.Mapped(r.state.Range)
+	t.Refilled = r.refilled
 	changes, err := r.log.ConfChanges(r.state.Index)
 	if err != nil {
 		r.env.Host.Halt(err)

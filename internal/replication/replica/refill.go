@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -8,6 +9,26 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
+
+// refilledVote stands in the log for the vote of a replica that is marked as refilled, so that the mark outlasts a
+// restart. Such a replica has never voted, and Raft is not shown it.
+const refilledVote = math.MaxUint64
+
+// MarkRefilled says that the replica is a snapshot on a new disk. That holds until it stops being mute.
+// See rejoin.Testimony.
+func (r *Replica) MarkRefilled() {
+	r.refilled = true
+	r.replaceVote(raft.None, refilledVote)
+}
+
+// Refilled reports whether the replica has that mark.
+func (r *Replica) Refilled() bool { return r.refilled }
+
+func (r *Replica) replaceVote(old, vote uint64) {
+	if state := r.log.HardState(); state.GetVote() == old {
+		r.log.Save(&pb.Message{Term: state.Term, Vote: &vote, Commit: state.Commit})
+	}
+}
 
 // preVoteAnswers is what a replica has been told since it last began a campaign.
 type preVoteAnswers struct {

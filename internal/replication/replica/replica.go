@@ -58,11 +58,18 @@ type Host interface {
 	SlowDisk(overdue time.Duration)               // A majority synced an entry that long ago, and this node has not.
 	Split(right store.State, newborn, leads bool) // It has split off a range.
 	Dropped(r *Replica, by cell.Range)            // It is no longer a member.
+	Diverged(cell.RangeID)                        // It has committed entries that its range has given up.
 
 	// Leases returns the cell's, as far as this node knows. LeaseWanted says that
 	// a request found none.
 	Leases() fleet.Leases
 	LeaseWanted()
+
+	// Mapped returns a range as the node's copy of the cell's map has it, or nil. See rejoin.Testimony.
+	Mapped(cell.Range) (_ *cell.Range, unconfirmed bool)
+
+	// Recorded reports whether a confirmed map shows this generation of a range, or a later one.
+	Recorded(cell.Range) bool
 
 	// Adopted reports whether a range serves a cell that was failed over.
 	Adopted(keyspace.Bounds) bool
@@ -107,6 +114,7 @@ type Replica struct {
 	acknowledged raftlog.Position // The last that it sent a leader.
 
 	inquiry   *rejoin.Inquiry
+	refilled  bool // See MarkRefilled.
 	nextAsk   time.Duration
 	election  election
 	tenure    *tenure // Nil unless it leads.
@@ -144,6 +152,7 @@ func New(env *Env, state store.State, inquiry *rejoin.Inquiry) *Replica {
 		audited: now - time.Duration(env.Host.Random()%uint64(max(1, env.AuditEvery))),
 	}
 	r.term = r.log.HardState().GetTerm()
+	r.refilled = r.log.HardState().GetVote() == refilledVote
 	var err error
 	if r.raft, err = raft.NewRawNode(r.raftConfig()); err != nil {
 		env.Host.Halt(err)
@@ -200,6 +209,10 @@ func (r *Replica) Work() time.Duration {
 	}
 	if !r.inquiry.Sound() {
 		r.inquire()
+	}
+	if r.refilled && !r.inquiry.Mute() {
+		r.refilled = false
+		r.replaceVote(refilledVote, raft.None)
 	}
 	if r.tenure != nil {
 		r.tenure.work()
@@ -297,6 +310,7 @@ func (r *Replica) noteRole(ready *raft.Ready) {
 // Survey describes the replica, all but its size.
 func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey := cell.ReplicaSurvey{Range: r.state.Range, Leader: r.lead.Node(), Term: r.term, Applied: r.state.Index}
+	survey.Recovering = !r.inquiry.Sound()
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())
 	}

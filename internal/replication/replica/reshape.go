@@ -76,6 +76,9 @@ func (t *tenure) move() {
 	if self, _ := current.ReplicaOn(r.env.Self); self.Role == cell.Outgoing && t.abdicate() {
 		return
 	}
+	if current.Joint() && !r.env.Host.Recorded(current) {
+		return // The old voters are let go only once the map names the new. Package rejoin relies on that.
+	}
 	var goal []cell.NodeID
 	if t.goal != nil {
 		goal = t.goal.Voters

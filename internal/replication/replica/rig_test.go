@@ -36,6 +36,7 @@ type rig struct {
 
 	syncs, applies []func()
 	storeStalled   bool
+	diverged       bool
 	audits         int
 	acknowledged   uint64
 	entriesSent    int
@@ -125,3 +126,7 @@ func (r *rig) Apply(_ *replica.Replica, u store.Update, audited bool, then func(
 func (r *rig) TakesEntries(*replica.Replica) bool { return true }
 
 func (r *rig) Adopted(keyspace.Bounds) bool { return false }
+
+func (r *rig) Mapped(cell.Range) (*cell.Range, bool) { return nil, false }
+
+func (r *rig) Diverged(cell.RangeID) { r.diverged = true }

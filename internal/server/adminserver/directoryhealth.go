@@ -113,6 +113,11 @@ func (c *census) directoryOutage() adminapi.Problem {
 // Starting a few stopped nodes is not enough. A restarted node votes only after a majority that did
 // not restart, or else every other voter, has shown it that its disk is not old. See package rejoin.
 func (c *census) directoryRemedy() (remedy string, missing []string) {
+	for _, p := range c.cells[fleet.DirectoryCell].Problems {
+		if p.DisksLost {
+			return p.Message, p.WaitsFor
+		}
+	}
 	voters := c.directoryVoters()
 	for _, n := range voters {
 		if n.State != adminapi.Live {

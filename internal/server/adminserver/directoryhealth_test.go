@@ -96,3 +96,15 @@ func TestStatusSaysWhatADirectoryWithoutAMajorityNeeds(t *testing.T) {
 		t.Errorf("the status says that the survivors serve: %s %v", status.Verdict, status.Problems)
 	}
 }
+
+func TestStatusNamesTheWayBackForADirectoryThatHasLostMostOfItsDisks(t *testing.T) {
+	c := censusWithDirectory(threeInEachRegion)
+	c.directed = false
+	answer := c.cells[fleet.DirectoryCell]
+	const advice = "accept that with `cellstone node trust d1`"
+	answer.Problems = []adminapi.Problem{{Code: adminapi.CodeNoQuorum, Message: advice, DisksLost: true}}
+	c.cells[fleet.DirectoryCell] = answer
+	if got := messageOf(c.status(), adminapi.CodeNoDirectory); !strings.Contains(got, advice) {
+		t.Errorf("status says %q", got)
+	}
+}

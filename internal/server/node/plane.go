@@ -179,6 +179,8 @@ func (p *plane) Learn(m *cell.Map) {
 	p.post(func() { p.host.Learn(m) })
 }
 
+func (p *plane) Confirm(m *cell.Map) { p.post(func() { p.host.Confirm(m) }) }
+
 func (p *plane) Order(order cell.Order) {
 	select {
 	case p.events <- func() { p.host.Order(order) }:

@@ -66,6 +66,7 @@ var rules = map[string]rule{
 	method + "spans":               needs(access.Look),
 	method + "tables":              needs(access.Look),
 	method + "readiness":           needs(access.Look),
+	method + "waits":               needs(access.Look),
 	method + "usage":               needs(access.Look),
 	method + "ping-directory":      needs(access.Look),
 	method + "jobs":                needs(access.Look),

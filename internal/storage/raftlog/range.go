@@ -66,6 +66,9 @@ func (l *Log) rangeLog(id cell.RangeID, replica cell.ReplicaID) *RangeLog {
 	return r
 }
 
+// Has reports whether the log holds any record of a range.
+func (l *Log) Has(id cell.RangeID) bool { return l.ranges[id] != nil }
+
 // Attach returns a replica's log, made to agree with the last entry that its
 // state has applied. A log that does not lead on from that entry is emptied.
 func (l *Log) Attach(id cell.RangeID, replica cell.ReplicaID, applied Position) *RangeLog {
@@ -92,6 +95,9 @@ func (l *Log) Attach(id cell.RangeID, replica cell.ReplicaID, applied Position) 
 func (r *RangeLog) HardState() *pb.HardState {
 	return &pb.HardState{Term: new(r.state.term), Vote: new(r.state.vote), Commit: new(r.state.commit)}
 }
+
+// Committed returns the commit index that Raft last saved.
+func (r *RangeLog) Committed() uint64 { return r.state.commit }
 
 // Save appends what a MsgStorageAppend asks for. A new commit index alone is
 // not worth a write, and goes with the next.

@@ -137,7 +137,7 @@ the wait. If the disk is old after all, acknowledged writes are lost.`,
 		Args: cobra.ExactArgs(1),
 	}
 	accept := cmd.Flags().Bool("accept-loss", false, "accept that acknowledged writes may be lost")
-	dryRun := cmd.Flags().Bool("dry-run", false, "only show what is waiting")
+	dryRun := cmd.Flags().Bool("dry-run", false, "only show which waits this would end")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return cannot("trust the disk of "+args[0], a.askAbout(cmd.Context(), args[0], func(ctx context.Context, node contact) error {
 			return a.trust(ctx, node, args[0], *accept, *dryRun)
@@ -151,10 +151,15 @@ func (a *app) trust(ctx context.Context, via contact, name string, accept, dryRu
 	if !ok {
 		return fail(exitFailed, "unknown_node", "the cell has no node %q", name)
 	}
-	waiting := slices.DeleteFunc(via.status.Problems, func(p adminapi.Problem) bool { return p.Code != "waiting_for_peers" })
+	target := adminapi.Client{Addr: node.Addr, Token: via.Token}
+	req := adminapi.TrustRequest{Node: name, CellID: via.status.Cells[0].ID}
+	waiting, err := target.Waits(ctx, req)
+	if err != nil {
+		return err
+	}
 	object := fields{"node": name, "trusted": accept && !dryRun, "waiting": list(waiting)}
 	if dryRun {
-		lines := []string{"Nothing was changed. The cell has " + count(len(waiting), "waiting replica") + "."}
+		lines := []string{"Nothing was changed. " + name + " has " + count(len(waiting), "waiting replica") + "."}
 		for _, problem := range waiting {
 			lines = append(lines, "  "+problem.Message)
 		}
@@ -164,8 +169,7 @@ func (a *app) trust(ctx context.Context, via contact, name string, accept, dryRu
 		return fail(exitRefused, "loss_not_accepted", "if the disk of %s is an old copy, trusting it loses acknowledged writes", name).
 			advise("Bring back the nodes that --dry-run names, or if they are gone for good, add --accept-loss.")
 	}
-	req := adminapi.TrustRequest{Node: name, CellID: via.status.Cells[0].ID}
-	if err := (adminapi.Client{Addr: node.Addr, Token: via.Token}).Trust(ctx, req); err != nil {
+	if err := target.Trust(ctx, req); err != nil {
 		return err
 	}
 	return a.say(object, "%s now trusts its disk. If that disk was old, acknowledged writes have been lost.", name)

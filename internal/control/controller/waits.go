@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// WaitsOf lists every wait that `cellstone node trust` would end on one node. It goes by that node's own survey and
+// map, as the command does, so it needs no controller. Unlike a status, it leaves none out.
+func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Problem {
+	c := &Core{m: m}
+	waits := []adminapi.Problem{}
+	add := func(code string, id cell.RangeID, peers []string, what string) {
+		message := fmt.Sprintf("range %d: %s %s", id, c.name(node), what)
+		waits = append(waits, adminapi.Problem{Code: code, Message: message, Range: uint64(id), WaitsFor: peers})
+	}
+
+	held := map[cell.RangeID]bool{}
+	for _, replica := range survey.Replicas {
+		id := replica.Range.ID
+		held[id] = true
+		peers := c.names(slices.DeleteFunc(slices.Clone(replica.WaitsFor), func(n cell.NodeID) bool { return n == node }))
+		switch {
+		case slices.Contains(replica.WaitsFor, node):
+			add(codeDistrusted, id, peers, waitsForMetadata)
+		case len(peers) > 0:
+			add(codeDistrusted, id, peers, "waits for "+strings.Join(peers, " and ")+" to show that its disk is not old")
+		case replica.Recovering:
+			add(codeDistrusted, id, nil, "may lack writes that it once had, and waits for a leader to send them")
+		}
+	}
+	for _, p := range m.Ranges {
+		if !held[p.ID] && slices.Contains(nodesOf(p.Voters()), node) {
+			add(codeNoQuorum, p.ID, nil, "has no copy, and would take one from any survivor, which may lack writes")
+			waits[len(waits)-1].DisksLost = true
+		}
+	}
+	return waits
+}
+
+const waitsForMetadata = "has restarted, and waits for the metadata range to confirm that its map is not old"
