@@ -100,10 +100,17 @@ type StreamReport struct {
 	// Watermark is on the home's clocks. A promotion keeps all up to it, or more.
 	Watermark kv.Timestamp `json:"watermark"`
 
-	// Broken says that the home has dropped changes that the stream still needed.
-	// Its standbys stay at the watermark, and can be promoted, until a new stream
-	// has seeded replacements for them all.
+	// Broken says that the home has dropped changes that the stream still needed, or
+	// that one of its ends has lost data. Its standbys stay at the watermark, and can
+	// be promoted, until a new stream has seeded replacements for them all.
 	Broken bool `json:"broken,omitempty"`
+
+	// WentBack says that one end of the stream has lost data that it once had.
+	WentBack bool `json:"went_back,omitempty"`
+
+	// Comparing says that a broken stream has yet to hear from some range of its home, so that
+	// its members may be Ahead without saying so.
+	Comparing bool `json:"comparing,omitempty"`
 
 	// Advancing says that the receiver has brought some copy further within the last StallAfter. A stream with nothing
 	// to copy does not advance either, but its Lag stays short.
@@ -133,6 +140,13 @@ type MemberReport struct {
 
 	Seeded float64 `json:"seeded"`         // From 0 to 1.
 	Lost   bool    `json:"lost,omitempty"` // An incoming copy fell too far behind, and must be given up.
+
+	// Damaged says that some range of the copy has lost writes that it had applied. The copy is no prefix of the
+	// home's log, so it is never Ready, and nobody can tell what it lacks.
+	Damaged bool `json:"damaged,omitempty"`
+
+	// Ahead says where the copy may have writes that its home has lost.
+	Ahead []Straddle `json:"ahead,omitempty"`
 }
 
 // A BriefRequest asks for a Brief.

@@ -75,6 +75,10 @@ type Span struct {
 	Phase    Phase             `json:"phase"`
 	Began    kv.Timestamp      `json:"began,omitempty"` // The epoch, on the directory's wall clock.
 
+	// Handover is the revision in which the last epoch was frozen, if this one began with a move. Every range of
+	// the Home had that revision, and so had those of a Standby that is no Seed.
+	Handover Revision `json:"handover,omitempty"`
+
 	Home Copy `json:"home"`
 
 	// Standby can be promoted at any moment. Incoming is being seeded, to take
@@ -110,6 +114,10 @@ type Remnant struct {
 	// A Stray was the home in a history that the directory forgot, and has no heir.
 	// All that it wrote was dropped.
 	Stray bool `json:"stray,omitempty"`
+
+	// Ahead says that the copy was a follower, and had writes that its home lost. It has no heir and no Cut. Those
+	// writes are among its rows within the Straddles.
+	Ahead bool `json:"ahead,omitempty"`
 }
 
 // A Straddle is an entry that lies beyond a cut while its first writes do not:

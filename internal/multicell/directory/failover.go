@@ -205,6 +205,7 @@ func (d *draft) endFailover(cellName string, expired []fleet.Span, streams []adm
 		retired := fleet.Remnant{Copy: s.Home, Epoch: s.Epoch, Heir: *s.Standby, Failover: id}
 		s.Remnants = append(slices.Clone(s.Remnants), retired)
 		s.Epoch, s.Phase, s.Home, s.Standby, s.Incoming = s.Epoch+1, fleet.Serving, s.Standby.Copy, nil, nil
+		s.Handover = 0
 		d.put(s, "promoted")
 	}
 	for _, s := range d.spans(fencedIn(cellName)) {

@@ -48,6 +48,12 @@ func (d *draft) describeStream(spans []fleet.Span, seen sighting) adminapi.Strea
 	if lag != kv.LagUnknown {
 		status.Lag = new(adminapi.MillisOf(lag))
 	}
+	status.WentBack = report.WentBack
+	status.Damaged = slices.ContainsFunc(spans, func(s fleet.Span) bool { return seen.standing(s, *s.Standby).Damaged })
+	if status.Damaged {
+		status.Loss = nil // Not even a bound that a failover has stored still holds.
+		status.CutOff = time.Time{}
+	}
 	current := lag != kv.LagUnknown && lag < fleet.StallAfter
 	switch {
 	case report.Broken:
@@ -81,6 +87,8 @@ func (d *draft) exposure(spans []fleet.Span, seen sighting) (lag time.Duration, 
 		st := seen.standing(s, *s.Standby)
 		behind, known, upTo := st.stream.Lag, true, st.stream.Watermark
 		switch {
+		case st.Damaged: // It may lack any write, however old.
+			behind, known, upTo = 0, false, 0
 		case !st.Ready: // It may have nothing of this epoch.
 			behind, known = d.reading().Since(d.Notes[s.ID].Began)
 			upTo = s.Began
@@ -168,6 +176,12 @@ func tooMuchLoss(worst adminapi.StreamStatus, allowed time.Duration) error {
 }
 
 func unknownLoss(s adminapi.StreamStatus) error {
+	if s.Damaged {
+		err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss,
+			"%s has lost some of the writes that it had copied, and nobody can tell which", s.Standby)
+		err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)
+		return err.Advise("Wait for %s to return, or accept a copy with gaps with --accept-unknown-loss.", s.Home)
+	}
 	err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss, "nobody can tell how far %s is behind, so --max-loss cannot be checked; it has every write up to %s, by the clocks of %s",
 		s.Standby, s.CutOff.Format(time.RFC3339), s.Home)
 	err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)

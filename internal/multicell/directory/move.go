@@ -170,7 +170,7 @@ func (d *draft) stalled(s fleet.Span, heir fleet.Copy) bool {
 func (d *draft) finishMove(s fleet.Span) {
 	heir, wanted := d.heir(s)
 	switch {
-	case wanted && d.account(s, s.Home.Cell).Drained:
+	case wanted && d.account(s, s.Home.Cell).Drained && d.followersVerified(s):
 		d.handOver(s, heir)
 	case !wanted || d.age(s) >= d.allowance(s):
 		d.amend(s, func(n *note) { n.Setbacks++ })
@@ -181,6 +181,7 @@ func (d *draft) finishMove(s fleet.Span) {
 func (d *draft) handOver(s fleet.Span, heir fleet.Copy) {
 	next := s
 	next.Epoch, next.Phase, next.Home, next.Standby, next.Incoming = s.Epoch+1, fleet.Serving, heir, nil, nil
+	next.Handover = s.Revision
 	if !d.tableOf(s).NoStandby {
 		kept := d.bestLeftover(s, heir)
 		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, heir.Cell, kept.Cell)}

@@ -93,7 +93,10 @@ func (d *draft) cellProblems() (problems []adminapi.Problem) {
 		if d.silence(c.Name) >= liveFor && !d.Confirmed[c.Name] && awaited {
 			problems = append(problems, problem("unconfirmed", "the directory was restarted, and decides nothing that %s could know better about; if it is gone for good, see `cellstone cell vouch`", c.Name))
 		}
-		if len(d.spans(remnantIn(c.Name))) > 0 {
+		if ahead := d.spans(aheadIn(c.Name)); len(ahead) > 0 {
+			const format = "%s may hold writes to table %s that their home has lost; see `cellstone cell salvage %[1]s`"
+			problems = append(problems, problem("unsalvaged", format, c.Name, ahead[0].Table))
+		} else if len(d.spans(remnantIn(c.Name))) > 0 {
 			problems = append(problems, problem("unsalvaged", "%s may hold writes that a failover dropped; see `cellstone cell salvage %[1]s`", c.Name))
 		}
 	}
@@ -103,6 +106,12 @@ func (d *draft) cellProblems() (problems []adminapi.Problem) {
 func streamProblems(streams []adminapi.StreamStatus) (problems []adminapi.Problem) {
 	for _, s := range streams {
 		switch {
+		case s.Damaged:
+			const format = "%s has lost some of the writes that it had copied from %s, and must be seeded again"
+			problems = append(problems, problem("stream_broken", format, s.Standby, s.Home))
+		case s.State == adminapi.StreamBroken && s.WentBack:
+			const format = "%s or %s has gone back to older data, so the standby in %[1]s must be seeded again"
+			problems = append(problems, problem("stream_broken", format, s.Standby, s.Home))
 		case s.Lag == nil:
 			problems = append(problems, problem("lag_unknown", "nobody can tell how far %s is behind %s", s.Standby, s.Home))
 		case s.State == adminapi.StreamBroken:

@@ -155,6 +155,9 @@ func (d *draft) hopeless(s fleet.Span) bool {
 
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
+	if s.Standby == nil {
+		s = d.keepIfAhead(s, s.Incoming)
+	}
 	s.Incoming = nil
 	d.put(s, "seed given up")
 }
@@ -174,10 +177,14 @@ func (d *draft) upgrade(s fleet.Span) {
 			return
 		}
 	}
+	if slices.ContainsFunc(group, d.awaitsComparison) {
+		return
+	}
 	if reseeding(s) && !d.relieve(group) {
 		return
 	}
 	for _, member := range group {
+		member = d.keepIfAhead(member, member.Standby)
 		member.Standby, member.Incoming = due(member.Incoming, false), nil
 		if d.tableOf(member).NoStandby { // It was for a move that a restored directory knows nothing of.
 			member.Standby = nil

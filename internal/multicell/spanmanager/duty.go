@@ -43,9 +43,12 @@ func (e *Envoy) reviewDuties(t *actor.Task) {
 }
 
 func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
-	actor.Each(t, e.copiesHere(s), func(t *actor.Task, c fleet.Copy) { e.assignAll(t, e.assignment(s, c), &herald{span: s}) })
+	e.assignCopies(t, s)
 	if s.Relieved() && s.Standby.Cell == e.config.Name {
 		e.release(t, s.Standby.Stream) // Its receiver vouches for each read, and has now stored the news.
+	}
+	if s.Phase == fleet.Frozen {
+		e.verifyFollowers(t, s)
 	}
 	d.report.Enacted, d.report.Drained = true, s.Phase == fleet.Frozen && s.Home.Cell == e.config.Name
 	e.news++
@@ -55,6 +58,33 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 			cuts := map[fleet.Epoch]fleet.Cut{r.Epoch: cutOf(e.release(t, r.Heir.Stream), s.Bounds(r.Heir.Copy), r.Epoch)}
 			maps.Copy(cuts, d.report.Cuts)
 			d.report.Cuts, e.news = cuts, e.news+1
+		}
+	}
+	e.keepAssigned(t, s)
+}
+
+// reassignEvery is how long a range that has gone back to an older role may keep it. The range serves nobody meanwhile.
+const reassignEvery = 5 * time.Second
+
+// keepAssigned gives a span's ranges their roles again and again. A range loses its role if an operator trusts a disk from
+// before the assignment, and the span manager need not restart for that.
+func (e *Envoy) keepAssigned(t *actor.Task, s fleet.Span) {
+	for {
+		t.Sleep(reassignEvery)
+		e.assignCopies(t, s)
+	}
+}
+
+func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span) {
+	actor.Each(t, e.copiesHere(s), func(t *actor.Task, c fleet.Copy) { e.assignAll(t, e.assignment(s, c), &herald{span: s}) })
+}
+
+// verifyFollowers returns once neither the span's followers in this cell nor its home have lost anything that the other
+// end knows of. A move makes one of them the home and another the standby, so it waits for this.
+func (e *Envoy) verifyFollowers(t *actor.Task, s fleet.Span) {
+	for _, f := range s.Followers() {
+		for f.Cell == e.config.Name && stream.Verify(t, s, f, e.serial, e.fleet) != nil {
+			t.Sleep(5 * retryAfter)
 		}
 	}
 }
@@ -75,6 +105,9 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 	followers := s.Followers()
 	if i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Copy == c }); i >= 0 {
 		a.Role.Mode, a.Role.Source = eval.Following, followers[i].Stream
+	}
+	if c == s.Home || s.Standby != nil && c == s.Standby.Copy && !s.Standby.Seed {
+		a.Handover = s.Handover
 	}
 	if c != s.Home {
 		return a

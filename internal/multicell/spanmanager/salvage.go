@@ -49,7 +49,7 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		w.bounds.First = max(w.bounds.First, cursor.From)
 	}
 	var answer eval.Salvaged
-	cmd := eval.Control{Salvage: &eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Stray: w.Stray, Place: cursor.Place}}.Command(w.bounds, nil)
+	cmd := eval.Control{Salvage: &eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Stray: w.Stray, Ahead: w.Ahead, Place: cursor.Place}}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 	}

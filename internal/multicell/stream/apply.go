@@ -49,6 +49,14 @@ type delivery struct {
 	shipments []*parsed
 }
 
+// newest returns the latest of the home's clocks in the delivery.
+func (d *delivery) newest() (clock kv.Timestamp) {
+	for _, s := range d.shipments {
+		clock = max(clock, s.Meta.Clock)
+	}
+	return clock
+}
+
 type parsed struct {
 	*shipment
 	eval.Effects
@@ -146,17 +154,25 @@ func (r *receiver) deliver(t *actor.Task, d *delivery) {
 // send tries until a part is applied or its copy has been given up. It returns
 // the last position that this has dealt with.
 func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part []byte) keyspace.Position {
-	cmd := eval.Control{Apply: &eval.Apply{Bounds: d.bounds, Epoch: d.epoch, Stream: r.id}}.Command(target, part)
+	after := r.receipts.highest(d.epoch, at(target.Table, target.First)).number
+	cmd := eval.Control{Apply: &eval.Apply{Bounds: d.bounds, Epoch: d.epoch, Stream: r.id, After: max(after, eval.Joined)}}.Command(target, part)
 	warnAt := t.Now() + fleet.StallAfter
 	for ; ; t.Sleep(retryAfter) {
 		var answer eval.Applied
 		_, err := eval.ParseAnswer(t.Exec(r.desk.config.Cell, cmd, actor.Timeout), &answer)
 		r.pace.crowded = r.pace.crowded || answer.Crowded
+		if err == nil && answer.Done {
+			r.receipts.add(receipt{bounds: answer.Bounds, epoch: d.epoch, number: answer.Number, newest: d.newest()})
+		}
 		if err == nil && (answer.Done || answer.Role.Epoch > d.epoch) {
 			return answer.Bounds.Last
 		}
 		if gone, ok := r.desk.abandoned(target, r.record.Value.Serial); ok {
 			return min(gone, d.bounds.Last)
+		}
+		if err == nil && r.lacks(answer, d.epoch, max(after, eval.Joined)) {
+			r.noteLoss(loss{Bounds: answer.Bounds, Epoch: d.epoch, Kind: copyHasGap})
+			return answer.Bounds.Last
 		}
 		if t.Now() >= warnAt {
 			r.log.Warn("the stream is stalled, because a range of the standby does not take its writes",

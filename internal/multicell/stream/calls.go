@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	methodDismiss = "dismiss"
 	methodFresh   = "fresh"
 	methodWake    = "wake"
+	methodVerify  = "verify"
 )
 
 // Methods returns what the Desk's receivers serve.
@@ -27,6 +29,7 @@ func (d *Desk) Methods() actor.Methods {
 		methodDismiss: actor.Typed(d.dismiss),
 		methodWake:    actor.Typed(d.wake),
 		methodFresh:   actor.Typed(d.fresh),
+		methodVerify:  actor.Typed(d.verify),
 	}
 }
 
@@ -54,17 +57,25 @@ func (d *Desk) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 	d.Follow(req.Serial, req.Map)
 	d.witnesses.hear(req.Clocks, t.Now())
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (fleet.StreamReport, error) {
+		if r.hasUnsavedLosses() { // A receiver that has been replaced would take its successor's work for a loss.
+			if err := r.record.Confirm(t); err != nil {
+				return fleet.StreamReport{}, err
+			}
+		}
 		done := r.applied
 		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}
 		report.Lag, report.Marks = r.lag(t), done.Marks
 		report.Advancing = r.advancing(t)
 		report.Buffered = r.buffered()
+		report.WentBack = len(r.losses) > 0
+		report.Comparing = r.comparing()
 		for _, p := range done.Members {
 			if !d.keeps(p.Bounds.Table, p.Bounds.First) || !d.keeps(p.Bounds.Table, p.Bounds.Last) {
 				continue
 			}
 			report.Members = append(report.Members, fleet.MemberReport{
-				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Ready: p.ready(done.Watermark), Seeded: p.seeded(), Lost: p.Lost,
+				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Seeded: p.seeded(), Lost: p.Lost,
+				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
 			})
 		}
 		return report, nil
@@ -87,7 +98,10 @@ func (d *Desk) release(t *actor.Task, req request) ([]End, error) {
 	})
 }
 
-var errBusy = adminapi.Errorf(adminapi.Refused, "stream_busy", "the standby is still applying the stream")
+var (
+	errBusy     = adminapi.Errorf(adminapi.Refused, "stream_busy", "the standby is still applying the stream")
+	errNotReady = adminapi.Errorf(adminapi.Refused, "not_ready", "the standby has not caught up with its stream yet")
+)
 
 // Dismiss deletes the rows of a stream that a map no longer has, and with them
 // all that Release could tell.
@@ -117,6 +131,30 @@ func (d *Desk) dismiss(t *actor.Task, req request) (none struct{}, err error) {
 	return none, record.Delete(t, deletes...)
 }
 
+// Verify checks every range of a span's follower, and of its home, for data that it has lost. It fails if there is any,
+// or if a range does not answer.
+func Verify(t *actor.Task, s fleet.Span, f fleet.Follower, serial uint64, m *fleet.Map) error {
+	req := request{Stream: f.Stream, Serial: serial, Map: m, Copy: f.Table, Epoch: s.Epoch, Position: s.First}
+	_, err := actor.Call[struct{}](t, Address(f.Cell, f.Stream), methodVerify, req, actor.Timeout)
+	return err
+}
+
+func (d *Desk) verify(t *actor.Task, req request) (struct{}, error) {
+	d.Follow(req.Serial, req.Map)
+	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
+		began := t.Now()
+		r.rouse(t)
+		m := r.memberAt(req.Epoch, req.Copy, req.Position)
+		if m == nil || !r.audit(t, m.applied) || !t.Until(actor.Timeout, func() bool { return m.comparedSince(began) }) {
+			return none, errBusy
+		}
+		if r.broken || m.Lost {
+			return none, errNotReady
+		}
+		return none, r.record.Confirm(t)
+	})
+}
+
 // Wake tells a follower's stream that its home has been written to.
 func Wake(t *actor.Task, f fleet.Follower) {
 	actor.Call[struct{}](t, Address(f.Cell, f.Stream), methodWake, request{Stream: f.Stream}, restInterval)
@@ -135,6 +173,9 @@ func (d *Desk) wake(t *actor.Task, req request) (struct{}, error) {
 type Freshness struct {
 	Watermark kv.Timestamp  `json:"watermark"`
 	Lag       time.Duration `json:"lag_ns"` // Or kv.LagUnknown.
+
+	// Through is how far the range at the position had come. If a read then finds less, the range has gone back.
+	Through kv.Timestamp `json:"through,omitempty"`
 }
 
 // Fresh returns once a copy holds all that any copy in its stream showed before
@@ -151,7 +192,17 @@ func (d *Desk) fresh(t *actor.Task, req request) (Freshness, error) {
 		if r.rouse(t); resting && req.MaxLag > 0 {
 			t.Until(congested, func() bool { return r.fresh.known && r.lag(t) <= req.MaxLag })
 		}
-		if err := r.record.Confirm(t); err != nil {
+		// The range that will be read is checked now, because the last audit may be from before it lost data.
+		var held eval.Applied
+		audited := false
+		auditing := t.Go(func(t *actor.Task) {
+			if m := r.memberAt(req.Epoch, req.Copy, req.Position); m != nil && m.applied.joined() {
+				held, audited = r.auditPiece(t, m.applied, at(req.Copy, req.Position))
+			}
+		})
+		err := r.record.Confirm(t)
+		t.Until(actor.Forever, auditing.Ended)
+		if err != nil {
 			return Freshness{}, err
 		}
 		begun := r.begun
@@ -159,11 +210,11 @@ func (d *Desk) fresh(t *actor.Task, req request) (Freshness, error) {
 			return Freshness{}, errBusy
 		}
 		done := r.applied
-		if !d.keeps(req.Copy, req.Position) || !slices.ContainsFunc(done.Members, func(p progress) bool {
-			return p.Epoch == req.Epoch && p.Bounds.Contains(req.Copy, req.Position) && p.ready(done.Watermark) && !p.Relieved
+		if !audited || !d.keeps(req.Copy, req.Position) || !slices.ContainsFunc(done.Members, func(p progress) bool {
+			return p.Epoch == req.Epoch && p.Bounds.Contains(req.Copy, req.Position) && p.ready(done.Watermark) && !p.Relieved && !r.damaged(p)
 		}) {
-			return Freshness{}, adminapi.Errorf(adminapi.Refused, "not_ready", "the standby has not caught up with its stream yet")
+			return Freshness{}, errNotReady
 		}
-		return Freshness{Watermark: done.Complete, Lag: r.lag(t)}, nil
+		return Freshness{Watermark: done.Complete, Lag: r.lag(t), Through: held.Through}, nil
 	})
 }

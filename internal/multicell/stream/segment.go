@@ -71,7 +71,7 @@ func (r *receiver) cut(next *head) (shipments []shipment) {
 	}
 	slices.SortStableFunc(shipments, byTime)
 	for i := range shipments {
-		next.Number++
+		next.Number = max(next.Number, eval.Joined) + 1
 		shipments[i].number = next.Number
 	}
 	next.Watermark, next.Complete = max(next.Watermark, through), max(next.Complete, complete(active, through))

@@ -64,6 +64,11 @@ type StreamStatus struct {
 	// A failover keeps every write up to CutOff, which is on the home's clocks.
 	CutOff time.Time `json:"cut_off,omitzero"`
 
+	// WentBack says that the stream broke because one of its ends has lost data. Damaged says that a standby has lost
+	// some of its writes and kept later ones, so that it has no Lag, no Loss and no CutOff.
+	WentBack bool `json:"went_back,omitempty"`
+	Damaged  bool `json:"damaged,omitempty"`
+
 	Bytes uint64 `json:"bytes"` // Received since the receiver started, compressed.
 }
 

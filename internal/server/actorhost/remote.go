@@ -45,6 +45,9 @@ func (l *Liaison) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	if fleet.Epoch(result.Epoch) != span.Epoch {
 		return kv.Result{Code: kv.NotHome}
 	}
+	if result.Clock < fresh.Through {
+		return kv.Failure(kv.NoQuorum, "the standby has lost writes that it had copied")
+	}
 	result.Clock, result.Lag = max(result.Clock, fresh.Watermark), fresh.Lag
 	return result
 }

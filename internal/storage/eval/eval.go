@@ -92,6 +92,8 @@ type Evaluator struct {
 	crowded  bool
 	round    time.Duration
 
+	inherited [2]Follower // The outbox's, as this tenure began.
+
 	backlogShare uint64 // See SetBacklogShare.
 	largeEntries largeEntries
 
@@ -123,6 +125,7 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		batch:  Effects{Meta: meta},
 
 		lastSlowed:   meta.Time, // The last leader may have slowed it.
+		inherited:    meta.Span.Outbox.Followers,
 		largeEntries: inheritedLargeEntries(&meta.Span.Outbox),
 	}
 }

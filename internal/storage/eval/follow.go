@@ -13,7 +13,17 @@ type Apply struct {
 	Bounds keyspace.Bounds // The shipments hold all that the stream has within these.
 	Epoch  fleet.Epoch
 	Stream fleet.StreamID
+
+	// After is the number of a shipment that the range is known to have applied. A range that lacks it has lost data,
+	// and takes nothing more, since a later number would hide the gap.
+	After uint64 `json:",omitempty"`
+
+	// Join gives the number Joined to a range that has had no shipment yet.
+	Join bool `json:",omitempty"`
 }
+
+// Joined is the number of a range that is part of its stream, and has had no shipment. Those of shipments are higher.
+const Joined = 1
 
 // Applied answers an Apply.
 type Applied struct {
@@ -23,6 +33,10 @@ type Applied struct {
 	// Done says that the range now has every shipment. If not, it has another role, or reaches beyond the bounds,
 	// or its batch had no room for them all. The sender tries again, and the range skips those that it has.
 	Done bool
+
+	Number     uint64       `json:",omitempty"` // Of the last shipment that it has applied.
+	Through    kv.Timestamp `json:",omitempty"` // That shipment's time.
+	Incomplete bool         `json:",omitempty"` // See Span.
 
 	Crowded bool `json:",omitempty"`
 }
@@ -50,8 +64,12 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 	}
 	span := &e.batch.Meta.Span
 	answer := Applied{Bounds: e.bounds, Role: span.Role, Crowded: e.crowded}
-	answer.Done = span.Role.Mode == Following && span.Role.Epoch == a.Epoch && span.Role.Source == a.Stream &&
+	answer.Done = span.Role.Follows(a.Epoch, a.Stream) && !span.Incomplete && span.Applied >= a.After &&
 		a.Bounds.First <= e.bounds.First && e.bounds.Last <= a.Bounds.Last
+	if answer.Done && a.Join && span.Applied == 0 {
+		span.Applied = Joined
+		e.stamp = true
+	}
 	for i := range shipments {
 		s := &shipments[i]
 		if !answer.Done || s.number <= span.Applied {
@@ -66,6 +84,9 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 		span.Through = max(span.Through, s.at)
 		e.stamp = true
 	}
+	answer.Number = span.Applied
+	answer.Through = span.Through
+	answer.Incomplete = span.Incomplete
 	return answer, nil
 }
 

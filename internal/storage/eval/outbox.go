@@ -30,7 +30,20 @@ type Follower struct {
 	Copied    kv.Timestamp     // It needs no entry up to this.
 	Confirmed kv.Timestamp     // It has all that its stream's home acknowledged before this Time.
 	Lost      bool             // Entries that it needed are gone.
+
+	// These let the two ends of a stream notice that one of them has lost data; see stream/history.go.
+	Sent     kv.Timestamp // No answer to its pulls has reached beyond this. It is stored before the answer leaves.
+	Reported bool         // Copied is what the follower has reported, and not merely where it started.
+	Ahead    bool         // It has been given more than Sent, so this range has lost part of its log.
 }
+
+// The flags of an encoded Follower.
+const (
+	followerLost = 1 << iota
+	followerReported
+	followerAhead
+	followerFlags = 1<<iota - 1
+)
 
 func newOutbox(now kv.Timestamp) Outbox { return Outbox{Start: now - 1, Floor: now - 1} }
 
@@ -179,7 +192,10 @@ func (e *Evaluator) Brake() time.Duration {
 
 func appendOutbox(b []byte, o *Outbox) []byte {
 	for _, f := range o.Followers {
-		b = codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendUint(b, f.Copy), f.Copied), f.Confirmed), f.Lost)
+		b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, f.Copy), f.Copied), f.Confirmed)
+		b = codec.AppendUint(b,
+			codec.Flag(f.Lost, followerLost)|codec.Flag(f.Reported, followerReported)|codec.Flag(f.Ahead, followerAhead))
+		b = codec.AppendInt(b, f.Sent-f.Copied) // The two are close, so the difference is short.
 	}
 	for _, t := range [...]kv.Timestamp{o.Start, o.Floor, o.Last, o.Since} {
 		b = codec.AppendInt(b, t)
@@ -189,9 +205,15 @@ func appendOutbox(b []byte, o *Outbox) []byte {
 
 func readOutbox(r *codec.Reader) (o Outbox) {
 	for i := range o.Followers {
-		o.Followers[i] = Follower{
-			Copy: keyspace.TableID(r.UintUpTo(math.MaxUint32)), Copied: kv.Timestamp(r.Int()), Confirmed: kv.Timestamp(r.Int()), Lost: r.Bool(),
-		}
+		f := &o.Followers[i]
+		f.Copy = keyspace.TableID(r.UintUpTo(math.MaxUint32))
+		f.Copied = kv.Timestamp(r.Int())
+		f.Confirmed = kv.Timestamp(r.Int())
+		flags := r.UintUpTo(followerFlags)
+		f.Lost = flags&followerLost != 0
+		f.Reported = flags&followerReported != 0
+		f.Ahead = flags&followerAhead != 0
+		f.Sent = f.Copied + kv.Timestamp(r.Int())
 	}
 	for _, t := range [...]*kv.Timestamp{&o.Start, &o.Floor, &o.Last, &o.Since} {
 		*t = kv.Timestamp(r.Int())

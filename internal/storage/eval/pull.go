@@ -29,6 +29,9 @@ type Pull struct {
 	// several pulls can be on their way at once.
 	Onward bool `json:",omitempty"`
 
+	// CompareOnly asks for no entries, and acknowledges none. The answer still says whether either end has lost data.
+	CompareOnly bool `json:",omitempty"`
+
 	// Close asks the range to promise, through its log, that it will stamp nothing
 	// at or before its present clock, which is first raised to AtLeast.
 	Close   bool         `json:",omitempty"`
@@ -41,6 +44,9 @@ type Pull struct {
 
 	// Now is the cell time at the follower. See leadForStandby.
 	Now kv.Timestamp `json:",omitempty"`
+
+	// Covers is where Copied and Confirmed hold, if that is more than Bounds. A range takes them only for all of itself.
+	Covers *keyspace.Bounds `json:",omitempty"`
 
 	// Page also asks for a page of rows and retry records, from Place on, to seed
 	// the follower with.
@@ -58,6 +64,13 @@ type Pulled struct {
 	Round   time.Duration   `json:",omitempty"` // See SetRound.
 	Ready   bool            // The range is a home that knows the follower.
 	Census  fleet.Census    `json:",omitempty"`
+
+	// Ahead and Sent are the Follower's, and Copied is too if it was Reported. Inherited is what Sent was when this
+	// Tenure began. A follower that is Ahead is given no entries.
+	Ahead     bool         `json:",omitempty"`
+	Sent      kv.Timestamp `json:",omitempty"`
+	Inherited kv.Timestamp `json:",omitempty"`
+	Copied    kv.Timestamp `json:",omitempty"`
 
 	// It has no other entry or version in (From, To], nor ever will. From is zero
 	// if the follower needs nothing earlier.
@@ -107,7 +120,10 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	if mode := span.Role.Mode; f == nil || span.Role.Epoch != p.Epoch || mode != Home && mode != Frozen {
 		return answer, nil, nil
 	}
-	if answer.Ready, answer.Lost = true, f.Lost; f.Lost {
+	answer.Ready = true
+	answer.Lost = f.Lost
+	e.compare(f, p, &answer)
+	if f.Lost || f.Ahead || p.CompareOnly {
 		return answer, nil, nil
 	}
 	if err := e.acknowledge(f, p); err != nil {
@@ -123,11 +139,18 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 		answer.From = 0
 	}
 	closed := e.close(p)
+	if !e.stamp && p.Page == nil && f.Sent != 0 && span.Outbox.Last <= f.Sent {
+		closed = min(closed, f.Sent) // Raising Sent takes an entry, and a stream at rest must not make its home write.
+	}
 	shipments, err = e.shipments(p, after, closed, &answer)
 	if err != nil {
 		return answer, nil, err
 	}
 	e.feeds[key] = answer.To
+	if answer.To > f.Sent {
+		f.Sent = answer.To
+		e.stamp = true
+	}
 
 	// The store must hold all that came before the follower's first entry.
 	storeIsCurrent := e.view.stored > f.Copied || e.view.lastWrite <= e.view.stored && e.size == 0
@@ -137,6 +160,25 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 		answer.Paged = true
 	}
 	return answer, Deflate(shipments), err
+}
+
+// compare notices a follower that has more than this range ever sent it, and tells the follower what it needs to
+// notice a loss of its own.
+func (e *Evaluator) compare(f *Follower, p Pull, answer *Pulled) {
+	if p.After > f.Sent && !f.Ahead {
+		f.Ahead = true
+		e.stamp = true
+	}
+	answer.Ahead = f.Ahead
+	answer.Sent = f.Sent
+	if f.Reported {
+		answer.Copied = f.Copied
+	}
+	for _, inherited := range e.inherited {
+		if inherited.Copy == f.Copy {
+			answer.Inherited = inherited.Sent
+		}
+	}
 }
 
 // Wakes reports whether the open batch has something for a stream that is at
@@ -157,7 +199,8 @@ type confirmation struct {
 func (e *Evaluator) acknowledge(f *Follower, p Pull) error {
 	meta := &e.batch.Meta
 	o := &meta.Span.Outbox
-	if p.Bounds.First <= e.bounds.First && e.bounds.Last <= p.Bounds.Last {
+	if covered := cmp.Or(p.Covers, &p.Bounds); covered.First <= e.bounds.First && e.bounds.Last <= covered.Last {
+		f.Reported = f.Reported || p.Copied > f.Copied
 		f.Copied, f.Confirmed = max(f.Copied, p.Copied), max(f.Confirmed, min(p.Confirmed, meta.Time))
 		if p.Tenure == e.opened && p.Confirmed != 0 && f == &o.Followers[0] {
 			e.vouched = confirmation{f.Copy, p.Confirmed}

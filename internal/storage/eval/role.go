@@ -38,6 +38,11 @@ func (r Role) Compare(other Role) int {
 	return cmp.Or(cmp.Compare(r.Revision.Era(), other.Revision.Era()), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Revision, other.Revision))
 }
 
+// Follows reports whether the role is to take an epoch's writes from a stream.
+func (r Role) Follows(epoch fleet.Epoch, stream fleet.StreamID) bool {
+	return r.Mode == Following && r.Epoch == epoch && r.Source == stream
+}
+
 // Span is the state that a range has because it is part of a span's copy.
 type Span struct {
 	Role   Role
@@ -48,16 +53,22 @@ type Span struct {
 	// Of a follower: the number and the time of the last shipment applied.
 	Applied uint64
 	Through kv.Timestamp
+
+	// Incomplete says that a follower had lost the end of the last epoch when it began this one; see Assign.Handover.
+	Incomplete bool
 }
 
-// These are added to an encoded Mode, to say what follows it.
+// These are added to an encoded Mode, to say what follows it, and whether the range is Incomplete.
 const (
 	withCensus Mode = 8
 	withCut    Mode = 16
+	incomplete Mode = 32
+	modeFlags       = withCensus | withCut | incomplete
 )
 
 func appendSpan(b []byte, s *Span) []byte {
-	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut)))
+	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut))|
+		codec.Flag(s.Incomplete, uint64(incomplete)))
 	if s.Census != 0 {
 		b = codec.AppendUint(b, s.Census)
 	}
@@ -73,14 +84,15 @@ func appendSpan(b []byte, s *Span) []byte {
 }
 
 func readSpan(r *codec.Reader) (s Span) {
-	mode := Mode(r.UintUpTo(uint64(Retired | withCensus | withCut)))
+	mode := Mode(r.UintUpTo(uint64(Retired | modeFlags)))
+	s.Incomplete = mode&incomplete != 0
 	if mode&withCensus != 0 {
 		s.Census = fleet.Census(r.Uint())
 	}
 	if mode&withCut != 0 {
 		s.Cut = readCut(r)
 	}
-	if s.Role.Mode = min(mode&^(withCensus|withCut), Retired); s.Role.Mode == Unassigned {
+	if s.Role.Mode = min(mode&^modeFlags, Retired); s.Role.Mode == Unassigned {
 		return s
 	}
 	s.Role.Epoch, s.Role.Revision, s.Role.Source = fleet.Epoch(r.Uint()), fleet.Revision(r.Uint()), fleet.StreamID(r.UintUpTo(math.MaxUint32))
@@ -100,6 +112,10 @@ type Assign struct {
 	// Released is a following role whose stream has been applied to its end. A
 	// follower takes no other part before that.
 	Released Role
+
+	// Handover is the span's fleet.Span.Handover, for a copy that took part in that move, or else zero. A range that
+	// begins the epoch without having had that revision has gone back to an older state since the move.
+	Handover fleet.Revision `json:",omitempty"`
 
 	// Census raises the range's own, whatever becomes of the role. Unannounced keeps
 	// it from beginning an epoch, because the rest of its stream has yet to get one.
@@ -125,7 +141,9 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		e.batch.Meta.Clock++
 		e.stamp = true
 		e.graves = graves{floor: e.batch.Meta.Clock} // A seed brings no word of what was deleted before it.
-		if a.Role.Epoch != span.Role.Epoch && a.Role.Mode != Retired {
+		begins := a.Role.Epoch != span.Role.Epoch && a.Role.Mode != Retired
+		wentBack := begins && a.Handover != 0 && span.Role.Compare(Role{Epoch: a.Role.Epoch - 1, Revision: a.Handover}) < 0
+		if begins {
 			e.dropCut()
 			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census}
 			e.largeEntries = nil // They were the old outbox's.
@@ -133,6 +151,11 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		}
 		if span.Role = a.Role; a.Role.Mode != Retired {
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
+		}
+		if wentBack && a.Role.Mode == Following {
+			span.Incomplete = true
+		} else if wentBack && span.Outbox.protected() {
+			span.Outbox.Followers[0].Ahead = true
 		}
 	}
 	drained := span.Role.Mode == Frozen && !e.batch.Ship && span.Outbox.drained()

@@ -15,6 +15,7 @@ type Salvage struct {
 	Cut       kv.Timestamp
 	Straddles []fleet.Straddle
 	Stray     bool   // It may have had no follower to keep an outbox for.
+	Ahead     bool   // It was a follower, and only its rows within the Straddles are wanted.
 	Place     []byte // From the last page.
 }
 
@@ -52,7 +53,10 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if s.Stray {
 		floor = e.batch.Meta.Clock
 	}
-	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut}
+	if s.Ahead {
+		cut, floor = kv.MaxTimestamp, kv.MaxTimestamp
+	}
+	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut || s.Ahead}
 	place := codec.NewReader(s.Place)
 	switch {
 	case !answer.Retired:

@@ -263,7 +263,7 @@ func TestTheLargestEntryReachesAStandbyThatIsBeingBackfilled(t *testing.T) {
 	home := withLargestRows(t, 4)
 	home.write("{s}", noise(0, kv.MaxValueSize-2*kv.MaxKeySize))
 	before := home.writeLargestEntry()
-	answer, entries := home.pullAsIs(eval.Pull{After: before, Limit: 1 << 20, Page: &wholeCopy})
+	answer, entries := home.pullAsIs(eval.Pull{Copied: before, Limit: 1 << 20, Page: &wholeCopy})
 	if len(entries) != 1 || answer.Paged {
 		t.Fatalf("got %d entries, and Paged is %v", len(entries), answer.Paged)
 	}
@@ -323,7 +323,7 @@ func TestABackfillPagesThroughLargeDedupRecordsOfOneMoment(t *testing.T) {
 		r.batch(cmd)
 	}
 	seen := map[kv.RequestID]bool{}
-	for p := (eval.Pull{After: r.state.Meta.Clock, Limit: 1 << 20, Page: &wholeCopy}); ; {
+	for p := (eval.Pull{Copied: r.state.Meta.Clock, Limit: 1 << 20, Page: &wholeCopy}); ; {
 		answer, pages := r.pullAsIs(p)
 		var page eval.Effects
 		if r.must(page.Parse(pages[0])); len(pages[0]) > eval.MaxPageSize {

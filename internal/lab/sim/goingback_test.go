@@ -1,0 +1,388 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these runs one cell loses data: all its disks are put back, or an operator trusts a disk that was behind. That is
+// beyond what is assumed of the cell, so the usual shoppers and their checks cannot be used. An orderLog takes their place,
+// and checks that the loss stays within that cell.
+
+const quickGoingBackSeeds = 16
+
+func TestFleetSeedsInWhichACellGoesBack(t *testing.T) {
+	leaveToFullRun(t)
+	sweep(t, runGoingBack, seedsToRun(quickGoingBackSeeds), 0, nil)
+}
+
+func runGoingBack(seed uint64, trace io.Writer) Outcome {
+	w := newWorld(seed, trace)
+	settings := plainFleet()
+	settings.cells = pick(w.dice, 2, 3)
+	settings.cell.nodes = pick(w.dice, 3, 6)
+	settings.farDelay = pick(w.dice, 2*ms, 40*ms, 100*ms)
+	settings.unruliness = pick(w.dice, 0, 0, 0.02)
+	return playFleet(w, settings, func(g *globe) {
+		victim := pick(g.dice, g.cells...)
+		orders := newOrderLog(g, victim)
+		orders.keepBusy(pick(g.dice, 20*ms, 200*ms, time.Second))
+		g.routes.unruliness = settings.unruliness
+		others := &fate{globe: g, longest: 4 * time.Second}
+		meddle := func() {
+			if g.chance(0.5) {
+				pick(g.dice, (*fate).splitRange, (*fate).cutPair, (*fate).slow, (*fate).drain)(others, pick(g.dice, g.cells...))
+			}
+			g.wait(g.between(0, 4*time.Second))
+		}
+
+		meddle()
+		var goBack func()
+		if victim.buryRanges(); g.chance(0.5) {
+			goBack = victim.prepareRestore()
+		} else {
+			goBack = victim.prepareTrust(pick(g.dice, victim.ranges.all[1:]...))
+		}
+		meddle()
+		orders.quiet = g.chance(0.3) // Later writes must not be needed to notice the loss.
+		g.wait(g.between(0, 2*time.Second))
+		goBack()
+		meddle()
+		if g.chance(0.7) {
+			others.drain(pick(g.dice, g.cells...))
+		}
+		g.wait(20 * time.Second)
+		others.over = true
+		orders.check()
+	})
+}
+
+// prepareRestore copies all the cell's disks, and returns the function that puts them back.
+func (s *site) prepareRestore() (goBack func()) {
+	disks := s.backUp()
+	return func() {
+		s.restore(disks)
+		s.calm()
+	}
+}
+
+// prepareTrust stops one of a range's three machines, so that it falls behind. It returns the function that takes the
+// disks of the other two, and has an operator trust what is left. In a larger cell, only some ranges go back.
+func (s *site) prepareTrust(h *history) (goBack func()) {
+	var holders []*machine
+	for _, id := range h.Members() {
+		holders = append(holders, s.machine(id.Node()))
+	}
+	holders[0].kill()
+	s.unguided = true // A repair would leave replicas of the lost future behind, and the observer compares those.
+	return func() {
+		for _, m := range holders[1:3] {
+			m.wipe()
+			m.boots += 2 // No frame of the lost future gets through.
+		}
+		s.forgetHistory()
+		s.calm()
+		for _, delay := range []time.Duration{3 * time.Second, 6 * time.Second} {
+			s.after(delay, func() {
+				for _, m := range s.those((*machine).up) {
+					m.process.post(m.process.host.Trust)
+				}
+				s.unguided = false
+			})
+		}
+	}
+}
+
+// forgetHistory makes the observer forget what it has seen of the cell, some of which no longer holds.
+func (s *site) forgetHistory() {
+	latest := *s.latest
+	latest.Version = 0
+	s.latest, s.ranges, s.wiretap = &latest, newRanges(s), newWiretap(s)
+	for _, m := range s.those((*machine).up) {
+		m.process.guard(func() { s.ranges.observe(m, m.process.host.Survey()) })
+	}
+}
+
+// An orderLog writes each key once, and remembers the acknowledgments.
+type orderLog struct {
+	*globe
+	victim  *site
+	placed  []*placedOrder
+	quiet   bool // It places no more orders.
+	checked bool
+}
+
+type placedOrder struct {
+	key    []byte
+	home   string
+	waited bool // For the standby.
+	acked  time.Duration
+}
+
+func newOrderLog(g *globe, victim *site) *orderLog { return &orderLog{globe: g, victim: victim} }
+
+func (l *orderLog) spanOf(key []byte) fleet.Span {
+	p := keyspace.PositionOf(key)
+	return l.chronicle.Map.Spans[slices.IndexFunc(l.chronicle.Map.Spans, func(s fleet.Span) bool {
+		return s.Table == plainTable.Name && s.First <= p && p <= s.Last
+	})]
+}
+
+func (l *orderLog) send(to fleet.Copy, cmd kv.Command, then func(kv.Result)) {
+	cmd.Table = to.Table
+	s := l.site(to.Cell)
+	m := s.anyMachine()
+	if h := s.rangeAt(to.Table, cmd.Position()); h != nil && !cmd.Remote {
+		m = s.leaderOf(h)
+	}
+	if m.up() {
+		m.process.desk.submit(cmd, func() func(kv.Result) { return then })
+	}
+}
+
+// place sends an order once.
+func (l *orderLog) place(key string, waited bool) {
+	home := l.spanOf([]byte(key)).Home
+	o := &placedOrder{key: []byte(key), home: home.Cell, waited: waited}
+	l.send(home, kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: o.key, Value: o.key}}, WaitRemote: waited}, func(result kv.Result) {
+		if result.Code == kv.OK {
+			o.acked = l.now
+			l.placed = append(l.placed, o)
+		}
+	})
+}
+
+func (l *orderLog) keepBusy(mean time.Duration) {
+	count := 0
+	l.every(mean, func() bool {
+		if count++; !l.quiet {
+			l.place(fmt.Sprint("order-", count), l.chance(0.5))
+		}
+		return !l.quiet
+	})
+	l.every(100*ms, func() bool {
+		if len(l.placed) > 0 {
+			l.readRemotely(pick(l.dice, l.placed...))
+		}
+		return !l.checked
+	})
+}
+
+// readRemotely fails if a standby lacks an order, and yet states a lag that is shorter than the order's age.
+func (l *orderLog) readRemotely(o *placedOrder) {
+	s, sent := l.spanOf(o.key), l.now
+	if s.Standby == nil || s.Home.Cell == l.victim.name || o.home == l.victim.name || s.Epoch > 1 {
+		return // The home itself may have lost it.
+	}
+	l.send(s.Standby.Copy, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: o.key}}, Remote: true}, func(result kv.Result) {
+		if result.Code == kv.OK && !result.Items[0].Found && result.Lag != kv.LagUnknown && o.acked < sent-result.Lag {
+			l.failf("%s lacks %s, which is %v old, and states a lag of %v", s.Standby.Cell, o.key, sent-o.acked, result.Lag)
+		}
+	})
+}
+
+// check heals the fleet. Every order must then be at its home, or be listed by a salvage. Only those that the victim
+// acknowledged by itself are excused. The end of the run compares each standby with its home.
+func (l *orderLog) check() {
+	l.quiet = true
+	defer func() { l.checked = true }()
+	l.heal()
+	for _, s := range l.cells {
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: s.name})
+	}
+	l.wait(5 * time.Second)
+	l.settle()
+	salvaged := l.salvageable()
+	homes := map[fleet.SpanID]map[string]string{}
+	for _, o := range l.placed {
+		s := l.spanOf(o.key)
+		if homes[s.ID] == nil {
+			homes[s.ID] = l.rows(s, s.Home)
+		}
+		_, kept := homes[s.ID][string(o.key)]
+		excused := o.home == l.victim.name && !o.waited
+		wasInVictim := o.home == l.victim.name || s.Epoch > 1
+		l.must(kept || excused || wasInVictim && salvaged[string(o.key)],
+			"%s, which %s acknowledged at %v, is lost since %s went back", o.key, o.home, o.acked, l.victim.name)
+	}
+}
+
+// salvageable returns the keys that the cells list as dropped.
+func (l *orderLog) salvageable() map[string]bool {
+	keys := map[string]bool{}
+	for _, s := range l.cells {
+		for cursor := new(fleet.SalvageCursor); cursor != nil; {
+			l.await("the salvage of "+s.name, func() error {
+				page, err := ask[fleet.SalvagePage](s, fleet.MethodSalvage, cursor)
+				if err != nil {
+					return err
+				}
+				for _, w := range page.Writes {
+					keys[string(w.Key)] = true
+				}
+				cursor = page.Next
+				return nil
+			})
+		}
+	}
+	return keys
+}
+
+// tellOfGoingBack tells a story of a fleet with no shoppers.
+func tellOfGoingBack(t *testing.T, nodes int, story func(l *orderLog, home, standby *site)) {
+	leaveToFullRun(t)
+	t.Parallel()
+	settings := plainFleet()
+	settings.cells = 2
+	settings.cell.nodes = nodes
+	first, count := *firstSeed, seedsToRun(fleetTellings)
+	for seed := first; seed < first+count; seed++ {
+		outcome := playFleet(newWorld(seed, openTrace(t)), settings, func(g *globe) {
+			l := newOrderLog(g, nil)
+			s := l.spanOf([]byte(watchedOrder))
+			story(l, g.site(s.Home.Cell), g.site(s.Standby.Cell))
+			l.check()
+		})
+		if outcome.Failure != nil {
+			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
+		}
+	}
+}
+
+const watchedOrder = "{watched}order"
+
+// placeAndWait places an order beside the watched one, and returns a while after the standby has it.
+func (l *orderLog) placeAndWait(name string) {
+	before := len(l.placed)
+	l.await("placing an order", func() error {
+		l.place(watchedOrder+name, true)
+		if !l.until(4*time.Second, func() bool { return len(l.placed) > before }) {
+			return errors.New("it was not acknowledged")
+		}
+		return nil
+	})
+	l.wait(2 * time.Second)
+}
+
+// rangeOf returns the range of a copy that holds the watched order.
+func (l *orderLog) rangeOf(c fleet.Copy) *history {
+	return l.site(c.Cell).rangeAt(c.Table, keyspace.PositionOf([]byte(watchedOrder)))
+}
+
+func (l *orderLog) drain(s *site) {
+	l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: s.name})
+	moved := l.until(fleetPatience, func() bool { return l.spanOf([]byte(watchedOrder)).Home.Cell != s.name })
+	l.must(moved, "the span did not leave %s", s.name)
+}
+
+// The drain begins at once, so it must not count on the loss having been noticed.
+func TestStoryADrainLosesNothingToAStandbyThatWasRestored(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		goBack := standby.prepareRestore()
+		l.placeAndWait("1")
+		goBack()
+		l.drain(home)
+		l.mustBeAtHome(watchedOrder + "1")
+	})
+}
+
+func (l *orderLog) mustBeAtHome(key string) {
+	l.wait(time.Second)
+	s := l.spanOf([]byte(key))
+	_, found := l.rows(s, s.Home)[key]
+	l.must(found, "%s lacks %s", s.Home.Cell, key)
+}
+
+// In a cell of six, a range of the copy can go back while the receiver's head does not. No later write reaches that range.
+func TestStoryADrainLosesNothingToAStandbyWithAGap(t *testing.T) {
+	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		goBack := standby.prepareTrust(l.rangeOf(l.spanOf([]byte(watchedOrder)).Standby.Copy))
+		l.placeAndWait("1")
+		goBack()
+		l.drain(home)
+		l.mustBeAtHome(watchedOrder + "1")
+	})
+}
+
+// The home is out of reach, so only the standby's own cell can tell that the copy has a gap.
+func TestStoryAStandbyWithAGapIsNotReadAndStatesNoLoss(t *testing.T) {
+	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		damaged := l.spanOf([]byte(watchedOrder)).Standby.Copy
+		goBack := standby.prepareTrust(l.rangeOf(damaged))
+		l.placeAndWait("1")
+		l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		goBack()
+		l.wait(10 * time.Second)
+
+		read := kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: l.placed[0].key}}, Remote: true}
+		l.send(damaged, read, func(result kv.Result) {
+			if result.Code == kv.OK {
+				l.failf("a copy with a gap answered a read")
+			}
+		})
+		_, err := l.operator.failOverNow(home, anyLoss)
+		refusal, _ := errors.AsType[*adminapi.Error](err)
+		l.must(refusal != nil && refusal.Code == adminapi.CodeUnknownLoss, "a failover to a copy with a gap ended in %v", err)
+	})
+}
+
+// The home takes a new write before it hears from the standby, so its clock is past all that the standby has.
+func TestStoryWhatARestoredHomeHasLostIsKeptForASalvage(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		goBack := home.prepareRestore()
+		l.placeAndWait("2")
+		cut := l.routes.cut(l.routes.bothWays(home, standby))
+		goBack()
+		l.wait(5 * time.Second)
+		l.place(watchedOrder+"3", false)
+		l.must(l.until(patience, func() bool { return len(l.placed) == 3 }), "the restored home took no write")
+		l.routes.mend(cut)
+		l.wait(5 * time.Second)
+		l.settle()
+
+		listed := l.salvageable()
+		l.must(len(listed) == 1 && listed[watchedOrder+"2"], "the salvage lists %v", listed)
+		l.mustBeAtHome(watchedOrder + "3")
+		o, err := ask[directory.Overview](l.directory, directory.MethodOverview, nil)
+		unsalvaged := func(p adminapi.Problem) bool { return p.Code == "unsalvaged" }
+		l.must(err == nil && slices.ContainsFunc(o.Problems, unsalvaged), "status has the problems %v: %v", o.Problems, err)
+	})
+}
+
+// A cell goes back to before a move, and no pull of the new epoch has been answered. So neither end has a mark of that epoch.
+func TestStoryACellThatGoesBackToBeforeAMoveIsNoticed(t *testing.T) {
+	for _, part := range []string{"new home", "old home"} {
+		t.Run(part, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = map[string]*site{"new home": standby, "old home": home}[part]
+				heir := l.spanOf([]byte(watchedOrder)).Standby.Table
+				goBack := l.victim.prepareRestore()
+				l.placeAndWait("1")
+				l.routes.detained = func(p *parcel) bool {
+					return p.cmd.Table == heir && bytes.Contains(p.cmd.Ops[0].Value, []byte(`{"Pull"`))
+				}
+				l.drain(home)
+				l.wait(time.Second)
+				goBack()
+				l.wait(2 * time.Second)
+				l.routes.detained = nil
+			})
+		})
+	}
+}

@@ -1,0 +1,262 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+// A stream carries only changes, so it is right only while each end still has all that it once had. A range can go back
+// to an older state: its cell is restored from old disks, or an operator trusts a replica that was behind. Unnoticed, that
+// would leave a gap in a standby that reports no lag, and the next drain would make that copy the home.
+// See journal/760-copies-that-went-back.md.
+//
+// Three kinds of range hold a stream's state: the home's, the copy's, and the one with the receiver's head. Any of them
+// can go back alone, so each is checked against a mark that another keeps.
+//
+//   - A home's range stores how far it has answered each follower (eval.Follower.Sent). Only pulls raise that mark, so
+//     new writes cannot hide a loss. A follower that has more shows that the home has gone back.
+//   - A home's range also stores how far the follower has said that it has come. A head with less has gone back.
+//   - The head stores a receipt for each range of the copy, with the number of its last shipment. A range with a lower
+//     number has gone back. A range with a number that the head has not given out shows that the head has.
+//
+// Every pull compares the first two marks, and every delivery the third. A range with no deliveries is audited: when a
+// receiver starts, at intervals, before it is read, and before a move. Across a move, eval.Assign.Handover takes over.
+//
+// Any loss breaks the stream, and the directory has the standbys backfilled again. A copy with a gap serves no reads and
+// has no cut-off meanwhile. A copy with writes that its home has lost is kept for a salvage when it is replaced.
+
+// auditEvery is how long a range that nobody reads, writes or moves may have a gap unnoticed. It is twice the interval
+// of a stream at rest, to add little to the work of an idle cell.
+const auditEvery = 2 * restInterval
+
+// A loss is a part of a copy at which one end of the stream has been found to have gone back.
+type loss struct {
+	Bounds keyspace.Bounds `json:"bounds"` // In the copy.
+	Epoch  fleet.Epoch     `json:"epoch"`
+	Kind   lossKind        `json:"kind"`
+	Kept   kv.Timestamp    `json:"kept,omitempty"` // For homeWentBack: the home still has every write up to this.
+}
+
+type lossKind string
+
+const (
+	homeWentBack lossKind = "home"
+	copyWentBack lossKind = "copy" // As a whole, with its head. It is still a prefix of the home's log.
+	copyHasGap   lossKind = "gap"  // Its ranges and its head disagree.
+)
+
+// maxLosses bounds the losses of one kind in one copy, since the head and the fleet's map hold them. More are merged.
+const maxLosses = 16
+
+func (l loss) affects(p progress) bool { return l.Epoch == p.Epoch && l.Bounds.Overlaps(p.Bounds) }
+
+// noteLoss records a loss, and stops the members that it affects.
+func (r *receiver) noteLoss(found loss) {
+	alike := func(l loss) bool {
+		return l.Kind == found.Kind && l.Epoch == found.Epoch && l.Bounds.Table == found.Bounds.Table
+	}
+	merged, count := found, 0
+	for _, l := range r.losses {
+		if !alike(l) {
+			continue
+		}
+		if l.Bounds.First <= found.Bounds.First && found.Bounds.Last <= l.Bounds.Last && l.Kept <= found.Kept {
+			r.stopLosers()
+			return
+		}
+		count++
+		merged.Bounds.First = min(merged.Bounds.First, l.Bounds.First)
+		merged.Bounds.Last = max(merged.Bounds.Last, l.Bounds.Last)
+		merged.Kept = min(merged.Kept, l.Kept)
+	}
+	if count == 0 {
+		r.log.Warn("one end of the stream has lost data that it once had", "what", found.Kind, "bounds", found.Bounds)
+	}
+	if count < maxLosses {
+		r.losses = append(slices.Clip(r.losses), found)
+	} else {
+		r.losses = append(slices.DeleteFunc(slices.Clone(r.losses), alike), merged)
+	}
+	r.stopLosers()
+}
+
+// stopLosers stops every member that a loss affects.
+func (r *receiver) stopLosers() {
+	for _, m := range r.members {
+		if slices.ContainsFunc(r.losses, func(l loss) bool { return l.affects(m.progress) }) {
+			r.stop(m)
+		}
+	}
+}
+
+func (r *receiver) hasUnsavedLosses() bool { return !slices.Equal(r.losses, r.applied.Losses) }
+
+// forgetFormerMembers drops the receipts and losses of copies that have left the stream.
+func (r *receiver) forgetFormerMembers() {
+	current := func(epoch fleet.Epoch, bounds keyspace.Bounds) bool {
+		return slices.ContainsFunc(r.members, func(m *member) bool { return m.Epoch == epoch && m.Bounds.Overlaps(bounds) })
+	}
+	r.receipts = slices.DeleteFunc(r.receipts, func(rc receipt) bool { return !current(rc.epoch, rc.bounds) })
+	r.losses = slices.DeleteFunc(slices.Clone(r.losses), func(l loss) bool { return !current(l.Epoch, l.Bounds) })
+}
+
+// damaged reports whether a copy has a gap.
+func (r *receiver) damaged(p progress) bool {
+	return slices.ContainsFunc(r.losses, func(l loss) bool { return l.Kind == copyHasGap && l.affects(p) })
+}
+
+// ahead returns where a copy may have writes that its home has lost. A home that has lost only entries without writes
+// has none.
+func (r *receiver) ahead(p progress) (parts []fleet.Straddle) {
+	for _, l := range r.losses {
+		if l.Kind != homeWentBack || !l.affects(p) {
+			continue
+		}
+		l.Bounds.First = max(l.Bounds.First, p.Bounds.First)
+		l.Bounds.Last = min(l.Bounds.Last, p.Bounds.Last)
+		lostEarlierEpoch := l.Kept == 0 && l.Epoch > 1 // The receipts say nothing of what the copy had then.
+		if lostEarlierEpoch || r.receipts.highest(l.Epoch, l.Bounds).newest > l.Kept {
+			parts = append(parts, fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1})
+		}
+	}
+	return parts
+}
+
+func (r *receiver) memberAt(epoch fleet.Epoch, table keyspace.TableID, p keyspace.Position) *member {
+	for _, m := range r.members {
+		if m.Epoch == epoch && m.Bounds.Contains(table, p) {
+			return m
+		}
+	}
+	return nil
+}
+
+// compare checks a home's answer for a loss at either end. It reports whether the answer may be used.
+func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulled, askedAt time.Duration) bool {
+	newTenure := f.tenureSince.known && answer.Tenure != f.tenure
+	if newTenure && askedAt < f.tenureSince.at {
+		return false // It may be a late answer from an earlier leader, whose marks say nothing of the present one's.
+	}
+	r.divide(m, f, answer.Bounds)
+	if newTenure || !f.tenureSince.known {
+		f.tenure = answer.Tenure
+		f.tenureSince = moment{at: t.Now(), known: true}
+	}
+	f.compared = moment{at: max(f.compared.at, askedAt), known: true}
+
+	found := loss{Bounds: f.bounds, Epoch: m.Epoch}
+	found.Bounds.Table = m.Bounds.Table
+	switch {
+	case newTenure && f.closed > answer.Inherited:
+		// The range cannot always see this itself. A pull that was long on its way asks for less than has come since.
+		found.Kind, found.Kept = homeWentBack, answer.Inherited
+	case answer.Ahead:
+		found.Kind, found.Kept = homeWentBack, answer.Sent
+	case answer.Copied > m.Through:
+		found.Kind = copyWentBack
+	default:
+		return true
+	}
+	if found.Kind == homeWentBack && !m.Standby {
+		// An incoming copy is given up at once, before the other ranges of its home have been compared.
+		found.Bounds, found.Kept = m.Bounds, 0
+	}
+	r.noteLoss(found)
+	return false
+}
+
+// comparedSince reports whether every range of the member's home has been compared since a moment.
+func (m *member) comparedSince(since time.Duration) bool {
+	stale := func(f *feed) bool { return !f.compared.known || f.compared.at < since }
+	return len(m.feeds) > 0 && !slices.ContainsFunc(m.feeds, stale)
+}
+
+// keepComparing takes over from the pulls once the stream is broken. The standbys are about to be replaced, and the
+// directory must first know every part of them that their home has lost.
+func (r *receiver) keepComparing(t *actor.Task) {
+	r.brokeAt = moment{at: t.Now(), known: true}
+	for ; ; t.Sleep(restInterval) {
+		for _, f := range r.feedsOldestFirst() {
+			if f.member.Standby && !f.comparing {
+				f.comparing = true
+				t.Go(func(t *actor.Task) { r.compareOnce(t, f.member, f.feed) })
+			}
+		}
+	}
+}
+
+func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) {
+	askedAt := t.Now()
+	p := &eval.Pull{Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true}
+	var answer eval.Pulled
+	_, err := eval.ParseAnswer(t.Exec(r.home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout), &answer)
+	f.comparing = false
+	if err == nil && answer.Ready && slices.Contains(m.feeds, f) {
+		r.compare(t, m, f, &answer, askedAt)
+	}
+}
+
+// comparing reports whether the stream is broken, and some range of its home has not been compared since.
+func (r *receiver) comparing() bool {
+	return r.broken && slices.ContainsFunc(r.members, func(m *member) bool {
+		return m.Standby && (!r.brokeAt.known || !m.comparedSince(r.brokeAt.at))
+	})
+}
+
+func (r *receiver) keepAuditing(t *actor.Task, m *member) {
+	for {
+		t.Sleep(auditEvery)
+		if m.applied.joined() {
+			r.audit(t, m.applied)
+		}
+	}
+}
+
+// audit checks every range of a copy against its receipt. It reports whether they all answered, and if the copy has yet
+// to join, whether they have their roles in this stream.
+func (r *receiver) audit(t *actor.Task, p progress) (done bool) {
+	done = true
+	actor.Each(t, t.Pieces(r.desk.config.Cell, p.Bounds), func(t *actor.Task, piece keyspace.Bounds) {
+		if _, ok := r.auditPiece(t, p, piece); !ok {
+			done = false
+		}
+	})
+	return done
+}
+
+// auditPiece is audit for a part of a copy. It also returns the answer of the last range in it.
+func (r *receiver) auditPiece(t *actor.Task, p progress, piece keyspace.Bounds) (eval.Applied, bool) {
+	expected := r.receipts.within(p.Epoch, piece) // A receipt that comes later may be newer than the answer.
+	probe := eval.Control{Apply: &eval.Apply{Bounds: keyspace.Whole(piece.Table), Epoch: p.Epoch, Stream: r.id, Join: !p.joined()}}
+	for {
+		var answer eval.Applied
+		_, err := eval.ParseAnswer(t.Exec(r.desk.config.Cell, probe.Command(piece, nil), actor.Timeout), &answer)
+		follows := answer.Role.Follows(p.Epoch, r.id)
+		if err != nil || !follows && !p.joined() {
+			return answer, false
+		}
+		lacks := r.lacks(answer, p.Epoch, max(expected.highest(p.Epoch, answer.Bounds).number, eval.Joined))
+		beyondHead := follows && answer.Number > max(r.record.Value.Number, eval.Joined)
+		if lacks || beyondHead {
+			r.noteLoss(loss{Bounds: answer.Bounds, Epoch: p.Epoch, Kind: copyHasGap})
+		}
+		if answer.Bounds.Last >= piece.Last {
+			return answer, true
+		}
+		piece.First = answer.Bounds.Last + 1
+	}
+}
+
+// lacks reports whether a range that has joined the stream in an epoch, and has applied a shipment, no longer has it.
+func (r *receiver) lacks(answer eval.Applied, epoch fleet.Epoch, number uint64) bool {
+	if answer.Role.Follows(epoch, r.id) {
+		return answer.Incomplete || answer.Number < number
+	}
+	return answer.Role.Epoch < epoch
+}
