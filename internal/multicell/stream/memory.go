@@ -2,9 +2,11 @@ package stream
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -15,7 +17,11 @@ import (
 // Every pull reserves the memory for its answer before it is sent, and the home sends no more than that. The node's
 // limit, Config.Memory, is divided equally among its receivers, so that a stream on a dead link cannot starve the
 // others. Half of a receiver's part is divided equally among the home's ranges. The other half is a pool for the
-// ranges that are being written to, and the range that is furthest behind draws on it first.
+// ranges that are being written to. The range that is furthest behind draws on it first, but one pull takes no more than
+// an equal share among the ranges that are behind, because the watermark moves at the pace of the slowest.
+//
+// A receiver that will not soon use its memory gives it back. A broken one drops its entries. One that is stalled with
+// more than its part, which it took when the node had fewer receivers, starts again from its head.
 //
 // A hard limit alone could deadlock: memory could be full of later entries, while the watermark waits for an entry that
 // does not fit. So a receiver has an overdraft for the entries that hold its watermark back, once it has taken everything
@@ -64,23 +70,19 @@ func (r *receiver) feedsOldestFirst() (feeds []memberFeed) {
 
 // planMemory works out what is free at the start of a round.
 func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
-	part := r.desk.config.Memory / max(1, len(r.desk.posts))
+	part := r.desk.memoryPart()
+	r.largestPart = max(r.largestPart, part)
 	plan := memoryPlan{perFeed: part / 2 / max(1, len(feeds)), pool: part / 2, node: r.desk.config.Memory}
 	plan.overdraftLimit = part / overdraftDivisor
 	plan.overdraftUsed = r.overdraftWaiting()
 	r.held = 0
-	behind, exempted := 0, map[*member]bool{}
+	exemptPages(feeds)
+	behind := 0
 	for _, f := range feeds {
 		if f.nextSize > 0 {
 			behind++
 		}
-		// The page that a backfill may always have must not take the room of the entries that it waits for.
-		f.exempt = 0
-		if i := slices.IndexFunc(f.waiting, func(s shipment) bool { return s.page }); i >= 0 && !exempted[f.member] {
-			f.exempt, exempted[f.member] = len(f.waiting[i].effects), true
-		}
 	}
-	// The watermark moves at the pace of the slowest range, so the oldest must not take the whole pool for one pull.
 	plan.perPull = plan.perFeed + plan.pool/max(1, behind)
 	for _, f := range feeds {
 		plan.overdraftUsed += f.overdraftReserved
@@ -94,6 +96,32 @@ func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
 	}
 	plan.node -= r.held
 	return plan
+}
+
+// memoryPart returns each receiver's part of the node's limit.
+func (d *Desk) memoryPart() int { return d.config.Memory / max(1, len(d.posts)) }
+
+// exemptPages leaves one waiting page of each backfill out of the count. A page waits for the watermark, which may be far
+// behind it, so it must not take the room of the entries that would move the watermark.
+func exemptPages(feeds []memberFeed) {
+	exempted := map[*member]bool{}
+	for _, f := range feeds {
+		f.exempt = 0
+		i := slices.IndexFunc(f.waiting, func(s shipment) bool { return s.page })
+		if i >= 0 && !exempted[f.member] {
+			f.exempt = len(f.waiting[i].effects)
+			exempted[f.member] = true
+		}
+	}
+}
+
+var errOverItsPart = errors.New("the stream is stalled, and holds memory that other streams need")
+
+// hoards reports whether the receiver is stalled with memory that it took when its part was larger. The overdraft is
+// always allowed. A receiver that starts again has its present part as the largest, so this cannot repeat.
+func (r *receiver) hoards(t *actor.Task) bool {
+	part := r.desk.memoryPart()
+	return part < r.largestPart && r.held-r.overdraftWaiting() > part && !r.advancing(t)
 }
 
 // releaseMemory gives up all that a broken stream holds. Such a stream applies nothing more, and plans no further round

@@ -1,0 +1,45 @@
+package stream
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+func TestBothSidesOfASplitKeepTheirReceipt(t *testing.T) {
+	var rs receipts
+	rs.add(receipt{bounds: keyspace.Bounds{Table: 7, First: 0, Last: 99}, epoch: 1, number: 5, newest: 50})
+	rs.add(receipt{bounds: keyspace.Bounds{Table: 7, First: 0, Last: 99}, epoch: 2, number: 3, newest: 30})
+	rs.add(receipt{bounds: keyspace.Bounds{Table: 7, First: 40, Last: 59}, epoch: 1, number: 9, newest: 90})
+	for p, want := range map[keyspace.Position]uint64{0: 5, 39: 5, 40: 9, 59: 9, 60: 5, 99: 5, 100: 0} {
+		if got := rs.highest(1, at(7, p)).number; got != want {
+			t.Errorf("position %d has the number %d, want %d", p, got, want)
+		}
+	}
+	if decoded, err := decodeReceipts(rs.encode()); err != nil || !slices.Equal(decoded, rs) {
+		t.Errorf("%v came back as %v: %v", rs, decoded, err)
+	}
+}
+
+func TestTheReceiptsOfVeryManyRangesFitInTheHeadAndStayTrue(t *testing.T) {
+	var rs receipts
+	for i := range keyspace.Position(30_000) {
+		if i%5 != 0 { // The others have had no shipment.
+			bounds := keyspace.Bounds{Table: 7, First: 10 * i, Last: 10*i + 9}
+			rs.add(receipt{bounds: bounds, epoch: 1, number: 1<<40 + uint64(i%7), newest: 1<<50 + kv.Timestamp(i%11)})
+		}
+	}
+	encoded := rs.encode()
+	stored, err := decodeReceipts(encoded)
+	if err != nil || len(encoded) > kv.MaxValueSize/4 {
+		t.Fatalf("the receipts take %d bytes: %v", len(encoded), err)
+	}
+	for i := range keyspace.Position(30_000) {
+		exact, coarse := rs.highest(1, at(7, 10*i)), stored.highest(1, at(7, 10*i))
+		if coarse.number > exact.number || coarse.newest < exact.newest {
+			t.Fatalf("range %d has %+v, which was stored as %+v", i, exact, coarse)
+		}
+	}
+}
