@@ -22,7 +22,7 @@ import (
 
 const quickGoingBackSeeds = 16
 
-func TestFleetSeedsInWhichACellGoesBack(t *testing.T) {
+func TestGoingBackSeeds(t *testing.T) {
 	leaveToFullRun(t)
 	sweep(t, runGoingBack, seedsToRun(quickGoingBackSeeds), 0, nil)
 }

@@ -124,6 +124,11 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		}
 	}
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
+	for _, s := range a.promoted { // The streams of jobs are not listed, but a gap may have cost accepted jobs.
+		if s.System() && !t.AcceptUnknown && sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged {
+			return a, unknownLoss(adminapi.StreamStatus{Home: s.Home.Cell, Standby: s.Standby.Cell, Damaged: true})
+		}
+	}
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }

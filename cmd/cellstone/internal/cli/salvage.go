@@ -94,7 +94,8 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 		a.progress("A new home or the directory could not confirm this list. It may have writes that were kept, " +
 			"have only the last value of a key, or lack what a later failover dropped.")
 	case all.Partial:
-		a.progress("The backlog had overflowed, so from that time only each key's last value is listed.")
+		a.progress("The backlog had overflowed, or a home went back to older data, " +
+			"so from that time only each key's last value is listed.")
 	}
 	writes := make([]fields, len(all.Writes))
 	for i, w := range all.Writes {
