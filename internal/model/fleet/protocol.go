@@ -67,6 +67,9 @@ type Report struct {
 	Spans   []SpanReport   `json:"spans"`   // Each that has a copy here.
 	Streams []StreamReport `json:"streams"` // Each that ends here.
 
+	// Relayed says that the report came by way of another cell, and so has no Streams.
+	Relayed bool `json:"relayed,omitempty"`
+
 	// Strays are records that made this cell a home, and that a later era strands.
 	Strays []Span `json:"strays,omitempty"`
 }

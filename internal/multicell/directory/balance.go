@@ -11,6 +11,10 @@ import (
 // step closer costs a split, and spans are never merged.
 const tolerance = 0.2
 
+// maxSpansForSplit keeps new cells from filling the directory's row, as maxLedgerForNewTable keeps new tables. A span
+// takes about 110 bytes of it, so this is two thirds of the row. Beyond it, balancing moves only whole spans.
+const maxSpansForSplit = 6000
+
 // A chore is one step toward balance.
 type chore struct {
 	span fleet.Span
@@ -91,7 +95,7 @@ func (d *draft) shareOut(table fleet.Table, homes []string) (chore, bool) {
 	narrowest, what := offered[0], shortOf(poor, table.Name)
 	offered = slices.DeleteFunc(offered, func(s fleet.Span) bool { return share(s) > 0.6*(surplus[rich]-surplus[poor]) })
 	if len(offered) == 0 {
-		return chore{narrowest, func() { d.split(narrowest) }, what}, true
+		return chore{narrowest, func() { d.split(narrowest) }, what}, len(d.Map.Spans) < maxSpansForSplit
 	}
 	s := offered[len(offered)-1]
 	if i := slices.IndexFunc(offered, standingByIn(poor)); i >= 0 {
@@ -109,7 +113,7 @@ func (d *draft) spreadOut(own []fleet.Span, standbys []string) (chore, bool) {
 		return chore{}, false
 	}
 	what := own[0].Home.Cell + " uses too few standbys for table " + own[0].Table
-	if len(own) < min(len(standbys), d.pace.Spread) {
+	if len(own) < min(len(standbys), d.pace.Spread) && len(d.Map.Spans) < maxSpansForSplit {
 		widest := slices.MaxFunc(own, byShare)
 		return chore{widest, func() { d.split(widest) }, what}, true
 	}

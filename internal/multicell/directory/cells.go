@@ -108,9 +108,7 @@ func (d *draft) bury(old fleet.Cell) error {
 			return adminapi.Errorf(adminapi.Refused, "cell_name_in_use", "another cell named %s holds part of table %s; if it is gone for good, "+
 				"run `cellstone cell failover %[1]s` and `cellstone cell forget %[1]s --accept-loss`", old.Name, s.Table)
 		}
-		s.Standby = nil
-		d.amend(s, func(n *note) { n.Condemned = false })
-		d.put(s, "lost its standby")
+		d.dropStandby(s)
 	}
 	return nil
 }

@@ -63,6 +63,9 @@ func (d *draft) destination(s fleet.Span) string {
 	if live := d.onlyLive(homes); len(live) > 0 {
 		homes = live
 	}
+	if i := slices.Index(homes, d.Notes[s.ID].Shunned); i >= 0 {
+		return homes[(i+1)%len(homes)] // A cell may be up and yet unable to take a copy, so each is tried in turn.
+	}
 	surplus := d.surpluses(s.Table, homes)
 	return slices.MinFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a], surplus[b]) })
 }

@@ -192,6 +192,12 @@ func (d *draft) forget(req adminapi.ForgetRequest) (struct{}, error) {
 		s.Remnants = kept
 		d.put(s, "forgot its remnant in "+req.Cell)
 	}
+	// The operator has said that the cell will not return, so its copies can never turn out to be the last.
+	for _, s := range d.spans(standingByIn(req.Cell)) {
+		if req.All && d.abandoned(s) && d.mayRevise(s) && !d.failingOver(s.Home.Cell) {
+			d.dropStandby(s)
+		}
+	}
 	_, err := d.cellNamed(req.Cell)
 	return struct{}{}, err
 }

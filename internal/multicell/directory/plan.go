@@ -18,6 +18,7 @@ func (d *draft) plan() {
 	d.outrankPredecessor()
 	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)
+	d.eachIdle(d.dismissStandby)
 	d.eachIdle(d.reseed)
 	d.eachIdle(d.evacuate)
 	d.eachIdle(d.replaceStandby)

@@ -33,6 +33,24 @@ func (d *draft) pardon(s fleet.Span) {
 	}
 }
 
+// abandoned reports whether a span's standby was written off, and its cell has not been heard of since.
+func (d *draft) abandoned(s fleet.Span) bool {
+	return s.Standby != nil && d.Notes[s.ID].Condemned && !d.live(s.Standby.Cell) && s.Phase == fleet.Serving && !reseeding(s)
+}
+
+// dismissStandby lets the jobs go on without a standby that nothing can replace. No job is accepted while they wait for it.
+func (d *draft) dismissStandby(s fleet.Span) {
+	if s.System() && d.abandoned(s) && d.silence(s.Standby.Cell) >= d.pace.Silence && len(d.protectors(s)) == 0 {
+		d.dropStandby(s)
+	}
+}
+
+func (d *draft) dropStandby(s fleet.Span) {
+	s.Standby = nil
+	d.amend(s, func(n *note) { n.Condemned = false })
+	d.put(s, "lost its standby")
+}
+
 // protectors returns the cells that may stand by for a span that has no standby.
 // A drained one is better than none.
 func (d *draft) protectors(s fleet.Span) []string {
@@ -79,7 +97,7 @@ func (d *draft) alternatives(s fleet.Span) []string {
 
 func (d *draft) usable(s fleet.Span, names []string) []string {
 	return slices.DeleteFunc(d.onlyLive(names), func(name string) bool {
-		return standingByIn(name)(s) || d.failingOver(name) || d.broken(s, name)
+		return standingByIn(name)(s) || d.failingOver(name) || d.broken(s, name) || d.unseen(name) >= liveFor
 	})
 }
 
@@ -150,7 +168,7 @@ func (d *draft) hopeless(s fleet.Span) bool {
 	st := d.standing(s, *s.Incoming)
 	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
 	unplaced := d.age(s) >= d.pace.Silence && !d.placed(s, s.Incoming.Cell) && d.live(s.Incoming.Cell)
-	return unlinked || unplaced || st.Lost || st.stream.Broken || max(d.silence(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
+	return unlinked || unplaced || st.Lost || st.stream.Broken || max(d.unseen(s.Incoming.Cell), d.silence(s.Home.Cell)) >= d.pace.Silence
 }
 
 func (d *draft) giveUp(s fleet.Span) {

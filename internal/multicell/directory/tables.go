@@ -1,14 +1,18 @@
 package directory
 
 import (
+	"encoding/json"
 	"math"
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/golang/snappy"
+
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -53,9 +57,21 @@ func (d *draft) ensureTable(table fleet.Table) error {
 		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which may know of table %s", d.unheard(), table.Name)
 	case len(homes) == 0:
 		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
+	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:
+		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for another table; it holds %d, in %d spans", len(d.Map.Tables), len(d.Map.Spans))
 	}
 	d.layOut(table, homes)
 	return nil
+}
+
+// maxLedgerForNewTable leaves the rest of the directory's row for what cannot be refused: a failover adds a remnant to
+// each span, and a backfill an incoming copy. A ledger that does not fit deposes the directory each time it is saved.
+const maxLedgerForNewTable = kv.MaxValueSize * 2 / 5
+
+// storedSize returns about how many bytes the ledger's row takes.
+func (l ledger) storedSize() int {
+	text, _ := json.Marshal(l) // It is plain data.
+	return len(snappy.Encode(nil, text))
 }
 
 func (d *draft) checkTable(table fleet.Table) error {

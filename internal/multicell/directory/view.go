@@ -47,6 +47,8 @@ type sighting struct {
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
 
+	directAt time.Duration // Of the last report that was not relayed.
+
 	// The last revision of each span that the cell has said was enacted. A new envoy
 	// says so of none at first, though the copies are all there.
 	enacted map[fleet.SpanID]fleet.Revision
@@ -79,6 +81,10 @@ func (s sighting) aged(now time.Duration) sighting {
 // so an older one must not undo the word that a frozen span waits for.
 func (v *view) observe(r fleet.Report) {
 	next := sight(r, v.now)
+	next.directAt = v.now
+	if r.Relayed {
+		next.directAt = v.cells[r.Cell].directAt
+	}
 	next.enacted = map[fleet.SpanID]fleet.Revision{}
 	for _, span := range r.Spans {
 		if next.enacted[span.Span] = v.cells[r.Cell].enacted[span.Span]; span.Enacted {
@@ -119,6 +125,11 @@ func (v *view) live(cellName string) bool {
 // silence returns how long this leader has listened for a cell in vain.
 func (v *view) silence(cellName string) time.Duration {
 	return v.now - max(v.started, v.cells[cellName].at)
+}
+
+// unseen returns how long this leader has had no account of a cell's streams. Without one, no copy there is ever ready.
+func (v *view) unseen(cellName string) time.Duration {
+	return v.now - max(v.started, v.cells[cellName].directAt)
 }
 
 func (v *view) lastRenewed(home string) time.Duration { return max(v.started, v.renewed[home]) }

@@ -26,6 +26,7 @@ func (e *Envoy) keepDetouring(t *actor.Task) {
 		via := actor.Chief(neighbors[failures%len(neighbors)])
 		if e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
 			report := e.report(t, petition)
+			report.Relayed = true
 			report.Streams = nil // Their lags would grow on the way, by nobody knows how much.
 			return actor.Call[fleet.Renewal](t, via, fleet.MethodRelay, report, overdue)
 		}) != nil {

@@ -100,6 +100,9 @@ func (c *census) directory() *adminapi.DirectoryStatus {
 func (c *census) addCell(status *adminapi.Status, member fleet.Cell) {
 	answer, summary := c.cells[member.Name], c.summarize(member)
 	status.Cells = append(status.Cells, summary)
+	if answer.silent && c.givenUp(member) {
+		return
+	}
 	status.Nodes = append(status.Nodes, answer.nodes(summary.SilentState())...)
 	status.RepairBytes += answer.RepairBytes
 	status.Elections += answer.Elections
@@ -107,6 +110,13 @@ func (c *census) addCell(status *adminapi.Status, member fleet.Cell) {
 	if !answer.silent || summary.Homes+summary.Standbys > 0 { // A cell that holds nothing may be gone for good.
 		status.Settled = status.Settled && answer.Settled && !answer.silent && member.Duty != ""
 	}
+}
+
+// givenUp reports whether a cell has been failed over and forgotten. Nothing waits for it, and no command can remove it.
+func (c *census) givenUp(member fleet.Cell) bool {
+	return member.Duty == fleet.Failed && !slices.ContainsFunc(c.Map.Spans, func(s fleet.Span) bool {
+		return slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == member.Name })
+	})
 }
 
 func (c *census) summarize(member fleet.Cell) adminapi.CellStatus {

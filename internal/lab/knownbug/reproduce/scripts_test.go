@@ -108,10 +108,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "operations-9", Symptom: `cannot start the maintenance of rack-2 \(maintenance_in_progress\)`},
 	},
 	{
-		command: "forgotten-cell-stays-a-problem.sh",
-		bug:     knownbug.Bug{ID: "operations-10", Symptom: `no node of north-1 answers|restart loop stops at north-1`, ByChance: true},
-	},
-	{
 		command: "drain-says-done-while-tasks-run.sh",
 		bug:     knownbug.Bug{ID: "operations-commands", Symptom: `a task still runs on .* It can be stopped`, ByChance: true},
 	},
