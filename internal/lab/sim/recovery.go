@@ -5,9 +5,12 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/replication/message"
 )
 
 // This file has the faults that could give a span two homes: a directory that loses its state around a failover, and a
@@ -81,6 +84,10 @@ func (g *globe) restoreInMidFailover(home *site) {
 	mend()
 	g.directory.calm()
 	g.wait(g.between(10*time.Second, 25*time.Second))
+	if c, _ := g.chronicle.Map.Cell(home.name); c.Duty == fleet.Failed {
+		// A repeat states the possible loss, which the checks then hold against what was dropped.
+		g.operator.awaitFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, Partial: true})
+	}
 }
 
 // trustAfterFailover fails a cell over with a bare majority of the directory, which then loses its disks. The directory is
@@ -104,7 +111,10 @@ func (g *globe) trustAfterFailover(home *site) {
 	g.note(directoryTrusted, nil)
 	d.loseDisks(majority, survivors[0].drive.known)
 	mend()
+	// Only a survivor's process is in the directory's stored state, so only a survivor could think that nothing was lost.
+	allow := d.barFromElections(majority)
 	d.trustUntilLed()
+	allow()
 	g.wait(g.between(5*time.Second, 15*time.Second))
 	g.routes.mend(others)
 }
@@ -121,6 +131,19 @@ func (s *site) loseDisks(lost []*machine, known *cell.Map) {
 	s.ranges = newRanges(s)
 	s.wiretap = newWiretap(s)
 	s.calm()
+}
+
+// barFromElections loses the requests for votes that some machines send.
+func (s *site) barFromElections(barred []*machine) (allow func()) {
+	setLoss := func(loses func(message.Message) bool) {
+		for _, from := range barred {
+			for _, to := range s.besides(from) {
+				s.network.link(from, to).loses = loses
+			}
+		}
+	}
+	setLoss(func(m message.Message) bool { return m.Raft != nil && m.Raft.GetType() == pb.MsgPreVote })
+	return func() { setLoss(nil) }
 }
 
 // trustUntilLed runs `node trust` on one node after another, until the metadata range has a leader.
