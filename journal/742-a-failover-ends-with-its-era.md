@@ -24,6 +24,9 @@ confirms the record first, in case its process was paused while the other disks 
 
 The story above, `TestStoryARestoredDirectoryGivesNoSpanASecondHomeByItself`, a third of `TestRecoverySeeds`, and `TestAFailoverEndsWithItsEra` in `internal/multicell/directory`.
 
+`TestFailOverSalvageAndFailBack` in `cmd/cellstone` expected a directory that was restarted whole to finish a failover, which is this bug. It now expects the spans to stay
+fenced, and then a second command, which is killed in its turn, to see the failover through.
+
 ## The cost
 
 If most of the directory restarts during the 9 s of a failover, the command must be run again. The spans stay fenced until then, or until every cell has reported.

@@ -67,11 +67,21 @@ func TestFailOverSalvageAndFailBack(t *testing.T) {
 		t.Fatalf("the spans went from %s to %s; %v", before, after, sh.text("status"))
 	}
 
-	// The command dies, and then the whole directory, and the failover still ends.
+	// The command dies, and then the whole directory. Its disks may be old copies, so it does not finish the failover.
 	first := sh.start("cell", "failover", "east-1", "--max-loss=1h")
 	sh.eventually("east-1 is fenced", func() bool { return strings.Contains(sh.ok("spans").stdout, "fenced") })
 	first.end(syscall.SIGKILL)
 	sh.ok("dev", "restart", "directory")
+	underWay := func() bool { return strings.Contains(sh.run("status").stdout, "failover_in_progress") }
+	sh.eventually("the directory waits for east-1", func() bool { return strings.Contains(sh.run("status").stdout, `"unconfirmed"`) })
+	if spans := sh.ok("spans").stdout; underWay() || !strings.Contains(spans, "fenced") {
+		t.Fatalf("the restarted directory has gone on with the failover, or has called it off: %s", spans)
+	}
+
+	// The second command dies too, and its failover still ends.
+	second := sh.start("cell", "failover", "east-1", "--max-loss=1h")
+	sh.eventually("the failover is under way again", underWay)
+	second.end(syscall.SIGKILL)
 	sh.awaitHome(kept, standby, 2)
 	repeat := sh.ok("cell", "failover", "east-1", "--max-loss=1s").has(`{"spans": 2, "repeat": true}`).object()
 	if loss, _ := repeat["possible_loss_ms"].(float64); loss < 8000 {
