@@ -8,6 +8,7 @@ package nodeagent
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -76,6 +77,9 @@ func (tn *Tenant) Run(t *actor.Task) {
 func (tn *Tenant) checkIn(t *actor.Task) error {
 	runner := tn.config.Runner
 	askedAt, c := runner.Now(), job.CheckIn{Node: tn.config.Node, Fitness: runner.Fitness(), Reports: runner.Reports()}
+	if c.Fitness.DiskHangs {
+		return errors.New("the node's disk hangs")
+	}
 	answer, err := actor.Call[job.Orders](t, actor.Chief(tn.config.Cell), job.MethodCheckIn, c, callTimeout)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -102,6 +103,19 @@ func (r *Runner) supervisedRuns() (supervised []*run) {
 	return supervised
 }
 
+// fetchingRuns returns what the runs that have not started yet have fetched.
+func (r *Runner) fetchingRuns() map[*run]diskUse {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	uses := map[*run]diskUse{}
+	for _, known := range r.runs {
+		if bytes := known.fetched.Load(); bytes > 0 {
+			uses[known] = diskUse{bytes: job.Bytes(bytes)}
+		}
+	}
+	return uses
+}
+
 // measureRuns measures every supervised run, and also returns their sum.
 func (r *Runner) measureRuns(measure func(*run) job.Bytes) (usages []usage, total job.Bytes) {
 	for _, known := range r.supervisedRuns() {
@@ -120,12 +134,14 @@ func (r *Runner) diskEvictions() []eviction {
 		return nil
 	}
 	r.tidy(nil) // Old output and cached files go before any task does.
-	runs := r.supervisedRuns()
-	uses := map[*run]diskUse{}
-	var total diskUse
-	for _, known := range runs {
+	uses := r.fetchingRuns()
+	for _, known := range r.supervisedRuns() {
 		uses[known] = known.diskUsage()
-		total = total.plus(uses[known])
+	}
+	runs := slices.Collect(maps.Keys(uses))
+	var total diskUse
+	for _, used := range uses {
+		total = total.plus(used)
 	}
 	// The task that filled the disk may have ended by itself. Its space is then about to be free.
 	awaitExits(r.ctx, r.finishedRuns())

@@ -3,8 +3,13 @@
 package runner
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -197,4 +202,56 @@ func TestATaskWhoseChildRanOutOfMemoryFailsThoughItExitsWithZero(t *testing.T) {
 	r.ends(r.start(hog), job.Failed, "out of memory; its limit is 16 MiB")
 	hog.Memory = 256 << 20
 	r.run(hog)
+}
+
+// The task whose files take the most space is the one to go, even if it is still fetching them.
+func TestATaskIsChargedForTheFilesThatItIsFetching(t *testing.T) {
+	t.Parallel()
+	large := make([]byte, 48<<20)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if req.URL.Path == "/large" {
+			w.Write(large)
+		} else {
+			<-req.Context().Done()
+		}
+	}))
+	t.Cleanup(server.Close)
+	r := newRig(t, Settings{NoCgroups: true})
+	small := r.start(shell("head -c 5M /dev/urandom >a; echo written; exec sleep 3000"))
+	r.awaitLine(small, "written")
+	greedy := r.start(job.Template{Command: job.Command{"true"}, Files: []job.File{
+		{Source: server.URL + "/large", SHA256: fmt.Sprintf("%x", sha256.Sum256(large))},
+		{Source: server.URL + "/slow", SHA256: strings.Repeat("a", 64)},
+	}})
+	r.await("the second file", func() bool { return r.reportOf(greedy).Reason == "fetching slow" })
+
+	r.fullWhile.Store(new(func() bool { return r.reportOf(greedy).State != job.Exited }))
+	r.await("an eviction", func() bool { return r.reportOf(small).State == job.Exited || r.reportOf(greedy).State == job.Exited })
+	r.mustRun(small)
+	r.ends(greedy, job.Failed, "too much disk space")
+}
+
+// Otherwise the failure would cost the job no retry, and it would fill one disk after another for ever.
+func TestATaskWhoseFileFillsTheDiskFailsThroughItsOwnFault(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		w.Write(make([]byte, 16<<20))
+		for block := make([]byte, 64<<10); req.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			w.Write(block)
+		}
+	}))
+	t.Cleanup(server.Close)
+	r := newRig(t, Settings{NoCgroups: true})
+	cache := filepath.Join(r.site.Dir, cacheDir)
+	r.fullWhile.Store(new(func() bool {
+		parts, _ := os.ReadDir(cache)
+		for _, part := range parts {
+			if info, err := part.Info(); err == nil && info.Size() > 8<<20 {
+				return true
+			}
+		}
+		return false
+	}))
+	r.ends(r.start(fetching(server.URL+"/endless", "")), job.Failed, "too much disk space")
+	r.await("the node to take tasks again", func() bool { return r.Fitness().Problem == "" })
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -190,21 +189,4 @@ func Sweep(ctx context.Context, dataDirs ...string) error {
 		}
 	}
 	return supervisor.Sweep(ctx, under...)
-}
-
-// RemoveAll is os.RemoveAll, but also gets through folders that a task made read-only.
-func RemoveAll(dir string) error {
-	if os.RemoveAll(dir) == nil {
-		return nil
-	}
-	if root, err := os.OpenRoot(filepath.Dir(dir)); err == nil {
-		defer root.Close()
-		fs.WalkDir(root.FS(), filepath.Base(dir), func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.IsDir() {
-				root.Chmod(path, 0o700)
-			}
-			return nil
-		})
-	}
-	return os.RemoveAll(dir)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
@@ -237,4 +238,43 @@ func TestAJobFetchesOnlyWhatItsTasksCouldRead(t *testing.T) {
 	r.check(os.Chown(private, nobodyID, 0))
 	r.ends(r.start(shell("cat "+private)), job.Failed, "code 1")
 	r.ends(r.start(fetching(private, "true")), job.Failed, "permission denied")
+}
+
+func TestNoReasonShowsWhatARestrictedCallerMayNotSee(t *testing.T) {
+	t.Parallel()
+	const marker = "MARKER"
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		switch filepath.Base(req.URL.Path) {
+		case "stuck":
+			<-req.Context().Done()
+		case "missing":
+			http.NotFound(w, req)
+		}
+	}))
+	t.Cleanup(server.Close)
+	r := newRig(t, Settings{})
+	stuck := fetching(server.URL+"/stuck", "")
+	stuck.Files[0].To = marker
+	waiting := r.start(stuck)
+	r.await("the fetch", func() bool { return r.reportOf(waiting).Reason != "" })
+	reasons := []string{r.reportOf(waiting).Reason}
+
+	unwritable := fetching(server.URL+"/empty", "")
+	unwritable.Files[0].To = strings.Repeat(marker, 100) // No file system takes so long a name.
+	for _, spec := range []job.Template{
+		fetching(server.URL+"/"+marker+"/missing", ""), fetching("/"+marker, ""), {Command: job.Command{marker}}, unwritable,
+	} {
+		reasons = append(reasons, r.ends(r.start(spec), job.Failed, "cannot").Reason)
+	}
+	if problem := r.Fitness().Problem; problem != "" {
+		t.Errorf("every job that waits for the node is told %q", problem)
+	}
+	for _, reason := range reasons {
+		status := adminapi.JobStatus{Reason: "task 0 is out of retries: " + reason, Tasks: []adminapi.TaskStatus{{Reason: reason}}}
+		status.Tables = job.TableAccess{Write: []string{"orders"}}
+		status.RestrictTo(job.TableAccess{})
+		if shown := fmt.Sprint(status.Reason, status.Tasks); strings.Contains(shown, marker) {
+			t.Errorf("a restricted caller sees %s", shown)
+		}
+	}
 }

@@ -3,13 +3,17 @@ package runner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
+	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -82,11 +86,25 @@ func (r *run) furnish(ctx context.Context, dir string, files []job.File) error {
 	defer work.Close()
 	for _, file := range files {
 		r.update(func(report *job.Report) { report.Reason = brief("fetching " + file.Destination()) })
-		if err := r.site.cache.Place(ctx, file, work); err != nil {
-			return err
+		if err := r.site.cache.Place(ctx, file, work, &r.fetched); err != nil {
+			return explainFileError(err)
 		}
 	}
-	return r.user.Give(dir)
+	return explainFileError(r.user.Give(dir))
+}
+
+// explainFileError blames the job for a path that no node could create. From an error of the node's own it removes the
+// path, because such an error becomes the node's problem, and so appears in the reasons of other jobs.
+func explainFileError(err error) error {
+	pathError, ok := errors.AsType[*fs.PathError](err)
+	if !ok || fetch.IsSources(err) {
+		return err
+	}
+	switch pathError.Err {
+	case syscall.ENAMETOOLONG, syscall.ENOTDIR, syscall.EISDIR, syscall.EEXIST:
+		return &fetch.SourceError{Source: "its files", Err: err}
+	}
+	return fmt.Errorf("cannot write a task's files: %w", pathError.Err)
 }
 
 func (r *run) plan(dir string, order job.Assignment) supervisor.Plan {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
@@ -87,5 +88,21 @@ func TestTasksGetUserIDsThatTheNodesUserNamespaceHas(t *testing.T) {
 		if got := usableUserIDs(mapping); got != want {
 			t.Errorf("%q: got %v, want %v", mapping, got, want)
 		}
+	}
+}
+
+func TestADiskHangsOnlyWhileAWriteIsLongOverdue(t *testing.T) {
+	var probe diskProbe
+	before := supervisor.Now()
+	probe.measure(func() {
+		if probe.hangs(before + 4*time.Second) {
+			t.Error("a pause of 4 s is taken for a hung disk")
+		}
+		if !probe.hangs(supervisor.Now() + 2*diskHungAfter) {
+			t.Error("a write that never returns goes unnoticed")
+		}
+	})
+	if probe.hangs(supervisor.Now() + 2*diskHungAfter) {
+		t.Error("the write has returned, and the disk is still said to hang")
 	}
 }

@@ -33,6 +33,9 @@ type run struct {
 	supervised atomic.Bool
 	// finished is set once the task has no processes.
 	finished atomic.Bool
+	// fetched is the bytes that the run's preparation has written. It is zero again once the run is supervised, or its
+	// files have been deleted.
+	fetched atomic.Int64
 
 	mu       sync.Mutex
 	terms    supervisor.Terms // Until is zero while only an adopted supervisor knows it.
@@ -156,14 +159,21 @@ func (r *run) begin(ctx context.Context, order job.Assignment, earlier []*run) {
 	})
 	err := r.launch(preparing, order, earlier)
 	stop()
+	defer r.fetched.Store(0)
+	used := diskUse{bytes: job.Bytes(r.fetched.Load())}
+	noRoom, lacksRoom := errors.AsType[*fetch.NoRoomError](err)
 	switch {
 	case err == nil:
+		r.fetched.Store(0)
 		r.follow(ctx)
 	case ctx.Err() != nil:
 	case preparing.Err() != nil:
 		r.finish(r.currentTerms().Exit())
 	case fetch.IsSources(err):
 		r.finish(supervisor.Exit{Cause: supervisor.BadProgram, Detail: err.Error(), Code: supervisor.NoCode})
+	case lacksRoom && r.site.worthFreeing(used, noRoom.Shortage):
+		detail := describeDiskUse(used, noRoom.Shortage)
+		r.finish(supervisor.Exit{Cause: supervisor.OutOfDisk, Detail: detail, Code: supervisor.NoCode})
 	default:
 		r.site.ail(err)
 		r.finish(lost(err.Error()))

@@ -70,6 +70,7 @@ func Open(config Config) (*Runner, error) {
 	r.running.Go(func() { r.evictWhenNeeded(r.ctx, r.diskEvictions) })
 	r.running.Go(func() { r.evictWhenNeeded(r.ctx, r.memoryEvictions) })
 	r.running.Go(func() { every(r.ctx, time.Second, r.collect) })
+	go every(r.ctx, time.Second, r.site.probeDisk) // Close does not wait for it, because it may hang.
 	return r, nil
 }
 
@@ -97,7 +98,10 @@ func (r *Runner) news() {
 func (r *Runner) Fitness() job.Fitness {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return job.Fitness{Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem(), Exposure: r.site.warning}
+	return job.Fitness{
+		Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem(), Exposure: r.site.warning,
+		DiskHangs: r.site.disk.hangs(supervisor.Now()),
+	}
 }
 
 // Reports implements job.Runner.

@@ -30,6 +30,7 @@ type site struct {
 	folders *folders
 	cache   *fetch.Cache
 	news    func()
+	disk    diskProbe
 
 	// An empty, copied or moved disk may be in a new machine, while the old one still runs the node's tasks. Their
 	// leases have ended by then.
@@ -119,6 +120,11 @@ func (s *site) inheritance(ctx context.Context) (runs []*run) {
 }
 
 func (s *site) inDoubt() bool { return supervisor.Now() < s.doubtEnds }
+
+// probeDisk makes a write that is not synced, as those that start and end a task are not.
+func (s *site) probeDisk() {
+	s.disk.measure(func() { os.Chtimes(s.folders.dir, time.Time{}, time.Now()) })
+}
 
 func (s *site) checkRoom() {
 	full := s.Room()

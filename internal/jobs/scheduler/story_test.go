@@ -84,9 +84,10 @@ func (w *world) status(name string) (adminapi.JobStatus, error) {
 
 var machineFaults = map[string]func(*machine){
 	"kill": (*machine).kill, "restart": (*machine).boot, "wipe": (*machine).wipe,
-	"pause": func(m *machine) { m.process.stopped = m.now + 4*time.Second },
-	"fill":  func(m *machine) { m.fitness.Problem = "its disk is full" },
-	"hang":  func(m *machine) { m.hung = true },
+	"pause":     func(m *machine) { m.process.stopped = m.now + 4*time.Second },
+	"fill":      func(m *machine) { m.fitness.Problem = "its disk is full" },
+	"hang":      func(m *machine) { m.hung = true },
+	"hang-disk": func(m *machine) { m.fitness.DiskHangs = true },
 	"drain": func(m *machine) {
 		members := *m.members
 		members.Nodes = slices.Clone(members.Nodes)

@@ -132,6 +132,10 @@ type Fitness struct {
 
 	// Exposure says what its tasks can reach that they should not. It is empty if the node keeps them apart.
 	Exposure string `json:"exposure,omitempty"`
+
+	// While its disk hangs, a node can neither start a task nor learn that one has ended. It then does not check in, so
+	// that its leases run out.
+	DiskHangs bool `json:"-"`
 }
 
 // A Runner runs a node's tasks. No method waits for a disk or a process, and all

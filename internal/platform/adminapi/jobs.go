@@ -2,6 +2,8 @@ package adminapi
 
 import (
 	"context"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -116,8 +118,8 @@ type JobStatus struct {
 	Next  int          `json:"next,omitempty"` // The From of the next page, if there is one.
 }
 
-// RestrictTo removes the parts of the spec that may hold secrets, unless a caller with these rights could do all that
-// the job's tasks can.
+// RestrictTo removes the parts of the spec that may hold secrets, and the reasons that quote them, unless a caller with
+// these rights could do all that the job's tasks can.
 func (s *JobStatus) RestrictTo(callers job.TableAccess) {
 	if callers.Covers(s.Tables) {
 		return
@@ -126,7 +128,18 @@ func (s *JobStatus) RestrictTo(callers job.TableAccess) {
 	s.Spec.Command = nil
 	s.Spec.Env = nil
 	s.Spec.Files = nil
+	s.Reason = withoutQuotes(s.Reason)
+	s.Tasks = slices.Clone(s.Tasks)
+	for i := range s.Tasks {
+		s.Tasks[i].Reason = withoutQuotes(s.Tasks[i].Reason)
+	}
 }
+
+// quoting matches the end of a reason that names a job's program or one of its files. Package runner writes those, and
+// its TestNoReasonShowsWhatARestrictedCallerMayNotSee keeps the two in step.
+var quoting = regexp.MustCompile(`(?s)(cannot fetch|cannot run|fetching) .*`)
+
+func withoutQuotes(reason string) string { return quoting.ReplaceAllString(reason, "$1 (restricted)") }
 
 // TaskStatus describes one task. Node and LeaseEpoch are those of its last lease,
 // but a queued task has no Node until it has a new one.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -61,6 +62,7 @@ func (c *console) explainJobs(ctx context.Context) (jobsView, error) {
 		if row.Counts.Queued > 0 || row.State == adminapi.Failed {
 			asking.Go(func() {
 				status, _ := c.node.JobPage(ctx, adminapi.JobRequest{Name: row.Name})
+				status.RestrictTo(job.TableAccess{}) // Viewers with different rights share this feed.
 				list.Jobs[i].Reason = reasonOf(status)
 			})
 		}

@@ -19,6 +19,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -33,6 +35,12 @@ type SourceError struct {
 
 func (e *SourceError) Error() string { return fmt.Sprintf("cannot fetch %s: %v", e.Source, e.Err) }
 func (e *SourceError) Unwrap() error { return e.Err }
+
+// A NoRoomError ends a fetch for which the node has no more room. It wraps what Config.Room returned.
+type NoRoomError struct{ Shortage error }
+
+func (e *NoRoomError) Error() string { return e.Shortage.Error() }
+func (e *NoRoomError) Unwrap() error { return e.Shortage }
 
 // Config is what a Cache is made from.
 type Config struct {
@@ -60,13 +68,14 @@ func Open(config Config) *Cache {
 	return &Cache{config: config, fetching: map[[2]string]chan struct{}{}}
 }
 
-// Place puts a file in a work folder.
-func (c *Cache) Place(ctx context.Context, file job.File, work *os.Root) error {
+// Place puts a file in a work folder. As it goes, it adds to written the bytes that it puts on the disk, in the cache
+// and in the work folder.
+func (c *Cache) Place(ctx context.Context, file job.File, work *os.Root, written *atomic.Int64) error {
 	file.SHA256 = strings.ToLower(file.SHA256)
-	err := c.place(ctx, file, work)
+	err := c.place(ctx, file, work, written)
 	if errors.Is(err, errChecksum) && !IsSources(err) {
 		os.Remove(c.path(file))
-		err = c.place(ctx, file, work)
+		err = c.place(ctx, file, work, written)
 	}
 	return err
 }
@@ -77,8 +86,8 @@ func IsSources(err error) bool {
 	return is
 }
 
-func (c *Cache) place(ctx context.Context, file job.File, work *os.Root) error {
-	cached, err := c.get(ctx, file)
+func (c *Cache) place(ctx context.Context, file job.File, work *os.Root, written *atomic.Int64) error {
+	cached, err := c.get(ctx, file, written)
 	if err != nil {
 		return err
 	}
@@ -94,7 +103,7 @@ func (c *Cache) place(ctx context.Context, file job.File, work *os.Root) error {
 	if mode == 0 {
 		mode = 0o644
 	}
-	return errors.Join(c.copy(ctx, placed, cached, file.SHA256), placed.Chmod(mode), placed.Close())
+	return errors.Join(c.copy(ctx, placed, cached, file.SHA256, written), placed.Chmod(mode), placed.Close())
 }
 
 func (c *Cache) path(file job.File) string {
@@ -102,7 +111,7 @@ func (c *Cache) path(file job.File) string {
 }
 
 // get opens the cached file, which may be evicted from then on without harm.
-func (c *Cache) get(ctx context.Context, file job.File) (*os.File, error) {
+func (c *Cache) get(ctx context.Context, file job.File, written *atomic.Int64) (*os.File, error) {
 	release, err := c.claim(ctx, [2]string{file.SHA256, file.Source})
 	if err != nil {
 		return nil, err
@@ -119,7 +128,7 @@ func (c *Cache) get(ctx context.Context, file job.File) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = c.download(ctx, file, part); err == nil {
+	if err = c.download(ctx, file, part, written); err == nil {
 		err = os.Rename(part.Name(), c.path(file))
 	}
 	if err != nil {
@@ -178,15 +187,24 @@ func (c *Cache) Shrink(size int64) {
 var errChecksum = errors.New("wrong checksum")
 
 // copy stops when the node has no more room, or the task no more need.
-func (c *Cache) copy(ctx context.Context, to io.Writer, from io.Reader, want string) error {
+func (c *Cache) copy(ctx context.Context, to io.Writer, from io.Reader, want string, written *atomic.Int64) error {
 	hash := sha256.New()
 	for {
-		if err := errors.Join(context.Cause(ctx), c.config.Room()); err != nil {
+		if err := context.Cause(ctx); err != nil {
 			return err
 		}
-		if _, err := io.CopyN(io.MultiWriter(to, hash), from, 1<<20); err == io.EOF {
+		if shortage := c.config.Room(); shortage != nil {
+			return &NoRoomError{Shortage: shortage}
+		}
+		n, err := io.CopyN(io.MultiWriter(to, hash), from, 1<<20)
+		written.Add(n)
+		if err == io.EOF {
 			break
-		} else if err != nil {
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			return &NoRoomError{Shortage: errors.New("the node's disk is full")}
+		}
+		if err != nil {
 			return err
 		}
 	}

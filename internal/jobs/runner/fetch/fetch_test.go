@@ -46,7 +46,7 @@ func (r *rig) file(content string) job.File {
 func (r *rig) place(file job.File) (string, error) {
 	work, _ := os.OpenRoot(r.t.TempDir())
 	defer work.Close()
-	err := r.Place(r.t.Context(), file, work)
+	err := r.Place(r.t.Context(), file, work, new(atomic.Int64))
 	content, _ := work.ReadFile("file")
 	return string(content), err
 }

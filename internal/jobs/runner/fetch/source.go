@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -26,11 +27,13 @@ type finalError struct{ error }
 func (e finalError) Unwrap() error { return e.error }
 
 // download fills part, and tries again if a server or the network falters.
-func (c *Cache) download(ctx context.Context, file job.File, part *os.File) error {
+func (c *Cache) download(ctx context.Context, file job.File, part *os.File, written *atomic.Int64) error {
+	before := written.Load()
 	for attempt, pause := 1, 500*time.Millisecond; ; attempt, pause = attempt+1, 2*pause {
 		part.Truncate(0)
+		written.Store(before)
 		part.Seek(0, io.SeekStart)
-		err := c.attempt(ctx, file, part)
+		err := c.attempt(ctx, file, part, written)
 		if _, final := errors.AsType[finalError](err); final || !IsSources(err) || attempt == attempts {
 			return err
 		}
@@ -42,7 +45,7 @@ func (c *Cache) download(ctx context.Context, file job.File, part *os.File) erro
 	}
 }
 
-func (c *Cache) attempt(ctx context.Context, file job.File, part *os.File) error {
+func (c *Cache) attempt(ctx context.Context, file job.File, part *os.File, written *atomic.Int64) error {
 	asking, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	stall := time.AfterFunc(stallPatience, func() { giveUp(fmt.Errorf("nothing came for %v", stallPatience)) })
@@ -53,7 +56,7 @@ func (c *Cache) attempt(ctx context.Context, file job.File, part *os.File) error
 		return blame(file, err)
 	}
 	defer body.Close()
-	err = c.copy(ctx, part, &intake{file: file, from: body, most: c.config.Size, stall: stall}, file.SHA256)
+	err = c.copy(ctx, part, &intake{file: file, from: body, most: c.config.Size, stall: stall}, file.SHA256, written)
 	if errors.Is(err, errChecksum) {
 		return blame(file, finalError{err})
 	}

@@ -57,11 +57,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "clients-10", Symptom: `Through north-1: exit 2, .*unknown_table`, ByChance: true},
 	},
 	{
-		command: "hung-disk-keeps-its-tasks.sh",
-		needs:   "mkfs.ext4 fsfreeze",
-		bug:     knownbug.Bug{ID: "jobs-5", Symptom: `(?s)It is gone.*2 running \(2 healthy\)`, ByChance: true},
-	},
-	{
 		command: "task-with-many-threads-kills-its-node.sh",
 		needs:   "/usr/bin/python3",
 		bug:     knownbug.Bug{ID: "jobs-8", Symptom: `has (5[7-9]\d|600) of its 600 threads|pthread_create failed`, ByChance: true},
@@ -70,10 +65,6 @@ var scripts = []script{
 		command: "deleted-file-keeps-the-disk-full.sh",
 		needs:   "/usr/bin/python3",
 		bug:     knownbug.Bug{ID: "jobs-12", Symptom: `cannot put "order-1" \(disk_full\)`, ByChance: true},
-	},
-	{
-		command: "reason-shows-a-restricted-jobs-files.sh",
-		bug:     knownbug.Bug{ID: "jobs-13", Symptom: `"restricted":true.*MARKER-IN-A-PATH`},
 	},
 	{
 		command:  "prefetch-threads.py",
