@@ -113,8 +113,7 @@ func (s *inspection) yetToReport(r cell.Range) []cell.NodeID {
 
 // lacks reports whether a node's last survey had no replica of a range.
 func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
-	r := s.reports[node]
-	return r != nil && !slices.ContainsFunc(r.Survey.Replicas, func(replica cell.ReplicaSurvey) bool { return replica.Range.ID == id })
+	return s.reports[node] != nil && !s.held[replicaKey{node, id}]
 }
 
 // lost reports whether a node has neither a replica of a range, nor one from which that has yet to be split.
@@ -260,6 +259,11 @@ func (s *inspection) explain(reason placement.Reason) string {
 
 func (s *inspection) checkProgress(r *placement.Range) {
 	behind := slices.DeleteFunc(s.ranges.lagging(s.now, r.ID, s.health, false), func(id cell.NodeID) bool { return !s.live(id) })
+	for _, id := range nodesOf(r.Voters()) {
+		if r.Leader != 0 && s.live(id) && s.lost(id, r.Range) && !slices.Contains(behind, id) {
+			behind = append(behind, id)
+		}
+	}
 	if !r.Settled() {
 		arriving := s.names(nodesOf(r.With(cell.Learner, cell.Incoming)))
 		s.problems.add(codeMoving, r.ID, arriving, "range %d is moving a replica", r.ID)

@@ -58,10 +58,16 @@ type inspection struct {
 	placement.View
 	now      time.Time
 	waiting  map[cell.RangeID]map[cell.NodeID][]cell.NodeID // Whom each restarted replica waits for.
+	held     map[replicaKey]bool                            // The replicas in each node's last survey.
 	problems problems
 
 	// confirmed is set if the metadata range has just confirmed that this node is the controller.
 	confirmed bool
+}
+
+type replicaKey struct {
+	node cell.NodeID
+	rng  cell.RangeID
 }
 
 func (c *Core) inspect(now time.Time) *inspection {
@@ -69,8 +75,10 @@ func (c *Core) inspect(now time.Time) *inspection {
 	for i := range s.View.Ranges {
 		s.View.Ranges[i].Range = c.ranges.byID[s.View.Ranges[i].ID].newest
 	}
+	s.held = map[replicaKey]bool{}
 	for id, r := range c.reports {
 		for _, replica := range r.Survey.Replicas {
+			s.held[replicaKey{id, replica.Range.ID}] = true
 			if len(replica.WaitsFor) == 0 || !s.live(id) {
 				continue
 			}
@@ -99,8 +107,15 @@ func (s *inspection) votesIn(r *placement.Range) func(cell.NodeID) bool {
 
 // margin is how many voters a range can lose and keep its majority. It is negative if the range has none.
 // A node that is cut off from the controller can make up a majority, but is never counted as a spare.
+// The same goes for a node that has reported no replica of a range that has a leader or is new, because
+// that report may only be late.
 func (s *inspection) margin(r *placement.Range) int {
-	return max(s.marginAmong(r, s.live), min(0, s.marginAmong(r, s.votesIn(r))))
+	holds := func(id cell.NodeID) bool { return !s.lost(id, r.Range) }
+	mayBeLate := r.Leader != 0 || !s.ranges.byID[r.ID].started
+	votes := s.votesIn(r)
+	spare := s.marginAmong(r, func(id cell.NodeID) bool { return s.live(id) && holds(id) })
+	bare := s.marginAmong(r, func(id cell.NodeID) bool { return votes(id) && (mayBeLate || holds(id)) })
+	return max(spare, min(0, bare))
 }
 
 func (s *inspection) marginAmong(r *placement.Range, counts func(cell.NodeID) bool) int {
