@@ -211,11 +211,11 @@ func TestStoryADeposedLeaderDoesNotRefillTwoEmptyDisks(t *testing.T) {
 
 // The power goes once the store has the snapshot, and before the log says where that came from.
 func TestStoryARefilledReplicaIsStillABlankAfterAPowerCut(t *testing.T) {
-	tell(t, threeNodes(), func(st *stage) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		st.vacate(st.holders(st.watched()), st.watched()) // The metadata range goes on confirming maps.
+		st.wait(2 * time.Second)
 		st.refillFromADeposedLeader(func(a *machine) {
-			for a.replicas()[st.watched().ID].Applied == 0 {
-				st.next(snapshotInstalled)
-			}
+			st.expect("a had a snapshot", func() bool { return a.replicas()[st.watched().ID].Applied > 0 })
 			a.cutPower()
 			a.start()
 		})
