@@ -86,6 +86,11 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-6", Symptom: `Beside the resent writes, [1-9]\d* of \d+ were not`, ByChance: true},
 	},
 	{
+		command: "stampede-drill-ignores-its-premise.sh",
+		needs:   "taskset",
+		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
+	},
+	{
 		command: "stampede-takes-the-neighbors-traffic.sh",
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `own traffic`, ByChance: true, Soak: true},
 	},
