@@ -91,10 +91,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
 	{
-		command: "stampede-takes-the-neighbors-traffic.sh",
-		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `own traffic`, ByChance: true, Soak: true},
-	},
-	{
 		command: "cut-off-cell-raises-no-alert.sh",
 		needs:   "prometheus",
 		bug:     knownbug.Bug{ID: "operations-6", Symptom: `critical alerts, pending or firing: none`, ByChance: true, Soak: true},

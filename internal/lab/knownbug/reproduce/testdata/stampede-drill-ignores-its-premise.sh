@@ -1,7 +1,7 @@
 #!/bin/bash
 # docs/promises.md, P16: when a cell is lost, its neighbors keep 90% of their own traffic, if their own peak fits. The
 # drill `stampede` is the only check of that. Here it gets four cores in all, and a capacity that they cannot give, so
-# the promise cannot be judged, and the drill must not pass. It exits 1 if the drill passes while it measures under 90%.
+# the promise cannot be judged, and the drill must not pass. It exits 1 if the drill passes although it measures a miss.
 . "$(dirname "$0")/lib.sh"
 
 cores=$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:4], sep=",")')
