@@ -36,7 +36,7 @@ Lags count a suspension now, but not a freeze that stops `CLOCK_BOOTTIME`, becau
 
 ## The tests
 
-The story freezes a range's leader or the span manager, with one clock or both. A third of `TestRecoverySeeds` does so at random. `celltime`, `spanmanager` and `node` have tests of
+The story freezes a range's leader or the span manager, with one clock or both. A third of `TestRecoverySeeds` does so at random. `celltime`, `spanmanager`, `fence` and `node` have tests of
 their parts. No real machine was suspended: the test of the node's clock supplies the readings.
 
 ## The cost

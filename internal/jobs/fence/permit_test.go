@@ -168,3 +168,15 @@ func TestOnlyTheFleetCanMakeAToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAPermitEndsWhenItsNodeFindsThatItStoodStill(t *testing.T) {
+	r := newRig(t)
+	p := r.get(holder)
+	r.SetSkipped(Wait)
+	if got := p.Check(r.Root.LeaseNow()); got != kv.NoPermit {
+		t.Errorf("a permit from before the freeze gives %v", got)
+	}
+	if got := r.get(holder).Check(r.Root.LeaseNow()); got != kv.OK {
+		t.Errorf("a permit that was asked for afterwards gives %v", got)
+	}
+}

@@ -38,6 +38,15 @@ func TestAHundredJobSeeds(t *testing.T) {
 	}
 }
 
+// With this many seeds, TestRecoverySeeds also fails if any of its faults never happens.
+func TestDozensOfRecoverySeeds(t *testing.T) {
+	args := []string{"test", "-count=1", "-timeout=50m", "-run=TestRecoverySeeds", fmt.Sprint("-seeds=", enoughRecoverySeeds)}
+	output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+	if err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
 // symptoms say how each planted bug should show. Any other failure would only
 // mean that the bug had broken something else.
 var symptoms = map[string]string{

@@ -45,6 +45,9 @@ func (w *World) Close() { w.scheduler.Close() }
 // Now returns the time that has passed.
 func (w *World) Now() time.Duration { return w.Root.Now() }
 
+// SetSkipped puts the lease clock ahead of the monotonic one, as a node does that finds it has stood still.
+func (w *World) SetSkipped(d time.Duration) { w.scheduler.SetSkipped(d) }
+
 // Pass lets time pass.
 func (w *World) Pass(d time.Duration) { w.Do(func(t *actor.Task) { t.Sleep(d) }) }
 
