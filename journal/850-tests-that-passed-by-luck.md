@@ -26,8 +26,8 @@ We ran five fleets at once on four cores that other work also used, with the two
 
 - `checkout_unverified` means that writes had no answer two minutes after the load ended. The fleets were completing 1 to 3 writes a second, and in one
   even a status took over two minutes. No check found a wrong answer.
-- For `call_hung`, we gave each call a control: a timer of the same length that only noted when it ran. We then confined two fleets to one core. Of the 44 calls through the Go client
-  that took over 5 s longer than their timeout, 35 returned before their control had run at all. A dump of the goroutines showed over
+- For `call_hung`, we gave each call a control: a timer of the same length that only noted when it ran. We then confined two fleets to one core. Of the 48 calls through the Go client
+  that took over 5 s longer than their timeout, 39 returned before their control had run at all. A dump of the goroutines showed over
   1,100 that were ready to run, and the Go client's calls waiting in the `select` that their deadline ends.
 
 So the recorder's own process does not get to run its timers. The drill's load arrives at a fixed rate, and each request is a goroutine, so a starved recorder
