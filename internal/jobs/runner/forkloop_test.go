@@ -41,9 +41,6 @@ int main(int argc, char **argv) {
 
 func TestATaskThatForksAndExitsInALoopEndsWithItsRun(t *testing.T) {
 	needRoot(t)
-	if _, err := exec.LookPath("cc"); err != nil {
-		t.Skip(err)
-	}
 	program := filepath.Join(publicDir(t), "fork-loop")
 	compile := exec.Command("sh", "-c", `umask 22; cc -O2 -x c -o "$0" -`, program)
 	compile.Stdin = strings.NewReader(forkLoop)
