@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -121,6 +122,7 @@ func (r *reader) readAll(ctx context.Context) ([]File, error) {
 func (r *reader) readPart(ctx context.Context, p Part, add func(rows []byte, n int) error) error {
 	s := eval.Step{Verb: eval.Read, Backup: r.backup, At: r.at}
 	for {
+		s.Now = kv.TimestampOf(time.Now())
 		reply, err := insist(ctx, r.fleet, p, s)
 		if err == nil {
 			err = refusal(p, reply.Verdict)

@@ -67,10 +67,13 @@ func (f *failingFleet) Call(_ context.Context, method string, request, reply any
 			return errors.New("the cell does not answer")
 		}
 		rows, err := eval.ParseBackedUp(req.Rows)
-		for _, row := range rows {
-			f.home[string(row.Key)] = true
-		}
 		report := eval.Report{Verdict: eval.Done, Last: req.Step.Bounds.Last, Rows: len(rows), Copied: f.copied}
+		for _, row := range rows {
+			if req.Step.Verb == eval.Load {
+				f.home[string(row.Key)] = true
+			}
+			report.Lacks = report.Lacks || !f.home[string(row.Key)]
+		}
 		report.HasRows = len(f.home) > 0
 		if req.Step.Verb == eval.Confirm && !f.failedOver && len(f.standby) < len(f.home) {
 			report.Verdict = eval.Lagging
@@ -112,6 +115,32 @@ func TestARestoreThatSucceedsAcrossAFailoverHasStoredEveryKey(t *testing.T) {
 			f.failOver()
 			if int64(len(f.home)) != want {
 				t.Errorf("with a failover at call %d of %d, the fleet has %d of %d keys", failAt, calls, len(f.home), want)
+			}
+		})
+	}
+}
+
+// The home loses all that it has, and stays the home, before each call in turn until the keys are read back.
+func TestARestoreLoadsAgainWhatAHomeThatWentBackHasLost(t *testing.T) {
+	dir, m := smallBackup(t, adminapi.TableSpec{Name: "t"})
+	want, _ := m.Totals()
+	for loseAt, lost := 1, true; lost; loseAt++ {
+		bubble.Test(t, func(t *testing.T) {
+			f := newFailingFleet()
+			calls, confirmed := 0, false
+			lost = false
+			f.before = func(_ string, verb eval.Verb) {
+				calls++
+				if calls == loseAt && !confirmed {
+					clear(f.home)
+					lost = true
+				}
+				confirmed = confirmed || verb == eval.Confirm
+				f.catchUp()
+			}
+			must(t, restoreInto(t, f, dir))
+			if int64(len(f.home)) != want {
+				t.Errorf("with a loss at call %d of %d, the fleet has %d of %d keys", loseAt, calls, len(f.home), want)
 			}
 		})
 	}

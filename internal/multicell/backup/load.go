@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,12 +26,20 @@ const (
 	// A standby whose cell has been failed over may never return, and a small fleet has no cell to replace it. It is
 	// waited for only while it advances.
 	failedStandbyPatience = 3 * time.Second
+
+	// samplesAtOnce bounds the reads of one step, and so how long it holds up its node.
+	samplesAtOnce = 32
 )
 
 // A loading is one file, and where its rows have been stored.
 type loading struct {
 	File
 	homes []Part // Each begins at the first row that went there.
+
+	// samples has one row, without its value, from each step that loaded some. A range stores a step's rows in one log
+	// entry, so it has lost either all of them or none.
+	samples []eval.Keyed
+	lost    bool // A sample is gone.
 }
 
 // loadAll returns once every row is in its present home, and in that home's standby unless that is written off.
@@ -36,6 +47,9 @@ type loading struct {
 // A failover drops rows that the old home had acknowledged. So after each pass, the files that went to a copy which is no
 // longer a home are loaded again. That is safe, because a load never replaces a key. The standbys are waited for first:
 // a failover that the last check of the homes comes too early to see then keeps every row.
+//
+// A home also loses rows if an operator trusts a disk that was behind, or puts disks back. That does not show in the
+// layout, so a sample of each file's rows is read back as well.
 func (r *Restore) loadAll(ctx context.Context) error {
 	var files []*loading
 	for _, f := range r.Manifest.Files {
@@ -48,14 +62,18 @@ func (r *Restore) loadAll(ctx context.Context) error {
 		if err := r.awaitStandbys(ctx, due); err != nil {
 			return err
 		}
+		err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error { return r.findSamples(ctx, files[i]) })
+		if err != nil {
+			return err
+		}
 		layout, err := call[Layout](ctx, r.fleet, MethodLayout, nil)
 		if err != nil {
 			return err
 		}
 		r.layout = layout
-		due = slices.DeleteFunc(slices.Clone(files), func(f *loading) bool { return layout.hasHomes(f.homes) })
+		due = slices.DeleteFunc(slices.Clone(files), func(f *loading) bool { return !f.lost && layout.hasHomes(f.homes) })
 		if len(due) > 0 {
-			r.options.Notice("A span has changed its home, which may have dropped keys, so those are being loaded again.")
+			r.options.Notice("A span has changed its home or gone back, which may have dropped keys, so those are being loaded again.")
 		}
 	}
 	return nil
@@ -82,7 +100,7 @@ func (r *Restore) loadFiles(ctx context.Context, files []*loading) error {
 	}
 	err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
 		f := files[i]
-		f.homes = nil
+		*f = loading{File: f.File}
 		return f.read(r.dir, func(b block) error {
 			err := r.load(ctx, f, b.rows, pacer)
 			if err == nil {
@@ -112,6 +130,7 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 			return err
 		}
 		f.noteHome(p)
+		f.noteSample(rows[:reply.Rows])
 		rows = rows[reply.Rows:]
 	}
 	return nil
@@ -124,6 +143,35 @@ func (f *loading) noteHome(p Part) {
 	if !slices.ContainsFunc(f.homes, covers) {
 		f.homes = append(f.homes, p)
 	}
+}
+
+// noteSample takes the rows of one step. It keeps the one that expires last, since an expired row shows nothing.
+func (f *loading) noteSample(rows []eval.Keyed) {
+	if len(rows) == 0 {
+		return
+	}
+	row := slices.MaxFunc(rows, func(a, b eval.Keyed) int {
+		return cmp.Compare(cmp.Or(a.Expires, math.MaxInt64), cmp.Or(b.Expires, math.MaxInt64))
+	})
+	sample := eval.Keyed{Position: row.Position, Key: bytes.Clone(row.Key), Row: eval.Row{Expires: row.Expires}}
+	f.samples = append(f.samples, sample)
+}
+
+// findSamples sets f.lost if the fleet lacks one of a file's samples.
+func (r *Restore) findSamples(ctx context.Context, f *loading) error {
+	for rest := f.samples; len(rest) > 0 && !f.lost; {
+		var encoded []byte
+		for _, row := range rest[:min(len(rest), samplesAtOnce)] {
+			encoded = eval.AppendBackedUp(encoded, row)
+		}
+		_, reply, err := r.stepAt(ctx, f.Table, rest[0].Position, eval.Step{Verb: eval.Find}, encoded)
+		if err != nil {
+			return err
+		}
+		f.lost = reply.Lacks
+		rest = rest[reply.Rows:]
+	}
+	return nil
 }
 
 // awaitStandbys returns once the standby of every range that took some of the files' rows has them too.

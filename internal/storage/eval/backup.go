@@ -22,12 +22,15 @@ type Step struct {
 	At      kv.Timestamp `json:",omitempty"`
 	AtLeast kv.Timestamp `json:",omitempty"` // Mark and Load first raise the range's clock to this.
 	Key     []byte       `json:",omitempty"` // Read starts at this key of the first position.
+
+	// Now is the time on the machine that takes the backup. See leadSeenByBoth.
+	Now kv.Timestamp `json:",omitempty"`
 }
 
 // A Verb says what a Step does.
 type Verb string
 
-// A backup takes the first five in order, and a restore the last two.
+// A backup takes the first five in order, and a restore the last three.
 const (
 	Look    Verb = "look" // Only report.
 	Mark    Verb = "mark"
@@ -36,12 +39,13 @@ const (
 	Release Verb = "release"
 	Load    Verb = "load"    // Store the rows that come with it, where their keys are absent.
 	Confirm Verb = "confirm" // Only report whether a failover would keep the range's writes up to At.
+	Find    Verb = "find"    // Only report whether any of the rows that come with it is absent, and has not expired.
 )
 
 // Command returns the command that takes a step. Those that carry rows are batch work.
 func (s Step) Command(rows []byte) kv.Command {
 	cmd := Control{Step: &s}.Command(s.Bounds, rows)
-	cmd.Batch = s.Verb == Read || s.Verb == Load
+	cmd.Batch = s.Verb == Read || s.Verb == Load || s.Verb == Find
 	return cmd
 }
 
@@ -70,7 +74,8 @@ type Report struct {
 	Copied kv.Timestamp `json:",omitempty"`
 
 	HasRows bool   `json:",omitempty"` // Look.
-	Rows    int    `json:",omitempty"` // How many Read returns, or Load has dealt with.
+	Lacks   bool   `json:",omitempty"` // Find.
+	Rows    int    `json:",omitempty"` // How many Read returns, or Load or Find has dealt with.
 	Next    *Place `json:",omitempty"` // Read has more before Last.
 }
 
@@ -132,6 +137,8 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 		}
 	case s.Verb == Read:
 		out, err = e.read(s, bounds, &report)
+	case s.Verb == Find:
+		err = e.findLoaded(rows, bounds, &report)
 	case s.Verb == Load && full:
 		report.Verdict = Full
 	case s.Verb == Load:
@@ -183,6 +190,23 @@ func (e *Evaluator) load(rows []Keyed, after kv.Timestamp, bounds keyspace.Bound
 		if row.Version = meta.Clock; (!exists || !e.live(old)) && !row.expiredAt(meta.Time) {
 			e.write(Change{Position: row.Position, Key: row.Key, Row: row.Row, WasExpiring: exists})
 		}
+	}
+	return nil
+}
+
+// findLoaded looks for the keys of rows that were loaded, until it comes to one that is out of bounds.
+func (e *Evaluator) findLoaded(rows []Keyed, bounds keyspace.Bounds, report *Report) error {
+	for _, row := range rows {
+		if !bounds.Contains(bounds.Table, row.Position) {
+			break
+		}
+		_, exists, err := e.view.row(row.Position, row.Key)
+		if err != nil {
+			return err
+		}
+		row.Expires = shiftExpiry(row.Expires, e.lead())
+		report.Lacks = report.Lacks || !exists && !row.expiredAt(e.batch.Meta.Time)
+		report.Rows++
 	}
 	return nil
 }

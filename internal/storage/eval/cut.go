@@ -103,7 +103,7 @@ func (e *Evaluator) read(s Step, bounds keyspace.Bounds, report *Report) (rows [
 	kept, next, err := gather(e.view.reader.Kept(bounds, s.Key), next)
 	for _, row := range union(current, kept, next) {
 		if row.Version <= s.At && !row.expiredAt(meta.Time) {
-			row.Expires = shiftExpiry(row.Expires, -e.lead())
+			row.Expires = shiftExpiry(row.Expires, -e.leadSeenByBoth(s.Now))
 			rows = AppendBackedUp(rows, row)
 			report.Rows++
 		}

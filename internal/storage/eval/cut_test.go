@@ -210,3 +210,23 @@ func TestALoadKeepsExpiriesAndReplacesNothing(t *testing.T) {
 		t.Errorf("%+v left %+v", report, got)
 	}
 }
+
+func TestARangeSaysWhetherItLacksRowsThatWereLoaded(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	loaded := eval.Keyed{Key: []byte("loaded")}
+	r.step(eval.Step{Verb: eval.Load}, loaded)
+	for _, c := range []struct {
+		row   eval.Keyed
+		lacks bool
+	}{
+		{eval.Keyed{Key: []byte("expired"), Row: eval.Row{Expires: start - 1}}, false},
+		{eval.Keyed{Key: []byte("expiring"), Row: eval.Row{Expires: start.Add(time.Hour)}}, true},
+		{eval.Keyed{Key: []byte("lasting")}, true},
+	} {
+		report, _ := r.step(eval.Step{Verb: eval.Find}, c.row, loaded)
+		if report.Lacks != c.lacks || report.Rows != 2 {
+			t.Errorf("with the absent key %s, it reported %+v", c.row.Key, report)
+		}
+	}
+}

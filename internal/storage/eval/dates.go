@@ -44,9 +44,12 @@ func (e *Evaluator) inCellTime(item kv.Item) kv.Item {
 	return item
 }
 
-// leadForStandby returns what to subtract from the expiries that answer a pull. The standby keeps those dates, so both
-// cells must agree that the range is ahead. If this cell's clocks are behind, the range's time is the right one.
-func (e *Evaluator) leadForStandby(p Pull) kv.Timestamp { return e.leadOver(max(e.now.Wall, p.Now)) }
+// leadSeenByBoth returns what to subtract from the expiries that go to a standby or a backup. The receiver keeps those
+// dates, so its clock must agree that the range is ahead. If this cell's clocks are behind, the range's time is the
+// right one.
+func (e *Evaluator) leadSeenByBoth(receiversClock kv.Timestamp) kv.Timestamp {
+	return e.leadOver(max(e.now.Wall, receiversClock))
+}
 
 // subtractLead converts the expiries of effects that go to a standby.
 func (e *Effects) subtractLead(lead kv.Timestamp) {
@@ -69,11 +72,34 @@ func entryWithoutLead(entry []byte, lead kv.Timestamp) ([]byte, error) {
 	return AppendEffects(nil, &effects), nil
 }
 
-// dropStandbyLead sets a following range's time back to the cell time. Such a range deletes nothing by its own time,
-// and its rows are dated by their home. If it kept a lead, it would expire them all early once it was promoted.
+// leadToKeepAs returns the Span.KeptLead of a range that is about to begin an epoch in some mode. After a planned move the
+// old home may become the standby, with the rows that it has. Their expiries include its lead, so it keeps that lead,
+// and adds it to the expiries that it is sent.
+func (e *Evaluator) leadToKeepAs(next Mode) kv.Timestamp {
+	span := &e.batch.Meta.Span
+	switch {
+	case next != Following:
+		return 0
+	case span.Role.Mode == Home || span.Role.Mode == Frozen:
+		return e.lead()
+	}
+	return span.KeptLead
+}
+
+// dropStandbyLead sets a following range's time back to what its rows are dated by. Such a range deletes nothing by its
+// own time. If it kept any further lead, it would expire all its rows early once it was promoted.
 func (e *Evaluator) dropStandbyLead() {
-	if e.Following() && e.lead() != 0 {
-		e.batch.Meta.Time = e.now.Wall
+	if !e.Following() {
+		return
+	}
+	meta := &e.batch.Meta
+	rowsTime := e.now.Wall + meta.Span.KeptLead
+	switch {
+	case e.leadOver(rowsTime) != 0:
+		meta.Time = rowsTime
 		e.vouched = confirmation{} // It was measured on the time that has just been given up.
+	case rowsTime.Sub(meta.Time) > maxSlowedLead:
+		// The cell time has stepped forward, so the lead may have come from clocks that were behind.
+		meta.Span.KeptLead = e.lead()
 	}
 }

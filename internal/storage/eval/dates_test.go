@@ -142,3 +142,57 @@ func TestAStandbyWhoseClocksWereAheadExpiresNothingEarlyOncePromoted(t *testing.
 	control[eval.Assigned](r, eval.Control{Assign: &promotion})
 	r.expectExpiry("k", expires)
 }
+
+func TestABackupHasTrueExpiriesWhileItsCellsClocksAreBehind(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	r.run(command(kv.Op{Kind: kv.Put, Key: []byte("k"), Value: []byte("v"), TTL: time.Hour}))
+	cut := start.Add(time.Second)
+	r.expect(eval.Done, eval.Step{Verb: eval.Mark, Backup: 1, At: cut})
+	r.wait(2 * time.Second)
+	r.expect(eval.Early, eval.Step{Verb: eval.Read, Backup: 1, At: cut})
+	r.catchUp()
+	trueTime := r.now.Wall
+	r.now.Wall = r.now.Wall.Add(-day)
+	_, rows := r.step(eval.Step{Verb: eval.Read, Backup: 1, At: cut, Now: trueTime})
+	if len(rows) != 1 || rows[0].Expires != start.Add(time.Hour) {
+		t.Errorf("a key expires at %d, and the backup has %+v", start.Add(time.Hour), rows)
+	}
+}
+
+// A planned move makes the old home the standby, with the rows that it has, and a failback makes it the home again.
+func TestAFormerHomeWhoseClocksWereAheadKeepsTrueExpiries(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	r.stepAheadAndBack()
+	r.batch(command(putUntil("{t}own", start.Add(time.Hour))))
+	following := eval.Role{Epoch: 2, Revision: 2, Mode: eval.Following, Source: 1}
+	r.assign(following)
+	r.elect()
+
+	read := command(get("{t}sent"))
+	row := eval.Row{Value: []byte("v"), Version: start, Expires: start.Add(2 * time.Hour)}
+	changes := []eval.Change{{Position: read.Position(), Key: []byte("{t}sent"), Row: row}}
+	shipment := eval.AppendShipment(nil, 1, start, &eval.Effects{Meta: eval.Meta{Clock: start}, Changes: changes})
+	r.batch(eval.Control{Apply: &eval.Apply{Bounds: wholeCopy, Epoch: 2, Stream: 1}}.Command(wholeCopy, shipment))
+
+	home := eval.Role{Epoch: 3, Revision: 3, Mode: eval.Home}
+	control[eval.Assigned](r, eval.Control{Assign: &eval.Assign{Bounds: wholeCopy, Role: home, Released: following}})
+	r.expectExpiry("{t}own", start.Add(time.Hour))
+	r.expectExpiry("{t}sent", start.Add(2*time.Hour))
+}
+
+// The range seems to have a lead when it becomes the standby, but it is the cell time that is wrong.
+func TestAFormerHomeWhoseClocksWereBehindKeepsTrueExpiries(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	r.batch(command(putUntil("{t}own", start.Add(time.Hour))))
+	r.now.Wall = r.now.Wall.Add(-day)
+	following := eval.Role{Epoch: 2, Revision: 2, Mode: eval.Following, Source: 1}
+	r.assign(following)
+	r.now.Wall = r.now.Wall.Add(day)
+	r.batch(eval.Control{Apply: &eval.Apply{Bounds: wholeCopy, Epoch: 2, Stream: 1, Join: true}}.Command(wholeCopy, nil))
+	r.stepAheadAndBack()
+
+	home := eval.Role{Epoch: 3, Revision: 3, Mode: eval.Home}
+	control[eval.Assigned](r, eval.Control{Assign: &eval.Assign{Bounds: wholeCopy, Role: home, Released: following}})
+	r.expectExpiry("{t}own", start.Add(time.Hour))
+}

@@ -100,6 +100,7 @@ func (e *Evaluator) take(effects *Effects) {
 	window.Forgotten = max(window.Forgotten, effects.Meta.Window.Forgotten)
 	for _, c := range effects.Changes {
 		if !c.Superseded && e.bounds.Contains(e.bounds.Table, c.Position) {
+			c.Row.Expires = shiftExpiry(c.Row.Expires, e.batch.Meta.Span.KeptLead)
 			e.write(c)
 		}
 	}

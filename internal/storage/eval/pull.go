@@ -42,7 +42,7 @@ type Pull struct {
 	Confirmed kv.Timestamp  `json:",omitempty"`
 	Tenure    time.Duration `json:",omitempty"`
 
-	// Now is the cell time at the follower. See leadForStandby.
+	// Now is the cell time at the follower. See leadSeenByBoth.
 	Now kv.Timestamp `json:",omitempty"`
 
 	// Covers is where Copied and Confirmed hold, if that is more than Bounds. A range takes them only for all of itself.
@@ -264,7 +264,7 @@ func (e *Evaluator) shipments(p Pull, after, closed kv.Timestamp, answer *Pulled
 			answer.NextSize = len(entry)
 			return b, err
 		}
-		entry, err = entryWithoutLead(entry, e.leadForStandby(p))
+		entry, err = entryWithoutLead(entry, e.leadSeenByBoth(p.Now))
 		if err != nil {
 			return nil, err
 		}
@@ -295,6 +295,6 @@ func (e *Evaluator) page(b []byte, p Pull) (_, place []byte, err error) {
 	if bounds.First <= bounds.Last {
 		place, err = e.view.reader.Dump(bounds, p.Place, min(cmp.Or(p.PageLimit, p.Limit), p.Limit, maxPull), &page)
 	}
-	page.subtractLead(e.leadForStandby(p))
+	page.subtractLead(e.leadSeenByBoth(p.Now))
 	return codec.AppendBytes(b, AppendEffects(nil, &page)), place, err
 }

@@ -56,6 +56,10 @@ type Span struct {
 
 	// Incomplete says that a follower had lost the end of the last epoch when it began this one; see Assign.Handover.
 	Incomplete bool
+
+	// KeptLead is how far a follower's time and its rows' expiries are ahead of the cell time. It is zero unless the
+	// range had a lead when it stopped being the home. See dates.go.
+	KeptLead kv.Timestamp
 }
 
 // These are added to an encoded Mode, to say what follows it, and whether the range is Incomplete.
@@ -63,17 +67,21 @@ const (
 	withCensus Mode = 8
 	withCut    Mode = 16
 	incomplete Mode = 32
-	modeFlags       = withCensus | withCut | incomplete
+	withLead   Mode = 64
+	modeFlags       = withCensus | withCut | incomplete | withLead
 )
 
 func appendSpan(b []byte, s *Span) []byte {
 	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut))|
-		codec.Flag(s.Incomplete, uint64(incomplete)))
+		codec.Flag(s.Incomplete, uint64(incomplete))|codec.Flag(s.KeptLead != 0, uint64(withLead)))
 	if s.Census != 0 {
 		b = codec.AppendUint(b, s.Census)
 	}
 	if s.Cut.At != 0 {
 		b = appendCut(b, s.Cut)
+	}
+	if s.KeptLead != 0 {
+		b = codec.AppendInt(b, s.KeptLead)
 	}
 	if s.Role.Mode == Unassigned {
 		return b
@@ -91,6 +99,9 @@ func readSpan(r *codec.Reader) (s Span) {
 	}
 	if mode&withCut != 0 {
 		s.Cut = readCut(r)
+	}
+	if mode&withLead != 0 {
+		s.KeptLead = kv.Timestamp(r.Int())
 	}
 	if s.Role.Mode = min(mode&^modeFlags, Retired); s.Role.Mode == Unassigned {
 		return s
@@ -145,7 +156,9 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		wentBack := begins && a.Handover != 0 && span.Role.Compare(Role{Epoch: a.Role.Epoch - 1, Revision: a.Handover}) < 0
 		if begins {
 			e.dropCut()
+			keptLead := e.leadToKeepAs(a.Role.Mode)
 			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census}
+			span.KeptLead = keptLead
 			e.largeEntries = nil // They were the old outbox's.
 			e.batch.Trim = true
 		}

@@ -135,6 +135,7 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 				LagLimit: wide,
 			},
 			Census: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
+			KeptLead: wide,
 			Outbox: eval.Outbox{
 				Followers: [2]eval.Follower{follower, follower},
 				Start:     wide, Floor: wide, Last: wide, Since: wide, Written: math.MaxUint64, Trimmed: math.MaxUint64,
