@@ -98,7 +98,12 @@ func (d *desk) submit(cmd kv.Command, arriving func() func(kv.Result)) {
 	}
 	d.process.submit(cmd, cmd.Position(), func() caller {
 		then := arriving()
-		return func(result *kv.Result) { then(cellcheck.Copy(result)) }
+		watch := d.process.site.conversions.watchPull(d.process, &cmd)
+		return func(answer *kv.Result) {
+			result := cellcheck.Copy(answer)
+			watch(result)
+			then(result)
+		}
 	})
 }
 

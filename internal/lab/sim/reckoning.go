@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -186,29 +185,12 @@ func (g *globe) copyTrouble() error {
 		if s.Standby == nil {
 			return fmt.Errorf("span %d has no standby", s.ID)
 		}
-		if home, standby := g.rows(s, s.Home), g.rows(s, s.Standby.Copy); !maps.EqualFunc(home, standby, g.sameRow) {
+		if home, standby := g.rows(s, s.Home), g.rows(s, s.Standby.Copy); !g.conversions.sameRows(home, standby) {
 			return fmt.Errorf("%s has %d rows at home, and %d that are not the same in the standby", describeSpan(s), len(home), len(standby))
 		}
 		g.tally[copiesCompared]++
 	}
 	return nil
-}
-
-// sameRow compares a home's encoded row with its standby's. They are identical unless a range's time can have been so
-// far ahead of its cell's that the range converted the expiries that it sent. Only the date of an expiry may then
-// differ, and by no more than that lead.
-func (g *globe) sameRow(atHome, atStandby string) bool {
-	if atHome == atStandby {
-		return true
-	}
-	home, _ := eval.ParseRow([]byte(atHome))
-	standby, _ := eval.ParseRow([]byte(atStandby))
-	if home.Version != standby.Version || !bytes.Equal(home.Value, standby.Value) || home.Expires == 0 || standby.Expires == 0 {
-		return false
-	}
-	const smallestConvertedLead = 2 * time.Second
-	lead := g.allowedError()
-	return g.outvoted() || lead > smallestConvertedLead && home.Expires.Sub(standby.Expires).Abs() <= lead
 }
 
 // rows reads a copy from the stores of its leaders.

@@ -97,6 +97,7 @@ func (w *wiretap) entry(from *machine, id cell.RangeID, entry *pb.Entry) {
 		w.site.note(changeProposed, from)
 	case effects.Parse(entry.Data[1:]) == nil:
 		w.site.checkRangeTime(from, id, effects.Meta)
+		w.site.conversions.watchEntry(&effects)
 		if effects.ClearSlot {
 			w.site.note(windowTurned, nil)
 		}

@@ -36,6 +36,8 @@ type world struct {
 	// fault they end before a run checks for progress.
 	slowSteps bool
 
+	conversions conversions
+
 	trace   io.Writer // Nil for none.
 	digest  *xxhash.Digest
 	tally   Tally
@@ -48,6 +50,7 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{dice: newDice(seed), trace: trace, digest: xxhash.New(), tally: Tally{}, ambush: func(Happening, *machine) {}}
 	w.routes = newRoutes(w)
+	w.conversions = conversions{}
 	return w
 }
 
