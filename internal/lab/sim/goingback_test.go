@@ -340,6 +340,29 @@ func TestStoryAStandbyWithAGapIsNotReadAndStatesNoLoss(t *testing.T) {
 	})
 }
 
+// No cut-off says which writes a copy with a gap has, so the old home lists them all.
+func TestStoryASalvageAfterAFailoverToAGapIsUncertain(t *testing.T) {
+	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		goBack := standby.prepareTrust(l.rangeOf(l.spanOf([]byte(watchedOrder)).Standby.Copy))
+		l.placeAndWait("1")
+		cut := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		goBack()
+		l.wait(10 * time.Second)
+		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		l.must(err == nil, "the failover failed: %v", err)
+		l.routes.mend(cut)
+		l.wait(10 * time.Second)
+
+		var all fleet.SalvagePage
+		l.await("the salvage", func() (err error) {
+			all, err = listDropped(home, false)
+			return err
+		})
+		l.must(len(all.Writes) > 0 && all.Uncertain, "the salvage gave %+v", all)
+	})
+}
+
 // The home takes a new write before it hears from the standby, so its clock is past all that the standby has.
 func TestStoryWhatARestoredHomeHasLostIsKeptForASalvage(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
@@ -358,6 +381,8 @@ func TestStoryWhatARestoredHomeHasLostIsKeptForASalvage(t *testing.T) {
 
 		listed := l.salvageable()
 		l.must(len(listed) == 1 && listed[watchedOrder+"2"], "the salvage lists %v", listed)
+		page, err := listDropped(standby, false)
+		l.must(err == nil && page.Uncertain, "a list that can have kept writes is not called uncertain: %v", err)
 		l.mustBeAtHome(watchedOrder + "3")
 		o, err := ask[directory.Overview](l.directory, directory.MethodOverview, nil)
 		unsalvaged := func(p adminapi.Problem) bool { return p.Code == "unsalvaged" }

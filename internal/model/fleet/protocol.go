@@ -202,7 +202,7 @@ type SalvagePage struct {
 	// each key's last value is listed.
 	Partial bool `json:"partial,omitempty"`
 
-	// Uncertain says that the cut-off is not known, so that the page also lists writes that were kept.
+	// Uncertain says that the page may also list writes that were kept: the cut-off is not known, or a cell has gone back.
 	Uncertain bool `json:"uncertain,omitempty"`
 }
 

@@ -111,6 +111,9 @@ type Remnant struct {
 
 	Straddles []Straddle `json:"straddles,omitempty"`
 
+	// Uncertain says that the heir's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
+	Uncertain bool `json:"uncertain,omitempty"`
+
 	// A Stray was the home in a history that the directory forgot, and has no heir.
 	// All that it wrote was dropped.
 	Stray bool `json:"stray,omitempty"`
@@ -134,6 +137,7 @@ type Straddle struct {
 type Cut struct {
 	At        kv.Timestamp `json:"at"`
 	Straddles []Straddle   `json:"straddles,omitempty"`
+	Uncertain bool         `json:"uncertain,omitempty"`
 }
 
 // Drops reports whether a write lies beyond the cut.

@@ -118,6 +118,7 @@ func (d *draft) recordCuts(s fleet.Span) {
 	for i, r := range s.Remnants {
 		if cut, reported := cuts[r.Epoch]; reported && !r.CutKnown {
 			s.Remnants[i].Cut, s.Remnants[i].Straddles = cut.At, cut.Straddles
+			s.Remnants[i].Uncertain = cut.Uncertain
 			s.Remnants[i].CutKnown, news = true, true
 		}
 	}

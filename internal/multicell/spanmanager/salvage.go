@@ -53,7 +53,8 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 	}
-	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial, Uncertain: !w.CutKnown}
+	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial}
+	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}
