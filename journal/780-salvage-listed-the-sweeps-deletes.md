@@ -33,3 +33,7 @@ client's two changes may be listed. Without the fix, the sweep's two are listed 
 
 The flag is a free bit in a byte that every change already has. An older build refuses an entry that has it, so the data folder's format
 is now 3, and the protocol's version is 8.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

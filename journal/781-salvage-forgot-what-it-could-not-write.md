@@ -30,3 +30,7 @@ No test cuts the power after the sync.
 ## The cost
 
 One sync for each `--forget`.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. A reader that takes the list from a pipe and then discards it still cannot be detected.

@@ -30,3 +30,7 @@ The test runs seven command lines into a writer that fails after three bytes. `T
 ## The cost
 
 Scripts may meet a sixth exit code.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

@@ -34,3 +34,7 @@ changes the copies between two pages. `TestSalvageForgetsOnlyWhatItHasWrittenOut
 ## The cost
 
 A salvage reads its first page twice. The admin protocol has three more fields in the name of a retired copy.
+
+## Review
+
+An independent review read the change and its tests, and found nothing to change.

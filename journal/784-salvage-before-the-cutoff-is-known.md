@@ -33,3 +33,7 @@ home is back. `TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain` in `in
 ## The cost
 
 An exact salvage now needs the directory, and needs each new home to have been up once since its promotion.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found two more ways to list kept writes as dropped, and fixed both: [867](867-a-failover-of-over-1024-spans.md) and [868](868-a-salvage-after-a-cell-went-back.md).

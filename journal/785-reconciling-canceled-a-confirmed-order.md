@@ -32,3 +32,7 @@ Its list of dropped writes is made by hand. `TestSalvageForgetsOnlyWhatItHasWrit
 ## The cost
 
 A dropped cancellation of a confirmed order now needs a person.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

@@ -30,3 +30,7 @@ The test creates a table during each of a backup's steps in turn, in a model fle
 ## The cost
 
 One more call to each range, and one more listing. The directory must now answer for the first second or so of a backup, and not only at its start.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

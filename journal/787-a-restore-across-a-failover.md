@@ -41,3 +41,7 @@ checks the new step.
 A restore now lasts until its standbys have caught up, and does not exit 0 while the standby of a restored range is down and its cell has not been failed over.
 A planned move during a
 restore has that span's files loaded twice, though it drops nothing.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. A home that goes back without a failover was not noticed, which [869](869-a-restore-into-a-cell-that-goes-back.md) fixes.

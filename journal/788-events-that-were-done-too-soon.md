@@ -28,3 +28,7 @@ The test cancels one backup, finishes another, and asks for a drain that cannot 
 ## The cost
 
 The log has a new outcome, so a script that looked for `done` after those requests must look for `accepted`. No event marks the end of a drain or a failback.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

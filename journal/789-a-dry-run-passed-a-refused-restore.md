@@ -28,3 +28,7 @@ neither may create a table.
 ## The cost
 
 One more call before a restore.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

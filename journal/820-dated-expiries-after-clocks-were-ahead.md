@@ -39,3 +39,11 @@ expiry differ, but only in a run whose clocks can have given a range a lead of o
 
 A pull has one more field, in version 8 of the protocol. A home with a lead decodes and encodes each entry that it sends. A lead of up to
 2 s is not converted, so a date can still be that much early until the range has slowed the lead away. Speed was not measured.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found and fixed [865](865-a-backup-while-clocks-are-behind.md) and [866](866-a-former-home-with-a-lead.md).
+
+The simulation's comparison of copies had become looser: once two clocks had been wrong, any two dates passed. It now watches every pull, and works out the range's
+lead from the clocks. Two dates may differ only if a pull carried one of them, and only by that pull's lead, to within the error of the cell time. All other rows must be identical.
+With a conversion that was wrong by 1%, three of the four stories that were tried failed. The changes to `clock-steps` and to the drill are as strict as before.

@@ -38,3 +38,7 @@ All five cases of the test above fail without the fix. `TestACallerIsJudgedByThe
 
 A node that starts with a wrong clock may refuse its peers' first connections, so it joins a redial later. The answer to the call `keyring` has
 a new field, `now`.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

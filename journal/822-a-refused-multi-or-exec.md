@@ -29,3 +29,7 @@ The five tests in `room_test.go` fail without the fix.
 ## The cost
 
 A connection may hold 263 bytes more than its share. Redis runs a transaction after a WATCH with no keys, and Cellstone now aborts it.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

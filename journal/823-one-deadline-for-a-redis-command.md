@@ -41,3 +41,7 @@ and its slowest took 2.0 s. That was one run of each, on a busy machine.
 
 A queue or a pipeline that takes longer than three quarters of `--redis-timeout` now has its tail refused as `overloaded`, even for a client that
 would have waited. Speed was not measured.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It showed that the limit with long pipelines is a real failure, which is open as [870](870-a-redis-command-that-waits-in-the-kernel.md).

@@ -31,3 +31,7 @@ the gateway's bad requests fail without the fix. `TestYAMLReadsEveryStringAsJSON
 ## The cost
 
 A program that writes null or false for every field that it does not use must now leave those fields out.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

@@ -27,3 +27,7 @@ The test above fails without the fix. The case of a take with an old ID has no t
 ## The cost
 
 A read that shared a batch with a refused write takes at least one more round trip.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

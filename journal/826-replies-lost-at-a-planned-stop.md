@@ -25,3 +25,7 @@ The test above fails without the fix.
 ## The cost
 
 A planned stop takes up to a second longer if a Redis client was just active, and up to 10 s if one never stops sending.
+
+## Review
+
+An independent review read the change, and ran the script that first showed the bug, which now passes. It found nothing to change.

@@ -45,3 +45,10 @@ with the last 64, and otherwise looks at the nodes. The test is `TestAPassOverMa
 
 A new leader did not know that the last had slowed the range's time, so a lag limit of 10 s took a write at 10.5 s. It now assumes so, and may
 therefore overstate by a ninth the age of a backlog that it inherits. The test is `TestALagLimitHoldsUnderTheSuccessorOfALeaderThatSlowedItsTime`.
+
+## Review
+
+An independent review confirmed the cost above, which is open as [871](871-a-tasks-token-after-clocks-were-ahead.md).
+
+`TestAPassOverManyStuckSizesIsShort` had exchanged its limit of 2 s for ten times the time of submitting the jobs, which was 3.8 s on the review's machine. A pass took about as long as
+submitting, and 13 times as long without the fix. The limit is now four times, or 1.5 s on that machine.

@@ -28,3 +28,7 @@ The test above fails without the fix. `TestAClockThatIsAheadForgetsNoToken` guar
 ## The cost
 
 `token list` no longer shows such tokens. A task whose submitter's token has been forgotten is told `not_ready`, and not `unauthenticated`.
+
+## Review
+
+An independent review read the change, and found nothing to change. The limit on tokens without a ttl, and on revocations of jobs, remains.

@@ -68,6 +68,19 @@ func TestAnExpiredCertificateSignsNoTokenForALaterLease(t *testing.T) {
 	}
 }
 
+// Lease epochs never go back, so they stay ahead once a cell's clocks have been.
+func TestATaskKeepsItsTokenThoughItsCellsClocksWereOnceAhead(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-871", Symptom: `has lost its token`}) {
+		return
+	}
+	w, authority := openLoneSigner(t)
+	issued := time.Now().Add(-2 * usualLifetime)
+	old := signedPapers(t, authority, issued, usualLifetime)
+	if _, err := w.Check(old.Endorse(claimsAt(issued.Add(year)).Encode() + ".0")); err != nil {
+		t.Errorf("a task that has outlived its node's certificate has lost its token: %v", err)
+	}
+}
+
 // The holder of an old disk signs, today, a token for a lease that is older than the certificate's end.
 func TestAnExpiredCertificateSignsNoNewTokenForAnOldLease(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "suspects-16", Symptom: `an expired certificate signed a new token`}) {

@@ -62,7 +62,9 @@ func (r *Restore) loadAll(ctx context.Context) error {
 		if err := r.awaitStandbys(ctx, due); err != nil {
 			return err
 		}
-		err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error { return r.findSamples(ctx, files[i]) })
+		err := each(ctx, len(files), loadsAtOnce, func(ctx context.Context, i int) error {
+			return r.findSamples(ctx, files[i])
+		})
 		if err != nil {
 			return err
 		}
@@ -73,7 +75,8 @@ func (r *Restore) loadAll(ctx context.Context) error {
 		r.layout = layout
 		due = slices.DeleteFunc(slices.Clone(files), func(f *loading) bool { return !f.lost && layout.hasHomes(f.homes) })
 		if len(due) > 0 {
-			r.options.Notice("A span has changed its home or gone back, which may have dropped keys, so those are being loaded again.")
+			r.options.Notice("A span has changed its home or gone back, which may have dropped keys, " +
+				"so those are being loaded again.")
 		}
 	}
 	return nil

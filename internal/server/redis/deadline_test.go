@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
@@ -81,6 +83,26 @@ func TestACommandsWaitForItsOwnPipelineCountsTowardItsTimeout(t *testing.T) {
 		t.Errorf("an INCR that had waited for %v got %s", watches*roundTrip, reply)
 	}
 	newRig(t, patience).connect(t).expect("GET "+tag, "nil")
+}
+
+// The end of this pipeline does not fit in the connection's buffer, so it waits in the kernel.
+func TestACommandsWaitInTheKernelCountsTowardItsTimeout(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-870", Symptom: `an INCR that had waited .* got`, ByChance: true}) {
+		return
+	}
+	const watches, roundTrip, timeout = 8, 300 * time.Millisecond, time.Second
+	r, tag := newRig(t, timeout), "{"+unique()+"}"
+	c := r.connect(t)
+	var commands []string
+	for i := range watches {
+		commands = append(commands, fmt.Sprint("WATCH ", tag, i), "ECHO "+strings.Repeat("x", 16<<10))
+	}
+	r.slowDown(t, roundTrip)
+	began := time.Now()
+	reply := c.pipeline(append(commands, "INCR "+tag)...)[len(commands)]
+	if waited := time.Since(began); waited > 2*timeout && !strings.HasPrefix(reply, "-REFUSED") {
+		t.Errorf("an INCR that had waited for %v got %s", waited, reply)
+	}
 }
 
 func TestCommandsBesideFailingCountersGetTheirOwnAnswers(t *testing.T) {

@@ -92,7 +92,8 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 	switch {
 	case all.Uncertain:
 		a.progress("A new home or the directory could not confirm this list, or a cell has gone back to older data. " +
-			"The list may have writes that were kept, have only the last value of a key, or lack what a later failover dropped.")
+			"The list may have writes that were kept, have only the last value of a key, " +
+			"or lack what a later failover dropped.")
 	case all.Partial:
 		a.progress("The backlog had overflowed, or a home went back to older data, " +
 			"so from that time only each key's last value is listed.")

@@ -30,7 +30,7 @@ func TestAPassOverManyStuckSizesIsShort(t *testing.T) {
 		r.Place()
 		took = time.Since(began)
 		t.Logf("submitting took %v, and a pass %v", submitting, took)
-		if took < 10*submitting {
+		if took < 4*submitting {
 			return
 		}
 	}
