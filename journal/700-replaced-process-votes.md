@@ -45,3 +45,10 @@ The review's script now finds no stale read and no lost write.
 
 The protocol is version 8, and the folder's format is 3. Each connection between peers begins with about 60 bytes for each node of the cell. A node writes one small
 file when a peer restarts. Speed was not measured.
+
+## Review
+
+An independent review reproduced the window that is described above, on full disks, and closed it: see [875](875-a-peer-forgot-a-replacement.md).
+
+The simulation had exempted a replaced machine from the check for double votes. That was looser than it needed to be. The machine is now checked against its own votes, from
+before and after its replacement. A folder of the previous format is refused with exit code 2, is left unchanged byte for byte, and still works with the build that wrote it.

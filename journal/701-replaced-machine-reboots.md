@@ -37,3 +37,8 @@ scripts pass.
 
 A start writes one more file, and asks the peers. It waits 50 ms for a silent peer, or 500 ms if some are silent and no running member answers. A replaced machine must have its
 folder emptied before it is used again.
+
+## Review
+
+An independent review broke the exception for an earlier disk, with a host name that the old machine resolves to itself. [876](876-a-replaced-machine-called-itself.md) has the fix. The single
+exit of a restored disk whose clock had been ahead was left as it is: it loses nothing, and the documented unit restarts the node.

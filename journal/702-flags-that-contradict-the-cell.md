@@ -26,3 +26,7 @@ The test above, and `TestANodeOfANewFleetCannotRestartWithoutItsDirectory`, for 
 ## The cost
 
 The folder's format is 3. A cell that was founded with the wrong flag must be founded again.
+
+## Review
+
+An independent review ran the first script again on the merged code, and it passes. It tried no further variant.

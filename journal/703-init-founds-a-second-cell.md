@@ -26,3 +26,7 @@ The test above. The review's script passes.
 ## The cost
 
 Every machine in the founder's `--join` must be up for `cell init`.
+
+## Review
+
+An independent review founded a second cell with no cut at all, by wiping every join address and running the command at once. [877](877-init-before-the-cell-calls.md) has the fix.

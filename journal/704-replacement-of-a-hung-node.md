@@ -26,3 +26,7 @@ The test above, and `TestAConnectionToAReplacedProcessEndsThoughTheAddressIsTheS
 ## The cost
 
 Eight bytes in each welcome between peers.
+
+## Review
+
+An independent review ran the first script again on the merged code, and it passes. It tried no further variant.

@@ -26,3 +26,7 @@ The test above. The review's script passes.
 ## The cost
 
 None.
+
+## Review
+
+An independent review ran the first script again on the merged code, and it passes. It tried no further variant.

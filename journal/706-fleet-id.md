@@ -33,3 +33,9 @@ The test above runs two fleets over TLS with one authority. `TestANodeRefusesThe
 ## The cost
 
 One more file in the data folder, and one field in both maps and in the hello. A new node that reached the wrong fleet must have its folder emptied.
+
+## Review
+
+An independent review ran the first scripts again, and they pass. It also replaced the directory of a fleet over TLS, and the new one took the fleet's ID. An empty directory
+cannot tell which fleet it is meant for, because nothing that it is given names one. It holds no data of its own, so replacing it again loses nothing, and `docs/cells.md` now says so.
+Loans across fleets were not tried.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,11 +20,10 @@ const (
 	// version 2 did not say which of its node's disks it was, or whether its cell was in a fleet.
 	folderFormat = 3
 
-	identityFile  = "identity.json"
-	mapFile       = "map.json"
-	fleetMapFile  = "fleet-map.json"
-	fleetIDFile   = "fleet-id.json"
-	processesFile = "processes.json"
+	identityFile = "identity.json"
+	mapFile      = "map.json"
+	fleetMapFile = "fleet-map.json"
+	fleetIDFile  = "fleet-id.json"
 )
 
 // An identity says whose data a folder holds. It is on disk before any of that
@@ -90,7 +90,7 @@ func checkDomain(domain string, cfg Config) error {
 	return nil
 }
 
-// A folder holds a member's files. Each is replaced whole, and has a checksum.
+// A folder holds a member's files. Each is written whole, and has a checksum.
 type folder struct {
 	fs  vfs.FS
 	dir string
@@ -140,12 +140,20 @@ func (f folder) read(name string, content any) error {
 	return json.Unmarshal(e.Content, content)
 }
 
-func (f folder) write(name string, content any) error {
+func encodeEnvelope(content any) ([]byte, error) {
 	body, err := json.Marshal(content)
+	if err != nil {
+		return nil, err
+	}
+	return fmt.Appendf(nil, "{\"format\":%d,\"crc32c\":%d,\"content\":%s}\n", folderFormat, codec.Checksum(0, body), body), nil
+}
+
+// write replaces a file atomically.
+func (f folder) write(name string, content any) error {
+	data, err := encodeEnvelope(content)
 	if err != nil {
 		return err
 	}
-	data := fmt.Appendf(nil, "{\"format\":%d,\"crc32c\":%d,\"content\":%s}\n", folderFormat, codec.Checksum(0, body), body)
 	path := f.fs.PathJoin(f.dir, name)
 	file, err := f.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -160,6 +168,42 @@ func (f folder) write(name string, content any) error {
 	if err := f.fs.Rename(path+".new", path); err != nil {
 		return err
 	}
+	return f.sync()
+}
+
+// overwrite writes a file in place, which works on a full disk but is not atomic. While there is space, it pads the
+// file with blanks to at least twice the size of its content, so that the content can grow once there is none.
+// The name of a new file is not durable until the folder is synced.
+func (f folder) overwrite(name string, content any) error {
+	const blockSize = 4096
+	data, err := encodeEnvelope(content)
+	if err != nil {
+		return err
+	}
+	file, err := f.fs.OpenReadWrite(f.fs.PathJoin(f.dir, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	size := int(info.Size())
+	if wanted := (2*len(data)/blockSize + 1) * blockSize; size < wanted {
+		added, _ := file.WriteAt(blanks(wanted-size), int64(size)) // The content may fit without them.
+		size += added
+	}
+	if _, err := file.WriteAt(append(data, blanks(max(size-len(data), 0))...), 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func blanks(n int) []byte { return bytes.Repeat([]byte(" "), n) }
+
+// sync makes the names of the folder's files durable.
+func (f folder) sync() error {
 	dir, err := f.fs.OpenDir(f.dir)
 	if err != nil {
 		return err

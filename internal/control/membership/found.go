@@ -12,7 +12,18 @@ import (
 )
 
 // found starts a cell on this node, unless it is in one already.
+//
+// A node whose join addresses have all lost their disks learns of its cell only when a member calls it. So it first
+// listens for longer than members leave between such calls (journal 877).
 func (m *Member) found(ctx context.Context) error {
+	listening := m.knockEvery() + 2*greetTimeout
+	select {
+	case <-time.After(listening - time.Since(m.opened)):
+	case <-m.joined:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	answer := make(chan error, 1)
 	select {
 	case m.inits <- answer:

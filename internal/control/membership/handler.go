@@ -23,6 +23,7 @@ func (m *Member) Handler() http.Handler {
 	anyNode("usage", adminapi.Serve(m.usage))
 	anyNode("greet", adminapi.Serve(m.answerGreeting))
 	anyNode("latest-process", adminapi.Serve(m.answerAboutProcess))
+	anyNode("probe", adminapi.Serve(m.answerProbe))
 
 	member("status", adminapi.Serve(func(ctx context.Context, _ adminapi.StatusRequest) (adminapi.Status, error) { return m.Status(ctx) }))
 	member("ranges", adminapi.Serve(m.ranges))

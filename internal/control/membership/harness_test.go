@@ -41,6 +41,9 @@ type node struct {
 	membership.Config
 	disk *vfs.MemFS
 	*process
+
+	wrapDisk    func(vfs.FS) vfs.FS // Nil for a sound disk.
+	lostAddress bool                // Its address leads to it only when it dials that itself.
 }
 
 func story(t *testing.T, tell func(*testing.T, *fleet)) {
@@ -101,6 +104,9 @@ func (f *fleet) tryStart(n *node) error {
 	p := &process{fleet: f, addr: n.Addr, conns: make(chan net.Conn), closed: make(chan struct{}), ended: make(chan struct{})}
 	cfg := n.Config
 	cfg.FS, cfg.Dial = n.disk, p.dial
+	if n.wrapDisk != nil {
+		cfg.FS = n.wrapDisk(n.disk)
+	}
 	cfg.Logger = slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("at", n.Name)
 	member, err := membership.Open(cfg, p)
 	if err != nil {
@@ -108,7 +114,11 @@ func (f *fleet) tryStart(n *node) error {
 	}
 	n.process, p.member = p, member
 	f.mu.Lock()
-	f.listeners[n.Addr], f.processes = p, append(f.processes, p)
+	p.lostAddress = n.lostAddress
+	if !p.lostAddress {
+		f.listeners[n.Addr] = p
+	}
+	f.processes = append(f.processes, p)
 	f.mu.Unlock()
 	p.run()
 	return nil
@@ -202,6 +212,10 @@ func (f *fleet) dial(ctx context.Context, addr string) (net.Conn, error) {
 	f.mu.Lock()
 	p := f.listeners[addr]
 	f.mu.Unlock()
+	return connectTo(ctx, p)
+}
+
+func connectTo(ctx context.Context, p *process) (net.Conn, error) {
 	if p != nil {
 		near, far := net.Pipe()
 		select {
@@ -225,6 +239,8 @@ type process struct {
 	closed chan struct{}
 	ended  chan struct{}
 	err    error // From Run, once it has ended.
+
+	lostAddress bool // See node.
 
 	// Guarded by fleet.mu.
 	id        cell.NodeID
@@ -290,6 +306,9 @@ func (p *process) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if cut {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if p.lostAddress && addr == p.addr {
+		return connectTo(ctx, p)
 	}
 	conn, err := p.fleet.dial(ctx, addr)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -96,7 +97,7 @@ func (m *Member) publish(committed *cell.Map) error {
 // has lost its disk, and whose join addresses are gone, has no other way back.
 func (m *Member) knock(ctx context.Context) {
 	const atOnce = 8
-	for sleep(ctx, 3*m.cfg.Policy.ReportInterval) {
+	for sleep(ctx, m.knockEvery()) {
 		var addrs []string
 		for _, n := range m.Map().Nodes {
 			if n.Silence > 0 {
@@ -107,3 +108,6 @@ func (m *Member) knock(ctx context.Context) {
 		_ = slices.Collect(gather(ctx, addrs[:min(len(addrs), atOnce)], m.greet))
 	}
 }
+
+// knockEvery is also the longest pause between two searches by a node that has no cell controller.
+func (m *Member) knockEvery() time.Duration { return m.cfg.Policy.ReportInterval / 2 }

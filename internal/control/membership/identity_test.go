@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,4 +81,22 @@ func TestOnlyTheNodeThatIsMeantTrustsItsDisk(t *testing.T) {
 		f.wantCode(operator.Trust(t.Context(), adminapi.TrustRequest{Node: "n3", CellID: "other"}), adminapi.Refused, "wrong_node")
 		f.must(operator.Trust(t.Context(), adminapi.TrustRequest{Node: "n3", CellID: cellID}))
 	})
+}
+
+// The cell has outlived the only join address of its nodes, and the command runs as soon as that node is back.
+func TestInitFoundsNoCellOnAWipedNodeThatItsCellIsLookingFor(t *testing.T) {
+	for delay := time.Duration(0); delay < 3*time.Second; delay += 700 * time.Millisecond {
+		story(t, func(t *testing.T, f *fleet) {
+			f.up(6)
+			founder, cellID := f.nodes[0], f.nodes[0].member.Map().CellID
+			f.wipe(founder)
+			time.Sleep(2*time.Minute + delay)
+			f.start(founder)
+			err := f.admin(founder).Init(t.Context())
+			time.Sleep(10 * time.Second)
+			if got := founder.member.Map(); got == nil || got.CellID != cellID {
+				t.Errorf("the node is not back in its cell; the command ended with %v", err)
+			}
+		})
+	}
 }

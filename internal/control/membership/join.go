@@ -47,9 +47,8 @@ func (m *Member) resume(ctx context.Context, found *cell.Map) error {
 	if err != nil {
 		return err
 	}
-	// Silence at an old address is no obstacle to a node that has its disk.
-	latest := m.askAboutProcess(ctx, found, n.ID, true)
-	if err := m.checkSuccession(ctx, found, latest); err != nil && !errors.As(err, new(notYet)) {
+	latest, err := m.awaitSuccession(ctx, found, n.ID)
+	if err != nil {
 		return err
 	}
 	if latest.Boot.Disk() > m.identity.Disk {
@@ -191,10 +190,19 @@ func (m *Member) checkVacant(ctx context.Context, found *cell.Map, addr string) 
 	switch {
 	case os.IsTimeout(err) || ctx.Err() != nil || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH):
 		return notYet(fmt.Sprintf("%s may still be running at %s; waiting until it is found dead", m.cfg.Name, addr))
-	case err == nil && g.Instance != m.instance && g.Name == m.cfg.Name && g.Cell == found.Name && cmp.Or(g.CellID, found.CellID) == found.CellID:
-		return fmt.Errorf("%w: %s is running at %s; stop that process, or choose another --name", ErrNameInUse, m.cfg.Name, addr)
+	case err == nil && m.isNamesake(g, found):
+		return m.errRunningAt(addr)
 	}
 	return nil
+}
+
+// isNamesake reports whether a greeting is from another process that is, or wants to be, this node.
+func (m *Member) isNamesake(g greeting, found *cell.Map) bool {
+	return g.Instance != m.instance && g.Name == m.cfg.Name && g.Cell == found.Name && cmp.Or(g.CellID, found.CellID) == found.CellID
+}
+
+func (m *Member) errRunningAt(addr string) error {
+	return fmt.Errorf("%w: %s is running at %s; stop that process, or choose another --name", ErrNameInUse, m.cfg.Name, addr)
 }
 
 type joinRequest struct {

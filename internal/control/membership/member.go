@@ -117,6 +117,7 @@ type Member struct {
 	folder   folder
 	peers    *peers
 	instance uint64 // Random, so that a process knows itself under any address.
+	opened   time.Time
 
 	inits    chan chan error // From Init to Run.
 	founding atomic.Bool     // Init is looking for a cell that exists already.
@@ -163,6 +164,7 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 		folder:   folder{fs: cfg.FS, dir: cfg.Dir},
 		peers:    newPeers(cfg),
 		instance: rand.Uint64(),
+		opened:   time.Now(),
 		inits:    make(chan chan error),
 		joined:   make(chan struct{}),
 		surveyor: newSurveyor(plane),
@@ -170,8 +172,8 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 
 		fleetMapUnsaved: newSignal(),
 		unconfirmed:     newSignal(),
-		processes:       processTable{latest: cell.Processes{}, unsaved: newSignal()},
 	}
+	m.processes.init()
 	var err error
 	if m.identity, err = m.folder.identity(); err != nil {
 		return nil, err

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -17,39 +14,6 @@ import (
 //
 // A process chooses its Boot once, before its replicas start, and never raises it. If it later learns of a higher Boot of
 // its own node, it must end: its replicas rejoined before that other process made its promises, and know nothing of them.
-
-// A processTable holds the latest known process of each node, this node included. It is safe for concurrent use.
-type processTable struct {
-	mu      sync.Mutex
-	latest  cell.Processes
-	unsaved signal
-}
-
-func (t *processTable) note(node cell.NodeID, p cell.Process) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.latest.Note(node, p) {
-		t.unsaved.raise()
-	}
-}
-
-func (t *processTable) noteMap(m *cell.Map) {
-	for _, n := range m.Nodes {
-		t.note(n.ID, n.Process())
-	}
-}
-
-func (t *processTable) of(node cell.NodeID) cell.Process {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.latest[node]
-}
-
-func (t *processTable) all() cell.Processes {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return maps.Clone(t.latest)
-}
 
 // Boot names this process. It is final once the plane has been started.
 func (m *Member) Boot() cell.Boot { return cell.Boot(m.boot.Load()) }
@@ -63,45 +27,6 @@ func (m *Member) NoteProcess(node cell.NodeID, p cell.Process) {
 	if node == m.self && p.Boot > m.Boot() {
 		m.report.raise() // The check of this process's standing follows each report.
 	}
-}
-
-// loadProcesses reads what earlier runs knew. Peers know it too, so a file that cannot be read is no error.
-func (m *Member) loadProcesses() {
-	var saved cell.Processes
-	err := m.folder.read(processesFile, &saved)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		m.log.Warn("cannot read the saved list of processes, and will learn it from peers", "file", processesFile)
-	}
-	maps.Copy(m.processes.latest, saved)
-}
-
-// keepProcessesSaved writes the table as soon as it changes. It then pauses for 10 ms for each node, so that a large cell
-// that restarts does not keep every disk busy.
-func (m *Member) keepProcessesSaved(ctx context.Context) error {
-	saved, failing := m.processes.all(), false
-	save := func() {
-		latest := m.processes.all()
-		if maps.Equal(latest, saved) {
-			return
-		}
-		err := m.folder.write(processesFile, latest)
-		if err == nil {
-			saved = latest
-		} else if !failing {
-			m.log.Warn("cannot save the list of processes", "error", err)
-		}
-		failing = err != nil
-	}
-	defer save() // A process that ends for a later Boot leaves that Boot for the next start to outrank.
-	for m.processes.unsaved.wait(ctx) {
-		save()
-		if failing { // The next change may be a long time coming.
-			m.processes.unsaved.raise()
-			sleep(ctx, m.cfg.Policy.ReportInterval)
-		}
-		sleep(ctx, time.Duration(len(saved))*10*time.Millisecond)
-	}
-	return nil
 }
 
 // askAboutProcess asks other nodes for the latest process of node id, and returns the latest that anyone knows of.
@@ -152,7 +77,7 @@ func (m *Member) answerAboutProcess(_ context.Context, q processQuestion) (proce
 }
 
 // checkSuccession says whether a process on this disk may follow the latest one. The error is ErrNameInUse if it may
-// not, and a notYet if the address of the latest is silent.
+// not, and a notYet if that cannot be told, because the address of the latest is silent.
 //
 // An earlier disk may follow a later one only if that one's address now leads to this process. Then the machine is the
 // same and has its disk back, as when a node was once started with that disk not mounted.
@@ -161,16 +86,70 @@ func (m *Member) checkSuccession(ctx context.Context, found *cell.Map, latest ce
 		return m.checkVacant(ctx, found, latest.Addr)
 	}
 	if latest.Addr == m.cfg.Addr {
-		g, err := m.greet(ctx, latest.Addr)
-		if err != nil {
-			return fmt.Errorf("another data folder has been %s at %s, and that address does not answer: %w", m.cfg.Name, latest.Addr, err)
-		}
-		if g.Instance == m.instance {
-			return nil
+		if err := m.checkOwnAddress(ctx, found); !errors.Is(err, ErrNameInUse) {
+			return err
 		}
 	}
 	return fmt.Errorf("%w, at %s; to make this machine %s again, stop that one and empty %s",
 		ErrReplaced, latest.Addr, m.cfg.Name, m.cfg.Dir)
+}
+
+// probeTimeout allows for a new TLS connection to another region, where a directory's nodes are.
+const probeTimeout = 2 * time.Second
+
+// checkOwnAddress asks peers to call this node's address. It returns nil if one reaches this process, ErrNameInUse if
+// one reaches another process of this node, and otherwise a notYet.
+//
+// The process cannot make that call itself. A machine usually resolves its own host name to itself, even after the name
+// has been given to its replacement (journal 876).
+func (m *Member) checkOwnAddress(ctx context.Context, found *cell.Map) error {
+	ask := func(ctx context.Context, addr string) (answer probeAnswer, err error) {
+		err = m.peers.call(ctx, probeTimeout+greetTimeout, addr, "probe", m.cfg.Addr, &answer)
+		return answer, err
+	}
+	for answer := range gather(ctx, m.whomToAsk(found), ask) {
+		switch {
+		case answer.Prober == m.instance:
+		case answer.Reached.Instance == m.instance:
+			return nil
+		case m.isNamesake(answer.Reached, found):
+			return m.errRunningAt(m.cfg.Addr)
+		}
+	}
+	return notYet(fmt.Sprintf("another data folder has been %s at %s, and no peer has reached this process there", m.cfg.Name, m.cfg.Addr))
+}
+
+type probeAnswer struct {
+	Prober  uint64   `json:"prober"` // The instance that made the call.
+	Reached greeting `json:"reached"`
+}
+
+// answerProbe says who answers at an address.
+func (m *Member) answerProbe(ctx context.Context, addr string) (probeAnswer, error) {
+	answer := probeAnswer{Prober: m.instance}
+	err := m.peers.call(ctx, probeTimeout, addr, "greet", m.greeting(), &answer.Reached)
+	return answer, err
+}
+
+// awaitSuccession returns the node's latest process, once this one may follow it. Silence at that one's address is no
+// obstacle to a node that has the latest disk.
+func (m *Member) awaitSuccession(ctx context.Context, found *cell.Map, id cell.NodeID) (cell.Process, error) {
+	for attempt := 0; ; attempt++ {
+		latest := m.askAboutProcess(ctx, found, id, true)
+		err := m.checkSuccession(ctx, found, latest)
+		if !errors.As(err, new(notYet)) {
+			return latest, err
+		}
+		if latest.Boot.Disk() <= m.Boot().Disk() {
+			return latest, nil
+		}
+		if attempt == 0 {
+			m.log.Warn("waiting to start", "reason", err)
+		}
+		if !sleep(ctx, m.cfg.Policy.ReportInterval/2) {
+			return latest, ctx.Err()
+		}
+	}
 }
 
 // moveToNextDisk gives this data folder a disk number above that of the node's latest process.
@@ -189,8 +168,11 @@ func (m *Member) fixBoot(id cell.NodeID) {
 		m.boot.Store(int64(latest.Boot.Next(rand.Uint64())))
 	}
 	m.processes.note(id, cell.Process{Boot: m.Boot(), Addr: m.cfg.Addr})
-	if err := m.folder.write(processesFile, m.processes.all()); err != nil {
-		m.log.Warn("cannot save the list of processes", "error", err) // A node must start on a full disk.
+	for range processFiles { // Both files get their space while there is some.
+		if err := m.saveProcesses(); err != nil {
+			m.log.Warn("cannot save the list of processes", "error", err) // A node must start on a full disk.
+			return
+		}
 	}
 }
 
@@ -204,7 +186,11 @@ func (m *Member) checkStanding(ctx context.Context) error {
 	if latest.Boot <= m.Boot() {
 		return nil
 	}
-	if err := m.checkSuccession(ctx, current, latest); errors.Is(err, ErrMisconfigured) {
+	err := m.checkSuccession(ctx, current, latest)
+	if err == nil && latest.Addr == m.cfg.Addr { // Otherwise two copies of a disk would restart each other for ever.
+		err = m.checkOwnAddress(ctx, current)
+	}
+	if errors.Is(err, ErrMisconfigured) {
 		return err
 	}
 	return fmt.Errorf("%w, at %s; if that one is gone for good, start this one again", ErrSuperseded, latest.Addr)

@@ -211,3 +211,47 @@ func TestAPeerRemembersAReplacementAfterAPowerCut(t *testing.T) {
 		}
 	})
 }
+
+// The node's address is a host name. It now leads to the replacement, but the old machine still resolves it to itself.
+func TestAReplacedMachineThatResolvesItsNameToItselfStaysOut(t *testing.T) {
+	for _, successor := range []string{"runs", "is down"} {
+		t.Run("its successor "+successor, func(t *testing.T) {
+			story(t, func(t *testing.T, f *fleet) {
+				f.up(3)
+				n := f.nodes[1]
+				old := &node{Config: n.Config, disk: n.disk, lostAddress: true}
+				f.wipe(n)
+				f.start(n)
+				time.Sleep(10 * time.Second)
+				if successor == "is down" {
+					n.stop()
+				}
+				f.start(old)
+				time.Sleep(time.Minute)
+				if successor == "is down" {
+					f.start(n)
+				}
+				if err := old.exit(); !errors.Is(err, membership.ErrReplaced) || old.id != 0 || !n.running() {
+					t.Errorf("the old machine ended with %v, as node %d; its replacement runs: %v", err, old.id, n.running())
+				}
+			})
+		})
+	}
+}
+
+// An error that its supervisor answers with a restart would have it take the node back, again and again.
+func TestACopyOfADiskThatPeersDoNotReachEndsForGood(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(3)
+		n := f.nodes[1]
+		n.stop()
+		twin := f.copyOf(n, n.Addr)
+		twin.lostAddress = true
+		f.start(twin)
+		time.Sleep(5 * time.Second)
+		f.start(n)
+		if err := twin.exit(); !errors.Is(err, membership.ErrNameInUse) || !n.running() {
+			t.Errorf("the copy ended with %v; the original runs: %v", err, n.running())
+		}
+	})
+}

@@ -34,6 +34,8 @@ type machine struct {
 	predecessor *machine // The node's last machine, for as long as that runs beside this one.
 	replaced    bool     // This is such a machine. It never starts again.
 
+	ownVotes map[slot]uint64 // For whom it has voted, if it is replaced. The wiretap has those of other machines.
+
 	skew      time.Duration // Of its wall clock.
 	drift     float64       // The share by which its monotonic clock runs fast.
 	space     multiraft.Space

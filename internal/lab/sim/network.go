@@ -136,6 +136,7 @@ func (n *network) deliver(l *link, f frame, p *process) {
 		l.reading = f.connection
 	}
 	p.noteProcesses(f.introduction)
+	p.saveProcess(l.from.id)
 	l.open, l.reader, l.heardRun = true, p, f.ends[0]
 	if !l.from.up() || l.from.boots > f.ends[0] {
 		n.site.note(frameFromTheDead, nil)

@@ -56,6 +56,8 @@ func (m *machine) replace() (old *machine) {
 	s := m.site
 	old = new(*m)
 	old.replaced = true
+	old.ownVotes = map[slot]uint64{}
+	maps.Copy(old.ownVotes, s.wiretap.votes[m.id])
 	old.process.machine = old
 	s.network.rewire(m, old)
 	s.hasReplacements = true
@@ -119,6 +121,14 @@ func (p *process) introduction() cell.Processes {
 	maps.Copy(known, p.processes)
 	known.Note(p.machine.id, cell.Process{Boot: cell.Boot(p.boot)})
 	return known
+}
+
+// saveProcess puts what the process knows of a node on its disk, as package transport does before it delivers a question.
+func (p *process) saveProcess(id cell.NodeID) {
+	drive := p.machine.drive
+	if drive.processes[id].Boot < p.processes[id].Boot {
+		drive.processes = maps.Clone(p.processes)
+	}
 }
 
 // noteProcesses takes in news of processes. The copy on disk follows soon.

@@ -108,13 +108,14 @@ func (w *wiretap) entry(from *machine, id cell.RangeID, entry *pb.Entry) {
 }
 
 func (w *wiretap) vote(from *machine, term slot, candidate uint64) {
-	if from.replaced {
-		return // It may vote where its replacement does. No majority may count both.
-	}
 	if w.votes[from.id] == nil {
 		w.votes[from.id] = map[slot]uint64{}
 	}
-	if _, same := agrees(w.votes[from.id], term, candidate); !same {
+	votes := w.votes[from.id]
+	if from.replaced { // It may vote where its replacement does, since no majority counts both, but not twice itself.
+		votes = from.ownVotes
+	}
+	if _, same := agrees(votes, term, candidate); !same {
 		w.site.failf("%v has voted twice in term %d of r%d", from, term.term, term.id)
 	}
 	w.site.note(voteCast, from)

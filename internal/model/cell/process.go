@@ -52,8 +52,9 @@ type Process struct {
 // after package rejoin has had answers from enough peers that every majority includes one of them, and each of those
 // has learned of that process by answering it.
 //
-// A peer must not forget this when it restarts. It saves its Processes, and it is sent those of every node that connects
-// to it, before anything else. So it has them from the very peers whose answers let it vote again.
+// A peer must not forget this when it restarts. So it answers a process only once its disk has that process (journal
+// 875). In case that disk is old or empty, it is also sent the Processes of every node that connects to it, before
+// anything else. So it has them from the very peers whose answers let it vote again.
 type Processes map[NodeID]Process
 
 // Note records a process unless a later one of its node is known. It reports whether that changed anything.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/replication/message"
+	"github.com/cellstone/cellstone/internal/replication/rejoin"
 )
 
 // Package rejoin relies on this. The earlier process was cut off or frozen on another machine while it was replaced.
@@ -93,5 +95,28 @@ func TestAConnectionToAReplacedProcessEndsThoughTheAddressIsTheSame(t *testing.T
 		r.expect(1)
 		r.from.SetAddresses([]cell.Node{{ID: 2, Addr: "two", Boot: 200}})
 		r.expect(1, lost)
+	})
+}
+
+// A peer that had answered a replacement, and then forgot it in a power cut, would count the replaced process again.
+func TestAProcessCannotRejoinThroughAPeerThatHasNotSavedIt(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		saved := make(chan struct{})
+		r.to.config.Saved = func(cell.NodeID, cell.Boot) <-chan struct{} { return saved }
+		r.to.config.Deliver = func(_ cell.NodeID, messages []message.Message, reservation wire.Reservation) {
+			for _, m := range messages {
+				r.hear(uint64(m.Range))
+			}
+			reservation.Release()
+		}
+		send := func(id cell.RangeID, n message.Notice) {
+			r.from.Send(2, wire.Frame(wire.KindPeer, message.Append(nil, message.Message{Range: id, Notice: &n})))
+			time.Sleep(time.Second)
+		}
+		send(1, message.Notice{Question: &rejoin.Question{Nonce: 1}})
+		send(2, message.Notice{Missing: 1})
+		close(saved)
+		send(3, message.Notice{Question: &rejoin.Question{Nonce: 1}})
+		r.expect(2, 3)
 	})
 }

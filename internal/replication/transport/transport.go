@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,10 @@ type Config struct {
 	// node's own successor included. It must not block or call the Mesh.
 	Processes cell.Processes
 	Learned   func(cell.NodeID, cell.Process)
+
+	// Saved, if set, returns a channel that is closed once the node's disk has a process that it has learned of.
+	// Until then, the questions by which that process rejoins are dropped; see cell.Processes.
+	Saved func(cell.NodeID, cell.Boot) <-chan struct{}
 
 	// MaxQueued bounds the bytes that wait for all peers together; see link.enqueue. Zero for no such bound.
 	MaxQueued int64
@@ -71,6 +76,7 @@ type inbound struct {
 	conn    net.Conn
 	process cell.Process // As its hello gave it.
 	done    chan struct{}
+	unsaved <-chan struct{} // From Config.Saved. Nil once it has been seen closed.
 
 	superseded atomic.Bool // Frames that have arrived already must be dropped too.
 }
@@ -185,6 +191,7 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 		return
 	}
 	err := wire.WelcomePeer(conn, m.config.Hello.Boot)
+	m.awaitSaved(from, in)
 	for err == nil {
 		err = m.deliver(from, in, reader)
 	}
@@ -199,6 +206,33 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 		delete(m.inbound, from)
 	}
 }
+
+// saveWait is how long a connection's frames wait for the disk. It covers an ordinary sync, so that no question has to
+// be repeated, and it is short so that a slow or hung disk does not make a node deaf.
+const saveWait = 50 * time.Millisecond
+
+func (m *Mesh) awaitSaved(from cell.NodeID, in *inbound) {
+	if m.config.Saved == nil {
+		return
+	}
+	in.unsaved = m.config.Saved(from, in.process.Boot)
+	select {
+	case <-in.unsaved:
+	case <-time.After(saveWait):
+	}
+}
+
+// isSaved reports whether the node would remember the process at the other end after a power cut.
+func (in *inbound) isSaved() bool {
+	select {
+	case <-in.unsaved:
+		in.unsaved = nil
+	default:
+	}
+	return in.unsaved == nil
+}
+
+func isQuestion(m message.Message) bool { return m.Notice != nil && m.Notice.Question != nil }
 
 // succeed makes in a node's connection, once the last has been read to its end. It refuses a process that has
 // been superseded.
@@ -247,6 +281,9 @@ func (m *Mesh) deliver(from cell.NodeID, in *inbound, reader *bufio.Reader) erro
 	if kind != wire.KindPeer || err != nil {
 		reservation.Release()
 		return wire.ErrMalformed
+	}
+	if !in.isSaved() {
+		messages = slices.DeleteFunc(messages, isQuestion) // They are repeated until they are answered.
 	}
 	m.config.Deliver(from, messages, reservation)
 	return nil

@@ -82,7 +82,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 			Token: p.cfg.Access.NodeSecret, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise,
 			Boot: int64(p.member.Boot()),
 		},
-		Processes: p.member.Processes(), Learned: p.member.NoteProcess,
+		Processes: p.member.Processes(), Learned: p.member.NoteProcess, Saved: p.member.ProcessSaved,
 		Dial: p.dial, Logger: p.cfg.Logger, MaxQueued: int64(p.cfg.peerQueueMemory()),
 		MaxArriving: int64(p.cfg.nodeFrameMemory()), Deliver: p.deliver,
 		Lost: func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },

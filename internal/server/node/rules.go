@@ -116,6 +116,7 @@ var rules = map[string]rule{
 	method + "cell/":                needs(access.Node),
 	method + "greet":                needs(access.Node),
 	method + "latest-process":       needs(access.Node),
+	method + "probe":                needs(access.Node),
 	method + methodNudge:            needs(access.Node),
 }
 

@@ -1,0 +1,36 @@
+# Peers on full disks forgot a replacement
+
+- Bug: review-875
+- Status: fixed
+- What happened: Two nodes answered a replacement without having saved it, restarted, and then counted the replaced process as a voter again.
+- Test: `TestAProcessCannotRejoinThroughAPeerThatHasNotSavedIt` in `internal/replication/transport`
+- Found by a random generator: no
+
+## How it showed
+
+[700](700-replaced-process-votes.md) left this window open by reasoning. An independent review reproduced it with real processes. Node b was cut off, the disks of a and c
+were filled, and b was replaced. Then a and c were killed, and restarted with only the old b in reach. They rejoined on its word, elected a leader, and began to hand the metadata
+range to it. The old b exited soon afterwards, and that run lost no write. While it was counted, two processes could vote as one node.
+
+## The cause
+
+The list of processes was saved in the background, by writing a new file. A power cut could come first, and on a full disk the save never succeeded.
+
+## The fix
+
+A node answers a process's rejoin questions only once its disk has that process. The transport waits up to 50 ms for the save. After that it delivers everything but the
+questions, which are repeated, so a node whose disk hangs still hears its peers.
+
+That rule alone would keep any node from restarting beside a full disk. So the list is kept in two padded files, which are overwritten in place, in turn. A load merges them.
+
+It would be cheaper to wait only for a process with a new disk or address. That was rejected: a peer may have missed a process that ran elsewhere between two that look alike.
+
+## The tests
+
+The test above, and in `internal/control/membership`, `TestAProcessThatIsSaidToBeSavedSurvivesAPowerCutOnAFullDisk` and `TestAProcessIsNotSaidToBeSavedWhileSyncsFail`.
+In the run with real processes, a and c now refuse the old b from the start, and serve again once they reach the new one. The simulation follows the same rule.
+
+## The cost
+
+A peer syncs one small file before it answers a node that has restarted. A peer whose disk hangs, or whose syncs fail, no longer vouches for one. The same goes for a
+full disk with a copy-on-write file system. `processes.json` is replaced by `processes-0.json` and `processes-1.json`. Speed was not measured.
