@@ -26,3 +26,8 @@ The new story places the revision just before the end of the wait. Without the f
 ## The cost
 
 None. The wait is as long as before.
+
+## Review
+
+An independent review ran the new story and the old one on 25 further seeds each, and all passed. It also confirmed that the two stories which
+[850](850-tests-that-passed-by-luck.md) changed still fail when their mechanisms are taken out.
