@@ -42,5 +42,8 @@ func (s *site) restore(b backup) {
 		m.boots += 2 // No frame of the lost future gets through.
 	}
 	s.restores++
+	if s.globe != nil && s != s.globe.directory {
+		s.globe.cellWentBack = true
+	}
 	s.latest, s.ranges, s.wiretap = b.latest, newRanges(s), newWiretap(s)
 }

@@ -105,6 +105,8 @@ type globe struct {
 	operator  *operator
 	promoted  map[string]promotions // By the cell that was failed over.
 
+	cellWentBack bool // A cell other than the directory has lost data, so streams may say so.
+
 	learned func(fleet.Span) // Hears of each record, when the first cell has stored it.
 }
 

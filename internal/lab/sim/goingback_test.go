@@ -91,6 +91,7 @@ func (s *site) prepareTrust(h *history) (goBack func()) {
 			m.wipe()
 			m.boots += 2 // No frame of the lost future gets through.
 		}
+		s.globe.cellWentBack = true
 		s.forgetHistory()
 		s.calm()
 		for _, delay := range []time.Duration{3 * time.Second, 6 * time.Second} {

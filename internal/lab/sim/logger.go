@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
 
@@ -36,7 +37,9 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	slices.Values(h.attrs)(add)
 	record.Attrs(add)
 	h.machine.site.tracef(h.machine, "logs: %s", text)
-	if record.Message == replica.StaleExpiryIndex {
+	// A backfill would repair a standby that was given up for no reason, so no later check would notice.
+	falseAlarm := record.Message == stream.LostData && !h.machine.site.globe.cellWentBack
+	if record.Message == replica.StaleExpiryIndex || falseAlarm {
 		h.machine.site.failf("%v logged: %s", h.machine, text)
 	}
 	return nil

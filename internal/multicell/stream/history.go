@@ -56,14 +56,16 @@ const maxLosses = 16
 
 func (l loss) affects(p progress) bool { return l.Epoch == p.Epoch && l.Bounds.Overlaps(p.Bounds) }
 
+// isLike reports whether two losses are of one kind, in one copy.
+func (l loss) isLike(other loss) bool {
+	return l.Kind == other.Kind && l.Epoch == other.Epoch && l.Bounds.Table == other.Bounds.Table
+}
+
 // noteLoss records a loss, and stops the members that it affects.
 func (r *receiver) noteLoss(found loss) {
-	alike := func(l loss) bool {
-		return l.Kind == found.Kind && l.Epoch == found.Epoch && l.Bounds.Table == found.Bounds.Table
-	}
 	merged, count := found, 0
 	for _, l := range r.losses {
-		if !alike(l) {
+		if !found.isLike(l) {
 			continue
 		}
 		if l.Bounds.First <= found.Bounds.First && found.Bounds.Last <= l.Bounds.Last && l.Kept <= found.Kept {
@@ -75,15 +77,25 @@ func (r *receiver) noteLoss(found loss) {
 		merged.Bounds.Last = max(merged.Bounds.Last, l.Bounds.Last)
 		merged.Kept = min(merged.Kept, l.Kept)
 	}
-	if count == 0 {
-		r.log.Warn("one end of the stream has lost data that it once had", "what", found.Kind, "bounds", found.Bounds)
-	}
 	if count < maxLosses {
 		r.losses = append(slices.Clip(r.losses), found)
 	} else {
-		r.losses = append(slices.DeleteFunc(slices.Clone(r.losses), alike), merged)
+		r.losses = append(slices.DeleteFunc(slices.Clone(r.losses), found.isLike), merged)
 	}
 	r.stopLosers()
+}
+
+// LostData is logged when a receiver has stored a loss.
+const LostData = "one end of the stream has lost data that it once had"
+
+// logLosses logs the first loss of each kind in each copy, once a head with it has been stored. Until then the receiver
+// may have been replaced, and have taken its successor's work for a loss.
+func (r *receiver) logLosses(stored head) {
+	for i, l := range stored.Losses {
+		if !slices.ContainsFunc(r.applied.Losses, l.isLike) && !slices.ContainsFunc(stored.Losses[:i], l.isLike) {
+			r.log.Error(LostData, "what", l.Kind, "bounds", l.Bounds)
+		}
+	}
 }
 
 // stopLosers stops every member that a loss affects.
