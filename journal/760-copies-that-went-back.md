@@ -74,3 +74,15 @@ None of this was measured.
 - A salvage of such a standby shows no deletes, and may list keys that the home still has.
 - The table of jobs cannot be salvaged. What a restored home has lost of it is logged and given up.
 - If both ends go back together, or a span has no other copy, nothing can tell.
+
+## Review
+
+An independent review looked first for false verdicts, which the simulation could not see, because a backfill hides them. A receiver now logs a loss only once
+it has stored it, and that fails any run in which no cell has gone back. Ninety new fleet seeds had none. The tests of the streams, the span manager,
+the directory and the evaluator pass with the race detector, and the five scripts that first showed the bugs pass.
+
+The first changed test in `eval/size_test.go` still fails if a page is sent beside a large entry. The second cannot pass without its pages.
+
+The review then showed seven more faults, in [883](883-a-span-manager-that-went-back.md), [884](884-a-gap-found-during-a-failover.md),
+[885](885-jobs-that-a-restored-home-lost.md), [886](886-a-failover-to-a-restored-standby-of-jobs.md), [887](887-a-standby-replaced-without-a-comparison.md),
+[888](888-deletes-that-a-restored-home-lost.md) and [889](889-a-standby-that-went-back-to-before-a-split.md). Those about jobs and deletes replace what the section above says of them.

@@ -30,3 +30,7 @@ that second case was found by reading, and no run has shown it.
 ## The cost
 
 A stalled receiver that starts again pulls its waiting entries a second time.
+
+## Review
+
+An independent review ran the tests of the streams with the race detector, and 90 new fleet seeds. Nothing broke.

@@ -27,3 +27,7 @@ Each unit test shows one cause, and fails without the fix. A seed proves less, b
 ## The cost
 
 None is known. The bound on a receiver's memory in docs/limits.md already allowed for that page.
+
+## Review
+
+An independent review ran the tests of the streams with the race detector, and 90 new fleet seeds. Nothing broke.

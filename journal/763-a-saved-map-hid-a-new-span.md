@@ -27,3 +27,7 @@ The story fails without the fix.
 ## The cost
 
 A restarted receiver without a span manager now waits in this case, where it used to go on. The head has one more field.
+
+## Review
+
+An independent review ran the tests of the streams with the race detector, and 90 new fleet seeds. Nothing broke.

@@ -242,10 +242,14 @@ func (l *orderLog) salvageable() map[string]bool {
 
 // tellOfGoingBack tells a story of a fleet with no shoppers.
 func tellOfGoingBack(t *testing.T, nodes int, story func(l *orderLog, home, standby *site)) {
+	tellOfFleetGoingBack(t, 2, nodes, story)
+}
+
+func tellOfFleetGoingBack(t *testing.T, cells, nodes int, story func(l *orderLog, home, standby *site)) {
 	leaveToFullRun(t)
 	t.Parallel()
 	settings := plainFleet()
-	settings.cells = 2
+	settings.cells = cells
 	settings.cell.nodes = nodes
 	first, count := *firstSeed, seedsToRun(fleetTellings)
 	for seed := first; seed < first+count; seed++ {

@@ -81,6 +81,10 @@ type SpanReport struct {
 	Enacted  bool     `json:"enacted"`  // Every range of its copies here plays its part in that revision.
 	Drained  bool     `json:"drained"`  // From a Frozen home: every follower has applied every write.
 
+	// Unsent is from a home with a standby and an incoming copy. One of its ranges has sent the standby nothing from this
+	// time on, as of a few seconds ago.
+	Unsent kv.Timestamp `json:"unsent,omitempty"`
+
 	// Cuts are from an heir, for each remnant whose cut is not yet in the record.
 	Cuts map[Epoch]Cut `json:"cuts,omitempty"`
 }
@@ -163,7 +167,7 @@ type BriefRequest struct {
 
 // A Brief is what a node needs from its envoy.
 type Brief struct {
-	Serial uint64 `json:"serial"`        // Counts the maps that this cell has stored.
+	Serial uint64 `json:"serial"`        // Rises with each map that this cell stores.
 	Map    *Map   `json:"map,omitempty"` // If the node has another.
 	Leases Leases `json:"leases"`
 
@@ -185,6 +189,10 @@ type SalvageCursor struct {
 	Table keyspace.TableID  `json:"table"`
 	From  keyspace.Position `json:"from"`
 	Place []byte            `json:"place,omitempty"`
+
+	// Home is set once the rows of a copy that was Ahead have been listed. It is the copy of the home, in which the
+	// listing then looks for lost deletes.
+	Home keyspace.TableID `json:"home,omitempty"`
 
 	// AllowUncertain lists a retired copy even if its cut-off is not known. Without it, that is refused.
 	AllowUncertain bool `json:"allow_uncertain,omitempty"`

@@ -79,6 +79,10 @@ type Span struct {
 	// the Home had that revision, and so had those of a Standby that is no Seed.
 	Handover Revision `json:"handover,omitempty"`
 
+	// HomeBehind says that a span of jobs is Frozen because its home has lost changes that its standby has. The standby
+	// becomes the home as it is, and whatever the home has written since is dropped.
+	HomeBehind bool `json:"home_behind,omitempty"`
+
 	Home Copy `json:"home"`
 
 	// Standby can be promoted at any moment. Incoming is being seeded, to take

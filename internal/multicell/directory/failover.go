@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -226,11 +227,14 @@ func (d *Directory) survey(t *actor.Task, spans []fleet.Span, tell bool) map[str
 	actor.Each(t, d.Map().Cells, func(t *actor.Task, c fleet.Cell) {
 		own := slices.DeleteFunc(slices.Clone(spans), func(s fleet.Span) bool { return !standingByIn(c.Name)(s) })
 		for len(own) > 0 {
+			reached := maps.Clone(d.view.reached)
 			seen, err := d.surveyCell(t, own, tell)
 			if err == nil {
 				sightings[c.Name] = seen
 			}
-			if t.Now() >= giveUp || !slices.ContainsFunc(own, func(s fleet.Span) bool { return !seen.standing(s, *s.Standby).heard }) {
+			regressed := seen.noticeRegress(reached) // It is asked again, because a report can also be merely stale.
+			unheard := slices.ContainsFunc(own, func(s fleet.Span) bool { return !seen.standing(s, *s.Standby).heard })
+			if t.Now() >= giveUp || !regressed && !unheard {
 				return
 			}
 			t.Sleep(askAgainAfter)

@@ -124,11 +124,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		}
 	}
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
-	for _, s := range a.promoted { // The streams of jobs are not listed, but a gap may have cost accepted jobs.
-		if s.System() && !t.AcceptUnknown && sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged {
-			return a, unknownLoss(adminapi.StreamStatus{Home: s.Home.Cell, Standby: s.Standby.Cell, Damaged: true})
-		}
-	}
+	a.noteGaps(func(s fleet.Span) bool { return sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged })
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }
@@ -182,8 +178,11 @@ func tooMuchLoss(worst adminapi.StreamStatus, allowed time.Duration) error {
 
 func unknownLoss(s adminapi.StreamStatus) error {
 	if s.Damaged {
-		err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss,
-			"%s has lost some of the writes that it had copied, and nobody can tell which", s.Standby)
+		format := "%s has lost some of the writes that it had copied, and nobody can tell which"
+		if s.OfJobs() {
+			format = "%s has lost some of the changes to jobs that it had copied, so accepted jobs may be missing"
+		}
+		err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss, format, s.Standby)
 		err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)
 		return err.Advise("Wait for %s to return, or accept a copy with gaps with --accept-unknown-loss.", s.Home)
 	}

@@ -86,10 +86,14 @@ func (d *draft) advance(s fleet.Span) {
 	switch {
 	case s.Phase == fleet.Fenced: // For a failover that a restored directory knows nothing of.
 		d.resume(s, "failover called off")
+	case s.HomeBehind:
+		d.finishRescue(s)
 	case s.Phase == fleet.Frozen:
 		d.finishMove(s)
 	case awaitsCut(s):
 		d.recordCuts(s)
+	case d.needsRescue(s):
+		d.beginRescue(s)
 	case s.Incoming != nil && d.hopeless(s):
 		d.giveUp(s)
 	case d.Notes[s.ID].To != "":

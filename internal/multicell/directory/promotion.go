@@ -68,7 +68,8 @@ func (p *promotion) outwait(t *actor.Task) (assessment, error) {
 	t.Until(p.cfg.Pace.Settle, func() bool { return p.record.Value.unheard(p.cell) == "" })
 	fenced := p.record.Value.spans(fencedIn(p.cell))
 	sightings := p.survey(t, fenced, true)
-	a, err := p.draft(t).assess(p.cell, fenced, p.record.Value.Failovers[p.cell], sightings)
+	allowed := p.record.Value.Failovers[p.cell]
+	a, err := p.draft(t).assess(p.cell, fenced, allowed, sightings)
 	if err != nil {
 		return a, err
 	}
@@ -84,6 +85,12 @@ func (p *promotion) outwait(t *actor.Task) (assessment, error) {
 	t.Sleep(expiry - t.Now())
 	if err == nil && t.Now()-expiry > fleet.RenewEvery {
 		err = p.confirm(t) // This process was paused, and the other voters' disks may have been put back meanwhile.
+	}
+	// The survey may have come before a receiver found a gap. The wait was longer than its audit takes.
+	latest := p.look(t)
+	damaged := func(s fleet.Span) bool { return latest.cells[s.Standby.Cell].standing(s, *s.Standby).Damaged }
+	if err == nil && a.noteGaps(damaged) {
+		a.Loss, err = allowed.allow(a.Streams)
 	}
 	return a, err
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,12 +29,21 @@ type view struct {
 	cells   map[string]sighting
 	renewed map[string]time.Duration       // By home: no lease from here was asked for later.
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
+
+	reached map[fleet.StreamID]peak
+}
+
+// A peak is the highest watermark that a stream has reported.
+type peak struct {
+	watermark kv.Timestamp
+	since     time.Duration
 }
 
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
 		refounded: map[string]bool{},
+		reached:   map[fleet.StreamID]peak{},
 		cells:     map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
@@ -95,6 +105,11 @@ func (v *view) observe(r fleet.Report) {
 		}
 	}
 	v.cells[r.Cell] = next
+	for _, stream := range r.Streams {
+		if stream.Watermark > v.reached[stream.Stream].watermark {
+			v.reached[stream.Stream] = peak{watermark: stream.Watermark, since: v.now}
+		}
+	}
 }
 
 // follow takes in a change of the map.
@@ -115,6 +130,13 @@ func (v *view) follow(before, after *fleet.Map) {
 	for id := range old {
 		delete(v.revised, id)
 	}
+	streams := map[fleet.StreamID]bool{}
+	for _, s := range after.Spans {
+		for _, f := range s.Followers() {
+			streams[f.Stream] = true
+		}
+	}
+	maps.DeleteFunc(v.reached, func(id fleet.StreamID, _ peak) bool { return !streams[id] })
 }
 
 func (v *view) live(cellName string) bool {

@@ -2,8 +2,11 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // This file has the directory's rules for a stream one of whose ends has gone back to an older state. The receiver finds
@@ -16,14 +19,51 @@ func (d *draft) followersVerified(s fleet.Span) bool {
 	return !slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return !d.account(s, f.Cell).Enacted })
 }
 
-// awaitsComparison reports whether a span's standby must not be replaced yet, because its receiver has not said whether
-// it has writes that the home has lost. An operator has given up a standby whose cell was failed over.
+// awaitsComparison reports whether a span's standby must not be replaced yet, because it is not known whether it has
+// writes that the home has lost.
 func (d *draft) awaitsComparison(s fleet.Span) bool {
-	if s.Standby == nil || d.Notes[s.ID].Condemned && !reseeding(s) {
+	if s.Standby == nil {
 		return false
 	}
 	old := d.standing(s, *s.Standby)
-	return old.stream.Comparing || reseeding(s) && !old.heard
+	switch {
+	case d.needsRescue(s):
+		return true
+	case reseeding(s):
+		return old.stream.Comparing || !old.heard
+	case old.stream.Comparing && !d.Notes[s.ID].Condemned:
+		return true
+	case old.stream.Advancing || old.heard && old.stream.Lag != kv.LagUnknown && old.stream.Lag < fleet.StallAfter:
+		return false // Each of its pulls is compared.
+	}
+	suspect, certain := d.exceedsSent(s)
+	return !d.account(s, s.Home.Cell).Enacted || suspect && !certain
+}
+
+// unsentRefresh bounds the age of a home's fleet.SpanReport.Unsent. It is measured every 5 s, and reported every second.
+const unsentRefresh = 10 * time.Second
+
+// exceedsSent stands in for the comparison of a standby that cannot reach its home. It reports whether the standby's
+// last report was beyond what the home says that it has sent. That is certain to be a loss only once the home's figure is
+// the later of the two.
+func (d *draft) exceedsSent(s fleet.Span) (suspect, certain bool) {
+	last := d.cells[s.Standby.Cell].standing(s, *s.Standby)
+	unsent := d.account(s, s.Home.Cell).Unsent
+	suspect = last.Ready && unsent != 0 && last.stream.Watermark >= unsent
+	return suspect, suspect && d.now-d.reached[s.Standby.Stream].since >= unsentRefresh
+}
+
+// aheadOfHome returns where a follower may have writes that its home has lost.
+func (d *draft) aheadOfHome(s fleet.Span, f fleet.Follower) []fleet.Straddle {
+	last := d.cells[f.Cell].standing(s, f)
+	compared := last.stream.Broken && !last.stream.Comparing
+	if len(last.Ahead) > 0 || compared || s.Standby == nil || f != *s.Standby {
+		return last.Ahead
+	}
+	if _, certain := d.exceedsSent(s); certain {
+		return []fleet.Straddle{{First: s.First, Last: s.Last, From: d.account(s, s.Home.Cell).Unsent}}
+	}
+	return nil
 }
 
 // keepIfAhead is for a follower that is about to be dropped. If that may have the only copy of some acknowledged writes,
@@ -32,10 +72,10 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 	if f == nil {
 		return s
 	}
-	ahead := d.cells[f.Cell].standing(s, *f).Ahead
+	ahead := d.aheadOfHome(s, *f)
 	switch {
 	case len(ahead) == 0:
-	case s.System(): // A salvage lists no jobs, so there would be no way to read the copy.
+	case s.System(): // It could not be rescued. A salvage lists no jobs, so there would be no way to read the copy.
 		d.tell("its home has lost changes to jobs, which are given up", s)
 	default:
 		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: ahead, Ahead: true}
@@ -50,4 +90,91 @@ func aheadIn(cellName string) func(fleet.Span) bool {
 	return func(s fleet.Span) bool {
 		return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Ahead && r.Cell == cellName })
 	}
+}
+
+// needsRescue reports whether a span of jobs must move to its standby, because its home has lost changes. A job is
+// accepted only once the standby has it, and a standby that is ahead confirms nothing more. So that standby has every
+// accepted job, which is not true of the keys of other tables. See journal/885-jobs-that-a-restored-home-lost.md.
+func (d *draft) needsRescue(s fleet.Span) bool {
+	return s.System() && s.Standby != nil && d.standbyIsIntact(s) && len(d.aheadOfHome(s, *s.Standby)) > 0
+}
+
+// standbyIsIntact reports whether a span's standby is reporting, and knows of no loss of its own.
+func (d *draft) standbyIsIntact(s fleet.Span) bool {
+	standby := d.standing(s, *s.Standby)
+	return standby.Span == s.ID && !standby.Damaged
+}
+
+func (d *draft) beginRescue(s fleet.Span) {
+	if !d.rested(s) {
+		return
+	}
+	d.amend(s, func(n *note) { n.To = "" })
+	s.Phase = fleet.Frozen
+	s.HomeBehind = true
+	s.Incoming = nil
+	d.put(s, "frozen, because its home has lost changes to jobs")
+}
+
+// finishRescue makes the standby the home, once the old home has stopped. The span is then backfilled like any other that
+// has no standby.
+func (d *draft) finishRescue(s fleet.Span) {
+	switch {
+	case d.standbyIsIntact(s) && d.account(s, s.Home.Cell).Enacted && d.followersVerified(s):
+		d.Notes[s.ID] = note{Origin: d.originAfter(s, s.Standby.Cell), Began: d.reading()}
+		s.Epoch++
+		s.Began = d.wall
+		s.Phase = fleet.Serving
+		s.Handover = 0
+		s.Home = s.Standby.Copy
+		s.Standby = nil
+		d.put(s, "moved to the standby that has its jobs")
+	case d.age(s) >= d.pace.Silence:
+		d.amend(s, func(n *note) { n.Setbacks++ })
+		d.resume(s, "move put off")
+	}
+}
+
+// noticeRegress marks the standbys of jobs whose streams have not come as far as an earlier report said. Such a standby
+// was restored as a whole, and cannot tell that itself without its home. It reports whether there are any.
+func (s sighting) noticeRegress(reached map[fleet.StreamID]peak) (found bool) {
+	for id, r := range s.streams {
+		if r.Watermark >= reached[id].watermark {
+			continue
+		}
+		r.Members = slices.Clone(r.Members)
+		for i, m := range r.Members {
+			if fleet.IsSystem(m.Copy) {
+				r.Members[i].Damaged = true
+				found = true
+			}
+		}
+		s.streams[id] = r
+	}
+	return found
+}
+
+// noteGaps makes the possible loss unknown for each promoted standby that is damaged. It reports whether there are any.
+// A stream of jobs is listed only then, and with no spans.
+func (a *assessment) noteGaps(damaged func(fleet.Span) bool) (found bool) {
+	a.Streams = slices.Clone(a.Streams)
+	for _, s := range a.promoted {
+		if !damaged(s) {
+			continue
+		}
+		found = true
+		carries := func(st adminapi.StreamStatus) bool { return st.Standby == s.Standby.Cell && st.OfJobs() == s.System() }
+		if !slices.ContainsFunc(a.Streams, carries) {
+			a.Streams = append(a.Streams, adminapi.StreamStatus{Home: s.Home.Cell, Standby: s.Standby.Cell})
+		}
+		for i, st := range a.Streams {
+			if carries(st) {
+				a.Streams[i] = adminapi.StreamStatus{
+					Home: st.Home, Standby: st.Standby, Spans: st.Spans, Bytes: st.Bytes,
+					State: adminapi.StreamBroken, WentBack: true, Damaged: true,
+				}
+			}
+		}
+	}
+	return found
 }

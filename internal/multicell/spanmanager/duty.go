@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -43,11 +44,11 @@ func (e *Envoy) reviewDuties(t *actor.Task) {
 }
 
 func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
-	e.assignCopies(t, s)
+	e.assignCopies(t, s, d)
 	if s.Relieved() && s.Standby.Cell == e.config.Name {
 		e.release(t, s.Standby.Stream) // Its receiver vouches for each read, and has now stored the news.
 	}
-	if s.Phase == fleet.Frozen {
+	if s.Phase == fleet.Frozen && !s.HomeBehind {
 		e.verifyFollowers(t, s)
 	}
 	d.report.Enacted, d.report.Drained = true, s.Phase == fleet.Frozen && s.Home.Cell == e.config.Name
@@ -60,7 +61,7 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 			d.report.Cuts, e.news = cuts, e.news+1
 		}
 	}
-	e.keepAssigned(t, s)
+	e.keepAssigned(t, s, d)
 }
 
 // reassignEvery is how long a range that has gone back to an older role may keep it. The range serves nobody meanwhile.
@@ -68,15 +69,20 @@ const reassignEvery = 5 * time.Second
 
 // keepAssigned gives a span's ranges their roles again and again. A range loses its role if an operator trusts a disk from
 // before the assignment, and the span manager need not restart for that.
-func (e *Envoy) keepAssigned(t *actor.Task, s fleet.Span) {
+func (e *Envoy) keepAssigned(t *actor.Task, s fleet.Span, d *duty) {
 	for {
 		t.Sleep(reassignEvery)
-		e.assignCopies(t, s)
+		e.assignCopies(t, s, d)
 	}
 }
 
-func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span) {
-	actor.Each(t, e.copiesHere(s), func(t *actor.Task, c fleet.Copy) { e.assignAll(t, e.assignment(s, c), &herald{span: s}) })
+func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
+	actor.Each(t, e.copiesHere(s), func(t *actor.Task, c fleet.Copy) {
+		sent := e.assignAll(t, e.assignment(s, c), &herald{span: s})
+		if c == s.Home && s.Standby != nil && s.Incoming != nil {
+			d.report.Unsent = sent + 1
+		}
+	})
 }
 
 // verifyFollowers returns once neither the span's followers in this cell nor its home have lost anything that the other
@@ -126,18 +132,20 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 }
 
 // assign returns once every range in a piece has its role, and if that is to be
-// frozen, has drained. A range may first have to be created, or split.
-func (e *Envoy) assign(t *actor.Task, a eval.Assign, piece keyspace.Bounds, h *herald) {
+// frozen, has drained. A range may first have to be created, or split. It returns the lowest Sent of their answers.
+func (e *Envoy) assign(t *actor.Task, a eval.Assign, piece keyspace.Bounds, h *herald) (sent kv.Timestamp) {
+	sent = kv.MaxTimestamp
 	for pause := retryAfter; ; {
 		var answer eval.Assigned
 		_, err := eval.ParseAnswer(t.Exec(e.config.Name, eval.Control{Assign: &a}.Command(piece, nil), actor.Timeout), &answer)
 		has := answer.Role
 		switch assigned := err == nil && has.Compare(a.Role) >= 0; {
-		case assigned && a.Role.Mode == eval.Frozen && !answer.Drained:
+		case assigned && a.Role.Mode == eval.Frozen && !answer.Drained && !h.span.HomeBehind:
 			t.Sleep(retryAfter)
 		case assigned && answer.Bounds.Last >= piece.Last:
-			return
+			return min(sent, answer.Sent)
 		case assigned:
+			sent = min(sent, answer.Sent)
 			piece.First = answer.Bounds.Last + 1
 		case err == nil && a.Unannounced:
 			e.announce(t, h)

@@ -136,7 +136,12 @@ func (e *Envoy) learn(t *actor.Task, m *fleet.Map, from string) error {
 	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes()), func(old fleet.Span) bool {
 		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool { return s.Strands(old) })
 	})
-	if err := e.record.Save(t, state{Serial: e.serial + 1, Map: *merged, Strays: strays, Ended: e.endedBy(merged)}); err != nil {
+	// The cell's nodes and receivers ignore a map whose serial is not above the last that they had. The record may have
+	// gone back without them, if an operator has trusted an old replica of the metadata range. So a serial is never less
+	// than the cell time. See journal/883-a-span-manager-that-went-back.md.
+	serial := max(e.serial+1, uint64(max(0, t.Wall())))
+	next := state{Serial: serial, Map: *merged, Strays: strays, Ended: e.endedBy(merged)}
+	if err := e.record.Save(t, next); err != nil {
 		return err
 	}
 	e.adopt()

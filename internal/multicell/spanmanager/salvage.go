@@ -16,6 +16,7 @@ type wreck struct {
 	fleet.Remnant
 	name   string
 	bounds keyspace.Bounds
+	home   fleet.Copy // The span's present one.
 }
 
 // wrecksFrom returns, in order, those that end at or after a cursor.
@@ -23,7 +24,7 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 	for _, s := range fleet.OfUsers(e.spans) {
 		for _, r := range s.Remnants {
 			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {
-				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy)})
+				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy), s.Home})
 			}
 		}
 	}
@@ -48,6 +49,13 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	if w.Table == cursor.Table {
 		w.bounds.First = max(w.bounds.First, cursor.From)
 	}
+	if w.Ahead && w.Table == cursor.Table && cursor.Home != 0 {
+		page, err = e.salvageDeletes(t, w, cursor)
+		if page.Next == nil && len(wrecks) > 1 {
+			page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}
+		}
+		return page, err
+	}
 	var answer eval.Salvaged
 	cmd := eval.Control{Salvage: &eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Stray: w.Stray, Ahead: w.Ahead, Place: cursor.Place}}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
@@ -63,6 +71,8 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place}
 	case answer.Bounds.Last < w.bounds.Last:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1}
+	case w.Ahead:
+		page.Next = &fleet.SalvageCursor{Table: w.Table, From: wrecks[0].bounds.First, Home: w.home.Table}
 	case len(wrecks) > 1:
 		page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}
 	}

@@ -174,6 +174,13 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 			r.noteLoss(loss{Bounds: answer.Bounds, Epoch: d.epoch, Kind: copyHasGap})
 			return answer.Bounds.Last
 		}
+		// Ranges never merge, so one that reaches across a known start has gone back to before a split. It would refuse
+		// this delivery for ever.
+		unsplit := err == nil && (answer.Bounds.First < d.bounds.First || answer.Bounds.Last > d.bounds.Last)
+		if unsplit && t.Now() >= warnAt {
+			r.noteLoss(loss{Bounds: answer.Bounds, Epoch: d.epoch, Kind: copyHasGap})
+			return min(answer.Bounds.Last, d.bounds.Last)
+		}
 		if t.Now() >= warnAt {
 			r.log.Warn("the stream is stalled, because a range of the standby does not take its writes",
 				"table", target.Table, "position", target.First, "bytes", len(part), "error", err)

@@ -118,9 +118,12 @@ func (r *receiver) forgetFormerMembers() {
 	r.losses = slices.DeleteFunc(slices.Clone(r.losses), func(l loss) bool { return !current(l.Epoch, l.Bounds) })
 }
 
-// damaged reports whether a copy has a gap.
+// damaged reports whether a copy has a gap. A copy of jobs is also damaged if it has gone back as a whole, because a
+// failover states no cut-off for jobs, and counts on the standby to have every one that was accepted.
 func (r *receiver) damaged(p progress) bool {
-	return slices.ContainsFunc(r.losses, func(l loss) bool { return l.Kind == copyHasGap && l.affects(p) })
+	return slices.ContainsFunc(r.losses, func(l loss) bool {
+		return l.affects(p) && (l.Kind == copyHasGap || l.Kind == copyWentBack && fleet.IsSystem(p.Bounds.Table))
+	})
 }
 
 // ahead returns where a copy may have writes that its home has lost. A home that has lost only entries without writes

@@ -21,6 +21,9 @@ type Control struct {
 	Apply   *Apply   `json:",omitempty"`
 	Salvage *Salvage `json:",omitempty"`
 	Step    *Step    `json:",omitempty"`
+
+	ListKeys *ListKeys `json:",omitempty"`
+	FindKeys *FindKeys `json:",omitempty"`
 }
 
 // Command returns the command that takes c, with any shipments, to the range
@@ -65,6 +68,10 @@ func (e *Evaluator) control(body []byte, full bool) (_ kv.Result, err error) {
 		answer, bad = e.apply(*c.Apply, in)
 	case c.Salvage != nil:
 		answer, err = e.salvage(*c.Salvage)
+	case c.ListKeys != nil:
+		answer, err = e.listKeys(*c.ListKeys)
+	case c.FindKeys != nil:
+		answer, err = e.findKeys(*c.FindKeys)
 	case c.Step != nil:
 		answer, out, err = e.takeStep(*c.Step, in, full)
 	}

@@ -139,6 +139,8 @@ type Assigned struct {
 	Bounds  keyspace.Bounds
 	Role    Role
 	Drained bool // It is frozen, and every follower has applied every write.
+
+	Sent kv.Timestamp `json:",omitempty"` // The standby's Follower.Sent.
 }
 
 func (e *Evaluator) assign(a Assign) Assigned {
@@ -172,7 +174,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		}
 	}
 	drained := span.Role.Mode == Frozen && !e.batch.Ship && span.Outbox.drained()
-	return Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained}
+	return Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained, Sent: span.Outbox.Followers[0].Sent}
 }
 
 func (r Role) mustRelease(a Assign) bool {

@@ -110,6 +110,9 @@ func writeStreams(w io.Writer, streams []adminapi.StreamStatus) {
 		if s.Loss != nil {
 			loss = "up to " + seconds(*s.Loss)
 		}
+		if s.OfJobs() {
+			return []any{s.Home, s.Standby, "jobs", s.State, lag, cutOff, loss}
+		}
 		return []any{s.Home, s.Standby, s.Spans, s.State, lag, cutOff, loss}
 	})
 }

@@ -1,0 +1,233 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// These stories are about what the directory and the span managers do after a cell has gone back to older data.
+
+func (g *globe) mustNeedUnknownLoss(home *site) {
+	_, err := g.operator.failOverNow(home, anyLoss)
+	refusal, _ := errors.AsType[*adminapi.Error](err)
+	g.must(refusal != nil && refusal.Code == adminapi.CodeUnknownLoss, "the failover ended in %v", err)
+}
+
+// The range still has no leader when the failover checks its standby, so the gap is found only while the leases run out.
+func TestStoryAFailoverIsCalledOffForAGapThatIsFoundMeanwhile(t *testing.T) {
+	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		goBack := standby.prepareTrust(l.rangeOf(l.spanOf([]byte(watchedOrder)).Standby.Copy))
+		l.placeAndWait("1")
+		l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		goBack()
+		l.wait(2 * time.Second)
+		l.mustNeedUnknownLoss(home)
+	})
+}
+
+// The maps that the cell stores afterwards must outrank those that its nodes and its receivers have already had.
+func TestStoryASpanManagerThatHasGoneBackIsStillObeyed(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		const record = "{fleet}map"
+		old := standby.execInMetadata(kv.Op{Kind: kv.Get, Key: []byte(record)})
+		l.drain(home)
+		l.settle()
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: home.name})
+		l.wait(5 * time.Second)
+		l.settle()
+		standby.execInMetadata(kv.Op{Kind: kv.Put, Key: []byte(record), Value: old.Value})
+		l.wait(5 * time.Second)
+
+		l.placeAndWait("1")
+		l.drain(home)
+		l.placeAndWait("2")
+	})
+}
+
+func (s *site) execInMetadata(op kv.Op) kv.Item {
+	var result *kv.Result
+	cmd := kv.Command{Table: cell.GroupTable, Ops: []kv.Op{op}}
+	newCourier(s, nil).Exec(s.name, cmd, actor.Timeout, func(r kv.Result) { result = &r })
+	s.until(patience, func() bool { return result != nil })
+	s.must(result != nil && result.Code == kv.OK, "the metadata range answered %v", result)
+	return result.Items[0]
+}
+
+// acceptJob submits a job once its standby can confirm it. The usual checks of jobs assume that no cell goes back.
+func (sc *scene) acceptJob(o *jobcheck.Order) {
+	sc.await("the submission of a job", func() error {
+		req := adminapi.SubmitRequest{Spec: o.Spec, RequestID: o.Spec.Name}
+		accepted, err := ask[adminapi.Acceptance](sc.owners.home(o.Spec.Name), scheduler.MethodSubmit, req)
+		if err == nil && accepted.Standby == "" {
+			return errors.New("it has no standby")
+		}
+		return err
+	})
+	sc.wait(2 * time.Second)
+}
+
+func (sc *scene) mustHaveJob(o *jobcheck.Order) {
+	sc.await("finding the job", func() error {
+		req := adminapi.JobRequest{Name: o.Spec.Name}
+		_, err := ask[adminapi.JobStatus](sc.owners.home(o.Spec.Name), scheduler.MethodStatus, req)
+		return err
+	})
+}
+
+func TestStoryAJobOutlivesARestoreOfItsHome(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		goBack := sc.home.prepareRestore()
+		sc.acceptJob(service)
+		goBack()
+		sc.wait(10 * time.Second)
+		sc.settle()
+		sc.mustHaveJob(service)
+	})
+}
+
+func TestStoryAFailoverToARestoredStandbySaysThatJobsMayBeLost(t *testing.T) {
+	for name, compared := range map[string]time.Duration{"the home has told it": 5 * time.Second, "the home is gone": 0} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+				service.Spec.Count = 0
+				goBack := sc.standby.prepareRestore()
+				sc.acceptJob(service)
+				sc.routes.detained = func(p *parcel) bool { // No backfill may repair the standby.
+					return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`))
+				}
+				goBack()
+				if compared > 0 {
+					sc.directory.chief().kill() // Its successor has seen no earlier report of the standby's.
+				}
+				sc.wait(compared)
+				sc.isolate(sc.home)
+				sc.wait(5 * time.Second)
+				sc.mustNeedUnknownLoss(sc.home)
+
+				req := adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, AcceptUnknown: true, DryRun: true}
+				f, err := ask[adminapi.Failover](sc.directory, directory.MethodFailover, req)
+				ofJobs := func(s adminapi.StreamStatus) bool { return s.Spans == 0 && s.Standby == sc.standby.name }
+				sc.must(err == nil && f.Loss == nil && slices.ContainsFunc(f.Streams, ofJobs), "the failover says %+v: %v", f, err)
+				sc.routes.detained = nil
+			})
+		})
+	}
+}
+
+// The standby cannot reach its home from before the restore until after its cell has been drained or failed over.
+func TestStoryAStandbyThatCannotBeComparedKeepsWhatItsHomeHasLost(t *testing.T) {
+	for _, command := range []string{"drain", "failover"} {
+		t.Run(command, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				goBack := home.prepareRestore()
+				l.placeAndWait("1")
+				l.routes.cut(l.routes.bothWays(home, standby))
+				goBack()
+				l.wait(5 * time.Second)
+				if command == "drain" {
+					l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+				} else {
+					standby.each((*machine).cutPower)
+					req := adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true}
+					_, err := l.operator.awaitFailover(req)
+					l.must(err == nil, "the failover ended in %v", err)
+				}
+				l.wait(30 * time.Second)
+			})
+		})
+	}
+}
+
+func TestStoryASalvageListsTheDeletesThatARestoredHomeHasLost(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		l.placeAndWait("2")
+		l.placeEverywhere("order-")
+		goBack := home.prepareRestore()
+		l.deleteAndWait(watchedOrder + "1")
+		goBack()
+		l.wait(5 * time.Second)
+		l.settle()
+
+		listed := l.salvageable()
+		l.must(len(listed) == 1 && listed[watchedOrder+"1"], "the salvage lists %v", listed)
+	})
+}
+
+func TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-888", Symptom: `the salvage lacks the delete`}) {
+		return
+	}
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		l.placeAndWait("1")
+		goBack := standby.prepareRestore()
+		l.drain(home)
+		l.settle()
+		l.placeAndWait("2")
+		l.deleteAndWait(watchedOrder + "1")
+		goBack()
+		l.wait(10 * time.Second)
+		l.settle()
+		l.must(l.salvageable()[watchedOrder+"1"], "the salvage lacks the delete")
+	})
+}
+
+// deleteAndWait returns a while after the standby has deleted a key.
+func (l *orderLog) deleteAndWait(key string) {
+	code := kv.NoQuorum
+	cmd := kv.Command{Ops: []kv.Op{{Kind: kv.Delete, Key: []byte(key)}}, WaitRemote: true}
+	l.send(l.spanOf([]byte(key)).Home, cmd, func(result kv.Result) { code = result.Code })
+	l.wait(3 * time.Second)
+	l.must(code == kv.OK, "the delete ended in %v", code)
+}
+
+// placeEverywhere sends enough orders to reach every range.
+func (l *orderLog) placeEverywhere(prefix string) {
+	for i := range 40 {
+		l.place(fmt.Sprint(prefix, i), true)
+	}
+	l.wait(2 * time.Second)
+}
+
+// No write is lost, so no receipt shows that the range has gone back. The receiver restarts, and so learns of the split.
+func TestStoryAStandbyThatGoesBackToBeforeASplitIsBackfilled(t *testing.T) {
+	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		l.placeAndWait("1")
+		follower := l.spanOf([]byte(watchedOrder)).Standby
+		h := l.rangeOf(follower.Copy)
+		goBack := standby.prepareTrust(h)
+		l.wait(2 * time.Second)
+		newMeddler(standby).split(h, h.Bounds.Middle())
+		l.wait(3 * time.Second)
+		receiver := standby.leaderOf(standby.rangeAt(fleet.StreamTable, stream.Address(standby.name, follower.Stream).Position))
+		receiver.kill()
+		receiver.start()
+		l.wait(5 * time.Second)
+		goBack()
+		l.wait(12 * time.Second)
+		l.placeEverywhere("order-")
+		l.placeAndWait("2")
+	})
+}

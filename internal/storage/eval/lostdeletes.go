@@ -1,0 +1,81 @@
+package eval
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A standby keeps no trace of a delete. So to salvage the deletes that a home lost when it went back, the home lists the
+// keys that it has from before the loss, and the retired standby says which of those it lacks.
+
+// ListKeys asks a home's range for a page of the keys that lie within a Straddle, and were last written before it.
+type ListKeys struct {
+	Bounds    keyspace.Bounds
+	Straddles []fleet.Straddle
+	Place     []byte // From the last page.
+}
+
+// FindKeys asks a retired range which of some keys it lacks.
+type FindKeys struct {
+	Keys []ListedKey
+}
+
+// A ListedKey is a key that the home has had since before it lost the writes from a version on.
+type ListedKey struct {
+	Position keyspace.Position
+	Key      []byte
+	LostFrom kv.Version
+}
+
+// KeyList answers ListKeys and FindKeys.
+type KeyList struct {
+	Bounds keyspace.Bounds // The range's.
+	Ready  bool            // It has the role that the request needs.
+	Keys   []ListedKey
+	Place  []byte // Empty after the range's last page.
+}
+
+func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
+	mode := e.batch.Meta.Span.Role.Mode
+	answer = KeyList{Bounds: e.bounds, Ready: mode == Home || mode == Frozen}
+	bounds := e.bounds
+	bounds.First = max(bounds.First, l.Bounds.First)
+	bounds.Last = min(bounds.Last, l.Bounds.Last)
+	if !answer.Ready || bounds.First > bounds.Last {
+		return answer, nil
+	}
+	var page Effects
+	answer.Place, err = e.view.reader.Dump(bounds, l.Place, salvagePage/4, &page) // The keys must fit in one FindKeys.
+	for _, c := range page.Changes {
+		if c.Row.expiredAt(e.batch.Meta.Time) {
+			continue // The sweep may have deleted it.
+		}
+		i := slices.IndexFunc(l.Straddles, func(s fleet.Straddle) bool {
+			return s.First <= c.Position && c.Position <= s.Last && c.Row.Version < s.From
+		})
+		if i >= 0 {
+			answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, LostFrom: l.Straddles[i].From})
+		}
+	}
+	return answer, err
+}
+
+func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
+	answer := KeyList{Bounds: e.bounds, Ready: e.batch.Meta.Span.Role.Mode == Retired}
+	for _, k := range f.Keys {
+		if !e.bounds.Contains(e.bounds.Table, k.Position) {
+			continue
+		}
+		_, found, err := e.view.row(k.Position, k.Key)
+		if err != nil {
+			return answer, err
+		}
+		if !found {
+			answer.Keys = append(answer.Keys, k)
+		}
+	}
+	return answer, nil
+}

@@ -1,0 +1,31 @@
+# A salvage did not list the deletes that a restored home had lost
+
+- Bug: review-888
+- Status: partly fixed
+- What happened: a key whose delete had reached the standby came back when its home was restored, and no salvage listed it.
+- Test: `TestStoryASalvageListsTheDeletesThatARestoredHomeHasLost` in `internal/lab/sim`
+- Found by a random generator: no
+
+## How it showed
+
+An independent review of [760](760-copies-that-went-back.md) showed it in the simulation. The standby was kept for a salvage, whose list was empty.
+
+## The cause
+
+The list is made from the retired standby's rows, and a standby keeps no trace of a delete.
+
+## The fix
+
+After the rows, the salvage reads from the home the keys that were last written before the loss, and lists those that the standby lacks as deleted.
+
+**What is still open.** That needs a time before which the two copies agreed. The only one known is how far the home had answered the standby. It is zero if
+the home went back to before its epoch or its standby's backfill. A key that the home wrote after it went back then looks the same as one that was deleted,
+and listing it would tell an operator to delete good data. The start of the home's epoch could serve in some of those cases, but not after a further move.
+
+## The tests
+
+The story fails without the fix. `TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch` shows the open case, and is marked as expected to fail.
+
+## The cost
+
+Such a salvage reads the span at its home too, and needs the home to answer, or `--allow-uncertain`. The protocol has two more requests.
