@@ -36,8 +36,9 @@ type idRange struct{ first, count int }
 
 // taskUserIDs are ranges that systemd's list of user IDs leaves unused, the preferred one first. That one is wide, so
 // that a run is unlikely to get the ID of an earlier run that left files in /tmp, or of a run in another network
-// namespace, whose ticket this node cannot see. The second is for containers that have only 65,536 IDs.
-var taskUserIDs = []idRange{{first: 0x7000_0000, count: 1 << 24}, {first: 60706, count: 478}}
+// namespace, whose ticket this node cannot see. It also lies above 2,000,200,000, where the IDs that SSSD and FreeIPA
+// give to accounts end by default. The second is for containers that have only 65,536 IDs.
+var taskUserIDs = []idRange{{first: 0x7800_0000, count: 1 << 26}, {first: 60706, count: 478}}
 
 const nobodyID = 65534 // Of the user and the group, on a machine that has no list of them.
 
@@ -55,7 +56,7 @@ func chooseIsolation(settings Settings) (isolation, error) {
 		if err != nil {
 			mapping = []byte("0 0 4294967295") // The kernel has no user namespaces.
 		}
-		chosen.userIDs = usableUserIDs(string(mapping))
+		chosen.userIDs = usableUserIDs(string(mapping), hasAccount)
 	}
 	found, err := lookUpUser(name)
 	if err != nil {
@@ -93,8 +94,12 @@ func lookUpUser(name string) (*sandbox.User, error) {
 }
 
 // usableUserIDs returns the first of taskUserIDs that exists under a user namespace's uid_map, or else an empty range.
-func usableUserIDs(mapping string) idRange {
+// A range's first ID must belong to no account, because sandbox.User.KillAll would kill that account's processes.
+func usableUserIDs(mapping string, hasAccount func(uid int) bool) idRange {
 	for _, wanted := range taskUserIDs {
+		if hasAccount(wanted.first) {
+			continue
+		}
 		for line := range strings.Lines(mapping) {
 			var inside, outside, count int64
 			fmt.Sscan(line, &inside, &outside, &count)
@@ -106,8 +111,17 @@ func usableUserIDs(mapping string) idRange {
 	return idRange{}
 }
 
-// reserveUser returns the user of a new run. If that has an ID of its own, there is a ticket too, and no node on this
-// machine picks the ID again while the ticket is open.
+func hasAccount(uid int) bool {
+	_, err := user.LookupId(strconv.Itoa(uid))
+	return err == nil
+}
+
+// reserveUser returns the user of a new run. If that has an ID of its own, there is a ticket too, and no node in this
+// network namespace picks the ID again while the ticket is open.
+//
+// The run could read and kill whatever else has its ID, so a free ticket is not enough. The ID may belong to an account,
+// to a run in another network namespace, or to a process that outlived its run's guard.
+// See journal/891-a-run-gets-no-user-id-that-is-in-use.md.
 func (i isolation) reserveUser() (*sandbox.User, *os.File, error) {
 	if i.userIDs.count == 0 {
 		return i.user, nil, nil
@@ -118,10 +132,15 @@ func (i isolation) reserveUser() (*sandbox.User, *os.File, error) {
 	for range 5000 { // Enough to find the last free ID of the narrow range.
 		own.UID = i.userIDs.first + 1 + rand.IntN(i.userIDs.count-1)
 		ticket, err := takeTicket("user", own.UID)
-		if err == nil {
+		if err != nil {
+			failure = err
+			continue
+		}
+		if !own.HasProcesses() && !hasAccount(own.UID) {
 			return &own, ticket, nil
 		}
-		failure = err
+		ticket.Close()
+		failure = fmt.Errorf("%d belongs to a process or an account", own.UID)
 	}
 	return nil, nil, fmt.Errorf("no user ID is free: %w", failure)
 }

@@ -105,6 +105,69 @@ func TestTasksThatAreToldToShareAUserDoAndTheNodeSaysSo(t *testing.T) {
 	})
 }
 
+// startAs starts a process that belongs to no run of this node, and holds no ticket that this node can see.
+func startAs(t *testing.T, uid int) *exec.Cmd {
+	stranger := exec.Command("sleep", "3000")
+	stranger.Dir = "/"
+	stranger.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(uid), Gid: nobodyID}}
+	if err := stranger.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		stranger.Process.Kill()
+		stranger.Wait()
+	})
+	return stranger
+}
+
+func TestARunGetsNoUserIDThatAProcessOrAnAccountHas(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	// reserveOnly reports whether a node that has just this ID to give would give it.
+	reserveOnly := func(uid int) bool {
+		node := isolation{user: &sandbox.User{UID: uid - 1}, userIDs: idRange{first: uid - 1, count: 2}}
+		_, ticket, err := node.reserveUser()
+		ticket.Close()
+		return err == nil
+	}
+	node, err := chooseIsolation(Settings{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	free, ticket, err := node.reserveUser()
+	if err != nil {
+		t.Fatal(err)
+	}
+	startAs(t, free.UID)
+	ticket.Close()
+	if reserveOnly(free.UID) {
+		t.Errorf("a run got the user ID %d, which a process has", free.UID)
+	}
+	const daemonID = 1 // Linux distributions give it to the account daemon or bin.
+	if hasAccount(daemonID) && reserveOnly(daemonID) {
+		t.Errorf("a run got the user ID %d, which an account has", daemonID)
+	}
+}
+
+// A node in a container cannot see the host's processes, so two runs can still have one user ID by chance.
+func TestARunWithAPIDNamespaceKillsNothingOutsideIt(t *testing.T) {
+	if os.Geteuid() != 0 || !sandbox.CanMakePIDNamespace() {
+		t.Skip("this process may not make a PID namespace")
+	}
+	t.Parallel()
+	r := newRig(t, Settings{})
+	b := r.breedBriefly()
+	r.Close()
+	proc.Signal([]proc.Process{b.Supervisor}, syscall.SIGSTOP) // So the guard has to do the killing.
+	stranger := startAs(t, r.runs[runID{b.Lease.Task, b.Epoch}].user.UID)
+	r.awaitDeath(b.Processes()...)
+	stranger.Process.Signal(syscall.SIGTERM) // The first signal that ends a process is the one that is reported.
+	stranger.Wait()
+	if stranger.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGTERM {
+		t.Error("the guard killed a process that only had the same user ID as its task")
+	}
+}
+
 // A job's files are the node's until the last of them has arrived, so the owner of a status proves nothing.
 func TestAStatusThatAJobFetchedKillsNobody(t *testing.T) {
 	withAndWithoutPIDNamespaces(t, Settings{NoCgroups: true}, func(r *rig) {

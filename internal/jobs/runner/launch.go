@@ -42,6 +42,14 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 		defer ticket.Close()
 		r.record.Ports[name], tickets = port, append(tickets, ticket)
 	}
+	dir, err := r.site.folders.create(r.record)
+	if err == nil {
+		err = r.furnish(ctx, filepath.Join(dir, workDir), order.Spec.Files)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	// The user is chosen last. Until the task has a process, a node in another network namespace could choose it too.
 	user, ticket, err := r.site.reserveUser()
 	if err != nil {
 		return err
@@ -50,14 +58,10 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 		defer ticket.Close()
 		tickets = append(tickets, ticket)
 	}
+	if err := user.Give(filepath.Join(dir, workDir)); err != nil {
+		return explainFileError(err)
+	}
 	r.user = user
-	dir, err := r.site.folders.create(r.record)
-	if err == nil {
-		err = r.furnish(ctx, filepath.Join(dir, workDir), order.Spec.Files)
-	}
-	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return err
-	}
 	r.update(func(report *job.Report) { report.Ports, report.Reason = r.record.Ports, "" })
 	r.handle, err = supervisor.Launch(dir, r.plan(dir, order), r.currentTerms(), tickets)
 	return err
@@ -90,7 +94,7 @@ func (r *run) furnish(ctx context.Context, dir string, files []job.File) error {
 			return explainFileError(err)
 		}
 	}
-	return explainFileError(r.user.Give(dir))
+	return nil
 }
 
 // explainFileError blames the job for a path that no node could create. From an error of the node's own it removes the

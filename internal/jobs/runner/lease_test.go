@@ -290,6 +290,19 @@ func TestANewLeaseEndsTheOldOneFirst(t *testing.T) {
 	r.ends(r.assign(next), job.Succeeded, "")
 }
 
+// In a PID namespace the new run cannot see the old one, so it tries a lock that every process of the old run holds.
+func TestANewLeaseFindsTheOldOnesLockReleased(t *testing.T) {
+	eitherWay(t, func(r *rig) {
+		lock := "exec 9<" + publicDir(r.T) + "; flock -n 9"
+		old := r.start(shell(lock + " || exit; (setsid env -i sleep 3000 &); echo locked; exec sleep 3000"))
+		r.awaitLine(old, "locked")
+		r.ends(r.start(shell(lock)), job.Failed, "code 1")
+		next := r.grant(shell(lock))
+		next.Task = old.Task
+		r.ends(r.assign(next), job.Succeeded, "")
+	})
+}
+
 func TestWhatIsNotListedIsKilled(t *testing.T) {
 	eitherWay(t, func(r *rig) {
 		b, _ := r.breed("env -i", 0)

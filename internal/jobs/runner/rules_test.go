@@ -85,9 +85,16 @@ func TestTasksGetUserIDsThatTheNodesUserNamespaceHas(t *testing.T) {
 		"0 1000 1\n1 100000 65536\n":         taskUserIDs[1],
 		"0 1000 1\n":                         {},
 	} {
-		if got := usableUserIDs(mapping); got != want {
+		if got := usableUserIDs(mapping, func(int) bool { return false }); got != want {
 			t.Errorf("%q: got %v, want %v", mapping, got, want)
 		}
+	}
+}
+
+func TestNoRangeOfUserIDsIsUsedThatBeginsWithAnAccount(t *testing.T) {
+	hasAccount := func(uid int) bool { return uid == taskUserIDs[0].first }
+	if got := usableUserIDs("0 0 4294967295", hasAccount); got != taskUserIDs[1] {
+		t.Errorf("got %v, want %v", got, taskUserIDs[1])
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/lab/bubble"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -79,6 +80,25 @@ func TestAJobsOutputIsMergedAndItsSecretsAreKept(t *testing.T) {
 		if text := s.get(role, "jobs"); !strings.Contains(text, "index") || strings.Contains(text, "4 cores free") != mayKnow {
 			t.Errorf("%s got %s", role, text)
 		}
+	}
+}
+
+func TestNoPageQuotesARestrictedJobInAReason(t *testing.T) {
+	s := newStage(t)
+	restricted := jobOn("index", "a-n1")
+	restricted.State = adminapi.Failed
+	restricted.Tables = job.TableAccess{Write: []string{"orders"}}
+	restricted.Reason = "task 0 is out of retries: cannot fetch https://files.example/hunter2: the server answered 404"
+	restricted.Tasks[0].Reason = `cannot run "hunter2": permission denied`
+	s.status = adminapi.Status{Nodes: nodesOf("a")}
+	s.jobs = []adminapi.JobStatus{restricted}
+	for _, feed := range []string{"jobs", "job?name=index"} {
+		if text := s.get(access.RoleJobs, feed); !strings.Contains(text, "cannot fetch") || strings.Contains(text, "hunter2") {
+			t.Errorf("%s gave %s", feed, text)
+		}
+	}
+	if text := s.get(access.RoleAdmin, "job?name=index"); !strings.Contains(text, "files.example/hunter2") {
+		t.Errorf("an admin got %s", text)
 	}
 }
 

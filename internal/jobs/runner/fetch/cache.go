@@ -1,8 +1,8 @@
 // Package fetch brings a task's files to its work folder, by way of a cache.
 //
-// The cache is a folder of files named for their SHA-256. A task gets a copy,
-// which is checked as it is made, so neither a task nor a power cut can spoil
-// what the next one gets.
+// The cache is a folder of files, each named for its source and its checksum. A
+// task gets a copy, which is checked as it is made, so neither a task nor a power
+// cut can spoil what the next one gets.
 package fetch
 
 import (
@@ -106,8 +106,11 @@ func (c *Cache) place(ctx context.Context, file job.File, work *os.Root, written
 	return errors.Join(c.copy(ctx, placed, cached, file.SHA256, written), placed.Chmod(mode), placed.Close())
 }
 
+// path depends on the source too. A checksum is often public, or easy to guess, while the URL holds the credential. So
+// the checksum alone must not get a job the file that another job has fetched.
 func (c *Cache) path(file job.File) string {
-	return filepath.Join(c.config.Dir, filepath.Base(file.SHA256))
+	name := sha256.Sum256([]byte(file.SHA256 + " " + file.Source))
+	return filepath.Join(c.config.Dir, hex.EncodeToString(name[:]))
 }
 
 // get opens the cached file, which may be evicted from then on without harm.

@@ -72,6 +72,17 @@ func TestTheCacheKeepsWhatWasUsedLast(t *testing.T) {
 	r.expect(b, 1)
 }
 
+func TestAChecksumAloneGetsNoJobTheFileOfAnother(t *testing.T) {
+	r := newRig(t)
+	r.expect("secret", 1)
+	guess := r.file("secret")
+	guess.Source = r.url + "/something-else"
+	if got, err := r.place(guess); got != "" || !IsSources(err) {
+		t.Errorf("a job that does not know the source got %q, %v", got, err)
+	}
+	r.expect("secret", 0)
+}
+
 func TestADamagedCopyIsFetchedAgain(t *testing.T) {
 	r := newRig(t)
 	r.expect("good", 1)

@@ -20,6 +20,14 @@ type User struct {
 	SpareUID int
 }
 
+// HasProcesses reports whether any process that this one can see has the user's ID. Those are the processes that KillAll
+// would reach. It takes one system call, so a process that forks and exits in a loop is not missed.
+func (u *User) HasProcesses() bool {
+	// Linux answers with 1 to 40, or ESRCH. A kernel that only pretends to have the call, as gVisor does, answers 0.
+	priority, err := unix.Getpriority(unix.PRIO_USER, u.UID)
+	return err == nil && priority > 0
+}
+
 // Give makes the user the owner of a folder that nobody else can yet write to,
 // and of all in it.
 func (u *User) Give(dir string) error {

@@ -27,8 +27,10 @@ func guard(p post) Exit {
 	}
 	defer relay.Close()
 	var attr syscall.SysProcAttr
+	userToKill := plan.Sandbox.User
 	if plan.Sandbox.PIDNamespace {
 		attr.Cloneflags = syscall.CLONE_NEWPID
+		userToKill = nil // Killing the supervisor kills the whole task, and can reach nothing else.
 	}
 	pid, err := spawn(supervisorName, p.dir, []uintptr{planFD, 1, 2, relayed.Fd(), newsFD, statusFD}, &attr)
 	if err != nil {
@@ -36,7 +38,7 @@ func guard(p post) Exit {
 	}
 	relayed.Close()
 
-	children := newFamily(plan.Sandbox.User, false)
+	children := newFamily(userToKill, false)
 	go children.reap(pid)
 	exit := p.stand(children, readTerms(io.TeeReader(p.terms, relay)))
 	children.kill()
