@@ -129,8 +129,10 @@ func (i isolation) reserveUser() (*sandbox.User, *os.File, error) {
 	own := *i.user
 	own.SpareUID = i.user.UID
 	var failure error
-	for range 5000 { // Enough to find the last free ID of the narrow range.
-		own.UID = i.userIDs.first + 1 + rand.IntN(i.userIDs.count-1)
+	candidates := i.userIDs.count - 1 // The first ID is the spare one.
+	start := rand.IntN(candidates)
+	for try := range min(candidates, 1000) { // That covers all of the narrow range.
+		own.UID = i.userIDs.first + 1 + (start+try)%candidates
 		ticket, err := takeTicket("user", own.UID)
 		if err != nil {
 			failure = err

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -103,6 +105,25 @@ func TestTasksThatAreToldToShareAUserDoAndTheNodeSaysSo(t *testing.T) {
 			r.Errorf("the node says %q", exposure)
 		}
 	})
+}
+
+// Root in a container usually may neither mount nor look into the processes of other users. This runs the tests that
+// depend on those two rights again without them.
+func TestRootInAContainerKeepsTasksApartAndMeasuresTheirFiles(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	const tests = "^(TestATaskCannotReachAnotherUnlessItsNodeSaysSo|TestTheTaskWithTheMostFilesIsEvictedFromAFullDisk)$"
+	done := make(chan struct{})
+	sandbox.OnOwnThread(func() {
+		defer close(done)
+		for _, capability := range []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_PTRACE} {
+			unix.Prctl(unix.PR_CAPBSET_DROP, capability, 0, 0, 0) // It binds the programs that this thread starts.
+		}
+		if output, err := exec.Command("/proc/self/exe", "-test.run="+tests).CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, output)
+		}
+	})
+	<-done
 }
 
 // startAs starts a process that belongs to no run of this node, and holds no ticket that this node can see.

@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
 // ErrFewInodes is the shortage of a disk that has free space, but can hold few more files.
@@ -94,11 +96,26 @@ func (r *run) diskUsage() diskUse {
 		return nil
 	})
 	for _, p := range r.handle.Processes() {
-		for _, info := range p.FilesOpenForWriting() {
+		for _, info := range filesOpenForWriting(p) {
 			count(info)
 		}
 	}
 	return used
+}
+
+// filesOpenForWriting works in a container too, where root may not look into the processes of other users.
+func filesOpenForWriting(p proc.Process) (files []fs.FileInfo) {
+	_, err := os.Readlink(p.Path("cwd"))
+	uid, gid := p.Owner()
+	if !errors.Is(err, fs.ErrPermission) || os.Geteuid() != 0 || uid <= 0 {
+		return p.FilesOpenForWriting()
+	}
+	owner := &sandbox.User{UID: uid, GID: gid}
+	owner.As(func() error {
+		files = p.FilesOpenForWriting()
+		return nil
+	})
+	return files
 }
 
 // residentMemory is an upper bound on ownMemory, apart from swap.
