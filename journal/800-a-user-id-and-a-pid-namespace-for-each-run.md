@@ -42,3 +42,14 @@ a namespace. The review's script no longer reaches anything.
 - Tasks on one machine can have the same process ID, and cannot see the host's processes.
 - A check-in and a node's status each have one more optional field.
 - The time to start a task was not measured.
+
+## Review
+
+An independent review reran the script, and ran the runner's tests as root without `CAP_SYS_ADMIN` and `CAP_SYS_PTRACE`, as in a container. No task reached another.
+It found that a run could get a user ID that was in use, and [891](891-a-run-gets-no-user-id-that-is-in-use.md) fixes that and moves the wide range. The run as in a
+container showed [893](893-open-files-of-a-task-in-a-container.md).
+
+It read the tests that were changed. One had become weaker: `TestANewLeaseEndsTheOldOneFirst` no longer ran with a PID namespace, which is the default.
+`TestANewLeaseFindsTheOldOnesLockReleased` checks the same in every mode, and fails if a new run does not wait.
+
+Where only the narrow range exists, a hostile task could take all of its tickets, and so stop its node from starting tasks. That was read, and not tried or fixed.

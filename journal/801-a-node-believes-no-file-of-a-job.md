@@ -33,3 +33,8 @@ cover the relatives. `TestAForgedStatusKillsNobody` used to expect an ordinary u
 ## The cost
 
 None is known. No format changed.
+
+## Review
+
+An independent review reran the script, and read every use of a status file and of a mark. It found no way for a job to choose a folder or a cgroup.
+The changed `TestAForgedStatusKillsNobody` is stricter than it was.

@@ -33,3 +33,8 @@ the machine, the container or the user. Both reviews' scripts pass.
 
 After a reboot, or a restart in a new container, a node's tasks run again only when their leases have run out, as if the node had stayed down. Before, they ran again as
 soon as the node was back. `run-v1.json` has the new field `origin`. Its version is the same, because a record without the field is safe: it counts as another machine's.
+
+## Review
+
+An independent review reran both scripts. It also read what happens if the copy is older than the run, and so has no record of it: the node does not mention
+the lease, and the scheduler lets it run out. The new field needs no version of its own, because the data folder's version has been raised too.

@@ -33,3 +33,11 @@ restarts any that is killed. It is ended by its supervisor and by its guard, wit
 ## The cost
 
 Only that of 800.
+
+## Review
+
+An independent review reran the script, and read every path to `kill(-1)`. The user comes from the plan, which is in memory, and never from a file. If the thread fails
+to take both IDs or to drop its capabilities, it sends nothing. A user from `--task-user` has no spare ID, and so is never killed as a whole. But the run's ID could
+belong to somebody else too, which [891](891-a-run-gets-no-user-id-that-is-in-use.md) fixes.
+
+A task of a root node cannot pause its guard or its supervisor. If somebody else pauses both, and there is no PID namespace, a fork loop still outlives its lease.

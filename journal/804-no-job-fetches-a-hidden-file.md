@@ -30,3 +30,7 @@ The test above replaces the file under a running task, makes it readable again, 
 ## The cost
 
 A node may change the mode of its `--config` file, as it already did that of its data folder.
+
+## Review
+
+An independent review reran the script, and found that the cache gave any job a file for its checksum alone. See [892](892-a-checksum-alone-gets-no-cached-file.md).

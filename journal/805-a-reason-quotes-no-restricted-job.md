@@ -27,3 +27,8 @@ The test has a real runner produce each kind of reason, and restricts it. So it 
 ## The cost
 
 A restricted caller does not learn why a fetch failed. Nor does any viewer of the console's list, for a job that has table rights; the job's own page still says.
+
+## Review
+
+An independent review reran the script, and read each reason that the runner writes. A long reason keeps its beginning, so the pattern still matches. The console's part of the
+fix had no test. `TestNoPageQuotesARestrictedJobInAReason` now fails without it.

@@ -26,3 +26,7 @@ wide ones. Both of the review's scripts pass.
 ## The cost
 
 Each folder below the second level is renamed once. That was not measured.
+
+## Review
+
+An independent review reran both scripts, and read the loop for ways to follow a link out of the folder. It found none.

@@ -28,3 +28,7 @@ The test above, `TestATaskWhoseFileFillsTheDiskFailsThroughItsOwnFault`, and the
 ## The cost
 
 A task that has fetched more than an eighth of `--min-free-space` when the disk fills loses a retry, even if another task holds more.
+
+## Review
+
+An independent review reran the script, and read the change. It broke nothing.

@@ -29,3 +29,7 @@ joins the two with a real frozen file system.
 ## The cost
 
 A disk that hangs for more than about 17 s now ends its node's tasks, even those that do not use the disk.
+
+## Review
+
+An independent review reran the script, and read the change. It broke nothing. It did not try a disk that is slow but does not hang.
