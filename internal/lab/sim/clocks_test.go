@@ -109,9 +109,7 @@ func TestStoryALeaderWaitsForTheCellTime(t *testing.T) {
 			l.loses = func(m message.Message) bool { return m.Clock != nil }
 		}
 		st.each((*machine).start)
-		st.each(func(m *machine) { // The metadata range needs the cell time too, so it cannot confirm their maps.
-			m.process.post(func() { m.process.member.confirm(st.latest) })
-		})
+		st.each((*machine).confirmLatestMap) // The metadata range needs the cell time too.
 		st.wait(time.Second)
 		st.must(len(st.leader().process.host.Led()) > 0, "no leader was elected")
 		early := st.ask(st.leader(), count(st.family))

@@ -102,6 +102,31 @@ func (sc *scene) restartInTurn(machines []*machine) {
 	}
 }
 
+// restartTogether cuts the power of all the machines at once, so that none can pass on what another had in memory. Their
+// ranges would then wait for the metadata range, so each machine is handed a confirmed map of its cell, and nothing else.
+func (sc *scene) restartTogether(machines []*machine) {
+	for _, m := range machines {
+		m.cutPower()
+	}
+	for _, m := range machines {
+		m.start()
+		m.confirmLatestMap()
+	}
+	sc.wait(3 * time.Second)
+}
+
+// confirmLatestMap stands in for a metadata range that cannot answer.
+func (m *machine) confirmLatestMap() {
+	p := m.process
+	p.post(func() { p.member.confirm(p.site.latest) })
+}
+
+// restarts are the ways in which a story can leave some nodes with nothing in memory.
+var restarts = map[string]func(*scene, []*machine){
+	"in turn":  (*scene).restartInTurn,
+	"together": (*scene).restartTogether,
+}
+
 // A range whose nodes restart together cannot tell that it has not moved to the nodes that are silent. So it waits, and
 // serves again as soon as the metadata range is back. See journal/721.
 func TestStoryARangeThatRestartsWholeWaitsOnlyForTheMetadataRange(t *testing.T) {
@@ -126,6 +151,12 @@ func TestStoryARangeThatRestartsWholeWaitsOnlyForTheMetadataRange(t *testing.T) 
 }
 
 func TestStoryRangesServeWithoutTheMetadataRange(t *testing.T) {
+	for name, restart := range restarts {
+		t.Run(name, func(t *testing.T) { serveWithoutTheMetadataRange(t, restart) })
+	}
+}
+
+func serveWithoutTheMetadataRange(t *testing.T, restart func(*scene, []*machine)) {
 	for name, strike := range map[string]func(*scene){
 		"both grantors":      func(*scene) {},
 		"only the standby":   func(sc *scene) { sc.directory.each((*machine).cutPower) },
@@ -146,7 +177,7 @@ func TestStoryRangesServeWithoutTheMetadataRange(t *testing.T) {
 				sc.wait(2 * time.Second)
 
 				// No node of the range now has anything in memory, or a span manager to ask.
-				sc.restartInTurn(replicas)
+				restart(sc, replicas)
 				sc.mustHoldLeases(pastEveryLease)
 				for _, m := range replicas {
 					_, routes := spanOf(m.process.desk.fleet, sc.list)
@@ -221,14 +252,22 @@ func TestStoryAReplacedStandbyCannotRenewANodeWithAnOldMap(t *testing.T) {
 		for _, m := range replicas {
 			m.cutPower()
 			m.drive.fleetMap = oldMap
-			m.start()
 		}
-		sc.wait(3 * time.Second)
+		sc.restartTogether(replicas)
+		watched := sc.watchedRange(old.Home).ID
+		leads := func(m *machine) bool { return m.replicas()[watched].Leader == m.id }
+		sc.must(slices.ContainsFunc(replicas, leads), "the range has no leader, so it would refuse even with a lease")
 		sc.mustNotServe(old.Home)
 	})
 }
 
 func TestStoryAStreamFlowsBetweenCellsWithoutTheirMetadataRanges(t *testing.T) {
+	for name, restart := range restarts {
+		t.Run(name, func(t *testing.T) { streamWithoutMetadataRanges(t, restart) })
+	}
+}
+
+func streamWithoutMetadataRanges(t *testing.T, restart func(*scene, []*machine)) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		address := stream.Address(sc.standby.name, sc.span().Standby.Stream)
 		receivers := sc.standby.replicasOf(sc.standby.rangeAt(address.Table, address.Position))
@@ -248,7 +287,7 @@ func TestStoryAStreamFlowsBetweenCellsWithoutTheirMetadataRanges(t *testing.T) {
 		waitForStandby()
 
 		// Each node that could run the receiver now knows of the stream only from its disk.
-		sc.restartInTurn(receivers)
+		restart(sc, receivers)
 		waitForStandby()
 		for _, l := range slices.Concat(sc.home.network.all, sc.standby.network.all) {
 			l.loses = nil
