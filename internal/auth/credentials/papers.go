@@ -200,7 +200,9 @@ func (w *Warden) renew(ctx context.Context) error {
 	case removed && w.signer != nil && w.fresh && !w.informed.Load(): // It had an empty disk, and could not know that its name had been used.
 		err = w.signOwn(papers.Identity().Generation + 1)
 	case removed:
-		return fmt.Errorf("%w: it was removed from the fleet; to bring it back as a new node, empty %s", ErrMisconfigured, w.cfg.Dir)
+		return fmt.Errorf("%w: it was removed from the fleet; to bring it back as a new node, empty %s; "+
+			"but if its cell has been restored to before the removal, delete only %s, and give it a new --join-token",
+			ErrMisconfigured, w.cfg.Dir, w.papersPath())
 	case !w.due(papers):
 	case w.signer != nil:
 		err = w.signOwn(papers.Identity().Generation)

@@ -149,3 +149,13 @@ func TestAClockThatIsAheadForgetsNoToken(t *testing.T) {
 		}
 	}
 }
+
+// A restore does not undo a removal, and the restored cell needs the replicas of the node that was removed.
+func TestARemovedNodeSaysHowToReturnWithItsData(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	w.informed.Store(true)
+	w.learn(access.Keyring{Removals: []access.Removal{{Name: w.cfg.Node, ID: "1"}}})
+	if err := w.renew(t.Context()); err == nil || !strings.Contains(err.Error(), "delete only "+w.papersPath()) {
+		t.Errorf("the node says: %v", err)
+	}
+}
