@@ -45,3 +45,7 @@ a lost entry when a part of the rule is taken out. `TestAMapIsConfirmedThroughAP
 
 Each start reads the metadata range once. Each move waits for one more round of reports, and stays in its joint configuration while the metadata range is down.
 Answers between replicas and the controller's replies have new fields, in version 8 of the protocol.
+
+## Review
+
+An independent review reran the first scripts with real processes, and none showed its bug. It found nothing in this rule to break. The stories that the rule affects are in [721](721-old-disks-of-a-voter-and-a-former-voter.md).

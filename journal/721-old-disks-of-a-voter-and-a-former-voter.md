@@ -54,3 +54,26 @@ These are from the simulation, which has exact timing: a cell of nine nodes and 
 
 The delay in the first row follows the report interval, which is longer on real nodes. The second row lasts until the node returns, even with an empty disk, or an operator trusts the
 other voters. The cell needed that operator before too, for the third of its ranges that had a replica on the dead node. The runbook has the steps.
+
+## Review
+
+**The changed tests.** An independent review found the old stories wrong only in the case that is proved above. The changes to the cell time's story, to the drill and to the lookup of
+tables in `ending.go` keep every check. But nodes that restart in turn can learn from each other, which nodes that restart together cannot. So the two stories without a metadata range now
+run both ways, and hand each node a confirmed map when they restart together. One story that was not changed had stopped testing anything: see [912](912-a-story-of-leases-passed-for-another-reason.md).
+
+**The time to serve.** This was measured with real processes: nine nodes on four cores of a busy machine, killed together and started by one command. The time runs from that command
+until each of 40 keys has been read.
+
+| | Three runs |
+| --- | --- |
+| Before (9fe74d7) | 0.56 s, 0.47 s, 0.57 s |
+| After | 0.63 s, 0.70 s, 0.73 s |
+
+**One dead voter of the metadata range.** With real processes, none of 40 keys could then be read. Both remedies of the runbook brought back all 40 with their latest values: starting the
+node with an empty disk, also with TLS, and trusting the other voters. Status named the awaited node, but no remedy. It now gives both, before the problems of the ranges
+(`TestStatusNamesTheWayOutOfAPowerCutThatLostAMetadataVoter`).
+
+That wait is forced as long as a move needs only a majority of the metadata range. It is not forced in every design. The second option above would avoid it, and by reading it costs less than is said
+there: a cell with spare nodes in three domains can first repair its metadata range, and has five voters again. It was not built, because it changes every move and needs its own model.
+
+The review also agrees that no rule can leave out the metadata range's former voters.

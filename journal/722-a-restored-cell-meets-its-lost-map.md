@@ -33,3 +33,11 @@ A restore with TLS, where the lost history has revoked a node's certificate, was
 ## The cost
 
 Each node hashes its map once for each version. That was not measured for a very large map. A table's ID takes up to two more bytes in a request.
+
+## Review
+
+An independent review restored six storage nodes with real processes. With TLS, and two drains in the lost history, every key came back. With one storage node left on its later disk, each range
+served either its restored or its later state. When that node was a voter of the metadata range, and ranges had moved and split, the cell followed the later map, and 11 of 36 ranges had no leader.
+Every copy of those ranges was old, which is beyond the assumption. The runbook now says to restore or empty every storage node. A restore in a fleet was not tried. The digest of 50,000 ranges took 13 to 17 ms on a busy machine, in three runs.
+
+With TLS, a removal in the lost history still stopped its node: see [913](913-a-restore-does-not-undo-a-revoked-certificate.md).

@@ -33,4 +33,9 @@ Also `TestStoryALaggardDoesNotRefillTwoEmptyDisksThatReadAnOldMap`, `TestStoryTw
 
 ## The cost
 
-Two wiped disks of three now wait for `cellstone node trust` even if the third node was the true leader, because that looks the same. The log's layout is unchanged, and older logs are read as before.
+Two wiped disks of three now wait for `cellstone node trust` even if the third node was the true leader, because that looks the same.
+
+## Review
+
+An independent review reran the scripts with real processes, and none showed its bug. A new term overwrote the mark in the log: see [911](911-a-new-term-erased-the-mark-of-a-refilled-replica.md).
+The mark gives the vote a new meaning, so the log's format is now version 3.

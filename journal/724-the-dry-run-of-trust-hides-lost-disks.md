@@ -28,3 +28,7 @@ Also `TestWaitsOfANodeAreAllThatTrustWouldEnd` in `internal/control/controller`,
 ## The cost
 
 The dry run needs its node to answer, as the real command does. There is one new admin method, `waits`.
+
+## Review
+
+An independent review reran both scripts, and neither showed the bug. After a power cut with one dead voter, the dry run listed all seven waits of each waiting node that was asked.

@@ -31,3 +31,8 @@ Also `TestATrustedReplicaSkipsTheTermsThatItMayHaveLost`. With real processes, t
 ## The cost
 
 A follower looks up the term of each appended entry that it has already committed. `node trust` causes one election in each range whose wait it ends.
+
+## Review
+
+An independent review reran the script, which no longer showed the bug. It then let the range *move* in the history that was given up, and the returning node had every later write erased.
+[910](910-a-node-that-returned-after-trust-erased-later-writes.md) has the fix, which also stops a node whose range has split in that history.

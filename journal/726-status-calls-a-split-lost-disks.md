@@ -25,3 +25,7 @@ The test reports a split from one node only. With real processes, there was then
 ## The cost
 
 None.
+
+## Review
+
+An independent review reran the script with real processes, and it no longer showed the bug.

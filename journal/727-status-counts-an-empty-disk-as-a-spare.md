@@ -28,3 +28,7 @@ The test reports a node that has only the metadata range. It was marked as expec
 ## The cost
 
 `can_lose` can be 0 for a moment after a table is created.
+
+## Review
+
+An independent review reran the script with real processes, and it no longer showed the bug.

@@ -107,3 +107,38 @@ func TestTrustShowsLostDisksBeforeItGivesThemUp(t *testing.T) {
 		return strings.Contains(shown, "range 1: east-1-n1") && strings.Contains(shown, "range 2: east-1-n1")
 	})
 }
+
+// Two nodes go back to before they were drained, and an operator trusts them. The third then returns, and in its history
+// the two have left every range.
+func TestANodeThatReturnsAfterTrustErasesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	trusted := []string{"east-1-n2", "east-1-n3"}
+	sh.ok("put", "k", "before")
+	sh.awaitSettled()
+	sh.ok(append([]string{"dev", "save-disk"}, trusted...)...)
+	sh.ok("dev", "add", "--nodes=1", "--domain=rack-2")
+	sh.ok("dev", "add", "--nodes=1", "--domain=rack-3")
+	for _, name := range trusted {
+		sh.ok("node", "drain", name)
+	}
+	sh.ok("dev", "kill", "east-1")
+	sh.ok(append([]string{"dev", "restore-disk"}, trusted...)...)
+	sh.ok(append([]string{"dev", "restart"}, trusted...)...)
+	sh.eventually("the trusted nodes take a write", func() bool {
+		for _, name := range trusted {
+			sh.run("node", "trust", name, "--accept-loss")
+		}
+		return sh.run("put", "k", "after", "--timeout=2s").exit == 0
+	})
+
+	sh.run("dev", "restart", "east-1-n1") // It may exit before the command sees it run.
+	sh.eventually("status says what to do", func() bool {
+		return strings.Contains(sh.run("status").stdout, "empty its data folder")
+	})
+	sh.ok("dev", "kill", "east-1-n1")
+	sh.ok("dev", "wipe", "east-1-n1")
+	sh.ok("dev", "restart", "east-1-n1")
+	sh.awaitSettled()
+	sh.text("get", "k").exits(0).says("after")
+}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -85,6 +86,7 @@ func (s *inspection) findProblems(quorum bool) {
 			"the metadata range does not answer, so this is one node's view; ranges that have a majority go on serving, "+
 				"unless most of their nodes restart together, but the cell runs no jobs, and repairs, splits and moves wait")
 	}
+	s.adviseOnWaitingMetadata(quorum)
 	for i := range s.View.Ranges {
 		s.checkService(&s.View.Ranges[i])
 	}
@@ -100,6 +102,20 @@ func (s *inspection) findProblems(quorum bool) {
 		left := m.Until.Sub(s.date(s.now)).Round(time.Second)
 		s.problems.note(codeMaintenance, 0, nil, "domain %s is under maintenance for another %v", m.Domain, left)
 	}
+}
+
+// adviseOnWaitingMetadata says how to end the outage that follows a power cut from which a voter of the metadata range
+// has not returned. Every range then waits, and that one node is easily missed among their problems.
+func (s *inspection) adviseOnWaitingMetadata(quorum bool) {
+	absent := s.names(s.absent(s.m.Group().Range))
+	waiting := s.names(slices.Sorted(maps.Keys(s.waiting[cell.GroupRange])))
+	if quorum || len(absent) == 0 || len(waiting) == 0 {
+		return
+	}
+	s.problems.add(codeDistrusted, cell.GroupRange, absent,
+		"the metadata range has restarted, and waits for %s; start what is missing, even with an empty disk, "+
+			"or if it is gone for good, see `cellstone node trust --dry-run` for each of %s",
+		strings.Join(absent, " and "), strings.Join(waiting, ", "))
 }
 
 func (s *inspection) absent(r cell.Range) []cell.NodeID {

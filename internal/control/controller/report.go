@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -38,6 +39,9 @@ type Reply struct {
 	Next   time.Duration `json:"next"`          // Until the next report is due.
 	Has    uint64        `json:"has,omitempty"` // The Serial of the survey that the steward holds.
 
+	// Stop says why the node must not run with its present data folder.
+	Stop string `json:"stop,omitempty"`
+
 	// CellTime is the controller's, if that is agreed. It is the only source for a node that holds no replica.
 	CellTime kv.Timestamp `json:"cell_time,omitempty"`
 }
@@ -61,6 +65,12 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		}
 		r.Survey = last.Survey
 	}
+	givenUp, certain := c.ranges.checkHistory(&r.Survey)
+	if certain {
+		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
+			"empty its data folder, and start it again", givenUp)
+		r.Stuck = reply.Stop
+	}
 	period := c.policy.ReportInterval
 	if c.mayRest(now, &r) {
 		period *= restFactor
@@ -71,12 +81,15 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		return reply, news
 	}
 	c.reports[r.Node] = &r
+	reply.Orders, reply.Has = c.orders[r.Node], r.Serial
+	if givenUp != 0 {
+		return reply, news // What it says of ranges is not recorded until that is known either way.
+	}
 	for i := range r.Survey.Replicas {
 		if s := &r.Survey.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || !c.m.Abandons(s.Range.Bounds) {
 			news = c.ranges.observe(now, r.Node, s) || news
 		}
 	}
-	reply.Orders, reply.Has = c.orders[r.Node], r.Serial
 	return reply, news
 }
 

@@ -21,6 +21,8 @@ type watch struct {
 	newest  cell.Range // Whatever a replica has applied is committed, so the highest generation is true.
 	started bool
 
+	termTrusts cell.TrustCount // Of the highest term that any replica has reported.
+
 	leader    cell.NodeID
 	term      uint64
 	confirmed time.Time // When a replica last named that leader.
@@ -67,6 +69,26 @@ func (ws *watches) forget(m *cell.Map) {
 	}
 }
 
+// checkHistory looks for a replica that has moved or split in writes that an operator gave up. See cell.TrustCount.
+// It returns that replica's range, or zero. The result is certain once a trusted replica has applied an entry. Until then
+// the trusted replicas may have the same change in their logs.
+func (ws *watches) checkHistory(survey *cell.Survey) (id cell.RangeID, certain bool) {
+	for i := range survey.Replicas {
+		s := &survey.Replicas[i]
+		w := ws.byID[s.Range.ID]
+		if w == nil || s.Range.Generation <= w.newest.Generation && s.Range.Bounds.Last >= w.newest.Bounds.Last {
+			continue
+		}
+		if s.AppliedTrusts < w.newest.Trusts {
+			return s.Range.ID, true
+		}
+		if s.AppliedTrusts < w.termTrusts {
+			id = s.Range.ID
+		}
+	}
+	return id, false
+}
+
 // observe takes in one replica's survey, and says whether it holds news.
 func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey) (news bool) {
 	w := ws.byID[s.Range.ID]
@@ -80,6 +102,11 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 	if s.Range.Generation > w.newest.Generation {
 		w.newest, news = s.Range, true
 	}
+	if s.Range.Generation == w.newest.Generation && s.AppliedTrusts > w.newest.Trusts {
+		w.newest.Trusts = s.AppliedTrusts
+		news = true
+	}
+	w.termTrusts = max(w.termTrusts, cell.TrustCountOf(s.Term))
 	w.started = w.started || s.Leader != 0 || s.Range.Generation > 1
 	leader := ws.leaderOf(now, w)
 	w.follow(now, from, s, leader == 0)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"time"
@@ -20,8 +21,11 @@ type reporter struct {
 	slow   int    // How often the time that a reply is given has been doubled.
 }
 
+// errLostHistory ends a node that would send clients and peers to replicas that the cell never had. See cell.TrustCount.
+var errLostHistory = fmt.Errorf("%w: the cell has gone on without it", ErrMisconfigured)
+
 // keepReporting reports when the steward asks, and early if something changes.
-// It ends with an error only if the map shows that this process must stop.
+// It ends with an error only if the map or the controller says that this process must stop.
 func (m *Member) keepReporting(ctx context.Context) error {
 	interval := m.cfg.Policy.ReportInterval
 	due, retry := time.NewTimer(0), time.Duration(0)
@@ -38,6 +42,9 @@ func (m *Member) keepReporting(ctx context.Context) error {
 		}
 		m.recheck.raise()
 		next, err := r.send(ctx)
+		if errors.Is(err, errLostHistory) {
+			return err
+		}
 		if err == nil {
 			retry = 0
 		} else {
@@ -64,6 +71,9 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 	if r.finder.called(to, err == nil); err != nil {
 		r.hangUp()
 		return 0, err
+	}
+	if reply.Stop != "" {
+		return 0, fmt.Errorf("%w: %s", errLostHistory, reply.Stop)
 	}
 	if reply.CellTime != 0 {
 		r.plane.FollowCellTime(reply.CellTime, sent)

@@ -63,6 +63,10 @@ type Range struct {
 	Bounds     keyspace.Bounds `json:"bounds"`
 	Generation Generation      `json:"generation"`
 	Replicas   []Replica       `json:"replicas"` // The first voter of a new range leads it first.
+
+	// Trusts is the count of the entry that made this generation. In the map, it is that of a later entry if a replica
+	// has applied one in this generation.
+	Trusts TrustCount `json:"trusts,omitempty"`
 }
 
 // NewRange returns the first generation of a range with voters on nodes.

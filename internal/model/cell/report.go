@@ -69,6 +69,9 @@ type ReplicaSurvey struct {
 	Applied uint64 `json:"applied"`
 	Bytes   uint64 `json:"bytes"` // An estimate of its size on disk.
 
+	// AppliedTrusts is the count of the last entry that the replica has applied.
+	AppliedTrusts TrustCount `json:"applied_trusts,omitempty"`
+
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.
 	Lopsided bool `json:"lopsided,omitempty"`

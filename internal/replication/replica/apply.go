@@ -41,6 +41,9 @@ func (r *Replica) apply(entries []*pb.Entry) {
 			panic(fmt.Sprintf("replica: range %d applies entry %d after %d",
 				r.state.Range.ID, entry.GetIndex(), r.state.Index))
 		}
+		if cell.TrustCountOf(entry.GetTerm()) > cell.TrustCountOf(r.state.Term) {
+			r.env.Host.Changed() // The controller should know before a node that was given up can return.
+		}
 		r.state.Index, r.state.Term = entry.GetIndex(), entry.GetTerm()
 		r.proposals.decide(entry.GetIndex(), entry.GetTerm(), r.committed)
 		audited := r.applyEntry(entry, &update)
@@ -113,18 +116,22 @@ func (r *Replica) mustParse(entry *pb.Entry, err error) {
 
 func (r *Replica) applySplit(split cell.Split, update *store.Update) {
 	left, right := r.state.Range.SplitBy(split)
+	left.Trusts = cell.TrustCountOf(r.state.Term)
+	right.Trusts = left.Trusts
 	r.logger.Info("split", "at", fmt.Sprintf("%016x", split.At), "right", split.Right)
 	r.reshape(left, update)
 	if r.tenure != nil && r.tenure.eval != nil {
 		r.tenure.eval.Shrink(left.Bounds)
 	}
 	update.Right = new(Initial(right, r.state.Meta))
+	// A split in writes that were given up may have had the same ID, and the new range must outrank that one too.
+	update.Right.Term += uint64(right.Trusts) * cell.TermsPerTrust
 	r.env.Host.Split(*update.Right, r.inquiry.Postdates(r.state.Index), r.Leads())
 }
 
 func (r *Replica) applyConfChange(entry *pb.Entry, update *store.Update) {
 	change, next := r.parseConfChange(entry)
-	if r.Learn(next); r.stopped {
+	if r.leaveIfDropped(next); r.stopped {
 		return
 	}
 	r.raft.ApplyConfChange(change)
@@ -135,6 +142,7 @@ func (r *Replica) applyConfChange(entry *pb.Entry, update *store.Update) {
 func (r *Replica) parseConfChange(entry *pb.Entry) (change *pb.ConfChangeV2, next cell.Range) {
 	change = new(pb.ConfChangeV2)
 	r.mustParse(entry, errors.Join(proto.Unmarshal(entry.Data, change), json.Unmarshal(change.Context, &next)))
+	next.Trusts = cell.TrustCountOf(entry.GetTerm())
 	return change, next
 }
 

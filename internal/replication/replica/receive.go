@@ -29,8 +29,7 @@ func (r *Replica) Step(m *pb.Message) {
 	case r.inquiry.Mute():
 		r.inquiry.Hint(from.Node())
 	case r.contradicts(m):
-		r.logger.Warn("the leader lacks entries that this replica committed, as happens after `node trust`")
-		r.env.Host.Diverged(r.state.Range.ID)
+		r.discardLostHistory()
 	case r.admit(m):
 		r.raft.Step(m)
 	}
@@ -52,6 +51,18 @@ func (r *Replica) contradicts(m *pb.Message) bool {
 		}
 	}
 	return false
+}
+
+// discardLostHistory has a replica that its leader contradicts erased and rebuilt, unless it may have split in the history
+// that was given up. The part that split off would then stay, with nothing to show that it is not the range's. So the
+// replica stays too, and the controller stops the whole node when it sees the replica's bounds.
+func (r *Replica) discardLostHistory() {
+	mapped, unconfirmed := r.env.Host.Mapped(r.state.Range)
+	if unconfirmed || mapped != nil && mapped.Bounds.Last > r.state.Range.Bounds.Last {
+		return
+	}
+	r.logger.Warn("the leader lacks entries that this replica committed, as happens after `node trust`")
+	r.env.Host.Diverged(r.state.Range.ID)
 }
 
 // committedAnother reports whether the replica can tell that its committed entry at an index has another term.
@@ -139,7 +150,7 @@ func (r *Replica) Notice(from cell.NodeID, n *message.Notice) {
 	case n.Question != nil:
 		r.testify(from, *n.Question)
 	case n.Testimony != nil:
-		if r.inquiry.Hear(from, *n.Testimony) {
+		if r.inquiry.Hear(from, r.withoutGivenUp(*n.Testimony)) {
 			r.nextAsk = 0
 		}
 		if n.Testimony.Range != nil {
@@ -156,8 +167,31 @@ func (r *Replica) Notice(from cell.NodeID, n *message.Notice) {
 	}
 }
 
-// Learn takes a generation of the range that somebody has applied.
+// Learn takes a generation of the range that somebody else has applied.
 func (r *Replica) Learn(latest cell.Range) {
+	if !r.givenUp(&latest) {
+		r.leaveIfDropped(latest)
+	}
+}
+
+// givenUp reports whether a generation is from writes that an operator has given up. See cell.TrustCount.
+func (r *Replica) givenUp(other *cell.Range) bool {
+	return other != nil && other.Generation > r.state.Range.Generation && other.Trusts < cell.TrustCountOf(r.log.Last().Term)
+}
+
+// withoutGivenUp returns what counts of a testimony. A node whose replica is from writes that were given up counts as one
+// with an empty disk. Otherwise this replica would wait for voters that the range never had.
+func (r *Replica) withoutGivenUp(t rejoin.Testimony) rejoin.Testimony {
+	if r.givenUp(t.Mapped) {
+		t.Mapped = nil
+	}
+	if r.givenUp(t.Range) {
+		return rejoin.Testimony{Nonce: t.Nonce, Mapped: t.Mapped, Unconfirmed: t.Unconfirmed}
+	}
+	return t
+}
+
+func (r *Replica) leaveIfDropped(latest cell.Range) {
 	if !r.stopped && latest.ID == r.state.Range.ID && latest.Dropped(r.id) {
 		r.env.Host.Dropped(r, latest)
 	}
@@ -194,13 +228,10 @@ func (r *Replica) Trust() {
 // Sound reports whether the replica has caught up since its start, and so waits for no witness.
 func (r *Replica) Sound() bool { return r.inquiry.Sound() }
 
-// lostTerms is more elections than a range holds in years of ordinary faults.
-const lostTerms = 1 << 20
-
 // SkipLostTerms moves past every term in which the nodes that an operator has given up can have written. Otherwise one
 // that returned could win an election, and overwrite what has been acknowledged since. It could also have other entries
 // with the same terms and indexes, which Raft would take for the same.
-func (r *Replica) SkipLostTerms() { r.raiseTerm(r.term + lostTerms) }
+func (r *Replica) SkipLostTerms() { r.raiseTerm(r.term + cell.TermsPerTrust) }
 
 // Vouch lets the replica lead if it is its range's only voter.
 func (r *Replica) Vouch() { r.inquiry.Vouch() }
@@ -246,6 +277,9 @@ func (r *Replica) testify(to cell.NodeID, q rejoin.Question) {
 func (r *Replica) testimony() rejoin.Testimony {
 	t := rejoin.Testimony{Range: new(r.state.Range), Term: r.term, Last: r.log.Last(), Sound: r.inquiry.Sound()}
 	t.Mapped, t.Unconfirmed = r.env.Host.Mapped(r.state.Range)
+	if r.givenUp(t.Mapped) {
+		t.Mapped = nil
+	}
 	t.Refilled = r.refilled
 	changes, err := r.log.ConfChanges(r.state.Index)
 	if err != nil {

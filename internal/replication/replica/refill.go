@@ -24,6 +24,14 @@ func (r *Replica) MarkRefilled() {
 // Refilled reports whether the replica has that mark.
 func (r *Replica) Refilled() bool { return r.refilled }
 
+// save writes what Raft asks for. Raft has not been shown the mark, so a new term would otherwise overwrite it.
+func (r *Replica) save(m *pb.Message) {
+	r.log.Save(m)
+	if r.refilled {
+		r.replaceVote(raft.None, refilledVote)
+	}
+}
+
 func (r *Replica) replaceVote(old, vote uint64) {
 	if state := r.log.HardState(); state.GetVote() == old {
 		r.log.Save(&pb.Message{Term: state.Term, Vote: &vote, Commit: state.Commit})

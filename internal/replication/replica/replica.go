@@ -235,7 +235,7 @@ func (r *Replica) drain() {
 		// The log comes first: a new leader's tenure starts from its end.
 		for _, m := range ready.Messages {
 			if m.GetType() == pb.MsgStorageAppend {
-				r.log.Save(m)
+				r.save(m)
 			}
 		}
 		r.noteRole(&ready)
@@ -310,6 +310,7 @@ func (r *Replica) noteRole(ready *raft.Ready) {
 // Survey describes the replica, all but its size.
 func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey := cell.ReplicaSurvey{Range: r.state.Range, Leader: r.lead.Node(), Term: r.term, Applied: r.state.Index}
+	survey.AppliedTrusts = cell.TrustCountOf(r.state.Term)
 	survey.Recovering = !r.inquiry.Sound()
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())

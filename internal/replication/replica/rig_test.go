@@ -37,6 +37,9 @@ type rig struct {
 	syncs, applies []func()
 	storeStalled   bool
 	diverged       bool
+	dropped        bool
+	nonce          uint64 // Of the last question.
+	mapped         *cell.Range
 	audits         int
 	acknowledged   uint64
 	entriesSent    int
@@ -102,6 +105,9 @@ func (r *rig) Send(_ cell.NodeID, m message.Message) {
 	if m.Raft != nil {
 		r.sent = append(r.sent, m.Raft)
 	}
+	if m.Notice != nil && m.Notice.Question != nil {
+		r.nonce = m.Notice.Question.Nonce
+	}
 	r.entriesSent += len(m.Raft.GetEntries())
 	if m.Raft.GetType() == pb.MsgPreVote {
 		r.preVotes++
@@ -127,6 +133,8 @@ func (r *rig) TakesEntries(*replica.Replica) bool { return true }
 
 func (r *rig) Adopted(keyspace.Bounds) bool { return false }
 
-func (r *rig) Mapped(cell.Range) (*cell.Range, bool) { return nil, false }
+func (r *rig) Mapped(cell.Range) (*cell.Range, bool) { return r.mapped, false }
+
+func (r *rig) Dropped(*replica.Replica, cell.Range) { r.dropped = true }
 
 func (r *rig) Diverged(cell.RangeID) { r.diverged = true }

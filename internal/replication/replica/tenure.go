@@ -72,7 +72,7 @@ func (r *Replica) takeOffice() {
 	r.tenure.queue = admission.NewQueue(r.env.Gate, refuse)
 	r.env.Host.Changed()
 	previous, _ := r.log.Term(last - 1)
-	afterFailure := previous > initialTerm && r.election.handedOver != r.term
+	afterFailure := previous%cell.TermsPerTrust > initialTerm && r.election.handedOver != r.term
 	if afterFailure {
 		r.env.Host.Elected()
 	}

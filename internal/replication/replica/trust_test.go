@@ -1,12 +1,15 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/replication/message"
+	"github.com/cellstone/cellstone/internal/replication/rejoin"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -61,5 +64,89 @@ func TestATrustedReplicaSkipsTheTermsThatItMayHaveLost(t *testing.T) {
 	r.settle()
 	if _, term := restarted.Leader(); term < 1_000_000 {
 		t.Errorf("the trusted replica is in term %d", term)
+	}
+}
+
+// without returns a later generation of a range, which has lost node 1.
+func without(r cell.Range) cell.Range {
+	later := cell.NewRange(r.ID, r.Bounds, []cell.NodeID{2, 4, 5})
+	later.Generation = r.Generation + 4
+	return later
+}
+
+// A node that was given up returns. In its history, the range had moved off this node.
+func TestAMoveThatWasGivenUpDropsNoReplica(t *testing.T) {
+	for name, c := range map[string]struct {
+		tell    func(*replica.Replica, cell.Range)
+		dropped bool
+	}{
+		"a peer's notice": {tell: func(r *replica.Replica, later cell.Range) {
+			r.Notice(2, &message.Notice{Dropped: &later})
+		}},
+		"a peer's answer": {tell: func(r *replica.Replica, later cell.Range) {
+			r.Notice(2, &message.Notice{Testimony: &rejoin.Testimony{Range: &later}})
+		}},
+		"a map from before the trust": {tell: func(r *replica.Replica, later cell.Range) { r.Learn(later) }},
+		"a map from after the trust": {dropped: true, tell: func(r *replica.Replica, later cell.Range) {
+			later.Trusts = 1
+			r.Learn(later)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			follower := r.start(2, 1, 2, 3)
+			appendFrom(follower, cell.TermsPerTrust+2, 1, 1, 2, 3)
+			r.settle()
+			c.tell(follower, without(follower.Range()))
+			if r.dropped != c.dropped {
+				t.Errorf("dropped is %v", r.dropped)
+			}
+		})
+	}
+}
+
+func TestARestartedReplicaDoesNotWaitForVotersThatWereGivenUp(t *testing.T) {
+	r := newRig(t)
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	state.Term = cell.TermsPerTrust + 2
+	restarted := replica.New(r.env, state, nil)
+	r.replicas = append(r.replicas, restarted)
+	r.settle()
+	later := state.Range
+	later.Generation += 4
+	later.Replicas = slices.Concat(later.Replicas[:1], without(later).Replicas[1:])
+	restarted.Notice(2, &message.Notice{Testimony: &rejoin.Testimony{Nonce: r.nonce, Range: &later, Mapped: &later}})
+	if waitsFor := restarted.Survey().WaitsFor; !slices.Equal(waitsFor, []cell.NodeID{2, 3}) {
+		t.Errorf("it waits for the nodes %v", waitsFor)
+	}
+}
+
+// The controller must see its bounds, or it would take the part that split off for a new range.
+func TestAReplicaThatSplitInWritesThatWereGivenUpIsKept(t *testing.T) {
+	r := newRig(t)
+	whole := cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3})
+	left, _ := whole.SplitBy(cell.Split{At: 1000, Right: 3})
+	r.mapped = &whole
+	follower := replica.New(r.env, replica.Initial(left, eval.Meta{}), new(rejoin.Inquiry))
+	r.replicas = append(r.replicas, follower)
+	appendFrom(follower, 2, 1, 1, 5, 6)
+	r.settle()
+	r.acknowledged = 0
+	appendFrom(follower, cell.TermsPerTrust+2, 3, 2, 1, 1)
+	r.settle()
+	if r.diverged || r.acknowledged != 0 {
+		t.Errorf("rebuilt is %v, and it acknowledged entry %d", r.diverged, r.acknowledged)
+	}
+}
+
+// A peer's question can raise the term of a replica that is still mute.
+func TestARefilledReplicaKeepsItsMarkThroughANewTerm(t *testing.T) {
+	r := newRig(t)
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3, 4, 5}), eval.Meta{})
+	refilled := replica.New(r.env, state, nil)
+	refilled.MarkRefilled()
+	refilled.Notice(2, &message.Notice{Question: &rejoin.Question{Fence: 7}})
+	if restarted := replica.New(r.env, state, nil); !restarted.Refilled() {
+		t.Error("the mark is gone from the log")
 	}
 }

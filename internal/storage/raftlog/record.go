@@ -9,7 +9,7 @@ import (
 // A segment is a sequence of batches: a length, a checksum, and records.
 const (
 	batchHeaderSize = 4 + 4
-	formatVersion   = 2
+	formatVersion   = 3
 )
 
 // A record starts with its kind. Those about a range go on with the range and

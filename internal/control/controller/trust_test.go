@@ -1,0 +1,108 @@
+package controller_test
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// An operator has trusted nodes 2 and 3. Then node 1 returns, and a new controller hears from it first.
+func TestAMoveOrASplitThatWasGivenUpIsNotRecorded(t *testing.T) {
+	for name, change := range map[string]func(*cell.Survey){
+		"a move": func(s *cell.Survey) { s.Replicas[1].Range.Generation += 4 },
+		"a split": func(s *cell.Survey) {
+			old := s.Replicas[1].Range
+			left, right := old.SplitBy(cell.Split{At: old.Bounds.First + 1000, Right: 99})
+			s.Replicas[1].Range = left
+			s.Replicas = append(s.Replicas, cell.ReplicaSurvey{Range: right})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := settledWorld(t, 3, 3, placement.Policy{})
+			trusted := w.model.Survey(2)
+			trusted.Replicas[1].AppliedTrusts = 1
+			w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, Survey: trusted})
+			w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
+			before := w.core.Map()
+
+			w.core = controller.NewCore(w.now, before, w.policy, slog.New(slog.DiscardHandler))
+			returned := w.model.Survey(1)
+			change(&returned)
+			if reply, _ := w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, Survey: returned}); reply.Stop == "" {
+				t.Error("the node is not told to stop")
+			}
+			w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
+
+			same := func(a, b cell.Placement) bool { return a.ID == b.ID && a.Generation == b.Generation }
+			if after := w.core.Map(); !slices.EqualFunc(before.Ranges, after.Ranges, same) {
+				t.Errorf("the map went from %+v to %+v", before.Ranges, after.Ranges)
+			}
+			advises := func(p adminapi.Problem) bool { return strings.Contains(p.Message, "empty its data folder") }
+			if problems := w.status().Problems; !slices.ContainsFunc(problems, advises) {
+				t.Errorf("status does not say what to do: %+v", problems)
+			}
+		})
+	}
+}
+
+// The trusted replicas have yet to report an entry of their own, so they may still turn out to have the same move.
+func TestAMoveThatMayHaveBeenGivenUpIsRecordedOnlyOnceATrustedReplicaHasIt(t *testing.T) {
+	w := settledWorld(t, 3, 3, placement.Policy{})
+	report := func(node cell.NodeID, survey cell.Survey) (recorded cell.Generation) {
+		if reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, Survey: survey}); reply.Stop != "" {
+			t.Errorf("node %d is told to stop", node)
+		}
+		w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
+		p, _ := w.core.Map().RangeAt(survey.Replicas[1].Range.Bounds)
+		return p.Generation
+	}
+	trusted := w.model.Survey(2)
+	trusted.Replicas[1].Term += cell.TermsPerTrust
+	before := report(2, trusted)
+
+	returned := w.model.Survey(1)
+	returned.Replicas[1].Range.Generation++
+	if recorded := report(1, returned); recorded != before {
+		t.Errorf("the map took generation %d from the node that returned", recorded)
+	}
+	trusted.Replicas[1].Range.Generation++
+	trusted.Replicas[1].AppliedTrusts = 1
+	if recorded := report(2, trusted); recorded != before+1 {
+		t.Errorf("the map has generation %d, though a trusted replica has the next", recorded)
+	}
+}
+
+// A node that was merely down while its peers were trusted has lost nothing, and catches up as any other does.
+func TestANodeThatMissedATrustIsNotStopped(t *testing.T) {
+	w := settledWorld(t, 3, 3, placement.Policy{})
+	trusted := w.model.Survey(2)
+	trusted.Replicas[1].AppliedTrusts = 1
+	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, Survey: trusted})
+	w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, Survey: w.model.Survey(1)})
+	if problems := w.status().Problems; len(problems) > 0 {
+		t.Errorf("status has the problems %+v", problems)
+	}
+}
+
+func TestStatusNamesTheWayOutOfAPowerCutThatLostAMetadataVoter(t *testing.T) {
+	w := settledWorld(t, 3, 3, placement.Policy{})
+	var reports []controller.Report
+	for node := cell.NodeID(2); node <= 3; node++ {
+		survey := w.model.Survey(node)
+		survey.Replicas[0].WaitsFor = []cell.NodeID{1}
+		reports = append(reports, controller.Report{Node: node, Boot: 1, Survey: survey})
+	}
+	problems := controller.Guess(w.now, w.core.Map(), w.policy, reports).Status(w.now, false).Problems
+	advises := func(p adminapi.Problem) bool {
+		return strings.Contains(p.Message, "waits for n1; start") && strings.HasSuffix(p.Message, "n2, n3")
+	}
+	if !slices.ContainsFunc(problems, advises) {
+		t.Errorf("status does not say what to do: %+v", problems)
+	}
+}
