@@ -31,3 +31,9 @@ The story above, and `TestAStandbyIsKeptUntilItsReplacementIsAsCurrent` in `inte
 
 A drain of a standby's cell waits for as long as the link to the new one is slower. Until then `--wait-remote` writes wait for both copies, as in any backfill.
 The lag can still rise by up to a second at the swap.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone. It found that the second of slack could take a table beyond its lag limit, and now it cannot if the limit is a second or more
+(`TestAStandbyWithinItsLagLimitIsNotReplacedByACopyBeyondIt`). The new copy can still fall behind between its last report and the moment at which the home learns of the swap.
+No stated figure is false then, since a failover goes by the new standby's own lag.

@@ -31,3 +31,8 @@ The story, a third of `TestRecoverySeeds`, and `TestWhenADirectoryBeginsAnEra` a
 
 After `node trust` on a waiting node of the directory, spans whose standby is down are not renewed until it reports or is vouched for. Each renewal
 takes one more pass through the leader's event loop. Peers have a new kind of message, and the directory's row has format 4.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone. It read the rule for needless eras, and found none from an election or from the restart of a minority. One can begin if a listed voter
+seems silent just as another restarts, with only a bare majority up. That is safe.

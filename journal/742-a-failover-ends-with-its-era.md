@@ -30,3 +30,8 @@ fenced, and then a second command, which is killed in its turn, to see the failo
 ## The cost
 
 If most of the directory restarts during the 9 s of a failover, the command must be run again. The spans stay fenced until then, or until every cell has reported.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone. The changed test was wrong, since a directory cannot tell a restart of all its nodes from a restore, and the new one still checks that a
+failover outlives its command. A command that is waiting asks again by itself, but it could be left with no answer: see [review-904](904-a-dropped-failover-is-answered.md).

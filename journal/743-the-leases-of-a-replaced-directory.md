@@ -36,3 +36,8 @@ The one above, `TestANodeTakesNoLeaseFromADirectoryOfAnEarlierEra` in `internal/
 ## The cost
 
 With a new directory, a dead cell needs `cell vouch` before its failover and not after it.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone in both forms. It found two ways around the demand for `cell vouch`, one of which was the exception for a namesake. Both
+are closed: see [review-900](900-a-successor-waits-for-the-ranges.md). docs/promises.md now lists the limit above among its assumptions.

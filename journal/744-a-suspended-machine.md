@@ -42,3 +42,8 @@ their parts. No real machine was suspended: the test of the node's clock supplie
 ## The cost
 
 A forward step of a wall clock by over 7 s makes that node's requests wait for one renewal. Each pass of the event loop takes one more uncontended lock.
+
+## Review
+
+An independent review broke this twice in the simulation: see [review-901](901-the-time-comes-before-a-commit.md) and [review-902](902-a-lag-counts-a-freeze.md). Part of the second is
+[still open](903-a-freeze-is-forgotten-at-a-restart.md). `TestTwoProcessesOfOneMachineShareItsClock` changed only with the signature of the function that it calls.

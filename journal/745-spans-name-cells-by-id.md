@@ -28,3 +28,7 @@ The one above, which then passes the name on by the documented steps, and `TestA
 ## The cost
 
 Each span's record is longer by two or three names and IDs.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone. That reproduction ends with a failover of the lost cell, which since [review-900](900-a-successor-waits-for-the-ranges.md) needs `cell vouch` first.

@@ -22,3 +22,7 @@ same name in `client` showed. It now accepts an older route once the range has a
 ## The cost
 
 During an outage, a node asks for a table's routes again after each command that expires.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone.

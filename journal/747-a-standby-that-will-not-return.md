@@ -25,3 +25,7 @@ The story above, and `TestStoryALagLimitDoesNotWaitForAStandbyThatWasGivenUp`.
 ## The cost
 
 If such a cell does return, its standbys are backfilled from the start.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone.

@@ -25,3 +25,7 @@ The story above.
 ## The cost
 
 A report has one more field.
+
+## Review
+
+An independent review's first run of the reproduction could not create its tables, with 16 nodes and a compiler on one core. With four cores the bug was gone.

@@ -26,3 +26,7 @@ The story above. It has one bad cell, and none has two.
 ## The cost
 
 After a failed try, a span may go to a cell that is not the emptiest. Balancing evens that out later.
+
+## Review
+
+An independent review read the change, and found nothing.

@@ -26,3 +26,8 @@ The test makes as many tables as are accepted, and then fails over nine cells, w
 ## The cost
 
 A fleet of 27 cells can have 24 tables that use every cell. It could make more before, but could not be sure of a failover.
+
+## Review
+
+An independent review added `TestADirectoryThatHasSplitItsSpansCanStoreAFailover`, which reaches the limit on splits. With 6,000 spans the row took 562 KiB, and 676 KiB after a region had been
+failed over and its spans had new standbys.

@@ -25,3 +25,8 @@ The case "a cell that holds nothing is silent" expected the problem, and now exp
 ## The cost
 
 None was seen.
+
+## Review
+
+An independent review repeated the first reproduction with real processes, and the bug was gone. The changed case had been the only one with a silent cell that holds nothing. Two new cases show that such a cell is still a problem if it has not been
+failed over, and so is one that has yet to be salvaged.

@@ -166,7 +166,7 @@ var Bugs = []Bug{
 		Fleet: true,
 		edits: []edit{{
 			file: "internal/multicell/stream/receiver.go",
-			old:  "return t.Now() - r.fresh.at",
+			old:  "return t.AgeOf(r.fresh.at)",
 			new:  "return time.Microsecond",
 		}},
 	},

@@ -40,6 +40,7 @@ func newDesk(p *process, config *multiraft.Config) *desk {
 		Rand: s.Rand, Logger: p.logger(), StreamInterval: 100 * ms, Pace: fleetPace, Alone: s.globe == nil, Jobs: d.jobs(),
 		StreamMemory: s.settings.limits.streamMemory,
 		Skipped:      func() time.Duration { return p.cellTime.Skipped(p.time()) },
+		Missed:       p.cellTime.Missed,
 		SavedMap:     p.machine.drive.fleetMap,
 	})
 	if s.globe == nil {

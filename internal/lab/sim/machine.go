@@ -38,6 +38,7 @@ type machine struct {
 
 	skew      time.Duration // Of its wall clock.
 	drift     float64       // The share by which its monotonic clock runs fast.
+	frozenFor time.Duration // How long its monotonic clock has stood still in all.
 	space     multiraft.Space
 	sickness  sickness
 	slowdown  slowdown
@@ -103,7 +104,7 @@ func (m *machine) ownTime(d time.Duration) time.Duration {
 
 // reading returns the machine's monotonic clock, which only a power cut replaces.
 func (m *machine) reading(at time.Duration) fleet.Reading {
-	return fleet.Reading{Clock: fleet.Clock(xxhash.Sum64String(fmt.Sprint(m, " ", m.outages))), At: m.ownTime(at)}
+	return fleet.Reading{Clock: fleet.Clock(xxhash.Sum64String(fmt.Sprint(m, " ", m.outages))), At: m.ownTime(at - m.frozenFor)}
 }
 
 // trueTime undoes ownTime, rounding up.

@@ -198,6 +198,7 @@ func (p *process) restartClocks() {
 	}
 	missed := p.site.now - p.frozen.since
 	p.started += missed
+	p.machine.frozenFor += missed
 	if p.frozen.wall {
 		p.machine.stepClock(p.machine.skew - missed)
 	}

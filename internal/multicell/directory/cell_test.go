@@ -23,6 +23,7 @@ type modelCell struct {
 
 	down, cutFromDirectory, cutFromCells bool
 	neverDrains                          bool
+	rangesCutOff                         bool          // The span manager reports, but can give its ranges no role.
 	behind                               time.Duration // Added to the lag of every stream that ends here.
 
 	known  *fleet.Map
@@ -188,7 +189,7 @@ func (c *modelCell) report() fleet.Report {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {
 			continue
 		}
-		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: true, Drained: c.drained(s), Cuts: map[fleet.Epoch]fleet.Cut{}}
+		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: !c.rangesCutOff, Drained: c.drained(s), Cuts: map[fleet.Epoch]fleet.Cut{}}
 		for _, remnant := range s.Remnants {
 			if remnant.Heir.Cell == c.name {
 				account.Cuts[remnant.Epoch] = fleet.Cut{At: wallStart.Add(c.flowed[remnant.Heir.Stream])}

@@ -37,9 +37,6 @@ func (d *draft) admit(r fleet.Report) error {
 	if r.Era == d.Map.Era && !d.Map.Hears(r.Cell) {
 		d.Map = d.Map.Merge(&fleet.Map{Era: r.Era, Heard: []string{r.Cell}})
 		d.Confirmed[r.Cell], d.changed = true, true
-		if d.Successor {
-			d.renewed[r.Cell] = d.now // It may have taken leases from the earlier directory until just now.
-		}
 	}
 	return nil
 }

@@ -148,6 +148,7 @@ func (d *Directory) draft(t *actor.Task) *draft {
 
 func (d *Directory) look(t *actor.Task) *view {
 	d.view.now, d.view.wall = t.Now(), t.Wall()
+	d.view.freezes = t.Freezes()
 	return d.view
 }
 

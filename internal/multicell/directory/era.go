@@ -91,6 +91,7 @@ func (d *draft) beginEra() {
 	d.Map.Era = d.Map.Era.Next(xxhash.Sum64(codec.AppendWord(nil, uint64(d.boot))))
 	d.Map.Heard = nil
 	clear(d.Confirmed)
+	clear(d.Unrivaled)
 	clear(d.Failovers)
 	d.changed = true
 }
@@ -112,17 +113,25 @@ func (d *Directory) confirm(t *actor.Task) error {
 }
 
 // mayHaveRival reports whether another directory may still be renewing a cell's leases. No fence of this one would
-// stop that cell. A cell that has stored this era takes no leases from an earlier one. An operator who
-// has founded another cell under its name has said that it is gone, as a vouch would.
-func (d *draft) mayHaveRival(cellName string) bool {
-	return d.Successor && !d.Confirmed[cellName] && !d.refounded[cellName]
+// stop that cell. Only the cell's own ranges or an operator's `cell vouch` can rule that out. Another cell that reports
+// under the same name does not, since whoever founded it may have taken a partition for the loss of the old one.
+func (l ledger) mayHaveRival(cellName string) bool { return l.Successor && !l.Unrivaled[cellName] }
+
+// ruleOutRival stores that no earlier directory can renew a cell's leases, though one may have until just now.
+func (d *draft) ruleOutRival(cellName string) {
+	if d.mayHaveRival(cellName) {
+		d.Unrivaled[cellName] = true
+		d.renewed[cellName] = d.now
+		d.changed = true
+	}
 }
 
 // outrankPredecessor gives every span a record of this era, in a directory that has succeeded another. A node that
-// has an old map cannot tell the two directories apart, but its ranges then refuse the earlier one's leases: see
-// fleet.Leases.Cover.
+// has an old map cannot tell the two directories apart, but its ranges refuse the earlier one's leases once they have
+// enacted that record: see fleet.Leases.Cover. A report from their cell is not enough, because a partition may have
+// left some of them with the earlier directory. See journal/900-a-successor-waits-for-the-ranges.md.
 func (d *draft) outrankPredecessor() {
-	if !d.Successor || d.unheard() != "" {
+	if !d.Successor {
 		return
 	}
 	inherited := func(s fleet.Span) bool { return s.Revision.Era() != d.Map.Era }
@@ -131,8 +140,16 @@ func (d *draft) outrankPredecessor() {
 			d.revise(s)
 		}
 	})
-	if !slices.ContainsFunc(d.Map.Spans, inherited) {
+	renewableByRival := func(s fleet.Span) bool { return inherited(s) || !d.placed(s, s.Home.Cell) }
+	for _, c := range d.Map.Cells {
+		if d.Confirmed[c.Name] && !slices.ContainsFunc(d.spans(homedIn(c.Name)), renewableByRival) {
+			d.ruleOutRival(c.Name)
+		}
+	}
+	homeMayHaveRival := func(s fleet.Span) bool { return inherited(s) || d.mayHaveRival(s.Home.Cell) }
+	if d.unheard() == "" && !slices.ContainsFunc(d.Map.Spans, homeMayHaveRival) {
 		d.Successor = false
+		clear(d.Unrivaled)
 		d.changed = true
 	}
 }

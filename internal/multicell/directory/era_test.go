@@ -106,17 +106,52 @@ func TestANewDirectoryFailsOverNoCellThatItHasNeverHeard(t *testing.T) {
 		w.run(20 * time.Second)
 		w.restart() // It must remember why it waits.
 		w.run(10 * time.Second)
+		w.mustFailOverOnlyAfterVouch(t, "east-1")
+	}
+}
 
-		request := adminapi.FailoverRequest{Cell: "east-1", MaxLoss: time.Hour, AcceptUnknown: true}
-		_, err := perform[adminapi.Failover](w, MethodFailover, request)
-		if refusal, _ := errors.AsType[*adminapi.Error](err); refusal == nil || refusal.Code != "unconfirmed" {
-			t.Fatalf("nobody had vouched that east-1 is gone, and its failover gave %v", err)
-		}
-		if _, err := perform[struct{}](w, MethodVouch, adminapi.CellRequest{Cell: "east-1"}); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := perform[adminapi.Failover](w, MethodFailover, request); err != nil {
-			t.Errorf("after a vouch, the failover gave %v", err)
+func (w *world) mustFailOverOnlyAfterVouch(t *testing.T, cellName string) {
+	t.Helper()
+	request := adminapi.FailoverRequest{Cell: cellName, MaxLoss: time.Hour, AcceptUnknown: true}
+	_, err := perform[adminapi.Failover](w, MethodFailover, request)
+	if refusal, _ := errors.AsType[*adminapi.Error](err); refusal == nil || refusal.Code != "unconfirmed" {
+		t.Fatalf("nobody had vouched that %s is gone, and its failover gave %v", cellName, err)
+	}
+	if _, err := perform[struct{}](w, MethodVouch, adminapi.CellRequest{Cell: cellName}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := perform[adminapi.Failover](w, MethodFailover, request); err != nil {
+		t.Fatalf("after a vouch, the failover gave %v", err)
+	}
+}
+
+// A partition can leave a cell's span manager with the new directory, and some of its ranges with the old one. Those
+// ranges renew their own leases there. A cell whose ranges have all heard of the new directory needs no vouch.
+func TestANewDirectoryFailsOverNoCellWhoseRangesItHasNotReached(t *testing.T) {
+	w := settledWorld(t, 1)
+	w.cell("east-1").rangesCutOff = true
+	w.restore(kv.Item{})
+	w.run(20 * time.Second)
+	w.elect()
+	w.run(10 * time.Second)
+	rehearsal := adminapi.FailoverRequest{Cell: "west-1", MaxLoss: time.Hour, DryRun: true}
+	if _, err := perform[adminapi.Failover](w, MethodFailover, rehearsal); err != nil {
+		t.Errorf("a failover of west-1 would give %v", err)
+	}
+	w.mustFailOverOnlyAfterVouch(t, "east-1")
+}
+
+// The era may begin at any moment after the fence, even before the promotion has started.
+func TestAFailoverThatANewEraDropsIsAnsweredAtOnce(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += hop {
+		w := settledWorld(t, 1)
+		call := begin[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: "east-1", MaxLoss: time.Hour})
+		w.until(time.Minute, func() bool { return w.current.storing.failingOver("east-1") })
+		w.run(delay)
+		w.voters = []Voter{{Boot: 2, Trust: 7}}
+		w.run(2 * time.Second)
+		if refusal, _ := errors.AsType[*adminapi.Error](call.err); refusal == nil || refusal.Code != adminapi.CodeNotReady {
+			t.Fatalf("an era began %v after the fence. The call has ended: %v, with %v", delay, call.done, call.err)
 		}
 	}
 }
@@ -156,12 +191,8 @@ func TestACellThatWasFoundedAgainInheritsNoSpanThroughANewDirectory(t *testing.T
 			t.Errorf("seed %d: the empty cell's word was taken for the lost one's", seed)
 		}
 
-		// The documented steps still pass the name on.
-		_, err := perform[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: "east-1", MaxLoss: time.Hour, AcceptUnknown: true})
-		if err != nil {
-			t.Fatalf("seed %d: the failover gave %v", seed, err)
-		}
-		perform[struct{}](w, MethodVouch, adminapi.CellRequest{Cell: "east-1"})
+		// The old cell may only be cut off, together with the old directory. The documented steps still pass the name on.
+		w.mustFailOverOnlyAfterVouch(t, "east-1")
 		w.run(2 * time.Second)
 		perform[struct{}](w, MethodForget, adminapi.ForgetRequest{Cell: "east-1", All: true})
 		w.run(10 * time.Second)

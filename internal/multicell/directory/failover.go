@@ -77,7 +77,12 @@ func (d *Directory) promote(t *actor.Task, req adminapi.FailoverRequest) (assess
 	if p == nil || err != nil {
 		return a, err
 	}
-	t.Until(actor.Forever, func() bool { return p.ended || d.record.Lost() })
+	// A new era may drop the failover before its promotion has started.
+	dropped := func() bool { return !p.ended && d.Map().Era != p.era }
+	t.Until(actor.Forever, func() bool { return p.ended || dropped() || d.record.Lost() })
+	if dropped() {
+		return assessment{}, errNewEra
+	}
 	if joined && p.err == nil && !p.outcome.satisfies(req) {
 		// The other failover ended without an error, but it has not done what this caller asks for.
 		return d.promote(t, req)

@@ -33,8 +33,10 @@ type ledger struct {
 	Trusts []uint64 `json:"trusts,omitempty"`
 
 	// Successor says that the cells have known another directory, which may still be running. It is cleared once
-	// every span has a record of the present era.
-	Successor bool `json:"successor,omitempty"`
+	// every span's home has enacted a record of the present era. Until then, Unrivaled are the cells that have done
+	// so for all their spans, or that were vouched for.
+	Successor bool            `json:"successor,omitempty"`
+	Unrivaled map[string]bool `json:"unrivaled,omitempty"`
 }
 
 // A note is what the directory remembers of a span besides its record.
@@ -75,6 +77,7 @@ func (l ledger) clone() ledger {
 	return ledger{
 		Format: ledgerFormat, Map: m, Boots: l.Boots, Trusts: l.Trusts, Successor: l.Successor,
 		Sizes: cloneMap(l.Sizes), Notes: cloneMap(l.Notes), Failovers: cloneMap(l.Failovers), Confirmed: cloneMap(l.Confirmed),
+		Unrivaled: cloneMap(l.Unrivaled),
 	}
 }
 

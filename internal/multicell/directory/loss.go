@@ -90,10 +90,10 @@ func (d *draft) exposure(spans []fleet.Span, seen sighting) (lag time.Duration, 
 		case st.Damaged: // It may lack any write, however old.
 			behind, known, upTo = 0, false, 0
 		case !st.Ready: // It may have nothing of this epoch.
-			behind, known = d.reading().Since(d.Notes[s.ID].Began)
+			behind, known = d.since(d.Notes[s.ID].Began)
 			upTo = s.Began
 		case behind == kv.LagUnknown:
-			behind, known = d.reading().Since(st.stream.Marks...)
+			behind, known = d.since(st.stream.Marks...)
 		}
 		lag, cutOff, unknown = max(lag, behind), min(cutOff, upTo), unknown || !known
 	}
@@ -163,8 +163,8 @@ func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *adminapi.
 		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which may follow span %d of table %s; "+
 			"if it is gone too, see `cellstone cell vouch`", d.unheard(s.Home.Cell), s.ID, s.Table)
 	case d.mayHaveRival(s.Home.Cell):
-		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "%s has not reported since this directory took the place of another, which may still be "+
-			"renewing its leases; if that directory or the cell is gone for good, see `cellstone cell vouch`", s.Home.Cell)
+		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "this directory took the place of another, which may still be "+
+			"renewing leases in %s; if that directory or the cell is gone for good, see `cellstone cell vouch`", s.Home.Cell)
 	}
 	return nil
 }

@@ -204,8 +204,9 @@ func (d *draft) forget(req adminapi.ForgetRequest) (struct{}, error) {
 
 func (d *draft) vouch(req adminapi.CellRequest) (struct{}, error) {
 	_, err := d.cellNamed(req.Cell)
-	if err == nil && !d.Confirmed[req.Cell] {
+	if err == nil && (!d.Confirmed[req.Cell] || d.mayHaveRival(req.Cell)) {
 		d.Confirmed[req.Cell] = true
+		d.ruleOutRival(req.Cell)
 		d.tell("an operator vouched for cell "+req.Cell, fleet.Span{})
 	}
 	return struct{}{}, err

@@ -69,8 +69,6 @@ func (d *Directory) hear(t *actor.Task, r fleet.Report) error {
 	if d.knows(r) {
 		d.look(t).observe(r)
 		d.news = true
-	} else if _, taken := d.Map().Cell(r.Cell); taken {
-		d.view.refounded[r.Cell] = true
 	}
 	if r.Map == nil && (d.routine(r) || r.Digest != emptyDigest && !slices.Contains(d.digests, r.Digest)) {
 		return nil

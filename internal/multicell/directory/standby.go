@@ -213,7 +213,8 @@ func (d *draft) upgrade(s fleet.Span) {
 }
 
 // replacementSlack is how much further behind than a standby its replacement may be. A stream with nothing to copy
-// is up to a second behind, so a smaller difference says nothing.
+// is up to a second behind, so a smaller difference says nothing. The slack never takes a table beyond a lag limit of a
+// second or more.
 const replacementSlack = time.Second
 
 // replacementLags reports whether a span's incoming copy is too far behind to replace its standby. Acknowledgments
@@ -230,6 +231,9 @@ func (d *draft) replacementLags(s fleet.Span) bool {
 	switch {
 	case present.heard && present.stream.Lag != kv.LagUnknown:
 		allowed += present.stream.Lag
+		if limit := d.tableOf(s).LagLimit; limit > 0 {
+			allowed = min(allowed, max(limit, present.stream.Lag, replacementSlack))
+		}
 	case present.stream.Broken || d.Notes[s.ID].Condemned:
 		return false
 	}

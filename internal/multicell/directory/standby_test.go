@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -38,5 +39,26 @@ func TestAStandbyIsKeptUntilItsReplacementIsAsCurrent(t *testing.T) {
 	w.mustSettle(5 * time.Minute)
 	if standbysInWest() != 0 {
 		t.Errorf("west-1 still has %d standbys", standbysInWest())
+	}
+}
+
+func TestAStandbyWithinItsLagLimitIsNotReplacedByACopyBeyondIt(t *testing.T) {
+	w := settledWorld(t, 1)
+	spec := adminapi.TableSpec{Name: "orders", Replicas: 3, LagLimit: adminapi.MillisOf(3 * time.Second)}
+	if _, err := perform[adminapi.Progress](w, MethodCreateTable, spec); err != nil {
+		t.Fatal(err)
+	}
+	w.mustSettle(time.Minute)
+	protected := func(s fleet.Span) bool { return s.Table == spec.Name && standingByIn("west-1")(s) }
+	before := ledger{Map: w.stored}.spans(protected)
+	w.cell("west-1").behind = 2700 * time.Millisecond
+	w.cell("east-1").behind = 3200 * time.Millisecond
+	w.cell("north-1").behind = 3200 * time.Millisecond
+	perform[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: "west-1"})
+	w.run(2 * time.Minute)
+	for _, s := range before {
+		if present, _ := w.stored.Span(s.ID); !protected(present) {
+			t.Errorf("span %d now has a standby in %s, which is beyond the limit", s.ID, present.Standby.Cell)
+		}
 	}
 }

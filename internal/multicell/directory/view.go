@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
 // liveFor is how long a report shows that its cell is up.
@@ -21,10 +22,9 @@ type view struct {
 
 	now     time.Duration
 	wall    kv.Timestamp
+	freezes actor.Freezes
 	started time.Duration // No earlier leader has renewed a lease since.
 	grown   time.Duration // When a cell last registered, or changed its size.
-
-	refounded map[string]bool // Names under which a cell other than the map's has reported.
 
 	cells   map[string]sighting
 	renewed map[string]time.Duration       // By home: no lease from here was asked for later.
@@ -42,13 +42,18 @@ type peak struct {
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-		refounded: map[string]bool{},
-		reached:   map[fleet.StreamID]peak{},
-		cells:     map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
+		reached: map[fleet.StreamID]peak{},
+		cells:   map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
 
 func (v *view) reading() fleet.Reading { return v.origin.Add(v.now) }
+
+// since bounds the time since whichever of some readings is on this machine's clock.
+func (v *view) since(earlier ...fleet.Reading) (elapsed time.Duration, known bool) {
+	elapsed, known = v.reading().Since(earlier...)
+	return elapsed + v.freezes.Since(v.now-elapsed), known
+}
 
 // A sighting is a cell's report, indexed.
 type sighting struct {

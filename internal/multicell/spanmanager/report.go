@@ -45,7 +45,7 @@ func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 	for _, id := range stream.Into(e.fleet, e.config.Name) {
 		if news, ok := e.streams[id]; ok {
 			if news.Lag != kv.LagUnknown {
-				news.Lag += t.Now() - news.askedAt
+				news.Lag += t.AgeOf(news.askedAt)
 			}
 			news.RenewedAgo = t.Now() - max(e.started, e.renewed[news.Home])
 			report.Streams = append(report.Streams, news.StreamReport)

@@ -56,6 +56,7 @@ func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fle
 func (d *Desk) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 	d.Follow(req.Serial, req.Map)
 	d.witnesses.hear(req.Clocks, t.Now())
+	d.witnesses.freezes = t.Freezes()
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (fleet.StreamReport, error) {
 		if r.hasUnsavedLosses() { // A receiver that has been replaced would take its successor's work for a loss.
 			if err := r.record.Confirm(t); err != nil {

@@ -22,6 +22,7 @@ type witnesses struct {
 	readings fleet.Readings
 	arrived  map[fleet.Clock]time.Duration // Each reading was taken no later.
 	met      int                           // Counts the clocks.
+	freezes  actor.Freezes                 // Of this process's clock, as of the last reading's arrival.
 }
 
 func (w *witnesses) hear(readings fleet.Readings, now time.Duration) {
@@ -48,7 +49,11 @@ func (w *witnesses) hear(readings fleet.Readings, now time.Duration) {
 // would be understated. See journal/505.
 func (w *witnesses) mark(marks fleet.Readings, moment time.Duration) fleet.Readings {
 	for _, r := range w.readings {
-		sinceMoment := max(0, w.arrived[r.Clock]-moment)
+		arrived := w.arrived[r.Clock]
+		sinceMoment := max(0, arrived-moment)
+		if arrived >= moment {
+			sinceMoment += w.freezes.Since(moment)
+		}
 		marks = marks.With(r.Add(-sinceMoment - sinceMoment/driftDivisor))
 	}
 	return marks

@@ -24,6 +24,8 @@ type Scheduler struct {
 	mono    time.Duration
 	wall    kv.Timestamp
 	skipped time.Duration
+	missed  time.Duration // The sum of freezes.
+	freezes Freezes
 	tasks   []*Task
 	spare   []*stack
 }

@@ -118,6 +118,9 @@ func (c *Clock) SetPeers(peers []cell.NodeID) { c.peers = peers }
 // Forget drops what is known of a node's clock, when its connection has ended.
 func (c *Clock) Forget(node cell.NodeID) { delete(c.links, node) }
 
+// HasHeard reports whether a node has sent its time since it was last forgotten.
+func (c *Clock) HasHeard(node cell.NodeID) bool { return c.links[node] != nil }
+
 // WallIsWrong reports whether the node's wall clock is so far from the cell time that the node should not lead. The
 // caller must ask at least once for each heartbeat.
 //

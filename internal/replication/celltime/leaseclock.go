@@ -21,10 +21,14 @@ import (
 // longestSkip outlasts every lease. It keeps a clock that is wrong by centuries from overflowing the sum.
 const longestSkip = time.Minute
 
+// longestFreeze does the same for Missed, which must cover the whole of a freeze and not only a lease.
+const longestFreeze = 30 * 24 * time.Hour
+
 type leaseClock struct {
 	mu         sync.Mutex
 	skipped    time.Duration
-	wallOrigin kv.Timestamp // The lowest since the wall clock last stepped forward. Zero before the first reading.
+	missed     time.Duration // See Missed.
+	wallOrigin kv.Timestamp  // The lowest since the wall clock last stepped forward. Zero before the first reading.
 }
 
 // Skipped returns how far the lease clock is ahead of the monotonic clock. It never decreases.
@@ -40,6 +44,14 @@ func (p *Published) Skipped(now Reading) time.Duration {
 		c.wallOrigin = origin
 	}
 	return c.skipped
+}
+
+// Missed returns how much time the monotonic clock has missed, by the evidence of the cell time alone. It never
+// decreases. Lags go by this and not by Skipped, so that one wrong wall clock has no say in them.
+func (p *Published) Missed() time.Duration {
+	p.lease.mu.Lock()
+	defer p.lease.mu.Unlock()
+	return p.lease.missed
 }
 
 // LeaseTime reads the lease clock.
@@ -81,5 +93,7 @@ func (c *Clock) skipTo(lead time.Duration) {
 	}
 	c.lease.mu.Lock()
 	defer c.lease.mu.Unlock()
-	c.lease.skipped += min(max(0, lead-counted), longestSkip)
+	uncounted := max(0, lead-counted)
+	c.lease.skipped += min(uncounted, longestSkip)
+	c.lease.missed += min(uncounted, longestFreeze)
 }

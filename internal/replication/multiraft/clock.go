@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/liveness"
@@ -52,6 +53,21 @@ func (h *Host) receiveClock(from cell.NodeID, m celltime.Message) {
 	if m.Urgent {
 		h.outbox.add(from, message.Message{Clock: new(h.clock.Reply(from, h.reading))})
 	}
+}
+
+// needsPeersTime reports whether a range must ignore a peer's Raft messages until that peer has sent its time.
+//
+// A machine that was frozen with all its clocks learns that only from a heartbeat. Until then it believes in its leases
+// and its lags, and would answer a client as soon as a Raft message allowed that. A connection that outlasts the
+// freeze delivers the heartbeats first. A new connection need not, since its first frames may have been lost.
+// See journal/901-the-time-comes-before-a-commit.md.
+func (h *Host) needsPeersTime(id cell.RangeID) bool {
+	s := h.roster.byID[id]
+	if s == nil {
+		return false
+	}
+	_, leased := s.Leased()
+	return leased || s.Range().Bounds.Table == fleet.StreamTable
 }
 
 // clockOffset returns how far the wall clock is ahead of the cell time, or zero if the two agree. It is rounded,

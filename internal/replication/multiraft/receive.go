@@ -14,6 +14,8 @@ import (
 // Receive takes the messages of one frame.
 func (h *Host) Receive(from cell.NodeID, messages []message.Message) {
 	h.peers.Heard(from)
+	// No client is answered until the whole frame has been read, so the time may come anywhere in it.
+	timeKnown := h.clock.HasHeard(from) || slices.ContainsFunc(messages, func(m message.Message) bool { return m.Clock != nil })
 	for _, m := range messages {
 		_, reserved := h.roster.reserved[m.Range]
 		switch {
@@ -29,6 +31,8 @@ func (h *Host) Receive(from cell.NodeID, messages []message.Message) {
 			h.receiveSnapshot(from, m.Snapshot)
 		case reserved || h.replaying:
 			// This node cannot yet say what it has, and the sender will try again.
+		case m.Raft != nil && !timeKnown && h.needsPeersTime(m.Range):
+			// Raft recovers from this as from any lost message.
 		case m.Raft != nil:
 			h.receiveRaft(from, m.Range, m.Raft)
 		default:

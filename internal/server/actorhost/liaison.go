@@ -60,6 +60,9 @@ type Config struct {
 	// Skipped returns how far the lease clock is ahead of the one that Run is given. See package celltime.
 	Skipped func() time.Duration
 
+	// Missed returns how much time that clock has missed, as far as the cell time shows.
+	Missed func() time.Duration
+
 	// SavedMap is the last map that an earlier run of the node saved, or nil. It may be of any
 	// age, and it is used only until the span manager answers.
 	SavedMap *fleet.Map
@@ -132,6 +135,7 @@ func New(config Config) *Liaison {
 // Run does all that can be done, and returns when to call it again at the latest.
 func (l *Liaison) Run(now eval.Time) time.Duration {
 	l.scheduler.SetSkipped(l.config.Skipped())
+	l.scheduler.SetMissed(l.config.Missed(), now.Mono)
 	return l.scheduler.Run(now.Mono, now.Wall)
 }
 

@@ -82,8 +82,14 @@ func TestACensusAddsUpToAStatus(t *testing.T) {
 			"east-1 live, old-1 live, west-1 live, 300 repaired: Some keys are out of reach, in west-1."},
 		"a standby lacks its metadata range, and the directory is down": {func(c *census) { loseMetadata("east-1", 0)(c); c.directed = false },
 			"east-1 live, old-1 live, west-1 live, 300 repaired, no_directory: Some keys are out of reach, in west-1."},
-		"a cell that holds nothing is silent": {silence("old-1"),
+		"a cell that was failed over and forgotten is silent": {silence("old-1"),
 			"settled, east-1 live, west-1 live, 200 repaired: The fleet is healthy, and its standbys are at most 90ms behind."},
+		"a cell that holds nothing is silent": {func(c *census) { silence("old-1")(c); c.Map.Cells[1].Duty = fleet.Draining },
+			"settled, east-1 live, old-1 suspect, west-1 live, 300 repaired, cell_unreachable: The fleet is serving, and its standbys are at most 90ms behind."},
+		"a cell that has yet to be salvaged is silent": {func(c *census) {
+			silence("old-1")(c)
+			c.Map.Spans[0].Remnants = []fleet.Remnant{{Copy: fleet.Copy{Cell: "old-1"}}}
+		}, "settled, east-1 live, old-1 dead, west-1 live, 300 repaired, cell_unreachable: The fleet is serving, and its standbys are at most 90ms behind."},
 		"a span is moving": {func(c *census) { c.Unsettled, c.Streams[0].Lag = "frozen", nil },
 			"east-1 live, old-1 live, west-1 live, 300 repaired, spans_unsettled: The fleet is serving but not settled, and nobody knows how far east-1 is behind west-1."},
 		"the directory is down": {func(c *census) { c.directed, c.Unsettled = false, "unknown" },

@@ -90,6 +90,7 @@ func (d *fleetDesk) run() {
 		Alone:        !p.cfg.inFleet(),
 		Jobs:         &actorhost.Jobs{Node: p.cfg.Name, Token: d.taskToken, Runner: p.runner, Cell: d},
 		Skipped:      p.skipped,
+		Missed:       p.cellTime.Missed,
 		SavedMap:     savedMap,
 	})
 	defer l.Close()

@@ -109,7 +109,8 @@ func (a *app) failover(ctx context.Context, req adminapi.FailoverRequest) error 
 	}
 	outcome, err := a.askFailover(ctx, req)
 	if err != nil && classify(err).exit == exitUnknown {
-		advice := "Once the cell is fenced, the failover goes on by itself. Run this again to see it through."
+		advice := "Once the cell is fenced, the failover goes on by itself, unless most of the directory restarts. " +
+			"Run this again to see it through."
 		return classify(err).advise("%s", strings.TrimSpace(advice+" "+classify(err).advice))
 	} else if err != nil {
 		return err

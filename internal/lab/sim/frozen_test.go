@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/replication/message"
+)
+
+// A range's leader is frozen with both its clocks, and its only live follower cannot elect another. The connections time
+// out during the failover, and the first heartbeats on the new ones are lost. So the follower's acknowledgment of a
+// write could reach the leader before any news of the time does.
+func TestStoryAFrozenLeaderLearnsTheTimeBeforeItAnswers(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		// With no writes in other cells, the lags that the frozen machine states meanwhile are not at issue.
+		sc.shoppers.running = false
+		sc.expect("the shoppers had finished", func() bool { return sc.shoppers.busy == 0 })
+		sc.serve(sc.write())
+		sc.wait(2 * time.Second)
+
+		old := sc.span().Home
+		watched := sc.home.rangeAt(old.Table, sc.list.Position)
+		frozen := sc.home.leaderOf(watched)
+		replicas := sc.home.replicasOf(watched)
+		if replicas[0] == frozen {
+			replicas = replicas[1:]
+		}
+		frozen.freezeClocks(true)
+		replicas[0].kill()
+		links := sc.home.network.isolate(frozen)
+		sc.isolate(sc.home)
+		sc.failOver(sc.home, anyLoss)
+		sc.serve(sc.write()) // The new home has answered.
+
+		isHeartbeat := func(m message.Message) bool { return m.Clock != nil || m.Beat != nil }
+		sc.home.network.reconnect(links)
+		for _, l := range links {
+			l.redialAt = 0
+			if l.to == frozen {
+				l.loses = isHeartbeat
+			}
+		}
+		sc.after(600*time.Millisecond, func() {
+			for _, l := range links {
+				l.loses = nil
+			}
+		})
+		frozen.resume()
+		sc.mustNotServe(old)
+	})
+}
+
+// freezeReceiverOnADeadLink freezes the machine that runs the watched stream for 20 s, while the home is out of reach.
+func (sc *scene) freezeReceiverOnADeadLink(wallToo bool) (frozen *machine, cutAt time.Duration) {
+	sc.part(sc.home, sc.cells...)
+	cutAt = sc.now
+	sc.wait(2 * time.Second)
+	frozen = sc.receiver()
+	frozen.freezeClocks(wallToo)
+	sc.wait(20 * time.Second)
+	return frozen, cutAt
+}
+
+// mustStateLagSince gives the stream back to a machine, which takes up the lag from the marks on its own clock.
+func (sc *scene) mustStateLagSince(cutAt time.Duration, m *machine) {
+	sc.wait(3 * time.Second)
+	m.stepClock(0) // A node with a wrong wall clock leads nothing.
+	for sc.receiver() != m {
+		sc.must(sc.now-cutAt < 3*time.Minute, "the receiver never returned to %v", m)
+		other := sc.receiver()
+		other.kill()
+		sc.wait(2 * time.Second)
+		other.start()
+		sc.wait(3 * time.Second)
+	}
+	dead := sc.now - cutAt
+	lag := sc.serve(sc.read(true)).Lag
+	sc.must(lag >= dead, "lag understated: it was given as %v, after the link had been dead for %v", lag, dead)
+}
+
+func TestStoryALagCountsAFreezeOfTheStandbysMachine(t *testing.T) {
+	for clocks, wallToo := range map[string]bool{"its monotonic clock": false, "both its clocks": true} {
+		t.Run(clocks, func(t *testing.T) {
+			tellOfFleet(t, plainFleet(), func(sc *scene) {
+				frozen, cutAt := sc.freezeReceiverOnADeadLink(wallToo)
+				frozen.resume()
+				sc.mustStateLagSince(cutAt, frozen)
+			})
+		})
+	}
+}
+
+// The marks on a machine's clock outlast its process, and the list of its freezes does not.
+func TestStoryALagCountsAFreezeFromBeforeARestart(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-903", Symptom: `lag understated`, ByChance: true}) {
+		return
+	}
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		frozen, cutAt := sc.freezeReceiverOnADeadLink(false)
+		frozen.resume()
+		frozen.kill()
+		frozen.start()
+		sc.mustStateLagSince(cutAt, frozen)
+	})
+}
