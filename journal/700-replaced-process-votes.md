@@ -52,3 +52,7 @@ An independent review reproduced the window that is described above, on full dis
 
 The simulation had exempted a replaced machine from the check for double votes. That was looser than it needed to be. The machine is now checked against its own votes, from
 before and after its replacement. A folder of the previous format is refused with exit code 2, is left unchanged byte for byte, and still works with the build that wrote it.
+
+The review also compared the simulated network with the transport, by reading. One rule is still the simulation's alone: a frame reaches only the process that it was sent to,
+or the next. A real sender that is paused can keep a frame queued through any number of restarts. With that rule taken out, `TestSeeds` passed for the seeds 1001 to 1080.
+The rule was left in.

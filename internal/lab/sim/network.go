@@ -14,7 +14,7 @@ import (
 // while it is unruly does worse than TCP ever would. It keeps two rules: a node
 // that has read from a process reads nothing from an earlier one on the same
 // machine, and a frame reaches only the process that it was sent to, or the next.
-// Both follow from TCP and from the transport's one connection for each peer.
+// The transport enforces the first. A paused sender can break the second; see journal 700.
 // A process that lives on beside its successor is in replacement.go.
 type network struct {
 	site       *site
