@@ -25,7 +25,7 @@ acts would refuse jobs for that long.
 
 ## The tests
 
-The story fails without the fix.
+The story fails without the fix. With nine real processes, eight running jobs all outlived a restore of one of their two homes.
 
 ## The cost
 
