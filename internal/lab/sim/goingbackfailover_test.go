@@ -231,3 +231,35 @@ func TestStoryAStandbyThatGoesBackToBeforeASplitIsBackfilled(t *testing.T) {
 		l.placeAndWait("2")
 	})
 }
+
+// The new home's disks are from when it had its frozen role, and had yet to get the last writes. No pull of the new epoch
+// is answered before they are put back.
+func TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-890", Symptom: `is lost since \S+ went back`}) {
+		return
+	}
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		before := l.spanOf([]byte(watchedOrder))
+		detainPulls := func(c fleet.Copy) {
+			l.routes.detained = func(p *parcel) bool {
+				return p.cmd.Table == c.Table && bytes.Contains(p.cmd.Ops[0].Value, []byte(`{"Pull"`))
+			}
+		}
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+		for i := 0; l.spanOf([]byte(watchedOrder)).Phase != fleet.Frozen; i++ {
+			l.must(i < 1000, "the span was not frozen")
+			l.place(fmt.Sprint(watchedOrder, i), false)
+			l.wait(10 * ms)
+		}
+		detainPulls(before.Home)
+		l.wait(500 * ms)
+		goBack := standby.prepareRestore()
+		detainPulls(before.Standby.Copy)
+		l.drain(home)
+		l.wait(time.Second)
+		goBack()
+		l.wait(2 * time.Second)
+		l.routes.detained = nil
+	})
+}
