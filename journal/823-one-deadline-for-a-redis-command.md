@@ -26,7 +26,7 @@ go-redis has one timeout for a whole pipeline, and sends all of it again.
 Halving a batch of INCRs on a key with text took two round trips for each, which no longer fits. One read now answers a batch that would change nothing.
 
 A command still runs after its client has closed the connection, within its deadline. The node cannot tell that from a client that has only
-closed its sending side, and Redis runs such commands too. Nor can the node date bytes that wait in the kernel, behind a pipeline of over 16 KiB.
+closed its sending side, and Redis runs such commands too. Bytes that wait in the kernel are dated since [870](870-a-redis-command-that-waits-in-the-kernel.md).
 
 ## The tests
 
@@ -44,4 +44,4 @@ would have waited. Speed was not measured.
 
 ## Review
 
-An independent review read the change, and ran the script that first showed the bug, which now passes. It showed that the limit with long pipelines is a real failure, which is open as [870](870-a-redis-command-that-waits-in-the-kernel.md).
+An independent review read the change, and ran the script that first showed the bug, which now passes. It showed that the limit with long pipelines is a real failure, which [870](870-a-redis-command-that-waits-in-the-kernel.md) has since fixed for the commands that are unsafe to repeat.

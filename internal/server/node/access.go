@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
@@ -65,8 +66,8 @@ const tlsHandshake = 0x16
 
 // unwrap takes off the TLS, if a connection and the node both speak it. One that does not
 // is read all the same, so that it can be told why it is refused.
-func (d *doors) unwrap(ctx context.Context, raw net.Conn) (conn net.Conn, reader *bufio.Reader, from origin, err error) {
-	reader = bufio.NewReaderSize(raw, 16<<10)
+func (d *doors) unwrap(ctx context.Context, raw net.Conn, input io.Reader) (conn net.Conn, reader *bufio.Reader, from origin, err error) {
+	reader = bufio.NewReaderSize(input, 16<<10)
 	if first, err := reader.Peek(1); err != nil || first[0] != tlsHandshake || !d.warden.SpeaksTLS() {
 		return raw, reader, from, err
 	}

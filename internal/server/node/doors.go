@@ -92,13 +92,14 @@ func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.W
 func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
 	v.conn.SetReadDeadline(time.Now().Add(helloTimeout))
-	conn, reader, from, err := d.unwrap(ctx, v.conn)
+	arrivals := redis.NewArrivals(v.conn)
+	conn, reader, from, err := d.unwrap(ctx, v.conn, arrivals)
 	if from.visitor = v; err != nil {
 		return
 	}
 	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
 		if redis.Opens(reader) {
-			d.serveRedis(conn, reader, from)
+			d.serveRedis(conn, reader, arrivals, from)
 		} else {
 			conn.SetReadDeadline(time.Time{})
 			web.lend(conn, reader, from)

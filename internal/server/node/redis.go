@@ -17,12 +17,12 @@ func (d *doors) openRedis() {
 	})
 }
 
-func (d *doors) serveRedis(conn net.Conn, reader *bufio.Reader, from origin) {
+func (d *doors) serveRedis(conn net.Conn, reader *bufio.Reader, arrivals *redis.Arrivals, from origin) {
 	if d.warden.SpeaksTLS() && !from.secure {
 		io.WriteString(conn, "-ERR this node speaks only TLS; use rediss:// or --tls\r\n")
 		return
 	}
-	d.redis.Serve(conn, reader, func() bool { return from.visitor.sit(false) })
+	d.redis.Serve(conn, reader, arrivals, func() bool { return from.visitor.sit(false) })
 }
 
 func (d *doors) closeRedis(life context.Context) {

@@ -4,6 +4,8 @@ package redis_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -71,6 +73,36 @@ func TestRedisCLIOverTLS(t *testing.T) {
 	args := "--no-auth-warning --tls --cacert " + filepath.Join(fleet.AuthorityDir(), ca.CertFile) + " incr visits"
 	if got := targetOf(fleet, nodes[0]).tool(t, "redis-cli", "", args); got != "1\n" {
 		t.Errorf("redis-cli printed %q", got)
+	}
+}
+
+// The cell cannot answer, so the WATCH lasts until its deadline. The INCR waits in the kernel meanwhile, encrypted.
+func TestAWaitInTheKernelCountsOverTLS(t *testing.T) {
+	fleet := fleettest.Up(t, localfleet.Spec{Shape: localfleet.Shape{Cells: 1, Nodes: 3, Domains: 3, TLS: true}})
+	nodes, err := fleet.Nodes()
+	must(t, err)
+	roots := x509.NewCertPool()
+	root, err := os.ReadFile(filepath.Join(fleet.AuthorityDir(), ca.CertFile))
+	must(t, err)
+	roots.AppendCertsFromPEM(root)
+	c := goredis.NewClient(&goredis.Options{
+		Addr: nodes[0].Addr, Password: fleet.Token(), TLSConfig: &tls.Config{RootCAs: roots}, ReadTimeout: patience, MaxRetries: -1,
+	})
+	defer c.Close()
+	ctx := t.Context()
+	eventually(t, "a key is written", func() bool { return c.Set(ctx, "key", 1, 0).Err() == nil })
+
+	must(t, fleet.Kill(nodes[1].Name, nodes[2].Name))
+	pipeline := c.Pipeline()
+	pipeline.Set(ctx, "key", 2, 0)
+	pipeline.Do(ctx, "WATCH", "key")
+	for range 8 {
+		pipeline.Echo(ctx, strings.Repeat("x", 16<<10))
+	}
+	incr := pipeline.Incr(ctx, "count")
+	pipeline.Exec(ctx)
+	if err := incr.Err(); err == nil || !strings.Contains(err.Error(), waitedTooLong) {
+		t.Errorf("the INCR got %v", err)
 	}
 }
 

@@ -40,15 +40,25 @@ type conn struct {
 	overdrawn bool
 
 	// arrival is when the end of the present command was read from the socket. The commands of a pipeline are read
-	// together, so a wait for the earlier ones counts. The deadline is nil until a command of that arrival needs it.
-	arrival  time.Time
-	deadline *deadline
+	// together, so a wait for the earlier ones counts. It may have been sent as early as sentAfter.
+	arrival   time.Time
+	sentAfter time.Time
+	arrivals  *Arrivals
+
+	// lastUnrepeatable is when the connection last began a command that does harm if the client sends it again.
+	lastUnrepeatable time.Time
+
+	// The last command's deadline, and the time that it counts from.
+	deadline     *deadline
+	deadlineFrom time.Time
 
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 
-func newConn(d *Door, socket net.Conn, in *bufio.Reader, admit func() bool) *conn {
+func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func() bool) *conn {
 	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
+	c.arrivals = arrivals
+	arrivals.startDating()
 	c.account.room = &d.room
 	c.in, c.out = resp.Reader{In: in, Afford: c.afford}, newOutbox(&c.account)
 	return c
@@ -62,10 +72,11 @@ func (c *conn) serve() {
 	}
 
 	var sender sync.WaitGroup
-	sender.Go(func() { c.out.send(c.socket, max(writeTimeout, c.door.cfg.Timeout)) })
+	sender.Go(func() { c.out.send(c.socket, c.arrivals, max(writeTimeout, c.door.cfg.Timeout)) })
 	for !c.leaving {
 		if unread := c.out.awaitRoom(); unread > 0 {
-			c.setArrival(c.arrival.Add(unread))
+			c.arrival = c.arrival.Add(unread)
+			c.arrivals.postpone(unread)
 		}
 		c.next()
 	}
@@ -103,15 +114,24 @@ func (c *conn) linger() {
 	}
 }
 
-func (c *conn) setArrival(arrival time.Time) {
-	c.arrival = arrival
-	c.deadline = nil
-}
-
 // commandDeadline returns the deadline of the present command.
-func (c *conn) commandDeadline() *deadline {
-	if c.deadline == nil {
-		c.deadline = c.door.deadlines.from(c.arrival)
+//
+// A client that times out sends its whole pipeline again. So a command that must not be repeated, and all that may be
+// in one pipeline with it, count from when they were sent. The others count from when they were read, because a bulk
+// load keeps the socket full for as long as it lasts.
+func (c *conn) commandDeadline(p *plan) *deadline {
+	from := c.arrival
+	unrepeatable := !p.isRepeatable()
+	if unrepeatable || c.sentAfter.Before(c.lastUnrepeatable) {
+		from = earlier(from, c.sentAfter)
+	}
+	if !from.Equal(c.deadlineFrom) {
+		c.deadline = c.door.deadlines.from(from)
+		c.deadlineFrom = from
+	}
+	now := time.Now()
+	if unrepeatable && now.Before(c.deadline.lastStart) {
+		c.lastUnrepeatable = now
 	}
 	return c.deadline
 }
@@ -158,8 +178,9 @@ func (c *conn) next() {
 	c.overdrawn = false
 	words, err := c.in.Next()
 	if !c.in.WasBuffered() {
-		c.setArrival(time.Now())
+		c.arrival = time.Now()
 	}
+	c.sentAfter = c.arrivals.endCommand(c.in.In.Buffered() == 0)
 	name := ""
 	if len(words) > 0 {
 		name = strings.ToUpper(words[0])

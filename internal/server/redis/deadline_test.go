@@ -2,13 +2,12 @@ package redis_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
@@ -87,9 +86,6 @@ func TestACommandsWaitForItsOwnPipelineCountsTowardItsTimeout(t *testing.T) {
 
 // The end of this pipeline does not fit in the connection's buffer, so it waits in the kernel.
 func TestACommandsWaitInTheKernelCountsTowardItsTimeout(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-870", Symptom: `an INCR that had waited .* got`, ByChance: true}) {
-		return
-	}
 	const watches, roundTrip, timeout = 8, 300 * time.Millisecond, time.Second
 	r, tag := newRig(t, timeout), "{"+unique()+"}"
 	c := r.connect(t)
@@ -103,6 +99,52 @@ func TestACommandsWaitInTheKernelCountsTowardItsTimeout(t *testing.T) {
 	if waited := time.Since(began); waited > 2*timeout && !strings.HasPrefix(reply, "-REFUSED") {
 		t.Errorf("an INCR that had waited for %v got %s", waited, reply)
 	}
+}
+
+// waitedTooLong is part of the reply to a command that was overdue when its turn came.
+const waitedTooLong = "took too much of its time"
+
+// sendStalledPipeline sends a command, then over 128 KiB of others, and then some last text. The cell is silent until
+// the first command has timed out, so the rest waits in the kernel. It takes all replies but those to the last text.
+func sendStalledPipeline(t *testing.T, first, last string) *caller {
+	const echoes, size = 8, 16 << 10
+	r := newRig(t, 2*time.Second)
+	c := r.connect(t)
+	hear := r.deafen(t)
+	echo := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", size, strings.Repeat("x", size))
+	_, err := io.WriteString(c.Conn, first+"\r\nWATCH "+unique()+"\r\n"+strings.Repeat(echo, echoes)+last)
+	must(t, err)
+	_, err = c.receiveAll(2)
+	must(t, err)
+	hear()
+	_, err = c.receiveAll(echoes)
+	must(t, err)
+	return c
+}
+
+// A client that timed out would send the INCR again too, so what follows the INCR must not take long. A bulk load has
+// nothing that is harmed by a repeat, and may take as long as it needs.
+func TestOnlyAPipelineThatIsUnsafeToRepeatIsCutShortInTheKernel(t *testing.T) {
+	for first, cutShort := range map[string]bool{"INCR " + unique(): true, "SET " + unique() + " 1": false} {
+		reply, err := sendStalledPipeline(t, first, "SET "+unique()+" 1\r\n").receive()
+		if err != nil || strings.Contains(reply, waitedTooLong) != cutShort {
+			t.Errorf("after %s, the last command got %s, %v", first, reply, err)
+		}
+	}
+}
+
+// The node refuses an overdue pipeline faster than a network delivers it, so the socket runs empty before its end.
+func TestAnOverduePipelineStaysOverdueUntilItsEnd(t *testing.T) {
+	key := unique()
+	c := sendStalledPipeline(t, "GET "+key, "INCR "+key+"\r\nIN")
+	for _, rest := range []string{"", "CR " + key + "\r\n"} {
+		_, err := io.WriteString(c.Conn, rest)
+		must(t, err)
+		if reply, err := c.receive(); !strings.Contains(reply, waitedTooLong) {
+			t.Errorf("the end of the pipeline got %s, %v", reply, err)
+		}
+	}
+	eventually(t, "a new command is run", func() bool { return !strings.Contains(c.do("INCR "+key), waitedTooLong) })
 }
 
 func TestCommandsBesideFailingCountersGetTheirOwnAnswers(t *testing.T) {

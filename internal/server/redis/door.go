@@ -89,11 +89,11 @@ func Opens(in *bufio.Reader) bool {
 
 // Serve reads commands from in until the client leaves or the door closes. It answers
 // all that it has read before it returns. It asks admit whether the node has room for a
-// client that has shown a good token.
-func (d *Door) Serve(socket net.Conn, in *bufio.Reader, admit func() bool) {
+// client that has shown a good token. All that in reads must come through arrivals.
+func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func() bool) {
 	if d.seats.TryAcquire(1) {
 		defer d.seats.Release(1)
-		newConn(d, socket, in, admit).serve()
+		newConn(d, socket, in, arrivals, admit).serve()
 	}
 }
 

@@ -109,9 +109,10 @@ func (o *outbox) close() {
 	o.ready.Signal()
 }
 
-func (o *outbox) send(socket net.Conn, patience time.Duration) {
+func (o *outbox) send(socket net.Conn, arrivals *Arrivals, patience time.Duration) {
 	w := bufio.NewWriterSize(impatientWriter{socket, patience}, 16<<10)
 	for s, count := o.next(0); count > 0; s, count = o.next(count) {
+		arrivals.beforeReplying()
 		held := 0
 		for range count {
 			s.reply.Write(w, s.version)

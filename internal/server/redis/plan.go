@@ -39,6 +39,13 @@ func (p *plan) has(is func(stepKind) bool) bool {
 
 func (p *plan) writes() bool { return p.has(func(k stepKind) bool { return k >= put }) }
 
+// isRepeatable reports whether the plan only reads, or only writes what does not depend on the keys' values. A take
+// counts as such, because of its request id.
+func (p *plan) isRepeatable() bool {
+	dependsOnValues := p.multi || p.has(func(k stepKind) bool { return k < put || k == add || k == edit })
+	return !p.writes() || !dependsOnValues
+}
+
 func (p *plan) keysFit() bool {
 	return !slices.ContainsFunc(p.steps, func(s step) bool { return s.key == "" || len(s.key) > client.MaxKeySize })
 }

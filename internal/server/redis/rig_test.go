@@ -93,7 +93,11 @@ func newRig(t testing.TB, timeout time.Duration) *rig {
 	var conns sync.WaitGroup
 	conns.Go(func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			conns.Go(func() { defer conn.Close(); r.Serve(conn, bufio.NewReader(conn), func() bool { return true }) })
+			conns.Go(func() {
+				defer conn.Close()
+				arrivals := redis.NewArrivals(conn)
+				r.Serve(conn, bufio.NewReader(arrivals), arrivals, func() bool { return true })
+			})
 		}
 	})
 	t.Cleanup(func() {

@@ -1,0 +1,138 @@
+package redis
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// longQueue is how many unread bytes show that TCP's flow control may be holding the client back. It is half of
+	// the window with which Linux opens a connection.
+	longQueue = 32 << 10
+
+	// refillTime is how long a client may take to deliver what flow control has held back.
+	refillTime = DefaultTimeout
+
+	// These bound the samples that a connection keeps. With fewer samples, bytes are dated earlier.
+	sampleSpacing = 10 * time.Millisecond
+	maxSamples    = 64
+)
+
+// Arrivals reads from a socket, and works out how long ago the client may have sent what was read. It belongs beneath
+// TLS and all buffers. Until a Door serves the connection, it only reads.
+//
+// The kernel does not say when a byte arrived, but it does say how many are waiting. If few are, then the client is
+// not being held back, so all later bytes are sent after that moment.
+// See journal/870-a-redis-command-that-waits-in-the-kernel.md.
+type Arrivals struct {
+	socket net.Conn
+	dating bool
+
+	mu        sync.Mutex // It is held during a read.
+	offset    int64      // How many bytes have been read since dating began.
+	samples   []queueSample
+	sentAfter time.Time // The date of the last read.
+
+	// A client that was held back may still have old bytes to deliver when the queue has become short. Until heldUntil,
+	// the only proof that it has none is an empty queue at the end of a command.
+	heldUntil    time.Time
+	atCommandEnd bool
+}
+
+// A queueSample says that the bytes from an offset on were sent after some time.
+type queueSample struct {
+	offset int64
+	at     time.Time
+}
+
+// NewArrivals returns the reader of a socket that may turn out to be a Redis client's.
+func NewArrivals(socket net.Conn) *Arrivals { return &Arrivals{socket: socket} }
+
+func (a *Arrivals) startDating() {
+	a.dating = true
+	a.sentAfter = time.Now()
+	a.samples = []queueSample{{at: a.sentAfter}}
+}
+
+// Read implements io.Reader.
+func (a *Arrivals) Read(b []byte) (int, error) {
+	if !a.dating {
+		return a.socket.Read(b)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	caughtUp := a.sampleQueue()
+	n, err := a.socket.Read(b)
+	if caughtUp {
+		a.samples = append(a.samples[:0], queueSample{a.offset, time.Now()})
+	}
+	for len(a.samples) > 1 && a.samples[1].offset <= a.offset {
+		a.samples = a.samples[1:]
+	}
+	a.sentAfter = a.samples[0].at
+	a.offset += int64(n)
+	a.atCommandEnd = false
+	return n, err
+}
+
+// sampleQueue looks at the socket's queue. It reports whether all that the client has sent has been read.
+func (a *Arrivals) sampleQueue() (caughtUp bool) {
+	now := time.Now()
+	queued := queuedBytes(a.socket)
+	switch {
+	case queued >= longQueue:
+		a.heldUntil = now.Add(refillTime)
+		return false
+	case queued == 0 && a.atCommandEnd:
+		a.heldUntil = time.Time{}
+	case now.Before(a.heldUntil):
+		return false
+	}
+	if len(a.samples) < maxSamples && a.isSampleDue(now) {
+		a.samples = append(a.samples, queueSample{a.offset + int64(queued), now})
+	}
+	return queued == 0
+}
+
+func (a *Arrivals) isSampleDue(now time.Time) bool {
+	return now.Sub(a.samples[len(a.samples)-1].at) >= sampleSpacing
+}
+
+// beforeReplying takes a sample, so that what a client sends in return is not dated from before the replies. A read
+// that is under way needs none.
+func (a *Arrivals) beforeReplying() {
+	if !a.mu.TryLock() {
+		return
+	}
+	defer a.mu.Unlock()
+	if a.isSampleDue(time.Now()) {
+		a.sampleQueue()
+	}
+}
+
+// endCommand is called when a command has been read. It returns the earliest time at which that may have been sent.
+func (a *Arrivals) endCommand(nothingBuffered bool) time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.atCommandEnd = nothingBuffered
+	return a.sentAfter
+}
+
+// postpone leaves a wait that has just ended out of the age of all bytes that were sent before it.
+func (a *Arrivals) postpone(wait time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := time.Now()
+	a.sentAfter = earlier(a.sentAfter.Add(wait), now)
+	for i := range a.samples {
+		a.samples[i].at = earlier(a.samples[i].at.Add(wait), now)
+	}
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package redis
+
+import "net"
+
+// queuedBytes cannot tell on this system, so bytes are dated from when they are read.
+func queuedBytes(net.Conn) int { return 0 }
