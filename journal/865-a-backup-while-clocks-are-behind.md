@@ -28,3 +28,7 @@ The test above fails without the fix.
 ## The cost
 
 A backup's step has one more field.
+
+## Review
+
+An independent review read the change, for each way in which the cell's clocks and the backup's can be wrong. It found no early expiry beyond the limit above.

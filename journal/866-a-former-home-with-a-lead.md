@@ -29,3 +29,11 @@ The story and `TestAFormerHomeWhoseClocksWereAheadKeepsTrueExpiries` in `interna
 ## The cost
 
 A range's state has one more field, which is encoded only if it is not zero.
+
+## Review
+
+An independent review read the change, for later epochs and for steps of the clocks in both directions, and found no way to an early expiry.
+
+The simulation used to compare a home and its standby byte for byte. That became wrong with [820](820-dated-expiries-after-clocks-were-ahead.md), since their expiries may differ
+on purpose. `sameRow` is as strict otherwise: it compares every field of a row, and accepts another expiry only for a write that it saw converted, by the lead that it
+saw. It caught a planted error of one microsecond in the standby's expiries. The test of the widest header has only gained the new field, under the same limits.

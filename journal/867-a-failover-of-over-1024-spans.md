@@ -25,3 +25,7 @@ The test above fails without the fix. It also checks that the list shrinks again
 ## The cost
 
 None was found.
+
+## Review
+
+An independent review read the change, and found no fault in it.

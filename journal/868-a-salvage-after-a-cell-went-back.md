@@ -27,3 +27,8 @@ The story above, and a new check in `TestStoryWhatARestoredHomeHasLostIsKeptForA
 ## The cost
 
 A retired copy's record has one more field.
+
+## Review
+
+An independent review followed the flag from the stream to the command's output, and found no place that drops it. The story of a restored home has only gained an
+assertion, so it is stricter than it was.

@@ -28,3 +28,10 @@ processes during a restore.
 
 One read, and one key in the command's memory, for each step. If a client deletes one of those keys during a restore, its file is loaded again, which brings back the keys
 that were deleted from it. Clients are to be started only after a restore.
+
+## Review
+
+An independent review broke this fix for a restore that is repeated; see [920](920-a-repeated-restore-into-a-cell-that-goes-back.md).
+
+The model fleet, `failingFleet`, is as strict as it was. It stored the rows of any step, and now stores only those of a load. Before this fix no other step had rows, and
+a `find` that stored its rows would hide the loss.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -68,8 +69,12 @@ func (f *failingFleet) Call(_ context.Context, method string, request, reply any
 		}
 		rows, err := eval.ParseBackedUp(req.Rows)
 		report := eval.Report{Verdict: eval.Done, Last: req.Step.Bounds.Last, Rows: len(rows), Copied: f.copied}
-		for _, row := range rows {
+		had := maps.Clone(f.home)
+		for i, row := range rows {
 			if req.Step.Verb == eval.Load {
+				if i > 0 && had[string(row.Key)] != had[string(rows[i-1].Key)] {
+					report.Breaks = append(report.Breaks, i)
+				}
 				f.home[string(row.Key)] = true
 			}
 			report.Lacks = report.Lacks || !f.home[string(row.Key)]
@@ -144,6 +149,40 @@ func TestARestoreLoadsAgainWhatAHomeThatWentBackHasLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An earlier try has left all keys but one. The home then goes back to that state, and so keeps a part of one step's rows.
+func TestARepeatedRestoreLoadsAgainWhatItsHomeHasLost(t *testing.T) {
+	dir, m := t.TempDir(), &Manifest{ID: "ours", Cut: 1, Tables: []adminapi.TableSpec{{Name: "t"}}}
+	must(t, makeFolder(dir))
+	keys := []string{"a", "b", "c"}
+	var oneBlock []byte
+	for _, key := range keys {
+		oneBlock = eval.AppendBackedUp(oneBlock, eval.Keyed{Key: []byte(key)})
+	}
+	file := File{Name: fileName(0), Table: "t", Last: math.MaxUint64}
+	must(t, file.write(dir, func(add func([]byte, int) error) error { return add(oneBlock, len(keys)) }))
+	m.Files = []File{file}
+	must(t, m.save(dir))
+	bubble.Test(t, func(t *testing.T) {
+		for _, lostKey := range keys {
+			earlier := map[string]bool{"a": true, "b": true, "c": true}
+			delete(earlier, lostKey)
+			f := newFailingFleet()
+			f.restoring, f.home = m.ID, maps.Clone(earlier)
+			wentBack := false
+			f.before = func(_ string, verb eval.Verb) {
+				if verb == eval.Confirm && !wentBack {
+					f.home, wentBack = earlier, true
+				}
+				f.catchUp()
+			}
+			must(t, restoreInto(t, f, dir))
+			if !f.home[lostKey] {
+				t.Errorf("the restore succeeded without the key %q", lostKey)
+			}
+		}
+	})
 }
 
 func TestARestoreWaitsForASlowStandbyAndCanBeRepeatedAfterADeadOne(t *testing.T) {

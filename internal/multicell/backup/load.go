@@ -36,8 +36,8 @@ type loading struct {
 	File
 	homes []Part // Each begins at the first row that went there.
 
-	// samples has one row, without its value, from each step that loaded some. A range stores a step's rows in one log
-	// entry, so it has lost either all of them or none.
+	// samples has one row, without its value, from each log entry that has stored some. A range has lost either all the
+	// rows of an entry or none.
 	samples []eval.Keyed
 	lost    bool // A sample is gone.
 }
@@ -133,7 +133,11 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 			return err
 		}
 		f.noteHome(p)
-		f.noteSample(rows[:reply.Rows])
+		first := 0
+		for _, end := range append(reply.Breaks, reply.Rows) {
+			f.noteSample(rows[first:end])
+			first = end
+		}
 		rows = rows[reply.Rows:]
 	}
 	return nil
@@ -148,7 +152,7 @@ func (f *loading) noteHome(p Part) {
 	}
 }
 
-// noteSample takes the rows of one step. It keeps the one that expires last, since an expired row shows nothing.
+// noteSample takes the rows of one log entry. It keeps the one that expires last, since an expired row shows nothing.
 func (f *loading) noteSample(rows []eval.Keyed) {
 	if len(rows) == 0 {
 		return

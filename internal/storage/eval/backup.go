@@ -77,6 +77,10 @@ type Report struct {
 	Lacks   bool   `json:",omitempty"` // Find.
 	Rows    int    `json:",omitempty"` // How many Read returns, or Load or Find has dealt with.
 	Next    *Place `json:",omitempty"` // Read has more before Last.
+
+	// Breaks divides the rows that Load has dealt with into runs that are each stored by one log entry. It has the
+	// index at which each run but the first begins. There are several only if some rows were stored already.
+	Breaks []int `json:",omitempty"`
 }
 
 // A Place is where a row is, or would be.
@@ -177,6 +181,7 @@ func (e *Evaluator) load(rows []Keyed, after kv.Timestamp, bounds keyspace.Bound
 	meta := &e.batch.Meta
 	e.observe(after)
 	meta.Clock++
+	var runVersion kv.Version
 	for ; report.Rows < len(rows); report.Rows++ {
 		row := rows[report.Rows]
 		if e.Full() || !bounds.Contains(bounds.Table, row.Position) {
@@ -187,9 +192,19 @@ func (e *Evaluator) load(rows []Keyed, after kv.Timestamp, bounds keyspace.Bound
 			return err
 		}
 		row.Expires = shiftExpiry(row.Expires, e.lead())
-		if row.Version = meta.Clock; (!exists || !e.live(old)) && !row.expiredAt(meta.Time) {
+		switch {
+		case row.expiredAt(meta.Time):
+			continue
+		case exists && e.live(old):
+			row.Version = old.Version
+		default:
+			row.Version = meta.Clock
 			e.write(Change{Position: row.Position, Key: row.Key, Row: row.Row, WasExpiring: exists})
 		}
+		if runVersion != 0 && row.Version != runVersion {
+			report.Breaks = append(report.Breaks, report.Rows)
+		}
+		runVersion = row.Version
 	}
 	return nil
 }

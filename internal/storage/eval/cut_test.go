@@ -3,6 +3,7 @@ package eval_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -228,5 +229,21 @@ func TestARangeSaysWhetherItLacksRowsThatWereLoaded(t *testing.T) {
 		if report.Lacks != c.lacks || report.Rows != 2 {
 			t.Errorf("with the absent key %s, it reported %+v", c.row.Key, report)
 		}
+	}
+}
+
+func TestALoadSaysWhichOfItsRowsWereStoredTogether(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	var rows []eval.Keyed
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		rows = append(rows, eval.Keyed{Key: []byte(key)})
+	}
+	if report, _ := r.step(eval.Step{Verb: eval.Load}, rows[:2]...); len(report.Breaks) > 0 {
+		t.Errorf("the first load reported %+v", report)
+	}
+	r.step(eval.Step{Verb: eval.Load}, rows[2])
+	if report, _ := r.step(eval.Step{Verb: eval.Load}, rows...); !slices.Equal(report.Breaks, []int{2, 3}) {
+		t.Errorf("the repeat reported %+v", report)
 	}
 }
