@@ -48,7 +48,11 @@ therefore overstate by a ninth the age of a backlog that it inherits. The test i
 
 ## Review
 
-An independent review confirmed the cost above, which is open as [871](871-a-tasks-token-after-clocks-were-ahead.md).
+An independent review confirmed the cost above, which has since been removed by [871](871-a-tasks-token-after-clocks-were-ahead.md).
 
 `TestAPassOverManyStuckSizesIsShort` had exchanged its limit of 2 s for ten times the time of submitting the jobs, which was 3.8 s on the review's machine. A pass took about as long as
 submitting, and 13 times as long without the fix. The limit is now four times, or 1.5 s on that machine.
+
+A second review found that a machine which became busy after the submissions could fail that test.
+It now makes one pass, and measures processor time, with the same limit. A pass took 0.7 times as long as submitting, and 21 times
+as long without the fix.

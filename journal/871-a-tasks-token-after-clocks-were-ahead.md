@@ -1,7 +1,7 @@
 # A task loses its token after its cell's clocks were far ahead
 
 - Bug: review-871
-- Status: open
+- Status: fixed
 - What happened: A token for a lease whose epoch was a year ahead was refused once the certificate that signed it had expired.
 - Test: `TestATaskKeepsItsTokenThoughItsCellsClocksWereOnceAhead` in `internal/auth/credentials`
 - Found by a random generator: no
@@ -16,15 +16,20 @@ That fix takes a lease's epoch for the date of its grant. Epochs never go back, 
 
 ## The fix
 
-None was built. The earlier fix stays, because the hole that it closed needed no fault, and this bug needs most of a cell's clocks to be weeks ahead.
+If an epoch dates a lease over a minute later than its grant, the scheduler stores the time of the grant with the task. The node puts that time in the token, and
+the certificate's end is compared with it.
 
-A date in the token would not help, since the holder of an expired certificate could choose it. Accepting any epoch that is still in the future would only put the failure off
-until that date. Giving running tasks new tokens would close both this bug and the rest of suspects-16.
+The holder of an expired certificate could state any time. But a token is of no use without a permit, and the scheduler gives none unless the stated time is the one on record.
+
+That time is the cell time at the grant. So a lease that is granted while most clocks are behind is dated early, and a certificate that expired after that date
+can sign for it. A lease that is granted while they are still ahead is dated late, as before, and needs a certificate that is valid at that date.
 
 ## The tests
 
-The test above is expected to fail.
+The test above now puts the time in its token, as a node does, and also checks that a later time is refused. `TestALeaseHasItsTrueDateAfterItsCellsClocksWereAhead` in
+`internal/jobs/scheduler/engine` checks the record and the permit. `TestStoryATasksTokenHasItsTrueDateAfterAllClocksWereAhead` in `internal/lab/sim` fails if the node
+leaves the time out. The scheduler's model node now asks for permits with the claims of its token, as a real node does. No test runs this on real processes.
 
 ## The cost
 
-None.
+A task's row, its order and its token have one more field, which is absent unless the epoch is ahead.

@@ -105,7 +105,7 @@ func (w *Warden) verifyTask(token string) (access.Grant, error) {
 		return access.Grant{}, access.ErrToken
 	}
 	// A token outlives the certificate that signed it, but an expired certificate signs for no later lease.
-	if claims.Epoch.Date().After(signer.NotAfter) {
+	if claims.GrantDate().After(signer.NotAfter) {
 		if w.cfg.Now().After(signer.NotAfter) {
 			return access.Grant{}, access.ErrToken
 		}

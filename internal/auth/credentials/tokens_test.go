@@ -70,14 +70,17 @@ func TestAnExpiredCertificateSignsNoTokenForALaterLease(t *testing.T) {
 
 // Lease epochs never go back, so they stay ahead once a cell's clocks have been.
 func TestATaskKeepsItsTokenThoughItsCellsClocksWereOnceAhead(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-871", Symptom: `has lost its token`}) {
-		return
-	}
 	w, authority := openLoneSigner(t)
 	issued := time.Now().Add(-2 * usualLifetime)
 	old := signedPapers(t, authority, issued, usualLifetime)
-	if _, err := w.Check(old.Endorse(claimsAt(issued.Add(year)).Encode() + ".0")); err != nil {
+	claims := claimsAt(issued.Add(year))
+	claims.Granted = job.GrantTime(issued.Add(time.Hour).UnixMicro())
+	if _, err := w.Check(old.Endorse(claims.Encode() + ".0")); err != nil {
 		t.Errorf("a task that has outlived its node's certificate has lost its token: %v", err)
+	}
+	claims.Granted = job.GrantTime(time.Now().UnixMicro())
+	if _, err := w.Check(old.Endorse(claims.Encode() + ".0")); err == nil {
+		t.Error("an expired certificate signed a token for today's lease")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"strings"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
 )
@@ -16,6 +17,17 @@ type Holder struct {
 	Task  job.TaskID     `json:"task"`
 	Epoch job.LeaseEpoch `json:"epoch"`
 	Batch bool           `json:"batch,omitempty"` // Its commands give way to all others.
+
+	// Granted can be believed, because the scheduler gives no permit unless it is the time on record.
+	Granted job.GrantTime `json:"granted,omitempty"`
+}
+
+// GrantDate returns a time that is no earlier than the lease's grant.
+func (h Holder) GrantDate() time.Time {
+	if h.Granted != 0 {
+		return time.UnixMicro(int64(h.Granted))
+	}
+	return h.Epoch.Date()
 }
 
 // Claims are all that a task's token states: the lease that it was made for, and what the task may do.

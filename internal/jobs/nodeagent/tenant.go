@@ -127,6 +127,7 @@ func (tn *Tenant) obey(order job.Order, askedAt time.Duration) {
 	}
 	if order.Spec != nil {
 		holder := fence.Holder{Cell: tn.config.Cell, Task: k.task, Epoch: k.epoch, Batch: order.Pool == cell.PoolBatch}
+		holder.Granted = order.Granted
 		token := tn.config.Token(fence.Claims{Holder: holder, Delegation: order.Spec.Delegation})
 		l.Spec = *order.Spec
 		l.Boot = order.Boot

@@ -29,6 +29,7 @@ type machine struct {
 type run struct {
 	job.Report
 	machine *machine
+	holder  fence.Holder
 	pool    string
 	until   time.Duration
 	noticed bool
@@ -114,7 +115,7 @@ func (m *machine) runOf(l job.Lease) *run {
 		return m.running[i]
 	}
 	holder, _ := fence.Verify(l.Env[job.EnvToken], "")
-	r := &run{Report: job.Report{Task: l.Task, Epoch: l.Epoch, State: job.Preparing}, machine: m, until: l.Until, pool: cell.PoolCheckout}
+	r := &run{Report: job.Report{Task: l.Task, Epoch: l.Epoch, State: job.Preparing}, machine: m, holder: holder.Holder, until: l.Until, pool: cell.PoolCheckout}
 	if m.running = append(m.running, r); holder.Batch {
 		r.pool = cell.PoolBatch
 	}
@@ -188,7 +189,7 @@ func (r *run) askPermit() {
 	m := r.machine
 	m.operator.post(func() {
 		m.operator.tasks.Go(func(t *actor.Task) {
-			askedAt, holders := t.Now(), []fence.Holder{{Task: r.Task, Epoch: r.Epoch}}
+			askedAt, holders := t.Now(), []fence.Holder{r.holder}
 			answers, err := actor.Call[[]fence.Answer](t, actor.Chief(m.site.name), fence.Method, holders, time.Second)
 			later := func(other *run) bool { return other != r && other.Epoch >= r.Epoch }
 			if err == nil && answers[0].Left > 0 {

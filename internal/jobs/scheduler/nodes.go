@@ -82,7 +82,7 @@ func (s *Scheduler) keepNudging(t *actor.Task) {
 func (s *Scheduler) permit(t *actor.Task, holders []fence.Holder) ([]fence.Answer, error) {
 	answers := make([]fence.Answer, len(holders))
 	for i, h := range holders {
-		answers[i] = s.board(t).Permit(h.Task, h.Epoch)
+		answers[i] = s.board(t).Permit(h)
 	}
 	return answers, nil
 }

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/fence"
 	"github.com/cellstone/cellstone/internal/jobs/loan"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -141,6 +143,30 @@ func TestStoryATaskThatThawsBesideItsSuccessorCannotWrite(t *testing.T) {
 		zombie.discharge()
 		sh.wait(8 * time.Second)
 		sh.must(old.Outcome == "" && sh.tally[Happening(jobcheck.Fenced)] > 0, "%v did not try to write", old)
+	})
+}
+
+// Lease epochs stay ahead. A token that was dated by one would end with the certificate that signed it.
+func TestStoryATasksTokenHasItsTrueDateAfterAllClocksWereAhead(t *testing.T) {
+	tellOfJobs(t, 3, func(sh *shift) {
+		sh.each(func(m *machine) { m.stepClock(2 * time.Minute) })
+		sh.wait(5 * time.Second)
+		sh.owners.serve(cell.PoolBatch, 1)
+		sh.each(func(m *machine) { m.stepClock(0) })
+		sh.wait(voteLifetime)
+		later := sh.owners.serve(cell.PoolBatch, 1)
+		found := false
+		sh.each(func(m *machine) {
+			for _, task := range m.tasks() {
+				claims, _ := fence.Verify(task.Token, secret)
+				if claims.Task.Job == later.Spec.Name {
+					found = true
+					ahead := kv.TimestampOf(claims.GrantDate()).Sub(sh.trueDate())
+					sh.must(ahead < time.Minute, "the lease of %v is dated %v ahead", task, ahead)
+				}
+			}
+		})
+		sh.must(found, "the later service has no task")
 	})
 }
 

@@ -48,7 +48,8 @@ type Order struct {
 	Grace time.Duration `json:"grace_ns,omitempty"`
 
 	// These come for as long as the node does not report the lease.
-	Spec *Template `json:"spec,omitempty"`
-	Boot cell.Boot `json:"boot,omitempty"`
-	Pool string    `json:"pool,omitempty"`
+	Spec    *Template `json:"spec,omitempty"`
+	Boot    cell.Boot `json:"boot,omitempty"`
+	Pool    string    `json:"pool,omitempty"`
+	Granted GrantTime `json:"granted,omitempty"`
 }

@@ -40,6 +40,10 @@ func (e LeaseEpoch) Date() time.Time {
 	return time.UnixMicro(EpochCountFrom).Add(time.Duration(e&(1<<EpochCountBits-1)) * EpochCountUnit)
 }
 
+// A GrantTime is when a lease was granted, in microseconds since 1970. It is zero unless the lease's epoch dates it
+// much later than that: epochs never go back, so they stay ahead once a cell's clocks have been.
+type GrantTime int64
+
 // What a task finds in its environment, beside what its job asks for.
 const (
 	EnvJob        = "CELLSTONE_JOB"

@@ -139,6 +139,7 @@ func (l *lease) order(left time.Duration) job.Order {
 	order := job.Order{Task: l.id.task, Epoch: l.id.epoch, Left: left, Stop: l.notice != "", Grace: l.grace}
 	if t := l.task; !l.listed {
 		order.Spec, order.Boot, order.Pool = t.part.versionFor(t.index).Template, t.Boot, l.pool
+		order.Granted = t.Granted
 	}
 	return order
 }

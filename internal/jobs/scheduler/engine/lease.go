@@ -90,11 +90,22 @@ func (b *Board) grant(l *lease) {
 	l.offered, l.since, l.renewed, t.adopted = false, b.now, b.now, false
 	next := t.Task
 	next.State, next.Epoch, next.Runs = leased, t.part.docket.epochAfter(t.Epoch), t.Runs+1
+	next.Granted = b.grantTime(next.Epoch)
 	next.Cell, next.Node, next.Boot = b.cell, n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
 	t.set(next)
 	t.part.noteNode(n.name)
 	l.enter()
+}
+
+// maxEpochLead is how far the date of an epoch may be ahead and still stand for the time of its grant.
+const maxEpochLead = time.Minute
+
+func (b *Board) grantTime(epoch job.LeaseEpoch) job.GrantTime {
+	if epoch.Date().Sub(time.UnixMicro(int64(b.wall))) <= maxEpochLead {
+		return 0
+	}
+	return job.GrantTime(b.wall)
 }
 
 // enter notes the lease that its task's record now has.
@@ -173,10 +184,14 @@ func (t *task) leaseAt(epoch job.LeaseEpoch) *lease {
 func (d *Docket) horizon() time.Duration { return min(d.board.confirmed, d.confirmed) }
 
 // Permit says for how long a task will not be granted again.
-func (b *Board) Permit(id job.TaskID, epoch job.LeaseEpoch) fence.Answer {
-	t := b.find(id, epoch)
-	if l := t.leaseAt(epoch); l != nil {
-		return b.permits.Give(id, min(l.docket.horizon()+fence.Term, l.renewed+job.LeaseTerm)-b.now, b.now)
+func (b *Board) Permit(h fence.Holder) fence.Answer {
+	t := b.find(h.Task, h.Epoch)
+	if l := t.leaseAt(h.Epoch); l != nil {
+		if h.Granted != t.Granted {
+			// An expired certificate could otherwise sign for a later lease, by stating an earlier time.
+			return fence.Answer{Superseded: true}
+		}
+		return b.permits.Give(h.Task, min(l.docket.horizon()+fence.Term, l.renewed+job.LeaseTerm)-b.now, b.now)
 	}
 	return fence.Answer{Superseded: t != nil && t.saved()}
 }

@@ -22,6 +22,7 @@ type Task struct {
 
 	// These are of the last lease.
 	Epoch   job.LeaseEpoch `json:"epoch,omitempty"`
+	Granted job.GrantTime  `json:"granted,omitempty"`
 	Cell    string         `json:"cell,omitempty"`
 	Node    string         `json:"node,omitempty"`
 	Boot    cell.Boot      `json:"boot,omitempty"`
