@@ -136,7 +136,7 @@ func TestOnlyAPipelineThatIsUnsafeToRepeatIsCutShortInTheKernel(t *testing.T) {
 // The node refuses an overdue pipeline faster than a network delivers it, so the socket runs empty before its end.
 func TestAnOverduePipelineStaysOverdueUntilItsEnd(t *testing.T) {
 	key := unique()
-	c := sendStalledPipeline(t, "GET "+key, "INCR "+key+"\r\nIN")
+	c := sendStalledPipeline(t, "GET "+unique(), "INCR "+key+"\r\nIN")
 	for _, rest := range []string{"", "CR " + key + "\r\n"} {
 		_, err := io.WriteString(c.Conn, rest)
 		must(t, err)
