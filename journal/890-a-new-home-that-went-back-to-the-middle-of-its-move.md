@@ -1,7 +1,7 @@
-# A new home that goes back to the middle of its move loses writes unnoticed
+# A new home that went back to the middle of its move lost writes unnoticed
 
 - Bug: review-890
-- Status: open
+- Status: fixed
 - What happened: a new home was restored from disks that were copied during its move, and the last writes before the move were then in no copy and no salvage.
 - Test: `TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed` in `internal/lab/sim`
 - Found by a random generator: yes, by `TestGoingBackSeeds` with seed 88603
@@ -14,17 +14,19 @@ ahead, so its copy was deleted when its stream was backfilled.
 ## The cause
 
 Until a pull of the new epoch has been answered, the only mark across a move is the frozen revision, which every range must have had: see
-[760](760-copies-that-went-back.md). But a secondary takes that revision at once, before it has the last writes. Disks from between the two moments pass the check.
+[760](760-copies-that-went-back.md). But a secondary took that revision at once, before it had the last writes. Disks from between the two moments passed the check.
 
 ## The fix
 
-None has been tried yet. The mark must be made after the secondaries have everything. One way is a second frozen revision, which the directory issues once
-the home has drained, and which the new record then names. That lengthens every freeze by a round trip to the directory.
+A secondary's ranges take the frozen revision only after its receiver has applied every write. The receiver can tell, because a frozen range names its
+revision and its last entry in each answer to a pull.
+
+A second frozen revision, issued once the home has drained, was not built. It would lengthen every freeze by a round trip to the directory.
 
 ## The tests
 
-The story is marked as expected to fail.
+The story fails without the fix.
 
 ## The cost
 
-None yet.
+A secondary's ranges are assigned after the wait for the last writes, and no longer during it. That was not measured.

@@ -232,12 +232,9 @@ func TestStoryAStandbyThatGoesBackToBeforeASplitIsBackfilled(t *testing.T) {
 	})
 }
 
-// The new home's disks are from when it had its frozen role, and had yet to get the last writes. No pull of the new epoch
+// The new home's disks are from when it knew of the freeze, and had yet to get the last writes. No pull of the new epoch
 // is answered before they are put back.
 func TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-890", Symptom: `is lost since \S+ went back`}) {
-		return
-	}
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = standby
 		before := l.spanOf([]byte(watchedOrder))

@@ -44,12 +44,14 @@ func (e *Envoy) reviewDuties(t *actor.Task) {
 }
 
 func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
+	// A follower takes a frozen revision only once it has every write, so that the revision is proof of that to the next
+	// epoch; see eval.Assign.Handover.
+	if s.Phase == fleet.Frozen && !s.HomeBehind {
+		e.verifyFollowers(t, s)
+	}
 	e.assignCopies(t, s, d)
 	if s.Relieved() && s.Standby.Cell == e.config.Name {
 		e.release(t, s.Standby.Stream) // Its receiver vouches for each read, and has now stored the news.
-	}
-	if s.Phase == fleet.Frozen && !s.HomeBehind {
-		e.verifyFollowers(t, s)
 	}
 	d.report.Enacted, d.report.Drained = true, s.Phase == fleet.Frozen && s.Home.Cell == e.config.Name
 	e.news++

@@ -45,6 +45,8 @@ type request struct {
 	Epoch    fleet.Epoch       `json:"epoch,omitempty"`
 	Position keyspace.Position `json:"position,omitempty"`
 	MaxLag   time.Duration     `json:"max_lag_ns,omitempty"`
+
+	Frozen fleet.Revision `json:"frozen,omitempty"`
 }
 
 // Report asks a stream's receiver how far it has come. If m is not nil, the
@@ -133,9 +135,9 @@ func (d *Desk) dismiss(t *actor.Task, req request) (none struct{}, err error) {
 }
 
 // Verify checks every range of a span's follower, and of its home, for data that it has lost. It fails if there is any,
-// or if a range does not answer.
+// if a range does not answer, or if the follower does not have all that the frozen home has written.
 func Verify(t *actor.Task, s fleet.Span, f fleet.Follower, serial uint64, m *fleet.Map) error {
-	req := request{Stream: f.Stream, Serial: serial, Map: m, Copy: f.Table, Epoch: s.Epoch, Position: s.First}
+	req := request{Stream: f.Stream, Serial: serial, Map: m, Copy: f.Table, Epoch: s.Epoch, Position: s.First, Frozen: s.Revision}
 	_, err := actor.Call[struct{}](t, Address(f.Cell, f.Stream), methodVerify, req, actor.Timeout)
 	return err
 }
@@ -146,7 +148,8 @@ func (d *Desk) verify(t *actor.Task, req request) (struct{}, error) {
 		began := t.Now()
 		r.rouse(t)
 		m := r.memberAt(req.Epoch, req.Copy, req.Position)
-		if m == nil || !r.audit(t, m.applied) || !t.Until(actor.Timeout, func() bool { return m.comparedSince(began) }) {
+		complete := func() bool { return m.comparedSince(began) && m.hasAllOf(req.Frozen) }
+		if m == nil || !r.audit(t, m.applied) || !t.Until(actor.Timeout, complete) {
 			return none, errBusy
 		}
 		if r.broken || m.Lost {

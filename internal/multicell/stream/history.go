@@ -164,6 +164,10 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 		f.tenureSince = moment{at: t.Now(), known: true}
 	}
 	f.compared = moment{at: max(f.compared.at, askedAt), known: true}
+	if answer.Frozen > f.frozenIn {
+		f.frozenIn = answer.Frozen
+		f.frozenLast = answer.Last
+	}
 
 	found := loss{Bounds: f.bounds, Epoch: m.Epoch}
 	found.Bounds.Table = m.Bounds.Table
@@ -190,6 +194,12 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 func (m *member) comparedSince(since time.Duration) bool {
 	stale := func(f *feed) bool { return !f.compared.known || f.compared.at < since }
 	return len(m.feeds) > 0 && !slices.ContainsFunc(m.feeds, stale)
+}
+
+// hasAllOf reports whether the member has applied all that its home wrote before it was frozen in a revision.
+func (m *member) hasAllOf(frozen fleet.Revision) bool {
+	lacking := func(f *feed) bool { return f.frozenIn != frozen || f.frozenLast > m.applied.Through }
+	return len(m.feeds) > 0 && !slices.ContainsFunc(m.feeds, lacking)
 }
 
 // keepComparing takes over from the pulls once the stream is broken. The standbys are about to be replaced, and the

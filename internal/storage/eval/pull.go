@@ -72,6 +72,9 @@ type Pulled struct {
 	Inherited kv.Timestamp `json:",omitempty"`
 	Copied    kv.Timestamp `json:",omitempty"`
 
+	// Frozen is the revision in which the range is frozen, if Last is its last entry until a later one.
+	Frozen fleet.Revision `json:",omitempty"`
+
 	// It has no other entry or version in (From, To], nor ever will. From is zero
 	// if the follower needs nothing earlier.
 	From, To kv.Timestamp
@@ -122,6 +125,9 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	}
 	answer.Ready = true
 	answer.Lost = f.Lost
+	if span.Role.Mode == Frozen && !e.batch.Ship {
+		answer.Frozen = span.Role.Revision
+	}
 	e.compare(f, p, &answer)
 	if f.Lost || f.Ahead || p.CompareOnly {
 		return answer, nil, nil
