@@ -92,6 +92,10 @@ type Config struct {
 	// Beyond it, new ones are refused at once. A range that is stuck can fill
 	// only half of what the others leave free, and a cell three quarters.
 	MaxPendingBytes int
+
+	// Watermarks may be shared by several clients of one fleet. Their remote reads then never go
+	// backward, as if they were one client. By default, each client has its own.
+	Watermarks *Watermarks
 }
 
 func (cfg Config) withDefaults() (Config, error) {
@@ -111,6 +115,9 @@ func (cfg Config) withDefaults() (Config, error) {
 	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.Watermarks == nil {
+		cfg.Watermarks = new(Watermarks)
 	}
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxPendingBytes = cmp.Or(cfg.MaxPendingBytes, DefaultMaxPendingBytes)

@@ -57,10 +57,6 @@ type rangeQueue struct {
 	// These identify the queue's lookups of its range and of its span. They are zero until the first lookup.
 	rangeLookup, spanLookup wire.CallID
 
-	// Remote reads never go backward. They have seen the home's log up to seenWatermark, so after a change of standby,
-	// the new one's answers are not used until it has reached minWatermark.
-	seenWatermark, minWatermark kv.Timestamp
-
 	timer   *time.Timer // Nil until it is first needed.
 	timerAt time.Time   // Zero unless the timer is running, or has fired and onTimer has yet to finish.
 }
@@ -213,6 +209,10 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 			}
 			c.id = ids.next(idDate)
 		}
+		if q.remote && !c.sentToStandby {
+			c.sentToStandby = true
+			c.seenBefore = q.router.watermarks.seenAt(q.table.name, &q.span, c.position)
+		}
 		frame = c.appendAttempt(frame, attemptID{conn, conn.pending.add(c)}, &header, now)
 		q.inFlight.push(c)
 	}
@@ -240,7 +240,7 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 	if !c.fits(result) {
 		*result = kv.Failure(kv.Interrupted, "a node's answer did not fit the request")
 	}
-	q.checkSource(batch.from, result, c.minWatermark)
+	q.checkSource(batch.from, result, c)
 	if result.Now != 0 {
 		q.router.ids.clock.refused(batch.from, result.Now, now)
 		batch.acceptedID = false
@@ -278,7 +278,7 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 
 // checkSource replaces an answer that may not be used because of who gave it, and otherwise notes the answer's clock.
 // After a failover, what the old home did may have been dropped, so only the new home can give the outcome.
-func (q *rangeQueue) checkSource(from *cellState, result *kv.Result, minWatermark kv.Timestamp) {
+func (q *rangeQueue) checkSource(from *cellState, result *kv.Result, c *call) {
 	outcome := result.Code.Outcome()
 	fromOldEpoch := !q.remote && result.Epoch != 0 && result.Epoch < q.span.epoch
 	switch {
@@ -290,13 +290,13 @@ func (q *rangeQueue) checkSource(from *cellState, result *kv.Result, minWatermar
 		*result = kv.Failure(kv.Interrupted, "the answer came from a cell that has since been replaced")
 	case !q.remote:
 		from.observeClock(result.Clock)
-	case outcome == kv.Answered && result.Clock < minWatermark:
+	case outcome == kv.Answered && result.Clock < c.minWatermark:
 		// This ends only the one call. Retrying it would pause the whole queue.
 		*result = kv.Failure(kv.Lagging, "the standby has yet to reach the watermark that the reader asked for")
-	case outcome == kv.Answered && result.Clock < q.minWatermark:
-		*result = kv.Failure(kv.NotHome, "the key's new standby has not yet caught up with the old one")
-	default:
-		q.seenWatermark = max(q.seenWatermark, result.Clock)
+	case outcome == kv.Answered && result.Clock < c.seenBefore.in(result.Epoch):
+		*result = kv.Failure(kv.NotHome, "the key's standby has not yet caught up with what earlier reads saw")
+	case outcome == kv.Answered:
+		q.router.watermarks.raise(q.table.name, c.position, result.Epoch, result.Clock)
 	}
 }
 

@@ -44,6 +44,8 @@ type router struct {
 	ids      *idSource
 	created  time.Time
 
+	watermarks *Watermarks
+
 	connected     chan struct{} // Closed once some node has accepted a connection.
 	noteConnected func()
 
@@ -80,6 +82,8 @@ func newRouter(cfg Config, ids *idSource) *router {
 		created:   time.Now(),
 		connected: make(chan struct{}),
 		nodes:     newNodeSet(cfg.Addrs),
+
+		watermarks: cfg.Watermarks,
 	}
 	r.runQueue.sample = sampleRunQueue
 	r.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }

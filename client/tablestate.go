@@ -241,7 +241,7 @@ func (q *rangeQueue) hasFailedFor(d time.Duration, now time.Time) bool {
 // the old queues, and moves their calls to the new ones. Elections, splits and moves between cells all work this way.
 //
 // The new queues are locked from before they are published until the old ones have been emptied into them, so that
-// nobody sees a queue that lacks some of its calls or its watermarks.
+// nobody sees a queue that lacks some of its calls.
 func (t *tableState) replaceQueues(kind requestKind, changed keyspace.Bounds, now time.Time) {
 	old := *t.queues[kind].Load()
 	first, last := old.index(changed.First), old.index(changed.Last)
@@ -311,13 +311,6 @@ func (q *rangeQueue) sameLeader(other *rangeQueue) bool {
 
 // inherit takes over whatever still applies of the state of a queue that q replaces, wholly or in part.
 func (q *rangeQueue) inherit(old *rangeQueue, now time.Time) {
-	if q.span.epoch == old.span.epoch { // Watermarks of different epochs cannot be compared.
-		q.seenWatermark = max(q.seenWatermark, old.seenWatermark)
-		q.minWatermark = max(q.minWatermark, old.minWatermark)
-		if q.place != old.place {
-			q.minWatermark = max(q.minWatermark, old.seenWatermark)
-		}
-	}
 	if q.sameLeader(old) && old.conn != nil {
 		q.attach(old.conn)
 	}

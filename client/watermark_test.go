@@ -4,8 +4,6 @@ import (
 	"context"
 	"testing"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // readRemote returns the result of a remote read, and whether a standby answered it within a second.
@@ -20,10 +18,6 @@ func readRemote(t *testing.T, table *Table, key string) (Result, bool) {
 // write A in another range of the same span. Here the client is nearest to the incoming standby, so it hears of the
 // change from that cell, together with the new copy's ranges.
 func TestRemoteReadsOfTwoRangesDoNotGoBackwardWhenTheStandbyIsReplaced(t *testing.T) {
-	bug := knownbug.Bug{ID: "clients-3", Symptom: `at watermark 2000 in west, and then at 1000 in north`}
-	if knownbug.Expect(t, bug) {
-		return
-	}
 	fleetStory(t, func(t *testing.T, f *fakeFleet) {
 		replaced := homed(0, half-1, 1, "east", "north")
 		replaced.Revision++
@@ -49,10 +43,6 @@ func TestRemoteReadsOfTwoRangesDoNotGoBackwardWhenTheStandbyIsReplaced(t *testin
 // A planned move keeps the standby, which goes on answering in the new epoch. So a client that only reads remotely has
 // no reason to look the span up, and learns of the new epoch only when the standby is replaced.
 func TestRemoteReadsOfOneKeyDoNotGoBackwardAfterAMoveThatTheClientMissed(t *testing.T) {
-	bug := knownbug.Bug{ID: "clients-3", Symptom: `at watermark 2000 in west, and then at 1000 in east`}
-	if knownbug.Expect(t, bug) {
-		return
-	}
 	fleetStory(t, func(t *testing.T, f *fakeFleet) {
 		table := f.table(Config{}, "east/1")
 		answeredBy(t, "west", 1)(table.Get(t.Context(), leftKey, Remote()))
@@ -70,4 +60,55 @@ func TestRemoteReadsOfOneKeyDoNotGoBackwardAfterAMoveThatTheClientMissed(t *test
 				first.Watermark, first.Cell, second.Watermark, second.Cell, second.Epoch)
 		}
 	})
+}
+
+// A standby whose whole cell is restored from old disks keeps its place and its epoch.
+func TestRemoteReadsWaitForAStandbyThatWentBack(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		table := f.table(Config{}, "east/1")
+		f.with("west", func(c *fleetCell) { c.clock = 2000 })
+		answeredBy(t, "west", 1)(table.Get(t.Context(), leftKey, Remote()))
+
+		f.with("west", func(c *fleetCell) { c.clock = 1000 })
+		if res, ok := readRemote(t, table, leftKey); ok {
+			t.Fatalf("one client read at watermark 2000, and then at %d", res.Watermark)
+		}
+		answeredBy(t, "east", 1)(table.Get(t.Context(), rightKey, Remote())) // Another stream is not held to it.
+
+		time.AfterFunc(time.Second, func() { f.with("west", func(c *fleetCell) { c.clock = 2000 }) })
+		want(t, "watermark", answeredBy(t, "west", 1)(table.Get(t.Context(), leftKey, Remote())).Watermark, 2000)
+
+		// Nor is another epoch.
+		f.tell(homed(0, half-1, 2, "north", "west"), "east", "west", "north")
+		f.with("west", func(c *fleetCell) { c.clock = 500 })
+		want(t, "watermark", answeredBy(t, "west", 2)(table.Get(t.Context(), leftKey, Remote())).Watermark, 500)
+	})
+}
+
+// A gateway has a client for each token, and closes those that are idle.
+func TestRemoteReadsOfClientsThatShareWatermarksDoNotGoBackward(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		cfg := Config{Watermarks: new(Watermarks)}
+		f.with("west", func(c *fleetCell) { c.clock = 2000 })
+		f.with("north", func(c *fleetCell) { c.clock = 1000 })
+		answeredBy(t, "west", 1)(f.table(cfg, "east/1").Get(t.Context(), leftKey, Remote()))
+
+		replaced := homed(0, half-1, 1, "east", "north")
+		replaced.Revision++
+		f.tell(replaced, "east", "west", "north")
+		time.AfterFunc(time.Second, func() { f.with("north", func(c *fleetCell) { c.clock = 2001 }) })
+		res := answeredBy(t, "north", 1)(f.table(cfg, "east/1").Get(t.Context(), leftKey, Remote()))
+		want(t, "watermark", res.Watermark, 2001)
+	})
+}
+
+func TestAClientThatMissedASplitDoesNotRaiseTheOtherHalfsWatermark(t *testing.T) {
+	var w Watermarks
+	whole, right := &span{last: end}, &span{first: half, last: end}
+	w.seenAt("default", whole, 0)
+	w.raise("default", 0, 1, 1000)
+	want(t, "watermark at the split", w.seenAt("default", right, half).in(1), 1000)
+	w.seenAt("default", whole, 0)
+	w.raise("default", 0, 1, 2000)
+	want(t, "watermark after the split", w.seenAt("default", right, half).in(1), 1000)
 }

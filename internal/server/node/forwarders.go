@@ -45,6 +45,7 @@ type forwarder struct {
 }
 
 func newForwarders(config client.Config) *forwarders {
+	config.Watermarks = new(client.Watermarks) // Remote reads through one node never go backward, whatever their tokens.
 	return &forwarders{config: config, byToken: map[string]*forwarder{}}
 }
 

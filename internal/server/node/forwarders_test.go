@@ -40,3 +40,10 @@ func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 		}
 	})
 }
+
+// Every forwarder is made from this configuration. Package client tests what the sharing does.
+func TestForwardersShareTheirWatermarks(t *testing.T) {
+	if newForwarders(client.Config{}).config.Watermarks == nil {
+		t.Fatal("each token's client would keep its own watermarks, so remote reads through one node could go backward")
+	}
+}

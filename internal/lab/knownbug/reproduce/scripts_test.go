@@ -45,10 +45,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "clients-2", Symptom: `another token's put got .*overloaded`, ByChance: true, Soak: true},
 	},
 	{
-		command: "gateway-remote-read-goes-backward.py",
-		bug:     knownbug.Bug{ID: "clients-4", Symptom: `Then another read value`, ByChance: true},
-	},
-	{
 		command: "gateway-scan-lists-an-expired-key.py",
 		bug:     knownbug.Bug{ID: "clients-9", Symptom: `The scan answered .*"found": false`, ByChance: true},
 	},
