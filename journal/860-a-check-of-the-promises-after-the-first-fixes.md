@@ -1,9 +1,9 @@
 # A check of the promises after the first fixes
 
 - Bug: review-860
-- Status: open
+- Status: fixed
 - What happened: an independent review found no lost write in 39 fault scenes, but one client's remote reads go backward after a standby's whole cell is restored.
-- Test: none yet; the scene standby-restored below shows it
+- Test: `TestRemoteReadsWaitForAStandbyThatWentBack` in `client`; [entry 927](927-remote-reads-went-backward-after-a-restore.md) has the fix
 - Found by a random generator: no
 
 An independent review recorded what clients sent and got back while real node processes failed under load, and checked each record against

@@ -1,0 +1,31 @@
+# Remote reads went backward through one gateway
+
+- Bug: clients-4
+- Status: fixed
+- What happened: while a standby was replaced by a slower one, one token read a count of 187 through a node, and another token then read 151 through the same node.
+- Test: `TestRemoteReadsOfClientsThatShareWatermarksDoNotGoBackward` in `client`, and `TestForwardersShareTheirWatermarks` in `internal/server/node`
+- Found by a random generator: no
+
+## How it showed
+
+An independent review read one counter with many tokens through one node of a fleet of real processes, and drained the standby's cell.
+
+## The cause
+
+A node has one Go client for each token, and closes it after an idle minute. Each had its own watermarks.
+
+## The fix
+
+All of a node's forwarders share one `client.Watermarks`, through the new field `Config.Watermarks`. It lasts as long as the node's process, so
+a node that restarts begins again with none. [Entry 925](925-remote-reads-went-backward-for-one-client.md) describes the mechanism.
+
+The review also suspected that writes with different tokens through one gateway may not keep their order, since the forwarders do not share their clocks. That was not examined.
+
+## The tests
+
+The client's test fails without the fix. The node's test checks only that its forwarders are given the shared watermarks. They replace the script that was marked as an
+expected failure, which had to catch one particular second.
+
+## The cost
+
+After a change of standby, every token's remote reads of the span wait until the new one has caught up. A node's remote reads share one lock. That was not measured.
