@@ -34,3 +34,14 @@ In the run with real processes, a and c now refuse the old b from the start, and
 
 A peer syncs one small file before it answers a node that has restarted. A peer whose disk hangs, or whose syncs fail, no longer vouches for one. The same goes for a
 full disk with a copy-on-write file system. `processes.json` is replaced by `processes-0.json` and `processes-1.json`. Speed was not measured.
+
+## Review
+
+A second independent review ran three real nodes. With every disk full, a node that restarted rejoined and served after one of its peers was killed, also after all three had
+restarted on the full disks. The same held with 200 ms added to each sync of both peers. With 500 ms it rejoined too, and a read took 12 s after a peer was killed.
+With 1 s no leader was elected after the restart. The same happened without this rule, and before any of these fixes, so that outage is taken to be the open bug replication-4.
+
+One thing broke: the list could outgrow its files on a full disk. [930](930-the-list-of-processes-outgrew-a-full-disk.md) fixes that. A full disk with a copy-on-write file system was not tried.
+
+The changes to the simulation were checked by reading. Its check for double votes is stricter, because it now covers a replaced machine and is unchanged for all others.
+It saves a process at once and without fail, so only the tests of `transport` and `membership` cover a save that is slow or fails.

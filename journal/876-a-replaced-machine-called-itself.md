@@ -33,3 +33,8 @@ that was started once on an empty folder still gets its disk back.
 ## The cost
 
 An earlier disk that knows of a later one does not start until a peer is up. Ordinary restarts make no new call.
+
+## Review
+
+A second independent review read the fix and found no fault. The changes to the test harness only add faults, and loosen no check. The package's tests pass with the race detector.
+The run with real processes was not repeated.

@@ -29,3 +29,8 @@ The test above. With real processes over TLS, the three nodes went back into the
 ## The cost
 
 Founding a cell takes up to 1.5 s longer. The controller makes up to 16 small calls a second while nodes are silent.
+
+## Review
+
+A second independent review read the fix and found no fault within the stated assumption. No existing check was changed. The test passes with the race detector, and new cells of
+real processes were founded as usual. The run with wiped real nodes was not repeated.

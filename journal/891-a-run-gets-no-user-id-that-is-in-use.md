@@ -39,3 +39,8 @@ The test above, `TestARunWithAPIDNamespaceKillsNothingOutsideIt` and `TestNoRang
 ## The cost
 
 Each launch looks up one user ID, and makes one more system call. That was not measured.
+
+## Review
+
+A second independent review read the fix and found no fault. The one existing test that changed, `TestTasksGetUserIDsThatTheNodesUserNamespaceHas`, only passes a new argument,
+and has the same cases and checks. The new tests passed three runs of three as root, with the race detector. No new attack was run.

@@ -27,3 +27,8 @@ The test above fails without the fix.
 
 A node fetches the same content once for each source, so a URL that is signed anew for each job is fetched anew. The names in `files/` changed. A file with an old
 name is never used, and is deleted when the cache needs the room.
+
+## Review
+
+A second independent review read the fix and found no fault. No existing test changed, and the new one passed three runs of three with the race detector. A cached file is still
+given to a job with the same source and checksum after that source has withdrawn it. No new attack was run.

@@ -27,3 +27,7 @@ The test above runs that test again, and the test that tasks are kept apart, in 
 ## The cost
 
 In such a container, each measurement of a short disk starts one thread for each process of a task. That was not measured.
+
+## Review
+
+A second independent review read the fix and found no fault. No existing test changed, and the new one passed three runs of three as root, with the race detector. No new attack was run.

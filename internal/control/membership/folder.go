@@ -171,33 +171,36 @@ func (f folder) write(name string, content any) error {
 	return f.sync()
 }
 
+// paddingUnit has room for the processes of about 1,000 nodes, since nodes are often added because disks are full.
+const paddingUnit = 64 << 10
+
 // overwrite writes a file in place, which works on a full disk but is not atomic. While there is space, it pads the
 // file with blanks to at least twice the size of its content, so that the content can grow once there is none.
-// The name of a new file is not durable until the folder is synced.
-func (f folder) overwrite(name string, content any) error {
-	const blockSize = 4096
+// It reports whether it added any. The name of a new file is not durable until the folder is synced.
+func (f folder) overwrite(name string, content any) (grew bool, err error) {
 	data, err := encodeEnvelope(content)
 	if err != nil {
-		return err
+		return false, err
 	}
 	file, err := f.fs.OpenReadWrite(f.fs.PathJoin(f.dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return false, err
 	}
 	size := int(info.Size())
-	if wanted := (2*len(data)/blockSize + 1) * blockSize; size < wanted {
+	if wanted := (2*len(data)/paddingUnit + 1) * paddingUnit; size < wanted {
 		added, _ := file.WriteAt(blanks(wanted-size), int64(size)) // The content may fit without them.
 		size += added
+		grew = added > 0
 	}
 	if _, err := file.WriteAt(append(data, blanks(max(size-len(data), 0))...), 0); err != nil {
-		return err
+		return false, err
 	}
-	return file.Sync()
+	return grew, file.Sync()
 }
 
 func blanks(n int) []byte { return bytes.Repeat([]byte(" "), n) }

@@ -125,7 +125,8 @@ func (m *Member) loadProcesses() {
 func (m *Member) saveProcesses() error {
 	t := &m.processes
 	latest := t.all()
-	if err := m.folder.overwrite(processFiles[t.olderFile], latest); err != nil {
+	grew, err := m.folder.overwrite(processFiles[t.olderFile], latest)
+	if err != nil {
 		return err
 	}
 	if !t.nameSynced[t.olderFile] {
@@ -136,6 +137,9 @@ func (m *Member) saveProcesses() error {
 	}
 	t.olderFile = 1 - t.olderFile
 	t.markSaved(latest)
+	if grew { // The other file needs as much space, and there may be none by the next change.
+		return m.saveProcesses()
+	}
 	return nil
 }
 
