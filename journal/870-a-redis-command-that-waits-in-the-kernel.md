@@ -41,3 +41,7 @@ A bulk load of commands that are unsafe to repeat is now refused in part, once i
 The node cannot tell it from a client that has one timeout for its whole pipeline.
 
 Each read from a Redis connection takes one more system call. Speed was not measured.
+
+## Review
+
+An independent review found that this fix also refuses commands that are not late, on a connection that is always busy. That is open; see [931](931-a-busy-redis-connection-has-fresh-counters-refused.md).

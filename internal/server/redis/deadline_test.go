@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
@@ -156,6 +158,31 @@ func TestCommandsBesideFailingCountersGetTheirOwnAnswers(t *testing.T) {
 		replies := c.pipeline(incr, incr, other, incr)
 		if !slices.Equal(replies, []string{failed, failed, want, failed}) {
 			t.Errorf("got %q", replies)
+		}
+	}
+}
+
+// A client that shares one connection among many callers sends a new request for each reply, so its socket never runs empty.
+func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-931", Symptom: `refused as late after only`, ByChance: true}) {
+		return
+	}
+	const timeout, callers, size = 2 * time.Second, 3, 48 << 10
+	r := newRig(t, timeout)
+	c := r.connect(t)
+	r.slowDown(t, 20*time.Millisecond)
+	echo := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", size, strings.Repeat("x", size))
+	var sent []time.Time
+	for began := time.Now(); time.Since(began) < 10*timeout; sent = sent[1:] {
+		for len(sent) < callers {
+			sent = append(sent, time.Now())
+			_, err := io.WriteString(c.Conn, "WATCH "+unique()+"\r\nUNWATCH\r\n"+echo+"INCR "+unique()+"\r\n")
+			must(t, err)
+		}
+		replies, err := c.receiveAll(4)
+		must(t, err)
+		if waited := time.Since(sent[0]); waited < timeout/2 && strings.Contains(replies[3], waitedTooLong) {
+			t.Fatalf("an INCR was refused as late after only %v: %s", waited, replies[3])
 		}
 	}
 }
