@@ -33,3 +33,13 @@ then all that it did before.
 ## The cost
 
 After a directory is replaced, a failover needs `cell vouch` until every cell has reported and the cell's ranges have enacted one more record. The directory's row has one more field.
+
+## Review
+
+A second independent review checked the changed test, and a changed copy of the script that first showed identity-3. Both originals expected a failover with no vouch, which is the
+unsafe step that this fix refuses. Both replacements keep every other check, and also demand the refusal.
+
+- With real processes, the new script still shows identity-3 at `9fe74d7`, where 6 of 6 keys read as missing. With the fixes it passes all seven tries, the failover is refused until the vouch,
+  and all 6 keys are there afterwards.
+- Both tests fail when the refusal is taken out.
+- The vouch now comes before the failover. With two minutes and an election between the two in the directory's model, the empty cell still did not get the name.

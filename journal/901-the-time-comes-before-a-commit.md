@@ -28,3 +28,8 @@ The story above.
 ## The cost
 
 If the first frames of a connection are lost, those ranges wait for the peer's next heartbeat.
+
+## Review
+
+A second independent review saw the story fail without the fix. The fix does not cover the permits of tasks, which are checked before a write enters the log and not when it is
+answered. That is [review-940](940-a-frozen-leader-trusts-its-permits.md).

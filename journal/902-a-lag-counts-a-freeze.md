@@ -32,3 +32,15 @@ The story above, with one clock frozen and with both, and `TestALongFreezeKeepsI
 ## The cost
 
 If most of a cell's wall clocks step forward, its standbys overstate their lags by the step, until they next hear from their homes.
+
+## Review
+
+A second independent review saw both cases of the story fail without the fix, and asked whether ordinary faults are taken for freezes.
+
+- One wall clock that is wrong by 150 ms to a year in either direction is not, even if its node restarts. Nor is a pause of a minute. `TestOneWrongWallClockOrAPauseIsNotTakenForAFreeze`
+  in `internal/replication/celltime` now checks that.
+- One wrong clock does count in one case. Two of three nodes started alone, one of them an hour behind, and took the earlier time. When the third corrected them, both counted an hour as missed.
+  That overstates their lags until they next hear from the home, and `docs/clocks.md` now says so. It was left, because to ignore the correction could hide a real freeze.
+
+By a reading of the code, an overstated lag does not make a table with a lag limit refuse writes while its stream flows. The home keeps the latest confirmation that it has had, and a
+freeze is deducted only from a confirmation that is older than the freeze. No test ran that case with a lag limit.

@@ -25,3 +25,7 @@ The one above.
 ## The cost
 
 None.
+
+## Review
+
+A second independent review saw the test fail without the fix, and read the change. It found no fault.

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/fence"
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/message"
 )
 
@@ -103,5 +105,43 @@ func TestStoryALagCountsAFreezeFromBeforeARestart(t *testing.T) {
 		frozen.kill()
 		frozen.start()
 		sc.mustStateLagSince(cutAt, frozen)
+	})
+}
+
+// A range's leader is frozen with both its clocks, and its only live follower cannot elect another. A task is replaced
+// meanwhile. A write with the old token reaches the leader as it wakes, before any heartbeat does.
+func TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-940", Symptom: `accepted after its successor had begun`, ByChance: true}) {
+		return
+	}
+	tellOfJobs(t, 5, func(sh *shift) {
+		worker := sh.worker()
+		old := worker.tasks()[0]
+		claims, _ := fence.Verify(old.Token, secret)
+		cmd := kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: []byte("progress"), Value: []byte("old")}}}
+		_, cmd.Table = sh.owners.storeOf(cmd.Position())
+		watched := sh.rangeAt(cmd.Table, cmd.Position())
+		leader := sh.leaderOf(watched)
+		writeIsAccepted := func() (accepted bool) {
+			leader.process.desk.submitFenced(claims.Holder, cmd, func(result *kv.Result) { accepted = result.Code == kv.OK })
+			sh.until(5*time.Second, func() bool { return accepted })
+			return accepted
+		}
+		sh.must(writeIsAccepted(), "the task could not write while its lease lasted")
+
+		replicas := sh.replicasOf(watched)
+		if replicas[0] == leader {
+			replicas = replicas[1:]
+		}
+		leader.freezeClocks(true)
+		replicas[0].kill()
+		links := sh.network.isolate(leader)
+		worker.cutPower()
+		sh.owners.expectReruns(sh.service, sh.now, worker)
+
+		sh.network.reconnect(links)
+		leader.resume()
+		sh.must(!writeIsAccepted(), "a write of %v was accepted after its successor had begun", old)
 	})
 }

@@ -60,3 +60,27 @@ func TestAWrongWallClockSkipsOnlyItsOwnLeaseClockAndHidesNoFreeze(t *testing.T) 
 	n.freeze(a, 20*time.Second)
 	n.expectSkipped(a, 80*time.Second, 81*time.Second)
 }
+
+// Lags add the time that a node has missed, and a table with a lag limit refuses writes by them.
+func TestOneWrongWallClockOrAPauseIsNotTakenForAFreeze(t *testing.T) {
+	for _, skew := range []time.Duration{-year, -time.Hour, -time.Second, -150 * ms, 150 * ms, time.Second, time.Hour, year} {
+		n := newNetwork(t, 0, 0, 0)
+		wrong, paused := n.nodes[0], n.nodes[1]
+		n.run(time.Minute)
+		wrong.skew = skew
+		n.run(time.Minute)
+		n.start(wrong)
+		n.run(time.Minute)
+		paused.down = true
+		n.run(time.Minute)
+		paused.down = false
+		n.run(time.Minute)
+		wrong.skew = 0
+		n.run(time.Minute)
+		for _, each := range n.nodes {
+			if missed := each.Missed(); missed > 150*ms {
+				t.Errorf("with one clock wrong by %v, node %d has missed %v", skew, each.id, missed)
+			}
+		}
+	}
+}
