@@ -4,6 +4,9 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // readRemote returns the result of a remote read, and whether a standby answered it within a second.
@@ -111,4 +114,32 @@ func TestAClientThatMissedASplitDoesNotRaiseTheOtherHalfsWatermark(t *testing.T)
 	w.seenAt("default", whole, 0)
 	w.raise("default", 0, 1, 2000)
 	want(t, "watermark after the split", w.seenAt("default", right, half).in(1), 1000)
+}
+
+// Both spans are in one stream before and after the change, so the first read's watermark holds for both.
+func TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-947", Symptom: `at watermark 2000 in west, and then another at 1000 in north`}) {
+		return
+	}
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		keepIn := func(standby string, revision uint64) {
+			left, right := homed(0, half-1, 2, "east", standby), homed(half, end, 2, "east", standby)
+			left.Revision += revision
+			right.Revision += revision
+			for _, name := range []string{"east", "west", "north"} {
+				f.with(name, func(c *fleetCell) { c.spans = []wire.Span{left, right} })
+			}
+		}
+		keepIn("west", 0)
+		f.with("west", func(c *fleetCell) { c.clock = 2000 })
+		f.with("north", func(c *fleetCell) { c.clock = 1000 })
+		table := f.table(Config{}, "east/1")
+		first := answeredBy(t, "west", 2)(table.Get(t.Context(), leftKey, Remote()))
+
+		keepIn("north", 1)
+		if second, ok := readRemote(t, table, rightKey); ok && second.Watermark < first.Watermark {
+			t.Fatalf("one client read a span at watermark %d in %s, and then another at %d in %s, in the same stream",
+				first.Watermark, first.Cell, second.Watermark, second.Cell)
+		}
+	})
 }

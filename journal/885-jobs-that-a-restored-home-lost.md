@@ -31,3 +31,8 @@ The story fails without the fix. With nine real processes, eight running jobs al
 
 The span has no standby until it has been backfilled, and refuses new jobs meanwhile. What the restored home wrote since is dropped, so a task may
 run again. A span's record has one more field.
+
+## Review
+
+An independent review disturbed the restored fleet in the simulation, 0, 2 and 4 s after the restore. It restarted the directory, the home or the standby,
+drained either cell, or failed the home over. The job outlived all 18 cases. No real processes were used.

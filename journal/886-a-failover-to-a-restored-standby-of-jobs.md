@@ -29,3 +29,8 @@ The story has a case for each of the two ways, and both fail without the fix.
 ## The cost
 
 A failover asks such a standby again for 2 s before it refuses, because a report can also be merely stale.
+
+## Review
+
+An independent review confirmed that a change of the directory's leader defeats the fix when the home is gone. That is open as
+[review-945](945-a-new-directory-leader-and-a-restored-standby-of-jobs.md).

@@ -30,3 +30,8 @@ Both cases of the story fail without the comparison.
 ## The cost
 
 The replacement of a standby that has just stopped can wait up to 10 s longer. If the home lost only entries without writes, an empty copy is kept for a salvage.
+
+## Review
+
+An independent review confirmed that a change of the directory's leader defeats the fix when the standby's cell is silent. That is open as
+[review-946](946-a-new-directory-leader-and-a-silent-standby.md).

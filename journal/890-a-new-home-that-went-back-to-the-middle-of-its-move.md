@@ -30,3 +30,8 @@ The story fails without the fix.
 ## The cost
 
 A secondary's ranges are assigned after the wait for the last writes, and no longer during it. That was not measured.
+
+## Review
+
+An independent review disturbed a move in the simulation, within 200 ms of its freeze. It restarted the directory, the home or the standby, asked for a split
+of the frozen range, or cut the home's power and failed it over. Every move ended, and nothing was lost. No real processes were used.

@@ -23,7 +23,7 @@ Watermarks of different epochs or spans are never compared. A read is not held t
 
 Watermarks are not shared among the spans of a stream. While their standby stays, it keeps the prefix across them itself. If two spans get the same new standby,
 or their standby is restored, a client that has read only one of them may see an older state of the other than the first one's watermark implied.
-That was reasoned from the code, and neither tested nor fixed.
+That is open as [review-947](947-remote-reads-across-the-spans-of-a-stream.md).
 
 ## The tests
 
@@ -33,3 +33,7 @@ Both tests were marked as expected failures, and only their marks were removed. 
 ## The cost
 
 A remote read takes one more lock twice, and makes a small allocation when the watermark rises. That was not measured. No format changed.
+
+## Review
+
+An independent review read the fix, and found no way for the reads of one span to go backward. It confirmed the remainder across spans with a test.

@@ -29,3 +29,9 @@ expected failure, which had to catch one particular second. Run once more with t
 ## The cost
 
 After a change of standby, every token's remote reads of the span wait until the new one has caught up. A node's remote reads share one lock. That was not measured.
+
+## Review
+
+An independent review found the new tests less strict than the script. The node's test looked only at the configuration, so it would have passed if a
+forwarder had not been given the watermarks. It now checks the clients of two tokens, and a client that is opened again after an idle close.
+No test sends these reads through a real node's gateway any longer.

@@ -27,3 +27,8 @@ another stream and another epoch are not held back. The two scenes with real pro
 
 Such a client's remote reads of the span are refused at their deadlines until the standby has caught up, or the epoch changes. If the home is out of reach, that lasts
 until it returns or is failed over. Reads at the home are not affected.
+
+## Review
+
+An independent review read the fix and its test, and found no fault within one span. A restored standby can still show an older state of a span that the
+client has not read: see [review-947](947-remote-reads-across-the-spans-of-a-stream.md).

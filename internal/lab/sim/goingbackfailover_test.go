@@ -260,3 +260,44 @@ func TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed(t *testing.T) {
 		l.routes.detained = nil
 	})
 }
+
+func TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-945", Symptom: `the failover lists no stream of jobs`}) {
+		return
+	}
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		goBack := sc.standby.prepareRestore()
+		sc.acceptJob(service)
+		sc.isolate(sc.home)
+		goBack()
+		sc.directory.chief().kill()
+		sc.wait(5 * time.Second)
+
+		req := adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, AcceptUnknown: true, DryRun: true}
+		f, err := ask[adminapi.Failover](sc.directory, directory.MethodFailover, req)
+		sc.must(err == nil, "the failover ended in %v", err)
+		ofJobs := func(s adminapi.StreamStatus) bool { return s.Spans == 0 && s.Standby == sc.standby.name }
+		sc.must(slices.ContainsFunc(f.Streams, ofJobs), "the failover lists no stream of jobs: %+v", f)
+	})
+}
+
+// The standby's cell is silent from before the restore, so only the directory's first leader has had its reports.
+func TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-946", Symptom: `is lost since \S+ went back`}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		goBack := home.prepareRestore()
+		l.placeAndWait("1")
+		standby.each((*machine).cutPower)
+		goBack()
+		restart(l.directory.chief())
+		l.wait(5 * time.Second)
+		req := adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true}
+		_, err := l.operator.awaitFailover(req)
+		l.must(err == nil, "the failover ended in %v", err)
+		l.wait(30 * time.Second)
+	})
+}

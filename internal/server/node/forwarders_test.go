@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,9 +42,26 @@ func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 	})
 }
 
-// Every forwarder is made from this configuration. Package client tests what the sharing does.
+// Package client tests what the sharing does. A client does not export its watermarks, so this test uses reflection.
 func TestForwardersShareTheirWatermarks(t *testing.T) {
-	if newForwarders(client.Config{}).config.Watermarks == nil {
-		t.Fatal("each token's client would keep its own watermarks, so remote reads through one node could go backward")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}})
+		defer g.close()
+		watermarksOf := func(token string) uintptr {
+			c, release, err := g.clientFor(token)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer release()
+			return reflect.ValueOf(c).Elem().FieldByName("router").Elem().FieldByName("watermarks").Pointer()
+		}
+		first := watermarksOf("one")
+		if watermarksOf("another") != first {
+			t.Error("two tokens' clients keep their own watermarks, so remote reads through one node can go backward")
+		}
+		time.Sleep(2 * forwarderIdle)
+		if watermarksOf("one") != first {
+			t.Error("a token's watermarks were forgotten when its idle client was closed")
+		}
+	})
 }
