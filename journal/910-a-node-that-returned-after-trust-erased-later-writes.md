@@ -41,3 +41,13 @@ the tests in `internal/control/controller/trust_test.go`. With real processes, a
 ## The cost
 
 A generation, a replica's report and the controller's reply each have one more field, which is left out in a range that was never trusted. A node that exits takes its other replicas with it, and they are rebuilt.
+
+## Review
+
+A second independent review reran the test with real processes, which passed, and found three gaps. The fix made a restarted replica wait for peers that had answered, which
+[936](936-a-restarted-replica-took-its-peers-for-given-up.md) fixes. A majority that was given up does lose acknowledged writes ([935](935-a-majority-that-was-given-up-serves-again.md)), and
+two histories can have the same count ([937](937-two-trusts-give-the-same-count.md)). Both are open.
+
+The count that a new range inherits had no test. `TestARangeThatSplitsOffInheritsTheTrustCount` fails if the new range lacks either the count or the raised term.
+
+The sample in the log's `TestFormatIsStable` changed only in its version byte and in the checksum over it. The test is as strict as before.

@@ -25,3 +25,7 @@ The test raises the term of a refilled replica, and starts another on the same l
 ## The cost
 
 None.
+
+## Review
+
+A second independent review read the fix and ran its test, and found no fault.

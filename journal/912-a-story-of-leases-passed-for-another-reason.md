@@ -25,3 +25,11 @@ The new demand fails if the nodes are not given that map.
 ## The cost
 
 None.
+
+## Review
+
+A second independent review compared the changed stories with their earlier forms, and ran them. This story keeps its demand for refusals and adds one for a leader, so it is stricter.
+
+`TestStoryRangesServeWithoutTheMetadataRange` and `TestStoryAStreamFlowsBetweenCellsWithoutTheirMetadataRanges` keep every demand and limit, and now restart their nodes both in turn and together.
+They are stricter than after 721. They still ask less than before 721 in one respect: nodes that restart together are handed a confirmed map. Without one they now wait, which is the cost of that fix,
+and `TestStoryARangeThatRestartsWholeWaitsOnlyForTheMetadataRange` checks that wait.

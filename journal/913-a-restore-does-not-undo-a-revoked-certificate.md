@@ -26,3 +26,7 @@ The test checks the advice of a removed node.
 ## The cost
 
 The ranges of that node wait until an operator has done this.
+
+## Review
+
+A second independent review read the change, and found no fault. It did not repeat the restore with TLS.

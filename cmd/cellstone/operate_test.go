@@ -9,6 +9,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // TestACellByHand does what an operator does on real machines.
@@ -141,4 +144,45 @@ func TestANodeThatReturnsAfterTrustErasesNoLaterWrite(t *testing.T) {
 	sh.ok("dev", "restart", "east-1-n1")
 	sh.awaitSettled()
 	sh.text("get", "k").exits(0).says("after")
+}
+
+// Every range moves to n1, n4 and n5. An operator gives those up, and trusts old disks of n2 and n3. Then the three return
+// while the trusted nodes are down.
+func TestAMajorityThatReturnsAfterTrustAcknowledgesNoWriteThatIsLost(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-935", Symptom: `an acknowledged write is lost`, ByChance: true}) {
+		return
+	}
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	sh.ok("put", "k", "before")
+	sh.awaitSettled()
+	sh.ok("dev", "save-disk", "east-1-n2", "east-1-n3")
+	sh.ok("dev", "add", "--nodes=1", "--domain=rack-2")
+	sh.ok("dev", "add", "--nodes=1", "--domain=rack-3")
+	sh.ok("node", "drain", "east-1-n2")
+	sh.ok("node", "drain", "east-1-n3")
+	token := "--token=" + sh.ok("endpoints").object()["token"].(string)
+	trusted, returned := "--addr="+sh.addrOf("east-1-n2"), "--addr="+sh.addrOf("east-1-n4")
+	sh.ok("dev", "kill", "east-1")
+	sh.ok("dev", "restore-disk", "east-1-n2", "east-1-n3")
+	sh.ok("dev", "restart", "east-1-n2", "east-1-n3")
+	sh.eventually("the trusted nodes take a write", func() bool {
+		sh.run("node", "trust", "east-1-n2", "--accept-loss")
+		sh.run("node", "trust", "east-1-n3", "--accept-loss")
+		return sh.run("put", "k", "after", "--timeout=2s").exit == 0
+	})
+
+	sh.ok("dev", "kill", "east-1-n2", "east-1-n3")
+	sh.run("dev", "restart", "east-1-n1", "east-1-n4", "east-1-n5")
+	acknowledged := false
+	for deadline := time.Now().Add(10 * time.Second); !acknowledged && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		acknowledged = sh.run("put", "later", "v", returned, token, "--timeout=2s").exit == 0
+	}
+	sh.run("dev", "kill", "east-1-n1", "east-1-n4", "east-1-n5")
+	sh.ok("dev", "wipe", "east-1-n1")
+	sh.ok("dev", "restart", "east-1-n1", "east-1-n2", "east-1-n3")
+	sh.text("get", "k", trusted, token, "--timeout=1m").exits(0).says("after")
+	if got := sh.run("get", "later", trusted, token, "--timeout=10s"); acknowledged && got.exit == 1 {
+		t.Errorf("an acknowledged write is lost: %v", got)
+	}
 }

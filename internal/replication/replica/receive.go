@@ -185,7 +185,8 @@ func (r *Replica) withoutGivenUp(t rejoin.Testimony) rejoin.Testimony {
 	if r.givenUp(t.Mapped) {
 		t.Mapped = nil
 	}
-	if r.givenUp(t.Range) {
+	// A peer whose log has the trust too is in the same history. It has only applied more of what came before the trust.
+	if r.givenUp(t.Range) && cell.TrustCountOf(t.Last.Term) < cell.TrustCountOf(r.log.Last().Term) {
 		return rejoin.Testimony{Nonce: t.Nonce, Mapped: t.Mapped, Unconfirmed: t.Unconfirmed}
 	}
 	return t

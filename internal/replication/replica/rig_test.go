@@ -40,6 +40,7 @@ type rig struct {
 	dropped        bool
 	nonce          uint64 // Of the last question.
 	mapped         *cell.Range
+	splitOff       *store.State
 	audits         int
 	acknowledged   uint64
 	entriesSent    int
@@ -138,3 +139,5 @@ func (r *rig) Mapped(cell.Range) (*cell.Range, bool) { return r.mapped, false }
 func (r *rig) Dropped(*replica.Replica, cell.Range) { r.dropped = true }
 
 func (r *rig) Diverged(cell.RangeID) { r.diverged = true }
+
+func (r *rig) Split(right store.State, _, _ bool) { r.splitOff = &right }

@@ -6,7 +6,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
@@ -148,5 +150,79 @@ func TestARefilledReplicaKeepsItsMarkThroughANewTerm(t *testing.T) {
 	refilled.Notice(2, &message.Notice{Question: &rejoin.Question{Fence: 7}})
 	if restarted := replica.New(r.env, state, nil); !restarted.Refilled() {
 		t.Error("the mark is gone from the log")
+	}
+}
+
+// A split in writes that were given up may have made a range with the same ID, which the new one must outrank.
+func TestARangeThatSplitsOffInheritsTheTrustCount(t *testing.T) {
+	r := newRig(t)
+	parent := r.start(2, 1, 2, 3)
+	const entrySplit = 2
+	split := codec.AppendUint(codec.AppendWord([]byte{entrySplit}, keyspace.Position(1000)), cell.RangeID(3))
+	leader, _ := parent.Range().ReplicaOn(2)
+	term, first, second := new(uint64(cell.TermsPerTrust+2)), new(uint64(1)), new(uint64(2))
+	parent.Step(&pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(leader.ID)), To: new(uint64(parent.ID())),
+		Term: term, Index: first, LogTerm: first, Commit: second,
+		Entries: []*pb.Entry{{Term: term, Index: second, Data: split}},
+	})
+	r.settle()
+	if r.splitOff == nil {
+		t.Fatal("the range has not split")
+	}
+	if left, right := parent.Range().Trusts, r.splitOff.Range.Trusts; left != 1 || right != 1 {
+		t.Errorf("the halves have the counts %d and %d", left, right)
+	}
+	child := replica.New(r.env, *r.splitOff, new(rejoin.Inquiry))
+	if child.Learn(without(child.Range())); r.dropped {
+		t.Error("a move of a range that was given up has dropped the new range's replica")
+	}
+}
+
+// A change of members from before a trust was committed after it. The replica had both in its log, and restarted before it
+// applied the change. Its peers' generation is then later than its own and has a lower count, yet their logs are its own.
+func TestARestartedReplicaBelievesPeersThatAppliedAChangeFromBeforeTheTrust(t *testing.T) {
+	r := newRig(t)
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	follower := r.start(2, 1, 2, 3)
+	appendFrom(follower, 2, 1, 1, 1, 1)
+	appendFrom(follower, cell.TermsPerTrust+2, 2, 2, 1, 1)
+	r.settle()
+	restarted := replica.New(r.env, state, nil)
+	r.replicas = []*replica.Replica{restarted}
+	r.settle()
+
+	later := state.Range
+	later.Generation++
+	answer := rejoin.Testimony{Nonce: r.nonce, Range: &later, Term: cell.TermsPerTrust + 2, Sound: true}
+	answer.Last.Term, answer.Last.Index = answer.Term, 9
+	restarted.Notice(2, &message.Notice{Testimony: &answer})
+	restarted.Notice(3, &message.Notice{Testimony: &answer})
+	r.settle()
+	if survey := restarted.Survey(); len(survey.WaitsFor) > 0 || restarted.Sound() {
+		t.Errorf("it waits for the nodes %v, and sound is %v although it lacks their entries", survey.WaitsFor, restarted.Sound())
+	}
+}
+
+// An operator trusted node 2, and the range then moved off this node. Later the operator gave node 2 up as well, and trusted
+// a copy of this node's disk from before the first trust. Both histories have been through one trust.
+func TestAMoveThatASecondTrustGaveUpDropsNoReplica(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-937", Symptom: `the replica with the later writes is dropped`}) {
+		return
+	}
+	r := newRig(t)
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	restored := replica.New(r.env, state, nil)
+	r.replicas = append(r.replicas, restored)
+	restored.Trust()
+	r.settle()
+	_, term := restored.Leader()
+	appendFrom(restored, term+1, 1, 1, 2, 3)
+	r.settle()
+
+	givenUp := without(state.Range)
+	givenUp.Trusts = 1
+	if restored.Notice(2, &message.Notice{Dropped: &givenUp}); r.dropped {
+		t.Error("the replica with the later writes is dropped")
 	}
 }

@@ -1,0 +1,28 @@
+# A restarted replica took its peers for nodes that were given up
+
+- Bug: review-936
+- Status: fixed
+- What happened: A replica that restarted just after `node trust` took sound peers for empty disks, and kept waiting for them.
+- Test: `TestARestartedReplicaBelievesPeersThatAppliedAChangeFromBeforeTheTrust` in `internal/replication/replica`
+- Found by a random generator: no
+
+## How it showed
+
+An independent review of [910](910-a-node-that-returned-after-trust-erased-later-writes.md) found it by reading, and the test confirmed it.
+
+## The cause
+
+A change of members from before a trust can be committed after it. A replica may have that change and a later entry in its log, and restart before it applies either. Its peers then have a later generation
+with a lower count than its log, which was taken for proof of another history.
+
+## The fix
+
+A peer's answer is ignored only if the last entry of its log has a lower count too.
+
+## The tests
+
+Without the fix, the replica still waits for both peers after they have answered.
+
+## The cost
+
+By reading, nodes that were given up are believed if they elect a leader among themselves in a term from after the trust. That takes a majority, as in [935](935-a-majority-that-was-given-up-serves-again.md).
