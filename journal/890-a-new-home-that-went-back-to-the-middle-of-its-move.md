@@ -35,3 +35,7 @@ A secondary's ranges are assigned after the wait for the last writes, and no lon
 
 An independent review disturbed a move in the simulation, within 200 ms of its freeze. It restarted the directory, the home or the standby, asked for a split
 of the frozen range, or cut the home's power and failed it over. Every move ended, and nothing was lost. No real processes were used.
+
+Of 60 new seeds of `TestGoingBackSeeds`, 59 passed. Seed 94538 fails with "r4 differs at index 63". The observer compares the trusted range with a state from before
+the trust, which it recorded at a learner. In the trace, that learner reports its replica as missing, is offered a snapshot, and follows the new history.
+So this looks like a fault of the observer and not of the product, but that was not proven, and the seed still fails.
