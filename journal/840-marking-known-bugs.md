@@ -31,5 +31,5 @@ marked `ByChance`. Such a test cannot fail the suite, so its mark does not come 
 
 ## The cost
 
-The scripts that CI runs took about 25 minutes in all, four at a time on four busy cores. Side by side on 32 cores that should be two to three minutes
-(derived). Twenty more scripts, and the slowest Go tests, run only in `scripts/soak`.
+The scripts that `scripts/test` runs took about 25 minutes in all, four at a time on four busy cores.
+Twenty more scripts, and the slowest Go tests, run only in `scripts/soak`.

@@ -20,7 +20,7 @@ three at a time on 8 cores. An odd seed has TLS. The 39 records hold 5.4 million
 No record at ec7584b has a lost write, a stale read at a home, two homes, a false salvage list or backup, or two instances of a task.
 
 **The machine was short of cores, so this run is weak evidence about deadlines and stalls.** A scene is *unsure* if only checks that rest on time failed,
-and only while the recorder itself was waiting for a core or a disk. Its other checks held. The procedure plays such a scene again alone. There was no time for that: the first
+and only while the recorder itself was waiting for a core or a disk. Its other checks held. The procedure plays such a scene again alone. That was not done: the first
 replay was stopped as it began, and none gave a verdict. The self-test of the checks was not run either. The fixes do not seem to be the cause of the shortage: side by side
 under one light load, the nodes used 33.3 s of processor time at 9fe74d7 and 33.4 s at ec7584b. That was measured once.
 

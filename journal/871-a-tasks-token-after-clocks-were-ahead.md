@@ -33,3 +33,8 @@ leaves the time out. The scheduler's model node now asks for permits with the cl
 ## The cost
 
 A task's row, its order and its token have one more field, which is absent unless the epoch is ahead.
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found no way to use a false time. Reads need a permit as writes do, and a node keeps permits by the whole claim, including the time. So a forged claim can neither
+borrow the permit of the true one nor cancel it. A lease's epoch and its time are set together, in one place, and are stored in one row.

@@ -28,3 +28,10 @@ The story fails without the fix. It puts back the record, and not whole disks.
 ## The cost
 
 A serial takes a few more bytes.
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found no new fault. Every reader of a serial only compares it with another, so the larger steps do no harm.
+
+The assumption about the cell time is wider than it reads. A serial that was given out while most clocks were ahead keeps all later ones ahead, so the fix does nothing until the true time has passed it.
+Nor does it help if most clocks are far behind when the map is learned again.

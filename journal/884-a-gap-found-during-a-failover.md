@@ -29,3 +29,10 @@ The story fails without the fix.
 ## The cost
 
 None in a failover without a gap.
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found no way past the second look for a gap that the standby has reported. A new leader of the directory surveys the standbys again,
+and a damaged standby's loss is made unknown after the stored bound has been applied, so that bound cannot hide it.
+
+The second look uses reports, and asks for none. A gap is still missed if the standby's cell falls silent during the wait, or if the range has no leader until the wait is over.

@@ -29,3 +29,12 @@ The story fails without the fix. `TestStoryASalvageListsTheDeletesThatAHomeHasLo
 ## The cost
 
 Such a salvage reads the span at its home too, and needs the home to answer, or `--allow-uncertain`. The protocol has two more requests.
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found the paging sound, also across a split or a move of the home, where a key can at worst be listed twice.
+
+**It suspects that a salvage can list a delete that never happened.** That has not been shown by a test. `findKeys` takes every key that the retired copy lacks for a deleted one, which is true only of a complete copy.
+But `receiver.ahead` also reports a copy that is still being backfilled, or that has a gap, and `keepIfAhead` keeps either without recording that it was incomplete. The simplest case is a span with no standby, whose
+home goes back to a moment in the backfill of a new one. Old keys that the backfill had not reached would be listed as deleted. The list says `uncertain`, but an operator who applied it would delete good data.
+A retired copy could record that it was incomplete, and then list no deletes.

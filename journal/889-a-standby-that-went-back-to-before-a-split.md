@@ -17,7 +17,7 @@ that it had gone back.
 
 ## The fix
 
-Ranges never merge. So a range that has reached across a known start for 5 s counts as a gap, and the standby is backfilled.
+Ranges never merge. So a range that reaches across a known start counts as a gap once a delivery has failed for 5 s, and the standby is backfilled.
 
 ## The tests
 
@@ -26,3 +26,8 @@ The story fails without the fix.
 ## The cost
 
 The standby counts as damaged until then, though it may have lost nothing.
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found that the stall ends, but it can last a minute longer than stated. In `receiver.send`, the check shares its timer with the warning about a stalled stream.
+If the range has no leader 5 s into the delivery, as while it waits for `node trust`, the warning is logged and puts the next check off by a minute. A timer of its own would mend that. No test has shown it yet.

@@ -26,3 +26,10 @@ The test above fails without the fix. `TestALoadSaysWhichOfItsRowsWereStoredToge
 ## The cost
 
 A load's report has one more field, which is absent on a first try.
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found no fault. Each load takes a new version, and a row that is passed over as expired cannot be a run's sample unless the whole run has expired.
+
+Rows of one version were one entry at the home that first stored them. A copy that was backfilled, and has since become the home, may have got them in several pages. It would have to go back to the middle of
+that backfill to lose only some of them, which is to before its epoch.

@@ -23,7 +23,7 @@ The review also suspected that writes with different tokens through one gateway 
 
 ## The tests
 
-The client's test fails without the fix. The node's test checks only that its forwarders are given the shared watermarks. They replace the script that was marked as an
+The client's test fails without the fix. The node's test checks that its forwarders' clients have the shared watermarks. They replace the script that was marked as an
 expected failure, which had to catch one particular second. Run once more with the fix, that script read 76 at the old standby and then 79 at the new one.
 
 ## The cost
@@ -35,3 +35,9 @@ After a change of standby, every token's remote reads of the span wait until the
 An independent review found the new tests less strict than the script. The node's test looked only at the configuration, so it would have passed if a
 forwarder had not been given the watermarks. It now checks the clients of two tokens, and a client that is opened again after an idle close.
 No test sends these reads through a real node's gateway any longer.
+
+A second independent review checked that rewrite of `TestForwardersShareTheirWatermarks`, by reading only. It is stricter than the test that it replaced.
+If `newForwarders` made no shared watermarks, each client would make its own, so the new test fails wherever the old one did. It also fails if a client is opened without them, or if an
+idle close drops them. It would pass if all the pointers were nil, which the client's defaults rule out, and a renamed field makes it panic and not pass.
+
+The two Go tests together are still narrower than the script, which sent JSON through a real node. The node makes its clients in one place, for every protocol, so reading shows no path that they miss.

@@ -29,3 +29,9 @@ The test above has one case for each cause, and both fail without the fix. `Test
 ## The cost
 
 The files take 128 KiB, and each save writes 64 KiB instead of 4. A start syncs up to two more times when it creates the files. Speed was not measured.
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found no way to lose the list: the second file is written only after the first has been synced, and the repeated save stops once neither file grows.
+
+If the disk fills between the two writes, one file stays small. A list that outgrows it then fails every save, since a failed save does not move on to the other file. That is within the limit stated above, unless the disk filled as the files were first created.

@@ -26,3 +26,9 @@ Without the fix, the replica still waits for both peers after they have answered
 ## The cost
 
 By reading, nodes that were given up are believed if they elect a leader among themselves in a term from after the trust. That takes a majority, as in [935](935-a-majority-that-was-given-up-serves-again.md).
+
+## Review
+
+An independent review checked this fix by reading only, and ran nothing. It found no new way to lose a write. A node that was given up can get an entry of the trust's term only from the trusted history, or from an election among its own kind, which is the cost stated above.
+
+A sound peer that has applied the change, and has yet to receive any entry from after the trust, still counts as an empty disk. That only makes the replica wait.
