@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -25,6 +26,18 @@ const quickGoingBackSeeds = 16
 func TestGoingBackSeeds(t *testing.T) {
 	leaveToFullRun(t)
 	sweep(t, runGoingBack, seedsToRun(quickGoingBackSeeds), 0, nil)
+}
+
+// In this seed, a learner outlives the history that an operator gives up.
+func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-948", Symptom: `r\d+ differs at index`, ByChance: true}) {
+		return
+	}
+	outcome := runGoingBack(94538, openTrace(t))
+	if outcome.Failure != nil {
+		t.Fatal(outcome.Failure)
+	}
 }
 
 func runGoingBack(seed uint64, trace io.Writer) Outcome {

@@ -193,6 +193,39 @@ func TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch(t *testin
 	})
 }
 
+// A copy that is still being backfilled lacks keys that nobody has deleted.
+func TestStoryASalvageListsNoDeleteForKeysThatABackfillHadNotReached(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		l.placeEverywhere("order-")
+		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+		standby.each((*machine).cutPower)
+		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		l.must(err == nil, "the failover ended in %v", err)
+		began := l.until(fleetPatience, func() bool {
+			s := l.spanOf([]byte(watchedOrder))
+			return s.Standby == nil && s.Incoming != nil
+		})
+		l.must(began, "no backfill began")
+		l.wait(3 * time.Second)
+
+		goBack := home.prepareRestore()
+		l.place(watchedOrder+"2", false)
+		l.wait(2 * time.Second)
+		goBack()
+		l.wait(10 * time.Second)
+		l.routes.detained = nil
+		kept := slices.ContainsFunc(l.spanOf([]byte(watchedOrder)).Remnants, func(r fleet.Remnant) bool { return r.Ahead })
+		l.must(kept, "the unfinished copy was not kept")
+		l.heal()
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+		l.wait(5 * time.Second)
+		l.settle()
+		l.must(!l.salvageable()[watchedOrder+"1"], "the salvage lists a delete that nobody made")
+	})
+}
+
 // deleteAndWait returns a while after the standby has deleted a key.
 func (l *orderLog) deleteAndWait(key string) {
 	code := kv.NoQuorum
