@@ -38,3 +38,5 @@ An independent review checked this fix by reading only, and ran nothing. It foun
 But `receiver.ahead` also reports a copy that is still being backfilled, or that has a gap, and `keepIfAhead` keeps either without recording that it was incomplete. The simplest case is a span with no standby, whose
 home goes back to a moment in the backfill of a new one. Old keys that the backfill had not reached would be listed as deleted. The list says `uncertain`, but an operator who applied it would delete good data.
 A retired copy could record that it was incomplete, and then list no deletes.
+
+Tests have since shown that the suspicion is right for a copy with a gap, and wrong for a backfill. See [949](949-a-salvage-lists-a-delete-that-nobody-made.md).

@@ -223,6 +223,8 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [945](945-a-new-directory-leader-and-a-restored-standby-of-jobs.md) | review-945 | open | a failover to a restored standby did not say that accepted jobs may be missing, because the directory had a new leader. | `TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs` in `internal/lab/sim` | no |
 | [946](946-a-new-directory-leader-and-a-silent-standby.md) | review-946 | open | a write that had waited for the standby was at no home and in no salvage, after its home was restored and the silent standby was failed over. | `TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome` in `internal/lab/sim` | no |
 | [947](947-remote-reads-across-the-spans-of-a-stream.md) | review-947 | open | one Go client read a span at watermark 2000, and then another span of the same stream at 1000, after their standby was replaced. | `TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced` in `client` | no |
+| [948](948-a-learner-that-outlives-a-trust.md) | review-948 | open | In one of 60 new seeds, two replicas of a range had different contents at the same log index after `node trust`. | `TestReplicasAgreeAfterATrustThatALearnerOutlives` in `internal/lab/sim` | yes, by `TestGoingBackSeeds`, with seed 94538 |
+| [949](949-a-salvage-lists-a-delete-that-nobody-made.md) | review-949 | open | After a home and a range of its standby had both gone back, a salvage listed as deleted a key that the standby had merely lost. | `TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost` in `internal/lab/sim` | no |
 
 These entries are about the tests and the costs.
 

@@ -195,13 +195,13 @@ func TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch(t *testin
 
 // A copy that is still being backfilled lacks keys that nobody has deleted.
 func TestStoryASalvageListsNoDeleteForKeysThatABackfillHadNotReached(t *testing.T) {
-	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, oldHome, home *site) {
 		l.victim = home
 		l.placeAndWait("1")
 		l.placeEverywhere("order-")
 		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
-		standby.each((*machine).cutPower)
-		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		oldHome.each((*machine).cutPower)
+		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: oldHome.name, MaxLoss: anyLoss, AcceptUnknown: true})
 		l.must(err == nil, "the failover ended in %v", err)
 		began := l.until(fleetPatience, func() bool {
 			s := l.spanOf([]byte(watchedOrder))
@@ -219,9 +219,33 @@ func TestStoryASalvageListsNoDeleteForKeysThatABackfillHadNotReached(t *testing.
 		kept := slices.ContainsFunc(l.spanOf([]byte(watchedOrder)).Remnants, func(r fleet.Remnant) bool { return r.Ahead })
 		l.must(kept, "the unfinished copy was not kept")
 		l.heal()
-		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: oldHome.name})
 		l.wait(5 * time.Second)
 		l.settle()
+		l.must(!l.salvageable()[watchedOrder+"1"], "the salvage lists a delete that nobody made")
+	})
+}
+
+// A copy with a gap lacks keys that nobody has deleted.
+func TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-949", Symptom: `lists a delete that nobody made`, ByChance: true}) {
+		return
+	}
+	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		trustStandby := standby.prepareTrust(l.rangeOf(l.spanOf([]byte(watchedOrder)).Standby.Copy))
+		l.placeAndWait("1")
+		l.wait(6 * time.Second)
+		restoreHome := home.prepareRestore()
+		l.placeAndWait("2")
+		l.placed = l.placed[:1] // Both cells lose the second order.
+		trustStandby()
+		restoreHome()
+		l.wait(10 * time.Second)
+		l.heal()
+		l.settle()
+		kept := slices.ContainsFunc(l.spanOf([]byte(watchedOrder)).Remnants, func(r fleet.Remnant) bool { return r.Ahead })
+		l.must(kept, "the standby was not kept")
 		l.must(!l.salvageable()[watchedOrder+"1"], "the salvage lists a delete that nobody made")
 	})
 }
