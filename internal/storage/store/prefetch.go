@@ -34,6 +34,7 @@ type fetchedRow struct {
 	found bool
 }
 
+// maxFetched bounds the rows that wait in fetched, and separately the values that fetches under way have read.
 const maxFetched = 16 << 20
 
 // Misses returns the keys for which Row would now have to read the tree.
@@ -54,12 +55,24 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 
 // Fetch reads rows ahead of need, on any goroutine, so that the one which runs
 // commands need not wait for the disk. It changes no answer.
+//
+// It stops once all the fetches under way hold maxFetched, because no limit on requests has applied yet. The other rows
+// are read when they are needed, if their requests are admitted.
 func (s *Store) Fetch(misses []Miss) (err error) {
 	own, commits := s.borrowSeeker()
 	s.yield(PrefetchBegun)
 	rows := make([]fetchedRow, len(misses))
+	var held int64
+	defer func() { s.fetching.Add(-held) }()
 	for i := 0; i < len(misses) && err == nil; i++ {
+		if s.fetching.Load() >= maxFetched {
+			misses = misses[:i]
+			break
+		}
 		rows[i].Row, rows[i].found, err = own.row(s.db, misses[i].key)
+		size := int64(len(rows[i].Value))
+		held += size
+		s.fetching.Add(size)
 	}
 	s.yield(PrefetchRead)
 	if err != nil {

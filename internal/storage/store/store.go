@@ -101,6 +101,8 @@ type Store struct {
 	retiredSeekers []*seeker // They may be out of date, so they are never used again.
 	fetched        fetched
 	commits        uint64
+
+	fetching atomic.Int64 // The bytes of the values that all calls of Fetch under way have read.
 }
 
 // State is how far a replica has applied its log, and what it found there.

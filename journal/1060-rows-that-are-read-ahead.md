@@ -1,0 +1,28 @@
+# Rows that are read ahead had no limit while they were being read
+
+- Bug: load-3
+- Status: fixed
+- What happened: A reader's 50 KB of legal transactions took a node to three times its `--memory`.
+- Test: `TestRowsThatAreReadAheadStayWithinTheirLimit` in `internal/storage/store`
+- Found by a random generator: no
+
+## How it showed
+
+An independent review sent 32 transactions, each of which checked 128 keys with values of 1 MiB. The node passed 3,000 MiB.
+
+## The cause
+
+`Store.Fetch` read every row that it was given, and applied its limit only when it kept them. It runs before any limit on requests.
+
+## The fix
+
+All the fetches under way share one count of the bytes that they have read, and each stops when that reaches 16 MiB.
+A value's size is not known before it is read, so each reader can pass the limit by one value.
+
+## The tests
+
+The test above was marked as expected to fail, and now passes.
+
+## The cost
+
+Rows beyond the limit are read by the event loop, which then waits for the disk. Speed was not measured.
