@@ -19,7 +19,7 @@ An independent review wiped one node of three, read "can lose 1 more node", and 
 A node that reports neither a range nor the parent that it splits from is no spare for it, and the cell is not settled meanwhile. If the range has a leader, or is new,
 such a node still counts toward the bare majority. Its report may only be late, and a figure below zero would raise a false alarm.
 
-A replica that has fallen behind on a *full* disk is still counted. That is suspects-8, which stays among the known issues.
+A replica that has fallen behind on a *full* disk was still counted. That is suspects-8; see [1101](1101-status-counted-a-replica-on-a-full-disk.md).
 
 ## The tests
 

@@ -144,6 +144,31 @@ func (s *inspection) roomy(node cell.NodeID) bool {
 	return r == nil || !r.Survey.DiskFull
 }
 
+// stranded reports whether a node's replica is behind, and its disk too full for the snapshot that it may need.
+func (s *inspection) stranded(node cell.NodeID, r *placement.Range) bool {
+	return !s.roomy(node) && s.ranges.byID[r.ID].behind(node)
+}
+
+// stalledFor returns the stranded voters of a range whose leader cannot commit, or nil.
+func (s *inspection) stalledFor(r *placement.Range) (voters []cell.NodeID) {
+	if r.Leader == 0 || !s.ranges.byID[r.ID].stalled {
+		return nil
+	}
+	for _, id := range nodesOf(r.Voters()) {
+		if s.live(id) && s.stranded(id, r) {
+			voters = append(voters, id)
+		}
+	}
+	return voters
+}
+
+// refusesWrites reports whether a range has no majority with disk space. A node that has space is of no use if it is
+// down or cut off from the leader, which only the leader knows.
+func (s *inspection) refusesWrites(r *placement.Range) bool {
+	someFull := slices.ContainsFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.roomy(id) })
+	return r.ID != cell.GroupRange && !r.HasQuorum(s.roomy) || someFull && s.ranges.byID[r.ID].refusesWrites
+}
+
 func (s *inspection) checkService(r *placement.Range) {
 	absent := s.names(s.absent(r.Range))
 	switch {
@@ -176,7 +201,12 @@ func (s *inspection) checkService(r *placement.Range) {
 		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
 	case !s.live(r.Leader):
 		s.problems.add(codeUnreachable, r.ID, []string{s.name(r.Leader)}, "range %d cannot be moved or repaired until its leader, %s, reaches the steward", r.ID, s.name(r.Leader))
-	case r.ID != cell.GroupRange && !r.HasQuorum(s.roomy):
+	case s.stalledFor(r) != nil:
+		stranded := s.names(s.stalledFor(r))
+		s.problems.add(codeNoQuorum, r.ID, append(stranded, absent...),
+			"range %d needs %s for its majority, and that replica is behind on a full disk; free some space there",
+			r.ID, strings.Join(stranded, " or "))
+	case s.refusesWrites(r):
 		full := s.names(slices.DeleteFunc(nodesOf(r.Voters()), s.roomy))
 		s.problems.add(adminapi.CodeWritesRefused, r.ID, full, "range %d refuses writes, because the disks of %s are nearly full", r.ID, strings.Join(full, ", "))
 	}

@@ -108,13 +108,17 @@ func (s *inspection) votesIn(r *placement.Range) func(cell.NodeID) bool {
 // margin is how many voters a range can lose and keep its majority. It is negative if the range has none.
 // A node that is cut off from the controller can make up a majority, but is never counted as a spare.
 // The same goes for a node that has reported no replica of a range that has a leader or is new, because
-// that report may only be late.
+// that report may only be late, and for a stranded replica until the range has stalled for it.
 func (s *inspection) margin(r *placement.Range) int {
 	holds := func(id cell.NodeID) bool { return !s.lost(id, r.Range) }
 	mayBeLate := r.Leader != 0 || !s.ranges.byID[r.ID].started
 	votes := s.votesIn(r)
-	spare := s.marginAmong(r, func(id cell.NodeID) bool { return s.live(id) && holds(id) })
+	spare := s.marginAmong(r, func(id cell.NodeID) bool { return s.live(id) && holds(id) && !s.stranded(id, r) })
 	bare := s.marginAmong(r, func(id cell.NodeID) bool { return votes(id) && (mayBeLate || holds(id)) })
+	if s.stalledFor(r) != nil {
+		bare = min(bare, -1)
+		spare = min(spare, -1)
+	}
 	return max(spare, min(0, bare))
 }
 

@@ -33,6 +33,9 @@ type watch struct {
 	lags     []lag
 	meter    meter
 	glance   meter // Over a short window, for people to watch. Nothing is decided from it.
+
+	refusesWrites bool
+	stalled       bool
 }
 
 // A lag is a time during which every survey showed a replica behind.
@@ -128,6 +131,8 @@ func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey, l
 
 func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.Policy) {
 	w.bytes, w.lopsided = s.Bytes, s.Lopsided
+	w.refusesWrites = s.RefusesWrites
+	w.stalled = s.Stalled
 	w.meter.read(now, s, policy.SteadyAfter)
 	w.glance.read(now, s, capacity.Window)
 	for i := range w.lags {
@@ -140,10 +145,15 @@ func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.P
 		return l.ended && (!l.lasted(policy) || now.Sub(l.to) >= policy.SteadyAfter/2)
 	})
 	for _, id := range s.Behind {
-		if !slices.ContainsFunc(w.lags, func(l lag) bool { return l.node == id && !l.ended }) {
+		if !w.behind(id) {
 			w.lags = append(w.lags, lag{node: id, from: now, to: now})
 		}
 	}
+}
+
+// behind reports whether the leader's last survey showed a node's replica behind.
+func (w *watch) behind(node cell.NodeID) bool {
+	return slices.ContainsFunc(w.lags, func(l lag) bool { return l.node == node && !l.ended })
 }
 
 // lasted tells a real lag from the moments for which any follower is behind under load.

@@ -48,3 +48,27 @@ func TestStoryARangeWhoseDisksAreExhaustedStillAnswers(t *testing.T) {
 		st.write()
 	})
 }
+
+// The exhausted follower lives on its reserve, so the leader must not go on taking writes that only that follower stores.
+func TestStoryARangeThatNeedsAnExhaustedDiskRefusesWritesUntilItsOtherFollowerIsBack(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		a, hung, full := st.cast()
+		full.setSpace(multiraft.Exhausted)
+		st.wait(time.Second)
+		st.write()
+		hung.sickness = sickness{share: 1, delay: 30 * time.Second}
+		st.ask(a, count(st.family))
+		st.wait(3 * time.Second)
+
+		for range 3 {
+			write := st.ask(a, count(st.family))
+			read := st.ask(a, scan(st.family))
+			st.answered(write, read)
+			st.must(write.Code == kv.DiskFull && read.ok(), "a write got %v, and a read %v", write.Code, read.Code)
+			st.wait(time.Second)
+		}
+		hung.sickness = sickness{}
+		st.wait(30 * time.Second)
+		st.write()
+	})
+}

@@ -75,10 +75,6 @@ func TestStoryAnExhaustedDiskStillCommitsWhenItsOtherPeerCannot(t *testing.T) {
 		"cut link":  func(st *stage, leader, other *machine) { st.network.part([]*machine{leader}, []*machine{other}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Bug{ID: "replication-7", Symptom: `no node served .* for 40s`, ByChance: true}
-			if name != "dead" && knownbug.Expect(t, bug) {
-				return
-			}
 			tell(t, threeNodes(), func(st *stage) {
 				a, b, c := st.cast()
 				c.setSpace(multiraft.Exhausted)

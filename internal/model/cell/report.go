@@ -88,6 +88,13 @@ type ReplicaSurvey struct {
 	Commands   uint64            `json:"commands,omitempty"`    // Run since it began to lead.
 	LoadMiddle keyspace.Position `json:"load_middle,omitempty"` // Halves its recent load; zero if no position does.
 	Behind     []NodeID          `json:"behind,omitempty"`      // Replicas that have not caught up.
+
+	// RefusesWrites says that the leader has no majority with disk space.
+	RefusesWrites bool `json:"refuses_writes,omitempty"`
+
+	// Stalled says that a voter's disk is nearly full, and that an entry has been uncommitted for seconds. No request is
+	// answered meanwhile.
+	Stalled bool `json:"stalled,omitempty"`
 }
 
 // An Order asks a range's leader for one change. Orders are not stored: the

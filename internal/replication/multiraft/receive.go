@@ -8,6 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
+	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/replication/snapshot"
 )
 
@@ -70,7 +71,7 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 	tombstone, buried := h.roster.tombstones[id]
 	switch {
 	case s != nil && s.ID() == to:
-		if h.fitness.space == Exhausted && len(m.Entries) > 0 && !h.needsEntries(s.Range(), m) {
+		if h.fitness.space == Exhausted && len(m.Entries) > 0 && id != cell.GroupRange && !replica.Needed(m) {
 			return // Falling behind is better than using up the reserve.
 		}
 		if len(m.Entries) > 0 && id != cell.GroupRange && !h.takesEntries(s.Replica) {
@@ -89,23 +90,6 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 	case m.GetType() == pb.MsgPreVote:
 		h.notify(from, id, message.Notice{Lost: to})
 	}
-}
-
-// needsEntries reports whether a range needs this node to store the entries in a message, although its disk is
-// exhausted. An entry that cannot be committed holds up every read and every refusal behind it, so the range's clients
-// would time out. The leader of such a range refuses clients' writes, so the entries are few.
-func (h *Host) needsEntries(r cell.Range, m *pb.Message) bool {
-	if r.ID == cell.GroupRange {
-		return true
-	}
-	if r.HasQuorum(h.peers.HasSpace) {
-		return false
-	}
-	// Entries that are already committed are on a majority without this node. That majority can go on alone, unless
-	// one of its nodes is down.
-	committed := m.Entries[len(m.Entries)-1].GetIndex() <= m.GetCommit()
-	someDown := slices.ContainsFunc(r.Voters(), func(id cell.ReplicaID) bool { return !h.peers.Up(id.Node()) })
-	return !committed || someDown
 }
 
 func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *message.Notice) {

@@ -263,6 +263,9 @@ func (r *Replica) dispatch(m *pb.Message) {
 	case cell.ReplicaID(m.GetTo()) == r.id:
 		r.raft.Step(m)
 	default:
+		if r.tenure != nil {
+			r.tenure.markIfNeeded(m)
+		}
 		r.env.Host.Send(cell.ReplicaID(m.GetTo()).Node(), message.Message{Range: r.state.Range.ID, Raft: m, Unhurried: r.unhurried(m)})
 	}
 }

@@ -220,7 +220,8 @@ func (t *tenure) run(req *Request, full bool) (kv.Result, error) {
 // group's never are: they are small, and they are how replicas get moved away.
 func (t *tenure) full() bool {
 	r := t.replica
-	hasSpace := r.env.Peers.HasSpace
+	stopped := t.waitsForFullDisk()
+	hasSpace := func(node cell.NodeID) bool { return !stopped && r.env.Peers.HasSpace(node) }
 	return r.state.Range.ID != cell.GroupRange && !(hasSpace(r.env.Self) && r.state.Range.HasQuorum(hasSpace))
 }
 
@@ -228,11 +229,7 @@ func (t *tenure) full() bool {
 // whose disk is exhausted. They would free nothing there, since that takes a flush and a compaction.
 func (t *tenure) exhausted() bool {
 	r := t.replica
-	canDelete := func(node cell.NodeID) bool {
-		peer := r.env.Peers.Peer(node)
-		return peer.Up && !peer.Exhausted
-	}
-	return t.full() && !(canDelete(r.env.Self) && r.state.Range.HasQuorum(canDelete))
+	return t.full() && (r.env.Peers.Peer(r.env.Self).Exhausted || t.needsExhaustedFollower())
 }
 
 // commit proposes a batch's effects, or if it has none, confirms its reads.

@@ -41,6 +41,8 @@ type tenure struct {
 
 	catchUpCredit uint64 // Bytes; see catchup.go.
 
+	commits commitWatch // See space.go.
+
 	// Changes of shape and of leader; see reshape.go.
 	goal       *cell.Order
 	reshaping  uint64 // The index of the latest split, change of members or barrier.
@@ -144,6 +146,7 @@ func (t *tenure) tick() {
 	}
 	t.releaseHeld()
 	t.watchDisk()
+	t.watchCommits()
 	t.sweep = t.eval != nil && t.eval.SweepDue() && !t.exhausted()
 	t.move()
 	t.committed = r.raft.BasicStatus().GetCommit()
@@ -265,6 +268,8 @@ func (r *Replica) SnapshotSent(to cell.ReplicaID) {
 
 func (t *tenure) survey(s *cell.ReplicaSurvey) {
 	s.Commands, s.LoadMiddle = t.load.commands, t.load.middle(t.replica.state.Range.Bounds)
+	s.Stalled = t.stalled()
+	s.RefusesWrites = t.full()
 	for _, id := range t.replica.state.Range.Members() {
 		if id != t.replica.id && !t.caughtUp(id) {
 			s.Behind = append(s.Behind, id.Node())

@@ -160,10 +160,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "suspects-7", Symptom: `The node went from \d+ MiB to \d+ MiB`, ByChance: true},
 	},
 	{
-		command: "can-lose-counts-a-full-disk.sh",
-		bug:     knownbug.Bug{ID: "suspects-8", Symptom: `can_lose was 1, east-1-n1 was killed`, ByChance: true},
-	},
-	{
 		command: "refused-job-runs.sh",
 		bug:     knownbug.Bug{ID: "suspects-9", Symptom: `job run exited 3, and the job wrote: charged`, ByChance: true},
 	},

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+)
+
+// This file decides when a range uses a follower whose disk is exhausted.
+//
+// Such a follower drops entries, because storing them would use up its reserve. But an entry that cannot be committed
+// holds up every read and every refusal behind it. So the leader marks the entries that it cannot commit without the
+// follower, and refuses clients' writes meanwhile, which keeps those entries few.
+//
+// Only the leader can decide this. The follower may hear a peer that has space, although that peer is cut off from the
+// leader or its disk hangs. See journal/1100.
+
+const (
+	// A voter is overdue if it lacks an entry that has been uncommitted for overdueAfter. That is longer than a slow
+	// disk takes to sync, and shorter than the two seconds for which a request waits.
+	overdueAfter = time.Second
+
+	// stalledAfter is how long an entry may be uncommitted before the leader reports that the range has stopped. It
+	// leaves an exhausted follower the time to catch up from the log.
+	stalledAfter = 3 * overdueAfter
+)
+
+// neededContext marks a MsgApp. Raft gives the context of that message no meaning.
+var neededContext = []byte{1}
+
+// Needed reports whether the leader that sent some entries needs them stored even on an exhausted disk.
+func Needed(m *pb.Message) bool { return len(m.GetContext()) > 0 }
+
+// A commitWatch times the commits of a range while the disk of any of its voters is nearly full. Otherwise it is zero,
+// so that disks which are merely slow are never taken for full ones.
+type commitWatch struct {
+	awaited uint64        // The first entry that was uncommitted at the last tick, or zero.
+	since   time.Duration // When a tick first found it so.
+	overdue uint64        // The last entry that was awaited for overdueAfter, or zero.
+}
+
+// watchCommits runs at each tick.
+func (t *tenure) watchCommits() {
+	r, w := t.replica, &t.commits
+	isFull := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Full }
+	next := r.raft.BasicStatus().GetCommit() + 1
+	switch {
+	case !slices.ContainsFunc(r.state.Range.Voters(), isFull):
+		*w = commitWatch{}
+	case next > t.last:
+		w.awaited = 0
+	case next != w.awaited:
+		w.awaited = next
+		w.since = r.now()
+	case r.now()-w.since >= overdueAfter:
+		w.overdue = next
+	}
+}
+
+// stalled reports whether the range has a nearly full disk, and cannot commit.
+func (t *tenure) stalled() bool {
+	return t.commits.awaited != 0 && t.replica.now()-t.commits.since >= stalledAfter
+}
+
+// responsive reports whether a voter's node is up, and is not overdue.
+func (t *tenure) responsive(node cell.NodeID) bool {
+	r := t.replica
+	if !r.env.Peers.Up(node) {
+		return false
+	}
+	if t.commits.overdue == 0 {
+		return true
+	}
+	member, _ := r.state.Range.ReplicaOn(node)
+	return t.progress(member.ID).Match >= t.commits.overdue
+}
+
+// needsExhaustedFollower reports whether the range has no majority without a follower whose disk is exhausted.
+func (t *tenure) needsExhaustedFollower() bool {
+	r := t.replica
+	stores := func(node cell.NodeID) bool {
+		return t.responsive(node) && (node == r.env.Self || !r.env.Peers.Peer(node).Exhausted)
+	}
+	return !r.state.Range.HasQuorum(stores)
+}
+
+// markIfNeeded marks entries for a follower whose disk is exhausted, if the range cannot go on without it.
+func (t *tenure) markIfNeeded(m *pb.Message) {
+	r, to := t.replica, cell.ReplicaID(m.GetTo())
+	if len(m.Entries) == 0 || !r.env.Peers.Peer(to.Node()).Exhausted || !t.needsExhaustedFollower() {
+		return
+	}
+	// Entries that are already committed are on a majority without this follower. That majority can go on alone,
+	// unless one of its nodes has failed.
+	committed := m.Entries[len(m.Entries)-1].GetIndex() <= m.GetCommit()
+	hasFailed := func(id cell.ReplicaID) bool { return id != to && !t.responsive(id.Node()) }
+	if !committed || slices.ContainsFunc(r.state.Range.Voters(), hasFailed) {
+		m.Context = neededContext
+	}
+}
+
+// waitsForFullDisk reports whether the range has an exhausted disk, and its other voters are too few to commit.
+func (t *tenure) waitsForFullDisk() bool {
+	r := t.replica
+	isExhausted := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Exhausted }
+	return t.commits.overdue != 0 && slices.ContainsFunc(r.state.Range.Voters(), isExhausted) && t.needsExhaustedFollower()
+}
