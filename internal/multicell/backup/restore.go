@@ -117,14 +117,23 @@ var ErrInterrupted = errors.New("the restore did not finish")
 // and then refuses a repeat, as it refuses any restore into tables that have keys.
 var ErrEndUnconfirmed = errors.New("every key is stored, but the fleet has not confirmed the end of the restore")
 
-// changedNothing reports whether a call was refused, and not merely given up after attempts that had no answer.
-func changedNothing(err error) bool { return isFinal(err) && !hasCode(err, CodeUnavailable) }
+// change makes a call that changes something. It reports a failure as refused only if no attempt can have taken effect.
+func change(ctx context.Context, f Fleet, method string, request any) (refused bool, err error) {
+	inDoubt := false
+	err = persist(ctx, method, func(ctx context.Context) error {
+		err := f.Call(ctx, method, request, new(struct{}))
+		failure, answered := errors.AsType[*adminapi.Error](err)
+		inDoubt = inDoubt || !answered || failure.Kind == adminapi.Unknown
+		return err
+	})
+	return !inDoubt && isFinal(err) && !hasCode(err, CodeUnavailable), err
+}
 
 // Run makes the tables, and fills them. If it fails, it can be planned and run again.
 func (r *Restore) Run(ctx context.Context) error {
 	for i, spec := range r.Creates {
-		_, err := call[struct{}](ctx, r.fleet, "create-table", spec)
-		if i == 0 && changedNothing(err) {
+		refused, err := change(ctx, r.fleet, "create-table", spec)
+		if i == 0 && refused {
 			return err
 		}
 		if err != nil {
@@ -132,8 +141,8 @@ func (r *Restore) Run(ctx context.Context) error {
 		}
 	}
 	// From here on, the fleet knows that the keys in those tables are this backup's.
-	_, err := call[struct{}](ctx, r.fleet, MethodBeginRestore, Named{r.Manifest.ID})
-	if len(r.Creates) == 0 && changedNothing(err) {
+	refused, err := change(ctx, r.fleet, MethodBeginRestore, Named{r.Manifest.ID})
+	if len(r.Creates) == 0 && refused {
 		return err
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -239,12 +240,25 @@ func decodeReply(resp *http.Response, reply any) error {
 	if resp.StatusCode != http.StatusOK {
 		failure := new(Error)
 		if json.NewDecoder(resp.Body).Decode(failure) != nil || failure.Kind == "" {
-			return fmt.Errorf("%s answered %s", resp.Request.URL.Host, resp.Status)
+			err := fmt.Errorf("%s answered %s", resp.Request.URL.Host, resp.Status)
+			if resp.StatusCode >= http.StatusInternalServerError {
+				return lostReply(resp, err)
+			}
+			return err
 		}
 		return failure
 	}
 	if reply == nil {
 		return nil
 	}
-	return json.NewDecoder(resp.Body).Decode(reply)
+	if err := json.NewDecoder(resp.Body).Decode(reply); err != nil {
+		return lostReply(resp, err)
+	}
+	return nil
+}
+
+// lostReply reports a reply that was cut short, or that a proxy made up, in the same way as one that never came. The
+// node may have done what it was asked.
+func lostReply(resp *http.Response, err error) error {
+	return &url.Error{Op: "Post", URL: resp.Request.URL.String(), Err: err}
 }

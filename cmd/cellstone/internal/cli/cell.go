@@ -47,12 +47,23 @@ func (a *app) initCell(ctx context.Context, nodes int) error {
 	finder.Scope = adminapi.OwnCell
 	ctx, cancel := a.within(ctx, settleTimeout)
 	defer cancel()
-	if err := adminapi.Retry(ctx, a.progress, func(ctx context.Context) error { return foundOnce(ctx, finder) }); err != nil {
+	tried := attempts{changes: true}
+	err = adminapi.Retry(ctx, a.progress, func(ctx context.Context) error {
+		err := foundOnce(ctx, finder)
+		if err != nil && !neverSent(err) {
+			tried.note(ctx, unanswered(exitUnknown, err))
+		}
+		return err
+	})
+	if err != nil && ctx.Err() == nil {
+		return tried.endWith(err)
+	}
+	if err != nil {
 		return err
 	}
 	status, err := finder.Await(ctx, adminapi.Settled(nodes), a.progress)
 	if err != nil {
-		return err
+		return afterChange("the cell is founded", err)
 	}
 	name := status.Cells[0].Name
 	return a.say(fields{"cell": name, "nodes": status.Live()}, "Cell %s is ready, with %s.", name, count(status.Live(), "node"))

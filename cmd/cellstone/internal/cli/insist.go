@@ -1,15 +1,23 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"fmt"
+	"net/url"
 	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-const insistEvery = 200 * time.Millisecond
+const (
+	insistEvery = 200 * time.Millisecond
+
+	// While a call waits for its answer, its node is probed every probeEvery. The call is given up if a probe gets no
+	// answer within probeTimeout, which is far longer than a busy node needs to describe its own process.
+	probeEvery   = time.Second
+	probeTimeout = 5 * time.Second
+)
 
 // insist makes a call that is safe to repeat, through whichever node answers best,
 // until it has a definite answer or ctx ends. A refusal that may pass is final
@@ -19,40 +27,18 @@ func (a *app) insist(ctx context.Context, changes bool, call func(context.Contex
 	if err != nil {
 		return err
 	}
-	var doubt, last error
+	tried := attempts{changes: changes}
 	for began := time.Now(); ; {
 		err := attempt(ctx, finder, changes, call)
-		switch {
-		case err != nil && !mayPass(err) && doubt != nil && classify(err).exit == exitRefused:
-			return refusedAfterDoubt(err)
-		case err == nil || !mayPass(err):
-			return err
-		case classify(err).exit == exitUnknown:
-			doubt = err
-		case last == nil || ctx.Err() == nil: // An attempt that was cut short says less.
-			last = err
+		if err == nil || !mayPass(err) {
+			return tried.endWith(err)
 		}
-		if ctx.Err() != nil || doubt == nil && (time.Since(began) >= defaultTimeout || changes && nearlyOver(ctx)) {
-			return cmp.Or(doubt, last)
+		tried.note(ctx, err)
+		if tried.mustStop(ctx) || tried.doubt == nil && time.Since(began) >= defaultTimeout {
+			return tried.giveUp()
 		}
 		pause(ctx, insistEvery)
 	}
-}
-
-// refusedAfterDoubt restates the refusal of an attempt that followed one with no answer. The refused attempt
-// changed nothing, but the earlier one may have, and may even be the reason for the refusal.
-func refusedAfterDoubt(refusal error) error {
-	f := *classify(refusal)
-	f.exit = exitUnknown
-	f.detail = "an attempt got no answer, and the next was refused: " + f.detail
-	return &f
-}
-
-// nearlyOver reports whether another attempt could well be cut short, which would
-// turn a plain refusal into an unknown outcome.
-func nearlyOver(ctx context.Context) bool {
-	deadline, ok := ctx.Deadline()
-	return ok && time.Until(deadline) < defaultTimeout/2
 }
 
 func attempt(ctx context.Context, finder adminapi.Finder, changes bool, call func(context.Context, contact) error) error {
@@ -69,12 +55,39 @@ func attempt(ctx context.Context, finder adminapi.Finder, changes bool, call fun
 		err = unanswered(exitRefused, node.PingDirectory(ctx))
 	}
 	if err == nil {
-		err = unanswered(exitUnknown, call(ctx, contact{node, status}))
+		err = whileItAnswers(ctx, node, func(ctx context.Context) error { return call(ctx, contact{node, status}) })
+		err = unanswered(exitUnknown, err)
 	}
 	if err == nil || changes && classify(err).exit == exitUnknown {
 		return err
 	}
 	return asRefusal(classify(err), directoryIsSilent)
+}
+
+// whileItAnswers makes a call to a node, and gives it up if the node stops answering probes. TCP's keepalive does not
+// notice a process that is paused or hung, because its kernel still answers.
+func whileItAnswers(ctx context.Context, node adminapi.Client, call func(context.Context) error) error {
+	calling, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for pause(calling, probeEvery); answersProbe(calling, node); {
+			pause(calling, probeEvery)
+		}
+	}()
+	err := call(calling)
+	if err != nil && calling.Err() != nil && ctx.Err() == nil {
+		return &url.Error{URL: node.Addr, Err: fmt.Errorf("%s has stopped answering", node.Addr)}
+	}
+	return err
+}
+
+// answersProbe counts any prompt result as an answer. A broken connection ends the call by itself.
+func answersProbe(ctx context.Context, node adminapi.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	node.Usage(ctx)
+	return ctx.Err() == nil
 }
 
 // asRefusal restates the failure of an attempt that cannot have changed anything.

@@ -36,25 +36,23 @@ func (a *app) askJobs(ctx context.Context, changes bool, call func(context.Conte
 	if changes {
 		ifSilent = exitUnknown
 	}
-	var doubt, last error
+	tried := attempts{changes: changes}
 	for ; ctx.Err() == nil; pause(ctx, insistEvery) {
 		node, _, err := finder.Find(ctx)
-		if err = unanswered(exitRefused, err); err == nil {
-			err = unanswered(ifSilent, call(ctx, node))
+		err = unanswered(exitRefused, err)
+		if err == nil {
+			err = whileItAnswers(ctx, node, func(ctx context.Context) error { return call(ctx, node) })
+			err = unanswered(ifSilent, err)
 		}
-		switch {
-		case !passes(err):
-			return err
-		case changes && classify(err).exit == exitUnknown && (doubt == nil || ctx.Err() == nil):
-			doubt = err
-		case last == nil || ctx.Err() == nil:
-			last = err
+		if !passes(err) {
+			return tried.endWith(err)
 		}
-		if changes && doubt == nil && nearlyOver(ctx) {
+		tried.note(ctx, err)
+		if tried.mustStop(ctx) {
 			break
 		}
 	}
-	return cmp.Or(doubt, last, context.Cause(ctx))
+	return cmp.Or(tried.giveUp(), context.Cause(ctx))
 }
 
 func (a *app) runJobCommand() *cobra.Command {
@@ -153,7 +151,7 @@ func (a *app) runJob(ctx context.Context, req adminapi.SubmitRequest, wait bool)
 		return err
 	case wait:
 		a.progress(describeAcceptance(accepted))
-		return a.waitForJob(ctx, accepted.Name)
+		return afterChange("the job is accepted", a.waitForJob(ctx, accepted.Name))
 	}
 	return a.say(accepted, "%s", describeAcceptance(accepted))
 }

@@ -41,7 +41,7 @@ work, so Ctrl-C and --timeout end only the waiting. Run it again to watch.`,
 		case *detach:
 			err = a.say(fields{"node": req.Node, "draining": true}, "%s is draining.", req.Node)
 		default:
-			err = a.awaitDrain(cmd.Context(), cellName, req.Node)
+			err = afterChange("the node is draining", a.awaitDrain(cmd.Context(), cellName, req.Node))
 		}
 		return cannot("drain "+req.Node, err)
 	}
@@ -110,7 +110,7 @@ func (a *app) remove(ctx context.Context, name string) error {
 		return err
 	}
 	if err := a.retire(name); err != nil {
-		return err
+		return afterChange("the node is removed", err)
 	}
 	return a.say(fields{"node": name, "removed": true}, "%s is no longer part of the cell.", name)
 }

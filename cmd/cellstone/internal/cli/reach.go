@@ -155,6 +155,12 @@ func (a *app) ask(ctx context.Context, call func(context.Context, contact) error
 	return unanswered(exitUnknown, call(ctx, contact{node, status}))
 }
 
+// neverSent reports whether an admin call failed before it had a connection.
+func neverSent(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
 // unanswered classifies the error of an admin call. Without the node's own word,
 // only the caller knows whether anything can have changed.
 func unanswered(exit int, err error) error {

@@ -109,11 +109,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "records-K11", Symptom: `the repeat exited 0, and [1-9]\d* of`, ByChance: true},
 	},
 	{
-		command: "failover-hangs-when-its-node-is-paused.sh",
-		needs:   "ss",
-		bug:     knownbug.Bug{ID: "records-K12", Symptom: `the command exited 4 after 6\d s`, ByChance: true},
-	},
-	{
 		command: "status-calls-served-keys-out-of-reach.sh",
 		bug:     knownbug.Bug{ID: "records-K13", Symptom: `0 of 30 writes failed, .* Some keys are out of reach`, ByChance: true},
 	},
@@ -158,10 +153,6 @@ var scripts = []script{
 	{
 		command: "stranger-holds-answers-open.py",
 		bug:     knownbug.Bug{ID: "suspects-7", Symptom: `The node went from \d+ MiB to \d+ MiB`, ByChance: true},
-	},
-	{
-		command: "refused-job-runs.sh",
-		bug:     knownbug.Bug{ID: "suspects-9", Symptom: `job run exited 3, and the job wrote: charged`, ByChance: true},
 	},
 	{
 		command: "directory-dies-during-a-move.sh status",
