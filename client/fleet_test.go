@@ -54,6 +54,7 @@ func TestEachCellIsShownItsOwnClock(t *testing.T) {
 		answeredBy(t, "east", 1)(table.Add(ctx, leftKey, 1))
 		answeredBy(t, "east", 1)(table.Add(ctx, keyIn(half-half/4, half-1), 1, WaitRemote()))
 		want(t, "Seen", f.cell("east").commands[3].Seen, 'e')
+		want(t, "its signature", f.cell("east").commands[3].SeenSignature, 'e'+1)
 		want(t, "Seen in north", f.cell("north").commands[0].Seen, 0)
 	})
 }

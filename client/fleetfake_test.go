@@ -227,5 +227,6 @@ func (f *fakeFleet) run(c *fleetCell, here wire.Copy, cmd kv.Command) kv.Result 
 		f.records[cmd.ID] = result
 	}
 	result.Epoch, result.Clock, result.Lag = s.Epoch, c.clock, c.lag
+	result.ClockSignature = kv.ClockSignature(c.clock + 1)
 	return result
 }

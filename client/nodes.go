@@ -65,7 +65,7 @@ type cellState struct {
 	lastFailure sharedReason // Of any of the cell's nodes.
 	roundTrip   roundTripEstimate
 	correction  atomic.Pointer[clockCorrection] // Nil unless the cell has found this machine's clock wrong.
-	clock       atomic.Int64                    // The highest kv.Result.Clock that the cell has sent as a home.
+	clock       atomic.Pointer[signedClock]     // The highest that the cell has sent as a home. Nil before the first.
 	bytes       atomic.Int64                    // Of the pending calls that are routed to the cell.
 }
 
@@ -74,14 +74,28 @@ func newCellState(name, id string) *cellState {
 	return &cellState{name: name, id: id, byAddr: map[string]*node{}, turn: rand.N(1 << 16)}
 }
 
-// seenClock returns the value for kv.Command.Seen, which orders a write after all that the client has been answered.
-func (c *cellState) seenClock() kv.Timestamp { return kv.Timestamp(c.clock.Load()) }
+// A signedClock is a kv.Result.Clock with its signature.
+type signedClock struct {
+	at        kv.Timestamp
+	signature kv.ClockSignature
+}
 
-// observeClock raises seenClock. It must be called before the answer that carried the clock is delivered.
-func (c *cellState) observeClock(clock kv.Timestamp) {
-	for {
+// seenClock returns the value for kv.Command.Seen, which orders a write after all that the client has been answered.
+func (c *cellState) seenClock() signedClock {
+	if seen := c.clock.Load(); seen != nil {
+		return *seen
+	}
+	return signedClock{}
+}
+
+// observeClock raises seenClock. It must be called before the result is delivered.
+func (c *cellState) observeClock(result *kv.Result) {
+	for result.Clock != 0 {
 		seen := c.clock.Load()
-		if int64(clock) <= seen || c.clock.CompareAndSwap(seen, int64(clock)) {
+		if seen != nil && result.Clock <= seen.at {
+			return
+		}
+		if c.clock.CompareAndSwap(seen, &signedClock{result.Clock, result.ClockSignature}) {
 			return
 		}
 	}

@@ -228,7 +228,8 @@ func (q *rangeQueue) commandHeader() kv.Command {
 	if q.remote {
 		return kv.Command{Table: q.copy, Remote: true}
 	}
-	return kv.Command{Table: q.copy, Seen: q.cell.seenClock(), WaitRemote: q.kind == waitRemoteWrite}
+	seen := q.cell.seenClock()
+	return kv.Command{Table: q.copy, Seen: seen.at, SeenSignature: seen.signature, WaitRemote: q.kind == waitRemoteWrite}
 }
 
 // handleAnswer acts on the answer to one attempt, which need not be its call's latest.
@@ -289,7 +290,7 @@ func (q *rangeQueue) checkSource(from *cellState, result *kv.Result, c *call) {
 	case from != q.cell || fromOldEpoch:
 		*result = kv.Failure(kv.Interrupted, "the answer came from a cell that has since been replaced")
 	case !q.remote:
-		from.observeClock(result.Clock)
+		from.observeClock(result)
 	case outcome == kv.Answered && result.Clock < c.minWatermark:
 		// This ends only the one call. Retrying it would pause the whole queue.
 		*result = kv.Failure(kv.Lagging, "the standby has yet to reach the watermark that the reader asked for")

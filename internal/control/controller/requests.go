@@ -40,6 +40,16 @@ func (c *Core) JoinFleet(id string) *cell.Delta {
 	return d
 }
 
+// SetClockSecret records the secret with which the cell signs its clocks, unless the map has one.
+func (c *Core) SetClockSecret(secret string) *cell.Delta {
+	if c.m.Ledger.ClockSecret != "" {
+		return nil
+	}
+	d := c.m.Next()
+	d.Rows.Ledger.ClockSecret = secret
+	return d
+}
+
 var tableName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
 // CreateTable lays a new table out over the live nodes.

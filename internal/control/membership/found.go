@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -47,6 +48,7 @@ func (m *Member) awaitInit(ctx context.Context, d time.Duration) (founded bool, 
 		}
 		first := cell.Founding(rand.Text(), m.cfg.Cell, m.cfg.Region, m.ownNode())
 		first.InFleet = m.cfg.Policy.InFleet
+		first.Ledger.ClockSecret = rand.Text()
 		if err = m.become(first.Nodes[0], first, true); err == nil {
 			m.plane.Vouch()
 		}
@@ -148,4 +150,20 @@ func (m *Member) seed() *cell.Map {
 		return nil
 	}
 	return m.Map()
+}
+
+// settleClockSecret gives a secret to a cell that was founded by a version which made none. It returns once the map has one.
+func (m *Member) settleClockSecret(ctx context.Context) error {
+	for current := m.Map(); current == nil || current.Ledger.ClockSecret == ""; current = m.Map() {
+		if s := m.steward.Load(); s != nil {
+			// If this fails, the next round tries again.
+			_ = s.Request(ctx, func(c *controller.Core, _ time.Time) (*cell.Delta, error) {
+				return c.SetClockSecret(rand.Text()), nil
+			})
+		}
+		if !sleep(ctx, m.cfg.Policy.ReportInterval/4) {
+			break
+		}
+	}
+	return nil
 }

@@ -229,6 +229,7 @@ func (m *Member) Run(ctx context.Context) error {
 		group.Go(func() error { return m.keepFleetMapSaved(ctx) })
 		group.Go(func() error { return m.keepProcessesSaved(ctx) })
 		group.Go(func() error { return m.settleFleet(ctx) })
+		group.Go(func() error { return m.settleClockSecret(ctx) })
 		group.Go(func() error { return m.checkDirectory(ctx) })
 		group.Go(func() error { return m.resumeFounding(ctx) })
 		err = group.Wait()

@@ -36,6 +36,23 @@ func TestCellForms(t *testing.T) {
 	})
 }
 
+func TestACellKeepsOneClockSecret(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(3)
+		secret := f.nodes[0].member.Map().Ledger.ClockSecret
+		f.cutPower(f.nodes...)
+		for _, n := range f.nodes {
+			f.start(n)
+		}
+		f.settle(f.nodes[0])
+		for i, n := range f.nodes {
+			if got := n.member.Map().Ledger.ClockSecret; got == "" || got != secret {
+				t.Errorf("node %d has the secret %q, and the cell had %q", i, got, secret)
+			}
+		}
+	})
+}
+
 func TestCreateTable(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(6)

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // One client sends one write that claims to have seen a version from nine years ahead. Any token that may write some
@@ -12,9 +10,6 @@ import (
 // that were dropped, in every table of the stream.
 func TestStoryAClientCannotMoveAFailoversCutOffIntoTheFuture(t *testing.T) {
 	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "records-K15", Symptom: `has moved the time of \S+ to \S+ ahead|the cut-off of the stream`, ByChance: true}) {
-		return
-	}
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		hostile := sc.write()
 		hostile.seen[sc.home.name] = sc.trueDate().Add(9 * 365 * 24 * time.Hour)

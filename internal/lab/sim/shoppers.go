@@ -32,7 +32,8 @@ type shopper struct {
 	site         *site // Nil for one that asks any cell.
 	session, seq uint64
 	fleet        *fleet.Map
-	seen         map[string]kv.Timestamp // By cell.
+	seen         map[string]kv.Timestamp      // By cell.
+	signatures   map[string]kv.ClockSignature // Of seen.
 	leaders      map[*history]*machine
 }
 
@@ -40,7 +41,8 @@ func newShoppers(g *globe) *shoppers { return &shoppers{globe: g} }
 
 func (ss *shoppers) newShopper(s *site) *shopper {
 	ss.sessions++
-	return &shopper{shoppers: ss, site: s, session: ss.sessions, fleet: ss.chronicle.Map, seen: map[string]kv.Timestamp{}, leaders: map[*history]*machine{}}
+	return &shopper{shoppers: ss, site: s, session: ss.sessions, fleet: ss.chronicle.Map, leaders: map[*history]*machine{},
+		seen: map[string]kv.Timestamp{}, signatures: map[string]kv.ClockSignature{}}
 }
 
 func (ss *shoppers) start() {
@@ -210,7 +212,11 @@ func (p *purchase) hear(from fleet.Copy, result kv.Result, refused func()) {
 	switch {
 	case p.then == nil:
 	case result.Code == kv.OK && !p.cmd.Remote:
-		if p.seen[from.Cell] = max(p.seen[from.Cell], result.Clock); p.write != nil && p.write.Writer == p.session {
+		if result.Clock > p.seen[from.Cell] {
+			p.seen[from.Cell] = result.Clock
+			p.signatures[from.Cell] = result.ClockSignature
+		}
+		if p.write != nil && p.write.Writer == p.session {
 			p.write.Heard(&result)
 		}
 		p.end(result)
@@ -243,6 +249,7 @@ func (p *purchase) present(to fleet.Copy, m *machine, then func(kv.Result)) {
 	}
 	cmd := p.cmd
 	cmd.Table, cmd.Seen = to.Table, p.seen[to.Cell]
+	cmd.SeenSignature = p.signatures[to.Cell]
 	m.process.desk.submit(cmd, func() func(kv.Result) {
 		attempt := fleetcheck.Attempt{List: p.list, Write: p.write, Copy: to, Remote: cmd.Remote, Arrived: p.now}
 		p.chronicle.Arrive(attempt)

@@ -66,6 +66,7 @@ func (s *site) besides(some ...*machine) []*machine {
 // launch starts the cell on its first machine, with all the others admitted.
 func (s *site) launch() {
 	s.latest = cell.Founding("simulated", s.name, s.region, s.machines[0].row())
+	s.latest.Ledger.ClockSecret = "the secret of " + s.name
 	for _, m := range s.machines[1:] {
 		s.latest.Nodes, s.latest.Ledger.LastNode = append(s.latest.Nodes, m.row()), m.id
 	}

@@ -40,8 +40,11 @@ func (sc *scene) writeTiedEntries() int {
 	}
 	c := newCourier(sc.home, nil)
 	seen := kv.TimestampOf(epoch.Add(sc.now + 50*ms)) // Each range stamps its next write just after this.
+	var clockKey kv.ClockKey
+	clockKey.SetSecret(sc.home.latest.Ledger.ClockSecret)
 	put := func(key, value []byte) {
 		cmd := kv.Command{Table: span.Home.Table, Seen: seen, Ops: []kv.Op{{Kind: kv.Put, Key: key, Value: value}}}
+		cmd.SeenSignature = clockKey.Sign(seen)
 		c.Exec(sc.home.name, cmd, time.Second, func(r kv.Result) { sc.must(r.Code == kv.OK, "a put got %v", r.Code) })
 	}
 	for i, key := range inOrder {

@@ -114,6 +114,9 @@ type Ledger struct {
 	Maintenance Maintenance `json:"maintenance,omitzero"`
 	Holdings    uint64      `json:"holdings,omitempty"` // The serial of the fleet map that the copies follow.
 	Fleet       string      `json:"fleet,omitempty"`    // The ID of the cell's fleet, once that has one. It never changes.
+
+	// ClockSecret is the secret of the cell's kv.ClockKey. It never changes, and only nodes may see it.
+	ClockSecret string `json:"clock_secret,omitempty"`
 }
 
 // Maintenance excuses one domain's absence for a while.

@@ -134,7 +134,9 @@ type Command struct {
 
 	// Seen is the highest Result.Clock that the sender has had from this cell. A
 	// write is stamped later, so no standby shows it without those before it.
-	Seen Timestamp
+	// It is ignored unless SeenSignature is that result's ClockSignature.
+	Seen          Timestamp
+	SeenSignature ClockSignature
 
 	WaitRemote bool          // Answer a write only once the standby has it.
 	Remote     bool          // Read from a standby's copy.

@@ -37,6 +37,7 @@ func AppendCommandHead(b []byte, c *Command) []byte {
 	}
 	if c.Seen != 0 {
 		b = codec.AppendInt(b, c.Seen)
+		b = codec.AppendWord(b, c.SeenSignature)
 	}
 	if c.Remote {
 		b = codec.AppendInt(b, c.MaxLag)
@@ -63,6 +64,7 @@ func ReadCommandInto(r *codec.Reader, spare []Op) Command {
 	}
 	if flags&commandHasSeen != 0 {
 		c.Seen = Timestamp(r.Int())
+		c.SeenSignature = ClockSignature(r.Word())
 	}
 	if c.Remote {
 		c.MaxLag = time.Duration(r.Int())
@@ -186,7 +188,8 @@ const (
 	resultHasEpoch
 	resultHasRetryAfter
 	resultHasClock // Without an epoch.
-	resultFlags    = 1<<iota - 1
+	resultHasSignature
+	resultFlags = 1<<iota - 1
 )
 
 // AppendResult appends the encoding of res.
@@ -194,7 +197,8 @@ func AppendResult(b []byte, res *Result) []byte {
 	flags := codec.Flag(res.More, resultMore) | codec.Flag(res.Duplicate, resultDuplicate) |
 		codec.Flag(res.FailedOp != 0, resultHasFailedOp) | codec.Flag(res.Now != 0, resultHasNow) |
 		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch) |
-		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter) | codec.Flag(res.Epoch == 0 && res.Clock != 0, resultHasClock)
+		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter) | codec.Flag(res.Epoch == 0 && res.Clock != 0, resultHasClock) |
+		codec.Flag(res.ClockSignature != 0, resultHasSignature)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -213,6 +217,9 @@ func AppendResult(b []byte, res *Result) []byte {
 	}
 	if flags&resultHasClock != 0 {
 		b = codec.AppendInt(b, res.Clock)
+	}
+	if flags&resultHasSignature != 0 {
+		b = codec.AppendWord(b, res.ClockSignature)
 	}
 	b = codec.AppendUint(b, len(res.Items))
 	for i := range res.Items {
@@ -248,6 +255,9 @@ func ReadResult(r *codec.Reader) Result {
 	}
 	if flags&resultHasClock != 0 {
 		res.Clock = Timestamp(r.Int())
+	}
+	if flags&resultHasSignature != 0 {
+		res.ClockSignature = ClockSignature(r.Word())
 	}
 	if n := r.UintUpTo(MaxScanLimit); n > 0 {
 		res.Items = make([]Item, n)

@@ -128,7 +128,8 @@ type Result struct {
 
 	// Clock is, from a home, what to send as Command.Seen. From a standby it is
 	// the position in the home's log up to which the read saw every write.
-	Clock Timestamp
+	Clock          Timestamp
+	ClockSignature ClockSignature // From a home only.
 
 	// Lag bounds how far the standby is behind. It is zero if there is no standby.
 	Lag time.Duration

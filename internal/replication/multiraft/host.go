@@ -151,7 +151,10 @@ func New(config Config, now celltime.Reading) (*Host, error) {
 	h.env = &replica.Env{
 		Host: services{h}, Self: config.Self, Log: config.Log, Reader: config.Store, Peers: h.peers, Gate: h.gate,
 		Logger: config.Logger, AuditEvery: config.AuditEvery, Requests: newRequestMemory(config),
-		Limits: eval.Limits{RetryWindow: config.RetryWindow, Backlog: config.BacklogSize, SweepPause: config.SweepPause},
+		Limits: eval.Limits{
+			RetryWindow: config.RetryWindow, Backlog: config.BacklogSize, SweepPause: config.SweepPause,
+			ClockKey: new(kv.ClockKey),
+		},
 	}
 	for _, state := range states {
 		// A crash between the installing of a snapshot and the next sync of the log loses the replica's mark.

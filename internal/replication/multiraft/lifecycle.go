@@ -37,8 +37,11 @@ func (h *Host) stop(r *replica.Replica) *rejoin.Inquiry {
 }
 
 // Learn takes the node's copy of the cell's map. That may be of any age, or from a history that the cell has lost, so it
-// is only ever a reason to wait or to refuse.
-func (h *Host) Learn(m *cell.Map) { h.known = m }
+// is only ever a reason to wait or to refuse. Its ClockSecret never changes, so any copy of that will do.
+func (h *Host) Learn(m *cell.Map) {
+	h.known = m
+	h.env.Limits.ClockKey.SetSecret(m.Ledger.ClockSecret)
+}
 
 // Confirm follows a map that is the controller's, and has all that was committed before this process began. It creates
 // the new ranges that are placed here, and drops the replicas that have been moved away. It may be called again.

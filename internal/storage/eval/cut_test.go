@@ -143,11 +143,39 @@ func TestAWriteAfterOneBeyondTheCutIsBeyondItWhateverTheClocks(t *testing.T) {
 	a, b := command(put("a", "1")), command(put("b", "1"))
 	results, _ := ahead.run(a)
 	ahead.leader.Annotate(&a, &results[0])
-	b.Seen = kv.ReadResult(codec.NewReader(kv.AppendResult(nil, &results[0]))).Clock
+	answer := kv.ReadResult(codec.NewReader(kv.AppendResult(nil, &results[0])))
+	b.Seen, b.SeenSignature = answer.Clock, answer.ClockSignature
+	b = kv.ReadCommand(codec.NewReader(kv.AppendCommand(nil, &b)))
 	behind.run(b)
 	behind.wait(2 * time.Second)
 	if first, second := ahead.readCut(1, at, func() {}), behind.readCut(1, at, func() {}); len(first)+len(second) > 0 {
 		t.Errorf("the backup has %v and %v", first, second)
+	}
+}
+
+func TestARangeMovesUpOnlyToAClockThatItsCellHasSigned(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	versionAfter := func(seen kv.Timestamp, signature kv.ClockSignature) kv.Version {
+		write := command(put("k", "v"))
+		write.Seen, write.SeenSignature = seen, signature
+		results, _ := r.run(write)
+		return results[0].Items[0].Version
+	}
+	soon, farAhead := start.Add(time.Millisecond), start.Add(20*365*24*time.Hour)
+	for _, seen := range []kv.Timestamp{soon, farAhead} {
+		for name, forgery := range map[string]kv.ClockSignature{
+			"no signature":    0,
+			"another clock's": clockKey("ours").Sign(start),
+			"another cell's":  clockKey("theirs").Sign(seen),
+		} {
+			if versionAfter(seen, forgery) >= soon {
+				t.Fatalf("the range took a clock with %s", name)
+			}
+		}
+	}
+	if versionAfter(farAhead, clockKey("ours").Sign(farAhead)) <= farAhead {
+		t.Error("a write was not ordered after a clock that its cell had stated")
 	}
 }
 

@@ -50,6 +50,7 @@ type Limits struct {
 	RetryWindow time.Duration // Retry records are kept for at least this.
 	Backlog     uint64        // The bytes in a home's outbox at which a follower is given up; see largeEntries.
 	SweepPause  time.Duration // The time between passes that delete expired rows. Zero means the default.
+	ClockKey    *kv.ClockKey  // The node's ranges share it.
 }
 
 // Keyed is a row with its place.
@@ -192,10 +193,6 @@ func (e *Evaluator) SetCrowded(crowded bool) { e.crowded = crowded }
 // that they do not take a slow home for a narrow link.
 func (e *Evaluator) SetRound(round time.Duration) { e.round = round }
 
-// maxLead is how far ahead a client can push a range's clock. The clock never goes back,
-// and spreads to other tables. At kv.MaxTimestamp, every write that had seen it would be invalid.
-const maxLead = 10 * 365 * 24 * time.Hour
-
 // observe makes all later writes come after a clock of another range's.
 func (e *Evaluator) observe(clock kv.Timestamp) {
 	e.paced, e.batch.Meta.Clock = max(e.paced, clock), max(e.batch.Meta.Clock, clock)
@@ -279,7 +276,9 @@ func (e *Evaluator) serve(cmd *kv.Command, p keyspace.Position, full bool) (kv.R
 		if refusal := e.writeRefusal(cmd); refusal.Code != kv.OK {
 			return refusal, nil
 		}
-		e.observe(min(cmd.Seen, e.batch.Meta.Time.Add(maxLead)))
+		if cmd.Seen > e.paced && e.limits.ClockKey.Verify(cmd.Seen, cmd.SeenSignature) {
+			e.observe(cmd.Seen)
+		}
 	}
 	result, err := e.transact(cmd.Ops, p, once)
 	if once && err == nil {

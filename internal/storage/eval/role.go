@@ -235,4 +235,7 @@ func (e *Evaluator) Annotate(cmd *kv.Command, result *kv.Result) {
 	default:
 		result.Clock, result.Lag = e.sealed, max(time.Microsecond, e.elapsedSince(e.vouched.at))
 	}
+	if !cmd.Remote {
+		result.ClockSignature = e.limits.ClockKey.Sign(result.Clock)
+	}
 }
