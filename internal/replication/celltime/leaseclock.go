@@ -57,20 +57,46 @@ func (p *Published) Missed() time.Duration {
 // LeaseTime reads the lease clock.
 func (p *Published) LeaseTime(now Reading) time.Duration { return now.Mono + p.Skipped(now) }
 
-// notePeerAhead skips the lease clock forward if a peer's cell time, which it read before arrived, is ahead of this
-// node's. A lead is counted once, however many peers show it, and for however long the cell time takes to follow.
-func (c *Clock) notePeerAhead(l *link, cellTime kv.Timestamp, arrived time.Duration) {
-	if cellTime == 0 || !c.Known() {
+// A tally is one of the two sums of time that the monotonic clock seems to have lost. Each keeps its own account of the
+// leads that it has counted, because lags ignore some evidence that leases do not.
+type tally int
+
+const (
+	forLeases tally = iota // See Skipped.
+	forLags                // See Missed.
+	tallies
+)
+
+// notePeerAhead counts the lead of a peer's cell time, which it read before arrived, over this node's.
+func (c *Clock) notePeerAhead(l *link, m Message, arrived time.Duration) {
+	if m.CellTime == 0 || !c.Known() {
 		return
 	}
 	own := c.currentOrigin().Add(arrived)
-	lead := max(cellTime, own).Sub(own)
-	if lead-l.lead <= Tolerance {
-		l.lead = min(l.lead, lead)
+	lead := max(m.CellTime, own).Sub(own)
+	c.countLead(forLeases, l, lead)
+
+	// When the cell's clocks step back, its nodes follow one after another. A peer that has yet to follow is ahead
+	// for a moment, but its wall clock agrees with this node. That is no freeze, unless it lasts.
+	if lead <= Tolerance {
+		l.aheadSince = 0
+	} else if l.aheadSince == 0 {
+		l.aheadSince = arrived
+	}
+	mayFollow := lead > Tolerance && m.Wall.Sub(own).Abs() <= c.tolerance() && arrived-l.aheadSince <= c.config.Lifetime
+	if !mayFollow {
+		c.countLead(forLags, l, lead)
+	}
+}
+
+// countLead counts a lead once, however many peers show it, and for however long the cell time takes to follow.
+func (c *Clock) countLead(t tally, l *link, lead time.Duration) {
+	if lead-l.lead[t] <= Tolerance {
+		l.lead[t] = min(l.lead[t], lead)
 		return
 	}
-	c.skipTo(lead)
-	l.lead = lead
+	c.skipTo(t, lead)
+	l.lead[t] = lead
 }
 
 // noteCorrection skips the lease clock forward with the cell time. A node that wakes to a queue of heartbeats is
@@ -79,21 +105,26 @@ func (c *Clock) noteCorrection(forward time.Duration) {
 	if forward <= 0 || !c.Known() {
 		return
 	}
-	c.skipTo(forward)
-	for _, l := range c.links {
-		l.lead = max(0, l.lead-forward)
+	for t := range tallies {
+		c.skipTo(t, forward)
+		for _, l := range c.links {
+			l.lead[t] = max(0, l.lead[t]-forward)
+		}
 	}
 }
 
 // skipTo counts whatever part of a lead over this node's cell time has not been counted yet.
-func (c *Clock) skipTo(lead time.Duration) {
+func (c *Clock) skipTo(t tally, lead time.Duration) {
 	var counted time.Duration
 	for _, l := range c.links {
-		counted = max(counted, l.lead)
+		counted = max(counted, l.lead[t])
 	}
 	c.lease.mu.Lock()
 	defer c.lease.mu.Unlock()
 	uncounted := max(0, lead-counted)
-	c.lease.skipped += min(uncounted, longestSkip)
-	c.lease.missed += min(uncounted, longestFreeze)
+	if t == forLeases {
+		c.lease.skipped += min(uncounted, longestSkip)
+	} else {
+		c.lease.missed += min(uncounted, longestFreeze)
+	}
 }

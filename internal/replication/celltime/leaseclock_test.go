@@ -84,3 +84,43 @@ func TestOneWrongWallClockOrAPauseIsNotTakenForAFreeze(t *testing.T) {
 		}
 	}
 }
+
+func TestClocksThatStepBackTogetherAreNotTakenForAFreeze(t *testing.T) {
+	for _, skews := range [][]time.Duration{{0, 0, 0}, {0, 0, 0, 0, 0}} {
+		n := newNetwork(t, skews...)
+		n.run(time.Minute)
+		for _, each := range n.nodes {
+			each.skew = -time.Minute
+		}
+		// The first node follows the step, and then hears from a peer that has yet to.
+		first, last := n.nodes[0], n.nodes[len(n.nodes)-1]
+		for _, from := range n.nodes[1:] {
+			n.deliver(from, first, from.Heartbeat(first.id, n.read(from)))
+		}
+		n.deliver(last, first, last.Heartbeat(first.id, n.read(last)))
+		n.run(time.Minute)
+		n.expect(-time.Minute, 100*ms)
+		for _, each := range n.nodes {
+			if missed := each.Missed(); missed > 150*ms {
+				t.Errorf("node %d of %d has missed %v", each.id, len(skews), missed)
+			}
+		}
+	}
+}
+
+// A peer that was frozen too, and has since been told the time, looks at first like one that has yet to follow a step back.
+func TestAPeerThatStaysAheadShowsAFreezeWhateverItsWallClockSays(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0)
+	a, b := n.nodes[0], n.nodes[1]
+	n.run(time.Minute)
+	for i := range 2 * lifetime / heartbeat {
+		m := b.Heartbeat(a.id, n.read(b))
+		m.CellTime = m.CellTime.Add(20 * time.Second)
+		n.deliver(b, a, m)
+		n.expectSkipped(a, 19*time.Second, 21*time.Second)
+		if waited := i * heartbeat; waited > lifetime && a.Missed() < 19*time.Second {
+			t.Fatalf("after %v, the node has missed %v", waited, a.Missed())
+		}
+		n.now += heartbeat
+	}
+}

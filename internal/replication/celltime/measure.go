@@ -29,7 +29,8 @@ type link struct {
 	stamp   uint64        // The last that the other node sent.
 	arrived time.Duration // When that arrived.
 
-	lead time.Duration // How far its cell time is ahead of this node's, as far as the lease clock has counted that.
+	lead       [tallies]time.Duration // How far its cell time is ahead of this node's, as far as each tally has counted that.
+	aheadSince time.Duration          // Zero unless it is ahead.
 
 	measured   bool
 	measuredAt time.Duration // The other node read its clock no earlier than this.
@@ -66,7 +67,7 @@ func (c *Clock) Receive(from cell.NodeID, m Message, arrived time.Duration, now 
 	}
 	l.stamp = m.Stamp
 	l.arrived = arrived
-	c.notePeerAhead(l, m.CellTime, arrived)
+	c.notePeerAhead(l, m, arrived)
 
 	// The sender read its clocks after it had held our stamp for a while, and before its message arrived here.
 	sent := time.Duration(m.Echo - c.config.Nonce)
