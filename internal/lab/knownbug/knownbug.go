@@ -1,7 +1,7 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open:
 //
 //	func TestAScanOmitsExpiredKeys(t *testing.T) {
-//		if knownbug.Expect(t, knownbug.Bug{ID: "clients-9", Symptom: `the scan listed \d+ expired keys`}) {
+//		if knownbug.Expect(t, knownbug.Bug{ID: "example-1", Symptom: `the scan listed \d+ expired keys`}) {
 //			return
 //		}
 //		... the test, written as if the bug were fixed ...

@@ -41,6 +41,7 @@ type door struct {
 
 	mu       sync.Mutex
 	commands []kv.Command
+	first    []kv.Result // The node gives these, one to each command, before it gives answer.
 }
 
 func openDoor(t *testing.T, answer kv.Result) *door {
@@ -96,7 +97,11 @@ func (d *door) reply(kind wire.Kind, body []byte) []byte {
 	defer d.mu.Unlock()
 	call, cmd := wire.ReadCall(codec.NewReader(body))
 	d.commands = append(d.commands, cmd)
-	return wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &d.answer))
+	answer := &d.answer
+	if len(d.first) > 0 {
+		answer, d.first = &d.first[0], d.first[1:]
+	}
+	return wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, answer))
 }
 
 func (d *door) received() []kv.Command {

@@ -1,5 +1,5 @@
 // Package reproduce holds the tests of known bugs that are shown by a script with real processes. Each script stays until
 // the fix of its bug brings a Go test. They are built with the tag e2e, and need root:
 //
-//	go test -tags e2e -v ./internal/lab/knownbug/reproduce -run /clients-9
+//	go test -tags e2e -v ./internal/lab/knownbug/reproduce -run /BUG-ID
 package reproduce

@@ -45,10 +45,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "clients-2", Symptom: `another token's put got .*overloaded`, ByChance: true, Soak: true},
 	},
 	{
-		command: "gateway-scan-lists-an-expired-key.py",
-		bug:     knownbug.Bug{ID: "clients-9", Symptom: `The scan answered .*"found": false`, ByChance: true},
-	},
-	{
 		command: "cut-off-cell-denies-a-table.py",
 		bug:     knownbug.Bug{ID: "clients-10", Symptom: `Through north-1: exit 2, .*unknown_table`, ByChance: true},
 	},
