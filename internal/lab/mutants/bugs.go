@@ -47,8 +47,8 @@ var Bugs = []Bug{
 		Store: true,
 		edits: []edit{{
 			file: "internal/storage/store/overlay.go",
-			old:  "if latest != c && affects(latest, sec) {",
-			new:  "if latest != c {",
+			old:  "if latest == nil {",
+			new:  "if latest == nil || !affects(latest, sec) {",
 		}, {
 			file: "internal/storage/eval/sweep.go",
 			old:  "row, found, err := e.view.row(entry.Position, entry.Key)",

@@ -108,7 +108,7 @@ func (s *Store) erase(r cell.Range, tombstone *cell.Range) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, e := range extentsOf(r.Bounds) {
-		batch.DeleteRange(e.start, e.end, nil)
+		s.deleteExtent(batch, e)
 	}
 	batch.Delete(rangeKey(sectionApplied, r.ID), nil)
 	if tombstone != nil {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -27,9 +26,6 @@ func (c *passCounter) Yield(p Point) {
 // A scan runs on the event loop, and its caller cannot end it while it yields no row. If it went through the whole
 // buffer once for every few hundred deleted keys, its time would grow with the square of their number.
 func TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "storage-4", Symptom: `a scan that found nothing went through a buffer`}) {
-		return
-	}
 	const deleted, fewPasses = 100_000, 10
 	counter := new(passCounter)
 	o := options(vfs.NewMem())
@@ -48,5 +44,39 @@ func TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes(t *testing.T) {
 	}
 	if counter.passes > fewPasses {
 		t.Errorf("a scan that found nothing went through a buffer of %d changes %d times", deleted, counter.passes)
+	}
+}
+
+// An onYield runs a function, once, when an ordered read has copied from the buffers.
+type onYield struct {
+	sync.Mutex
+	then func()
+}
+
+func (y *onYield) Yield(p Point) {
+	if then := y.then; p == BuffersRead && then != nil {
+		y.then = nil
+		then()
+	}
+}
+
+// A read does not copy the deletions that it finds in a buffer, and a later write replaces them there.
+func TestAScanDoesNotShowADeletedValueWhoseKeyIsWrittenAgainMeanwhile(t *testing.T) {
+	during := new(onYield)
+	o := options(vfs.NewMem())
+	o.Interleaver = during
+	r := openWith(t, o)
+	defer r.close()
+	state := stateOf(1, keyspace.Whole(1))
+	r.apply(&state, filling("old", 5))
+	deletion := eval.Change{Position: 5, Key: []byte("\xff"), Deleted: true, WasExpiring: true}
+	r.must(r.Apply([]Update{quick(&state, eval.Effects{Changes: []eval.Change{deletion}})}))
+
+	during.then = func() { r.must(r.Apply([]Update{quick(&state, filling("new", 5))})) }
+	for row, err := range r.Rows(1, 5, nil) {
+		r.must(err)
+		if string(row.Value) != "new" {
+			t.Errorf("the scan shows the value %q, which was deleted before it began", row.Value)
+		}
 	}
 }

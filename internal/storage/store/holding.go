@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -21,10 +22,13 @@ type holding struct {
 	// Either may be nil. The first is filling, and the second on its way to the tree. A change in the first hides
 	// one to the same key in the second, and both hide the row cache, the Bloom filter and the tree. The second is
 	// released only after those three show all that it holds.
-	buffers [2]*buffer
+	buffers writeBuffers
 
 	records records
 	scanned bool // A read in order has had to search the buffers, since the last Tend.
+
+	// The tree has no outbox entry of this replica below this clock. It is guarded by the store's writing.
+	outboxStart kv.Timestamp
 
 	filter   filter
 	building filter // Guarded by the store's writing.
@@ -34,6 +38,9 @@ type holding struct {
 	// wasted counts the lookups that a new filter would have saved, whether this replica made them or its leader.
 	wasted atomic.Int64
 }
+
+// writeBuffers are a replica's, by these indexes.
+type writeBuffers [2]*buffer
 
 const (
 	active = iota
@@ -73,7 +80,11 @@ func (hs *holdings) add(h *holding) {
 
 // change returns a key's latest change that is in a buffer, or nil.
 func (h *holding) change(hash uint64, p keyspace.Position, key []byte) *eval.Change {
-	for _, b := range h.buffers {
+	return h.buffers.change(hash, p, key)
+}
+
+func (buffers writeBuffers) change(hash uint64, p keyspace.Position, key []byte) *eval.Change {
+	for _, b := range buffers {
 		if b != nil {
 			if c := b.findChange(hash, p, key); c != nil {
 				return c

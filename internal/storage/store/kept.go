@@ -37,8 +37,7 @@ func (h *holding) keptIn(from *eval.Change, last keyspace.Position) iter.Seq[*ev
 
 func (s *Store) writeKept(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
 	if b.dropped {
-		all := extentOf(sectionKept, bounds)
-		batch.DeleteRange(all.start, all.end, nil)
+		s.deleteExtent(batch, extentOf(sectionKept, bounds))
 	}
 	for i := range b.kept {
 		c := &b.kept[i]

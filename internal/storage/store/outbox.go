@@ -62,11 +62,16 @@ func (s *Store) bufferedOutbox(bounds keyspace.Bounds, after kv.Timestamp) (_ kv
 	return after, entries
 }
 
-func writeOutbox(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
-	if b.trimmed {
-		batch.DeleteRange(outboxKey(bounds, 0), outboxKey(bounds, b.floor+1), nil)
+// writeOutbox begins each deletion where the last one ended. Pebble cuts a memtable's range deletions wherever they
+// overlap, and does so again for the first read after each. If n of them all began at zero, they would make n*n/2
+// pieces. See journal/1082.
+func (s *Store) writeOutbox(batch *pebble.Batch, h *holding, bounds keyspace.Bounds, b *buffer) {
+	if b.trimmed && h.outboxStart <= b.floor {
+		s.deleteExtent(batch, extent{outboxKey(bounds, h.outboxStart), outboxKey(bounds, b.floor+1)})
+		h.outboxStart = b.floor + 1
 	}
 	for _, entry := range b.outbox {
+		h.outboxStart = min(h.outboxStart, entry.clock)
 		batch.Set(outboxKey(bounds, entry.clock), entry.effects, nil)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -16,20 +18,76 @@ const overlaySize = 512
 
 // latest yields rows, kept rows or expiries in order, with the buffers laid over the tree. To spill
 // instead would hold up the host's goroutine for longer than its peers wait.
-// The extent must be within one replica's bounds. An empty value in an overlay is a deletion.
+// The extent must be within one replica's bounds.
+//
+// Only the changes that add a key to the section are sorted. A deletion yields nothing, so no caller could stop a read
+// that went through the buffers once for every few hundred deletions. Each key of the tree is looked up in the buffers
+// instead. See journal/1083.
 func (s *Store) latest(bounds keyspace.Bounds, e extent) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		for left := e; bytes.Compare(left.start, left.end) < 0; {
-			over, end := s.overlay(bounds, left)
+			over, end, buffers := s.overlay(bounds, left)
 			s.yield(BuffersRead)
-			for p, err := range merge(over, s.pairs(extent{left.start, end})) {
-				if (err != nil || len(p.value) > 0) && !yield(p, err) || err != nil {
+			for p, err := range merge(over, s.pairsUnder(buffers, extent{left.start, end})) {
+				if !yield(p, err) || err != nil {
 					return
 				}
 			}
 			left.start = end
 		}
 	}
+}
+
+// pairsUnder yields the keys that the tree has in e, as some buffers leave them. It does not read a value that a buffer
+// has replaced or deleted, which could take a read of the disk for each.
+func (s *Store) pairsUnder(buffers writeBuffers, e extent) iter.Seq2[pair, error] {
+	if buffers == (writeBuffers{}) || section(e.start[0]) == sectionKept { // No change alters a kept row.
+		return s.pairs(e)
+	}
+	return func(yield func(pair, error) bool) {
+		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
+		if err != nil {
+			yield(pair{}, classify(err))
+			return
+		}
+		wanted := true
+		for valid := it.First(); valid; valid = it.Next() {
+			value, changed := s.bufferedValue(buffers, it.Key())
+			if changed && value == nil {
+				continue
+			}
+			if !changed {
+				stored, err := it.ValueAndErr()
+				if err != nil {
+					break // Close returns it.
+				}
+				value = bytes.Clone(stored)
+			}
+			wanted = yield(pair{bytes.Clone(it.Key()), value}, nil)
+			if !wanted {
+				break
+			}
+		}
+		if err := it.Close(); err != nil && wanted {
+			yield(pair{}, classify(err))
+		}
+	}
+}
+
+// bufferedValue returns what a key's latest change leaves in the key's section, or nil if it leaves nothing.
+//
+// The latest change decides even if it does not affect the expiry index. An older one, in the buffer that is being
+// flushed, may have removed an expiry that Pebble still has. See journal/500.
+func (s *Store) bufferedValue(buffers writeBuffers, dataKey []byte) (value []byte, changed bool) {
+	sec := section(dataKey[0])
+	p, key := splitDataKey(dataKey)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	latest := buffers.change(hashOf(p, key), p, key)
+	if latest == nil {
+		return nil, false
+	}
+	return valueIn(sec, latest), true
 }
 
 func merge(over []pair, under iter.Seq2[pair, error]) iter.Seq2[pair, error] {
@@ -51,37 +109,46 @@ func merge(over []pair, under iter.Seq2[pair, error]) iter.Seq2[pair, error] {
 	}
 }
 
-// overlay returns all that the buffers have from the start of e until end.
-func (s *Store) overlay(bounds keyspace.Bounds, e extent) (over []pair, end []byte) {
+// overlay returns all that the buffers add from the start of e until end, and those buffers.
+func (s *Store) overlay(bounds keyspace.Bounds, e extent) (over []pair, end []byte, buffers writeBuffers) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h, sec := s.holdings.at(bounds.Table, bounds.First), section(e.start[0])
 	if h == nil {
-		return nil, e.end
+		return nil, e.end, buffers
 	}
 	var from eval.Change
 	from.Position, from.Key = splitDataKey(e.start)
 	for _, c := range lowest(h.changesIn(sec, &from, bounds.Last), overlaySize+1) {
 		over = append(over, pair{dataKey(nil, sec, bounds.Table, c.Position, c.Key), valueIn(sec, c)})
 	}
-	if h.scanned = h.scanned || len(over) > 0; len(over) > overlaySize {
-		return over[:overlaySize], over[overlaySize].key
+	h.scanned = h.scanned || len(over) > 0
+	if len(over) > overlaySize {
+		return over[:overlaySize], over[overlaySize].key, h.buffers
 	}
-	return over, e.end
+	return over, e.end, h.buffers
+}
+
+// isIn reports whether a change leaves its key in a section.
+func isIn(sec section, c *eval.Change) bool {
+	if sec == sectionExpiries {
+		return c.Row.Expires != 0
+	}
+	return !c.Deleted
 }
 
 func valueIn(sec section, c *eval.Change) []byte {
 	switch {
-	case sec != sectionExpiries && !c.Deleted:
-		return eval.AppendRow(nil, c.Row)
-	case sec == sectionExpiries && c.Row.Expires != 0:
+	case !isIn(sec, c):
+		return nil
+	case sec == sectionExpiries:
 		return codec.AppendInt(nil, c.Row.Expires)
 	}
-	return nil
+	return eval.AppendRow(nil, c.Row)
 }
 
-// changesIn yields, in no order, the changes that decide what a section holds, from a place up to a last position.
-// It yields one change for each key, which is the key's latest in either buffer.
+// changesIn yields, in no order, the changes that leave a key in a section, from a place up to a last position.
+// Each is its key's latest in either buffer. The caller has s.mu.
 func (h *holding) changesIn(sec section, from *eval.Change, last keyspace.Position) iter.Seq[*eval.Change] {
 	if sec == sectionKept {
 		return h.keptIn(from, last)
@@ -95,17 +162,11 @@ func (h *holding) changesIn(sec section, from *eval.Change, last keyspace.Positi
 				if c.Position < from.Position || c.Position > last || compareChanges(c, from) < 0 || !affects(c, sec) {
 					continue
 				}
-				latest := c
-				if which == spilling {
-					latest = h.change(hashOf(c.Position, c.Key), c.Position, c.Key)
-				}
-				// A newer change that affects the section has been yielded already, with the active buffer. A newer
-				// change that does not affect it has been skipped, and must be yielded now. Otherwise nothing would
-				// hide an expiry that the older change removes, and that Pebble still has. See journal/500.
-				if latest != c && affects(latest, sec) {
+				h.scanned = true // Deletions are worth a spill too.
+				if !isIn(sec, c) || which == spilling && h.change(hashOf(c.Position, c.Key), c.Position, c.Key) != c {
 					continue
 				}
-				if !yield(latest) {
+				if !yield(c) {
 					return
 				}
 			}

@@ -125,7 +125,7 @@ func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buf
 	for slot, at := range b.clearedAt {
 		for _, sec := range [...]section{retrySection(slot), packSection(slot)} {
 			if e := extentOf(sec, bounds); at > 0 {
-				batch.DeleteRange(e.start, e.end, nil)
+				s.deleteExtent(batch, e)
 			}
 		}
 	}

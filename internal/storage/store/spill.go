@@ -49,7 +49,7 @@ func (s *Store) spillIf(chosen func(*holding) bool) error {
 	var due []*holding
 	s.mu.Lock()
 	for _, h := range s.holdings {
-		if h.buffers != [2]*buffer{} && chosen(h) {
+		if h.buffers != (writeBuffers{}) && chosen(h) {
 			due = append(due, h)
 		}
 	}
@@ -77,7 +77,7 @@ func (s *Store) trySpill(h *holding, batch *pebble.Batch, also func(*pebble.Batc
 	defer batch.Reset()
 	s.mu.Lock()
 	b, bounds, filter := h.buffers[active], h.bounds, h.filter
-	h.buffers = [2]*buffer{spilling: b}
+	h.buffers = writeBuffers{spilling: b}
 	s.mu.Unlock()
 	if b == nil {
 		return nil
@@ -90,7 +90,7 @@ func (s *Store) trySpill(h *holding, batch *pebble.Batch, also func(*pebble.Batc
 	s.writeChanges(batch, bounds.Table, b)
 	s.writeKept(batch, bounds, b)
 	s.writeRetries(batch, bounds, b)
-	writeOutbox(batch, bounds, b)
+	s.writeOutbox(batch, h, bounds, b)
 	if also != nil {
 		if err := also(batch); err != nil {
 			return err
@@ -126,6 +126,12 @@ func (s *Store) addToFilters(h *holding, current filter, b *buffer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.noteFlushed(keys, newKeys)
+}
+
+// deleteExtent adds a range deletion to a batch, and counts it for flushRangeDeletions.
+func (s *Store) deleteExtent(batch *pebble.Batch, e extent) {
+	batch.DeleteRange(e.start, e.end, nil)
+	s.rangeDeletions.Add(1)
 }
 
 func (s *Store) commit(batch *pebble.Batch) error {

@@ -82,6 +82,8 @@ type Store struct {
 
 	warmingUp atomic.Bool
 
+	rangeDeletions atomic.Int64 // Since flushRangeDeletions last began a flush.
+
 	// The event loop needs these all the time, so they do not depend on mu.
 	buffered   atomic.Int64 // The size of all write buffers.
 	bufferSize int

@@ -15,7 +15,7 @@ func (s *Store) Tend(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(s.spillScanned(), s.reclaim(ctx), s.tendFilters(ctx))
+	return errors.Join(s.spillScanned(), s.flushRangeDeletions(), s.reclaim(ctx), s.tendFilters(ctx))
 }
 
 // spillScanned keeps small the buffers that are read in order, for each such read looks at all of one.
@@ -24,6 +24,18 @@ func (s *Store) spillScanned() error {
 		scanned, h.scanned = h.scanned, false
 		return scanned
 	})
+}
+
+// flushRangeDeletions bounds the range deletions in the memtable, because the first read after each new one goes
+// through them all. They take so little room that a quiet node's memtable would otherwise gather them for hours.
+func (s *Store) flushRangeDeletions() error {
+	const most = 4096 // So many cost that read a few milliseconds.
+	if s.rangeDeletions.Load() < most || s.db.Metrics().Flush.NumInProgress > 0 {
+		return nil // To begin a second flush would take a third memtable; see awaitReusableMemtable.
+	}
+	s.rangeDeletions.Store(0)
+	_, err := s.db.AsyncFlush()
+	return classify(err)
 }
 
 // reclaim gives back the space of erased replicas on a quiet node. Pebble looks for

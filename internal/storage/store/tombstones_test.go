@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -19,9 +18,6 @@ import (
 func TestAQuietRangeWithAStandbyCostsNoMoreAsTheHoursPass(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test takes seconds")
-	}
-	if knownbug.Expect(t, knownbug.Bug{ID: "aging-1", Symptom: `a scan of one key takes \S+ and allocates \d+ MiB`}) {
-		return
 	}
 	const (
 		hours     = 12
