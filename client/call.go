@@ -45,10 +45,10 @@ type call struct {
 	list       *callList // Nil while the call is in an inbox, and once it has ended.
 	prev, next *call
 
-	// A remote read must reach the watermarks that had been seen when it was first sent to a standby. Later ones do
-	// not bind it, since reads that overlap may be answered in any order.
-	seenBefore    epochWatermarks
-	sentToStandby bool
+	// A remote read must reach the watermarks that had been seen when it was first sent to its present source. Later
+	// ones do not bind it, since reads that overlap may be answered in any order.
+	source    source
+	mustReach kv.Timestamp
 
 	nextInInbox *call
 

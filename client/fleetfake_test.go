@@ -101,13 +101,17 @@ func (f *fakeFleet) counter(key string) int64 {
 }
 
 func (f *fakeFleet) table(cfg Config, seed string) *Table {
+	return f.client(cfg, seed).Table("default")
+}
+
+func (f *fakeFleet) client(cfg Config, seed string) *Client {
 	cfg.Dial, cfg.Addrs = f.dial, []string{seed}
 	c, err := New(cfg)
 	if err != nil {
 		f.t.Fatal(err)
 	}
 	f.t.Cleanup(func() { c.Close() })
-	return c.Table("default")
+	return c
 }
 
 func (f *fakeFleet) dial(ctx context.Context, addr string) (net.Conn, error) {

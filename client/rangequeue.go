@@ -209,9 +209,9 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 			}
 			c.id = ids.next(idDate)
 		}
-		if q.remote && !c.sentToStandby {
-			c.sentToStandby = true
-			c.seenBefore = q.router.watermarks.seenAt(q.table.name, &q.span, c.position)
+		if q.remote && c.source != q.span.source() {
+			c.source = q.span.source()
+			c.mustReach = q.router.watermarks.required(q.table.name, &q.span, c.position)
 		}
 		frame = c.appendAttempt(frame, attemptID{conn, conn.pending.add(c)}, &header, now)
 		q.inFlight.push(c)
@@ -294,10 +294,14 @@ func (q *rangeQueue) checkSource(from *cellState, result *kv.Result, c *call) {
 	case outcome == kv.Answered && result.Clock < c.minWatermark:
 		// This ends only the one call. Retrying it would pause the whole queue.
 		*result = kv.Failure(kv.Lagging, "the standby has yet to reach the watermark that the reader asked for")
-	case outcome == kv.Answered && result.Clock < c.seenBefore.in(result.Epoch):
+	case outcome == kv.Answered && (c.source != q.span.source() || result.Epoch != c.source.epoch):
+		// A standby outlasts a planned move. A watermark is on the home's clock, so the client must know which home.
+		*result = kv.Failure(kv.NotHome, "the key's standby and the client do not yet agree on its home")
+	case outcome == kv.Answered && result.Clock < c.mustReach:
 		*result = kv.Failure(kv.NotHome, "the key's standby has not yet caught up with what earlier reads saw")
 	case outcome == kv.Answered:
 		q.router.watermarks.raise(q.table.name, c.position, result.Epoch, result.Clock)
+		q.router.watermarks.raiseStream(c.source.stream, result.Clock)
 	}
 }
 

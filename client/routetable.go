@@ -23,15 +23,19 @@ type place struct {
 // learns of one half of a split, the other half keeps the parent's cells.
 type span struct {
 	first, last             keyspace.Position
-	era, epoch, revision    uint64 // Zero until a node has described the span.
+	spanVersion             // Zero until a node has described the span.
 	home, standby, incoming place
+	backfilled              bool // See wire.Span.
 }
+
+// A spanVersion orders the records of a span.
+type spanVersion struct{ era, epoch, revision uint64 }
 
 func (s *span) known() bool { return s.epoch != 0 }
 
 func (s *span) places() [3]place { return [3]place{s.home, s.standby, s.incoming} }
 
-func (s *span) newerThan(other *span) bool {
+func (s spanVersion) newerThan(other spanVersion) bool {
 	return cmp.Or(
 		cmp.Compare(s.era, other.era),
 		cmp.Compare(s.epoch, other.epoch),
@@ -89,7 +93,7 @@ func (t *routeTable) merge(from *cellState, spans []span, ranges []wire.Route) (
 
 func (t *routeTable) mergeSpan(s span) (changed bool) {
 	for i := t.findSpan(s.first); i < len(t.spans) && t.spans[i].first <= s.last; i++ {
-		if !s.newerThan(&t.spans[i]) {
+		if !s.newerThan(t.spans[i].spanVersion) {
 			continue
 		}
 		if t.spans[i].first < s.first {
@@ -141,7 +145,7 @@ func (t *routeTable) stretches(p place, first, last keyspace.Position) iter.Seq[
 func spansOf(routes *wire.Routes, nodes *nodeSet) (spans []span) {
 	if len(routes.Spans) == 0 && len(routes.Ranges) > 0 { // The cell is not part of a fleet.
 		home := place{nodes.cellWithID(routes.CellID), routes.Ranges[0].Bounds.Table}
-		return []span{{last: math.MaxUint64, epoch: 1, home: home}}
+		return []span{{last: math.MaxUint64, spanVersion: spanVersion{epoch: 1}, home: home}}
 	}
 	placeOf := func(c wire.Copy) place {
 		i := slices.IndexFunc(routes.Cells, func(cell wire.Cell) bool { return cell.Name == c.Cell })
@@ -157,7 +161,7 @@ func spansOf(routes *wire.Routes, nodes *nodeSet) (spans []span) {
 		}
 		spans = append(spans, span{
 			first: s.First, last: s.Last,
-			era: s.Era, epoch: s.Epoch, revision: s.Revision,
+			spanVersion: spanVersion{s.Era, s.Epoch, s.Revision}, backfilled: s.Backfilled,
 			home: home, standby: placeOf(s.Standby), incoming: placeOf(s.Incoming),
 		})
 	}

@@ -195,7 +195,11 @@ func (t *tableState) learn(from *cellState, routes *wire.Routes, now time.Time) 
 			t.routesOf(place{from, route.Bounds.Table}).Forget(route.Bounds.First, route.Bounds.Last)
 		}
 	}
-	bounds, changed := t.merge(from, spansOf(routes, t.router.nodes), routes.Ranges)
+	spans := spansOf(routes, t.router.nodes)
+	for i := range spans {
+		t.router.watermarks.learn(t.name, &spans[i])
+	}
+	bounds, changed := t.merge(from, spans, routes.Ranges)
 	if !changed {
 		return
 	}

@@ -12,9 +12,37 @@ import (
 
 // Watermarks records how far remote reads have come, so that later ones do not go backward. See [Config.Watermarks].
 // The zero value is ready to use. It is safe for concurrent use, and must not be copied.
+//
+// A read must reach three marks:
+//   - Its span's, which outlasts the replacement of the standby.
+//   - Its stream's. A standby that was restored from old disks could otherwise show one span without a write that came
+//     before one already seen in another.
+//   - If the span has a new standby, the highest that had been seen from its home when the client learned of that. The
+//     client cannot always tell which stream the span was in before, or which spans went with it.
+//
+// See journal/947-remote-reads-across-the-spans-of-a-stream.md.
 type Watermarks struct {
-	mu     sync.Mutex
-	tables map[string][]spanWatermarks // Each list covers every position, in order.
+	mu      sync.Mutex
+	tables  map[string][]spanWatermarks // Each list covers every position, in order.
+	streams map[streamKey]kv.Timestamp
+}
+
+// A streamKey names a stream by the IDs of its cells, which are the same for every client.
+type streamKey struct{ home, standby string }
+
+// A source says where a span's remote reads come from.
+type source struct {
+	stream streamKey
+	copy   keyspace.TableID
+	epoch  uint64
+}
+
+// source returns the zero value for a span that has no standby.
+func (s *span) source() source {
+	if s.standby.cell == nil {
+		return source{}
+	}
+	return source{streamKey{s.home.cell.id, s.standby.cell.id}, s.standby.copy, s.epoch}
 }
 
 // A spanWatermarks holds the watermarks of the positions that follow the previous entry's, up to last. They belong to
@@ -22,10 +50,13 @@ type Watermarks struct {
 type spanWatermarks struct {
 	last keyspace.Position
 	seen epochWatermarks
+
+	source  source      // The latest that any client has learned of.
+	version spanVersion // Of the record that named the source.
 }
 
 // epochWatermarks holds the highest watermark of each recent epoch, because those of different epochs cannot be
-// compared. It is never changed in place, so a call can keep one.
+// compared. It is never changed in place, so the halves of a span can share one.
 type epochWatermarks []epochWatermark
 
 type epochWatermark struct {
@@ -50,6 +81,12 @@ func (e epochWatermarks) in(epoch uint64) kv.Timestamp {
 func (w *Watermarks) seenAt(table string, s *span, p keyspace.Position) epochWatermarks {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	spans := w.divide(table, s)
+	return spans[findWatermarks(spans, p)].seen
+}
+
+// divide makes a table's entries begin and end where a span does, and returns them.
+func (w *Watermarks) divide(table string, s *span) []spanWatermarks {
 	if w.tables == nil {
 		w.tables = map[string][]spanWatermarks{}
 	}
@@ -62,11 +99,61 @@ func (w *Watermarks) seenAt(table string, s *span, p keyspace.Position) epochWat
 	}
 	spans = splitWatermarks(spans, s.last)
 	w.tables[table] = spans
-	return spans[findWatermarks(spans, p)].seen
+	return spans
 }
 
-// raise notes the watermark of an answer to a read at p. The epoch must be the answer's own, which can be newer than
-// the client's record of the span, because a standby outlasts a planned move.
+// required returns the watermark that a read at p must reach, if s's standby answers it in s's epoch.
+func (w *Watermarks) required(table string, s *span, p keyspace.Position) kv.Timestamp {
+	ofSpan := w.seenAt(table, s, p).in(s.epoch)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(ofSpan, w.streams[s.source().stream])
+}
+
+// learn takes in a record of a span. It must be called before a read is sent by that record.
+func (w *Watermarks) learn(table string, s *span) {
+	next := s.source()
+	if next == (source{}) {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	spans := w.divide(table, s)
+	for i := findWatermarks(spans, s.first); i < len(spans) && spans[i].last <= s.last; i++ {
+		entry := &spans[i]
+		if !s.spanVersion.newerThan(entry.version) {
+			continue
+		}
+		// A standby that was never backfilled has followed the span for its whole epoch.
+		replaced := s.backfilled || entry.source.epoch == next.epoch
+		if replaced && entry.source != next {
+			entry.raise(next.epoch, w.highestFrom(next.stream.home))
+		}
+		entry.source = next
+		entry.version = s.spanVersion
+	}
+}
+
+func (w *Watermarks) highestFrom(home string) (highest kv.Timestamp) {
+	for stream, watermark := range w.streams {
+		if stream.home == home {
+			highest = max(highest, watermark)
+		}
+	}
+	return highest
+}
+
+// raiseStream notes the watermark of an answer that came from a stream.
+func (w *Watermarks) raiseStream(stream streamKey, watermark kv.Timestamp) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.streams == nil {
+		w.streams = map[streamKey]kv.Timestamp{}
+	}
+	w.streams[stream] = max(w.streams[stream], watermark)
+}
+
+// raise notes the watermark of an answer to a read at p, in its span.
 func (w *Watermarks) raise(table string, p keyspace.Position, epoch uint64, watermark kv.Timestamp) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -74,7 +161,10 @@ func (w *Watermarks) raise(table string, p keyspace.Position, epoch uint64, wate
 	if spans == nil {
 		return
 	}
-	entry := &spans[findWatermarks(spans, p)]
+	spans[findWatermarks(spans, p)].raise(epoch, watermark)
+}
+
+func (entry *spanWatermarks) raise(epoch uint64, watermark kv.Timestamp) {
 	if watermark <= entry.seen.in(epoch) {
 		return
 	}
@@ -97,5 +187,7 @@ func splitWatermarks(spans []spanWatermarks, last keyspace.Position) []spanWater
 	if spans[i].last == last {
 		return spans
 	}
-	return slices.Insert(spans, i, spanWatermarks{last, spans[i].seen})
+	left := spans[i]
+	left.last = last
+	return slices.Insert(spans, i, left)
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -118,9 +118,6 @@ func TestAClientThatMissedASplitDoesNotRaiseTheOtherHalfsWatermark(t *testing.T)
 
 // Both spans are in one stream before and after the change, so the first read's watermark holds for both.
 func TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-947", Symptom: `at watermark 2000 in west, and then another at 1000 in north`}) {
-		return
-	}
 	fleetStory(t, func(t *testing.T, f *fakeFleet) {
 		keepIn := func(standby string, revision uint64) {
 			left, right := homed(0, half-1, 2, "east", standby), homed(half, end, 2, "east", standby)
@@ -142,4 +139,58 @@ func TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced(t *testing
 				first.Watermark, first.Cell, second.Watermark, second.Cell)
 		}
 	})
+}
+
+// homeBothInEast gives each half of the table a standby. West is at watermark 2000, and north at 1000.
+func (f *fakeFleet) homeBothInEast(leftStandby, rightStandby string, backfilled bool) {
+	spans := []wire.Span{homed(0, half-1, 2, "east", leftStandby), homed(half, end, 2, "east", rightStandby)}
+	for i := range spans {
+		spans[i].Backfilled = backfilled
+	}
+	for name, clock := range map[string]kv.Timestamp{"east": 3000, "west": 2000, "north": 1000} {
+		f.with(name, func(c *fleetCell) { c.spans, c.clock = spans, clock })
+	}
+}
+
+func TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsRestored(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		f.homeBothInEast("west", "west", false)
+		table := f.table(Config{}, "east/1")
+		answeredBy(t, "west", 2)(table.Get(t.Context(), leftKey, Remote()))
+		f.with("west", func(c *fleetCell) { c.clock = 1000 })
+		if res, ok := readRemote(t, table, rightKey); ok {
+			t.Fatalf("one client read a span at watermark 2000, and then another at %d", res.Watermark)
+		}
+		f.with("west", func(c *fleetCell) { c.clock = 2000 })
+		answeredBy(t, "west", 2)(table.Get(t.Context(), rightKey, Remote()))
+	})
+}
+
+func TestATableThatIsFirstUsedAfterItsStandbyWasReplacedShowsThePrefixToo(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		cfg := Config{Watermarks: new(Watermarks)}
+		f.homeBothInEast("west", "west", false)
+		answeredBy(t, "west", 2)(f.table(cfg, "east/1").Get(t.Context(), leftKey, Remote()))
+
+		f.homeBothInEast("north", "north", true)
+		other := f.client(cfg, "east/1").Table("orders")
+		if res, ok := readRemote(t, other, rightKey); ok {
+			t.Fatalf("one table was read at watermark 2000, and then another at %d", res.Watermark)
+		}
+		f.with("north", func(c *fleetCell) { c.clock = 2000 })
+		answeredBy(t, "north", 2)(other.Get(t.Context(), rightKey, Remote()))
+	})
+}
+
+func TestAStalledStreamIsNotHeldToAnotherFromTheSameHome(t *testing.T) {
+	for _, backfilled := range []bool{false, true} {
+		fleetStory(t, func(t *testing.T, f *fakeFleet) {
+			f.homeBothInEast("west", "north", backfilled)
+			table := f.table(Config{}, "east/1")
+			for range 2 {
+				answeredBy(t, "west", 2)(table.Get(t.Context(), leftKey, Remote()))
+				answeredBy(t, "north", 2)(table.Get(t.Context(), rightKey, Remote()))
+			}
+		})
+	}
 }

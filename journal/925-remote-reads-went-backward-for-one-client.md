@@ -23,7 +23,7 @@ Watermarks of different epochs or spans are never compared. A read is not held t
 
 Watermarks are not shared among the spans of a stream. While their standby stays, it keeps the prefix across them itself. If two spans get the same new standby,
 or their standby is restored, a client that has read only one of them may see an older state of the other than the first one's watermark implied.
-That is open as [review-947](947-remote-reads-across-the-spans-of-a-stream.md).
+That was fixed later, as [review-947](947-remote-reads-across-the-spans-of-a-stream.md).
 
 ## The tests
 

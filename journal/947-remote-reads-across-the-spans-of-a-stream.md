@@ -1,7 +1,7 @@
 # Remote reads of two spans of one stream can miss an earlier write
 
 - Bug: review-947
-- Status: open
+- Status: fixed
 - What happened: one Go client read a span at watermark 2000, and then another span of the same stream at 1000, after their standby was replaced.
 - Test: `TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced` in `client`
 - Found by a random generator: no
@@ -13,17 +13,26 @@ It was not played with real processes.
 
 ## The cause
 
-`client.Watermarks` keeps a watermark for each span, and none for a stream.
+`client.Watermarks` kept a watermark for each span, and none for a stream.
 
 ## The fix
 
-None has been tried. A client could also keep a watermark for each pair of home and standby. It would first have to know which home an answer's watermark
-belongs to, because a standby outlasts a planned move that the client may have missed.
+The client also keeps a watermark for each pair of home and standby, which covers a restored standby. When it learns that a span has a new standby, it raises that span's
+watermark once, to the highest that it has seen from the span's home. For a table that it has never used, it cannot know whether the standby is new. So a node's answer
+now says whether the standby was backfilled, and the client treats such a standby as new when it first learns of it.
+
+A watermark is on the home's clock, and a standby outlasts a planned move. So the client no longer uses an answer from another epoch than its own record's. It looks the span up and reads again.
+
+One watermark for each home would have been simpler. But a standby behind a dead link would then be held to a faster stream for as long as the link was down, and would answer nothing.
 
 ## The tests
 
-The test is marked as expected to fail.
+The first test was marked as expected to fail, and only its mark was removed. `TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsRestored` and
+`TestATableThatIsFirstUsedAfterItsStandbyWasReplacedShowsThePrefixToo` cover the other two cases. `TestAStalledStreamIsNotHeldToAnotherFromTheSameHome` checks ordinary use.
 
 ## The cost
 
-There is none, since the product has not changed.
+The one-time mark can be higher than is needed. Suppose that a client has read from one of a home's streams, and then first learns of a backfilled standby in another stream of that home.
+Its reads there wait for that stream's lag, once. If that stream is stalled, they are refused until it moves, or until the span is failed over. A new client is not held back.
+
+After a planned move, a client's first remote read takes one more lookup. A span's record on the wire has a new field.

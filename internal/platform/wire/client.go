@@ -102,6 +102,9 @@ type Span struct {
 	Home     Copy              `json:"home"`
 	Standby  Copy              `json:"standby,omitzero"`
 	Incoming Copy              `json:"incoming,omitzero"` // It serves nobody yet, but may be the next home.
+
+	// Backfilled says that the Standby began as an empty copy, so it may have replaced another within the epoch.
+	Backfilled bool `json:"backfilled,omitempty"`
 }
 
 // A Copy is the local table in which one cell keeps a span.
