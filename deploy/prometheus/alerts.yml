@@ -11,6 +11,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node of {{ $labels.cell }} answers. If it is lost, see: cellstone cell failover --dry-run"
+      # A cell that is cut off still has the best news of itself, so this rule needs bad news from both sides of the cut.
+      - alert: CellstoneCellCutOff
+        expr: max by (cell) (cellstone_cell_unleased) == 1 and max by (cell) (cellstone_problem{code="cell_silent"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cell }} runs, but can reach neither the directory nor a standby, so it refuses keys. Mend the network, or see: cellstone cell failover --dry-run"
       - alert: CellstoneMajorityLost
         expr: max by (cell) (cellstone_cell_can_lose) < 0 and max by (cell) (cellstone_cell_up) == 1
         for: 30s
@@ -79,6 +86,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses over 1% of its requests for load."
+      - alert: CellstoneRefusingKeys
+        expr: sum by (instance) (rate(cellstone_failed_requests_total{code="no_lease"}[1m])) > 0
+        for: 90s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests because it has no lease. cellstone status says whom its cell cannot reach."
       - alert: CellstoneSlowWrites
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(cellstone_request_duration_seconds_bucket{kind="write"}[2m]))) > 0.02
         for: 10m

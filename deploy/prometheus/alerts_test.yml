@@ -44,6 +44,31 @@ tests:
       - {eval_time: 12m, expr: *firing, exp_samples: [{labels: '{alertname="CellstoneDirectoryDown"}', value: 1}]}
       - {eval_time: 23m, expr: *firing, exp_samples: [{labels: '{alertname="CellstoneUnseen"}', value: 1}]}
 
+  - name: east-1 loses the directory, then its standby too, and is then failed over; one node of west-1 is cut off alone
+    interval: 1m
+    input_series:
+      - {series: 'cellstone_scrape_complete{instance="north",part="status"}', values: 1x30}
+      - {series: 'cellstone_cell_up{instance="east",cell="east-1"}', values: 1x30}
+      - {series: 'cellstone_cell_up{instance="north",cell="east-1"}', values: 1x9 0x20}
+      - {series: 'cellstone_cell_home_spans{instance="east",cell="east-1"}', values: 4x30}
+      - {series: 'cellstone_cell_unleased{instance="east",cell="east-1"}', values: 0x9 1x20}
+      - {series: 'cellstone_cell_unleased{instance="north",cell="east-1"}', values: 0x30}
+      - {series: 'cellstone_cell_unleased{instance="west",cell="west-1"}', values: 1x30}
+      - {series: 'cellstone_problem{instance="north",cell="east-1",code="cell_silent"}', values: 1x19 stale}
+    promql_expr_test:
+      - {eval_time: 9m, expr: *firing, exp_samples: []}
+      - {eval_time: 12m, expr: *firing, exp_samples: [{labels: '{alertname="CellstoneCellCutOff"}', value: 1}]}
+      - {eval_time: 22m, expr: *firing, exp_samples: []}
+
+  - name: node a lacks a lease for good, and node b only during a failover
+    interval: 15s
+    input_series:
+      - {series: 'cellstone_scrape_complete{part="status"}', values: 1x40}
+      - {series: 'cellstone_failed_requests_total{instance="a",code="no_lease"}', values: 0+10x40}
+      - {series: 'cellstone_failed_requests_total{instance="b",code="no_lease"}', values: 0x10 900x30}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: [{labels: '{alertname="CellstoneRefusingKeys"}', value: 1}]}
+
   - name: lag grows until the stream breaks, and a loss that nobody can tell counts too
     interval: 1m
     input_series:

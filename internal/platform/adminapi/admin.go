@@ -64,6 +64,10 @@ type CellStatus struct {
 	Duty     string `json:"duty,omitempty"`   // Active, draining or failed.
 	Homes    int    `json:"homes,omitempty"`  // Spans.
 	Standbys int    `json:"standbys,omitempty"`
+
+	// Unleased says that the cell answers, but that neither the directory nor one of its standbys does, so nobody
+	// seems able to renew its leases.
+	Unleased bool `json:"unleased,omitempty"`
 }
 
 // SilentState is the state of a silent cell's nodes, whom nobody is left to judge.

@@ -125,6 +125,7 @@ func (c *census) summarize(member fleet.Cell) adminapi.CellStatus {
 		summary = answer.Cells[0]
 	}
 	summary.Duty = string(member.Duty)
+	summary.Unleased = slices.Contains(c.unleasedHomes(), member.Name)
 	for _, s := range fleet.OfUsers(c.Map.Spans) {
 		if s.Home.Cell == member.Name {
 			summary.Homes++

@@ -57,6 +57,19 @@ func TestACellThatLacksOnlyItsMetadataRangeIsNotCalledLost(t *testing.T) {
 	}
 }
 
+func TestACellThatIsCutOffSaysThatItIsUnleased(t *testing.T) {
+	for _, directed := range []bool{true, false} {
+		c := healthyCensus()
+		c.own, c.directed = "west-1", directed
+		silence("east-1")(c)
+		for _, cell := range c.status().Cells {
+			if cell.Unleased != (cell.Name == "west-1" && !directed) {
+				t.Errorf("the directory answers: %v, and status has %+v", directed, cell)
+			}
+		}
+	}
+}
+
 func TestANewCellIsNotTakenForTheOneWhoseNameItHas(t *testing.T) {
 	c := healthyCensus()
 	c.Map.Cells[2].CellID = "lost"

@@ -83,11 +83,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
 	{
-		command: "cut-off-cell-raises-no-alert.sh",
-		needs:   "prometheus",
-		bug:     knownbug.Bug{ID: "operations-6", Symptom: `critical alerts, pending or firing: none`, ByChance: true, Soak: true},
-	},
-	{
 		command: "maintenance-of-a-retired-rack.sh",
 		bug:     knownbug.Bug{ID: "operations-9", Symptom: `cannot start the maintenance of rack-2 \(maintenance_in_progress\)`},
 	},

@@ -13,6 +13,7 @@ var (
 	cellUp   = gauge("cell_up", "1 if some node of the cell answers.", "cell")
 	canLose  = gauge("cell_can_lose", "How many more nodes can fail before a range loses its majority; negative once one has.", "cell")
 	homes    = gauge("cell_home_spans", "Spans that the cell is home to.", "cell")
+	unleased = gauge("cell_unleased", "1 if the cell answers, but neither the directory nor one of its standbys does.", "cell")
 	nodes    = gauge("cell_nodes", "Nodes, by the cell's judgment of them.", "cell", "state")
 	busy     = gauge("cell_busy_ratio", "How busy the cell's busiest node is.", "cell")
 	problems = gauge("problem", "1 for each kind of problem that the status lists.", "cell", "code")
@@ -57,6 +58,7 @@ func (s scrape) cell(c adminapi.CellStatus) {
 	s.add(canLose, float64(c.CanLose), c.Name)
 	if c.Duty != "" { // A cell that stands alone has no spans.
 		s.add(homes, float64(c.Homes), c.Name)
+		s.add(unleased, oneIf(c.Unleased), c.Name)
 	}
 	if c.Load != nil {
 		s.add(busy, c.Load.Busy, c.Name)
