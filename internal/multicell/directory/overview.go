@@ -29,6 +29,9 @@ type Overview struct {
 	Streams  []adminapi.StreamStatus `json:"streams"`
 	Problems []adminapi.Problem      `json:"problems"`
 
+	// Answered names the cells that answered the directory for this overview.
+	Answered []string `json:"answered,omitempty"`
+
 	// Unsettled says what the directory still means to change, if anything.
 	Unsettled string `json:"unsettled,omitempty"`
 }
@@ -38,18 +41,22 @@ type Overview struct {
 func (d *Directory) overview(t *actor.Task, _ struct{}) (Overview, error) {
 	sightings := map[string]sighting{}
 	live := slices.DeleteFunc(slices.Clone(d.Map().Cells), func(c fleet.Cell) bool { return !d.look(t).live(c.Name) })
+	var answered []string
 	var err error
 	confirming := t.Go(func(t *actor.Task) { _, err = d.confirmedMap(t, struct{}{}) })
 	actor.Each(t, live, func(t *actor.Task, c fleet.Cell) {
 		asked := t.Now()
 		if r, err := d.ask(t, c.Name, fleet.MethodSurvey, nil, SurveyPatience); err == nil {
 			sightings[c.Name] = sight(r, asked)
+			answered = append(answered, c.Name)
 		} else {
 			sightings[c.Name] = d.view.cells[c.Name].aged(t.Now())
 		}
 	})
 	t.Until(actor.Forever, confirming.Ended)
-	return d.draft(t).overview(sightings), err
+	o := d.draft(t).overview(sightings)
+	o.Answered = answered
+	return o, err
 }
 
 func (d *draft) overview(sightings map[string]sighting) Overview {

@@ -48,7 +48,7 @@ func (c *census) status() adminapi.Status {
 		status.Problems = append(status.Problems, c.directoryProblems()...)
 		status.Settled = status.Settled && c.cells[fleet.DirectoryCell].Settled
 	}
-	status.Verdict = verdict(status, c.unleasedHomes())
+	status.Verdict = c.verdict(status, c.unleasedHomes())
 	status.Headroom = capacity.Forecast(c.Map, status)
 	return status
 }
@@ -153,7 +153,7 @@ func (a cellAnswer) nodes(ifSilent adminapi.NodeState) []adminapi.NodeStatus {
 
 func (c *census) problemsIn(name string) []adminapi.Problem {
 	if c.cells[name].silent {
-		return []adminapi.Problem{{Code: adminapi.CodeCellUnreachable, Cell: name, Message: fmt.Sprintf("no node of %s answers", name)}}
+		return []adminapi.Problem{{Code: adminapi.CodeCellUnreachable, Cell: name, Message: c.describeSilence(name)}}
 	}
 	problems := slices.Clone(c.cells[name].Problems)
 	for i := range problems {

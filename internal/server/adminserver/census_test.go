@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -29,7 +30,39 @@ func healthyCensus() *census {
 }
 
 func silence(name string) func(*census) {
-	return func(c *census) { c.cells[name] = cellAnswer{Status: c.cells[name].Status, silent: true} }
+	return func(c *census) {
+		c.cells[name] = cellAnswer{Status: c.cells[name].Status, silent: true}
+		for i, stream := range c.Streams {
+			if stream.Home == name {
+				c.Streams[i].Lag = new(adminapi.MillisOf(10 * time.Second))
+			}
+		}
+	}
+}
+
+func TestACellThatOthersCanReachIsNotCalledOutOfReach(t *testing.T) {
+	for name, evidence := range map[string]func(*census){
+		"the directory": func(c *census) { c.Answered = []string{"west-1"} },
+		"its standby":   func(c *census) { c.Streams[0].Lag = new(adminapi.Millis(90)) },
+	} {
+		c := healthyCensus()
+		silence("west-1")(c)
+		evidence(c)
+		status := c.status()
+		if status.Verdict != "This node of east-1 cannot reach west-1, but others can, so ask a node in another cell." ||
+			status.Settled || !strings.Contains(messageOf(status, adminapi.CodeCellUnreachable), "has just heard from it") {
+			t.Errorf("%s hears the cell, and status is %+v", name, status)
+		}
+	}
+}
+
+func TestANodeThatReachesNobodySaysWhoseViewItGives(t *testing.T) {
+	c := healthyCensus()
+	silence("west-1")(c)
+	c.directed = false
+	if got := c.status().Verdict; !strings.Contains(got, "out of reach, in west-1. That is the view of a node of east-1") {
+		t.Errorf("the verdict is %q", got)
+	}
 }
 
 // loseMetadata takes the majority from a cell's metadata range, and from some of its other ranges.

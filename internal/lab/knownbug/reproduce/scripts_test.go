@@ -100,10 +100,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "records-K11", Symptom: `the repeat exited 0, and [1-9]\d* of`, ByChance: true},
 	},
 	{
-		command: "status-calls-served-keys-out-of-reach.sh",
-		bug:     knownbug.Bug{ID: "records-K13", Symptom: `0 of 30 writes failed, .* Some keys are out of reach`, ByChance: true},
-	},
-	{
 		command: "lag-limit-lapses-after-a-failover.sh",
 		bug:     knownbug.Bug{ID: "records-K14", Symptom: `a promoted key: .*"applied":true`, ByChance: true},
 	},
