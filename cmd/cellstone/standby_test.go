@@ -37,6 +37,11 @@ func TestKeysAmongCells(t *testing.T) {
 	for _, node := range nodes {
 		from(node).ok("get", key).has(`{"value": "paid", "cell": %q}`, home)
 	}
+	// A cell cannot tell a directory that is down from one that has created the table behind a cut.
+	if r := sh.run("get", key, "--table=orders", "--timeout=3s"); r.exit != 3 {
+		t.Errorf("without the directory, a table that the cells do not know gave %v", r)
+	}
+	sh.run("spans", "--table=orders").fails(3, "no_directory")
 	sh.ok("dev", "restart", "directory")
 	sh.ok("dev", "up", "--detach")
 

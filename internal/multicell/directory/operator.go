@@ -43,8 +43,14 @@ func (d *Directory) Methods() actor.Methods {
 	}
 }
 
-// locate needs no confirming: a stale map only earns its user a redirect.
-func (d *Directory) locate(_ *actor.Task, table string) (*fleet.Map, error) {
+// locate confirms its map only if that lacks the table. A stale span only earns its user a redirect, but a leader that
+// has been deposed must not deny a table that its successor has created.
+func (d *Directory) locate(t *actor.Task, table string) (*fleet.Map, error) {
+	if _, known := d.Map().Table(table); !known {
+		if _, err := d.confirmedMap(t, struct{}{}); err != nil {
+			return nil, err
+		}
+	}
 	m := *d.Map()
 	m.Failovers = nil
 	m.Spans = slices.DeleteFunc(slices.Clone(m.Spans), func(s fleet.Span) bool { return s.Table != table })

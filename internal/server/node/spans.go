@@ -55,7 +55,7 @@ func (d *fleetDesk) mapWith(ctx context.Context, q *wire.Locate, mayWait bool) (
 	}
 	m := d.Map()
 	if _, known = m.Table(q.Table); !known && mayWait {
-		m = d.consultDirectory(ctx, q.Table, m)
+		m = d.consultDirectory(ctx, q.Table)
 		_, known = m.Table(q.Table)
 	}
 	switch {
@@ -67,13 +67,14 @@ func (d *fleetDesk) mapWith(ctx context.Context, q *wire.Locate, mayWait bool) (
 	return nil, kv.UnknownTable
 }
 
-// consultDirectory returns the directory's word on a table, or else the fallback.
-func (d *fleetDesk) consultDirectory(ctx context.Context, table string, fallback *fleet.Map) *fleet.Map {
+// consultDirectory returns the directory's word on a table, or nil. The node's own map cannot show that a table does not
+// exist, because the cell may have been cut off while it was created.
+func (d *fleetDesk) consultDirectory(ctx context.Context, table string) *fleet.Map {
 	ctx, cancel := context.WithTimeout(ctx, unknownWait)
 	defer cancel()
 	to, m := actor.Chief(fleet.DirectoryCell), new(fleet.Map)
 	if actor.ParseReply(to, d.courier.Do(ctx, to.Cell, actor.CallCommand(to, directory.MethodLocate, table)), m) != nil {
-		return fallback
+		return nil
 	}
 	return m
 }

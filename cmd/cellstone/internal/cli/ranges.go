@@ -21,7 +21,7 @@ func (a *app) rangesCommand() *cobra.Command {
 		}
 		if table != "" {
 			if ranges = slices.DeleteFunc(ranges, func(r adminapi.RangeStatus) bool { return r.Table != table }); len(ranges) == 0 {
-				return fail(exitInvalid, "unknown_table", "there is no table %q", table)
+				return node.unknownTable(table)
 			}
 		}
 		return a.print(fields{"ranges": list(ranges)}, func(w io.Writer) { writeRanges(w, ranges) })

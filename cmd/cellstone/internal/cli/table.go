@@ -76,13 +76,21 @@ func (a *app) spansCommand() *cobra.Command {
 		}
 		if table != "" {
 			if spans = slices.DeleteFunc(spans, func(s adminapi.SpanStatus) bool { return s.Table != table }); len(spans) == 0 {
-				return fail(exitInvalid, "unknown_table", "there is no table %q", table)
+				return node.unknownTable(table)
 			}
 		}
 		return a.print(fields{"spans": list(spans)}, func(w io.Writer) { writeSpans(w, spans) })
 	})
 	cmd.Flags().StringVar(&table, "table", "", "only the spans of the table with this `name`")
 	return cmd
+}
+
+// unknownTable explains why a table was not found. In a fleet, only the directory can tell that there is none.
+func (c contact) unknownTable(name string) error {
+	if c.status.Directory != nil && !c.status.Directory.Quorum {
+		return fail(exitRefused, adminapi.CodeNoDirectory, "%s knows no table %q, and the directory does not answer", c.cell(), name)
+	}
+	return fail(exitInvalid, "unknown_table", "there is no table %q", name)
 }
 
 func writeSpans(w io.Writer, spans []adminapi.SpanStatus) {

@@ -45,10 +45,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "clients-2", Symptom: `another token's put got .*overloaded`, ByChance: true, Soak: true},
 	},
 	{
-		command: "cut-off-cell-denies-a-table.py",
-		bug:     knownbug.Bug{ID: "clients-10", Symptom: `Through north-1: exit 2, .*unknown_table`, ByChance: true},
-	},
-	{
 		command: "task-with-many-threads-kills-its-node.sh",
 		needs:   "/usr/bin/python3",
 		bug:     knownbug.Bug{ID: "jobs-8", Symptom: `has (5[7-9]\d|600) of its 600 threads|pthread_create failed`, ByChance: true},
