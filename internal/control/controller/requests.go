@@ -162,6 +162,10 @@ func (c *Core) Remove(req adminapi.RemoveRequest) (*cell.Delta, error) {
 	}
 	d := c.m.Next()
 	d.RemoveNode(n)
+	sharesDomain := func(other cell.Node) bool { return other.ID != n.ID && other.Domain == n.Domain }
+	if c.m.Ledger.Maintenance.Domain == n.Domain && !slices.ContainsFunc(c.m.Nodes, sharesDomain) {
+		d.Rows.Ledger.Maintenance = cell.Maintenance{} // It would excuse nobody, and block every other.
+	}
 	return d, nil
 }
 

@@ -79,10 +79,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
 	{
-		command: "maintenance-of-a-retired-rack.sh",
-		bug:     knownbug.Bug{ID: "operations-9", Symptom: `cannot start the maintenance of rack-2 \(maintenance_in_progress\)`},
-	},
-	{
 		command: "drain-says-done-while-tasks-run.sh",
 		bug:     knownbug.Bug{ID: "operations-commands", Symptom: `a task still runs on .* It can be stopped`, ByChance: true},
 	},
