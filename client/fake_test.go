@@ -259,10 +259,11 @@ func (f *fakeCell) locate(n *fakeNode, body []byte) []byte {
 		routes = n.routes
 	}
 	for _, route := range routes {
-		if q.Position == nil || route.Bounds.Contains(fakeTable, *q.Position) {
+		if q.Position == nil || route.Bounds.Overlaps(q.Bounds(fakeTable)) {
 			reply.Ranges = append(reply.Ranges, route)
 		}
 	}
+	reply.Paginate()
 	return wire.JSONFrame(wire.KindRoutes, reply)
 }
 

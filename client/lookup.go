@@ -159,6 +159,10 @@ func (r *router) handleRoutes(c *conn, routes *wire.Routes) error {
 			return errOtherFleet
 		}
 		r.learnRoutes(c, &l, routes, now, &done)
+		if next, more := routes.NextPage(l.locate); more && c.node.conn == c {
+			l.locate = next
+			r.ask(c.node, l, now)
+		}
 	case kv.UnknownTable:
 		if r.nodes.isFromOtherFleet(routes) {
 			return errOtherFleet

@@ -5,20 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
-// A new client asks for the routes of a whole table, and the answer is one frame of at most 8 MiB. With real names and
-// addresses a route takes about 320 bytes, so a table of over 26,000 ranges in one cell, or 26 TiB, cannot be used at all.
+// An answer is one frame of at most 8 MiB, which holds the routes of about 26,000 ranges. The key is on the last page.
 func TestANewClientCanUseATableOfManyRanges(t *testing.T) {
 	if testing.Short() {
-		t.Skip("this test waits out a timeout of 5 s")
-	}
-	bug := knownbug.Bug{ID: "records-K17", Symptom: `malformed frame: \d+ bytes, and the limit is`, ByChance: true}
-	if knownbug.Expect(t, bug) {
-		return
+		t.Skip("this test learns 50,000 routes")
 	}
 	const ranges = 50_000
 	var routes []wire.Route
@@ -31,7 +25,7 @@ func TestANewClientCanUseATableOfManyRanges(t *testing.T) {
 	}
 	f := newFakeCell(t)
 	f.setRoutes(routes...)
-	if _, err := f.table(Config{Timeout: 5 * time.Second}).Put(t.Context(), "k", []byte("v")); err != nil {
+	if _, err := f.table(Config{Timeout: time.Minute}).Put(t.Context(), keyIn(end-half/8, end), []byte("v")); err != nil {
 		t.Errorf("with %d ranges, a new client cannot write: %v", ranges, err)
 	}
 }

@@ -122,10 +122,14 @@ func (o *office) ask(addr string, about topic, q wire.Locate, now time.Time) {
 }
 
 // learn acts on a node's answer to a question.
-func (o *office) learn(about topic, answer *wire.Routes, now time.Time) {
+func (o *office) learn(from *link, about topic, answer *wire.Routes, now time.Time) {
 	o.atlas.learn(about.table, answer)
+	next, more := answer.NextPage(wire.Locate{Local: new(about.table)})
+	if more {
+		from.ask(about, next, now)
+	}
 	for _, p := range o.parcels {
-		if p.isSurvey() && about.whole && p.table == about.table {
+		if p.isSurvey() && about.whole && !more && p.table == about.table {
 			o.end(p, kv.Result{})
 			delete(o.atlas.asked, about)
 		}

@@ -153,7 +153,7 @@ func (o *office) receive(k *link, kind wire.Kind, body []byte) error {
 	default:
 		if about, ok := k.questions[routes.Call]; ok {
 			delete(k.questions, routes.Call)
-			o.learn(about, &routes, now)
+			o.learn(k, about, &routes, now)
 		}
 	}
 	return nil

@@ -36,6 +36,7 @@ type farCell struct {
 	conns   map[string][]net.Conn
 	ran     []uint64 // The Seq of each command that a leader ran.
 	locates int
+	ranges  uint64 // How many ranges table 8 has.
 }
 
 func story(t *testing.T, roundTrip time.Duration, run func(*testing.T, *farCell)) {
@@ -138,7 +139,12 @@ func (f *farCell) answer(name string, kind wire.Kind, body []byte) []byte {
 		f.locates++
 		replicas := []wire.Endpoint{{Name: "a", Addr: "a"}, {Name: "b", Addr: "b"}, {Name: "c", Addr: "c"}}
 		route := wire.Route{Range: 2, Bounds: keyspace.Whole(7), Replicas: replicas, Leader: f.leader, Term: f.term}
-		return wire.JSONFrame(wire.KindRoutes, wire.Routes{Call: q.Call, CellID: "id", Ranges: []wire.Route{route}})
+		routes := wire.Routes{Call: q.Call, CellID: "id", Ranges: []wire.Route{route}}
+		if *q.Local == 8 {
+			routes.Ranges = divide(route, f.ranges, q.Bounds(8))
+			routes.Paginate()
+		}
+		return wire.JSONFrame(wire.KindRoutes, routes)
 	}
 	frame := wire.StartFrame(nil, wire.KindResults)
 	for r := codec.NewReader(body); r.More(); {

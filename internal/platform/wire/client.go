@@ -89,6 +89,38 @@ type Routes struct {
 
 	// Ranges are of the copies in this cell alone. There may be gaps just after a split.
 	Ranges []Route `json:"ranges"`
+
+	// More says that Ranges is only the first page. See NextPage.
+	More bool `json:"more,omitempty"`
+}
+
+// routesPageSize is about the most that the Ranges of one answer take. It leaves the rest of a frame to the spans and cells.
+const routesPageSize = 4 << 20
+
+// Paginate cuts Ranges, which must be in order of position, to what fits in one answer.
+func (r *Routes) Paginate() {
+	const routeOverhead, replicaOverhead = 256, 32 // The names of the fields, and the longest numbers.
+	size := 0
+	for i, route := range r.Ranges {
+		size += routeOverhead + len(route.Leader)
+		for _, replica := range route.Replicas {
+			size += replicaOverhead + len(replica.Name) + len(replica.Addr)
+		}
+		if size > routesPageSize {
+			r.Ranges = r.Ranges[:i]
+			r.More = true
+			return
+		}
+	}
+}
+
+// NextPage returns the question for the rest of an answer to q, if there is more.
+func (r *Routes) NextPage(q Locate) (next Locate, more bool) {
+	if !r.More || len(r.Ranges) == 0 {
+		return next, false
+	}
+	last, end := r.Ranges[len(r.Ranges)-1].Bounds.Last, q.Bounds(0).Last
+	return Locate{Call: q.Call, Table: q.Table, Local: q.Local, Position: new(last + 1), Last: end}, last < end
 }
 
 // A Span says which cells hold a run of a table's positions. Of two that overlap,

@@ -159,6 +159,7 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 
 func (s *session) locate(ctx context.Context, q wire.Locate, mayWait bool) {
 	if routes, err := s.node.Locate(ctx, q, mayWait); err == nil {
+		routes.Paginate()
 		s.send(wire.JSONFrame(wire.KindRoutes, routes))
 	}
 }

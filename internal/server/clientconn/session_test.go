@@ -83,6 +83,9 @@ func (r *rig) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Rou
 	if q.Table == "slow" && mayWait {
 		<-ctx.Done()
 	}
+	if q.Table == "huge" {
+		return wire.Routes{Call: q.Call, Ranges: make([]wire.Route, 100_000)}, nil
+	}
 	return wire.Routes{Call: q.Call}, ctx.Err()
 }
 
@@ -361,6 +364,16 @@ func TestAStandingQueueIsRefusedAtTheDoorAndNotAtOnce(t *testing.T) {
 		}
 		if got := r.codes(); !maps.Equal(got, map[wire.CallID]kv.Code{0: kv.Overloaded, 2: kv.Overloaded}) || time.Since(sent) < refusalDelay {
 			t.Errorf("got %v after %v", got, time.Since(sent))
+		}
+	})
+}
+
+func TestRoutesThatDoNotFitInAFrameComeInPages(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.send(wire.JSONFrame(wire.KindLocate, wire.Locate{Call: 1, Table: "huge"}))
+		var routes wire.Routes
+		if err := wire.DecodeStrictJSON(r.read(wire.KindRoutes), &routes); err != nil || !routes.More || len(routes.Ranges) == 0 {
+			t.Errorf("the answer has %d routes, and more: %v; %v", len(routes.Ranges), routes.More, err)
 		}
 	})
 }
