@@ -20,9 +20,12 @@ The directory's overview now names the cells that have just answered it. If a si
 cannot reach the cell and that others can. It does not say that the keys are served, which the node cannot know. A node that reaches neither the cell nor the directory still calls the keys out of reach, and adds
 whose view that is.
 
+The same goes within a cell. A range whose majority is cut off from the controller, or has yet to report to a new one, is now counted in `unseen_ranges`. If no other range has stopped, the
+verdict says that it cannot tell.
+
 ## The tests
 
-The tests replace the script that showed the bug. The helper that silences a cell in the other tests of this package now also lets that cell's streams fall behind, as a dead
+`TestRangesThatMayBeServingAreNotCalledOutOfReach` covers the case within a cell. The tests replace the script that showed the bug. The helper that silences a cell in the other tests of this package now also lets that cell's streams fall behind, as a dead
 cell's do. What those tests expect is the same.
 
 ## The cost

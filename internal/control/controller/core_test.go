@@ -218,6 +218,9 @@ func TestStatusAdmitsThatARangeItCannotSeeMayBeServing(t *testing.T) {
 	if !slices.ContainsFunc(problems, admits) {
 		t.Errorf("the problems are %+v", problems)
 	}
+	if got := core.Status(now, true).Cells[0]; got.UnseenRanges != 1 {
+		t.Errorf("status has %+v", got)
+	}
 }
 
 // A new controller learns who leads each range from the nodes' reports. Until those arrive, it cannot say that a range

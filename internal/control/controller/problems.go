@@ -44,6 +44,8 @@ type problems struct {
 
 	// unreported counts the ranges that have no known leader, and a voter that has yet to report to this controller.
 	unreported int
+
+	cutOff int // The ranges whose majority runs, but cannot reach this controller.
 }
 
 const mostOfAKind = 16
@@ -176,6 +178,7 @@ func (s *inspection) checkService(r *placement.Range) {
 		s.problems.add(codeNotStarted, r.ID, absent, "range %d is new, and starts once all its nodes are up", r.ID)
 	case !r.HasQuorum(s.votesIn(r)) && r.HasQuorum(s.cutOff):
 		// Those nodes may have elected a leader, and no node that reports would know of it.
+		s.problems.cutOff++
 		s.problems.add(codeNoQuorum, r.ID, absent,
 			"range %d may be serving, but its majority (%s) is cut off from the leader of the metadata range",
 			r.ID, strings.Join(absent, ", "))

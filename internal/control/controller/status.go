@@ -44,6 +44,7 @@ func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 		Problems:    s.problems.list(),
 	}
 	status.Cells[0].StoppedRanges = s.problems.stoppedRanges
+	status.Cells[0].UnseenRanges = s.problems.unreported + s.problems.cutOff
 	if quorum {
 		status.Cells[0].Load = c.capacity.Load(c.uses(now))
 		status.Cells[0].Load.Hottest = s.hottest()
@@ -218,9 +219,12 @@ func (s *inspection) verdict(status adminapi.Status) string {
 	switch stopped := s.problems.count[codeNoQuorum] + s.problems.count[codeNoLeader] + s.problems.count[codeNotStarted]; {
 	case !summary.Quorum && summary.StoppedRanges == 0 && len(s.m.Tables) > 0 && s.problems.count[adminapi.CodeWritesRefused] == 0:
 		return fmt.Sprintf("Cell %s serves its keys, but its metadata range does not answer, so jobs and repairs wait.", summary.Name)
-	case stopped > s.problems.unreported:
+	case stopped > summary.UnseenRanges:
 		return fmt.Sprintf("Cell %s is not serving %d of its %s.",
-			summary.Name, stopped-s.problems.unreported, counted(summary.Ranges, "range"))
+			summary.Name, stopped-summary.UnseenRanges, counted(summary.Ranges, "range"))
+	case s.problems.cutOff > 0:
+		return fmt.Sprintf("Cell %s has cut links, so its controller cannot tell whether %d of its %s serve.",
+			summary.Name, stopped, counted(summary.Ranges, "range"))
 	case stopped > 0:
 		return fmt.Sprintf("Cell %s has a new controller, which has yet to hear from the leaders of %d of its %s.",
 			summary.Name, stopped, counted(summary.Ranges, "range"))

@@ -57,6 +57,9 @@ type CellStatus struct {
 	// metadata range, which holds no keys.
 	StoppedRanges int `json:"stopped_ranges,omitempty"`
 
+	// UnseenRanges counts those of StoppedRanges that may be serving, out of the controller's sight.
+	UnseenRanges int `json:"unseen_ranges,omitempty"`
+
 	Load *Load `json:"load,omitempty"` // Nil without a quorum.
 
 	// The rest are for a fleet with a directory.

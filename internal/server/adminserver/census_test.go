@@ -56,6 +56,16 @@ func TestACellThatOthersCanReachIsNotCalledOutOfReach(t *testing.T) {
 	}
 }
 
+func TestRangesThatMayBeServingAreNotCalledOutOfReach(t *testing.T) {
+	for stopped, want := range map[int]string{2: "Some ranges in west-1 do not report", 3: "Some keys are out of reach, in west-1."} {
+		c := healthyCensus()
+		c.cells["west-1"].Cells[0] = adminapi.CellStatus{Name: "west-1", Quorum: true, CanLose: -1, StoppedRanges: stopped, UnseenRanges: 2}
+		if got := c.status().Verdict; !strings.HasPrefix(got, want) {
+			t.Errorf("with 2 of %d stopped ranges unseen, the verdict is %q", stopped, got)
+		}
+	}
+}
+
 func TestANodeThatReachesNobodySaysWhoseViewItGives(t *testing.T) {
 	c := healthyCensus()
 	silence("west-1")(c)

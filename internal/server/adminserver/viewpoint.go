@@ -33,28 +33,38 @@ func (c *census) describeSilence(name string) string {
 
 // verdict sums a status up, and says whose view that is if the node cannot see everything.
 func (c *census) verdict(status adminapi.Status, stopped []string) string {
-	var unseen []string
-	anySilent := false
-	status.Cells = slices.DeleteFunc(slices.Clone(status.Cells), func(cell adminapi.CellStatus) bool {
-		if cell.Homes == 0 || !cell.Silent {
-			return false
+	var unreached, unseen []string
+	var judged []adminapi.CellStatus
+	for _, cell := range status.Cells {
+		switch {
+		case cell.Homes == 0 || slices.Contains(stopped, cell.Name):
+			judged = append(judged, cell)
+		case c.heardByOthers(cell.Name):
+			unreached = append(unreached, cell.Name)
+		case cell.Quorum && cell.CanLose < 0 && cell.UnseenRanges > 0 && cell.UnseenRanges == cell.StoppedRanges:
+			unseen = append(unseen, cell.Name)
+		default:
+			judged = append(judged, cell)
 		}
-		anySilent = true
-		if !c.heardByOthers(cell.Name) || slices.Contains(stopped, cell.Name) {
-			return false
-		}
-		unseen = append(unseen, cell.Name)
-		return true
-	})
-	sentence := verdict(status, stopped)
-	view := fmt.Sprintf("This node of %s cannot reach %s, but others can, so ask a node in another cell.", c.own, strings.Join(unseen, ", "))
-	switch {
-	case len(unseen) > 0 && strings.HasPrefix(sentence, "Some "): // Trouble elsewhere comes first.
-		return sentence + " " + view
-	case len(unseen) > 0:
-		return view
-	case anySilent && !c.directed:
-		return sentence + fmt.Sprintf(" That is the view of a node of %s, which cannot reach the directory and may itself be cut off.", c.own)
 	}
-	return sentence
+	status.Cells = judged
+
+	var sentences []string
+	// Good news of the other cells would be taken for news of the whole fleet.
+	if rest := verdict(status, stopped); len(unreached)+len(unseen) == 0 || strings.HasPrefix(rest, "Some ") {
+		sentences = append(sentences, rest)
+	}
+	if !c.directed && slices.ContainsFunc(judged, func(cell adminapi.CellStatus) bool { return cell.Silent && cell.Homes > 0 }) {
+		sentences = append(sentences,
+			fmt.Sprintf("That is the view of a node of %s, which cannot reach the directory and may itself be cut off.", c.own))
+	}
+	if len(unreached) > 0 {
+		sentences = append(sentences, fmt.Sprintf("This node of %s cannot reach %s, but others can, so ask a node in another cell.",
+			c.own, strings.Join(unreached, ", ")))
+	}
+	if len(unseen) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Some ranges in %s do not report to their controller, and may or may not be serving.",
+			strings.Join(unseen, ", ")))
+	}
+	return strings.Join(sentences, " ")
 }
