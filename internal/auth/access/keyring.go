@@ -32,6 +32,8 @@ type Signer struct {
 	Node  string    `json:"node"`
 	Addr  string    `json:"addr"`
 	Since time.Time `json:"since"` // At this address.
+
+	Generation int `json:"generation,omitempty"` // As in an Identity.
 }
 
 // Merge returns a keyring with all that either knows.
@@ -52,7 +54,7 @@ func byName(a, b Removal) int {
 }
 
 func latestFirst(a, b Signer) int {
-	return cmp.Or(b.Since.Compare(a.Since), strings.Compare(a.Addr, b.Addr))
+	return cmp.Or(cmp.Compare(b.Generation, a.Generation), b.Since.Compare(a.Since), strings.Compare(a.Addr, b.Addr))
 }
 
 // A request that was repeated at two nodes makes two records of one token.
@@ -164,9 +166,14 @@ func after(removals []Removal, name string) Identity {
 	return id
 }
 
+// PresentSigners leaves out the signers that have been removed.
+func (k Keyring) PresentSigners() []Signer {
+	return slices.DeleteFunc(slices.Clone(k.Signers), func(s Signer) bool { return s.Generation < k.Newcomer(s.Node).Generation })
+}
+
 // SignerAddrs returns where certificates can be had.
 func (k Keyring) SignerAddrs() (addrs []string) {
-	for _, s := range k.Signers {
+	for _, s := range k.PresentSigners() {
 		addrs = append(addrs, s.Addr)
 	}
 	return addrs

@@ -18,7 +18,7 @@ func keyrings() *rapid.Generator[Keyring] {
 		return Record{Hash: Hash(name.Draw(t, "token")), Name: name.Draw(t, "name"), Created: moment.Draw(t, "created"), Revoked: rapid.Bool().Draw(t, "revoked")}
 	}))
 	signers := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Signer {
-		return Signer{name.Draw(t, "node"), name.Draw(t, "addr"), moment.Draw(t, "since")}
+		return Signer{name.Draw(t, "node"), name.Draw(t, "addr"), moment.Draw(t, "since"), rapid.IntRange(0, 1).Draw(t, "generation")}
 	}))
 	return rapid.Custom(func(t *rapid.T) Keyring {
 		return Keyring{}.Merge(Keyring{tokens.Draw(t, "tokens"), removals.Draw(t, "nodes"), removals.Draw(t, "jobs"), signers.Draw(t, "signers")})

@@ -86,13 +86,13 @@ func (w *Warden) expiryIsInDoubt(hash string) bool {
 
 // signerEntry returns this node's entry for the keyring's list of signers, or nothing if the list has it already. The
 // entry with the latest date wins, so the date is after that of the earlier entry whatever the clock says.
-func (w *Warden) signerEntry(now time.Time) []access.Signer {
-	entry := access.Signer{Node: w.cfg.Node, Addr: w.cfg.Addr, Since: now}
+func (w *Warden) signerEntry(now time.Time, generation int) []access.Signer {
+	entry := access.Signer{Node: w.cfg.Node, Addr: w.cfg.Addr, Since: now, Generation: generation}
 	for _, earlier := range w.ring.get().Signers {
 		if earlier.Node != entry.Node {
 			continue
 		}
-		if earlier.Addr == entry.Addr {
+		if earlier.Generation > generation || earlier.Addr == entry.Addr && earlier.Generation == generation {
 			return nil
 		}
 		if !entry.Since.After(earlier.Since) {

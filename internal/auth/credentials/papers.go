@@ -81,10 +81,18 @@ func (w *Warden) becomeSigner(ctx context.Context) (err error) {
 	if news.Tokens, err = ca.FirstTokens(w.cfg.Authority, now); err != nil {
 		return fmt.Errorf("%w: %w", ErrMisconfigured, err)
 	}
-	news.Signers = w.signerEntry(now)
+	// A removal ends the join tokens from before it. A token that is known already keeps its own, lower count in a merge.
+	for i := range news.Tokens {
+		news.Tokens[i].Removals = len(w.ring.get().Removals)
+	}
+	generation := w.ring.get().Newcomer(w.cfg.Node).Generation
+	if !w.fresh {
+		generation = w.papers.Load().Identity().Generation
+	}
+	news.Signers = w.signerEntry(now, generation)
 	w.learn(news)
 	if w.fresh {
-		return w.signOwn(w.ring.get().Newcomer(w.cfg.Node).Generation)
+		return w.signOwn(generation)
 	}
 	return w.renew(ctx)
 }
@@ -198,7 +206,9 @@ func (w *Warden) renew(ctx context.Context) error {
 	var err error
 	switch {
 	case removed && w.signer != nil && w.fresh && !w.informed.Load(): // It had an empty disk, and could not know that its name had been used.
-		err = w.signOwn(papers.Identity().Generation + 1)
+		generation := papers.Identity().Generation + 1
+		w.learn(access.Keyring{Signers: w.signerEntry(w.cfg.Now().UTC(), generation)})
+		err = w.signOwn(generation)
 	case removed:
 		return fmt.Errorf("%w: it was removed from the fleet; to bring it back as a new node, empty %s; "+
 			"but if its cell has been restored to before the removal, delete only %s, and give it a new --join-token",
@@ -234,7 +244,7 @@ func (w *Warden) certify(ctx context.Context, req ca.Request) (reply certificati
 		return certification{}, errNodeName
 	}
 	if w.signer == nil {
-		return certification{Keyring: access.Keyring{Signers: reply.Keyring.Signers}}, nil
+		return certification{Keyring: access.Keyring{Signers: reply.Keyring.PresentSigners()}}, nil
 	}
 	if reply.Chain, err = w.signer.Sign(req, id.Generation, w.cfg.Now(), w.cfg.lifetime()); err != nil {
 		return reply, adminapi.Errorf(adminapi.Invalid, "bad_request", "cannot sign that: %v", err)

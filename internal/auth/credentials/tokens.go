@@ -93,7 +93,11 @@ func (w *Warden) revokeToken(ctx context.Context, req adminapi.TokenName) (admin
 		return adminapi.TokenChange{}, adminapi.Errorf(adminapi.NotFound, "unknown_token", "there is no token %q", req.Name).Advise("`cellstone token list` shows them.")
 	}
 	admins := slices.DeleteFunc(w.valid(), func(r access.Record) bool { return !r.Has(access.RoleAdmin) })
-	if w.SpeaksTLS() && len(admins) > 0 && len(slices.DeleteFunc(admins, named)) == 0 {
+	if w.SpeaksTLS() && len(admins) > 0 && len(slices.DeleteFunc(slices.Clone(admins), named)) == 0 {
+		if len(admins) > 1 {
+			return adminapi.TokenChange{}, adminapi.Errorf(adminapi.Refused, "last_admin", "all %d tokens with the role admin are named %s", len(admins), req.Name).
+				Advise("Revoke one by its ID, which `cellstone token list` shows.")
+		}
 		return adminapi.TokenChange{}, adminapi.Errorf(adminapi.Refused, "last_admin", "%s is the only token with the role admin", req.Name).Advise("Create another first.")
 	}
 	w.learn(news)

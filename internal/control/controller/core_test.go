@@ -152,6 +152,21 @@ func TestStatusNamesAWrongClockWithItsOffset(t *testing.T) {
 	}
 }
 
+func TestACellWithAnExpiredCertificateIsNotCalledHealthy(t *testing.T) {
+	m, reports := syntheticCell(3, 3)
+	core := controller.NewCore(epoch, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	m.Nodes[1].Name = "n2"
+	reports[1].Survey.CertificateExpired = true
+	for _, r := range reports {
+		core.Report(epoch, r)
+	}
+	status := core.Status(epoch, true)
+	namesIt := func(p adminapi.Problem) bool { return p.Code == "certificate_expired" && p.WaitsFor[0] == "n2" }
+	if status.Settled || !slices.ContainsFunc(status.Problems, namesIt) {
+		t.Errorf("status is %+v", status)
+	}
+}
+
 func TestMaintenanceIsDatedByTheCellTime(t *testing.T) {
 	m, _ := syntheticCell(3, 3)
 	cellTime := time.Unix(1e9, 0)

@@ -27,6 +27,7 @@ const (
 	codeNodeSick    = "node_sick"
 	codeDiskFull    = "disk_full"
 	codeClock       = "clock_offset"
+	codeCertificate = "certificate_expired"
 	codeBraked      = "repair_braked"
 	codeDraining    = "draining"
 	codeMoving      = "moving"
@@ -248,6 +249,10 @@ func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
 	}
 	if status.ClockOffset != 0 {
 		s.problems.note(codeClock, 0, self, "%s", describeClockOffset(n.Name, status.ClockOffset.Duration()))
+	}
+	if r, reported := s.reports[n.ID]; reported && r.Survey.CertificateExpired && status.State == adminapi.Live {
+		s.problems.add(codeCertificate, 0, self,
+			"the certificate of %s has expired, so no client can connect to it; start a signer, and restart %[1]s with a --join-token", n.Name)
 	}
 	if status.Sick != "" {
 		s.problems.note(codeNodeSick, 0, self,

@@ -23,6 +23,9 @@ type Survey struct {
 	// WarmingUp says that the node has restarted, and would be a slow leader until its store has rebuilt its Bloom filters.
 	WarmingUp bool `json:"warming_up,omitempty"`
 
+	// CertificateExpired says that nobody can open a new connection to the node, although its old ones still work.
+	CertificateExpired bool `json:"certificate_expired,omitempty"`
+
 	// ClockOffset is how far the node's wall clock is ahead of the cell time. It is zero if the two agree.
 	// WrongClock says that the offset is so large that the node would give away any leadership.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`

@@ -105,6 +105,11 @@ type NodeStatus struct {
 	// while the cell's scheduler does not answer or has had no check-in from the node.
 	TaskExposure string `json:"task_exposure,omitempty"`
 
+	// Tasks counts those that run on it, and TakesTasks says that it may be given more. Both are left out while the
+	// cell's scheduler does not answer.
+	Tasks      int  `json:"tasks,omitempty"`
+	TakesTasks bool `json:"takes_tasks,omitempty"`
+
 	// The command line fills these in for a local fleet.
 	PID     int    `json:"pid,omitempty"`
 	DataDir string `json:"data_dir,omitempty"`

@@ -46,7 +46,7 @@ func (d *Door) ownStatus(ctx context.Context) (adminapi.Status, error) {
 	if asking.Wait(); len(status.Cells) == 1 && status.Cells[0].Load != nil {
 		status.Cells[0].Load.Pools = poolLoads(taskNodes)
 	}
-	noteExposures(status.Nodes, taskNodes)
+	noteTasks(status.Nodes, taskNodes)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, n := range status.Nodes {

@@ -21,14 +21,17 @@ func (d *Door) taskNodes(ctx context.Context) []engine.NodeStatus {
 	return nodes
 }
 
-// noteExposures marks the nodes that do not keep their tasks apart.
-func noteExposures(nodes []adminapi.NodeStatus, taskNodes []engine.NodeStatus) {
-	exposures := map[string]string{}
+// noteTasks adds what the scheduler knows of each node.
+func noteTasks(nodes []adminapi.NodeStatus, taskNodes []engine.NodeStatus) {
+	byName := map[string]engine.NodeStatus{}
 	for _, n := range taskNodes {
-		exposures[n.Name] = n.Exposure
+		byName[n.Name] = n
 	}
 	for i := range nodes {
-		nodes[i].TaskExposure = exposures[nodes[i].Name]
+		known := byName[nodes[i].Name]
+		nodes[i].TaskExposure = known.Exposure
+		nodes[i].Tasks = known.Tasks + known.Leaving
+		nodes[i].TakesTasks = known.Live && !known.Draining
 	}
 }
 

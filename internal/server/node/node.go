@@ -96,6 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := doors.openAccess(ctx); err != nil {
 		return classify(err)
 	}
+	plane.expiry = doors.warden.Expiry
 	doors.openRedis()
 
 	var parts sync.WaitGroup

@@ -39,6 +39,7 @@ type plane struct {
 	reserve   *reserve.FS // It wraps fs, for the log and the store.
 	shortages chan struct{}
 	member    *membership.Member // It is set before Start.
+	expiry    func() time.Time   // Of the node's certificate, or zero. It is set before Start.
 
 	// Start sets these, and then ready.
 	self   cell.NodeID
@@ -198,6 +199,8 @@ func (p *plane) Survey(ctx context.Context) (cell.Survey, error) {
 		p.scales.fill(survey.Replicas)
 		p.measure(&survey)
 		survey.WarmingUp = p.store.WarmingUp()
+		expiry := p.expiry()
+		survey.CertificateExpired = !expiry.IsZero() && p.date().After(expiry)
 	}
 	return survey, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -22,7 +23,8 @@ func (a *app) nodeCommand() *cobra.Command {
 func (a *app) drainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "drain NODE", Short: "Move every replica off a node", Args: cobra.ExactArgs(1),
-		Long: `Move every replica off a node, and wait until it holds none. The cell does the
+		Long: `Move every replica off a node, and wait until it holds none and runs no task. Its
+services move, and its batch tasks run to their end. The cell does the
 work, so Ctrl-C and --timeout end only the waiting. Run it again to watch.`,
 	}
 	cancel := cmd.Flags().Bool("cancel", false, "call the drain off, and let the node take replicas again")
@@ -58,7 +60,7 @@ func (a *app) awaitDrain(ctx context.Context, cellName, name string) error {
 	if _, err := finder.Await(ctx, drained(cellName, name), a.progress); err != nil {
 		return classify(err).advise("The drain goes on. Run this again to watch it, or add --cancel.")
 	}
-	return a.say(fields{"node": name, "draining": true, "replicas": 0}, "%s holds no replicas. It can be stopped and removed.", name)
+	return a.say(fields{"node": name, "draining": true, "replicas": 0}, "%s holds no replicas and runs no tasks. It can be stopped and removed.", name)
 }
 
 func drained(cellName, name string) adminapi.Goal {
@@ -68,7 +70,7 @@ func drained(cellName, name string) adminapi.Goal {
 		}
 		node, _ := findNode(status, name)
 		if node.Replicas == 0 {
-			return ""
+			return awaitedTasks(status, cellName, node)
 		}
 		line := fmt.Sprintf("%s still holds %s", name, count(node.Replicas, "replica"))
 		if !node.Draining {
@@ -81,6 +83,26 @@ func drained(cellName, name string) adminapi.Goal {
 		}
 		return line
 	}
+}
+
+// awaitedTasks says why tasks keep a node from being stopped, or returns "".
+func awaitedTasks(status adminapi.Status, cellName string, node adminapi.NodeStatus) string {
+	schedulerIsSilent := slices.ContainsFunc(status.Cells, func(c adminapi.CellStatus) bool {
+		return c.Name == cellName && c.Load != nil && c.Load.Pools == nil
+	})
+	switch {
+	case node.Name == "" || cellName == fleet.DirectoryCell: // It has been removed, or never runs tasks.
+		return ""
+	case schedulerIsSilent:
+		return "waiting for the scheduler to say whether " + node.Name + " runs any task"
+	case !node.Draining:
+		return node.Name + " is not draining"
+	case node.Tasks > 0:
+		return fmt.Sprintf("%s still runs %s; `cellstone job stop` ends a job sooner", node.Name, count(node.Tasks, "task"))
+	case node.TakesTasks:
+		return "waiting for the scheduler to learn of the drain"
+	}
+	return ""
 }
 
 func findNode(status adminapi.Status, name string) (adminapi.NodeStatus, bool) {

@@ -79,10 +79,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
 	{
-		command: "drain-says-done-while-tasks-run.sh",
-		bug:     knownbug.Bug{ID: "operations-commands", Symptom: `a task still runs on .* It can be stopped`, ByChance: true},
-	},
-	{
 		command: "one-cut-link-stops-json-and-redis.sh",
 		needs:   "redis-cli",
 		bug:     knownbug.Bug{ID: "records-K4", Symptom: `s after \S+ was cut from \S+: [1-9]\d* \d+ of 24`, ByChance: true},

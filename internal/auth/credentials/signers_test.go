@@ -1,0 +1,51 @@
+package credentials
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/auth/access"
+)
+
+func TestARemovedSignerIsNamedOnlyOnceItHasJoinedAgain(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	other := access.Signer{Node: "east-1/b", Addr: "127.0.0.1:9", Since: time.Now()}
+	isNamed := func() bool { return slices.Contains(w.ring.get().SignerAddrs(), other.Addr) }
+	w.learn(access.Keyring{Signers: []access.Signer{other}})
+	if !isNamed() {
+		t.Fatal("a signer is not named")
+	}
+	w.learn(access.Keyring{Removals: []access.Removal{{Name: other.Node, ID: "1"}}})
+	if isNamed() {
+		t.Error("a signer that was removed is still named")
+	}
+	other.Generation, other.Since = 1, other.Since.Add(-time.Hour)
+	w.learn(access.Keyring{Signers: []access.Signer{other}})
+	if !isNamed() {
+		t.Error("a new signer with the name of a removed one is not named")
+	}
+}
+
+func TestTheJoinTokenOfARepeatedInitIsEndedOnlyByALaterRemoval(t *testing.T) {
+	authority, dir := newAuthority(t)
+	dataDir := t.TempDir()
+	restart := func() *Warden { return openSigner(t, dir, dataDir, &testClock{agreed: true}) }
+	removal := func(id string) access.Keyring {
+		return access.Keyring{Removals: []access.Removal{{Name: "east-1/b", ID: id}}}
+	}
+	restart().learn(removal("1"))
+
+	token, err := authority.JoinToken(dir, time.Now(), time.Now().Add(time.Hour))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := restart()
+	if _, valid := w.ring.get().Grant(token, time.Now()); !valid {
+		t.Error("a removal ended a join token that was made after it")
+	}
+	w.learn(removal("2"))
+	if _, valid := restart().ring.get().Grant(token, time.Now()); valid {
+		t.Error("a restart brought back a join token that a removal had ended")
+	}
+}
