@@ -27,6 +27,17 @@ type Grant struct {
 	Basis Basis
 }
 
+// Caller names the holder, for sharing a node's memory and connections. All the tasks that one token has submitted count as one.
+func (g Grant) Caller() string {
+	switch {
+	case g.Task != nil:
+		return "tasks of " + g.Basis.Token
+	case g.Basis.Token != "":
+		return g.Basis.Token
+	}
+	return g.Name
+}
+
 // A Basis is a token of the keyring, or a node's certificate, or neither. A task's has the token that submitted its
 // job, the node that it runs on, and the job. The grant ends when any part of its Basis is revoked.
 type Basis struct {

@@ -1,6 +1,7 @@
 package clientconn
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -12,7 +13,10 @@ const framePartTime = 500 * time.Millisecond
 
 // FrameMemory bounds the large frames that all of a node's sessions are receiving, until their requests have been
 // handed on. Commands from other nodes have memory of their own, so that leases and streams never wait behind clients.
-type FrameMemory struct{ clients, nodes *wire.FrameMemory }
+type FrameMemory struct {
+	clients, nodes *wire.FrameMemory
+	decodedOps     atomic.Int64 // The operations that sessions have decoded, and have yet to hand on.
+}
 
 // NewFrameMemory returns a FrameMemory with so many bytes for clients' frames, and for those of other nodes.
 func NewFrameMemory(forClients, forNodes int64) *FrameMemory {

@@ -10,13 +10,11 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
+	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
@@ -30,6 +28,9 @@ const (
 	maxHandOff = 512 // Requests given to the node at a time.
 	maxLocates = 16  // That may be waiting for other nodes.
 	maxWatches = 512 // And those that may be held for news.
+
+	// maxWaitingLocate is the size of the longest question that may wait. One that names a real table is far shorter.
+	maxWaitingLocate = 4 << 10
 
 	// With this much unsent, the session stops reading until the client does.
 	slowReader = 4 << 20
@@ -63,13 +64,6 @@ type Node interface {
 	AfterTurn(f func())
 }
 
-// ReplyMemory counts the replies that all of a node's sessions have yet to send. At Limit, a session that has a full
-// frame waiting is treated as if it had reached its own bounds, so clients that do read are served as before.
-type ReplyMemory struct {
-	Limit  int64
-	unsent atomic.Int64
-}
-
 type session struct {
 	node    Node
 	replies *ReplyMemory
@@ -81,10 +75,7 @@ type session struct {
 
 	refusals refusals
 
-	// Only the reading goroutine touches these.
-	spareOps      []kv.Op
-	refused       []wire.CallID
-	spareRequests []replica.Request
+	refused []wire.CallID // Of the last hand-off. Only the reading goroutine touches it.
 
 	// Only the node's goroutine touches these.
 	open   []byte // The frame being filled.
@@ -96,6 +87,8 @@ type session struct {
 	queue   net.Buffers
 	unsent  int
 	closed  bool
+
+	unsentSince time.Time // When the present write began, or the first frame for the next was queued.
 }
 
 // Serve answers a client, whose hello has been checked, until the connection ends.
@@ -103,6 +96,10 @@ func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wir
 	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates), watches: make(chan struct{}, maxWatches)}
 	s.changed.L, s.refusals.send, s.traffic = &s.mu, s.send, node.Traffic()
 	s.replies = node.Replies()
+	if purpose != wire.ForAgent {
+		s.replies.addClient(s)
+		defer s.replies.removeClient(s)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	helpers.Go(s.write)
@@ -145,15 +142,19 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	if q.Have != nil {
 		room = s.watches
 	}
-	select {
-	case room <- struct{}{}:
-		helpers.Go(func() {
-			s.locate(ctx, q, true)
-			<-room
-		})
-	default: // Slow questions must not hold up the commands behind them.
-		s.locate(ctx, q, false)
+	isClient := s.purpose != wire.ForAgent
+	if len(room) == cap(room) || len(body) > maxWaitingLocate || isClient && !s.replies.admitLocate() {
+		s.locate(ctx, q, false) // Slow questions must not hold up the commands behind them.
+		return nil
 	}
+	room <- struct{}{}
+	helpers.Go(func() {
+		s.locate(ctx, q, true)
+		<-room
+		if isClient {
+			s.replies.locates.Add(-1)
+		}
+	})
 	return nil
 }
 
@@ -162,63 +163,6 @@ func (s *session) locate(ctx context.Context, q wire.Locate, mayWait bool) {
 		routes.Paginate()
 		s.send(wire.JSONFrame(wire.KindRoutes, routes))
 	}
-}
-
-// bytesPerCommand is a guess, on the low side, by which room is made for the rest of a frame.
-const bytesPerCommand = 32
-
-// maxOpsInFrame bounds what decoding one frame can allocate.
-const maxOpsInFrame = 1 << 17
-
-// submit hands on a frame's commands. If any is malformed, none runs.
-func (s *session) submit(ctx context.Context, body []byte) error {
-	requests, refused, err := s.decode(body)
-	if err != nil {
-		return err
-	}
-	for some := range slices.Chunk(requests, maxHandOff) {
-		s.node.Submit(ctx, some)
-	}
-	if len(refused) > 0 {
-		s.refusals.add(refused, admission.RetryAfter)
-	}
-	return nil
-}
-
-// decode allocates nothing for a command that is turned away.
-func (s *session) decode(body []byte) (requests []replica.Request, refused []wire.CallID, err error) {
-	var doors admission.Doors
-	var arrived arrivals
-	if s.purpose != wire.ForAgent {
-		doors = s.node.Doors()
-	}
-	requests, refused = s.spareRequests[:0], s.refused[:0]
-	r := codec.NewReader(body)
-	for ops := 0; r.More(); {
-		if len(s.spareOps) == 0 {
-			s.spareOps = make([]kv.Op, min(1+r.Len()/bytesPerCommand, 128))
-		}
-		call, cmd := wire.CallID(r.Uint()), kv.ReadCommandInto(r, s.spareOps)
-		if ops += max(1, len(cmd.Ops)); r.Err() != nil || ops > maxOpsInFrame {
-			return nil, nil, wire.ErrMalformed
-		}
-		if err := s.check(&cmd); err != nil {
-			result := kv.Failure(kv.BadRequest, "%v", err)
-			s.turnedAway(&cmd, result.Code)
-			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
-		} else if p := cmd.Position(); !doors.Admit(&cmd, p) {
-			refused = append(refused, call)
-			s.turnedAway(&cmd, kv.Overloaded)
-		} else {
-			s.spareOps = s.spareOps[min(len(cmd.Ops), len(s.spareOps)):]
-			if len(requests) == cap(requests) {
-				requests = slices.Grow(requests, min(1+r.Len()/bytesPerCommand, maxHandOff))
-			}
-			requests = append(requests, replica.Request{Command: cmd, Position: p, Caller: arrived.callerOf(s, &cmd), Call: uint64(call), Agent: s.purpose == wire.ForAgent})
-		}
-	}
-	s.refused, s.spareRequests = refused, requests[len(requests):]
-	return slices.Clip(requests), refused, nil
 }
 
 func (s *session) check(cmd *kv.Command) error {
@@ -257,11 +201,24 @@ func (s *session) flush() {
 
 func (s *session) send(frame []byte) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if !s.closed {
-		s.queue, s.unsent = append(s.queue, frame), s.unsent+len(frame)
-		s.replies.unsent.Add(int64(len(frame)))
+		if s.unsent == 0 {
+			s.unsentSince = time.Now()
+		}
+		s.queue = append(s.queue, frame)
+		s.addUnsent(len(frame))
 		s.changed.Broadcast()
+	}
+	s.mu.Unlock()
+	s.replies.disconnectSlowest()
+}
+
+// addUnsent needs s.mu.
+func (s *session) addUnsent(bytes int) {
+	s.unsent += bytes
+	s.replies.unsent.Add(int64(bytes))
+	if s.purpose != wire.ForAgent {
+		s.replies.forClients.Add(int64(bytes))
 	}
 }
 
@@ -289,8 +246,7 @@ func (s *session) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed, s.queue = true, nil
-	s.replies.unsent.Add(-int64(s.unsent))
-	s.unsent = 0
+	s.addUnsent(-s.unsent)
 	s.changed.Broadcast()
 }
 
@@ -301,11 +257,23 @@ func (s *session) write() {
 		if frames == nil {
 			return
 		}
+		s.conn.SetWriteDeadline(time.Now().Add(timeToWrite(frames)))
 		var err error
 		if sent, err = wire.WriteFrames(s.conn, frames); err != nil {
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				s.conn.Close() // The reader may be waiting for a frame.
+			}
 			return
 		}
 	}
+}
+
+func timeToWrite(frames net.Buffers) time.Duration {
+	size := 0
+	for _, frame := range frames {
+		size += len(frame)
+	}
+	return writeTimeout + time.Duration(size/minWriteRate)*time.Second
 }
 
 // next accounts for the bytes just sent, and waits for more. It returns nil
@@ -314,13 +282,13 @@ func (s *session) next(sent int) (frames net.Buffers) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.closed { // Closing has released everything.
-		s.unsent -= sent
-		s.replies.unsent.Add(-int64(sent))
+		s.addUnsent(-sent)
 	}
 	s.changed.Broadcast()
 	for s.queue == nil && !s.closed {
 		s.changed.Wait()
 	}
+	s.unsentSince = time.Now()
 	frames, s.queue = s.queue, nil
 	return frames
 }

@@ -36,6 +36,7 @@ type rig struct {
 
 	replies *ReplyMemory
 	frames  *FrameMemory
+	busy    chan struct{} // If it is set, the node takes no requests until it is closed.
 
 	mu        sync.Mutex
 	requests  []replica.Request
@@ -74,6 +75,9 @@ func (s *session) backlog() int {
 }
 
 func (r *rig) Submit(_ context.Context, requests []replica.Request) {
+	if r.busy != nil {
+		<-r.busy
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.requests = append(r.requests, requests...)

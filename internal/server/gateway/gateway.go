@@ -18,6 +18,7 @@ import (
 
 	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -39,16 +40,17 @@ const classHeader = "Cellstone-Class"
 
 type batchKey struct{}
 
-// New returns the API's handler, and the path under which to mount it.
-func New(c *client.Client, room *Room) (path string, h http.Handler) {
+// New returns the API's handler, and the path under which to mount it. Several may share a budget for their calls.
+func New(c *client.Client, budget *fairshare.Budget) (path string, h http.Handler) {
 	path, h = cellstonev1connect.NewStoreServiceHandler(service{c},
 		connect.WithReadMaxBytes(maxMessageSize),
 		connect.WithCompressMinBytes(4<<10),
+		connect.WithCodec(boundedProto{}),
 		connect.WithCodec(strictJSON{"json"}),
 		connect.WithCodec(strictJSON{"json; charset=utf-8"}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(guard)),
 	)
-	return path, room.admit(h)
+	return path, admit(budget, h)
 }
 
 // Reflection returns, by path, the handlers with which tools such as grpcurl

@@ -28,6 +28,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 )
@@ -37,7 +38,7 @@ type door struct {
 	url    string
 	grpc   *grpc.ClientConn
 	answer kv.Result
-	room   gateway.Room
+	budget *fairshare.Budget
 
 	mu       sync.Mutex
 	commands []kv.Command
@@ -45,13 +46,13 @@ type door struct {
 }
 
 func openDoor(t *testing.T, answer kv.Result) *door {
-	d := &door{answer: answer}
+	d := &door{answer: answer, budget: fairshare.NewBudget(gateway.MaxHeld)}
 	c, err := client.New(client.Config{Addrs: []string{"node"}, Dial: d.dial})
 	if err != nil {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle(gateway.New(c, &d.room))
+	mux.Handle(gateway.New(c, d.budget))
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}

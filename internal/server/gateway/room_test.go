@@ -38,9 +38,10 @@ func TestTheDeadlineGoesInAndTheTimeToRetryComesOut(t *testing.T) {
 
 func TestAFullRoomRefusesAndThenEmpties(t *testing.T) {
 	d := openDoor(t, kv.Result{Items: []kv.Item{{}}})
+	otherCalls := d.budget.Open("") // Of the same caller.
 	large := strings.Repeat("v", 1<<20)
 	for _, free := range []int64{0, gateway.CallCost + 1000} {
-		d.room.Hold(gateway.MaxHeld - free)
+		otherCalls.Charge(gateway.MaxHeld - free)
 		if resp, _ := d.post(t, "Put", `{"key": "k", "value": "`+large[:2000]+`"}`); resp.Header.Get("Cellstone-Outcome") != "refused" || resp.Header.Get("Retry-After") != "1" {
 			t.Errorf("with %d bytes free, JSON got %s, with %v", free, resp.Status, resp.Header)
 		}
@@ -48,14 +49,14 @@ func TestAFullRoomRefusesAndThenEmpties(t *testing.T) {
 		if status.Code(err) != codes.Aborted {
 			t.Errorf("with %d bytes free, gRPC got %v", free, err)
 		}
-		d.room.Hold(free - gateway.MaxHeld)
+		otherCalls.Charge(free - gateway.MaxHeld)
 	}
 	if resp, _ := d.post(t, "Put", `{"key": "k", "value": "`+large+`"}`); resp.StatusCode != http.StatusOK || len(d.received()) != 1 {
 		t.Errorf("got %s, and the node got %d commands", resp.Status, len(d.received()))
 	}
-	for deadline := time.Now().Add(time.Minute); d.room.Hold(0) != 0; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); d.budget.Held() != 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("%d bytes are still held", d.room.Hold(0))
+			t.Fatalf("%d bytes are still held", d.budget.Held())
 		}
 	}
 }

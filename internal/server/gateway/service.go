@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cellstone/cellstone/api/cellstone/v1"
 	"github.com/cellstone/cellstone/client"
@@ -22,11 +25,39 @@ func (s service) run(ctx context.Context, t *translator, req request, ops ...cli
 	if ctx.Value(batchKey{}) != nil {
 		opts = append(opts, client.Batch())
 	}
+	memory := memoryOf(ctx)
+	memory.settle(proto.Size(req.(proto.Message)), len(ops))
 	res, err = s.client.Table(cmp.Or(req.GetTable(), defaultTable)).Txn(ctx, ops, opts...)
-	if errors.Is(err, client.ErrConditionFailed) {
-		return res, false, nil
+	applied = err == nil
+	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
+		return res, false, err
 	}
-	return res, err == nil, err
+	if repliesWithItems(req) && !memory.takeForReply(res.Items) {
+		return client.Result{}, false, noRoomForReply(req, applied)
+	}
+	return res, applied, nil
+}
+
+func repliesWithItems(req request) bool {
+	switch req.(type) {
+	case *pb.GetRequest, *pb.ScanRequest, *pb.TxnRequest:
+		return true
+	}
+	return false
+}
+
+// noRoomForReply refuses a call whose reply does not fit, unless it has written something.
+func noRoomForReply(req request, applied bool) error {
+	txn, ok := req.(*pb.TxnRequest)
+	writes := func(op *pb.Op) bool { return op.GetGet() == nil && op.GetCheck() == nil }
+	if !ok || !applied || !slices.ContainsFunc(txn.Ops, writes) {
+		return errNoRoom
+	}
+	failure := *errNoRoom
+	failure.Outcome = client.ErrUnknown
+	failure.Message = "this node has no room for the reply"
+	failure.RequestID = txn.RequestId
+	return &failure
 }
 
 func (s service) Get(ctx context.Context, req *pb.GetRequest) (*pb.GetResponse, error) {

@@ -28,6 +28,9 @@ func (strictJSON) Marshal(message any) ([]byte, error) {
 }
 
 func (strictJSON) Unmarshal(data []byte, message any) error {
+	if countObjects(data) > maxParts {
+		return errTooManyParts
+	}
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"time"
@@ -227,5 +228,5 @@ func textOrBytes(b []byte) (*string, []byte) {
 	case utf8.Valid(b):
 		return new(string(b)), nil
 	}
-	return nil, b
+	return nil, bytes.Clone(b) // It is part of a frame, which a reply that is waiting must not keep.
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/auditlog"
 	"github.com/cellstone/cellstone/internal/auth/credentials"
 	"github.com/cellstone/cellstone/internal/control/membership"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/adminserver"
 	"github.com/cellstone/cellstone/internal/server/clientconn"
@@ -42,11 +43,14 @@ type doors struct {
 	bareDial   wire.DialFunc // Without the node's certificate.
 	forwarders *forwarders
 	operator   *adminserver.Door
+
+	adminMemory *fairshare.Budget // For the HTTP requests that are not the gateway's.
 }
 
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *doors) error {
-	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.bareDial, Now: d.plane.date})
+	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.bareDial, Now: d.plane.date}, int64(d.cfg.callMemory()))
+	d.adminMemory = fairshare.NewBudget(int64(d.cfg.callMemory()))
 	defer d.forwarders.close()
 	web := newHandoff(ctx, listener.Addr())
 	server := d.httpServer(ctx)
@@ -68,7 +72,7 @@ func serve(ctx context.Context, listener net.Listener, d *doors) error {
 
 func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.WaitGroup, web *handoff) {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	hall := newHall(d.cfg.MaxConnections, d.cfg.Logger)
+	hall := newHall(d.cfg)
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -93,7 +97,7 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
 	v.conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	arrivals := redis.NewArrivals(v.conn)
-	conn, reader, from, err := d.unwrap(ctx, v.conn, arrivals)
+	conn, reader, from, err := d.unwrap(ctx, v.conn, meteredInput{arrivals, v})
 	if from.visitor = v; err != nil {
 		return
 	}
@@ -115,7 +119,7 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	}
 	conn.SetReadDeadline(time.Time{})
 	grant, err := d.identify(from, hello.Token)
-	if err == nil && !v.sit(grant.Node && hello.Purpose != wire.ForClient) {
+	if err == nil && !v.sit(grant, grant.Node && hello.Purpose != wire.ForClient) {
 		return
 	}
 	if code, why := d.check(hello, grant, err); code != "" {
@@ -187,7 +191,7 @@ func (d *doors) httpServer(ctx context.Context) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler: guard{d, mux}, Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
-		MaxHeaderBytes: maxHeaderSize, HTTP2: &http.HTTP2Config{MaxReadFrameSize: maxHeaderSize},
+		MaxHeaderBytes: maxHeaderSize, HTTP2: &http.HTTP2Config{MaxReadFrameSize: maxHeaderSize, WriteByteTimeout: 2 * transferTimeout},
 		ConnContext: withOrigin,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}

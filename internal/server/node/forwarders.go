@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 )
 
@@ -28,7 +29,7 @@ const (
 type forwarders struct {
 	config client.Config
 
-	room, taskRoom gateway.Room // Apart, so that tasks cannot keep the others out.
+	room, taskRoom *fairshare.Budget // Apart, so that tasks cannot keep the others out.
 
 	mu      sync.Mutex
 	byToken map[string]*forwarder
@@ -44,9 +45,11 @@ type forwarder struct {
 	expiry *time.Timer
 }
 
-func newForwarders(config client.Config) *forwarders {
+func newForwarders(config client.Config, memory int64) *forwarders {
 	config.Watermarks = new(client.Watermarks) // Remote reads through one node never go backward, whatever their tokens.
-	return &forwarders{config: config, byToken: map[string]*forwarder{}}
+	return &forwarders{
+		config: config, room: fairshare.NewBudget(memory), taskRoom: fairshare.NewBudget(memory), byToken: map[string]*forwarder{},
+	}
 }
 
 // ServeHTTP serves gRPC and JSON.
@@ -89,9 +92,9 @@ func (g *forwarders) release(f *forwarder) {
 }
 
 func (g *forwarders) open(token string) (*forwarder, error) {
-	limit, room := maxForwarders, &g.room
+	limit, room := maxForwarders, g.room
 	if fence.IsToken(token) {
-		limit, room = maxForwarders-reservedForwarders, &g.taskRoom
+		limit, room = maxForwarders-reservedForwarders, g.taskRoom
 	}
 	if len(g.byToken) >= limit && !g.dropStalest() {
 		return nil, errors.New("this node is forwarding for too many tokens (overloaded); nothing was changed")

@@ -13,7 +13,7 @@ import (
 
 func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}})
+		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}}, 1<<20)
 		defer g.close()
 		kept := func(token string) bool {
 			g.mu.Lock()
@@ -45,7 +45,7 @@ func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 // Package client tests what the sharing does. A client does not export its watermarks, so this test uses reflection.
 func TestForwardersShareTheirWatermarks(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}})
+		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}}, 1<<20)
 		defer g.close()
 		watermarksOf := func(token string) uintptr {
 			c, release, err := g.clientFor(token)

@@ -20,7 +20,7 @@ import (
 type originKey struct{}
 
 func withOrigin(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, originKey{}, conn.(peekedConn).from)
+	return context.WithValue(ctx, originKey{}, conn.(*pacedConn).from)
 }
 
 // A guard lets through the requests that the rules allow, and ends those whose grant is revoked.
@@ -32,6 +32,22 @@ type guard struct {
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	rule, from := ruleFor(r), r.Context().Value(originKey{}).(origin)
 	grant, err := g.identify(from, bearer(r))
+	if err == nil && grant.Node {
+		g.serve(w, r, rule, from, grant, nil)
+		return
+	}
+	reply := &boundedReply{ResponseWriter: w, request: r, visitor: from.visitor}
+	defer reply.release()
+	limitBodyTime(w, r, rule.need)
+	if rule.need == access.Anyone { // No budget covers these.
+		reply.chargeRequest()
+	}
+	g.serve(reply, r, rule, from, grant, err)
+	reply.finish()
+}
+
+// serve is given what identify returned.
+func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from origin, grant access.Grant, err error) {
 	callersFleet := r.Header.Get(adminapi.FleetHeader)
 	switch {
 	case err == access.ErrToken && r.URL.Path == console.Path:
@@ -49,10 +65,19 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case callersFleet != "" && g.member.FleetID() == "" && g.member.Map() == nil: // The caller may only have this address by mistake.
 		deny(w, r, wire.RejectNotReady, "this node does not know its fleet yet")
 		return
-	case rule.need != access.Anyone && !from.visitor.sit(rule.need != access.Known): // A node that is full of clients must still be seen.
+	case rule.need != access.Anyone && !from.visitor.sit(grant, rule.need != access.Known): // A node that is full of clients must still be seen.
 		w.Header().Set("Connection", "close")
 		deny(w, r, wire.RejectNotReady, "this node has all the connections that it can take; nothing was changed")
 		return
+	}
+	if !grant.Node && rule.need != access.Anyone && !strings.HasPrefix(r.URL.Path, gatewayPath) {
+		share, cost := g.adminMemory.Open(grant.Caller()), adminCost(r, rule.need)
+		defer share.Close()
+		if !share.Take(cost) {
+			deny(w, r, kv.Overloaded.String(), "this node is answering all the requests that it can; nothing was changed")
+			return
+		}
+		defer share.Charge(-cost)
 	}
 	// The requests for keys are checked one by one, behind the gateway.
 	if grant.Task != nil && strings.HasPrefix(r.URL.Path, adminapi.PathPrefix) {
@@ -89,6 +114,7 @@ var denials = map[string]struct {
 	wire.RejectWrongNode:   {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	wire.RejectNotReady:    {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	kv.Superseded.String(): {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
+	kv.Overloaded.String(): {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	kv.NoPermit.String():   {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	adminapi.CodeRemoved:   {connect.CodePermissionDenied, http.StatusForbidden, adminapi.Refused},
 }

@@ -3,46 +3,80 @@ package node
 import (
 	"cmp"
 	"container/list"
+	"io"
 	"log/slog"
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/cellstone/cellstone/internal/auth/access"
 )
 
-// maxStanding is how many connections may have yet to show a credential, if there are
-// files for so many. Whoever has one shows it at once, so the one that has stood longest makes way.
-const maxStanding = 4096
+const (
+	// maxStanding is how many connections may have yet to show a credential, if there are files and memory
+	// for so many. Whoever has one shows it at once, so the one that has stood longest makes way.
+	maxStanding = 4096
+
+	// connectionCost is about what an idle connection takes, with TLS: its buffers and its goroutines.
+	connectionCost = 64 << 10
+
+	// A stranger is charged inputCost for each byte that it sends, up to maxInputCharge. What it sends may be kept as part
+	// of a TLS handshake, as an HTTP/2 body of up to 1 MiB, or as a queue of replies to HTTP/2's control frames.
+	inputCost      = 8
+	maxInputCharge = 2 << 20
+)
 
 // A hall bounds a node's connections. If they took every file descriptor, the next
 // write to the log would fail, and stop the node. A stranger gets no seat, and some are
 // reserved for other nodes and for operators, so that no flood can break up the cell.
+// When the seats are full, the caller that has the most gives one up to a caller that has fewer.
+//
+// It also bounds the memory that cannot be refused: what strangers have sent, and the HTTP replies that are waiting for
+// their callers, of which a refusal is one. At that limit it closes the connection that holds the most.
+// See journal/1061-a-stranger-holds-answers-open.md.
 type hall struct {
 	open, reserved *semaphore.Weighted
 	standingRoom   int
+	maxHeld        int64
 	logger         *slog.Logger
 
 	mu       sync.Mutex
-	standing list.List // Of visitors, the oldest first.
+	standing list.List             // Of visitors, the oldest first.
+	seated   map[string]*list.List // The visitors of each caller, likewise. Nodes are not here.
+	holders  map[*visitor]struct{} // Those that hold any memory.
+	held     int64
 	warned   time.Time
 }
 
-// A visitor is one connection. The lock of its hall guards the place and the seat.
+// A visitor is one connection. The lock of its hall guards all but hasSat.
 type visitor struct {
-	hall  *hall
-	conn  net.Conn
-	place *list.Element       // Nil unless it stands.
-	seat  *semaphore.Weighted // Nil unless it sits.
+	hall   *hall
+	conn   net.Conn
+	hasSat atomic.Bool
+
+	place  *list.Element       // Nil unless it stands.
+	seat   *semaphore.Weighted // Nil unless it sits.
+	caller string
+	entry  *list.Element // Among its caller's. It is nil unless the visitor sits, and is no node.
+
+	held     int64
+	forInput int64 // The part of held that is for what it has sent as a stranger.
+	gone     bool
 }
 
-func newHall(maxConnections int, logger *slog.Logger) *hall {
+func newHall(cfg Config) *hall {
 	files := fileLimit()
+	seats := cmp.Or(cfg.MaxConnections, min(files/2, int(cfg.connectionMemory()/connectionCost)))
 	return &hall{
-		open: semaphore.NewWeighted(int64(cmp.Or(maxConnections, files/2))), reserved: semaphore.NewWeighted(int64(files / 8)),
-		standingRoom: min(maxStanding, files/8), logger: logger,
+		open: semaphore.NewWeighted(int64(seats)), reserved: semaphore.NewWeighted(int64(min(files/8, maxStanding))),
+		standingRoom: min(maxStanding, files/8, int(cfg.strangerMemory()/connectionCost)),
+		maxHeld:      int64(cfg.unrefusableMemory()), logger: cfg.Logger,
+		seated: map[string]*list.List{}, holders: map[*visitor]struct{}{},
 	}
 }
 
@@ -54,13 +88,12 @@ func fileLimit() int {
 }
 
 func (h *hall) enter(conn net.Conn) *visitor {
+	v := &visitor{hall: h, conn: conn}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	v := &visitor{hall: h, conn: conn}
-	if v.place = h.standing.PushBack(v); h.standing.Len() > h.standingRoom {
-		oldest := h.standing.Front().Value.(*visitor)
-		oldest.conn.Close()
-		oldest.stopStanding()
+	v.place = h.standing.PushBack(v)
+	if h.standing.Len() > h.standingRoom {
+		h.standing.Front().Value.(*visitor).evict()
 	}
 	return v
 }
@@ -73,37 +106,162 @@ func (v *visitor) stopStanding() {
 }
 
 // sit is for a visitor that has shown a good credential. It reports whether it has a seat.
-func (v *visitor) sit(mayReserve bool) bool {
+func (v *visitor) sit(grant access.Grant, mayReserve bool) bool {
 	h := v.hall
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch {
-	case v.place == nil:
+	if v.place == nil {
 		return v.seat != nil
+	}
+	caller := grant.Caller()
+	switch {
 	case h.open.TryAcquire(1):
 		v.seat = h.open
 	case mayReserve && h.reserved.TryAcquire(1):
 		v.seat = h.reserved
 	default:
-		h.warnFull()
+		h.warn("turning clients away; see --max-connections")
+		v.seat = h.takeSeatFor(caller)
+	}
+	if v.seat == nil {
 		return false
 	}
 	v.stopStanding()
+	v.hasSat.Store(true)
+	v.forgetInput()
+	if !grant.Node {
+		if h.seated[caller] == nil {
+			h.seated[caller] = list.New()
+		}
+		v.caller = caller
+		v.entry = h.seated[caller].PushBack(v)
+	}
 	return true
 }
 
-func (h *hall) warnFull() {
+// takeSeatFor closes the newest connection of the caller that has the most, and returns its seat. It returns nil if that
+// caller would then have fewer than this one.
+func (h *hall) takeSeatFor(caller string) *semaphore.Weighted {
+	var most *list.List
+	count := 1
+	if own := h.seated[caller]; own != nil {
+		count += own.Len()
+	}
+	for _, visitors := range h.seated {
+		if visitors.Len() > count {
+			most = visitors
+			count = visitors.Len()
+		}
+	}
+	if most == nil {
+		return nil
+	}
+	newest := most.Back().Value.(*visitor)
+	seat := newest.seat
+	newest.seat = nil
+	newest.evict()
+	return seat
+}
+
+func (h *hall) warn(message string) {
 	if time.Since(h.warned) >= time.Minute {
-		h.logger.Warn("turning clients away; see --max-connections")
+		h.logger.Warn(message)
 		h.warned = time.Now()
 	}
+}
+
+// holdReply charges for a reply that is being sent.
+func (v *visitor) holdReply(bytes int64) {
+	v.hall.mu.Lock()
+	defer v.hall.mu.Unlock()
+	v.charge(bytes)
+}
+
+// releaseReply follows a reply that has been sent. All that the visitor sent before its request has been dealt with too.
+func (v *visitor) releaseReply(bytes int64) {
+	v.hall.mu.Lock()
+	defer v.hall.mu.Unlock()
+	v.charge(-bytes)
+	v.forgetInput()
+}
+
+func (v *visitor) forgetInput() {
+	v.charge(-v.forInput)
+	v.forInput = 0
+}
+
+// charge needs the hall's lock. It may evict any visitor, including this one.
+func (v *visitor) charge(bytes int64) {
+	if v.gone {
+		return
+	}
+	h := v.hall
+	v.held += bytes
+	h.held += bytes
+	if v.held > 0 {
+		h.holders[v] = struct{}{}
+	} else {
+		delete(h.holders, v)
+	}
+	for h.held > h.maxHeld {
+		heaviest := v
+		for other := range h.holders {
+			if other.held > heaviest.held {
+				heaviest = other
+			}
+		}
+		h.warn("closing connections that have shown no token, or that do not read their replies")
+		heaviest.evict()
+	}
+}
+
+// A meteredInput charges a visitor for what it sends while it has no seat.
+type meteredInput struct {
+	io.Reader
+	visitor *visitor
+}
+
+func (m meteredInput) Read(b []byte) (int, error) {
+	n, err := m.Reader.Read(b)
+	v := m.visitor
+	if v.hasSat.Load() {
+		return n, err
+	}
+	v.hall.mu.Lock()
+	defer v.hall.mu.Unlock()
+	if v.place != nil {
+		cost := min(int64(n)*inputCost, maxInputCharge-v.forInput)
+		v.forInput += cost
+		v.charge(cost)
+	}
+	return n, err
+}
+
+// evict closes the connection, and takes back all that the visitor has. It needs the hall's lock.
+func (v *visitor) evict() {
+	h := v.hall
+	v.conn.Close()
+	v.stopStanding()
+	if v.seat != nil {
+		v.seat.Release(1)
+		v.seat = nil
+	}
+	if v.entry != nil {
+		h.seated[v.caller].Remove(v.entry)
+		v.entry = nil
+		if h.seated[v.caller].Len() == 0 {
+			delete(h.seated, v.caller)
+		}
+	}
+	h.held -= v.held
+	v.held = 0
+	v.gone = true
+	delete(h.holders, v)
 }
 
 func (v *visitor) leave() {
 	v.conn.Close()
 	v.hall.mu.Lock()
 	defer v.hall.mu.Unlock()
-	if v.stopStanding(); v.seat != nil {
-		v.seat.Release(1)
-	}
+	v.evict()
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 )
 
 // A handoff is the listener of the HTTP server. It accepts the connections
@@ -30,7 +31,7 @@ func (h *handoff) lend(conn net.Conn, peeked *bufio.Reader, from origin) {
 	ctx, closed := context.WithCancel(h.ctx)
 	defer closed()
 	select {
-	case h.conns <- peekedConn{conn, peeked, from, closed}:
+	case h.conns <- newPacedConn(peekedConn{conn, peeked, from, closed}):
 	case <-ctx.Done():
 	case <-h.open.Done():
 		return
@@ -62,6 +63,36 @@ func (c peekedConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
 func (c peekedConn) Close() error {
 	defer c.closed()
 	return c.Conn.Close()
+}
+
+// readsPerWrite is how often the server may read while one write is waiting. HTTP/2 reads twice for each frame, and a
+// write sends up to 240 replies to control frames.
+const readsPerWrite = 128
+
+// A pacedConn stops reading from a caller that does not read. HTTP/2 answers some frames by itself, and would otherwise
+// queue ten thousand such answers for each connection.
+type pacedConn struct {
+	peekedConn
+	writing chan struct{} // It is full during a write.
+	reads   atomic.Uint32
+}
+
+func newPacedConn(conn peekedConn) *pacedConn {
+	return &pacedConn{peekedConn: conn, writing: make(chan struct{}, 1)}
+}
+
+func (c *pacedConn) Write(b []byte) (int, error) {
+	c.writing <- struct{}{}
+	defer func() { <-c.writing }()
+	return c.peekedConn.Write(b)
+}
+
+func (c *pacedConn) Read(b []byte) (int, error) {
+	if c.reads.Add(1)%readsPerWrite == 0 {
+		c.writing <- struct{}{}
+		<-c.writing
+	}
+	return c.peekedConn.Read(b)
 }
 
 // finishCalls tells gRPC and JSON clients to go elsewhere, and answers the calls

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/bytesize"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/server/gateway"
+	"github.com/cellstone/cellstone/internal/server/redis"
 )
 
 func (c Config) cacheSize() bytesize.Size { return cmp.Or(c.CacheSize, c.Memory/3) }
@@ -31,6 +33,22 @@ func (c Config) peerQueueMemory() bytesize.Size { return c.Memory / 8 }
 
 func (c Config) clientFrameMemory() bytesize.Size { return c.Memory / 8 }
 func (c Config) nodeFrameMemory() bytesize.Size   { return c.Memory / 16 }
+
+// connectionMemory and strangerMemory are for what connections take while they are idle, with and without a credential.
+
+func (c Config) connectionMemory() bytesize.Size { return c.Memory / 4 }
+func (c Config) strangerMemory() bytesize.Size   { return c.Memory / 8 }
+
+// callMemory is for the gRPC and JSON calls of clients, again for those of tasks, and again for all other HTTP requests.
+// Its floor holds the largest call with its reply.
+func (c Config) callMemory() bytesize.Size { return min(max(c.Memory/16, 32<<20), gateway.MaxHeld) }
+
+// redisMemory has a floor that holds a few of the largest transactions.
+func (c Config) redisMemory() bytesize.Size { return min(max(c.Memory/8, 32<<20), redis.MaxMemory) }
+
+// unrefusableMemory is hall.maxHeld. It is above what the replies to admitted calls can take, so that callers who read
+// their replies are refused long before they are disconnected.
+func (c Config) unrefusableMemory() bytesize.Size { return 2 * c.callMemory() }
 
 // nodeBacklogSize leaves three quarters of the disk for rows, logs and compactions, unless the operator has chosen.
 func (c Config) nodeBacklogSize(fs vfs.FS) bytesize.Size {

@@ -7,12 +7,14 @@ import (
 	"net"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/server/redis"
 )
 
 func (d *doors) openRedis() {
 	d.redis = redis.New(redis.Config{
 		Gate: d.warden, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.Known,
+		Memory:    int64(d.cfg.redisMemory()),
 		ClientFor: func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
 	})
 }
@@ -22,7 +24,7 @@ func (d *doors) serveRedis(conn net.Conn, reader *bufio.Reader, arrivals *redis.
 		io.WriteString(conn, "-ERR this node speaks only TLS; use rediss:// or --tls\r\n")
 		return
 	}
-	d.redis.Serve(conn, reader, arrivals, func() bool { return from.visitor.sit(false) })
+	d.redis.Serve(conn, reader, arrivals, func(grant access.Grant) bool { return from.visitor.sit(grant, false) })
 }
 
 func (d *doors) closeRedis(life context.Context) {

@@ -1,40 +1,77 @@
 package redis
 
-import "sync/atomic"
+import (
+	"sync"
+
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
+)
 
 // The bounds on the memory of commands and replies.
 const (
 	allowance  = 64 << 10 // What a connection may hold, whatever the others do.
 	maxPerConn = 64 << 20
-	maxPerDoor = 256 << 20
+
+	// MaxMemory is the default of Config.Memory, and the most that a node gives it.
+	MaxMemory = 256 << 20
 
 	overhead = 256 // For each word, with its step and its share of a call.
 )
 
 // An account is the memory that one connection holds.
 type account struct {
-	room    *atomic.Int64
-	held    atomic.Int64
-	trusted atomic.Bool // Until it has shown a token, it has only its allowance.
+	budget *fairshare.Budget
+
+	mu      sync.Mutex
+	share   *fairshare.Share // Its caller's.
+	held    int64
+	trusted bool // Until it has shown a token, it has only its allowance.
+}
+
+func (a *account) open(budget *fairshare.Budget) {
+	const strangers = "callers with no token"
+	a.budget = budget
+	a.share = budget.Open(strangers)
+}
+
+// close must come after the last charge.
+func (a *account) close() { a.share.Close() }
+
+// trust moves the account to the share of a caller that has shown a token.
+func (a *account) trust(caller string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.share.Charge(-a.held)
+	a.share.Close()
+	a.share = a.budget.Open(caller)
+	a.share.Charge(a.held)
+	a.trusted = true
 }
 
 // take charges the account, unless that would pass a bound.
 func (a *account) take(bytes int) bool {
-	own, all := a.charge(bytes)
-	if own <= allowance || a.trusted.Load() && own <= maxPerConn && all <= maxPerDoor {
-		return true
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	own := a.held + int64(bytes)
+	if own <= allowance {
+		a.share.Charge(int64(bytes))
+	} else if !a.trusted || own > maxPerConn || !a.share.Take(int64(bytes)) {
+		return false
 	}
-	a.charge(-bytes)
-	return false
+	a.held = own
+	return true
 }
 
-func (a *account) charge(bytes int) (own, all int64) {
-	return a.held.Add(int64(bytes)), a.room.Add(int64(bytes))
+func (a *account) charge(bytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.held += int64(bytes)
+	a.share.Charge(int64(bytes))
 }
 
 // tight reports whether the connection should read no more for now. That comes
 // well before take fails, so that a long pipeline is slowed and not refused.
 func (a *account) tight() bool {
-	own := a.held.Load()
-	return own > allowance/2 && (!a.trusted.Load() || own > maxPerConn*3/4 || a.room.Load() > maxPerDoor*3/4)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.held > allowance/2 && (!a.trusted || a.held > maxPerConn*3/4 || a.share.IsTight())
 }

@@ -76,9 +76,9 @@ func refusesOnlyWrites(err error) bool {
 }
 
 // troubleIn returns err if the commands that wait behind it must be refused too. They need not be if the range has
-// answered, and will not apply the request.
+// answered, and will not apply the request, or if the request was never sent for lack of memory.
 func troubleIn(err error) error {
-	if err == nil || refusesOnlyWrites(err) || reasonOf(err).Code == kv.TooOld.String() {
+	if err == nil || err == errNoRoom || refusesOnlyWrites(err) || reasonOf(err).Code == kv.TooOld.String() {
 		return nil
 	}
 	if errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnknown) {
@@ -128,7 +128,11 @@ func (b batch) finishBadSums(ctx context.Context, badSum error, done func(error)
 	hasWatch := slices.ContainsFunc(b, func(u *unit) bool { return u.call.marks != nil }) // A draft leaves no marks.
 	if !hasWatch {
 		d, err := b.read(ctx)
-		if err == nil && d.work(b) == nil && !d.changed() {
+		if err == nil {
+			err = d.work(b)
+			d.release(b)
+		}
+		if err == nil && !d.changed() {
 			b.finish(nil, done)
 			return
 		}

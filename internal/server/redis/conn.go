@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/server/redis/resp"
 )
 
@@ -20,7 +21,7 @@ const maxCommandSize = 2 * client.MaxRequestSize
 type conn struct {
 	door    *Door
 	socket  net.Conn
-	admit   func() bool
+	admit   func(access.Grant) bool
 	in      resp.Reader
 	out     *outbox
 	account account
@@ -55,11 +56,11 @@ type conn struct {
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 
-func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func() bool) *conn {
+func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func(access.Grant) bool) *conn {
 	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
 	c.arrivals = arrivals
 	arrivals.startDating()
-	c.account.room = &d.room
+	c.account.open(d.budget)
 	c.in, c.out = resp.Reader{In: in, Afford: c.afford}, newOutbox(&c.account)
 	return c
 }
@@ -84,6 +85,7 @@ func (c *conn) serve() {
 	sender.Wait()
 	c.logOut()
 	c.account.charge(-c.held - c.txn.held)
+	c.account.close()
 	if c.login != nil {
 		c.linger()
 	}

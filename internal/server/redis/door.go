@@ -14,6 +14,7 @@ package redis
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -26,6 +27,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 )
 
 // DefaultTimeout is under that of the usual clients. When theirs passes they send
@@ -42,6 +44,9 @@ type Config struct {
 	// Timeout is how long a command may take, from its arrival to its answer.
 	Timeout time.Duration
 
+	// Memory bounds the commands and replies of all connections, as a fairshare.Budget. Zero means MaxMemory.
+	Memory int64
+
 	// Now returns the cell time, which expiries are compared with. Nil for the machine's clock.
 	Now func() time.Time
 
@@ -53,7 +58,7 @@ type Config struct {
 type Door struct {
 	cfg    Config
 	lanes  *lanes
-	room   atomic.Int64 // The bytes that all accounts hold.
+	budget *fairshare.Budget
 	serial atomic.Int64
 
 	deadlines deadlines
@@ -71,7 +76,7 @@ func New(cfg Config) *Door {
 	if cfg.HasCellTime == nil {
 		cfg.HasCellTime = func() bool { return true }
 	}
-	d := &Door{cfg: cfg, lanes: newLanes(), seats: semaphore.NewWeighted(math.MaxInt32)}
+	d := &Door{cfg: cfg, lanes: newLanes(), budget: fairshare.NewBudget(cmp.Or(cfg.Memory, MaxMemory)), seats: semaphore.NewWeighted(math.MaxInt32)}
 	d.deadlines.timeout = cfg.Timeout
 	d.open, d.shut = context.WithCancel(context.Background())
 	return d
@@ -90,7 +95,7 @@ func Opens(in *bufio.Reader) bool {
 // Serve reads commands from in until the client leaves or the door closes. It answers
 // all that it has read before it returns. It asks admit whether the node has room for a
 // client that has shown a good token. All that in reads must come through arrivals.
-func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func() bool) {
+func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func(access.Grant) bool) {
 	if d.seats.TryAcquire(1) {
 		defer d.seats.Release(1)
 		newConn(d, socket, in, arrivals, admit).serve()

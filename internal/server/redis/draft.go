@@ -12,7 +12,10 @@ import (
 )
 
 // A draft is a copy of a batch's keys, on which its steps are worked out.
-type draft struct{ pages []page }
+type draft struct {
+	pages []page
+	held  int // What it has been charged, to the account of the batch's first connection.
+}
 
 // A page is one key of a draft.
 type page struct {
@@ -30,24 +33,33 @@ type page struct {
 // It tries again only after a write that is known to have done nothing.
 func (b batch) redraft(ctx context.Context) error {
 	for again := false; ; again = true {
-		hasCellTime := b[0].call.conn.door.cfg.HasCellTime() // Asked before read takes the time.
-		d, err := b.read(ctx)
-		if again && errors.Is(err, context.DeadlineExceeded) {
-			return errContended
-		}
-		if err == nil {
-			err = d.work(b)
-		}
-		if err == nil && !hasCellTime && slices.ContainsFunc(d.pages, func(p page) bool { return p.dependsOnTime }) {
-			return errNoCellTime
-		}
-		if err != nil || !d.changed() {
-			return err
-		}
-		if _, err = b.table().Txn(ctx, d.appendWrites(b.checks())); !errors.Is(err, client.ErrConditionFailed) {
+		spoiled, err := b.draftOnce(ctx, again)
+		if !spoiled {
 			return err
 		}
 	}
+}
+
+// draftOnce is one try of redraft. It reports whether another client's write spoiled it.
+func (b batch) draftOnce(ctx context.Context, again bool) (spoiled bool, err error) {
+	hasCellTime := b[0].call.conn.door.cfg.HasCellTime() // Asked before read takes the time.
+	d, err := b.read(ctx)
+	if again && errors.Is(err, context.DeadlineExceeded) {
+		return false, errContended
+	}
+	if err != nil {
+		return false, err
+	}
+	defer d.release(b)
+	err = d.work(b)
+	if err == nil && !hasCellTime && slices.ContainsFunc(d.pages, func(p page) bool { return p.dependsOnTime }) {
+		return false, errNoCellTime
+	}
+	if err != nil || !d.changed() {
+		return false, err
+	}
+	_, err = b.table().Txn(ctx, d.appendWrites(b.checks()))
+	return errors.Is(err, client.ErrConditionFailed), err
 }
 
 func (b batch) read(ctx context.Context) (*draft, error) {
@@ -84,7 +96,7 @@ func (d *draft) page(key string) *page {
 	return nil
 }
 
-// work sets the replies of the batch.
+// work sets the replies of the batch. The caller must release the draft, whatever the outcome.
 func (d *draft) work(b batch) error {
 	size := 0
 	for _, u := range b {
@@ -93,9 +105,43 @@ func (d *draft) work(b batch) error {
 			if size += u.call.replies[place].Size(); size > client.MaxRequestSize {
 				return errTooMuch
 			}
+			if err := d.charge(b); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// charge takes memory for the draft's values. It follows every step, because a command of a few bytes can read a large
+// value or make one, and each tag has a draft of its own.
+func (d *draft) charge(b batch) error {
+	const smallDraft = 4 * overhead // For each unit. The commands were charged about as much.
+	read, written := 0, 0
+	for i := range d.pages {
+		read += len(d.pages[i].stored.Value)
+		if d.pages[i].changed {
+			written += len(d.pages[i].value)
+		}
+	}
+	size := 2 * (read + written) // Each value is held as bytes and as a string.
+	switch {
+	case written > maxCommandSize:
+		return errTooLarge
+	case size <= max(d.held, len(b)*smallDraft):
+		return nil
+	case !b[0].call.conn.account.take(size - d.held):
+		return errNoRoom
+	}
+	d.held = size
+	return nil
+}
+
+// release must come before the batch ends, since its connections may then close.
+func (d *draft) release(b batch) {
+	if d.held > 0 {
+		b[0].call.conn.account.charge(-d.held)
+	}
 }
 
 // step does what the store would do with the step's operation.

@@ -29,6 +29,7 @@ var (
 	errNoRoom    = &client.Error{Outcome: client.ErrRefused, Code: kv.Overloaded.String(), Message: "this node holds all the commands and replies that it can"}
 	errNoReply   = &client.Error{Outcome: client.ErrUnknown, Code: kv.Overloaded.String(), Message: "this node has no room for the reply"}
 	errTooMuch   = &client.Error{Outcome: client.ErrInvalid, Code: kv.BadRequest.String(), Message: "the values read pass the limit of 2 MiB"}
+	errTooLarge  = &client.Error{Outcome: client.ErrInvalid, Code: kv.BadRequest.String(), Message: "the values written pass the limit of 2 MiB"}
 	errContended = &client.Error{Outcome: client.ErrRefused, Code: "contended", Message: "other clients kept changing the keys"}
 
 	errWaitedTooLong = &client.Error{

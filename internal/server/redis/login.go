@@ -55,7 +55,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		return resp.Errorf("WRONGPASS %v", err)
 	case !grant.May(access.Known):
 		return resp.Errorf("WRONGPASS this is not a client's token")
-	case !c.admit():
+	case !c.admit(grant):
 		c.leaving = true
 		return resp.Errorf("ERR max number of clients reached") // Clients know these words.
 	}
@@ -71,7 +71,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		mayRead: grant.MayRead(table), mayWrite: grant.MayWrite(table),
 		end: func() { unwatch(); release() },
 	}
-	c.account.trusted.Store(true)
+	c.account.trust(grant.Caller())
 	if c.socket.SetReadDeadline(time.Time{}); c.door.open.Err() != nil {
 		c.stopReading()
 	}

@@ -96,7 +96,7 @@ func newRig(t testing.TB, timeout time.Duration) *rig {
 			conns.Go(func() {
 				defer conn.Close()
 				arrivals := redis.NewArrivals(conn)
-				r.Serve(conn, bufio.NewReader(arrivals), arrivals, func() bool { return true })
+				r.Serve(conn, bufio.NewReader(arrivals), arrivals, func(access.Grant) bool { return true })
 			})
 		}
 	})
@@ -117,7 +117,7 @@ func (r *rig) Check(token string) (access.Grant, error) {
 	if !ok {
 		return access.Grant{}, access.ErrToken
 	}
-	return access.Grant{Roles: []access.Role{role}}, nil
+	return access.Grant{Name: token, Roles: []access.Role{role}}, nil
 }
 
 func (r *rig) Watch(_ access.Grant, revoked func()) func() {

@@ -25,26 +25,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "cells-8", Symptom: `[1-9] of 9 writes to the table carts failed`, ByChance: true},
 	},
 	{
-		command: "gateway-request-memory.py",
-		bug:     knownbug.Bug{ID: "clients-2", Symptom: `After 64 requests .* it reached \d+ MiB`, ByChance: true},
-	},
-	{
-		command: "gateway-reply-memory.py",
-		bug:     knownbug.Bug{ID: "clients-2", Symptom: `replies unread it reached \d+ MiB`, ByChance: true, Soak: true},
-	},
-	{
-		command: "go-protocol-reply-memory.py",
-		bug:     knownbug.Bug{ID: "clients-2", Symptom: `answers unread it reached \d+ MiB`, ByChance: true, Soak: true},
-	},
-	{
-		command: "redis-draft-memory.py",
-		bug:     knownbug.Bug{ID: "clients-2", Symptom: `bytes of commands it reached \d+ MiB`, ByChance: true, Soak: true},
-	},
-	{
-		command: "gateway-unread-replies-shut-out-other-callers.py",
-		bug:     knownbug.Bug{ID: "clients-2", Symptom: `another token's put got .*overloaded`, ByChance: true, Soak: true},
-	},
-	{
 		command: "task-with-many-threads-kills-its-node.sh",
 		needs:   "/usr/bin/python3",
 		bug:     knownbug.Bug{ID: "jobs-8", Symptom: `has (5[7-9]\d|600) of its 600 threads|pthread_create failed`, ByChance: true},
@@ -124,10 +104,6 @@ var scripts = []script{
 	{
 		command: "failover-onto-low-disks.sh",
 		bug:     knownbug.Bug{ID: "suspects-6", Symptom: `\b0 of east-1's \d+ keys can be read`, ByChance: true},
-	},
-	{
-		command: "stranger-holds-answers-open.py",
-		bug:     knownbug.Bug{ID: "suspects-7", Symptom: `The node went from \d+ MiB to \d+ MiB`, ByChance: true},
 	},
 	{
 		command: "directory-dies-during-a-move.sh status",

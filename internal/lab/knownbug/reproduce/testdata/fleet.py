@@ -219,10 +219,6 @@ def connect(node, token):
     return connection, replies, json.loads(read_frame(replies)[1])["ranges"][0]["bounds"]["table"]
 
 
-def h2_frame(kind, flags, stream, body):
-    return struct.pack(">I", len(body))[1:] + struct.pack(">BBI", kind, flags, stream) + body
-
-
 class Redis:
     def __init__(self, node, token, table=None, receive_buffer=None):
         self.socket = socket.socket()

@@ -1,0 +1,141 @@
+package clientconn
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/replication/admission"
+	"github.com/cellstone/cellstone/internal/replication/replica"
+)
+
+const (
+	// bytesPerCommand is a guess, on the low side, by which room is made for the rest of a frame.
+	bytesPerCommand = 32
+
+	// maxOpsInFrame bounds the work of one frame.
+	maxOpsInFrame = 1 << 17
+
+	// A command of nine bytes takes forty times as much once it is decoded. So a frame is decoded one hand-off at a time,
+	// and a hand-off is closed at maxHandOffOps operations. While all sessions together are handing off maxDecodedOps,
+	// which take about 24 MiB, it is closed at fewHandOffOps.
+	maxHandOffOps = 4 * maxHandOff
+	fewHandOffOps = 32
+	maxDecodedOps = 1 << 16
+
+	// A decoded command points into its frame, and keeps all of it for as long as the command waits. So a command of a
+	// client's frame that is larger than sharedFrame is copied out.
+	sharedFrame = 16 << 10
+)
+
+// submit hands on a frame's commands. If any is malformed, none runs.
+func (s *session) submit(ctx context.Context, body []byte) error {
+	decoded := &s.node.Frames().decodedOps
+	r := codec.NewReader(body)
+	copyOut := len(body) > sharedFrame && s.purpose != wire.ForAgent
+	var arrived arrivals
+	for first := true; r.More(); first = false {
+		requests, ops := s.decode(r, handOffOps(decoded), copyOut, &arrived)
+		if r.Err() != nil || first && !isWellFormed(body[len(body)-r.Len():], maxOpsInFrame-ops) {
+			return wire.ErrMalformed
+		}
+		if len(requests) > 0 {
+			decoded.Add(int64(ops))
+			s.node.Submit(ctx, requests)
+			decoded.Add(int64(-ops))
+		}
+		if len(s.refused) > 0 {
+			s.refusals.add(s.refused, admission.RetryAfter)
+		}
+	}
+	return nil
+}
+
+func handOffOps(decoded *atomic.Int64) int {
+	if decoded.Load() >= maxDecodedOps {
+		return fewHandOffOps
+	}
+	return maxHandOffOps
+}
+
+// isWellFormed reports whether the rest of a frame is whole commands, with at most so many operations.
+func isWellFormed(rest []byte, maxOps int) bool {
+	if len(rest) == 0 {
+		return true
+	}
+	scratch := make([]kv.Op, kv.MaxOps)
+	for r := codec.NewReader(rest); r.More(); {
+		r.Uint()
+		cmd := kv.ReadCommandInto(r, scratch)
+		maxOps -= max(1, len(cmd.Ops))
+		if r.Err() != nil || maxOps < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// decode reads the commands of one hand-off, and counts their operations. It leaves those that were refused in s.refused,
+// and allocates nothing for them. It keeps no spare room for later, since that would keep this frame too.
+func (s *session) decode(r *codec.Reader, maxOps int, copyOut bool, arrived *arrivals) (requests []replica.Request, ops int) {
+	var doors admission.Doors
+	if s.purpose != wire.ForAgent {
+		doors = s.node.Doors()
+	}
+	s.refused = s.refused[:0]
+	var spareOps []kv.Op
+	for r.More() && ops < maxOps && len(requests) < maxHandOff {
+		expected := min(1+r.Len()/bytesPerCommand, maxOps-ops)
+		if len(spareOps) == 0 {
+			spareOps = make([]kv.Op, min(expected, kv.MaxOps))
+		}
+		call, cmd := wire.CallID(r.Uint()), kv.ReadCommandInto(r, spareOps)
+		ops += max(1, len(cmd.Ops))
+		if r.Err() != nil {
+			break
+		}
+		if err := s.check(&cmd); err != nil {
+			result := kv.Failure(kv.BadRequest, "%v", err)
+			s.turnedAway(&cmd, result.Code)
+			s.send(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, &result)))
+			continue
+		}
+		p := cmd.Position()
+		if !doors.Admit(&cmd, p) {
+			s.refused = append(s.refused, call)
+			s.turnedAway(&cmd, kv.Overloaded)
+			continue
+		}
+		if copyOut {
+			cmd.Ops = copyOps(&cmd)
+		} else {
+			spareOps = spareOps[min(len(cmd.Ops), len(spareOps)):]
+		}
+		if len(requests) == cap(requests) {
+			requests = slices.Grow(requests, min(expected, maxHandOff-len(requests)))
+		}
+		requests = append(requests, replica.Request{
+			Command: cmd, Position: p, Caller: arrived.callerOf(s, &cmd), Call: uint64(call), Agent: s.purpose == wire.ForAgent,
+		})
+	}
+	return requests, ops
+}
+
+// copyOps returns a command's operations with bytes of their own.
+func copyOps(cmd *kv.Command) []kv.Op {
+	ops, own := slices.Clone(cmd.Ops), make([]byte, 0, cmd.Size())
+	for i := range ops {
+		op := &ops[i]
+		for _, field := range [...]*[]byte{&op.Key, &op.Value, &op.If.Value, &op.After} {
+			if *field != nil {
+				start := len(own)
+				own = append(own, *field...)
+				*field = own[start:len(own):len(own)]
+			}
+		}
+	}
+	return ops
+}

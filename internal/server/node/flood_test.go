@@ -1,0 +1,129 @@
+package node_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// The types and flags of HTTP/2 frames that these tests send.
+const (
+	h2Headers  = 1
+	h2Settings = 4
+
+	h2EndStream  = 1
+	h2EndHeaders = 4
+)
+
+func appendH2Frame(b []byte, kind, flags byte, stream int, payload string) []byte {
+	b = binary.BigEndian.AppendUint32(b, uint32(len(payload))<<8|uint32(kind))
+	b = binary.BigEndian.AppendUint32(append(b, flags), uint32(stream))
+	return append(b, payload...)
+}
+
+// floodRequests is how many requests flood sends on a connection, which is all that HTTP/2 allows.
+const floodRequests = 250
+
+// flood opens an HTTP/2 connection that has no room for replies, and sends requests with some fields. It returns a
+// channel that is closed once the node has begun every reply, or has hung up.
+func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan struct{} {
+	conn, err := net.Dial("tcp", n.addr)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	var block string
+	for _, text := range append([]string{":scheme", "http", ":authority", "node"}, fields...) {
+		if strings.HasPrefix(text, ":") || text == "authorization" {
+			block += "\x00" // A literal field.
+		}
+		block += string([]byte{byte(len(text))}) + text
+	}
+	out := appendH2Frame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), h2Settings, 0, 0, "\x00\x04\x00\x00\x00\x00")
+	for i := range floodRequests {
+		out = appendH2Frame(out, h2Headers, flags, 2*i+1, block)
+	}
+	conn.Write(out) // The node need not read it all.
+
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		var header [9]byte
+		for replies := 0; replies < floodRequests; {
+			if _, err := io.ReadFull(conn, header[:]); err != nil {
+				return
+			}
+			io.CopyN(io.Discard, conn, int64(binary.BigEndian.Uint32(header[:])>>8))
+			if header[3] == h2Headers {
+				replies++
+			}
+		}
+	}()
+	return done
+}
+
+func startNodeWithLeastMemory(t *testing.T) *testNode {
+	cfg := configOf("a", t.TempDir())
+	cfg.Memory = 128 << 20
+	return start(t, cfg)
+}
+
+// Each reply that waits has a goroutine. The node has room for about 2,700.
+func TestRepliesThatNobodyReadsAreBoundedWithOrWithoutAToken(t *testing.T) {
+	const connections, most = 16, 3200
+	for name, fields := range map[string][]string{
+		"a refusal":         {":method", "GET", ":path", "/metrics"},
+		"a probe":           {":method", "GET", ":path", "/livez"},
+		"a token's request": {":method", "GET", ":path", "/console/v1/none", "authorization", "Bearer " + token},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNodeWithLeastMemory(t)
+			before := runtime.NumGoroutine()
+			for range connections {
+				<-n.flood(t, h2EndHeaders|h2EndStream, fields...)
+			}
+			// The wait is for the connections that were closed, and is shorter than any deadline for a reply.
+			for began := time.Now(); runtime.NumGoroutine()-before > most; time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > 15*time.Second {
+					t.Fatalf("%d requests hold %d goroutines", connections*floodRequests, runtime.NumGoroutine()-before)
+				}
+			}
+			if _, status := n.hold(t, "/livez", ""); !strings.Contains(status, "200") {
+				t.Errorf("another caller got %q", status)
+			}
+		})
+	}
+}
+
+func TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens(t *testing.T) {
+	n := startNodeWithLeastMemory(t)
+	eventually(t, n.admin().Init)
+	other := adminapi.Client{Addr: n.addr, Token: access.Mint("dashboard", "")}
+	eventually(t, func(ctx context.Context) error {
+		_, err := n.admin().CreateToken(ctx, adminapi.TokenRequest{Name: "dashboard", Roles: []string{"look"}, Hash: access.Hash(other.Token)})
+		return err
+	})
+	// These have no body yet, and may bring one of any size.
+	n.flood(t, h2EndHeaders, ":method", "POST", ":path", adminapi.PathPrefix+adminapi.MethodEvents, "authorization", "Bearer "+token)
+	eventually(t, func(ctx context.Context) error {
+		unsized := io.MultiReader(strings.NewReader("{}"))
+		req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.addr+adminapi.PathPrefix+adminapi.MethodEvents, unsized)
+		req.Header.Set("Authorization", "Bearer "+token)
+		resp, err := http.DefaultClient.Do(req)
+		must(t, err)
+		defer resp.Body.Close()
+		if body, _ := io.ReadAll(resp.Body); !strings.Contains(string(body), "overloaded") {
+			return fmt.Errorf("one request too many got %s", body)
+		}
+		return nil
+	})
+	must(t, other.Call(deadline(t), adminapi.MethodEvents, nil, new(adminapi.EventList)))
+}
