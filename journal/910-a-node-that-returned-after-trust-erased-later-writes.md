@@ -21,7 +21,7 @@ generation. Peers, the controller and the rejoin protocol all believed it.
 ## The fix
 
 `node trust` already raises the term by 2^20, so a term says how many trusts came before it. Each generation now carries that count. Within one history, terms and generations only rise together.
-So a later generation with a lower count is from a history that was given up (`cell.TrustCount`).
+So a later generation with a lower count is from a history that was given up (`cell.TrustEpoch`).
 
 - A replica is not dropped by such a generation, whether that comes from a peer, a snapshot or a map. While it rejoins, it takes a peer that has one for an empty disk.
 - The controller keeps the count in the map. It ignores a node with such a replica, and tells it to exit. Status says to empty that node's folder. Nothing is erased for the operator.
@@ -48,6 +48,6 @@ A second independent review reran the test with real processes, which passed, an
 [936](936-a-restarted-replica-took-its-peers-for-given-up.md) fixes. A majority that was given up does lose acknowledged writes ([935](935-a-majority-that-was-given-up-serves-again.md)), and
 two histories can have the same count ([937](937-two-trusts-give-the-same-count.md)). Both are open.
 
-The count that a new range inherits had no test. `TestARangeThatSplitsOffInheritsTheTrustCount` fails if the new range lacks either the count or the raised term.
+The count that a new range inherits had no test. `TestARangeThatSplitsOffInheritsTheTrustEpoch` fails if the new range lacks either the count or the raised term.
 
 The sample in the log's `TestFormatIsStable` changed only in its version byte and in the checksum over it. The test is as strict as before.

@@ -64,7 +64,7 @@ func count(totals, counted *cell.Counters, latest cell.Counters) {
 
 // outdated reports whether the map is wrong about more than a range's leader.
 func (w *watch) outdated(p *cell.Placement) bool {
-	return w.newest.Generation > p.Generation || w.started && !p.Started || w.newest.Trusts > p.Trusts
+	return w.newest.Generation > p.Generation || w.started && !p.Started || w.newest.TrustEpoch > p.TrustEpoch
 }
 
 func (c *Core) putRange(now time.Time, d *cell.Delta, w *watch) {

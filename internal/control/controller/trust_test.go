@@ -26,7 +26,7 @@ func TestAMoveOrASplitThatWasGivenUpIsNotRecorded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := settledWorld(t, 3, 3, placement.Policy{})
 			trusted := w.model.Survey(2)
-			trusted.Replicas[1].AppliedTrusts = 1
+			trusted.Replicas[1].AppliedEpoch = 1
 			w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, Survey: trusted})
 			w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
 			before := w.core.Map()
@@ -72,7 +72,7 @@ func TestAMoveThatMayHaveBeenGivenUpIsRecordedOnlyOnceATrustedReplicaHasIt(t *te
 		t.Errorf("the map took generation %d from the node that returned", recorded)
 	}
 	trusted.Replicas[1].Range.Generation++
-	trusted.Replicas[1].AppliedTrusts = 1
+	trusted.Replicas[1].AppliedEpoch = 1
 	if recorded := report(2, trusted); recorded != before+1 {
 		t.Errorf("the map has generation %d, though a trusted replica has the next", recorded)
 	}
@@ -82,7 +82,7 @@ func TestAMoveThatMayHaveBeenGivenUpIsRecordedOnlyOnceATrustedReplicaHasIt(t *te
 func TestANodeThatMissedATrustIsNotStopped(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
 	trusted := w.model.Survey(2)
-	trusted.Replicas[1].AppliedTrusts = 1
+	trusted.Replicas[1].AppliedEpoch = 1
 	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, Survey: trusted})
 	w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, Survey: w.model.Survey(1)})
 	if problems := w.status().Problems; len(problems) > 0 {

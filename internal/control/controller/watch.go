@@ -21,7 +21,7 @@ type watch struct {
 	newest  cell.Range // Whatever a replica has applied is committed, so the highest generation is true.
 	started bool
 
-	termTrusts cell.TrustCount // Of the highest term that any replica has reported.
+	termEpoch cell.TrustEpoch // Of the highest term that any replica has reported.
 
 	leader    cell.NodeID
 	term      uint64
@@ -72,7 +72,7 @@ func (ws *watches) forget(m *cell.Map) {
 	}
 }
 
-// checkHistory looks for a replica that has moved or split in writes that an operator gave up. See cell.TrustCount.
+// checkHistory looks for a replica that has moved or split in writes that an operator gave up. See cell.TrustEpoch.
 // It returns that replica's range, or zero. The result is certain once a trusted replica has applied an entry. Until then
 // the trusted replicas may have the same change in their logs.
 func (ws *watches) checkHistory(survey *cell.Survey) (id cell.RangeID, certain bool) {
@@ -82,10 +82,10 @@ func (ws *watches) checkHistory(survey *cell.Survey) (id cell.RangeID, certain b
 		if w == nil || s.Range.Generation <= w.newest.Generation && s.Range.Bounds.Last >= w.newest.Bounds.Last {
 			continue
 		}
-		if s.AppliedTrusts < w.newest.Trusts {
+		if s.AppliedEpoch < w.newest.TrustEpoch {
 			return s.Range.ID, true
 		}
-		if s.AppliedTrusts < w.termTrusts {
+		if s.AppliedEpoch < w.termEpoch {
 			id = s.Range.ID
 		}
 	}
@@ -105,11 +105,11 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 	if s.Range.Generation > w.newest.Generation {
 		w.newest, news = s.Range, true
 	}
-	if s.Range.Generation == w.newest.Generation && s.AppliedTrusts > w.newest.Trusts {
-		w.newest.Trusts = s.AppliedTrusts
+	if s.Range.Generation == w.newest.Generation && s.AppliedEpoch > w.newest.TrustEpoch {
+		w.newest.TrustEpoch = s.AppliedEpoch
 		news = true
 	}
-	w.termTrusts = max(w.termTrusts, cell.TrustCountOf(s.Term))
+	w.termEpoch = max(w.termEpoch, cell.TrustEpochOf(s.Term))
 	w.started = w.started || s.Leader != 0 || s.Range.Generation > 1
 	leader := ws.leaderOf(now, w)
 	w.follow(now, from, s, leader == 0)

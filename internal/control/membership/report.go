@@ -21,7 +21,7 @@ type reporter struct {
 	slow   int    // How often the time that a reply is given has been doubled.
 }
 
-// errLostHistory ends a node that would send clients and peers to replicas that the cell never had. See cell.TrustCount.
+// errLostHistory ends a node that would send clients and peers to replicas that the cell never had. See cell.TrustEpoch.
 var errLostHistory = fmt.Errorf("%w: the cell has gone on without it", ErrMisconfigured)
 
 // keepReporting reports when the steward asks, and early if something changes.

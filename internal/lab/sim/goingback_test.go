@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -31,9 +31,6 @@ func TestGoingBackSeeds(t *testing.T) {
 // In this seed, a learner outlives the history that an operator gives up.
 func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
 	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-948", Symptom: `r\d+ differs at index`, ByChance: true}) {
-		return
-	}
 	outcome := runGoingBack(94538, openTrace(t))
 	if outcome.Failure != nil {
 		t.Fatal(outcome.Failure)
@@ -77,6 +74,7 @@ func runGoingBack(seed uint64, trace io.Writer) Outcome {
 		}
 		g.wait(20 * time.Second)
 		others.over = true
+		victim.checkNoneKeepsALostHistory()
 		orders.check()
 	})
 }
@@ -124,7 +122,27 @@ func (s *site) forgetHistory() {
 	latest.Version = 0
 	s.latest, s.ranges, s.wiretap = &latest, newRanges(s), newWiretap(s)
 	for _, m := range s.those((*machine).up) {
-		m.process.guard(func() { s.ranges.observe(m, m.process.host.Survey()) })
+		m.process.guard(func() {
+			survey := m.process.host.Survey()
+			s.ranges.observe(m, survey)
+			for _, r := range survey.Replicas {
+				s.ranges.outlived[holding{m, r.Range.ID}] = r.Term
+			}
+		})
+	}
+}
+
+// checkNoneKeepsALostHistory fails if a member of a range that was trusted has applied nothing from after the trust.
+func (s *site) checkNoneKeepsALostHistory() {
+	for _, m := range s.those((*machine).up) {
+		m.process.guard(func() {
+			for _, r := range m.process.host.Survey().Replicas {
+				h := s.ranges.byID[r.Range.ID]
+				if _, member := h.ReplicaOn(m.id); member && r.AppliedEpoch == 0 && cell.TrustEpochOf(h.term) > 0 {
+					s.failf("%v still has r%d as it was before the trust", m, h.ID)
+				}
+			}
+		})
 	}
 }
 

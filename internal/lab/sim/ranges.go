@@ -18,6 +18,15 @@ type ranges struct {
 
 	// partners are the nodes that have ever voted together in a range of three.
 	partners map[[2]cell.NodeID]bool
+
+	// outlived has the term of each replica that was running when its range lost the disks of a majority. Such a
+	// replica may have applied entries that an operator then gives up, and keeps them until a leader contradicts it.
+	outlived map[holding]uint64
+}
+
+type holding struct {
+	holder *machine
+	id     cell.RangeID
 }
 
 // A history is all that has been seen of one range.
@@ -41,7 +50,9 @@ type contents struct {
 }
 
 func newRanges(s *site) *ranges {
-	return &ranges{site: s, byID: map[cell.RangeID]*history{}, partners: map[[2]cell.NodeID]bool{}}
+	return &ranges{
+		site: s, byID: map[cell.RangeID]*history{}, partners: map[[2]cell.NodeID]bool{}, outlived: map[holding]uint64{},
+	}
 }
 
 // at returns the range that holds a position, or nil if none has started.
@@ -167,8 +178,11 @@ func (h *history) read(p *process) uint64 {
 
 func (rs *ranges) compare(h *history, c contents) {
 	other, seen := h.contents[c.state.Index]
-	if !seen {
+	if !seen || rs.wasGivenUp(h, other, c) {
 		h.contents[c.state.Index] = c
+		return
+	}
+	if rs.wasGivenUp(h, c, other) {
 		return
 	}
 	rs.site.tally[replicasCompared]++
@@ -176,6 +190,12 @@ func (rs *ranges) compare(h *history, c contents) {
 		rs.site.failf("r%d differs at index %d:\n  %v has %x, %+v\n  %v had %x, %+v",
 			h.ID, c.state.Index, c.holder, c.digest, c.state, other.holder, other.digest, other.state)
 	}
+}
+
+// wasGivenUp reports whether some contents are from before a trust, which put another entry at their index.
+func (rs *ranges) wasGivenUp(h *history, old, replacement contents) bool {
+	return old.state.Term <= rs.outlived[holding{old.holder, h.ID}] &&
+		cell.TrustEpochOf(old.state.Term) < cell.TrustEpochOf(replacement.state.Term)
 }
 
 // size returns a range's bytes when it was last read, unless it has split since.

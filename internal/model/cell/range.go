@@ -64,9 +64,9 @@ type Range struct {
 	Generation Generation      `json:"generation"`
 	Replicas   []Replica       `json:"replicas"` // The first voter of a new range leads it first.
 
-	// Trusts is the count of the entry that made this generation. In the map, it is that of a later entry if a replica
+	// TrustEpoch is that of the entry that made this generation. In the map, it is that of a later entry if a replica
 	// has applied one in this generation.
-	Trusts TrustCount `json:"trusts,omitempty"`
+	TrustEpoch TrustEpoch `json:"trust_epoch,omitempty"`
 }
 
 // NewRange returns the first generation of a range with voters on nodes.

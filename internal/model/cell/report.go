@@ -72,8 +72,8 @@ type ReplicaSurvey struct {
 	Applied uint64 `json:"applied"`
 	Bytes   uint64 `json:"bytes"` // An estimate of its size on disk.
 
-	// AppliedTrusts is the count of the last entry that the replica has applied.
-	AppliedTrusts TrustCount `json:"applied_trusts,omitempty"`
+	// AppliedEpoch is the trust epoch of the last entry that the replica has applied.
+	AppliedEpoch TrustEpoch `json:"applied_epoch,omitempty"`
 
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.

@@ -1,16 +1,32 @@
 package cell
 
-// TermsPerTrust is how far `cellstone node trust` raises a range's Raft term. It is more elections than a range holds in
-// years of ordinary faults, so all that is written afterwards outranks the writes that the operator gave up.
+import "time"
+
+// TermsPerTrust is the least by which `cellstone node trust` raises a range's Raft term. It is more elections than a
+// range holds in years of ordinary faults, so all that is written afterwards outranks the writes that were given up.
 const TermsPerTrust = 1 << 20
 
-// A TrustCount says how often an operator had given up some of a range's writes when an entry was written.
+// A TrustEpoch names the last time that an operator had given up some of a range's writes when an entry was written. It
+// is the entry's term divided by TermsPerTrust, so it is zero in a range that was never trusted.
 //
 // A node that was given up may return with generations that the range never had. Their numbers are higher than the
 // range's own, so they would pass for news, and could drop the replicas that hold every write since. But within one
-// history, terms and generations only rise together. So a later generation with a lower TrustCount is from a history
+// history, terms and generations only rise together. So a later generation with a lower TrustEpoch is from a history
 // that was given up. See journal/910.
-type TrustCount uint32
+type TrustEpoch uint64
 
-// TrustCountOf returns the count for the entries of a Raft term.
-func TrustCountOf(term uint64) TrustCount { return TrustCount(term / TermsPerTrust) }
+// maxClockEpoch keeps terms below 2^53, which any reader of JSON can hold, whatever a clock says.
+const maxClockEpoch = 1 << 32
+
+// TrustEpochOf returns the epoch of the entries of a Raft term.
+func TrustEpochOf(term uint64) TrustEpoch { return TrustEpoch(term / TermsPerTrust) }
+
+// TermAfterTrust returns the term that a replica moves to when an operator trusts it.
+//
+// The new epoch is the Unix time in seconds, unless the replica's own epoch is that high already. Counting the trusts
+// would not do, because the trusted disk may be a copy from before an earlier trust. See journal/937.
+func TermAfterTrust(term uint64, now time.Time) uint64 {
+	byClock := TrustEpoch(min(max(now.Unix(), 0), maxClockEpoch))
+	epoch := max(TrustEpochOf(term)+1, byClock)
+	return uint64(epoch)*TermsPerTrust + term%TermsPerTrust
+}

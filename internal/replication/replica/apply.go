@@ -41,7 +41,7 @@ func (r *Replica) apply(entries []*pb.Entry) {
 			panic(fmt.Sprintf("replica: range %d applies entry %d after %d",
 				r.state.Range.ID, entry.GetIndex(), r.state.Index))
 		}
-		if cell.TrustCountOf(entry.GetTerm()) > cell.TrustCountOf(r.state.Term) {
+		if cell.TrustEpochOf(entry.GetTerm()) > cell.TrustEpochOf(r.state.Term) {
 			r.env.Host.Changed() // The controller should know before a node that was given up can return.
 		}
 		r.state.Index, r.state.Term = entry.GetIndex(), entry.GetTerm()
@@ -116,8 +116,8 @@ func (r *Replica) mustParse(entry *pb.Entry, err error) {
 
 func (r *Replica) applySplit(split cell.Split, update *store.Update) {
 	left, right := r.state.Range.SplitBy(split)
-	left.Trusts = cell.TrustCountOf(r.state.Term)
-	right.Trusts = left.Trusts
+	left.TrustEpoch = cell.TrustEpochOf(r.state.Term)
+	right.TrustEpoch = left.TrustEpoch
 	r.logger.Info("split", "at", fmt.Sprintf("%016x", split.At), "right", split.Right)
 	r.reshape(left, update)
 	if r.tenure != nil && r.tenure.eval != nil {
@@ -125,7 +125,7 @@ func (r *Replica) applySplit(split cell.Split, update *store.Update) {
 	}
 	update.Right = new(Initial(right, r.state.Meta))
 	// A split in writes that were given up may have had the same ID, and the new range must outrank that one too.
-	update.Right.Term += uint64(right.Trusts) * cell.TermsPerTrust
+	update.Right.Term += uint64(right.TrustEpoch) * cell.TermsPerTrust
 	r.env.Host.Split(*update.Right, r.inquiry.Postdates(r.state.Index), r.Leads())
 }
 
@@ -142,7 +142,7 @@ func (r *Replica) applyConfChange(entry *pb.Entry, update *store.Update) {
 func (r *Replica) parseConfChange(entry *pb.Entry) (change *pb.ConfChangeV2, next cell.Range) {
 	change = new(pb.ConfChangeV2)
 	r.mustParse(entry, errors.Join(proto.Unmarshal(entry.Data, change), json.Unmarshal(change.Context, &next)))
-	next.Trusts = cell.TrustCountOf(entry.GetTerm())
+	next.TrustEpoch = cell.TrustEpochOf(entry.GetTerm())
 	return change, next
 }
 

@@ -174,9 +174,9 @@ func (r *Replica) Learn(latest cell.Range) {
 	}
 }
 
-// givenUp reports whether a generation is from writes that an operator has given up. See cell.TrustCount.
+// givenUp reports whether a generation is from writes that an operator has given up. See cell.TrustEpoch.
 func (r *Replica) givenUp(other *cell.Range) bool {
-	return other != nil && other.Generation > r.state.Range.Generation && other.Trusts < cell.TrustCountOf(r.log.Last().Term)
+	return other != nil && other.Generation > r.state.Range.Generation && other.TrustEpoch < cell.TrustEpochOf(r.log.Last().Term)
 }
 
 // withoutGivenUp returns what counts of a testimony. A node whose replica is from writes that were given up counts as one
@@ -186,7 +186,7 @@ func (r *Replica) withoutGivenUp(t rejoin.Testimony) rejoin.Testimony {
 		t.Mapped = nil
 	}
 	// A peer whose log has the trust too is in the same history. It has only applied more of what came before the trust.
-	if r.givenUp(t.Range) && cell.TrustCountOf(t.Last.Term) < cell.TrustCountOf(r.log.Last().Term) {
+	if r.givenUp(t.Range) && cell.TrustEpochOf(t.Last.Term) < cell.TrustEpochOf(r.log.Last().Term) {
 		return rejoin.Testimony{Nonce: t.Nonce, Mapped: t.Mapped, Unconfirmed: t.Unconfirmed}
 	}
 	return t
@@ -232,7 +232,9 @@ func (r *Replica) Sound() bool { return r.inquiry.Sound() }
 // SkipLostTerms moves past every term in which the nodes that an operator has given up can have written. Otherwise one
 // that returned could win an election, and overwrite what has been acknowledged since. It could also have other entries
 // with the same terms and indexes, which Raft would take for the same.
-func (r *Replica) SkipLostTerms() { r.raiseTerm(r.term + cell.TermsPerTrust) }
+func (r *Replica) SkipLostTerms() {
+	r.raiseTerm(cell.TermAfterTrust(r.term, time.UnixMicro(int64(r.env.Host.Time().Wall))))
+}
 
 // Vouch lets the replica lead if it is its range's only voter.
 func (r *Replica) Vouch() { r.inquiry.Vouch() }

@@ -313,7 +313,7 @@ func (r *Replica) noteRole(ready *raft.Ready) {
 // Survey describes the replica, all but its size.
 func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey := cell.ReplicaSurvey{Range: r.state.Range, Leader: r.lead.Node(), Term: r.term, Applied: r.state.Index}
-	survey.AppliedTrusts = cell.TrustCountOf(r.state.Term)
+	survey.AppliedEpoch = cell.TrustEpochOf(r.state.Term)
 	survey.Recovering = !r.inquiry.Sound()
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/liveness"
 	"github.com/cellstone/cellstone/internal/replication/message"
@@ -31,6 +32,7 @@ type rig struct {
 	store    *store.Store
 	random   *rand.Rand
 	now      time.Duration
+	wall     kv.Timestamp
 	spent    time.Duration // On work, which the turn's time does not show.
 	replicas []*replica.Replica
 
@@ -89,7 +91,7 @@ func (r *rig) settle() {
 	}
 }
 
-func (r *rig) Time() eval.Time   { return eval.Time{Wall: 1, Mono: r.now} }
+func (r *rig) Time() eval.Time   { return eval.Time{Wall: 1 + r.wall, Mono: r.now} }
 func (r *rig) Random() uint64    { return r.random.Uint64() }
 func (r *rig) HasCellTime() bool { return true }
 func (r *rig) Changed()          {}

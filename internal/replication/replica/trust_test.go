@@ -3,13 +3,14 @@ package replica_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
 	"github.com/cellstone/cellstone/internal/replication/replica"
@@ -90,7 +91,7 @@ func TestAMoveThatWasGivenUpDropsNoReplica(t *testing.T) {
 		}},
 		"a map from before the trust": {tell: func(r *replica.Replica, later cell.Range) { r.Learn(later) }},
 		"a map from after the trust": {dropped: true, tell: func(r *replica.Replica, later cell.Range) {
-			later.Trusts = 1
+			later.TrustEpoch = 1
 			r.Learn(later)
 		}},
 	} {
@@ -154,7 +155,7 @@ func TestARefilledReplicaKeepsItsMarkThroughANewTerm(t *testing.T) {
 }
 
 // A split in writes that were given up may have made a range with the same ID, which the new one must outrank.
-func TestARangeThatSplitsOffInheritsTheTrustCount(t *testing.T) {
+func TestARangeThatSplitsOffInheritsTheTrustEpoch(t *testing.T) {
 	r := newRig(t)
 	parent := r.start(2, 1, 2, 3)
 	const entrySplit = 2
@@ -170,7 +171,7 @@ func TestARangeThatSplitsOffInheritsTheTrustCount(t *testing.T) {
 	if r.splitOff == nil {
 		t.Fatal("the range has not split")
 	}
-	if left, right := parent.Range().Trusts, r.splitOff.Range.Trusts; left != 1 || right != 1 {
+	if left, right := parent.Range().TrustEpoch, r.splitOff.Range.TrustEpoch; left != 1 || right != 1 {
 		t.Errorf("the halves have the counts %d and %d", left, right)
 	}
 	child := replica.New(r.env, *r.splitOff, new(rejoin.Inquiry))
@@ -207,21 +208,25 @@ func TestARestartedReplicaBelievesPeersThatAppliedAChangeFromBeforeTheTrust(t *t
 // An operator trusted node 2, and the range then moved off this node. Later the operator gave node 2 up as well, and trusted
 // a copy of this node's disk from before the first trust. Both histories have been through one trust.
 func TestAMoveThatASecondTrustGaveUpDropsNoReplica(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-937", Symptom: `the replica with the later writes is dropped`}) {
-		return
-	}
-	r := newRig(t)
 	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
-	restored := replica.New(r.env, state, nil)
-	r.replicas = append(r.replicas, restored)
-	restored.Trust()
-	r.settle()
-	_, term := restored.Leader()
+	trust := func(at time.Time) (*rig, *replica.Replica, uint64) {
+		r := newRig(t)
+		r.wall = kv.TimestampOf(at)
+		restored := replica.New(r.env, state, nil)
+		r.replicas = append(r.replicas, restored)
+		restored.Trust()
+		r.settle()
+		_, term := restored.Leader()
+		return r, restored, term
+	}
+	first := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	_, _, firstTerm := trust(first)
+	r, restored, term := trust(first.Add(2 * time.Second))
 	appendFrom(restored, term+1, 1, 1, 2, 3)
 	r.settle()
 
 	givenUp := without(state.Range)
-	givenUp.Trusts = 1
+	givenUp.TrustEpoch = cell.TrustEpochOf(firstTerm)
 	if restored.Notice(2, &message.Notice{Dropped: &givenUp}); r.dropped {
 		t.Error("the replica with the later writes is dropped")
 	}
