@@ -46,7 +46,7 @@ A generation, a replica's report and the controller's reply each have one more f
 
 A second independent review reran the test with real processes, which passed, and found three gaps. The fix made a restarted replica wait for peers that had answered, which
 [936](936-a-restarted-replica-took-its-peers-for-given-up.md) fixes. A majority that was given up does lose acknowledged writes ([935](935-a-majority-that-was-given-up-serves-again.md)), and
-two histories can have the same count ([937](937-two-trusts-give-the-same-count.md)). Both are open.
+two histories can have the same count ([937](937-two-trusts-give-the-same-count.md)). Their entries say what was done.
 
 The count that a new range inherits had no test. `TestARangeThatSplitsOffInheritsTheTrustEpoch` fails if the new range lacks either the count or the raised term.
 

@@ -1,9 +1,9 @@
 # A majority that was given up serves its ranges again
 
 - Bug: review-935
-- Status: open
+- Status: partly fixed
 - What happened: Nodes that `node trust` had given up started while the trusted nodes were down, and acknowledged a write that the cell did not keep.
-- Test: `TestAMajorityThatReturnsAfterTrustAcknowledgesNoWriteThatIsLost` in `cmd/cellstone`
+- Test: `TestAMajorityThatWasGivenUpStopsForGoodOnceItMeetsATrustedNode` in `cmd/cellstone`
 - Found by a random generator: no
 
 ## How it showed
@@ -18,15 +18,36 @@ none had exited, and one key had its new value on a trusted node and its old val
 
 The nodes that were given up have a majority of their ranges and of the metadata range, and nothing on their disks tells of the trust. Once they have their own controller, they report only to it.
 
+## What no fix can do
+
+Take two runs of a cell that stands alone. In both, A, B and C hold every replica, and all other nodes are down or out of reach. In the first run, nothing else has happened, and P2 requires the three
+to serve. In the second, an operator has trusted old disks of other nodes, somewhere that the three cannot reach. The three have the same disks and receive the same messages in both runs, so they do the same
+in both: they acknowledge a write. To prevent that, they would need the consent of some node outside their majority, and then that node's failure would stop the first run. `node trust` exists for when
+the three cannot be reached, so it cannot wait for them either.
+
+A fleet has such an outside party already, because a cell serves only under a lease. There the gap is the time until the directory and the standbys have heard of the trust, and then the rest of one lease.
+A span with no standby needs no grantor, and is served until the fleet's map reaches those nodes. [The assumptions](../docs/promises.md#what-is-assumed) state the limit.
+
 ## The fix
 
-None has been tried. Nodes that can reach nobody who knows of the trust cannot tell this from an ordinary restart, so that case has no fix in a cell that stands alone. The rest may have one.
-The trusted controller could tell every node that it can reach to stop, and the directory and the standbys could refuse leases to a lower trust count.
+- Greetings carry the metadata range's `cell.TrustEpoch`. Every 5 s a controller greets up to eight other nodes and eight join addresses, as well as silent nodes. A node does not look for its controller through a node with a lower epoch.
+- A controller that learns of an epoch above its own reads from a majority. Within one history no majority confirms a leader after a later election, so success proves that it was given up. A node that merely missed the trust is not stopped.
+- That controller and its followers write `given-up.json`, exit, and refuse to start again. Other storage nodes that followed it exit, and after a restart their replicas wait for the trusted controller. Nothing is erased.
+- A cell reports its epoch to the directory, which keeps the highest in the fleet's map. The directory and the standbys grant no lease to a lower one, and the directory ignores its reports. The map then stops those nodes as above.
+- A relative: only a data range may have gone back, while the map kept the move or the split that was given up. The controller then believed the map. It now follows the trusted replica, and stops the nodes that return.
+  The map cannot take back a split, so in that case it goes on naming the nodes that were given up, and a new controller stops them only once a trusted replica has reported.
+
+A first version took a node's epoch from its saved map and its applied entries. A trusted node that was killed at once had neither, and took the map of the nodes that were given up. It now reads its log before its first search.
+
+Clients and batch nodes pass on no epoch. A client must not be able to stop a node, and the restore of a cell leaves batch nodes running.
 
 ## The tests
 
-The test is marked as expected to fail. It shows the simplest case, in which the trusted nodes are down. A fix by leases needs the same test in a fleet with a directory.
+The marked test showed the case that no fix can close. Two tests with real processes replace it, and both fail without the fix. In the one named above, a single trusted node starts beside the three.
+`TestAMajorityThatReturnsAfterTrustAcknowledgesNoWriteThatIsLost` is the old scene in a fleet, and allows no acknowledgment at all. See also `TestAStandbyGrantsNoLeaseToNodesThatMissedTheirCellsTrust` in
+`internal/multicell/spanmanager`, and `TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt` in `internal/control/controller`.
 
 ## The cost
 
-None.
+Greetings, requests for leases and a cell's record in the fleet's map have one more field, which is left out until a trust. A controller makes up to 16 more calls every 5 s.
+A cell that is restored to before a trust must be trusted again, if anything remembers the first one. The runbook has the steps.

@@ -1,7 +1,7 @@
 # Two trusts can give two histories the same count
 
 - Bug: review-937
-- Status: open
+- Status: fixed
 - What happened: A replica on a trusted disk was dropped by a move that had been given up, because that move came after an earlier trust which the disk had missed.
 - Test: `TestAMoveThatASecondTrustGaveUpDropsNoReplica` in `internal/replication/replica`
 - Found by a random generator: no
@@ -16,12 +16,14 @@ An independent review of [910](910-a-node-that-returned-after-trust-erased-later
 
 ## The fix
 
-None has been tried. The count could come from something that a restored disk does not take back, such as the time of the trust, or a number that the directory gives out.
+The count became an epoch, which is the cell time of the trust in seconds, or one more than the replica's own epoch if that is higher (`cell.TermAfterTrust`). A restored disk does not take the time back.
+A number from the directory would not serve a cell that stands alone, and a random number would not say which of two histories is the later.
 
 ## The tests
 
-The test is marked as expected to fail.
+The marked test gave the first trust the count 1 by hand. It now performs both trusts on the same disk, two seconds apart, and fails if the epoch ignores the clock.
 
 ## The cost
 
-None.
+After a trust, terms are near 2^51, so each takes 8 bytes in a message in place of 3. The order of two trusts rests on the cell time, but only if the second disk is from before the first trust. The assumptions say so.
+The field `trusts` of a generation is now `trust_epoch`.

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // TestACellByHand does what an operator does on real machines.
@@ -146,43 +144,83 @@ func TestANodeThatReturnsAfterTrustErasesNoLaterWrite(t *testing.T) {
 	sh.text("get", "k").exits(0).says("after")
 }
 
-// Every range moves to n1, n4 and n5. An operator gives those up, and trusts old disks of n2 and n3. Then the three return
-// while the trusted nodes are down.
-func TestAMajorityThatReturnsAfterTrustAcknowledgesNoWriteThatIsLost(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-935", Symptom: `an acknowledged write is lost`, ByChance: true}) {
-		return
-	}
-	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
-	sh.ok("put", "k", "before")
+// giveUpAMajority moves every range of east-1 to n1, n4 and n5. An operator gives those up, and trusts old disks of n2
+// and n3, which then take a write. It returns the flags that send a command to n2, and to n4.
+func (sh shell) giveUpAMajority(key string) (trusted, returned []string) {
 	sh.awaitSettled()
 	sh.ok("dev", "save-disk", "east-1-n2", "east-1-n3")
-	sh.ok("dev", "add", "--nodes=1", "--domain=rack-2")
-	sh.ok("dev", "add", "--nodes=1", "--domain=rack-3")
+	sh.ok("dev", "add", "--cell=east-1", "--nodes=1", "--domain=rack-2")
+	sh.ok("dev", "add", "--cell=east-1", "--nodes=1", "--domain=rack-3")
 	sh.ok("node", "drain", "east-1-n2")
 	sh.ok("node", "drain", "east-1-n3")
 	token := "--token=" + sh.ok("endpoints").object()["token"].(string)
-	trusted, returned := "--addr="+sh.addrOf("east-1-n2"), "--addr="+sh.addrOf("east-1-n4")
+	trusted = []string{"--addr=" + sh.addrOf("east-1-n2"), token}
+	returned = []string{"--addr=" + sh.addrOf("east-1-n4"), token}
 	sh.ok("dev", "kill", "east-1")
 	sh.ok("dev", "restore-disk", "east-1-n2", "east-1-n3")
 	sh.ok("dev", "restart", "east-1-n2", "east-1-n3")
 	sh.eventually("the trusted nodes take a write", func() bool {
-		sh.run("node", "trust", "east-1-n2", "--accept-loss")
-		sh.run("node", "trust", "east-1-n3", "--accept-loss")
-		return sh.run("put", "k", "after", "--timeout=2s").exit == 0
+		sh.run("node", "trust", "east-1-n2", "--accept-loss", trusted[0], token)
+		sh.run("node", "trust", "east-1-n3", "--accept-loss", trusted[0], token)
+		return sh.run(append([]string{"put", key, "after", "--timeout=2s"}, trusted...)...).exit == 0
 	})
+	return trusted, returned
+}
 
+// awaitGivenUp waits until the nodes that giveUpAMajority gave up have all exited.
+func (sh shell) awaitGivenUp() {
+	sh.eventually("the nodes that were given up have exited", func() bool {
+		return !slices.ContainsFunc(sh.ok("dev", "list").list("nodes"), func(n object) bool {
+			return slices.Contains([]any{"east-1-n1", "east-1-n4", "east-1-n5"}, n["name"]) && n["process"] != "exited"
+		})
+	})
+}
+
+// While the trusted nodes are down, nothing tells the others of the trust; see journal/935. Then one trusted node starts,
+// which has no majority of anything.
+func TestAMajorityThatWasGivenUpStopsForGoodOnceItMeetsATrustedNode(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	sh.ok("put", "k", "before")
+	trusted, returned := sh.giveUpAMajority("k")
 	sh.ok("dev", "kill", "east-1-n2", "east-1-n3")
+	sh.ok("dev", "restart", "east-1-n1", "east-1-n4", "east-1-n5")
+	sh.text(append([]string{"get", "k", "--timeout=1m"}, returned...)...).exits(0).says("before")
+
+	sh.ok("dev", "restart", "east-1-n2")
+	sh.awaitGivenUp()
+	sh.ok("dev", "kill", "east-1-n2")
 	sh.run("dev", "restart", "east-1-n1", "east-1-n4", "east-1-n5")
-	acknowledged := false
-	for deadline := time.Now().Add(10 * time.Second); !acknowledged && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		acknowledged = sh.run("put", "later", "v", returned, token, "--timeout=2s").exit == 0
-	}
-	sh.run("dev", "kill", "east-1-n1", "east-1-n4", "east-1-n5")
+	sh.awaitGivenUp()
+
 	sh.ok("dev", "wipe", "east-1-n1")
 	sh.ok("dev", "restart", "east-1-n1", "east-1-n2", "east-1-n3")
-	sh.text("get", "k", trusted, token, "--timeout=1m").exits(0).says("after")
-	if got := sh.run("get", "later", trusted, token, "--timeout=10s"); acknowledged && got.exit == 1 {
-		t.Errorf("an acknowledged write is lost: %v", got)
+	sh.text(append([]string{"get", "k", "--timeout=1m"}, trusted...)...).exits(0).says("after")
+}
+
+// In a fleet, the directory knows of the trust while the trusted nodes are down.
+func TestAMajorityThatReturnsAfterTrustAcknowledgesNoWriteThatIsLost(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	key, _ := sh.keyAt("east-1")
+	sh.ok("put", key, "before")
+	trusted, returned := sh.giveUpAMajority(key)
+	sh.eventually("the directory has stored the trust", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(sh.dir, "logs", "*.log"))
+		return slices.ContainsFunc(logs, func(path string) bool {
+			log, _ := os.ReadFile(path)
+			return strings.Contains(string(log), "cell east-1 has had disks trusted")
+		})
+	})
+	sh.ok("dev", "kill", "east-1-n2", "east-1-n3")
+
+	sh.run("dev", "restart", "east-1-n1", "east-1-n4", "east-1-n5") // They may exit before the command sees them run.
+	if put := sh.run(append([]string{"put", key, "lost", "--timeout=5s"}, returned...)...); put.exit == 0 {
+		t.Errorf("nodes that were given up acknowledged a write: %v", put)
 	}
+	sh.awaitGivenUp()
+
+	sh.ok("dev", "wipe", "east-1-n1")
+	sh.ok("dev", "restart", "east-1-n1", "east-1-n2", "east-1-n3")
+	sh.text(append([]string{"get", key, "--timeout=1m"}, trusted...)...).exits(0).says("after")
 }

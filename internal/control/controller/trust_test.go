@@ -106,3 +106,38 @@ func TestStatusNamesTheWayOutOfAPowerCutThatLostAMetadataVoter(t *testing.T) {
 		t.Errorf("status does not say what to do: %+v", problems)
 	}
 }
+
+// Only a data range went back to old disks. The metadata range still has the change that was given up.
+func TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt(t *testing.T) {
+	for name, change := range map[string]func(cell.Range) cell.Range{
+		"a move": func(r cell.Range) cell.Range {
+			r.Generation += 4
+			return r
+		},
+		"a split": func(r cell.Range) cell.Range {
+			left, _ := r.SplitBy(cell.Split{At: r.Bounds.First + 1000, Right: 99})
+			return left
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := settledWorld(t, 3, 3, placement.Policy{})
+			report := func(node cell.NodeID, survey cell.Survey) (stop string) {
+				reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, Survey: survey})
+				w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
+				return reply.Stop
+			}
+			givenUp := w.model.Survey(1)
+			givenUp.Replicas[1].Range = change(givenUp.Replicas[1].Range)
+			report(1, givenUp)
+
+			trusted := w.model.Survey(2)
+			trusted.Replicas[1].AppliedEpoch = 1
+			if report(2, trusted)+report(2, trusted) != "" {
+				t.Error("the trusted node is told to stop")
+			}
+			if report(1, givenUp) == "" {
+				t.Error("the node that was given up is not told to stop")
+			}
+		})
+	}
+}

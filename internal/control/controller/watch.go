@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ type watch struct {
 	started bool
 
 	termEpoch cell.TrustEpoch // Of the highest term that any replica has reported.
+
+	// trusted is set if the map has a split that was given up. It is the range as the trusted replicas have it.
+	trusted *cell.Range
 
 	leader    cell.NodeID
 	term      uint64
@@ -79,10 +83,14 @@ func (ws *watches) checkHistory(survey *cell.Survey) (id cell.RangeID, certain b
 	for i := range survey.Replicas {
 		s := &survey.Replicas[i]
 		w := ws.byID[s.Range.ID]
-		if w == nil || s.Range.Generation <= w.newest.Generation && s.Range.Bounds.Last >= w.newest.Bounds.Last {
+		if w == nil {
 			continue
 		}
-		if s.AppliedEpoch < w.newest.TrustEpoch {
+		known := cmp.Or(w.trusted, &w.newest)
+		if s.Range.Generation <= known.Generation && s.Range.Bounds.Last >= known.Bounds.Last {
+			continue
+		}
+		if s.AppliedEpoch < known.TrustEpoch {
 			return s.Range.ID, true
 		}
 		if s.AppliedEpoch < w.termEpoch {
@@ -102,6 +110,9 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 		w = new(watch)
 		ws.byID[s.Range.ID], ws.unmapped[s.Range.ID] = w, true
 	}
+	if s.Range.ID != cell.GroupRange && s.Range.Generation < w.newest.Generation && s.AppliedEpoch > w.newest.TrustEpoch {
+		news = w.goBackTo(s)
+	}
 	if s.Range.Generation > w.newest.Generation {
 		w.newest, news = s.Range, true
 	}
@@ -117,6 +128,19 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 		w.measure(now, s, ws.policy)
 	}
 	return news || ws.leaderOf(now, w) != leader
+}
+
+// goBackTo follows a trusted replica that lacks a generation which the map has. So that generation was given up, though
+// the metadata range kept it. The map cannot take back a split, but the nodes that have one can still be stopped.
+func (w *watch) goBackTo(s *cell.ReplicaSurvey) (changesMap bool) {
+	trusted := s.Range
+	trusted.TrustEpoch = s.AppliedEpoch
+	if trusted.Bounds != w.newest.Bounds {
+		w.trusted = &trusted
+		return false
+	}
+	w.newest = trusted
+	return true
 }
 
 // follow keeps track of who leads.

@@ -92,8 +92,8 @@ func (m *Member) search(ctx context.Context) {
 	var newest, best greeting
 	var relays []string
 	for g := range gather(ctx, m.whomToAsk(current), m.greet) {
-		if g.CellID != current.CellID {
-			continue
+		if g.CellID != current.CellID || g.TrustEpoch < m.sharedEpoch() {
+			continue // A node that has not seen the last trust may follow a controller that was given up.
 		}
 		if g.Version > newest.Version {
 			newest = g

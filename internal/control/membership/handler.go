@@ -40,6 +40,7 @@ func (m *Member) Handler() http.Handler {
 	peer("join", adminapi.Serve(m.answerJoin))
 	peer("cached-map", adminapi.Serve(func(_ context.Context, since uint64) (*cell.Delta, error) { return m.Map().Since(since), nil }))
 	peer("relay-confirm", adminapi.Serve(m.askForNews))
+	peer("rivalry", adminapi.Serve(m.answerRivalry))
 	peer("survey", adminapi.Serve(func(ctx context.Context, _ none) (controller.Report, error) {
 		return m.makeReport(ctx, greetTimeout), nil
 	}))

@@ -85,6 +85,7 @@ func (m *Member) runSteward(ctx context.Context) error {
 	m.steward.Store(s)
 	defer m.steward.Store(nil)
 	m.report.raise()
+	m.trusts.doubt.raise()
 	return s.Run(ctx)
 }
 
@@ -95,18 +96,33 @@ func (m *Member) publish(committed *cell.Map) error {
 
 // knock greets a few of the nodes that have been silent for a while. One that
 // has lost its disk, and whose join addresses are gone, has no other way back.
+//
+// Now and then it also greets some join addresses, and nodes that have yet to be found silent. They may be following
+// another controller, which is how the two learn of each other after `node trust`; see rival.go.
 func (m *Member) knock(ctx context.Context) {
-	const atOnce = 8
-	for sleep(ctx, m.knockEvery()) {
-		var addrs []string
+	const othersEvery = 10 // Rounds, so every 5 s by default.
+	for round := 0; sleep(ctx, m.knockEvery()); round++ {
+		var silent, others []string
 		for _, n := range m.Map().Nodes {
 			if n.Silence > 0 {
-				addrs = append(addrs, n.Addr)
+				silent = append(silent, n.Addr)
+			} else if n.ID != m.self {
+				others = append(others, n.Addr)
 			}
 		}
-		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-		_ = slices.Collect(gather(ctx, addrs[:min(len(addrs), atOnce)], m.greet))
+		addrs := aFewOf(silent)
+		if round%othersEvery == 0 {
+			addrs = slices.Concat(addrs, aFewOf(others), aFewOf(m.peers.contacts()))
+		}
+		_ = slices.Collect(gather(ctx, addrs, m.greet))
 	}
+}
+
+// aFewOf picks as many addresses as the controller greets at once. It reorders them.
+func aFewOf(addrs []string) []string {
+	const atOnce = 8
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(len(addrs), atOnce)]
 }
 
 // knockEvery is also the longest pause between two searches by a node that has no cell controller.

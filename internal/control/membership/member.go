@@ -131,6 +131,7 @@ type Member struct {
 	folderCellID string // The cell that the data folder named when the process began.
 	processes    processTable
 	fleet        fleetBinding
+	trusts       trustWatch
 
 	learning sync.Mutex // Keeps the maps that the plane is given in order.
 	identity identity   // Belongs to Run until joined, and then to learning.
@@ -172,6 +173,7 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 
 		fleetMapUnsaved: newSignal(),
 		unconfirmed:     newSignal(),
+		trusts:          trustWatch{doubt: newSignal(), verdict: make(chan error, 1)},
 	}
 	m.processes.init()
 	var err error
@@ -179,6 +181,9 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 		return nil, err
 	}
 	if err := m.identity.check(cfg); err != nil {
+		return nil, err
+	}
+	if err := m.folder.checkNotGivenUp(); err != nil {
 		return nil, err
 	}
 	m.returned = m.identity.Node != 0
@@ -228,6 +233,7 @@ func (m *Member) Run(ctx context.Context) error {
 		group.Go(func() error { return m.keepMapConfirmed(ctx) })
 		group.Go(func() error { return m.keepFleetMapSaved(ctx) })
 		group.Go(func() error { return m.keepProcessesSaved(ctx) })
+		group.Go(func() error { return m.watchForTrusts(ctx) })
 		group.Go(func() error { return m.settleFleet(ctx) })
 		group.Go(func() error { return m.settleClockSecret(ctx) })
 		group.Go(func() error { return m.checkDirectory(ctx) })

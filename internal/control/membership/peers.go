@@ -93,6 +93,8 @@ type greeting struct {
 	Steward   cell.NodeID  `json:"steward,omitempty"`
 	Term      uint64       `json:"term,omitempty"`      // Zero if Steward is hearsay.
 	Addresses []address    `json:"addresses,omitempty"` // Its own, and the cell group's.
+
+	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"` // See Member.sharedEpoch.
 }
 
 type address struct {
@@ -110,6 +112,7 @@ func (m *Member) greeting() greeting {
 	}
 	g.CellID, g.Node, g.Version = current.CellID, m.self, current.Version
 	g.Settings = settingsOf(current)
+	g.TrustEpoch = m.sharedEpoch()
 	if g.Steward, g.Term = m.plane.Group(); g.Steward == 0 {
 		g.Steward, g.Term = m.finder.inTouch(), 0
 	}
@@ -151,6 +154,7 @@ func (m *Member) hear(g greeting) {
 	case g.CellID == "" && !g.Returned && g.Cell == m.cfg.Cell && g.Instance != m.instance:
 		m.sought.Store(true)
 	case current != nil && g.CellID == current.CellID:
+		m.noteTrustEpoch(g.TrustEpoch)
 		if g.Version > current.Version {
 			m.peers.suggest(g.Addr)
 		}

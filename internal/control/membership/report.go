@@ -32,6 +32,7 @@ func (m *Member) keepReporting(ctx context.Context) error {
 	defer due.Stop()
 	r := &reporter{Member: m}
 	defer r.hangUp()
+	m.makeReport(ctx, interval) // The first search must know of any trust in the log; see rival.go.
 	for {
 		select {
 		case <-ctx.Done():
@@ -142,6 +143,7 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) controll
 		report.Stuck = "its disk hangs"
 	default:
 		report.Survey = survey
+		m.trusts.noteSurvey(&survey)
 	}
 	return report
 }

@@ -28,6 +28,11 @@ func (m *Member) stewardMethods() map[string]http.Handler {
 			return nil, s.AwaitTable(ctx, name)
 		}),
 
+		"note-trust": atSteward(m, func(_ context.Context, _ *controller.Steward, epoch cell.TrustEpoch) (none, error) {
+			m.noteTrustEpoch(epoch)
+			return nil, nil
+		}),
+
 		"confirm": look(m, func(c core, _ time.Time, since uint64) controller.News { return c.News(since) }),
 
 		"map":    look(m, func(c core, _ time.Time, since uint64) *cell.Delta { return c.Since(since) }),

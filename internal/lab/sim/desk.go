@@ -140,6 +140,8 @@ func (d *desk) Roster() (addrs []string, nodes int) {
 	return addrs, len(m.Nodes)
 }
 
+func (d *desk) TrustEpoch() cell.TrustEpoch { return d.process.member.known.Group().TrustEpoch }
+
 // Boots adds the node to each, since a machine here only counts its own.
 func (d *desk) Boots() (self cell.Boot, all []cell.Boot) {
 	for _, n := range d.process.member.known.Nodes {

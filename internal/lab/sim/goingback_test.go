@@ -28,13 +28,35 @@ func TestGoingBackSeeds(t *testing.T) {
 	sweep(t, runGoingBack, seedsToRun(quickGoingBackSeeds), 0, nil)
 }
 
-// In this seed, a learner outlives the history that an operator gives up.
+// A learner has applied entries that an operator then gives up. It must be rebuilt, and the observer must not hold its
+// old contents against the trusted replicas.
 func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
-	leaveToFullRun(t)
-	outcome := runGoingBack(94538, openTrace(t))
-	if outcome.Failure != nil {
-		t.Fatal(outcome.Failure)
-	}
+	tellOfGoingBack(t, 6, func(l *orderLog, home, _ *site) {
+		l.victim = home
+		home.unguided = true
+		h := l.rangeOf(l.spanOf([]byte(watchedOrder)).Home)
+		home.meddler = newMeddler(home)
+		st := &stage{site: home}
+		voters := st.holders(h)
+		learner := home.besides(voters...)[0]
+		st.lead(h, voters[0])
+		st.command(h, moveTo(voters[0], voters[1], learner), func() bool { return len(h.With(cell.Learner)) > 0 })
+		goBack := home.prepareTrust(h) // It stops the leader, and so the move.
+		l.placeAndWait("1")
+		goBack()
+		home.ranges.compareReplicas()
+		lost := learner.replicas()[h.ID].Applied
+		h = home.ranges.byID[h.ID]
+		l.must(h.contents[lost].holder == learner, "the scene is not set: %v has no replica", learner)
+
+		l.must(l.until(fleetPatience, func() bool { return cell.TrustEpochOf(h.term) > 0 }), "nobody leads r%d", h.ID)
+		for deadline := l.now + fleetPatience; learner.replicas()[h.ID].AppliedEpoch == 0 || h.measured.Index <= lost; {
+			l.must(l.now < deadline, "%v has not followed the trusted replicas", learner)
+			l.wait(20 * ms)
+			home.ranges.compareReplicas()
+		}
+		home.checkNoneKeepsALostHistory()
+	})
 }
 
 func runGoingBack(seed uint64, trace io.Writer) Outcome {

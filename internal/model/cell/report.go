@@ -75,6 +75,9 @@ type ReplicaSurvey struct {
 	// AppliedEpoch is the trust epoch of the last entry that the replica has applied.
 	AppliedEpoch TrustEpoch `json:"applied_epoch,omitempty"`
 
+	// LoggedEpoch is that of the last entry in its log. Only its own node needs it.
+	LoggedEpoch TrustEpoch `json:"-"`
+
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.
 	Lopsided bool `json:"lopsided,omitempty"`

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
@@ -53,7 +54,14 @@ type Cell struct {
 	// Outage is the revision, with its era, in which the cell last became Failed. An outage lasts until
 	// the next failback or drain, and each has a greater number than the one before.
 	Outage Revision `json:"outage,omitempty"`
+
+	// TrustEpoch is the latest that the cell has reported for its metadata range.
+	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"`
 }
+
+// GaveUp reports whether a caller in some epoch has missed the cell's last `node trust`. It may then be one of the nodes
+// that were given up, so it gets no lease, and its reports do not count.
+func (c Cell) GaveUp(caller cell.TrustEpoch) bool { return caller < c.TrustEpoch }
 
 // A Table is a named set of keys, with a policy that is fixed at its creation.
 type Table struct {

@@ -3,6 +3,7 @@ package fleet
 import (
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -31,6 +32,8 @@ type Petition struct {
 	Digest Digest `json:"digest"`        // Of the map that it has stored.
 	Era    Era    `json:"era"`           // Of that map.
 	Map    *Map   `json:"map,omitempty"` // That map, if the last Renewal showed that it is news.
+
+	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"` // Of the metadata range.
 }
 
 // A Renewal answers a Petition.
@@ -48,6 +51,8 @@ type DirectRenewRequest struct {
 	Cell   string `json:"cell"`
 	CellID string `json:"cell_id"`
 	Digest Digest `json:"digest"` // Of the map by which the node routes.
+
+	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"` // Of the metadata range, as the node knows it.
 }
 
 // A DirectRenewal answers a DirectRenewRequest. See Leases.Cover for when its leases count.

@@ -30,6 +30,10 @@ func (d *draft) admit(r fleet.Report) error {
 		c.Addrs = r.Addrs
 		d.putCell(c, "has new addresses")
 	}
+	if c, _ := d.Map.Cell(r.Cell); r.TrustEpoch > c.TrustEpoch {
+		c.TrustEpoch = r.TrustEpoch
+		d.putCell(c, "has had disks trusted")
+	}
 	if d.Sizes[r.Cell] != r.Nodes {
 		d.Sizes[r.Cell], d.changed = r.Nodes, true
 	}

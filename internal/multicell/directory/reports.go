@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -23,7 +24,7 @@ func (d *Directory) report(t *actor.Task, r fleet.Report) (renewal fleet.Renewal
 	if renewal.Digest = d.digest(); renewal.Digest != r.Digest {
 		renewal.Map = d.Map()
 	}
-	renewal.Grants = d.grant(t, r.Cell, r.CellID)
+	renewal.Grants = d.grant(t, r.Cell, r.CellID, r.TrustEpoch)
 	return renewal, nil
 }
 
@@ -32,7 +33,7 @@ func (d *Directory) renewDirect(t *actor.Task, req fleet.DirectRenewRequest) (fl
 	if err := d.confirm(t); err != nil {
 		return fleet.DirectRenewal{}, err
 	}
-	grants := d.grant(t, req.Cell, req.CellID)
+	grants := d.grant(t, req.Cell, req.CellID, req.TrustEpoch)
 	answer := fleet.DirectRenewal{Leases: d.Map().DirectLeases(fleet.DirectoryCell, grants)}
 	if req.Digest != d.digest() {
 		answer.Map = d.Map()
@@ -43,11 +44,11 @@ func (d *Directory) renewDirect(t *actor.Task, req fleet.DirectRenewRequest) (fl
 // grant renews a home's leases on the spans that are not fenced. The caller must just have
 // confirmed the record. Every renewal goes through here, so the time that it notes bounds the
 // possible loss whoever holds the lease.
-func (d *Directory) grant(t *actor.Task, home, homeID string) []fleet.Grant {
+func (d *Directory) grant(t *actor.Task, home, homeID string, epoch cell.TrustEpoch) []fleet.Grant {
 	c, known := d.Map().Cell(home)
 	// A fence that is on its way to the disk has noted when the home was last renewed.
 	fencing := d.storing.failingOver(home) && !d.record.Value.failingOver(home)
-	if !known || c.CellID != homeID || fencing {
+	if !known || c.CellID != homeID || c.GaveUp(epoch) || fencing {
 		return nil
 	}
 	grants := d.Map().Grants(home, d.record.Value.trusts)
@@ -60,12 +61,15 @@ func (d *Directory) grant(t *actor.Task, home, homeID string) []fleet.Grant {
 // knows reports whether a report is from the cell that the map names.
 func (d *Directory) knows(r fleet.Report) bool {
 	c, known := d.Map().Cell(r.Cell)
-	return known && c.CellID == r.CellID
+	return known && c.CellID == r.CellID && !c.GaveUp(r.TrustEpoch)
 }
 
 // hear takes in a report, whichever way it came. A cell whose map may hold news
 // is not admitted until it has sent it, which the next renewal leads it to do.
 func (d *Directory) hear(t *actor.Task, r fleet.Report) error {
+	if c, _ := d.Map().Cell(r.Cell); c.CellID == r.CellID && c.GaveUp(r.TrustEpoch) {
+		return nil
+	}
 	if d.knows(r) {
 		d.look(t).observe(r)
 		d.news = true
@@ -86,7 +90,8 @@ func (d *Directory) hear(t *actor.Task, r fleet.Report) error {
 // renewal need not wait for its turn to write.
 func (d *Directory) routine(r fleet.Report) bool {
 	c, _ := d.Map().Cell(r.Cell)
-	return d.knows(r) && slices.Equal(c.Addrs, r.Addrs) && d.Map().Hears(r.Cell) && d.record.Value.Sizes[r.Cell] == r.Nodes
+	sameRecord := slices.Equal(c.Addrs, r.Addrs) && c.TrustEpoch == r.TrustEpoch
+	return d.knows(r) && sameRecord && d.Map().Hears(r.Cell) && d.record.Value.Sizes[r.Cell] == r.Nodes
 }
 
 // keepTelling sends a cell each new map, so that no change waits for a poll.

@@ -24,6 +24,9 @@ type Cell interface {
 	// Roster returns a few addresses, and the number of nodes that hold replicas.
 	Roster() (addrs []string, nodes int)
 
+	// TrustEpoch returns that of the metadata range, as the node knows it.
+	TrustEpoch() cell.TrustEpoch
+
 	// Hold asks the steward to keep these copies and no others, unless it has been
 	// asked with a higher serial. Done is called as an agent.World would call it.
 	Hold(serial uint64, holdings []fleet.Holding, done func(error))
@@ -167,7 +170,10 @@ func (e *Envoy) is(name, cellID string) bool {
 }
 
 func (e *Envoy) petition() fleet.Petition {
-	return fleet.Petition{Cell: e.config.Name, CellID: e.config.CellID, Digest: e.digest, Era: e.fleet.Era}
+	return fleet.Petition{
+		Cell: e.config.Name, CellID: e.config.CellID, Digest: e.digest, Era: e.fleet.Era,
+		TrustEpoch: e.config.Cell.TrustEpoch(),
+	}
 }
 
 func (e *Envoy) copiesHere(s fleet.Span) (copies []fleet.Copy) {

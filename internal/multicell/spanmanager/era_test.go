@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/actor/actortest"
@@ -17,7 +18,7 @@ func withManager(t *testing.T, m *fleet.Map, test func(*actor.Task, *Envoy)) {
 	w.Cells["home"] = new(actortest.Cell)
 	w.Do(func(task *actor.Task) {
 		e, err := Open(task, Config{
-			Name: "home", CellID: "id", Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+			Name: "home", CellID: "id", Cell: untrustedCell{}, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 			Stored: func(uint64, *fleet.Map) {},
 		})
 		if err == nil {
@@ -30,6 +31,11 @@ func withManager(t *testing.T, m *fleet.Map, test func(*actor.Task, *Envoy)) {
 		test(task, e)
 	})
 }
+
+// untrustedCell has had no `node trust`, and answers nothing else.
+type untrustedCell struct{ Cell }
+
+func (untrustedCell) TrustEpoch() cell.TrustEpoch { return 0 }
 
 func mapInEra(era fleet.Era) *fleet.Map {
 	return &fleet.Map{Era: era, Cells: []fleet.Cell{{Name: "home", CellID: "id"}}, Spans: []fleet.Span{followed("west")}}
@@ -70,6 +76,22 @@ func TestACellHoldsNoCopyOfItsNamesake(t *testing.T) {
 	withManager(t, m, func(_ *actor.Task, e *Envoy) {
 		if len(e.spans) != 0 {
 			t.Errorf("the cell has taken up %+v", e.spans)
+		}
+	})
+}
+
+func TestAStandbyGrantsNoLeaseToNodesThatMissedTheirCellsTrust(t *testing.T) {
+	m := mapInEra(1)
+	m.Spans[0] = followed("home")
+	m.Spans[0].Home.Cell = "east"
+	m.Cells = append(m.Cells, fleet.Cell{Name: "east", CellID: "east-id", TrustEpoch: 7})
+	withManager(t, m, func(task *actor.Task, e *Envoy) {
+		for epoch, want := range map[cell.TrustEpoch]int{0: 0, 6: 0, 7: 1, 8: 1} {
+			direct, _ := e.renewDirect(task, fleet.DirectRenewRequest{Cell: "east", CellID: "east-id", TrustEpoch: epoch})
+			renewal, _ := e.renew(task, fleet.Petition{Cell: "east", CellID: "east-id", TrustEpoch: epoch})
+			if len(direct.Leases) != want || len(renewal.Grants) != want {
+				t.Errorf("in epoch %d, a node got %+v, and a span manager %+v", epoch, direct.Leases, renewal.Grants)
+			}
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
@@ -164,7 +165,7 @@ func (e *Envoy) renew(t *actor.Task, p fleet.Petition) (fleet.Renewal, error) {
 	if err := e.record.Confirm(t); err != nil {
 		return fleet.Renewal{}, err
 	}
-	answer := fleet.Renewal{Digest: e.digest, Grants: e.grant(t, p.Cell, p.CellID)}
+	answer := fleet.Renewal{Digest: e.digest, Grants: e.grant(t, p.Cell, p.CellID, p.TrustEpoch)}
 	if p.Digest != e.digest {
 		answer.Map = e.fleet
 	}
@@ -176,7 +177,7 @@ func (e *Envoy) renewDirect(t *actor.Task, req fleet.DirectRenewRequest) (fleet.
 	if err := e.record.Confirm(t); err != nil {
 		return fleet.DirectRenewal{}, err
 	}
-	grants := e.grant(t, req.Cell, req.CellID)
+	grants := e.grant(t, req.Cell, req.CellID, req.TrustEpoch)
 	answer := fleet.DirectRenewal{Leases: e.fleet.DirectLeases(e.config.Name, grants)}
 	if req.Digest != e.digest {
 		answer.Map = e.fleet
@@ -187,8 +188,11 @@ func (e *Envoy) renewDirect(t *actor.Task, req fleet.DirectRenewRequest) (fleet.
 // grant renews a home's leases on the spans that have a secondary in this cell, unless they are
 // fenced. The caller must just have confirmed the record. Every renewal goes through here, so the
 // time that it notes bounds the possible loss whoever holds the lease.
-func (e *Envoy) grant(t *actor.Task, home, homeID string) []fleet.Grant {
+func (e *Envoy) grant(t *actor.Task, home, homeID string, epoch cell.TrustEpoch) []fleet.Grant {
 	if !e.is(home, homeID) || !e.is(e.config.Name, e.config.CellID) {
+		return nil
+	}
+	if c, _ := e.fleet.Cell(home); c.GaveUp(epoch) {
 		return nil
 	}
 	grants := e.fleet.Grants(home, func(s fleet.Span) bool {

@@ -314,6 +314,7 @@ func (r *Replica) noteRole(ready *raft.Ready) {
 func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey := cell.ReplicaSurvey{Range: r.state.Range, Leader: r.lead.Node(), Term: r.term, Applied: r.state.Index}
 	survey.AppliedEpoch = cell.TrustEpochOf(r.state.Term)
+	survey.LoggedEpoch = cell.TrustEpochOf(r.log.Last().Term)
 	survey.Recovering = !r.inquiry.Sound()
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())

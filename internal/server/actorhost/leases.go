@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -29,6 +30,9 @@ const (
 type LeaseHolder interface {
 	// SetMap gives the map by which the node routes clients and reaches other cells.
 	SetMap(*fleet.Map)
+
+	// TrustEpoch returns that of the cell's metadata range, as the node knows it.
+	TrustEpoch() cell.TrustEpoch
 
 	// SetLeases gives the node's leases, on the lease clock.
 	SetLeases(fleet.Leases)
@@ -153,7 +157,7 @@ func (k *leaseKeeper) ask(t *actor.Task, grantor string) {
 	if k.digest == 0 {
 		k.digest = k.routes.Digest()
 	}
-	req := fleet.DirectRenewRequest{Cell: k.cell, CellID: k.cellID, Digest: k.digest}
+	req := fleet.DirectRenewRequest{Cell: k.cell, CellID: k.cellID, Digest: k.digest, TrustEpoch: k.node.TrustEpoch()}
 	t.Go(func(t *actor.Task) {
 		to := actor.Chief(grantor)
 		answer, err := actor.Call[fleet.DirectRenewal](t, to, fleet.MethodRenewDirect, req, actor.Timeout)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -91,7 +92,9 @@ func (r *rig) giveRole(m *fleet.Map) {
 	r.ranges = []fleet.LeasedRange{{Bounds: s.Bounds(s.Home), Need: need}}
 }
 
-func (r *rig) SetMap(m *fleet.Map)                         { r.routes = m }
+func (r *rig) SetMap(m *fleet.Map)         { r.routes = m }
+func (r *rig) TrustEpoch() cell.TrustEpoch { return 0 }
+
 func (r *rig) SetLeases(leases fleet.Leases)               { r.leases = slices.Clone(leases) }
 func (r *rig) LeasedRanges(done func([]fleet.LeasedRange)) { done(r.ranges) }
 

@@ -214,6 +214,9 @@ func (d *fleetDesk) Roster() (addrs []string, nodes int) {
 	return m.Contacts(), nodes
 }
 
+// TrustEpoch implements actorhost.Node.
+func (d *fleetDesk) TrustEpoch() cell.TrustEpoch { return d.member.TrustEpoch() }
+
 // HoldsStreams implements liaison.Node.
 func (d *fleetDesk) HoldsStreams() bool {
 	return d.member.Map().Holds(d.plane.self, fleet.StreamTable)
