@@ -35,8 +35,7 @@ func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
 		l.victim = home
 		home.unguided = true
 		h := l.rangeOf(l.spanOf([]byte(watchedOrder)).Home)
-		home.meddler = newMeddler(home)
-		st := &stage{site: home}
+		st := &stage{site: home, meddler: newMeddler(home)}
 		voters := st.holders(h)
 		learner := home.besides(voters...)[0]
 		st.lead(h, voters[0])
@@ -50,12 +49,14 @@ func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
 		l.must(h.contents[lost].holder == learner, "the scene is not set: %v has no replica", learner)
 
 		l.must(l.until(fleetPatience, func() bool { return cell.TrustEpochOf(h.term) > 0 }), "nobody leads r%d", h.ID)
-		for deadline := l.now + fleetPatience; learner.replicas()[h.ID].AppliedEpoch == 0 || h.measured.Index <= lost; {
-			l.must(l.now < deadline, "%v has not followed the trusted replicas", learner)
+		passed := func() bool { return h.measured.Index > lost && cell.TrustEpochOf(h.measured.Term) > 0 }
+		for deadline := l.now + fleetPatience; !passed(); {
+			l.must(l.now < deadline, "the trusted replicas have not passed entry %d", lost)
 			l.wait(20 * ms)
 			home.ranges.compareReplicas()
 		}
-		home.checkNoneKeepsALostHistory()
+		kept, holds := learner.replicas()[h.ID]
+		l.must(!holds || kept.AppliedEpoch > 0, "%v still has the entries that were given up", learner)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -229,5 +230,22 @@ func TestAMoveThatASecondTrustGaveUpDropsNoReplica(t *testing.T) {
 	givenUp.TrustEpoch = cell.TrustEpochOf(firstTerm)
 	if restored.Notice(2, &message.Notice{Dropped: &givenUp}); r.dropped {
 		t.Error("the replica with the later writes is dropped")
+	}
+}
+
+// The node's other ranges may have taken writes since the trust. The nodes that return are then stopped for those ranges,
+// and have the only copies of this one.
+func TestAMoveThatWasGivenUpDropsNoReplicaThatHasYetToElectALeader(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1000", Symptom: `the trusted replica is dropped`}) {
+		return
+	}
+	r := newRig(t)
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	restored := replica.New(r.env, state, nil)
+	r.replicas = append(r.replicas, restored)
+	restored.Trust()
+	r.settle()
+	if restored.Learn(without(state.Range)); r.dropped {
+		t.Error("the trusted replica is dropped")
 	}
 }
