@@ -1,7 +1,7 @@
 # A task's token from an expired certificate
 
 - Bug: suspects-16
-- Status: partly fixed
+- Status: fixed
 - What happened: an expired certificate could sign a task's token with any rights, and one token had many spellings.
 - Test: `TestAnExpiredCertificateSignsNoTokenForALaterLease` in `internal/auth/credentials`
 - Found by a random generator: no
@@ -25,18 +25,24 @@ A lease's epoch holds a time that is no earlier than its grant. An expired certi
 A token must be in canonical base64. An ECDSA signature has two valid forms, and so has the signature within the certificate. So only the form with
 the lower s is accepted, and the token's signature covers the certificate too.
 
-An expired certificate can still sign for a lease that began before it expired and still runs, if its holder learns that lease's epoch. Closing
-that needs the scheduler to record each token's hash, or tasks to be given new tokens. Neither was built. `node remove` ends such a certificate.
+That left a lease that began before the certificate expired and still runs, since no signature shows when it was made. So each node now reports a digest of the token
+that it started a task with, and keeps that digest for its next run. A node that checks a token adds the token's digest to its request for a permit, if the
+certificate has expired or its own time is not agreed yet. The scheduler gives that permit only if the two digests match, and without a permit a token opens nothing.
+
+Comparing the token's rights with the job's was considered. A forger would still have had the task's own rights, and could have undone `token revoke` for the job.
 
 ## The tests
 
-The test above and `TestATasksTokenHasOneSpelling` fail without the fix. `TestAnExpiredCertificateSignsNoNewTokenForAnOldLease` shows
-what is left, and is expected to fail.
+The test above and `TestATasksTokenHasOneSpelling` fail without the fix. So does `TestAnExpiredCertificateSignsNoNewTokenForAnOldLease`.
+As an expected failure, it demanded that the check of the signature refuse the second token, which no such check can do. It now asks the real scheduler for the permit,
+and tries three more forgeries. `TestATasksTokenDigestOutlastsARestartOfItsNode` in `internal/jobs/runner` checks the report. No test lets a certificate expire under a real task.
 
 ## The cost
 
 The signature in a task's token has a new format. If a cell's clocks were once ahead by more than a certificate's remaining life, its epochs stay
 ahead, and a task then loses its token when the certificate that signed it expires.
+
+Each task's report and its record on the node have one more field. A task that has outlived its certificate gets no permit from a new scheduler until its node has checked in.
 
 ## Two smaller faults
 

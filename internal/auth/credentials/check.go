@@ -6,10 +6,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/auth/ca"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 // Check implements access.Gate.
@@ -60,14 +62,21 @@ func (w *Warden) TaskToken(claims fence.Claims) string {
 }
 
 func (w *Warden) checkTask(token string) (access.Grant, error) {
-	grant, ok := w.tasks.get(token)
+	verified, ok := w.tasks.get(token)
 	if !ok {
 		var err error
-		grant, err = w.verifyTask(token)
+		verified, err = w.verifyTask(token)
 		if err != nil {
 			return access.Grant{}, err
 		}
-		w.tasks.put(token, grant)
+		w.tasks.put(token, verified)
+	}
+	grant := verified.grant
+	if w.SpeaksTLS() && (w.cfg.Now().After(verified.signerExpires) || !w.cfg.TimeAgreed()) {
+		// The signature may have been made after the certificate's end, so the scheduler must recognize the token.
+		claims := *grant.Task
+		claims.TokenDigest = job.DigestOfToken(token)
+		grant.Task = &claims
 	}
 	<-w.caughtUp
 	if hash := grant.Basis.Token; hash != "" {
@@ -85,38 +94,44 @@ func (w *Warden) checkTask(token string) (access.Grant, error) {
 	return grant, nil
 }
 
+// A verifiedTask is what a task's token states, once its signature has been checked.
+type verifiedTask struct {
+	grant         access.Grant
+	signerExpires time.Time // Zero without TLS.
+}
+
 // verifyTask checks the signature of a task's token. It does not check for revocations.
-func (w *Warden) verifyTask(token string) (access.Grant, error) {
+func (w *Warden) verifyTask(token string) (verifiedTask, error) {
 	if !w.SpeaksTLS() {
 		claims, ok := fence.Verify(token, w.cfg.NodeSecret)
 		if !ok {
-			return access.Grant{}, access.ErrToken
+			return verifiedTask{}, access.ErrToken
 		}
-		return taskGrant(claims), nil
+		return verifiedTask{grant: taskGrant(claims)}, nil
 	}
 	signed, signer, ok := w.papers.Load().Endorser(token)
 	if !ok {
-		return access.Grant{}, access.ErrToken
+		return verifiedTask{}, access.ErrToken
 	}
 	last := strings.LastIndexByte(signed, '.')
 	generation, _ := strconv.Atoi(signed[last+1:])
 	claims, ok := fence.ParseClaims(signed[:max(last, 0)])
 	if !ok {
-		return access.Grant{}, access.ErrToken
+		return verifiedTask{}, access.ErrToken
 	}
 	// A token outlives the certificate that signed it, but an expired certificate signs for no later lease.
 	if claims.GrantDate().After(signer.NotAfter) {
 		if w.cfg.Now().After(signer.NotAfter) {
-			return access.Grant{}, access.ErrToken
+			return verifiedTask{}, access.ErrToken
 		}
 		if !w.cfg.TimeAgreed() {
-			return access.Grant{}, access.ErrUninformed
+			return verifiedTask{}, access.ErrUninformed
 		}
 	}
 	grant := taskGrant(claims)
 	grant.Basis.Node = ca.IdentityOf(signer)
 	grant.Basis.Job = access.Identity{Name: claims.Task.Job, Generation: generation}
-	return grant, nil
+	return verifiedTask{grant: grant, signerExpires: signer.NotAfter}, nil
 }
 
 func taskGrant(claims fence.Claims) access.Grant {
@@ -128,22 +143,22 @@ const maxCachedTasks = 4096
 
 // A taskCache spares each HTTP request of a task the checking of two signatures.
 type taskCache struct {
-	mu     sync.Mutex
-	grants map[string]access.Grant
+	mu    sync.Mutex
+	tasks map[string]verifiedTask
 }
 
-func (c *taskCache) get(token string) (access.Grant, bool) {
+func (c *taskCache) get(token string) (verifiedTask, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	grant, ok := c.grants[token]
-	return grant, ok
+	task, ok := c.tasks[token]
+	return task, ok
 }
 
-func (c *taskCache) put(token string, grant access.Grant) {
+func (c *taskCache) put(token string, task verifiedTask) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.grants == nil || len(c.grants) >= maxCachedTasks {
-		c.grants = map[string]access.Grant{}
+	if c.tasks == nil || len(c.tasks) >= maxCachedTasks {
+		c.tasks = map[string]verifiedTask{}
 	}
-	c.grants[token] = grant
+	c.tasks[token] = task
 }

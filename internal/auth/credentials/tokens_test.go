@@ -12,8 +12,10 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/auth/ca"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/gossip"
 )
@@ -84,23 +86,74 @@ func TestATaskKeepsItsTokenThoughItsCellsClocksWereOnceAhead(t *testing.T) {
 	}
 }
 
-// The holder of an old disk signs, today, a token for a lease that is older than the certificate's end.
+// The holder of an old disk signs, today, a token for a lease that is older than the certificate's end. No signature
+// shows when it was made, so it is the scheduler that tells the tokens apart. A node serves nothing without its permit.
 func TestAnExpiredCertificateSignsNoNewTokenForAnOldLease(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "suspects-16", Symptom: `an expired certificate signed a new token`}) {
-		return
-	}
 	w, authority := openLoneSigner(t)
 	issued := time.Now().Add(-year)
 	old := signedPapers(t, authority, issued, usualLifetime)
-	claims := claimsAt(issued.Add(time.Hour))
+	board, checkIn := schedulerAt(t, issued.Add(time.Hour))
+	order := checkIn().Orders[0]
+	claims := fence.Claims{Holder: fence.Holder{Cell: "east-1", Task: order.Task, Epoch: order.Epoch}}
 	claims.Tables = job.TableAccess{Read: []string{"catalog"}}
-	if _, err := w.Check(old.Endorse(claims.Encode() + ".0")); err != nil {
-		t.Fatalf("the task's own token is refused: %v", err)
+	own := old.Endorse(claims.Encode() + ".0")
+	permitFor := func(token string) fence.Answer {
+		grant, err := w.Check(token)
+		if err != nil {
+			return fence.Answer{Superseded: true}
+		}
+		return board.Permit(grant.Task.Holder)
 	}
-	claims.Tables = job.TableAccess{Write: []string{access.AllTables}}
-	if _, err := w.Check(old.Endorse(claims.Encode() + ".0")); err == nil {
-		t.Error("an expired certificate signed a new token for a running task, with more rights than its own")
+
+	if answer := permitFor(own); answer != (fence.Answer{}) {
+		t.Errorf("before the task's node has reported, the scheduler answers %+v", answer)
 	}
+	checkIn(job.Report{Task: order.Task, Epoch: order.Epoch, State: job.Running, TokenDigest: job.DigestOfToken(own)})
+	wider := claims
+	wider.Tables = job.TableAccess{Write: []string{access.AllTables}}
+	disguised := wider
+	disguised.TokenDigest = job.DigestOfToken(own)
+	for what, forged := range map[string]string{
+		"with more rights than its own":     wider.Encode() + ".0",
+		"that states the digest of its own": disguised.Encode() + ".0",
+		"that would outlast a revocation":   claims.Encode() + ".1",
+		"with the same claims":              claims.Encode() + ".0",
+	} {
+		if answer := permitFor(old.Endorse(forged)); !answer.Superseded {
+			t.Errorf("an expired certificate signed a new token for a running task, %s: %+v", what, answer)
+		}
+	}
+	if answer := permitFor(own); answer.Left == 0 {
+		t.Errorf("the task's own token is refused: %+v", answer)
+	}
+}
+
+// schedulerAt returns a scheduler that has offered its one node a task, and a function by which that node checks in.
+func schedulerAt(t *testing.T, date time.Time) (*engine.Board, func(...job.Report) job.Orders) {
+	board := engine.New("east-1", "east", nil, 0).At(0, kv.TimestampOf(date))
+	board.SetNodes(&cell.Map{Nodes: []cell.Node{{ID: 1, Name: "b1", Domain: "a", Pool: cell.PoolBatch}}})
+	docket, err := board.Open(1, 0, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkIn := func(reports ...job.Report) job.Orders {
+		fitness := job.Fitness{Capacity: job.Resources{CPU: 8 * job.Core, Memory: 8 << 30}}
+		visit := board.CheckIn(job.CheckIn{Node: "b1", Fitness: fitness, Reports: reports})
+		_, through := docket.Changes()
+		docket.Saved(through)
+		docket.Confirm(0)
+		board.Confirm(0)
+		return board.Orders(visit)
+	}
+	spec := job.Defaults()
+	spec.Name = "shop"
+	spec.Command = job.Command{"true"}
+	if _, err := docket.Submit(adminapi.SubmitRequest{Spec: spec}); err != nil {
+		t.Fatal(err)
+	}
+	checkIn()
+	board.Place()
+	return board, checkIn
 }
 
 // A node keeps a forwarder for each spelling, and has 256 for all tasks together.

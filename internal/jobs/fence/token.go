@@ -20,6 +20,10 @@ type Holder struct {
 
 	// Granted can be believed, because the scheduler gives no permit unless it is the time on record.
 	Granted job.GrantTime `json:"granted,omitempty"`
+
+	// TokenDigest is set by the node that checks a token, if the certificate that signed the token may have expired.
+	// The scheduler then gives a permit only if that is the very token which the task was started with.
+	TokenDigest job.TokenDigest `json:"token_digest,omitempty"`
 }
 
 // GrantDate returns a time that is no earlier than the lease's grant.

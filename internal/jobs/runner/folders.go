@@ -48,6 +48,8 @@ type record struct {
 	SetAside job.Bytes `json:"set_aside,omitempty"`
 
 	Tables job.TableAccess `json:"tables,omitzero"` // The task's rights, which a reader of its output must have too.
+
+	TokenDigest job.TokenDigest `json:"token_digest,omitempty"`
 }
 
 // A folder is one run's. It has a size and a time once the run is retired.

@@ -30,6 +30,8 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	r.record.Origin = r.site.origin
 	r.record.SetAside = order.Spec.Needs().Memory
 	r.record.Tables = order.Spec.Delegation.Tables
+	r.record.TokenDigest = job.DigestOfToken(order.Env[job.EnvToken])
+	r.update(func(report *job.Report) { report.TokenDigest = r.record.TokenDigest })
 	if check, ok := order.Spec.Check(); ok {
 		r.record.Health = &check
 	}

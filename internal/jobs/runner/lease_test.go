@@ -175,6 +175,21 @@ func TestARestartLearnsOfExits(t *testing.T) {
 	}
 }
 
+// A token that has outlived its certificate is good only while the task's node reports its digest.
+func TestATasksTokenDigestOutlastsARestartOfItsNode(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Settings{})
+	lease := r.grant(shell("echo up; exec sleep 3000"))
+	lease.Env = map[string]string{job.EnvToken: "its token"}
+	r.awaitLine(r.assign(lease), "up")
+	before := r.reportOf(lease).TokenDigest
+	r.Close()
+	r.open()
+	if after, want := r.reportOf(lease).TokenDigest, job.DigestOfToken("its token"); before != want || after != want {
+		t.Errorf("the digest is %q, and was reported as %q before the restart and %q after", want, before, after)
+	}
+}
+
 func TestALeaseStartsAtMostOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Settings{})

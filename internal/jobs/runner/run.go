@@ -53,6 +53,7 @@ func newRun(s *site, id runID, terms supervisor.Terms) *run {
 func adoptRun(s *site, record record, handle *supervisor.Handle) *run {
 	r := newRun(s, record.runID, supervisor.Terms{})
 	r.record, r.handle, r.adopted, r.status.Ports = record, handle, true, record.Ports
+	r.status.TokenDigest = record.TokenDigest
 	if status := handle.Status(); status.PID != 0 {
 		r.status.State, r.status.PID, r.status.Healthy = job.Running, status.PID, record.Health == nil && status.Exit == nil
 	}

@@ -2,6 +2,8 @@ package job
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,6 +45,18 @@ func (e LeaseEpoch) Date() time.Time {
 // A GrantTime is when a lease was granted, in microseconds since 1970. It is zero unless the lease's epoch dates it
 // much later than that: epochs never go back, so they stay ahead once a cell's clocks have been.
 type GrantTime int64
+
+// A TokenDigest identifies a task's token, and does not reveal it.
+type TokenDigest string
+
+// DigestOfToken returns the first 128 bits of a token's SHA-256, or nothing if there is no token.
+func DigestOfToken(token string) TokenDigest {
+	if token == "" {
+		return ""
+	}
+	sum := sha256.Sum256([]byte(token))
+	return TokenDigest(base64.RawURLEncoding.EncodeToString(sum[:16]))
+}
 
 // What a task finds in its environment, beside what its job asks for.
 const (
@@ -116,6 +130,8 @@ type Report struct {
 	Task  TaskID     `json:"task"`
 	Epoch LeaseEpoch `json:"epoch"`
 	State State      `json:"state"`
+
+	TokenDigest TokenDigest `json:"token_digest,omitempty"` // Of the EnvToken that the task is started with.
 
 	PID     int            `json:"pid,omitempty"`
 	Ports   map[string]int `json:"ports,omitempty"`

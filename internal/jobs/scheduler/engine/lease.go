@@ -191,6 +191,10 @@ func (b *Board) Permit(h fence.Holder) fence.Answer {
 			// An expired certificate could otherwise sign for a later lease, by stating an earlier time.
 			return fence.Answer{Superseded: true}
 		}
+		if h.TokenDigest != "" && h.TokenDigest != l.report.TokenDigest {
+			// The token was signed by an expired certificate. Until the task's node has reported, it may be the true one.
+			return fence.Answer{Superseded: l.report.TokenDigest != ""}
+		}
 		return b.permits.Give(h.Task, min(l.docket.horizon()+fence.Term, l.renewed+job.LeaseTerm)-b.now, b.now)
 	}
 	return fence.Answer{Superseded: t != nil && t.saved()}
