@@ -1,7 +1,7 @@
 # A freeze is forgotten at a restart
 
 - Bug: review-903
-- Status: open
+- Status: fixed
 - What happened: A node that restarted after its machine had been frozen with its monotonic clock stated a lag of 5 s, when the link had been dead for 25 s.
 - Test: `TestStoryALagCountsAFreezeFromBeforeARestart` in `internal/lab/sim`
 - Found by a random generator: no
@@ -16,17 +16,26 @@ The marks on a machine's clock last until it reboots, and the [list of its freez
 
 ## The fix
 
-The fix of review-902 was the attempt, and it does not reach these cases. Two things are left to try.
+- Each reading of a machine's clock, and so each mark, now states the cell time at which that clock seemed to have read zero. That grows by all the time that the clock misses. A receiver or a
+  directory that takes up a lag from a mark adds the growth. To store that figure on the node's own disk would have needed a write at every correction of the cell time.
+- A receiver confirms its record before every report. The span manager and the directory did so already. Those round trips now always bring a peer's time: see [review-940](940-a-frozen-leader-trusts-its-permits.md).
 
-- A node could store the difference between the cell time and its machine's clock. At a start it would take any growth of that for a freeze, or else give its clock a new name.
-- The receiver and the span manager could confirm their records before every report, as a remote read does.
+The new stories and a reading of the code found two relatives.
 
-No fix is possible for a whole cell that is frozen with all its clocks, since each node then sees what it would have seen with no freeze.
+- A receiver that woke and heard from a home before it heard from a peer confirmed that home's present time. The home then stated a lag of 0.5 s where 20 s was true. A receiver now takes it for a
+  freeze when the home's time leaps ahead of its own clock.
+- A home's leader worked out the lag for an answer before the round trip that showed it the time. It now adds what it has missed as it answers.
+
+No fix is possible if most of a cell is frozen with all its clocks, since each node then sees what it would have seen with no freeze. The assumptions in `docs/promises.md` say so.
+
+Two narrow cases were left, and neither has been shown by a test. A leader checks its table's lag limit before that round trip, so the writes that it takes as it wakes may be beyond the limit. And a
+restart hides a freeze if most of the cell's clocks were also put back by as much.
 
 ## The tests
 
-The story above is marked as expected to fail.
+The story above, `TestStoryAMachineThatHasJustWokenUnderstatesNoLag` and `TestStoryAHomeThatHasJustWokenUnderstatesNoLag`. No test freezes the directory's leader.
 
 ## The cost
 
-None.
+A reading has one more field, in a stream's head, in reports and in the directory's row. Each report costs its stream one more read, about once a second. If most of a cell's wall clocks step forward, its
+standbys now overstate their lags after a restart too, and its homes count the step twice, until they next hear from each other.

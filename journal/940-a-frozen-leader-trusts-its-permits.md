@@ -1,7 +1,7 @@
 # A frozen leader trusts its permits
 
 - Bug: review-940
-- Status: open
+- Status: fixed
 - What happened: A range's leader that had been frozen with both its clocks accepted a task's write after the task's successor had begun, which breaks P11.
 - Test: `TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit` in `internal/lab/sim`
 - Found by a random generator: no
@@ -18,15 +18,20 @@ It learns the time a moment later, but the entry commits all the same. [review-9
 
 ## The fix
 
-No fix has been attempted yet. A second check at the commit would not do, since an entry that has been sent to a follower cannot be taken back. Two things are left to try.
+A leader holds a task's write until a majority of the range has answered a ReadIndex that began after the write arrived. Only then does the write join the queue, and have its permit
+checked. The answers come behind the peers' heartbeats, because the rule of review-901 now covers every leader, and not only those that need a lease. So the lease clock has by then counted
+any freeze from before the write. Writes that arrive together share a round trip, the wait counts against their timeouts, and a task's reads wait behind its writes so that a pipeline keeps its order.
 
-- A leader could hold a task's write until a peer has answered a message that was sent after the write arrived, and has sent its time. That closes the bug, and adds a round trip to each such write.
-- A node could drop the permits of a task's earlier leases when it gets one for a later lease. That costs no time, but only keeps an old write from replacing its successor's in the same range.
+A write that arrived before the freeze may still be accepted after it. It was sent while its lease lasted, and any write of the successor's comes behind it.
+
+Two other ways were rejected. A second check at the commit would not do, since an entry that has been sent to a follower cannot be taken back. Dropping the permits of a task's earlier
+leases would only have kept an old write from replacing its successor's in the same range.
 
 ## The tests
 
-The story above is marked as expected to fail.
+The story above, which failed before the fix. `TestATasksReadDoesNotOvertakeItsWrite` in `internal/replication/replica` checks the order.
 
 ## The cost
 
-None.
+Each write with a task's token takes one more round trip within its cell. That was not measured. Other requests take no longer. If the first frames of a connection are lost, every leader now
+waits for that peer's next heartbeat.

@@ -41,6 +41,7 @@ func newDesk(p *process, config *multiraft.Config) *desk {
 		StreamMemory: s.settings.limits.streamMemory,
 		Skipped:      func() time.Duration { return p.cellTime.Skipped(p.time()) },
 		Missed:       p.cellTime.Missed,
+		HasCellTime:  p.cellTime.Known,
 		SavedMap:     p.machine.drive.fleetMap,
 	})
 	if s.globe == nil {

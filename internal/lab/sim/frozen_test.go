@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/replication/message"
 )
 
@@ -96,9 +97,6 @@ func TestStoryALagCountsAFreezeOfTheStandbysMachine(t *testing.T) {
 // The marks on a machine's clock outlast its process, and the list of its freezes does not.
 func TestStoryALagCountsAFreezeFromBeforeARestart(t *testing.T) {
 	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-903", Symptom: `lag understated`, ByChance: true}) {
-		return
-	}
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		frozen, cutAt := sc.freezeReceiverOnADeadLink(false)
 		frozen.resume()
@@ -108,13 +106,67 @@ func TestStoryALagCountsAFreezeFromBeforeARestart(t *testing.T) {
 	})
 }
 
+// The machine that runs a stream is frozen with both its clocks while the home is out of reach. No other machine takes
+// its place, and it is asked for a report as it wakes, before any heartbeat has shown it the time.
+func TestStoryAMachineThatHasJustWokenUnderstatesNoLag(t *testing.T) {
+	leaveToFullRun(t)
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		id := sc.span().Standby.Stream
+		sc.part(sc.home, sc.cells...)
+		cutAt := sc.now
+		sc.wait(2 * time.Second)
+		frozen := sc.receiver()
+		for _, m := range sc.standby.machines {
+			m.pause()
+		}
+		frozen.resume()
+		frozen.freezeClocks(true)
+		sc.wait(20 * time.Second)
+
+		frozen.resume()
+		dead := sc.now - cutAt
+		sc.runActor(sc.standby, func(t *actor.Task) {
+			if report, err := stream.Report(t, sc.standby.name, id, 0, nil, nil); err == nil && report.Lag < dead {
+				sc.failf("lag understated: it was given as %v, after the link had been dead for %v", report.Lag, dead)
+			}
+		})
+		for _, m := range sc.standby.machines {
+			m.resume()
+		}
+	})
+}
+
+// A home's leader is frozen with both its clocks, for less than its lease, and takes a write as it wakes.
+func TestStoryAHomeThatHasJustWokenUnderstatesNoLag(t *testing.T) {
+	leaveToFullRun(t)
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.serve(sc.write())
+		sc.wait(2 * time.Second)
+		frozen := sc.home.leaderOf(sc.home.rangeAt(sc.span().Home.Table, sc.list.Position))
+		sc.part(sc.home, sc.standby)
+		sc.serve(sc.write())
+		for _, m := range sc.home.machines {
+			m.pause()
+		}
+		frozen.resume()
+		frozen.freezeClocks(true)
+		sc.wait(3 * time.Second)
+
+		frozen.resume()
+		sc.after(20*ms, func() {
+			for _, m := range sc.home.machines {
+				m.resume()
+			}
+		})
+		lag := sc.serve(sc.write()).Lag
+		sc.must(lag >= 3*time.Second, "lag understated: it was given as %v, after the link had been dead for 3s", lag)
+	})
+}
+
 // A range's leader is frozen with both its clocks, and its only live follower cannot elect another. A task is replaced
 // meanwhile. A write with the old token reaches the leader as it wakes, before any heartbeat does.
 func TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit(t *testing.T) {
 	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-940", Symptom: `accepted after its successor had begun`, ByChance: true}) {
-		return
-	}
 	tellOfJobs(t, 5, func(sh *shift) {
 		worker := sh.worker()
 		old := worker.tasks()[0]

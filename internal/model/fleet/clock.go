@@ -3,6 +3,8 @@ package fleet
 import (
 	"slices"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // A Clock names one machine's monotonic clock, from its boot until it next stops.
@@ -13,10 +15,38 @@ type Clock uint64
 type Reading struct {
 	Clock Clock         `json:"clock"`
 	At    time.Duration `json:"at_ns"`
+
+	// Zero is the cell time, in milliseconds since 1970, at which the clock seemed to have read zero. It grows by all
+	// the time that the clock misses, so two processes can tell that their machine was frozen between their readings.
+	// It is 0 if the reader had no cell time. See journal/903-a-freeze-is-forgotten-at-a-restart.md.
+	Zero int64 `json:"zero_ms,omitempty"`
 }
 
 // Add returns a later reading of the same clock.
-func (r Reading) Add(d time.Duration) Reading { return Reading{r.Clock, r.At + d} }
+func (r Reading) Add(d time.Duration) Reading { return Reading{r.Clock, r.At + d, r.Zero} }
+
+// Dated returns the reading with the cell time at which it was taken.
+func (r Reading) Dated(cellTime kv.Timestamp) Reading {
+	r.Zero = time.UnixMicro(int64(cellTime)).Add(-r.At).UnixMilli()
+	return r
+}
+
+// dateTolerance is how far the cell times of two processes may differ with no freeze between them.
+const dateTolerance = 100 * time.Millisecond
+
+// Missed returns how much time the clock has missed since the one of some readings that is on it, by their dates.
+func (r Reading) Missed(earlier ...Reading) time.Duration {
+	i := slices.IndexFunc(earlier, r.sameClock)
+	if i < 0 || r.Zero == 0 || earlier[i].Zero == 0 {
+		return 0
+	}
+	const longest = 100 * 365 * 24 * time.Hour // Keeps a clock that is wrong by centuries from overflowing a lag.
+	missed := min(time.UnixMilli(r.Zero).Sub(time.UnixMilli(earlier[i].Zero)), longest)
+	if missed <= dateTolerance {
+		return 0
+	}
+	return missed
+}
 
 // Since returns the time from the one of some readings that is on the same clock.
 func (r Reading) Since(earlier ...Reading) (elapsed time.Duration, known bool) {

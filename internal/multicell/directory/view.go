@@ -47,12 +47,12 @@ func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	}
 }
 
-func (v *view) reading() fleet.Reading { return v.origin.Add(v.now) }
+func (v *view) reading() fleet.Reading { return v.origin.Add(v.now).Dated(v.wall) }
 
 // since bounds the time since whichever of some readings is on this machine's clock.
 func (v *view) since(earlier ...fleet.Reading) (elapsed time.Duration, known bool) {
 	elapsed, known = v.reading().Since(earlier...)
-	return elapsed + v.freezes.Since(v.now-elapsed), known
+	return elapsed + max(v.freezes.Since(v.now-elapsed), v.reading().Missed(earlier...)), known
 }
 
 // A sighting is a cell's report, indexed.

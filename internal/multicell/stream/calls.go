@@ -60,10 +60,10 @@ func (d *Desk) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 	d.witnesses.hear(req.Clocks, t.Now())
 	d.witnesses.freezes = t.Freezes()
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (fleet.StreamReport, error) {
-		if r.hasUnsavedLosses() { // A receiver that has been replaced would take its successor's work for a loss.
-			if err := r.record.Confirm(t); err != nil {
-				return fleet.StreamReport{}, err
-			}
+		// A receiver that has been replaced would take its successor's work for a loss. And one that was frozen with its
+		// clock learns that only from its peers, so without this round trip it would understate its lag.
+		if err := r.record.Confirm(t); err != nil {
+			return fleet.StreamReport{}, err
 		}
 		done := r.applied
 		report := fleet.StreamReport{Stream: r.id, Home: d.homeOf(r.id, done.Home), Watermark: done.Complete, Broken: done.Broken, Bytes: r.received}

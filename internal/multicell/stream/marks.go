@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
@@ -61,13 +62,16 @@ func (w *witnesses) mark(marks fleet.Readings, moment time.Duration) fleet.Readi
 
 // recall takes up a predecessor's lag, if it left a mark on this machine's clock.
 func (r *receiver) recall(t *actor.Task) {
-	lag, known := r.desk.config.Origin.Add(t.Now()).Since(r.applied.Marks...)
+	now := r.desk.config.Origin.Add(t.Now()).Dated(t.Wall())
+	lag, known := now.Since(r.applied.Marks...)
+	// The freezes that this process has noticed are added whenever the lag is stated. Only the dates show earlier ones.
+	lag += max(0, now.Missed(r.applied.Marks...)-t.Freezes().Since(t.Now()-lag))
 	r.fresh, r.marked = moment{at: t.Now() - lag, known: known}, math.MinInt64
 }
 
 // mark brings the next head's marks up to date. A copy that has yet to tell its
 // own lag will, once ready, have at least all that came before it was admitted.
-func (r *receiver) mark(next *head) {
+func (r *receiver) mark(t *actor.Task, next *head) {
 	if !r.fresh.known {
 		return
 	}
@@ -80,5 +84,20 @@ func (r *receiver) mark(next *head) {
 	if r.met = r.desk.witnesses.met; moment < r.marked {
 		next.Marks = nil
 	}
-	next.Marks, r.marked = r.desk.witnesses.mark(next.Marks, moment).With(r.desk.config.Origin.Add(moment)), moment
+	own := r.desk.config.Origin.Add(moment).Dated(t.Wall().Add(-t.AgeOf(moment)))
+	next.Marks = r.desk.witnesses.mark(next.Marks, moment).With(own)
+	r.marked = moment
+}
+
+// noteLeap takes it for a freeze of this machine if a home's time has advanced by more than delays and drift can explain.
+// A machine that wakes may hear from the home before any peer has shown it the time. It would then confirm the home's
+// present time, though it has applied nothing since it was frozen.
+func (f *feed) noteLeap(homeTime kv.Timestamp, askedAt, now time.Duration) {
+	const tolerance = 100 * time.Millisecond // The steps by which the home's cell time is ordinarily corrected.
+	elapsed := now - f.heardAt
+	leap := homeTime.Sub(f.time) - elapsed
+	if f.time != 0 && leap > f.took+elapsed/driftDivisor+tolerance {
+		f.leaps = f.leaps.With(now, leap)
+	}
+	f.took = now - askedAt
 }

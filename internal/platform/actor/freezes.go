@@ -18,9 +18,9 @@ type freeze struct {
 // maxFreezes bounds the list. The small corrections that keep a cell's time together count as freezes too.
 const maxFreezes = 256
 
-// with adds a freeze. To make room, it moves the shortest into the next, which can only overstate a lag, and by little.
-func (f Freezes) with(next freeze) Freezes {
-	f = append(slices.Clone(f), next)
+// With adds a freeze. To make room, it moves the shortest into the next, which can only overstate a lag, and by little.
+func (f Freezes) With(noticedAt, length time.Duration) Freezes {
+	f = append(slices.Clone(f), freeze{noticedAt, length})
 	if len(f) <= maxFreezes {
 		return f
 	}
@@ -45,7 +45,7 @@ func (f Freezes) Since(moment time.Duration) (missed time.Duration) {
 // SetMissed says how much time the monotonic clock is known to have missed in all, as of a reading of that clock.
 func (s *Scheduler) SetMissed(total, mono time.Duration) {
 	if total > s.missed {
-		s.freezes = s.freezes.with(freeze{noticedAt: mono, length: total - s.missed})
+		s.freezes = s.freezes.With(mono, total-s.missed)
 		s.missed = total
 	}
 }

@@ -7,10 +7,10 @@ import (
 
 func TestALongFreezeKeepsItsPlaceAmongManyShortOnes(t *testing.T) {
 	var freezes Freezes
-	freezes = freezes.with(freeze{noticedAt: time.Second, length: time.Hour})
+	freezes = freezes.With(time.Second, time.Hour)
 	const count = 10 * maxFreezes
 	for i := range time.Duration(count) {
-		freezes = freezes.with(freeze{noticedAt: (i + 2) * time.Second, length: time.Millisecond})
+		freezes = freezes.With((i + 2) * time.Second, time.Millisecond)
 	}
 	if len(freezes) > maxFreezes || freezes.Since(0) != time.Hour+count*time.Millisecond {
 		t.Fatalf("%d freezes add up to %v", len(freezes), freezes.Since(0))

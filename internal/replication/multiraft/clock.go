@@ -23,6 +23,10 @@ func (h *Host) FollowCellTime(cellTime kv.Timestamp, sent, arrived time.Duration
 func (h *Host) setTime(reading celltime.Reading) {
 	h.reading = reading
 	h.now = eval.Time{Wall: h.clock.Now(reading), Mono: reading.Mono}
+	if missed := h.clock.Missed(); missed > h.missed {
+		h.freezes = h.freezes.With(reading.Mono, missed-h.missed)
+		h.missed = missed
+	}
 	skipped := h.clock.Skipped(reading)
 	if skipped != h.skipped {
 		h.leases = h.leases.EndingSooner(skipped - h.skipped)
@@ -57,8 +61,9 @@ func (h *Host) receiveClock(from cell.NodeID, m celltime.Message) {
 
 // needsPeersTime reports whether a range must ignore a peer's Raft messages until that peer has sent its time.
 //
-// A machine that was frozen with all its clocks learns that only from a heartbeat. Until then it believes in its leases
-// and its lags, and would answer a client as soon as a Raft message allowed that. A connection that outlasts the
+// A machine that was frozen with all its clocks learns that only from a heartbeat. Until then it believes in its leases,
+// its permits and its lags, and would act on them as soon as a Raft message allowed that. Any leader may hold permits,
+// or run an actor that states a lag. A connection that outlasts the
 // freeze delivers the heartbeats first. A new connection need not, since its first frames may have been lost.
 // See journal/901-the-time-comes-before-a-commit.md.
 func (h *Host) needsPeersTime(id cell.RangeID) bool {
@@ -67,7 +72,7 @@ func (h *Host) needsPeersTime(id cell.RangeID) bool {
 		return false
 	}
 	_, leased := s.Leased()
-	return leased || s.Range().Bounds.Table == fleet.StreamTable
+	return leased || s.Leads() || s.Range().Bounds.Table == fleet.StreamTable
 }
 
 // clockOffset returns how far the wall clock is ahead of the cell time, or zero if the two agree. It is rounded,

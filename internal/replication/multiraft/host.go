@@ -20,6 +20,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/consistency"
@@ -116,9 +117,11 @@ type Host struct {
 	changed    bool
 	nextChores time.Duration
 	elections  uint64
-	unstored   uint64                 // See takesEntries.
-	leases     fleet.Leases           // Their ends are on the monotonic clock.
-	skipped    time.Duration          // How far the lease clock is ahead of that.
+	unstored   uint64        // See takesEntries.
+	leases     fleet.Leases  // Their ends are on the monotonic clock.
+	skipped    time.Duration // How far the lease clock is ahead of that.
+	missed     time.Duration // The sum of freezes.
+	freezes    actor.Freezes
 	trusts     map[cell.NodeID]uint64 // See TrustOf.
 	adopted    []keyspace.Bounds
 

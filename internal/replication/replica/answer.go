@@ -96,6 +96,10 @@ func (r *Replica) release(b batch) {
 // answer is the last check. Once the lease has ended, another cell may be the
 // home, and a write that committed here may be among those that it dropped.
 func (r *Replica) answer(req *Request) {
+	if lag := req.result.Lag; lag > 0 && lag != kv.LagUnknown {
+		// A machine that has just woken from a freeze learns of it only from the answers that commit the request.
+		req.result.Lag += r.env.Host.MissedSince(req.begun - lag)
+	}
 	if r.leased(req) {
 		req.reply()
 	} else {

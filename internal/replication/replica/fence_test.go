@@ -39,3 +39,19 @@ func TestTheFenceIsCheckedAsAWriteRuns(t *testing.T) {
 		t.Errorf("got %q, want %q", *answers, want)
 	}
 }
+
+// A task's write waits for a round trip before it is queued, and a Redis pipeline counts on the order within a tag.
+func TestATasksReadDoesNotOvertakeItsWrite(t *testing.T) {
+	r, answers := newRig(t), new(transcript)
+	leader := r.start(2, 1)
+	submit := func(op kv.Op, fence func() kv.Code) {
+		cmd := kv.Command{Table: 2, Ops: []kv.Op{op}}
+		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: answers, FromTask: true, Fence: fence})
+	}
+	submit(kv.Op{Kind: kv.Add, Key: []byte("n"), By: 7}, func() kv.Code { return kv.OK })
+	submit(kv.Op{Kind: kv.Get, Key: []byte("n")}, nil)
+	r.settle()
+	if want := []string{"ok 7", "ok 7"}; !slices.Equal(*answers, want) {
+		t.Errorf("got %q, want %q", *answers, want)
+	}
+}

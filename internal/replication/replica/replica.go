@@ -35,6 +35,9 @@ const Never = time.Duration(math.MaxInt64)
 type Host interface {
 	Time() eval.Time // Its Wall is the cell time, if HasCellTime, and otherwise the machine's own clock.
 	HasCellTime() bool
+
+	// MissedSince returns the most time that the monotonic clock is known to have missed since it showed a moment.
+	MissedSince(moment time.Duration) time.Duration
 	Stopwatch() time.Duration // Unlike Time, it may run on during a turn.
 	Random() uint64
 	Send(to cell.NodeID, m message.Message)

@@ -15,6 +15,7 @@ type Request struct {
 	Caller   Caller
 	Call     uint64 // The caller's own.
 	Agent    bool   // It comes from one of the fleet's own agents.
+	FromTask bool   // It comes with a task's token. Set it with Fence: see taskwrites.go.
 
 	// Fence is set on a task's write. It is called just before the write would run,
 	// and returns kv.OK or the reason to refuse.

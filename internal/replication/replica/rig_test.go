@@ -143,3 +143,5 @@ func (r *rig) Dropped(*replica.Replica, cell.Range) { r.dropped = true }
 func (r *rig) Diverged(cell.RangeID) { r.diverged = true }
 
 func (r *rig) Split(right store.State, _, _ bool) { r.splitOff = &right }
+
+func (r *rig) MissedSince(time.Duration) time.Duration { return 0 }

@@ -53,10 +53,20 @@ func (r *Replica) Submit(req *Request) {
 			t.queue.Refuse(req)
 			return
 		}
-		req.arrived = r.now()
-		t.queue.Push(req, &req.Command, req.Position, req.urgent())
-		t.stir()
+		if t.taskWrites.holds(req) {
+			req.arrived = r.now()
+			t.taskWrites.waiting = append(t.taskWrites.waiting, req)
+			t.stir()
+			return
+		}
+		t.enqueue(req)
 	}
+}
+
+func (t *tenure) enqueue(req *Request) {
+	req.arrived = t.replica.now()
+	t.queue.Push(req, &req.Command, req.Position, req.urgent())
+	t.stir()
 }
 
 func refuse(req *Request) {
@@ -265,6 +275,7 @@ func (t *tenure) proposed(err error) {
 func (t *tenure) confirm(states []raft.ReadState) {
 	for _, state := range states {
 		number := binary.BigEndian.Uint64(state.RequestCtx)
+		t.queueTaskWrites(number)
 		if i := slices.IndexFunc(t.readings, func(rd reading) bool { return rd.number == number }); i >= 0 {
 			t.readings[i].confirmed = true
 		}

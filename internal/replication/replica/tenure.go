@@ -29,6 +29,7 @@ type tenure struct {
 	// Serving; see serve.go.
 	eval       *eval.Evaluator // Nil until the store has the opening entry.
 	queue      *admission.Queue[*Request]
+	taskWrites taskWrites
 	readings   []reading
 	readNumber uint64
 	entry      []byte
@@ -91,6 +92,7 @@ func (r *Replica) resign() {
 	r.tenure = nil
 	r.env.Host.Changed()
 	t.queue.Drain(func(req *Request) { req.End(kv.Moved) })
+	t.taskWrites.end(kv.Moved)
 	batch(t.held).end(kv.Interrupted)
 	for _, reading := range t.readings {
 		reading.batch.end(kv.Moved)
@@ -126,6 +128,7 @@ func (t *tenure) work() {
 	}
 	t.queue.Bounds = r.state.Range.Bounds
 	t.queue.Shed()
+	t.askForTaskWrites()
 	t.serve()
 	if !t.asleep {
 		r.wakeBy(t.nextTick)
@@ -157,6 +160,7 @@ func (t *tenure) settled() bool {
 	r := t.replica
 	settled := t.eval != nil && !t.eval.SweepDue() && t.queue.Len()+len(t.readings)+len(t.held) == 0 && r.state.Index == t.last &&
 		t.goal == nil && t.successor == 0 && !r.state.Range.Joint() && r.state.Range.HasQuorum(r.env.Peers.Up)
+	settled = settled && len(t.taskWrites.waiting) == 0
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if r.env.Peers.Up(cell.ReplicaID(id).Node()) && (p.Match < t.last || p.State != tracker.StateReplicate) {
 			settled = false

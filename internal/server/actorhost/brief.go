@@ -48,6 +48,9 @@ func (l *Liaison) brief(t *actor.Task) (ok bool) {
 	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall()}
 	if l.config.Node.HoldsStreams() {
 		req.Now = l.config.Origin.Add(t.Now())
+		if l.config.HasCellTime() {
+			req.Now = req.Now.Dated(t.Wall())
+		}
 	}
 	brief, err := actor.Call[fleet.Brief](t, actor.Chief(l.config.Cell), fleet.MethodBrief, req, fleet.RenewEvery)
 	if err != nil || brief.Serial < l.serial {

@@ -63,6 +63,9 @@ type Config struct {
 	// Missed returns how much time that clock has missed, as far as the cell time shows.
 	Missed func() time.Duration
 
+	// HasCellTime reports whether the time of day that Run is given no longer rests on this machine's wall clock.
+	HasCellTime func() bool
+
 	// SavedMap is the last map that an earlier run of the node saved, or nil. It may be of any
 	// age, and it is used only until the span manager answers.
 	SavedMap *fleet.Map

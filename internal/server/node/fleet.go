@@ -91,6 +91,7 @@ func (d *fleetDesk) run() {
 		Jobs:         &actorhost.Jobs{Node: p.cfg.Name, Token: d.taskToken, Runner: p.runner, Cell: d},
 		Skipped:      p.skipped,
 		Missed:       p.cellTime.Missed,
+		HasCellTime:  p.cellTime.Known,
 		SavedMap:     savedMap,
 	})
 	defer l.Close()
