@@ -76,6 +76,8 @@ type state struct {
 	Format int                      `json:"format"`
 	Silent map[string]time.Duration `json:"silent_ns,omitempty"` // See dispatch.Board.Silences.
 	Loans  map[string]engine.Loan   `json:"loans,omitempty"`     // By node.
+
+	Abandoned map[string]time.Duration `json:"abandoned_ns,omitempty"` // See engine.Board.Abandoned.
 }
 
 // A Scheduler lasts for as long as its record is its own.
@@ -106,6 +108,7 @@ func Open(t *actor.Task, config Config) (*Scheduler, error) {
 		config: config, record: record, storing: record.Value, started: t.Now(), tended: map[string]bool{},
 		core: engine.New(config.Name, config.Region, record.Value.Silent, t.Now()), atlas: newAtlas(config),
 	}
+	s.core.InheritAbandoned(record.Value.Abandoned)
 	s.learnMembers(t)
 	s.core.SetLoans(record.Value.Loans)
 	return s, nil

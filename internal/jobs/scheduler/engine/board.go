@@ -44,6 +44,8 @@ type Board struct {
 	parts   map[string][]*part // By the job's name.
 	permits *fence.Ledger
 
+	abandoned map[string]time.Duration // By leaseID: when each was last renewed. See forgotten.go.
+
 	queue   queue
 	resting []*task // Queued, but not before some time.
 	stirred bool    // Place may have something to do.
@@ -61,6 +63,7 @@ func New(cell, region string, silent map[string]time.Duration, now time.Duration
 	b := &Board{
 		cell: cell, region: region, now: now, started: now, confirmed: never, ticked: now, swept: now,
 		byName: map[string]*node{}, parts: map[string][]*part{}, permits: fence.NewLedger(now), queue: newQueue(),
+		abandoned: map[string]time.Duration{},
 	}
 	for _, name := range slices.Sorted(maps.Keys(silent)) {
 		b.node(name).heard -= silent[name]

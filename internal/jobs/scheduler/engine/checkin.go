@@ -29,6 +29,7 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	for _, l := range slices.Clone(n.leases) {
 		switch free := n.free(); {
 		case l.forgotten():
+			b.abandon(l)
 			l.report = job.Report{State: job.Preparing, Reason: n.name + " has restarted without it, so its lease must run out"}
 		case !l.offered:
 			b.renew(l)
@@ -40,12 +41,6 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 		}
 	}
 	return v
-}
-
-// forgotten reports whether a node has come back knowing nothing of a lease. With
-// an empty disk, it could not know that the task still runs.
-func (l *lease) forgotten() bool {
-	return !l.offered && !l.listed && l.task.Boot != l.node.fitness.Boot
 }
 
 func (b *Board) hearAll(v *Visit, reports []job.Report) {

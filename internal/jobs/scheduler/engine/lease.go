@@ -31,6 +31,7 @@ type lease struct {
 	report    job.Report // The latest, or none.
 	listed    bool       // In the last check-in.
 	inherited bool       // An earlier leader granted it.
+	abandoned bool       // No leader renews it again: see forgotten.go.
 	healthyAt time.Duration
 
 	notice string // Why the task must stop, if it must.
@@ -126,6 +127,10 @@ func (t *task) resume() {
 		l := b.hold(t, b.node(t.Node), t.Needs)
 		l.inherited, l.renewed = true, l.node.heard
 		l.enter()
+		if renewed, ok := b.abandoned[l.id.String()]; ok {
+			l.abandoned = true
+			l.renewed = renewed
+		}
 	}
 }
 
