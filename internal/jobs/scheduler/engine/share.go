@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -14,9 +15,10 @@ import (
 // it came from. Only a head gives tasks to other dockets, which give them back.
 
 const (
-	maxWants  = 64
-	maxPassed = 10_000 // At one offer of room.
-	maxKept   = 1000   // Tasks of a line that cannot go, before the rest are not tried.
+	maxWants      = 64     // From the front of the queue.
+	maxSmallWants = 2048   // From the rest of it. That keeps a question under about 200 KB.
+	maxPassed     = 10_000 // At one offer of room.
+	maxKept       = 1000   // Tasks of a line that cannot go, before the rest are not tried.
 )
 
 // A Want is some tasks that have found no room.
@@ -35,16 +37,55 @@ type Room struct {
 // Jams counts the times that Place has found a new want.
 func (b *Board) Jams() int { return b.jams }
 
-// Wants returns what the first few lines are stuck for.
-func (b *Board) Wants() (wants []Want) {
+// Wants returns what some lines are stuck for, in the order of the queue. Those are the first few, and the smallest of
+// the rest. So if another cell has room for any task here, it has room for a want, whatever larger jobs are waiting.
+func (b *Board) Wants() []Want {
+	var all []Want
+	places := map[Demand]int{}
 	for _, l := range b.queue.inOrder() {
-		if i := slices.IndexFunc(wants, func(w Want) bool { return w.Demand == l.Demand }); l.stuck && i >= 0 {
-			wants[i].Count += len(l.tasks)
-		} else if l.stuck && len(wants) < maxWants {
-			wants = append(wants, Want{l.Demand, len(l.tasks)})
+		if !l.stuck {
+			continue
 		}
+		if _, listed := places[l.Demand]; !listed {
+			places[l.Demand] = len(all)
+			all = append(all, Want{Demand: l.Demand})
+		}
+		all[places[l.Demand]].Count += len(l.tasks)
 	}
-	return wants
+	if len(all) <= maxWants {
+		return all
+	}
+	small := smallestOf(all[maxWants:])
+	// Only sizes that were chosen to differ are so many. They take turns.
+	if turns := (len(small) + maxSmallWants - 1) / maxSmallWants; turns > 1 {
+		first := int(b.now/time.Second) % turns * maxSmallWants
+		small = small[first:min(first+maxSmallWants, len(small))]
+	}
+	slices.SortFunc(small, func(a, b Want) int { return places[a.Demand] - places[b.Demand] })
+	return slices.Concat(all[:maxWants], small)
+}
+
+// smallestOf returns each want that exceeds no other of its pool and region, which is their Pareto front. It adds the
+// front of those that are left, and so on, until it has maxWants, so that tasks of many sizes need not leave one by one.
+func smallestOf(wants []Want) (smallest []Want) {
+	left := slices.SortedFunc(slices.Values(wants), func(a, b Want) int {
+		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region),
+			cmp.Compare(a.Needs.CPU, b.Needs.CPU), cmp.Compare(a.Needs.Memory, b.Needs.Memory))
+	})
+	for len(left) > 0 && len(smallest) < maxWants {
+		smallest = append(smallest, left[0])
+		larger := left[:0]
+		for _, w := range left[1:] {
+			// In this order, the last on the front has the least memory so far.
+			if last := smallest[len(smallest)-1]; w.Region == last.Region && w.exceeds(last.Demand) {
+				larger = append(larger, w)
+			} else {
+				smallest = append(smallest, w)
+			}
+		}
+		left = larger
+	}
+	return smallest
 }
 
 // Rooms answers each want, as if those before it had been met.

@@ -2,10 +2,10 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -13,9 +13,6 @@ import (
 
 // P13: a lost task runs again "whatever larger job is waiting".
 func TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "jobs-11", Symptom: `it has not been passed to the idle cell`}) {
-		return
-	}
 	small := job.Resources{CPU: job.Core, Memory: 1 << 30}
 	home, neighbor := newRig(1, small), newRig(1, small)
 	home.docket.Submit(specOf("report", cell.PoolBatch, 1))
@@ -36,5 +33,33 @@ func TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting(t *testing.T) {
 	if len(home.docket.ParcelFor(2).Items) == 0 {
 		status, _ := home.docket.Status(adminapi.JobRequest{Name: "report"}, nil)
 		t.Errorf("after 30 s it has not been passed to the idle cell, and is %s: %s", status.State, status.Reason)
+	}
+}
+
+func TestTheWantsIncludeTheSmallestOfManySizes(t *testing.T) {
+	r := newRig(0, job.Resources{})
+	submit := func(name, region string, cpu job.CPU, memory job.Bytes) Demand {
+		req := specOf(name, cell.PoolBatch, 1)
+		req.Spec.Region, req.Spec.CPU, req.Spec.Memory = region, cpu, memory
+		r.docket.Submit(req)
+		return DemandOf(req.Spec)
+	}
+	for i := range 1000 {
+		submit(fmt.Sprintf("large-%04d", i), "", 8*job.Core, job.Bytes(9000-i)<<20)
+	}
+	smallest := []Demand{
+		submit("little-cpu", "", job.Core, 64<<30),
+		submit("little-memory", "", 64*job.Core, 1<<30),
+		submit("one-region", "west", 64*job.Core, 64<<30),
+	}
+	r.Place()
+	wants := r.Wants()
+	for _, d := range smallest {
+		if !slices.Contains(wants, Want{d, 1}) {
+			t.Errorf("no room is asked for %+v", d)
+		}
+	}
+	if len(wants) > 3*maxWants {
+		t.Errorf("there are %d wants", len(wants))
 	}
 }
