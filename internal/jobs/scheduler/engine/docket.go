@@ -19,6 +19,7 @@ type Docket struct {
 	header   header
 	parts    map[string]*part
 	leases   int
+	held     int // See Board.held.
 	updating map[string]bool
 	owing    map[string]bool // Jobs that may have something for another docket.
 
@@ -149,6 +150,7 @@ func (d *Docket) forget(p *part) {
 	if b.parts[name] = slices.DeleteFunc(b.parts[name], func(other *part) bool { return other == p }); len(b.parts[name]) == 0 {
 		delete(b.parts, name)
 	}
+	d.held -= p.held
 	delete(d.parts, name)
 	delete(d.owing, name)
 }
@@ -157,7 +159,8 @@ const (
 	sweepEvery = 10 * time.Second
 
 	// An ended job is kept for keepEnded, or for keepCrowded in a docket of more
-	// than crowded jobs. A docket that has maxJobs takes no more.
+	// than crowded jobs, or in a cell whose ended jobs have very large templates.
+	// A docket that has maxJobs takes no more.
 	keepEnded   = 24 * time.Hour
 	keepCrowded = 10 * time.Minute
 	crowded     = 10_000
@@ -166,9 +169,17 @@ const (
 
 // sweep deletes the jobs that ended long ago.
 func (b *Board) sweep() {
+	b.dropEndedTasks()
+	// The templates of ended jobs count too, and must not keep new jobs out for a day.
+	templates := 0
+	for _, d := range b.dockets {
+		for _, p := range d.parts {
+			templates += oneIf(p.Ended != 0) * (p.held - len(p.tasks))
+		}
+	}
 	for _, d := range b.dockets {
 		keep := keepEnded
-		if len(d.parts) > crowded {
+		if len(d.parts) > crowded || templates > maxEndedRecords {
 			keep = keepCrowded
 		}
 		for name, p := range d.parts { // The order leaves no trace.

@@ -45,6 +45,7 @@ type part struct {
 	tasks    []*task   // By index, including those that are elsewhere.
 	versions []version // Of Spec, and then of each Stage.
 	open     int       // Tasks that have not ended, or are elsewhere.
+	held     int       // Its share of Docket.held.
 
 	// These count its leases and offers.
 	onNode   map[*node]int
@@ -55,6 +56,9 @@ type partRecord struct {
 	Job
 	Guests []guest  `json:"guests,omitempty"` // Of the head: each docket that has been given tasks.
 	Nodes  []string `json:"nodes,omitempty"`  // That have had a lease, up to maxNodes.
+
+	// Final counts the tasks that were here, once the job has ended and their records have been dropped.
+	Final *adminapi.TaskCounts `json:"final,omitempty"`
 }
 
 type guest struct {
@@ -69,6 +73,7 @@ type version struct {
 	*job.Template
 	digest string
 	needs  job.Resources
+	weight int // See weightOf.
 }
 
 func (p *part) name() string { return p.Spec.Name }
@@ -113,6 +118,7 @@ func (p *part) startOver() {
 		t.set(Task{})
 	}
 	p.Nodes = nil
+	p.Final = nil
 	for i := range p.Guests {
 		p.Guests[i].Told = 0
 	}
@@ -121,9 +127,10 @@ func (p *part) startOver() {
 func (p *part) index() {
 	p.versions = nil
 	for _, stage := range slices.Concat([]Stage{{Template: p.Spec.Template}}, p.Older) {
-		p.versions = append(p.versions, version{&stage.Template, stage.Template.Digest(), stage.Template.Needs()})
+		p.versions = append(p.versions, version{&stage.Template, stage.Template.Digest(), stage.Template.Needs(), weightOf(&stage.Template)})
 	}
-	if delete(p.docket.updating, p.name()); p.isHead() {
+	p.weigh()
+	if delete(p.docket.updating, p.name()); p.isHead() && p.Final == nil {
 		p.grow(p.Spec.Count)
 		if len(p.Older) > 0 && p.Outcome == "" {
 			p.docket.updating[p.name()] = true
@@ -136,6 +143,7 @@ func (p *part) grow(count int) {
 	for len(p.tasks) < count {
 		p.tasks, p.open = append(p.tasks, &task{part: p, index: len(p.tasks)}), p.open+1
 	}
+	p.weigh()
 }
 
 func (p *part) reconcile() {

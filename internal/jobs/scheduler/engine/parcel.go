@@ -103,7 +103,10 @@ func (d *Docket) passed(parcel Parcel) iter.Seq[*task] {
 		for _, item := range parcel.Items {
 			p := d.parts[item.Job.Spec.Name]
 			for _, passed := range item.Tasks {
-				if p != nil && p.Serial == item.Job.Serial && p.tasks[passed.Index].Hops == passed.Hops && !yield(p.tasks[passed.Index]) {
+				if p == nil || p.Serial != item.Job.Serial || p.Final != nil {
+					continue
+				}
+				if p.tasks[passed.Index].Hops == passed.Hops && !yield(p.tasks[passed.Index]) {
 					return
 				}
 			}
@@ -173,7 +176,7 @@ func (d *Docket) Receive(parcel Parcel) {
 		case cmp.Or(cmp.Compare(j.Serial, p.Serial), j.Revision-p.Revision) > 0:
 			p.follow(j)
 		}
-		if p != nil && p.Serial == j.Serial {
+		if p != nil && p.Serial == j.Serial && p.Final == nil {
 			p.receive(item.Tasks)
 		}
 	}

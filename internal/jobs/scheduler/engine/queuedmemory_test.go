@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
@@ -15,9 +14,6 @@ import (
 func TestAcceptedJobsFitInTheSchedulersMemory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test takes seconds, and much memory")
-	}
-	if knownbug.Expect(t, knownbug.Bug{ID: "jobs-4", Symptom: `none of which has started, take \d+ MiB`}) {
-		return
 	}
 	heap := func() int64 {
 		var stats runtime.MemStats

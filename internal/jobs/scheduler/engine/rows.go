@@ -164,7 +164,7 @@ func (d *Docket) decodePage(name, number string, text []byte) error {
 		return err
 	}
 	p := d.parts[name]
-	if p == nil || p.Serial != page.Serial {
+	if p == nil || p.Serial != page.Serial || p.Final != nil {
 		d.touch(row{name, n})
 		return nil
 	}

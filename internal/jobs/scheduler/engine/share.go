@@ -91,11 +91,16 @@ func smallestOf(wants []Want) (smallest []Want) {
 // Rooms answers each want, as if those before it had been met.
 func (b *Board) Rooms(wants []Want) []Room {
 	rooms, pools := make([]Room, len(wants)), b.candidates(job.Resources{})
+	// A docket that is given one task of a job has records for all the tasks before that one too.
+	overfull := b.held() >= 2*maxRecords
 	for i, w := range wants {
 		if !b.inRegion(w.Demand) || w.Needs.CPU <= 0 || w.Needs.Memory <= 0 {
 			continue
 		}
 		rooms[i] = b.measure(w.Demand)
+		if overfull {
+			continue
+		}
 		for j := range pools[w.Pool] {
 			free := &pools[w.Pool][j].free
 			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)

@@ -68,6 +68,9 @@ func (p *part) account() Account {
 	if p.Ended != 0 {
 		s.State, s.Ended = p.Outcome, time.UnixMicro(int64(p.Ended)).UTC()
 	}
+	if p.Final != nil {
+		s.Counts = *p.Final
+	}
 	for _, t := range p.tasks[:min(len(p.tasks), p.Spec.Count)] {
 		if state := t.publicState(); t.here() {
 			s.Counts.Running += oneIf(state == adminapi.Running)
@@ -196,7 +199,7 @@ func (d *Docket) Status(req adminapi.JobRequest, others []Account) (s adminapi.J
 	s.Submitter = p.Spec.Delegation.Submitter
 	s.Tables = p.Spec.Delegation.Tables
 	s.Spec.Delegation = job.Delegation{} // The spec can then be submitted again as it is.
-	if next := req.From + PageSize; next < p.Spec.Count {
+	if next := req.From + PageSize; next < p.Spec.Count && p.Final == nil {
 		s.Next = next
 	}
 	if len(a.Nodes) < maxNodes {

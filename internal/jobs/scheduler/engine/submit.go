@@ -25,6 +25,11 @@ func (d *Docket) Submit(req adminapi.SubmitRequest) (change string, err error) {
 		return adminapi.JobUnchanged, nil
 	case p == nil && len(d.parts) >= maxJobs:
 		return "", adminapi.Errorf(adminapi.Refused, "too_many_jobs", "%d jobs are stored beside this one; try again when some have ended", maxJobs)
+	}
+	if err := d.checkRoom(p, spec); err != nil {
+		return "", err
+	}
+	switch {
 	case p == nil:
 		d.add(d.newJob(req))
 		return adminapi.JobCreated, nil
@@ -202,6 +207,9 @@ func (d *Docket) Scale(name string, count int) error {
 	}
 	j := p.Job
 	j.Spec.Count = count
+	if err := d.checkRoom(p, j.Spec); err != nil {
+		return err
+	}
 	p.revise(j)
 	return nil
 }
