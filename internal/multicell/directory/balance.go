@@ -62,7 +62,7 @@ func (d *draft) spreading(s fleet.Span) bool {
 
 // surpluses returns how much more than its fair share of a table each home will have.
 func (d *draft) surpluses(table string, homes []string) map[string]float64 {
-	surplus := d.fairShares(homes)
+	surplus := d.fairShares(table, homes)
 	for _, name := range homes {
 		surplus[name] = -surplus[name]
 	}
@@ -74,7 +74,7 @@ func (d *draft) surpluses(table string, homes []string) map[string]float64 {
 
 // short reports whether a cell is a home that should be given more of a table.
 func (d *draft) short(table string, homes []string, cellName string) bool {
-	return d.surpluses(table, homes)[cellName] < -tolerance*d.fairShares(homes)[cellName]
+	return d.surpluses(table, homes)[cellName] < -tolerance*d.fairShares(table, homes)[cellName]
 }
 
 func shortOf(cellName, table string) string {
@@ -84,7 +84,7 @@ func shortOf(cellName, table string) string {
 // shareOut moves a span from the richest home to the poorest. A span of about
 // half the gap between them narrows it most, and one as wide only turns it round.
 func (d *draft) shareOut(table fleet.Table, homes []string) (chore, bool) {
-	fair, surplus := d.fairShares(homes), d.surpluses(table.Name, homes)
+	fair, surplus := d.fairShares(table.Name, homes), d.surpluses(table.Name, homes)
 	poor := slices.MinFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a]/fair[a], surplus[b]/fair[b]) })
 	rich := slices.MaxFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a], surplus[b]) })
 	offered := d.spans(func(s fleet.Span) bool { return s.Table == table.Name && s.Home.Cell == rich })
@@ -134,7 +134,7 @@ func (d *draft) spreadOut(own []fleet.Span, standbys []string) (chore, bool) {
 // has that came after the others were content. Each comes from a cell that is left
 // with more, and from a home that has no other there, so spreadOut never undoes it.
 func (d *draft) levelStandbys(table fleet.Table, homes []string) (chore, bool) {
-	spans, fair, held := d.spans(ofTable(table.Name)), d.fairShares(homes), map[string]float64{}
+	spans, fair, held := d.spans(ofTable(table.Name)), d.fairShares(table.Name, homes), map[string]float64{}
 	used := map[[2]string]bool{}
 	for _, s := range spans {
 		held[d.nextStandby(s)] += share(s)

@@ -101,7 +101,7 @@ func samePolicy(a, b fleet.Table) bool {
 
 // layOut gives each home a share by its size, in one span for each of its standbys.
 func (d *draft) layOut(table fleet.Table, homes []string) {
-	fair, given := d.fairShares(homes), 0.0
+	fair, given := d.fairShares(table.Name, homes), 0.0
 	var first keyspace.Position
 	for i, home := range homes {
 		standbys := d.onlyLive(d.standbys(table, home))
@@ -132,14 +132,21 @@ func (d *draft) addSpan(s fleet.Span, standbys []string) {
 	d.put(s, "created")
 }
 
-// fairShares divides a table among its homes by their sizes.
-func (d *draft) fairShares(homes []string) map[string]float64 {
+// fairShares divides a table among its homes by their sizes. The table of jobs is divided evenly, because a cell runs
+// tasks only if it is home to one of the 256 dockets, and its size says nothing of its batch nodes.
+func (d *draft) fairShares(table string, homes []string) map[string]float64 {
+	size := func(name string) int {
+		if table == fleet.JobsTable {
+			return 1
+		}
+		return d.Sizes[name]
+	}
 	total, shares := 0, map[string]float64{}
 	for _, name := range homes {
-		total += d.Sizes[name]
+		total += size(name)
 	}
 	for _, name := range homes {
-		shares[name] = float64(d.Sizes[name]) / float64(total)
+		shares[name] = float64(size(name)) / float64(total)
 	}
 	return shares
 }
