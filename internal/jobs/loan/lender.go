@@ -95,7 +95,7 @@ func (l *Lender) loans() list { return l.record.Value.Loans }
 // settle stores any news, and then lends and returns nodes as the list calls for.
 func (l *Lender) settle(t *actor.Task, news list) (machines, error) {
 	defer l.working.Enter(t)()
-	if merged := l.loans().merge(news...); !merged.equal(l.loans()) {
+	if merged := l.loans().join(news); !merged.equal(l.loans()) {
 		l.idle = false
 		if err := l.record.Save(t, ledger{Format: format, Loans: merged}); err != nil {
 			return nil, err

@@ -33,7 +33,7 @@ func (l *line) run(t *actor.Task) {
 		l.wanted, l.asking = false, l.wanted
 		sent := b.digest
 		news := l.ask(t)
-		if b.change(t, func(v view, loans list) (list, error) { return v.plan(loans.merge(news...)), nil }) != nil {
+		if b.change(t, func(v view, loans list) (list, error) { return v.plan(loans.join(news)), nil }) != nil {
 			return
 		}
 		l.asking, l.asked = false, true

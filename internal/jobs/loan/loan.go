@@ -60,6 +60,10 @@ type loan struct {
 	Revision uint64       `json:"revision"`
 	Closed   kv.Timestamp `json:"closed,omitempty"` // When it was returned.
 
+	// Each loan that is returned takes the next ReturnNumber. ReturnsBefore is the highest there was when it began.
+	ReturnsBefore uint64 `json:"returns_before,omitempty"`
+	ReturnNumber  uint64 `json:"return_number,omitempty"`
+
 	// Shares add up to Nodes. A cell that has lost its share stays, with zero,
 	// because it may still have nodes to give back.
 	Shares map[string]int `json:"shares"`
@@ -116,10 +120,43 @@ func (ls list) merge(other ...loan) list {
 	slices.SortFunc(all, func(a, b loan) int { return cmp.Or(cmp.Compare(a.ID, b.ID), b.compareAge(a)) })
 	all = slices.CompactFunc(all, func(a, b loan) bool { return a.ID == b.ID })
 
-	slices.SortStableFunc(all, func(a, b loan) int { return cmp.Or(cmp.Compare(a.Stage, b.Stage), cmp.Compare(b.Closed, a.Closed)) })
+	slices.SortStableFunc(all, func(a, b loan) int {
+		return cmp.Or(cmp.Compare(a.Stage, b.Stage), cmp.Compare(b.ReturnNumber, a.ReturnNumber), cmp.Compare(b.Closed, a.Closed))
+	})
 	all = all[:min(len(all), len(all.open())+keptReturned)]
 	slices.SortFunc(all, func(a, b loan) int { return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.ID, b.ID)) })
 	return all
+}
+
+// join is merge for another party's whole list. It leaves out the loans that either has as open, if the other has
+// returned and forgotten them.
+func (ls list) join(other list) list {
+	ours := slices.DeleteFunc(slices.Clone(ls), other.hasForgotten)
+	theirs := slices.DeleteFunc(slices.Clone(other), ls.hasForgotten)
+	return ours.merge(theirs...)
+}
+
+// hasForgotten reports whether an open loan is missing from a full list, whose returned loans all ended after it began.
+// They must be later by number and by date. A restored broker can repeat numbers, and clocks can be wrong, and neither
+// alone may cost a new loan its place.
+func (ls list) hasForgotten(l loan) bool {
+	if _, known := ls.find(l.ID); known || l.Stage == returned {
+		return false
+	}
+	later := 0
+	for _, kept := range ls {
+		if kept.Stage == returned && kept.ReturnNumber > l.ReturnsBefore && kept.Closed > l.Began {
+			later++
+		}
+	}
+	return later >= keptReturned
+}
+
+func (ls list) lastReturnNumber() (last uint64) {
+	for _, l := range ls {
+		last = max(last, l.ReturnNumber)
+	}
+	return last
 }
 
 // revise returns the list with a loan's next record.

@@ -74,6 +74,7 @@ func (ls list) answered(req adminapi.LoanRequest) (l loan, found bool, err error
 // grant makes a loan of a valid request that has an ID, whole or not at all.
 func (v view) grant(loans list, req adminapi.LoanRequest) (loan, error) {
 	l := loan{ID: req.ID, Name: req.Name, Nodes: req.Nodes, For: req.For.Duration(), Grace: req.Grace.Duration(), Began: v.wall, Shares: map[string]int{}}
+	l.ReturnsBefore = loans.lastReturnNumber()
 	if found := v.allot(l.Shares, v.free(loans), l.Nodes); found < l.Nodes {
 		return l, v.shortage(l.Nodes, found)
 	}

@@ -98,6 +98,7 @@ func (v view) plan(loans list) list {
 			loans = loans.revise(l)
 		case !slices.ContainsFunc(v.cells, func(c standing) bool { return c.owes(l) }):
 			l.Stage, l.Closed = returned, v.wall
+			l.ReturnNumber = loans.lastReturnNumber() + 1
 			loans = loans.revise(l)
 		}
 	}
