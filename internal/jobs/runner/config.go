@@ -30,6 +30,7 @@ type Settings struct {
 	Secrets []string // Files that a root node's tasks must not read, whatever their mode.
 
 	noPIDNamespaces bool // Lets a test play a container in which root may not make them.
+	threadAllowance int  // Lets a test play a node that may have few threads.
 }
 
 // Config is what a Runner is made from.

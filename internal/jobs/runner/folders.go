@@ -49,6 +49,8 @@ type record struct {
 
 	Tables job.TableAccess `json:"tables,omitzero"` // The task's rights, which a reader of its output must have too.
 
+	Threads int `json:"threads,omitempty"` // What the run has reserved of the threadBudget.
+
 	TokenDigest job.TokenDigest `json:"token_digest,omitempty"`
 }
 

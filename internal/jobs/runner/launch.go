@@ -35,6 +35,9 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	if check, ok := order.Spec.Check(); ok {
 		r.record.Health = &check
 	}
+	if err := r.reserveThreads(order.Spec.Needs()); err != nil {
+		return err
+	}
 	var tickets []*os.File
 	for _, name := range order.Spec.Ports {
 		port, ticket, err := r.site.Ports.reserve()
@@ -118,7 +121,7 @@ func (r *run) plan(dir string, order job.Assignment) supervisor.Plan {
 	return supervisor.Plan{
 		Sandbox: sandbox.Spec{
 			Command: order.Spec.Command, Env: r.environment(order), Dir: filepath.Join(dir, workDir),
-			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace,
+			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit,
 		},
 		Group:      s.cgroups.Child(supervisor.GroupName(dir)),
 		Limits:     cgroup.Limits{MilliCores: int64(order.Spec.CPU), Bytes: int64(r.record.Memory)},

@@ -28,6 +28,8 @@ type run struct {
 	amended chan struct{}
 	exited  chan struct{} // Closed once its processes and its files are gone.
 
+	threadLimit int // Set only for the launch.
+
 	// supervised is true from the start of the supervisor until the task's files have been deleted. Once it has been
 	// true, record and handle do not change, so other goroutines may read them.
 	supervised atomic.Bool
@@ -54,6 +56,7 @@ func adoptRun(s *site, record record, handle *supervisor.Handle) *run {
 	r := newRun(s, record.runID, supervisor.Terms{})
 	r.record, r.handle, r.adopted, r.status.Ports = record, handle, true, record.Ports
 	r.status.TokenDigest = record.TokenDigest
+	s.threads.add(record.Threads)
 	if status := handle.Status(); status.PID != 0 {
 		r.status.State, r.status.PID, r.status.Healthy = job.Running, status.PID, record.Health == nil && status.Exit == nil
 	}
@@ -262,6 +265,7 @@ func (r *run) isGone() bool {
 
 func (r *run) finish(exit supervisor.Exit) {
 	r.finished.Store(true)
+	r.site.threads.add(-r.record.Threads)
 	outcome, reason := judge(exit, r.record.Memory)
 	r.update(func(report *job.Report) {
 		report.State, report.Healthy = job.Exited, false

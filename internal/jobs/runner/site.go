@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -31,6 +32,7 @@ type site struct {
 	cache   *fetch.Cache
 	news    func()
 	disk    diskProbe
+	threads threadBudget
 
 	// An empty, copied or moved disk may be in a new machine, while the old one still runs the node's tasks. Their
 	// leases have ended by then.
@@ -67,6 +69,7 @@ func openSite(config Config, news func()) (s *site, err error) {
 	if err := s.isolate(); err != nil {
 		return nil, err
 	}
+	s.threads.allowance = cmp.Or(config.threadAllowance, cgroup.OwnThreadLimit())
 	s.origin = currentOrigin(s.Dir)
 	s.folders = &folders{dir: filepath.Join(s.Dir, tasksDir)}
 	if os.Mkdir(s.folders.dir, 0o700) == nil {

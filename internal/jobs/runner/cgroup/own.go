@@ -54,6 +54,25 @@ func OwnMemoryLimit() int64 {
 	return locate(string(groups), string(mounts)).memoryLimit()
 }
 
+// OwnThreadLimit returns how many threads this process and all that it starts may have together. That is the lowest of
+// the kernel's limits, and of those on its group and the groups above it.
+func OwnThreadLimit() int {
+	groups, _ := os.ReadFile("/proc/self/cgroup")
+	mounts, _ := os.ReadFile("/proc/self/mountinfo")
+	limits := append(read("/proc/sys/kernel", "pid_max"), read("/proc/sys/kernel", "threads-max")...)
+	own := cmp.Or(folder(string(groups), string(mounts), "pids"), folder(string(groups), string(mounts), ""))
+	for dir := own; filepath.IsAbs(dir) && dir != "/"; dir = filepath.Dir(dir) {
+		limits = append(limits, read(dir, "pids.max")...)
+	}
+	lowest := 1 << 22 // No kernel allows more.
+	for _, field := range limits {
+		if limit, err := strconv.Atoi(field); err == nil { // Otherwise it is "max".
+			lowest = min(lowest, limit)
+		}
+	}
+	return lowest
+}
+
 func (g Group) memoryLimit() int64 {
 	lowest := int64(math.MaxInt64)
 	for dir := cmp.Or(g.Unified, g.Memory); filepath.IsAbs(dir) && dir != "/"; dir = filepath.Dir(dir) {

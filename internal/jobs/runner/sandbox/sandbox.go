@@ -33,6 +33,9 @@ type Spec struct {
 	User *User
 	Hide []string // Files that User must not read, whatever their mode.
 
+	// Threads limits the processes and threads of the task's user. Zero is no limit.
+	Threads int
+
 	// PIDNamespace is set if the caller of Start is the first process of a PID namespace that was made for this task.
 	PIDNamespace bool
 }
@@ -59,9 +62,16 @@ func Start(spec Spec, group cgroup.Group, stdout, stderr *os.File) (pid int, err
 		stdout.Chown(u.UID, u.GID) // Or it could not open /dev/stdout.
 		stderr.Chown(u.UID, u.GID)
 	}
+	limitAfter, err := limitThreads(spec.Threads)
+	if err != nil {
+		return 0, err
+	}
 	var refusal error
 	if err := group.Spawn(attr.Sys, func() { pid, refusal = execute(spec, attr) }); err != nil {
 		return 0, err
+	}
+	if refusal == nil {
+		limitAfter(pid)
 	}
 	if refusal == syscall.ENOENT && missing == nil && filepath.IsAbs(spec.Command[0]) && spec.User != nil {
 		refusal = fmt.Errorf("it, or its interpreter, is out of that user's reach: %w", syscall.EACCES)

@@ -25,11 +25,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "cells-8", Symptom: `[1-9] of 9 writes to the table carts failed`, ByChance: true},
 	},
 	{
-		command: "task-with-many-threads-kills-its-node.sh",
-		needs:   "/usr/bin/python3",
-		bug:     knownbug.Bug{ID: "jobs-8", Symptom: `has (5[7-9]\d|600) of its 600 threads|pthread_create failed`, ByChance: true},
-	},
-	{
 		command: "deleted-file-keeps-the-disk-full.sh",
 		needs:   "/usr/bin/python3",
 		bug:     knownbug.Bug{ID: "jobs-12", Symptom: `cannot put "order-1" \(disk_full\)`, ByChance: true},
