@@ -18,7 +18,7 @@ The node finds a task's open files in `/proc/PID/fd`. Without `CAP_SYS_PTRACE`, 
 ## The fix
 
 Where the node is refused, it looks again as the process's user, as it already did to read a process's environment. A task that hides its files on purpose
-is the subject of jobs-12, which is still open.
+is the subject of [jobs-12](1146-temporary-and-deleted-files-of-tasks.md).
 
 ## The tests
 

@@ -11,9 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
@@ -76,6 +78,8 @@ func TestTheTaskWithTheMostFilesIsEvictedFromAFullDisk(t *testing.T) {
 	for name, script := range map[string]string{
 		"in its folder":     "mkdir a; " + write + " >a/b; chmod 500 a .",
 		"in a deleted file": "exec 3>a; rm a; " + write + " >&3",
+
+		"in a deleted file that it only reads": write + " >a; exec 3<a; rm a",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -97,6 +101,63 @@ func TestTheTaskWithTheMostFilesIsEvictedFromAFullDisk(t *testing.T) {
 			}
 			r.mustRun(small)
 		})
+	}
+}
+
+func TestADeletedFileThatATaskHasMappedIsCounted(t *testing.T) {
+	t.Parallel()
+	const python = "/usr/bin/python3"
+	if _, err := os.Stat(python); err != nil {
+		t.Skip("this test needs", python)
+	}
+	r := newRig(t, Settings{})
+	small := r.start(shell("head -c 1M /dev/urandom >a; echo written; exec sleep 3000"))
+	large := r.start(job.Template{Command: job.Command{python, "-u", "-c", `
+import mmap, os, time
+with open("a", "w+b") as file:
+    file.write(os.urandom(8 << 20))
+    file.flush()
+    memory = mmap.mmap(file.fileno(), 0)
+os.unlink("a")
+os.closerange(3, 100)
+print("written")
+time.sleep(3000)`}})
+	r.awaitLine(small, "written")
+	r.awaitLine(large, "written")
+
+	r.full.Store(true)
+	r.await("an eviction", func() bool { return r.reportOf(large).State == job.Exited || r.reportOf(small).State == job.Exited })
+	r.mustRun(small)
+	r.ends(large, job.Failed, "too much disk space: its files took 8.")
+}
+
+func TestATasksTemporaryFilesAreCountedAndDeleted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Settings{})
+	var shared, own syscall.Stat_t
+	if syscall.Stat("/var/tmp", &shared) != nil || syscall.Stat(r.site.Dir, &own) != nil || shared.Dev != own.Dev {
+		t.Skip("/var/tmp is on another file system")
+	}
+	commands := []string{"mktemp"}
+	if r.site.user != nil && sandbox.CanMount() && !strings.HasPrefix(r.site.Dir, "/var/tmp/") {
+		commands = append(commands, "mktemp -p /var/tmp")
+	}
+	for _, command := range commands {
+		lease := r.start(shell("name=$(" + command + "); head -c 8M /dev/urandom >$name; echo $name; exec sleep 3000"))
+		r.await("a name", func() bool { return len(r.printed(lease)) > 0 })
+		name := r.printed(lease)[0]
+		t.Cleanup(func() { os.Remove(name) })
+		r.Runner.mu.Lock()
+		writer := r.runs[runID{lease.Task, lease.Epoch}]
+		r.Runner.mu.Unlock()
+		if used := writer.diskUsage(); used.bytes < 8<<20 {
+			t.Errorf("%s: the task is charged for %v", command, used.bytes)
+		}
+		r.withdraw(lease)
+		<-writer.exited
+		if _, err := os.Stat(name); err == nil {
+			t.Errorf("%s: %s has outlasted its task", command, name)
+		}
 	}
 }
 

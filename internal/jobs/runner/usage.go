@@ -66,8 +66,8 @@ func describeDiskUse(u diskUse, shortage error) string {
 	return fmt.Sprintf("it used too much disk space: its files took %v, and %v", u.bytes, shortage)
 }
 
-// diskUsage returns the space that a run holds on the node's disk. It counts the run's folder, and the files that the
-// task has open for writing, which may be elsewhere on that disk or may have been deleted.
+// diskUsage returns the space that a run holds on the node's disk. It counts the run's folder, the files that the
+// task has open for writing, which may be elsewhere on that disk, and the deleted files that it has open or has mapped.
 func (r *run) diskUsage() diskUse {
 	var home syscall.Stat_t
 	if syscall.Stat(r.site.Dir, &home) != nil {
@@ -75,13 +75,17 @@ func (r *run) diskUsage() diskUse {
 	}
 	var used diskUse
 	counted := map[uint64]bool{} // By inode.
-	count := func(info fs.FileInfo) {
-		const blockSize = 512 // The unit of Stat_t.Blocks, whatever the file system's own is.
-		if stat := info.Sys().(*syscall.Stat_t); stat.Dev == home.Dev && !counted[stat.Ino] {
-			counted[stat.Ino] = true
-			used.bytes += job.Bytes(stat.Blocks) * blockSize
+	add := func(device, inode uint64, bytes int64) {
+		if device == home.Dev && !counted[inode] {
+			counted[inode] = true
+			used.bytes += job.Bytes(bytes)
 			used.files++
 		}
+	}
+	count := func(info fs.FileInfo) {
+		const blockSize = 512 // The unit of Stat_t.Blocks, whatever the file system's own is.
+		stat := info.Sys().(*syscall.Stat_t)
+		add(stat.Dev, stat.Ino, stat.Blocks*blockSize)
 	}
 	filepath.WalkDir(r.site.folders.path(r.id), func(path string, _ fs.DirEntry, readErr error) error {
 		info, statErr := os.Lstat(path)
@@ -96,26 +100,31 @@ func (r *run) diskUsage() diskUse {
 		return nil
 	})
 	for _, p := range r.handle.Processes() {
-		for _, info := range filesOpenForWriting(p) {
-			count(info)
-		}
+		lookInto(p, func() {
+			for _, info := range p.FilesOpenForWriting() {
+				count(info)
+			}
+			for _, file := range p.DeletedFiles() {
+				add(file.Device, file.Inode, file.Bytes)
+			}
+		})
 	}
 	return used
 }
 
-// filesOpenForWriting works in a container too, where root may not look into the processes of other users.
-func filesOpenForWriting(p proc.Process) (files []fs.FileInfo) {
+// lookInto calls look as a user who may see a process's files. In a container, root may not see those of other users.
+func lookInto(p proc.Process, look func()) {
 	_, err := os.Readlink(p.Path("cwd"))
 	uid, gid := p.Owner()
 	if !errors.Is(err, fs.ErrPermission) || os.Geteuid() != 0 || uid <= 0 {
-		return p.FilesOpenForWriting()
+		look()
+		return
 	}
 	owner := &sandbox.User{UID: uid, GID: gid}
 	owner.As(func() error {
-		files = p.FilesOpenForWriting()
+		look()
 		return nil
 	})
-	return files
 }
 
 // residentMemory is an upper bound on ownMemory, apart from swap.

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,9 +45,14 @@ type Spec struct {
 // the process is killed when that thread ends.
 func Start(spec Spec, group cgroup.Group, stdout, stderr *os.File) (pid int, err error) {
 	_, missing := os.Stat(spec.Command[0])
-	home, err := enter(spec)
+	tmpFillsDisk := fillsStoresDisk("/tmp", spec.Dir)
+	home, ownTmp, err := enter(spec)
 	if err != nil {
 		return 0, err
+	}
+	defaults := map[string]string{"HOME": home}
+	if tmpFillsDisk && !ownTmp {
+		defaults["TMPDIR"] = home
 	}
 	stdin, err := os.Open(os.DevNull)
 	if err != nil {
@@ -54,7 +60,7 @@ func Start(spec Spec, group cgroup.Group, stdout, stderr *os.File) (pid int, err
 	}
 	defer stdin.Close()
 	attr := &syscall.ProcAttr{
-		Env: environ(spec.Env, home), Files: []uintptr{stdin.Fd(), stdout.Fd(), stderr.Fd()},
+		Env: environ(spec.Env, defaults), Files: []uintptr{stdin.Fd(), stdout.Fd(), stderr.Fd()},
 		Sys: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
 	}
 	if u := spec.User; u != nil {
@@ -80,17 +86,17 @@ func Start(spec Spec, group cgroup.Group, stdout, stderr *os.File) (pid int, err
 }
 
 // enter takes the thread to the work folder, and returns a path to that which
-// works for the task.
-func enter(spec Spec) (home string, err error) {
+// works for the task. It also reports whether the task has a /tmp of its own.
+func enter(spec Spec) (home string, ownTmp bool, err error) {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return "", fmt.Errorf("cannot give up privileges: %w", err)
+		return "", false, fmt.Errorf("cannot give up privileges: %w", err)
 	}
 	if spec.User == nil && !spec.PIDNamespace {
-		return spec.Dir, os.Chdir(spec.Dir)
+		return spec.Dir, false, os.Chdir(spec.Dir)
 	}
 	err = ownMounts()
 	if err != nil && !spec.PIDNamespace {
-		return "/proc/self/cwd", os.Chdir(spec.Dir) // The lot of root in most containers.
+		return "/proc/self/cwd", false, os.Chdir(spec.Dir) // The lot of root in most containers.
 	}
 	if err == nil && spec.PIDNamespace {
 		err = mountProc()
@@ -98,18 +104,20 @@ func enter(spec Spec) (home string, err error) {
 	if err == nil && spec.User != nil {
 		err = openPath(spec)
 	}
-	if err != nil {
-		return "", err
+	if err == nil && spec.User != nil {
+		ownTmp, err = coverTemporaryFolders(spec)
 	}
-	return spec.Dir, os.Chdir(spec.Dir)
+	if err != nil {
+		return "", false, err
+	}
+	return spec.Dir, ownTmp, os.Chdir(spec.Dir)
 }
 
-func environ(vars map[string]string, home string) (env []string) {
-	for name, value := range vars {
+func environ(vars, defaults map[string]string) (env []string) {
+	all := maps.Clone(defaults)
+	maps.Copy(all, vars)
+	for name, value := range all {
 		env = append(env, name+"="+value)
-	}
-	if _, given := vars["HOME"]; !given {
-		env = append(env, "HOME="+home)
 	}
 	slices.Sort(env)
 	return env

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -93,4 +94,34 @@ func tunnel(barrier, dir string) error {
 	}
 	defer unix.Umask(unix.Umask(0))
 	return cmp.Or(os.MkdirAll(dir, 0o711), unix.Mount(fmt.Sprint("/proc/self/fd/", work.Fd()), dir, "", unix.MS_BIND, ""))
+}
+
+// temporaryFolders are where any user may leave files.
+var temporaryFolders = []string{"/tmp", "/var/tmp"}
+
+// fillsStoresDisk reports whether a folder is on the same file system as the work folder, and so as the store.
+func fillsStoresDisk(folder, work string) bool {
+	var theirs, ours unix.Stat_t
+	return unix.Stat(folder, &theirs) == nil && unix.Stat(work, &ours) == nil && theirs.Dev == ours.Dev
+}
+
+// coverTemporaryFolders gives the task a /tmp and a /var/tmp inside its work folder, where files are counted and deleted.
+// It leaves one that cannot take the store's space, and one that holds the work folder, as a local fleet's may.
+// Call ownMounts first. It reports whether it has covered /tmp.
+func coverTemporaryFolders(spec Spec) (coveredTmp bool, err error) {
+	for _, name := range temporaryFolders {
+		shared, err := filepath.EvalSymlinks(name)
+		if err != nil || !fillsStoresDisk(shared, spec.Dir) || strings.HasPrefix(spec.Dir, shared+"/") {
+			continue
+		}
+		own, err := os.MkdirTemp(spec.Dir, ".tmp-") // No file of the job's can be in the way of a random name.
+		if err == nil {
+			err = cmp.Or(os.Chown(own, spec.User.UID, spec.User.GID), unix.Mount(own, shared, "", unix.MS_BIND, ""))
+		}
+		if err != nil {
+			return false, fmt.Errorf("cannot give the task its own %s: %w", name, err)
+		}
+		coveredTmp = coveredTmp || name == "/tmp"
+	}
+	return coveredTmp, nil
 }

@@ -25,11 +25,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "cells-8", Symptom: `[1-9] of 9 writes to the table carts failed`, ByChance: true},
 	},
 	{
-		command: "deleted-file-keeps-the-disk-full.sh",
-		needs:   "/usr/bin/python3",
-		bug:     knownbug.Bug{ID: "jobs-12", Symptom: `cannot put "order-1" \(disk_full\)`, ByChance: true},
-	},
-	{
 		command:  "prefetch-threads.py",
 		realDisk: true,
 		bug:      knownbug.Bug{ID: "load-2", Symptom: `it has ended: runtime.*thread`, ByChance: true, Soak: true},
@@ -116,10 +111,6 @@ var scripts = []script{
 		command: "fourth-start-on-a-full-disk.sh ext4",
 		needs:   "mkfs.ext4",
 		bug:     knownbug.Bug{ID: "suspects-11", Symptom: `after round \d of restarts, (\d|1[01]) of 12 keys`, ByChance: true, Soak: true},
-	},
-	{
-		command: "task-fills-the-disk-through-tmp.sh",
-		bug:     knownbug.Bug{ID: "suspects-12", Symptom: `cannot put "order-2" \(disk_full\)`, ByChance: true},
 	},
 	{
 		command: "backup-on-a-narrow-link.sh",
