@@ -35,13 +35,23 @@ func (b *board) groupSize(present int) int {
 	return smaller
 }
 
-// resizeGroup takes the metadata range to the size that groupSize gives. The range
-// holds little data, so no budget applies.
-func (r *round) resizeGroup() {
-	if len(r.Ranges) == 0 || r.Ranges[0].ID != cell.GroupRange {
-		return
+// sizedLikeMetadata reports whether a range has as many voters as groupSize gives. Tasks are killed while their range
+// of the table of jobs has no majority, so those ranges should survive whatever the metadata range does.
+func (r *Range) sizedLikeMetadata() bool {
+	return r.ID == cell.GroupRange || fleet.IsSystem(r.Bounds.Table)
+}
+
+// resizeGroups takes such ranges to their size. No budget applies to the metadata range, which holds little data.
+func (r *round) resizeGroups() {
+	for i := range r.Ranges {
+		rng := &r.Ranges[i]
+		if rng.ID == cell.GroupRange || rng.sizedLikeMetadata() && r.running < r.budget && !r.busy(rng) {
+			r.resize(rng)
+		}
 	}
-	group := &r.Ranges[0]
+}
+
+func (r *round) resize(group *Range) {
 	voters := group.voters()
 	size := r.groupSize(len(voters))
 	if _, moving := r.moves[group.ID]; moving || size == len(voters) || !r.canChange(group) {
@@ -53,7 +63,7 @@ func (r *round) resizeGroup() {
 	if r.plan.Brake.Level == Stopped && len(voters) < size {
 		return // It would take a new replica, and the brake allows none.
 	}
-	if to := r.complete(cell.GroupTable, voters, size, anyNode); to != nil {
+	if to := r.complete(group.table(), voters, size, anyNode); to != nil {
 		r.startMove(group, to)
 		r.plan.Waits = slices.DeleteFunc(r.plan.Waits, func(w Wait) bool { return w.Range == group.ID })
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
@@ -47,6 +48,9 @@ func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Rang
 // LayoutCopy is Layout for a copy, which gets a share of the ranges that a whole
 // table would. Copies take the nodes in turn, and are evened out together.
 func LayoutCopy(v View, p Policy, table cell.Table, share float64, first cell.RangeID) (ranges []cell.Range, err error) {
+	if fleet.IsSystem(table.ID) && v.Fits(mostMetadataVoters, (*Node).available) {
+		table.Replicas = mostMetadataVoters // See sizedLikeMetadata.
+	}
 	v = v.withoutSickNodesIfPossible(table.Replicas)
 	if !v.Fits(table.Replicas, (*Node).available) {
 		return nil, ErrTooFewDomains

@@ -82,7 +82,7 @@ func (r *round) resume(rng *Range) []cell.NodeID {
 	if slices.ContainsFunc(learners, func(id cell.NodeID) bool { return !r.node(id).worthFilling() }) {
 		return voters
 	}
-	if all := slices.Concat(voters, learners); rng.ID == cell.GroupRange && len(all) > len(voters)+1 {
+	if all := slices.Concat(voters, learners); rng.sizedLikeMetadata() && len(all) > len(voters)+1 {
 		if len(all)%2 == 1 && len(all) <= r.groupSize(len(voters)) && r.spread(all) {
 			return all
 		}

@@ -84,7 +84,7 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 		r.followHandover(&v.Ranges[i])
 	}
 	r.replace()
-	r.resizeGroup()
+	r.resizeGroups()
 	for _, table := range r.tables {
 		if !r.split(table) {
 			r.balance(table)

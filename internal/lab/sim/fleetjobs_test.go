@@ -12,15 +12,20 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
 // tellOfFleetJobs gives a story a service that has yet to be submitted. The scene's
 // cells are those of its record.
 func tellOfFleetJobs(t *testing.T, story func(*scene, *jobcheck.Order)) {
-	leaveToFullRun(t)
-	t.Parallel()
 	settings := plainFleet()
 	settings.cell.nodes, settings.cell.batch, settings.drift = 5, 2, 0.1
+	tellOfFleetJobsWith(t, settings, story)
+}
+
+func tellOfFleetJobsWith(t *testing.T, settings fleetSettings, story func(*scene, *jobcheck.Order)) {
+	leaveToFullRun(t)
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+seedsToRun(fleetTellings); seed++ {
 		outcome := playFleet(newWorld(seed, openTrace(t)).withJobs(), settings, func(g *globe) {
 			sc, service := &scene{globe: g}, g.owners.plainService(cell.PoolBatch, 3)
@@ -66,6 +71,51 @@ func TestStoryTheTasksOfACellThatIsCutOffDieBeforeItsHeirStartsThem(t *testing.T
 		command := sc.now
 		sc.failOver(sc.home, anyLoss)
 		sc.owners.expectReruns(j, command, sc.home.machines...)
+	})
+}
+
+// mustKeepItsTasks waits for longer than any lease lasts, and then fails if a task has ended.
+func (sc *scene) mustKeepItsTasks(j *order, before []*jobcheck.Instance) {
+	sc.wait(2 * job.LeaseWait)
+	sc.must(slices.Equal(j.Running(), before), "these ran on machines with no fault: %v, and now these run: %v", before, j.Running())
+}
+
+func TestStoryTasksOutliveTheirSchedulerWhileDisksAreLow(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		before := j.Running()
+		for _, m := range sc.home.machines {
+			if m.pool != cell.PoolBatch {
+				m.setSpace(multiraft.Low)
+			}
+		}
+		sc.wait(time.Second)
+		leader := sc.home.leaderOf(sc.home.rangeAt(cell.GroupTable, 0))
+		leader.kill()
+		leader.start()
+		sc.mustKeepItsTasks(j, before)
+	})
+}
+
+// The two are the leader of the job's range and one of its followers.
+func TestStoryTasksOutliveTwoStorageNodesOfFive(t *testing.T) {
+	settings := plainFleet()
+	settings.cell = plainSettings(7, 5)
+	settings.cell.policy = plainFleet().cell.policy
+	settings.cell.batch = 2
+	tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
+		sc.home.await("the metadata range growing", func() error { return sc.home.groupShort(5) })
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		sc.wait(10 * time.Second)
+		before := j.Running()
+		record := sc.home.rangeAt(sc.docket(service).Home.Table, engine.DocketOf(service.Spec.Name).Position())
+		leader := sc.home.leaderOf(record)
+		followers := slices.DeleteFunc(sc.home.replicasOf(record), func(m *machine) bool { return m == leader })
+		leader.cutPower()
+		followers[0].cutPower()
+		sc.mustKeepItsTasks(j, before)
 	})
 }
 

@@ -228,11 +228,13 @@ func (t *tenure) run(req *Request, full bool) (kv.Result, error) {
 
 // full reports whether writes must be refused for want of space. The cell
 // group's never are: they are small, and they are how replicas get moved away.
+// Nor are those of the table of jobs, without which a new scheduler can renew no task's lease.
 func (t *tenure) full() bool {
 	r := t.replica
 	stopped := t.waitsForFullDisk()
 	hasSpace := func(node cell.NodeID) bool { return !stopped && r.env.Peers.HasSpace(node) }
-	return r.state.Range.ID != cell.GroupRange && !(hasSpace(r.env.Self) && r.state.Range.HasQuorum(hasSpace))
+	exempt := r.state.Range.ID == cell.GroupRange || fleet.IsSystem(r.state.Range.Bounds.Table)
+	return !exempt && !(hasSpace(r.env.Self) && r.state.Range.HasQuorum(hasSpace))
 }
 
 // exhausted reports whether even deletes must be refused, because committing them would use up the reserve of a node

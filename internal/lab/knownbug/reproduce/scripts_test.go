@@ -71,18 +71,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "storage-1", Symptom: `cannot put "probe-1" \(disk_full\)|refuses writes to \d+ of its`, ByChance: true, Soak: true},
 	},
 	{
-		command: "tasks-die-with-their-record.sh low-space",
-		bug:     knownbug.Bug{ID: "suspects-3", Symptom: `after the fault, [0-3] of 4 tasks run`, ByChance: true},
-	},
-	{
-		command: "tasks-die-with-their-record.sh jobs-range",
-		bug:     knownbug.Bug{ID: "suspects-3", Symptom: `after the fault, [0-3] of 4 tasks run`, ByChance: true, Soak: true},
-	},
-	{
-		command: "tasks-die-with-their-record.sh metadata",
-		bug:     knownbug.Bug{ID: "suspects-3", Symptom: `after the fault, [0-3] of 4 tasks run`, ByChance: true, Soak: true},
-	},
-	{
 		command: "all-disks-are-slow.sh",
 		bug:     knownbug.Bug{ID: "suspects-4", Symptom: `[0-5] of 6 keys can be read|0 of 3 nodes are ready`, ByChance: true},
 	},
