@@ -38,12 +38,12 @@ func TestOnlyTheDirectoryAndThoseItHasHeardAreBelieved(t *testing.T) {
 func TestReadingsKeepTheLatestOfAFewClocks(t *testing.T) {
 	var readings Readings
 	for clock := range Clock(2 * maxReadings) {
-		readings = readings.With(Reading{clock + 1, 5}).With(Reading{clock + 1, 4}).With(Reading{99, time.Duration(clock)})
+		readings = readings.With(Reading{Clock: clock + 1, At: 5}).With(Reading{Clock: clock + 1, At: 4}).With(Reading{Clock: 99, At: time.Duration(clock)})
 	}
-	if elapsed, known := (Reading{2 * maxReadings, 7}).Since(readings...); len(readings) != maxReadings || !known || elapsed != 2 {
+	if elapsed, known := (Reading{Clock: 2 * maxReadings, At: 7}).Since(readings...); len(readings) != maxReadings || !known || elapsed != 2 {
 		t.Errorf("%v gave %v, %v", readings, elapsed, known)
 	}
-	for _, now := range []Reading{{}, {1, 7}, {99, 0}} {
+	for _, now := range []Reading{{}, {Clock: 1, At: 7}, {Clock: 99}} {
 		if _, known := now.Since(readings...); known {
 			t.Errorf("%v cannot be compared with %v", now, readings)
 		}
