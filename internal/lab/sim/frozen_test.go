@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -136,30 +137,53 @@ func TestStoryAMachineThatHasJustWokenUnderstatesNoLag(t *testing.T) {
 	})
 }
 
-// A home's leader is frozen with both its clocks, for less than its lease, and takes a write as it wakes.
+// freezeHomesLeader freezes the leader of the watched range with both its clocks, for less than its lease. Its followers
+// are paused until just after it has woken, so it takes what arrives first before it can learn the time.
+func (sc *scene) freezeHomesLeader(length time.Duration) {
+	frozen := sc.home.leaderOf(sc.home.rangeAt(sc.span().Home.Table, sc.list.Position))
+	for _, m := range sc.home.machines {
+		m.pause()
+	}
+	frozen.resume()
+	frozen.freezeClocks(true)
+	sc.wait(length)
+
+	frozen.resume()
+	sc.after(20*ms, func() {
+		for _, m := range sc.home.machines {
+			m.resume()
+		}
+	})
+}
+
 func TestStoryAHomeThatHasJustWokenUnderstatesNoLag(t *testing.T) {
 	leaveToFullRun(t)
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		// The shoppers also write ttls, which the next story is about.
+		sc.shoppers.running = false
+		sc.expect("the shoppers had finished", func() bool { return sc.shoppers.busy == 0 })
 		sc.serve(sc.write())
 		sc.wait(2 * time.Second)
-		frozen := sc.home.leaderOf(sc.home.rangeAt(sc.span().Home.Table, sc.list.Position))
 		sc.part(sc.home, sc.standby)
 		sc.serve(sc.write())
-		for _, m := range sc.home.machines {
-			m.pause()
-		}
-		frozen.resume()
-		frozen.freezeClocks(true)
-		sc.wait(3 * time.Second)
-
-		frozen.resume()
-		sc.after(20*ms, func() {
-			for _, m := range sc.home.machines {
-				m.resume()
-			}
-		})
+		sc.freezeHomesLeader(3 * time.Second)
 		lag := sc.serve(sc.write()).Lag
 		sc.must(lag >= 3*time.Second, "lag understated: it was given as %v, after the link had been dead for 3s", lag)
+	})
+}
+
+func TestStoryAHomeThatHasJustWokenShortensNoTTL(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1148", Symptom: `a key vanished early`, ByChance: true}) {
+		return
+	}
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.serve(sc.write())
+		sc.wait(2 * time.Second)
+		sc.part(sc.home, sc.standby)
+		sc.serve(sc.write())
+		sc.freezeHomesLeader(3 * time.Second)
+		sc.serve(sc.write())
 	})
 }
 
