@@ -10,7 +10,7 @@ func TestALongFreezeKeepsItsPlaceAmongManyShortOnes(t *testing.T) {
 	freezes = freezes.With(time.Second, time.Hour)
 	const count = 10 * maxFreezes
 	for i := range time.Duration(count) {
-		freezes = freezes.With((i + 2) * time.Second, time.Millisecond)
+		freezes = freezes.With((i+2)*time.Second, time.Millisecond)
 	}
 	if len(freezes) > maxFreezes || freezes.Since(0) != time.Hour+count*time.Millisecond {
 		t.Fatalf("%d freezes add up to %v", len(freezes), freezes.Since(0))
