@@ -90,6 +90,9 @@ type Hello struct {
 	// RelayTo, if set, asks the node to pass the connection on to the node at this address, which the dialer cannot
 	// reach directly. Cell and CellID then describe that node. It goes only with ForAgent.
 	RelayTo string `json:"relay_to,omitempty"`
+
+	// Tunnel, with RelayTo, asks the node to say no hello to the target. The dialer then opens the connection itself.
+	Tunnel bool `json:"tunnel,omitempty"`
 }
 
 // A Rejection is why a node hung up.

@@ -49,7 +49,7 @@ type doors struct {
 
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *doors) error {
-	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.bareDial, Now: d.plane.date}, int64(d.cfg.callMemory()))
+	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.newDetourDialer().dial, Now: d.plane.date}, int64(d.cfg.callMemory()))
 	d.adminMemory = fairshare.NewBudget(int64(d.cfg.callMemory()))
 	defer d.forwarders.close()
 	web := newHandoff(ctx, listener.Addr())

@@ -17,9 +17,8 @@ const relayDialTimeout = 5 * time.Second
 // Nodes use it to get around one cut link; package courier explains when. The caller has checked that the hello came from a
 // node. The onward hello names no further target, so a connection is relayed at most once and cannot loop.
 func (d *doors) relay(ctx context.Context, caller net.Conn, fromCaller io.Reader, hello wire.Hello) {
-	onward := wire.Hello{Purpose: wire.ForAgent, Token: d.cfg.Access.NodeSecret, Cell: hello.Cell, CellID: hello.CellID, Fleet: hello.Fleet}
 	dialCtx, cancel := context.WithTimeout(ctx, relayDialTimeout)
-	target, err := wire.Connect(dialCtx, d.dial, hello.RelayTo, onward)
+	target, err := d.dialOnward(dialCtx, hello)
 	cancel()
 	if err != nil {
 		wire.Reject(caller, wire.RejectNotReady, "the relay cannot reach "+hello.RelayTo+": "+err.Error())
@@ -42,6 +41,15 @@ func (d *doors) relay(ctx context.Context, caller net.Conn, fromCaller io.Reader
 	io.Copy(target, fromCaller)
 	hangUp()
 	replies.Wait()
+}
+
+// dialOnward connects to the target of a relay. A tunnel carries none of this node's credentials.
+func (d *doors) dialOnward(ctx context.Context, hello wire.Hello) (net.Conn, error) {
+	if hello.Tunnel {
+		return d.bareDial(ctx, hello.RelayTo)
+	}
+	onward := wire.Hello{Purpose: wire.ForAgent, Token: d.cfg.Access.NodeSecret, Cell: hello.Cell, CellID: hello.CellID, Fleet: hello.Fleet}
+	return wire.Connect(ctx, d.dial, hello.RelayTo, onward)
 }
 
 // relays returns the addresses of the other nodes of this node's cell, any of which can relay a connection.

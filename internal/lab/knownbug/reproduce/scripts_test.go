@@ -49,11 +49,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
 	{
-		command: "one-cut-link-stops-json-and-redis.sh",
-		needs:   "redis-cli",
-		bug:     knownbug.Bug{ID: "records-K4", Symptom: `s after \S+ was cut from \S+: [1-9]\d* \d+ of 24`, ByChance: true},
-	},
-	{
 		command: "failover-exits-0-while-its-spans-do-not-serve.sh",
 		bug:     knownbug.Bug{ID: "records-K11", Symptom: `the repeat exited 0, and [1-9]\d* of`, ByChance: true},
 	},
