@@ -31,7 +31,7 @@ And only Linux is asked for the length of the queue.
 
 ## The tests
 
-The test above, `TestOnlyAPipelineThatIsUnsafeToRepeatIsCutShortInTheKernel` and `TestAnOverduePipelineStaysOverdueUntilItsEnd` fail without the fix.
+The test above, `TestAPipelineThatHasWaitedThroughAStallIsCutShortInTheKernel` and `TestAnOverduePipelineStaysOverdueUntilItsEnd` fail without the fix.
 `TestAWaitInTheKernelCountsOverTLS` checks it with real nodes and go-redis.
 
 ## The cost
@@ -44,4 +44,4 @@ Each read from a Redis connection takes one more system call. Speed was not meas
 
 ## Review
 
-An independent review found that this fix also refuses commands that are not late, on a connection that is always busy. That is open; see [931](931-a-busy-redis-connection-has-fresh-counters-refused.md).
+An independent review found that this fix also refuses commands that are not late, on a connection that is always busy. [931](931-a-busy-redis-connection-has-fresh-counters-refused.md) has since fixed that, the bulk load of counters, and the late SETs.

@@ -7,16 +7,19 @@ import (
 )
 
 const (
-	// longQueue is how many unread bytes show that TCP's flow control may be holding the client back. It is half of
-	// the window with which Linux opens a connection.
-	longQueue = 32 << 10
+	// minLongQueue is Arrivals.longQueue for the buffer with which Linux opens a connection.
+	minLongQueue = 32 << 10
+
+	// wantedBuffer is how much a client with a token may have waiting in the kernel, where its bytes can be dated.
+	wantedBuffer = 2 << 20
 
 	// refillTime is how long a client may take to deliver what flow control has held back.
 	refillTime = DefaultTimeout
 
 	// These bound the samples that a connection keeps. With fewer samples, bytes are dated earlier.
+	// Together they span DefaultTimeout.
 	sampleSpacing = 10 * time.Millisecond
-	maxSamples    = 64
+	maxSamples    = 256
 )
 
 // Arrivals reads from a socket, and works out how long ago the client may have sent what was read. It belongs beneath
@@ -30,6 +33,7 @@ type Arrivals struct {
 	dating bool
 
 	mu        sync.Mutex // It is held during a read.
+	longQueue int        // So many unread bytes show that flow control may be holding the client back.
 	offset    int64      // How many bytes have been read since dating began.
 	samples   []queueSample
 	sentAfter time.Time // The date of the last read.
@@ -47,12 +51,22 @@ type queueSample struct {
 }
 
 // NewArrivals returns the reader of a socket that may turn out to be a Redis client's.
-func NewArrivals(socket net.Conn) *Arrivals { return &Arrivals{socket: socket} }
+func NewArrivals(socket net.Conn) *Arrivals {
+	return &Arrivals{socket: socket, longQueue: minLongQueue}
+}
 
 func (a *Arrivals) startDating() {
 	a.dating = true
 	a.sentAfter = time.Now()
 	a.samples = []queueSample{{at: a.sentAfter}}
+}
+
+// widen lets more bytes wait before the client is held back. About half of a buffer is open to data, so the window is
+// certainly open while a quarter is in use.
+func (a *Arrivals) widen() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.longQueue = max(minLongQueue, growReceiveBuffer(a.socket, wantedBuffer)/4)
 }
 
 // Read implements io.Reader.
@@ -81,7 +95,7 @@ func (a *Arrivals) sampleQueue() (caughtUp bool) {
 	now := time.Now()
 	queued := queuedBytes(a.socket)
 	switch {
-	case queued >= longQueue:
+	case queued >= a.longQueue:
 		a.heldUntil = now.Add(refillTime)
 		return false
 	case queued == 0 && a.atCommandEnd:
@@ -109,6 +123,13 @@ func (a *Arrivals) beforeReplying() {
 	if a.isSampleDue(time.Now()) {
 		a.sampleQueue()
 	}
+}
+
+// lastDate returns the earliest time at which the bytes of the last read may have been sent.
+func (a *Arrivals) lastDate() time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.sentAfter
 }
 
 // endCommand is called when a command has been read. It returns the earliest time at which that may have been sent.

@@ -45,9 +45,7 @@ type conn struct {
 	arrival   time.Time
 	sentAfter time.Time
 	arrivals  *Arrivals
-
-	// lastUnrepeatable is when the connection last began a command that does harm if the client sends it again.
-	lastUnrepeatable time.Time
+	pipeline  pipeline
 
 	// The last command's deadline, and the time that it counts from.
 	deadline     *deadline
@@ -59,6 +57,7 @@ type conn struct {
 func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func(access.Grant) bool) *conn {
 	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
 	c.arrivals = arrivals
+	c.pipeline.timeout = d.cfg.Timeout
 	arrivals.startDating()
 	c.account.open(d.budget)
 	c.in, c.out = resp.Reader{In: in, Afford: c.afford}, newOutbox(&c.account)
@@ -74,12 +73,15 @@ func (c *conn) serve() {
 
 	var sender sync.WaitGroup
 	sender.Go(func() { c.out.send(c.socket, c.arrivals, max(writeTimeout, c.door.cfg.Timeout)) })
-	for !c.leaving {
-		if unread := c.out.awaitRoom(); unread > 0 {
+	for read := time.Now(); !c.leaving; {
+		unread := c.out.awaitRoom()
+		if unread > 0 {
 			c.arrival = c.arrival.Add(unread)
 			c.arrivals.postpone(unread)
 		}
-		c.next()
+		now := time.Now()
+		c.pipeline.noteWait(now.Sub(read)-unread, now)
+		read = c.next()
 	}
 	c.out.close()
 	sender.Wait()
@@ -117,23 +119,11 @@ func (c *conn) linger() {
 }
 
 // commandDeadline returns the deadline of the present command.
-//
-// A client that times out sends its whole pipeline again. So a command that must not be repeated, and all that may be
-// in one pipeline with it, count from when they were sent. The others count from when they were read, because a bulk
-// load keeps the socket full for as long as it lasts.
 func (c *conn) commandDeadline(p *plan) *deadline {
-	from := c.arrival
-	unrepeatable := !p.isRepeatable()
-	if unrepeatable || c.sentAfter.Before(c.lastUnrepeatable) {
-		from = earlier(from, c.sentAfter)
-	}
+	from := c.pipeline.begin(c.sentAfter, c.arrival, !p.isRepeatable(), time.Now())
 	if !from.Equal(c.deadlineFrom) {
 		c.deadline = c.door.deadlines.from(from)
 		c.deadlineFrom = from
-	}
-	now := time.Now()
-	if unrepeatable && now.Before(c.deadline.lastStart) {
-		c.lastUnrepeatable = now
 	}
 	return c.deadline
 }
@@ -176,13 +166,29 @@ func (c *conn) needsNoRoom(name string) bool {
 	return false
 }
 
-func (c *conn) next() {
-	c.overdrawn = false
-	words, err := c.in.Next()
-	if !c.in.WasBuffered() {
-		c.arrival = time.Now()
+// read reads a command, and dates it.
+func (c *conn) read() (words []string, now time.Time, err error) {
+	// A command that had begun to arrive behind an overdue one belongs to the same pipeline, however late its end comes.
+	followsOverdue := c.pipeline.overdue && c.in.In.Buffered() > 0
+	if followsOverdue {
+		c.sentAfter = c.arrivals.lastDate()
 	}
-	c.sentAfter = c.arrivals.endCommand(c.in.In.Buffered() == 0)
+	words, err = c.in.Next()
+	now = time.Now()
+	if !c.in.WasBuffered() {
+		c.arrival = now
+	}
+	endSentAfter := c.arrivals.endCommand(c.in.In.Buffered() == 0)
+	if !followsOverdue {
+		c.sentAfter = endSentAfter
+	}
+	return words, now, err
+}
+
+// next reads a command and obeys it. It returns when the reading ended.
+func (c *conn) next() time.Time {
+	c.overdrawn = false
+	words, read, err := c.read()
 	name := ""
 	if len(words) > 0 {
 		name = strings.ToUpper(words[0])
@@ -201,9 +207,13 @@ func (c *conn) next() {
 	default:
 		c.leaving = true
 	}
+	return read
 }
 
 func (c *conn) obey(name string, args []string) {
+	if name == "HELLO" || name == "CLIENT" {
+		c.pipeline.isLibrary = true
+	}
 	switch cmd, known := commands[name]; {
 	case name == "POST" || name == "HOST:": // Somebody was tricked into sending HTTP, and its body must not run.
 		c.leaving = true

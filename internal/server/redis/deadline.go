@@ -18,6 +18,9 @@ type deadline struct {
 	lastStart time.Time
 }
 
+// timeToStart is how long after its arrival a command has its lastStart.
+func timeToStart(timeout time.Duration) time.Duration { return timeout - timeout/4 }
+
 // deadlines gives the commands that arrive together one deadline, because a shared context is cheap for the client.
 type deadlines struct {
 	timeout time.Duration
@@ -37,7 +40,7 @@ func (d *deadlines) from(arrival time.Time) *deadline {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), arrival.Add(d.timeout))
 	time.AfterFunc(2*d.timeout, cancel)
-	made := &deadline{ctx: ctx, lastStart: arrival.Add(d.timeout - d.timeout/4)}
+	made := &deadline{ctx: ctx, lastStart: arrival.Add(timeToStart(d.timeout))}
 	if age >= 0 {
 		d.latest = made
 		d.since = arrival

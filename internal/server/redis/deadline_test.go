@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
@@ -124,14 +122,31 @@ func sendStalledPipeline(t *testing.T, first, last string) *caller {
 	return c
 }
 
-// A client that timed out would send the INCR again too, so what follows the INCR must not take long. A bulk load has
-// nothing that is harmed by a repeat, and may take as long as it needs.
-func TestOnlyAPipelineThatIsUnsafeToRepeatIsCutShortInTheKernel(t *testing.T) {
-	for first, cutShort := range map[string]bool{"INCR " + unique(): true, "SET " + unique() + " 1": false} {
+// A client that has timed out sends its pipeline again, and then newer values. A plain write that had waited in the
+// kernel all that time would overwrite them.
+func TestAPipelineThatHasWaitedThroughAStallIsCutShortInTheKernel(t *testing.T) {
+	for _, first := range []string{"INCR " + unique(), "SET " + unique() + " 1"} {
 		reply, err := sendStalledPipeline(t, first, "SET "+unique()+" 1\r\n").receive()
-		if err != nil || strings.Contains(reply, waitedTooLong) != cutShort {
+		if err != nil || !strings.Contains(reply, waitedTooLong) {
 			t.Errorf("after %s, the last command got %s, %v", first, reply, err)
 		}
+	}
+}
+
+// This pipeline does not fit in the node's socket, so its end waits in the client's.
+func TestACounterThatFlowControlHasHeldBackIsLate(t *testing.T) {
+	const echoes, size = 512, 16 << 10
+	r := newRig(t, 2*time.Second)
+	c := r.connect(t)
+	hear := r.deafen(t)
+	echo := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", size, strings.Repeat("x", size))
+	go io.WriteString(c.Conn, "WATCH "+unique()+"\r\n"+strings.Repeat(echo, echoes)+"INCR "+unique()+"\r\n")
+	_, err := c.receive()
+	must(t, err)
+	hear()
+	replies, err := c.receiveAll(echoes + 1)
+	if err != nil || !strings.Contains(replies[echoes], waitedTooLong) {
+		t.Errorf("the counter got %.100s, %v", replies[echoes], err)
 	}
 }
 
@@ -164,9 +179,6 @@ func TestCommandsBesideFailingCountersGetTheirOwnAnswers(t *testing.T) {
 
 // A client that shares one connection among many callers sends a new request for each reply, so its socket never runs empty.
 func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-931", Symptom: `refused as late after only`, ByChance: true}) {
-		return
-	}
 	const timeout, callers, size = 2 * time.Second, 3, 48 << 10
 	r := newRig(t, timeout)
 	c := r.connect(t)

@@ -71,6 +71,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		mayRead: grant.MayRead(table), mayWrite: grant.MayWrite(table),
 		end: func() { unwatch(); release() },
 	}
+	c.arrivals.widen()
 	c.account.trust(grant.Caller())
 	if c.socket.SetReadDeadline(time.Time{}); c.door.open.Err() != nil {
 		c.stopReading()

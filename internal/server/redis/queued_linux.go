@@ -7,17 +7,34 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// queuedBytes returns how many bytes the kernel holds for a socket's reader, or zero if it cannot tell.
-func queuedBytes(socket net.Conn) (queued int) {
+// control calls f with a socket's descriptor. It does nothing if the socket is closed, which the next read reports.
+func control(socket net.Conn, f func(fd int)) {
 	withDescriptor, ok := socket.(syscall.Conn)
 	if !ok {
-		return 0
+		return
 	}
 	raw, err := withDescriptor.SyscallConn()
 	if err != nil {
-		return 0
+		return
 	}
-	// These fail only if the socket is closed, which the next read reports.
-	_ = raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+}
+
+// queuedBytes returns how many bytes the kernel holds for a socket's reader, or zero if it cannot tell.
+func queuedBytes(socket net.Conn) (queued int) {
+	control(socket, func(fd int) { queued, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
 	return queued
+}
+
+// growReceiveBuffer asks for room for so many bytes, and returns the size of the buffer, or zero if it cannot tell.
+//
+// Linux grows the buffer to hold a socket's low-water mark, and leaves it so when the mark is lowered. SO_RCVBUF would
+// be held to net.core.rmem_max, which is often 208 KiB, and would turn the buffer's automatic tuning off.
+func growReceiveBuffer(socket net.Conn, bytes int) (size int) {
+	control(socket, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) // The size says whether it worked.
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		size, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	})
+	return size
 }

@@ -6,3 +6,5 @@ import "net"
 
 // queuedBytes cannot tell on this system, so bytes are dated from when they are read.
 func queuedBytes(net.Conn) int { return 0 }
+
+func growReceiveBuffer(net.Conn, int) int { return 0 }
