@@ -32,5 +32,5 @@ A failover asks such a standby again for 2 s before it refuses, because a report
 
 ## Review
 
-An independent review confirmed that a change of the directory's leader defeats the fix when the home is gone. That is open as
+An independent review confirmed that a change of the directory's leader defeats the fix when the home is gone. That was fixed as
 [review-945](945-a-new-directory-leader-and-a-restored-standby-of-jobs.md).

@@ -33,5 +33,5 @@ The replacement of a standby that has just stopped can wait up to 10 s longer. I
 
 ## Review
 
-An independent review confirmed that a change of the directory's leader defeats the fix when the standby's cell is silent. That is open as
+An independent review confirmed that a change of the directory's leader defeats the fix when the standby's cell is silent. That was fixed as
 [review-946](946-a-new-directory-leader-and-a-silent-standby.md).

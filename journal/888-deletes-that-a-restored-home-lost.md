@@ -1,7 +1,7 @@
 # A salvage did not list the deletes that a restored home had lost
 
 - Bug: review-888
-- Status: partly fixed
+- Status: fixed
 - What happened: a key whose delete had reached the standby came back when its home was restored, and no salvage listed it.
 - Test: `TestStoryASalvageListsTheDeletesThatARestoredHomeHasLost` in `internal/lab/sim`
 - Found by a random generator: no
@@ -18,13 +18,14 @@ The list is made from the retired standby's rows, and a standby keeps no trace o
 
 After the rows, the salvage reads from the home the keys that were last written before the loss, and lists those that the standby lacks as deleted.
 
-**What is still open.** That needs a time before which the two copies agreed. The only one known is how far the home had answered the standby. It is zero if
-the home went back to before its epoch or its standby's backfill. A key that the home wrote after it went back then looks the same as one that was deleted,
-and listing it would tell an operator to delete good data. The start of the home's epoch could serve in some of those cases, but not after a further move.
+The first fix went by how far the home had answered the standby. That is zero if the home went back to before its epoch or its standby's backfill, and it misses a key
+that was written just before the disks were copied. Now the receiver stores, with the loss, the clock with which the home's range began its present leader's term. Every version that
+the range kept is no later, and every new write is later, whatever the wall clocks do. If the range has had a second leader before the loss is found, that clock can be later than some new
+writes. The check of [949](949-a-salvage-lists-a-delete-that-nobody-made.md) leaves those out, unless the cell's wall clocks went back with its disks.
 
 ## The tests
 
-The story fails without the fix. `TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch` shows the open case, and is marked as expected to fail.
+The story fails without the fix. `TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch` fails without the second part.
 
 ## The cost
 

@@ -1,7 +1,7 @@
 # A new leader of the directory does not know that a standby of jobs went back
 
 - Bug: review-945
-- Status: open
+- Status: fixed
 - What happened: a failover to a restored standby did not say that accepted jobs may be missing, because the directory had a new leader.
 - Test: `TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs` in `internal/lab/sim`
 - Found by a random generator: no
@@ -17,12 +17,20 @@ The fix for review-886 compares a standby's watermark with its earlier reports, 
 
 ## The fix
 
-None has been tried. The directory could store each such watermark, or list the stream of jobs whenever its standby has not been compared with the home since it started.
+A cell's disks can all be put back only while none of its processes runs. So each node tells its span manager how long it has run, and the cell reports the longest such time.
+A leader of the directory that has no report from before that time compares it with the lag of the stream of jobs. If every process has started since the standby last heard from
+its home, or the lag is unknown, the failover lists the stream of jobs and needs `--accept-unknown-loss`.
+
+To list the stream whenever its receiver has restarted was rejected, because one election in the standby after the loss of a region would then refuse the failover.
+
+The rule is about a whole cell. It does not notice, under a new leader and without the home, that `node trust` has taken both the stream's head and the copy of the jobs back to one
+moment while other nodes of the cell kept running. If only one of the two goes back, the receiver finds the gap.
 
 ## The tests
 
-The test is marked as expected to fail.
+The story fails without the fix.
 
 ## The cost
 
-There is none, since the product has not changed.
+A standby's cell that merely restarts as a whole after its home is lost looks the same as a restored one. If the directory has a new leader too, the failover needs
+`--accept-unknown-loss`. Two messages have a new field.

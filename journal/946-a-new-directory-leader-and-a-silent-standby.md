@@ -1,7 +1,7 @@
 # A new leader of the directory discards a silent standby that is ahead of its home
 
 - Bug: review-946
-- Status: open
+- Status: fixed
 - What happened: a write that had waited for the standby was at no home and in no salvage, after its home was restored and the silent standby was failed over.
 - Test: `TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome` in `internal/lab/sim`
 - Found by a random generator: no
@@ -17,12 +17,21 @@ The fix for review-887 compares the home with the standby's last report, which o
 
 ## The fix
 
-None has been tried. The directory could keep a standby of which it has no report as a retired copy, and compare it with the home's figure when its cell returns.
+A standby whose cell is silent is no longer judged by its last report. Even a leader that has that report cannot trust it, since a standby that is cut off from the
+directory goes on copying. When such a standby is replaced, it is kept as an *unchecked* retired copy, together with how far the home had sent it anything. When its cell
+returns, it compares that figure with where the copy left its stream. The directory then frees the copy, or keeps it for a salvage.
+
+Usually nothing is kept. A range that goes back always gets a new leader, and the home reports whether the standby has compared itself with the present leader of each range.
+
+Storing each stream's watermark in the directory was rejected. It would rewrite the directory's row all the time, and the stored figure would still be too old.
 
 ## The tests
 
-The test is marked as expected to fail.
+The story fails without the fix. `TestStoryASilentStandbyIsKeptIfItWasAheadOfItsLastReport` has the standby copy a write after its last report, and
+`TestStoryASilentStandbyIsFreedIfItsHomeHasLostNothing` checks that a needless copy is freed and lists nothing.
 
 ## The cost
 
-There is none, since the product has not changed.
+A cell that was failed over can hold an old standby until it returns or is forgotten, and the map has a remnant for it. The map, the cells' reports and the answer to a role's
+assignment have new fields. If a standby that the directory cannot hear is still copying, and its home has an election in the seconds before it is replaced, the copy can be
+kept for a salvage although nothing was lost. That list says `uncertain`.

@@ -1,7 +1,7 @@
 # A salvage lists a delete that nobody made, after both ends of a stream went back
 
 - Bug: review-949
-- Status: open
+- Status: fixed
 - What happened: After a home and a range of its standby had both gone back, a salvage listed as deleted a key that the standby had merely lost.
 - Test: `TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost` in `internal/lab/sim`
 - Found by a random generator: no
@@ -20,10 +20,15 @@ The fix of 888 takes every old key of the home that the retired standby lacks fo
 We had the directory record whether the copy was damaged when it retired it, and had the salvage list no deletes for such a copy. The story still failed.
 The copy was retired while its receiver still reported it as whole, apparently because the range that had gone back had no leader to check yet.
 
-What is left to try is to ask the retired range itself. It can have a delete that the home lost only if it has applied a write from after the home's loss began.
+## The fix
 
-We kept the fix of 888. Without it, one restore brings deleted keys back in silence. This bug takes a loss in each of two cells, and its list says that it is uncertain.
+The retired range decides for itself, key by key. It stores the time of the last shipment that it applied, and that time goes back with its data. A range that has gone back takes
+no more shipments. So the range has had every version up to that time, and it lists a missing key as deleted only if the home's version of the key is no later.
 
 ## The tests
 
-The story is marked as expected to fail.
+The story fails without the fix.
+
+## The cost
+
+Each key in the request carries its version.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -175,9 +174,6 @@ func TestStoryASalvageListsTheDeletesThatARestoredHomeHasLost(t *testing.T) {
 }
 
 func TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-888", Symptom: `the salvage lacks the delete`}) {
-		return
-	}
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = standby
 		l.placeAndWait("1")
@@ -189,7 +185,9 @@ func TestStoryASalvageListsTheDeletesThatAHomeHasLostWithItsWholeEpoch(t *testin
 		goBack()
 		l.wait(10 * time.Second)
 		l.settle()
+		l.placeAndWait("3")
 		l.must(l.salvageable()[watchedOrder+"1"], "the salvage lacks the delete")
+		l.must(!l.salvageable()[watchedOrder+"3"], "the salvage lists a key that was written after the restore")
 	})
 }
 
@@ -228,9 +226,6 @@ func TestStoryASalvageListsNoDeleteForKeysThatABackfillHadNotReached(t *testing.
 
 // A copy with a gap lacks keys that nobody has deleted.
 func TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-949", Symptom: `lists a delete that nobody made`, ByChance: true}) {
-		return
-	}
 	tellOfGoingBack(t, 6, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		trustStandby := standby.prepareTrust(l.rangeOf(l.spanOf([]byte(watchedOrder)).Standby.Copy))
@@ -319,9 +314,6 @@ func TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed(t *testing.T) {
 }
 
 func TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-945", Symptom: `the failover lists no stream of jobs`}) {
-		return
-	}
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		goBack := sc.standby.prepareRestore()
@@ -341,9 +333,6 @@ func TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs(t *testing
 
 // The standby's cell is silent from before the restore, so only the directory's first leader has had its reports.
 func TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-946", Symptom: `is lost since \S+ went back`}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		goBack := home.prepareRestore()
@@ -357,4 +346,49 @@ func TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome(t *test
 		l.must(err == nil, "the failover ended in %v", err)
 		l.wait(30 * time.Second)
 	})
+}
+
+// The standby goes on copying after its last report, so that report does not show that it is ahead.
+func TestStoryASilentStandbyIsKeptIfItWasAheadOfItsLastReport(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		l.routes.cut(l.routes.bothWays(standby, l.directory))
+		l.wait(2 * time.Second)
+		goBack := home.prepareRestore()
+		l.placeAndWait("2")
+		l.deleteAndWait(watchedOrder + "1")
+		l.placed = l.placed[1:]
+		standby.each((*machine).cutPower)
+		goBack()
+		l.replaceSilentStandby(standby)
+		l.heal()
+		l.wait(10 * time.Second)
+		l.must(l.salvageable()[watchedOrder+"1"], "the salvage lacks the delete")
+	})
+}
+
+// The home restarts with its own disks, which the directory cannot tell from a restore.
+func TestStoryASilentStandbyIsFreedIfItsHomeHasLostNothing(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeEverywhere("order-")
+		l.placeAndWait("1")
+		standby.each((*machine).cutPower)
+		home.each(restart)
+		l.replaceSilentStandby(standby)
+		remnants := func() int { return len(l.spanOf([]byte(watchedOrder)).Remnants) }
+		l.must(remnants() == 1, "the standby was not kept")
+		l.heal()
+		l.must(l.until(fleetPatience, func() bool { return remnants() == 0 }), "the standby was not freed")
+		l.must(len(l.salvageable()) == 0, "the salvage lists %v", l.salvageable())
+	})
+}
+
+func (l *orderLog) replaceSilentStandby(standby *site) {
+	l.wait(5 * time.Second)
+	_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
+	l.must(err == nil, "the failover ended in %v", err)
+	replaced := l.until(fleetPatience, func() bool { return l.spanOf([]byte(watchedOrder)).Standby.Cell != standby.name })
+	l.must(replaced, "the standby was not replaced")
 }

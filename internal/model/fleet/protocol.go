@@ -69,6 +69,9 @@ type Report struct {
 	Addrs  []string `json:"addrs"`
 	Nodes  int      `json:"nodes"` // That can hold replicas.
 
+	// Uptime is how long some process of the cell is known to have run. Its disks were not all put back in that time.
+	Uptime time.Duration `json:"uptime_ns,omitempty"`
+
 	Spans   []SpanReport   `json:"spans"`   // Each that has a copy here.
 	Streams []StreamReport `json:"streams"` // Each that ends here.
 
@@ -86,9 +89,15 @@ type SpanReport struct {
 	Enacted  bool     `json:"enacted"`  // Every range of its copies here plays its part in that revision.
 	Drained  bool     `json:"drained"`  // From a Frozen home: every follower has applied every write.
 
-	// Unsent is from a home with a standby and an incoming copy. One of its ranges has sent the standby nothing from this
-	// time on, as of a few seconds ago.
-	Unsent kv.Timestamp `json:"unsent,omitempty"`
+	// These are from a home with a standby and an incoming copy, as of a few seconds ago. One of its ranges has sent the
+	// standby nothing from Unsent on. Resumed is the latest clock with which a range's present leader began. Compared says
+	// that the standby has found nothing lost in any range since then.
+	Unsent   kv.Timestamp `json:"unsent,omitempty"`
+	Resumed  kv.Timestamp `json:"resumed,omitempty"`
+	Compared bool         `json:"compared,omitempty"`
+
+	// Ahead says, for each Unchecked remnant here that has now been checked, whether it has more than its home had sent.
+	Ahead map[keyspace.TableID]bool `json:"ahead,omitempty"`
 
 	// Cuts are from an heir, for each remnant whose cut is not yet in the record.
 	Cuts map[Epoch]Cut `json:"cuts,omitempty"`
@@ -165,6 +174,8 @@ type MemberReport struct {
 type BriefRequest struct {
 	Serial uint64  `json:"serial"`       // Of the map that the node has.
 	Now    Reading `json:"now,omitzero"` // If it may come to run a receiver.
+
+	Uptime time.Duration `json:"uptime_ns,omitempty"` // Of the node's process.
 
 	// CellTime is the node's. It tells a span manager whose clocks have stood still that its leases are older than it thinks.
 	CellTime kv.Timestamp `json:"cell_time,omitempty"`

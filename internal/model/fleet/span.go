@@ -123,8 +123,13 @@ type Remnant struct {
 	Stray bool `json:"stray,omitempty"`
 
 	// Ahead says that the copy was a follower, and had writes that its home lost. It has no heir and no Cut. Those
-	// writes are among its rows within the Straddles.
+	// writes are among its rows within the Straddles. There, From is the first version that the home may have lost, and
+	// the home's versions beyond At were written after it went back.
 	Ahead bool `json:"ahead,omitempty"`
+
+	// Unchecked is set if the copy was replaced while its cell was silent, so that nobody knows yet whether it is really
+	// Ahead. It is the stream that the copy followed, whose receiver can tell how far it had come.
+	Unchecked StreamID `json:"unchecked,omitempty"`
 }
 
 // A Straddle is an entry that lies beyond a cut while its first writes do not:

@@ -185,6 +185,7 @@ func (c *modelCell) methods() actor.Methods {
 
 func (c *modelCell) report() fleet.Report {
 	r := fleet.Report{Petition: fleet.Petition{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes}
+	r.Uptime = c.w.now // Its disks are never put back.
 	for _, s := range c.known.Spans {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {
 			continue

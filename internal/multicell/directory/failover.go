@@ -237,7 +237,8 @@ func (d *Directory) survey(t *actor.Task, spans []fleet.Span, tell bool) map[str
 			if err == nil {
 				sightings[c.Name] = seen
 			}
-			regressed := seen.noticeRegress(reached) // It is asked again, because a report can also be merely stale.
+			stored := draft{ledger: d.record.Value, view: d.look(t)} // It is only read.
+			regressed := stored.noticeRestore(own, seen, reached)    // It is asked again, because a report can also be stale.
 			unheard := slices.ContainsFunc(own, func(s fleet.Span) bool { return !seen.standing(s, *s.Standby).heard })
 			if t.Now() >= giveUp || !regressed && !unheard {
 				return

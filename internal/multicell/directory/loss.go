@@ -180,7 +180,7 @@ func unknownLoss(s adminapi.StreamStatus) error {
 	if s.Damaged {
 		format := "%s has lost some of the writes that it had copied, and nobody can tell which"
 		if s.OfJobs() {
-			format = "%s has lost some of the changes to jobs that it had copied, so accepted jobs may be missing"
+			format = "%s may have gone back to older data since it last heard from its home, so accepted jobs may be missing"
 		}
 		err := adminapi.Errorf(adminapi.Refused, adminapi.CodeUnknownLoss, format, s.Standby)
 		err.Action = fmt.Sprintf("fail over %s to %s", s.Home, s.Standby)

@@ -103,7 +103,7 @@ func (d *draft) cellProblems() (problems []adminapi.Problem) {
 		if ahead := d.spans(aheadIn(c.Name)); len(ahead) > 0 {
 			const format = "%s may hold writes to table %s that their home has lost; see `cellstone cell salvage %[1]s`"
 			problems = append(problems, problem("unsalvaged", format, c.Name, ahead[0].Table))
-		} else if len(d.spans(remnantIn(c.Name))) > 0 {
+		} else if len(d.spans(droppedIn(c.Name))) > 0 {
 			problems = append(problems, problem("unsalvaged", "%s may hold writes that a failover dropped; see `cellstone cell salvage %[1]s`", c.Name))
 		}
 	}

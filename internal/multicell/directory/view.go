@@ -37,6 +37,7 @@ type view struct {
 type peak struct {
 	watermark kv.Timestamp
 	since     time.Duration
+	first     time.Duration // When the stream first reported any.
 }
 
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
@@ -61,6 +62,7 @@ type sighting struct {
 	spans   map[fleet.SpanID]fleet.SpanReport
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
+	uptime  time.Duration
 
 	directAt time.Duration // Of the last report that was not relayed.
 
@@ -71,6 +73,7 @@ type sighting struct {
 
 func sight(r fleet.Report, at time.Duration) sighting {
 	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
+	s.uptime = r.Uptime
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span
 	}
@@ -111,8 +114,12 @@ func (v *view) observe(r fleet.Report) {
 	}
 	v.cells[r.Cell] = next
 	for _, stream := range r.Streams {
-		if stream.Watermark > v.reached[stream.Stream].watermark {
-			v.reached[stream.Stream] = peak{watermark: stream.Watermark, since: v.now}
+		last, reported := v.reached[stream.Stream]
+		if !reported {
+			last.first = v.now
+		}
+		if stream.Watermark > last.watermark {
+			v.reached[stream.Stream] = peak{watermark: stream.Watermark, since: v.now, first: last.first}
 		}
 	}
 }

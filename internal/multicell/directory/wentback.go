@@ -61,19 +61,61 @@ func (d *draft) aheadOfHome(s fleet.Span, f fleet.Follower) []fleet.Straddle {
 		return last.Ahead
 	}
 	if _, certain := d.exceedsSent(s); certain {
-		return []fleet.Straddle{{First: s.First, Last: s.Last, From: d.account(s, s.Home.Cell).Unsent}}
+		return d.unsent(s)
 	}
 	return nil
 }
 
+// unsent describes the writes that a span's standby cannot have, unless its home has lost them.
+func (d *draft) unsent(s fleet.Span) []fleet.Straddle {
+	home := d.account(s, s.Home.Cell)
+	return []fleet.Straddle{{First: s.First, Last: s.Last, From: home.Unsent, At: home.Resumed}}
+}
+
+// cannotBeCompared reports whether a span's home may have gone back since its standby last compared the two, and the
+// standby's cell does not say how far it has come. Its last report proves nothing, even if this leader has one, because
+// the standby may have gone on copying afterwards.
+func (d *draft) cannotBeCompared(s fleet.Span) bool {
+	home := d.account(s, s.Home.Cell)
+	return home.Unsent != 0 && !home.Compared && !d.standing(s, *s.Standby).heard
+}
+
+// recordChecks settles the standbys that were replaced unchecked, once their cells have checked them.
+func (d *draft) recordChecks(s fleet.Span) {
+	for i, r := range s.Remnants {
+		if r.Unchecked == 0 || s.Phase != fleet.Serving {
+			continue
+		}
+		ahead, checked := d.account(s, r.Cell).Ahead[r.Table]
+		if !checked {
+			continue
+		}
+		s.Remnants = slices.Clone(s.Remnants)
+		if ahead {
+			s.Remnants[i].Unchecked = 0
+			d.put(s, "its home has lost writes, which are kept in "+r.Cell)
+		} else {
+			s.Remnants = slices.Delete(s.Remnants, i, i+1)
+			d.put(s, "freed its old standby in "+r.Cell)
+		}
+		return
+	}
+}
+
 // keepIfAhead is for a follower that is about to be dropped. If that may have the only copy of some acknowledged writes,
-// it returns the span with the follower as a retired copy, which stays until an operator has salvaged it.
+// it returns the span with the follower as a retired copy, which stays until an operator has salvaged it, or until a
+// check shows that it has none.
 func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 	if f == nil {
 		return s
 	}
 	ahead := d.aheadOfHome(s, *f)
 	switch {
+	case len(ahead) == 0 && !s.System() && f == s.Standby && d.cannotBeCompared(s):
+		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: d.unsent(s), Ahead: true}
+		kept.Unchecked = f.Stream
+		s.Remnants = append(slices.Clone(s.Remnants), kept)
+		d.tell("keeps its old standby until "+f.Cell+" has checked it", s)
 	case len(ahead) == 0:
 	case s.System(): // It could not be rescued. A salvage lists no jobs, so there would be no way to read the copy.
 		d.tell("its home has lost changes to jobs, which are given up", s)
@@ -88,7 +130,14 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 // aheadIn selects the spans of which a cell keeps writes that their home has lost.
 func aheadIn(cellName string) func(fleet.Span) bool {
 	return func(s fleet.Span) bool {
-		return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Ahead && r.Cell == cellName })
+		return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Ahead && r.Unchecked == 0 && r.Cell == cellName })
+	}
+}
+
+// droppedIn selects the spans of which a cell keeps an old home.
+func droppedIn(cellName string) func(fleet.Span) bool {
+	return func(s fleet.Span) bool {
+		return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return !r.Ahead && r.Cell == cellName })
 	}
 }
 
@@ -135,23 +184,37 @@ func (d *draft) finishRescue(s fleet.Span) {
 	}
 }
 
-// noticeRegress marks the standbys of jobs whose streams have not come as far as an earlier report said. Such a standby
-// was restored as a whole, and cannot tell that itself without its home. It reports whether there are any.
-func (s sighting) noticeRegress(reached map[fleet.StreamID]peak) (found bool) {
-	for id, r := range s.streams {
-		if r.Watermark >= reached[id].watermark {
+// noticeRestore marks as damaged the standbys of jobs, among some spans, whose cell may have been restored as a whole. Such
+// a standby cannot tell that itself without its home. Reached is from before the sighting. It reports whether there are
+// any.
+func (d *draft) noticeRestore(spans []fleet.Span, seen sighting, reached map[fleet.StreamID]peak) (found bool) {
+	for _, s := range spans {
+		r, heard := seen.streams[s.Standby.Stream]
+		if !heard || !s.System() || !d.mayBeRestored(s, seen, reached) {
 			continue
 		}
 		r.Members = slices.Clone(r.Members)
-		for i, m := range r.Members {
-			if fleet.IsSystem(m.Copy) {
-				r.Members[i].Damaged = true
-				found = true
-			}
+		for i := range r.Members {
+			r.Members[i].Damaged = true
+			found = true
 		}
-		s.streams[id] = r
+		seen.streams[r.Stream] = r
 	}
 	return found
+}
+
+// mayBeRestored reports whether a span's standby has less than it once reported. If this leader has no report from before
+// the oldest process in that cell, it reports whether they have all started since the standby last heard from its home.
+func (d *draft) mayBeRestored(s fleet.Span, seen sighting, reached map[fleet.StreamID]peak) bool {
+	earlier, reported := reached[s.Standby.Stream]
+	if seen.streams[s.Standby.Stream].Watermark < earlier.watermark {
+		return true
+	}
+	if reported && earlier.first < seen.at-seen.uptime {
+		return false
+	}
+	lag, _ := d.exposure([]fleet.Span{s}, seen)
+	return lag == kv.LagUnknown || lag >= seen.uptime
 }
 
 // noteGaps makes the possible loss unknown for each promoted standby that is damaged. It reports whether there are any.

@@ -53,6 +53,11 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 	if s.Relieved() && s.Standby.Cell == e.config.Name {
 		e.release(t, s.Standby.Stream) // Its receiver vouches for each read, and has now stored the news.
 	}
+	for _, r := range s.Remnants {
+		if r.Unchecked != 0 && r.Cell == e.config.Name {
+			e.checkRemnant(t, s, r, d)
+		}
+	}
 	d.report.Enacted, d.report.Drained = true, s.Phase == fleet.Frozen && s.Home.Cell == e.config.Name
 	e.news++
 
@@ -64,6 +69,15 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 		}
 	}
 	e.keepAssigned(t, s, d)
+}
+
+// checkRemnant reports whether a standby that was replaced unchecked had come further than its home had sent.
+func (e *Envoy) checkRemnant(t *actor.Task, s fleet.Span, r fleet.Remnant, d *duty) {
+	end := cutOf(e.release(t, r.Unchecked), s.Bounds(r.Copy), r.Epoch)
+	beyond := slices.ContainsFunc(r.Straddles, func(unsent fleet.Straddle) bool { return end.At >= unsent.From })
+	ahead := map[keyspace.TableID]bool{r.Table: beyond || end.Uncertain}
+	maps.Copy(ahead, d.report.Ahead)
+	d.report.Ahead = ahead
 }
 
 // reassignEvery is how long a range that has gone back to an older role may keep it. The range serves nobody meanwhile.
@@ -80,9 +94,11 @@ func (e *Envoy) keepAssigned(t *actor.Task, s fleet.Span, d *duty) {
 
 func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 	actor.Each(t, e.copiesHere(s), func(t *actor.Task, c fleet.Copy) {
-		sent := e.assignAll(t, e.assignment(s, c), &herald{span: s})
+		sum := e.assignAll(t, e.assignment(s, c), &herald{span: s})
 		if c == s.Home && s.Standby != nil && s.Incoming != nil {
-			d.report.Unsent = sent + 1
+			d.report.Unsent = sum.sent + 1
+			d.report.Resumed = sum.resumed
+			d.report.Compared = sum.compared
 		}
 	})
 }
@@ -133,10 +149,25 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 	return a
 }
 
+// A standbySummary is what some of a home's ranges say of their standby. See fleet.SpanReport.Unsent.
+type standbySummary struct {
+	sent, resumed kv.Timestamp
+	compared      bool
+}
+
+func newStandbySummary() *standbySummary {
+	return &standbySummary{sent: kv.MaxTimestamp, compared: true}
+}
+
+func (s *standbySummary) add(answer eval.Assigned) {
+	s.sent = min(s.sent, answer.Sent)
+	s.resumed = max(s.resumed, answer.InheritedClock)
+	s.compared = s.compared && answer.Compared
+}
+
 // assign returns once every range in a piece has its role, and if that is to be
-// frozen, has drained. A range may first have to be created, or split. It returns the lowest Sent of their answers.
-func (e *Envoy) assign(t *actor.Task, a eval.Assign, piece keyspace.Bounds, h *herald) (sent kv.Timestamp) {
-	sent = kv.MaxTimestamp
+// frozen, has drained. A range may first have to be created, or split. It adds their answers to sum.
+func (e *Envoy) assign(t *actor.Task, a eval.Assign, piece keyspace.Bounds, h *herald, sum *standbySummary) {
 	for pause := retryAfter; ; {
 		var answer eval.Assigned
 		_, err := eval.ParseAnswer(t.Exec(e.config.Name, eval.Control{Assign: &a}.Command(piece, nil), actor.Timeout), &answer)
@@ -145,9 +176,10 @@ func (e *Envoy) assign(t *actor.Task, a eval.Assign, piece keyspace.Bounds, h *h
 		case assigned && a.Role.Mode == eval.Frozen && !answer.Drained && !h.span.HomeBehind:
 			t.Sleep(retryAfter)
 		case assigned && answer.Bounds.Last >= piece.Last:
-			return min(sent, answer.Sent)
+			sum.add(answer)
+			return
 		case assigned:
-			sent = min(sent, answer.Sent)
+			sum.add(answer)
 			piece.First = answer.Bounds.Last + 1
 		case err == nil && a.Unannounced:
 			e.announce(t, h)

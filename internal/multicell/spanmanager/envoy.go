@@ -61,6 +61,9 @@ type Envoy struct {
 	learning actor.Turnstile
 	started  time.Duration
 
+	// upSince is when the oldest process that this envoy has briefed was started. It may be negative.
+	upSince time.Duration
+
 	// These follow the record.
 	serial uint64
 	fleet  *fleet.Map
@@ -83,7 +86,7 @@ func Open(t *actor.Task, config Config) (*Envoy, error) {
 		return nil, err
 	}
 	e := &Envoy{
-		config: config, record: record, started: t.Now(),
+		config: config, record: record, started: t.Now(), upSince: t.Now(),
 		leases: newLeases(), renewed: map[string]time.Duration{}, grantors: map[string]*actor.Task{},
 		duties: map[fleet.SpanID]*duty{}, streams: map[fleet.StreamID]streamNews{},
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -45,11 +44,10 @@ func (e *Envoy) spreadCensus(t *actor.Task, newcomer fleet.Span) {
 }
 
 // assignAll is assign for every range within a's bounds.
-func (e *Envoy) assignAll(t *actor.Task, a eval.Assign, h *herald) (sent kv.Timestamp) {
-	sent = kv.MaxTimestamp
+func (e *Envoy) assignAll(t *actor.Task, a eval.Assign, h *herald) *standbySummary {
+	sum := newStandbySummary()
 	actor.Each(t, t.Pieces(e.config.Name, a.Bounds), func(t *actor.Task, piece keyspace.Bounds) {
-		ofPiece := e.assign(t, a, piece, h)
-		sent = min(sent, ofPiece)
+		e.assign(t, a, piece, h, sum)
 	})
-	return sent
+	return sum
 }

@@ -214,6 +214,7 @@ const stalledAfter = 2 * fleet.RenewEvery
 // An answer does not show that the metadata range works. If a majority of its voters have hung disks,
 // they still answer heartbeats, so this node stays the leader while nothing commits.
 func (e *Envoy) brief(t *actor.Task, req fleet.BriefRequest) (fleet.Brief, error) {
+	e.upSince = min(e.upSince, t.Now()-req.Uptime)
 	sinceConfirmed := t.LeaseNow() - max(e.leases.started, e.leases.confirmed)
 	brief := fleet.Brief{Serial: e.serial, Stalled: sinceConfirmed > stalledAfter}
 	if e.clocks = e.clocks.With(req.Now); req.Serial < e.serial {

@@ -37,7 +37,8 @@ func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCurso
 			return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 		}
 		for _, k := range absent.Keys {
-			deleted := fleet.DroppedWrite{Table: w.name, Key: k.Key, Deleted: true, Version: k.LostFrom, Epoch: w.Epoch}
+			earliest := max(k.LostFrom, k.Version+1)
+			deleted := fleet.DroppedWrite{Table: w.name, Key: k.Key, Deleted: true, Version: earliest, Epoch: w.Epoch}
 			page.Writes = append(page.Writes, deleted)
 		}
 		rest = slices.DeleteFunc(rest, func(k eval.ListedKey) bool { return absent.Bounds.Contains(w.Table, k.Position) })

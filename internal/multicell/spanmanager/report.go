@@ -34,6 +34,7 @@ func (e *Envoy) keepReporting(t *actor.Task) {
 
 func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 	report := fleet.Report{Petition: petition, Region: e.config.Region, Strays: e.record.Value.Strays}
+	report.Uptime = t.Now() - e.upSince
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
 	for _, s := range e.spans {
 		progress := fleet.SpanReport{Span: s.ID, Revision: s.Revision}

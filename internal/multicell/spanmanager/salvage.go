@@ -23,6 +23,15 @@ type wreck struct {
 func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 	for _, s := range fleet.OfUsers(e.spans) {
 		for _, r := range s.Remnants {
+			if d := e.duties[s.ID]; r.Unchecked != 0 && d.isFor(s) {
+				ahead, checked := d.report.Ahead[r.Table]
+				if checked && !ahead {
+					continue
+				}
+				if checked {
+					r.Unchecked = 0
+				}
+			}
 			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {
 				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy), s.Home})
 			}
@@ -39,6 +48,9 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		return page, nil
 	}
 	for _, w := range wrecks {
+		if w.Unchecked != 0 && !cursor.AllowUncertain {
+			return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
+		}
 		// Without its cut-off, a retired copy would list all that was written in its epoch.
 		if !w.CutKnown && !cursor.AllowUncertain {
 			return page, adminapi.Errorf(adminapi.Refused, fleet.CodeCutoffUnknown,

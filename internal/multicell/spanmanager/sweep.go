@@ -36,7 +36,7 @@ func (e *Envoy) keepSweeping(t *actor.Task) {
 // finishedWith reports whether no range still has to leave a stream, and no
 // remnant has yet to learn where it was cut.
 func (e *Envoy) finishedWith(id fleet.StreamID) bool {
-	uncut := func(r fleet.Remnant) bool { return r.Heir.Stream == id && !r.CutKnown }
+	uncut := func(r fleet.Remnant) bool { return r.Heir.Stream == id && !r.CutKnown || r.Unchecked == id }
 	return slices.Contains(e.record.Value.Ended, id) && !slices.ContainsFunc(e.spans, func(s fleet.Span) bool {
 		d := e.duties[s.ID]
 		return !d.isFor(s) || !d.report.Enacted || slices.ContainsFunc(s.Remnants, uncut)

@@ -41,6 +41,10 @@ type loss struct {
 	Epoch  fleet.Epoch     `json:"epoch"`
 	Kind   lossKind        `json:"kind"`
 	Kept   kv.Timestamp    `json:"kept,omitempty"` // For homeWentBack: the home still has every write up to this.
+
+	// Resumed is the home's clock after it went back, so a later version there is a new write. It is zero if the copy
+	// may be incomplete. See eval.ListKeys.
+	Resumed kv.Timestamp `json:"resumed,omitempty"`
 }
 
 type lossKind string
@@ -76,6 +80,7 @@ func (r *receiver) noteLoss(found loss) {
 		merged.Bounds.First = min(merged.Bounds.First, l.Bounds.First)
 		merged.Bounds.Last = max(merged.Bounds.Last, l.Bounds.Last)
 		merged.Kept = min(merged.Kept, l.Kept)
+		merged.Resumed = max(merged.Resumed, l.Resumed)
 	}
 	if count < maxLosses {
 		r.losses = append(slices.Clip(r.losses), found)
@@ -137,7 +142,7 @@ func (r *receiver) ahead(p progress) (parts []fleet.Straddle) {
 		l.Bounds.Last = min(l.Bounds.Last, p.Bounds.Last)
 		lostEarlierEpoch := l.Kept == 0 && l.Epoch > 1 // The receipts say nothing of what the copy had then.
 		if lostEarlierEpoch || r.receipts.highest(l.Epoch, l.Bounds).newest > l.Kept {
-			parts = append(parts, fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1})
+			parts = append(parts, fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1, At: l.Resumed})
 		}
 	}
 	return parts
@@ -185,6 +190,8 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 	if found.Kind == homeWentBack && !m.Standby {
 		// An incoming copy is given up at once, before the other ranges of its home have been compared.
 		found.Bounds, found.Kept = m.Bounds, 0
+	} else if found.Kind == homeWentBack {
+		found.Resumed = answer.InheritedClock
 	}
 	r.noteLoss(found)
 	return false

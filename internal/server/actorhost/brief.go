@@ -28,6 +28,7 @@ func (l *Liaison) Hurry(done func()) {
 }
 
 func (l *Liaison) keepBriefed(t *actor.Task) {
+	l.started = t.Now()
 	for {
 		waiting := l.waiting
 		l.hurried, l.waiting = false, nil
@@ -45,7 +46,7 @@ func (l *Liaison) keepBriefed(t *actor.Task) {
 
 func (l *Liaison) brief(t *actor.Task) (ok bool) {
 	askedAt := t.LeaseNow()
-	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall()}
+	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall(), Uptime: t.Now() - l.started}
 	if l.config.Node.HoldsStreams() {
 		req.Now = l.config.Origin.Add(t.Now())
 		if l.config.HasCellTime() {

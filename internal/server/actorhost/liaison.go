@@ -94,6 +94,7 @@ type Liaison struct {
 	config    Config
 	scheduler *actor.Scheduler
 	root      *actor.Task
+	started   time.Duration // When it first asked for a brief.
 
 	led     []keyspace.Bounds
 	changed bool

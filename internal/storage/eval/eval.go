@@ -93,7 +93,8 @@ type Evaluator struct {
 	crowded  bool
 	round    time.Duration
 
-	inherited [2]Follower // The outbox's, as this tenure began.
+	inherited      [2]Follower  // The outbox's, as this tenure began.
+	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
 
 	backlogShare uint64 // See SetBacklogShare.
 	largeEntries largeEntries
@@ -125,9 +126,10 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		paced:  meta.Clock,
 		batch:  Effects{Meta: meta},
 
-		lastSlowed:   meta.Time, // The last leader may have slowed it.
-		inherited:    meta.Span.Outbox.Followers,
-		largeEntries: inheritedLargeEntries(&meta.Span.Outbox),
+		lastSlowed:     meta.Time, // The last leader may have slowed it.
+		inherited:      meta.Span.Outbox.Followers,
+		inheritedClock: meta.Clock,
+		largeEntries:   inheritedLargeEntries(&meta.Span.Outbox),
 	}
 }
 

@@ -9,16 +9,20 @@ import (
 )
 
 // A standby keeps no trace of a delete. So to salvage the deletes that a home lost when it went back, the home lists the
-// keys that it has from before the loss, and the retired standby says which of those it lacks.
+// keys that it has from before the loss, and the retired standby says which of those it once had, and now lacks.
+//
+// A key that the home wrote after it went back must never be listed, nor one that the standby has lost itself. Two checks
+// of the key's version prevent that. The home leaves out what is later than its clock was when the loss was found, and
+// the standby what is later than it has copied. See journal/888 and journal/949.
 
-// ListKeys asks a home's range for a page of the keys that lie within a Straddle, and were last written before it.
+// ListKeys asks a home's range for a page of the keys that lie within a Straddle, and were last written no later than its At.
 type ListKeys struct {
 	Bounds    keyspace.Bounds
 	Straddles []fleet.Straddle
 	Place     []byte // From the last page.
 }
 
-// FindKeys asks a retired range which of some keys it lacks.
+// FindKeys asks a retired range which of some keys it has deleted.
 type FindKeys struct {
 	Keys []ListedKey
 }
@@ -27,6 +31,7 @@ type FindKeys struct {
 type ListedKey struct {
 	Position keyspace.Position
 	Key      []byte
+	Version  kv.Version
 	LostFrom kv.Version
 }
 
@@ -54,19 +59,22 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 			continue // The sweep may have deleted it.
 		}
 		i := slices.IndexFunc(l.Straddles, func(s fleet.Straddle) bool {
-			return s.First <= c.Position && c.Position <= s.Last && c.Row.Version < s.From
+			return s.First <= c.Position && c.Position <= s.Last && c.Row.Version <= s.At
 		})
 		if i >= 0 {
-			answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, LostFrom: l.Straddles[i].From})
+			key := ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, LostFrom: l.Straddles[i].From}
+			answer.Keys = append(answer.Keys, key)
 		}
 	}
 	return answer, err
 }
 
 func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
-	answer := KeyList{Bounds: e.bounds, Ready: e.batch.Meta.Span.Role.Mode == Retired}
+	span := &e.batch.Meta.Span
+	answer := KeyList{Bounds: e.bounds, Ready: span.Role.Mode == Retired}
 	for _, k := range f.Keys {
-		if !e.bounds.Contains(e.bounds.Table, k.Position) {
+		// A range that has gone back takes no more shipments, so it has had every version up to its own Through.
+		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > span.Through {
 			continue
 		}
 		_, found, err := e.view.row(k.Position, k.Key)

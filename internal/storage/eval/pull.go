@@ -72,6 +72,10 @@ type Pulled struct {
 	Inherited kv.Timestamp `json:",omitempty"`
 	Copied    kv.Timestamp `json:",omitempty"`
 
+	// InheritedClock is the range's clock when this Tenure began. If the range has just gone back, no version that it
+	// kept is later, and none that it has written since is earlier.
+	InheritedClock kv.Timestamp `json:",omitempty"`
+
 	// Frozen is the revision in which the range is frozen, if Last is its last entry until a later one.
 	Frozen fleet.Revision `json:",omitempty"`
 
@@ -177,6 +181,9 @@ func (e *Evaluator) compare(f *Follower, p Pull, answer *Pulled) {
 	}
 	answer.Ahead = f.Ahead
 	answer.Sent = f.Sent
+	if f.Ahead || p.Tenure != e.opened { // A follower that knows this tenure has compared itself with it.
+		answer.InheritedClock = e.inheritedClock
+	}
 	if f.Reported {
 		answer.Copied = f.Copied
 	}

@@ -140,7 +140,11 @@ type Assigned struct {
 	Role    Role
 	Drained bool // It is frozen, and every follower has applied every write.
 
-	Sent kv.Timestamp `json:",omitempty"` // The standby's Follower.Sent.
+	Sent           kv.Timestamp `json:",omitempty"` // The standby's Follower.Sent.
+	InheritedClock kv.Timestamp `json:",omitempty"` // See Pulled.
+
+	// Compared says that the standby has compared itself with the range under this leader, and has found no loss.
+	Compared bool `json:",omitempty"`
 }
 
 func (e *Evaluator) assign(a Assign) Assigned {
@@ -174,7 +178,13 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		}
 	}
 	drained := span.Role.Mode == Frozen && !e.batch.Ship && span.Outbox.drained()
-	return Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained, Sent: span.Outbox.Followers[0].Sent}
+	answer := Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained}
+	if standby := span.Outbox.Followers[0]; standby.Copy != 0 {
+		answer.Sent = standby.Sent
+		answer.InheritedClock = e.inheritedClock
+		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
+	}
+	return answer
 }
 
 func (r Role) mustRelease(a Assign) bool {
