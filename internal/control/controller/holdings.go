@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,21 +53,27 @@ func (c *Core) reviseCopies(holdings []fleet.Holding) *cell.Delta {
 	return d
 }
 
-func (c *Core) addCopy(now time.Time, holdings []fleet.Holding) (*cell.Delta, error) {
-	i := slices.IndexFunc(holdings, func(h fleet.Holding) bool {
-		_, exists := c.m.TableByID(h.Bounds.Table)
-		return !exists
-	})
-	if i < 0 {
-		return nil, nil
+// addCopy adds the first missing copy that can be placed, so that one which cannot holds up no other. If there is none,
+// it returns the reason for the first.
+func (c *Core) addCopy(now time.Time, holdings []fleet.Holding) (_ *cell.Delta, first error) {
+	tried := map[int]bool{} // Whether a copy can be placed depends only on its number of replicas.
+	for _, h := range holdings {
+		if _, exists := c.m.TableByID(h.Bounds.Table); exists || tried[h.Replicas] {
+			continue
+		}
+		if len(c.m.Tables) == 0 && now.Sub(c.lastJoin) < c.policy.ReportInterval {
+			return nil, errNotReady // A cell that starts all at once should have nothing to move.
+		}
+		tried[h.Replicas] = true
+		table := cell.Table{ID: h.Bounds.Table, Name: h.Name, Replicas: h.Replicas, Copy: true, Parts: partsOf(holdings, h.Bounds.Table)}
+		ranges, err := placement.LayoutCopy(c.view(now), c.policy, table, shareOf(holdings, table), c.m.Ledger.LastRange+1)
+		d, err := c.addTable(now, table, ranges, err)
+		if err == nil {
+			return d, nil
+		}
+		first = cmp.Or(first, err)
 	}
-	if len(c.m.Tables) == 0 && now.Sub(c.lastJoin) < c.policy.ReportInterval {
-		return nil, errNotReady // A cell that starts all at once should have nothing to move.
-	}
-	h := holdings[i]
-	table := cell.Table{ID: h.Bounds.Table, Name: h.Name, Replicas: h.Replicas, Copy: true, Parts: partsOf(holdings, h.Bounds.Table)}
-	ranges, err := placement.LayoutCopy(c.view(now), c.policy, table, shareOf(holdings, table), c.m.Ledger.LastRange+1)
-	return c.addTable(now, table, ranges, err)
+	return nil, first
 }
 
 // shareOf returns a copy's part in all that the cell holds of the same table.

@@ -78,14 +78,34 @@ func TestStoryAStreamWaitsForAMoveThatItHasNotHeardOf(t *testing.T) {
 	})
 }
 
-func TestStoryAStreamWaitsForATableThatItHasNotHeardOf(t *testing.T) {
+// A new table joins a stream by a backfill. Until the stream has heard of it, it has no standby that could be promoted
+// without its writes. Afterwards a failover keeps a prefix of both tables.
+func TestStoryANewTableHasNoStandbyUntilItsStreamHasHeardOfIt(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		stream := sc.span().Standby.Stream
+		find := func(match func(fleet.Span) bool) int {
+			return slices.IndexFunc(sc.chronicle.Map.Spans, func(s fleet.Span) bool { return s.Table == "late" && match(s) })
+		}
+		inStream := func(s fleet.Span) bool { return s.Standby != nil && s.Standby.Stream == stream }
 		sc.deafen(sc.standby)
-		sc.insist(directory.MethodCreateTable, adminapi.TableSpec{Name: "late", Replicas: 3})
-		isNew := func(s fleet.Span) bool { return s.Table == "late" && s.Standby.Stream == sc.span().Standby.Stream }
-		sc.expect("the table was laid out", func() bool { return slices.ContainsFunc(sc.chronicle.Map.Spans, isNew) })
-		sc.loseHomeAfterBoth(sc.chronicle.Map.Spans[slices.IndexFunc(sc.chronicle.Map.Spans, isNew)])
+		sc.insist(directory.MethodCreateTable, adminapi.TableSpec{Name: "late", Replicas: 3, Regions: sc.regionsOf(sc.home, sc.standby)})
+		sc.expect("the table was laid out", func() bool { return find(func(fleet.Span) bool { return true }) >= 0 })
+		joined := sc.until(5*time.Second, func() bool { return find(inStream) >= 0 })
+		sc.must(!joined, "the table has a standby in a stream that has not heard of it")
+
+		sc.routes.heal()
+		sc.expect("the table had joined the stream", func() bool { return find(inStream) >= 0 })
+		sc.deafen(sc.standby)
+		sc.loseHomeAfterBoth(sc.chronicle.Map.Spans[find(inStream)])
 	})
+}
+
+func (g *globe) regionsOf(sites ...*site) (regions []string) {
+	for _, s := range sites {
+		c, _ := g.chronicle.Map.Cell(s.name)
+		regions = append(regions, c.Region)
+	}
+	return regions
 }
 
 func TestStoryAStreamWaitsForALostCopyThatMayBeTheStandby(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -22,10 +21,6 @@ func TestStoryANewTableDoesNotStopTheStreamsOfTheOthers(t *testing.T) {
 		"a machine has just died": {nodes: 6},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Bug{ID: "cells-1", Symptom: `40 s after a table was created, a write to another`, ByChance: true}
-			if knownbug.Expect(t, bug) {
-				return
-			}
 			settings := plainFleet()
 			settings.cell.nodes = c.nodes
 			tellOfFleet(t, settings, func(sc *scene) {

@@ -112,8 +112,7 @@ func (d *Directory) checkTables(t *actor.Task, req adminapi.CheckTablesRequest) 
 func (d *draft) provideTable(spec adminapi.TableSpec) (adminapi.Progress, error) {
 	err := d.createTable(fleet.Table{Name: spec.Name, Replicas: spec.Replicas, Regions: spec.Regions, NoStandby: spec.NoStandby, LagLimit: spec.LagLimit.Duration()})
 	for _, s := range d.spans(ofTable(spec.Name)) {
-		// Only a record that has never changed shows that the table is still new.
-		if cellName := d.laggard(s); s.Revision.Count() == 1 && cellName != "" && d.silence(cellName) < liveFor {
+		if cellName := d.maker(s); cellName != "" {
 			return adminapi.Progress{WaitsFor: fmt.Sprintf("%s is making its part of table %s", cellName, spec.Name)}, err
 		}
 	}

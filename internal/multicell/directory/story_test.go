@@ -132,7 +132,10 @@ func (s *story) command(verb string, args []string) {
 	case "create":
 		spec := adminapi.TableSpec{Name: args[0], Replicas: 3, NoStandby: slices.Contains(args, "no-standby")}
 		spec.Regions = slices.DeleteFunc(args[1:], func(arg string) bool { return arg == "no-standby" })
-		_, err := perform[adminapi.Progress](s.world, MethodCreateTable, spec)
+		progress, err := perform[adminapi.Progress](s.world, MethodCreateTable, spec)
+		for end := s.now + time.Minute; err == nil && !spec.NoStandby && !progress.Done() && s.now < end; { // For the standbys.
+			progress, err = perform[adminapi.Progress](s.world, MethodCreateTable, spec)
+		}
 		s.printError(err)
 	case "begin-failover", "failover":
 		req := adminapi.FailoverRequest{Cell: args[0], MaxLoss: duration(args[1]), DryRun: slices.Contains(args, "dry-run"), Partial: slices.Contains(args, "partial")}

@@ -68,10 +68,19 @@ func (d *draft) ensureTable(table fleet.Table) error {
 // each span, and a backfill an incoming copy. A ledger that does not fit deposes the directory each time it is saved.
 const maxLedgerForNewTable = kv.MaxValueSize * 2 / 5
 
-// storedSize returns about how many bytes the ledger's row takes.
+// standbySize is about what a standby adds to the row, as measured in a fleet of 27 cells.
+const standbySize = 45
+
+// storedSize returns about how many bytes the ledger's row takes, once the spans of new tables have their standbys.
 func (l ledger) storedSize() int {
 	text, _ := json.Marshal(l) // It is plain data.
-	return len(snappy.Encode(nil, text))
+	size := len(snappy.Encode(nil, text))
+	for _, s := range l.spans(firstBackfill) {
+		if table, _ := l.Map.Table(s.Table); !table.NoStandby {
+			size += standbySize
+		}
+	}
+	return size
 }
 
 func (d *draft) checkTable(table fleet.Table) error {
@@ -100,7 +109,12 @@ func samePolicy(a, b fleet.Table) bool {
 }
 
 // layOut gives each home a share by its size, in one span for each of its standbys.
+//
+// A span that begins with a standby holds up its stream until both copies have been placed and have started, which a cell
+// may be unable to do for any length of time. A backfill holds up nothing. So only a table that shares no stream yet begins
+// with standbys. See journal/1020-a-new-table-stopped-the-streams.md.
 func (d *draft) layOut(table fleet.Table, homes []string) {
+	alone := table.Name == jobsTable.Name || table.Name == defaultTable.Name && len(d.Map.Tables) == 0
 	fair, given := d.fairShares(table.Name, homes), 0.0
 	var first keyspace.Position
 	for i, home := range homes {
@@ -113,7 +127,7 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 			}
 			s := fleet.Span{Table: table.Name, First: first, Last: last}
 			s.Home = d.newCopy(s, home)
-			d.addSpan(s, standbys)
+			d.addSpan(s, standbys, alone)
 			first = last + 1
 		}
 	}
@@ -122,14 +136,42 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 	d.Map = d.Map.Merge(&fleet.Map{Fleet: firstHome.CellID, Tables: []fleet.Table{table}})
 }
 
-func (d *draft) addSpan(s fleet.Span, standbys []string) {
+func (d *draft) addSpan(s fleet.Span, standbys []string, withStandby bool) {
 	s.ID, s.Epoch, s.Phase, s.Began = d.newSpanID(), 1, fleet.Serving, d.wall
 	d.Map.Spans, d.Notes[s.ID] = append(d.Map.Spans, s), note{Began: d.reading()}
-	if len(standbys) > 0 {
+	if len(standbys) > 0 && withStandby {
 		to := d.leastUsed(s, standbys)
 		s.Standby = &fleet.Follower{Copy: d.newCopy(s, to), Stream: d.streamBetween(s, s.Home.Cell, to)}
 	}
 	d.put(s, "created")
+}
+
+// A new table's span is created in its first revision, and its first backfill begins and ends in the next two.
+const (
+	revisionCreated = 1 + iota
+	revisionSeeding
+	revisionSeeded
+)
+
+// firstBackfill reports whether a span is new, and has yet to begin or to end its first backfill.
+func firstBackfill(s fleet.Span) bool { return s.Standby == nil && s.Revision.Count() <= revisionSeeding }
+
+// maker returns a live cell that has yet to make its copy of a new span, or "".
+func (d *draft) maker(s fleet.Span) string {
+	cellName := d.laggard(s)
+	switch {
+	case s.Revision.Count() > revisionSeeded || s.Epoch > 1 || s.Phase != fleet.Serving:
+		return ""
+	case cellName != "" || !firstBackfill(s):
+	case s.Incoming != nil:
+		cellName = s.Incoming.Cell
+	case d.mayChange(s) && len(d.usable(s, d.protectors(s))) > 0:
+		cellName = s.Home.Cell
+	}
+	if cellName == "" || d.silence(cellName) >= liveFor {
+		return ""
+	}
+	return cellName
 }
 
 // fairShares divides a table among its homes by their sizes. The table of jobs is divided evenly, because a cell runs

@@ -1,0 +1,50 @@
+package controller_test
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
+	m := cell.Founding("id", "east-1", "east", cell.Node{})
+	m.Nodes = nil
+	m.Version = 2
+	m.Ledger.LastNode = 3
+	for id := cell.NodeID(1); id <= 3; id++ {
+		name := fmt.Sprint("n", id)
+		m.Nodes = append(m.Nodes, cell.Node{ID: id, Name: name, Domain: name, Pool: cell.PoolCheckout, Changed: 1})
+	}
+	m.Ranges[0].Range = cell.NewRange(cell.GroupRange, keyspace.Whole(cell.GroupTable), []cell.NodeID{1, 2, 3})
+	now := time.Unix(1_800_000_000, 0)
+	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
+	for range 3 {
+		now = now.Add(time.Second)
+		for _, n := range m.Nodes {
+			core.Report(now, controller.Report{Node: n.ID, Version: m.Version})
+		}
+	}
+
+	holdings := []fleet.Holding{
+		{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "large", Replicas: 5},
+		{Bounds: keyspace.Whole(fleet.FirstCopy + 1), Name: "orders", Replicas: 3},
+	}
+	d, err := core.Hold(now, 1, holdings)
+	if d == nil {
+		t.Fatalf("no copy was placed: %v", err)
+	}
+	core.Commit(now, d)
+	if _, placed := core.Map().TableByID(fleet.FirstCopy + 1); !placed {
+		t.Error("the second copy was not placed")
+	}
+	if _, err := core.Hold(now, 1, holdings); err == nil {
+		t.Error("five replicas were placed on three nodes")
+	}
+}
