@@ -23,7 +23,13 @@ const (
 	MethodRenewDirect = "renew-direct"
 
 	MethodSalvage = "salvage" // To an envoy: a SalvageCursor, and a SalvagePage.
+
+	// To an envoy: some keyspace.Bounds, and nothing. It fails unless every range within them answers within ProbeTimeout.
+	MethodProbe = "probe"
 )
+
+// ProbeTimeout rides out an election.
+const ProbeTimeout = 2 * time.Second
 
 // A Petition asks for a cell's leases to be renewed.
 type Petition struct {

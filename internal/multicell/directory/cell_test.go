@@ -175,6 +175,7 @@ func (c *modelCell) seeded(table keyspace.TableID) bool {
 
 func (c *modelCell) methods() actor.Methods {
 	return actor.Methods{
+		fleet.MethodProbe:  actor.Typed(func(*actor.Task, []keyspace.Bounds) (struct{}, error) { return struct{}{}, nil }),
 		fleet.MethodSurvey: actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
 		fleet.MethodTell: actor.Typed(func(_ *actor.Task, m *fleet.Map) (fleet.Report, error) {
 			c.learn(m, fleet.DirectoryCell)

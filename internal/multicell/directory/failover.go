@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -269,8 +270,8 @@ func (d *Directory) surveyCell(t *actor.Task, spans []fleet.Span, tell bool) (si
 }
 
 // awaitNewHomes waits a while for the spans that some failovers promoted to serve, and returns the homes
-// that have not said so. It goes only by reports that come after it was called, so that a repeat does not
-// count on a home that has died since.
+// that do not. It goes only by reports that come after it was called, and then probes every range, so that
+// a repeat does not count on a home that has died since, or on a range that has lost its majority.
 func (d *Directory) awaitNewHomes(t *actor.Task, failovers []fleet.Failover) (opening []string) {
 	began := t.Now()
 	promoted := func(s fleet.Span) bool {
@@ -305,6 +306,28 @@ func (d *Directory) awaitNewHomes(t *actor.Task, failovers []fleet.Failover) (op
 			opening = append(opening, s.Home.Cell)
 		}
 	}
+	unprobed := func(s fleet.Span) bool { return promoted(s) && !slices.Contains(opening, s.Home.Cell) }
+	opening = append(opening, d.probeHomes(t, d.record.Value.spans(unprobed))...)
 	slices.Sort(opening)
 	return slices.Compact(opening)
+}
+
+// probeHomes returns the homes in which a range of some spans does not answer now.
+func (d *Directory) probeHomes(t *actor.Task, spans []fleet.Span) (failed []string) {
+	actor.Each(t, d.Map().Cells, func(t *actor.Task, c fleet.Cell) {
+		var bounds []keyspace.Bounds
+		for _, s := range spans {
+			if s.Home.Cell == c.Name {
+				bounds = append(bounds, s.Bounds(s.Home))
+			}
+		}
+		if len(bounds) == 0 {
+			return
+		}
+		_, err := actor.Call[struct{}](t, actor.Chief(c.Name), fleet.MethodProbe, bounds, fleet.ProbeTimeout+actor.Timeout)
+		if err != nil {
+			failed = append(failed, c.Name)
+		}
+	})
+	return failed
 }

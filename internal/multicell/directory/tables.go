@@ -154,7 +154,9 @@ const (
 )
 
 // firstBackfill reports whether a span is new, and has yet to begin or to end its first backfill.
-func firstBackfill(s fleet.Span) bool { return s.Standby == nil && s.Revision.Count() <= revisionSeeding }
+func firstBackfill(s fleet.Span) bool {
+	return s.Standby == nil && s.Revision.Count() <= revisionSeeding
+}
 
 // maker returns a live cell that has yet to make its copy of a new span, or "".
 func (d *draft) maker(s fleet.Span) string {

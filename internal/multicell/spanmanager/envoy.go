@@ -103,6 +103,7 @@ func (e *Envoy) Methods() actor.Methods {
 		fleet.MethodTell:    actor.Typed(e.tell),
 		fleet.MethodSurvey:  actor.Typed(e.survey),
 		fleet.MethodBrief:   actor.Typed(e.brief),
+		fleet.MethodProbe:   actor.Typed(e.probe),
 		fleet.MethodSalvage: actor.Typed(e.salvage),
 
 		fleet.MethodRenewDirect: actor.Typed(e.renewDirect),

@@ -4,9 +4,12 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // streamNews is a receiver's last report.
@@ -98,4 +101,17 @@ func (e *Envoy) confirmedReport(t *actor.Task) (fleet.Report, error) {
 		return fleet.Report{}, err
 	}
 	return e.report(t, e.petition()), nil
+}
+
+// probe serves fleet.MethodProbe. A range that was given its role may have lost its majority since. An assignment with
+// no role changes nothing, and like a read, it is answered only by a leader that has confirmed its majority.
+func (e *Envoy) probe(t *actor.Task, all []keyspace.Bounds) (none struct{}, _ error) {
+	probing := t.Go(func(t *actor.Task) {
+		actor.Each(t, all, func(t *actor.Task, bounds keyspace.Bounds) { e.assignAll(t, eval.Assign{Bounds: bounds}, nil) })
+	})
+	defer probing.Stop()
+	if !t.Until(fleet.ProbeTimeout, probing.Ended) {
+		return none, adminapi.Errorf(adminapi.Refused, adminapi.CodeNoQuorum, "a range of %s does not answer", e.config.Name)
+	}
+	return none, nil
 }

@@ -142,7 +142,7 @@ type Failover struct {
 
 	LeftBehind []SpanStatus `json:"left_behind,omitempty"`
 
-	// Opening names the new homes that have not said, since the request, that they serve the spans.
+	// Opening names the new homes that have not shown, since the request, that they serve all of the spans.
 	Opening []string `json:"opening,omitempty"`
 }
 

@@ -49,10 +49,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
 	{
-		command: "failover-exits-0-while-its-spans-do-not-serve.sh",
-		bug:     knownbug.Bug{ID: "records-K11", Symptom: `the repeat exited 0, and [1-9]\d* of`, ByChance: true},
-	},
-	{
 		command: "lag-limit-lapses-after-a-failover.sh",
 		bug:     knownbug.Bug{ID: "records-K14", Symptom: `a promoted key: .*"applied":true`, ByChance: true},
 	},
