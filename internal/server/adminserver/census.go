@@ -48,7 +48,7 @@ func (c *census) status() adminapi.Status {
 		status.Problems = append(status.Problems, c.directoryProblems()...)
 		status.Settled = status.Settled && c.cells[fleet.DirectoryCell].Settled
 	}
-	status.Verdict = c.verdict(status, c.unleasedHomes())
+	status.Verdict = c.verdict(status, append(c.unleasedHomes(), c.closedHomes()...))
 	status.Headroom = capacity.Forecast(c.Map, status)
 	return status
 }
@@ -163,12 +163,12 @@ func (c *census) problemsIn(name string) []adminapi.Problem {
 }
 
 // verdict sums a status up in a sentence. The unleased cells are up, but have spans that stop.
-func verdict(status adminapi.Status, unleased []string) string {
+func verdict(status adminapi.Status, stopped []string) string {
 	var down, withoutMetadata []string
 	for _, c := range status.Cells {
 		onlyMetadata := !c.Silent && !c.Quorum && c.StoppedRanges == 0
 		switch {
-		case slices.Contains(unleased, c.Name):
+		case slices.Contains(stopped, c.Name):
 			down = append(down, c.Name)
 		case c.Homes == 0:
 		case onlyMetadata:

@@ -95,6 +95,10 @@ func (c *census) directoryOutage() adminapi.Problem {
 		parts = append(parts, fmt.Sprintf("spans of %s stop within %v, because their standbys do not answer either",
 			strings.Join(homes, ", "), fleet.LeaseTerm))
 	}
+	if homes := c.closedHomes(); len(homes) > 0 {
+		parts = append(parts, fmt.Sprintf("spans of %s were being moved or failed over, and are closed until it is back",
+			strings.Join(homes, ", ")))
+	}
 	problem := adminapi.Problem{Code: adminapi.CodeNoDirectory}
 	if c.cells[fleet.DirectoryCell].silent {
 		parts = append(parts, "none of its nodes can be reached from here; reconnect them, or start all of them")
@@ -158,6 +162,17 @@ func (c *census) unleasedHomes() (homes []string) {
 			return c.cells[f.Cell].silent || c.cells[f.Cell].lacksMetadata()
 		})
 		if unanswered && !c.cells[s.Home.Cell].silent {
+			homes = append(homes, s.Home.Cell)
+		}
+	}
+	slices.Sort(homes)
+	return slices.Compact(homes)
+}
+
+// closedHomes returns, while the directory does not answer, the homes of the spans that only it can open again.
+func (c *census) closedHomes() (homes []string) {
+	for _, s := range fleet.OfUsers(c.Map.Spans) {
+		if !c.directed && (s.Phase == fleet.Frozen || s.Phase == fleet.Fenced) {
 			homes = append(homes, s.Home.Cell)
 		}
 	}

@@ -108,3 +108,20 @@ func TestStatusNamesTheWayBackForADirectoryThatHasLostMostOfItsDisks(t *testing.
 		t.Errorf("status says %q", got)
 	}
 }
+
+func TestStatusSaysThatASpanInMidMoveWaitsForTheDirectory(t *testing.T) {
+	for _, phase := range []fleet.Phase{fleet.Frozen, fleet.Fenced} {
+		c := censusWithDirectory(threeInEachRegion)
+		c.Map.Spans[0].Phase = phase
+		home := c.Map.Spans[0].Home.Cell
+		if verdict := c.status().Verdict; strings.Contains(verdict, "out of reach") {
+			t.Errorf("with a directory and a span that is %s, the verdict is %q", phase, verdict)
+		}
+		c.directed = false
+		status := c.status()
+		message := messageOf(status, adminapi.CodeNoDirectory)
+		if status.Verdict != "Some keys are out of reach, in "+home+"." || !strings.Contains(message, "closed until it is back") {
+			t.Errorf("with a span that is %s, status says %q and %q", phase, status.Verdict, message)
+		}
+	}
+}
