@@ -83,6 +83,10 @@ type Span struct {
 	// becomes the home as it is, and whatever the home has written since is dropped.
 	HomeBehind bool `json:"home_behind,omitempty"`
 
+	// AwaitsStandby says that a span of a table with a lag limit has no standby, and refuses writes until it has one. It is
+	// not set if the fleet has no cell for a standby, or once an operator has given up the last such cell.
+	AwaitsStandby bool `json:"awaits_standby,omitempty"`
+
 	Home Copy `json:"home"`
 
 	// Standby can be promoted at any moment. Incoming is being seeded, to take

@@ -63,6 +63,7 @@ func (d *draft) put(s fleet.Span, what string) { d.tell(what, d.revise(s)) }
 func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
 	s.Holders = d.Map.HoldersOf(s)
+	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
 	s.HomeBehind = s.HomeBehind && s.Phase == fleet.Frozen
 	if s.Revision++; d.trusts(d.Map.Spans[i]) {
 		s.Revision = s.Revision.In(d.Map.Era)

@@ -45,6 +45,10 @@ func (d *Directory) failover(t *actor.Task, req adminapi.FailoverRequest) (admin
 	}
 	if req.DryRun && len(a.promoted) > 0 {
 		a.DryRun = true
+		a.AwaitStandby = tablesOf(a.promoted, func(s fleet.Span) bool {
+			table, _ := d.Map().Table(s.Table)
+			return table.LagLimit > 0
+		})
 		return a.Failover, nil
 	}
 	reply := reportFailovers(d.Map(), req.Cell)
@@ -55,6 +59,16 @@ func (d *Directory) failover(t *actor.Task, req adminapi.FailoverRequest) (admin
 		reply.Opening = d.awaitNewHomes(t, d.Map().FailoversToReport(req.Cell))
 	}
 	return reply, nil
+}
+
+// tablesOf returns the tables of those of some spans that match. The spans are in the map's order.
+func tablesOf(spans []fleet.Span, match func(fleet.Span) bool) (names []string) {
+	for _, s := range spans {
+		if match(s) {
+			names = append(names, s.Table)
+		}
+	}
+	return slices.Compact(names)
 }
 
 // promote fences a cell's spans, or joins a failover that is under way, and waits for the new epochs.
@@ -213,6 +227,7 @@ func (d *draft) endFailover(cellName string, expired []fleet.Span, streams []adm
 		s.Remnants = append(slices.Clone(s.Remnants), retired)
 		s.Epoch, s.Phase, s.Home, s.Standby, s.Incoming = s.Epoch+1, fleet.Serving, s.Standby.Copy, nil, nil
 		s.Handover = 0
+		s.AwaitsStandby = d.tableOf(s).LagLimit > 0
 		d.put(s, "promoted")
 	}
 	for _, s := range d.spans(fencedIn(cellName)) {

@@ -46,6 +46,8 @@ func reportFailovers(m *fleet.Map, cellName string) adminapi.Failover {
 		report.Streams = append(report.Streams, record.Streams...)
 	}
 	report.Loss = greatestLoss(report.Streams)
+	failovers := m.FailoversToReport(cellName)
+	report.AwaitStandby = tablesOf(m.Spans, func(s fleet.Span) bool { return s.AwaitsStandby && s.HasRemnantOf(failovers) })
 	return report
 }
 

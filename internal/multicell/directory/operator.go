@@ -203,8 +203,21 @@ func (d *draft) forget(req adminapi.ForgetRequest) (struct{}, error) {
 			d.dropStandby(s)
 		}
 	}
+	if req.All && !d.live(req.Cell) {
+		d.waiveLagLimits()
+	}
 	_, err := d.cellNamed(req.Cell)
 	return struct{}{}, err
+}
+
+// waiveLagLimits lets the spans take writes that wait for a standby which no cell is left to hold.
+func (d *draft) waiveLagLimits() {
+	for _, s := range d.Map.Spans {
+		if s.AwaitsStandby && len(d.protectors(s)) == 0 && s.Phase == fleet.Serving && d.mayRevise(s) && !d.failingOver(s.Home.Cell) {
+			s.AwaitsStandby = false
+			d.put(s, "no longer waits for a standby")
+		}
+	}
 }
 
 func (d *draft) vouch(req adminapi.CellRequest) (struct{}, error) {

@@ -127,6 +127,7 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 			}
 			s := fleet.Span{Table: table.Name, First: first, Last: last}
 			s.Home = d.newCopy(s, home)
+			s.AwaitsStandby = table.LagLimit > 0 && len(standbys) > 0
 			d.addSpan(s, standbys, alone)
 			first = last + 1
 		}

@@ -137,9 +137,13 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 		return a
 	}
 	a.Unannounced = s.Standby != nil && !s.Standby.Seed
-	table, _ := e.fleet.Table(s.Table)
-	if a.Role.Mode, a.Role.LagLimit = eval.Home, table.LagLimit; s.Phase == fleet.Frozen {
+	a.Role.Mode = eval.Home
+	if s.Phase == fleet.Frozen {
 		a.Role.Mode = eval.Frozen
+	}
+	if s.Standby != nil || s.AwaitsStandby {
+		table, _ := e.fleet.Table(s.Table)
+		a.Role.LagLimit = table.LagLimit
 	}
 	for i, f := range []*fleet.Follower{s.Standby, s.Incoming} {
 		if f != nil {

@@ -142,6 +142,9 @@ type Failover struct {
 
 	LeftBehind []SpanStatus `json:"left_behind,omitempty"`
 
+	// AwaitStandby names the tables with a lag limit whose promoted spans refuse writes until they have a standby again.
+	AwaitStandby []string `json:"await_standby,omitempty"`
+
 	// Opening names the new homes that have not shown, since the request, that they serve all of the spans.
 	Opening []string `json:"opening,omitempty"`
 }

@@ -30,7 +30,7 @@ type Role struct {
 	Revision fleet.Revision
 	Mode     Mode
 	Source   fleet.StreamID // Following.
-	LagLimit time.Duration  // Home.
+	LagLimit time.Duration  // Home. With a limit and no standby, it refuses all writes.
 }
 
 // Compare orders roles by age.
@@ -212,6 +212,8 @@ func (e *Evaluator) writeRefusal(cmd *kv.Command) kv.Result {
 	switch limit := span.Role.LagLimit; {
 	case cmd.WaitRemote && !span.Outbox.protected():
 		return kv.Failure(kv.NoStandby, "the key has no standby to wait for")
+	case limit > 0 && !span.Outbox.protected():
+		return kv.Failure(kv.Lagging, "the key has no standby yet, and the table allows a lag of %v", limit)
 	case limit > 0 && e.backlogAge() > limit:
 		return kv.Failure(kv.Lagging, "the standby is %v behind, and the table allows %v", e.backlogAge().Round(time.Millisecond), limit)
 	}

@@ -105,6 +105,7 @@ func (a *app) failover(ctx context.Context, req adminapi.FailoverRequest) error 
 	}
 	if plan.Spans > 0 && !plan.Repeat {
 		writeStreams(a.stderr, plan.Streams)
+		writeLagLimits(a.stderr, plan)
 		a.progress(fmt.Sprintf("Fencing %s, and waiting %v for its leases to run out.", req.Cell, fleet.LeaseWait))
 	}
 	outcome, err := a.askFailover(ctx, req)
@@ -176,12 +177,21 @@ func writeFailover(w io.Writer, f adminapi.Failover) {
 	if len(f.Streams) > 0 {
 		writeStreams(w, f.Streams)
 	}
+	writeLagLimits(w, f)
 	if len(f.Records) > 0 {
 		fmt.Fprintf(w, "If %s returns, `cellstone cell salvage %[1]s` lists the writes that were dropped.\n", f.Cell)
 	}
 	if len(f.LeftBehind) > 0 {
 		fmt.Fprintln(w, "Left behind, and not served by any other cell:")
 		writeSpans(w, f.LeftBehind)
+	}
+}
+
+func writeLagLimits(w io.Writer, f adminapi.Failover) {
+	if len(f.AwaitStandby) > 0 {
+		fmt.Fprintf(w, "Tables with a lag limit refuse writes to their promoted spans until those have a standby again: %s.\n",
+			strings.Join(f.AwaitStandby, ", "))
+		fmt.Fprintf(w, "If no other cell can hold one, and %s is gone for good, `cellstone cell forget %[1]s` ends that wait.\n", f.Cell)
 	}
 }
 

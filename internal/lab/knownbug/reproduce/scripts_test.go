@@ -49,10 +49,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
 	{
-		command: "lag-limit-lapses-after-a-failover.sh",
-		bug:     knownbug.Bug{ID: "records-K14", Symptom: `a promoted key: .*"applied":true`, ByChance: true},
-	},
-	{
 		command: "large-write-on-a-slow-link-inside-a-cell.sh",
 		needs:   "tc",
 		bug:     knownbug.Bug{ID: "records-K16", Symptom: `writes failed, with \d\d+ elections`, ByChance: true, Soak: true},

@@ -52,13 +52,20 @@ func (c *Chronicle) checkHomeLag(a *answer) error {
 // older than its table allows.
 func (c *Chronicle) checkLagLimit(a *answer) {
 	table, _ := c.Map.Table(a.List.Table)
-	if table.LagLimit == 0 || a.lag == 0 || c.overLimit != nil {
+	if table.LagLimit == 0 || a.lag == 0 && c.waived(a) || c.overLimit != nil {
 		return
 	}
 	waiting := func(ack *answer) bool { return ack.List == a.List && len(ack.Write.copies) == 0 }
 	if ack := c.oldestMissing(a.span, a.Arrived-table.LagLimit, waiting); ack != nil {
 		c.overLimit = fmt.Errorf("beyond the lag limit of %v: %v, while no follower had %v", table.LagLimit, a, ack)
 	}
+}
+
+// waived reports whether a span has been allowed, in an answer's epoch, to take writes with no standby.
+func (c *Chronicle) waived(a *answer) bool {
+	return slices.ContainsFunc(c.records, func(s fleet.Span) bool {
+		return a.List.In(s) && s.Epoch == a.span.Epoch && s.Standby == nil && !s.AwaitsStandby
+	})
 }
 
 // Reported is P6 for a standby's report, made no earlier than at. It also notes
