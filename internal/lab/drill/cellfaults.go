@@ -146,7 +146,8 @@ func (s *stage) bringBack(name string) {
 	s.salvage(name)
 	s.failBack(name)
 	s.insist("forget what was salvaged", s.cells(), func(ctx context.Context, node adminapi.Client) error {
-		return node.Forget(ctx, adminapi.ForgetRequest{Cell: name, All: true})
+		_, err := node.Forget(ctx, adminapi.ForgetRequest{Cell: name, All: true})
+		return err
 	})
 }
 

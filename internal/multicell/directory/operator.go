@@ -20,7 +20,7 @@ const (
 	MethodDrain       = "drain"        // CellRequest, Progress.
 	MethodFailback    = "failback"     // CellRequest, Progress.
 	MethodFailover    = "failover"     // FailoverRequest, Failover. It takes over fleet.LeaseWait.
-	MethodForget      = "forget"       // ForgetRequest, and nothing.
+	MethodForget      = "forget"       // ForgetRequest, Forgotten.
 	MethodVouch       = "vouch"        // CellRequest, and nothing.
 )
 
@@ -179,45 +179,6 @@ func (d *draft) progress(cellName string, awaited func(fleet.Span) bool) adminap
 		p.WaitsFor = fmt.Sprintf("%d to go; span %d of table %s %s", len(left), left[0].ID, left[0].Table, d.holdUp(left[0]))
 	}
 	return p
-}
-
-func (d *draft) forget(req adminapi.ForgetRequest) (struct{}, error) {
-	for _, s := range d.spans(remnantIn(req.Cell)) {
-		kept := slices.DeleteFunc(slices.Clone(s.Remnants), func(r fleet.Remnant) bool {
-			covers := func(listed adminapi.Remnant) bool { return listed.Covers(adminapi.NameRemnant(s, r)) }
-			return r.Cell == req.Cell && (req.All || slices.ContainsFunc(req.Remnants, covers))
-		})
-		if len(kept) == len(s.Remnants) {
-			continue
-		}
-		// An heir goes by the remnant until it has opened, and a move or a failover by the revision.
-		if awaitsCut(s) || s.Phase != fleet.Serving || !d.mayChange(s) {
-			return struct{}{}, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "span %d of table %s %s", s.ID, s.Table, d.holdUp(s))
-		}
-		s.Remnants = kept
-		d.put(s, "forgot its remnant in "+req.Cell)
-	}
-	// The operator has said that the cell will not return, so its copies can never turn out to be the last.
-	for _, s := range d.spans(standingByIn(req.Cell)) {
-		if req.All && d.abandoned(s) && d.mayRevise(s) && !d.failingOver(s.Home.Cell) {
-			d.dropStandby(s)
-		}
-	}
-	if req.All && !d.live(req.Cell) {
-		d.waiveLagLimits()
-	}
-	_, err := d.cellNamed(req.Cell)
-	return struct{}{}, err
-}
-
-// waiveLagLimits lets the spans take writes that wait for a standby which no cell is left to hold.
-func (d *draft) waiveLagLimits() {
-	for _, s := range d.Map.Spans {
-		if s.AwaitsStandby && len(d.protectors(s)) == 0 && s.Phase == fleet.Serving && d.mayRevise(s) && !d.failingOver(s.Home.Cell) {
-			s.AwaitsStandby = false
-			d.put(s, "no longer waits for a standby")
-		}
-	}
 }
 
 func (d *draft) vouch(req adminapi.CellRequest) (struct{}, error) {

@@ -277,7 +277,15 @@ type ForgetRequest struct {
 	All      bool      `json:"all,omitempty"`
 }
 
-// Forget deletes remnants.
-func (c Client) Forget(ctx context.Context, req ForgetRequest) error {
-	return c.Call(ctx, "forget", req, nil)
+// Forgotten answers a ForgetRequest.
+type Forgotten struct {
+	// GivenUp are the spans whose only copy was in the cell, as they were. They have started again, empty, in other cells.
+	GivenUp []SpanStatus `json:"given_up,omitempty"`
+}
+
+// Forget deletes remnants. With All, it also gives up the spans whose only copy is in the cell, if that has been failed
+// over and is silent.
+func (c Client) Forget(ctx context.Context, req ForgetRequest) (forgotten Forgotten, err error) {
+	err = c.Call(ctx, "forget", req, &forgotten)
+	return forgotten, err
 }

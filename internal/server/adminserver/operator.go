@@ -104,7 +104,7 @@ func (d *Door) Handler() http.Handler {
 		"salvage":        adminapi.Serve(d.salvage),
 		"drain-cell":     relay[adminapi.CellRequest, adminapi.Progress](d, directory.MethodDrain),
 		"failback":       relay[adminapi.CellRequest, adminapi.Progress](d, directory.MethodFailback),
-		"forget":         relay[adminapi.ForgetRequest, struct{}](d, directory.MethodForget),
+		"forget":         relay[adminapi.ForgetRequest, adminapi.Forgotten](d, directory.MethodForget),
 		"vouch":          relay[adminapi.CellRequest, struct{}](d, directory.MethodVouch),
 	} {
 		if d.alone() {

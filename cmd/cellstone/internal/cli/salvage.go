@@ -40,7 +40,7 @@ deletes only what this run has listed, and only once the list is written out.`,
 		if err := a.stdout.Sync(); err != nil {
 			return err
 		}
-		err = a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], Remnants: all.Remnants})
+		_, err = a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], Remnants: all.Remnants})
 		if err != nil && classify(err).exit == exitUnknown {
 			return classify(err).
 				advise("Keep the list above, which is complete. If the writes were deleted, a repeat lists none.")
@@ -119,29 +119,45 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 	})
 }
 
-func (a *app) forget(ctx context.Context, req adminapi.ForgetRequest) error {
-	err := a.insist(ctx, true, func(ctx context.Context, node contact) error { return node.Forget(ctx, req) })
-	return cannot("forget the dropped writes of "+req.Cell, err)
+func (a *app) forget(ctx context.Context, req adminapi.ForgetRequest) (forgotten adminapi.Forgotten, _ error) {
+	err := a.insist(ctx, true, func(ctx context.Context, node contact) (err error) {
+		forgotten, err = node.Forget(ctx, req)
+		return err
+	})
+	return forgotten, cannot("forget the dropped writes of "+req.Cell, err)
 }
 
 func (a *app) forgetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "forget CELL --accept-loss", Short: "Give up, unseen, the writes that a failover dropped from a cell", Args: cobra.ExactArgs(1),
+		Use: "forget CELL --accept-loss", Short: "Give up, unseen, all that only a lost cell holds", Args: cobra.ExactArgs(1),
 		Long: `Give up the dropped writes of a cell that is gone for good. A new cell can then
-take its name. For a cell that has returned, use "cell salvage --forget".`,
+take its name. For a cell that has returned, use "cell salvage --forget".
+
+This also gives up the spans that a failover left behind because they have no
+standby. ALL THEIR KEYS ARE LOST, and they start again, empty, in other cells.
+Make sure that the cell has stopped: if it is only cut off, it goes on serving
+those spans until it is reconnected, and then deletes them.`,
 	}
-	accept := cmd.Flags().Bool("accept-loss", false, "accept that the dropped writes will never be listed")
+	accept := cmd.Flags().Bool("accept-loss", false, "accept the loss of the dropped writes, and of the spans that have no other copy")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !*accept {
-			return cannot("forget "+args[0], fail(exitRefused, "loss_not_accepted", "the writes that a failover dropped could never be listed").
+			return cannot("forget "+args[0], fail(exitRefused, "loss_not_accepted",
+				"the writes that a failover dropped could never be listed, and spans with no other copy would lose all their keys").
 				advise("If %s can return, wait and run `cellstone cell salvage`. If not, add --accept-loss.", args[0]))
 		}
 		ctx, cancel := a.within(cmd.Context(), defaultTimeout)
 		defer cancel()
-		if err := a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], All: true}); err != nil {
+		forgotten, err := a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], All: true})
+		if err != nil {
 			return err
 		}
-		return a.say(fields{"cell": args[0], "forgotten": true}, "Nothing is kept for salvage in %s.", args[0])
+		return a.print(fields{"cell": args[0], "forgotten": true, "given_up": list(forgotten.GivenUp)}, func(w io.Writer) {
+			fmt.Fprintf(w, "Nothing is kept for salvage in %s.\n", args[0])
+			if len(forgotten.GivenUp) > 0 {
+				fmt.Fprintln(w, "These spans had no other copy. They have lost all their keys, and start again in other cells:")
+				writeSpans(w, forgotten.GivenUp)
+			}
+		})
 	}
 	return cmd
 }

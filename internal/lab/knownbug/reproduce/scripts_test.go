@@ -21,10 +21,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "cells-2", Symptom: `A home did not serve for [1-9]\d* s`, ByChance: true, Soak: true},
 	},
 	{
-		command: "lost-span-cannot-be-given-up.sh",
-		bug:     knownbug.Bug{ID: "cells-8", Symptom: `[1-9] of 9 writes to the table carts failed`, ByChance: true},
-	},
-	{
 		command:  "prefetch-threads.py",
 		realDisk: true,
 		bug:      knownbug.Bug{ID: "load-2", Symptom: `it has ended: runtime.*thread`, ByChance: true, Soak: true},

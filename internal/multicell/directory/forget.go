@@ -1,0 +1,100 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// forget serves MethodForget.
+func (d *draft) forget(req adminapi.ForgetRequest) (reply adminapi.Forgotten, err error) {
+	if _, err := d.cellNamed(req.Cell); err != nil {
+		return reply, err
+	}
+	for _, s := range d.spans(remnantIn(req.Cell)) {
+		kept := slices.DeleteFunc(slices.Clone(s.Remnants), func(r fleet.Remnant) bool {
+			covers := func(listed adminapi.Remnant) bool { return listed.Covers(adminapi.NameRemnant(s, r)) }
+			return r.Cell == req.Cell && (req.All || slices.ContainsFunc(req.Remnants, covers))
+		})
+		if len(kept) == len(s.Remnants) {
+			continue
+		}
+		// An heir goes by the remnant until it has opened, and a move or a failover by the revision.
+		if awaitsCut(s) || s.Phase != fleet.Serving || !d.mayChange(s) {
+			return reply, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "span %d of table %s %s", s.ID, s.Table, d.holdUp(s))
+		}
+		s.Remnants = kept
+		d.put(s, "forgot its remnant in "+req.Cell)
+	}
+	// The operator has said that the cell will not return, so its copies can never turn out to be the last.
+	for _, s := range d.spans(standingByIn(req.Cell)) {
+		if req.All && d.abandoned(s) && d.mayRevise(s) && !d.failingOver(s.Home.Cell) {
+			d.dropStandby(s)
+		}
+	}
+	if req.All && !d.live(req.Cell) {
+		reply.GivenUp, err = d.giveUpSpans(req.Cell)
+		d.waiveLagLimits()
+	}
+	return reply, err
+}
+
+// waiveLagLimits lets the spans take writes that wait for a standby which no cell is left to hold.
+func (d *draft) waiveLagLimits() {
+	for _, s := range d.Map.Spans {
+		if s.AwaitsStandby && len(d.protectors(s)) == 0 && s.Phase == fleet.Serving && d.mayRevise(s) && !d.failingOver(s.Home.Cell) {
+			s.AwaitsStandby = false
+			d.put(s, "no longer waits for a standby")
+		}
+	}
+}
+
+// giveUpSpans starts again, empty and in another cell, the spans whose only copy is in a cell that has been failed over and
+// is silent. Such a span needs no lease, so nothing but the operator's word says that its home has stopped.
+func (d *draft) giveUpSpans(cellName string) (givenUp []adminapi.SpanStatus, _ error) {
+	if c, _ := d.Map.Cell(cellName); c.Duty != fleet.Failed {
+		return nil, nil
+	}
+	for _, s := range d.spans(homedIn(cellName)) {
+		if s.Standby != nil {
+			continue
+		}
+		homes := d.onlyLive(d.homes(d.tableOf(s)))
+		quiet := min(d.silence(cellName), d.now-d.lastRenewed(cellName))
+		switch {
+		case d.failingOver(cellName) || quiet < fleet.LeaseWait:
+			return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady,
+				"%s may still be serving span %d of table %s", cellName, s.ID, s.Table)
+		case !d.mayRevise(s) || d.mayHaveRival(cellName):
+			return nil, adminapi.Errorf(adminapi.Refused, "unconfirmed",
+				"the directory was restarted or replaced, and may not know all about span %d of table %s", s.ID, s.Table).
+				Advise("See `cellstone status` and `cellstone cell vouch`.")
+		case len(homes) > 0: // Otherwise the span stays as it is, and the rest of the command still takes effect.
+			givenUp = append(givenUp, describeSpan(s))
+			surplus := d.surpluses(s.Table, homes)
+			d.restart(s, slices.MinFunc(homes, func(a, b string) int { return cmp.Compare(surplus[a], surplus[b]) }))
+		}
+	}
+	return givenUp, nil
+}
+
+// restart gives a span a new epoch in an empty copy.
+func (d *draft) restart(s fleet.Span, home string) {
+	d.Notes[s.ID] = note{Origin: d.originAfter(s, home), Began: d.reading()}
+	s.Remnants = slices.Clone(s.Remnants)
+	for i, r := range s.Remnants {
+		if !r.CutKnown { // Its heir is the copy that is lost, and will never report.
+			s.Remnants[i].CutKnown = true
+			s.Remnants[i].Uncertain = true
+		}
+	}
+	s.Epoch++
+	s.Began = d.wall
+	s.Phase = fleet.Serving
+	s.Handover = 0
+	s.Home = d.newCopy(s, home)
+	s.Incoming = nil
+	d.put(s, "given up, and started again empty")
+}
