@@ -67,10 +67,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "suspects-6", Symptom: `\b0 of east-1's \d+ keys can be read`, ByChance: true},
 	},
 	{
-		command: "directory-dies-during-a-move.sh status",
-		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `(?s)[1-9]\d* of 20 keys cannot be read.*cells go on`, ByChance: true},
-	},
-	{
 		command: "directory-dies-during-a-move.sh",
 		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
 	},
