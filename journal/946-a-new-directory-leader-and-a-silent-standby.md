@@ -21,6 +21,11 @@ A standby whose cell is silent is no longer judged by its last report. Even a le
 directory goes on copying. When such a standby is replaced, it is kept as an *unchecked* retired copy, together with how far the home had sent it anything. When its cell
 returns, it compares that figure with where the copy left its stream. The directory then frees the copy, or keeps it for a salvage.
 
+The home's figure must be the one from the moment at which it dropped the standby. Our first version used the one from before the replacement, and three simulated runs listed writes
+that had been kept, because the standby had gone on copying in between. So the home now reports a final figure, and the check waits for that.
+
+Seed 6 of `TestGoingBackSeeds` then found that a receiver tried for ever to deliver a segment to a range that had gone back and been retired, so the check never ended. It now takes that for a gap.
+
 Usually nothing is kept. A range that goes back always gets a new leader, and the home reports whether the standby has compared itself with the present leader of each range.
 
 Storing each stream's watermark in the directory was rejected. It would rewrite the directory's row all the time, and the stored figure would still be too old.
@@ -28,10 +33,10 @@ Storing each stream's watermark in the directory was rejected. It would rewrite 
 ## The tests
 
 The story fails without the fix. `TestStoryASilentStandbyIsKeptIfItWasAheadOfItsLastReport` has the standby copy a write after its last report, and
-`TestStoryASilentStandbyIsFreedIfItsHomeHasLostNothing` checks that a needless copy is freed and lists nothing.
+`TestStoryASilentStandbyIsFreedIfItsHomeHasLostNothing` checks that a needless copy is freed and lists nothing. `TestStoryASilentStandbyIsFreedIfItWasCopyingWhenItWasReplaced` fails without the final figure.
 
 ## The cost
 
 A cell that was failed over can hold an old standby until it returns or is forgotten, and the map has a remnant for it. The map, the cells' reports and the answer to a role's
-assignment have new fields. If a standby that the directory cannot hear is still copying, and its home has an election in the seconds before it is replaced, the copy can be
+assignment have new fields. If a standby that the directory cannot hear is still copying, and a range of its home elects or splits just as it drops that standby, the copy can be
 kept for a salvage although nothing was lost. That list says `uncertain`.

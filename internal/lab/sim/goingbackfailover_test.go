@@ -385,6 +385,30 @@ func TestStoryASilentStandbyIsFreedIfItsHomeHasLostNothing(t *testing.T) {
 	})
 }
 
+// The standby begins to copy again between the home's last report and the replacement.
+func TestStoryASilentStandbyIsFreedIfItWasCopyingWhenItWasReplaced(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		l.placeAndWait("1")
+		l.routes.cut(l.routes.bothWays(standby, l.sites()...))
+		home.each(restart)
+		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		l.must(err == nil, "the failover ended in %v", err)
+		l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
+		l.wait(500 * ms)
+
+		l.routes.heal()
+		l.routes.cut(l.routes.bothWays(standby, l.directory))
+		l.place(watchedOrder+"2", false)
+		l.must(l.until(fleetPatience, func() bool { return span().Standby.Cell != standby.name }), "the standby was not replaced")
+		l.heal()
+		l.wait(10 * time.Second)
+		l.must(len(span().Remnants) == 0, "the old standby is kept: %v", span().Remnants)
+	})
+}
+
 func (l *orderLog) replaceSilentStandby(standby *site) {
 	l.wait(5 * time.Second)
 	_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})

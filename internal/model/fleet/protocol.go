@@ -102,6 +102,10 @@ type SpanReport struct {
 	Resumed  kv.Timestamp `json:"resumed,omitempty"`
 	Compared bool         `json:"compared,omitempty"`
 
+	// FinalUnsent is from a home with a Provisional remnant. It is Unsent as of when that copy was dropped, if the ranges
+	// still know that.
+	FinalUnsent map[keyspace.TableID]kv.Timestamp `json:"final_unsent,omitempty"`
+
 	// Ahead says, for each Unchecked remnant here that has now been checked, whether it has more than its home had sent.
 	Ahead map[keyspace.TableID]bool `json:"ahead,omitempty"`
 

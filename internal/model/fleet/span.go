@@ -134,6 +134,10 @@ type Remnant struct {
 	// Unchecked is set if the copy was replaced while its cell was silent, so that nobody knows yet whether it is really
 	// Ahead. It is the stream that the copy followed, whose receiver can tell how far it had come.
 	Unchecked StreamID `json:"unchecked,omitempty"`
+
+	// Provisional says that the Straddles of an Unchecked copy are from shortly before its home dropped it. It may have
+	// been sent more since, so it is not checked until the home has given its final figure.
+	Provisional bool `json:"provisional,omitempty"`
 }
 
 // A Straddle is an entry that lies beyond a cut while its first writes do not:

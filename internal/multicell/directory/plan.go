@@ -14,8 +14,8 @@ func (d *draft) plan() {
 	}
 	d.each(d.setAside)
 	d.each(d.pardon)
-	d.each(d.advance)
 	d.each(d.recordChecks)
+	d.each(d.advance)
 	d.outrankPredecessor()
 	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)

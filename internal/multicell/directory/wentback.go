@@ -86,6 +86,15 @@ func (d *draft) recordChecks(s fleet.Span) {
 		if r.Unchecked == 0 || s.Phase != fleet.Serving {
 			continue
 		}
+		if home := d.account(s, s.Home.Cell); r.Provisional && home.Enacted {
+			final := r.Straddles[0]
+			final.From = max(final.From, home.FinalUnsent[r.Table])
+			s.Remnants = slices.Clone(s.Remnants)
+			s.Remnants[i].Straddles = []fleet.Straddle{final}
+			s.Remnants[i].Provisional = false
+			d.put(s, "noted what its old standby was sent")
+			return
+		}
 		ahead, checked := d.account(s, r.Cell).Ahead[r.Table]
 		if !checked {
 			continue
@@ -114,6 +123,7 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 	case len(ahead) == 0 && !s.System() && f == s.Standby && d.cannotBeCompared(s):
 		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: d.unsent(s), Ahead: true}
 		kept.Unchecked = f.Stream
+		kept.Provisional = true
 		s.Remnants = append(slices.Clone(s.Remnants), kept)
 		d.tell("keeps its old standby until "+f.Cell+" has checked it", s)
 	case len(ahead) == 0:

@@ -54,7 +54,7 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 		e.release(t, s.Standby.Stream) // Its receiver vouches for each read, and has now stored the news.
 	}
 	for _, r := range s.Remnants {
-		if r.Unchecked != 0 && r.Cell == e.config.Name {
+		if r.Unchecked != 0 && !r.Provisional && r.Cell == e.config.Name {
 			e.checkRemnant(t, s, r, d)
 		}
 	}
@@ -99,6 +99,10 @@ func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 			d.report.Unsent = sum.sent + 1
 			d.report.Resumed = sum.resumed
 			d.report.Compared = sum.compared
+		}
+		provisional := func(r fleet.Remnant) bool { return r.Provisional && r.Table == sum.replaced.Copy }
+		if c == s.Home && slices.ContainsFunc(s.Remnants, provisional) {
+			d.report.FinalUnsent = map[keyspace.TableID]kv.Timestamp{sum.replaced.Copy: sum.replaced.Sent + 1}
 		}
 	})
 }
@@ -157,6 +161,8 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 type standbySummary struct {
 	sent, resumed kv.Timestamp
 	compared      bool
+	replaced      eval.Replaced // Its Copy is zero unless all the ranges name the same one.
+	answered      bool
 }
 
 func newStandbySummary() *standbySummary {
@@ -167,6 +173,15 @@ func (s *standbySummary) add(answer eval.Assigned) {
 	s.sent = min(s.sent, answer.Sent)
 	s.resumed = max(s.resumed, answer.InheritedClock)
 	s.compared = s.compared && answer.Compared
+	switch {
+	case !s.answered:
+		s.replaced = answer.Replaced
+	case s.replaced.Copy != answer.Replaced.Copy:
+		s.replaced = eval.Replaced{}
+	default:
+		s.replaced.Sent = min(s.replaced.Sent, answer.Replaced.Sent)
+	}
+	s.answered = true
 }
 
 // assign returns once every range in a piece has its role, and if that is to be

@@ -170,7 +170,9 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 		if gone, ok := r.desk.abandoned(target, r.record.Value.Serial); ok {
 			return min(gone, d.bounds.Last)
 		}
-		if err == nil && r.lacks(answer, d.epoch, max(after, eval.Joined)) {
+		// A follower is retired only after its stream has let go of it, unless it has gone back to before it followed.
+		retired := answer.Role.Mode == eval.Retired
+		if err == nil && (retired || r.lacks(answer, d.epoch, max(after, eval.Joined))) {
 			r.noteLoss(loss{Bounds: answer.Bounds, Epoch: d.epoch, Kind: copyHasGap})
 			return answer.Bounds.Last
 		}

@@ -96,6 +96,8 @@ type Evaluator struct {
 	inherited      [2]Follower  // The outbox's, as this tenure began.
 	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
 
+	replaced Replaced // The last standby that this tenure has dropped.
+
 	backlogShare uint64 // See SetBacklogShare.
 	largeEntries largeEntries
 

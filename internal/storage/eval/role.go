@@ -145,6 +145,14 @@ type Assigned struct {
 
 	// Compared says that the standby has compared itself with the range under this leader, and has found no loss.
 	Compared bool `json:",omitempty"`
+
+	Replaced Replaced `json:",omitzero"`
+}
+
+// Replaced is how far a range had answered a standby when it dropped it. Only the leader that did so knows that.
+type Replaced struct {
+	Copy keyspace.TableID
+	Sent kv.Timestamp
 }
 
 func (e *Evaluator) assign(a Assign) Assigned {
@@ -168,6 +176,9 @@ func (e *Evaluator) assign(a Assign) Assigned {
 			e.largeEntries = nil // They were the old outbox's.
 			e.batch.Trim = true
 		}
+		if old := span.Outbox.Followers[0]; old.Copy != 0 && old.Copy != a.Followers[0] {
+			e.replaced = Replaced{Copy: old.Copy, Sent: old.Sent}
+		}
 		if span.Role = a.Role; a.Role.Mode != Retired {
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
 		}
@@ -178,7 +189,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		}
 	}
 	drained := span.Role.Mode == Frozen && !e.batch.Ship && span.Outbox.drained()
-	answer := Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained}
+	answer := Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained, Replaced: e.replaced}
 	if standby := span.Outbox.Followers[0]; standby.Copy != 0 {
 		answer.Sent = standby.Sent
 		answer.InheritedClock = e.inheritedClock
