@@ -53,7 +53,7 @@ var layers = []layer{
 	{name: "client", packages: "/client /api", imports: "protocol values"},
 	{name: "operations", packages: "platform/adminapi", imports: "cell protocol"},
 	{name: "cell", packages: "model/cell model/fleet model/job", imports: "values", pure: true},
-	{name: "protocol", packages: "platform/fairshare platform/routecache platform/wire", imports: "values"},
+	{name: "protocol", packages: "platform/fairshare platform/pacing platform/routecache platform/wire", imports: "values"},
 	{name: "values", packages: "model/bytesize model/codec model/jsonyaml model/keyspace model/kv model/stats", pure: true},
 }
 

@@ -91,8 +91,11 @@ func (c *clerk) keepStored(t *actor.Task, f *file) error {
 }
 
 // seal reports whether a docket's changes so far would survive the loss of the cell.
-func (s *Scheduler) seal(t *actor.Task, f *file) bool {
-	sealed := f.seal(t, func() bool { return s.atlas.stale() || len(s.atlas.spans[f.ID].Followers()) > 0 })
+func (s *Scheduler) seal(t *actor.Task, f *file) bool { return s.await(t, f, f.newSeal()) }
+
+// await reports whether a seal's changes would survive the loss of the cell.
+func (s *Scheduler) await(t *actor.Task, f *file, pending *seal) bool {
+	sealed := f.await(t, pending, func() bool { return s.atlas.stale() || len(s.atlas.spans[f.ID].Followers()) > 0 })
 	s.board(t)
 	return sealed && !f.lost
 }

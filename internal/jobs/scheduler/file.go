@@ -27,6 +27,8 @@ type file struct {
 	writes  uint64
 	version kv.Version // Of the owner's row, which every write renews.
 	lost    bool
+
+	pendingSeals map[string]*seal // By job. See sealFor.
 }
 
 func ownerKey(id engine.DocketID) []byte { return []byte(id.Tag() + "owner") }
@@ -115,27 +117,4 @@ func (f *file) dirty() bool {
 func (f *file) stored(t *actor.Task, timeout time.Duration) bool {
 	last, _ := f.Changed()
 	return t.Until(timeout, func() bool { _, saved := f.Changed(); return saved >= last || f.lost }) && !f.lost
-}
-
-// sealPatience rides out an election at either end of the stream.
-const sealPatience = 4 * time.Second
-
-// seal reports whether the changes so far would survive a failover. Followed says
-// whether the span has a standby, or a copy that may become one.
-func (f *file) seal(t *actor.Task, followed func() bool) bool {
-	cmd := kv.Command{WaitRemote: true, Ops: []kv.Op{
-		{Kind: kv.Check, Key: ownerKey(f.ID), If: kv.Condition{Test: kv.IfValue, Value: f.owner()}},
-		{Kind: kv.Put, Key: []byte(f.ID.Tag() + "seal"), Value: f.owner()},
-	}}
-	giveUp := t.Now() + sealPatience
-	if !f.stored(t, sealPatience) {
-		return false
-	}
-	for ; t.Now() < giveUp && !f.lost; t.Sleep(retryAfter) {
-		cmd.WaitRemote = followed() // A copy that is begun later is seeded with the changes.
-		if _, err := f.exec(t, cmd); err == nil {
-			return true
-		}
-	}
-	return false
 }

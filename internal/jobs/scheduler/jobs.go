@@ -50,21 +50,27 @@ func (s *Scheduler) submit(t *actor.Task, submission Submission) (a adminapi.Acc
 	if err := f.Authorize(a.Name, submission.Caller); err != nil {
 		return a, err
 	}
+	before := f.lastChange()
 	if a.Change, err = f.Submit(req); err != nil {
 		return a, err
 	}
+	changed := f.lastChange() != before
 	if a.Change != adminapi.JobUnchanged && slices.Contains(req.Spec.Spread, job.OverCells) {
 		f.Deal(a.Name, cells, s.atlas)
 	}
 	if standby := s.atlas.spans[f.ID].Standby; standby != nil {
 		a.Standby = standby.Cell
 	}
-	return a, s.commit(t, f)
+	return a, s.commit(t, f, a.Name, MethodSubmit, changed)
 }
 
 // commit returns nil once a change would survive the loss of the cell.
-func (s *Scheduler) commit(t *actor.Task, f *file) error {
-	if s.seal(t, f) {
+func (s *Scheduler) commit(t *actor.Task, f *file, name, method string, changed bool) error {
+	pending := f.sealFor(name, method, changed, t.Now())
+	if s.await(t, f, pending) {
+		if f.pendingSeals[name] == pending {
+			delete(f.pendingSeals, name)
+		}
 		return nil
 	}
 	return adminapi.Errorf(adminapi.Unknown, "not_copied", "%s could not make sure that it and its standby have stored the change", s.config.Name).
@@ -73,13 +79,14 @@ func (s *Scheduler) commit(t *actor.Task, f *file) error {
 
 func (s *Scheduler) stop(t *actor.Task, req adminapi.JobRequest) (none struct{}, err error) {
 	f, err := s.headOf(t, req.Name)
-	if err == nil {
-		err = f.Stop(req.Name)
-	}
 	if err != nil {
 		return none, err
 	}
-	return none, s.commit(t, f)
+	before := f.lastChange()
+	if err := f.Stop(req.Name); err != nil {
+		return none, err
+	}
+	return none, s.commit(t, f, req.Name, MethodStop, f.lastChange() != before)
 }
 
 func (s *Scheduler) scale(t *actor.Task, req Scaling) (none struct{}, err error) {
@@ -88,14 +95,16 @@ func (s *Scheduler) scale(t *actor.Task, req Scaling) (none struct{}, err error)
 	if err == nil {
 		err = f.Authorize(req.Name, req.Caller)
 	}
-	if err == nil {
-		err = f.Scale(req.Name, req.Count)
-	}
 	if err != nil {
 		return none, err
 	}
+	before := f.lastChange()
+	if err := f.Scale(req.Name, req.Count); err != nil {
+		return none, err
+	}
+	changed := f.lastChange() != before
 	f.Deal(req.Name, cells, s.atlas)
-	return none, s.commit(t, f)
+	return none, s.commit(t, f, req.Name, MethodScale, changed)
 }
 
 func (s *Scheduler) cellsToSpreadOver(t *actor.Task, name string) (cells []string) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/fault"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -58,7 +59,36 @@ var backlog = Drill{
 			s.heal()
 			s.addCell(region)
 		}},
+		{Name: "deep-queue", play: saturateDeepQueues},
 	},
+}
+
+// The links of the scene deep-queue hold as much as netem's default of 1,000 packets does at their rate.
+const (
+	deepQueueRate = fault.Rate(2e6)
+	deepQueue     = 6 * time.Second
+)
+
+// saturateDeepQueues floods every cell while one region's links are narrow, and have queues that the renewals of leases
+// share with the streams. No home may lose its lease.
+func saturateDeepQueues(s *stage) {
+	var keys []string
+	for _, name := range s.cells() {
+		keys = append(keys, s.floodKeys(name)...)
+	}
+	// Each cell's writes leave by as many links as there are other regions.
+	links := len(s.cells()) * (len(regions) - 1)
+	s.narrowWithQueue(s.anyHome(), deepQueueRate, deepQueue)
+	began := time.Now()
+	flood := s.flood(keys, 2*links*int(deepQueueRate/8))
+	defer flood.stop()
+	s.hold(max(min(s.Duration, 2*shortHold), pastEveryLease+deepQueue))
+	s.measureHome(began)
+	s.expectKeysOf(s.cells()...)
+	flood.stop()
+	if refused := s.recorder.CountCode(kv.NoLease.String(), began); refused > 0 {
+		s.fail(LeaseLapsed, "behind saturated links, %d calls were refused for lack of a lease", refused)
+	}
 }
 
 // deadLink leaves a home only the directory, and restarts a standby meanwhile,

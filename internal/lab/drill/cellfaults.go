@@ -44,9 +44,13 @@ func (s *stage) setLink(a, b string, link fault.Link) {
 
 // narrow caps the links of a cell's region, which its leases and the directory's
 // own log must share with the streams.
-func (s *stage) narrow(name string, rate fault.Rate) {
+func (s *stage) narrow(name string, rate fault.Rate) { s.narrowWithQueue(name, rate, 0) }
+
+// narrowWithQueue is narrow for links whose queues hold so much of their time.
+func (s *stage) narrowWithQueue(name string, rate fault.Rate, queue time.Duration) {
 	link, region := *s.Link, s.regionOf(name)
 	link.Rate = rate
+	link.Queue = queue
 	s.strike(fmt.Sprintf("cap at %v the links of", rate), []string{region}, healing)
 	for _, other := range without(regions, region) {
 		s.setLink(region, other, link)

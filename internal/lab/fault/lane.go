@@ -56,7 +56,7 @@ func (l *lane) room(now time.Time, w way) (int, time.Time) {
 	if l.empty() {
 		return most, time.Time{}
 	}
-	if next := l.parcels[len(l.parcels)-1].departs.Add(-turn); w.Rate > 0 && now.Before(next) {
+	if next := l.parcels[len(l.parcels)-1].departs.Add(-max(turn, w.Queue)); w.Rate > 0 && now.Before(next) {
 		return 0, next
 	}
 	if !w.cut && now.Sub(l.arrival(w)) < stuckAfter {

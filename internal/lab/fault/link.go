@@ -17,6 +17,10 @@ type Link struct {
 	Delay time.Duration `json:"delay_ns,omitempty"` // One way: half of the round trip.
 	Loss  Loss          `json:"loss,omitempty"`
 	Rate  Rate          `json:"rate,omitempty"` // For all connections together. Zero for no cap.
+
+	// Queue is how much of a capped link's time its queue holds, for all connections together and in their order of
+	// arrival. With zero the queue is short, and a new connection hardly waits.
+	Queue time.Duration `json:"queue_ns,omitempty"`
 }
 
 // A Linkage puts a Link between two sets of nodes.

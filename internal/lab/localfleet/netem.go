@@ -15,7 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/fault"
 )
 
-// netemQueue is how much of a capped link's time its queue holds.
+// netemQueue is how much of a capped link's time its queue holds, unless fault.Link.Queue is more.
 const netemQueue = 100 * time.Millisecond
 
 // kernelState is what a fleet knows about netem.
@@ -127,7 +127,7 @@ func netemLines(handle uint16, nodes []Node, links []setting) (lines []string) {
 // that are only being delayed, and so would cap the rate.
 func netemOptions(l fault.Link) string {
 	const packetBits, leastPackets, uncapped = 1500 * 8, 32, 10e9
-	packets := int(float64(cmp.Or(l.Rate, uncapped)) * (l.Delay + netemQueue).Seconds() / packetBits)
+	packets := int(float64(cmp.Or(l.Rate, uncapped)) * (l.Delay + max(l.Queue, netemQueue)).Seconds() / packetBits)
 	options := fmt.Sprintf("limit %d delay %dus loss %v", max(packets, leastPackets), l.Delay.Microseconds(), l.Loss)
 	if l.Rate > 0 {
 		options += fmt.Sprintf(" rate %dbit", uint64(l.Rate))

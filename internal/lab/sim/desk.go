@@ -168,8 +168,8 @@ func (d *desk) Voters(done func([]directory.Voter)) {
 	done(voters)
 }
 
-func (d *desk) HoldsStreams() bool {
-	return d.process.member.known.Holds(d.process.machine.id, fleet.StreamTable)
+func (d *desk) StreamRanges() []keyspace.Bounds {
+	return d.process.member.known.RangesOn(d.process.machine.id, fleet.StreamTable)
 }
 
 func (d *desk) SetMap(m *fleet.Map) {

@@ -259,7 +259,8 @@ func (f *fate) narrow(s *site) {
 	f.note(routeNarrowed, nil)
 	for _, r := range f.routes.linking([]*site{s}, pick(f.dice, f.cells, []*site{pick(f.dice, f.cells...)})) {
 		r.rate = pick(f.dice, 4<<10, 16<<10)
-		f.eventually(func() { r.rate = 0 })
+		r.queue = pick(f.dice, 0, 6*time.Second)
+		f.eventually(func() { r.rate, r.queue = 0, 0 })
 	}
 }
 

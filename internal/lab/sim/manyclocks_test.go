@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 )
 
@@ -12,10 +11,6 @@ import (
 // "is unknown only if neither the stream nor the directory now runs on one of those machines, or both machines have been
 // rebooted". The directory is not touched here, so a failover must always be able to state its loss.
 func TestStoryALossIsStillBoundedInACellOfMoreThanAFewNodes(t *testing.T) {
-	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "aging-2", Symptom: `lag_unknown`, ByChance: true}) {
-		return
-	}
 	settings := plainFleet()
 	settings.cell.nodes = 30
 	settings.cell.policy.RangesPerNode = 2 // The default of a real node.

@@ -26,6 +26,7 @@ type route struct {
 	delay   time.Duration   // Beyond the usual.
 	rate    int             // Bytes a second in the bulk lane; zero for any.
 	waiting []routedMessage // For that rate.
+	queue   time.Duration   // How much of that rate's time calls can spend behind the bulk lane. See queueingDelay.
 	lastDue [2]time.Duration
 }
 
@@ -82,8 +83,10 @@ func (rs *routes) send(r *route, m routedMessage) {
 	case w.chance(rs.unruliness):
 		w.note(commandLate, nil)
 		r.land(m, w.around(rs.farDelay, 12*time.Second))
-	case m.urgent || r.rate == 0 && len(r.waiting) == 0:
-		r.launch(m)
+	case m.urgent:
+		r.launch(m, r.queueingDelay())
+	case r.rate == 0 && len(r.waiting) == 0:
+		r.launch(m, 0)
 	default:
 		if r.waiting = append(r.waiting, m); len(r.waiting) == 1 {
 			r.trickle()
@@ -98,7 +101,7 @@ func (r *route) trickle() {
 		budget := r.rate / steps
 		for ; len(r.waiting) > 0 && (r.rate == 0 || r.waiting[0].size <= budget); r.waiting = r.waiting[1:] {
 			budget -= r.waiting[0].size
-			r.launch(r.waiting[0])
+			r.launch(r.waiting[0], 0)
 		}
 		if len(r.waiting) > 0 {
 			r.waiting[0].size -= budget
@@ -107,9 +110,22 @@ func (r *route) trickle() {
 	})
 }
 
-// launch sends a message after the others in its lane.
-func (r *route) launch(m routedMessage) {
-	w, delay, lane := r.from.world, r.from.network.delay(), 0
+// queueingDelay returns how long a call waits in a narrow route's queue. Its own connection does not help it there. TCP
+// keeps the queue as full as it can, and holds the rest of the bulk lane back at the sender.
+func (r *route) queueingDelay() time.Duration {
+	if r.rate == 0 {
+		return 0
+	}
+	waiting := 0
+	for _, m := range r.waiting {
+		waiting += m.size
+	}
+	return min(r.queue, time.Duration(waiting)*time.Second/time.Duration(r.rate))
+}
+
+// launch sends a message after the others in its lane, and after a delay in a queue.
+func (r *route) launch(m routedMessage, queued time.Duration) {
+	w, delay, lane := r.from.world, queued+r.from.network.delay(), 0
 	if r.from != r.to {
 		delay += w.routes.farDelay + r.delay
 	}
@@ -170,7 +186,7 @@ func (rs *routes) heal() {
 	rs.unruliness, rs.detained = 0, nil
 	rs.cutLinks = nil
 	for _, r := range rs.all {
-		r.cuts, r.delay, r.rate = 0, 0, 0
+		r.cuts, r.delay, r.rate, r.queue = 0, 0, 0, 0
 	}
 	rs.mend(rs.all)
 }

@@ -178,15 +178,17 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
-// Holds reports whether a node has a replica of any of a table's ranges.
-func (m *Map) Holds(node NodeID, table keyspace.TableID) bool {
-	return slices.ContainsFunc(m.Ranges, func(p Placement) bool {
+// RangesOn returns the bounds of a table's ranges that have a replica on a node.
+func (m *Map) RangesOn(node NodeID, table keyspace.TableID) (ranges []keyspace.Bounds) {
+	for _, p := range m.Ranges {
 		if p.Bounds.Table != table {
-			return false
+			continue
 		}
-		_, holds := p.ReplicaOn(node)
-		return holds
-	})
+		if _, holds := p.ReplicaOn(node); holds {
+			ranges = append(ranges, p.Bounds)
+		}
+	}
+	return ranges
 }
 
 // WasRemoved reports whether a node has left the cell for good.

@@ -189,6 +189,9 @@ type BriefRequest struct {
 
 	// CellTime is the node's. It tells a span manager whose clocks have stood still that its leases are older than it thinks.
 	CellTime kv.Timestamp `json:"cell_time,omitempty"`
+
+	// StreamRanges are the ranges of StreamTable that have a replica on the node.
+	StreamRanges []keyspace.Bounds `json:"stream_ranges,omitempty"`
 }
 
 // A Brief is what a node needs from its envoy.

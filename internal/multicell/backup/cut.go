@@ -138,7 +138,7 @@ func walk(ctx context.Context, f Fleet, p Part, s eval.Step, heard func(eval.Rep
 // insist repeats a step until it has a verdict, or the part turns out to have a new home.
 func insist(ctx context.Context, f Fleet, p Part, s eval.Step) (reply StepReply, err error) {
 	checked := time.Now()
-	err = persist(ctx, p, func(attempt context.Context) error {
+	err = persist(ctx, f, p, func(attempt context.Context) error {
 		if time.Since(checked) > suspectMoveAfter {
 			if checked = time.Now(); hasMoved(attempt, f, p) {
 				return errCutLost(p)

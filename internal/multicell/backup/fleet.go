@@ -106,9 +106,9 @@ const (
 )
 
 // persist repeats an attempt until it succeeds, cannot succeed, or has failed for too long.
-func persist(ctx context.Context, what any, attempt func(context.Context) error) error {
+func persist(ctx context.Context, f Fleet, what any, attempt func(context.Context) error) error {
 	for deadline := time.Now().Add(patience); ; {
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		limited, cancel := whileAnswering(ctx, f)
 		err := attempt(limited)
 		cancel()
 		switch {
@@ -121,6 +121,15 @@ func persist(ctx context.Context, what any, attempt func(context.Context) error)
 			return err
 		}
 	}
+}
+
+// whileAnswering bounds an attempt. A page can take a minute on a narrow link, and asking again would only queue a second
+// copy behind the first. A Relay ends a call by itself once its node has stopped answering, so its calls get longer.
+func whileAnswering(ctx context.Context, f Fleet) (context.Context, context.CancelFunc) {
+	if _, watches := f.(*Relay); watches {
+		return context.WithTimeout(ctx, patience)
+	}
+	return context.WithTimeout(ctx, callTimeout)
 }
 
 // isFinal reports whether the fleet has refused in a way that does not pass by itself.
@@ -137,7 +146,7 @@ func isFinal(err error) bool {
 }
 
 func call[Reply any](ctx context.Context, f Fleet, method string, request any) (reply Reply, err error) {
-	err = persist(ctx, method, func(ctx context.Context) error { return f.Call(ctx, method, request, &reply) })
+	err = persist(ctx, f, method, func(ctx context.Context) error { return f.Call(ctx, method, request, &reply) })
 	return reply, err
 }
 

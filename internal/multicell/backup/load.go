@@ -245,7 +245,7 @@ func (r *Restore) awaitStandby(ctx context.Context, table string, at keyspace.Po
 
 // stepAt takes a step wherever a position's home is by now.
 func (r *Restore) stepAt(ctx context.Context, table string, at keyspace.Position, s eval.Step, rows []byte) (p Part, reply StepReply, err error) {
-	err = persist(ctx, "table "+table, func(ctx context.Context) error {
+	err = persist(ctx, r.fleet, "table "+table, func(ctx context.Context) error {
 		if p, err = r.locate(ctx, table, at, err != nil); err == nil {
 			reply, err = step(ctx, r.fleet, p, s, rows)
 		}

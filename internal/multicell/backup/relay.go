@@ -45,12 +45,15 @@ func (r *Relay) Node(ctx context.Context) (adminapi.Client, error) {
 	return r.node, nil
 }
 
-// Call implements Fleet.
+// Call implements Fleet. It fails within callTimeout of the moment at which its node stops answering.
 func (r *Relay) Call(ctx context.Context, method string, request, reply any) error {
 	node, err := r.Node(ctx)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go cancelIfSilent(ctx, node, cancel)
 	err = node.Call(ctx, method, request, reply)
 	if err != nil {
 		r.mu.Lock()
@@ -58,4 +61,18 @@ func (r *Relay) Call(ctx context.Context, method string, request, reply any) err
 		r.failed = r.failed || r.node.Addr == node.Addr
 	}
 	return err
+}
+
+// cancelIfSilent ends a call once its node does not answer a question that needs no other node.
+func cancelIfSilent(ctx context.Context, node adminapi.Client, cancel func()) {
+	defer cancel()
+	for sleep(ctx, callTimeout/3) == nil {
+		limited, stop := context.WithTimeout(ctx, callTimeout*2/3)
+		_, err := node.Usage(limited)
+		silent := err != nil && limited.Err() != nil // A refusal is an answer too.
+		stop()
+		if silent {
+			return
+		}
+	}
 }

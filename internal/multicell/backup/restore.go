@@ -120,7 +120,7 @@ var ErrEndUnconfirmed = errors.New("every key is stored, but the fleet has not c
 // change makes a call that changes something. It reports a failure as refused only if no attempt can have taken effect.
 func change(ctx context.Context, f Fleet, method string, request any) (refused bool, err error) {
 	inDoubt := false
-	err = persist(ctx, method, func(ctx context.Context) error {
+	err = persist(ctx, f, method, func(ctx context.Context) error {
 		err := f.Call(ctx, method, request, new(struct{}))
 		failure, answered := errors.AsType[*adminapi.Error](err)
 		inDoubt = inDoubt || !answered || failure.Kind == adminapi.Unknown

@@ -83,13 +83,17 @@ func sight(r fleet.Report, at time.Duration) sighting {
 	return s
 }
 
+// advancingHolds is how long a routine report still shows that a stream is advancing. Across a saturated link a survey
+// takes too long for status, while reports still come every second or two.
+const advancingHolds = 3 * fleet.RenewEvery
+
 // aged returns what still holds of the streams. Their marks do, and their lags do
 // not, because nobody knows how long the report was on its way.
 func (s sighting) aged(now time.Duration) sighting {
 	aged := sighting{at: now, streams: map[fleet.StreamID]fleet.StreamReport{}}
 	for id, r := range s.streams {
 		r.Lag, r.RenewedAgo = kv.LagUnknown, 0
-		r.Advancing = false
+		r.Advancing = r.Advancing && now-s.at < advancingHolds
 		aged.streams[id] = r
 	}
 	return aged

@@ -75,8 +75,8 @@ type Envoy struct {
 	grantors map[string]*actor.Task
 	duties   map[fleet.SpanID]*duty
 	streams  map[fleet.StreamID]streamNews
-	clocks   fleet.Readings // For the streams to mark.
-	news     uint64         // Counts what the directory should hear of at once.
+	clocks   clockReadings // For the streams to mark.
+	news     uint64        // Counts what the directory should hear of at once.
 }
 
 // Open claims the cell's record.

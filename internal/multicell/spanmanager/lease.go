@@ -121,8 +121,11 @@ func (e *Envoy) ask(t *actor.Task, p *petitioner, call func(fleet.Petition) (fle
 	if p.grantor == fleet.DirectoryCell && e.fleet.Supersedes(answer.Map) {
 		answer.Grants = nil
 	}
-	p.behind, e.clocks = answer.Digest != e.digest, e.clocks.With(answer.Now)
-	e.leases.renewals[p.grantor] = renewal{askedAt, answer.Grants}
+	p.behind = answer.Digest != e.digest
+	e.clocks.noteDirectory(answer.Now)
+	if askedAt >= e.leases.renewals[p.grantor].askedAt { // Requests overlap, and their answers may pass each other.
+		e.leases.renewals[p.grantor] = renewal{askedAt, answer.Grants}
+	}
 	e.leases.extend(e.homes())
 	return nil
 }
@@ -148,9 +151,17 @@ func (e *Envoy) keepPetitioning(t *actor.Task, name string) {
 	}
 	for p := (petitioner{grantor: name}); slices.ContainsFunc(e.homes(), follows); {
 		serial, since, wasBehind := e.serial, t.LeaseNow(), p.behind
-		e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
-			return actor.Call[fleet.Renewal](t, actor.Chief(name), fleet.MethodRenew, petition, actor.Timeout)
+		// A lease counts from the request, so a late answer is safe, and is of use for as long as a lease lasts.
+		asking := t.Go(func(t *actor.Task) {
+			e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
+				return actor.Call[fleet.Renewal](t, actor.Chief(name), fleet.MethodRenew, petition, fleet.LeaseTerm)
+			})
 		})
+		wait := fleet.RenewEvery
+		if wasBehind {
+			wait = actor.Timeout // The request carries the whole map.
+		}
+		t.Until(wait, asking.Ended)
 		if !p.behind || wasBehind {
 			e.waitForMap(t, serial, since)
 		}
@@ -217,7 +228,8 @@ func (e *Envoy) brief(t *actor.Task, req fleet.BriefRequest) (fleet.Brief, error
 	e.upSince = min(e.upSince, t.Now()-req.Uptime)
 	sinceConfirmed := t.LeaseNow() - max(e.leases.started, e.leases.confirmed)
 	brief := fleet.Brief{Serial: e.serial, Stalled: sinceConfirmed > stalledAfter}
-	if e.clocks = e.clocks.With(req.Now); req.Serial < e.serial {
+	e.clocks.noteNode(req, t.Now())
+	if req.Serial < e.serial {
 		brief.Map = e.fleet
 	}
 	now := t.LeaseNow()

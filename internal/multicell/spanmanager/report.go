@@ -74,8 +74,9 @@ func (e *Envoy) watchStreams(t *actor.Task) {
 		if e.streams[id].serial == e.serial {
 			m = nil
 		}
+		clocks := e.clocks.forStreamAt(stream.Address(e.config.Name, id).Position)
 		var err error
-		if news.StreamReport, err = stream.Report(t, e.config.Name, id, news.serial, m, e.clocks); err == nil {
+		if news.StreamReport, err = stream.Report(t, e.config.Name, id, news.serial, m, clocks); err == nil {
 			latest[id] = news
 		}
 	})

@@ -3,16 +3,11 @@ package stream
 import (
 	"testing"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // docs/overload.md says that, so that a backfill ends, its least pace rises over a minute or two to four times that at which
 // its span is being written. A home gives no more for a page than the lesser of Pull.PageLimit and Pull.Limit.
 func TestABackfillFromAnOverloadedHomeReachesFourTimesItsSpansPace(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "load-7", Symptom: `a page has 64 KiB`}) {
-		return
-	}
 	const written, roundTrip = 50 << 10, 100 * time.Millisecond // Between two pages.
 	p, now := newPace(), time.Duration(0)
 	for pages := 1; pages <= 2*patientPages; pages++ {

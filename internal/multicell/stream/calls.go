@@ -57,8 +57,10 @@ func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fle
 
 func (d *Desk) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 	d.Follow(req.Serial, req.Map)
-	d.witnesses.hear(req.Clocks, t.Now())
-	d.witnesses.freezes = t.Freezes()
+	if p := d.post(req.Stream); p != nil {
+		p.witnesses.hear(req.Clocks, t.Now())
+		p.witnesses.freezes = t.Freezes()
+	}
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (fleet.StreamReport, error) {
 		// A receiver that has been replaced would take its successor's work for a loss. And one that was frozen with its
 		// clock learns that only from its peers, so without this round trip it would understate its lag.
@@ -194,7 +196,7 @@ func (d *Desk) fresh(t *actor.Task, req request) (Freshness, error) {
 		// A stream at rest is not as far behind as it seems, and can soon show it.
 		resting := !r.busy(t.Now())
 		if r.rouse(t); resting && req.MaxLag > 0 {
-			t.Until(congested, func() bool { return r.fresh.known && r.lag(t) <= req.MaxLag })
+			t.Until(restInterval, func() bool { return r.fresh.known && r.lag(t) <= req.MaxLag })
 		}
 		// The range that will be read is checked now, because the last audit may be from before it lost data.
 		var held eval.Applied

@@ -38,13 +38,13 @@ type Desk struct {
 	serial uint64
 	fleet  *fleet.Map
 	posts  map[fleet.StreamID]*post
-
-	witnesses witnesses
 }
 
 type post struct {
 	*actor.Post[*receiver]
 	keepTo time.Duration // It was called for, and runs until then even with no members.
+
+	witnesses *witnesses // Of this stream alone, since several together can have more clocks than a head holds.
 }
 
 const callKeeps = 10 * time.Second
@@ -98,8 +98,10 @@ func (d *Desk) leads(id fleet.StreamID) bool {
 // belongs on another node.
 func (d *Desk) post(id fleet.StreamID) *post {
 	if d.posts[id] == nil && d.leads(id) {
-		open := func(t *actor.Task) (*receiver, error) { return d.open(t, id) }
-		d.posts[id] = &post{Post: actor.Keep(d.task, d.config.Logger.With("agent", "receiver", "stream", id), open)}
+		clocks := new(witnesses)
+		open := func(t *actor.Task) (*receiver, error) { return d.open(t, id, clocks) }
+		logger := d.config.Logger.With("agent", "receiver", "stream", id)
+		d.posts[id] = &post{Post: actor.Keep(d.task, logger, open), witnesses: clocks}
 	}
 	return d.posts[id]
 }

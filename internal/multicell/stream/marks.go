@@ -81,11 +81,11 @@ func (r *receiver) mark(t *actor.Task, next *head) {
 			moment = min(moment, m.admitted)
 		}
 	}
-	if r.met = r.desk.witnesses.met; moment < r.marked {
+	if r.met = r.witnesses.met; moment < r.marked {
 		next.Marks = nil
 	}
 	own := r.desk.config.Origin.Add(moment).Dated(t.Wall().Add(-t.AgeOf(moment)))
-	next.Marks = r.desk.witnesses.mark(next.Marks, moment).With(own)
+	next.Marks = r.witnesses.mark(next.Marks, moment).With(own)
 	r.marked = moment
 }
 

@@ -13,7 +13,7 @@ const (
 	patientPages = 600
 
 	// An answer that takes this long has been queueing on the link.
-	congested = time.Second
+	congested = flightTime / 2
 
 	// maxExcuse bounds the part of an answer's time that is put down to slow cells.
 	maxExcuse = 4 * time.Second
@@ -22,13 +22,15 @@ const (
 	pageEvery = 200 * time.Millisecond
 )
 
-// pace keeps what is on its way to about what the link can carry in a second.
-// On a narrow link, large answers for some ranges would only delay the range
-// that the watermark is waiting for.
+// pace decides how much a stream asks for. The window protects the link, and the limit and the size of a page protect
+// the two cells.
 type pace struct {
-	limit     int // Bytes in one answer.
+	window window
+
+	limit     int // The most bytes in one answer.
 	changedAt time.Duration
-	slow      bool
+	slow      bool          // The last answer queued on the link.
+	clearAt   time.Duration // When the last pull was sent whose answer did not.
 
 	homeRound, ownRound time.Duration // What a batch takes in the home, and a segment here.
 
@@ -37,17 +39,26 @@ type pace struct {
 	page    int  // Bytes in one page of a seed.
 	crowded bool // Since the last page, either cell has said so.
 	live    int  // Bytes of entries, since then.
+	owed    int  // The least page that keeps a backfill ahead of its span's entries, as of the last page.
 }
 
 func newPace() pace { return pace{limit: easyLimit, page: minPage} }
 
-// depth is how many pulls may be on their way for one range.
-func (p *pace) depth() int {
-	if p.slow {
-		return 2
+// depth is how many pulls may be on their way for one range. Even a pull that finds nothing takes room in both
+// directions of a link, so they are few while answers queue.
+func (p *pace) depth(behind bool) int {
+	switch {
+	case !p.slow:
+		return maxAsking
+	case behind:
+		return slowDepth
 	}
-	return maxAsking
+	return 1
 }
+
+// period returns how far back the window looks. Only cells that are very slow lengthen it, because of two streams on
+// a link, the one with the longer period takes more than its share.
+func (p *pace) period() time.Duration { return max(flightTime, congested+p.excuse()) }
 
 // excuse returns how much of an answer's time is no fault of the link's. Cells that are
 // short of time need large answers more than ever, or the stream falls behind for good.
@@ -58,18 +69,26 @@ func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRou
 // note also heeds a home that is refusing its own clients. Pulls go ahead of those, so a
 // standby that came back with much to catch up on could take every batch.
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
-	if p.heardAt = now; askedAt < p.changedAt {
-		return // It says nothing of the present limit.
+	p.heardAt = now
+	p.slow = now-askedAt-p.excuse() > congested
+	if !p.slow {
+		p.clearAt = max(p.clearAt, askedAt)
 	}
-	onLink := now - askedAt - p.excuse()
-	switch p.slow = onLink > congested; {
-	case p.slow:
-		p.limit, p.changedAt = max(minLimit, p.limit/2), now
-	case overloaded && p.limit >= easyLimit:
-		p.limit, p.changedAt = max(easyLimit, p.limit/2), now
-	case full && onLink < congested/2:
+	switch {
+	case askedAt < p.changedAt: // It says nothing of the present limit.
+	case overloaded:
+		p.limit, p.changedAt = max(easyLimit, p.limit/2, p.leastLimit(now)), now
+	case full:
 		p.limit, p.changedAt = min(maxLimit, p.limit*3/2), now
 	}
+}
+
+// leastLimit leaves room for the pages of a backfill that is under way, because the home cuts a page to the limit.
+func (p *pace) leastLimit(now time.Duration) int {
+	if now-p.pagedAt > maxExcuse {
+		return 0
+	}
+	return p.owed
 }
 
 // notePage makes a seed wait its turn. It starts slowly, and goes back toward that
@@ -85,5 +104,7 @@ func (p *pace) notePage(pages int) {
 	}
 	least := minPage * min(1+int(min(p.excuse(), p.heardAt-p.pagedAt)/pageEvery), 8)
 	p.pagedAt = p.heardAt
-	p.page, p.live = min(maxLimit, max(p.page, least, 4*p.live*min(pages, patientPages)/patientPages)), 0
+	p.owed = min(maxLimit, 4*p.live*min(pages, patientPages)/patientPages)
+	p.page = min(maxLimit, max(p.page, least, p.owed))
+	p.live = 0
 }

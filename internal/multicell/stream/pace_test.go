@@ -40,7 +40,7 @@ func TestASeedSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
 }
 
 func TestSlowCellsAreNotTakenForANarrowLink(t *testing.T) {
-	const took = 1500 * time.Millisecond
+	const took, ranges = 1500 * time.Millisecond, 16
 	for name, tc := range map[string]struct {
 		home, own   time.Duration
 		limit, page int
@@ -49,15 +49,20 @@ func TestSlowCellsAreNotTakenForANarrowLink(t *testing.T) {
 		"a slow home":    {700 * time.Millisecond, 10 * time.Millisecond, maxLimit, 8 * minPage},
 		"a slow standby": {5 * time.Millisecond, 1200 * time.Millisecond, maxLimit, 7 * minPage},
 	} {
-		p := newPace()
+		p, limit := newPace(), 0
 		for now := took; now < time.Minute; now += took {
 			p.homeRound, p.crowded = tc.home, true
 			p.noteSegment(tc.own)
+			link := linkPlan{window: p.window.size(now-took, p.period()), feeds: ranges, behind: ranges}
+			limit = link.limit(&feed{nextSize: 100}, &p, false)
+			for range ranges {
+				p.window.note(now-took, now, p.period(), limit)
+			}
 			p.note(now-took, now, true, false)
 			p.notePage(0)
 		}
-		if p.limit != tc.limit || p.page != tc.page {
-			t.Errorf("with %s, answers are of %d bytes and pages of %d", name, p.limit, p.page)
+		if limit != tc.limit || p.page != tc.page {
+			t.Errorf("with %s, answers are of %d bytes and pages of %d", name, limit, p.page)
 		}
 	}
 }

@@ -16,7 +16,7 @@ func TestACopyThatIsLostDuringASegmentStillCountsInTheLag(t *testing.T) {
 		return &member{progress: p, applied: p, feeds: []*feed{{closed: 100, fresh: moment{at: at, known: true}}}}
 	}
 	healthy, lost := currentAsOf(5*time.Second), currentAsOf(time.Second)
-	r := &receiver{
+	r := &receiver{witnesses: new(witnesses),
 		desk: new(Desk), log: slog.New(slog.DiscardHandler), record: new(actor.Record[head]),
 		members: []*member{healthy, lost},
 	}

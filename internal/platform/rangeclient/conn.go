@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/platform/pacing"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -65,7 +67,7 @@ func (o *office) run(ctx context.Context, k *link, hello wire.Hello) {
 func (o *office) serve(ctx context.Context, k *link, conn net.Conn) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	var writer sync.WaitGroup
-	writer.Go(func() { o.fail(k, o.write(ctx, k, conn)) })
+	writer.Go(func() { o.fail(k, o.write(ctx, k, pacing.Wrap(conn, wire.Socket(conn)))) })
 	o.fail(k, o.read(k, conn))
 	writer.Wait()
 }
@@ -89,10 +91,29 @@ func (o *office) write(ctx context.Context, k *link, conn net.Conn) error {
 		if len(frames) == 0 {
 			continue
 		}
-		if _, err := conn.Write(frames); err != nil {
+		if err := o.send(k, conn, frames); err != nil {
 			return err
 		}
 	}
+}
+
+// sendStep is how much is written between two signs of progress. It takes a second at 260 kbit/s.
+const sendStep = 32 << 10
+
+// send writes frames, and notes when they are slow to leave but still moving.
+func (o *office) send(k *link, conn net.Conn, frames []byte) error {
+	began := time.Now()
+	for part := range slices.Chunk(frames, sendStep) {
+		if _, err := conn.Write(part); err != nil {
+			return err
+		}
+		if now := time.Now(); now.Sub(began) > slowFrameAfter {
+			o.mu.Lock()
+			k.slowFrame = now
+			o.mu.Unlock()
+		}
+	}
+	return nil
 }
 
 // An ear notes when bytes arrive, so that a long frame is not taken for silence.

@@ -66,7 +66,7 @@ func New(ctx context.Context, cfg Config) *Courier {
 
 // Exec implements agent.World. A command that ends without an answer is
 // kv.Interrupted if it may have run, and otherwise kv.NoQuorum or kv.Overloaded.
-// A bulk command outlasts its timeout for as long as a slow answer is arriving on its connection.
+// A bulk command outlasts its timeout for as long as a slow frame is arriving or leaving on its connection.
 func (c *Courier) Exec(cell string, cmd kv.Command, timeout time.Duration, done func(kv.Result)) {
 	c.office(cell).post(newParcel(&cmd, timeout, done))
 }
@@ -77,6 +77,11 @@ func (c *Courier) Do(ctx context.Context, cell string, cmd kv.Command) kv.Result
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = time.Until(deadline)
 	}
+	return c.Transfer(ctx, cell, cmd, timeout)
+}
+
+// Transfer is Do with a timeout that a bulk command can outlast, as with Exec. Only ctx ends it for certain.
+func (c *Courier) Transfer(ctx context.Context, cell string, cmd kv.Command, timeout time.Duration) kv.Result {
 	results := make(chan kv.Result, 1)
 	o, p := c.office(cell), newParcel(&cmd, timeout, func(r kv.Result) { results <- r })
 	o.post(p)

@@ -51,7 +51,7 @@ type link struct {
 
 	checked   time.Time // When a relayed link last tried the direct path.
 	heard     time.Time // When any byte last came.
-	slowFrame time.Time // When a byte of a slow frame last came.
+	slowFrame time.Time // When a byte of a slow frame last came or left.
 	answered  time.Time // When a result last came.
 	owing     time.Time // When it last began to owe something.
 	pinged    time.Time // Zero unless an echo is owed.
@@ -121,7 +121,7 @@ func (k *link) quietFor(now time.Time) time.Duration {
 	return now.Sub(later(k.heard, k.pinged)) - k.roundTrip - pingAfter
 }
 
-// backlogged reports whether answers are queueing on a bulk connection, behind one that is still arriving. A command
+// backlogged reports whether answers are queueing on a bulk connection, behind a frame that is still moving. A command
 // that has been sent on it does not time out meanwhile. Its caller would only ask again, and the new answer would queue
 // behind the old one, so that on a narrow link no large answer would ever come in time. See journal/563.
 func (k *link) backlogged(now time.Time) bool {

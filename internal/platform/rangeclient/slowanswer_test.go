@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -19,6 +20,21 @@ func TestAnAnswerThatIsStillArrivingIsNotGivenUp(t *testing.T) {
 		for _, result := range []<-chan kv.Result{large, behindIt, sentLater} {
 			wantCode(t, <-result, kv.OK)
 		}
+	})
+}
+
+// A page of a backup takes 8 s each way here, and its step has 5 s.
+func TestATransferOutlastsItsTimeoutWhileBytesAreMoving(t *testing.T) {
+	const size, perByte, timeout = 1 << 20, 8 * time.Microsecond, 5 * time.Second
+	story(t, 80*time.Millisecond, func(t *testing.T, f *farCell) {
+		f.with(func() { f.perByte = perByte })
+		read := kv.Internal(kv.Control, 7, 0, codec.AppendUint(nil, size))
+		wantCode(t, f.Transfer(t.Context(), "far", read, timeout), kv.OK)
+
+		time.Sleep(2 * slowFrameGrace)
+		f.perByteSent.Store(int64(perByte))
+		load := kv.Internal(kv.Control, 7, 0, make([]byte, size))
+		wantCode(t, f.Transfer(t.Context(), "far", load, timeout), kv.OK)
 	})
 }
 

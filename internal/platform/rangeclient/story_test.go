@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,6 +26,8 @@ type farCell struct {
 	roundTrip time.Duration
 	perByte   time.Duration // On each connection, toward the courier.
 	stall     time.Duration // How long a node stops reading from a connection after each command.
+
+	perByteSent atomic.Int64 // Nanoseconds, on each connection, toward the nodes.
 
 	mu      sync.Mutex
 	leader  string
@@ -80,7 +83,20 @@ func (f *farCell) dial(_ context.Context, name string) (conn net.Conn, err error
 	ours, theirs := net.Pipe()
 	f.conns[name] = append(f.conns[name], ours)
 	go f.serve(name, ours)
-	return theirs, nil
+	return slowWriter{theirs, f}, nil
+}
+
+// A slowWriter is the courier's end of a connection.
+type slowWriter struct {
+	net.Conn
+	cell *farCell
+}
+
+func (w slowWriter) Write(p []byte) (int, error) {
+	if perByte := time.Duration(w.cell.perByteSent.Load()); perByte > 0 {
+		time.Sleep(perByte * time.Duration(len(p)))
+	}
+	return w.Conn.Write(p)
 }
 
 type reply struct {

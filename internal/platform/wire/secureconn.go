@@ -18,6 +18,14 @@ type SecureConn struct {
 // OnClose has f called whenever Close is. Call it before the connection is shared.
 func (c *SecureConn) OnClose(f func()) { c.onClose = f }
 
+// Socket returns the connection beneath conn if that is a SecureConn, and otherwise conn.
+func Socket(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*SecureConn); ok {
+		return secure.socket.Conn
+	}
+	return conn
+}
+
 // Close says no farewell, which could wait for a peer that does not read. Frames
 // and HTTP both show by themselves if they were cut short.
 func (c *SecureConn) Close() error {

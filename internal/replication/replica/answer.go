@@ -64,10 +64,13 @@ func (t *tenure) finish(b batch) {
 			continue
 		}
 		t.eval.Annotate(cmd, &req.result)
+		if !req.result.Duplicate && req.result.Code.Outcome() == kv.Answered {
+			t.awaited.forget(req)
+		}
 		if (brake > 0 || cmd.WaitRemote) && cmd.Writes() && req.result.Code.Outcome() == kv.Answered {
 			req.hold.notBefore = t.replica.now() + brake
 			if cmd.WaitRemote {
-				req.hold.copied = t.eval.Shipped()
+				req.hold.copied = t.awaitedEntry(req)
 			}
 		}
 	}
@@ -114,6 +117,9 @@ func (t *tenure) releaseHeld() {
 	t.held = slices.DeleteFunc(t.held, func(req *Request) bool {
 		switch copied := req.hold.copied == 0 || t.eval.Copied(req.hold.copied); {
 		case copied && r.now() >= req.hold.notBefore:
+			if req.Command.WaitRemote {
+				t.awaited.forget(req)
+			}
 			r.answer(req)
 		case !copied && r.now()-req.arrived >= giveUp:
 			req.End(kv.Interrupted)

@@ -40,6 +40,8 @@ type tenure struct {
 	unleased   time.Duration // Since when requests have found no lease, or zero.
 	yielding   bool          // It has long been without a lease.
 
+	awaited awaitedEntries
+
 	catchUpCredit uint64 // Bytes; see catchup.go.
 
 	commits commitWatch // See space.go.

@@ -47,7 +47,8 @@ func (l *Liaison) keepBriefed(t *actor.Task) {
 func (l *Liaison) brief(t *actor.Task) (ok bool) {
 	askedAt := t.LeaseNow()
 	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall(), Uptime: t.Now() - l.started}
-	if l.config.Node.HoldsStreams() {
+	req.StreamRanges = l.config.Node.StreamRanges()
+	if len(req.StreamRanges) > 0 {
 		req.Now = l.config.Origin.Add(t.Now())
 		if l.config.HasCellTime() {
 			req.Now = req.Now.Dated(t.Wall())

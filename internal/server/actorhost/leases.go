@@ -160,7 +160,7 @@ func (k *leaseKeeper) ask(t *actor.Task, grantor string) {
 	req := fleet.DirectRenewRequest{Cell: k.cell, CellID: k.cellID, Digest: k.digest, TrustEpoch: k.node.TrustEpoch()}
 	t.Go(func(t *actor.Task) {
 		to := actor.Chief(grantor)
-		answer, err := actor.Call[fleet.DirectRenewal](t, to, fleet.MethodRenewDirect, req, actor.Timeout)
+		answer, err := actor.Call[fleet.DirectRenewal](t, to, fleet.MethodRenewDirect, req, fleet.LeaseTerm)
 		if err != nil {
 			k.log.Debug("cannot renew leases directly", "grantor", grantor, "error", err)
 			return

@@ -39,8 +39,8 @@ type Node interface {
 	// Voters describes each voter of the metadata range, this node too. See directory.Config.Voters.
 	Voters(done func([]directory.Voter))
 
-	// HoldsStreams reports whether the node has a replica of fleet.StreamTable.
-	HoldsStreams() bool
+	// StreamRanges returns the ranges of fleet.StreamTable that have a replica on the node.
+	StreamRanges() []keyspace.Bounds
 
 	// SaveMap gives each map that the cell has stored. The node writes it to its disk in the
 	// background, to be the SavedMap of its next run.

@@ -17,7 +17,8 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// stepTimeout is longer than a range lets a command wait, in its queue and then for a majority.
+// stepTimeout is longer than a range lets a command wait, in its queue and then for a majority. It is
+// extended while a page is crossing a narrow link.
 const stepTimeout = 5 * time.Second
 
 func (d *Door) backupHandlers() map[string]http.Handler {
@@ -114,9 +115,7 @@ func (d *Door) step(ctx context.Context, req backup.StepRequest) (reply backup.S
 	} else if len(addrs) == 0 {
 		return reply, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "this node has not heard of a cell named %q", req.Cell)
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	result := d.cfg.Do(ctx, req.Cell, req.Step.Command(req.Rows))
+	result := d.cfg.Transfer(ctx, req.Cell, req.Step.Command(req.Rows), stepTimeout)
 	if err := failureOf(result); err != nil {
 		return reply, err
 	}

@@ -46,6 +46,9 @@ type Config struct {
 	// Do runs a command in any cell. It can find cells through Door.Resolve.
 	Do func(ctx context.Context, cell string, cmd kv.Command) kv.Result
 
+	// Transfer is Do for a command or an answer that may be large. It outlasts its timeout while bytes are moving.
+	Transfer func(ctx context.Context, cell string, cmd kv.Command, timeout time.Duration) kv.Result
+
 	// Ranges passes done as many of a local table's ranges as it can soon learn of.
 	Ranges func(cell string, table keyspace.TableID, done func([]keyspace.Bounds))
 

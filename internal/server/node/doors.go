@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/credentials"
 	"github.com/cellstone/cellstone/internal/control/membership"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
+	"github.com/cellstone/cellstone/internal/platform/pacing"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/adminserver"
 	"github.com/cellstone/cellstone/internal/server/clientconn"
@@ -132,6 +133,8 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 		d.relay(ctx, conn, reader, hello)
 	case hello.Purpose == wire.ForPeer:
 		d.plane.mesh.Serve(conn, reader, hello)
+	case hello.Purpose == wire.ForAgent: // Its answers may cross a link between regions.
+		clientconn.Serve(ctx, pacing.Wrap(conn, v.conn), reader, hello.Purpose, d.doorFor(grant))
 	default:
 		clientconn.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(grant))
 	}

@@ -218,9 +218,9 @@ func (d *fleetDesk) Roster() (addrs []string, nodes int) {
 // TrustEpoch implements actorhost.Node.
 func (d *fleetDesk) TrustEpoch() cell.TrustEpoch { return d.member.TrustEpoch() }
 
-// HoldsStreams implements liaison.Node.
-func (d *fleetDesk) HoldsStreams() bool {
-	return d.member.Map().Holds(d.plane.self, fleet.StreamTable)
+// StreamRanges implements liaison.Node.
+func (d *fleetDesk) StreamRanges() []keyspace.Bounds {
+	return d.member.Map().RangesOn(d.plane.self, fleet.StreamTable)
 }
 
 // Boots implements liaison.Node.

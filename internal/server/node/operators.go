@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -20,6 +21,9 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
 		Map: d.plane.fleet.Map, Now: d.plane.date, Member: d.member,
 		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
+		Transfer: func(ctx context.Context, cell string, cmd kv.Command, timeout time.Duration) kv.Result {
+			return carrier.Transfer(ctx, cell, cmd, timeout)
+		},
 		Ranges: func(cell string, table keyspace.TableID, done func([]keyspace.Bounds)) {
 			carrier.Ranges(cell, table, done)
 		},

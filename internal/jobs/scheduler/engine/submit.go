@@ -204,6 +204,8 @@ func (d *Docket) Scale(name string, count int) error {
 		return adminapi.Errorf(adminapi.Invalid, "not_a_service", "%s is a batch job, and only a service can be scaled", name)
 	case p.Outcome != "":
 		return adminapi.Errorf(adminapi.Refused, "job_ended", "%s has been stopped", name).Advise("`cellstone job run` starts it again.")
+	case p.Spec.Count == count:
+		return nil
 	}
 	j := p.Job
 	j.Spec.Count = count

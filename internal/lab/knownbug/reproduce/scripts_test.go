@@ -11,16 +11,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "aging-7", Symptom: `repair is held while`, ByChance: true, Soak: true},
 	},
 	{
-		command: "saturated-link.py progress",
-		needs:   "tc sysctl",
-		bug:     knownbug.Bug{ID: "cells-2", Symptom: `advanced at -?1?\d% of real time`, ByChance: true, Soak: true},
-	},
-	{
-		command: "saturated-link.py leases",
-		needs:   "tc sysctl",
-		bug:     knownbug.Bug{ID: "cells-2", Symptom: `A home did not serve for [1-9]\d* s`, ByChance: true, Soak: true},
-	},
-	{
 		command:  "prefetch-threads.py",
 		realDisk: true,
 		bug:      knownbug.Bug{ID: "load-2", Symptom: `it has ended: runtime.*thread`, ByChance: true, Soak: true},
@@ -78,17 +68,5 @@ var scripts = []script{
 		command: "fourth-start-on-a-full-disk.sh ext4",
 		needs:   "mkfs.ext4",
 		bug:     knownbug.Bug{ID: "suspects-11", Symptom: `after round \d of restarts, (\d|1[01]) of 12 keys`, ByChance: true, Soak: true},
-	},
-	{
-		command: "backup-on-a-narrow-link.sh",
-		bug:     knownbug.Bug{ID: "suspects-13", Symptom: `the backup of 8 MiB over 2mbit exited [1-9]`, ByChance: true, Soak: true},
-	},
-	{
-		command: "waiting-writes-on-a-slow-link.sh put",
-		bug:     knownbug.Bug{ID: "suspects-14", Symptom: `cannot put .*order.* \(interrupted\)`, ByChance: true},
-	},
-	{
-		command: "waiting-writes-on-a-slow-link.sh jobs",
-		bug:     knownbug.Bug{ID: "suspects-14", Symptom: `error: .*job`, ByChance: true},
 	},
 }

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// In these stories two cells are joined by a link of 2 Mbit/s with 6 s of queue, which calls share with the streams.
+// The simulation has no sockets, so they show what the streams do without package pacing. See journal/1040-a-saturated-link.md.
+
+const (
+	linkRate  = 250_000 // Bytes a second.
+	linkQueue = 6 * time.Second
+)
+
+// saturateBothWays narrows the link between the home and the standby, and writes a multiple of its rate to a span in
+// each direction. Half of the writes go to one key. It returns those spans, and a function that ends the writes.
+func (sc *scene) saturateBothWays(multiple, valueSize int) (spans []fleet.Span, stop func()) {
+	all := sc.chronicle.Map.Spans
+	opposite := slices.IndexFunc(all, func(s fleet.Span) bool {
+		return s.Table == plainTable.Name && s.Home.Cell == sc.standby.name && s.Standby.Cell == sc.home.name
+	})
+	sc.must(opposite >= 0, "no span is copied in the opposite direction")
+	spans = []fleet.Span{sc.span(), all[opposite]}
+	writing := true
+	for _, span := range spans {
+		var keys [][]byte
+		for i := 0; len(keys) < 16; i++ {
+			key := fmt.Appendf(nil, "{flood-%d}", i)
+			if p := keyspace.PositionOf(key); span.First <= p && p <= span.Last {
+				keys = append(keys, key)
+			}
+		}
+		c := newCourier(sc.site(span.Home.Cell), nil)
+		var write func()
+		write = func() {
+			if !writing {
+				return
+			}
+			value := make([]byte, 0, valueSize)
+			for len(value) < valueSize { // It must not compress.
+				value = codec.AppendWord(value, sc.Uint64())
+			}
+			put := kv.Op{Kind: kv.Put, Key: pick(sc.dice, keys[0], pick(sc.dice, keys...)), Value: value}
+			c.Exec(span.Home.Cell, kv.Command{Table: span.Home.Table, Ops: []kv.Op{put}}, time.Second, func(r kv.Result) {
+				sc.must(r.Code == kv.OK || !writing, "a write to %s got %v", span.Home.Cell, r.Code)
+			})
+			sc.after(time.Second*time.Duration(valueSize)/time.Duration(multiple*linkRate), write)
+		}
+		write()
+	}
+	sc.wait(time.Second) // The streams are busy when the link becomes narrow.
+	for _, r := range sc.routes.bothWays(sc.home, sc.standby) {
+		r.rate = linkRate
+		r.queue = linkQueue
+	}
+	return spans, func() { writing = false }
+}
+
+// lagOf asks the receiver of a span's stream.
+func (sc *scene) lagOf(span fleet.Span) (lag time.Duration) {
+	sc.runActor(sc.site(span.Standby.Cell), func(t *actor.Task) {
+		report, err := stream.Report(t, span.Standby.Cell, span.Standby.Stream, 0, nil, nil)
+		if err != nil || report.Lag == kv.LagUnknown {
+			sc.failf("the receiver gave the report %+v, %v", report, err)
+		}
+		lag = report.Lag
+	})
+	return lag
+}
+
+func TestStoryStreamsShareASaturatedLinkAndThenDrain(t *testing.T) {
+	tellOfFleet(t, withManyRanges(), func(sc *scene) {
+		const multiple, lasts = 2, 20 * time.Second
+		sc.shoppers.running = false
+		spans, stop := sc.saturateBothWays(multiple, 8000)
+		sc.wait(lasts)
+		stop()
+		for _, span := range spans {
+			advanced := lasts - sc.lagOf(span)
+			sc.must(advanced >= lasts/multiple/2, "in %v the stream from %s advanced by %v, where the link allows %v",
+				lasts, span.Home.Cell, advanced, lasts/multiple)
+		}
+		// At half of the link's rate, all that was written takes this long.
+		deadline := sc.now + 2*multiple*lasts - lasts
+		for _, span := range spans {
+			for sc.lagOf(span) > 2*time.Second {
+				sc.must(sc.now < deadline, "the backlog of %s did not drain", span.Home.Cell)
+				sc.wait(time.Second)
+			}
+		}
+	})
+}
+
+// Only the standby can renew the home's leases, and every write must be answered at once. The failover is then checked
+// against the loss that it states, as every failover is.
+func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
+	tellOfFleet(t, withManyRanges(), func(sc *scene) {
+		_, stop := sc.saturateBothWays(4, 60_000)
+		cut := sc.part(sc.home, sc.directory)
+		sc.wait(20 * time.Second)
+		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
+		sc.routes.mend(cut)
+		stop()
+		sc.home.destroy()
+		sc.failOver(sc.home, 30*time.Second)
+	})
+}
+
+// Somebody else's traffic can fill the queue too.
+func TestStoryLeasesOutlastARoundTripOfFiveSeconds(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.part(sc.home, sc.directory)
+		for delay := 500 * ms; delay <= 5*time.Second; delay += 500 * ms {
+			for _, r := range sc.routes.linking([]*site{sc.home}, sc.cells) {
+				r.delay = delay
+			}
+			sc.wait(time.Second)
+		}
+		sc.wait(12 * time.Second)
+		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
+	})
+}
+
+func TestStoryAWriteWaitsForAStandbyThatIsFarBehindABusyRange(t *testing.T) {
+	tellOfFleet(t, withManyRanges(), func(sc *scene) {
+		const multiple = 2
+		sc.shoppers.running = false
+		spans, stop := sc.saturateBothWays(multiple, 8000)
+		defer stop()
+		sc.wait(8 * time.Second)
+		lag := sc.lagOf(spans[0])
+		sc.must(lag > 3*time.Second, "the standby is only %v behind", lag)
+
+		// The stream has to advance by its lag, and does so at no less than half of what the link allows.
+		p := sc.shoppers.newShopper(nil).write(sc.list, true)
+		var answer kv.Result
+		p.begin(2*multiple*lag, func(result kv.Result) { answer = result })
+		for p.then != nil {
+			sc.serve(sc.write())
+			sc.wait(200 * ms)
+		}
+		sc.must(answer.Code == kv.OK, "with a lag of %v, the write ended in %v", lag, answer.Code)
+	})
+}
+
+func TestStoryAJobIsAcceptedWhileItsStandbyIsFarBehind(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		sc.routes.between(sc.home, sc.standby).delay = 7 * time.Second
+		j := sc.owners.place(service)
+		sc.must(sc.until(40*time.Second, func() bool { return j.Accepted }), "the job was not accepted in %d attempts", j.sent)
+		sc.must(sc.standbyHas(service), "the job was accepted before the standby had it")
+	})
+}

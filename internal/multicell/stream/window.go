@@ -1,0 +1,162 @@
+package stream
+
+import (
+	"slices"
+	"time"
+)
+
+// This file is a stream's congestion control. See journal/1040-a-saturated-link.md.
+//
+// A link between regions can have a queue of many seconds, which the renewals of leases share with the streams. TCP
+// fills such a queue, and a home whose renewals take longer than a lease lasts must stop serving. So a stream asks only
+// for as many bytes as it has received in the last flightTime, and baseWindow more. That is its window.
+//
+//   - Where a round trip is shorter than flightTime, the window grows exponentially, and is soon no limit.
+//   - All the streams on a saturated link together have in flight what the link carries in flightTime, and a baseWindow
+//     each. That bounds the queue, without a measurement of its delay.
+//   - Streams that see the same round trip converge to the same rate, as in TCP Vegas, because of the constant term.
+//     That includes streams in opposite directions, whose pulls wait behind each other's answers.
+//
+// The window goes to the range that is furthest behind, because only that range can move the watermark. An entry that
+// is larger than the window is still fetched whole, and package pacing keeps it from filling the queue.
+const (
+	// flightTime is over twice the longest round trip between regions, so that a window can grow on any of them. It is a
+	// quarter of actor.Timeout, so that a call can still open a connection through the queue.
+	flightTime = 750 * time.Millisecond
+
+	// baseWindow adds an eighth of a second to the queue of a link of 2 Mbit/s.
+	baseWindow = 32 << 10
+
+	// slowDepth is how many pulls one range may divide the window among while answers queue. With two, the answers were
+	// so large that the window swung between a sixth of its size and the whole.
+	slowDepth = 4
+
+	// pullOverhead is about what a pull and an answer without entries take on the wire.
+	pullOverhead = 800
+
+	// A range that gets none of the window still gets a probe, which is a pull with no room for entries. Probes tell the
+	// home what has been copied, and keep the stated lag close to the true one. Together they take no more than one
+	// part in probeDivisor of the stream's rate, and no range is probed more often than minProbeInterval.
+	probeDivisor     = 6
+	minProbeInterval = 500 * time.Millisecond
+)
+
+// A window remembers what a stream has lately received.
+type window struct {
+	arrivals []arrival // Oldest first.
+	received int       // The sum of their sizes.
+}
+
+type arrival struct {
+	at   time.Duration
+	size int
+}
+
+// note counts an answer. One that took longer than the period counts only for what arrived within one period.
+func (w *window) note(askedAt, now, period time.Duration, size int) {
+	if took := now - askedAt; took > period {
+		size = int(float64(size) * float64(period) / float64(took))
+	}
+	w.arrivals = append(w.arrivals, arrival{at: now, size: size})
+	w.received += size
+}
+
+// size returns how many bytes may be in flight.
+func (w *window) size(now, period time.Duration) int {
+	for len(w.arrivals) > 0 && now-w.arrivals[0].at > period {
+		w.received -= w.arrivals[0].size
+		w.arrivals = w.arrivals[1:]
+	}
+	return baseWindow + w.received
+}
+
+// A linkPlan hands out a stream's window during one round of pulls.
+type linkPlan struct {
+	window int
+	free   int // The last pull of a round may take more than is free.
+
+	feeds  int
+	behind int // The feeds that share the window: an entry is waiting for each at the home, and it is not early.
+
+	// early holds the feeds that must wait for the watermark. The link is narrow, an older feed needs it, and they have
+	// already received their share of a window. What they would fetch could not be applied for a long time.
+	early map[*feed]bool
+}
+
+// planLink works out what is free at the start of a round. The feeds are in order, oldest first.
+func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
+	window := r.pace.window.size(now, r.pace.period())
+	plan := linkPlan{window: window, free: window, feeds: len(feeds), early: map[*feed]bool{}}
+	contended := false
+	for _, f := range feeds {
+		switch {
+		case contended && f.size-f.exempt >= max(minLimit, window/len(feeds)):
+			plan.early[f.feed] = true
+		case f.behind():
+			plan.behind++
+			contended = contended || r.pace.slow && f.member.active()
+		}
+		// A silent range of a copy that the watermark does not wait for must not stop the others.
+		if f.member.active() || now-f.heardAt < r.pace.period() {
+			plan.free -= f.inFlightSince(r.pace.clearAt - r.pace.period())
+		}
+	}
+	return plan
+}
+
+// A flight is a pull that has yet to be answered.
+type flight struct {
+	askedAt time.Duration
+	size    int // That is expected of it.
+}
+
+// inFlightSince returns the expected size of the pulls that were sent since a time. One that was sent long before the
+// link was last seen clear is not in the link's queue. It is held up at its range, and must not hold up the others.
+func (f *feed) inFlightSince(since time.Duration) (size int) {
+	for _, pull := range f.inFlight {
+		if pull.askedAt >= since {
+			size += pull.size
+		}
+	}
+	return size
+}
+
+func (f *feed) land(pull flight) {
+	i := slices.Index(f.inFlight, pull)
+	f.inFlight = slices.Delete(f.inFlight, i, i+1)
+}
+
+// behind reports whether the home is known to have an entry that has not been received.
+func (f *feed) behind() bool { return f.nextSize > 0 }
+
+// limit returns the bytes of entries that one pull should aim for. Ranges that are behind share the window equally.
+func (l *linkPlan) limit(f *feed, p *pace, withPage bool) int {
+	share := l.window / l.feeds
+	switch {
+	case f.behind():
+		share = l.window / max(slowDepth, l.behind)
+	case withPage:
+		share = l.window
+	case !p.slow: // The answer is probably small. If the link has just become narrow, it must not be huge.
+		share = max(share, baseWindow, 2*f.lastSize)
+	}
+	return min(p.limit, max(minLimit, share))
+}
+
+// hasRoomFor reports whether a feed may ask for entries.
+func (l *linkPlan) hasRoomFor(f *feed) bool { return l.free > 0 && !l.early[f] }
+
+// probeIsDue reports whether a feed that gets none of the window should be probed.
+func (l *linkPlan) probeIsDue(f *feed, now time.Duration) bool {
+	interval := flightTime * time.Duration(l.feeds*pullOverhead*probeDivisor) / time.Duration(l.window)
+	return f.asking == 0 && now-f.askedAt >= max(minProbeInterval, interval)
+}
+
+// expectedSize returns what a pull is likely to take on the link.
+func (f *feed) expectedSize(room, limit int) int {
+	entries := min(limit, f.lastSize)
+	if f.behind() {
+		entries = max(limit, f.nextSize)
+	}
+	return pullOverhead + min(room, entries)
+}
