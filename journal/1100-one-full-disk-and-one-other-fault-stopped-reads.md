@@ -16,7 +16,7 @@ The exhausted follower decided for itself whether the range needed it. It heard 
 
 ## The fix
 
-The leader decides, and marks the entries that it needs the follower to store (`replica/space.go`). It knows which followers it reaches. It also times its commits while any voter's disk is nearly full: a voter that lacks an entry which has been uncommitted for a second does not count until it has that entry. That covers a hung disk, and any other reason for which a follower stores nothing.
+The leader decides, and marks the entries that it needs the follower to store (`replica/space.go`). It knows which followers it reaches. It also times its commits. While any voter's disk is nearly full, a voter that lacks an entry which has been uncommitted for a second does not count until it has that entry. That covers a hung disk, and any other reason for which a follower stores nothing.
 
 While the range needs the exhausted follower, the leader refuses writes as `disk_full`, so that the follower's reserve lasts. It reports that in its survey, and status shows `writes_refused`.
 

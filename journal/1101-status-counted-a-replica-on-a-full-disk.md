@@ -16,7 +16,7 @@ A replica counted if its node was live and held it. Nothing asked whether it cou
 
 ## The fix
 
-A replica is *stranded* if its leader reports it behind and its disk is nearly full. `margin` is the one place that decides which replicas count, and a stranded one is no spare there.
+A replica is *stranded* if its leader reports it behind and its disk is nearly full, or has no room for a snapshot of the range. `margin` is the one place that decides which replicas count, and a stranded one is no spare there.
 
 Whether a range that needs a stranded replica has stopped cannot be told from outside: the replica may catch up from the log, and reads go on while no entry is waiting. So the leader says in its survey when an entry has been uncommitted for three seconds. Only then does status say that the range is not serving, and it names the full disk.
 

@@ -121,6 +121,7 @@ func (c *Core) view(now time.Time) placement.View {
 		if r := c.reports[n.ID]; r != nil && node.Health.Live() {
 			node.Resting = resting || r.Leaving || r.Survey.Unfit
 			node.DiskFull = r.Survey.DiskFull
+			node.Room = r.Survey.Use.Room()
 			node.WrongClock = r.Survey.WrongClock
 			node.Sick = r.Survey.Sick != ""
 		}

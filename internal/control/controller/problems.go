@@ -149,7 +149,12 @@ func (s *inspection) roomy(node cell.NodeID) bool {
 
 // stranded reports whether a node's replica is behind, and its disk too full for the snapshot that it may need.
 func (s *inspection) stranded(node cell.NodeID, r *placement.Range) bool {
-	return !s.roomy(node) && s.ranges.byID[r.ID].behind(node)
+	report := s.reports[node]
+	if report == nil || !s.ranges.byID[r.ID].behind(node) {
+		return false
+	}
+	room := report.Survey.Use.Room()
+	return report.Survey.DiskFull || room > 0 && room <= r.Bytes
 }
 
 // stalledFor returns the stranded voters of a range whose leader cannot commit, or nil.

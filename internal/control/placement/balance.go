@@ -74,7 +74,7 @@ func (b *board) donate(table []Range, receiver *Node, movable func(*Range) bool)
 	var choice best[donation]
 	for i := range table {
 		rng := &table[i]
-		if _, holds := rng.ReplicaOn(receiver.ID); holds {
+		if _, holds := rng.ReplicaOn(receiver.ID); holds || !b.hasRoom(receiver, rng) {
 			continue
 		}
 		for _, replica := range rng.Replicas {

@@ -99,14 +99,15 @@ func (r *round) replaceVoter(rng *Range, leaving *Node) Reason {
 	voters := rng.voters()
 	staying := without(voters, leaving.ID)
 	switch {
-	case !r.hasSpare(staying, len(voters)):
+	case !r.hasSpare(staying, len(voters), rng.Bytes):
 		return NoSpareDomain
 	case r.plan.Brake.Level == Stopped && leaving.Stores():
 		return Held
 	case r.running >= r.budget || !r.free(r.node(rng.Leader)):
 		return Queued
 	}
-	to := r.complete(rng.table(), staying, len(voters), r.free)
+	receives := func(n *Node) bool { return r.free(n) && r.hasRoom(n, rng) }
+	to := r.complete(rng.table(), staying, len(voters), receives)
 	if to == nil {
 		return Queued
 	}
@@ -115,9 +116,9 @@ func (r *round) replaceVoter(rng *Range, leaving *Node) Reason {
 }
 
 // hasSpare reports whether any node could join the voters that are staying.
-func (b *board) hasSpare(staying []cell.NodeID, size int) bool {
+func (b *board) hasSpare(staying []cell.NodeID, size int, bytes uint64) bool {
 	return slices.ContainsFunc(b.domains, func(nodes []*Node) bool {
 		return b.inDomain(staying, nodes[0].Domain) < domainLimit(size) &&
-			slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(staying, n.ID) })
+			slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(staying, n.ID) && n.fits(bytes) })
 	})
 }

@@ -45,6 +45,9 @@ type Node struct {
 	Resting  bool // About to stop, unfit to lead, or under maintenance.
 	DiskFull bool
 
+	// Room is how many more bytes its disk can take before it is nearly full, or zero if that is not known.
+	Room uint64
+
 	// WrongClock keeps the node from leading, and from nothing else: its replicas are as good as any.
 	WrongClock bool
 
@@ -57,6 +60,9 @@ func (n *Node) Stores() bool { return n.Pool == cell.PoolCheckout && !n.Draining
 
 // available reports whether the node can be given a replica.
 func (n *Node) available() bool { return n.Stores() && n.Health.Live() && !n.Resting && !n.DiskFull }
+
+// fits reports whether the node's disk has room for so many bytes.
+func (n *Node) fits(bytes uint64) bool { return n.Room == 0 || bytes < n.Room }
 
 // mayLead reports whether the node can be given a leadership.
 func (n *Node) mayLead() bool { return n.available() && !n.WrongClock && !n.Sick }

@@ -72,3 +72,27 @@ func TestStoryARangeThatNeedsAnExhaustedDiskRefusesWritesUntilItsOtherFollowerIs
 		st.write()
 	})
 }
+
+// The full node is behind the start of the log when the range loses its other follower. An entry is under way then, and
+// every read waits for it.
+func TestStoryAFullDiskTakesASnapshotThatItsRangeNeeds(t *testing.T) {
+	tell(t, withShortLog(threeNodes()), func(st *stage) {
+		a, other, full := st.cast()
+		full.setSpace(multiraft.Exhausted)
+		st.wait(time.Second)
+		st.outrunLog()
+		full.setSnapshotRoom(multiraft.SnapshotRoom{})
+		other.kill()
+		st.ask(a, count(st.family))
+		st.wait(5 * time.Second)
+		st.must(a.replicas()[st.watched().ID].Stalled, "the leader does not report that the range has stopped")
+		full.setSnapshotRoom(multiraft.SnapshotRoom{Needed: 1 << 30})
+		st.read()
+		full.setSnapshotRoom(multiraft.SnapshotRoom{Usual: 1 << 30, Needed: 1 << 30})
+	})
+}
+
+func (m *machine) setSnapshotRoom(room multiraft.SnapshotRoom) {
+	p := m.process
+	p.post(func() { p.host.SetSnapshotRoom(room) })
+}

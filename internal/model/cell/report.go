@@ -54,7 +54,13 @@ type Use struct {
 	AnsweredPerS int                      `json:"answered_per_s,omitempty"` // Unlike Requests, only clients' own.
 	RefusedPerS  int                      `json:"refused_per_s,omitempty"`
 	Latency      stats.Histogram          `json:"latency,omitzero"`
+
+	// CompactionBytes is the part of FreeBytes that is kept for the store's compactions.
+	CompactionBytes uint64 `json:"compaction_bytes,omitempty"`
 }
+
+// Room returns how many more bytes the node's disk can take before it is nearly full. It is zero until it is measured.
+func (u *Use) Room() uint64 { return u.FreeBytes - min(u.FreeBytes, u.CompactionBytes) }
 
 // Counters count from the start of a node's process.
 type Counters struct {
@@ -98,8 +104,7 @@ type ReplicaSurvey struct {
 	// RefusesWrites says that the leader has no majority with disk space.
 	RefusesWrites bool `json:"refuses_writes,omitempty"`
 
-	// Stalled says that a voter's disk is nearly full, and that an entry has been uncommitted for seconds. No request is
-	// answered meanwhile.
+	// Stalled says that an entry has been uncommitted for seconds. No request is answered meanwhile.
 	Stalled bool `json:"stalled,omitempty"`
 }
 

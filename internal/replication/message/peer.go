@@ -193,7 +193,7 @@ func readDelays(r *codec.Reader) *sickness.Message {
 func appendSnapshot(b []byte, m *snapshot.Message) []byte {
 	b = codec.AppendUint(codec.AppendWord(codec.AppendUint(b, m.Step), m.Transfer), m.Seq)
 	if m.Step == snapshot.Offer {
-		return appendJSON(b, m.State)
+		return codec.AppendBool(codec.AppendUint(appendJSON(b, m.State), m.Size), m.Needed)
 	}
 	return codec.AppendBytes(codec.AppendWord(b, m.Digest), m.Data)
 }
@@ -205,6 +205,8 @@ func readSnapshot(r *codec.Reader) *snapshot.Message {
 		r.Fail()
 	case snapshot.Offer:
 		m.State = readJSON[store.State](r)
+		m.Size = r.Uint()
+		m.Needed = r.Bool()
 	default:
 		m.Digest, m.Data = r.Word(), r.Bytes()
 	}

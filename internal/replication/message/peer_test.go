@@ -45,7 +45,7 @@ var (
 		raftOf(pb.MsgHeartbeat, []byte("8 bytes.")),
 		raftOf(pb.MsgVote, []byte("CampaignTransfer")),
 		{Beat: &liveness.Beat{Fitness: liveness.Fitness{Full: true, Exhausted: true, Strain: 3}, Mood: 2, Needs: true}},
-		{Snapshot: &snapshot.Message{Step: snapshot.Offer, Transfer: 1, State: &store.State{Range: sampleRange, Index: 5, Term: 3}}},
+		{Snapshot: &snapshot.Message{Step: snapshot.Offer, Transfer: 1, Size: 7, Needed: true, State: &store.State{Range: sampleRange, Index: 5, Term: 3}}},
 		{Range: 9, Notice: &Notice{Testimony: &rejoin.Testimony{Range: &sampleRange, Proposed: []cell.Range{sampleRange}, Last: raftlog.Position{Term: 3, Index: 5}, Sound: true}}},
 		{Range: 9, Notice: &Notice{Digest: &consistency.Digest{Index: 5, Sum: 1<<64 - 1}}},
 		{Clock: &celltime.Message{Stamp: 1<<64 - 1, Echo: 2, Held: -3, Wall: 4, CellTime: 5, Urgent: true}},

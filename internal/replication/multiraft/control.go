@@ -52,6 +52,9 @@ func (h *Host) vouchFor(r *replica.Replica) {
 // SetSpace tells the host how full its disk is.
 func (h *Host) SetSpace(space Space) { h.fitness.space = space }
 
+// SetSnapshotRoom tells the host how much of its disk snapshots may take. Until it is called there is no limit.
+func (h *Host) SetSnapshotRoom(room SnapshotRoom) { h.fitness.room = room }
+
 // SetStrain tells the host how near its store is to stalling.
 func (h *Host) SetStrain(strain admission.Strain) { h.fitness.strain = strain }
 

@@ -21,9 +21,16 @@ const (
 	Exhausted
 )
 
+// SnapshotRoom is how many more bytes of snapshots a disk can take.
+type SnapshotRoom struct {
+	Usual  uint64 // Before its space is Low.
+	Needed uint64 // For a range that has no majority without this node.
+}
+
 // fitness decides whether this node should lead.
 type fitness struct {
 	space      Space
+	room       SnapshotRoom
 	strain     admission.Strain
 	leaving    bool
 	wrongClock bool          // The wall clock is far from the cell time.

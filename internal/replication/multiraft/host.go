@@ -136,6 +136,7 @@ func New(config Config, now celltime.Reading) (*Host, error) {
 	}
 	h := &Host{config: config, wake: now.Mono, replaying: true, gate: cmp.Or(config.Gate, admission.NewGate())}
 	h.trusts = map[cell.NodeID]uint64{}
+	h.fitness.room = SnapshotRoom{Usual: math.MaxUint64, Needed: math.MaxUint64}
 	h.roster = newRoster(tombstones)
 	if h.roster.whole, err = config.Store.Whole(); err != nil {
 		return nil, err

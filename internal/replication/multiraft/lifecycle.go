@@ -167,7 +167,7 @@ func (h *Host) erase(r *replica.Replica, tombstone *cell.Range) {
 func (h *Host) wants(state *store.State) bool {
 	offered := state.Range
 	member, ok := offered.ReplicaOn(h.config.Self)
-	if !ok || h.replaying || abandoned(h.known, offered.Bounds) || h.fitness.space != Roomy && offered.ID != cell.GroupRange {
+	if !ok || h.replaying || abandoned(h.known, offered.Bounds) {
 		return false
 	}
 	if s := h.roster.byID[offered.ID]; s != nil {

@@ -120,6 +120,16 @@ func (s services) Split(right store.State, newborn, leads bool) { s.h.split(righ
 func (s services) Dropped(r *replica.Replica, by cell.Range)    { s.h.erase(r, &by) }
 func (s services) Wants(state *store.State) bool                { return s.h.wants(state) }
 
+func (s services) Room(needed bool) uint64 {
+	switch f := &s.h.fitness; {
+	case needed:
+		return f.room.Needed
+	case f.space == Roomy:
+		return f.room.Usual
+	}
+	return 0
+}
+
 func (s services) Install(state *store.State, im *store.Import, done func()) {
 	s.h.install(state, im, done)
 }

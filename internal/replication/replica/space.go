@@ -34,12 +34,14 @@ var neededContext = []byte{1}
 // Needed reports whether the leader that sent some entries needs them stored even on an exhausted disk.
 func Needed(m *pb.Message) bool { return len(m.GetContext()) > 0 }
 
-// A commitWatch times the commits of a range while the disk of any of its voters is nearly full. Otherwise it is zero,
-// so that disks which are merely slow are never taken for full ones.
+// A commitWatch times the commits of a range.
 type commitWatch struct {
 	awaited uint64        // The first entry that was uncommitted at the last tick, or zero.
 	since   time.Duration // When a tick first found it so.
-	overdue uint64        // The last entry that was awaited for overdueAfter, or zero.
+
+	// overdue is the last entry that was awaited for overdueAfter. It is zero unless some voter's disk is nearly full,
+	// so that disks which are merely slow are never taken for full ones.
+	overdue uint64
 }
 
 // watchCommits runs at each tick.
@@ -48,8 +50,6 @@ func (t *tenure) watchCommits() {
 	isFull := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Full }
 	next := r.raft.BasicStatus().GetCommit() + 1
 	switch {
-	case !slices.ContainsFunc(r.state.Range.Voters(), isFull):
-		*w = commitWatch{}
 	case next > t.last:
 		w.awaited = 0
 	case next != w.awaited:
@@ -58,9 +58,12 @@ func (t *tenure) watchCommits() {
 	case r.now()-w.since >= overdueAfter:
 		w.overdue = next
 	}
+	if w.overdue != 0 && !slices.ContainsFunc(r.state.Range.Voters(), isFull) {
+		w.overdue = 0
+	}
 }
 
-// stalled reports whether the range has a nearly full disk, and cannot commit.
+// stalled reports whether the range cannot commit.
 func (t *tenure) stalled() bool {
 	return t.commits.awaited != 0 && t.replica.now()-t.commits.since >= stalledAfter
 }
@@ -107,4 +110,14 @@ func (t *tenure) waitsForFullDisk() bool {
 	r := t.replica
 	isExhausted := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Exhausted }
 	return t.commits.overdue != 0 && slices.ContainsFunc(r.state.Range.Voters(), isExhausted) && t.needsExhaustedFollower()
+}
+
+// needs reports whether the range has no majority without a replica, which may then take a snapshot on a nearly full disk.
+func (r *Replica) needs(id cell.ReplicaID) bool {
+	answers := r.env.Peers.Up
+	if r.tenure != nil {
+		answers = r.tenure.responsive
+	}
+	others := func(node cell.NodeID) bool { return node != id.Node() && answers(node) }
+	return slices.Contains(r.state.Range.Voters(), id) && !r.state.Range.HasQuorum(others)
 }

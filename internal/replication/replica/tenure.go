@@ -256,7 +256,7 @@ func (t *tenure) checkAmnesia(rejection *pb.Message) {
 func (r *Replica) sendSnapshot(to cell.ReplicaID) {
 	if t := r.tenure; (t != nil || r.lead == 0) && slices.Contains(r.state.Range.Members(), to) {
 		repair := slices.Contains(r.state.Range.Voters(), to) || t != nil && t.goal != nil && t.goal.Repair
-		r.env.Host.SendSnapshot(snapshot.Request{Range: r.state.Range.ID, To: to, Repair: repair})
+		r.env.Host.SendSnapshot(snapshot.Request{Range: r.state.Range.ID, To: to, Repair: repair, Needed: r.needs(to)})
 	}
 }
 

@@ -13,6 +13,7 @@ type Request struct {
 	Range  cell.RangeID
 	To     cell.ReplicaID
 	Repair bool // Count it as repair, not as balancing.
+	Needed bool // The range has no majority without that replica.
 }
 
 // A Sender serves a node's outgoing snapshots, in order, at a bounded rate.
@@ -129,8 +130,12 @@ func (s *Sender) waitedLongest(t *outgoing) bool {
 
 func (s *Sender) offer(t *outgoing) {
 	t.started = true
+	var size uint64
 	s.read(t, func() (err error) {
 		t.export, err = s.store.Export(t.Range)
+		if t.export != nil {
+			size, err = s.store.Size(t.export.State.Range.Bounds)
+		}
 		return err
 	}, func() {
 		// The store may not yet show the change that added the receiver.
@@ -138,7 +143,7 @@ func (s *Sender) offer(t *outgoing) {
 			s.fail(t)
 			return
 		}
-		s.send(t, &Message{Step: Offer, State: &t.export.State})
+		s.send(t, &Message{Step: Offer, State: &t.export.State, Size: size, Needed: t.Needed})
 	})
 }
 

@@ -48,6 +48,8 @@ type Message struct {
 	Transfer uint64       // Random.
 	Seq      uint64       // Of the chunk.
 	State    *store.State // Offer.
+	Size     uint64       // Offer: about how many bytes the replica takes on the sender's disk.
+	Needed   bool         // Offer: see Request.
 	Data     []byte       // Chunk and LastChunk.
 	Digest   uint64       // LastChunk.
 }

@@ -5,9 +5,12 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -30,6 +33,8 @@ type world struct {
 	receiver *Receiver
 	network  func(*Message) (delivered bool) // May also change the message.
 	unwanted bool
+	room     uint64 // What the receiver's disk has for a snapshot that is not needed.
+	full     bool   // Writes to staged files fail.
 
 	sent      []Step
 	finished  []Request
@@ -45,7 +50,7 @@ type testNode struct {
 }
 
 func newWorld(t rapid.TB, rate int64) *world {
-	w := &world{t: t, network: func(*Message) bool { return true }}
+	w := &world{t: t, room: math.MaxUint64, network: func(*Message) bool { return true }}
 	w.from, w.to = w.newNode(), w.newNode()
 	w.sender = NewSender(w.from, w.from.store, rate, func(req Request) { w.finished = append(w.finished, req) })
 	w.receiver = NewReceiver(w.to, w.to.store, w.to)
@@ -53,11 +58,18 @@ func newWorld(t rapid.TB, rate int64) *world {
 }
 
 func (w *world) newNode() *testNode {
-	n := &testNode{world: w, fs: vfs.NewMem()}
+	n := &testNode{world: w, fs: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(w.failStaging))}
 	var err error
 	n.store, err = store.Open(store.Options{FS: n.fs, Dir: "store", Logger: slog.New(slog.DiscardHandler)})
 	w.must(err)
 	return n
+}
+
+func (w *world) failStaging(op errorfs.Op) error {
+	if w.full && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "staging") {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 func (w *world) must(err error) {
@@ -168,6 +180,13 @@ func (n *testNode) SendSnapshotMessage(_ cell.NodeID, m *Message) {
 }
 
 func (n *testNode) Wants(*store.State) bool { return !n.unwanted }
+
+func (n *testNode) Room(needed bool) uint64 {
+	if needed {
+		return math.MaxUint64
+	}
+	return n.room
+}
 
 func (n *testNode) Install(state *store.State, im *store.Import, done func()) {
 	n.installed = append(n.installed, state.Range.ID)

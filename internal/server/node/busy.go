@@ -18,7 +18,9 @@ import (
 type meter struct {
 	mu    sync.Mutex
 	gauge capacity.Gauge
-	last  reading
+
+	compactionRoom uint64 // As of the gauge's last reading.
+	last           reading
 }
 
 // A reading is some clocks, each of which would keep up with at if the node were flat out.
@@ -37,9 +39,11 @@ func (p *plane) measure(survey *cell.Survey) {
 		next := reading{now, p.iterations.Total(), processTime(), coreTime()}
 		disk, _ := p.fs.GetDiskUsage(p.cfg.DataDir) // A disk that cannot tell has no room.
 		m.gauge.Read(now, survey, p.traffic.Latency(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
+		m.compactionRoom = p.compactionRoom.Load()
 		m.last = next
 	}
 	survey.Use = m.gauge.Last()
+	survey.Use.CompactionBytes = m.compactionRoom
 }
 
 func (r reading) busySince(last reading) float64 {

@@ -54,7 +54,8 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 	}
 	s, err := store.Open(store.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
-		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: min(fileLimit()/4, 1<<15),
+		CompactionFloor: cfg.storeFloor(),
+		CacheSize:       int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: min(fileLimit()/4, 1<<15),
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())

@@ -74,7 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%w: %s holds data, but does not say whose; nothing was changed. Give the node an empty folder", ErrBadConfig, cfg.DataDir)
 	}
 
-	if plane.runner, err = openRunner(cfg, fs); err != nil {
+	if plane.runner, err = openRunner(cfg, fs, plane.compactionRoom.Load); err != nil {
 		return classify(err)
 	}
 	defer plane.runner.Close()

@@ -48,6 +48,8 @@ type plane struct {
 	store  *store.Store
 	ready  atomic.Bool
 
+	compactionRoom atomic.Uint64 // See store.Store.CompactionRoom.
+
 	fetchCost atomic.Int64 // Nanoseconds for a row, lately.
 
 	group   atomic.Pointer[multiraft.Lead]
@@ -138,6 +140,7 @@ func (p *plane) watchStrain() {
 	defer ticker.Stop()
 	for strain := admission.Strain(0); p.ctx.Err() == nil; {
 		strain = p.checkStrain(strain)
+		p.compactionRoom.Store(p.store.CompactionRoom()) // watchSpace must not call the store, which may wait for space.
 		select {
 		case <-p.ctx.Done():
 		case <-ticker.C:

@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/reserve"
+	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
 // The node divides its disk's free space by these lines, in terms of --min-free-space:
@@ -18,14 +19,19 @@ import (
 //	below 3/2   tasks may not start, and those that use much space are ended (see runner)
 //	below 1     host.Low: clients' writes are refused, except deletes
 //	below 1/2   host.Exhausted: deletes are refused too
+//	below 1/8   compactions and snapshots are given up, and their files deleted
 //	none        the log and the store live on their reserve (see package reserve)
 //
-// The space between two lines is the time in which to react to the first.
+// The space between two lines is the time in which to react to the first. The first two lines are raised by the space that
+// the store's compactions may need, so that deletes still free space after writes have stopped.
 
 const checkSpaceEvery = 500 * time.Millisecond
 
 // taskFloor returns the free space that tasks must leave.
 func (c Config) taskFloor() uint64 { return uint64(c.MinFreeSpace) * 3 / 2 }
+
+// storeFloor returns the free space that compactions and snapshots must leave, for the log and for flushes.
+func (c Config) storeFloor() uint64 { return uint64(c.MinFreeSpace) / 8 }
 
 // newReserve returns the file system for the log and the store.
 func newReserve(ctx context.Context, cfg Config, fs vfs.FS, onShortage func()) *reserve.FS {
@@ -46,6 +52,7 @@ func newReserve(ctx context.Context, cfg Config, fs vfs.FS, onShortage func()) *
 		},
 	}
 	config := reserve.Config{FS: fs, Dir: filepath.Join(cfg.DataDir, reserveDir), OnShortage: onShortage}
+	config.Expendable = store.Expendable
 	if !cfg.NoDiskReserve {
 		config.Pools = []reserve.Pool{log, metadata}
 	}
@@ -80,7 +87,11 @@ func (p *plane) checkSpace(was multiraft.Space) multiraft.Space {
 	if err != nil {
 		return was
 	}
-	now := space(usage.AvailBytes, uint64(p.cfg.MinFreeSpace), was)
+	free, minimum := usage.AvailBytes, uint64(p.cfg.MinFreeSpace)
+	spare := free - min(free, p.compactionRoom.Load())
+	now := max(space(free, minimum, was), min(space(spare, minimum, was), multiraft.Low))
+	room := multiraft.SnapshotRoom{Usual: spare - min(spare, minimum), Needed: free - min(free, p.cfg.storeFloor())}
+	p.post(func() { p.host.SetSnapshotRoom(room) })
 	// A disk that is out of inodes or quota still reports free blocks, and only a failed write shows that it is full.
 	if now != multiraft.Exhausted && (p.reserve.Waiting() || reserve.IsNoSpace(p.reserve.Refill())) {
 		now = multiraft.Exhausted

@@ -18,7 +18,7 @@ import (
 )
 
 // openRunner gives tasks the disk space and the memory that the store does not need.
-func openRunner(cfg Config, fs vfs.FS) (*runner.Runner, error) {
+func openRunner(cfg Config, fs vfs.FS, compactionRoom func() uint64) (*runner.Runner, error) {
 	key := filepath.Join(cfg.Access.Authority, ca.KeyFile)
 	if _, err := os.Stat(key); err == nil && cfg.Access.Authority != "" {
 		cfg.Tasks.Secrets = append(slices.Clip(cfg.Tasks.Secrets), key)
@@ -28,8 +28,9 @@ func openRunner(cfg Config, fs vfs.FS) (*runner.Runner, error) {
 		NodeMemory:    job.Bytes(cfg.Memory),
 		DiskAllowance: job.Bytes(cfg.MinFreeSpace / 8),
 		Room: func() error {
-			if usage, err := fs.GetDiskUsage(cfg.DataDir); err == nil && usage.AvailBytes < cfg.taskFloor() {
-				return fmt.Errorf("the node's disk is full: less than %v is free", job.Bytes(cfg.taskFloor()))
+			floor := cfg.taskFloor() + compactionRoom()
+			if usage, err := fs.GetDiskUsage(cfg.DataDir); err == nil && usage.AvailBytes < floor {
+				return fmt.Errorf("the node's disk is full: less than %v is free", job.Bytes(floor))
 			}
 			var disk unix.Statfs_t
 			if unix.Statfs(cfg.DataDir, &disk) != nil {

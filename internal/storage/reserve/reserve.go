@@ -11,7 +11,10 @@
 //   - It keeps a pool of empty files whose space is already allocated. When there is no space for an essential file,
 //     it renames one of those to the file's name. The blocks are never free in between, so no other program can take
 //     them, as it could if we deleted a ballast file to make room.
-//   - Any other write waits until there is space. Flushes and compactions do so, while reads go on from memory.
+//   - Any other write waits until there is space. Flushes do so, while reads go on from memory.
+//
+// The exception is an expendable file, such as a part of a snapshot. Its writer is told of the lack of space and deletes
+// the file, because a writer that waited would keep the very space that it was waiting for.
 //
 // See journal/551-a-full-disk.md.
 package reserve
@@ -47,6 +50,9 @@ type Config struct {
 	FS    vfs.FS
 	Dir   string // Holds the reserve. It must be on the same file system as the files that it serves.
 	Pools []Pool
+
+	// Expendable reports whether a new file's writes may fail for lack of space. If it is nil, none may.
+	Expendable func(path string, category vfs.DiskWriteCategory) bool
 
 	// OnShortage is called whenever an operation finds no space. It must not block.
 	OnShortage func()
@@ -185,6 +191,9 @@ func (fs *FS) poolFor(name string) (Pool, bool) {
 
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.config.Expendable != nil && fs.config.Expendable(name, category) {
+		return fs.FS.Create(name, category)
+	}
 	pool, essential := fs.poolFor(name)
 	var created vfs.File
 	err := fs.untilSpace(func() (err error) {

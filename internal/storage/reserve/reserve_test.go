@@ -136,3 +136,14 @@ func TestANodeThatStopsLearnsOfAWriteThatWillNotEnd(t *testing.T) {
 	r.stop()
 	<-r.fs.Abandoned()
 }
+
+func TestAnExpendableFileDoesNotWaitForSpace(t *testing.T) {
+	r := newRig(t)
+	r.fs.config.Expendable = func(path string, _ vfs.DiskWriteCategory) bool { return strings.HasSuffix(path, ".staged") }
+	f := r.create("1.staged")
+	defer f.Close()
+	r.disk.full.Store(true)
+	if _, err := f.Write([]byte("some text")); !IsNoSpace(err) {
+		t.Errorf("the write ended with %v", err)
+	}
+}

@@ -18,6 +18,7 @@ type orderedFS struct {
 	vfs.FS
 	failed    func(error)
 	rewriting atomic.Pointer[string] // The name of the blob file that Pebble last set out to rewrite.
+	guard     *spaceGuard            // Nil if compactions may use all the space.
 }
 
 func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -31,11 +32,14 @@ func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		}
 	}
 	if category == rewriteCategory {
+		if err := fs.admitRewrite(fs.PathDir(name)); err != nil {
+			return nil, err
+		}
 		if err := fs.checkRewritten(fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
-	file, err := fs.FS.Create(name, category)
+	file, err := fs.create(name, category)
 	switch {
 	case err != nil:
 	case strings.HasSuffix(name, ".sst"):
@@ -44,6 +48,25 @@ func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		file = blobFile{inBulk(file), fs.failed}
 	}
 	return file, err
+}
+
+func (fs *orderedFS) create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.guard != nil && category == compactionCategory && Expendable(name, category) {
+		return fs.guard.createTable(name)
+	}
+	return fs.FS.Create(name, category)
+}
+
+// admitRewrite checks that the disk has room for a copy of the blob file that Pebble has set out to rewrite.
+func (fs *orderedFS) admitRewrite(dir string) error {
+	if fs.guard == nil {
+		return nil
+	}
+	info, err := fs.Stat(fs.PathJoin(dir, *fs.rewriting.Load()))
+	if err != nil {
+		return nil // checkRewritten reports that.
+	}
+	return fs.guard.admit(uint64(info.Size()))
 }
 
 func (fs *orderedFS) Unwrap() vfs.FS { return fs.FS }

@@ -36,14 +36,19 @@ type Import struct {
 	last   []byte
 	paths  []string
 	digest *xxhash.Digest
+
+	category vfs.DiskWriteCategory // Of the next file. It is stagingCategory until Install, which cannot be given up.
 }
 
 // Import starts to receive a replica. No two imports may share an id.
 func (s *Store) Import(id uint64, state State) *Import {
-	return &Import{store: s, name: fmt.Sprint(id), state: state, left: extentsOf(state.Range.Bounds), digest: xxhash.New()}
+	return &Import{
+		store: s, name: fmt.Sprint(id), state: state, left: extentsOf(state.Range.Bounds), digest: xxhash.New(),
+		category: stagingCategory,
+	}
 }
 
-// Add takes the next chunk.
+// Add takes the next chunk. If it or Finish fails for lack of space, the store is unharmed, and the import must be discarded.
 func (im *Import) Add(chunk []byte) error {
 	im.digest.Write(chunk)
 	for r := codec.NewReader(chunk); r.More(); {
@@ -87,7 +92,7 @@ func (im *Import) openFile() error {
 	}
 	options := im.store.options
 	path := options.FS.PathJoin(im.store.staging, fmt.Sprintf("%s-%d.sst", im.name, len(im.paths)))
-	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := options.FS.Create(path, im.category)
 	if err != nil {
 		return err
 	}
@@ -142,6 +147,7 @@ func (im *Import) Finish(digest uint64) error {
 // bounds of the replica that it succeeds; what that held beyond the new bounds
 // is deleted. Nothing may be applied within either meanwhile.
 func (im *Import) Install(replaces keyspace.Bounds) error {
+	im.category = vfs.WriteCategoryUnspecified
 	if bounds := im.state.Range.Bounds; replaces.Last > bounds.Last {
 		_, shed := replaces.SplitAt(bounds.Last + 1)
 		for _, e := range extentsOf(shed) {

@@ -58,6 +58,10 @@ type Options struct {
 	// Sleep pauses the calling goroutine. If it is nil, a flush does not wait for a memtable that it could reuse.
 	Sleep func(time.Duration)
 
+	// CompactionFloor is the free space that compactions must leave on the disk. If it is zero, they are never
+	// cancelled. Otherwise Sleep must be set. See space.go.
+	CompactionFloor uint64
+
 	// Interleaver is nil except in tests and in the simulation.
 	Interleaver Interleaver
 }
@@ -68,6 +72,7 @@ type Store struct {
 	options *pebble.Options
 	staging string // Where snapshots gather before they are installed.
 	sleep   func(time.Duration)
+	guard   *spaceGuard
 
 	writing Interleaver   // Held to write to the tree. It comes before mu.
 	batch   *pebble.Batch // Kept for its memory.
@@ -118,6 +123,10 @@ type State struct {
 // Open opens the store in a folder, or creates it.
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging"), sleep: o.Sleep}
+	if o.CompactionFloor > 0 {
+		s.guard = &spaceGuard{fs: o.FS, dir: o.Dir, floor: o.CompactionFloor, sleep: o.Sleep}
+		s.guard.attach(s.options)
+	}
 	s.writing = cmp.Or[Interleaver](o.Interleaver, new(goroutines))
 	s.bufferSize = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2))
 	s.cache = newRowCache(o.CacheSize / 5)
@@ -212,7 +221,12 @@ func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 }
 
 // Close closes the store without flushing it.
-func (s *Store) Close() error { return errors.Join(s.changed(), s.db.Close()) }
+func (s *Store) Close() error {
+	if s.guard != nil {
+		s.guard.closing.Store(true)
+	}
+	return errors.Join(s.changed(), s.db.Close())
+}
 
 // Flush makes every update applied so far durable.
 func (s *Store) Flush() error {

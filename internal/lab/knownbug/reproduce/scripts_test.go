@@ -40,17 +40,8 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "records-K16", Symptom: `writes failed, with \d\d+ elections`, ByChance: true, Soak: true},
 	},
 	{
-		command: "snapshot-fills-the-disk.sh",
-		bug:     knownbug.Bug{ID: "storage-1", Symptom: `cannot put "probe-1" \(disk_full\)|refuses writes to \d+ of its`, ByChance: true, Soak: true},
-	},
-	{
 		command: "all-disks-are-slow.sh",
 		bug:     knownbug.Bug{ID: "suspects-4", Symptom: `[0-5] of 6 keys can be read|0 of 3 nodes are ready`, ByChance: true},
-	},
-	{
-		command:  "compaction-takes-the-last-space.py",
-		realDisk: true,
-		bug:      knownbug.Bug{ID: "suspects-5", Symptom: `MiB free, and \d+ of 24 deletes are refused`, ByChance: true, Soak: true},
 	},
 	{
 		command: "failover-onto-low-disks.sh",

@@ -28,11 +28,12 @@ type Cell struct {
 
 // A Node is the state of one process.
 type Node struct {
-	Up       bool
-	DiskFull bool
-	Sick     cell.Sickness
-	Stuck    bool // Its peers hear it, but it gives up what it leads.
-	Counters cell.Counters
+	Up        bool
+	DiskFull  bool
+	FreeBytes uint64
+	Sick      cell.Sickness
+	Stuck     bool // Its peers hear it, but it gives up what it leads.
+	Counters  cell.Counters
 }
 
 // Node returns a node, which is down until the caller says otherwise.
@@ -116,6 +117,7 @@ func (c *Cell) split(left *Range, split cell.Split) {
 // Survey returns what a node would report.
 func (c *Cell) Survey(node cell.NodeID) cell.Survey {
 	survey := cell.Survey{DiskFull: c.Node(node).DiskFull, Sick: c.Node(node).Sick, Counters: c.Node(node).Counters}
+	survey.Use.FreeBytes = c.Node(node).FreeBytes
 	for _, r := range c.Ranges {
 		if _, here := r.ReplicaOn(node); !here || r.copying[node] > 0 {
 			continue

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/reserve"
+)
+
+// A compaction frees nothing until it has written all its output. One that waited for space would keep that output, and
+// so keep the disk full for ever. Two things prevent that:
+//
+//   - The node refuses clients' writes while the largest usual compaction still fits. See CompactionRoom.
+//   - A compaction that reaches the last of the free space all the same is cancelled, and Pebble deletes its output.
+//
+// See journal/1104.
+
+const (
+	stagingCategory    vfs.DiskWriteCategory = "snapshot-staging"
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+)
+
+// Expendable reports whether the store can give a new file up if the disk has no space for it. Blob files are never
+// expendable, because Pebble panics on one that it cannot finish. Their compaction is cancelled at its next table.
+func Expendable(name string, category vfs.DiskWriteCategory) bool {
+	return category == stagingCategory || category == compactionCategory && strings.HasSuffix(name, ".sst")
+}
+
+// CompactionRoom estimates the free space that compactions may yet need. The largest usual one rewrites all of level 0
+// and the level below it.
+func (s *Store) CompactionRoom() uint64 {
+	m := s.db.Metrics()
+	room := m.Levels[0].TablesSize
+	for _, level := range m.Levels[1:] {
+		if level.TablesSize > 0 {
+			room += min(level.TablesSize, 2*s.options.LBaseMaxBytes)
+			break
+		}
+	}
+	return uint64(max(0, room-m.Compact.InProgressBytes))
+}
+
+const (
+	// checkSpaceEvery is how many bytes a compaction writes to a table between two looks at the free space.
+	checkSpaceEvery = 1 << 20
+
+	// Pebble starts a cancelled compaction again at once. So compactions pause after that, for at least minPause, and
+	// for long enough that the failed attempts write no more than wasteRate bytes a second.
+	minPause  = time.Second
+	wasteRate = 8 << 20
+)
+
+var errNoRoom = fmt.Errorf("the disk is too full: %w", pebble.ErrCancelledCompaction)
+
+// A spaceGuard cancels compactions before they take the last of the free space.
+type spaceGuard struct {
+	fs    vfs.FS
+	dir   string
+	floor uint64 // The free space that compactions must leave.
+	sleep func(time.Duration)
+
+	written atomic.Int64 // By compactions to their tables, since the last one ended.
+	pause   atomic.Int64 // The nanoseconds for which compactions must still pause.
+	closing atomic.Bool
+}
+
+// attach puts the guard into the options of a store that has yet to open.
+func (g *spaceGuard) attach(options *pebble.Options) {
+	options.FS.(*orderedFS).guard = g
+	options.AddEventListener(pebble.EventListener{CompactionEnd: func(pebble.CompactionInfo) { g.written.Store(0) }})
+}
+
+// check returns errNoRoom unless the disk has room for so many bytes. A disk that cannot tell has room for anything.
+func (g *spaceGuard) check(size uint64) error {
+	usage, err := g.fs.GetDiskUsage(g.dir)
+	if err != nil || usage.AvailBytes >= g.floor+size {
+		return nil
+	}
+	return g.cancel()
+}
+
+func (g *spaceGuard) cancel() error {
+	wasted := time.Duration(g.written.Load()/wasteRate) * time.Second
+	g.pause.Store(int64(minPause + wasted))
+	return errNoRoom
+}
+
+// admit waits out any pause, and then checks that there is room for a new file of a compaction.
+func (g *spaceGuard) admit(size uint64) error {
+	const step = 100 * time.Millisecond
+	for g.pause.Load() > 0 && !g.closing.Load() {
+		g.sleep(step)
+		g.pause.Add(-int64(step))
+	}
+	return g.check(size)
+}
+
+// translate makes a lack of space cancel a compaction. Any other error stops the node.
+func (g *spaceGuard) translate(err error) error {
+	if reserve.IsNoSpace(err) {
+		return g.cancel()
+	}
+	return err
+}
+
+// createTable creates a table for a compaction.
+func (g *spaceGuard) createTable(name string) (vfs.File, error) {
+	if err := g.admit(0); err != nil {
+		return nil, err
+	}
+	file, err := g.fs.Create(name, compactionCategory)
+	if err != nil {
+		return nil, g.translate(err)
+	}
+	return &guardedFile{File: file, guard: g}, nil
+}
+
+// A guardedFile is a table that a compaction is writing.
+type guardedFile struct {
+	vfs.File
+	guard     *spaceGuard
+	unchecked int // The bytes written since the last look at the free space.
+}
+
+func (f *guardedFile) Write(p []byte) (int, error) {
+	f.guard.written.Add(int64(len(p)))
+	f.unchecked += len(p)
+	if f.unchecked >= checkSpaceEvery {
+		f.unchecked = 0
+		if err := f.guard.check(checkSpaceEvery); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.File.Write(p)
+	return n, f.guard.translate(err)
+}
