@@ -73,7 +73,7 @@ func TestStoryARangeThatNeedsAnExhaustedDiskRefusesWritesUntilItsOtherFollowerIs
 	})
 }
 
-// The full node is behind the start of the log when the range loses its other follower. An entry is under way then, and
+// The full node is behind the start of the log when the other follower's disk hangs. An entry is under way then, and
 // every read waits for it.
 func TestStoryAFullDiskTakesASnapshotThatItsRangeNeeds(t *testing.T) {
 	tell(t, withShortLog(threeNodes()), func(st *stage) {
@@ -82,7 +82,7 @@ func TestStoryAFullDiskTakesASnapshotThatItsRangeNeeds(t *testing.T) {
 		st.wait(time.Second)
 		st.outrunLog()
 		full.setSnapshotRoom(multiraft.SnapshotRoom{})
-		other.kill()
+		other.sickness = sickness{share: 1}
 		st.ask(a, count(st.family))
 		st.wait(5 * time.Second)
 		st.must(a.replicas()[st.watched().ID].Stalled, "the leader does not report that the range has stopped")
@@ -95,4 +95,33 @@ func TestStoryAFullDiskTakesASnapshotThatItsRangeNeeds(t *testing.T) {
 func (m *machine) setSnapshotRoom(room multiraft.SnapshotRoom) {
 	p := m.process
 	p.post(func() { p.host.SetSnapshotRoom(room) })
+}
+
+// The standby has the data, and a failover adds none. It stores only where the stream was cut.
+func TestStoryAStandbyWithFullDisksIsPromoted(t *testing.T) {
+	for name, space := range map[string]multiraft.Space{"low": multiraft.Low, "exhausted": multiraft.Exhausted} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleet(t, plainFleet(), func(sc *scene) {
+				sc.standby.each(func(m *machine) { m.setSpace(space) })
+				sc.wait(3 * time.Second)
+				sc.isolate(sc.home)
+				sc.wait(time.Second)
+				sc.failOver(sc.home, time.Minute)
+				sc.must(sc.span().Home.Cell == sc.standby.name, "the span's home is %s", sc.span().Home.Cell)
+				sc.serve(sc.read(false))
+			})
+		})
+	}
+}
+
+// The receiver stops pulling while it cannot store entries.
+func TestStoryAStreamGoesOnOnceItsStandbyHasSpaceAgain(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.standby.each(func(m *machine) { m.setSpace(multiraft.Low) })
+		sc.wait(5 * time.Second)
+		sc.standby.each(func(m *machine) { m.setSpace(multiraft.Roomy) })
+		sc.wait(2 * time.Second)
+		const waitForStandby = true
+		sc.serve(sc.shoppers.newShopper(nil).write(sc.list, waitForStandby))
+	})
 }

@@ -24,6 +24,9 @@ const FirstCopy keyspace.TableID = 1 << 20
 // StreamTable is the local table in which a standby cell logs its streams.
 const StreamTable = FirstCopy - 1
 
+// StreamHeadSuffix ends the key of a stream's head in StreamTable. The stream's other rows hold entries.
+const StreamHeadSuffix = "}head"
+
 // JobsTable is the fleet's own table, which holds its jobs. No user's table can
 // have the name. Its copies have IDs from FirstSystemCopy up, and streams of their own.
 const (

@@ -38,6 +38,8 @@ type Desk struct {
 	serial uint64
 	fleet  *fleet.Map
 	posts  map[fleet.StreamID]*post
+
+	lacksSpace map[fleet.StreamID]bool // See space.go.
 }
 
 type post struct {
@@ -53,7 +55,7 @@ const callKeeps = 10 * time.Second
 func NewDesk(t *actor.Task, config Config) *Desk {
 	config.Memory = cmp.Or(config.Memory, defaultMemory)
 	m := cmp.Or(config.SavedMap, new(fleet.Map))
-	return &Desk{config: config, task: t, fleet: m, posts: map[fleet.StreamID]*post{}}
+	return &Desk{config: config, task: t, fleet: m, posts: map[fleet.StreamID]*post{}, lacksSpace: map[fleet.StreamID]bool{}}
 }
 
 // Follow gives the Desk a map that the cell's envoy has stored.
@@ -70,6 +72,7 @@ func (d *Desk) Review() {
 		if p := d.posts[id]; !d.leads(id) || !slices.Contains(incoming, id) && d.task.Now() >= p.keepTo {
 			p.Stop()
 			delete(d.posts, id)
+			delete(d.lacksSpace, id)
 		}
 	}
 	for _, id := range incoming {

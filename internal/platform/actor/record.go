@@ -17,6 +17,9 @@ import (
 // what is stored. It must return; if its node still leads, a new one starts.
 var ErrDeposed = errors.New("the agent has lost its record")
 
+// ErrDiskFull comes with ErrDeposed if the write was refused for lack of disk space.
+var ErrDiskFull = errors.New("its disks are nearly full")
+
 // ErrUnconfirmed reports that an agent could not read its record just now.
 var ErrUnconfirmed = errors.New("the agent cannot reach its record")
 
@@ -108,6 +111,10 @@ func (r *Record[T]) exec(t *Task, ops ...kv.Op) (kv.Item, error) {
 		return kv.Item{}, ErrDeposed
 	}
 	result := t.Exec(r.cell, kv.Command{Table: r.table, Ops: ops}, Timeout)
+	if result.Code == kv.DiskFull {
+		r.lost = true
+		return kv.Item{}, fmt.Errorf("%w: %w", ErrDeposed, ErrDiskFull)
+	}
 	if result.Code != kv.OK {
 		r.lost = true
 		return kv.Item{}, fmt.Errorf("%w: %v %s", ErrDeposed, result.Code, result.Detail)

@@ -220,6 +220,7 @@ func (t *tenure) run(req *Request, full bool) (kv.Result, error) {
 			return t.eval.Refuse(&req.Command, req.Position, code)
 		}
 	}
+	full = full && !onlyStoresStreamHead(&req.Command)
 	if full && !req.Command.IsInternal() && req.Command.Writes() && t.exhausted() {
 		return t.eval.Refuse(&req.Command, req.Position, kv.DiskFull)
 	}

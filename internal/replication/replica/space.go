@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // This file decides when a range uses a follower whose disk is exhausted.
@@ -120,4 +123,13 @@ func (r *Replica) needs(id cell.ReplicaID) bool {
 	}
 	others := func(node cell.NodeID) bool { return node != id.Node() && answers(node) }
 	return slices.Contains(r.state.Range.Voters(), id) && !r.state.Range.HasQuorum(others)
+}
+
+// onlyStoresStreamHead reports whether a command is a stream's, and stores none of its entries. Such a command is taken
+// even on a full disk, because a standby is promoted only once its head says where the stream was cut.
+func onlyStoresStreamHead(cmd *kv.Command) bool {
+	storesEntries := func(op kv.Op) bool {
+		return op.Kind == kv.Put && !bytes.HasSuffix(op.Key, []byte(fleet.StreamHeadSuffix))
+	}
+	return cmd.Table == fleet.StreamTable && !slices.ContainsFunc(cmd.Ops, storesEntries)
 }

@@ -44,10 +44,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "suspects-4", Symptom: `[0-5] of 6 keys can be read|0 of 3 nodes are ready`, ByChance: true},
 	},
 	{
-		command: "failover-onto-low-disks.sh",
-		bug:     knownbug.Bug{ID: "suspects-6", Symptom: `\b0 of east-1's \d+ keys can be read`, ByChance: true},
-	},
-	{
 		command: "directory-dies-during-a-move.sh",
 		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
 	},

@@ -1,0 +1,36 @@
+package stream
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// On nearly full disks a receiver can store its head, but no entries. It ends when a segment is refused, because it has
+// taken those entries from its feeds. Its successor does not pull until there is space. It therefore stays up, and can
+// report its lag and release its copies for a failover. See journal/1105.
+
+const probeSpaceEvery = time.Second
+
+// Run serves the stream until the receiver has to be replaced.
+func (r *receiver) Run(t *actor.Task) error {
+	err := r.storeAndApply(t)
+	if errors.Is(err, actor.ErrDiskFull) {
+		r.log.Warn("the stream stops until this cell has disk space")
+		r.desk.lacksSpace[r.id] = true
+	}
+	return err
+}
+
+// awaitSpace returns once the stream's range takes entries again, if it has refused any.
+func (r *receiver) awaitSpace(t *actor.Task) {
+	key := []byte(tag(r.id) + "probe")
+	probe := kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{{Kind: kv.Put, Key: key}, {Kind: kv.Delete, Key: key}}}
+	for r.desk.lacksSpace[r.id] && t.Exec(r.desk.config.Cell, probe, actor.Timeout).Code != kv.OK {
+		t.Sleep(probeSpaceEvery)
+	}
+	delete(r.desk.lacksSpace, r.id)
+}
