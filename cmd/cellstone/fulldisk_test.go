@@ -160,10 +160,12 @@ func TestNodesStayUpAndStartOnFullDisks(t *testing.T) {
 		stopLast := c.fill(c.nodes[2:])
 		c.expectRefusals()
 
-		c.ok("dev", "kill", "east-1")
-		c.ok("dev", "restart", "east-1")
-		for i := range 20 { // Every range has to elect a leader first.
-			c.insist("get", fmt.Sprint("before-", i))
+		for range 5 { // The reserve has the files for three starts, so it must get them back.
+			c.ok("dev", "kill", "east-1")
+			c.ok("dev", "restart", "east-1")
+			for i := range 20 { // Every range has to elect a leader first.
+				c.insist("get", fmt.Sprint("before-", i))
+			}
 		}
 		c.expectRefusals()
 

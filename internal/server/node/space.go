@@ -36,16 +36,19 @@ func (c Config) storeFloor() uint64 { return uint64(c.MinFreeSpace) / 8 }
 // newReserve returns the file system for the log and the store.
 func newReserve(ctx context.Context, cfg Config, fs vfs.FS, onShortage func()) *reserve.FS {
 	// A segment ends with the write that takes it past its size, so each file has room for the largest entry beyond
-	// that. There is a file for each of three starts. A very short log gets more, so that it can go on for a mebibyte.
+	// that. A start takes one file and gives one back, which leaves two for the log to go on in.
+	// A very short log gets more, so that it can go on for a mebibyte.
 	segment := raftlog.SegmentSize(int64(cfg.LogSize))
 	log := reserve.Pool{
 		Name: "log", FileSize: segment + eval.MaxEntrySize, Files: int(min(max((1<<20)/segment, 3), 16)),
-		Serves: func(path string) bool { return filepath.Dir(path) == filepath.Join(cfg.DataDir, logDir) },
+		Serves:  func(path string) bool { return filepath.Dir(path) == filepath.Join(cfg.DataDir, logDir) },
+		Padding: func(string) byte { return 0 },
 	}
 	// Each time Pebble opens, it creates four small files: a manifest, a marker, its options and an empty log. The
-	// manifest takes a few hundred bytes for each table file. This pool is enough for three starts.
+	// manifest takes a few hundred bytes for each table file. It deletes the last start's files only afterwards, and
+	// keeps one old manifest.
 	metadata := reserve.Pool{
-		Name: "store", FileSize: 1 << 20, Files: 12,
+		Name: "store", FileSize: 1 << 20, Files: 12, Padding: store.Padding,
 		Serves: func(path string) bool {
 			isData := filepath.Ext(path) == ".sst" || filepath.Ext(path) == ".blob"
 			return filepath.Dir(path) == filepath.Join(cfg.DataDir, storeDir) && !isData

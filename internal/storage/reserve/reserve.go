@@ -10,7 +10,8 @@
 //     file then cannot run out.
 //   - It keeps a pool of empty files whose space is already allocated. When there is no space for an essential file,
 //     it renames one of those to the file's name. The blocks are never free in between, so no other program can take
-//     them, as it could if we deleted a ballast file to make room.
+//     them, as it could if we deleted a ballast file to make room. An essential file that is deleted goes back to a
+//     pool that is short of one; see recycle.go.
 //   - Any other write waits until there is space. Flushes do so, while reads go on from memory.
 //
 // The exception is an expendable file, such as a part of a snapshot. Its writer is told of the lack of space and deletes
@@ -43,6 +44,10 @@ type Pool struct {
 	Files    int   // How many are kept in reserve.
 
 	Serves func(path string) bool // Reports whether a file is of this kind.
+
+	// Padding returns a byte that the reader of a file ignores after the file's contents. If it is nil, files of this
+	// kind do not return to the reserve.
+	Padding func(path string) byte
 }
 
 // Config is what an FS is made from.
@@ -127,6 +132,7 @@ func (fs *FS) Refill() error {
 		return err
 	}
 	for _, pool := range fs.config.Pools {
+		fs.FS.Remove(fs.transitPath(pool)) // A crash may have left it.
 		for i := range pool.Files {
 			if err := fs.addToReserve(fs.pathIn(pool, i), pool.FileSize); err != nil {
 				return err
@@ -173,7 +179,7 @@ func (fs *FS) take(pool Pool, name string, category vfs.DiskWriteCategory) (vfs.
 	for i := range pool.Files {
 		path := fs.pathIn(pool, i)
 		info, err := fs.Stat(path)
-		if err == nil && info.Size() == 0 {
+		if err == nil && (info.Size() == 0 || fs.blank(pool, path, info, name)) {
 			return fs.FS.ReuseForWrite(path, name, category)
 		}
 	}
@@ -195,10 +201,14 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 		return fs.FS.Create(name, category)
 	}
 	pool, essential := fs.poolFor(name)
+	if _, err := fs.Stat(name); essential && err == nil {
+		fs.Remove(name) // Create would free its blocks. It also reports any failure.
+	}
 	var created vfs.File
+	var taken bool
 	err := fs.untilSpace(func() (err error) {
 		if essential {
-			created, err = fs.createEssential(pool, name, category)
+			created, taken, err = fs.createEssential(pool, name, category)
 		} else {
 			created, err = fs.FS.Create(name, category)
 		}
@@ -207,10 +217,11 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: created, fs: fs, allocated: essential}, nil
+	return &file{File: created, fs: fs, trims: essential && !pool.keepsBlocks(taken)}, nil
 }
 
-func (fs *FS) createEssential(pool Pool, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// createEssential also reports whether the file was taken from the reserve.
+func (fs *FS) createEssential(pool Pool, name string, category vfs.DiskWriteCategory) (vfs.File, bool, error) {
 	created, err := fs.FS.Create(name, category)
 	if err == nil {
 		err = allocate(created, pool.FileSize)
@@ -220,13 +231,13 @@ func (fs *FS) createEssential(pool Pool, name string, category vfs.DiskWriteCate
 		}
 	}
 	if !IsNoSpace(err) {
-		return created, err
+		return created, false, err
 	}
 	taken, takeErr := fs.take(pool, name, category)
 	if taken == nil && takeErr == nil {
-		return nil, err
+		return nil, false, err
 	}
-	return taken, takeErr
+	return taken, true, takeErr
 }
 
 // ReuseForWrite implements vfs.FS. The old file may be shorter than the new one will be, so it needs space too.
@@ -247,15 +258,21 @@ func (fs *FS) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCateg
 		}
 		if taken != nil {
 			reused.Close()
-			reused = taken
+			return &file{File: taken, fs: fs, trims: !pool.keepsBlocks(true)}, nil
 		}
 	}
-	return &file{File: reused, fs: fs, allocated: essential}, nil
+	return &file{File: reused, fs: fs, trims: essential}, nil
 }
 
 // Rename implements vfs.FS. Like Link and MkdirAll, it may need a block for a folder.
 func (fs *FS) Rename(oldname, newname string) error {
-	return fs.untilSpace(func() error { return fs.FS.Rename(oldname, newname) })
+	rename := func() error { return fs.FS.Rename(oldname, newname) }
+	return fs.untilSpace(func() error { return fs.recycle(newname, rename) })
+}
+
+// Remove implements vfs.FS.
+func (fs *FS) Remove(name string) error {
+	return fs.recycle(name, func() error { return fs.FS.Remove(name) })
 }
 
 // Link implements vfs.FS.
@@ -275,8 +292,8 @@ func (fs *FS) Unwrap() vfs.FS { return fs.FS }
 // kernel may have dropped the pages, and a second sync would then report a success that is false.
 type file struct {
 	vfs.File
-	fs        *FS
-	allocated bool // It may have blocks beyond its end.
+	fs    *FS
+	trims bool // It may have blocks beyond its end, and gives them back when it is closed.
 }
 
 func (f *file) Write(p []byte) (written int, err error) {
@@ -298,7 +315,7 @@ func (f *file) WriteAt(p []byte, offset int64) (written int, err error) {
 
 // Close gives back the blocks that the file did not use, which truncating it to its own length does.
 func (f *file) Close() error {
-	if f.allocated && f.Fd() != vfs.InvalidFd {
+	if f.trims && f.Fd() != vfs.InvalidFd {
 		if info, err := f.Stat(); err == nil {
 			syscall.Ftruncate(int(f.Fd()), info.Size()) // If this fails, they are given back when the file is deleted.
 		}

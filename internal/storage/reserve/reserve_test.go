@@ -147,3 +147,23 @@ func TestAnExpendableFileDoesNotWaitForSpace(t *testing.T) {
 		t.Errorf("the write ended with %v", err)
 	}
 }
+
+func TestADeletedFileReturnsToTheReserveAndShowsNoneOfItsOldContents(t *testing.T) {
+	r := newRig(t)
+	r.fs.config.Pools[0].Padding = func(string) byte { return '.' }
+	r.disk.full.Store(true)
+	path := filepath.Join(r.dir, "1.log")
+	for _, c := range []struct{ write, want string }{{"a long text", "a long text"}, {"short", "short......"}} {
+		f := r.create("1.log")
+		_, err := f.Write([]byte(c.write))
+		r.must(err)
+		r.must(f.Close())
+		if got, _ := os.ReadFile(path); string(got) != c.want {
+			t.Errorf("the file holds %q", got)
+		}
+		r.must(r.fs.Remove(path))
+		if _, err := os.Stat(filepath.Join(r.dir, "reserve", "log-0")); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

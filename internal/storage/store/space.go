@@ -31,6 +31,15 @@ func Expendable(name string, category vfs.DiskWriteCategory) bool {
 	return category == stagingCategory || category == compactionCategory && strings.HasSuffix(name, ".sst")
 }
 
+// Padding returns a byte that Pebble ignores after the contents of one of its small files. It writes its options, which
+// are text, to a temporary file. Zeros end a manifest or a log, and a marker's contents are never read.
+func Padding(name string) byte {
+	if strings.HasSuffix(name, ".dbtmp") {
+		return '\n'
+	}
+	return 0
+}
+
 // CompactionRoom estimates the free space that compactions may yet need. The largest usual one rewrites all of level 0
 // and the level below it.
 func (s *Store) CompactionRoom() uint64 {

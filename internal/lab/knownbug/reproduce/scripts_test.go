@@ -47,13 +47,4 @@ var scripts = []script{
 		command: "directory-dies-during-a-move.sh",
 		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
 	},
-	{
-		command: "fourth-start-on-a-full-disk.sh tmpfs",
-		bug:     knownbug.Bug{ID: "suspects-11", Symptom: `after round \d of restarts, (\d|1[01]) of 12 keys`, ByChance: true},
-	},
-	{
-		command: "fourth-start-on-a-full-disk.sh ext4",
-		needs:   "mkfs.ext4",
-		bug:     knownbug.Bug{ID: "suspects-11", Symptom: `after round \d of restarts, (\d|1[01]) of 12 keys`, ByChance: true, Soak: true},
-	},
 }
