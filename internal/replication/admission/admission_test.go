@@ -480,3 +480,20 @@ func TestADoorNarrowsWhenItsRangeSplits(t *testing.T) {
 		t.Errorf("of 1,000 each, the flooded side took %d and the idle one %d", admitted[0], admitted[right])
 	}
 }
+
+// The range's rounds are slow, and callers resend writes that it can only refuse for lack of disk space.
+func TestOnFullDisksWritesGiveWayToReads(t *testing.T) {
+	for _, round := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
+		m := newModel()
+		m.sync = round
+		reads := &flow{rate: 200, cmd: kv.Command{Ops: []kv.Op{{Kind: kv.Get}}}}
+		writes := &flow{rate: 5 * capacity, cmd: kv.Command{Ops: []kv.Op{{Kind: kv.Put}}}}
+		m.add(Own, writes, reads).queue.Full = true
+		m.run(10 * time.Second)
+		m.run(5 * time.Second)
+		wantAllServed(t, reads, 500*time.Millisecond)
+		if len(writes.delays) == 0 {
+			t.Error("no write got as far as its refusal, so no delete would be served")
+		}
+	}
+}

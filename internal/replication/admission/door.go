@@ -15,6 +15,7 @@ type door struct {
 	bounds keyspace.Bounds
 	room   [lanes]atomic.Int32 // Below zero, it counts those turned away.
 	hot    [256]atomic.Bool
+	full   atomic.Bool // See Queue.Full.
 }
 
 const unlimited = math.MaxInt32 / 2
@@ -38,11 +39,11 @@ func (ds Doors) Admit(cmd *kv.Command, p keyspace.Position) bool {
 	return true
 }
 
-// laneFor takes a nil door too. Only a standing queue has a hot lane, for that
+// laneFor takes a nil door too. Only a standing queue has a hot lane, or parts writes from reads, for that
 // may reorder one tag's requests.
 func (d *door) laneFor(cmd *kv.Command, p keyspace.Position) lane {
 	switch {
-	case cmd.Batch:
+	case cmd.Batch, d != nil && d.full.Load() && cmd.Writes():
 		return batch
 	case d != nil && d.hot[uint8(p)].Load():
 		return hot
@@ -61,6 +62,7 @@ func (q *Queue[T]) tendDoor() {
 		q.door = &door{bounds: q.Bounds}
 		q.gate.doors.Store(new(append(slices.Clip(q.gate.Doors()), q.door)))
 	}
+	q.door.full.Store(q.Full)
 	for l := plain; l < lanes; l++ {
 		room := unlimited
 		if q.gate.now < q.shedUntil[l] && q.gate.thronged() {
@@ -78,7 +80,7 @@ func (q *Queue[T]) leastRoom() int {
 	if q.Class == Adopted {
 		return min(minBatch, 3*q.Allowance())
 	}
-	return max(minBatch, q.habit.allowance())
+	return max(minBatch, q.sureBatch())
 }
 
 func (q *Queue[T]) markHot() {

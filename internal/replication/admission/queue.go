@@ -47,6 +47,10 @@ type Queue[T any] struct {
 	Class  Class
 	Bounds keyspace.Bounds
 
+	// Full says that the range refuses writes for lack of disk space. They still take a place in a batch, to be answered.
+	// So they may fill only half of the queue, and while it stands they go in the batch lane, behind the reads.
+	Full bool
+
 	gate   *Gate
 	refuse func(T)
 
@@ -115,7 +119,8 @@ func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent 
 	} else {
 		q.habit.arrived++
 	}
-	if q.count >= maxQueued<<spare || q.size >= maxQueuedSize<<spare {
+	halfFull := q.count >= maxQueued/2 || q.size >= maxQueuedSize/2
+	if q.count >= maxQueued<<spare || q.size >= maxQueuedSize<<spare || q.Full && halfFull && !urgent && cmd.Writes() {
 		q.Refuse(request)
 		return
 	}
@@ -215,7 +220,16 @@ func (q *Queue[T]) Shed() {
 // surplus reports whether a lane has more than its next batch is sure to take. Batches may be
 // further apart than the target, and refusing what would fit in one makes it no quicker.
 func (q *Queue[T]) surplus(l lane) bool {
-	return l > plain || l == plain && len(q.lanes[l]) > q.habit.allowance()
+	return l > plain || l == plain && len(q.lanes[l]) > q.sureBatch()
+}
+
+// sureBatch returns how many requests the next batch is sure to take from the plain lane. Resent writes cost a Full
+// range its habit, but they are in another lane.
+func (q *Queue[T]) sureBatch() int {
+	if q.Full {
+		return q.Allowance()
+	}
+	return q.habit.allowance()
 }
 
 func (q *Queue[T]) closeTally() {

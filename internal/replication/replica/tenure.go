@@ -129,6 +129,7 @@ func (t *tenure) work() {
 		}
 	}
 	t.queue.Bounds = r.state.Range.Bounds
+	t.queue.Full = t.queue.Len() > 0 && t.full()
 	t.queue.Shed()
 	t.askForTaskWrites()
 	t.serve()

@@ -26,10 +26,6 @@ var scripts = []script{
 		bug:      knownbug.Bug{ID: "load-4", Symptom: `was killed by the kernel`, ByChance: true, Soak: true},
 	},
 	{
-		command: "full-disks-and-resent-writes.py",
-		bug:     knownbug.Bug{ID: "load-6", Symptom: `Beside the resent writes, [1-9]\d* of \d+ were not`, ByChance: true},
-	},
-	{
 		command: "stampede-drill-ignores-its-premise.sh",
 		needs:   "taskset",
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
