@@ -24,7 +24,7 @@ There are two parts, in `store/space.go`.
 
 Either part alone falls short. With only the first, another program or an unusually large compaction still wedges the disk. With only the second, deletes are taken but never free anything.
 
-Pebble panics if a blob file cannot be finished, so writes to those still wait. A compaction that copies values is cancelled at its next table instead, and can pass the floor by one blob file. If that file takes the very last byte, the compaction still waits with its output.
+Pebble panics if a blob file cannot be finished, so writes to those still wait. A compaction begins one only if the largest such file fits above the floor, or twice the floor if that is less. So a compaction can still wait with its output if another program takes the space while it writes a blob file, or if `--min-free-space` is far below its default.
 
 ## The cost
 

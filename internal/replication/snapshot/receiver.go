@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/storage/reserve"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
@@ -112,7 +111,7 @@ func (r *Receiver) stage(t *incoming, m *Message) {
 			err = t.staged.Finish(m.Digest)
 		}
 		damaged = errors.Is(err, store.ErrBadImport)
-		noSpace = reserve.IsNoSpace(err)
+		noSpace = store.IsNoSpace(err)
 		if damaged || noSpace {
 			return nil
 		}

@@ -51,8 +51,14 @@ func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func (fs *orderedFS) create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if fs.guard != nil && category == compactionCategory && Expendable(name, category) {
+	if fs.guard == nil || category != compactionCategory {
+		return fs.FS.Create(name, category)
+	}
+	if !isBlob(name) {
 		return fs.guard.createTable(name)
+	}
+	if err := fs.guard.admitBlob(); err != nil {
+		return nil, err
 	}
 	return fs.FS.Create(name, category)
 }

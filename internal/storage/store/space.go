@@ -1,15 +1,15 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/cellstone/cellstone/internal/storage/reserve"
 )
 
 // A compaction frees nothing until it has written all its output. One that waited for space would keep that output, and
@@ -26,9 +26,14 @@ const (
 )
 
 // Expendable reports whether the store can give a new file up if the disk has no space for it. Blob files are never
-// expendable, because Pebble panics on one that it cannot finish. Their compaction is cancelled at its next table.
+// expendable, because Pebble panics on one that it cannot finish. So one is begun only if there is room for it.
 func Expendable(name string, category vfs.DiskWriteCategory) bool {
 	return category == stagingCategory || category == compactionCategory && strings.HasSuffix(name, ".sst")
+}
+
+// IsNoSpace reports whether an expendable file has failed for lack of blocks, inodes or quota.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // Padding returns a byte that Pebble ignores after the contents of one of its small files. It writes its options, which
@@ -111,7 +116,7 @@ func (g *spaceGuard) admit(size uint64) error {
 
 // translate makes a lack of space cancel a compaction. Any other error stops the node.
 func (g *spaceGuard) translate(err error) error {
-	if reserve.IsNoSpace(err) {
+	if IsNoSpace(err) {
 		return g.cancel()
 	}
 	return err
@@ -127,6 +132,13 @@ func (g *spaceGuard) createTable(name string) (vfs.File, error) {
 		return nil, g.translate(err)
 	}
 	return &guardedFile{File: file, guard: g}, nil
+}
+
+// admitBlob checks that there is room for a blob file of a compaction. Pebble ends the file at twice the largest target
+// size. A node with a small floor asks for less, or its compactions would stop long before its writes did.
+func (g *spaceGuard) admitBlob() error {
+	const largestBlob = 128 << 20
+	return g.check(min(largestBlob, 2*g.floor))
 }
 
 // A guardedFile is a table that a compaction is writing.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -120,5 +121,48 @@ func TestACompactionThatDoesNotFitGivesItsSpaceBack(t *testing.T) {
 				t.Errorf("the store failed: %v", <-failed)
 			}
 		})
+	}
+}
+
+// A snapshot's tables hold their own values, and the first compaction moves those to a blob file. Pebble cannot give such
+// a file up once it has begun it.
+func TestACompactionBeginsNoBlobFileThatMayNotFit(t *testing.T) {
+	const floor = 1 << 20
+	source := open(t, vfs.NewMem())
+	defer source.close()
+	state := stateOf(1, keyspace.Whole(1))
+	source.apply(&state, filling(noise(1, 3000), edges...))
+	export, err := source.Export(1)
+	source.must(err)
+	defer export.Close()
+	chunk, err := export.Next(math.MaxInt)
+	source.must(err)
+
+	disk := &smallDisk{FS: vfs.NewMem()}
+	disk.capacity.Store(2 * floor)
+	o := options(disk)
+	o.CompactionFloor = floor
+	o.Sleep = func(time.Duration) { time.Sleep(time.Millisecond) }
+	r := openWith(t, o)
+	defer r.close()
+	im := r.Import(1, export.State)
+	r.must(errors.Join(im.Add(chunk), im.Finish(export.Digest()), im.Install(state.Range.Bounds)))
+	r.apply(&state, filling("small", edges[0]))
+	r.must(r.Flush())
+	want := r.dump()
+
+	compacted := make(chan error, 1)
+	go func() { compacted <- r.Compact(context.Background(), state.Range.Bounds) }()
+	for r.db.Metrics().Compact.CancelledCount == 0 {
+		select {
+		case err := <-compacted:
+			t.Fatalf("the compaction ended with %v", err)
+		case <-time.After(time.Millisecond):
+		}
+	}
+	disk.capacity.Store(math.MaxInt64)
+	r.must(<-compacted)
+	if r.dump() != want {
+		t.Error("the store has changed")
 	}
 }
