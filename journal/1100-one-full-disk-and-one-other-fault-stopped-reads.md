@@ -26,6 +26,8 @@ We considered letting the follower take any entry that it had been offered for a
 
 The story above and `TestStoryARangeAnswersWithOneExhaustedDiskAndOneCutLink` were marked as expected to fail. `TestStoryARangeThatNeedsAnExhaustedDiskRefusesWritesUntilItsOtherFollowerIsBack` checks the refusals.
 
+The outside checker's scene with a full disk and a cut link or a hung disk passed afterwards, and so did the original script.
+
 ## The cost
 
 Reads wait for a little over a second, once, when the other follower's disk hangs. A range with one exhausted disk refuses writes while its other follower takes more than a second to store an entry. A Raft append may now carry a one-byte context, and a survey has two more fields.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 )
@@ -174,7 +175,8 @@ func (s *inspection) stalledFor(r *placement.Range) (voters []cell.NodeID) {
 // down or cut off from the leader, which only the leader knows.
 func (s *inspection) refusesWrites(r *placement.Range) bool {
 	someFull := slices.ContainsFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.roomy(id) })
-	return r.ID != cell.GroupRange && !r.HasQuorum(s.roomy) || someFull && s.ranges.byID[r.ID].refusesWrites
+	exempt := r.ID == cell.GroupRange || fleet.IsSystem(r.Bounds.Table)
+	return !exempt && !r.HasQuorum(s.roomy) || someFull && s.ranges.byID[r.ID].refusesWrites
 }
 
 func (s *inspection) checkService(r *placement.Range) {
