@@ -34,6 +34,8 @@ its ranges order writes by the cell time alone.
 
 The story was marked as expected to fail, and only its mark was removed. `TestARangeMovesUpOnlyToAClockThatItsCellHasSigned` tries three forgeries and a true signature.
 `TestACellKeepsOneClockSecret` checks the secret of real members. The simulation's clients, and two tests that pass a clock on, now pass its signature too.
+The simulation's check that a retry gets the first answer leaves out the clock, which may rise, and now its signature too. Without that, five seeds of `TestSeeds` failed.
+No test upgrades a cell that has no secret.
 
 ## The cost
 

@@ -29,6 +29,8 @@ One watermark for each home would have been simpler. But a standby behind a dead
 
 The first test was marked as expected to fail, and only its mark was removed. `TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsRestored` and
 `TestATableThatIsFirstUsedAfterItsStandbyWasReplacedShowsThePrefixToo` cover the other two cases. `TestAStalledStreamIsNotHeldToAnotherFromTheSameHome` checks ordinary use.
+The gateway's fake node answered in epoch 2 and described the span in epoch 1 for ever, which no real node does. It now gives one epoch, and the test's checks are the same.
+The drills `cell-drain/slower-standby`, `backlog/dead-link` and `reseed/bounded` gave no wrong answer afterwards. The bug itself was not played with real processes.
 
 ## The cost
 

@@ -89,6 +89,9 @@ func (d *door) reply(kind wire.Kind, body []byte) []byte {
 		routes.Ranges = []wire.Route{{Bounds: keyspace.Whole(1), Leader: "n", Replicas: []wire.Endpoint{{Name: "n", Addr: "node"}}}}
 		routes.Cells = []wire.Cell{{Name: "east-1"}} // It plays the standby too.
 		routes.Spans = []wire.Span{{Last: math.MaxUint64, Epoch: 1, Home: wire.Copy{Cell: "east-1", Table: 1}, Standby: wire.Copy{Cell: "east-1", Table: 1}}}
+		d.mu.Lock()
+		routes.Spans[0].Epoch = max(1, d.answer.Epoch) // A node answers a remote read only in the epoch that its map has.
+		d.mu.Unlock()
 		if q.Table != "default" {
 			routes.Code = kv.UnknownTable
 		}

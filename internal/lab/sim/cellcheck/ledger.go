@@ -91,6 +91,7 @@ func (a *Attempt) Answer(now time.Duration, result kv.Result) error {
 				return fmt.Errorf("%v was given the clock %d, which is before its versions", e, result.Clock)
 			}
 			result.Clock = 0
+			result.ClockSignature = 0
 		}
 		return e.settle(now, result)
 	}
