@@ -17,7 +17,7 @@ place to go on from. The Go client's `Table.Scan` goes on by itself. The gateway
 
 ## The fix
 
-The gateway goes on from that place until it has a real page, within the call's deadline. Redis has no scan, and a gRPC transaction cannot hold one.
+The gateway goes on from that place until it has a real page. Redis has no scan, and a gRPC transaction cannot hold one.
 
 ## The cost
 

@@ -109,10 +109,7 @@ func (q *Queue[T]) Allowance() int {
 
 // Push adds a request, or refuses it. An urgent one is the fleet's own, and not a client's.
 func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent bool) {
-	w := waiter[T]{request: request, arrived: q.gate.now, deadline: q.gate.now + GiveUp, size: int32(cmd.Size()), tag: uint8(p)}
-	if 0 < cmd.Timeout && cmd.Timeout < GiveUp {
-		w.deadline = w.arrived + cmd.Timeout
-	}
+	w := waiter[T]{request: request, arrived: q.gate.now, deadline: q.gate.now + AllowedWait(cmd), size: int32(cmd.Size()), tag: uint8(p)}
 	l, spare := q.door.laneFor(cmd, p), 0
 	if urgent {
 		l, spare = internal, 1
@@ -126,6 +123,14 @@ func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent 
 	}
 	q.lanes[l] = append(q.lanes[l], w)
 	q.account(w, 1)
+}
+
+// AllowedWait returns how long a command may wait in a queue.
+func AllowedWait(cmd *kv.Command) time.Duration {
+	if cmd.Timeout > 0 {
+		return min(cmd.Timeout, GiveUp)
+	}
+	return GiveUp
 }
 
 func (q *Queue[T]) account(w waiter[T], n int) {
@@ -180,6 +185,11 @@ func (q *Queue[T]) Drain(f func(T)) {
 func (q *Queue[T]) Refuse(request T) {
 	q.gate.noteRefusals(q.Class, 1)
 	q.refuse(request)
+}
+
+// RefuseLate turns away a request that has waited too long on its way to the queue. It is counted as expire says.
+func (q *Queue[T]) RefuseLate(request T, cmd *kv.Command) {
+	q.expire(waiter[T]{request: request, deadline: AllowedWait(cmd)})
 }
 
 // expire ends a request whose deadline passed while it waited. That counts as a refusal for load only if the caller

@@ -140,3 +140,22 @@ func TestOldHeartbeatsCostOneProbe(t *testing.T) {
 		r.settle()
 	}
 }
+
+// A codeTally counts answers by their codes.
+type codeTally map[kv.Code]int
+
+func (c codeTally) Answer(_ uint64, result *kv.Result) { c[result.Code]++ }
+
+// Status, the metrics and the limits on lower classes all go by the Gate's count.
+func TestARequestThatWaitedTooLongForTheDiskIsRefusedAndCounted(t *testing.T) {
+	r, answers := newRig(t), codeTally{}
+	leader := r.start(2, 1)
+	for _, timeout := range []time.Duration{0, time.Second, time.Millisecond} { // The last is merely short.
+		cmd := kv.Command{Table: 2, Ops: []kv.Op{{Kind: kv.Get, Key: []byte("k")}}, Timeout: timeout}
+		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: answers, Shed: true})
+	}
+	r.settle()
+	if counted := r.env.Gate.Refused(); answers[kv.Overloaded] != 3 || counted != 2 {
+		t.Errorf("the answers were %v, and %d refusals were counted; want 3 refusals, and 2 counted", answers, counted)
+	}
+}

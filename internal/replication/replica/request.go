@@ -17,6 +17,9 @@ type Request struct {
 	Agent    bool   // It comes from one of the fleet's own agents.
 	FromTask bool   // It comes with a task's token. Set it with Fence: see taskwrites.go.
 
+	// Shed is set if the request has waited too long for the disk. Its range refuses it for load, and so counts it.
+	Shed bool
+
 	// Fence is set on a task's write. It is called just before the write would run,
 	// and returns kv.OK or the reason to refuse.
 	Fence func() kv.Code

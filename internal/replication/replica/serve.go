@@ -46,6 +46,8 @@ func (r *Replica) Submit(req *Request) {
 	switch t := r.tenure; {
 	case t == nil:
 		req.End(kv.Moved)
+	case req.Shed:
+		t.queue.RefuseLate(req, &req.Command)
 	case len(t.held) >= maxHeld && !req.urgent():
 		t.queue.Refuse(req)
 	default:

@@ -47,6 +47,11 @@ func holdsData(fs vfs.FS, dir string) bool {
 	})
 }
 
+// cachedFiles returns how many files Pebble may keep open for later use. Connections may take three quarters of the
+// process's limit. That leaves an eighth for the log, for connections that the node makes, and for the files that
+// readers and compactions are using.
+func cachedFiles(files int) int { return min(files/8, 1<<15) }
+
 func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.Store, error) {
 	log, err := raftlog.Open(raftlog.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, logDir), Size: int64(cfg.LogSize), Logger: cfg.Logger})
 	if err != nil {
@@ -55,7 +60,7 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 	s, err := store.Open(store.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
 		CompactionFloor: cfg.storeFloor(),
-		CacheSize:       int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: min(fileLimit()/4, 1<<15),
+		CacheSize:       int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())

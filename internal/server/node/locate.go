@@ -25,9 +25,7 @@ type clientDoor struct {
 }
 
 func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
-	requests = d.plane.fleet.divert(requests)
-	d.plane.prefetch(requests)
-	put(ctx, d.plane.loop, d.plane.requests, requests)
+	d.plane.prefetcher.submit(ctx, d.plane.fleet.divert(requests))
 }
 
 func (d clientDoor) Doors() admission.Doors { return d.plane.gate.Doors() }

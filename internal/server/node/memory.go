@@ -28,6 +28,9 @@ func (c Config) streamMemory() bytesize.Size    { return c.Memory / 8 }
 func (c Config) replyMemory() bytesize.Size     { return c.Memory / 8 }
 func (c Config) peerQueueMemory() bytesize.Size { return c.Memory / 8 }
 
+// readQueueMemory is for the requests that wait for their rows to be read from the disk.
+func (c Config) readQueueMemory() bytesize.Size { return c.Memory / 32 }
+
 // Arriving frames have three limits: one for clients, and one of nodeFrameMemory each for the Raft messages and for the
 // commands of other nodes.
 

@@ -42,15 +42,14 @@ type plane struct {
 	expiry    func() time.Time   // Of the node's certificate, or zero. It is set before Start.
 
 	// Start sets these, and then ready.
-	self   cell.NodeID
-	cellID string
-	log    *raftlog.Log
-	store  *store.Store
-	ready  atomic.Bool
+	self       cell.NodeID
+	cellID     string
+	log        *raftlog.Log
+	store      *store.Store
+	prefetcher *prefetcher
+	ready      atomic.Bool
 
 	compactionRoom atomic.Uint64 // See store.Store.CompactionRoom.
-
-	fetchCost atomic.Int64 // Nanoseconds for a row, lately.
 
 	group   atomic.Pointer[multiraft.Lead]
 	board   board
@@ -80,6 +79,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 	if p.log, p.store, err = openDisk(p.reserve, p.cfg.staggered(self), p.fail); err != nil {
 		return err
 	}
+	p.prefetcher = newPrefetcher(p.loop, p.store, int(p.cfg.readQueueMemory()), maxReaders(fileLimit()))
 	p.mesh = transport.New(p.ctx, transport.Config{
 		Hello: wire.Hello{
 			Token: p.cfg.Access.NodeSecret, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise,

@@ -196,7 +196,7 @@ func (m *model) prefetch(t *rapid.T) {
 	n := m.nodes[anyNode(t)]
 	misses := n.Misses(func(yield func(Key) bool) {
 		for _, p := range places {
-			yield(Key{1, p, theKey})
+			yield(Key{Table: 1, Position: p, Key: theKey})
 		}
 	})
 	m.write(t)

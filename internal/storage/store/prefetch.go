@@ -13,10 +13,14 @@ type Key struct {
 	Table    keyspace.TableID
 	Position keyspace.Position
 	Key      []byte
+
+	Request int // The caller's own number for whatever needs the row.
 }
 
 // A Miss is a row that only the tree can answer for.
 type Miss struct {
+	Request int // That of its Key.
+
 	key     Key
 	name    counterName
 	holding *holding
@@ -46,7 +50,7 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 			// The cache comes first here: if it has a row, it does not matter who else does.
 			name := nameOf(h.life, k.Position, k.Key)
 			if !h.lacks(name[0]) && !s.cache.has(name) && h.change(name[0], k.Position, k.Key) == nil {
-				misses = append(misses, Miss{k, name, h})
+				misses = append(misses, Miss{k.Request, k, name, h})
 			}
 		}
 	}
@@ -99,8 +103,8 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 // keepSeeker takes back a borrowed seeker, and reports whether there was room for it. The caller has s.prefetching.
 //
 // A seeker that cannot be reused is retired, and the next write to Pebble or call of Tend closes it. Closing the last
-// iterator over the inputs of a compaction evicts those files from the block cache, which can take over 100 ms, and all
-// the requests of a connection wait for its prefetch. See journal/671.
+// iterator over the inputs of a compaction evicts those files from the block cache, which can take over 100 ms, and
+// requests wait for their prefetch. See journal/671.
 func (s *Store) keepSeeker(k *seeker, commits uint64) bool {
 	switch {
 	case s.commits == commits && len(s.spareSeekers) < maxSpareSeekers:
@@ -113,7 +117,7 @@ func (s *Store) keepSeeker(k *seeker, commits uint64) bool {
 	return true
 }
 
-// maxRetiredSeekers bounds the memory of those that wait to be closed. One connection uses up to 32 at once.
+// maxRetiredSeekers bounds the memory of those that wait to be closed. A busy node may use dozens at once.
 const maxRetiredSeekers = 64
 
 // maxSpareSeekers bounds those that are kept between fetches. A new one must open a

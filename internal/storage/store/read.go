@@ -21,7 +21,7 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 	defer s.mu.Unlock() // Nothing may change between reading the tree and caching what it held.
 	h := s.holdings.at(table, p)
 	if h == nil {
-		return s.seeker.row(s.db, Key{table, p, key})
+		return s.seeker.row(s.db, Key{Table: table, Position: p, Key: key})
 	}
 	name := nameOf(h.life, p, key)
 	if c := h.change(name[0], p, key); c != nil {
@@ -36,7 +36,7 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 	if row, ok := s.takeFetched(name); ok {
 		return row.Row, row.found, nil
 	}
-	row, found, err := s.seeker.row(s.db, Key{table, p, key})
+	row, found, err := s.seeker.row(s.db, Key{Table: table, Position: p, Key: key})
 	s.cache.note(name, row, found)
 	if !found {
 		h.wasted.Add(1)

@@ -169,7 +169,6 @@ func pebbleOptions(o Options) *pebble.Options {
 		L0CompactionThreshold:       10, // Which is five layers.
 		L0StopWritesThreshold:       80,
 		LBaseMaxBytes:               5 * max(int64(o.MemTableSize), 4<<20),
-		MaxOpenFiles:                o.MaxOpenFiles,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/3) },
 		Logger:                      pebbleLogger{o.Logger, o.Failed},
 		EventListener: &pebble.EventListener{
@@ -182,6 +181,7 @@ func pebbleOptions(o Options) *pebble.Options {
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
 		},
 	}
+	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, 1000))
 	options.Experimental.LevelMultiplier = 5
 	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -205,6 +205,17 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.Experimental.IngestSplit = func() bool { return true }
 	options.EnsureDefaults()
 	return options
+}
+
+// closingFiles is how many files each shard of Pebble's file cache may have evicted, and not yet closed.
+const closingFiles = 100
+
+// limitOpenFiles keeps the files that Pebble has open, and that nothing is reading, within a limit. Pebble's own does not
+// count those that it has yet to close, which with a shard for each core could be thousands.
+func limitOpenFiles(options *pebble.Options, limit int) {
+	shards := min(max(limit/(10*closingFiles), 1), runtime.GOMAXPROCS(0))
+	options.Experimental.FileCacheShards = shards
+	options.MaxOpenFiles = max(limit-shards*closingFiles, 1) // Pebble caches 64 in any case.
 }
 
 // policyFrom gives each short-lived section files of its own, so that dropping it frees whole ones.

@@ -85,7 +85,7 @@ func (b *bustle) meddle(t *testing.T) (stop func()) {
 
 func (b *bustle) fetch() error {
 	return b.Fetch(b.Misses(func(yield func(Key) bool) {
-		for i := 0; i < 50 && yield(Key{1, spot(rand.N(spots)), theKey}); i++ {
+		for i := 0; i < 50 && yield(Key{Table: 1, Position: spot(rand.N(spots)), Key: theKey}); i++ {
 		}
 	}))
 }

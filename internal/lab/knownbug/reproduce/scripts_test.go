@@ -11,21 +11,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "aging-7", Symptom: `repair is held while`, ByChance: true, Soak: true},
 	},
 	{
-		command:  "prefetch-threads.py",
-		realDisk: true,
-		bug:      knownbug.Bug{ID: "load-2", Symptom: `it has ended: runtime.*thread`, ByChance: true, Soak: true},
-	},
-	{
-		command:  "open-files.py",
-		realDisk: true,
-		bug:      knownbug.Bug{ID: "load-2", Symptom: `has ended: .*too many open files`, ByChance: true, Soak: true},
-	},
-	{
-		command:  "memory-limit.py",
-		realDisk: true,
-		bug:      knownbug.Bug{ID: "load-4", Symptom: `was killed by the kernel`, ByChance: true, Soak: true},
-	},
-	{
 		command: "stampede-drill-ignores-its-premise.sh",
 		needs:   "taskset",
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
