@@ -21,7 +21,8 @@ So the arenas together grew far beyond what was in use.
 The program tells glibc, before any thread starts, to use one arena, and to map every block of 1 MiB or more by itself. Advising a build without cgo
 would have left the default build wrong.
 
-In the test, eight threads fill one cache in turn. It takes 17 MiB with the fix, and 34 MiB without. In the review's case, with 2,834 MiB stored, the largest
+In the test, eight threads fill one cache in turn. It takes 17 MiB with the fix, and 34 MiB without. With the race detector Pebble uses Go's heap, so there the test
+only counts the arenas. In the review's case, with 2,834 MiB stored, the largest
 node peaked at 193 MiB of its 256 (one run). `big` has not been run at full size again, for want of disk.
 
 ## The cost

@@ -19,8 +19,8 @@ import (
 )
 
 // offHeapKiB returns the resident memory of the mappings that malloc uses for small blocks: the process's heap, and
-// glibc's further arenas. Each of those is 64 MiB of addresses, of which a first part is writable and the rest is not.
-func offHeapKiB(t *testing.T) (total int) {
+// glibc's further arenas, which it also counts. Each of those is 64 MiB of addresses, of which only a first part is writable.
+func offHeapKiB(t *testing.T) (total, arenas int) {
 	const arenaSize = 64 << 20
 	smaps, err := os.ReadFile("/proc/self/smaps")
 	if err != nil {
@@ -38,6 +38,7 @@ func offHeapKiB(t *testing.T) (total int) {
 			isGos := max(start, inGoHeap)-min(start, inGoHeap) < 1<<30 // Its arenas look the same.
 			if fields[1] == "---p" && lastStart%arenaSize == 0 && end-lastStart == arenaSize && !isGos {
 				total += resident
+				arenas++
 			}
 			isHeap = fields[len(fields)-1] == "[heap]"
 		case fields[0] == "Rss:":
@@ -47,7 +48,7 @@ func offHeapKiB(t *testing.T) (total int) {
 			}
 		}
 	}
-	return total
+	return total, arenas
 }
 
 // --memory allows for the block cache once, however many threads have filled it.
@@ -64,7 +65,10 @@ func TestABlockCacheThatManyThreadsFillTakesItsMemoryOnlyOnce(t *testing.T) {
 		return
 	}
 	const cacheSize, rowSize, threads = 24 << 20, 4000, 8
-	const rows = 2 * cacheSize / rowSize
+	rows := 2 * cacheSize / rowSize
+	if builtWith("-race", "true") {
+		rows = 100 // Pebble then uses Go's heap, so only the count of arenas can show anything.
+	}
 	must := func(err error) {
 		if err != nil {
 			t.Error(err)
@@ -99,10 +103,14 @@ func TestABlockCacheThatManyThreadsFillTakesItsMemoryOnlyOnce(t *testing.T) {
 		})
 		<-turnOver
 	}
-	used := offHeapKiB(t) << 10
+	usedKiB, arenas := offHeapKiB(t)
+	used := usedKiB << 10
 	close(measured)
 	running.Wait()
 	t.Logf("a cache of %d MiB takes %d MiB", cacheSize>>20, used>>20)
+	if arenas > 0 {
+		t.Errorf("malloc has made %d more arenas, each of which can grow to the size of the cache", arenas)
+	}
 	if used > cacheSize { // Pebble keeps part of that for its memtables, which malloc maps separately.
 		t.Error("that is more than its size")
 	}
