@@ -26,11 +26,14 @@ The same account closes these relatives, which were found by reading:
 - HTTP/2 queues up to 10,000 answers to control frames for each connection. The node now stops reading a connection while its write is stuck.
 - The number of connections followed only the limit on open files. It now follows `--memory` too.
 
+A faster flood, without TLS, showed thousands of handlers that had started and were not yet charged. So no HTTP connection is read while there are more handlers than all the accounts
+can hold, and an evicted connection is closed outside the lock that they need.
+
 A trial patch counted the refusals of strangers, and closed whichever connection came next. That would close the connections of innocent callers.
 
 ## The tests
 
-The test above fails without the fix. `TestTheStrangerWhoHasSentMostIsClosedAtTheLimit`, `TestEachPartOfAReplyHasADeadline` and
+The test above fails without the fix. `TestTheStrangerWhoHasSentMostIsClosedAtTheLimit`, `TestEachPartOfAReplyHasADeadline`, `TestHTTPIsNotReadWhileAFloodOfRequestsIsBeingCharged` and
 `TestAnHTTPCallerThatDoesNotReadIsNotReadEither` check the parts. The first case now takes the node from 51 to 160 MiB.
 
 ## The cost

@@ -30,12 +30,17 @@ type guard struct {
 }
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	rule, from := ruleFor(r), r.Context().Value(originKey{}).(origin)
+	from := r.Context().Value(originKey{}).(origin)
+	requests := &from.visitor.hall.requests
+	requests.Add(1)
+	rule := ruleFor(r)
 	grant, err := g.identify(from, bearer(r))
 	if err == nil && grant.Node {
+		requests.Add(-1)
 		g.serve(w, r, rule, from, grant, nil)
 		return
 	}
+	defer requests.Add(-1)
 	reply := &boundedReply{ResponseWriter: w, request: r, visitor: from.visitor}
 	defer reply.release()
 	limitBodyTime(w, r, rule.need)

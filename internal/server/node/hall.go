@@ -45,19 +45,26 @@ type hall struct {
 	maxHeld        int64
 	logger         *slog.Logger
 
+	// requests counts the HTTP requests that have handlers. A flood can start them faster than they are charged, or than
+	// those of closed connections end. maxRequests is more than all the accounts together can keep waiting.
+	requests    atomic.Int64
+	maxRequests int64
+
 	mu       sync.Mutex
 	standing list.List             // Of visitors, the oldest first.
 	seated   map[string]*list.List // The visitors of each caller, likewise. Nodes are not here.
 	holders  map[*visitor]struct{} // Those that hold any memory.
 	held     int64
 	warned   time.Time
+	evicted  []net.Conn // Those that unlock must close.
 }
 
-// A visitor is one connection. The lock of its hall guards all but hasSat.
+// A visitor is one connection. The lock of its hall guards all but the atomic fields.
 type visitor struct {
 	hall   *hall
 	conn   net.Conn
 	hasSat atomic.Bool
+	gone   atomic.Bool // It has been evicted, or has left.
 
 	place  *list.Element       // Nil unless it stands.
 	seat   *semaphore.Weighted // Nil unless it sits.
@@ -66,7 +73,6 @@ type visitor struct {
 
 	held     int64
 	forInput int64 // The part of held that is for what it has sent as a stranger.
-	gone     bool
 }
 
 func newHall(cfg Config) *hall {
@@ -76,7 +82,8 @@ func newHall(cfg Config) *hall {
 		open: semaphore.NewWeighted(int64(seats)), reserved: semaphore.NewWeighted(int64(min(files/8, maxStanding))),
 		standingRoom: min(maxStanding, files/8, int(cfg.strangerMemory()/connectionCost)),
 		maxHeld:      int64(cfg.unrefusableMemory()), logger: cfg.Logger,
-		seated: map[string]*list.List{}, holders: map[*visitor]struct{}{},
+		maxRequests: int64(cfg.unrefusableMemory()+5*cfg.callMemory()) / requestCost,
+		seated:      map[string]*list.List{}, holders: map[*visitor]struct{}{},
 	}
 }
 
@@ -87,10 +94,29 @@ func fileLimit() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
+// unlock releases the lock, and then closes the connections that were evicted under it. Closing one waits for its reader.
+func (h *hall) unlock() {
+	evicted := h.evicted
+	h.evicted = nil
+	h.mu.Unlock()
+	for _, conn := range evicted {
+		conn.Close()
+	}
+}
+
+// awaitTurnToRead returns once a flood of requests has been charged or refused, which needs nothing from any caller. It
+// returns false if the visitor has been evicted, since its requests end only when its reader does.
+func (v *visitor) awaitTurnToRead() bool {
+	for v.hall.requests.Load() > v.hall.maxRequests && !v.gone.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return !v.gone.Load()
+}
+
 func (h *hall) enter(conn net.Conn) *visitor {
 	v := &visitor{hall: h, conn: conn}
 	h.mu.Lock()
-	defer h.mu.Unlock()
+	defer h.unlock()
 	v.place = h.standing.PushBack(v)
 	if h.standing.Len() > h.standingRoom {
 		h.standing.Front().Value.(*visitor).evict()
@@ -109,7 +135,7 @@ func (v *visitor) stopStanding() {
 func (v *visitor) sit(grant access.Grant, mayReserve bool) bool {
 	h := v.hall
 	h.mu.Lock()
-	defer h.mu.Unlock()
+	defer h.unlock()
 	if v.place == nil {
 		return v.seat != nil
 	}
@@ -173,14 +199,14 @@ func (h *hall) warn(message string) {
 // holdReply charges for a reply that is being sent.
 func (v *visitor) holdReply(bytes int64) {
 	v.hall.mu.Lock()
-	defer v.hall.mu.Unlock()
+	defer v.hall.unlock()
 	v.charge(bytes)
 }
 
 // releaseReply follows a reply that has been sent. All that the visitor sent before its request has been dealt with too.
 func (v *visitor) releaseReply(bytes int64) {
 	v.hall.mu.Lock()
-	defer v.hall.mu.Unlock()
+	defer v.hall.unlock()
 	v.charge(-bytes)
 	v.forgetInput()
 }
@@ -192,7 +218,7 @@ func (v *visitor) forgetInput() {
 
 // charge needs the hall's lock. It may evict any visitor, including this one.
 func (v *visitor) charge(bytes int64) {
-	if v.gone {
+	if v.gone.Load() {
 		return
 	}
 	h := v.hall
@@ -228,7 +254,7 @@ func (m meteredInput) Read(b []byte) (int, error) {
 		return n, err
 	}
 	v.hall.mu.Lock()
-	defer v.hall.mu.Unlock()
+	defer v.hall.unlock()
 	if v.place != nil {
 		cost := min(int64(n)*inputCost, maxInputCharge-v.forInput)
 		v.forInput += cost
@@ -237,10 +263,10 @@ func (m meteredInput) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// evict closes the connection, and takes back all that the visitor has. It needs the hall's lock.
+// evict takes back all that the visitor has. It needs the hall's lock, and the connection is closed when that is released.
 func (v *visitor) evict() {
 	h := v.hall
-	v.conn.Close()
+	h.evicted = append(h.evicted, v.conn)
 	v.stopStanding()
 	if v.seat != nil {
 		v.seat.Release(1)
@@ -255,13 +281,12 @@ func (v *visitor) evict() {
 	}
 	h.held -= v.held
 	v.held = 0
-	v.gone = true
+	v.gone.Store(true)
 	delete(h.holders, v)
 }
 
 func (v *visitor) leave() {
-	v.conn.Close()
 	v.hall.mu.Lock()
-	defer v.hall.mu.Unlock()
+	defer v.hall.unlock()
 	v.evict()
 }

@@ -87,10 +87,42 @@ func TestTheStrangerWhoHasSentMostIsClosedAtTheLimit(t *testing.T) {
 	}
 }
 
+func pacedConnOf(v *visitor) *pacedConn {
+	return newPacedConn(peekedConn{Conn: v.conn, reader: bufio.NewReader(v.conn), from: origin{visitor: v}, closed: func() {}})
+}
+
+func TestHTTPIsNotReadWhileAFloodOfRequestsIsBeingCharged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHall(Config{Memory: 1 << 30})
+		h.requests.Store(h.maxRequests + 1)
+		read := func() (*visitor, chan error) {
+			ours, theirs := net.Pipe()
+			v, result := h.enter(ours), make(chan error, 1)
+			go theirs.Write([]byte("x"))
+			go func() {
+				_, err := pacedConnOf(v).Read(make([]byte, 1))
+				result <- err
+			}()
+			return v, result
+		}
+		_, innocent := read()
+		flooder, evicted := read()
+		time.Sleep(time.Second)
+		flooder.leave()
+		if err := <-evicted; err == nil || len(innocent) > 0 {
+			t.Errorf("a connection was read during the flood; the evicted one got %v", err)
+		}
+		h.requests.Add(-1)
+		if err := <-innocent; err != nil {
+			t.Errorf("after the flood, a read got %v", err)
+		}
+	})
+}
+
 func TestAnHTTPCallerThatDoesNotReadIsNotReadEither(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ours, theirs := net.Pipe()
-		conn := newPacedConn(peekedConn{Conn: ours, reader: bufio.NewReader(ours), closed: func() {}})
+		conn := pacedConnOf(newHall(Config{Memory: 1 << 30}).enter(ours))
 		go conn.Write([]byte("unread"))
 		synctest.Wait()
 		var reads atomic.Int64

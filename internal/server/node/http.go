@@ -70,7 +70,7 @@ func (c peekedConn) Close() error {
 const readsPerWrite = 128
 
 // A pacedConn stops reading from a caller that does not read. HTTP/2 answers some frames by itself, and would otherwise
-// queue ten thousand such answers for each connection.
+// queue ten thousand such answers for each connection. It also pauses while the node catches up with a flood of requests.
 type pacedConn struct {
 	peekedConn
 	writing chan struct{} // It is full during a write.
@@ -91,6 +91,9 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 	if c.reads.Add(1)%readsPerWrite == 0 {
 		c.writing <- struct{}{}
 		<-c.writing
+	}
+	if !c.from.visitor.awaitTurnToRead() {
+		return 0, net.ErrClosed
 	}
 	return c.peekedConn.Read(b)
 }
