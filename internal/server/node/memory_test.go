@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/bytesize"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
@@ -21,5 +22,20 @@ func TestNodesFlushAtDifferentTimesUnlessTold(t *testing.T) {
 	}
 	if size := (Config{MemTableSize: usual}).staggered(1).memTableSize(); size != usual {
 		t.Errorf("a size that was given became %v", size)
+	}
+}
+
+// One token with a read role can fill all of these at once, through every listener.
+func TestTheLimitsThatACallerCanFillFitInMemoryTogether(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1064", Symptom: `a caller can fill limits of \d+ MiB`}) {
+		return
+	}
+	for _, memory := range []bytesize.Size{128 << 20, 512 << 20, 2 << 30} {
+		c := Config{Memory: memory}
+		total := c.connectionMemory() + c.strangerMemory() + c.unrefusableMemory() + 2*c.callMemory() + c.redisMemory() +
+			2*c.replyMemory() + c.clientFrameMemory()
+		if left := memory - c.cacheSize(); total > left {
+			t.Errorf("with --memory %v, a caller can fill limits of %d MiB, and the cache leaves %d MiB", memory, total>>20, left>>20)
+		}
 	}
 }
