@@ -25,6 +25,10 @@ const (
 	keysPerWord     = 4 // When it is built. About 1 lookup in 200 then gets a false positive.
 	fullKeysPerWord = 8 // When it counts as full, at about 1 in 30.
 
+	// When the store's keys outgrow the memory for filters, all filters are built denser, up to mostKeysPerWord. About
+	// 1 lookup in 5 then gets a false positive, which is still far better than having no filter.
+	mostKeysPerWord = 16
+
 	// A lookup costs about as much as reading the keys of this many bytes of rows.
 	bytesPerLookup = 8 << 10
 	fewLookups     = 1000
@@ -73,7 +77,7 @@ func (h *holding) isIdle() bool { return h.idle > maxIdle }
 // noteFlushed accounts for the keys of a flush, of which some were new to the filter. The caller has s.mu.
 func (h *holding) noteFlushed(keys, newKeys int) {
 	h.keys += newKeys
-	if h.filter == nil || h.keys > fullKeysPerWord*len(h.filter) {
+	if h.filter == nil || h.keys > max(fullKeysPerWord*len(h.filter), h.counted*3/2) {
 		h.wasted.Add(int64(keys))
 	}
 }
@@ -92,7 +96,7 @@ func (s *Store) tendFilters(ctx context.Context) error {
 	for _, h := range s.holdings {
 		h.idle++
 		wasted := h.wasted.Load()
-		if wasted >= fewLookups && (!h.isIdle() || h.keys/keysPerWord < s.roomForFilter(h)) {
+		if wasted >= fewLookups && (!h.isIdle() || h.keys/mostKeysPerWord < s.roomForFilter(h)) {
 			candidates = append(candidates, candidate{h.bounds, wasted})
 		}
 	}
@@ -144,6 +148,11 @@ func (s *Store) dropIdleFilters() {
 // BuildFilter builds a new Bloom filter for the replica that holds a position, if there is memory for it. Tend calls
 // it when a filter would pay for itself. Calls must not overlap with each other, or with Tend.
 func (s *Store) BuildFilter(ctx context.Context, table keyspace.TableID, p keyspace.Position) error {
+	return s.buildFilterAt(ctx, table, p, 0)
+}
+
+// buildFilterAt takes the number of the replica's keys, if they have just been counted, and otherwise zero.
+func (s *Store) buildFilterAt(ctx context.Context, table keyspace.TableID, p keyspace.Position, count int) error {
 	s.mu.Lock()
 	h := s.holdings.at(table, p)
 	if h == nil {
@@ -153,7 +162,7 @@ func (s *Store) BuildFilter(ctx context.Context, table keyspace.TableID, p keysp
 	bounds := h.bounds
 	room := s.roomForFilter(h)
 	s.mu.Unlock()
-	return s.buildFilter(ctx, h, bounds, room)
+	return s.buildFilter(ctx, h, bounds, room, count)
 }
 
 // spareWords returns how much larger than its present keys need a replica's new filter should be, given the words that
@@ -164,14 +173,48 @@ func (h *holding) spareWords(free int) int {
 	return min(growthFactor*int(h.wasted.Load())/keysPerWord, free/spareShare)
 }
 
-func (s *Store) buildFilter(ctx context.Context, h *holding, bounds keyspace.Bounds, room int) error {
-	count := 0
-	err := s.eachKey(ctx, bounds, func([]byte) { count++ })
+// filterWords returns how large a new filter for so many keys should be, within some room, or zero to build none.
+//
+// If the memory is too small for all the replicas' keys, every filter is to be equally dense. Any replica may have to
+// lead at any moment, and one that took all it could use would leave others with no filter. See journal/1087.
+func (s *Store) filterWords(h *holding, keys, room int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	total := keys
+	for _, other := range s.holdings {
+		if other != h {
+			total += other.keys
+		}
+	}
+	ample, least := keys/keysPerWord+fewLookups, keys/mostKeysPerWord+1
+	if total/keysPerWord > s.filterRoom {
+		share := int(float64(s.filterRoom) * float64(keys) / float64(total))
+		room = min(room, max(share, least))
+	}
+	switch {
+	case room >= ample:
+		return ample + h.spareWords(room-ample)
+	case room < least:
+		return 0
+	}
+	return room
+}
+
+// countKeys returns how many keys a filter for some bounds has to hold.
+func (s *Store) countKeys(ctx context.Context, bounds keyspace.Bounds) (count int, err error) {
+	err = s.eachKey(ctx, bounds, func([]byte) { count++ })
+	return count, err
+}
+
+func (s *Store) buildFilter(ctx context.Context, h *holding, bounds keyspace.Bounds, room, count int) (err error) {
+	if count == 0 {
+		count, err = s.countKeys(ctx, bounds)
+	}
 	s.yield(FilterSized)
 	var built filter
-	if words := count/keysPerWord + fewLookups; err == nil && words <= room {
+	if words := s.filterWords(h, count, room); err == nil && words > 0 {
 		// From here on spills add to it, so it can miss no key that the reading does.
-		built = make(filter, words+h.spareWords(room-words))
+		built = make(filter, words)
 		s.writing.Lock()
 		h.building = built
 		s.writing.Unlock()
@@ -186,6 +229,7 @@ func (s *Store) buildFilter(ctx context.Context, h *holding, bounds keyspace.Bou
 	h.building = nil
 	h.wasted.Store(0)
 	h.keys = count
+	h.counted = count
 	if err == nil && built != nil {
 		h.filter = built
 		s.dropIdleFilters()

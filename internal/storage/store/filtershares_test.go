@@ -16,11 +16,25 @@ func TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test takes seconds")
 	}
-	if knownbug.Expect(t, knownbug.Bug{ID: "load-5", Symptom: `lookups for new keys, \d+ searched Pebble`}) {
+	expectFiltersAfterARestart(t, 20000, keysPerWord*3/2)
+}
+
+// Filters are kept only in memory, so with keys enough they are too dense to be of use, and then some are missing.
+func TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this test takes seconds")
+	}
+	bug := knownbug.Bug{ID: "load-5", Symptom: `lookups for new keys, \d+ searched Pebble`, Soak: true}
+	if knownbug.Expect(t, bug) {
 		return
 	}
-	const replicas, orders = 6, 20000 // Each order has a row and a request ID.
-	const room = replicas * 2 * orders / keysPerWord * 2 / 3
+	expectFiltersAfterARestart(t, 2000, 2*mostKeysPerWord)
+}
+
+// expectFiltersAfterARestart gives six replicas so many orders each, and memory for one word of filter to so many keys.
+func expectFiltersAfterARestart(t *testing.T, orders, keysToAWord int) {
+	const replicas = 6
+	room := replicas * 2 * orders / keysToAWord // Each order has a row and a request ID.
 	fs := vfs.NewMem()
 	r := open(t, fs)
 	r.filterRoom = room

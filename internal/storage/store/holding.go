@@ -34,6 +34,7 @@ type holding struct {
 	building filter // Guarded by the store's writing.
 	keys     int    // About how many keys a filter has to hold.
 	idle     int    // Calls of Tend since the last lookup.
+	counted  int    // How many keys it had when they were last counted.
 
 	// wasted counts the lookups that a new filter would have saved, whether this replica made them or its leader.
 	wasted atomic.Int64

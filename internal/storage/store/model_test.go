@@ -210,7 +210,7 @@ func (m *model) filter(t *rapid.T) {
 	n, bounds := m.nodes[anyNode(t)], m.anyRange(t).Range.Bounds
 	if h := n.holdings.at(1, bounds.First); h != nil {
 		built := make(chan error)
-		go func() { built <- n.buildFilter(context.Background(), h, bounds, math.MaxInt) }()
+		go func() { built <- n.buildFilter(context.Background(), h, bounds, math.MaxInt, 0) }()
 		defer func() { n.must(<-built) }()
 		m.write(t)
 		n.must(n.Spill())

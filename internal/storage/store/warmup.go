@@ -32,20 +32,49 @@ func (s *Store) warmUp(ctx context.Context) error {
 	defer s.warmingUp.Store(false)
 	limited, cancel := context.WithTimeout(ctx, maxWarmUp)
 	defer cancel()
+	err := s.buildLargeFilters(limited)
+	if err != nil && err == limited.Err() {
+		return ctx.Err() // Running out of time is no error.
+	}
+	return err
+}
+
+// buildLargeFilters counts the keys of all the replicas before it builds any filter, so that each gets its share of
+// the memory.
+func (s *Store) buildLargeFilters(ctx context.Context) error {
+	var large []keyspace.Bounds
+	var counts []int
 	for _, bounds := range s.boundsToWarmUp() {
 		size, err := s.Size(bounds)
-		if err == nil && size >= minWarmUpSize {
-			s.warmingUp.Store(true)
-			err = s.BuildFilter(limited, bounds.Table, bounds.First)
-		}
-		if err != nil && err == limited.Err() {
-			return ctx.Err() // Running out of time is no error.
-		}
 		if err != nil {
+			return err
+		}
+		if size < minWarmUpSize {
+			continue
+		}
+		s.warmingUp.Store(true)
+		count, err := s.countKeys(ctx, bounds)
+		if err != nil {
+			return err
+		}
+		s.noteKeys(bounds, count)
+		large = append(large, bounds)
+		counts = append(counts, count)
+	}
+	for i, bounds := range large {
+		if err := s.buildFilterAt(ctx, bounds.Table, bounds.First, counts[i]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) noteKeys(bounds keyspace.Bounds, count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h := s.holdings.at(bounds.Table, bounds.First); h != nil {
+		h.keys = count
+	}
 }
 
 // boundsToWarmUp returns the replicas that have used keys and have no filter, the busiest first, because the time or

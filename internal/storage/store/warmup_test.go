@@ -73,7 +73,7 @@ func (r rig) addIncompressibleRows(state *State, bytes int) {
 func TestWarmingUpGivesTheMemoryForFiltersToTheBusiestReplicas(t *testing.T) {
 	const orders = 5000
 	for name, c := range map[string]struct{ quietOrders, room int }{
-		"there is room for one filter":         {quietOrders: 1, room: 6000},
+		"there is room for one filter":         {quietOrders: 1, room: 700},
 		"the quiet replica has written no key": {quietOrders: 0, room: 1 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
