@@ -23,6 +23,8 @@ The limit on the directory's row counts the standbys that are still to come. The
 
 Refusing the table while a cell cannot place it would not have been enough, because a machine can die just after the check.
 
+A home that cannot place its copy still does not serve its part of the new table until it can. The table exists, and other tables are not affected.
+
 ## The tests
 
 The story fails without the fix, and so does `TestACopyThatCannotBePlacedHoldsUpNoOther`. `TestStoryAStreamWaitsForATableThatItHasNotHeardOf` needed a new span to have a standby that
@@ -30,4 +32,4 @@ had not heard of it. `TestStoryANewTableHasNoStandbyUntilItsStreamHasHeardOfIt` 
 
 ## The cost
 
-`table create` takes a second or two longer, and the directory writes each new span three times. If a cell is lost in that time, its new spans have no standby.
+`table create` takes a second or two longer, and in a fleet its default timeout is 70 s instead of 10 s, so that it can say which cell it waits for. The directory writes each new span three times. If a cell is lost in that time, its new spans have no standby.

@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -55,9 +56,11 @@ func tablesOf(m *fleet.Map) []adminapi.TableSpec {
 func (d *Door) createTable(ctx context.Context, spec adminapi.TableSpec) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(ctx, createTimeout)
 	defer cancel()
+	waitsFor := ""
 	for exists := false; ; {
 		progress, err := direct[adminapi.Progress](ctx, d, actor.Timeout, directory.MethodCreateTable, spec)
 		exists = exists || err == nil
+		waitsFor = cmp.Or(progress.WaitsFor, waitsFor)
 		if err == nil && progress.Done() || !exists && !hasCode(err, adminapi.CodeNotReady) {
 			return struct{}{}, err
 		}
@@ -65,7 +68,8 @@ func (d *Door) createTable(ctx context.Context, spec adminapi.TableSpec) (struct
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
 			if exists {
-				err = adminapi.Errorf(adminapi.Unknown, "not_started", "table %s exists, but does not serve yet; `cellstone status` says what it waits for", spec.Name)
+				err = adminapi.Errorf(adminapi.Unknown, "not_started", "table %s exists, but is not ready: %s", spec.Name, waitsFor).
+					Advise("`cellstone status` says what it waits for. Run this again to go on waiting.")
 			}
 			return struct{}{}, err
 		}

@@ -14,6 +14,10 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
+// fleetTableTimeout outlasts the minute for which a node waits for a fleet's new table, so that the node's own answer
+// says what holds the table up.
+const fleetTableTimeout = time.Minute + defaultTimeout
+
 func (a *app) tableCommand() *cobra.Command {
 	return noun("table", "Create and list tables", a.createTableCommand(), a.askCommand("list", "List the tables", "list the tables", a.listTables))
 }
@@ -34,7 +38,15 @@ func (a *app) createTableCommand() *cobra.Command {
 			return badUsage("--lag-limit cannot be %v", *lagLimit)
 		}
 		spec.Name, spec.LagLimit = args[0], adminapi.MillisOf(*lagLimit)
-		if err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error { return node.CreateTable(ctx, spec) }); err != nil {
+		err := a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
+			if node.status.Directory != nil {
+				longer, cancel := a.within(cmd.Context(), fleetTableTimeout)
+				defer cancel()
+				ctx = longer
+			}
+			return node.CreateTable(ctx, spec)
+		})
+		if err != nil {
 			return cannot("create table "+brief(spec.Name), err)
 		}
 		return a.say(spec, "Table %s is ready, with %d replicas.", spec.Name, spec.Replicas)
