@@ -11,6 +11,7 @@ package controller
 import (
 	"log/slog"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/capacity"
@@ -129,8 +130,26 @@ func (c *Core) view(now time.Time) placement.View {
 	}
 	for i := range c.m.Ranges {
 		v.Ranges[i] = c.ranges.view(now, c.m.Ranges[i].Range, c.health)
+		v.Ranges[i].Cut = c.cutLinks(now, c.m.Ranges[i].Range)
 	}
 	return v
+}
+
+// cutLinks returns the links between a range's live voters and its learners that do not work, in either direction.
+func (c *Core) cutLinks(now time.Time, rng cell.Range) (cut []placement.Link) {
+	misses := func(node, peer cell.NodeID) bool {
+		r := c.reports[node]
+		return r != nil && slices.Contains(r.Survey.Silent, peer)
+	}
+	for _, learner := range rng.With(cell.Learner) {
+		for _, voter := range rng.Voters() {
+			l := placement.Link{Voter: voter.Node(), Receiver: learner.Node()}
+			if c.health.of(now, l.Voter).Live() && (misses(l.Voter, l.Receiver) || misses(l.Receiver, l.Voter)) {
+				cut = append(cut, l)
+			}
+		}
+	}
+	return cut
 }
 
 // uses has one for each live node that holds replicas.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -62,9 +61,6 @@ func (g *groupRows) exec(_ context.Context, cmd kv.Command) (res kv.Result) {
 func TestANewControllerReadsNoMoreAsCopiesComeAndGo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test takes seconds")
-	}
-	if knownbug.Expect(t, knownbug.Bug{ID: "aging-4", Symptom: `A new controller read \d+ kB`}) {
-		return
 	}
 	const nodes = 768
 	ctx, rows := t.Context(), &groupRows{values: map[string][]byte{}}

@@ -109,11 +109,43 @@ func version(ctx context.Context, exec Exec) (uint64, error) {
 func Save(ctx context.Context, exec Exec, m *cell.Map, d *cell.Delta) error {
 	switch res := exec.run(ctx, writes(m, d)...); {
 	case res.Code == kv.OK:
+		dropAbandoned(ctx, exec, m, d)
 		return nil
 	case res.Code == kv.ConditionFailed || res.Code.Outcome() == kv.Unknown:
 		return fmt.Errorf("%w: writing version %d: %v", ErrDeposed, d.Rows.Version, res.Code)
 	default:
 		return adminapi.Errorf(adminapi.Refused, res.Code.String(), "the cell group refused to change the map; nothing was changed")
+	}
+}
+
+// dropAbandoned takes the ranges that a written delta has abandoned out of their pages. No later delta would, since new
+// ranges get new IDs. There may be more pages than one command can hold, so this is not part of the delta's own write.
+// Load passes over such ranges, so a failure here costs only space.
+func dropAbandoned(ctx context.Context, exec Exec, m *cell.Map, d *cell.Delta) {
+	if len(d.Rows.Tables) == 0 {
+		return
+	}
+	next := m.Apply(d)
+	var gone []uint64
+	for i := range m.Ranges {
+		if next.Abandons(m.Ranges[i].Bounds) {
+			gone = append(gone, rangeID(&m.Ranges[i]))
+		}
+	}
+	left := pages(next.Ranges, gone, rangeID)
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(left)), kv.MaxOps-1) {
+		ops := []kv.Op{{Kind: kv.Check, Key: []byte(versionKey), If: isVersion(next.Version)}}
+		for _, page := range some {
+			op := kv.Op{Kind: kv.Delete, Key: []byte(pageKey("ranges", page))}
+			if len(left[page]) > 0 {
+				op.Kind = kv.Put
+				op.Value, _ = json.Marshal(row{Format: rowFormat, Rows: cell.Map{Ranges: left[page]}}) // Plain data.
+			}
+			ops = append(ops, op)
+		}
+		if exec.run(ctx, ops...).Code != kv.OK {
+			return
+		}
 	}
 }
 

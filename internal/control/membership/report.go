@@ -139,7 +139,7 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) controll
 	switch survey, err := m.surveyor.survey(ctx); {
 	case err != nil:
 		report.Stuck = fmt.Sprintf("its replicas do not answer (%v)", err)
-	case survey.DiskHung:
+	case survey.DiskHung && !survey.SlowTogether:
 		report.Stuck = "its disk hangs"
 	default:
 		report.Survey = survey

@@ -16,7 +16,7 @@ const movesPerPlan = 4
 func (r *round) balance(table []Range) {
 	queued := slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
 	movable := func(rng *Range) bool { return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader)) }
-	receives := func(n *Node) bool { return n.Health == Steady && !n.Sick && r.free(n) }
+	receives := func(n *Node) bool { return n.Health == Steady && !n.Sick && r.free(n) && r.hasNoCutLink(n) }
 	limit := min((r.budget+1)/2, r.running+movesPerPlan)
 	for !queued && r.plan.Brake.Level != Stopped && r.running < limit {
 		rng, to := r.evenReplicas(table, movable, receives)

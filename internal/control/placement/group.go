@@ -63,7 +63,8 @@ func (r *round) resize(group *Range) {
 	if r.plan.Brake.Level == Stopped && len(voters) < size {
 		return // It would take a new replica, and the brake allows none.
 	}
-	if to := r.complete(group.table(), voters, size, anyNode); to != nil {
+	reachable := func(n *Node) bool { return r.reaches(group, n) }
+	if to := r.complete(group.table(), voters, size, reachable); to != nil {
 		r.startMove(group, to)
 		r.plan.Waits = slices.DeleteFunc(r.plan.Waits, func(w Wait) bool { return w.Range == group.ID })
 	}

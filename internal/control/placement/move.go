@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
@@ -11,6 +12,7 @@ import (
 type move struct {
 	from, to []cell.NodeID
 	repair   bool
+	cutSince time.Time // Since when an arriving node has been cut off from the range, or zero.
 }
 
 // startMove orders a move, in place of any lesser work on the range.
@@ -34,6 +36,32 @@ func (r *round) keepMove(rng *Range, m move) {
 	}
 }
 
+// cutLinkMemory is for how many times DeadAfter no move uses a link after one had to be called off there.
+const cutLinkMemory = 5
+
+// cutOff reports whether cut links keep a node from joining a range. It needs the leader for its copy, and then a
+// majority of the voters to rejoin. So during a repair of three replicas it needs both that are left.
+func (r *round) cutOff(rng *Range, receiver cell.NodeID, isCut func(Link) bool) bool {
+	cutFrom := func(voter cell.NodeID) bool { return isCut(Link{voter, receiver}) }
+	reached := func(voter cell.NodeID) bool { return r.live(voter) && !cutFrom(voter) }
+	return cutFrom(rng.Leader) || rng.HasQuorum(r.live) && !rng.HasQuorum(reached)
+}
+
+// reaches reports whether a node could join a range, as far as the moves that were lately called off show.
+func (r *round) reaches(rng *Range, n *Node) bool {
+	return len(r.cutLinks) == 0 || !r.cutOff(rng, n.ID, func(l Link) bool { return !r.cutLinks[l].IsZero() })
+}
+
+// hasNoCutLink reports whether no move to a node has lately been called off because of its links.
+func (r *round) hasNoCutLink(n *Node) bool {
+	for l := range r.cutLinks {
+		if l.Receiver == n.ID {
+			return false
+		}
+	}
+	return true
+}
+
 // free reports whether a node may send or receive one more replica.
 func (r *round) free(n *Node) bool { return r.copying[n.ID] < r.policy.MovesPerNode }
 
@@ -42,7 +70,21 @@ func (r *round) followMove(rng *Range) {
 	m, ours := r.moves[rng.ID]
 	delete(r.moves, rng.ID)
 	voters := rng.voters()
+	blocked := len(rng.Cut) > 0 && slices.ContainsFunc(without(m.to, voters...), func(id cell.NodeID) bool {
+		return r.cutOff(rng, id, func(l Link) bool { return slices.Contains(rng.Cut, l) })
+	})
+	if !blocked {
+		m.cutSince = time.Time{}
+	} else if m.cutSince.IsZero() {
+		m.cutSince = r.now
+	}
 	switch {
+	case blocked && r.now.Sub(m.cutSince) >= r.policy.DeadAfter:
+		// The node still reports, so it will never be found dead, but it cannot join the range.
+		for _, l := range rng.Cut {
+			r.cutLinks[l] = r.now
+		}
+		r.startMove(rng, voters)
 	case ours && sameNodes(voters, m.from) && r.worthwhile(rng, m):
 		r.keepMove(rng, m)
 	case rng.Settled():

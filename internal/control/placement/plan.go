@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ type Planner struct {
 	moves     map[cell.RangeID]move
 	splits    map[cell.RangeID]cell.Order
 	handovers map[cell.RangeID]handover
+	cutLinks  map[Link]time.Time // When a move was last called off because of each.
 	spareIDs  []cell.RangeID
 }
 
@@ -50,6 +52,7 @@ func NewPlanner(p Policy) *Planner {
 		moves:     map[cell.RangeID]move{},
 		splits:    map[cell.RangeID]cell.Order{},
 		handovers: map[cell.RangeID]handover{},
+		cutLinks:  map[Link]time.Time{},
 	}
 }
 
@@ -77,6 +80,7 @@ type round struct {
 // Plan decides what should be under way. The most urgent work chooses first.
 func (p *Planner) Plan(now time.Time, v View) Plan {
 	r := &round{Planner: p, board: newBoard(v), now: now, shaken: map[cell.NodeID]bool{}}
+	p.forget(now, v)
 	r.setBudget()
 	for i := range v.Ranges {
 		r.followMove(&v.Ranges[i])
@@ -102,6 +106,18 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 		}
 	}
 	return r.plan
+}
+
+// forget drops the work on ranges that the cell has given up, and the cut links that may have been mended.
+func (p *Planner) forget(now time.Time, v View) {
+	present := make(map[cell.RangeID]bool, len(v.Ranges))
+	for i := range v.Ranges {
+		present[v.Ranges[i].ID] = true
+	}
+	maps.DeleteFunc(p.moves, func(id cell.RangeID, _ move) bool { return !present[id] })
+	maps.DeleteFunc(p.splits, func(id cell.RangeID, _ cell.Order) bool { return !present[id] })
+	maps.DeleteFunc(p.handovers, func(id cell.RangeID, _ handover) bool { return !present[id] })
+	maps.DeleteFunc(p.cutLinks, func(_ Link, at time.Time) bool { return now.Sub(at) >= cutLinkMemory*p.policy.DeadAfter })
 }
 
 func (r *round) order(rng *Range) (cell.Order, bool) {

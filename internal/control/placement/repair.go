@@ -26,7 +26,9 @@ const (
 func (r *round) setBudget() {
 	brake := &r.plan.Brake
 	for i := range r.Nodes {
-		if n := &r.Nodes[i]; n.Stores() {
+		n := &r.Nodes[i]
+		repaired := n.Health == Dead && r.total[n.ID] == 0 // That failure is over, and says nothing about the next.
+		if n.Stores() && !repaired {
 			brake.Storage++
 			brake.Missing += oneIf(!n.Health.Live() && !n.Resting)
 		}
@@ -106,7 +108,7 @@ func (r *round) replaceVoter(rng *Range, leaving *Node) Reason {
 	case r.running >= r.budget || !r.free(r.node(rng.Leader)):
 		return Queued
 	}
-	receives := func(n *Node) bool { return r.free(n) && r.hasRoom(n, rng) }
+	receives := func(n *Node) bool { return r.free(n) && r.hasRoom(n, rng) && r.reaches(rng, n) }
 	to := r.complete(rng.table(), staying, len(voters), receives)
 	if to == nil {
 		return Queued

@@ -75,6 +75,7 @@ type Range struct {
 	cell.Range
 	Leader  cell.NodeID   // Zero if it has none.
 	Lagging []cell.NodeID // Replicas that are behind, or were a moment ago.
+	Cut     []Link        // The links from its voters to its learners that do not work.
 
 	// Age is how long its leader has been measuring it within these bounds.
 	Age        time.Duration
@@ -83,6 +84,9 @@ type Range struct {
 	Load       int // Commands a second, sustained.
 	LoadMiddle keyspace.Position
 }
+
+// A Link joins a voter and a node that is to receive a copy of its range.
+type Link struct{ Voter, Receiver cell.NodeID }
 
 func (r *Range) table() keyspace.TableID { return groupOf(r.Bounds.Table) }
 

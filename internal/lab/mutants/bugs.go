@@ -186,8 +186,8 @@ var Bugs = []Bug{
 		Fleet: true,
 		edits: []edit{{
 			file: "internal/multicell/spanmanager/lease.go",
-			old:  "grants := e.grant(t, req.Cell, req.CellID)",
-			new: `grants := e.grant(t, req.Cell, req.CellID)
+			old:  "grants := e.grant(t, req.Cell, req.CellID, req.TrustEpoch)",
+			new: `grants := e.grant(t, req.Cell, req.CellID, req.TrustEpoch)
 				for _, s := range e.spans {
 					if s.Home.Cell == req.Cell && s.Phase == fleet.Fenced {
 						grants = append(grants, fleet.Grant{Span: s.ID, Epoch: s.Epoch, Revision: s.Revision})

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
@@ -21,10 +20,6 @@ func TestStoryALeaderWhoseDiskHangsYieldsToFollowersThatAreOnlyUnfit(t *testing.
 		"hung disk": func(m *machine) { m.sickness = sickness{share: 1} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Bug{ID: "replication-6", Symptom: `no node served .* for 40s`, ByChance: true}
-			if name != "dead" && knownbug.Expect(t, bug) {
-				return
-			}
 			tell(t, threeNodes(), func(st *stage) {
 				a, b, c := st.cast()
 				b.stepClock(time.Minute)
@@ -46,10 +41,6 @@ func TestStoryALeaderWhoseDiskHangsYieldsToFollowersThatAreOnlyUnfit(t *testing.
 func TestStoryAnElectionWaitsForAVoterWithASlowDisk(t *testing.T) {
 	for _, victim := range []string{"follower", "leader"} {
 		t.Run("dead "+victim, func(t *testing.T) {
-			bug := knownbug.Bug{ID: "replication-4", Symptom: `no node served .* for 40s`, ByChance: true}
-			if victim == "leader" && knownbug.Expect(t, bug) {
-				return
-			}
 			tell(t, threeNodes(), func(st *stage) {
 				st.clients.start()
 				_, slow, _ := st.cast()
@@ -62,6 +53,27 @@ func TestStoryAnElectionWaitsForAVoterWithASlowDisk(t *testing.T) {
 				dead.kill()
 				st.wait(time.Second)
 				st.read()
+			})
+		})
+	}
+}
+
+// As when shared storage is throttled. No disk is worse than another, and the ranges must come to rest and serve.
+func TestStoryRangesServeWhileEveryDiskIsSlow(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * ms, 4 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			tell(t, threeNodes(), func(st *stage) {
+				for _, m := range st.machines {
+					m.sickness = sickness{share: 1, delay: delay}
+				}
+				st.leader().kill()
+				st.leader().start()
+				st.wait(15 * delay)
+				st.read()
+				for _, m := range st.machines {
+					survey := m.process.host.Survey()
+					st.must(!survey.DiskHung || survey.SlowTogether, "%v says that its disk alone hangs", m)
+				}
 			})
 		})
 	}
@@ -91,9 +103,20 @@ func TestStoryAnExhaustedDiskStillCommitsWhenItsOtherPeerCannot(t *testing.T) {
 
 // A node has died, and the one that was chosen to replace it cannot be reached by the leader. Two other nodes could.
 func TestStoryARepairGoesElsewhereIfItsLeaderCannotReachTheNewReplica(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "replication-8", Symptom: `after 60 times --dead-after`, ByChance: true}) {
-		return
-	}
+	tellOfARepairAcrossACut(t, (*stage).leader)
+}
+
+// The new replica gets its copy. But it must hear from both voters that are left before it may take part.
+func TestStoryARepairGoesElsewhereIfAFollowerCannotReachTheNewReplica(t *testing.T) {
+	tellOfARepairAcrossACut(t, func(st *stage) *machine {
+		voters := st.watched().Voters()
+		return st.machine(voters[slices.IndexFunc(voters, func(id cell.ReplicaID) bool {
+			return st.machine(id.Node()).up() && st.machine(id.Node()) != st.leader()
+		})].Node())
+	})
+}
+
+func tellOfARepairAcrossACut(t *testing.T, cutFromLearner func(*stage) *machine) {
 	tell(t, sixNodes(), func(st *stage) {
 		h := st.watched()
 		steward := st.machine(st.ranges.byID[cell.GroupRange].leader)
@@ -110,12 +133,13 @@ func TestStoryARepairGoesElsewhereIfItsLeaderCannotReachTheNewReplica(t *testing
 		lost.cutPower()
 		st.expect("a repair began", func() bool { return len(h.With(cell.Learner)) > 0 })
 		learner := st.machine(h.With(cell.Learner)[0].Node())
-		st.network.part([]*machine{st.leader()}, []*machine{learner})
+		voter := cutFromLearner(st)
+		st.network.part([]*machine{voter}, []*machine{learner})
 		stopLosing()
 
 		repaired := st.until(60*st.settings.policy.DeadAfter, func() bool { return !slices.Contains(st.holders(h), lost) })
 		st.must(repaired, "after 60 times --dead-after, r%d is still on %v, where %v is dead, and only the link between %v and %v is cut",
-			h.ID, h.Replicas, lost, st.leader(), learner)
+			h.ID, h.Replicas, lost, voter, learner)
 	})
 }
 

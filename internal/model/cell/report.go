@@ -20,6 +20,9 @@ type Survey struct {
 	Counters Counters        `json:"counters"`
 	Use      Use             `json:"use,omitzero"`
 
+	// SlowTogether says that the node's disk is slow but works, and that most of its peers' disks are no better.
+	SlowTogether bool `json:"slow_together,omitempty"`
+
 	// WarmingUp says that the node has restarted, and would be a slow leader until its store has rebuilt its Bloom filters.
 	WarmingUp bool `json:"warming_up,omitempty"`
 

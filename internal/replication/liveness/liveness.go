@@ -103,6 +103,7 @@ type link struct {
 	jitter       jitter
 	sentAt       time.Duration // When we last sent it anything.
 	busyTo       time.Duration // We are busy toward it until then.
+	loadedTo     time.Duration // The link may still be carrying our large messages until then.
 	promisedBusy bool          // Our last heartbeat said so.
 }
 
@@ -295,6 +296,28 @@ func (m *Monitor) Sent(node cell.NodeID, hasEntries bool) {
 	if hasEntries {
 		l.busyTo = m.now + busyLinger
 	}
+}
+
+// These bound how long large messages are taken to hold up a link.
+const (
+	largeMessage    = 64 << 10  // A smaller one takes under 130 ms on the slowest link.
+	slowestLink     = 512 << 10 // Bytes a second, which is 4 Mbit/s.
+	longestLinkLoad = 10 * time.Second
+)
+
+// SentData notes how much data a message to a node carries.
+func (m *Monitor) SentData(node cell.NodeID, size int) {
+	if size >= largeMessage {
+		l := m.link(node)
+		takes := time.Duration(size) * time.Second / slowestLink
+		l.loadedTo = min(max(l.loadedTo, m.now)+takes, m.now+longestLinkLoad)
+	}
+}
+
+// Loaded reports whether a message to a node may have to wait behind large ones.
+func (m *Monitor) Loaded(node cell.NodeID) bool {
+	i, ok := m.find(node)
+	return ok && m.now < m.links[i].loadedTo
 }
 
 // Busy reports whether this node has promised any peer a frame in every BusyInterval.

@@ -104,6 +104,7 @@ func (h *Host) Survey() cell.Survey {
 		Counters: cell.Counters{Elections: h.elections, RepairBytes: h.sender.RepairBytes, BalanceBytes: h.sender.BalanceBytes},
 	}
 	survey.ClockOffset = h.clockOffset()
+	survey.SlowTogether = h.detector.SharesSlowDisks(h.now.Mono)
 	survey.WrongClock = h.fitness.wrongClock
 	survey.Counters.Refused, survey.Strain = h.gate.Refused(), int(h.fitness.strain)
 	for _, s := range h.roster.seats {

@@ -125,5 +125,10 @@ func (h *Host) send(to cell.NodeID, m message.Message) {
 	if (kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp) && h.peers.Hears(to) || h.peers.Reach(to) {
 		h.outbox.add(to, m)
 		h.peers.Sent(to, len(m.Raft.GetEntries()) > 0)
+		size := 0
+		for _, entry := range m.Raft.GetEntries() {
+			size += len(entry.Data)
+		}
+		h.peers.SentData(to, size)
 	}
 }

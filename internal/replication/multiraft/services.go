@@ -39,6 +39,17 @@ func (s services) SlowDisk(overdue time.Duration) { s.h.detector.NoteOverdueEntr
 
 func (s services) HasSlowNetwork() bool { return s.h.fitness.sickness == cell.SlowNetwork }
 
+func (s services) SyncTime(node cell.NodeID) time.Duration {
+	if node == s.h.config.Self {
+		return s.h.detector.OwnSyncTime(s.Now())
+	}
+	return s.h.detector.SyncTime(node)
+}
+
+func (s services) HangsBeside(node cell.NodeID) bool {
+	return s.h.detector.HangsBeside(node, s.h.diskWaits(), s.h.diskLeeway())
+}
+
 func (s services) Stopwatch() time.Duration { return s.h.config.Stopwatch() }
 
 func (s services) Leases() fleet.Leases { return s.h.leases }
@@ -74,6 +85,7 @@ func (s services) SendSnapshot(req snapshot.Request)      { s.h.sender.Send(req)
 func (s services) SendSnapshotMessage(to cell.NodeID, m *snapshot.Message) {
 	// Unlike Raft, a transfer repeats nothing, so it is worth a late arrival.
 	s.h.peers.Reach(to)
+	s.h.peers.SentData(to, len(m.Data))
 	s.h.outbox.add(to, message.Message{Snapshot: m})
 }
 

@@ -158,3 +158,31 @@ func TestAFollowerThatTheRangeIsWaitingForIsNotPaced(t *testing.T) {
 		})
 	}
 }
+
+// On a slow link, heartbeats wait behind a large entry for longer than the leader would usually wait for a majority.
+func TestALeaderWaitsLongerForFollowersBehindALargeEntry(t *testing.T) {
+	for name, c := range map[string]struct {
+		size          int
+		leads, resign int // In heartbeat intervals.
+	}{
+		"small entries": {size: 100, resign: 25},
+		"large entries": {size: 2 << 20, leads: 100, resign: 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newLaggingRange(t, 2, 3)
+			for tick := 0; tick < c.resign && r.leader.Leads(); tick++ {
+				r.now += r.env.Peers.Interval()
+				r.env.Peers.Advance(r.now, 0)
+				r.env.Peers.SentData(2, c.size)
+				r.env.Peers.SentData(3, c.size)
+				r.settle() // No follower answers, though their nodes are up.
+				if tick < c.leads && !r.leader.Leads() {
+					t.Fatalf("the leader stepped down after %d intervals", tick)
+				}
+			}
+			if r.leader.Leads() {
+				t.Errorf("it still leads after %d intervals without an answer", c.resign)
+			}
+		})
+	}
+}

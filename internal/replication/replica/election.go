@@ -43,6 +43,15 @@ var (
 // maxBackoff is where the doubling stops.
 const maxBackoff = 500 * time.Millisecond
 
+const (
+	// Every answer in an election waits for a sync that is under way, and then for its own. So where the disks are slow,
+	// a campaign is repeated only after between one and two times this many syncs. See journal/1001.
+	syncsPerAnswer = 2
+
+	// slowSync is the least sync that counts as slow. The usual backoffs soon outgrow a shorter one.
+	slowSync = 50 * time.Millisecond
+)
+
 // span returns how long a wait is at the distance of the replica's peers.
 func (r *Replica) span(w liveness.Wait) time.Duration { return r.env.Peers.Distance().For(w) }
 
@@ -55,6 +64,11 @@ type election struct {
 	tries      int
 	handedOver uint64 // The term that a leader asked this replica to take.
 	answers    preVoteAnswers
+
+	// While it waits for a campaign, its own or another's, these are when that wait began, and its length in syncs.
+	// Otherwise syncs is zero.
+	waitingSince time.Duration
+	syncs        float64
 
 	successor cell.NodeID // Named by the last leader, or zero.
 	withdrawn bool        // The present pre-vote has been given up for a better candidate.
@@ -80,6 +94,40 @@ func (e *election) yield(now time.Duration, d liveness.Distance, random uint64) 
 func (e *election) postpone(now, backoff time.Duration, random uint64) {
 	backoff = min(backoff<<min(e.tries, 8), max(backoff, maxBackoff))
 	e.scheduled, e.campaignAt = true, now+backoff+time.Duration(random%uint64(backoff))
+	e.waitingSince = now
+	e.syncs = syncsPerAnswer * (1 + float64(random>>32)/(1<<32))
+}
+
+// campaignAfter schedules a campaign that waits for no other.
+func (e *election) campaignAfter(now, delay time.Duration) {
+	e.scheduled = true
+	e.campaignAt = now + delay
+	e.syncs = 0
+}
+
+// campaignDue returns when to campaign. It follows the disks as they are now, so one that has recovered delays nothing.
+func (r *Replica) campaignDue() time.Duration {
+	e := &r.election
+	return max(e.campaignAt, e.waitingSince+time.Duration(e.syncs*float64(r.quorumSyncTime())))
+}
+
+// quorumSyncTime returns the sync time of the slowest disk that a majority needs, or zero if that is not slow.
+func (r *Replica) quorumSyncTime() time.Duration {
+	quorumWithin := func(limit time.Duration) bool {
+		return r.state.Range.HasQuorum(func(node cell.NodeID) bool {
+			return r.env.Peers.Up(node) && r.env.Host.SyncTime(node) <= limit
+		})
+	}
+	if quorumWithin(slowSync) {
+		return 0
+	}
+	var needed time.Duration
+	for _, id := range r.state.Range.Voters() {
+		if sync := r.env.Host.SyncTime(id.Node()); quorumWithin(sync) && (needed == 0 || sync < needed) {
+			needed = sync
+		}
+	}
+	return needed
 }
 
 // watchLeader is all that a follower does of its own accord.
@@ -97,17 +145,16 @@ func (r *Replica) watchLeader() {
 		return // News of a peer will wake the replica.
 	}
 	if !e.scheduled {
-		e.scheduled = true
-		e.campaignAt = now + r.firstCampaignDelay()
+		e.campaignAfter(now, r.firstCampaignDelay())
 	}
-	if now >= e.campaignAt {
+	if now >= r.campaignDue() {
 		e.answers = preVoteAnswers{}
 		e.withdrawn = false
 		r.raft.Campaign()
 		e.postpone(now, r.span(preVoteBackoff), r.env.Host.Random())
 		e.tries++
 	}
-	r.wakeBy(e.campaignAt)
+	r.wakeBy(min(r.campaignDue(), max(e.campaignAt, now+maxBackoff)))
 }
 
 // leaderGone reports whether the leader's node is down, or no longer says that
@@ -187,8 +234,7 @@ func (r *Replica) contest(m *pb.Message) (answer bool) {
 	theirLog := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(r.log.Last())
 	sameTerm := m.GetTerm() == r.term+1
 	if sameTerm && r.shouldPreempt(theirLog) {
-		e.scheduled = true
-		e.campaignAt = r.now()
+		e.campaignAfter(r.now(), 0)
 		return theirLog < 0 // Raft rejects a shorter log, and would grant an equal one.
 	}
 	if theirLog < 0 {
@@ -228,7 +274,7 @@ func (r *Replica) outrankedBy(candidate cell.ReplicaID) bool {
 // Succeed times the first campaign of a range that has just split off. The
 // replica that led the parent goes first.
 func (r *Replica) Succeed(leads bool) {
-	r.election.scheduled, r.election.campaignAt = true, r.now()
+	r.election.campaignAfter(r.now(), 0)
 	if !leads {
 		r.election.postpone(r.now(), r.span(voteBackoff), r.env.Host.Random())
 	}

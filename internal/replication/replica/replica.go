@@ -53,6 +53,12 @@ type Host interface {
 	// TakesEntries reports whether the replica may add to the node's entries that are waiting for the store.
 	TakesEntries(r *Replica) bool
 
+	// SyncTime returns the longest that the syncs of a node, which may be this one, have lately taken.
+	SyncTime(cell.NodeID) time.Duration
+
+	// HangsBeside reports whether this node's disk hangs, while another node's works.
+	HangsBeside(cell.NodeID) bool
+
 	// HasSlowNetwork reports whether the node is sick because its links are lossy or slow.
 	HasSlowNetwork() bool
 

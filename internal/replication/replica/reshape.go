@@ -161,6 +161,11 @@ func (r *Replica) PreferSuccessor(node cell.NodeID) { r.tenure.preferredSuccesso
 func (t *tenure) abdicate() bool {
 	current := t.replica.state.Range
 	candidates := slices.DeleteFunc(current.Members(), func(id cell.ReplicaID) bool { return !t.couldLead(id) })
+	if len(candidates) == 0 { // An unfit leader is better than one that can commit nothing.
+		candidates = slices.DeleteFunc(current.Members(), func(id cell.ReplicaID) bool {
+			return !t.couldWin(id) || !t.replica.env.Host.HangsBeside(id.Node())
+		})
+	}
 	if len(candidates) == 0 {
 		return false
 	}
@@ -173,9 +178,14 @@ func (t *tenure) abdicate() bool {
 }
 
 func (t *tenure) couldLead(id cell.ReplicaID) bool {
+	return t.couldWin(id) && !t.replica.env.Peers.Peer(id.Node()).Unfit
+}
+
+// couldWin reports whether a transfer of leadership to a replica would succeed, whether or not that is fit to lead.
+func (t *tenure) couldWin(id cell.ReplicaID) bool {
 	r := t.replica
 	staying := slices.Contains(r.state.Range.With(cell.Voter, cell.Incoming), id)
-	return id != r.id && staying && t.caughtUp(id) && !r.env.Peers.Peer(id.Node()).Unfit
+	return id != r.id && staying && t.caughtUp(id)
 }
 
 func (t *tenure) handOver(to cell.ReplicaID) {

@@ -96,6 +96,9 @@ func (r *rig) Random() uint64    { return r.random.Uint64() }
 func (r *rig) HasCellTime() bool { return true }
 func (r *rig) Changed()          {}
 
+func (r *rig) SyncTime(cell.NodeID) time.Duration { return 0 }
+func (r *rig) HangsBeside(cell.NodeID) bool       { return false }
+
 func (r *rig) Stopwatch() time.Duration { return r.now + r.spent }
 
 func (r *rig) Halt(err error) {

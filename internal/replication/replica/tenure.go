@@ -62,6 +62,7 @@ type tenure struct {
 	asleep    bool
 	stirred   bool // Something has happened since the last tick.
 	nextTick  time.Duration
+	uncounted int              // Ticks since the last that Raft was given; see tickRaft.
 	committed uint64           // At the last tick.
 	probed    []cell.ReplicaID // Since then.
 	overdue   struct {
@@ -146,7 +147,7 @@ func (t *tenure) tick() {
 	}
 	t.stirred, t.nextTick = false, r.now()+r.tickEvery()
 	t.probed = t.probed[:0]
-	r.raft.Tick()
+	t.tickRaft()
 	if r.drain(); r.tenure != t {
 		return
 	}
@@ -156,6 +157,24 @@ func (t *tenure) tick() {
 	t.sweep = t.eval != nil && t.eval.SweepDue() && !t.exhausted()
 	t.move()
 	t.committed = r.raft.BasicStatus().GetCommit()
+}
+
+// loadedTicks is how many ticks count as one while the links to a majority are loaded. It gives an answer at least 8 s.
+const loadedTicks = 16
+
+// tickRaft sends heartbeats, and has the leader step down if no majority has answered for ten ticks. Heartbeats can
+// wait behind a large entry for longer than that, so fewer ticks count while those followers' nodes are known to be up.
+func (t *tenure) tickRaft() {
+	r := t.replica
+	peers := r.env.Peers
+	prompt := func(node cell.NodeID) bool { return peers.Up(node) && !peers.Loaded(node) }
+	t.uncounted++
+	if t.uncounted < loadedTicks && !r.state.Range.HasQuorum(prompt) && r.state.Range.HasQuorum(peers.Up) {
+		r.raft.Step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		return
+	}
+	t.uncounted = 0
+	r.raft.Tick()
 }
 
 // settled reports whether only a new event could give the leader work.

@@ -1,6 +1,10 @@
 package sickness
 
-import "time"
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+)
 
 // This file has the rules for a disk that hangs. A write that has not returned gives no sample, so there are no windows
 // to judge, and one long wait must be enough for a verdict.
@@ -48,4 +52,46 @@ func (d *Detector) judgeWait(now time.Duration, resource Resource, wait time.Dur
 	if wait > slowFactor*peersWait || wait >= longestExcused[resource] {
 		d.hungUntil = now + firstProbation
 	}
+}
+
+// SyncTime returns the longest that a peer's syncs have lately taken, or zero if it has not said.
+func (d *Detector) SyncTime(node cell.NodeID) time.Duration {
+	if p := d.findPeer(node); p != nil {
+		return p.delays[LogWait]
+	}
+	return 0
+}
+
+// OwnSyncTime returns what this node's heartbeats say of its syncs.
+func (d *Detector) OwnSyncTime(now time.Duration) time.Duration { return d.peaks[LogWait].value(now) }
+
+// HangsBeside reports whether these waits show a disk that hangs, and that is several times worse than a peer's.
+func (d *Detector) HangsBeside(node cell.NodeID, waits DiskWaits, leeway time.Duration) bool {
+	p := d.findPeer(node)
+	if p == nil {
+		return false
+	}
+	own, theirs := waits.Log-leeway, p.delays[LogWait]
+	if waits.Store-leeway >= longestExcused[StoreWait] {
+		own = max(own, waits.Store-leeway)
+	}
+	if p.delays[StoreWait] >= hungAfter {
+		theirs = max(theirs, p.delays[StoreWait])
+	}
+	return own >= hungAfter && own > slowFactor*theirs
+}
+
+// slowestShared is the longest wait for a disk that still works, if every disk is that slow.
+const slowestShared = 5 * time.Second
+
+// SharesSlowDisks reports whether this node's disk is slow but works, and most of its peers' disks are about as slow.
+func (d *Detector) SharesSlowDisks(now time.Duration) bool {
+	own := max(d.peaks[LogWait].value(now), d.peaks[StoreWait].value(now))
+	alike := 0
+	for _, p := range d.peers {
+		if slowFactor*max(p.delays[LogWait], p.delays[StoreWait]) >= own {
+			alike++
+		}
+	}
+	return own >= hungAfter && own < slowestShared && 2*alike > len(d.peers)
 }

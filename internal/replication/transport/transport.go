@@ -52,7 +52,8 @@ type Config struct {
 	MaxArriving int64
 
 	// Both are called on the goroutine that reads the peer, and may block it. Deliver must see to it that the
-	// reservation is released once the messages have been handled.
+	// reservation is released once the messages have been handled. While a large frame is arriving, it is also called
+	// with no messages.
 	Deliver func(from cell.NodeID, messages []message.Message, reservation wire.Reservation)
 	Lost    func(from cell.NodeID)
 }
@@ -192,8 +193,13 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 	}
 	err := wire.WelcomePeer(conn, m.config.Hello.Boot)
 	m.awaitSaved(from, in)
+	arrivals := &progressReader{reader: reader, progress: func() {
+		if !in.superseded.Load() {
+			m.config.Deliver(from, nil, wire.Reservation{})
+		}
+	}}
 	for err == nil {
-		err = m.deliver(from, in, reader)
+		err = m.deliver(from, in, arrivals)
 	}
 	conn.Close()
 	m.config.Logger.Debug("a peer's connection ended", "node", from, "error", err)
@@ -259,7 +265,8 @@ func (m *Mesh) succeed(from cell.NodeID, in *inbound) bool {
 	return true
 }
 
-func (m *Mesh) deliver(from cell.NodeID, in *inbound, reader *bufio.Reader) error {
+func (m *Mesh) deliver(from cell.NodeID, in *inbound, reader *progressReader) error {
+	reader.startFrame()
 	kind, body, reservation, err := m.frames.ReadFrame(m.ctx, in.conn, reader)
 	if err != nil {
 		return err

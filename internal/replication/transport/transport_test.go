@@ -330,3 +330,20 @@ func TestKeepAliveGoesOnlyToAPeerThatHasJustFallenIdle(t *testing.T) {
 		r.expect(1, empty)
 	})
 }
+
+// The sender's heartbeats wait behind the frame, so its arriving bytes must count in their place.
+func TestALargeFrameOnASlowLinkShowsThatItsSenderIsAlive(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		conn := r.call(r.to, wire.Hello{From: 1})
+		defer conn.Close()
+		const partSize = 128 << 10
+		var want []uint64
+		for part := range slices.Chunk(frame(1, 4*partSize+partSize/2), partSize) {
+			r.expect(want[min(1, len(want)):]...) // The first part starts the clock.
+			time.Sleep(40 * time.Millisecond)
+			conn.Write(part)
+			want = append(want, empty)
+		}
+		r.expect(append(want[2:], 1)...) // The last part completes the frame.
+	})
+}

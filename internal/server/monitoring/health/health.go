@@ -47,9 +47,9 @@ var live = []check{
 var ready = slices.Concat(live, []check{
 	{"joined", func(v Vitals) bool { return !v.Joined }, "the node has not joined its cell"},
 	{"staying", func(v Vitals) bool { return v.Stopping }, "the node is stopping"},
-	{"disk", func(v Vitals) bool { return v.Survey.DiskHung }, "a write to the disk has not returned"},
+	{"disk", func(v Vitals) bool { return v.Survey.DiskHung && !v.Survey.SlowTogether }, "a write to the disk has not returned"},
 	{"space", func(v Vitals) bool { return v.Survey.DiskFull }, "the disk is nearly full"},
-	{"not_sick", func(v Vitals) bool { return v.Survey.Sick != "" }, "the node is far slower than its peers, or lately was"},
+	{"not_sick", isSickAlone, "the node is far slower than its peers, or lately was"},
 	{"trusted", waitsForPeers, "a restarted replica waits for its peers"},
 	{"leaders", knowsNoLeader, "none of the node's ranges has a leader that it can hear"},
 })
@@ -113,4 +113,10 @@ func (p *patient) probe(checks []check) http.Handler {
 		w.WriteHeader(status)
 		fmt.Fprint(w, lines.String())
 	})
+}
+
+// isSickAlone leaves out a node whose peers' disks are as slow as its own. Otherwise a load balancer would have no node
+// left, in a cell that serves.
+func isSickAlone(v Vitals) bool {
+	return v.Survey.Sick != "" && !(v.Survey.Sick == cell.SlowDisk && v.Survey.SlowTogether)
 }

@@ -48,6 +48,7 @@ func TestChecks(t *testing.T) {
 		"it has restarted":    {holding(restarted), "", "trusted"},
 		"it waits for a cell": {Vitals{}, "", "joined"},
 		"it is stopping":      {Vitals{Joined: true, Stopping: true}, "", "staying"},
+		"every disk is slow":  {Vitals{Joined: true, Survey: cell.Survey{DiskHung: true, Sick: cell.SlowDisk, SlowTogether: true}}, "", ""},
 		"its disk is ill":     {Vitals{Joined: true, Survey: cell.Survey{DiskFull: true, DiskHung: true}}, "", "disk space"},
 		"it is sick":          {Vitals{Joined: true, Survey: cell.Survey{Sick: cell.ShortOfCPU}}, "", "not_sick"},
 		"it is stuck":         {Vitals{Joined: true, Stuck: true}, "loop", "loop"},
