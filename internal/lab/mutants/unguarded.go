@@ -8,7 +8,7 @@ var Unguarded = []Bug{
 		Story: "nodes serve all classes alike, in order of arrival and whatever the deadline, and refuse only when a queue is full",
 		edits: []edit{
 			{file: "internal/replication/admission/queue.go", old: "if q.Class == System || q.delay() <= target {", new: "if true {"},
-			{file: "internal/replication/admission/queue.go", old: "if 0 < cmd.Timeout && cmd.Timeout < GiveUp {", new: "if false {"},
+			{file: "internal/replication/admission/queue.go", old: "if cmd.Timeout > 0 {", new: "if false {"},
 			{file: "internal/replication/admission/queue.go", old: "\tif q.Class == System {\n", new: "\tif true {\n"},
 			{file: "internal/replication/admission/queue.go", old: "g := q.gate; q.Class {", new: "g := q.gate; System {"},
 			{file: "internal/replication/admission/gate.go", old: "return g.now < g.overloadedUntil", new: "return false"},
