@@ -22,6 +22,8 @@ A node took any snapshot if it had `--min-free-space` at the moment of the offer
 - Repairs and balancing choose only nodes that report room for the range. If there is none, status says so (`no_spare_domain`).
 - A nearly full node used to decline every snapshot, so a range that needed it stopped for good. It now takes one that the range has no majority without, down to an eighth of `--min-free-space`.
 
+At first the simulation's offers had the store's estimate too. That depends on when Pebble flushes and compacts, so a seed no longer gave the same frames twice, and `TestASeedAlwaysGivesTheSameRun` failed. Only a real node gives the estimate now.
+
 ## The tests
 
 `TestAReceiverStopsStagingASnapshotThatItsNodeNoLongerWants` was marked as expected to fail. The other parts have `TestASnapshotThatDoesNotFitIsDeclinedUnlessItsRangeNeedsIt`, `TestAnExpendableFileDoesNotWaitForSpace`, `TestARepairGoesOnlyToANodeWhoseDiskHasRoomForTheRange` and `TestStoryAFullDiskTakesASnapshotThatItsRangeNeeds`.

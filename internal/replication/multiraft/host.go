@@ -63,6 +63,10 @@ type Config struct {
 	// CellTime is where the host publishes the cell time, for the shell to read. Nil for a new one.
 	CellTime *celltime.Published
 
+	// SizeOf estimates a range's size on disk, for the offers of snapshots. The simulation leaves it nil, because the
+	// store's estimate depends on the timing of Pebble's goroutines, and a seed must always give the same frames.
+	SizeOf func(keyspace.Bounds) (uint64, error)
+
 	// Stopwatch reads the monotonic clock, which runs on during a turn. Background work calls it too.
 	Stopwatch func() time.Duration
 
@@ -150,6 +154,7 @@ func New(config Config, now celltime.Reading) (*Host, error) {
 	h.outbox = outbox{shell: config.Shell}
 	h.disk = newDisk(config, &h.detector)
 	h.sender = snapshot.NewSender(services{h}, config.Store, config.SnapshotRate, h.snapshotSent)
+	h.sender.SizeOf = config.SizeOf
 	h.receiver = snapshot.NewReceiver(services{h}, config.Store, services{h})
 	h.auditor = consistency.New(config.Self, services{h})
 	h.env = &replica.Env{

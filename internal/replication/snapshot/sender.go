@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
@@ -26,6 +27,9 @@ type Sender struct {
 	transfers    []*outgoing
 	nextChunk    time.Duration
 	catchingUpTo time.Duration
+
+	// SizeOf estimates the size that an offer states. If it is nil, offers state zero. It runs in the background.
+	SizeOf func(keyspace.Bounds) (uint64, error)
 
 	RepairBytes, BalanceBytes uint64
 }
@@ -133,8 +137,8 @@ func (s *Sender) offer(t *outgoing) {
 	var size uint64
 	s.read(t, func() (err error) {
 		t.export, err = s.store.Export(t.Range)
-		if t.export != nil {
-			size, err = s.store.Size(t.export.State.Range.Bounds)
+		if t.export != nil && s.SizeOf != nil {
+			size, err = s.SizeOf(t.export.State.Range.Bounds)
 		}
 		return err
 	}, func() {

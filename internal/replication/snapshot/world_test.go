@@ -53,6 +53,7 @@ func newWorld(t rapid.TB, rate int64) *world {
 	w := &world{t: t, room: math.MaxUint64, network: func(*Message) bool { return true }}
 	w.from, w.to = w.newNode(), w.newNode()
 	w.sender = NewSender(w.from, w.from.store, rate, func(req Request) { w.finished = append(w.finished, req) })
+	w.sender.SizeOf = w.from.store.Size
 	w.receiver = NewReceiver(w.to, w.to.store, w.to)
 	return w
 }

@@ -127,7 +127,7 @@ func (p *plane) runHost() {
 		NodeBacklogSize: uint64(p.cfg.nodeBacklogSize(p.fs)),
 		RequestMemory:   int(p.cfg.requestMemory()), UnstoredMemory: uint64(p.cfg.unstoredMemory()),
 		Stopwatch: p.uptime.read, LeaseWanted: p.fleet.hurry, WakeStreams: p.fleet.wake,
-		CellTime: &p.cellTime,
+		SizeOf: p.store.Size, CellTime: &p.cellTime,
 	}, p.readClocks())
 	if err != nil {
 		p.Halt(err)
