@@ -17,18 +17,17 @@ The fix for review-886 compares a standby's watermark with its earlier reports, 
 
 ## The fix
 
-A cell's disks can all be put back only while none of its processes runs. So each node tells its span manager how long it has run, and the cell reports the longest such time.
-A leader of the directory that has no report from before that time compares it with the lag of the stream of jobs. If every process has started since the standby last heard from
+A cell's disks can all be put back only while none of its processes runs. So each node that stores streams tells its span manager how long it has run, and the cell reports the longest such time.
+A leader of the directory that has no report from before the standby last heard from its home compares the cell's figure with the lag of the stream of jobs. If every process has started since the standby last heard from
 its home, or the lag is unknown, the failover lists the stream of jobs and needs `--accept-unknown-loss`.
 
 To list the stream whenever its receiver has restarted was rejected, because one election in the standby after the loss of a region would then refuse the failover.
 
-The rule is about a whole cell. It does not notice, under a new leader and without the home, that `node trust` has taken both the stream's head and the copy of the jobs back to one
-moment while other nodes of the cell kept running. If only one of the two goes back, the receiver finds the gap.
+A `node trust` can take the stream back while other nodes keep running, so the cell never reports more than the time since a range of its streams was last trusted.
 
 ## The tests
 
-The story fails without the fix.
+The story fails without the fix. `TestStoryANewDirectoryLeaderKnowsThatATrustedStandbyMayLackJobs` has a trust instead of a restore, and failed while the batch nodes counted too.
 
 ## The cost
 

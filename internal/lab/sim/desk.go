@@ -141,6 +141,10 @@ func (d *desk) Roster() (addrs []string, nodes int) {
 	return addrs, len(m.Nodes)
 }
 
+func (d *desk) StreamsTrustEpoch() cell.TrustEpoch {
+	return d.process.member.known.TrustEpochOfTable(fleet.StreamTable)
+}
+
 func (d *desk) TrustEpoch() cell.TrustEpoch { return d.process.member.known.Group().TrustEpoch }
 
 // Boots adds the node to each, since a machine here only counts its own.

@@ -331,6 +331,27 @@ func TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs(t *testing
 	})
 }
 
+// The cell's batch nodes keep running, which says nothing of the disks that hold its streams.
+func TestStoryANewDirectoryLeaderKnowsThatATrustedStandbyMayLackJobs(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.wait(20 * time.Second)
+		docket := sc.docket(service)
+		goBack := sc.standby.prepareTrust(sc.standby.rangeAt(docket.Standby.Table, docket.First))
+		sc.acceptJob(service)
+		sc.isolate(sc.home)
+		goBack()
+		sc.directory.chief().kill()
+		sc.wait(15 * time.Second)
+
+		req := adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, AcceptUnknown: true, DryRun: true}
+		f, err := ask[adminapi.Failover](sc.directory, directory.MethodFailover, req)
+		sc.must(err == nil, "the failover ended in %v", err)
+		ofJobs := func(s adminapi.StreamStatus) bool { return s.Spans == 0 && s.Standby == sc.standby.name }
+		sc.must(slices.ContainsFunc(f.Streams, ofJobs), "the failover lists no stream of jobs: %+v", f)
+	})
+}
+
 // The standby's cell is silent from before the restore, so only the directory's first leader has had its reports.
 func TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {

@@ -1,6 +1,10 @@
 package cell
 
-import "time"
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
 
 // TermsPerTrust is the least by which `cellstone node trust` raises a range's Raft term. It is more elections than a
 // range holds in years of ordinary faults, so all that is written afterwards outranks the writes that were given up.
@@ -29,4 +33,14 @@ func TermAfterTrust(term uint64, now time.Time) uint64 {
 	byClock := TrustEpoch(min(max(now.Unix(), 0), maxClockEpoch))
 	epoch := max(TrustEpochOf(term)+1, byClock)
 	return uint64(epoch)*TermsPerTrust + term%TermsPerTrust
+}
+
+// TrustEpochOfTable returns the latest epoch of any range of a table.
+func (m *Map) TrustEpochOfTable(table keyspace.TableID) (latest TrustEpoch) {
+	for _, p := range m.Ranges {
+		if p.Bounds.Table == table {
+			latest = max(latest, p.TrustEpoch)
+		}
+	}
+	return latest
 }

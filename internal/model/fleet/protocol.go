@@ -75,7 +75,8 @@ type Report struct {
 	Addrs  []string `json:"addrs"`
 	Nodes  int      `json:"nodes"` // That can hold replicas.
 
-	// Uptime is how long some process of the cell is known to have run. Its disks were not all put back in that time.
+	// Uptime is how long the cell's streams are known not to have gone back: some node that stores them has run for that
+	// long, and no operator has trusted a replica of their ranges.
 	Uptime time.Duration `json:"uptime_ns,omitempty"`
 
 	Spans   []SpanReport   `json:"spans"`   // Each that has a copy here.
@@ -185,7 +186,7 @@ type BriefRequest struct {
 	Serial uint64  `json:"serial"`       // Of the map that the node has.
 	Now    Reading `json:"now,omitzero"` // If it may come to run a receiver.
 
-	Uptime time.Duration `json:"uptime_ns,omitempty"` // Of the node's process.
+	Uptime time.Duration `json:"uptime_ns,omitempty"` // Of the node's process, if it holds a range of StreamTable.
 
 	// CellTime is the node's. It tells a span manager whose clocks have stood still that its leases are older than it thinks.
 	CellTime kv.Timestamp `json:"cell_time,omitempty"`

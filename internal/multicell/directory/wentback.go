@@ -213,18 +213,19 @@ func (d *draft) noticeRestore(spans []fleet.Span, seen sighting, reached map[fle
 	return found
 }
 
-// mayBeRestored reports whether a span's standby has less than it once reported. If this leader has no report from before
-// the oldest process in that cell, it reports whether they have all started since the standby last heard from its home.
+// mayBeRestored reports whether a span's standby has less than it once reported. If this leader's reports do not reach back
+// to when the standby last heard from its home, it reports whether the cell can have gone back since then.
 func (d *draft) mayBeRestored(s fleet.Span, seen sighting, reached map[fleet.StreamID]peak) bool {
 	earlier, reported := reached[s.Standby.Stream]
 	if seen.streams[s.Standby.Stream].Watermark < earlier.watermark {
 		return true
 	}
-	if reported && earlier.first < seen.at-seen.uptime {
-		return false
-	}
+	watchedFor := func(elapsed time.Duration) bool { return reported && earlier.first < seen.at-elapsed }
 	lag, _ := d.exposure([]fleet.Span{s}, seen)
-	return lag == kv.LagUnknown || lag >= seen.uptime
+	if lag == kv.LagUnknown {
+		return !watchedFor(seen.uptime)
+	}
+	return lag >= seen.uptime && !watchedFor(lag)
 }
 
 // noteGaps makes the possible loss unknown for each promoted standby that is damaged. It reports whether there are any.

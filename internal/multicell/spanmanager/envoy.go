@@ -27,6 +27,9 @@ type Cell interface {
 	// TrustEpoch returns that of the metadata range, as the node knows it.
 	TrustEpoch() cell.TrustEpoch
 
+	// StreamsTrustEpoch returns the latest of any range of fleet.StreamTable.
+	StreamsTrustEpoch() cell.TrustEpoch
+
 	// Hold asks the steward to keep these copies and no others, unless it has been
 	// asked with a higher serial. Done is called as an agent.World would call it.
 	Hold(serial uint64, holdings []fleet.Holding, done func(error))

@@ -38,6 +38,10 @@ func (e *Envoy) keepReporting(t *actor.Task) {
 func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 	report := fleet.Report{Petition: petition, Region: e.config.Region, Strays: e.record.Value.Strays}
 	report.Uptime = t.Now() - e.upSince
+	if epoch := e.config.Cell.StreamsTrustEpoch(); epoch != 0 {
+		trusted := kv.TimestampOf(time.Unix(int64(epoch), 0)) // An epoch is the second of the trust, or later.
+		report.Uptime = min(report.Uptime, max(0, t.Wall().Sub(trusted)))
+	}
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
 	for _, s := range e.spans {
 		progress := fleet.SpanReport{Span: s.ID, Revision: s.Revision}

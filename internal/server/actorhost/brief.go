@@ -46,9 +46,10 @@ func (l *Liaison) keepBriefed(t *actor.Task) {
 
 func (l *Liaison) brief(t *actor.Task) (ok bool) {
 	askedAt := t.LeaseNow()
-	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall(), Uptime: t.Now() - l.started}
+	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall()}
 	req.StreamRanges = l.config.Node.StreamRanges()
 	if len(req.StreamRanges) > 0 {
+		req.Uptime = t.Now() - l.started
 		req.Now = l.config.Origin.Add(t.Now())
 		if l.config.HasCellTime() {
 			req.Now = req.Now.Dated(t.Wall())

@@ -215,6 +215,11 @@ func (d *fleetDesk) Roster() (addrs []string, nodes int) {
 	return m.Contacts(), nodes
 }
 
+// StreamsTrustEpoch implements actorhost.Node.
+func (d *fleetDesk) StreamsTrustEpoch() cell.TrustEpoch {
+	return d.member.Map().TrustEpochOfTable(fleet.StreamTable)
+}
+
 // TrustEpoch implements actorhost.Node.
 func (d *fleetDesk) TrustEpoch() cell.TrustEpoch { return d.member.TrustEpoch() }
 
