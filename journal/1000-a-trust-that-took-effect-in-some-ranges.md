@@ -1,7 +1,7 @@
 # A trust that had taken effect in only some ranges left the others without replicas
 
 - Bug: review-1000
-- Status: open
+- Status: fixed
 - What happened: Nodes that were given up returned before the trusted metadata range had elected a leader, and the cell ended with no working copy of that range.
 - Test: `TestAMoveThatWasGivenUpDropsNoReplicaThatHasYetToElectALeader` in `internal/replication/replica`
 - Found by a random generator: no
@@ -18,13 +18,18 @@ A trust takes effect range by range, with the first entry of the new epoch. Unti
 
 ## The fix
 
-None has been made. A replica could refuse to be dropped from the moment of the trust. But an operator also trusts, without knowing it, replicas that had already been moved away. Those would then stay for ever, and block every move to their nodes.
-A better fix may be to erase only the replicas that were given up, where the range has not split, and leave their nodes running.
+A replica whose term is from after a trust, and whose log is not, no longer believes at once that an earlier epoch has dropped it. While it rejoins, it takes a peer with such a generation for an empty disk, as it
+would after its first entry. So trusted replicas that restart still elect a leader.
+
+It cannot refuse for ever. An operator also trusts, without knowing it, replicas that had already been moved away, and those would block every move to their nodes. Nodes that were given up are stopped within seconds,
+while the others keep running. So the replica leaves once it has been told so for a minute, with no gap of over 10 s.
+
+Believing only the controller's map would not do. The nodes that return may have a controller of their own, and the trusted controller records nothing for a range that is in doubt.
 
 ## The tests
 
-The test is marked as expected to fail.
+The marked test passes unchanged. See also `TestATrustThatARestartCutShortGoesOnWhenANodeThatWasGivenUpAnswers` and `TestATrustedReplicaWithNoLeaderIsDroppedOnlyIfItsPeersKeepSayingSo`. All three fail without the fix.
 
 ## The cost
 
-None.
+A replica that had been moved away, and was then trusted, stays for a minute longer. If no node that knows of the move answers it, it stays until a snapshot has been offered to it for a minute.

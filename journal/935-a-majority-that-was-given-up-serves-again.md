@@ -35,7 +35,7 @@ A span with no standby needs no grantor, and is served until the fleet's map rea
 - That controller and its followers write `given-up.json`, exit, and refuse to start again. Other storage nodes that followed it exit, and after a restart their replicas wait for the trusted controller. Nothing is erased.
 - A cell reports its epoch to the directory, which keeps the highest in the fleet's map. The directory and the standbys grant no lease to a lower one, and the directory ignores its reports. The map then stops those nodes as above.
 - A relative: only a data range may have gone back, while the map kept the move or the split that was given up. The controller then believed the map. It now follows the trusted replica, and stops the nodes that return.
-  The map cannot take back a split, so in that case it goes on naming the nodes that were given up, and a new controller stops them only once a trusted replica has reported.
+  The map cannot take back a split, so in that case it goes on naming the nodes that were given up, and has the trusted generation beside theirs ([1192](1192-a-new-controller-forgot-a-split-that-was-given-up.md)).
 
 A first version took a node's epoch from its saved map and its applied entries. A trusted node that was killed at once had neither, and took the map of the nodes that were given up. It now reads its log before its first search.
 

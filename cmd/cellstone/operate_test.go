@@ -183,7 +183,7 @@ func TestAMajorityThatWasGivenUpStopsForGoodOnceItMeetsATrustedNode(t *testing.T
 	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
 	sh.ok("put", "k", "before")
 	trusted, returned := sh.giveUpAMajority("k")
-	sh.eventually("the trusted metadata range answers too", func() bool { // Until then, see journal/1000.
+	sh.eventually("the trusted metadata range answers too", func() bool { // Until then, no node has seen that range's trust.
 		return sh.run(append([]string{"node", "drain", "east-1-n2", "--cancel"}, trusted...)...).exit == 0
 	})
 	sh.ok("dev", "kill", "east-1-n2", "east-1-n3")

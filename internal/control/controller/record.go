@@ -64,11 +64,14 @@ func count(totals, counted *cell.Counters, latest cell.Counters) {
 
 // outdated reports whether the map is wrong about more than a range's leader.
 func (w *watch) outdated(p *cell.Placement) bool {
+	if w.trusted != nil && (p.Trusted == nil || w.trusted.TrustEpoch > p.Trusted.TrustEpoch) {
+		return true
+	}
 	return w.newest.Generation > p.Generation || w.started && !p.Started || w.newest.TrustEpoch > p.TrustEpoch
 }
 
 func (c *Core) putRange(now time.Time, d *cell.Delta, w *watch) {
-	d.PutRange(cell.Placement{Range: w.newest, Started: w.started, Leader: c.ranges.leaderOf(now, w)})
+	d.PutRange(cell.Placement{Range: w.newest, Started: w.started, Leader: c.ranges.leaderOf(now, w), Trusted: w.trusted})
 }
 
 func (c *Core) recordRanges(now time.Time, d *cell.Delta) {

@@ -138,6 +138,33 @@ func TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt(t *testing.T) 
 			if report(1, givenUp) == "" {
 				t.Error("the node that was given up is not told to stop")
 			}
+			w.core = controller.NewCore(w.now, w.core.Map(), w.policy, slog.New(slog.DiscardHandler))
+			if report(1, givenUp) == "" {
+				t.Error("a new controller, to which no trusted node has reported, does not tell it to stop")
+			}
 		})
+	}
+}
+
+// An operator trusted a node whose replica had already been moved away. The range itself never has the new epoch.
+func TestMovesAreRecordedAgainOnceATrustedReplicaHasLeft(t *testing.T) {
+	w := settledWorld(t, 3, 3, placement.Policy{})
+	report := func(node cell.NodeID, survey cell.Survey) {
+		w.core.Report(w.now, controller.Report{Node: node, Boot: 1, Survey: survey})
+		w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
+	}
+	trusted := w.model.Survey(2)
+	trusted.Replicas[1].Term += cell.TermsPerTrust
+	report(2, trusted)
+	left := w.model.Survey(2)
+	left.Replicas = slices.Delete(left.Replicas, 1, 2)
+	report(2, left)
+
+	moved := w.model.Survey(1)
+	want := &moved.Replicas[1].Range
+	want.Generation++
+	report(1, moved)
+	if got, _ := w.core.Map().RangeAt(want.Bounds); got.Generation != want.Generation {
+		t.Errorf("the map has generation %d, and the range has %d", got.Generation, want.Generation)
 	}
 }

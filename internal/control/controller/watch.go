@@ -22,10 +22,9 @@ type watch struct {
 	newest  cell.Range // Whatever a replica has applied is committed, so the highest generation is true.
 	started bool
 
-	termEpoch cell.TrustEpoch // Of the highest term that any replica has reported.
+	termEpoch cell.TrustEpoch // Of the highest term that any replica has reported, though it may have left since.
 
-	// trusted is set if the map has a split that was given up. It is the range as the trusted replicas have it.
-	trusted *cell.Range
+	trusted *cell.Range // See cell.Placement.
 
 	leader    cell.NodeID
 	term      uint64
@@ -52,7 +51,7 @@ type lag struct {
 func newWatches(m *cell.Map, policy placement.Policy) *watches {
 	ws := &watches{policy: policy, byID: map[cell.RangeID]*watch{}, unmapped: map[cell.RangeID]bool{}}
 	for _, p := range m.Ranges {
-		ws.byID[p.ID] = &watch{newest: p.Range, started: p.Started}
+		ws.byID[p.ID] = &watch{newest: p.Range, started: p.Started, trusted: p.Trusted}
 	}
 	return ws
 }
@@ -79,7 +78,7 @@ func (ws *watches) forget(m *cell.Map) {
 // checkHistory looks for a replica that has moved or split in writes that an operator gave up. See cell.TrustEpoch.
 // It returns that replica's range, or zero. The result is certain once a trusted replica has applied an entry. Until then
 // the trusted replicas may have the same change in their logs.
-func (ws *watches) checkHistory(survey *cell.Survey) (id cell.RangeID, certain bool) {
+func (ws *watches) checkHistory(survey *cell.Survey, reports map[cell.NodeID]*Report) (id cell.RangeID, certain bool) {
 	for i := range survey.Replicas {
 		s := &survey.Replicas[i]
 		w := ws.byID[s.Range.ID]
@@ -93,11 +92,22 @@ func (ws *watches) checkHistory(survey *cell.Survey) (id cell.RangeID, certain b
 		if s.AppliedEpoch < known.TrustEpoch {
 			return s.Range.ID, true
 		}
-		if s.AppliedEpoch < w.termEpoch {
+		if s.AppliedEpoch < w.termEpoch && hasMemberAfter(known, s.AppliedEpoch, reports) {
 			id = s.Range.ID
 		}
 	}
 	return id, false
+}
+
+// hasMemberAfter reports whether a member of a range last reported a term from after an epoch. A trusted replica that
+// has been moved away does not count. The range may never reach its epoch, and would then be in doubt for ever.
+func hasMemberAfter(r *cell.Range, epoch cell.TrustEpoch, reports map[cell.NodeID]*Report) bool {
+	return slices.ContainsFunc(r.Replicas, func(member cell.Replica) bool {
+		report := reports[member.ID.Node()]
+		return report != nil && slices.ContainsFunc(report.Survey.Replicas, func(s cell.ReplicaSurvey) bool {
+			return s.Range.ID == r.ID && cell.TrustEpochOf(s.Term) > epoch
+		})
+	})
 }
 
 // observe takes in one replica's survey, and says whether it holds news.
@@ -136,8 +146,11 @@ func (w *watch) goBackTo(s *cell.ReplicaSurvey) (changesMap bool) {
 	trusted := s.Range
 	trusted.TrustEpoch = s.AppliedEpoch
 	if trusted.Bounds != w.newest.Bounds {
+		if w.trusted != nil && w.trusted.TrustEpoch >= trusted.TrustEpoch {
+			return false
+		}
 		w.trusted = &trusted
-		return false
+		return true
 	}
 	w.newest = trusted
 	return true

@@ -115,7 +115,7 @@ func (m *Member) search(ctx context.Context) {
 	if newest.Version > m.Map().Version {
 		var d *cell.Delta
 		if m.peers.call(ctx, mapTimeout, newest.Addr, inCell(current.CellID, "cached-map"), m.Map().Version, &d) == nil && d != nil {
-			m.learnFromPeer(d)
+			m.learnFromPeer(d, newest.TrustEpoch)
 		}
 	}
 	if best.Steward != 0 {
@@ -125,11 +125,17 @@ func (m *Member) search(ctx context.Context) {
 
 // learnFromPeer takes a peer's map, unless it would stop this node for good. That map may be from a history that the
 // cell has lost, so a node takes such news only from the controller.
-func (m *Member) learnFromPeer(d *cell.Delta) {
+//
+// Nor does a storage node take a map with a later trust than the peer shares, or a batch node could stop a cell that has
+// been restored to before that trust. See storesData.
+func (m *Member) learnFromPeer(d *cell.Delta, shared cell.TrustEpoch) {
 	m.update(func(old *cell.Map) *cell.Map {
 		next := old.Apply(d)
 		if own, ok := next.Node(m.self); !ok || own.Name != m.cfg.Name {
 			m.unconfirmed.raise()
+			return old
+		}
+		if m.storesData() && next.Group().TrustEpoch > shared {
 			return old
 		}
 		return next

@@ -111,7 +111,9 @@ func (m *Member) join(ctx context.Context, waited time.Duration) error {
 			reason = notYet(fmt.Sprintf("%s did not let this node in: %v", g.Name, err))
 			continue
 		}
-		if reason = m.accept(ctx, new(cell.Map).Apply(&d), waited); !errors.As(reason, new(notYet)) {
+		found := new(cell.Map).Apply(&d)
+		forgetUnsharedTrust(found, g.TrustEpoch)
+		if reason = m.accept(ctx, found, waited); !errors.As(reason, new(notYet)) {
 			break
 		}
 	}

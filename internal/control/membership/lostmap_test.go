@@ -89,6 +89,49 @@ func TestANodeDoesNotTakeItsRemovalFromAPeersMap(t *testing.T) {
 	})
 }
 
+// The storage nodes have been restored to before a trust. A batch node has kept running, with a map from after it.
+func TestABatchNodesMapDoesNotStopACellThatWasRestoredToBeforeATrust(t *testing.T) {
+	for name, wiped := range map[string]bool{"a node searches": false, "an empty node joins": true} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(t *testing.T, f *fleet) {
+				f.up(3)
+				storage := slices.Clone(f.nodes)
+				batch := &node{disk: vfs.NewCrashableMem(), Config: storage[1].Config}
+				batch.Name, batch.Addr, batch.Pool = "batch", "batch:1", cell.PoolBatch
+				f.nodes = append(f.nodes, batch)
+				f.start(batch)
+				f.settle(batch)
+				lost := *f.steward().member.Map()
+				lost.Version += 100
+				lost.Ranges = slices.Clone(lost.Ranges)
+				lost.Ranges[0].TrustEpoch = 7
+				lost.Ranges[0].Changed = lost.Version
+				for _, n := range f.nodes {
+					n.stop()
+				}
+				f.putMap(batch, &lost)
+				f.start(batch)
+				if wiped {
+					slices.Reverse(storage)
+					f.wipe(storage[0])
+					storage[0].Join = []string{batch.Addr}
+				}
+				for _, n := range storage {
+					f.start(n)
+					time.Sleep(10 * time.Second)
+				}
+				time.Sleep(time.Minute)
+				for _, n := range f.nodes {
+					if !n.running() {
+						t.Fatalf("%s stopped: %v", n.Name, n.err)
+					}
+				}
+				f.settle(batch)
+			})
+		})
+	}
+}
+
 // putMap replaces the map on the disk of a node that is down.
 func (f *fleet) putMap(n *node, m *cell.Map) {
 	content, err := json.Marshal(m)

@@ -84,6 +84,15 @@ func (m *Member) sharedEpoch() cell.TrustEpoch {
 	return m.TrustEpoch()
 }
 
+// forgetUnsharedTrust takes out of a new copy of a peer's map a trust that the peer did not share, because it is no
+// storage node. The copy's stamp changes too, so the controller's map will replace it.
+func forgetUnsharedTrust(found *cell.Map, shared cell.TrustEpoch) {
+	if found.Group().TrustEpoch > shared {
+		found.Ranges[0].TrustEpoch = shared
+		found.Ranges[0].Changed = 1
+	}
+}
+
 // TrustEpoch returns the latest epoch in which this node has seen the metadata range have a leader. The node must have
 // joined its cell. It never blocks.
 func (m *Member) TrustEpoch() cell.TrustEpoch {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
@@ -239,4 +240,51 @@ func (st *stage) refillFromADeposedLeader(meanwhile func(wiped *machine)) {
 	st.mustNotServe(a, b, c)
 	a.restore(kept[0])
 	b.restore(kept[1])
+}
+
+// trustBehindASplit has a node miss a split, after which the watched part moves to other nodes and stays healthy. The rest
+// of the range then loses two disks, and an operator trusts the node. Its replica has the bounds from before the split.
+func (st *stage) trustBehindASplit() (trusted []*machine) {
+	a, b, laggard := st.cast()
+	trusted = []*machine{a, b, laggard}
+	st.vacate(trusted, st.watched())
+	st.wait(2 * time.Second)
+	laggard.kill()
+	parent := st.splitOff()
+	st.wait(2 * time.Second)
+	st.vacate([]*machine{laggard, a, b}, parent)
+	st.write()
+	st.wait(2 * time.Second)
+
+	a.wipe()
+	b.wipe()
+	st.forgetHistory()
+	st.meetBehindACut(st.machines...)
+	for range 2 {
+		st.wait(3 * time.Second)
+		for _, m := range trusted {
+			m.process.post(m.process.host.Trust)
+		}
+	}
+	st.expect("the trusted range had a leader", func() bool { return laggard.replicas()[parent.ID].AppliedEpoch > 0 })
+	return trusted
+}
+
+func TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndMovedAway(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		st.mustNotTakeAWrite(st.trustBehindASplit()...)
+		st.write()
+		st.read()
+		if err := st.clients.ledger.Check(); err != nil {
+			st.failf("%v", err)
+		}
+		panic(stopped{}) // The usual ending is left to the next story.
+	})
+}
+
+func TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1194", Symptom: `converging took more than`}) {
+		return
+	}
+	tell(t, plainSettings(6, 3), func(st *stage) { st.trustBehindASplit() })
 }

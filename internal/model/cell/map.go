@@ -103,6 +103,10 @@ type Placement struct {
 	// Leader is a hint, and may be stale or zero.
 	Leader NodeID `json:"leader,omitempty"`
 
+	// Trusted is set if this generation comes from a split that an operator has given up, which the map cannot take
+	// back. It is the range as the trusted replicas have it.
+	Trusted *Range `json:"trusted,omitempty"`
+
 	Changed uint64 `json:"changed,omitempty"`
 }
 

@@ -199,7 +199,7 @@ func (h *Host) Begin(now celltime.Reading) {
 // Submit takes a valid request.
 func (h *Host) Submit(req *replica.Request) {
 	s := h.roster.at(req.Command.Table, req.Position)
-	if s == nil {
+	if s == nil || h.servedElsewhere(s, req.Position) {
 		req.End(kv.Moved)
 		return
 	}

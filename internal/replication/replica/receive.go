@@ -169,9 +169,49 @@ func (r *Replica) Notice(from cell.NodeID, n *message.Notice) {
 
 // Learn takes a generation of the range that somebody else has applied.
 func (r *Replica) Learn(latest cell.Range) {
+	if r.undoesTrust(&latest) && !r.dropClaims.note(r.now()) {
+		return
+	}
 	if !r.givenUp(&latest) {
 		r.leaveIfDropped(latest)
 	}
+}
+
+// undoesTrust reports whether a generation from before a trust drops this replica, which has no entry from after the
+// trust yet.
+//
+// There are two explanations. The generation may have been given up, while other ranges on this node have taken writes
+// since. The nodes that have it are then about to be stopped, and this replica is needed. Or the replica had been moved
+// away, and the operator trusted its node for the sake of other ranges. Then those nodes keep running, and the replica
+// must go, because it is in the way of moves to this node. Time tells the two apart; see dropClaims and journal/1000.
+func (r *Replica) undoesTrust(other *cell.Range) bool {
+	trusted := cell.TrustEpochOf(r.term)
+	return other != nil && other.Dropped(r.id) && other.TrustEpoch < trusted &&
+		cell.TrustEpochOf(r.log.Last().Term) < trusted
+}
+
+const (
+	// dropClaimsFor is several times as long as it takes to stop the nodes that a trust gave up, once they meet a
+	// trusted one.
+	dropClaimsFor = time.Minute
+
+	// dropClaimsGap is far longer than the time between the questions or the pre-votes of a replica with no leader.
+	dropClaimsGap = 10 * time.Second
+)
+
+// dropClaims is an unbroken series of messages which say that a trusted replica has been dropped.
+type dropClaims struct {
+	any         bool
+	first, last time.Duration
+}
+
+// note adds a claim, and reports whether the series has lasted long enough to be believed.
+func (c *dropClaims) note(now time.Duration) bool {
+	if !c.any || now-c.last > dropClaimsGap {
+		*c = dropClaims{any: true, first: now}
+	}
+	c.last = now
+	return now-c.first >= dropClaimsFor
 }
 
 // givenUp reports whether a generation is from writes that an operator has given up. See cell.TrustEpoch.
@@ -182,11 +222,13 @@ func (r *Replica) givenUp(other *cell.Range) bool {
 // withoutGivenUp returns what counts of a testimony. A node whose replica is from writes that were given up counts as one
 // with an empty disk. Otherwise this replica would wait for voters that the range never had.
 func (r *Replica) withoutGivenUp(t rejoin.Testimony) rejoin.Testimony {
-	if r.givenUp(t.Mapped) {
+	if r.givenUp(t.Mapped) || r.undoesTrust(t.Mapped) {
 		t.Mapped = nil
 	}
 	// A peer whose log has the trust too is in the same history. It has only applied more of what came before the trust.
-	if r.givenUp(t.Range) && cell.TrustEpochOf(t.Last.Term) < cell.TrustEpochOf(r.log.Last().Term) {
+	peerEpoch := cell.TrustEpochOf(t.Last.Term)
+	if r.givenUp(t.Range) && peerEpoch < cell.TrustEpochOf(r.log.Last().Term) ||
+		r.undoesTrust(t.Range) && peerEpoch < cell.TrustEpochOf(r.term) {
 		return rejoin.Testimony{Nonce: t.Nonce, Mapped: t.Mapped, Unconfirmed: t.Unconfirmed}
 	}
 	return t
@@ -280,7 +322,7 @@ func (r *Replica) testify(to cell.NodeID, q rejoin.Question) {
 func (r *Replica) testimony() rejoin.Testimony {
 	t := rejoin.Testimony{Range: new(r.state.Range), Term: r.term, Last: r.log.Last(), Sound: r.inquiry.Sound()}
 	t.Mapped, t.Unconfirmed = r.env.Host.Mapped(r.state.Range)
-	if r.givenUp(t.Mapped) {
+	if r.givenUp(t.Mapped) || r.undoesTrust(t.Mapped) {
 		t.Mapped = nil
 	}
 	t.Refilled = r.refilled

@@ -130,6 +130,8 @@ type Replica struct {
 	proposals proposals
 	audited   time.Duration
 
+	dropClaims dropClaims // See undoesTrust.
+
 	wake    time.Duration
 	stopped bool
 }

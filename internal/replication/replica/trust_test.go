@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -233,12 +232,20 @@ func TestAMoveThatASecondTrustGaveUpDropsNoReplica(t *testing.T) {
 	}
 }
 
+// trustedBeforeARestart returns a replica that an operator trusted, and whose process ended before the range had a leader.
+func trustedBeforeARestart(r *rig) *replica.Replica {
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	r.replicas = []*replica.Replica{replica.New(r.env, state, nil)}
+	r.replicas[0].Trust()
+	r.settle()
+	r.replicas = []*replica.Replica{replica.New(r.env, state, nil)}
+	r.settle()
+	return r.replicas[0]
+}
+
 // The node's other ranges may have taken writes since the trust. The nodes that return are then stopped for those ranges,
 // and have the only copies of this one.
 func TestAMoveThatWasGivenUpDropsNoReplicaThatHasYetToElectALeader(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1000", Symptom: `the trusted replica is dropped`}) {
-		return
-	}
 	r := newRig(t)
 	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
 	restored := replica.New(r.env, state, nil)
@@ -247,5 +254,47 @@ func TestAMoveThatWasGivenUpDropsNoReplicaThatHasYetToElectALeader(t *testing.T)
 	r.settle()
 	if restored.Learn(without(state.Range)); r.dropped {
 		t.Error("the trusted replica is dropped")
+	}
+}
+
+// Node 2 was given up, and node 3 was trusted too.
+func TestATrustThatARestartCutShortGoesOnWhenANodeThatWasGivenUpAnswers(t *testing.T) {
+	r := newRig(t)
+	restarted := trustedBeforeARestart(r)
+	own, later := restarted.Range(), without(restarted.Range())
+	givenUp := rejoin.Testimony{Range: &later, Mapped: &later, Term: 5, Sound: true}
+	givenUp.Last.Term, givenUp.Last.Index = 5, 90
+	trusted := rejoin.Testimony{Range: &own, Term: cell.TermsPerTrust + 1}
+	trusted.Last.Term, trusted.Last.Index = 1, 1
+	for range 3 { // Each witness that is not sound starts a new round.
+		givenUp.Nonce, trusted.Nonce = r.nonce, r.nonce
+		restarted.Notice(2, &message.Notice{Testimony: &givenUp})
+		restarted.Notice(3, &message.Notice{Testimony: &trusted})
+		r.settle()
+	}
+	if r.dropped || !restarted.Sound() {
+		t.Errorf("dropped is %v, and it waits for the nodes %v", r.dropped, restarted.Survey().WaitsFor)
+	}
+}
+
+// An operator also trusts replicas that have been moved away, without knowing it. The nodes that say so then keep running.
+func TestATrustedReplicaWithNoLeaderIsDroppedOnlyIfItsPeersKeepSayingSo(t *testing.T) {
+	for name, c := range map[string]struct {
+		every   time.Duration
+		dropped bool
+	}{
+		"a node that keeps running":        {every: time.Second, dropped: true},
+		"a node that is stopped each time": {every: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			restarted := trustedBeforeARestart(r)
+			for ; r.now < 5*time.Minute && !r.dropped; r.now += c.every {
+				restarted.Notice(2, &message.Notice{Dropped: new(without(restarted.Range()))})
+			}
+			if r.dropped != c.dropped || r.now < 30*time.Second {
+				t.Errorf("after %v, dropped is %v", r.now, r.dropped)
+			}
+		})
 	}
 }
