@@ -105,9 +105,12 @@ func TestStoryStreamsShareASaturatedLinkAndThenDrain(t *testing.T) {
 // Only the standby can renew the home's leases, and every write must be answered at once. The failover is then checked
 // against the loss that it states, as every failover is.
 func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
-	tellOfFleet(t, withManyRanges(), func(sc *scene) {
-		_, stop := sc.saturateBothWays(4, 60_000)
-		cut := sc.part(sc.home, sc.directory)
+	settings := withManyRanges()
+	settings.cell.policy.RangesPerNode = 8
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.home.leaseRefusals = 0 // A new fleet has a few.
+		_, stop := sc.saturateBothWays(4, 100_000)
+		cut := sc.isolate(sc.directory) // Or the third cell would relay the home's renewals.
 		sc.wait(20 * time.Second)
 		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
 		sc.routes.mend(cut)
@@ -120,6 +123,7 @@ func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
 // Somebody else's traffic can fill the queue too.
 func TestStoryLeasesOutlastARoundTripOfFiveSeconds(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.home.leaseRefusals = 0
 		sc.part(sc.home, sc.directory)
 		for delay := 500 * ms; delay <= 5*time.Second; delay += 500 * ms {
 			for _, r := range sc.routes.linking([]*site{sc.home}, sc.cells) {
