@@ -1,7 +1,7 @@
 # On a saturated link the streams made no progress, and the home lost its lease
 
 - Bug: cells-2
-- Status: fixed
+- Status: partly fixed
 - What happened: Through a link of 2 Mbit/s with 6 s of queue, streams advanced at 0% of real time, and a home served nothing for 40 s of 50.
 - Test: `TestStoryStreamsShareASaturatedLinkAndThenDrain` in `internal/lab/sim`
 - Found by a random generator: no
@@ -50,6 +50,9 @@ With real processes, cubic and `tc tbf`, in cells of six nodes. Each figure is f
 | A failover across the link | It stated 49 s, and dropped 39 s |
 
     CELLSTONE_SOAK=1 go test -tags e2e -v ./cmd/cellstone -run 'SaturatedLink|CrossANarrowLink'
+
+The first script then showed 42% of real time in both directions, of a possible 58%, and no second without service. Streams of many
+ranges still fall short: see [1045](1045-many-ranges-on-a-saturated-link.md). The drill passed without the fix too, so it only exercises the queue.
 
 That command needs root. CI has the stories in `sim/saturatedlink_test.go`, the drill `backlog/deep-queue`, and the tests of `pacing`. Half
 of the narrow links in the simulation's seeds now have a queue. `TestSlowCellsAreNotTakenForANarrowLink` expects the same sizes as before,

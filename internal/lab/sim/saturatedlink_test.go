@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -100,6 +101,31 @@ func TestStoryStreamsShareASaturatedLinkAndThenDrain(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Both halves of a split send the whole backlog that their range had, and every range needs pulls of its own.
+func TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink(t *testing.T) {
+	leaveToFullRun(t)
+	manyRanges := withManyRanges()
+	manyRanges.cell.policy.RangesPerNode = 160
+	for name, settings := range map[string]fleetSettings{"that split": plainFleet(), "that do not split": manyRanges} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, ByChance: true, Soak: true}) {
+				return
+			}
+			tellOfFleet(t, settings, func(sc *scene) {
+				const multiple, lasts = 2, 20 * time.Second
+				sc.shoppers.running = false
+				spans, stop := sc.saturateBothWays(multiple, 8000)
+				sc.wait(lasts)
+				stop()
+				for _, span := range spans {
+					advanced := lasts - sc.lagOf(span)
+					sc.must(advanced >= lasts/multiple/2, "in %v the stream from %s advanced by %v", lasts, span.Home.Cell, advanced)
+				}
+			})
+		})
+	}
 }
 
 // Only the standby can renew the home's leases, and every write must be answered at once. The failover is then checked

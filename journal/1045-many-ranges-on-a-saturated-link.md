@@ -1,0 +1,26 @@
+# On a saturated link, a stream with many ranges or with splits advances slowly
+
+- Bug: review-1045
+- Status: open
+- What happened: In the simulation, through 2 Mbit/s, the stated lag of a stream with many ranges grew almost as fast as time passed.
+- Test: `TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink` in `internal/lab/sim`
+- Found by a random generator: no
+
+This is what remains of [cells-2](1040-a-saturated-link.md). With writes at twice the link's rate for 20 s, the two streams advanced at
+these shares of what the link allows, by their stated lag, in one seed each.
+
+| Ranges of a stream | |
+| --- | --- |
+| About 30 | 58% and 41% |
+| About four times as many | 40% and 9% |
+| A few, which split at 512 KiB | 5% for the first |
+
+In cells of 60 nodes with that split size, the streams advanced by under 1 s in 30 s, and the home refused nothing for lack of a lease.
+
+**Causes.** Both halves of a split keep a copy of the backlog, and each sends its entries whole, so every split puts the backlog on the link
+once more. A trace showed that. The other cause is derived: every range needs pulls of its own, of about 800 bytes each, and its rare probes
+also make the stated lag several seconds higher than the true one.
+
+**Tried.** Giving only probes to the ranges that are not known to have an entry changed nothing, and was dropped.
+
+**Left to try.** A home could leave out of an entry the rows beyond the range that sends it. One pull could cover all the ranges that a node leads.
