@@ -21,6 +21,9 @@ runs on the event loop. Only a flush of the memtable clears them, and a light lo
 Each deletion of an outbox begins where the last one ended. A replica that has just been opened, split off or restored begins at zero, once.
 The store also counts range deletions of every kind, and flushes the memtable after 4,096, so that their number cannot grow with time either.
 
+The review's case was run again for 14 minutes, on two cores of a busy machine. The p99 was 21 ms in the first minute and 10 ms in the last, and no call
+failed. There were two bursts of elections in the first three minutes, which were not traced, and none afterwards.
+
 ## The cost
 
 A quiet node flushes a small memtable more often: with 100 ranges that are scanned every second, about every 40 s.

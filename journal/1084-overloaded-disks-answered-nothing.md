@@ -32,7 +32,7 @@ A node under overload still skips reading ahead while its rows are in memory. It
 A trial fix gave each connection a queue, and refused while its oldest request had waited 100 ms. That does nothing when the load is spread over
 many connections, and it refuses a connection's cheap requests together with its costly ones.
 
-With the fix, the same case completed 105% of the capacity that it had measured, and refused the rest: no call timed out (one run).
+With the fix, the same case completed 105% and 106% of the capacity that it had measured, in two runs, and refused the rest. No call timed out.
 
 ## The tests
 

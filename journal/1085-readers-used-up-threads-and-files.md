@@ -28,4 +28,5 @@ The first case now peaks at 18 threads, and the one with 490 clients at 717 file
 
 ## The cost
 
-A node whose limit on files is low reads fewer rows at once, and opens files again more often. With 1,024 files it has four readers for its clients.
+A node whose limit on files is low reads fewer rows at once, and opens files again more often. With 1,024 files it has four readers for its clients,
+and only about 32 files are left over if connections of every kind are at their limits too.
