@@ -28,3 +28,7 @@ The first test fails without the fix. `TestAPeerThatStaysAheadShowsAFreezeWhatev
 
 Two nodes may be frozen together with their wall clocks, and one of them learn the time from a third. If the other hears only from that one, its lags count the
 freeze up to 2 s later than before, or 5 s in the directory. A peer whose wall clock did not step with the majority can still make a lag too long, which is safe.
+
+## Review
+
+An independent review saw the first test fail without the fix. It found that the exemption also covered a short freeze, which is [review-1161](1161-a-short-freeze-was-counted-late.md).

@@ -77,13 +77,15 @@ func (c *Clock) notePeerAhead(l *link, m Message, arrived time.Duration) {
 	c.countLead(forLeases, l, lead)
 
 	// When the cell's clocks step back, its nodes follow one after another. A peer that has yet to follow is ahead
-	// for a moment, but its wall clock agrees with this node. That is no freeze, unless it lasts.
+	// for a moment, but its wall clock agrees with this node, and not with its own cell time.
+	// That is no freeze, unless it lasts.
 	if lead <= Tolerance {
 		l.aheadSince = 0
 	} else if l.aheadSince == 0 {
 		l.aheadSince = arrived
 	}
-	mayFollow := lead > Tolerance && m.Wall.Sub(own).Abs() <= c.tolerance() && arrived-l.aheadSince <= c.config.Lifetime
+	steppedBack := m.CellTime.Sub(m.Wall) > Tolerance && m.Wall.Sub(own).Abs() <= c.tolerance()
+	mayFollow := lead > Tolerance && steppedBack && arrived-l.aheadSince <= c.config.Lifetime
 	if !mayFollow {
 		c.countLead(forLags, l, lead)
 	}

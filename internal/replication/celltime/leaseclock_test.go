@@ -124,3 +124,18 @@ func TestAPeerThatStaysAheadShowsAFreezeWhateverItsWallClockSays(t *testing.T) {
 		n.now += heartbeat
 	}
 }
+
+// The peer's wall clock is close to this node's cell time, but only because the freeze was short.
+func TestAShortFreezeIsCountedAtOnce(t *testing.T) {
+	n := newNetwork(t, 0, 0, 0)
+	a, b := n.nodes[0], n.nodes[1]
+	n.run(time.Minute)
+	b.skew = -80 * ms
+	n.now += 170 * ms
+	a.started += 170 * ms
+	a.skew = -170 * ms
+	n.deliver(b, a, b.Heartbeat(a.id, n.read(b)))
+	if missed := a.Missed(); missed < 160*ms {
+		t.Errorf("the node has missed %v", missed)
+	}
+}
