@@ -349,3 +349,11 @@ func TestARangeThatFindsNoLeaderHasNoQuorum(t *testing.T) {
 		wantError(t, errOf(f.table(Config{}, "east/1").Add(t.Context(), leftKey, 1)), ErrRefused, "no_quorum")
 	})
 }
+
+// A cell that has just been upgraded signs no clocks until it has a secret, and it ignores those that it did not sign.
+func TestAnUnsignedClockDoesNotDisplaceASignedOne(t *testing.T) {
+	c := newCellState("east", "id")
+	c.observeClock(&kv.Result{Clock: 3000})
+	c.observeClock(&kv.Result{Clock: 2000, ClockSignature: 7})
+	want(t, "the clock that writes carry", c.seenClock(), signedClock{2000, 7})
+}

@@ -88,9 +88,10 @@ func (c *cellState) seenClock() signedClock {
 	return signedClock{}
 }
 
-// observeClock raises seenClock. It must be called before the result is delivered.
+// observeClock raises seenClock, unless the clock is unsigned, which would hide lower ones that the cell accepts. It must be
+// called before the result is delivered.
 func (c *cellState) observeClock(result *kv.Result) {
-	for result.Clock != 0 {
+	for result.ClockSignature != 0 {
 		seen := c.clock.Load()
 		if seen != nil && result.Clock <= seen.at {
 			return

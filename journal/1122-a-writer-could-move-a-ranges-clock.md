@@ -41,3 +41,9 @@ No test upgrades a cell that has no secret.
 
 In a fleet, each command to a home is 8 bytes longer, and each answer 9. An answer costs one AES block, and so does a write whose clock is ahead of its range's.
 That was not measured. The wire format and the cell's map have a new field each, within the versions that this release already raises.
+
+## Review
+
+An independent review upgraded a real cell of three nodes that had no secret. All three had the same one when it looked, 8 s after they started. The secret was in no log,
+status, list of ranges or event. The range's tests fail without the check of the signature. The simulation's ledger already left out the clock, and the
+signature follows from the clock, so that check is as strict as before. The review found [review-1162](1162-an-unsigned-clock-hid-signed-ones.md).
