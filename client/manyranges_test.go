@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -23,9 +24,11 @@ func TestANewClientCanUseATableOfManyRanges(t *testing.T) {
 		}
 		routes = append(routes, testRoute(i+2, 1, keyspace.Position(i*step), keyspace.Position(last), "abc", "a", 1))
 	}
-	f := newFakeCell(t)
-	f.setRoutes(routes...)
-	if _, err := f.table(Config{Timeout: time.Minute}).Put(t.Context(), keyIn(end-half/8, end), []byte("v")); err != nil {
-		t.Errorf("with %d ranges, a new client cannot write: %v", ranges, err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		f := newFakeCell(t)
+		f.setRoutes(routes...)
+		if _, err := f.table(Config{Timeout: 5 * time.Second}).Put(t.Context(), keyIn(end-half/8, end), []byte("v")); err != nil {
+			t.Errorf("with %d ranges, a new client cannot write: %v", ranges, err)
+		}
+	})
 }

@@ -35,3 +35,7 @@ The first test runs seven commands against a node that gives one of three kinds 
 ## The cost
 
 Some commands now exit 4 where they exited 1, 2 or 3. `job stop` of a job that does not exist is one, if its first attempt got no answer.
+
+## Review
+
+An independent review read the three loops and the restore for a refusal after a doubt, and found none. The first test fails without the rule in `attempts`.

@@ -27,3 +27,7 @@ The test gives a failover and a `job scale` two nodes, and the first node that i
 ## The cost
 
 A call that takes over a second costs its node one small request each second.
+
+## Review
+
+An independent review read the probe and the test that replaces the script, and found no fault. It did not pause a real node.

@@ -29,3 +29,7 @@ The two stories for `promtool` check that each alert fires, and that it stays si
 ## The cost
 
 There is one more gauge for each cell.
+
+## Review
+
+An independent review read the two rules and their stories, and found no fault. It did not run a real Prometheus.

@@ -31,3 +31,8 @@ cell's do. What those tests expect is the same.
 ## The cost
 
 For the first 2 s after a cell dies, the verdict may say that others can reach it.
+
+## Review
+
+An independent review checked by reading that the evidence cannot be stale: the lag in an old report counts as unknown. The change to the helper that silences a cell
+only gives it the lag that a dead cell has.

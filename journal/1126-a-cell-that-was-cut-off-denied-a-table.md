@@ -27,3 +27,8 @@ The test asks about an unknown table while the directory is down, which a cell c
 ## The cost
 
 While the directory cannot be reached, a call with a misspelt table's name waits for its timeout, and is then refused.
+
+## Review
+
+An independent review added `TestALeaderThatWasDeposedDeniesNoTable`, which fails without the confirmation. In a real fleet, a read of an unknown table was refused while
+the directory was down, and got `unknown_table` once the directory had been replaced.

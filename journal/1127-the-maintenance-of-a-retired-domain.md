@@ -25,3 +25,7 @@ The story removes two nodes, and checks that only the second removal ends the ma
 ## The cost
 
 There is none.
+
+## Review
+
+An independent review saw the story fail without the fix, and found no fault.

@@ -28,3 +28,7 @@ and `TestASurveyReadsEveryPageOfRoutes` checks the nodes' own client.
 ## The cost
 
 A table of over about 8,000 ranges in a cell takes a new client more than one round trip. The answer on the wire has a new field.
+
+## Review
+
+An independent review put the test's timeout back to 5 s, on a fake clock so that a slow machine cannot fail it. The test fails if the client does not ask for the next page.

@@ -25,3 +25,9 @@ The last four change only the documents, and those steps were not run again.
 ## The cost
 
 `node drain` now takes as long as the node's longest batch task, and waits while the cell's scheduler is down. The keyring, a node's report and status have new fields.
+
+## Review
+
+An independent review ran the last four steps with TLS, in a fleet of two cells and a directory of three nodes, and they did as written. It copied the authority with `cp`,
+and stopped the benchmark's search after 15 s. The repeated `init` and `token revoke admin` also did as the table says.
+In a lone cell, a drain waited for a real batch task, and status listed `certificate_expired` for three real nodes whose signer had been down.
