@@ -25,7 +25,7 @@ type span struct {
 	first, last             keyspace.Position
 	spanVersion             // Zero until a node has described the span.
 	home, standby, incoming place
-	backfilled              bool // See wire.Span.
+	standbyReplaced         bool // See wire.Span.
 }
 
 // A spanVersion orders the records of a span.
@@ -161,7 +161,7 @@ func spansOf(routes *wire.Routes, nodes *nodeSet) (spans []span) {
 		}
 		spans = append(spans, span{
 			first: s.First, last: s.Last,
-			spanVersion: spanVersion{s.Era, s.Epoch, s.Revision}, backfilled: s.Backfilled,
+			spanVersion: spanVersion{s.Era, s.Epoch, s.Revision}, standbyReplaced: s.StandbyReplaced,
 			home: home, standby: placeOf(s.Standby), incoming: placeOf(s.Incoming),
 		})
 	}

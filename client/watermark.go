@@ -124,8 +124,7 @@ func (w *Watermarks) learn(table string, s *span) {
 		if !s.spanVersion.newerThan(entry.version) {
 			continue
 		}
-		// A standby that was never backfilled has followed the span for its whole epoch.
-		replaced := s.backfilled || entry.source.epoch == next.epoch
+		replaced := s.standbyReplaced || entry.source.epoch == next.epoch
 		if replaced && entry.source != next {
 			entry.raise(next.epoch, w.highestFrom(next.stream.home))
 		}

@@ -142,10 +142,10 @@ func TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced(t *testing
 }
 
 // homeBothInEast gives each half of the table a standby. West is at watermark 2000, and north at 1000.
-func (f *fakeFleet) homeBothInEast(leftStandby, rightStandby string, backfilled bool) {
+func (f *fakeFleet) homeBothInEast(leftStandby, rightStandby string, replaced bool) {
 	spans := []wire.Span{homed(0, half-1, 2, "east", leftStandby), homed(half, end, 2, "east", rightStandby)}
 	for i := range spans {
-		spans[i].Backfilled = backfilled
+		spans[i].StandbyReplaced = replaced
 	}
 	for name, clock := range map[string]kv.Timestamp{"east": 3000, "west": 2000, "north": 1000} {
 		f.with(name, func(c *fleetCell) { c.spans, c.clock = spans, clock })
@@ -183,9 +183,9 @@ func TestATableThatIsFirstUsedAfterItsStandbyWasReplacedShowsThePrefixToo(t *tes
 }
 
 func TestAStalledStreamIsNotHeldToAnotherFromTheSameHome(t *testing.T) {
-	for _, backfilled := range []bool{false, true} {
+	for _, replaced := range []bool{false, true} {
 		fleetStory(t, func(t *testing.T, f *fakeFleet) {
-			f.homeBothInEast("west", "north", backfilled)
+			f.homeBothInEast("west", "north", replaced)
 			table := f.table(Config{}, "east/1")
 			for range 2 {
 				answeredBy(t, "west", 2)(table.Get(t.Context(), leftKey, Remote()))
@@ -193,4 +193,28 @@ func TestAStalledStreamIsNotHeldToAnotherFromTheSameHome(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATableThatIsFirstUsedLaterIsNotHeldToAnotherStream(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		f.homeBothInEast("west", "north", false)
+		c := f.client(Config{}, "east/1")
+		answeredBy(t, "west", 2)(c.Table("default").Get(t.Context(), leftKey, Remote()))
+		answeredBy(t, "north", 2)(c.Table("orders").Get(t.Context(), rightKey, Remote()))
+	})
+}
+
+// The standby's watermark is then on the new home's clock, which says nothing of the old home's stream.
+func TestAReadAfterAPlannedMoveDoesNotHoldBackTheOldHomesStream(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		f.homeBothInEast("west", "west", false)
+		table := f.table(Config{}, "east/1")
+		answeredBy(t, "west", 2)(table.Get(t.Context(), leftKey, Remote()))
+
+		moved := []wire.Span{homed(0, half-1, 3, "north", "west"), homed(half, end, 2, "east", "west")}
+		f.with("west", func(c *fleetCell) { c.spans, c.clock = moved, 9000 })
+		answeredBy(t, "west", 3)(table.Get(t.Context(), leftKey, Remote()))
+		f.with("west", func(c *fleetCell) { c.clock = 2000 })
+		answeredBy(t, "west", 2)(table.Get(t.Context(), rightKey, Remote()))
+	})
 }

@@ -38,3 +38,12 @@ The one-time mark can be higher than is needed. Suppose that a client has read f
 Its reads there wait for that stream's lag, once. If that stream is stalled, they are refused until it moves, or until the span is failed over. A new client is not held back.
 
 After a planned move, a client's first remote read takes one more lookup. A span's record on the wire has a new field.
+
+## Review
+
+An independent review removed each part of the fix in turn. No test failed without the check of the epoch, so it added
+`TestAReadAfterAPlannedMoveDoesNotHoldBackTheOldHomesStream`. The gateway's fake node is as strict as before. The cost above had spread to every new table, which is
+[review-1160](1160-a-new-tables-standby-was-held-to-another-stream.md), and a node now says whether the standby may have replaced another.
+
+By reading, the wait can also be long if one home's streams have clocks that are far apart, as after a failover from a cell whose time was wrong. And a client that
+still reads one span at its former standby is reading two streams, between which nothing is promised.

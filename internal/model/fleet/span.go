@@ -52,6 +52,10 @@ type Follower struct {
 	// two were equal when the epoch began.
 	Seed bool `json:"seed,omitempty"`
 
+	// Replaces says that the span may have had another standby earlier in the epoch, which remote readers may have seen
+	// further than this copy. Of the copies with Seed, only the first of a new table is known not to.
+	Replaces bool `json:"replaces,omitempty"`
+
 	// Due says that an Incoming copy is about to replace a Standby in its own cell.
 	Due bool `json:"due,omitempty"`
 }

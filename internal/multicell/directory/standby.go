@@ -162,7 +162,8 @@ func (d *draft) room(of fleet.Span, to string) bool {
 }
 
 func (d *draft) seed(s fleet.Span, to string, stream fleet.StreamID) {
-	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Seed: true}
+	first := s.Standby == nil && s.Revision.Count() == revisionCreated
+	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Seed: true, Replaces: !first}
 	d.put(s, "seeding")
 }
 

@@ -62,3 +62,34 @@ func TestAStandbyWithinItsLagLimitIsNotReplacedByACopyBeyondIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStandbyThatFollowsAnotherIsMarkedAsAReplacement(t *testing.T) {
+	w := settledWorld(t, 1)
+	if _, err := perform[adminapi.Progress](w, MethodCreateTable, adminapi.TableSpec{Name: "orders", Replicas: 3}); err != nil {
+		t.Fatal(err)
+	}
+	w.mustSettle(time.Minute)
+	before := w.stored.Spans
+	for _, s := range before {
+		if s.Standby.Replaces {
+			t.Errorf("the first standby of span %d of %s is marked", s.ID, s.Table)
+		}
+	}
+
+	perform[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: "west-1"})
+	w.mustSettle(5 * time.Minute)
+	replaced := map[string]bool{}
+	for _, old := range before {
+		s, _ := w.stored.Span(old.ID)
+		if s.Epoch != old.Epoch || s.Standby.Copy == old.Standby.Copy {
+			continue
+		}
+		replaced[s.Table] = true
+		if !s.Standby.Replaces {
+			t.Errorf("the second standby of span %d of %s is not marked", s.ID, s.Table)
+		}
+	}
+	if !replaced["default"] || !replaced["orders"] {
+		t.Errorf("the drain replaced standbys only in %v", replaced)
+	}
+}

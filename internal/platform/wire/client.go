@@ -135,8 +135,8 @@ type Span struct {
 	Standby  Copy              `json:"standby,omitzero"`
 	Incoming Copy              `json:"incoming,omitzero"` // It serves nobody yet, but may be the next home.
 
-	// Backfilled says that the Standby began as an empty copy, so it may have replaced another within the epoch.
-	Backfilled bool `json:"backfilled,omitempty"`
+	// StandbyReplaced says that the span may have had another standby earlier in the epoch.
+	StandbyReplaced bool `json:"standby_replaced,omitempty"`
 }
 
 // A Copy is the local table in which one cell keeps a span.

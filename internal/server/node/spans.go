@@ -83,7 +83,7 @@ func describeSpan(s fleet.Span) wire.Span {
 	span := wire.Span{First: s.First, Last: s.Last, Era: uint64(s.Revision.Era()), Epoch: uint64(s.Epoch), Revision: uint64(s.Revision), Home: wire.Copy(s.Home)}
 	if s.Standby != nil {
 		span.Standby = wire.Copy(s.Standby.Copy)
-		span.Backfilled = s.Standby.Seed
+		span.StandbyReplaced = s.Standby.Replaces
 	}
 	if s.Incoming != nil {
 		span.Incoming = wire.Copy(s.Incoming.Copy)
