@@ -41,3 +41,9 @@ In one run of each, `redis-cli --pipe` had 418,739 of 600,000 INCRs refused befo
 A Redis connection may keep 2 MiB or more in the kernel. After a stall, a library's long pipeline of plain writes has its tail refused, even if the library would have waited.
 A client that sends neither `HELLO` nor `CLIENT`, and that resends a pipeline of over 2,048 commands after a timeout of its own, can again repeat counters, as it can with Redis.
 A connection that always has over 512 KiB waiting can still have fresh counters refused. Speed was not measured.
+
+## Review
+
+An independent review undid the rule for bulk loads of counters, in [1180](1180-a-long-pipeline-of-counters.md). It also found [1181](1181-a-paused-node-and-redis.md), and showed what remains of
+this bug as [1185](1185-fresh-counters-beside-large-values.md). It ran redis-py and go-redis at their defaults, with pipelines of 20,000 INCRs, until about half of go-redis's were refused.
+The stored counts were equal to the acknowledged ones. The test that was replaced required a late SET to be applied, which was wrong, and its other case is kept.

@@ -20,6 +20,9 @@ const (
 	// Together they span DefaultTimeout.
 	sampleSpacing = 10 * time.Millisecond
 	maxSamples    = 256
+
+	// After a read that has taken longRead, the kernel is asked whether the bytes or the node came late.
+	longRead = 100 * time.Millisecond
 )
 
 // Arrivals reads from a socket, and works out how long ago the client may have sent what was read. It belongs beneath
@@ -36,7 +39,8 @@ type Arrivals struct {
 	longQueue int        // So many unread bytes show that flow control may be holding the client back.
 	offset    int64      // How many bytes have been read since dating began.
 	samples   []queueSample
-	sentAfter time.Time // The date of the last read.
+	sentAfter time.Time     // The date of the last read.
+	overslept time.Duration // How long bytes have waited for a read that was under way, since the last command.
 
 	// A client that was held back may still have old bytes to deliver when the queue has become short. Until heldUntil,
 	// the only proof that it has none is an empty queue at the end of a command.
@@ -77,9 +81,13 @@ func (a *Arrivals) Read(b []byte) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	caughtUp := a.sampleQueue()
+	began := time.Now()
 	n, err := a.socket.Read(b)
+	now := time.Now()
+	pause := a.pauseDuring(now.Sub(began))
+	a.overslept += pause
 	if caughtUp {
-		a.samples = append(a.samples[:0], queueSample{a.offset, time.Now()})
+		a.samples = append(a.samples[:0], queueSample{a.offset, now.Add(-pause)})
 	}
 	for len(a.samples) > 1 && a.samples[1].offset <= a.offset {
 		a.samples = a.samples[1:]
@@ -88,6 +96,19 @@ func (a *Arrivals) Read(b []byte) (int, error) {
 	a.offset += int64(n)
 	a.atCommandEnd = false
 	return n, err
+}
+
+// pauseDuring returns how long the bytes of a read that has just ended were waiting for it. A read ends as soon as they
+// come, unless the node is paused. See journal/1181-a-paused-node-and-redis.md.
+func (a *Arrivals) pauseDuring(read time.Duration) time.Duration {
+	if read < longRead {
+		return 0
+	}
+	age := sinceLastData(a.socket)
+	if age < longRead { // The kernel's clock is coarse.
+		return 0
+	}
+	return min(age, read)
 }
 
 // sampleQueue looks at the socket's queue. It reports whether all that the client has sent has been read.
@@ -132,12 +153,15 @@ func (a *Arrivals) lastDate() time.Time {
 	return a.sentAfter
 }
 
-// endCommand is called when a command has been read. It returns the earliest time at which that may have been sent.
-func (a *Arrivals) endCommand(nothingBuffered bool) time.Time {
+// endCommand is called when a command has been read. It returns the earliest time at which that may have been sent,
+// and how long a pause of the node kept it from being read.
+func (a *Arrivals) endCommand(nothingBuffered bool) (sentAfter time.Time, overslept time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.atCommandEnd = nothingBuffered
-	return a.sentAfter
+	overslept = a.overslept
+	a.overslept = 0
+	return a.sentAfter, overslept
 }
 
 // postpone leaves a wait that has just ended out of the age of all bytes that were sent before it.

@@ -178,7 +178,8 @@ func (c *conn) read() (words []string, now time.Time, err error) {
 	if !c.in.WasBuffered() {
 		c.arrival = now
 	}
-	endSentAfter := c.arrivals.endCommand(c.in.In.Buffered() == 0)
+	endSentAfter, overslept := c.arrivals.endCommand(c.in.In.Buffered() == 0)
+	c.pipeline.notePause(overslept, now)
 	if !followsOverdue {
 		c.sentAfter = endSentAfter
 	}

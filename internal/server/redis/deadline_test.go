@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
@@ -133,6 +135,20 @@ func TestAPipelineThatHasWaitedThroughAStallIsCutShortInTheKernel(t *testing.T) 
 	}
 }
 
+// The kernel takes a command while its node is paused. By the time the node wakes, the client has sent it elsewhere.
+func TestAWriteThatHasWaitedForAPausedNodeIsRefused(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, command := range []string{"INCR %s", "SET %s 1"} {
+		r, key := newRig(t, timeout), unique()
+		c := r.connect(t)
+		r.pause.Store(int64(timeout))
+		if reply := c.do(fmt.Sprintf(command, key)); !strings.Contains(reply, waitedTooLong) {
+			t.Errorf("%q got %s after its timeout", command, reply)
+		}
+		eventually(t, "a new command is run", func() bool { return c.do("SET "+key+" 2") == "+OK" })
+	}
+}
+
 // This pipeline does not fit in the node's socket, so its end waits in the client's.
 func TestACounterThatFlowControlHasHeldBackIsLate(t *testing.T) {
 	const echoes, size = 512, 16 << 10
@@ -179,7 +195,19 @@ func TestCommandsBesideFailingCountersGetTheirOwnAnswers(t *testing.T) {
 
 // A client that shares one connection among many callers sends a new request for each reply, so its socket never runs empty.
 func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
-	const timeout, callers, size = 2 * time.Second, 3, 48 << 10
+	keepBusyAndExpectNoRefusal(t, 3, 48<<10)
+}
+
+func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `refused as late after only`, ByChance: true}) {
+		return
+	}
+	keepBusyAndExpectNoRefusal(t, 6, 600<<10)
+}
+
+// keepBusyAndExpectNoRefusal keeps some requests of a size in flight on one connection. Each ends with a counter.
+func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
+	const timeout = 2 * time.Second
 	r := newRig(t, timeout)
 	c := r.connect(t)
 	r.slowDown(t, 20*time.Millisecond)

@@ -16,8 +16,9 @@ const bulkCommands = 2 * window
 //   - It was sent before the end of a stall. Its client may have given up meanwhile, and written newer values. While
 //     replies flow there is no such danger, since a client that gives up resets the connection, and nothing more is read.
 //
-// Neither applies to a bulk load, which is a long pipeline that began well, from a client that is no library.
-// See journal/931-a-busy-redis-connection-has-fresh-counters-refused.md.
+// The second does not apply to a bulk load, which is a long pipeline that began well, from a client that is no library.
+// The first always does, because an old library cannot be told from a bulk load.
+// See journal/931-a-busy-redis-connection-has-fresh-counters-refused.md and journal/1180-a-long-pipeline-of-counters.md.
 type pipeline struct {
 	timeout time.Duration
 
@@ -25,8 +26,8 @@ type pipeline struct {
 	// redis-cli --pipe does not.
 	isLibrary bool
 
-	// What was sent before strictBefore counts from when it was sent.
-	strictBefore time.Time
+	lastUnrepeatable time.Time // When a command that is unsafe to repeat was last begun.
+	stallEnd         time.Time
 
 	// timely counts the commands that were begun in time since the node last kept up with the client, at keptUp.
 	timely int
@@ -38,7 +39,16 @@ type pipeline struct {
 // noteWait is told how long the node has just kept the connection from being read.
 func (p *pipeline) noteWait(wait time.Duration, now time.Time) {
 	if wait > p.timeout/2 {
-		p.strictBefore = now
+		p.stallEnd = now
+	}
+}
+
+// notePause is told how long a command has waited for a node that was paused. That is a stall even for a bulk load,
+// because the client may have given up unnoticed.
+func (p *pipeline) notePause(pause time.Duration, now time.Time) {
+	if pause > p.timeout/2 {
+		p.timely = 0
+		p.stallEnd = now
 	}
 }
 
@@ -50,14 +60,14 @@ func (p *pipeline) begin(sentAfter, read time.Time, unrepeatable bool, now time.
 	}
 	from := read
 	isBulkLoad := !p.isLibrary && p.timely >= bulkCommands
-	if !isBulkLoad && (unrepeatable || sentAfter.Before(p.strictBefore)) {
+	if unrepeatable || sentAfter.Before(p.lastUnrepeatable) || !isBulkLoad && sentAfter.Before(p.stallEnd) {
 		from = earlier(read, sentAfter)
 	}
 	p.overdue = now.Sub(from) > timeToStart(p.timeout)
 	if !p.overdue {
 		p.timely++
 		if unrepeatable {
-			p.strictBefore = now
+			p.lastUnrepeatable = now
 		}
 	}
 	return from

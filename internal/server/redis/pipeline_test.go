@@ -20,7 +20,8 @@ func TestWhichPipelinesMayOutlastTheirTimeout(t *testing.T) {
 		"a library's, after a stall":        {commands: long, library: true, stalls: true, cutShort: true},
 		"slow counters":                     {commands: 2 * bulkCommands, counters: 2 * bulkCommands, cutShort: true},
 		"a library's counters":              {commands: long, counters: long, library: true, cutShort: true},
-		"a bulk load of counters":           {commands: long, counters: long},
+		"an old library's counters":         {commands: long, counters: long, cutShort: true},
+		"a bulk load after one counter":     {commands: long, counters: 1, cutShort: true},
 		"a bulk load that survives a stall": {commands: long, stalls: true},
 	} {
 		p := pipeline{timeout: timeout, isLibrary: tc.library}

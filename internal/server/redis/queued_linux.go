@@ -3,6 +3,7 @@ package redis
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,16 @@ func control(socket net.Conn, f func(fd int)) {
 func queuedBytes(socket net.Conn) (queued int) {
 	control(socket, func(fd int) { queued, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
 	return queued
+}
+
+// sinceLastData returns how long ago the kernel last received data for a socket, or zero if it cannot tell.
+func sinceLastData(socket net.Conn) (age time.Duration) {
+	control(socket, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			age = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return age
 }
 
 // growReceiveBuffer asks for room for so many bytes, and returns the size of the buffer, or zero if it cannot tell.

@@ -2,9 +2,14 @@
 
 package redis
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // queuedBytes cannot tell on this system, so bytes are dated from when they are read.
 func queuedBytes(net.Conn) int { return 0 }
 
 func growReceiveBuffer(net.Conn, int) int { return 0 }
+
+func sinceLastData(net.Conn) time.Duration { return 0 }

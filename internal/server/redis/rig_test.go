@@ -74,6 +74,20 @@ type rig struct {
 
 	// wrongClock, unless it is zero, says that the door has no cell time, and by how much its own clock is ahead.
 	wrongClock atomic.Int64
+
+	pause atomic.Int64 // How long the next read from a client takes, once its bytes have come.
+}
+
+// A pausingConn is a client's connection to a node that may be paused.
+type pausingConn struct {
+	*net.TCPConn
+	pause *atomic.Int64
+}
+
+func (c pausingConn) Read(b []byte) (int, error) {
+	n, err := c.TCPConn.Read(b)
+	time.Sleep(time.Duration(c.pause.Swap(0)))
+	return n, err
 }
 
 func newRig(t testing.TB, timeout time.Duration) *rig {
@@ -95,7 +109,7 @@ func newRig(t testing.TB, timeout time.Duration) *rig {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			conns.Go(func() {
 				defer conn.Close()
-				arrivals := redis.NewArrivals(conn)
+				arrivals := redis.NewArrivals(pausingConn{conn.(*net.TCPConn), &r.pause})
 				r.Serve(conn, bufio.NewReader(arrivals), arrivals, func(access.Grant) bool { return true })
 			})
 		}
