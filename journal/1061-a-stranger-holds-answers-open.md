@@ -40,3 +40,9 @@ The test above fails without the fix. `TestTheStrangerWhoHasSentMostIsClosedAtTh
 
 `--max-connections` is 8,192 by default, where it was half the limit on open files. A reply over HTTP/2 is flushed before its handler ends, so it takes one more frame
 and has no `Content-Length`. Each request takes a shared lock a few more times. A stream of gRPC reflection ends after 30 s. Speed was not measured.
+
+## Review
+
+An independent review found that strangers could have other callers' connections closed, and fixed that in [1182](1182-strangers-close-other-connections.md).
+It read the pacing of reads for stalls and found none. Under TLS it sent about 19,700 connections of mutated input in every protocol, with no token, with each role and with a
+task's token. No node stopped or logged a panic.

@@ -44,3 +44,8 @@ compressed requests, 298 MiB for drafts, 483 MiB for unread JSON replies and 1,1
 A transaction that has written can end as `unknown` when its reply does not fit. A node with less than 2 GiB forwards fewer calls at once. A Go client that is slow to take large answers
 can be disconnected, and a full node closes connections of its busiest token. Each frame from a client takes two more allocations, and the commands of a large frame are copied once
 and parsed up to twice. Speed was not measured.
+
+## Review
+
+An independent review found that the limit for admin requests broke restores ([1184](1184-a-restore-is-refused-as-overloaded.md)), and that hand-offs had no limit in bytes
+([1183](1183-hand-offs-have-no-limit-in-bytes.md)). Both are fixed.

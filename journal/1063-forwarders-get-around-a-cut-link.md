@@ -31,3 +31,8 @@ The test above fails without the fix, and replaces a script. `TestADetourIsTaken
 
 A hello has a new field, `tunnel`. Calls on a connection that was open before the cut still wait or fail until the client gives that connection up, after about 3 s.
 A tunnel is kept after the link has healed, until it is idle for a minute or fails, and meanwhile adds a hop. Speed was not measured.
+
+## Review
+
+An independent review asked a node with TLS for a tunnel, a relay and a peer's connection, with no token, with each role and with a task's token. All were refused.
+By reading, a tunnel cannot loop unless a node asks for each hop, and it sends nothing twice, since it is chosen before any request is written.

@@ -14,7 +14,7 @@ The node's cache was empty. Three times as many took a node with the default 2,0
 ## The cause
 
 Each limit is sized so that a node which has reached it stays well within `--memory`. Nothing bounds their sum, and those of gRPC, JSON and Redis have floors that do not shrink with `--memory`.
-A connection is also counted as 64 KiB, though it may hold a small frame or Redis's allowance beside that. Hand-offs to the event loop are bounded by their number, and not by their bytes.
+A connection is also counted as 64 KiB, though it may hold a small frame or Redis's allowance beside that.
 
 ## The fix
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -214,6 +215,30 @@ func TestARestoreDoesNotWaitForAStandbyWhoseCellIsFailedOver(t *testing.T) {
 		began := time.Now()
 		f.before = func(string, eval.Verb) { f.standbyFailed = time.Since(began) > patience/2 }
 		must(t, restoreInto(t, f, dir))
+	})
+}
+
+// A busyFleet refuses every other call, as a node does that is at its limit of requests.
+type busyFleet struct {
+	Fleet
+	calls atomic.Int64
+}
+
+func (f *busyFleet) Call(ctx context.Context, method string, request, reply any) error {
+	if f.calls.Add(1)%2 == 1 {
+		return adminapi.Errorf(adminapi.Refused, kv.Overloaded.String(), "this node is answering all the requests that it can")
+	}
+	return f.Fleet.Call(ctx, method, request, reply)
+}
+
+func TestABackupAndARestoreWaitForANodeThatIsOverloaded(t *testing.T) {
+	dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
+	bubble.Test(t, func(t *testing.T) {
+		_, err := Create(t.Context(), &busyFleet{Fleet: &growingFleet{tables: []string{"old"}}}, t.TempDir(), quiet)
+		must(t, err)
+		f := newFailingFleet()
+		f.before = func(string, eval.Verb) { f.catchUp() }
+		must(t, restoreInto(t, &busyFleet{Fleet: f}, dir))
 	})
 }
 

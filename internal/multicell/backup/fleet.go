@@ -139,7 +139,7 @@ func isFinal(err error) bool {
 		return false
 	}
 	switch failure.Code {
-	case adminapi.CodeNotReady, adminapi.CodeNotJoined, adminapi.CodeNoSteward, adminapi.CodeNoDirectory:
+	case adminapi.CodeNotReady, adminapi.CodeNotJoined, adminapi.CodeNoSteward, adminapi.CodeNoDirectory, adminapi.CodeOverloaded:
 		return false
 	}
 	return true

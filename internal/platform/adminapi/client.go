@@ -45,6 +45,8 @@ const (
 	CodeNotJoined = "not_joined" // The node is in no cell yet.
 	CodeNoSteward = "no_steward" // The cell group does not answer.
 	CodeNotReady  = "not_ready"  // The cell group is still forming.
+
+	CodeOverloaded = "overloaded" // The node is answering all the requests that it can.
 )
 
 // CodeWritesRefused is the code of a problem: a range has too few disks with room.

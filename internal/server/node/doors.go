@@ -45,13 +45,15 @@ type doors struct {
 	forwarders *forwarders
 	operator   *adminserver.Door
 
-	adminMemory *fairshare.Budget // For the HTTP requests that are not the gateway's.
+	// These are for the HTTP requests that are not the gateway's: those that only an admin may make, and the others.
+	operatorMemory, adminMemory *fairshare.Budget
 }
 
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *doors) error {
 	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.newDetourDialer().dial, Now: d.plane.date}, int64(d.cfg.callMemory()))
 	d.adminMemory = fairshare.NewBudget(int64(d.cfg.callMemory()))
+	d.operatorMemory = fairshare.NewBudget(operatorMemory)
 	defer d.forwarders.close()
 	web := newHandoff(ctx, listener.Addr())
 	server := d.httpServer(ctx)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/multicell/backup"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -126,4 +128,20 @@ func TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens(t *testin
 		return nil
 	})
 	must(t, other.Call(deadline(t), adminapi.MethodEvents, nil, new(adminapi.EventList)))
+}
+
+// A restore loads 16 files at once. On a narrow link, each of its steps keeps its room for a long time.
+func TestASmallNodeHasRoomForAllTheStepsOfARestore(t *testing.T) {
+	n := startNodeWithLeastMemory(t)
+	eventually(t, n.admin().Init)
+	for i := range 16 {
+		conn, err := net.Dial("tcp", n.addr)
+		must(t, err)
+		defer conn.Close()
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n",
+			adminapi.PathPrefix+backup.MethodStep, token, backup.MaxStepSize)
+		if status, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(status, " 100 ") {
+			t.Fatalf("step %d got %q, %v", i+1, status, err)
+		}
+	}
 }

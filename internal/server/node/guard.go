@@ -76,10 +76,14 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from ori
 		return
 	}
 	if !grant.Node && rule.need != access.Anyone && !strings.HasPrefix(r.URL.Path, gatewayPath) {
-		share, cost := g.adminMemory.Open(grant.Caller()), adminCost(r, rule.need)
+		budget := g.adminMemory
+		if rule.need == access.Admin {
+			budget = g.operatorMemory
+		}
+		share, cost := budget.Open(grant.Caller()), adminCost(r, rule.need)
 		defer share.Close()
 		if !share.Take(cost) {
-			deny(w, r, kv.Overloaded.String(), "this node is answering all the requests that it can; nothing was changed")
+			deny(w, r, adminapi.CodeOverloaded, "this node is answering all the requests that it can; nothing was changed")
 			return
 		}
 		defer share.Charge(-cost)

@@ -37,8 +37,8 @@ const (
 // When the seats are full, the caller that has the most gives one up to a caller that has fewer.
 //
 // It also bounds the memory that cannot be refused: what strangers have sent, and the HTTP replies that are waiting for
-// their callers, of which a refusal is one. At that limit it closes the connection that holds the most.
-// See journal/1061-a-stranger-holds-answers-open.md.
+// their callers, of which a refusal is one. At that limit it closes a connection of the caller that holds the most.
+// See journal/1061-a-stranger-holds-answers-open.md and journal/1182-strangers-close-other-connections.md.
 type hall struct {
 	open, reserved *semaphore.Weighted
 	standingRoom   int
@@ -53,10 +53,16 @@ type hall struct {
 	mu       sync.Mutex
 	standing list.List             // Of visitors, the oldest first.
 	seated   map[string]*list.List // The visitors of each caller, likewise. Nodes are not here.
-	holders  map[*visitor]struct{} // Those that hold any memory.
+	holders  map[string]*holdings  // By caller, for those that hold any memory. Strangers count as one caller, with no name.
 	held     int64
 	warned   time.Time
 	evicted  []net.Conn // Those that unlock must close.
+}
+
+// holdings are the memory that one caller holds.
+type holdings struct {
+	bytes    int64
+	visitors list.List // Those that hold any, in the order in which they began to.
 }
 
 // A visitor is one connection. The lock of its hall guards all but the atomic fields.
@@ -72,7 +78,8 @@ type visitor struct {
 	entry  *list.Element // Among its caller's. It is nil unless the visitor sits, and is no node.
 
 	held     int64
-	forInput int64 // The part of held that is for what it has sent as a stranger.
+	holding  *list.Element // Among its caller's holdings. It is nil while held is zero.
+	forInput int64         // The part of held that is for what it has sent as a stranger.
 }
 
 func newHall(cfg Config) *hall {
@@ -83,7 +90,7 @@ func newHall(cfg Config) *hall {
 		standingRoom: min(maxStanding, files/8, int(cfg.strangerMemory()/connectionCost)),
 		maxHeld:      int64(cfg.unrefusableMemory()), logger: cfg.Logger,
 		maxRequests: int64(cfg.unrefusableMemory()+5*cfg.callMemory()) / requestCost,
-		seated:      map[string]*list.List{}, holders: map[*visitor]struct{}{},
+		seated:      map[string]*list.List{}, holders: map[string]*holdings{},
 	}
 }
 
@@ -159,7 +166,10 @@ func (v *visitor) sit(grant access.Grant, mayReserve bool) bool {
 		if h.seated[caller] == nil {
 			h.seated[caller] = list.New()
 		}
+		held := v.held
+		v.hold(-held)
 		v.caller = caller
+		v.hold(held)
 		v.entry = h.seated[caller].PushBack(v)
 	}
 	return true
@@ -222,23 +232,55 @@ func (v *visitor) charge(bytes int64) {
 		return
 	}
 	h := v.hall
-	v.held += bytes
-	h.held += bytes
-	if v.held > 0 {
-		h.holders[v] = struct{}{}
-	} else {
-		delete(h.holders, v)
-	}
+	v.hold(bytes)
 	for h.held > h.maxHeld {
-		heaviest := v
-		for other := range h.holders {
-			if other.held > heaviest.held {
-				heaviest = other
-			}
-		}
 		h.warn("closing connections that have shown no token, or that do not read their replies")
-		heaviest.evict()
+		h.chooseToEvict().evict()
 	}
+}
+
+// hold keeps the accounts of the visitor, its caller and the hall. It needs the hall's lock.
+func (v *visitor) hold(bytes int64) {
+	if bytes == 0 {
+		return
+	}
+	h := v.hall
+	own := h.holders[v.caller]
+	if own == nil {
+		own = new(holdings)
+		h.holders[v.caller] = own
+	}
+	if v.holding == nil {
+		v.holding = own.visitors.PushBack(v)
+	}
+	v.held += bytes
+	own.bytes += bytes
+	h.held += bytes
+	if v.held == 0 {
+		own.visitors.Remove(v.holding)
+		v.holding = nil
+	}
+	if own.visitors.Len() == 0 {
+		delete(h.holders, v.caller)
+	}
+}
+
+// chooseToEvict returns a visitor of the caller that holds the most: the one that has held memory longest, of those that
+// hold half the mean. A flood that is spread thinly over many connections thus costs no other caller its large reply.
+// Among strangers it spares a peer's handshake, which is small, and a client's first request, which is new.
+func (h *hall) chooseToEvict() *visitor {
+	most := new(holdings)
+	for _, candidate := range h.holders {
+		if candidate.bytes > most.bytes {
+			most = candidate
+		}
+	}
+	mean := most.bytes / int64(most.visitors.Len())
+	oldest := most.visitors.Front()
+	for oldest.Value.(*visitor).held < mean/2 {
+		oldest = oldest.Next()
+	}
+	return oldest.Value.(*visitor)
 }
 
 // A meteredInput charges a visitor for what it sends while it has no seat.
@@ -279,10 +321,8 @@ func (v *visitor) evict() {
 			delete(h.seated, v.caller)
 		}
 	}
-	h.held -= v.held
-	v.held = 0
+	v.hold(-v.held)
 	v.gone.Store(true)
-	delete(h.holders, v)
 }
 
 func (v *visitor) leave() {

@@ -87,6 +87,39 @@ func TestTheStrangerWhoHasSentMostIsClosedAtTheLimit(t *testing.T) {
 	}
 }
 
+// Each connection of the flood holds less than one ordinary reply, or than the beginning of one ordinary request.
+func TestAFloodOverManyConnectionsClosesOnlyItsOwn(t *testing.T) {
+	const each, large = 64 << 10, 1 << 20
+	for _, flooder := range []string{"", "dashboard"} {
+		h := newHall(Config{Memory: 1 << 30, Logger: slog.New(slog.DiscardHandler)})
+		h.maxHeld = 100 * each
+		send := func(size int) *visitor {
+			v := enterPipe(h)
+			io.ReadAll(meteredInput{bytes.NewReader(make([]byte, size/inputCost)), v})
+			return v
+		}
+		reply := func(caller string, size int64) *visitor {
+			v := enterPipe(h)
+			v.sit(access.Grant{Name: caller}, false)
+			v.holdReply(size)
+			return v
+		}
+		peer := send(each / 4)
+		for range 100 {
+			if flooder == "" {
+				send(each)
+			} else {
+				reply(flooder, each)
+			}
+		}
+		reader, newcomer := reply("shop", large), send(large)
+		if isClosed(peer) || isClosed(reader) || isClosed(newcomer) || h.held > h.maxHeld {
+			t.Errorf("a flood by %q holds %d bytes, and closed: a handshake %v, a large reply %v, a large first request %v",
+				flooder, h.held, isClosed(peer), isClosed(reader), isClosed(newcomer))
+		}
+	}
+}
+
 func pacedConnOf(v *visitor) *pacedConn {
 	return newPacedConn(peekedConn{Conn: v.conn, reader: bufio.NewReader(v.conn), from: origin{visitor: v}, closed: func() {}})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
-	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/replication/transport"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -35,7 +34,7 @@ type loop struct {
 	cellTime celltime.Published
 
 	events   chan func()
-	requests chan []replica.Request
+	requests chan requestBatch
 	running  sync.WaitGroup // The loop and its background work.
 
 	iterations stats.Timer // How long each iteration took.
@@ -52,7 +51,7 @@ type loop struct {
 func newLoop(ctx context.Context, fail func(error)) *loop {
 	return &loop{
 		ctx: ctx, fail: fail, uptime: newUptime(), wall: time.Now, gate: admission.NewGate(),
-		events: make(chan func(), 256), requests: make(chan []replica.Request, 256),
+		events: make(chan func(), 256), requests: make(chan requestBatch, 256),
 		keepAlive: newKeepAlive(),
 		cpuProbe:  newCPUProbe(),
 	}
@@ -98,7 +97,7 @@ func (l *loop) run() {
 	timer := time.NewTimer(0)
 	for intake := l.requests; l.ctx.Err() == nil; {
 		var event func()
-		var requests []replica.Request
+		var requests requestBatch
 		select {
 		case <-l.ctx.Done():
 		case <-timer.C:
@@ -116,7 +115,7 @@ func (l *loop) run() {
 }
 
 // turn takes what woke the loop, and all else that had arrived by then.
-func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duration) {
+func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
 	began := l.readClocks()
 	defer func() { l.iterations.Note(l.uptime.read() - began.Mono) }()
 	defer trace.StartRegion(l.ctx, "iteration").End() // An execution trace then shows what a long one waited for.
@@ -146,7 +145,8 @@ func (l *loop) turn(event func(), requests []replica.Request) (wake time.Duratio
 	return wake
 }
 
-func (l *loop) submit(requests []replica.Request) int {
+func (l *loop) submit(h requestBatch) int {
+	requests := h.take()
 	for i := range requests {
 		l.host.Submit(&requests[i])
 	}

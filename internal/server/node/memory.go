@@ -46,6 +46,10 @@ func (c Config) strangerMemory() bytesize.Size   { return c.Memory / 8 }
 // Its floor holds the largest call with its reply.
 func (c Config) callMemory() bytesize.Size { return min(max(c.Memory/16, 32<<20), gateway.MaxHeld) }
 
+// operatorMemory is for the requests that only an admin may make. It holds the 16 steps that a restore sends at once,
+// whatever --memory is. See journal/1184-a-restore-is-refused-as-overloaded.md.
+const operatorMemory = 128 << 20
+
 // redisMemory has a floor that holds a few of the largest transactions.
 func (c Config) redisMemory() bytesize.Size { return min(max(c.Memory/8, 32<<20), redis.MaxMemory) }
 

@@ -213,7 +213,7 @@ func (p *plane) Exec(ctx context.Context, cmd kv.Command) kv.Result {
 		return kv.Failure(kv.BadRequest, "%v", err)
 	}
 	answer := make(oneAnswer, 1)
-	put(ctx, p.loop, p.requests, []replica.Request{{Command: cmd, Position: cmd.Position(), Caller: answer}})
+	put(ctx, p.loop, p.requests, requestBatch{requests: []replica.Request{{Command: cmd, Position: cmd.Position(), Caller: answer}}})
 	result, err := await(ctx, p.loop, answer)
 	if err != nil {
 		return kv.Failure(kv.Interrupted, "%v", err)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/store"
@@ -58,6 +60,8 @@ type prefetcher struct {
 	// reads for itself, while it holds a place in this channel.
 	urgentReaders chan struct{}
 
+	handOffRoom *semaphore.Weighted
+
 	mu       sync.Mutex
 	queue    readQueue
 	readers  int           // That are running.
@@ -70,6 +74,7 @@ func newPrefetcher(l *loop, rows rowSource, maxSize, maxReaders int) *prefetcher
 	return &prefetcher{
 		loop: l, rows: rows, maxSize: maxSize, maxReaders: maxReaders,
 		urgentReaders: make(chan struct{}, max(maxReaders/4, 1)),
+		handOffRoom:   semaphore.NewWeighted(handOffMemory),
 		queue:         readQueue{lanes: map[laneKey]*readLane{}},
 		limit:         float64(min(fewReaders, maxReaders)),
 		rowTime:       fetchTime,
@@ -167,7 +172,7 @@ func (p *prefetcher) fetch(misses []store.Miss) {
 
 func (p *prefetcher) handOn(ctx context.Context, requests []replica.Request) {
 	if len(requests) > 0 {
-		put(ctx, p.loop, p.loop.requests, requests)
+		p.loop.handOn(ctx, requests, p.handOffRoom)
 	}
 }
 

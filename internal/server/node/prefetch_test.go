@@ -84,12 +84,12 @@ func newPrefetchRig(t *testing.T, disk *slowDisk) *prefetchRig {
 	r := &prefetchRig{clientDoor: clientDoor{plane: p}, stop: cancel}
 	p.running.Go(func() {
 		for {
-			requests, err := await(ctx, p.loop, p.requests)
+			batch, err := await(ctx, p.loop, p.requests)
 			if err != nil {
 				return
 			}
 			r.mu.Lock()
-			for _, req := range requests {
+			for _, req := range batch.take() {
 				o := &r.outcomes[req.Call]
 				*o = outcome{sent: o.sent, request: req, waited: time.Since(o.sent), times: o.times + 1}
 			}
