@@ -51,14 +51,14 @@ func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func (fs *orderedFS) create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if fs.guard == nil || category != compactionCategory {
-		return fs.FS.Create(name, category)
-	}
-	if !isBlob(name) {
+	switch {
+	case fs.guard == nil:
+	case category == rewriteCategory:
+		return fs.guard.createRewritten(name, fs.rewrittenSize(fs.PathDir(name)))
+	case category == compactionCategory && isBlob(name):
+		return fs.guard.createBlob(name)
+	case category == compactionCategory:
 		return fs.guard.createTable(name)
-	}
-	if err := fs.guard.admitBlob(); err != nil {
-		return nil, err
 	}
 	return fs.FS.Create(name, category)
 }
@@ -68,11 +68,16 @@ func (fs *orderedFS) admitRewrite(dir string) error {
 	if fs.guard == nil {
 		return nil
 	}
+	return fs.guard.admit(uint64(fs.rewrittenSize(dir)))
+}
+
+// rewrittenSize returns the size of the blob file that Pebble has set out to rewrite.
+func (fs *orderedFS) rewrittenSize(dir string) int64 {
 	info, err := fs.Stat(fs.PathJoin(dir, *fs.rewriting.Load()))
 	if err != nil {
-		return nil // checkRewritten reports that.
+		return 0 // checkRewritten reports that.
 	}
-	return fs.guard.admit(uint64(info.Size()))
+	return info.Size()
 }
 
 func (fs *orderedFS) Unwrap() vfs.FS { return fs.FS }

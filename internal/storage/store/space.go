@@ -18,17 +18,17 @@ import (
 //   - The node refuses clients' writes while the largest usual compaction still fits. See CompactionRoom.
 //   - A compaction that reaches the last of the free space all the same is cancelled, and Pebble deletes its output.
 //
-// See journal/1104.
+// See journal/1104 and 1200.
 
 const (
 	stagingCategory    vfs.DiskWriteCategory = "snapshot-staging"
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// Expendable reports whether the store can give a new file up if the disk has no space for it. Blob files are never
-// expendable, because Pebble panics on one that it cannot finish. So one is begun only if there is room for it.
-func Expendable(name string, category vfs.DiskWriteCategory) bool {
-	return category == stagingCategory || category == compactionCategory && strings.HasSuffix(name, ".sst")
+// Expendable reports whether the store can give a new file up if the disk has no space for it. The output of a blob file's
+// rewrite is not expendable, and is given its space in advance instead.
+func Expendable(_ string, category vfs.DiskWriteCategory) bool {
+	return category == stagingCategory || category == compactionCategory
 }
 
 // IsNoSpace reports whether an expendable file has failed for lack of blocks, inodes or quota.
@@ -60,7 +60,7 @@ func (s *Store) CompactionRoom() uint64 {
 }
 
 const (
-	// checkSpaceEvery is how many bytes a compaction writes to a table between two looks at the free space.
+	// checkSpaceEvery is how many bytes a compaction writes to a file between two looks at the free space.
 	checkSpaceEvery = 1 << 20
 
 	// Pebble starts a cancelled compaction again at once. So compactions pause after that, for at least minPause, and
@@ -78,9 +78,11 @@ type spaceGuard struct {
 	floor uint64 // The free space that compactions must leave.
 	sleep func(time.Duration)
 
-	written atomic.Int64 // By compactions to their tables, since the last one ended.
+	written atomic.Int64 // By compactions, since the last one ended.
 	pause   atomic.Int64 // The nanoseconds for which compactions must still pause.
 	closing atomic.Bool
+
+	spoiled atomic.Int64 // Counts the blob files of compactions that have run out of space. See compactionBlob.
 }
 
 // attach puts the guard into the options of a store that has yet to open.
@@ -127,6 +129,42 @@ func (g *spaceGuard) createTable(name string) (vfs.File, error) {
 	if err := g.admit(0); err != nil {
 		return nil, err
 	}
+	file, err := g.create(name)
+	if err != nil {
+		return nil, err
+	}
+	return &compactionTable{File: file, guard: g, spoiledBefore: g.spoiled.Load()}, nil
+}
+
+// createBlob creates a blob file for a compaction.
+func (g *spaceGuard) createBlob(name string) (vfs.File, error) {
+	if err := g.admitBlob(); err != nil {
+		return nil, err
+	}
+	file, err := g.create(name)
+	if err != nil {
+		return nil, err
+	}
+	return &compactionBlob{File: file, guard: g}, nil
+}
+
+// createRewritten creates the output of a rewrite, with the space for a copy of its input. Pebble panics if it cannot
+// finish that file, and a rewrite has no table through which it could be cancelled later.
+func (g *spaceGuard) createRewritten(name string, size int64) (vfs.File, error) {
+	file, err := g.fs.Create(name, rewriteCategory)
+	if err != nil {
+		return nil, err
+	}
+	// After any other error the file is written as usual, because some file systems cannot preallocate.
+	if err := file.Preallocate(0, size); IsNoSpace(err) {
+		file.Close()
+		g.fs.Remove(name) // If this fails, Pebble deletes the file when it next opens.
+		return nil, g.cancel()
+	}
+	return preallocatedFile{file}, nil
+}
+
+func (g *spaceGuard) create(name string) (vfs.File, error) {
 	file, err := g.fs.Create(name, compactionCategory)
 	if err != nil {
 		return nil, g.translate(err)
@@ -141,7 +179,7 @@ func (g *spaceGuard) admitBlob() error {
 	return g.check(min(largestBlob, 2*g.floor))
 }
 
-// A guardedFile is a table that a compaction is writing.
+// A guardedFile is an output of a compaction. Its writes fail with errNoRoom if the disk is too full.
 type guardedFile struct {
 	vfs.File
 	guard     *spaceGuard
@@ -159,4 +197,51 @@ func (f *guardedFile) Write(p []byte) (int, error) {
 	}
 	n, err := f.File.Write(p)
 	return n, f.guard.translate(err)
+}
+
+// A compactionBlob is a blob file that a compaction is writing. Pebble panics if it cannot finish such a file, so a lack of
+// space is hidden from it, and the rest of the file is dropped. The compaction is cancelled through its table instead.
+//
+// The file is then incomplete, so the compaction must not succeed. Pebble creates a table before the blob file that holds
+// its values, and closes the table after that file. So every table that is open when a blob file is spoiled fails.
+type compactionBlob struct {
+	vfs.File
+	guard   *spaceGuard
+	spoiled bool
+}
+
+func (f *compactionBlob) Write(p []byte) (int, error) {
+	if !f.spoiled {
+		if n, err := f.File.Write(p); !errors.Is(err, errNoRoom) {
+			return n, err
+		}
+		f.spoiled = true
+		f.guard.spoiled.Add(1)
+	}
+	return len(p), nil
+}
+
+// A compactionTable is a table that a compaction is writing.
+type compactionTable struct {
+	vfs.File
+	guard         *spaceGuard
+	spoiledBefore int64 // The guard's count when the table was created.
+}
+
+func (f *compactionTable) Close() error {
+	err := f.File.Close()
+	if err == nil && f.guard.spoiled.Load() != f.spoiledBefore {
+		return f.guard.cancel()
+	}
+	return err
+}
+
+// A preallocatedFile gives back the blocks that it did not use when it is closed.
+type preallocatedFile struct{ vfs.File }
+
+func (f preallocatedFile) Close() error {
+	if info, err := f.Stat(); err == nil && f.Fd() != vfs.InvalidFd {
+		syscall.Ftruncate(int(f.Fd()), info.Size()) // If this fails, they are given back when the file is deleted.
+	}
+	return f.File.Close()
 }

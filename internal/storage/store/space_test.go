@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -22,6 +24,8 @@ type smallDisk struct {
 	capacity atomic.Uint64
 	silent   bool // It does not report its free space, as with a quota.
 	overrun  atomic.Bool
+
+	creating func(name string, category vfs.DiskWriteCategory) // If it is set, it is called before a file is created.
 }
 
 func (d *smallDisk) used() (total uint64) {
@@ -43,8 +47,11 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.creating != nil {
+		d.creating(name, category)
+	}
 	file, err := d.FS.Create(name, category)
-	if err != nil || !Expendable(name, category) {
+	if err != nil || !Expendable(name, category) && category != rewriteCategory {
 		return file, err
 	}
 	return smallDiskFile{file, d}, nil
@@ -53,6 +60,13 @@ func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 type smallDiskFile struct {
 	vfs.File
 	disk *smallDisk
+}
+
+func (f smallDiskFile) Preallocate(_, size int64) error {
+	if f.disk.used()+uint64(size) > f.disk.capacity.Load() {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 func (f smallDiskFile) Write(p []byte) (int, error) {
@@ -124,8 +138,7 @@ func TestACompactionThatDoesNotFitGivesItsSpaceBack(t *testing.T) {
 	}
 }
 
-// A snapshot's tables hold their own values, and the first compaction moves those to a blob file. Pebble cannot give such
-// a file up once it has begun it.
+// A snapshot's tables hold their own values, and the first compaction moves those to a blob file.
 func TestACompactionBeginsNoBlobFileThatMayNotFit(t *testing.T) {
 	const floor = 1 << 20
 	source := open(t, vfs.NewMem())
@@ -162,6 +175,82 @@ func TestACompactionBeginsNoBlobFileThatMayNotFit(t *testing.T) {
 	}
 	disk.capacity.Store(math.MaxInt64)
 	r.must(<-compacted)
+	if r.dump() != want {
+		t.Error("the store has changed")
+	}
+}
+
+// Another program takes the free space just after a compaction has found room for a blob file.
+func TestABlobFileThatRunsOutOfSpaceIsGivenUp(t *testing.T) {
+	const rows = 100
+	fill := func(r rig, state *State) {
+		for p := range keyspace.Position(rows) {
+			r.must(r.Apply([]Update{quick(state, filling(noise(byte(p), 4000), p))}))
+		}
+		r.must(r.Flush())
+	}
+	for category, prepare := range map[vfs.DiskWriteCategory]func(rig, *State){
+		compactionCategory: func(r rig, state *State) { // A snapshot's tables hold their own values.
+			source := open(r.t, vfs.NewMem())
+			defer source.close()
+			source.apply(state, filling(noise(1, 30_000), edges...))
+			r.must(r.stage(source, 1, math.MaxInt).Install(state.Range.Bounds))
+			r.apply(state, filling("small", edges[0]))
+		},
+		rewriteCategory: func(r rig, state *State) {
+			fill(r, state)
+			time.Sleep(time.Minute) // A young file is not rewritten.
+			for p := range keyspace.Position(rows - 10) {
+				r.must(r.Apply([]Update{quick(state, filling("small", p))}))
+			}
+		},
+	} {
+		t.Run(string(category), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) { checkBlobIsGivenUp(t, category, prepare) })
+		})
+	}
+}
+
+func checkBlobIsGivenUp(t *testing.T, category vfs.DiskWriteCategory, prepare func(rig, *State)) {
+	memory := vfs.NewMem()
+	disk := &smallDisk{FS: memory}
+	disk.capacity.Store(math.MaxInt64)
+	var victim atomic.Pointer[string]
+	disk.creating = func(name string, c vfs.DiskWriteCategory) {
+		if isBlob(name) && c == category && victim.CompareAndSwap(nil, &name) {
+			disk.capacity.Store(disk.used() + 20_000) // The table would fit, but the blob file does not.
+		}
+	}
+	o := options(disk)
+	o.CompactionFloor = 1 << 20
+	o.Sleep = time.Sleep
+	o.Failed = func(err error) { t.Errorf("the store failed: %v", err) }
+	r := openWith(t, o)
+	state := stateOf(1, keyspace.Whole(1))
+	prepare(r, &state)
+	r.must(r.Flush())
+	want := r.dump()
+
+	compacted := make(chan error, 1)
+	go func() { compacted <- r.db.Compact(t.Context(), nil, []byte("\xff\xff"), false) }()
+	for range 60 {
+		time.Sleep(time.Second)
+		if category == rewriteCategory {
+			r.must(r.Tend(t.Context()))
+		}
+	}
+	if victim.Load() == nil {
+		t.Error("no blob file was begun")
+	} else if slices.Contains(r.files(memory, ".blob"), *victim.Load()) {
+		t.Error("the blob file that had no space is still there")
+	}
+
+	disk.capacity.Store(math.MaxInt64)
+	r.must(<-compacted)
+	time.Sleep(time.Minute)
+	r.close()
+	r = openWith(t, o)
+	defer r.close()
 	if r.dump() != want {
 		t.Error("the store has changed")
 	}
