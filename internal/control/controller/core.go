@@ -123,6 +123,7 @@ func (c *Core) view(now time.Time) placement.View {
 			node.Resting = resting || r.Leaving || r.Survey.Unfit
 			node.DiskFull = r.Survey.DiskFull
 			node.Room = r.Survey.Use.Room()
+			node.NoRoomFor = r.Survey.NoRoomFor
 			node.WrongClock = r.Survey.WrongClock
 			node.Sick = r.Survey.Sick != ""
 		}

@@ -155,7 +155,7 @@ func (s *inspection) stranded(node cell.NodeID, r *placement.Range) bool {
 		return false
 	}
 	room := report.Survey.Use.Room()
-	return report.Survey.DiskFull || room > 0 && room <= r.Bytes
+	return report.Survey.DiskFull || room > 0 && room <= r.Bytes || slices.Contains(report.Survey.NoRoomFor, r.ID)
 }
 
 // stalledFor returns the stranded voters of a range whose leader cannot commit, or nil.

@@ -103,7 +103,7 @@ func (b *board) node(id cell.NodeID) *Node {
 }
 
 // hasRoom reports whether a node's disk can take a range. Each copy that the node has under way is assumed to be as large.
-func (b *board) hasRoom(n *Node, r *Range) bool { return n.fits(uint64(b.copying[n.ID]+1) * r.Bytes) }
+func (b *board) hasRoom(n *Node, r *Range) bool { return n.fits(r, b.copying[n.ID]+1) }
 
 func (b *board) live(id cell.NodeID) bool { return b.node(id).Health.Live() }
 

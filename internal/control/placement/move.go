@@ -105,7 +105,7 @@ func (r *round) worthwhile(rng *Range, m move) bool {
 		return false
 	}
 	for _, id := range arriving {
-		if n := r.node(id); !n.worthFilling() || !begun && !n.available() {
+		if n := r.node(id); !n.worthFilling(rng) || !begun && !n.available() {
 			return false
 		}
 	}
@@ -121,7 +121,7 @@ func (r *round) worthwhile(rng *Range, m move) bool {
 // the present voters, which calls the move off.
 func (r *round) resume(rng *Range) []cell.NodeID {
 	voters, learners := rng.voters(), rng.nodesWith(cell.Learner)
-	if slices.ContainsFunc(learners, func(id cell.NodeID) bool { return !r.node(id).worthFilling() }) {
+	if slices.ContainsFunc(learners, func(id cell.NodeID) bool { return !r.node(id).worthFilling(rng) }) {
 		return voters
 	}
 	if all := slices.Concat(voters, learners); rng.sizedLikeMetadata() && len(all) > len(voters)+1 {

@@ -101,7 +101,7 @@ func (r *round) replaceVoter(rng *Range, leaving *Node) Reason {
 	voters := rng.voters()
 	staying := without(voters, leaving.ID)
 	switch {
-	case !r.hasSpare(staying, len(voters), rng.Bytes):
+	case !r.hasSpare(staying, len(voters), rng):
 		return NoSpareDomain
 	case r.plan.Brake.Level == Stopped && leaving.Stores():
 		return Held
@@ -118,9 +118,9 @@ func (r *round) replaceVoter(rng *Range, leaving *Node) Reason {
 }
 
 // hasSpare reports whether any node could join the voters that are staying.
-func (b *board) hasSpare(staying []cell.NodeID, size int, bytes uint64) bool {
+func (b *board) hasSpare(staying []cell.NodeID, size int, rng *Range) bool {
 	return slices.ContainsFunc(b.domains, func(nodes []*Node) bool {
 		return b.inDomain(staying, nodes[0].Domain) < domainLimit(size) &&
-			slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(staying, n.ID) && n.fits(bytes) })
+			slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(staying, n.ID) && n.fits(rng, 1) })
 	})
 }

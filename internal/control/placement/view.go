@@ -48,6 +48,10 @@ type Node struct {
 	// Room is how many more bytes its disk can take before it is nearly full, or zero if that is not known.
 	Room uint64
 
+	// NoRoomFor lists the ranges whose snapshots it has lately declined for their size. Room cannot tell that about a move
+	// that has begun, because the part of the snapshot that has arrived is already taken off it.
+	NoRoomFor []cell.RangeID
+
 	// WrongClock keeps the node from leading, and from nothing else: its replicas are as good as any.
 	WrongClock bool
 
@@ -61,14 +65,21 @@ func (n *Node) Stores() bool { return n.Pool == cell.PoolCheckout && !n.Draining
 // available reports whether the node can be given a replica.
 func (n *Node) available() bool { return n.Stores() && n.Health.Live() && !n.Resting && !n.DiskFull }
 
-// fits reports whether the node's disk has room for so many bytes.
-func (n *Node) fits(bytes uint64) bool { return n.Room == 0 || bytes < n.Room }
+// fits reports whether the node's disk has room for so many copies of a range.
+func (n *Node) fits(r *Range, copies int) bool {
+	return !n.declined(r) && (n.Room == 0 || uint64(copies)*r.Bytes < n.Room)
+}
+
+// declined reports whether the node has lately had no room for a range's snapshot.
+func (n *Node) declined(r *Range) bool { return slices.Contains(n.NoRoomFor, r.ID) }
 
 // mayLead reports whether the node can be given a leadership.
 func (n *Node) mayLead() bool { return n.available() && !n.WrongClock && !n.Sick }
 
 // worthFilling reports whether a copy that the node has begun to receive should go on.
-func (n *Node) worthFilling() bool { return n.Stores() && n.Health != Dead && !n.DiskFull }
+func (n *Node) worthFilling(r *Range) bool {
+	return n.Stores() && n.Health != Dead && !n.DiskFull && !n.declined(r)
+}
 
 // A Range is a range and its condition.
 type Range struct {

@@ -20,6 +20,9 @@ type Survey struct {
 	Counters Counters        `json:"counters"`
 	Use      Use             `json:"use,omitzero"`
 
+	// NoRoomFor lists the ranges whose snapshots the node has lately declined because they do not fit on its disk.
+	NoRoomFor []RangeID `json:"no_room_for,omitempty"`
+
 	// SlowTogether says that the node's disk is slow but works, and that most of its peers' disks are no better.
 	SlowTogether bool `json:"slow_together,omitempty"`
 

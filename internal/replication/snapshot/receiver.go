@@ -33,6 +33,15 @@ type Receiver struct {
 	// outgrown holds the ranges whose snapshots have lately run out of room. An offer's size is only an estimate, and
 	// without this a sender whose estimate is too low would fill the disk again and again.
 	outgrown map[cell.RangeID]overrun
+
+	// tooLarge holds the ranges whose last snapshot did not fit. See NoRoomFor.
+	tooLarge map[cell.RangeID]refusal
+}
+
+// A refusal says how much room a snapshot would have needed.
+type refusal struct {
+	size  uint64
+	until time.Duration
 }
 
 // An overrun says how much of a snapshot had arrived when it ran out of room.
@@ -59,7 +68,21 @@ type incoming struct {
 
 // NewReceiver returns a Receiver.
 func NewReceiver(node Node, s *store.Store, installer Installer) *Receiver {
-	return &Receiver{node: node, store: s, installer: installer, outgrown: map[cell.RangeID]overrun{}}
+	return &Receiver{
+		node: node, store: s, installer: installer,
+		outgrown: map[cell.RangeID]overrun{}, tooLarge: map[cell.RangeID]refusal{},
+	}
+}
+
+// NoRoomFor lists the ranges whose snapshots have lately been declined for their size, and still would not fit. Placement
+// then sends those ranges elsewhere.
+func (r *Receiver) NoRoomFor() (ranges []cell.RangeID) {
+	for _, id := range slices.Sorted(maps.Keys(r.tooLarge)) {
+		if r.tooLarge[id].size >= r.installer.Room(false) {
+			ranges = append(ranges, id)
+		}
+	}
+	return ranges
 }
 
 // Receive takes an Offer, Chunk or LastChunk.
@@ -70,8 +93,12 @@ func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 		t := &incoming{id: m.Transfer, from: from, state: m.State, size: m.Size, needed: m.Needed}
 		t.staged = r.store.Import(r.node.Random(), *m.State)
 		r.transfers = append(r.transfers, t)
+		delete(r.tooLarge, m.State.Range.ID)
 		r.answer(t, Pull)
 	case i < 0:
+		if m.Step == Offer && r.accepts(m.State) && r.sizeOf(m) >= r.room(m.State, m.Needed) {
+			r.tooLarge[m.State.Range.ID] = refusal{size: r.sizeOf(m), until: r.node.Now() + overrunKept}
+		}
 		r.node.SendSnapshotMessage(from, &Message{Step: Declined, Transfer: m.Transfer})
 	case m.Step != Offer && m.Seq == r.transfers[i].seq && !r.transfers[i].busy:
 		r.stage(r.transfers[i], m)
@@ -85,11 +112,16 @@ func (r *Receiver) accepts(state *store.State) bool {
 
 // fits reports whether the disk has room for an offered snapshot, beside the rest of those that are under way.
 func (r *Receiver) fits(offer *Message) bool {
-	size := max(offer.Size, 2*r.outgrown[offer.State.Range.ID].received)
+	size := r.sizeOf(offer)
 	for _, t := range r.transfers {
 		size += t.size - min(t.size, t.received)
 	}
 	return size < r.room(offer.State, offer.Needed)
+}
+
+// sizeOf returns the room that an offered snapshot is expected to take.
+func (r *Receiver) sizeOf(offer *Message) uint64 {
+	return max(offer.Size, 2*r.outgrown[offer.State.Range.ID].received)
 }
 
 // room has no limit for the cell group, which is small, and is how replicas get moved off a full disk.
@@ -120,6 +152,7 @@ func (r *Receiver) stage(t *incoming, m *Message) {
 		switch {
 		case noSpace || r.room(t.state, t.needed) == 0:
 			r.outgrown[t.state.Range.ID] = overrun{received: t.received, until: r.node.Now() + overrunKept}
+			r.tooLarge[t.state.Range.ID] = refusal{size: 2 * t.received, until: r.node.Now() + overrunKept}
 			r.discard(t)
 		case damaged || !r.installer.Wants(t.state):
 			r.discard(t)
@@ -159,6 +192,7 @@ func (r *Receiver) Lost(node cell.NodeID) {
 // Work drops the transfers that have stalled.
 func (r *Receiver) Work() {
 	maps.DeleteFunc(r.outgrown, func(_ cell.RangeID, o overrun) bool { return r.node.Now() >= o.until })
+	maps.DeleteFunc(r.tooLarge, func(_ cell.RangeID, f refusal) bool { return r.node.Now() >= f.until })
 	for _, t := range slices.Clone(r.transfers) {
 		if !t.busy && (t.lost || r.node.Now() >= t.deadline) {
 			r.discard(t)

@@ -32,11 +32,17 @@ func TestASnapshotThatDoesNotFitIsDeclinedUnlessItsRangeNeedsIt(t *testing.T) {
 	if w.count(Chunk) > 0 {
 		t.Errorf("the steps were %v", w.sent)
 	}
+	if got := w.receiver.NoRoomFor(); len(got) != 1 || got[0] != 2 {
+		t.Errorf("the receiver reports no room for the ranges %v", got)
+	}
 	req.Needed = true
 	w.sender.Send(req)
 	w.runUntil(w.idle)
 	if !w.copied(2) {
 		t.Errorf("the steps were %v", w.sent)
+	}
+	if got := w.receiver.NoRoomFor(); len(got) > 0 {
+		t.Errorf("the receiver has taken the snapshot, and reports no room for the ranges %v", got)
 	}
 }
 

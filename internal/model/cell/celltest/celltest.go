@@ -119,6 +119,9 @@ func (c *Cell) Survey(node cell.NodeID) cell.Survey {
 	survey := cell.Survey{DiskFull: c.Node(node).DiskFull, Sick: c.Node(node).Sick, Counters: c.Node(node).Counters}
 	survey.Use.FreeBytes = c.Node(node).FreeBytes
 	for _, r := range c.Ranges {
+		if _, here := r.ReplicaOn(node); here && r.copying[node] > 0 && !c.fits(r, node) {
+			survey.NoRoomFor = append(survey.NoRoomFor, r.ID)
+		}
 		if _, here := r.ReplicaOn(node); !here || r.copying[node] > 0 {
 			continue
 		}

@@ -48,10 +48,16 @@ func (c *Cell) firstUp(replicas []cell.ReplicaID) cell.NodeID {
 	return replicas[slices.IndexFunc(replicas, func(id cell.ReplicaID) bool { return c.up(id.Node()) })].Node()
 }
 
+// fits reports whether a node would take a range's snapshot. A node whose FreeBytes is zero has room for anything.
+func (c *Cell) fits(r *Range, node cell.NodeID) bool {
+	free := c.Node(node).FreeBytes
+	return free == 0 || r.Bytes < free
+}
+
 func (c *Cell) copy(r *Range, d time.Duration) {
 	for _, id := range r.With(cell.Learner) {
 		node := id.Node()
-		if r.copying[node] <= 0 || !c.up(node) {
+		if r.copying[node] <= 0 || !c.up(node) || !c.fits(r, node) {
 			continue
 		}
 		if r.copying[node] -= d; r.copying[node] > 0 {
