@@ -25,3 +25,7 @@ The test was marked as expected to fail before the fix.
 ## The cost
 
 None. A cell whose disks are full before its metadata range has a second voter still waits for space.
+
+## Review
+
+An independent review traced what a crash now loses. Every change of voters passes through a joint configuration, and the founder's first one is still flushed. So a founder that loses its log starts with other voters in its store, and must ask them. Any later change is replayed from the log, or learned from the peers. The test no longer skips under `-short`, which is right, because it waits only when it fails.

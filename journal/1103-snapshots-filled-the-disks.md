@@ -31,3 +31,7 @@ At first the simulation's offers had the store's estimate too. That depends on w
 ## The cost
 
 An offer has two more fields. A replica that is rebuilt in place needs room for a second copy of its range, and the estimate counts values that compactions have yet to drop. So a nearly full node may decline a snapshot that would just have fitted.
+
+## Review
+
+An independent review found that a move whose node lost its room afterwards never ended. [1201](1201-a-move-to-a-node-without-room-never-ended.md) fixes that.

@@ -29,3 +29,7 @@ Pebble panics if a blob file cannot be finished, so writes to those still wait. 
 ## The cost
 
 Writes stop earlier, by up to about fifteen memtables. That is nothing on a disk of ordinary size, and was 15 to 18% of the keys in the review's trial on disks of 1.2 GB. A compaction asks for the free space once for each mebibyte.
+
+## Review
+
+An independent review closed the case of blob files, in [1200](1200-a-blob-file-waited-for-space.md).

@@ -27,3 +27,7 @@ The story failed before the fix, with low disks and with exhausted ones. `TestSt
 ## The cost
 
 A stream goes on up to a second after its standby has space again. Each stream writes its head every ten seconds on a full disk too. On a disk with no free block at all, that slowly uses the reserve, in days by our estimate.
+
+## Review
+
+An independent review measured the log of an idle cell with full disks, two spans, their streams and a service of eight tasks. It grew by 110 bytes a second, which uses up the default reserve in about a week. New jobs used it up much faster: see [1202](1202-new-jobs-used-up-the-reserve.md).

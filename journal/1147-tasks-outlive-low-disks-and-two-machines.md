@@ -38,4 +38,4 @@ The story above and `TestStoryTasksOutliveTwoStorageNodesOfFive`. They replace a
 
 ## The cost
 
-In a cell of five storage nodes or more, a change to a job is stored five times and not three. Jobs are accepted while the disks are low, and use some of the space that is left.
+In a cell of five storage nodes or more, a change to a job is stored five times and not three. Jobs are accepted while the disks are low, and use some of the space that is left. They are refused once the disks are exhausted ([1202](1202-new-jobs-used-up-the-reserve.md)).

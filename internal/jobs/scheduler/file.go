@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 var errLost = errors.New("the docket has another owner, or another home")
@@ -27,6 +28,8 @@ type file struct {
 	writes  uint64
 	version kv.Version // Of the owner's row, which every write renews.
 	lost    bool
+
+	disksExhausted bool // As of the last confirm. See checkSpace.
 
 	pendingSeals map[string]*seal // By job. See sealFor.
 }
@@ -104,8 +107,19 @@ func (f *file) confirm(t *actor.Task) error {
 	}
 	if err == nil {
 		f.Confirm(askedAt)
+		f.disksExhausted = result.DisksExhausted
 	}
 	return err
+}
+
+// checkSpace refuses new work while the docket's range lives on its nodes' reserve. The range itself refuses no write, so
+// that tasks keep their leases. A node that used up its reserve would stop all its ranges. See journal/1202.
+func (f *file) checkSpace() error {
+	if !f.disksExhausted {
+		return nil
+	}
+	return adminapi.Errorf(adminapi.Refused, kv.DiskFull.String(), "the disks of %s are nearly full; nothing was changed", f.home.Cell).
+		Advise("Free some space, and run the command again. `cellstone status` names the nodes.")
 }
 
 func (f *file) dirty() bool {

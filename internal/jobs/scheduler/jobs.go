@@ -50,6 +50,9 @@ func (s *Scheduler) submit(t *actor.Task, submission Submission) (a adminapi.Acc
 	if err := f.Authorize(a.Name, submission.Caller); err != nil {
 		return a, err
 	}
+	if err := f.checkSpace(); err != nil && !f.Has(req) {
+		return a, err
+	}
 	before := f.lastChange()
 	if a.Change, err = f.Submit(req); err != nil {
 		return a, err
@@ -97,6 +100,11 @@ func (s *Scheduler) scale(t *actor.Task, req Scaling) (none struct{}, err error)
 	}
 	if err != nil {
 		return none, err
+	}
+	if spec, ok := f.Spec(req.Name); ok && req.Count > spec.Count {
+		if err := f.checkSpace(); err != nil {
+			return none, err
+		}
 	}
 	before := f.lastChange()
 	if err := f.Scale(req.Name, req.Count); err != nil {

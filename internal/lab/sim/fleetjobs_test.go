@@ -1,17 +1,21 @@
 package sim
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
@@ -152,5 +156,31 @@ func TestStoryAnHeirPassesOnNoTaskThatTheOldHomeHadTakenBack(t *testing.T) {
 		command := sc.now
 		sc.failOver(sc.home, anyLoss)
 		sc.owners.expectReruns(j, command, sc.home.machines...)
+	})
+}
+
+// The table of jobs takes writes on any disk, for the sake of the tasks' leases. New jobs would use up the nodes' reserve.
+func TestStoryACellWithExhaustedDisksTakesNoNewJob(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		setSpace := func(space multiraft.Space) {
+			for _, m := range sc.home.machines {
+				if m.pool != cell.PoolBatch {
+					m.setSpace(space)
+				}
+			}
+		}
+		setSpace(multiraft.Exhausted)
+		sc.wait(3 * time.Second)
+		var answer error
+		request := adminapi.SubmitRequest{Spec: service.Spec}
+		call(sc.home, scheduler.MethodSubmit, request, jobTimeout, func(_ adminapi.Acceptance, err error) {
+			answer = cmp.Or(err, errors.New("it was accepted"))
+		})
+		sc.expect("the submission was answered", func() bool { return answer != nil })
+		sc.must(strings.Contains(answer.Error(), "nearly full"), "the job was not refused for lack of space: %v", answer)
+
+		setSpace(multiraft.Roomy)
+		j := sc.owners.place(service)
+		sc.expect("the job was accepted", func() bool { return j.Accepted })
 	})
 }

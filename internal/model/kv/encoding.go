@@ -189,6 +189,7 @@ const (
 	resultHasRetryAfter
 	resultHasClock // Without an epoch.
 	resultHasSignature
+	resultDisksExhausted
 	resultFlags = 1<<iota - 1
 )
 
@@ -198,7 +199,7 @@ func AppendResult(b []byte, res *Result) []byte {
 		codec.Flag(res.FailedOp != 0, resultHasFailedOp) | codec.Flag(res.Now != 0, resultHasNow) |
 		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch) |
 		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter) | codec.Flag(res.Epoch == 0 && res.Clock != 0, resultHasClock) |
-		codec.Flag(res.ClockSignature != 0, resultHasSignature)
+		codec.Flag(res.ClockSignature != 0, resultHasSignature) | codec.Flag(res.DisksExhausted, resultDisksExhausted)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -235,6 +236,8 @@ func ReadResult(r *codec.Reader) Result {
 		Code:      Code(r.UintUpTo(uint64(codeCount - 1))),
 		More:      flags&resultMore != 0,
 		Duplicate: flags&resultDuplicate != 0,
+
+		DisksExhausted: flags&resultDisksExhausted != 0,
 	}
 	if flags&resultHasFailedOp != 0 {
 		res.FailedOp = int(r.UintUpTo(MaxOps))

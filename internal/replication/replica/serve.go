@@ -226,25 +226,34 @@ func (t *tenure) run(req *Request, full bool) (kv.Result, error) {
 	if full && !req.Command.IsInternal() && req.Command.Writes() && t.exhausted() {
 		return t.eval.Refuse(&req.Command, req.Position, kv.DiskFull)
 	}
-	return t.eval.Run(&req.Command, req.Position, full)
+	result, err := t.eval.Run(&req.Command, req.Position, full)
+	result.DisksExhausted = t.exempt() && !req.Command.Writes() && t.usesReserve() && t.hasExhaustedVoter()
+	return result, err
 }
 
-// full reports whether writes must be refused for want of space. The cell
-// group's never are: they are small, and they are how replicas get moved away.
-// Nor are those of the table of jobs, without which a new scheduler can renew no task's lease.
+// full reports whether writes must be refused for want of space.
 func (t *tenure) full() bool {
 	r := t.replica
 	stopped := t.waitsForFullDisk()
 	hasSpace := func(node cell.NodeID) bool { return !stopped && r.env.Peers.HasSpace(node) }
-	exempt := r.state.Range.ID == cell.GroupRange || fleet.IsSystem(r.state.Range.Bounds.Table)
-	return !exempt && !(hasSpace(r.env.Self) && r.state.Range.HasQuorum(hasSpace))
+	return !t.exempt() && !(hasSpace(r.env.Self) && r.state.Range.HasQuorum(hasSpace))
+}
+
+// exempt reports whether the range takes writes whatever its space. The cell group does, because its writes are small, and
+// they are how replicas get moved away. So does the table of jobs, without which a new scheduler can renew no task's lease.
+func (t *tenure) exempt() bool {
+	r := &t.replica.state.Range
+	return r.ID == cell.GroupRange || fleet.IsSystem(r.Bounds.Table)
 }
 
 // exhausted reports whether even deletes must be refused, because committing them would use up the reserve of a node
 // whose disk is exhausted. They would free nothing there, since that takes a flush and a compaction.
-func (t *tenure) exhausted() bool {
+func (t *tenure) exhausted() bool { return t.full() && t.usesReserve() }
+
+// usesReserve reports whether an entry cannot be committed without a node whose disk is exhausted.
+func (t *tenure) usesReserve() bool {
 	r := t.replica
-	return t.full() && (r.env.Peers.Peer(r.env.Self).Exhausted || t.needsExhaustedFollower())
+	return r.env.Peers.Peer(r.env.Self).Exhausted || t.needsExhaustedFollower()
 }
 
 // commit proposes a batch's effects, or if it has none, confirms its reads.

@@ -110,9 +110,13 @@ func (t *tenure) markIfNeeded(m *pb.Message) {
 
 // waitsForFullDisk reports whether the range has an exhausted disk, and its other voters are too few to commit.
 func (t *tenure) waitsForFullDisk() bool {
+	return t.commits.overdue != 0 && t.hasExhaustedVoter() && t.needsExhaustedFollower()
+}
+
+func (t *tenure) hasExhaustedVoter() bool {
 	r := t.replica
 	isExhausted := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Exhausted }
-	return t.commits.overdue != 0 && slices.ContainsFunc(r.state.Range.Voters(), isExhausted) && t.needsExhaustedFollower()
+	return slices.ContainsFunc(r.state.Range.Voters(), isExhausted)
 }
 
 // needs reports whether the range has no majority without a replica, which may then take a snapshot on a nearly full disk.

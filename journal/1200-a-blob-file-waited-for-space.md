@@ -1,0 +1,27 @@
+# A compaction waited for space in a blob file, and kept its output
+
+- Bug: review-1200
+- Status: fixed
+- What happened: A compaction whose blob file found no space waited for some, and kept all its output meanwhile, so the disk stayed full.
+- Test: `TestABlobFileThatRunsOutOfSpaceIsGivenUp` in `internal/storage/store`
+- Found by a random generator: no
+
+## How it showed
+
+[1104](1104-a-compaction-took-the-last-space.md) left this case open. An independent review wrote a test that takes the free space just after the store has found room for a blob file.
+
+## The cause
+
+Pebble 2.1 panics if the last write of a blob file fails, so writes to those files waited. The room was checked only when the file was begun.
+
+## The fix
+
+A compaction's blob file now hides a lack of space from Pebble, and drops the rest of its bytes. The compaction is cancelled through its table instead, which Pebble always closes after the blob file. Pebble then deletes both.
+
+That order matters, because a compaction that succeeded would refer to an incomplete file. The test reads every row after a restart, and fails if the table does not cancel the compaction.
+
+A rewrite of a blob file has no table. We first let its writes fail, and Pebble panicked as it aborted a file that it had already closed. So a rewrite now preallocates the size of its input, and is cancelled at once if it cannot.
+
+## The cost
+
+Other compactions that have a table open at that moment are cancelled too. A rewrite holds the size of its input from its start. On a file system that cannot preallocate, a rewrite can still wait, with at most one blob file.
