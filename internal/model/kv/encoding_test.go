@@ -23,9 +23,9 @@ var sampleCommands = []Command{
 var sampleResults = []Result{
 	{Code: Moved},
 	{Code: ClockSkew, Now: 1e6, Detail: "why"},
-	{DisksExhausted: true, Items: []Item{{}}},
 	{Code: ConditionFailed, FailedOp: 2, Duplicate: true, Items: []Item{{}}},
 	{More: true, Items: []Item{{Found: true, Key: []byte("k"), Value: []byte("v"), Version: 5, Expires: 6}}},
+	{DisksExhausted: true, Items: []Item{{}}},
 }
 
 func checkRoundTrip[T any](t *testing.T, v T, encode func([]byte, *T) []byte, decode func(*codec.Reader) T) {
