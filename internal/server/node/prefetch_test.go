@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -233,6 +234,57 @@ func TestAGreedyTableDoesNotTakeTheDiskFromOthers(t *testing.T) {
 			if cmd.Table == cached && o.waited > 0 {
 				t.Fatalf("a request that needs no disk waited for %v", o.waited)
 			}
+		}
+	})
+}
+
+// The modest table asks for a fifth of the rows that the disk can read, one at a time.
+func TestATableOfWideTransactionsDoesNotTakeTheDiskFromOthers(t *testing.T) {
+	for name, batch := range map[string]bool{"plain": false, "batch": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				const greedy, modest, turns, timeout = 1, 2, 500, time.Second
+				r := newPrefetchRig(t, &slowDisk{rowTime: time.Millisecond})
+				wide := getOf(greedy, "key", timeout)
+				wide.Command.Ops = slices.Repeat(wide.Command.Ops, 100)
+				wide.Command.Batch = batch
+				for range turns {
+					r.send(wide, 1)
+					r.send(getOf(modest, "key", timeout), 2)
+					time.Sleep(10 * time.Millisecond)
+				}
+				r.finish(t)
+				if inTime, _ := r.tally(modest, timeout); inTime != 2*turns {
+					t.Errorf("%d of the modest table's %d requests were served", inTime, 2*turns)
+				}
+			})
+		})
+	}
+}
+
+// No reader comes back to the queue here, so only the connections can refuse what waits in it.
+func TestRequestsForAHungDiskAreRefusedAndHoldUpNoOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const turns, timeout = 500, time.Second
+		r := newPrefetchRig(t, &slowDisk{rowTime: 30 * time.Second, parallel: true})
+		for range turns {
+			r.send(getOf(1, "key", timeout), 1)
+			r.send(getOf(1, "cached", timeout), 1)
+			time.Sleep(10 * time.Millisecond)
+		}
+		r.finish(t)
+		slowRefusals := 0
+		for _, o := range r.outcomes {
+			cached := string(o.request.Command.Ops[0].Key) == "cached"
+			if o.request.Shed == cached || cached && o.waited > 0 {
+				t.Fatalf("a request waited for %v; cached: %v, refused: %v", o.waited, cached, o.request.Shed)
+			}
+			if o.waited > timeout {
+				slowRefusals++
+			}
+		}
+		if slowRefusals > 2*fewReaders { // Those that were being read, and the last few.
+			t.Errorf("%d requests were refused only after their deadlines", slowRefusals)
 		}
 	})
 }

@@ -34,8 +34,8 @@ const (
 // A readQueue holds the clients' requests whose rows have to be read from the disk, and refuses those that the disk has
 // no time for. It is not safe for concurrent use.
 //
-// Each table has a first-come lane, and the lanes take turns. So a table that asks for less than its share does not
-// wait for a greedy one.
+// Each table has a first-come lane, and the lanes take turns. A request uses one turn for each of its rows. So a table
+// that asks for less than its share does not wait for a greedy one, beyond the one request that has begun.
 type readQueue struct {
 	lanes map[laneKey]*readLane
 	plain []*readLane // In the order of their turns. Some may have become empty.
@@ -58,6 +58,7 @@ type laneKey struct {
 type readLane struct {
 	waiting []*pendingRead
 	hasTurn bool // It is in plain or in batch.
+	owed    int  // Turns that it must pass, for the rows of its last request.
 
 	checkAt     time.Time // When to see whether it has drained. It is zero while the delay is short.
 	lengthThen  int       // As of a standingTime before that.
@@ -127,7 +128,8 @@ func (q *readQueue) take(now time.Time, rows int) (misses []store.Miss, owners [
 	return misses, owners
 }
 
-// next gives one lane its turn, and returns its oldest request, if it still has one. Some lane must have a request.
+// next gives one lane its turn, and returns its oldest request, unless it has none or must pass. Some lane must have a
+// request.
 func (q *readQueue) next(now time.Time) *pendingRead {
 	q.turn++
 	turns := &q.plain
@@ -136,13 +138,20 @@ func (q *readQueue) next(now time.Time) *pendingRead {
 	}
 	lane := (*turns)[0]
 	*turns = (*turns)[1:]
+	if lane.owed > 0 {
+		lane.owed--
+		*turns = append(*turns, lane)
+		return nil
+	}
 	q.shedLane(now, lane)
 	if len(lane.waiting) == 0 {
 		lane.hasTurn = false
 		return nil
 	}
 	*turns = append(*turns, lane)
-	return q.removeOldest(lane)
+	oldest := q.removeOldest(lane)
+	lane.owed = len(oldest.misses) - 1
+	return oldest
 }
 
 // finish notes that the rows of one call of take have been read.
