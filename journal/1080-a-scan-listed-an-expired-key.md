@@ -22,3 +22,7 @@ The gateway goes on from that place until it has a real page. Redis has no scan,
 ## The cost
 
 Such a call takes one more request for each 2,048 expired keys, which the caller had to send before.
+
+## Review
+
+An independent review saw the test fail without the fix, and read the other ways to scan. It found nothing more.

@@ -23,3 +23,7 @@ without releasing its lock between the two, so the second call cannot miss it. A
 ## The cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix, and found nothing more.

@@ -27,3 +27,8 @@ failed. There were two bursts of elections in the first three minutes, which wer
 ## The cost
 
 A quiet node flushes a small memtable more often: with 100 ranges that are scanned every second, about every 40 s.
+
+## Review
+
+An independent review saw the test fail when deletions began at zero again. No test failed without the flush after 4,096 deletions, so it added
+`TestAQuietStoreFlushesAMemtableThatHasGatheredManyRangeDeletions`. It did not repeat the long run, and so did not trace the early elections.

@@ -30,3 +30,12 @@ An ordered read takes a lock and one hash lookup for each stored key, while its 
 
 A scan still steps over each deleted key once, until a compaction drops it. In one run on a busy machine, 450,000 keys, which about fill a default
 write buffer, took 123 ms while their deletions were buffered, 56 ms in the memtable, and 25 ms in files.
+
+## Review
+
+An independent review saw the test fail without the fix. The store's model test has one key for each position, so the review added
+`TestLongOrderedReadsShowExactlyTheLiveKeysAtEveryStepOfAFlush`, which compares long reads of rows and expiries with a map. Sixty seeds found no wrong
+answer, and the test catches the store's half of the mutant `swept-live-key`.
+
+The time of a scan is still not bounded. On a busy machine, the first scan over three million deleted keys of one tag took 535 ms, and the next ones 60 to 100 ms.
+It took microseconds from a second after the memtable was flushed. That was one run, on the store alone.

@@ -44,3 +44,11 @@ the same name, load and limits, and runs the real session and the real queue. `p
 Requests on one connection may now reach their ranges out of order, which the Go client has always allowed for. A request that needs the store's files
 changes goroutines once more. A burst of such requests that would take over about 2 s to drain is partly refused, where it used to wait in the socket.
 The queue may take a thirty-second of `--memory`. Scans and lookups of request IDs still read on the event loop, where the ranges' queues see their delay.
+
+## Review
+
+An independent review saw the tests fail when connections waited for the disk again, and found the replaced test as strict as the old one. It found
+that tables took turns by requests and not by rows ([1231](1231-wide-transactions-took-the-disk.md)), and added `TestRequestsForAHungDiskAreRefusedAndHoldUpNoOthers`.
+
+By reading, it found no promise that depends on the order of one connection's requests. Redis's lanes have one batch of a tag at the store at a time,
+and each call through the gateway waits for its answer.

@@ -30,3 +30,7 @@ The first case now peaks at 18 threads, and the one with 490 clients at 717 file
 
 A node whose limit on files is low reads fewer rows at once, and opens files again more often. With 1,024 files it has four readers for its clients,
 and only about 32 files are left over if connections of every kind are at their limits too.
+
+## Review
+
+An independent review saw the tests fail without the bound on the fleet's own readers, and without the allowance for files that Pebble has yet to close.

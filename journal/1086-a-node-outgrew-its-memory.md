@@ -30,3 +30,7 @@ node peaked at 193 MiB of its 256 (one run). `big` has not been run at full size
 Threads that miss the block cache at the same moment share one lock in malloc. The effect on many cores was not measured here.
 
 The limits in docs/limits.md still add up to more than `--memory`, so several faults at once, each filling another queue, can pass it.
+
+## Review
+
+An independent review saw the test fail without the fix, with 34 MiB and 12 more arenas.

@@ -33,4 +33,10 @@ near the nodes' capacity, and did not trace them.
 
 ## The cost
 
-A node that warms up builds its first filter later, once it has counted all keys. It takes as long in all.
+A node that warms up builds its first filter later, once it has counted all keys or used half its time. It takes as long in all.
+
+## Review
+
+An independent review saw the test fail without denser filters. The two tests whose room was lowered still fail if the quietest replica goes first, if a leader
+cannot take a follower's memory, or if idle filters are not dropped. The review found that counting first could use all the time
+([1230](1230-a-slow-warm-up-built-no-filter.md)).

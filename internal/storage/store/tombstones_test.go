@@ -62,3 +62,31 @@ func TestAQuietRangeWithAStandbyCostsNoMoreAsTheHoursPass(t *testing.T) {
 		}
 	}
 }
+
+// Deletions that do not overlap are cheap one by one, but the first read after each still goes through them all.
+func TestAQuietStoreFlushesAMemtableThatHasGatheredManyRangeDeletions(t *testing.T) {
+	const deletions = 5000
+	o := options(vfs.NewMem())
+	o.MemTableSize = 128 << 20
+	r := openWith(t, o)
+	defer r.close()
+	bounds := keyspace.Whole(1)
+	state := stateOf(2, bounds)
+	r.apply(&state, eval.Effects{})
+	r.must(r.Tend(t.Context()))
+	for clock := range kv.Timestamp(deletions) {
+		e := eval.Effects{Trim: true}
+		e.Meta.Span.Role = eval.Role{Mode: eval.Home, Epoch: 1}
+		e.Meta.Span.Outbox = eval.Outbox{Start: 1, Floor: clock + 1, Last: clock + 1}
+		r.must(r.Apply([]Update{quick(&state, e)}))
+		r.must(r.Settle(bounds))
+	}
+
+	before := r.db.Metrics().Flush.Count
+	for began := time.Now(); r.db.Metrics().Flush.Count == before; time.Sleep(time.Millisecond) {
+		r.must(r.Tend(t.Context()))
+		if time.Since(began) > 30*time.Second {
+			t.Fatalf("the memtable still has %d range deletions", deletions)
+		}
+	}
+}

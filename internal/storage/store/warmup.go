@@ -40,8 +40,10 @@ func (s *Store) warmUp(ctx context.Context) error {
 }
 
 // buildLargeFilters counts the keys of all the replicas before it builds any filter, so that each gets its share of
-// the memory.
+// the memory. To build a filter takes as long as to count its keys, so the counting stops when half the time has passed.
 func (s *Store) buildLargeFilters(ctx context.Context) error {
+	counting, cancel := context.WithTimeout(ctx, maxWarmUp/2)
+	defer cancel()
 	var large []keyspace.Bounds
 	var counts []int
 	for _, bounds := range s.boundsToWarmUp() {
@@ -53,7 +55,10 @@ func (s *Store) buildLargeFilters(ctx context.Context) error {
 			continue
 		}
 		s.warmingUp.Store(true)
-		count, err := s.countKeys(ctx, bounds)
+		count, err := s.countKeys(counting, bounds)
+		if err != nil && err == counting.Err() {
+			break
+		}
 		if err != nil {
 			return err
 		}

@@ -3,10 +3,15 @@ package store
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/cellstone/cellstone/internal/lab/bubble"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -97,4 +102,44 @@ func TestWarmingUpGivesTheMemoryForFiltersToTheBusiestReplicas(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A node whose disk is too slow to read all its keys in the time for warming up must still get some filters.
+func TestWarmingUpThatRunsOutOfTimeHasBuiltTheBusiestReplicasFilter(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const replicas, orders = 6, 2000
+		fs := vfs.NewMem()
+		r := open(t, fs)
+		var states [replicas]State
+		for i := range states {
+			states[i] = stateOf(cell.RangeID(i+1), keyspace.Whole(keyspace.TableID(i+1)))
+			r.addOrders(&states[i], 0, orders)
+			r.addIncompressibleRows(&states[i], minWarmUpSize*5/4)
+		}
+		r.must(r.db.Flush())
+		r.close()
+
+		var slow atomic.Bool
+		r = open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && slow.Load() {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		})))
+		defer r.close()
+		for i := range states {
+			r.addOrders(&states[i], orders, replicas-i)
+		}
+		time.Sleep(time.Minute) // Pebble's background work ends first.
+		slow.Store(true)
+		began := time.Now()
+		r.must(r.Tend(t.Context()))
+		slow.Store(false)
+		if r.holdings.at(replicas, 0).filter != nil {
+			t.Fatalf("the disk was quick enough for every filter, which took %v", time.Since(began))
+		}
+		if r.holdings.at(1, 0).filter == nil {
+			t.Errorf("after %v of warming up, the busiest replica has no filter", time.Since(began))
+		}
+	})
 }
