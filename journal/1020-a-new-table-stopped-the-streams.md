@@ -33,3 +33,8 @@ had not heard of it. `TestStoryANewTableHasNoStandbyUntilItsStreamHasHeardOfIt` 
 ## The cost
 
 `table create` takes a second or two longer, and in a fleet its default timeout is 70 s instead of 10 s, so that it can say which cell it waits for. The directory writes each new span three times. If a cell is lost in that time, its new spans have no standby.
+
+## Review
+
+An independent review found that the exemption from the limit of two backfills also covered old, large spans. See [1221](1221-old-spans-were-all-backfilled-at-once.md).
+It found the replaced story as strict as the old one. The documents now say what writes and a failover do while a new span has no standby.

@@ -26,3 +26,7 @@ The story fails without the fix.
 ## The cost
 
 The command takes one more round trip between regions, and one request for each promoted range. The span manager has one more method.
+
+## Review
+
+An independent review read this fix and ran its story, and found no fault. The probe shows that a range can be read, and not that it can be written.

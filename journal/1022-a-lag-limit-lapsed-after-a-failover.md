@@ -27,3 +27,7 @@ The story fails without the fix. The checker now excuses a write with no standby
 
 After a failover, such a table refuses writes to its promoted spans for as long as their backfills take, which grows with their size. In a fleet of two cells that lasts until the
 lost cell returns or is forgotten. Reads go on. The map has a new field.
+
+## Review
+
+An independent review found two more ways to a span that has a lag limit and takes writes with no standby. See [1222](1222-a-lag-limit-lapsed-in-two-more-ways.md).

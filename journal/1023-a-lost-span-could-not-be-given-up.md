@@ -27,3 +27,8 @@ The story fails without the fix. `lost-spans` in the directory's stories has the
 
 The command can now destroy more than it did, which its help and its refusal say. A span with no standby needs no lease, so the directory cannot stop a home that is only cut off. As with
 `cell vouch`, it goes by the operator's word.
+
+## Review
+
+An independent review found that an older copy of a span that was given up could be deleted with its keys never listed. See [1220](1220-the-last-copy-of-a-span-that-was-given-up.md).
+It confirmed by reading that a home which is only cut off goes on serving, as the help and the documents say.

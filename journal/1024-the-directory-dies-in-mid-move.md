@@ -39,3 +39,7 @@ The test of status fails without the fix. The script `directory-dies-during-a-mo
 ## The cost
 
 There is none.
+
+## Review
+
+An independent review read the change to status, and found no fault. It did not try to fix the closed span.

@@ -41,3 +41,5 @@ home goes back to a moment in the backfill of a new one. Old keys that the backf
 A retired copy could record that it was incomplete, and then list no deletes.
 
 Tests have since shown that the suspicion is right for a copy with a gap, and wrong for a backfill. See [949](949-a-salvage-lists-a-delete-that-nobody-made.md).
+
+A second independent review showed in the simulation the false delete that is left when the wall clocks go back too. See [1223](1223-a-false-delete-after-the-clocks-went-back.md).

@@ -33,3 +33,7 @@ The story fails without the fix. `TestStoryANewDirectoryLeaderKnowsThatATrustedS
 
 A standby's cell that merely restarts as a whole after its home is lost looks the same as a restored one. If the directory has a new leader too, the failover needs
 `--accept-unknown-loss`. Two messages have a new field.
+
+## Review
+
+An independent review read this fix and ran its stories. It wrote no new attack on it, and found no fault.

@@ -40,3 +40,8 @@ The story fails without the fix. `TestStoryASilentStandbyIsKeptIfItWasAheadOfIts
 A cell that was failed over can hold an old standby until it returns or is forgotten, and the map has a remnant for it. The map, the cells' reports and the answer to a role's
 assignment have new fields. If a standby that the directory cannot hear is still copying, and a range of its home elects or splits just as it drops that standby, the copy can be
 kept for a salvage although nothing was lost. That list says `uncertain`.
+
+## Review
+
+An independent review read the check against splits, a failover of the home while the figure is provisional, and a standby that finds the loss while the directory cannot hear it, and found no fault
+there. It showed that the check freed the last copy of a span that had since been given up. See [1220](1220-the-last-copy-of-a-span-that-was-given-up.md).

@@ -32,3 +32,7 @@ The story fails without the fix.
 ## The cost
 
 Each key in the request carries its version.
+
+## Review
+
+An independent review found that the check by version fails if the home's wall clocks go back with its disks. See [1223](1223-a-false-delete-after-the-clocks-went-back.md).

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -242,6 +243,35 @@ func TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost(t *testing.T) {
 		kept := slices.ContainsFunc(l.spanOf([]byte(watchedOrder)).Remnants, func(r fleet.Remnant) bool { return r.Ahead })
 		l.must(kept, "the standby was not kept")
 		l.must(!l.salvageable()[watchedOrder+"1"], "the salvage lists a delete that nobody made")
+	})
+}
+
+// The home's clocks go back with its disks, so a new write has a version that the standby has already passed. The second
+// restart hides when the home went back.
+func TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo(t *testing.T) {
+	bug := knownbug.Bug{ID: "review-1223", Symptom: `the salvage lists a delete that nobody made`, ByChance: true}
+	if knownbug.Expect(t, bug) {
+		return
+	}
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		goBack := home.prepareRestore()
+		l.wait(30 * time.Second)
+		l.placeAndWait("2")
+		l.routes.cut(l.routes.bothWays(home, standby))
+		goBack()
+		home.each(func(m *machine) { m.stepClock(-30 * time.Second) })
+		l.wait(8 * time.Second)
+		l.place(watchedOrder+"3", false)
+		l.wait(time.Second)
+		l.must(len(l.placed) == 3, "the restored home took no write")
+		home.each(restart)
+		l.wait(5 * time.Second)
+		l.heal()
+		l.wait(5 * time.Second)
+		l.settle()
+		l.must(!l.salvageable()[watchedOrder+"3"], "the salvage lists a delete that nobody made")
 	})
 }
 

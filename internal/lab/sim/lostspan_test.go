@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -39,4 +40,56 @@ func TestStoryASpanWhoseCopiesAreAllLostCanBeGivenUp(t *testing.T) {
 		l.wait(time.Second)
 		l.must(len(first.Items) == 1 && !first.Items[0].Found, "the lost order reads %v", first)
 	})
+}
+
+// The new home is lost before it has a standby. The old home still has every key from before the first failover, and a
+// salvage that left those out would be followed by the deletion of their last copy.
+func TestStoryASalvageListsEveryKeyOfASpanThatWasGivenUp(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, oldHome, heir *site) {
+		l.victim = heir
+		l.placeAndWait("1")
+		l.routes.cut(l.routes.bothWays(oldHome, l.sites()...))
+		l.place(watchedOrder+"2", false)
+		l.wait(time.Second)
+		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: oldHome.name, MaxLoss: anyLoss})
+		l.must(err == nil, "the first failover ended in %v", err)
+		l.giveUp(heir)
+		l.routes.detained = nil
+		l.heal()
+		l.wait(10 * time.Second)
+
+		listed := l.salvageable()
+		l.must(listed[watchedOrder+"1"] && listed[watchedOrder+"2"], "the salvage lists %v", listed)
+	})
+}
+
+// An old standby is freed if its home has lost nothing, which is no longer so once the span has been given up.
+func TestStoryAnUncheckedStandbyOfASpanThatWasGivenUpIsKept(t *testing.T) {
+	tellOfFleetGoingBack(t, 4, 3, func(l *orderLog, home, oldStandby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		oldStandby.each((*machine).cutPower)
+		home.each(restart)
+		l.replaceSilentStandby(oldStandby)
+		standby := l.site(l.spanOf([]byte(watchedOrder)).Standby.Cell)
+		home.each((*machine).cutPower)
+		l.giveUp(standby)
+		l.giveUp(home)
+		l.must(l.spanOf([]byte(watchedOrder)).Epoch == 2, "the span was not given up")
+		l.heal()
+		l.wait(20 * time.Second)
+		l.must(l.salvageable()[watchedOrder+"1"], "the last copy of an order is gone")
+	})
+}
+
+// giveUp cuts a cell's power, fails over what can be, and forgets the rest.
+func (l *orderLog) giveUp(s *site) {
+	s.each((*machine).cutPower)
+	l.wait(10 * time.Second)
+	req := adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true, AcceptUnknown: true}
+	_, err := l.operator.awaitFailover(req)
+	l.must(err == nil, "the failover of %s ended in %v", s.name, err)
+	l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: s.name, All: true})
+	l.wait(2 * time.Second)
 }

@@ -145,6 +145,10 @@ type Remnant struct {
 	// Provisional says that the Straddles of an Unchecked copy are from shortly before its home dropped it. It may have
 	// been sent more since, so it is not checked until the home has given its final figure.
 	Provisional bool `json:"provisional,omitempty"`
+
+	// Whole says that the span has since been given up, and has started again empty. Its home lacks every row of this
+	// copy, whatever the Cut and the Straddles say.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // A Straddle is an entry that lies beyond a cut while its first writes do not:

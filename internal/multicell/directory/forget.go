@@ -85,10 +85,10 @@ func (d *draft) restart(s fleet.Span, home string) {
 	d.Notes[s.ID] = note{Origin: d.originAfter(s, home), Began: d.reading()}
 	s.Remnants = slices.Clone(s.Remnants)
 	for i, r := range s.Remnants {
-		if !r.CutKnown { // Its heir is the copy that is lost, and will never report.
-			s.Remnants[i].CutKnown = true
-			s.Remnants[i].Uncertain = true
-		}
+		// An older copy is now the last one. It has nothing more to wait for, and no check may free it.
+		r.Whole, r.CutKnown = true, true
+		r.Unchecked, r.Provisional = 0, false
+		s.Remnants[i] = r
 	}
 	s.Epoch++
 	s.Began = d.wall
@@ -96,5 +96,6 @@ func (d *draft) restart(s fleet.Span, home string) {
 	s.Handover = 0
 	s.Home = d.newCopy(s, home)
 	s.Incoming = nil
+	s.AwaitsStandby = d.tableOf(s).LagLimit > 0
 	d.put(s, "given up, and started again empty")
 }

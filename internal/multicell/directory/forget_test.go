@@ -67,3 +67,41 @@ func TestForgettingASalvageKeepsWhatALaterFailoverDropped(t *testing.T) {
 		t.Fatalf("%d spans were failed over after the listing, and the dropped writes of %d are kept", unlisted, len(kept()))
 	}
 }
+
+// Once a span has been given up, its retired copy has the last of keys that an earlier salvage did not list.
+func TestForgettingASalvageKeepsACopyThatHasSinceBecomeTheLast(t *testing.T) {
+	w := settledWorld(t, 1)
+	span := w.stored.Spans[0]
+	oldHome, heir := span.Home.Cell, span.Standby.Cell
+	failOver := func(name string) {
+		req := adminapi.FailoverRequest{Cell: name, MaxLoss: time.Hour, Partial: true}
+		if _, err := perform[adminapi.Failover](w, MethodFailover, req); err != nil {
+			t.Fatal(err)
+		}
+	}
+	forget := func(req adminapi.ForgetRequest) {
+		if _, err := perform[adminapi.Forgotten](w, MethodForget, req); err != nil {
+			t.Fatal(err)
+		}
+		span, _ = w.stored.Span(span.ID)
+	}
+	failOver(oldHome)
+	w.cell(heir).down = true
+	span, _ = w.stored.Span(span.ID)
+	listed := adminapi.NameRemnant(span, span.Remnants[0])
+	w.run(10 * time.Second)
+	failOver(heir)
+	forget(adminapi.ForgetRequest{Cell: heir, All: true})
+	if span.Home.Cell == heir {
+		t.Fatal("the story needs the span to be given up")
+	}
+
+	forget(adminapi.ForgetRequest{Cell: oldHome, Remnants: []adminapi.Remnant{listed}})
+	if len(span.Remnants) != 1 {
+		t.Fatal("the last copy was deleted")
+	}
+	forget(adminapi.ForgetRequest{Cell: oldHome, Remnants: []adminapi.Remnant{adminapi.NameRemnant(span, span.Remnants[0])}})
+	if len(span.Remnants) != 0 {
+		t.Fatal("the copy cannot be forgotten")
+	}
+}

@@ -146,12 +146,12 @@ func (d *draft) leastUsed(s fleet.Span, candidates []string) string {
 // an exposed span for one that is spreading. One that is going back waits only for others that are.
 // A new table has next to nothing to copy, so it neither waits nor takes room.
 func (d *draft) room(of fleet.Span, to string) bool {
-	if firstBackfill(of) {
+	if d.nearlyEmpty(of) {
 		return true
 	}
 	relief := d.homeward(of, to)
 	rival := func(s fleet.Span) bool {
-		if s.Incoming == nil || firstBackfill(s) || s.System() != of.System() || d.exposed(of) && d.spreading(s) {
+		if s.Incoming == nil || d.nearlyEmpty(s) || s.System() != of.System() || d.exposed(of) && d.spreading(s) {
 			return false
 		}
 		return !relief || s.Incoming.Cell == d.Notes[s.ID].Origin

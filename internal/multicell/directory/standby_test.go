@@ -93,3 +93,80 @@ func TestOnlyAStandbyThatFollowsAnotherIsMarkedAsAReplacement(t *testing.T) {
 		t.Errorf("the drain replaced standbys only in %v", replaced)
 	}
 }
+
+// Only a table that is new has next to nothing to copy. One that has merely never had a standby may be of any size.
+func TestOldSpansThatHaveNeverChangedAreBackfilledTwoAtATime(t *testing.T) {
+	for _, noStandby := range []bool{false, true} {
+		w := newWorld(1, t.Fatalf)
+		defer w.scheduler.Close()
+		w.addCell("east-1", 6)
+		w.run(10 * time.Second)
+		for _, name := range []string{"a", "b", "c", "d", "e"} {
+			spec := adminapi.TableSpec{Name: name, Replicas: 3, NoStandby: noStandby}
+			if _, err := perform[adminapi.Progress](w, MethodCreateTable, spec); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.run(2 * newFor)
+		w.addCell("west-1", 6)
+		most := 0
+		watch := func() bool {
+			backfilled := func(s fleet.Span) bool { return s.Incoming != nil && !s.System() }
+			most = max(most, len(ledger{Map: w.stored}.spans(backfilled)))
+			return false
+		}
+		w.until(3*time.Second, watch)
+		if noStandby {
+			perform[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: "east-1"})
+		}
+		w.until(20*time.Second, watch)
+		if most != 2 {
+			t.Errorf("%d spans were backfilled at once (no standby: %v)", most, noStandby)
+		}
+	}
+}
+
+func TestANewTableWithALagLimitWaitsForAStandbyWhoseCellIsDown(t *testing.T) {
+	w := settledWorld(t, 1)
+	w.cell("west-1").down = true
+	w.run(10 * time.Second)
+	spec := adminapi.TableSpec{Name: "orders", Replicas: 3, LagLimit: 3000, Regions: []string{"east", "west"}}
+	if _, err := perform[adminapi.Progress](w, MethodCreateTable, spec); err != nil {
+		t.Fatal(err)
+	}
+	w.run(10 * time.Second)
+	for _, s := range (ledger{Map: w.stored}).spans(ofTable(spec.Name)) {
+		if !s.AwaitsStandby {
+			t.Errorf("span %d takes writes with no standby", s.ID)
+		}
+	}
+}
+
+func TestASpanWithALagLimitWaitsForAStandbyAfterItWasGivenUp(t *testing.T) {
+	w := settledWorld(t, 1)
+	w.addCell("south-1", 6)
+	w.mustSettle(10 * time.Minute)
+	spec := adminapi.TableSpec{Name: "orders", Replicas: 3, LagLimit: 3000}
+	if _, err := perform[adminapi.Progress](w, MethodCreateTable, spec); err != nil {
+		t.Fatal(err)
+	}
+	w.mustSettle(time.Minute)
+	lost := ledger{Map: w.stored}.spans(ofTable(spec.Name))[0]
+	cells := []string{lost.Standby.Cell, lost.Home.Cell}
+	for _, name := range cells {
+		w.cell(name).down = true
+	}
+	w.run(10 * time.Second)
+	for _, name := range cells {
+		req := adminapi.FailoverRequest{Cell: name, MaxLoss: time.Hour, Partial: true}
+		if _, err := perform[adminapi.Failover](w, MethodFailover, req); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := perform[adminapi.Forgotten](w, MethodForget, adminapi.ForgetRequest{Cell: name, All: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s, _ := w.stored.Span(lost.ID); s.Epoch == lost.Epoch || !s.AwaitsStandby {
+		t.Errorf("the span is now %+v", s)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/golang/snappy"
 
@@ -127,7 +128,7 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 			}
 			s := fleet.Span{Table: table.Name, First: first, Last: last}
 			s.Home = d.newCopy(s, home)
-			s.AwaitsStandby = table.LagLimit > 0 && len(standbys) > 0
+			s.AwaitsStandby = table.LagLimit > 0 && len(d.standbys(table, home)) > 0
 			d.addSpan(s, standbys, alone)
 			first = last + 1
 		}
@@ -157,6 +158,15 @@ const (
 // firstBackfill reports whether a span is new, and has yet to begin or to end its first backfill.
 func firstBackfill(s fleet.Span) bool {
 	return s.Standby == nil && s.Revision.Count() <= revisionSeeding
+}
+
+// newFor is how long a table is taken to be too young to hold much.
+const newFor = time.Minute
+
+// nearlyEmpty reports whether a span's backfill has next to nothing to copy. Its revision alone does not show that, because
+// a span can serve for years without a standby, and never be revised.
+func (d *draft) nearlyEmpty(s fleet.Span) bool {
+	return firstBackfill(s) && d.wall.Sub(s.Began) < newFor
 }
 
 // maker returns a live cell that has yet to make its copy of a new span, or "".

@@ -69,12 +69,14 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		return page, err
 	}
 	var answer eval.Salvaged
-	cmd := eval.Control{Salvage: &eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Stray: w.Stray, Ahead: w.Ahead, Place: cursor.Place}}.Command(w.bounds, nil)
+	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Place: cursor.Place}
+	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole
+	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 	}
 	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial}
-	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead
+	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead || w.Whole
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}
@@ -83,7 +85,7 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place}
 	case answer.Bounds.Last < w.bounds.Last:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1}
-	case w.Ahead:
+	case w.Ahead && !w.Whole:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: wrecks[0].bounds.First, Home: w.home.Table}
 	case len(wrecks) > 1:
 		page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}

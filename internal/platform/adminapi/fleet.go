@@ -245,19 +245,22 @@ type Remnant struct {
 	Failover uint64 `json:"failover,omitempty"`
 	First    uint64 `json:"first"`
 	Last     uint64 `json:"last"`
+
+	// Whole says that a salvage lists all its keys. A list that was made before that was so does not cover it.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // NameRemnant returns the name of one of a span's remnants.
 func NameRemnant(s fleet.Span, r fleet.Remnant) Remnant {
 	return Remnant{
 		Copy: uint32(r.Table), Epoch: uint64(r.Epoch), Failover: uint64(r.Failover),
-		First: uint64(s.First), Last: uint64(s.Last),
+		First: uint64(s.First), Last: uint64(s.Last), Whole: r.Whole,
 	}
 }
 
 // Covers reports whether other is r, or a part of it after a split.
 func (r Remnant) Covers(other Remnant) bool {
-	sameCopy := r.Copy == other.Copy && r.Epoch == other.Epoch && r.Failover == other.Failover
+	sameCopy := r.Copy == other.Copy && r.Epoch == other.Epoch && r.Failover == other.Failover && r.Whole == other.Whole
 	return sameCopy && r.First <= other.First && other.Last <= r.Last
 }
 

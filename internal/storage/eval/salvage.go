@@ -16,6 +16,7 @@ type Salvage struct {
 	Straddles []fleet.Straddle
 	Stray     bool   // It may have had no follower to keep an outbox for.
 	Ahead     bool   // It was a follower, and only its rows within the Straddles are wanted.
+	Whole     bool   // The rows from before the cut are wanted too.
 	Place     []byte // From the last page.
 }
 
@@ -55,6 +56,9 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	}
 	if s.Ahead {
 		cut, floor = kv.MaxTimestamp, kv.MaxTimestamp
+	}
+	if s.Whole {
+		cut, floor = 0, max(cut, floor)
 	}
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut || s.Ahead}
 	place := codec.NewReader(s.Place)

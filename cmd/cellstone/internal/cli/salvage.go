@@ -91,7 +91,8 @@ func (l *salvageListing) finish(ctx context.Context,
 func (a *app) printSalvage(all adminapi.SalvagePage) error {
 	switch {
 	case all.Uncertain:
-		a.progress("A new home or the directory could not confirm this list, or a cell has gone back to older data. " +
+		a.progress("A new home or the directory could not confirm this list, a cell has gone back to older data, " +
+			"or a span was given up. " +
 			"The list may have writes that were kept, have only the last value of a key, " +
 			"or lack what a later failover dropped.")
 	case all.Partial:
@@ -154,8 +155,11 @@ those spans until it is reconnected, and then deletes them.`,
 		return a.print(fields{"cell": args[0], "forgotten": true, "given_up": list(forgotten.GivenUp)}, func(w io.Writer) {
 			fmt.Fprintf(w, "Nothing is kept for salvage in %s.\n", args[0])
 			if len(forgotten.GivenUp) > 0 {
-				fmt.Fprintln(w, "These spans had no other copy. They have lost all their keys, and start again in other cells:")
+				fmt.Fprintln(w, "These spans had no standby. They have lost all their keys, and start again in other cells:")
 				writeSpans(w, forgotten.GivenUp)
+			}
+			if slices.ContainsFunc(forgotten.GivenUp, func(s adminapi.SpanStatus) bool { return len(s.Remnants) > 0 }) {
+				fmt.Fprintln(w, "Other cells keep older copies of some. `cellstone cell salvage` lists all the keys of those.")
 			}
 		})
 	}
