@@ -31,4 +31,4 @@ The command can now destroy more than it did, which its help and its refusal say
 ## Review
 
 An independent review found that an older copy of a span that was given up could be deleted with its keys never listed. See [1220](1220-the-last-copy-of-a-span-that-was-given-up.md).
-It confirmed by reading that a home which is only cut off goes on serving, as the help and the documents say.
+It also showed that a home which was only cut off deleted, on its return, the orders that it had taken meanwhile. See [1224](1224-a-forgotten-home-deleted-its-keys-on-its-return.md).

@@ -86,10 +86,44 @@ func TestStoryAnUncheckedStandbyOfASpanThatWasGivenUpIsKept(t *testing.T) {
 // giveUp cuts a cell's power, fails over what can be, and forgets the rest.
 func (l *orderLog) giveUp(s *site) {
 	s.each((*machine).cutPower)
+	l.forgetSilent(s)
+}
+
+func (l *orderLog) forgetSilent(s *site) {
 	l.wait(10 * time.Second)
 	req := adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, Partial: true, AcceptUnknown: true}
 	_, err := l.operator.awaitFailover(req)
 	l.must(err == nil, "the failover of %s ended in %v", s.name, err)
 	l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: s.name, All: true})
 	l.wait(2 * time.Second)
+}
+
+// The operator is wrong: the home and its standby are only cut off, and go on taking orders after they were forgotten.
+func TestStoryAHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeysForASalvage(t *testing.T) {
+	tellOfFleetGoingBack(t, 4, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		old := l.spanOf([]byte(watchedOrder))
+		rest := slices.DeleteFunc(slices.Clone(l.sites()), func(s *site) bool { return s == home || s == standby })
+		l.routes.cut(l.routes.bothWays(home, rest...))
+		l.routes.cut(l.routes.bothWays(standby, rest...))
+		l.forgetSilent(standby)
+		l.forgetSilent(home)
+		l.must(l.spanOf([]byte(watchedOrder)).Home != old.Home, "the span was not given up")
+
+		code := kv.NoQuorum
+		put := kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: []byte(watchedOrder + "2"), Value: []byte("late")}}}
+		l.send(old.Home, put, func(result kv.Result) { code = result.Code })
+		l.wait(time.Second)
+		l.must(code == kv.OK, "the scene is not set: the old home answered %v", code)
+		l.heal()
+		l.wait(20 * time.Second)
+		listed := l.salvageable()
+		l.must(listed[watchedOrder+"1"] && listed[watchedOrder+"2"], "the salvage lists %v", listed)
+
+		l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: home.name, All: true})
+		l.wait(10 * time.Second)
+		l.must(len(l.spanOf([]byte(watchedOrder)).Remnants) == 0, "the old copy cannot be freed")
+		l.placed = nil
+	})
 }

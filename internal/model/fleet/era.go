@@ -71,11 +71,12 @@ func mergeEras(a, b *Map) (era Era, heard []string) {
 }
 
 // Strands reports whether a span's record overrules an older one, from a history
-// that the directory has forgotten, and has no place for what that one's home wrote.
+// that the directory has forgotten or given up, and has no place for what that one's home wrote.
 func (s Span) Strands(old Span) bool {
 	handedOver := old.Phase == Frozen && s.Epoch > old.Epoch
 	failedOver := slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Copy == old.Home && r.Epoch >= old.Epoch })
-	return s.overlaps(old) && s.Revision.Era() > old.Revision.Era() && s.Home != old.Home && !handedOver && !failedOver
+	overruled := s.Revision.Era() > old.Revision.Era() || s.Emptied > old.Epoch
+	return s.overlaps(old) && overruled && s.Home != old.Home && !handedOver && !failedOver
 }
 
 // SetAside returns the span with a remnant for each home that it strands.
@@ -86,7 +87,8 @@ func (s Span) SetAside(strays []Span) (_ Span, changed bool) {
 		}
 		s.Standby, s.Incoming = s.Standby.unless(stray.Home), s.Incoming.unless(stray.Home)
 		s.Remnants = slices.DeleteFunc(slices.Clone(s.Remnants), func(r Remnant) bool { return r.Copy == stray.Home })
-		s.Remnants, changed = append(s.Remnants, Remnant{Copy: stray.Home, Epoch: stray.Epoch, CutKnown: true, Stray: true}), true
+		kept := Remnant{Copy: stray.Home, Epoch: stray.Epoch, CutKnown: true, Stray: true, Whole: s.Emptied > stray.Epoch}
+		s.Remnants, changed = append(s.Remnants, kept), true
 	}
 	return s, changed
 }

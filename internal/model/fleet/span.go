@@ -86,6 +86,10 @@ type Span struct {
 	// the Home had that revision, and so had those of a Standby that is no Seed.
 	Handover Revision `json:"handover,omitempty"`
 
+	// Emptied is the latest epoch that began with no keys, because an operator had given up the span's only copy. If an
+	// earlier home turns up after all, it is kept as a Stray.
+	Emptied Epoch `json:"emptied,omitempty"`
+
 	// HomeBehind says that a span of jobs is Frozen because its home has lost changes that its standby has. The standby
 	// becomes the home as it is, and whatever the home has written since is dropped.
 	HomeBehind bool `json:"home_behind,omitempty"`
@@ -129,7 +133,7 @@ type Remnant struct {
 	// Uncertain says that the heir's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
 	Uncertain bool `json:"uncertain,omitempty"`
 
-	// A Stray was the home in a history that the directory forgot, and has no heir.
+	// A Stray was the home in a history that the directory forgot or gave up, and has no heir.
 	// All that it wrote was dropped.
 	Stray bool `json:"stray,omitempty"`
 

@@ -91,6 +91,7 @@ func (d *draft) restart(s fleet.Span, home string) {
 		s.Remnants[i] = r
 	}
 	s.Epoch++
+	s.Emptied = s.Epoch
 	s.Began = d.wall
 	s.Phase = fleet.Serving
 	s.Handover = 0

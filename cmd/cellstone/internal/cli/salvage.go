@@ -137,7 +137,7 @@ take its name. For a cell that has returned, use "cell salvage --forget".
 This also gives up the spans that a failover left behind because they have no
 standby. ALL THEIR KEYS ARE LOST, and they start again, empty, in other cells.
 Make sure that the cell has stopped: if it is only cut off, it goes on serving
-those spans until it is reconnected, and then deletes them.`,
+those spans until it is reconnected. Then "cell salvage" lists their keys.`,
 	}
 	accept := cmd.Flags().Bool("accept-loss", false, "accept the loss of the dropped writes, and of the spans that have no other copy")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
