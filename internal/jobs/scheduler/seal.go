@@ -76,7 +76,12 @@ func (f *file) await(t *actor.Task, s *seal, followed func() bool) bool {
 	}
 	for ; t.Now() < giveUp && !f.lost; t.Sleep(retryAfter) {
 		cmd.WaitRemote = followed() // A copy that is begun later is seeded with the changes.
-		if _, err := f.exec(t, cmd); err == nil {
+		result, err := f.exec(t, cmd)
+		if err == nil && result.Duplicate {
+			// The first attempt's answer says who owned the job shard then, which may be before this request came.
+			err = f.confirm(t)
+		}
+		if err == nil {
 			return true
 		}
 	}

@@ -38,7 +38,7 @@ func (r rows) run(cmd kv.Command, now time.Duration, log *[]write) kv.Result {
 	case op.Kind == kv.Scan:
 		return r.scan(tag, op)
 	case !cmd.ID.IsZero() && r["answers"][id].Found:
-		return kv.Result{Items: []kv.Item{r["answers"][id]}}
+		return kv.Result{Items: []kv.Item{r["answers"][id]}, Duplicate: true}
 	case op.If.Test == kv.IfValue && string(op.If.Value) != string(first.Value),
 		(op.If.Test == kv.IfVersion || op.If.Test == kv.IfAbsent) && op.If.Version != first.Version:
 		return kv.Result{Code: kv.ConditionFailed}

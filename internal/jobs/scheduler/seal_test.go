@@ -1,0 +1,54 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// A request that changes nothing takes over an earlier request's seal, whose write is answered from its dedup record.
+// That must not let a deposed scheduler confirm the request, because its successor may have changed the job since.
+func TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal(t *testing.T) {
+	s := new(story)
+	s.world = newWorld(1, t.Errorf, s.event)
+	defer s.close()
+	s.found([]string{"east", "west"}, 3)
+	s.pass(2 * time.Second)
+
+	// The old scheduler's file is taken out of its process, which would otherwise soon notice its successor.
+	id := engine.DocketOf("web")
+	var home *site
+	var f *file
+	for _, c := range s.cells {
+		c.leader.post(func() {
+			c.root.Go(func(t *actor.Task) {
+				c.post.Visit(t, func(_ *actor.Task, old *Scheduler) {
+					if clerk := old.clerks[id]; clerk != nil {
+						home, f = c, new(*clerk.file)
+					}
+				})
+			})
+		})
+	}
+	s.pass(step)
+	confirms := func() (sealed bool) {
+		s.operator.post(func() {
+			s.operator.tasks.Go(func(t *actor.Task) {
+				sealed = f.await(t, f.sealFor("web", MethodScale, false, t.Now()), func() bool { return true })
+			})
+		})
+		s.pass(sealPatience + time.Second)
+		return sealed
+	}
+	if !confirms() || !confirms() {
+		t.Fatal("the owner of a job shard could not confirm a request, and then its retry")
+	}
+	home.leader.kill()
+	home.elect()
+	s.pass(2 * time.Second)
+	if confirms() {
+		t.Error("a scheduler confirmed a request after its successor had claimed the job shard")
+	}
+}
