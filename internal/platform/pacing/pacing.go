@@ -13,7 +13,9 @@ package pacing
 
 import (
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -80,6 +82,8 @@ type pacedConn struct {
 	socket socket
 	opened time.Time
 
+	deadline atomic.Pointer[time.Time] // For writes. Nil or zero for none.
+
 	mu sync.Mutex // Held throughout a Write.
 
 	sent     []batch // Not known to be acknowledged, oldest first.
@@ -95,7 +99,22 @@ type batch struct {
 	size int
 }
 
-// Write waits for the peer as a write to a full socket does. Closing the connection ends the wait, but a deadline does not.
+func (c *pacedConn) SetDeadline(t time.Time) error {
+	c.deadline.Store(&t)
+	return c.Conn.SetDeadline(t)
+}
+
+func (c *pacedConn) SetWriteDeadline(t time.Time) error {
+	c.deadline.Store(&t)
+	return c.Conn.SetWriteDeadline(t)
+}
+
+func (c *pacedConn) pastDeadline() bool {
+	deadline := c.deadline.Load()
+	return deadline != nil && !deadline.IsZero() && !time.Now().Before(*deadline)
+}
+
+// Write waits for the peer as a write to a full socket does, until the deadline or until the connection is closed.
 func (c *pacedConn) Write(p []byte) (sent int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -106,6 +125,9 @@ func (c *pacedConn) Write(p []byte) (sent int, err error) {
 			room = len(rest) // The write will say what is wrong.
 		}
 		if room < min(len(rest), minWrite) {
+			if c.pastDeadline() {
+				return sent, os.ErrDeadlineExceeded
+			}
 			time.Sleep(pause)
 			pause = min(2*pause, maxPause)
 			continue

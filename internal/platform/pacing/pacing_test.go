@@ -2,9 +2,11 @@ package pacing
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -43,6 +45,8 @@ func (l *link) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (l *link) SetWriteDeadline(time.Time) error { return nil }
+
 func (l *link) state() (unacknowledged, segment int, err error) {
 	for len(l.inFlight) > 0 && time.Now().After(l.inFlight[0].acknowledged) {
 		l.inFlight = l.inFlight[1:]
@@ -74,6 +78,19 @@ func TestALargeMessageUsesALinkWithoutFillingItsQueue(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A node gives up on a peer that has stopped taking its answers, and so gets back the memory that they hold.
+func TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := &link{rate: 250_000, roundTrip: time.Minute}
+		conn := &pacedConn{Conn: l, socket: l, opened: time.Now()}
+		conn.SetWriteDeadline(time.Now().Add(time.Second))
+		n, err := conn.Write(make([]byte, 2*baseWindow))
+		if took := time.Since(conn.opened); n != baseWindow || !errors.Is(err, os.ErrDeadlineExceeded) || took > time.Second+maxPause {
+			t.Errorf("after %v, the write gave %d, %v", took, n, err)
+		}
+	})
 }
 
 // A sharer is one connection on a link that others use too.
