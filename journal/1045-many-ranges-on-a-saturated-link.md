@@ -1,7 +1,7 @@
 # On a saturated link, a stream with many ranges or with splits advances slowly
 
 - Bug: review-1045
-- Status: open
+- Status: partly fixed
 - What happened: In the simulation, through 2 Mbit/s, the stated lag of a stream with many ranges grew almost as fast as time passed.
 - Test: `TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink` in `internal/lab/sim`
 - Found by a random generator: no
@@ -23,4 +23,14 @@ also make the stated lag several seconds higher than the true one.
 
 **Tried.** Giving only probes to the ranges that are not known to have an entry changed nothing, and was dropped.
 
-**Left to try.** A home could leave out of an entry the rows beyond the range that sends it. One pull could cover all the ranges that a node leads.
+**Fixed: splits.** A range now leaves out of an entry the rows and dedup records beyond its bounds (`TestAfterASplitARangeSendsOnlyItsOwnRows`
+in `internal/storage/eval`). In two seeds, the streams whose ranges split then advanced at 62%, 36%, 29% and 50%. They had over 30 ranges by the
+end. The cost is that a home parses every entry that it sends, which was not measured. With 120 ranges, the figures are still 39% and 9%.
+
+**What a trace of those 120 ranges showed.** The link delivered about 170 KB/s of entries in each direction, and the watermarks advanced at
+about half of what the link allows, or more. The stated lag stood 1 to 5 s above the watermark's age, because probes are rare. So much of the
+shortfall is a lag that is overstated, which is the safe direction.
+
+**Tried next.** Smaller pulls for every range but the one that is furthest behind, in two variants, changed the figures by no more than a seed does.
+
+**Left to try.** One pull could cover all the ranges that a node leads.

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -262,6 +263,7 @@ func (e *Evaluator) shipments(p Pull, after, closed kv.Timestamp, answer *Pulled
 		return nil, nil
 	}
 	room := cmp.Or(p.Room, MaxEntrySize)
+	var parsed Effects
 	for entry, err := range e.view.reader.Outbox(e.bounds, after) {
 		if err != nil {
 			return nil, err
@@ -269,6 +271,10 @@ func (e *Evaluator) shipments(p Pull, after, closed kv.Timestamp, answer *Pulled
 		clock := ClockOf(entry)
 		if clock > closed {
 			break
+		}
+		entry, err = e.ownPart(entry, &parsed)
+		if err != nil {
+			return nil, err
 		}
 		if len(b)+len(entry) > room {
 			// The follower must learn how far it can go without this entry, or it would wait for it too soon.
@@ -286,6 +292,22 @@ func (e *Evaluator) shipments(p Pull, after, closed kv.Timestamp, answer *Pulled
 		room = min(room, p.Limit, maxPull) // Only the first entry may pass the limit.
 	}
 	return b, nil
+}
+
+// ownPart returns an entry without what lies beyond the range. Both halves of a split keep the entries from before it,
+// and would otherwise both send all of them. Parsed is scratch space.
+func (e *Evaluator) ownPart(entry []byte, parsed *Effects) ([]byte, error) {
+	if err := parsed.Parse(entry); err != nil {
+		return nil, err
+	}
+	beyond := func(p keyspace.Position) bool { return !e.bounds.Contains(e.bounds.Table, p) }
+	items := len(parsed.Changes) + len(parsed.Retries)
+	parsed.Changes = slices.DeleteFunc(parsed.Changes, func(c Change) bool { return beyond(c.Position) })
+	parsed.Retries = slices.DeleteFunc(parsed.Retries, func(r Retry) bool { return beyond(r.Position) })
+	if len(parsed.Changes)+len(parsed.Retries) == items {
+		return entry, nil
+	}
+	return AppendEffects(nil, parsed), nil
 }
 
 // earliestStamp returns the lowest of an entry's clock and its versions.

@@ -1,6 +1,7 @@
 package eval_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,4 +39,23 @@ func TestAPullClosesBelowTheVersionsThatItLeaves(t *testing.T) {
 	r.catchUp()
 	limited, _ := r.run(pull.Command(whole, nil))
 	check(limited[0], later[0])
+}
+
+// Both halves of a split keep the entries from before it. If both sent them whole, every split would put the backlog on
+// the link once more.
+func TestAfterASplitARangeSendsOnlyItsOwnRows(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	left, right := "a", "b"
+	if keyspace.PositionOf([]byte(left)) > keyspace.PositionOf([]byte(right)) {
+		left, right = right, left
+	}
+	r.batch(command(put(right, "right")), command(put(left, "left")))
+	r.write(right, "right")
+
+	r.state.Range.Bounds.Last = keyspace.PositionOf([]byte(left))
+	r.elect()
+	answer, values := r.pull(eval.Pull{Follower: standbyCopy, Close: true})
+	if !slices.Equal(values, []string{"left"}) || answer.To < answer.Last {
+		t.Errorf("the left half sent %q, with %+v", values, answer)
+	}
 }
