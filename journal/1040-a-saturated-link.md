@@ -65,3 +65,22 @@ but reads them from the window, since the limit no longer shrinks with the round
 - Each write to a connection between actors takes one or two more system calls. The effect on throughput was not measured.
 - The queue grows by up to an eighth of a second, at 2 Mbit/s, for each connection that has a large answer to send. Cells of 60 nodes were not tried on a real queue.
 - A direction with few streams gets no more for each than the streams of a saturated opposite direction do.
+
+## Review
+
+An independent review read the overlapping renewals, and found no way for a late or reordered answer to lengthen a lease. Each answer is
+kept with the time of its own request, and an older one never replaces a newer. The light stampede of CI passed once on four busy cores.
+The tests of `pacing` fail with a constant of 4 MiB, and without the discount for slow bytes. The Go client does not import that package, which needs Linux as a node does.
+
+It found [1241](1241-a-paced-write-ignored-its-deadline.md) and [1243](1243-status-across-a-saturated-link.md), and two more costs. A paced connection writes its
+frames one by one, instead of gathering them. And a stream is slower to meet a sudden load on a wide link with a long round trip. This is the highest stated lag in
+the simulation, whose links have no slow start, when 3 MB/s began at once (one seed each):
+
+| Round trip | Before | After |
+| --- | --- | --- |
+| 0.18 s | 0.3 s | 0.3 s |
+| 0.48 s | 1.7 s, and under 1 s after 4 s | 4.8 s, and about 1 s after 8 s |
+| 0.58 s | Not run | 7.6 s, and under 2 s after 12 s |
+| 0.68 s | It did not keep up | It did not keep up |
+
+`scripts/soak` now runs the tests on a real queue.

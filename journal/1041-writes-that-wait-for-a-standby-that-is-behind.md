@@ -18,3 +18,10 @@ limit to 6 s. `TestStoryAJobIsAcceptedWhileItsStandbyIsFarBehind` shows this par
 
 **Cost.** A leader holds up to 65,536 such notes for each range, and each waiting write of the scheduler leaves a dedup record. A handoff
 of tasks between job shards still has 4 s, after which queued tasks stay where they are, and news of a job waits for the lag to fall.
+
+## Review
+
+An independent review read the cases of an ID that is used again, a new leader, a split and a change of standby, and found none in which a write
+is confirmed before its standby has it. Nor did it find an order of submit, stop and scale that takes over a write from before the job's last change.
+It found that a deposed scheduler could take one over ([1240](1240-a-deposed-scheduler-and-an-earlier-seal.md)), and that the 4 s of a handoff
+break P13 ([1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md)).

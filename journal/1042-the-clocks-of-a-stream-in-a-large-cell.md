@@ -14,3 +14,8 @@ replicas and the directory's (`spanmanager/clocks.go`), and a node keeps them ap
 a new stream has its clocks at once.
 
 **Cost.** A node's request for a brief has a new field, `stream_ranges`.
+
+## Review
+
+An independent review read the change. A missing or stale `stream_ranges` only withholds a reading or passes on an old one, so it can make a
+loss unknown or overstated, and not understated.

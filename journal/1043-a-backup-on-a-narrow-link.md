@@ -15,3 +15,7 @@ waits for up to 2 minutes, and meanwhile asks its node a local question every 5 
 Through `tc tbf` at 2 Mbit/s, 6 MiB took 29 s to back up and 29 s to restore (`TestABackupAndARestoreCrossANarrowLink`, which needs root and `CELLSTONE_SOAK`).
 
 **Cost.** A node that answers, but never finishes a call, holds a backup for 2 minutes instead of being replaced after 15 s.
+
+## Review
+
+An independent review saw the test of `rangeclient` fail when bytes that are leaving do not count as progress, and that of `backup` with the old limit of 15 s.

@@ -12,3 +12,7 @@
 the stream's whole window.
 
 **Cost.** After a minute or two, a backfill takes more time from an overloaded home, as the documents always said it would. That was not measured in a drill.
+
+## Review
+
+An independent review read the change, and found nothing wrong. It did not measure the cost.

@@ -103,7 +103,7 @@ func TestStoryStreamsShareASaturatedLinkAndThenDrain(t *testing.T) {
 	})
 }
 
-// Both halves of a split send the whole backlog that their range had, and every range needs pulls of its own.
+// Every range needs pulls of its own, and the stated lag is only as fresh as the rarest of them.
 func TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink(t *testing.T) {
 	leaveToFullRun(t)
 	manyRanges := withManyRanges()
@@ -190,5 +190,23 @@ func TestStoryAJobIsAcceptedWhileItsStandbyIsFarBehind(t *testing.T) {
 		j := sc.owners.place(service)
 		sc.must(sc.until(40*time.Second, func() bool { return j.Accepted }), "the job was not accepted in %d attempts", j.sent)
 		sc.must(sc.standbyHas(service), "the job was accepted before the standby had it")
+	})
+}
+
+// The home has no room left, and a third cell has. The tasks may leave only once the home's standby knows of it.
+func TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1242", Symptom: `30s after the fault, only these run`, ByChance: true}) {
+		return
+	}
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		sc.routes.between(sc.home, sc.standby).delay = 5 * time.Second
+		lost := sc.home.machines[3:]
+		for _, m := range lost {
+			m.cutPower()
+		}
+		sc.owners.expectReruns(j, sc.now, lost...)
 	})
 }
