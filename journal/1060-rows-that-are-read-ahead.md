@@ -26,3 +26,8 @@ The test above was marked as expected to fail, and now passes. The first case no
 ## The cost
 
 Rows beyond the limit are read by the event loop, which then waits for the disk. Speed was not measured.
+
+## Review
+
+An independent review saw that the planted bug `stale-prefetch` is still caught. What waits behind an event loop that is reading rows is now bounded too, by
+[1183](1183-hand-offs-have-no-limit-in-bytes.md).

@@ -49,3 +49,4 @@ and parsed up to twice. Speed was not measured.
 
 An independent review found that the limit for admin requests broke restores ([1184](1184-a-restore-is-refused-as-overloaded.md)), and that hand-offs had no limit in bytes
 ([1183](1183-hand-offs-have-no-limit-in-bytes.md)). Both are fixed.
+The planted bugs `json-drops-request-id` and `redis-false-refusal` are still caught.

@@ -18,7 +18,11 @@ A connection is also counted as 64 KiB, though it may hold a small frame or Redi
 
 ## The fix
 
-None has been tried. Dividing `--memory` among the limits would leave each too small for ordinary use. One budget for all the listeners would not, and is the likely fix.
+None has worked yet. An independent review halved the limits on connections, strangers, answers, frames and Redis. The same flood then took a node with an empty cache to 405 MiB,
+where it had reached 534 MiB. That was not kept: it halves the connections that a node takes, and the limits still add up to more than a full cache leaves.
+
+The review also considered closing connections whenever the heap is over its limit. Streams, backlogs and a lagging store can fill the heap too, and innocent clients would then be disconnected.
+One budget that all the listeners charge by caller has neither fault, and is the likely fix. It has not been tried.
 
 ## The tests
 

@@ -19,14 +19,15 @@ A read that had found the socket empty dated its bytes by its own end. That is r
 After a read that has taken 100 ms, the node asks the kernel how long ago the last data came, and dates the bytes by that. A pause of half the timeout counts as a stall, so
 plain writes are refused too.
 
-The kernel knows only the time of the last data. That is exact for a client that waits for its replies. For one that goes on sending on the same connection throughout the pause,
-it is too late, and the node can still begin its older commands. A pause of the whole machine is like time on the network, and cannot be seen.
-A clock that notices pauses would cover the first of these, but would refuse the fresh commands of every idle connection after each pause.
+The kernel knows only the time of the last data. That is too late for a client that goes on sending on the same connection throughout the pause.
+So a timer also notices when the process has not run for a second, and a read that ends as the process wakes is dated by the beginning of the pause.
+A pause that also stops the machine's monotonic clock is like time on the network, and cannot be seen.
 
 ## The tests
 
-The test above fails without the fix. In the first case, both commands are now refused.
+The test above fails without the fix, and `TestAWriteThatHasWaitedForAPausedNodeIsRefusedThoughOthersFollowIt` without the timer. In the first case, both commands are now refused.
 
 ## The cost
 
-A command on a connection that was idle takes one more system call. Speed was not measured.
+For half a second after a long pause, the first write on each connection can be refused though it is fresh. A command on a connection that was idle takes one more
+system call, and a node with Redis clients has a timer of 100 ms. Speed was not measured.

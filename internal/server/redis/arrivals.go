@@ -21,7 +21,7 @@ const (
 	sampleSpacing = 10 * time.Millisecond
 	maxSamples    = 256
 
-	// After a read that has taken longRead, the kernel is asked whether the bytes or the node came late.
+	// After a read that has taken longRead, the node asks whether it or the bytes came late.
 	longRead = 100 * time.Millisecond
 )
 
@@ -34,6 +34,7 @@ const (
 type Arrivals struct {
 	socket net.Conn
 	dating bool
+	pauses *pauseWatch
 
 	mu        sync.Mutex // It is held during a read.
 	longQueue int        // So many unread bytes show that flow control may be holding the client back.
@@ -59,7 +60,8 @@ func NewArrivals(socket net.Conn) *Arrivals {
 	return &Arrivals{socket: socket, longQueue: minLongQueue}
 }
 
-func (a *Arrivals) startDating() {
+func (a *Arrivals) startDating(pauses *pauseWatch) {
+	a.pauses = pauses
 	a.dating = true
 	a.sentAfter = time.Now()
 	a.samples = []queueSample{{at: a.sentAfter}}
@@ -84,7 +86,7 @@ func (a *Arrivals) Read(b []byte) (int, error) {
 	began := time.Now()
 	n, err := a.socket.Read(b)
 	now := time.Now()
-	pause := a.pauseDuring(now.Sub(began))
+	pause := a.pauseDuring(now.Sub(began), now)
 	a.overslept += pause
 	if caughtUp {
 		a.samples = append(a.samples[:0], queueSample{a.offset, now.Add(-pause)})
@@ -98,13 +100,14 @@ func (a *Arrivals) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// pauseDuring returns how long the bytes of a read that has just ended were waiting for it. A read ends as soon as they
-// come, unless the node is paused. See journal/1181-a-paused-node-and-redis.md.
-func (a *Arrivals) pauseDuring(read time.Duration) time.Duration {
+// pauseDuring returns how long the bytes of a read may have been waiting for its end. A read ends as soon as they come,
+// unless the node is paused. The kernel knows only when the last bytes came, and the watch only notices long pauses.
+// See journal/1181-a-paused-node-and-redis.md.
+func (a *Arrivals) pauseDuring(read time.Duration, end time.Time) time.Duration {
 	if read < longRead {
 		return 0
 	}
-	age := sinceLastData(a.socket)
+	age := max(sinceLastData(a.socket), a.pauses.justEnded(end))
 	if age < longRead { // The kernel's clock is coarse.
 		return 0
 	}

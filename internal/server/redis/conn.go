@@ -58,7 +58,7 @@ func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, adm
 	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
 	c.arrivals = arrivals
 	c.pipeline.timeout = d.cfg.Timeout
-	arrivals.startDating()
+	arrivals.startDating(&d.pauses)
 	c.account.open(d.budget)
 	c.in, c.out = resp.Reader{In: in, Afford: c.afford}, newOutbox(&c.account)
 	return c

@@ -141,11 +141,27 @@ func TestAWriteThatHasWaitedForAPausedNodeIsRefused(t *testing.T) {
 	for _, command := range []string{"INCR %s", "SET %s 1"} {
 		r, key := newRig(t, timeout), unique()
 		c := r.connect(t)
-		r.pause.Store(int64(timeout))
+		r.pause.Store(new(func() { time.Sleep(timeout) }))
 		if reply := c.do(fmt.Sprintf(command, key)); !strings.Contains(reply, waitedTooLong) {
 			t.Errorf("%q got %s after its timeout", command, reply)
 		}
 		eventually(t, "a new command is run", func() bool { return c.do("SET "+key+" 2") == "+OK" })
+	}
+}
+
+// A client that shares one connection among many callers goes on sending, so the kernel's last bytes are fresh.
+func TestAWriteThatHasWaitedForAPausedNodeIsRefusedThoughOthersFollowIt(t *testing.T) {
+	const timeout = 2 * time.Second
+	r, key := newRig(t, timeout), unique()
+	c := r.connect(t)
+	r.pause.Store(new(func() {
+		defer r.StopBeating()()
+		time.Sleep(timeout)
+		io.WriteString(c.Conn, "PING\r\n")
+		time.Sleep(20 * time.Millisecond)
+	}))
+	if reply := c.do("INCR " + key); !strings.Contains(reply, waitedTooLong) {
+		t.Errorf("the counter got %s after its timeout", reply)
 	}
 }
 

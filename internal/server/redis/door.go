@@ -62,6 +62,7 @@ type Door struct {
 	serial atomic.Int64
 
 	deadlines deadlines
+	pauses    pauseWatch
 
 	open  context.Context
 	shut  func()
@@ -98,6 +99,8 @@ func Opens(in *bufio.Reader) bool {
 func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func(access.Grant) bool) {
 	if d.seats.TryAcquire(1) {
 		defer d.seats.Release(1)
+		d.pauses.join()
+		defer d.pauses.leave()
 		newConn(d, socket, in, arrivals, admit).serve()
 	}
 }

@@ -20,3 +20,9 @@ func (d *Door) Waiting() (n int) {
 }
 
 func Commands() []string { return slices.Sorted(maps.Keys(commands)) }
+
+// StopBeating keeps the door from seeing that its process runs, until the function that it returns is called.
+func (d *Door) StopBeating() (resume func()) {
+	d.pauses.mu.Lock()
+	return d.pauses.mu.Unlock
+}

@@ -75,18 +75,20 @@ type rig struct {
 	// wrongClock, unless it is zero, says that the door has no cell time, and by how much its own clock is ahead.
 	wrongClock atomic.Int64
 
-	pause atomic.Int64 // How long the next read from a client takes, once its bytes have come.
+	pause atomic.Pointer[func()] // It is called in the next read from a client, once the bytes have come.
 }
 
 // A pausingConn is a client's connection to a node that may be paused.
 type pausingConn struct {
 	*net.TCPConn
-	pause *atomic.Int64
+	pause *atomic.Pointer[func()]
 }
 
 func (c pausingConn) Read(b []byte) (int, error) {
 	n, err := c.TCPConn.Read(b)
-	time.Sleep(time.Duration(c.pause.Swap(0)))
+	if pause := c.pause.Swap(nil); pause != nil {
+		(*pause)()
+	}
 	return n, err
 }
 
