@@ -26,3 +26,7 @@ The test above was an expected failure.
 ## The cost
 
 The scheduler's record has one more field. A node that starts once from a wrong disk and then from its own has its tasks run anew, even if it is back within their leases.
+
+## Review
+
+An independent review found by reading no way for a stored age to end a lease too soon. It found that nothing bounded the ages in the scheduler's record: see [1171](1171-forgotten-leases-outgrow-the-record.md).

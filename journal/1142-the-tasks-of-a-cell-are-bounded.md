@@ -33,3 +33,8 @@ The test above and `TestFinishedWorkDoesNotPileUpForTheNextScheduler` were expec
 ## The cost
 
 A cell can queue no more than 400,000 batch tasks. In a busy cell, `job status` lists no tasks for a job that ended a while ago. A job's row has one more field.
+
+## Review
+
+An independent review read every use of a dropped task's index, including late parcels and takeovers, and found each guarded. It found that batch work could still keep checkout from
+scaling up: see [1170](1170-checkout-scales-after-a-failover.md).

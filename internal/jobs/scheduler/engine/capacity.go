@@ -19,8 +19,9 @@ const (
 	maxRecords = 500_000
 	recordSize = 256
 
-	// maxBatchRecords leaves room for checkout's services, however much batch work is queued.
-	maxBatchRecords = maxRecords / 5 * 4
+	// Checkout's jobs may always have checkoutRecords, however much batch work is queued or has come from other cells.
+	checkoutRecords = maxRecords / 5
+	maxBatchRecords = maxRecords - checkoutRecords
 
 	// Beyond maxEndedRecords, the jobs that ended first lose the records of their tasks, once keepCrowded has passed.
 	maxEndedRecords = 100_000
@@ -30,6 +31,16 @@ const (
 func (b *Board) held() (records int) {
 	for _, d := range b.dockets {
 		records += d.held
+	}
+	return records
+}
+
+// heldByCheckout is held for the jobs of the checkout pool. It looks at every job.
+func (b *Board) heldByCheckout() (records int) {
+	for _, d := range b.dockets {
+		for _, p := range d.parts {
+			records += oneIf(p.Spec.Pool != cell.PoolBatch) * p.held
+		}
 	}
 	return records
 }
@@ -64,6 +75,9 @@ func (d *Docket) checkRoom(p *part, spec job.Spec) error {
 		limit = maxBatchRecords
 	}
 	if held := d.board.held(); more > 0 && held+more > limit {
+		if spec.Pool != cell.PoolBatch && d.board.heldByCheckout()+more <= checkoutRecords {
+			return nil
+		}
 		return adminapi.Errorf(adminapi.Refused, "too_many_tasks",
 			"%s has the records of %d tasks, and takes jobs of pool %s up to %d; nothing was changed", d.board.cell, held, spec.Pool, limit).
 			Advise("Wait for some jobs to end, or stop some. Their tasks stop counting ten minutes later.")

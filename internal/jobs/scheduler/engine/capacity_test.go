@@ -45,6 +45,23 @@ func TestAFullQueueRefusesBatchWorkBeforeCheckouts(t *testing.T) {
 	}
 }
 
+// A failover, or tasks from other cells, can take batch work beyond its limit. That is when checkout most needs to grow.
+func TestCheckoutScalesUpThoughAFailoverHasBroughtMuchBatchWork(t *testing.T) {
+	r := newRig(0, job.Resources{})
+	shop := specOf("shop", cell.PoolCheckout, 100)
+	shop.Spec.Kind = job.Service
+	if _, err := r.docket.Submit(shop); err != nil {
+		t.Fatal(err)
+	}
+	r.docket.held += 2 * maxBatchRecords
+	if err := r.docket.Scale("shop", 1000); err != nil {
+		t.Errorf("scaling up got %v", err)
+	}
+	if _, err := r.docket.Submit(specOf("more", cell.PoolCheckout, checkoutRecords)); !isTooManyTasks(err) {
+		t.Errorf("a job beyond what is kept for checkout got %v", err)
+	}
+}
+
 func TestAnEndedJobKeepsItsCountsWhenItsTasksAreDropped(t *testing.T) {
 	r, rows := newRig(0, job.Resources{}), map[string][]byte{}
 	wall := kv.TimestampOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -11,6 +12,10 @@ import (
 // A node that comes back with an empty disk checks in, but its leases must run out all the same. Once a later run of a
 // node has left a lease out, no leader renews that lease again. So, as with Silences, its age can be stored, and a
 // successor need not start the wait over. See journal/1140-a-forgotten-lease-is-waited-out-once.md.
+
+// maxAbandoned keeps the scheduler's record within the size of one value. While that record cannot be stored, no lease
+// in the cell is renewed. A successor waits anew for a lease that is left out, which is safe.
+const maxAbandoned = 4096
 
 func (id leaseID) String() string { return fmt.Sprintf("%v@%d", id.task, id.epoch) }
 
@@ -33,8 +38,9 @@ func (b *Board) Abandoned() map[string]time.Duration {
 	// An entry outlasts its lease, because the lease's end may not be stored yet.
 	maps.DeleteFunc(b.abandoned, func(_ string, renewed time.Duration) bool { return b.now-renewed > 2*job.LeaseWait })
 	ages := map[string]time.Duration{}
-	for id, renewed := range b.abandoned {
-		ages[id] = min(b.now-renewed, job.LeaseWait)
+	ids := slices.Sorted(maps.Keys(b.abandoned))
+	for _, id := range ids[:min(len(ids), maxAbandoned)] {
+		ages[id] = min(b.now-b.abandoned[id], job.LeaseWait)
 	}
 	return ages
 }
