@@ -28,8 +28,7 @@ The new stories and a reading of the code found two relatives.
 
 No fix is possible if most of a cell is frozen with all its clocks, since each node then sees what it would have seen with no freeze. The assumptions in `docs/promises.md` say so.
 
-Two narrow cases were left, and neither has been shown by a test. A leader checks its table's lag limit before that round trip, so the writes that it takes as it wakes may be beyond the limit. And a
-restart hides a freeze if most of the cell's clocks were also put back by as much.
+One narrow case is left, and has not been shown by a test. A restart hides a freeze if most of the cell's clocks were also put back by as much.
 
 ## The tests
 
@@ -39,3 +38,8 @@ The story above, `TestStoryAMachineThatHasJustWokenUnderstatesNoLag` and `TestSt
 
 A reading has one more field, in a stream's head, in reports and in the directory's row. Each report costs its stream one more read, about once a second. If most of a cell's wall clocks step forward, its
 standbys now overstate their lags after a restart too, and its homes count the step twice, until they next hear from each other.
+
+## Review
+
+An independent review showed that a leader which had just woken took a write beyond its table's lag limit. That is fixed with [1148](1148-a-woken-leader-shortens-a-ttl.md). The story of a home's lag stops
+the other clients first. It makes the same demand as before, and the story in 1148 runs the same freeze with those clients.

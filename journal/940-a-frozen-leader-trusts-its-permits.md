@@ -20,7 +20,7 @@ It learns the time a moment later, but the entry commits all the same. [review-9
 
 A leader holds a task's write until a majority of the range has answered a ReadIndex that began after the write arrived. Only then does the write join the queue, and have its permit
 checked. The answers come behind the peers' heartbeats, because the rule of review-901 now covers every leader, and not only those that need a lease. So the lease clock has by then counted
-any freeze from before the write. Writes that arrive together share a round trip, the wait counts against their timeouts, and a task's reads wait behind its writes so that a pipeline keeps its order.
+any freeze from before the write. Writes that arrive together share a round trip, the wait counts against their timeouts, and later requests for the same tag wait behind them so that a pipeline keeps its order.
 
 A write that arrived before the freeze may still be accepted after it. It was sent while its lease lasted, and any write of the successor's comes behind it.
 
@@ -35,3 +35,7 @@ The story above, which failed before the fix. `TestATasksReadDoesNotOvertakeItsW
 
 Each write with a task's token takes one more round trip within its cell. That was not measured. Other requests take no longer. If the first frames of a connection are lost, every leader now
 waits for that peer's next heartbeat.
+
+## Review
+
+An independent review read the wait for lost answers, changes of leader and the order of a pipeline, and found no fault. [1148](1148-a-woken-leader-shortens-a-ttl.md) extends the wait to other writes.

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/message"
+	"github.com/cellstone/cellstone/internal/replication/replica"
 )
 
 // A range's leader is frozen with both its clocks, and its only live follower cannot elect another. The connections time
@@ -174,9 +175,6 @@ func TestStoryAHomeThatHasJustWokenUnderstatesNoLag(t *testing.T) {
 
 func TestStoryAHomeThatHasJustWokenShortensNoTTL(t *testing.T) {
 	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1148", Symptom: `a key vanished early`, ByChance: true}) {
-		return
-	}
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.serve(sc.write())
 		sc.wait(2 * time.Second)
@@ -184,6 +182,52 @@ func TestStoryAHomeThatHasJustWokenShortensNoTTL(t *testing.T) {
 		sc.serve(sc.write())
 		sc.freezeHomesLeader(3 * time.Second)
 		sc.serve(sc.write())
+	})
+}
+
+// The story above leaves it to chance whether a shopper sets a ttl at the right moment. This one does not.
+func TestStoryALeaderThatHasJustWokenDatesATTLByTheTrueTime(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.shoppers.running = false
+		sc.expect("the shoppers had finished", func() bool { return sc.shoppers.busy == 0 })
+		sc.serve(sc.write())
+		const ttl = 5 * time.Second
+		cmd := kv.Command{Table: sc.span().Home.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte(sc.list.Prefix + "cart"), TTL: ttl}}}
+		leader := sc.home.leaderOf(sc.home.rangeAt(cmd.Table, cmd.Position())).process
+		sc.freezeHomesLeader(3 * time.Second)
+
+		due := kv.TimestampOf(epoch.Add(sc.now + ttl))
+		var answer *kv.Result
+		leader.post(func() {
+			then := caller(func(result *kv.Result) { answer = new(*result) })
+			leader.host.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: then})
+		})
+		sc.expect("the write was answered", func() bool { return answer != nil })
+		// Its followers may have given up on it, and a write that it does not take has no ttl to get wrong.
+		if answer.Code == kv.OK {
+			early := due.Sub(answer.Items[0].Expires)
+			sc.must(early <= celltime.Tolerance, "the key expires %v early", early)
+		}
+		sc.wait(2 * ttl)
+	})
+}
+
+func TestStoryAHomeThatHasJustWokenKeepsItsLagLimit(t *testing.T) {
+	settings := plainFleet()
+	settings.tables = append(settings.tables, limitedTable)
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.list = sc.chronicle.NewList(limitedTable.Name)
+		sc.expect("the span had a standby", func() bool { return sc.span().Standby.Cell != "" })
+		sc.home, sc.standby = sc.site(sc.span().Home.Cell), sc.site(sc.span().Standby.Cell)
+		sc.shoppers.running = false
+		sc.expect("the shoppers had finished", func() bool { return sc.shoppers.busy == 0 })
+		sc.serve(sc.write())
+		sc.wait(2 * time.Second)
+		sc.part(sc.home, sc.standby)
+		sc.serve(sc.write())
+		sc.freezeHomesLeader(4 * time.Second)
+		code := sc.answerTo(sc.write()).Code
+		sc.must(code == kv.Lagging, "a write ended in %v, though another had waited for 4s, and the limit is 3s", code)
 	})
 }
 

@@ -48,7 +48,7 @@ func (d *desk) submitFenced(holder fence.Holder, cmd kv.Command, then caller) {
 		d.liaison.Permit(holder, func(held *fence.Permit) {
 			fence := func() kv.Code { return held.Check(p.cellTime.LeaseTime(p.time())) }
 			p.post(func() {
-				p.host.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: then, FromTask: true, Fence: fence})
+				p.host.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: then, Fence: fence})
 			})
 		})
 	})

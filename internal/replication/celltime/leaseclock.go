@@ -57,6 +57,17 @@ func (p *Published) Missed() time.Duration {
 // LeaseTime reads the lease clock.
 func (p *Published) LeaseTime(now Reading) time.Duration { return now.Mono + p.Skipped(now) }
 
+// IsBehind reports whether a peer has just shown that this node has missed some time, which a majority of the clocks has
+// yet to put right. It gives up once every vote could have been renewed, since there may be no such majority.
+func (c *Clock) IsBehind(now Reading) bool {
+	for _, node := range c.peers {
+		if l := c.links[node]; l != nil && l.lead[forLags] > Tolerance && now.Mono-l.aheadSince <= c.config.Lifetime {
+			return true
+		}
+	}
+	return false
+}
+
 // A tally is one of the two sums of time that the monotonic clock seems to have lost. Each keeps its own account of the
 // leads that it has counted, because lags ignore some evidence that leases do not.
 type tally int

@@ -33,6 +33,8 @@ func (s services) Halt(err error)     { s.h.config.Shell.Halt(err) }
 func (s services) Changed()           { s.h.changed = true }
 func (s services) Elected()           { s.h.elections++ }
 
+func (s services) CellTimeIsBehind() bool { return s.h.clock.IsBehind(s.h.reading) }
+
 func (s services) MissedSince(moment time.Duration) time.Duration { return s.h.freezes.Since(moment) }
 
 func (s services) SlowDisk(overdue time.Duration) { s.h.detector.NoteOverdueEntry(s.Now(), overdue) }

@@ -78,7 +78,11 @@ func TestCostlyRequestsEndABatch(t *testing.T) {
 			return kv.OK
 		}})
 	}
-	if leader.Work(); ran == 0 || r.spent > 50*time.Millisecond {
+	leader.Work() // A write with a fence first waits for a round trip.
+	if ran == 0 {
+		leader.Work()
+	}
+	if ran == 0 || r.spent > 50*time.Millisecond {
 		t.Errorf("one turn took %v", r.spent)
 	}
 	if r.settle(); ran != requests {

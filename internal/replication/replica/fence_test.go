@@ -3,6 +3,7 @@ package replica_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/replica"
@@ -46,12 +47,38 @@ func TestATasksReadDoesNotOvertakeItsWrite(t *testing.T) {
 	leader := r.start(2, 1)
 	submit := func(op kv.Op, fence func() kv.Code) {
 		cmd := kv.Command{Table: 2, Ops: []kv.Op{op}}
-		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: answers, FromTask: true, Fence: fence})
+		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: answers, Fence: fence})
 	}
 	submit(kv.Op{Kind: kv.Add, Key: []byte("n"), By: 7}, func() kv.Code { return kv.OK })
 	submit(kv.Op{Kind: kv.Get, Key: []byte("n")}, nil)
 	r.settle()
 	if want := []string{"ok 7", "ok 7"}; !slices.Equal(*answers, want) {
+		t.Errorf("got %q, want %q", *answers, want)
+	}
+}
+
+func TestAWriteWithATTLWaitsForTheCellTimeAndHoldsUpOnlyItsTag(t *testing.T) {
+	r, answers := newRig(t), new(transcript)
+	leader := r.start(2, 1)
+	submit := func(op kv.Op) {
+		cmd := kv.Command{Table: 2, Ops: []kv.Op{op}}
+		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: answers})
+	}
+	r.timeIsBehind = true
+	submit(kv.Op{Kind: kv.Add, Key: []byte("{cart}a"), By: 7, TTL: 5 * time.Second})
+	submit(kv.Op{Kind: kv.Add, Key: []byte("{cart}a"), By: 1})
+	submit(kv.Op{Kind: kv.Add, Key: []byte("{other}"), By: 100})
+	r.settle()
+	if want := []string{"ok 100"}; !slices.Equal(*answers, want) {
+		t.Fatalf("while the time is behind, got %q, want %q", *answers, want)
+	}
+
+	r.timeIsBehind = false
+	r.wall = r.wall.Add(time.Minute)
+	r.settle()
+	submit(kv.Op{Kind: kv.Get, Key: []byte("{cart}a")})
+	r.settle()
+	if want := []string{"ok 100", "ok 7", "ok 8", "ok 8"}; !slices.Equal(*answers, want) {
 		t.Errorf("got %q, want %q", *answers, want)
 	}
 }

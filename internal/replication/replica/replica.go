@@ -35,6 +35,7 @@ const Never = time.Duration(math.MaxInt64)
 type Host interface {
 	Time() eval.Time // Its Wall is the cell time, if HasCellTime, and otherwise the machine's own clock.
 	HasCellTime() bool
+	CellTimeIsBehind() bool // A peer has just shown that, and the correction has yet to come.
 
 	// MissedSince returns the most time that the monotonic clock is known to have missed since it showed a moment.
 	MissedSince(moment time.Duration) time.Duration

@@ -15,7 +15,6 @@ type Request struct {
 	Caller   Caller
 	Call     uint64 // The caller's own.
 	Agent    bool   // It comes from one of the fleet's own agents.
-	FromTask bool   // It comes with a task's token. Set it with Fence: see taskwrites.go.
 
 	// Shed is set if the request has waited too long for the disk. Its range refuses it for load, and so counts it.
 	Shed bool

@@ -38,6 +38,7 @@ type rig struct {
 
 	syncs, applies []func()
 	storeStalled   bool
+	timeIsBehind   bool
 	diverged       bool
 	dropped        bool
 	nonce          uint64 // Of the last question.
@@ -146,5 +147,7 @@ func (r *rig) Dropped(*replica.Replica, cell.Range) { r.dropped = true }
 func (r *rig) Diverged(cell.RangeID) { r.diverged = true }
 
 func (r *rig) Split(right store.State, _, _ bool) { r.splitOff = &right }
+
+func (r *rig) CellTimeIsBehind() bool { return r.timeIsBehind }
 
 func (r *rig) MissedSince(time.Duration) time.Duration { return 0 }

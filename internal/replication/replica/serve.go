@@ -55,9 +55,9 @@ func (r *Replica) Submit(req *Request) {
 			t.queue.Refuse(req)
 			return
 		}
-		if t.taskWrites.holds(req) {
+		if t.mustWait(req) {
 			req.arrived = r.now()
-			t.taskWrites.waiting = append(t.taskWrites.waiting, req)
+			t.timedWrites.add(req)
 			t.stir()
 			return
 		}
@@ -289,7 +289,7 @@ func (t *tenure) proposed(err error) {
 func (t *tenure) confirm(states []raft.ReadState) {
 	for _, state := range states {
 		number := binary.BigEndian.Uint64(state.RequestCtx)
-		t.queueTaskWrites(number)
+		t.confirmTimedWrites(number)
 		if i := slices.IndexFunc(t.readings, func(rd reading) bool { return rd.number == number }); i >= 0 {
 			t.readings[i].confirmed = true
 		}

@@ -27,18 +27,18 @@ type tenure struct {
 	last    uint64 // And of its latest.
 
 	// Serving; see serve.go.
-	eval       *eval.Evaluator // Nil until the store has the opening entry.
-	queue      *admission.Queue[*Request]
-	taskWrites taskWrites
-	readings   []reading
-	readNumber uint64
-	entry      []byte
-	sweep      bool
-	load       load
-	round      time.Duration // From a batch's arrival to its answer, at worst, lately.
-	held       []*Request    // Committed; see answer.go.
-	unleased   time.Duration // Since when requests have found no lease, or zero.
-	yielding   bool          // It has long been without a lease.
+	eval        *eval.Evaluator // Nil until the store has the opening entry.
+	queue       *admission.Queue[*Request]
+	timedWrites timedWrites
+	readings    []reading
+	readNumber  uint64
+	entry       []byte
+	sweep       bool
+	load        load
+	round       time.Duration // From a batch's arrival to its answer, at worst, lately.
+	held        []*Request    // Committed; see answer.go.
+	unleased    time.Duration // Since when requests have found no lease, or zero.
+	yielding    bool          // It has long been without a lease.
 
 	awaited awaitedEntries
 
@@ -95,7 +95,7 @@ func (r *Replica) resign() {
 	r.tenure = nil
 	r.env.Host.Changed()
 	t.queue.Drain(func(req *Request) { req.End(kv.Moved) })
-	t.taskWrites.end(kv.Moved)
+	t.timedWrites.end(kv.Moved)
 	batch(t.held).end(kv.Interrupted)
 	for _, reading := range t.readings {
 		reading.batch.end(kv.Moved)
@@ -129,10 +129,10 @@ func (t *tenure) work() {
 			return
 		}
 	}
+	t.advanceTimedWrites()
 	t.queue.Bounds = r.state.Range.Bounds
 	t.queue.Full = t.queue.Len() > 0 && t.full()
 	t.queue.Shed()
-	t.askForTaskWrites()
 	t.serve()
 	if !t.asleep {
 		r.wakeBy(t.nextTick)
@@ -182,7 +182,7 @@ func (t *tenure) settled() bool {
 	r := t.replica
 	settled := t.eval != nil && !t.eval.SweepDue() && t.queue.Len()+len(t.readings)+len(t.held) == 0 && r.state.Index == t.last &&
 		t.goal == nil && t.successor == 0 && !r.state.Range.Joint() && r.state.Range.HasQuorum(r.env.Peers.Up)
-	settled = settled && len(t.taskWrites.waiting) == 0
+	settled = settled && len(t.timedWrites.waiting) == 0
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if r.env.Peers.Up(cell.ReplicaID(id).Node()) && (p.Match < t.last || p.State != tracker.StateReplicate) {
 			settled = false

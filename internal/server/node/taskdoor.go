@@ -25,7 +25,6 @@ func (d *taskDoor) Submit(ctx context.Context, requests []replica.Request) {
 	verdict := fence()
 	passed := requests[:0]
 	for _, req := range requests {
-		req.FromTask = true
 		req.Command.Batch = req.Command.Batch || d.holder.Batch
 		if req.Command.Writes() {
 			req.Fence = fence
