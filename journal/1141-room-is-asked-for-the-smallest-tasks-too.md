@@ -28,3 +28,7 @@ The test above was an expected failure. `TestTheWantsIncludeTheSmallestOfManySiz
 ## The cost
 
 A question is larger while over 64 sizes are stuck. Beyond the first 64, a smaller task may leave before a larger one that is ahead of it.
+
+## Review
+
+An independent review read the change, and found no fault.

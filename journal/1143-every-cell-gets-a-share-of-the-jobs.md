@@ -26,3 +26,7 @@ The test above was an expected failure.
 ## The cost
 
 A small cell is home to as many jobs as a large one, and passes on the tasks that it has no room for.
+
+## Review
+
+An independent review read the change. It did not try a fleet of a hundred cells either.

@@ -26,3 +26,7 @@ The test above was an expected failure, and still runs only in a soak. `TestAFul
 ## The cost
 
 A loan's record has two more fields.
+
+## Review
+
+An independent review read the change, and found no fault.

@@ -30,3 +30,8 @@ The test above replaces a script that was an expected failure. It needs root. No
 ## The cost
 
 A task that needs thousands of threads must ask for CPU or memory to match. With `kernel.pid_max` at 32,768, a node runs at most about 160 tasks.
+
+## Review
+
+An independent review worked out that a task which states no needs gets 128 threads on most machines whose `kernel.pid_max` is 32,768. That is too few for many Java servers, which ran before.
+The documents now say to raise that setting. It did not try a node in a user namespace.

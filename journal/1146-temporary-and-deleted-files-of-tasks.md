@@ -30,3 +30,7 @@ The test above, `TestATasksTemporaryFilesAreCountedAndDeleted`, and one more cas
 ## The cost
 
 On such a root node, a task no longer sees the machine's `/tmp` and `/var/tmp`.
+
+## Review
+
+An independent review read the change. The tests that replace the scripts check what a task is charged for and which task is evicted. They do not fill a real disk under a store, as the scripts did.

@@ -39,3 +39,9 @@ The story above and `TestStoryTasksOutliveTwoStorageNodesOfFive`. They replace a
 ## The cost
 
 In a cell of five storage nodes or more, a change to a job is stored five times and not three. Jobs are accepted while the disks are low, and use some of the space that is left. They are refused once the disks are exhausted ([1202](1202-new-jobs-used-up-the-reserve.md)).
+
+## Review
+
+An independent review agreed with the argument for the metadata range. It does not cover the ranges of `(jobs)`: they could be kept on the metadata range's machines, and are not, so in a large cell more
+sets of three failures stop some tasks than must. P13 no longer calls that unavoidable, and now says that a voter which restarts counts as lost.
+The third case had no test left. `TestStoryTasksRunAgainOnceTheMetadataRangeHasAMajority` now checks that no task runs twice in it, and that all run again within 30 s of the machines' return.

@@ -62,3 +62,6 @@ submitting, and 13 times as long without the fix. The limit is now four times, o
 A second review found that a machine which became busy after the submissions could fail that test.
 It now makes one pass, and measures processor time, with the same limit. A pass took 0.7 times as long as submitting, and 21 times
 as long without the fix.
+
+A third review took the comparison of digests out, and saw `TestAnExpiredCertificateSignsNoNewTokenForAnOldLease` fail for all four forgeries. That test is as strict as the one that it
+replaces only if a node serves nothing without a permit, which it does not itself show.

@@ -123,6 +123,30 @@ func TestStoryTasksOutliveTwoStorageNodesOfFive(t *testing.T) {
 	})
 }
 
+// Two voters of five go dark and a third restarts, which leaves no majority that can be trusted. The tasks may stop
+// meanwhile, as P13 says, but none may run twice, and all must run again once the dark machines are back.
+func TestStoryTasksRunAgainOnceTheMetadataRangeHasAMajority(t *testing.T) {
+	settings := plainFleet()
+	settings.cell = plainSettings(7, 5)
+	settings.cell.policy = plainFleet().cell.policy
+	settings.cell.batch = 2
+	tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
+		sc.home.await("the metadata range growing", func() error { return sc.home.groupShort(5) })
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		voters := sc.home.replicasOf(sc.home.rangeAt(cell.GroupTable, 0))
+		voters[0].cutPower()
+		voters[1].cutPower()
+		sc.wait(3 * time.Second)
+		voters[2].kill()
+		voters[2].start()
+		sc.wait(job.LeaseWait + time.Second)
+		voters[0].start()
+		voters[1].start()
+		sc.owners.expectReruns(j, sc.now)
+	})
+}
+
 func TestStoryTasksRunAgainWithoutTheDirectoryAndMoveWithADrain(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		sc.directory.each((*machine).cutPower)
