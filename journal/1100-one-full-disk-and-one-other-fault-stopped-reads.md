@@ -31,3 +31,7 @@ The outside checker's scene with a full disk and a cut link or a hung disk passe
 ## The cost
 
 Reads wait for a little over a second, once, when the other follower's disk hangs. A range with one exhausted disk refuses writes while its other follower takes more than a second to store an entry. A Raft append may now carry a one-byte context, and a survey has two more fields.
+
+## Review
+
+An independent review read the change and ran its stories, and found no fault. It tried no new pair of faults.

@@ -23,3 +23,7 @@ Whether a range that needs a stranded replica has stopped cannot be told from ou
 ## The cost
 
 `can_lose` is one lower while a replica on a nearly full disk is behind, even if it could catch up from the log.
+
+## Review
+
+An independent review read the change and ran its test. A replica whose node has declined its snapshot for lack of room now counts as stranded too ([1201](1201-a-move-to-a-node-without-room-never-ended.md)).

@@ -33,3 +33,5 @@ Writes stop earlier, by up to about fifteen memtables. That is nothing on a disk
 ## Review
 
 An independent review closed the case of blob files, in [1200](1200-a-blob-file-waited-for-space.md).
+
+The original script passes. The Go test that replaced it covered only the store, and nothing checked that a node uses either part of the fix. `TestWritesStopWhileACompactionStillFitsAndDeletesGoOn` and `TestANodesCompactionLeavesTheLastOfTheSpace` now do.

@@ -30,4 +30,4 @@ A start on a full disk writes up to one segment of zeros. Files in the reserve c
 
 ## Review
 
-An independent review cut the power 1,478 times on ext4, before every write, sync, rename and delete of ten starts that lived on recycled files. Each time, the log had every synced entry and its term, and the store had all that it had flushed. `TestAPowerCutLosesNothingFromRecycledFiles` does this. It needs root and takes minutes, so it runs only with `CELLSTONE_SOAK`.
+An independent review cut the power 1,478 times on ext4, before every write, sync, rename and delete of ten starts that lived on recycled files. Each time, the log had every synced entry and its term, and the store had all that it had flushed. The test still passed when we stopped overwriting used files, so it now also checks that no segment holds bytes of another. `TestAPowerCutLosesNothingFromRecycledFiles` does this. It needs root and takes minutes, so it runs only with `CELLSTONE_SOAK`.

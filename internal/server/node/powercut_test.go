@@ -148,7 +148,33 @@ func (c *powerCuts) before(op errorfs.Op) error {
 	return nil
 }
 
+// checkNothingStale checks that no segment holds an entry of another, which it could only have from its file's last use.
+// Such bytes seldom pass for a batch, so reading the log would not show them.
+func checkNothingStale(cfg Config, last uint64) error {
+	holders := map[uint64]string{}
+	segments, _ := filepath.Glob(filepath.Join(cfg.DataDir, logDir, "*.log"))
+	for _, segment := range segments {
+		contents, err := os.ReadFile(segment)
+		if err != nil {
+			return err
+		}
+		for index := uint64(1); index <= last; index++ {
+			if !bytes.Contains(contents, entryData(index)[:100]) {
+				continue
+			}
+			if holders[index] != "" {
+				return fmt.Errorf("entry %d is in both %s and %s", index, holders[index], segment)
+			}
+			holders[index] = segment
+		}
+	}
+	return nil
+}
+
 func checkAfterCut(cfg Config, synced, flushed uint64) error {
+	if err := checkNothingStale(cfg, synced); err != nil {
+		return err
+	}
 	log, rows, err := openDisk(vfs.Default, cfg, func(error) {})
 	if err != nil {
 		return err
