@@ -30,6 +30,9 @@ Believing only the controller's map would not do. The nodes that return may have
 
 The marked test passes unchanged. See also `TestATrustThatARestartCutShortGoesOnWhenANodeThatWasGivenUpAnswers` and `TestATrustedReplicaWithNoLeaderIsDroppedOnlyIfItsPeersKeepSayingSo`. All three fail without the fix.
 
+The first case was run again with real processes, in a build that kept the trusted metadata range from electing a leader before the kill. Without the fix, both trusted nodes dropped a replica, and that range never answered.
+With it, none was dropped and the cell recovered. In a second run, that build took no write after the trust, so the scene was not set.
+
 ## The cost
 
 A replica that had been moved away, and was then trusted, stays for a minute longer. If no node that knows of the move answers it, it stays until a snapshot has been offered to it for a minute.

@@ -26,3 +26,7 @@ The story fails without the fix.
 ## The cost
 
 None was found.
+
+## Review
+
+An independent review read the change, saw the stories fail without it, and found no fault.

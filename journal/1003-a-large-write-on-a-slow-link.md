@@ -21,8 +21,13 @@ A node that dies is noticed as soon as before.
 
 ## The tests
 
-See also `TestALeaderWaitsLongerForFollowersBehindALargeEntry` in `internal/replication/replica`. With real processes at 100 Mbit/s, the ten writes succeeded with no election. So they did at 50 Mbit/s. At 20 Mbit/s they succeeded with five elections, whose cause was not examined.
+See also `TestALeaderWaitsLongerForFollowersBehindALargeEntry` in `internal/replication/replica`. With real processes at 100 Mbit/s, the ten writes succeeded with no election. So they did at 50 Mbit/s. At 20 Mbit/s they succeeded with five elections.
 
 ## The cost
 
 Under large writes, a leader whose followers are up but do not answer it steps down after 8 to 16 s, in place of about one. It acknowledges nothing meanwhile.
+
+## Review
+
+An independent review saw both tests fail without the fix, and ran the case at 20 Mbit/s again. All ten writes succeeded, with two elections. Heartbeats had waited behind the large frames, so a node was called sick for its network.
+It handed over two ranges, and elections chose their leaders a quarter of a second later. That matches the rule for a node whose network is too slow to finish a transfer in 150 ms.

@@ -27,3 +27,7 @@ A first attempt looked only at the leader's link, and changed the leader if ther
 ## The cost
 
 What had been copied is thrown away. A new controller does not know of the cut links, and may wait for `--dead-after` once more.
+
+## Review
+
+An independent review read the change, saw the stories fail without it, and found no fault.

@@ -25,3 +25,7 @@ The test fails without the fix.
 ## The cost
 
 Each plan builds one set of range IDs.
+
+## Review
+
+An independent review read the change, saw the test fail without it, and found no fault.

@@ -25,3 +25,7 @@ The new story fails without the fix. The story `brake` relied on the bug: it rea
 ## The cost
 
 The brake is released a little sooner during a large repair, as the dead nodes are emptied.
+
+## Review
+
+An independent review saw both stories fail without the fix. The story `brake` is as strict as before: it still has the least majority missing, and expects that nothing is copied.

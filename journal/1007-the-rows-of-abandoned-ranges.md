@@ -25,3 +25,7 @@ The test fails without the fix.
 ## The cost
 
 A change that abandons ranges takes one or more further writes. If the controller is deposed between the two, that one change's rows stay.
+
+## Review
+
+An independent review read the change, saw the test fail without it, and found no fault.

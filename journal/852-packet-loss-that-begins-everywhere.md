@@ -21,7 +21,10 @@ In its report to a peer, a node leaves out the link to that peer, unless that li
 that it has no part in are slow too. An independent review measured 9 and 21 false verdicts with this change, and no change in the time to find a node that really is lossy.
 
 The rest is open. If only one node's links happen to stall in the first half second, a rule that decides within that time cannot tell that node from the only lossy one.
-A slower verdict would close it, at the price of a longer stall when one node really is lossy. We have not tried that.
+A slower verdict would make it rarer, at the price of a longer stall when one node really is lossy.
+
+Two attempts failed. When a long round trip no longer counted twice, none of the 600 runs had a false verdict. But a node that really was lossy then took more than the 800 ms that
+`TestOneSlowNodeIsSickWithinASecondAndItsPeersAreNot` allows. When it counted twice only while no peer reported a stall, that test passed, but 9 and 10 false verdicts remained.
 
 ## The tests
 

@@ -51,3 +51,14 @@ The marked test showed the case that no fix can close. Two tests with real proce
 
 Greetings, requests for leases and a cell's record in the fleet's map have one more field, which is left out until a trust. A controller makes up to 16 more calls every 5 s.
 A cell that is restored to before a trust must be trusted again, if anything remembers the first one. The runbook has the steps.
+
+## Review
+
+An independent review agrees with the proof. It also covers the seconds before first contact, and a span with no standby, because a node cannot tell a slow answer from none. The assumption had claimed that being in reach
+of a trusted node was enough. It now states that gap, and the README's limits warn of it.
+
+The review found a false stop ([1190](1190-a-batch-node-stopped-a-restored-cell.md)), and three faults after a split that was given up ([1192](1192-a-new-controller-forgot-a-split-that-was-given-up.md),
+[1193](1193-a-trusted-replica-served-keys-that-had-split-off.md) and [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md), which is open). With real processes, it restored each cell of a fleet of two
+to before a trust. The cell stopped, and the runbook's steps brought it back. It did not try TLS or the directory's own cell.
+
+Both tests fail without the fix, and passed in every run under the race detector.

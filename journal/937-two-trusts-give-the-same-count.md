@@ -27,3 +27,8 @@ The marked test gave the first trust the count 1 by hand. It now performs both t
 
 After a trust, terms are near 2^51, so each takes 8 bytes in a message in place of 3. The order of two trusts rests on the cell time, but only if the second disk is from before the first trust. The assumptions say so.
 The field `trusts` of a generation is now `trust_epoch`.
+
+## Review
+
+An independent review saw the test fail when the epoch ignores the clock. It found no code that narrows or scales a term. One consequence of the assumption remains: if the cell time was far ahead at a trust, a fleet's
+directory remembers that epoch, and the cell cannot be restored to before it until the time has caught up. That was found by reading, and was not run.

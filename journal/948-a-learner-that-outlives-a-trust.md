@@ -29,3 +29,7 @@ The seed passed once other changes had reshuffled it, so the test is now a story
 ## The cost
 
 None.
+
+## Review
+
+An independent review saw the story fail without the allowance, and found the allowance narrow enough. It needs a replica that was running when the disks were lost, and it never excuses two states of one epoch.
