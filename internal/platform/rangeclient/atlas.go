@@ -16,6 +16,10 @@ const (
 
 	maxPause   = time.Second            // Between questions.
 	widenAfter = 200 * time.Millisecond // Of trouble, before asking beyond a range's replicas.
+
+	// goneBackAfter is how long a parcel finds no leader before its cell is suspected of having older routes again.
+	// It is far longer than an election.
+	goneBackAfter = 5 * time.Second
 )
 
 // An atlas is what is known of where one cell's ranges are.

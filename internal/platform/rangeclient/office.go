@@ -143,13 +143,16 @@ func (o *office) watch(p *parcel, now time.Time) {
 		o.end(p, p.failure("this node is stopping"))
 	case now.After(p.deadline) && !(p.call != 0 && p.link.backlogged(now)):
 		o.expire(p)
+	case p.findsNoLeader() && now.Sub(later(p.posted, p.forgot)) > goneBackAfter:
+		p.forgot = now
+		o.atlas.routes(p.table).Forget(p.position, p.position) // See expire. The routes of other ranges stay in use.
 	case p.link != nil:
 		o.doubt(p, now)
 	}
 }
 
 func (o *office) expire(p *parcel) {
-	if !p.isSurvey() && (p.link == nil || p.link.answered.IsZero() && p.call == 0) {
+	if p.findsNoLeader() {
 		// A cell that was restored from old disks has gone back to older routes, which would never displace the ones
 		// that are known. The leader in those may answer that it does not lead, or it may be gone.
 		delete(o.atlas.tables, p.table)

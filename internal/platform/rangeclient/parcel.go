@@ -35,6 +35,7 @@ type parcel struct {
 	call   wire.CallID // Zero until the link has taken it to write.
 	sentAt time.Time
 	moved  time.Time // When a node last said that it does not lead.
+	forgot time.Time // When its route was last forgotten for its sake.
 	ended  bool
 }
 
@@ -47,6 +48,11 @@ func newParcel(cmd *kv.Command, timeout time.Duration, done func(kv.Result)) *pa
 		}
 	}
 	return p
+}
+
+// findsNoLeader reports whether the parcel is held, or waits for a node that has never answered.
+func (p *parcel) findsNoLeader() bool {
+	return !p.isSurvey() && (p.link == nil || p.link.answered.IsZero() && p.call == 0)
 }
 
 func (p *parcel) isSurvey() bool { return p.command == nil }

@@ -90,12 +90,22 @@ func (m *Map) cut(i int, p keyspace.Position) {
 	(*m)[i].Last, (*m)[i+1].First = p-1, p
 }
 
+// termsPerTrust is cell.TermsPerTrust, which this layer may not import.
+const termsPerTrust = 1 << 20
+
 // newer combines two routes that overlap, and reports whether heard added
 // anything. Within one range, the replicas and the leader are judged apart: a
 // follower can know the new leader before it has applied the new generation.
 func newer(have, heard wire.Route) (route wire.Route, news bool) {
 	if len(have.Replicas) == 0 || have.Range != heard.Range {
 		return heard, len(have.Replicas) == 0 || heard.Generation > have.Generation
+	}
+	// An operator's trust can take a range's generation back, so routes of different trust epochs are not combined.
+	switch haveEpoch, heardEpoch := have.Term/termsPerTrust, heard.Term/termsPerTrust; {
+	case heardEpoch > haveEpoch:
+		return heard, true
+	case heardEpoch < haveEpoch && heard.Term != 0:
+		return have, false
 	}
 	route = have
 	// Within a generation, a node can restart at another address, and a node

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -53,6 +54,20 @@ func TestRouteMapStory(t *testing.T) {
 	} {
 		if news := m.Learn(tc.heard); news != tc.news || m.String() != tc.want {
 			t.Fatalf("%s: got %q and news %v, want %q and %v", tc.story, m, news, tc.want, tc.news)
+		}
+	}
+}
+
+// The range had moved to d, e and f in writes that an operator gave up, so its generation has gone back.
+func TestARouteFromAfterATrustReplacesOneThatWasGivenUp(t *testing.T) {
+	givenUp := testRoute(2, 9, 0, end, "def", "d", cell.TermsPerTrust-1)
+	trusted := testRoute(2, 1, 0, end, "abc", "a", cell.TermsPerTrust)
+	for _, order := range [][]wire.Route{{givenUp, trusted}, {trusted, givenUp}} {
+		m := NewMap()
+		m.Learn(order[0])
+		m.Learn(order[1])
+		if got := m.String(); got != "0:r2@a" {
+			t.Errorf("after the generations %d and %d, the map is %q", order[0].Generation, order[1].Generation, got)
 		}
 	}
 }
