@@ -31,4 +31,7 @@ A quiet node flushes a small memtable more often: with 100 ranges that are scann
 ## Review
 
 An independent review saw the test fail when deletions began at zero again. No test failed without the flush after 4,096 deletions, so it added
-`TestAQuietStoreFlushesAMemtableThatHasGatheredManyRangeDeletions`. It did not repeat the long run, and so did not trace the early elections.
+`TestAQuietStoreFlushesAMemtableThatHasGatheredManyRangeDeletions`.
+
+It repeated the first four minutes of the long run, and saw no election, so the early ones remain untraced. A probe beside that run saw the machine's
+shared disk take up to 0.8 s over a sync, in bursts about 30 s apart. That is a possible cause, and was not shown to be the cause.

@@ -52,3 +52,7 @@ that tables took turns by requests and not by rows ([1231](1231-wide-transaction
 
 By reading, it found no promise that depends on the order of one connection's requests. Redis's lanes have one batch of a tag at the store at a time,
 and each call through the gateway waits for its answer.
+
+Two of three earlier runs of the drill `overload/five-times` had shown two elections each. The review could not repeat that on a busy machine. At about five times
+the capacity, there was no election in three runs with this fix, or in three alternating runs from before it. Two runs of
+`TestARealOverloadIsNotTakenForAFailure` passed, with none either.

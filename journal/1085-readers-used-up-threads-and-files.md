@@ -34,3 +34,5 @@ and only about 32 files are left over if connections of every kind are at their 
 ## Review
 
 An independent review saw the tests fail without the bound on the fleet's own readers, and without the allowance for files that Pebble has yet to close.
+It repeated the case of 490 clients and 1,024 files, while more clients and over a thousand silent connections tried to get in. The node peaked at 860 files (one run).
+The places that are reserved for other nodes were not filled.
