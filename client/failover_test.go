@@ -250,6 +250,69 @@ func TestARestoredCellIsFoundThoughItsLastLeaderIsGone(t *testing.T) {
 	})
 }
 
+// The calls of a busy client overlap, so its queue is never idle between the last answer and the restore.
+func TestABusyClientFindsARestoredCell(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.setRoutes(testRoute(2, 4, 0, end, "abc", "b", 9))
+		table := f.table(Config{})
+		f.script("b", loseReply)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*goneBackAfter)
+		defer cancel()
+		waiting := startBurst(ctx, table, "k", 1)
+		synctest.Wait()
+		f.script("b", behave)
+		startBurst(ctx, table, "k", 1).mustSucceed(t)
+
+		f.setRoutes(testRoute(2, 1, 0, end, "abc", "c", 3))
+		f.kill("b")
+		waiting.mustSucceed(t)
+	})
+}
+
+// A restored cell uses its generations and terms a second time, so a route may be neither older nor newer.
+func TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm(t *testing.T) {
+	for name, restored := range map[string]wire.Route{
+		"another leader in the same term":       testRoute(2, 4, 0, end, "abc", "c", 9),
+		"another range of the same generation":  testRoute(3, 4, 0, end, "abc", "c", 10),
+		"fewer replicas in the same generation": testRoute(2, 4, 0, end, "ad", "d", 10),
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(t *testing.T, f *fakeCell) {
+				f.setRoutes(testRoute(2, 4, 0, end, "abc", "b", 9))
+				table := f.table(Config{})
+				startBurst(t.Context(), table, "k", 1).mustSucceed(t)
+				f.setRoutes(restored)
+				f.kill("b")
+				ctx, cancel := context.WithTimeout(t.Context(), 3*goneBackAfter)
+				defer cancel()
+				startBurst(ctx, table, "k", 1).mustSucceed(t)
+			})
+		})
+	}
+}
+
+// After a failure one call at a time is sent, the oldest first. If the outage has outlasted the callers' timeout, that call
+// is always about to expire, and its answer comes too late for it. The leader stays the same, so no new route helps.
+func TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout(t *testing.T) {
+	const timeout, interval, outage = time.Second, 5 * time.Millisecond, 2 * time.Second
+	story(t, func(t *testing.T, f *fakeCell) {
+		table := f.table(Config{Timeout: timeout})
+		f.with("a", func(n *fakeNode) { n.latency = 10 * interval })
+		f.script("a", always(kv.NoLease))
+		time.AfterFunc(outage, func() { f.script("a", behave) })
+		var afterOutage []*burst
+		for began := time.Now(); time.Since(began) < outage+3*timeout; time.Sleep(interval) {
+			b := startBurst(t.Context(), table, "k", 1)
+			if time.Since(began) > outage {
+				afterOutage = append(afterOutage, b)
+			}
+		}
+		for _, b := range afterOutage {
+			b.mustSucceed(t)
+		}
+	})
+}
+
 func TestSeedAndAllKnownReplicasCanDie(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		f.setRoutes(testRoute(2, 1, 0, half-1, "abc", "a", 1), testRoute(3, 1, half, end, "def", "d", 1))

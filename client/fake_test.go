@@ -42,6 +42,7 @@ type fakeNode struct {
 	routes        []wire.Route // What it believes, if not the truth.
 
 	commandTime time.Duration // How long it takes over each command.
+	latency     time.Duration // How long its answers to commands are on their way.
 
 	holds bool // It holds a question for as long as it may, if it has no news.
 
@@ -210,7 +211,7 @@ func (f *fakeCell) serveFrame(name string, conn net.Conn) error {
 	}
 	f.awaitThaw(name)
 	var reply []byte
-	var busy time.Duration
+	var busy, latency time.Duration
 	f.with(name, func(n *fakeNode) {
 		if kind == wire.KindLocate {
 			reply = f.locate(n, body)
@@ -218,6 +219,7 @@ func (f *fakeCell) serveFrame(name string, conn net.Conn) error {
 			before := len(n.commands)
 			reply = f.answer(name, n, body)
 			busy = time.Duration(len(n.commands)-before) * n.commandTime
+			latency = n.latency
 		}
 	})
 	if busy > 0 {
@@ -228,6 +230,10 @@ func (f *fakeCell) serveFrame(name string, conn net.Conn) error {
 	}
 	if kind == wire.KindLocate && f.holds(name, body) {
 		time.AfterFunc(wire.MaxHold, func() { conn.Write(reply) })
+		return nil
+	}
+	if latency > 0 {
+		time.AfterFunc(latency, func() { conn.Write(reply) })
 		return nil
 	}
 	_, err = conn.Write(reply)

@@ -174,10 +174,23 @@ func (q *rangeQueue) nextToSend() *call {
 	switch {
 	case !q.watch.maySend(q.inFlight.len):
 		return nil
+	case q.watch.probing:
+		return q.nextProbe()
 	case q.resend.front != nil:
 		return q.resend.front
 	}
 	return q.unsent.front
+}
+
+// nextProbe returns the call that is to find out whether a failure has passed, or nil. The others wait for its answer, so
+// it needs time for one. After a long outage under a steady load, the oldest call is always about to expire.
+func (q *rangeQueue) nextProbe() (probe *call) {
+	for _, c := range [...]*call{q.resend.front, q.unsent.front, q.unsent.back} {
+		if c != nil && (probe == nil || c.deadline.After(probe.deadline)) {
+			probe = c
+		}
+	}
+	return probe
 }
 
 // appendCalls adds calls to a frame that the writer of conn is filling. Calls whose deadlines have passed are ended

@@ -214,7 +214,7 @@ func (t *tableState) learn(from *cellState, routes *wire.Routes, now time.Time) 
 // election is over long before, and a route that was merely stale is put right by the next answer.
 const goneBackAfter = 5 * time.Second
 
-// mayHaveGoneBack reports whether a route is older than the one that the client has, and yet is the better guess because
+// mayHaveGoneBack reports whether a route contradicts the one that the client has, and yet is the better guess because
 // that one has long led nowhere. A cell that is restored from old disks goes back to earlier terms.
 func (t *tableState) mayHaveGoneBack(from *cellState, route wire.Route, now time.Time) bool {
 	if route.Leader == "" || len(route.Replicas) == 0 || route.Bounds.First > route.Bounds.Last {
@@ -226,8 +226,7 @@ func (t *tableState) mayHaveGoneBack(from *cellState, route wire.Route, now time
 			continue
 		}
 		for _, q := range (*queues)[queues.index(route.Bounds.First) : queues.index(route.Bounds.Last)+1] {
-			older := route.Generation < q.Route.Generation || route.Range == q.Route.Range && route.Term < q.Route.Term
-			if older && q.place == (place{from, route.Bounds.Table}) && q.hasFailedFor(goneBackAfter, now) {
+			if contradicts(&route, &q.Route) && q.place == (place{from, route.Bounds.Table}) && q.hasFailedFor(goneBackAfter, now) {
 				return true
 			}
 		}
@@ -235,10 +234,22 @@ func (t *tableState) mayHaveGoneBack(from *cellState, route wire.Route, now time
 	return false
 }
 
+// contradicts reports whether a route that was heard is older than one that overlaps it, or differs from it within one
+// generation. A restored cell uses its generations and terms a second time, for other replicas and leaders.
+func contradicts(heard, have *wire.Route) bool {
+	if heard.Generation < have.Generation || heard.Range == have.Range && heard.Term < have.Term {
+		return true
+	}
+	return heard.Generation == have.Generation &&
+		(heard.Range != have.Range || heard.Leader != have.Leader || !slices.Equal(heard.Replicas, have.Replicas))
+}
+
+// hasFailedFor reports whether the range has left calls without an answer for so long. A queue that has been busy ever
+// since its last answer or its last new route is waiting too, although awaitingAnswer is not set.
 func (q *rangeQueue) hasFailedFor(d time.Duration, now time.Time) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.watch.awaitingAnswer && now.Sub(q.watch.progressAt) >= d
+	return (q.watch.awaitingAnswer || !q.idle()) && now.Sub(q.watch.progressAt) >= d
 }
 
 // replaceQueues gives each target within some bounds a new queue, unless the target has not changed. It then retires
