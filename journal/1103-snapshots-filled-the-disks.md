@@ -37,3 +37,5 @@ An offer has two more fields. A replica that is rebuilt in place needs room for 
 An independent review found that a move whose node lost its room afterwards never ended. [1201](1201-a-move-to-a-node-without-room-never-ended.md) fixes that.
 
 The original script passes. The Go tests that replaced it did not check that a node makes its staged files expendable, so `TestANodesSnapshotDoesNotWaitForSpace` now does.
+
+The script itself is kept, unchanged, as a part of `TestACellOutlivesWhatFillsItsDisks` in `internal/lab/knownbug/reproduce`. It must pass, and runs in the soak test.

@@ -35,3 +35,5 @@ Writes stop earlier, by up to about fifteen memtables. That is nothing on a disk
 An independent review closed the case of blob files, in [1200](1200-a-blob-file-waited-for-space.md).
 
 The original script passes. The Go test that replaced it covered only the store, and nothing checked that a node uses either part of the fix. `TestWritesStopWhileACompactionStillFitsAndDeletesGoOn` and `TestANodesCompactionLeavesTheLastOfTheSpace` now do.
+
+The script itself is kept, unchanged, as a part of `TestACellOutlivesWhatFillsItsDisks` in `internal/lab/knownbug/reproduce`. It must pass, and runs in the soak test.

@@ -34,3 +34,5 @@ On such a root node, a task no longer sees the machine's `/tmp` and `/var/tmp`.
 ## Review
 
 An independent review read the change. The tests that replace the scripts check what a task is charged for and which task is evicted. They do not fill a real disk under a store, as the scripts did.
+
+So both scripts are kept, unchanged, as parts of `TestACellOutlivesWhatFillsItsDisks` in `internal/lab/knownbug/reproduce`. They must pass, and run in the soak test.

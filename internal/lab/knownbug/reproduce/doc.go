@@ -2,4 +2,6 @@
 // the fix of its bug brings a Go test. They are built with the tag e2e, and need root:
 //
 //	go test -tags e2e -v ./internal/lab/knownbug/reproduce -run /BUG-ID
+//
+// A few scripts that fill disks have stayed after their fixes. They must pass, and run only if CELLSTONE_SOAK is set.
 package reproduce

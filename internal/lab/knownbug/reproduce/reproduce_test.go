@@ -30,6 +30,9 @@ type script struct {
 
 	// Most scripts keep their files in memory, so that the syncs of many fleets do not wait for one disk.
 	realDisk bool
+
+	// The script of a bug that is fixed has no mark. It must set its scene, and pass.
+	fixed bool
 }
 
 func TestMain(m *testing.M) { fleettest.Main(m) }
@@ -37,10 +40,7 @@ func TestMain(m *testing.M) { fleettest.Main(m) }
 // The scripts run side by side, except for those of the soak test. Many of those need much memory, much disk or a quiet
 // machine, so they run one at a time, before the others.
 func TestScripts(t *testing.T) {
-	if os.Getenv(programVariable) == "" {
-		os.Setenv(programVariable, fleettest.PlainBinary(t)) // t.Setenv would forbid parallel subtests.
-		t.Cleanup(func() { os.Unsetenv(programVariable) })
-	}
+	buildProgram(t)
 	for _, s := range scripts {
 		t.Run(s.bug.ID+" "+s.command, func(t *testing.T) {
 			if !s.bug.Soak {
@@ -51,6 +51,13 @@ func TestScripts(t *testing.T) {
 			}
 			s.run(t)
 		})
+	}
+}
+
+func buildProgram(t *testing.T) {
+	if os.Getenv(programVariable) == "" {
+		os.Setenv(programVariable, fleettest.PlainBinary(t)) // t.Setenv would forbid parallel subtests.
+		t.Cleanup(func() { os.Unsetenv(programVariable) })
 	}
 }
 
@@ -79,7 +86,7 @@ func (s script) run(t *testing.T) {
 	}
 
 	limit := 4 * time.Minute
-	if s.bug.Soak {
+	if s.bug.Soak || s.fixed {
 		limit = 12 * time.Minute
 	}
 	words := strings.Fields(s.command)
@@ -99,6 +106,8 @@ func (s script) run(t *testing.T) {
 	switch {
 	case err == nil:
 		t.Logf("%s", output)
+	case s.fixed:
+		t.Fatalf("%v: %s", err, output)
 	case exit != nil && exit.ExitCode() == 1:
 		t.Fatalf("%s", output)
 	default:
