@@ -25,3 +25,7 @@ A rewrite of a blob file has no table. We first let its writes fail, and Pebble 
 ## The cost
 
 Other compactions that have a table open at that moment are cancelled too. A rewrite holds the size of its input from its start. On a file system that cannot preallocate, a rewrite can still wait, with at most one blob file.
+
+## Review
+
+An independent review read Pebble 2.1.7 for a way to keep an incomplete blob file, and found none. Each table of a compaction is created before its blob file and closed after it, and an error from that close fails the whole compaction, with its earlier outputs. Flushes and rewrites have other write categories, so none of their bytes are dropped. That order must be checked again whenever Pebble is upgraded.

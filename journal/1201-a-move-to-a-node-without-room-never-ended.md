@@ -23,3 +23,7 @@ Comparing the node's room with the range's size would not do. A transfer that is
 ## The cost
 
 A survey has one more field.
+
+## Review
+
+An independent review read the change, and found no fault.

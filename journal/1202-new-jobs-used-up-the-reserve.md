@@ -21,3 +21,7 @@ The range cannot tell a submission from the scheduler's other writes, so the sch
 ## The cost
 
 A result has one more flag. Jobs that were accepted before the disks filled still record their tasks' states in the reserve.
+
+## Review
+
+An independent review read the change, and found no fault in the handling of submissions. Only submissions and scaling make the check.

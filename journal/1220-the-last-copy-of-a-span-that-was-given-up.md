@@ -30,3 +30,7 @@ The story and `TestStoryAnUncheckedStandbyOfASpanThatWasGivenUpIsKept` fail with
 ## The cost
 
 Such a salvage is as large as the span, and the command holds it in memory. The map, a salvage's request and a remnant's name each have a new field.
+
+## Review
+
+An independent review read what a salvage lists for each kind of retired copy, ran both stories with twelve seeds, and found no fault.

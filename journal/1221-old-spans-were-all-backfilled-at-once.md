@@ -26,3 +26,7 @@ The test fails without the fix, in both cases.
 ## The cost
 
 A new table whose home takes over a minute to place it waits for its turn to be backfilled.
+
+## Review
+
+An independent review read the change, and found no fault.

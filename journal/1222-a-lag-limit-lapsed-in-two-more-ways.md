@@ -25,3 +25,7 @@ The test and `TestASpanWithALagLimitWaitsForAStandbyAfterItWasGivenUp` fail with
 ## The cost
 
 A table with a lag limit that is created while all the cells for its standbys are down refuses writes until one returns, or they are failed over and forgotten.
+
+## Review
+
+An independent review read the change, and found no fault.

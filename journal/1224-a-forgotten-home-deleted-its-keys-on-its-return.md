@@ -29,3 +29,9 @@ The story fails without the fix.
 ## The cost
 
 A cell that returns after all keeps those copies until they are salvaged or forgotten again. The map has a new field.
+
+## Review
+
+An independent review found that a home which was cut off in the middle of a move still deleted its keys. [1280](1280-a-frozen-home-deleted-its-keys.md) fixes that.
+
+Only a home is kept in this way. From reading the code, a standby that `cell forget` has given up is deleted when its cell returns, even if its span has since been given up too.

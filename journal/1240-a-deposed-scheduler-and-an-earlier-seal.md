@@ -16,3 +16,7 @@ succeed, and the service would stay at 3.
 **Fix.** After an answer from a dedup record, the scheduler reads the owner's row.
 
 **Cost.** One read for each such retry.
+
+## Review
+
+An independent review read the change, and found no fault.

@@ -15,3 +15,7 @@ and a frozen peer could hold its answers for as long as it stayed frozen.
 **Fix.** The wait ends at the deadline, with the error that a socket gives.
 
 **Cost.** None.
+
+## Review
+
+An independent review read the change, and found no fault.

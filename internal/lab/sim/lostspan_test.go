@@ -127,3 +127,31 @@ func TestStoryAHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeysForASalvage(t *t
 		l.placed = nil
 	})
 }
+
+// The home is cut off while it is frozen for a move. The move never ends, so the next epoch is not one that has its keys.
+func TestStoryAFrozenHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeys(t *testing.T) {
+	tellOfFleetGoingBack(t, 4, 3, func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		l.routes.detained = func(p *parcel) bool {
+			return l.spanOf([]byte(watchedOrder)).Phase == fleet.Frozen && bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Follower":`))
+		}
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+		frozen := func() bool { return l.spanOf([]byte(watchedOrder)).Phase == fleet.Frozen }
+		l.must(l.until(time.Minute, frozen), "the span was not frozen")
+		l.wait(200 * ms)
+		l.must(frozen(), "the scene is not set: the move has ended")
+		old := l.spanOf([]byte(watchedOrder))
+		standby := l.site(old.Standby.Cell)
+		l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		l.routes.detained = nil
+		l.giveUp(standby)
+		l.forgetSilent(home)
+		l.must(l.spanOf([]byte(watchedOrder)).Emptied > old.Epoch, "the span was not given up")
+
+		l.heal()
+		l.wait(20 * time.Second)
+		l.must(l.salvageable()[watchedOrder+"1"], "the last copy of an order is gone")
+		l.placed = nil
+	})
+}

@@ -73,9 +73,10 @@ func mergeEras(a, b *Map) (era Era, heard []string) {
 // Strands reports whether a span's record overrules an older one, from a history
 // that the directory has forgotten or given up, and has no place for what that one's home wrote.
 func (s Span) Strands(old Span) bool {
-	handedOver := old.Phase == Frozen && s.Epoch > old.Epoch
+	givenUp := s.Emptied > old.Epoch // Whatever the old home may have handed over is gone too.
+	handedOver := old.Phase == Frozen && s.Epoch > old.Epoch && !givenUp
 	failedOver := slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Copy == old.Home && r.Epoch >= old.Epoch })
-	overruled := s.Revision.Era() > old.Revision.Era() || s.Emptied > old.Epoch
+	overruled := s.Revision.Era() > old.Revision.Era() || givenUp
 	return s.overlaps(old) && overruled && s.Home != old.Home && !handedOver && !failedOver
 }
 
