@@ -34,3 +34,6 @@ shortfall is a lag that is overstated, which is the safe direction.
 **Tried next.** Smaller pulls for every range but the one that is furthest behind, in two variants, changed the figures by no more than a seed does.
 
 **Left to try.** One pull could cover all the ranges that a node leads.
+
+**Review.** An independent review read how a half of a split range leaves the other half's rows out of an entry, and found no way for a
+standby to miss a row. A receiver divides its feed before it takes any entry from an answer, and the new feed starts where the old one stood.
