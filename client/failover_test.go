@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -266,6 +267,31 @@ func TestABusyClientFindsARestoredCell(t *testing.T) {
 		f.setRoutes(testRoute(2, 1, 0, end, "abc", "c", 3))
 		f.kill("b")
 		waiting.mustSucceed(t)
+	})
+}
+
+// The range had moved to a, d and e. The cell goes back to before that, and b wins a later term. Calls overlap, so the
+// range's queue is never idle.
+func TestABusyClientFindsARestoredRangeThatHasALaterTerm(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.setRoutes(testRoute(2, 4, 0, end, "ade", "d", 2))
+		table := f.table(Config{})
+		startBurst(t.Context(), table, "k", 1).mustSucceed(t)
+		f.setRoutes(testRoute(2, 1, 0, end, "abc", "b", 3))
+		f.kill("d")
+		f.kill("e")
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for began := time.Now(); f.counter("k") == 1; time.Sleep(500 * time.Millisecond) {
+			if time.Since(began) > 2*time.Minute {
+				t.Fatal("no write has reached the range's leader in two minutes")
+			}
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				defer cancel()
+				table.Add(ctx, "k", 1)
+			})
+		}
 	})
 }
 

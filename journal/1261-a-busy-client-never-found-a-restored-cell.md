@@ -3,7 +3,7 @@
 - Bug: review-1261
 - Status: fixed
 - What happened: After a cell had gone back to old disks, Go clients went on reporting `unreachable` for some of its ranges, although the cell was settled.
-- Test: `TestABusyClientFindsARestoredCell` and `TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm` in `client`
+- Test: `TestABusyClientFindsARestoredCell`, `TestABusyClientFindsARestoredRangeThatHasALaterTerm` and `TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm` in `client`
 - Found by a random generator: no
 
 ## How it showed
@@ -21,6 +21,8 @@ A client accepts an older route once its own has led nowhere for 5 s. That rule 
 ## The fix
 
 A queue that holds calls counts as waiting, and any route that contradicts the client's own may replace it after the 5 s.
+
+The check was run again with the same faults and seed, and passed.
 
 ## The cost
 

@@ -261,6 +261,39 @@ func TestStallOfOneRange(t *testing.T) {
 	})
 }
 
+// A redrawnStore has no range 2 for a time, in which that range's keys are in range 1.
+type redrawnStore struct {
+	*store
+	from, until time.Time
+}
+
+func (s redrawnStore) HasRange(id uint64) bool {
+	return id != 2 || time.Now().Before(s.from) || !time.Now().Before(s.until)
+}
+
+func (s redrawnStore) RangeOf(key []byte) uint64 {
+	if id := s.store.RangeOf(key); s.HasRange(id) {
+		return id
+	}
+	return 1
+}
+
+// Each cell cuts a span into ranges by itself, so a range can vanish in a failover and be back after a later move.
+func TestARangeDoesNotStallWhileItDoesNotExist(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const outage, absence = 200 * time.Millisecond, 2 * time.Second
+		cfg := testConfig()
+		cfg.Duration = 2 * absence
+		from := time.Now().Add(time.Second)
+		s := redrawnStore{newStore(), from, from.Add(absence)}
+		s.bend(1, func(r *Request) bool {
+			left := time.Until(from)
+			return s.store.RangeOf(r.Key) == 2 && -storeLatency < left && left < outage
+		}, fail(Refused))
+		near(t, "longest stall", mustRun(t, s, cfg).LongestStallMs, millis(outage), 20)
+	})
+}
+
 func TestQuietRangesDoNotStall(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		cfg := testConfig()

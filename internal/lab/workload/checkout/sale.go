@@ -122,6 +122,9 @@ func (s *sale) stayOpen(ctx context.Context) {
 		if now := s.now(); now >= nextReport {
 			s.report(Progress{Stage: s.stage, Rate: s.offered, Elapsed: now, Second: s.recorder.endSecond()})
 			nextReport = now.Truncate(time.Second) + time.Second
+			if target, ok := s.target.(Redrawing); ok {
+				s.stalls.noteAbsent(target, now)
+			}
 		}
 		if stopped || next == s.duration || s.cfg.searches() && s.hopeless() {
 			s.shut()

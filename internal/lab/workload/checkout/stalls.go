@@ -37,6 +37,17 @@ func (s *stallTracks) track(id uint64) *stall.Track {
 	return s.byRange[id]
 }
 
+// noteAbsent keeps a range that vanishes after a failed write from being called stalled until it is back.
+func (s *stallTracks) noteAbsent(target Redrawing, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, track := range s.byRange {
+		if !target.HasRange(id) {
+			track.Absent(now)
+		}
+	}
+}
+
 // find returns the longest stall of each range, and all the notable ones.
 func (s *stallTracks) find(start time.Time) (longest, notable []Stall) {
 	for id, track := range s.byRange {

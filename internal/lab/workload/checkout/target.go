@@ -26,6 +26,12 @@ type Sharing interface {
 	SeparateClient(n int) Client
 }
 
+// A Redrawing target has ranges that can cease to exist, and later be back under
+// the same name.
+type Redrawing interface {
+	HasRange(id uint64) bool
+}
+
 // A Client sends requests to a Target.
 type Client interface {
 	// Send starts a request without waiting for it. The client calls r.Done

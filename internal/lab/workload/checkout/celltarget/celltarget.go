@@ -26,6 +26,8 @@ type Target struct {
 	clients []*client.Client
 }
 
+var _ checkout.Redrawing = (*Target)(nil)
+
 // Dial returns once it has learned the fleet's nodes and the table's ranges.
 func Dial(ctx context.Context, cfg client.Config, table string) (*Target, error) {
 	// The survey has a client of its own, so that the load's find their way unaided.

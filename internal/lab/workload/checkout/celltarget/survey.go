@@ -34,6 +34,7 @@ type survey struct {
 
 	nodes  atomic.Pointer[[]string] // Addresses.
 	ranges atomic.Pointer[[]client.Range]
+	ids    atomic.Pointer[map[uint64]bool] // Of the ranges.
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -138,6 +139,11 @@ func (s *survey) learnRanges(ctx context.Context) error {
 			ranges[i].ID = ranges[i].First >> 32
 		}
 	}
+	ids := make(map[uint64]bool, len(ranges))
+	for _, r := range ranges {
+		ids[r.ID] = true
+	}
+	s.ids.Store(&ids)
 	s.ranges.Store(&ranges)
 	return nil
 }
@@ -154,6 +160,9 @@ func (s *survey) RangeOf(key []byte) uint64 {
 	ranges, p := *s.ranges.Load(), uint64(keyspace.PositionOf(key))
 	return ranges[sort.Search(len(ranges), func(i int) bool { return ranges[i].Last >= p })].ID
 }
+
+// HasRange reports whether RangeOf can return an ID just now.
+func (s *survey) HasRange(id uint64) bool { return (*s.ids.Load())[id] }
 
 // Usage asks every node at once, whatever its pool or state.
 func (s *survey) Usage(ctx context.Context) []checkout.Usage {

@@ -1,9 +1,9 @@
 // Package stall finds the gaps in a range's successes while requests were due.
 //
-// A range keeps two bits for each millisecond: whether a request was waiting,
-// and whether one succeeded. So requests may be recorded in any order and from
-// many goroutines, the memory does not depend on the rate, and a range that
-// nobody asked anything is not blamed for its silence.
+// A range keeps three bits for each millisecond: whether a request was waiting,
+// whether one succeeded, and whether the range was absent. So requests may be
+// recorded in any order and from many goroutines, the memory does not depend on
+// the rate, and a range that nobody asked anything is not blamed for its silence.
 package stall
 
 import (
@@ -17,8 +17,8 @@ const Resolution = time.Millisecond
 
 // A Track records the requests to one range. Times count from any fixed start.
 type Track struct {
-	waited, succeeded slots
-	marked            atomic.Pointer[run] // Some long run in which requests waited throughout.
+	waited, succeeded, absent slots
+	marked                    atomic.Pointer[run] // Some long run in which requests waited throughout.
 }
 
 type run struct{ first, end int }
@@ -27,7 +27,7 @@ type run struct{ first, end int }
 // the horizon itself.
 func NewTrack(horizon time.Duration) *Track {
 	words := horizon/Resolution/64 + 1
-	return &Track{waited: make(slots, words), succeeded: make(slots, words)}
+	return &Track{waited: make(slots, words), succeeded: make(slots, words), absent: make(slots, words)}
 }
 
 // Succeeded records a request that was due at one time and succeeded at another.
@@ -38,6 +38,9 @@ func (t *Track) Succeeded(due, at time.Duration) {
 
 // Failed records a request that was refused, or given up, at a time.
 func (t *Track) Failed(due, at time.Duration) { t.wait(t.slot(due), t.slot(at)+1) }
+
+// Absent records that the range did not exist at a time. That ends its gap, unless a request was still waiting for it.
+func (t *Track) Absent(at time.Duration) { t.absent.set(t.slot(at), t.slot(at)+1) }
 
 // wait skips what an earlier long wait has marked. Otherwise the further behind a
 // load fell, the more each of its answers would cost, and it would never catch up.
@@ -73,7 +76,7 @@ func (t *Track) Gaps() iter.Seq[Gap] {
 		var gap Gap
 		for i := range t.waited.len() {
 			at := time.Duration(i) * Resolution
-			if gap.Length > 0 && t.succeeded.has(i) {
+			if gap.Length > 0 && (t.succeeded.has(i) || t.absent.has(i) && !t.waited.has(i)) {
 				if !yield(gap) {
 					return
 				}
