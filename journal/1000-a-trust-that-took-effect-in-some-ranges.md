@@ -36,3 +36,7 @@ With it, none was dropped and the cell recovered. In a second run, that build to
 ## The cost
 
 A replica that had been moved away, and was then trusted, stays for a minute longer. If no node that knows of the move answers it, it stays until a snapshot has been offered to it for a minute.
+
+## Review
+
+An independent review read the fix, and found no way to lose an acknowledged write by it. The three tests fail when it is taken out. The replica that stays for longer led to [1270](1270-a-leftover-replica-hid-a-working-route.md).

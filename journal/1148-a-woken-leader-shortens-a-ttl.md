@@ -37,3 +37,10 @@ So does `TestAWriteWithATTLWaitsForTheCellTimeAndHoldsUpOnlyItsTag` in `internal
 
 A write that sets a ttl, and any write to a table with a lag limit, takes one more round trip within its cell, with no sync. That was not measured. They can wait for about 2 s when a peer's cell time
 gets ahead of the leader's and no majority of clocks settles it.
+
+## Review
+
+An independent review sent 122,900 pipelined pairs of `SET EX` and `SET` to three real nodes, while two of them were paused and restarted in turn. No pair was reordered.
+It added `TestWritesThatWaitForTheCellTimeAreBoundedInMemoryAndTime`, and saw that `TestCostlyRequestsEndABatch` still fails without the limit on a batch's time.
+
+In one run on four cores, `SET EX` had 7% less throughput than `SET` with one client, 18% less with 50, and 42% less with 300 deep pipelines. That includes the cost of the expiry index.

@@ -30,3 +30,7 @@ The first test checks the mark before and after a drain. `TestABackfillAloneDoes
 
 The directory's record of a replacement has a new field, within the format that this release already raises. Any later backfill still counts as a
 replacement, even the first after a failover, so the cost of review-947 remains for those spans.
+
+## Review
+
+An independent review read the fix for a directory in a new era, and found nothing. The directory's test fails when the fix is taken out.

@@ -22,3 +22,7 @@ The lead is ignored only if the peer's wall clock is also behind the peer's own 
 ## The cost
 
 There is none.
+
+## Review
+
+An independent review read the fix beside the wait of [1148](1148-a-woken-leader-shortens-a-ttl.md), and found nothing. The test fails when the fix is taken out.

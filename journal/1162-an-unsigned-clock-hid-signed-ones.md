@@ -22,3 +22,7 @@ The client ignores a clock that has no signature.
 ## The cost
 
 There is none.
+
+## Review
+
+An independent review checked that no range accepts an unsigned clock, so nothing is lost by ignoring one. The test fails when the fix is taken out.

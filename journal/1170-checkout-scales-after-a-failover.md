@@ -21,3 +21,7 @@ Checkout's jobs may have 100,000 records, whatever the total is.
 ## The cost
 
 A cell that is beyond its limit can hold up to 100,000 more records.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -22,3 +22,7 @@ It holds the ages of 4,096 leases at most. To leave one out is safe, since a suc
 ## The cost
 
 Beyond that number, a change of scheduler can delay a task as it did before.
+
+## Review
+
+An independent review read the fix, and found nothing.

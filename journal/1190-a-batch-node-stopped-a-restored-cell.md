@@ -25,3 +25,7 @@ The test has both cases, and each fails without its part of the fix.
 ## The cost
 
 In a cell whose metadata range has been trusted, a node that joins through a batch node fetches the map twice, and logs that its first map was replaced.
+
+## Review
+
+An independent review read the fix, and found nothing. The test fails when either part is taken out.

@@ -26,3 +26,7 @@ The test fails without the fix.
 ## The cost
 
 None was found.
+
+## Review
+
+An independent review read the fix for a new controller and for a trusted node that restarts, and found nothing. The test fails when the fix is taken out.

@@ -25,3 +25,7 @@ The test now also asks a new controller, and fails there without the fix.
 ## The cost
 
 A range in the cell's map has one more field, `trusted`, which is left out in every other case.
+
+## Review
+
+An independent review read the fix for a replica that only lags, and found nothing. The test fails when the fix is taken out.

@@ -26,3 +26,7 @@ The story fails without the fix. It was not run with real processes, nor in a fl
 ## The cost
 
 Each request compares its replica's term with a constant, and in a trusted range it also searches the map.
+
+## Review
+
+An independent review moved only one replica of the part that split off, and found [1271](1271-both-sides-of-a-split-were-trusted.md). The story here fails when the fix is taken out.

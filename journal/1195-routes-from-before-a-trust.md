@@ -30,3 +30,7 @@ See also `TestACommandWithALongTimeoutFindsARestoredCellInTime` in `internal/pla
 ## The cost
 
 While a range in another cell has no leader, its table's routes are asked for again every 5 s for each command that waits.
+
+## Review
+
+An independent review found [1270](1270-a-leftover-replica-hid-a-working-route.md) in the first change, so a later epoch now counts only with a leader. It found nothing wrong with the second, whose test fails without it.

@@ -288,3 +288,62 @@ func TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit(t *testing.T) {
 	}
 	tell(t, plainSettings(6, 3), func(st *stage) { st.trustBehindASplit() })
 }
+
+// trustBothSidesOfASplit has a node miss a split, after which its replica of the watched part moves to another node. Both
+// parts then lose the same two disks, and an operator trusts what is left. A cut decides which part each empty node gets.
+// It returns the nodes of the trusted replica that has the bounds from before the split. They are still cut off.
+func (st *stage) trustBothSidesOfASplit() (behind []*machine) {
+	a, b, laggard := st.cast()
+	trusted := []*machine{a, b, laggard}
+	st.vacate(trusted, st.watched())
+	st.wait(2 * time.Second)
+	laggard.kill()
+	parent := st.splitOff()
+	st.wait(2 * time.Second)
+	st.vacate([]*machine{laggard}, parent)
+	st.write()
+	st.wait(2 * time.Second)
+
+	a.wipe()
+	b.wipe()
+	st.forgetHistory()
+	st.meetBehindACut(st.machines...)
+	st.wait(3 * time.Second)
+	st.network.isolate(b, laggard)
+	for range 2 {
+		st.wait(3 * time.Second)
+		for _, m := range trusted {
+			m.process.post(m.process.host.Trust)
+		}
+	}
+	st.expect("the trusted range had a leader", func() bool { return laggard.replicas()[parent.ID].AppliedEpoch > 0 })
+	st.expect("the part that split off had a leader", func() bool {
+		return slices.ContainsFunc(st.machines, func(m *machine) bool { return m.replicas()[st.meddler.lastRange].AppliedEpoch > 0 })
+	})
+	return []*machine{b, laggard}
+}
+
+func TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndWereTrustedToo(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		behind := st.trustBothSidesOfASplit()
+		st.network.reconnect(st.network.all)
+		st.wait(5 * time.Second)
+		st.mustNotTakeAWrite(behind...)
+		st.write()
+		st.read()
+		if err := st.clients.ledger.Check(); err != nil {
+			st.failf("%v", err)
+		}
+		panic(stopped{}) // The cell does not settle; see review-1194.
+	})
+}
+
+func TestStoryBothSidesOfASplitDoNotServeBeforeTheMapHasTheirTrust(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1271", Symptom: `acknowledged a write, which the range will never have`, ByChance: true}) {
+		return
+	}
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		st.mustNotTakeAWrite(st.trustBothSidesOfASplit()...)
+		panic(stopped{})
+	})
+}

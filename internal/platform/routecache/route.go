@@ -101,10 +101,14 @@ func newer(have, heard wire.Route) (route wire.Route, news bool) {
 		return heard, len(have.Replicas) == 0 || heard.Generation > have.Generation
 	}
 	// An operator's trust can take a range's generation back, so routes of different trust epochs are not combined.
+	// A later epoch counts only with a leader, because the trusted replica may be one that its range had already dropped.
 	switch haveEpoch, heardEpoch := have.Term/termsPerTrust, heard.Term/termsPerTrust; {
-	case heardEpoch > haveEpoch:
+	case heardEpoch > haveEpoch && heard.Leader != "":
 		return heard, true
 	case heardEpoch < haveEpoch && heard.Term != 0:
+		if have.Leader == "" && heard.Leader != "" {
+			return heard, true
+		}
 		return have, false
 	}
 	route = have

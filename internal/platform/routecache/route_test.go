@@ -72,6 +72,20 @@ func TestARouteFromAfterATrustReplacesOneThatWasGivenUp(t *testing.T) {
 	}
 }
 
+// An operator also trusts replicas that had been moved away. Such a replica has a later epoch than its range ever will.
+func TestATrustedReplicaWithNoLeaderDoesNotHideAWorkingRoute(t *testing.T) {
+	working := testRoute(2, 9, 0, end, "def", "d", 7)
+	leftover := testRoute(2, 1, 0, end, "abc", "", cell.TermsPerTrust)
+	for _, order := range [][]wire.Route{{working, leftover}, {leftover, working}} {
+		m := NewMap()
+		m.Learn(order[0])
+		m.Learn(order[1])
+		if got := m[0].Route; m[0].LeaderAddr() == "" || got.Leader != "d" {
+			t.Errorf("after the generations %d and %d, the route is %+v", order[0].Generation, order[1].Generation, got)
+		}
+	}
+}
+
 // drawHistory returns every route that a table has had, and the present ones.
 func drawHistory(t *rapid.T) (history, present []wire.Route) {
 	present = []wire.Route{testRoute(2, 1, 0, end, "abc", "a", 1)}

@@ -23,9 +23,9 @@ func (h *Host) noteTrust() {
 func (h *Host) TrustOf(node cell.NodeID) uint64 { return h.trusts[node] }
 
 // servedElsewhere reports whether a trusted replica holds a position only because it missed a split, while the part that
-// split off has moved to nodes that can serve it. The operator gave up none of that part's writes, so the replica must
-// not serve its keys a second time. The nodes that the map names for the replica's own range do not count, because they
-// are stopped if they return with the split. See journal/1193.
+// split off has moved to nodes that can serve it, or has gone on after a trust of its own. The replica must not serve
+// that part's keys a second time. The nodes that the map names for the replica's own range do not count, because they
+// are stopped if they return with the split. See journal/1193 and journal/1271.
 func (h *Host) servedElsewhere(s *seat, at keyspace.Position) bool {
 	if _, term := s.Leader(); cell.TrustEpochOf(term) == 0 {
 		return false
@@ -41,7 +41,7 @@ func (h *Host) servedElsewhere(s *seat, at keyspace.Position) bool {
 		return !trusted && !givenUp
 	}
 	return slices.ContainsFunc(h.known.Ranges, func(right cell.Placement) bool {
-		return right.Bounds.Contains(own.Bounds.Table, at) && right.HasQuorum(isOutsider)
+		return right.Bounds.Contains(own.Bounds.Table, at) && (right.HasQuorum(isOutsider) || right.TrustEpoch > left.TrustEpoch)
 	})
 }
 

@@ -82,3 +82,46 @@ func TestAWriteWithATTLWaitsForTheCellTimeAndHoldsUpOnlyItsTag(t *testing.T) {
 		t.Errorf("got %q, want %q", *answers, want)
 	}
 }
+
+// The wait for the cell time comes before the queue, so it needs bounds of its own.
+func TestWritesThatWaitForTheCellTimeAreBoundedInMemoryAndTime(t *testing.T) {
+	const requests = 100
+	r, answers := newRig(t), new(transcript)
+	leader := r.start(2, 1)
+	submit := func(op kv.Op, timeout time.Duration) {
+		cmd := kv.Command{Table: 2, Timeout: timeout, Ops: []kv.Op{op}}
+		leader.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: answers})
+	}
+	wantAll := func(when string, code kv.Code) {
+		t.Helper()
+		if len(*answers) == 0 || slices.ContainsFunc(*answers, func(line string) bool { return line != code.String() }) {
+			t.Fatalf("%s, got %q, want only %v", when, *answers, code)
+		}
+		*answers = nil
+	}
+	add := kv.Op{Kind: kv.Add, Key: []byte("n"), By: 1, TTL: time.Hour}
+
+	r.timeIsBehind = true
+	r.env.Requests.Limit = 8 << 10
+	for range requests {
+		submit(add, 0)
+	}
+	r.settle()
+	wantAll("beyond the limit on memory", kv.Overloaded)
+	r.now += 2 * time.Second
+	r.settle()
+	wantAll("after 2 s", kv.NoQuorum)
+
+	submit(add, 100*time.Millisecond)
+	r.settle()
+	r.now += 200 * time.Millisecond
+	r.timeIsBehind = false
+	r.settle()
+	wantAll("after its timeout", kv.Overloaded)
+
+	submit(add, 0)
+	r.settle()
+	if want := []string{"ok 1"}; !slices.Equal(*answers, want) || r.env.Requests.Used() != 0 {
+		t.Errorf("got %q with %d bytes still held, want %q with none", *answers, r.env.Requests.Used(), want)
+	}
+}
