@@ -31,3 +31,5 @@ Rows beyond the limit are read by the event loop, which then waits for the disk.
 
 An independent review saw that the planted bug `stale-prefetch` is still caught. What waits behind an event loop that is reading rows is now bounded too, by
 [1183](1183-hand-offs-have-no-limit-in-bytes.md).
+
+A second review took the limit out, and the test failed.

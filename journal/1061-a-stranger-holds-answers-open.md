@@ -46,3 +46,5 @@ and has no `Content-Length`. Each request takes a shared lock a few more times. 
 An independent review found that strangers could have other callers' connections closed, and fixed that in [1182](1182-strangers-close-other-connections.md).
 It read the pacing of reads for stalls and found none. Under TLS it sent about 19,700 connections of mutated input in every protocol, with no token, with each role and with a
 task's token. No node stopped or logged a panic.
+
+A second review took the limit out, and all three cases of the test failed. The test counts goroutines without TLS, where the script that it replaces measured memory with TLS.

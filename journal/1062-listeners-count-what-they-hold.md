@@ -50,3 +50,9 @@ and parsed up to twice. Speed was not measured.
 An independent review found that the limit for admin requests broke restores ([1184](1184-a-restore-is-refused-as-overloaded.md)), and that hand-offs had no limit in bytes
 ([1183](1183-hand-offs-have-no-limit-in-bytes.md)). Both are fixed.
 The planted bugs `json-drops-request-id` and `redis-false-refusal` are still caught.
+
+A second review took each limit out in turn, and its test failed, with one exception. The gateway's tests still passed when all tokens shared one account, which the script with
+two tokens had covered. `TestOneTokensUnfinishedCallsLeaveRoomForAnothers` in `internal/server/node` now fails then.
+
+By reading, it also found a race in `TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens`. Its first probe could take a place from the flood, which then stayed free.
+That did not happen in 180 runs. The test now waits for the flood's first refusal, and checks the same as before.

@@ -37,3 +37,5 @@ A tunnel is kept after the link has healed, until it is idle for a minute or fai
 An independent review asked a node with TLS for a tunnel, a relay and a peer's connection, with no token, with each role and with a task's token. All were refused.
 By reading, a tunnel cannot loop unless a node asks for each hop, and it sends nothing twice, since it is chosen before any request is written.
 The drill `cut-link` passed.
+
+A second review took the detour out, and the test failed.

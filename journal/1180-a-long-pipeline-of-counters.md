@@ -28,3 +28,8 @@ with 220,437 counters applied and the rest refused.
 ## The cost
 
 `redis-cli --pipe` again has part of a long load of counters refused, as it had after 870. Such a load must go in batches, or have a longer `--redis-timeout`.
+
+## Review
+
+An independent review checked the case that was reversed. The old case required the late counters that are this bug, so it was wrong. The other cases are unchanged, and one
+was added. Both new cases fail when the rule for bulk loads is put back.

@@ -27,3 +27,7 @@ The test above and `TestABackupAndARestoreWaitForANodeThatIsOverloaded` in `inte
 ## The cost
 
 An admin's token can hold 128 MiB more, whatever `--memory` is.
+
+## Review
+
+An independent review read the retry and found no fault. The node refuses before it reads a step, so a retry repeats nothing, and retries end with the call's patience.

@@ -13,6 +13,7 @@ An independent review ran the test of [931](931-a-busy-redis-connection-has-fres
 ## The cause
 
 While over a quarter of the socket's buffer is full, the client may be held back, and the node cannot tell how long its bytes have waited. It takes them to be old.
+A long load of counters through `redis-cli --pipe` keeps the buffer full too, and is partly refused.
 
 ## The fix
 

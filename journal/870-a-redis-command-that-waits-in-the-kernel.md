@@ -44,4 +44,5 @@ Each read from a Redis connection takes one more system call. Speed was not meas
 
 ## Review
 
-An independent review found that this fix also refuses commands that are not late, on a connection that is always busy. [931](931-a-busy-redis-connection-has-fresh-counters-refused.md) has since fixed that, the bulk load of counters, and the late SETs.
+An independent review found that this fix also refuses commands that are not late, on a connection that is always busy. [931](931-a-busy-redis-connection-has-fresh-counters-refused.md) has since fixed most of that, and the late SETs.
+A long load of counters is still partly refused; see [1185](1185-fresh-counters-beside-large-values.md).

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -37,14 +38,14 @@ func appendH2Frame(b []byte, kind, flags byte, stream int, payload string) []byt
 const floodRequests = 250
 
 // flood opens an HTTP/2 connection that has no room for replies, and sends requests with some fields. It returns a
-// channel that is closed once the node has begun every reply, or has hung up.
+// channel that gets a value for each reply that the node begins, and is closed after the last, or if the node hangs up.
 func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan struct{} {
 	conn, err := net.Dial("tcp", n.addr)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	var block string
-	for _, text := range append([]string{":scheme", "http", ":authority", "node"}, fields...) {
-		if strings.HasPrefix(text, ":") || text == "authorization" {
+	for i, text := range append([]string{":scheme", "http", ":authority", "node"}, fields...) {
+		if i%2 == 0 {
 			block += "\x00" // A literal field.
 		}
 		block += string([]byte{byte(len(text))}) + text
@@ -55,9 +56,9 @@ func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan stru
 	}
 	conn.Write(out) // The node need not read it all.
 
-	done := make(chan struct{})
+	begun := make(chan struct{}, floodRequests)
 	go func() {
-		defer close(done)
+		defer close(begun)
 		var header [9]byte
 		for replies := 0; replies < floodRequests; {
 			if _, err := io.ReadFull(conn, header[:]); err != nil {
@@ -66,10 +67,11 @@ func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan stru
 			io.CopyN(io.Discard, conn, int64(binary.BigEndian.Uint32(header[:])>>8))
 			if header[3] == h2Headers {
 				replies++
+				begun <- struct{}{}
 			}
 		}
 	}()
-	return done
+	return begun
 }
 
 func startNodeWithLeastMemory(t *testing.T) *testNode {
@@ -90,7 +92,8 @@ func TestRepliesThatNobodyReadsAreBoundedWithOrWithoutAToken(t *testing.T) {
 			n := startNodeWithLeastMemory(t)
 			before := runtime.NumGoroutine()
 			for range connections {
-				<-n.flood(t, h2EndHeaders|h2EndStream, fields...)
+				for range n.flood(t, h2EndHeaders|h2EndStream, fields...) {
+				}
 			}
 			// The wait is for the connections that were closed, and is shorter than any deadline for a reply.
 			for began := time.Now(); runtime.NumGoroutine()-before > most; time.Sleep(10 * time.Millisecond) {
@@ -105,16 +108,54 @@ func TestRepliesThatNobodyReadsAreBoundedWithOrWithoutAToken(t *testing.T) {
 	}
 }
 
+func (n *testNode) createDashboardToken(t *testing.T) string {
+	secret := access.Mint("dashboard", "")
+	eventually(t, func(ctx context.Context) error {
+		_, err := n.admin().CreateToken(ctx, adminapi.TokenRequest{Name: "dashboard", Roles: []string{"look"}, Hash: access.Hash(secret)})
+		return err
+	})
+	return secret
+}
+
+// The node has room for 1,024 calls. Those of the flood keep theirs while they wait for their messages.
+func TestOneTokensUnfinishedCallsLeaveRoomForAnothers(t *testing.T) {
+	const get = "/cellstone.v1.StoreService/Get"
+	n := startNodeWithLeastMemory(t)
+	eventually(t, n.admin().Init)
+	dashboard := n.createDashboardToken(t)
+	isOverloaded := func(token string) bool {
+		req, _ := http.NewRequestWithContext(deadline(t), http.MethodPost, "http://"+n.addr+get, strings.NewReader(`{"key": "k"}`))
+		req.Header.Set("Authorization", "Bearer "+token)
+		req.Header.Set("Content-Type", "application/json")
+		resp, err := http.DefaultClient.Do(req)
+		must(t, err)
+		defer resp.Body.Close()
+		body, _ := io.ReadAll(resp.Body)
+		return strings.Contains(string(body), "all the calls that it can")
+	}
+	eventually(t, func(ctx context.Context) error {
+		return (&adminapi.Client{Addr: n.addr, Token: dashboard}).Call(ctx, adminapi.MethodEvents, nil, new(adminapi.EventList))
+	})
+	eventually(t, func(context.Context) error {
+		n.flood(t, h2EndHeaders, ":method", "POST", ":path", get, "content-type", "application/json", "authorization", "Bearer "+dashboard)
+		if !isOverloaded(dashboard) {
+			return errors.New("the flood has not filled the node")
+		}
+		return nil
+	})
+	if isOverloaded(token) {
+		t.Error("another token's call was refused")
+	}
+}
+
 func TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens(t *testing.T) {
 	n := startNodeWithLeastMemory(t)
 	eventually(t, n.admin().Init)
-	other := adminapi.Client{Addr: n.addr, Token: access.Mint("dashboard", "")}
-	eventually(t, func(ctx context.Context) error {
-		_, err := n.admin().CreateToken(ctx, adminapi.TokenRequest{Name: "dashboard", Roles: []string{"look"}, Hash: access.Hash(other.Token)})
-		return err
-	})
-	// These have no body yet, and may bring one of any size.
-	n.flood(t, h2EndHeaders, ":method", "POST", ":path", adminapi.PathPrefix+adminapi.MethodEvents, "authorization", "Bearer "+token)
+	other := adminapi.Client{Addr: n.addr, Token: n.createDashboardToken(t)}
+
+	// These have no body yet, and may bring one of any size, so the first reply is a refusal. A request that was sent
+	// before that could take a place from the flood, and would leave it free for good.
+	<-n.flood(t, h2EndHeaders, ":method", "POST", ":path", adminapi.PathPrefix+adminapi.MethodEvents, "authorization", "Bearer "+token)
 	eventually(t, func(ctx context.Context) error {
 		unsized := io.MultiReader(strings.NewReader("{}"))
 		req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.addr+adminapi.PathPrefix+adminapi.MethodEvents, unsized)
