@@ -23,3 +23,7 @@ The counting stops when half the time has passed, and the replicas that have bee
 
 The replicas that were not counted are left out of the shares of memory. If the memory is short as well as the time, they may get no filter
 until others fall idle. That is part of load-5, which is still open.
+
+## Review
+
+An independent review saw the test fail without the fix. It read the handling of both time limits and of a cancellation, and found no fault.

@@ -24,3 +24,9 @@ all its requests served, in both cases.
 
 A table of wide transactions gets less of a disk that others are waiting for. Alone, it gets as much as before. A request may still wait for one
 wide request that has begun, which has at most 128 rows.
+
+## Review
+
+An independent review saw the test fail without the fix. In 2,000 random sequences of wide, narrow and batch requests, every request left the queue, and no
+reader was left idle while one waited. It found that passing the turns at once hurt a modest table with an occasional wide request. A lane may now put
+that off: see [1313](1313-one-wide-transaction-stalled-its-table.md).

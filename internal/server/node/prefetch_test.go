@@ -262,6 +262,32 @@ func TestATableOfWideTransactionsDoesNotTakeTheDiskFromOthers(t *testing.T) {
 	}
 }
 
+// The modest table asks for 15% of the rows that the disk can read, and its share is a quarter.
+func TestAnOccasionalWideTransactionDoesNotCostAModestTableItsOtherRequests(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const greedyTables, modest, turns, timeout = 3, 9, 250, time.Second
+		r := newPrefetchRig(t, &slowDisk{rowTime: time.Millisecond})
+		wide := getOf(modest, "key", timeout)
+		wide.Command.Ops = slices.Repeat(wide.Command.Ops, 100)
+		sent := turns
+		for turn := range turns {
+			for greedy := range keyspace.TableID(greedyTables) {
+				r.send(getOf(greedy+1, "key", timeout), 20)
+			}
+			if turn%50 == 25 {
+				r.send(wide, 1)
+				sent++
+			}
+			r.send(getOf(modest, "key", timeout), 1)
+			time.Sleep(20 * time.Millisecond)
+		}
+		r.finish(t)
+		if inTime, _ := r.tally(modest, timeout); inTime != sent {
+			t.Errorf("%d of the modest table's %d requests were served", inTime, sent)
+		}
+	})
+}
+
 // No reader comes back to the queue here, so only the connections can refuse what waits in it.
 func TestRequestsForAHungDiskAreRefusedAndHoldUpNoOthers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/store"
@@ -26,6 +27,10 @@ const (
 
 	// Batch requests get one of so many turns while others wait, as in a range's queue.
 	batchTurn = 16
+
+	// A lane may be so many rows ahead of its turns, which is enough for the widest request. Otherwise one such request
+	// would hold up all that follow it in its lane, even if its table asks for less than its share.
+	maxOwed = kv.MaxOps
 
 	// readOverhead is about what a waiting request takes in memory beyond its keys and values, for each of its rows.
 	readOverhead = 512
@@ -58,7 +63,7 @@ type laneKey struct {
 type readLane struct {
 	waiting []*pendingRead
 	hasTurn bool // It is in plain or in batch.
-	owed    int  // Turns that it must pass, for the rows of its last request.
+	owed    int  // Turns that it has yet to pass, for the rows of its earlier requests.
 
 	checkAt     time.Time // When to see whether it has drained. It is zero while the delay is short.
 	lengthThen  int       // As of a standingTime before that.
@@ -138,20 +143,26 @@ func (q *readQueue) next(now time.Time) *pendingRead {
 	}
 	lane := (*turns)[0]
 	*turns = (*turns)[1:]
-	if lane.owed > 0 {
+	q.shedLane(now, lane)
+	if lane.mustPass() {
 		lane.owed--
 		*turns = append(*turns, lane)
 		return nil
 	}
-	q.shedLane(now, lane)
 	if len(lane.waiting) == 0 {
 		lane.hasTurn = false
 		return nil
 	}
 	*turns = append(*turns, lane)
 	oldest := q.removeOldest(lane)
-	lane.owed = len(oldest.misses) - 1
+	lane.owed += len(oldest.misses) - 1
 	return oldest
+}
+
+// mustPass reports whether a lane pays for earlier rows with this turn. It does so when it has no use for the turn, or
+// when its next request would take it too far ahead of the others.
+func (l *readLane) mustPass() bool {
+	return l.owed > 0 && (len(l.waiting) == 0 || l.owed+len(l.waiting[0].misses) > maxOwed)
 }
 
 // finish notes that the rows of one call of take have been read.
