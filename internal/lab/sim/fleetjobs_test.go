@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -207,4 +208,32 @@ func TestStoryACellWithExhaustedDisksTakesNoNewJob(t *testing.T) {
 		j := sc.owners.place(service)
 		sc.expect("the job was accepted", func() bool { return j.Accepted })
 	})
+}
+
+// A log cannot be trimmed on a disk with no space, so any steady trickle of entries uses up the reserve in the end.
+func TestStoryAnIdleCellWithExhaustedDisksStopsWritingItsLogs(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1311", Symptom: `the idle cell added \d+ entries to its logs`}) {
+		return
+	}
+	outcome := playFleet(newWorld(*firstSeed, openTrace(t)).withJobs(), plainFleet(), func(g *globe) {
+		full := g.cells[0]
+		entries := func() (sum uint64) {
+			for _, h := range full.ranges.all {
+				sum += h.measured.Index
+			}
+			return sum
+		}
+		full.each(func(m *machine) { m.setSpace(multiraft.Exhausted) })
+		g.wait(20 * time.Second)
+		before := entries()
+		g.wait(30 * time.Second)
+		if added := entries() - before; added > 0 {
+			t.Errorf("the idle cell added %d entries to its logs in 30 s, on exhausted disks", added)
+		}
+		full.each(func(m *machine) { m.setSpace(multiraft.Roomy) })
+	})
+	if outcome.Failure != nil {
+		t.Fatal(outcome.Failure)
+	}
 }

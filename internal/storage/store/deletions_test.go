@@ -3,10 +3,15 @@ package store
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/cellstone/cellstone/internal/lab/bubble"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -45,6 +50,52 @@ func TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes(t *testing.T) {
 	if counter.passes > fewPasses {
 		t.Errorf("a scan that found nothing went through a buffer of %d changes %d times", deleted, counter.passes)
 	}
+}
+
+// The evaluator can end a page only when the store yields something. So the work before that must not grow with the
+// number of deleted keys.
+func TestAScanOverDeletedKeysReturnsToItsCallerAfterBoundedWork(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1310", Symptom: `a scan read the disk \d+ times before it returned`}) {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const some, many = 10_000, 80_000
+		forSome, forMany := readsToPassDeletedKeys(t, some), readsToPassDeletedKeys(t, many)
+		if forMany > 2*forSome {
+			t.Errorf("a scan read the disk %d times before it returned with %d deleted keys, and %d times with %d", forMany, many, forSome, some)
+		}
+	})
+}
+
+// readsToPassDeletedKeys deletes keys that are in files, and counts the reads of the disk until a scan first yields or ends.
+func readsToPassDeletedKeys(t *testing.T, keys int) int64 {
+	var reads atomic.Int64
+	r := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			reads.Add(1)
+		}
+		return nil
+	})))
+	defer r.close()
+	state := stateOf(1, keyspace.Whole(1))
+	var writes, deletions eval.Effects
+	for i := range keys {
+		key := fmt.Append(nil, "{lamp}:held:", i)
+		writes.Changes = append(writes.Changes, eval.Change{Position: 5, Key: key, Row: eval.Row{Value: key}})
+		deletions.Changes = append(deletions.Changes, eval.Change{Position: 5, Key: key, Deleted: true})
+	}
+	r.apply(&state, writes)
+	r.must(r.Spill())
+	r.must(r.db.Flush())
+	r.must(r.Apply([]Update{quick(&state, deletions)}))
+	time.Sleep(time.Minute) // Pebble's background work ends first.
+
+	before := reads.Load()
+	for _, err := range r.Rows(1, 5, nil) {
+		r.must(err)
+		break
+	}
+	return reads.Load() - before
 }
 
 // An onYield runs a function, once, when an ordered read has copied from the buffers.
