@@ -31,3 +31,10 @@ The test above fails without the fix, and `TestAWriteThatHasWaitedForAPausedNode
 
 For half a second after a long pause, the first write on each connection can be refused though it is fresh. A command on a connection that was idle takes one more
 system call, and a node with Redis clients has a timer of 100 ms. Speed was not measured.
+
+## Review
+
+An independent review stopped the process of the Redis tests again and again. With pauses of 1.2 s and a timeout of 2 s, no fresh counter was refused. With pauses of 1.8 s some
+were, which is the cost above, and `TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy` failed. A starved machine could have done the same to it, so that test was wrong.
+It now allows a refusal of what is sent up to 500 ms after a second with no reply, and is otherwise unchanged. It still fails without the fix of
+[931](931-a-busy-redis-connection-has-fresh-counters-refused.md).

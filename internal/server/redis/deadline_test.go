@@ -222,6 +222,7 @@ func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
 }
 
 // keepBusyAndExpectNoRefusal keeps some requests of a size in flight on one connection. Each ends with a counter.
+// A starved machine can pause this process, and a node must take what comes just after a long pause to be old.
 func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
 	const timeout = 2 * time.Second
 	r := newRig(t, timeout)
@@ -229,6 +230,8 @@ func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
 	r.slowDown(t, 20*time.Millisecond)
 	echo := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", size, strings.Repeat("x", size))
 	var sent []time.Time
+	var pauseEnd time.Time
+	lastReply := time.Now()
 	for began := time.Now(); time.Since(began) < 10*timeout; sent = sent[1:] {
 		for len(sent) < callers {
 			sent = append(sent, time.Now())
@@ -237,7 +240,13 @@ func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
 		}
 		replies, err := c.receiveAll(4)
 		must(t, err)
-		if waited := time.Since(sent[0]); waited < timeout/2 && strings.Contains(replies[3], waitedTooLong) {
+		now := time.Now()
+		if now.Sub(lastReply) >= timeout/2 {
+			pauseEnd = now
+		}
+		lastReply = now
+		followsPause := sent[0].Before(pauseEnd.Add(timeout / 4))
+		if waited := now.Sub(sent[0]); waited < timeout/2 && !followsPause && strings.Contains(replies[3], waitedTooLong) {
 			t.Fatalf("an INCR was refused as late after only %v: %s", waited, replies[3])
 		}
 	}
