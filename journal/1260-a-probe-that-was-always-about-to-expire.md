@@ -9,7 +9,7 @@
 ## How it showed
 
 An independent review ran four drills at once on four cores. `zombie-task/agents`, with seed 3636395145, gave up because one range took no write from one caller for five minutes.
-That run's record was not kept. The bug was found by reading the client for a way to stay stuck on one range, so it fits that run but is not proven to be its cause.
+The bug was found by reading the client for a way to stay stuck on one range. It does not explain that run: see the last section.
 
 ## The cause
 
@@ -28,3 +28,13 @@ Counting the late answer was considered and is not enough, because a node does n
 ## The cost
 
 After a failure, one call may overtake older ones. Calls that overlap were never promised an order.
+
+## The starved drill
+
+The first run's record was not kept. The same scene and seed, with all 15 nodes and the load confined to one core, gave up in the same way in each of three runs:
+without this fix, with it, and with an earlier version that has none of the recent changes to listeners, routes and reads. The patience was 3, 5 and 3 minutes.
+
+The records of the first two show overload, and no single stuck range. Over 90% of the Go clients' calls, which have a deadline of one second, failed, and so did most calls through JSON.
+In the first, that held for the other ranges as well as for the one that was named. The drill names whichever range has had no luck when its patience ends. Checkout got about 100 of its 200 writes a second.
+Neither run found a wrong answer or a lost write. Most errors were `unreachable`, and whether connecting again and again adds to such an overload was not examined.
+Alone on four cores the scene passes in 32 s.
