@@ -317,7 +317,29 @@ func TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm(t *testing.T) {
 	}
 }
 
-// After a failure one call at a time is sent, the oldest first. If the outage has outlasted the callers' timeout, that call
+// The restored range splits before it has reached the generation that the client knows. The client's leader still serves
+// one side, so the queue keeps getting answers.
+func TestABusyClientFindsBothSidesOfARestoredRangeThatHasSplit(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.setRoutes(testRoute(2, 4, 0, end, "abc", "a", 9))
+		table := f.table(Config{Timeout: 2 * time.Second})
+		startBurst(t.Context(), table, "k", 1).mustSucceed(t)
+		f.setRoutes(testRoute(2, 2, 0, half-1, "abc", "a", 3), testRoute(3, 2, half, end, "abc", "b", 3))
+		var late []*burst
+		for i, began := 0, time.Now(); time.Since(began) < 2*goneBackAfter; i++ {
+			b := startBurst(t.Context(), table, fmt.Sprint("k", i), 1)
+			if time.Since(began) > goneBackAfter+time.Second {
+				late = append(late, b)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		for _, b := range late {
+			b.mustSucceed(t)
+		}
+	})
+}
+
+// After a failure one call at a time is sent. If the outage has outlasted the callers' timeout, the oldest call
 // is always about to expire, and its answer comes too late for it. The leader stays the same, so no new route helps.
 func TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout(t *testing.T) {
 	const timeout, interval, outage = time.Second, 5 * time.Millisecond, 2 * time.Second

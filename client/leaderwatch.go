@@ -55,6 +55,9 @@ type leaderWatch struct {
 	probing       bool      // Only one call may be in flight.
 	refusedByCell bool      // The last failure was not for lack of a leader: the cell does not serve the span.
 
+	// The first and the last of a run of answers that said "moved". Answers for other keys do not end the run.
+	movedSince, movedAt time.Time
+
 	lookedUpAt time.Time
 	widenedAt  time.Time
 }
@@ -100,6 +103,19 @@ func (w *leaderWatch) failed(now time.Time) {
 	if w.pausedUntil.IsZero() {
 		w.pausedUntil = now.Add(pauseAfter(now.Sub(w.failingSince)))
 	}
+}
+
+// moved records that the leader said that it does not serve a call's key.
+func (w *leaderWatch) moved(now time.Time) {
+	if now.Sub(w.movedAt) > goneBackAfter {
+		w.movedSince = now
+	}
+	w.movedAt = now
+}
+
+// hasMisledFor reports whether the leader has kept saying "moved" for so long, and has done so lately.
+func (w *leaderWatch) hasMisledFor(d time.Duration, now time.Time) bool {
+	return w.movedAt.Sub(w.movedSince) >= d && now.Sub(w.movedAt) < d
 }
 
 func (w *leaderWatch) resumeIfDue(now time.Time) {

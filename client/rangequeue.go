@@ -327,6 +327,9 @@ func (q *rangeQueue) resendLater(c *call, result *kv.Result, now time.Time) {
 		q.lastFailure.message = reasonUnconfirmed.message
 	}
 	q.watch.refusedByCell = result.Code == kv.NotHome || result.Code == kv.NoLease
+	if result.Code == kv.Moved {
+		q.watch.moved(now)
+	}
 	q.watch.failed(now)
 }
 

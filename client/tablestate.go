@@ -245,11 +245,12 @@ func contradicts(heard, have *wire.Route) bool {
 }
 
 // hasFailedFor reports whether the range has left calls without an answer for so long. A queue that has been busy ever
-// since its last answer or its last new route is waiting too, although awaitingAnswer is not set.
+// since its last answer or its last new route is waiting too, although awaitingAnswer is not set. A route has also
+// failed if its leader serves only some of its keys.
 func (q *rangeQueue) hasFailedFor(d time.Duration, now time.Time) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return (q.watch.awaitingAnswer || !q.idle()) && now.Sub(q.watch.progressAt) >= d
+	return (q.watch.awaitingAnswer || !q.idle()) && now.Sub(q.watch.progressAt) >= d || q.watch.hasMisledFor(d, now)
 }
 
 // replaceQueues gives each target within some bounds a new queue, unless the target has not changed. It then retires

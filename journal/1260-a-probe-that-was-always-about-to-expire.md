@@ -38,3 +38,7 @@ The records of the first two show overload, and no single stuck range. Over 90% 
 In the first, that held for the other ranges as well as for the one that was named. The drill names whichever range has had no luck when its patience ends. Checkout got about 100 of its 200 writes a second.
 Neither run found a wrong answer or a lost write. Most errors were `unreachable`, and whether connecting again and again adds to such an overload was not examined.
 Alone on four cores the scene passes in 32 s.
+
+## Review
+
+An independent review saw the test fail without the fix, and found no promise of an order that the new probe breaks. It found that the fix widened [1320](1320-one-side-of-a-restored-range-was-never-found.md), which is now fixed.

@@ -27,3 +27,7 @@ The check was run again with the same faults and seed, and passed.
 ## The cost
 
 When a busy range answers nothing for 5 s, the client may take a stale route. A replica's next answer puts that right.
+
+## Review
+
+An independent review saw the three tests fail without the fix. It tried a restored range that splits while the known leader keeps one side, and found [1320](1320-one-side-of-a-restored-range-was-never-found.md).

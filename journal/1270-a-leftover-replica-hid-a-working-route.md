@@ -26,3 +26,7 @@ The test fails without the fix. The first case of 1195 was run again with real p
 ## The cost
 
 None was found.
+
+## Review
+
+An independent review saw the test fail without the fix. It read the rule for each order of epochs, with and without leaders, and found no fault.

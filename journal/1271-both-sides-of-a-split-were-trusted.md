@@ -32,3 +32,7 @@ The story fails without the fix. `TestStoryBothSidesOfASplitDoNotServeBeforeTheM
 ## The cost
 
 None was found.
+
+## Review
+
+An independent review saw the story fail without the fix. It went on offering writes to the trusted replica for almost two minutes, with twelve seeds, and none was acknowledged. The README lacked the case in which both empty nodes join that replica, and now has it. That case has no test of its own.

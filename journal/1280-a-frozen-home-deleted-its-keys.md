@@ -25,3 +25,7 @@ The story fails without the fix, and passes with it for twelve seeds.
 ## The cost
 
 Such a copy stays until it is salvaged or forgotten again.
+
+## Review
+
+An independent review saw the story fail without the fix and pass with it for twelve seeds. It read the rule's two callers, and found no fault.

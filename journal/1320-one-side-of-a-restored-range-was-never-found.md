@@ -1,0 +1,29 @@
+# A busy Go client never found one side of a restored range that had split
+
+- Bug: review-1320
+- Status: fixed
+- What happened: A restored range split, the leader that the client knew still led one side, and under a steady load every call to the other side timed out for as long as the load lasted.
+- Test: `TestABusyClientFindsBothSidesOfARestoredRangeThatHasSplit` in `client`
+- Found by a random generator: no
+
+## How it showed
+
+An independent review of 1260 and 1261 played this against a fake cell. About half of all calls failed through 40 s of load. It was not run with real processes.
+
+## The cause
+
+The true routes had an older generation than the client's, so they counted only after the range had answered nothing for 5 s. Answers for the side that worked began those 5 s again.
+
+With a timeout of 2 s, the bug was there before the fix for 1260. With one of 10 s, that fix exposed it: the refused call had been the only probe, which silenced the whole queue for long enough.
+
+## The fix
+
+A route has also failed once its leader has kept answering `moved` for 5 s, whatever it answers for other keys. A new leader or term begins the count again, and so do 5 s without such an answer.
+
+## The tests
+
+The test fails without the fix.
+
+## The cost
+
+If a leader answers `moved` for 5 s for some other reason, the client may take a stale route for that range. A replica's next answer puts that right.
