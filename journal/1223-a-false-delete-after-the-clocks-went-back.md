@@ -18,14 +18,18 @@ the new write. The other is how far the standby had copied, and clocks that went
 
 ## Why it is still open
 
-Two designs were worked through on paper, and neither was built.
+Two designs were worked through on paper.
 
 - **The range stores the clock of the first leader that its standby has not compared.** That leaves out the new write. But if the disks were copied after an election during an outage of the link,
   it also leaves out real deletes that are listed today. The home alone cannot tell the two cases apart: in both, it has an election, a write and another election.
 - **The standby says which of the home's leaders it has seen.** That does tell them apart. The range must store every leader since the last comparison, and the receiver every leader that it has seen,
   with a bound on each list. It changes the formats of a range's state and of a stream's head.
 
-The second would close it.
+The second has since been built, with the version of a leader's first write as its name. The story passed with it, and so did new ones in which the standby is drained or silent, or the home goes back to having no standby.
+With the receiver's memory switched off, which makes it the first design, real deletes were left out, as predicted.
+
+It has not been merged. It changes the size of some entries and answers, and with that the course of the simulation's seeds, and `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` then fails.
+The same failure occurs without it in another seed, and is [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md). That must be fixed first.
 
 ## The tests
 

@@ -41,7 +41,10 @@ type scene struct {
 func tellOfFleet(t *testing.T, settings fleetSettings, story func(*scene)) {
 	leaveToFullRun(t)
 	t.Parallel()
-	first, count := *firstSeed, seedsToRun(fleetTellings)
+	tellSeedsOfFleet(t, *firstSeed, seedsToRun(fleetTellings), settings, story)
+}
+
+func tellSeedsOfFleet(t *testing.T, first, count uint64, settings fleetSettings, story func(*scene)) {
 	for seed := first; seed < first+count; seed++ {
 		outcome := playFleet(newWorld(seed, openTrace(t)), settings, func(g *globe) {
 			sc := &scene{globe: g, list: g.chronicle.NewList(plainTable.Name)}

@@ -146,6 +146,25 @@ func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
 	})
 }
 
+// The story above passes in most seeds. This one is known to fail.
+func TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1300", Symptom: `got no_lease|for lack of a lease`, ByChance: true}) {
+		return
+	}
+	settings := withManyRanges()
+	settings.cell.policy.RangesPerNode = 8
+	tellSeedsOfFleet(t, 59, 1, settings, func(sc *scene) {
+		sc.home.leaseRefusals = 0
+		_, stop := sc.saturateBothWays(4, 100_000)
+		defer stop()
+		cut := sc.isolate(sc.directory)
+		sc.wait(10 * time.Second)
+		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
+		sc.routes.mend(cut)
+	})
+}
+
 // Somebody else's traffic can fill the queue too.
 func TestStoryLeasesOutlastARoundTripOfFiveSeconds(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
