@@ -144,10 +144,10 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [749](749-a-drain-tries-each-cell.md) | fleetsim-7 | fixed | A drain never ended if the cell that it preferred could not place a copy. | `TestStoryADrainGoesAroundACellThatCannotPlaceACopy` in `internal/lab/sim` | no |
 | [750](750-room-in-the-directorys-row.md) | cells-3, records-K6 | fixed | With a full directory row, a failover stored its fence but not its promotion, and the spans stayed fenced for ever. | `TestADirectoryThatHasAcceptedItsTablesCanStoreAFailover` in `internal/multicell/directory` | no |
 | [751](751-a-forgotten-cell-is-no-problem.md) | operations-10 | fixed | A cell that was failed over and forgotten stayed a problem in status for ever, and stopped the rolling restart. | `TestACensusAddsUpToAStatus` in `internal/server/adminserver` | no |
-| [760](760-copies-that-went-back.md) | operations-1, fleetsim-2, identity-4 | fixed | after a restore or `node trust`, a standby had a silent gap, which a drain then made the home; and a restored home differed from its standby for good. | `TestGoingBackSeeds` and the stories beside it in `internal/lab/sim` | no |
-| [761](761-a-broken-stream-kept-its-memory.md) | cells-6 | fixed | a broken stream's receiver kept the memory that it had reserved, so its replacement on the same node fetched one entry in each round trip and never finished. | `TestStoryABrokenStreamLeavesItsMemoryToItsReplacement` in `internal/lab/sim` | yes, by `TestFleetJobSeeds` with seed 301809100301 |
-| [762](762-a-receiver-short-of-memory-crawled.md) | cells-7 | fixed | with little stream memory, one range or one page of a backfill took all of it, so the stream fell ever further behind. | `TestRangesThatAreBehindShareThePool` and `TestAWaitingPageLeavesRoomForTheEntriesBeforeIt` in `internal/multicell/stream` | yes, by `TestFleetSeeds` with seed 913149855193 |
-| [763](763-a-saved-map-hid-a-new-span.md) | cells-9 | fixed | a failover kept a client's second write and dropped its first, though both were in one stream. | `TestStoryAStreamWaitsForASpanThatOnlyTheSavedMapKnowsOf` in `internal/lab/sim` | no |
+| [760](760-copies-that-went-back.md) | operations-1, fleetsim-2, identity-4 | fixed | After a restore or `node trust`, a standby had a silent gap, which a drain then made the home; and a restored home differed from its standby for good. | `TestGoingBackSeeds` and the stories beside it in `internal/lab/sim` | no |
+| [761](761-a-broken-stream-kept-its-memory.md) | cells-6 | fixed | A broken stream's receiver kept the memory that it had reserved, so its replacement on the same node fetched one entry in each round trip and never finished. | `TestStoryABrokenStreamLeavesItsMemoryToItsReplacement` in `internal/lab/sim` | yes, by `TestFleetJobSeeds` with seed 301809100301 |
+| [762](762-a-receiver-short-of-memory-crawled.md) | cells-7 | fixed | With little stream memory, one range or one page of a backfill took all of it, so the stream fell ever further behind. | `TestRangesThatAreBehindShareThePool` and `TestAWaitingPageLeavesRoomForTheEntriesBeforeIt` in `internal/multicell/stream` | yes, by `TestFleetSeeds` with seed 913149855193 |
+| [763](763-a-saved-map-hid-a-new-span.md) | cells-9 | fixed | A failover kept a client's second write and dropped its first, though both were in one stream. | `TestStoryAStreamWaitsForASpanThatOnlyTheSavedMapKnowsOf` in `internal/lab/sim` | no |
 | [780](780-salvage-listed-the-sweeps-deletes.md) | records-K10 | fixed | `cell salvage` listed a key as deleted because it had expired in the old home, even though the key was live in the new home. | `TestSalvageListsAClientsDeletesAndNotTheSweeps` in `internal/storage/eval` | yes, by the random load of an independent review's checker |
 | [781](781-salvage-forgot-what-it-could-not-write.md) | cells-4 | fixed | `cell salvage --forget` deleted the only copy of the dropped writes, and exited 0, although its output went to a full disk. | `TestSalvageForgetsOnlyWhatItHasWrittenOut` in `cmd/cellstone` | no |
 | [782](782-exit-codes-when-output-fails.md) | clients-8 | fixed | With its output on a full disk, an `add` that had taken effect exited 1, and `get` and `scan` exited 0 having written nothing. | `TestOutputThatCannotBeWrittenHasItsOwnExitCode` in `cmd/cellstone/internal/cli` | no |
@@ -167,19 +167,19 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [806](806-deleting-folders-of-any-depth.md) | jobs-3 | fixed | A task's deeply nested folders could not be deleted, so the disk stayed full for good, or the node ran out of memory in trying. | `TestFoldersOfAnyDepthAreDeletedAtLittleCost` in `internal/jobs/runner` | no |
 | [807](807-a-task-is-charged-for-what-it-fetches.md) | jobs-9 | fixed | A file that the disk could not hold failed a neighbor's job, while its own job was retried without end. | `TestATaskIsChargedForTheFilesThatItIsFetching` in `internal/jobs/runner` | no |
 | [808](808-a-node-whose-disk-hangs-gives-up-its-leases.md) | jobs-5 | fixed | On a node whose disk hung, a dead task stayed "running" and "healthy", and was never run again. | `TestStories` in `internal/jobs/scheduler` | no |
-| [820](820-dated-expiries-after-clocks-were-ahead.md) | suspects-2 | fixed | after all of a cell's clocks had been a day ahead for five seconds, a key that was given a date an hour away was deleted at once. | `TestExpiriesAreInTheCellTimeAfterClocksWereAhead` in `internal/storage/eval` | no |
-| [821](821-an-expired-certificate-at-a-nodes-start.md) | suspects-1 | fixed | a node that had just started accepted an expired certificate, whose holder made a permanent admin's token with one request. | `TestANodeWithoutTheCellTimeRefusesAnExpiredCertificate` in `internal/server/node` | no |
-| [822](822-a-refused-multi-or-exec.md) | clients-1 | fixed | under overload a Redis MULTI was refused and its commands then ran unguarded, or an EXEC was refused and later commands were queued for ever. | `TestTheCommandsOfARefusedMULTIDoNotRun` in `internal/server/redis` | no |
-| [823](823-one-deadline-for-a-redis-command.md) | promises-1 | fixed | with no fault, a Redis command waited for 8 s behind others, so its client sent it three times, and one INCR counted three times. | `TestACommandsWaitForOtherConnectionsCountsTowardItsTimeout` in `internal/server/redis` | no |
+| [820](820-dated-expiries-after-clocks-were-ahead.md) | suspects-2 | fixed | After all of a cell's clocks had been a day ahead for five seconds, a key that was given a date an hour away was deleted at once. | `TestExpiriesAreInTheCellTimeAfterClocksWereAhead` in `internal/storage/eval` | no |
+| [821](821-an-expired-certificate-at-a-nodes-start.md) | suspects-1 | fixed | A node that had just started accepted an expired certificate, whose holder made a permanent admin's token with one request. | `TestANodeWithoutTheCellTimeRefusesAnExpiredCertificate` in `internal/server/node` | no |
+| [822](822-a-refused-multi-or-exec.md) | clients-1 | fixed | Under overload a Redis MULTI was refused and its commands then ran unguarded, or an EXEC was refused and later commands were queued for ever. | `TestTheCommandsOfARefusedMULTIDoNotRun` in `internal/server/redis` | no |
+| [823](823-one-deadline-for-a-redis-command.md) | promises-1 | fixed | With no fault, a Redis command waited for 8 s behind others, so its client sent it three times, and one INCR counted three times. | `TestACommandsWaitForOtherConnectionsCountsTowardItsTimeout` in `internal/server/redis` | no |
 | [824](824-an-empty-guard.md) | clients-6 | fixed | `cellstone txn` took an empty `min:` for no guard, so stock went to -4, and it changed characters in the strings of a JSON file. | `TestAGuardThatIsEmptyOrFalseIsAnError` in `cmd/cellstone/internal/cli` | no |
-| [825](825-redis-reads-beside-refused-writes.md) | clients-7, suspects-15 | fixed | on full disks, or beyond a lag limit, three quarters of Redis reads were refused because another client's write was. | `TestReadsAndDeletesGoOnBesideWritesThatFullDisksRefuse` in `internal/server/redis` | no |
-| [826](826-replies-lost-at-a-planned-stop.md) | clients-5 | fixed | a node that was stopped on purpose dropped the replies to Redis commands that had taken effect. | `TestClosingDeliversTheRepliesOfAClientThatIsStillSending` in `internal/server/redis` | no |
-| [827](827-a-tasks-token-from-an-expired-certificate.md) | suspects-16 | partly fixed | an expired certificate could sign a task's token with any rights, and one token had many spellings. | `TestAnExpiredCertificateSignsNoTokenForALaterLease` in `internal/auth/credentials` | no |
-| [828](828-ten-thousand-tokens.md) | aging-6 | fixed | after a fleet had had 10,000 tokens, no machine could join, though none of them was valid. | `TestTokensThatExpiredLongAgoDoNotKeepNodesFromJoining` in `internal/auth/credentials` | no |
-| [840](840-marking-known-bugs.md) | none; this is how every open bug is tested | fixed | open bugs had no tests in the project, because Go has no way to say that a test is expected to fail. | `TestAMarkJudgesItsTest` and `TestTheReadmeListsExactlyTheMarkedBugs` in `internal/lab/knownbug` | no |
+| [825](825-redis-reads-beside-refused-writes.md) | clients-7, suspects-15 | fixed | On full disks, or beyond a lag limit, three quarters of Redis reads were refused because another client's write was. | `TestReadsAndDeletesGoOnBesideWritesThatFullDisksRefuse` in `internal/server/redis` | no |
+| [826](826-replies-lost-at-a-planned-stop.md) | clients-5 | fixed | A node that was stopped on purpose dropped the replies to Redis commands that had taken effect. | `TestClosingDeliversTheRepliesOfAClientThatIsStillSending` in `internal/server/redis` | no |
+| [827](827-a-tasks-token-from-an-expired-certificate.md) | suspects-16 | fixed | An expired certificate could sign a task's token with any rights, and one token had many spellings. | `TestAnExpiredCertificateSignsNoTokenForALaterLease` in `internal/auth/credentials` | no |
+| [828](828-ten-thousand-tokens.md) | aging-6 | fixed | After a fleet had had 10,000 tokens, no machine could join, though none of them was valid. | `TestTokensThatExpiredLongAgoDoNotKeepNodesFromJoining` in `internal/auth/credentials` | no |
+| [840](840-marking-known-bugs.md) | none; this is how every open bug is tested | fixed | Open bugs had no tests in the project, because Go has no way to say that a test is expected to fail. | `TestAMarkJudgesItsTest` and `TestTheReadmeListsExactlyTheMarkedBugs` in `internal/lab/knownbug` | no |
 | [851](851-a-new-home-that-was-named-as-closed.md) | stories-1 | fixed | A failover's answer named a healthy new home among those that had yet to serve. | `TestStoryAFailoverDoesNotNameANewHomeThatServes` in `internal/lab/sim` | no |
 | [852](852-packet-loss-that-begins-everywhere.md) | stories-3 | partly fixed | When all of a cell's links began to lose packets together, one node was often called sick, and gave up its leaderships. | `TestLossThatBeginsEverywhereSeldomMakesANodeSick` in `internal/replication/sickness` | no |
-| [860](860-a-check-of-the-promises-after-the-first-fixes.md) | review-860 | fixed | an independent review found no lost write in 39 fault scenes, but one client's remote reads go backward after a standby's whole cell is restored. | `TestRemoteReadsWaitForAStandbyThatWentBack` in `client`; [entry 927](927-remote-reads-went-backward-after-a-restore.md) has the fix | no |
+| [860](860-a-check-of-the-promises-after-the-first-fixes.md) | review-860 | fixed | An independent review found no lost write in 39 fault scenes, but one client's remote reads go backward after a standby's whole cell is restored. | `TestRemoteReadsWaitForAStandbyThatWentBack` in `client`; [entry 927](927-remote-reads-went-backward-after-a-restore.md) has the fix | no |
 | [865](865-a-backup-while-clocks-are-behind.md) | review-865 | fixed | With most of a cell's clocks a day behind, a backup dated every expiry a day early, so a restore would have left out live keys. | `TestABackupHasTrueExpiriesWhileItsCellsClocksAreBehind` in `internal/storage/eval` | no |
 | [866](866-a-former-home-with-a-lead.md) | review-866 | fixed | A range that was two minutes ahead became the standby and then the home again, and its keys expired two minutes late. | `TestStoryExpiriesSurviveADrainOfACellWhoseClocksWereAhead` in `internal/lab/sim` | no |
 | [867](867-a-failover-of-over-1024-spans.md) | review-867 | fixed | A stream kept the cut-offs of only 1,024 spans, so a salvage would have listed all that the others had written in their epoch. | `TestAFailoverOfManySpansKeepsEveryEndUntilItIsCollected` in `internal/multicell/stream` | no |
@@ -190,41 +190,143 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [875](875-a-peer-forgot-a-replacement.md) | review-875 | fixed | Two nodes answered a replacement without having saved it, restarted, and then counted the replaced process as a voter again. | `TestAProcessCannotRejoinThroughAPeerThatHasNotSavedIt` in `internal/replication/transport` | no |
 | [876](876-a-replaced-machine-called-itself.md) | review-876 | fixed | A replaced machine whose host name had passed to its replacement drove the replacement out when it was switched on. | `TestAReplacedMachineThatResolvesItsNameToItselfStaysOut` in `internal/control/membership` | no |
 | [877](877-init-before-the-cell-calls.md) | review-877 | fixed | Wiped nodes founded a second cell, although the rest of their cell was up and could reach them. | `TestInitFoundsNoCellOnAWipedNodeThatItsCellIsLookingFor` in `internal/control/membership` | no |
-| [883](883-a-span-manager-that-went-back.md) | review-883 | fixed | after a cell's metadata range alone went back, its nodes and receivers ignored every new map, and moves never ended. | `TestStoryASpanManagerThatHasGoneBackIsStillObeyed` in `internal/lab/sim` | no |
-| [884](884-a-gap-found-during-a-failover.md) | review-884 | fixed | a failover that began before a standby's gap was noticed stated a small loss, and promoted the copy with the gap. | `TestStoryAFailoverIsCalledOffForAGapThatIsFoundMeanwhile` in `internal/lab/sim` | no |
-| [885](885-jobs-that-a-restored-home-lost.md) | review-885 | fixed | after a home was restored from old disks, the standby that had its accepted jobs was deleted, with only a line in the log. | `TestStoryAJobOutlivesARestoreOfItsHome` in `internal/lab/sim` | no |
-| [886](886-a-failover-to-a-restored-standby-of-jobs.md) | review-886 | fixed | a failover promoted a standby that had been restored from old disks, and did not say that accepted jobs were missing. | `TestStoryAFailoverToARestoredStandbySaysThatJobsMayBeLost` in `internal/lab/sim` | no |
-| [887](887-a-standby-replaced-without-a-comparison.md) | review-887 | fixed | a standby with the only copy of confirmed writes was deleted, because it was replaced before it could compare itself with its restored home. | `TestStoryAStandbyThatCannotBeComparedKeepsWhatItsHomeHasLost` in `internal/lab/sim` | no |
-| [888](888-deletes-that-a-restored-home-lost.md) | review-888 | partly fixed | a key whose delete had reached the standby came back when its home was restored, and no salvage listed it. | `TestStoryASalvageListsTheDeletesThatARestoredHomeHasLost` in `internal/lab/sim` | no |
-| [889](889-a-standby-that-went-back-to-before-a-split.md) | review-889 | fixed | a trusted range of a standby was wider than the receiver knew it to be, and refused every delivery. | `TestStoryAStandbyThatGoesBackToBeforeASplitIsBackfilled` in `internal/lab/sim` | no |
-| [890](890-a-new-home-that-went-back-to-the-middle-of-its-move.md) | review-890 | fixed | a new home was restored from disks that were copied during its move, and the last writes before the move were then in no copy and no salvage. | `TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed` in `internal/lab/sim` | yes, by `TestGoingBackSeeds` with seed 88603 |
+| [883](883-a-span-manager-that-went-back.md) | review-883 | fixed | After a cell's metadata range alone went back, its nodes and receivers ignored every new map, and moves never ended. | `TestStoryASpanManagerThatHasGoneBackIsStillObeyed` in `internal/lab/sim` | no |
+| [884](884-a-gap-found-during-a-failover.md) | review-884 | fixed | A failover that began before a standby's gap was noticed stated a small loss, and promoted the copy with the gap. | `TestStoryAFailoverIsCalledOffForAGapThatIsFoundMeanwhile` in `internal/lab/sim` | no |
+| [885](885-jobs-that-a-restored-home-lost.md) | review-885 | fixed | After a home was restored from old disks, the standby that had its accepted jobs was deleted, with only a line in the log. | `TestStoryAJobOutlivesARestoreOfItsHome` in `internal/lab/sim` | no |
+| [886](886-a-failover-to-a-restored-standby-of-jobs.md) | review-886 | fixed | A failover promoted a standby that had been restored from old disks, and did not say that accepted jobs were missing. | `TestStoryAFailoverToARestoredStandbySaysThatJobsMayBeLost` in `internal/lab/sim` | no |
+| [887](887-a-standby-replaced-without-a-comparison.md) | review-887 | fixed | A standby with the only copy of confirmed writes was deleted, because it was replaced before it could compare itself with its restored home. | `TestStoryAStandbyThatCannotBeComparedKeepsWhatItsHomeHasLost` in `internal/lab/sim` | no |
+| [888](888-deletes-that-a-restored-home-lost.md) | review-888 | fixed | A key whose delete had reached the standby came back when its home was restored, and no salvage listed it. | `TestStoryASalvageListsTheDeletesThatARestoredHomeHasLost` in `internal/lab/sim` | no |
+| [889](889-a-standby-that-went-back-to-before-a-split.md) | review-889 | fixed | A trusted range of a standby was wider than the receiver knew it to be, and refused every delivery. | `TestStoryAStandbyThatGoesBackToBeforeASplitIsBackfilled` in `internal/lab/sim` | no |
+| [890](890-a-new-home-that-went-back-to-the-middle-of-its-move.md) | review-890 | fixed | A new home was restored from disks that were copied during its move, and the last writes before the move were then in no copy and no salvage. | `TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed` in `internal/lab/sim` | yes, by `TestGoingBackSeeds` with seed 88603 |
 | [891](891-a-run-gets-no-user-id-that-is-in-use.md) | review-891 | fixed | A run could get the user ID of an account, or of a process that held no visible ticket, and its guard would then kill that user's processes. | `TestARunGetsNoUserIDThatAProcessOrAnAccountHas` in `internal/jobs/runner` | no |
 | [892](892-a-checksum-alone-gets-no-cached-file.md) | review-892 | fixed | A job that knew only a file's checksum got the file that another job had fetched from a secret URL. | `TestAChecksumAloneGetsNoJobTheFileOfAnother` in `internal/jobs/runner/fetch` | no |
 | [893](893-open-files-of-a-task-in-a-container.md) | review-893 | fixed | On a root node in a container, a task that filled the disk with an open, deleted file was never evicted. | `TestRootInAContainerKeepsTasksApartAndMeasuresTheirFiles` in `internal/jobs/runner` | no |
 | [900](900-a-successor-waits-for-the-ranges.md) | review-900 | fixed | A new directory failed over, with no `cell vouch`, a cell that the old directory could still renew, so a span could have two homes. | `TestANewDirectoryFailsOverNoCellWhoseRangesItHasNotReached` in `internal/multicell/directory` | no |
 | [901](901-the-time-comes-before-a-commit.md) | review-901 | fixed | A leader that had been frozen with both its clocks acknowledged a write after its span had a new home, because a Raft message reached it before any heartbeat. | `TestStoryAFrozenLeaderLearnsTheTimeBeforeItAnswers` in `internal/lab/sim` | no |
 | [902](902-a-lag-counts-a-freeze.md) | review-902 | fixed | A standby whose machine had been frozen with its monotonic clock for 20 s stated a lag of 5 s, when the link had been dead for 25 s. | `TestStoryALagCountsAFreezeOfTheStandbysMachine` in `internal/lab/sim` | no |
-| [903](903-a-freeze-is-forgotten-at-a-restart.md) | review-903 | open | A node that restarted after its machine had been frozen with its monotonic clock stated a lag of 5 s, when the link had been dead for 25 s. | `TestStoryALagCountsAFreezeFromBeforeARestart` in `internal/lab/sim` | no |
+| [903](903-a-freeze-is-forgotten-at-a-restart.md) | review-903 | fixed | A node that restarted after its machine had been frozen with its monotonic clock stated a lag of 5 s, when the link had been dead for 25 s. | `TestStoryALagCountsAFreezeFromBeforeARestart` in `internal/lab/sim` | no |
 | [904](904-a-dropped-failover-is-answered.md) | review-904 | fixed | If an era began just after the fence, the call for a failover got no answer, and the spans stayed fenced until it timed out. | `TestAFailoverThatANewEraDropsIsAnsweredAtOnce` in `internal/multicell/directory` | no |
 | [910](910-a-node-that-returned-after-trust-erased-later-writes.md) | review-910 | fixed | A node that an operator had given up came back with a later generation of each range, and the replicas that held every write since erased themselves. | `TestANodeThatReturnsAfterTrustErasesNoLaterWrite` in `cmd/cellstone` | no |
 | [911](911-a-new-term-erased-the-mark-of-a-refilled-replica.md) | review-911 | fixed | A snapshot on a new disk lost its mark in the log when a peer raised its term, so after a restart it no longer counted as a blank. | `TestARefilledReplicaKeepsItsMarkThroughANewTerm` in `internal/replication/replica` | no |
 | [912](912-a-story-of-leases-passed-for-another-reason.md) | review-912 | fixed | A story that demands a refusal for lack of a lease passed only because its range had no leader. | `TestStoryAReplacedStandbyCannotRenewANodeWithAnOldMap` in `internal/lab/sim` | no |
 | [913](913-a-restore-does-not-undo-a-revoked-certificate.md) | review-913 | fixed | A node that only the lost history had removed exited with the advice to empty its folder, although the restored cell needed its replicas. | `TestARemovedNodeSaysHowToReturnWithItsData` in `internal/auth/credentials` | no |
 | [920](920-a-repeated-restore-into-a-cell-that-goes-back.md) | review-920 | fixed | A restore that was run again exited 0 without a key that it had loaded, after the home went back. | `TestARepeatedRestoreLoadsAgainWhatItsHomeHasLost` in `internal/multicell/backup` | no |
-| [925](925-remote-reads-went-backward-for-one-client.md) | clients-3 | fixed | when a standby was replaced by a slower one, one Go client read at watermark 2000 and then at 1000, in one epoch. | `TestRemoteReadsOfTwoRangesDoNotGoBackwardWhenTheStandbyIsReplaced` and `TestRemoteReadsOfOneKeyDoNotGoBackwardAfterAMoveThatTheClientMissed` in `client` | no |
-| [926](926-remote-reads-went-backward-through-a-gateway.md) | clients-4 | fixed | while a standby was replaced by a slower one, one token read a count of 187 through a node, and another token then read 151 through the same node. | `TestRemoteReadsOfClientsThatShareWatermarksDoNotGoBackward` in `client`, and `TestForwardersShareTheirWatermarks` in `internal/server/node` | no |
-| [927](927-remote-reads-went-backward-after-a-restore.md) | review-860 | fixed | one Go client read a count of 27 at a standby, and then 9 in the same epoch, after all the disks of that cell were restored. | `TestRemoteReadsWaitForAStandbyThatWentBack` in `client` | no |
+| [925](925-remote-reads-went-backward-for-one-client.md) | clients-3 | fixed | When a standby was replaced by a slower one, one Go client read at watermark 2000 and then at 1000, in one epoch. | `TestRemoteReadsOfTwoRangesDoNotGoBackwardWhenTheStandbyIsReplaced` and `TestRemoteReadsOfOneKeyDoNotGoBackwardAfterAMoveThatTheClientMissed` in `client` | no |
+| [926](926-remote-reads-went-backward-through-a-gateway.md) | clients-4 | fixed | While a standby was replaced by a slower one, one token read a count of 187 through a node, and another token then read 151 through the same node. | `TestRemoteReadsOfClientsThatShareWatermarksDoNotGoBackward` in `client`, and `TestForwardersShareTheirWatermarks` in `internal/server/node` | no |
+| [927](927-remote-reads-went-backward-after-a-restore.md) | review-860 | fixed | One Go client read a count of 27 at a standby, and then 9 in the same epoch, after all the disks of that cell were restored. | `TestRemoteReadsWaitForAStandbyThatWentBack` in `client` | no |
 | [930](930-the-list-of-processes-outgrew-a-full-disk.md) | review-930 | fixed | In a large cell, a node with a full disk could not save its list of processes, so no peer that restarted could rejoin through it. | `TestANodeOfALargeCellSavesProcessesOnAFullDisk` in `internal/control/membership` | no |
-| [931](931-a-busy-redis-connection-has-fresh-counters-refused.md) | review-931 | open | On a connection that always had commands waiting, an INCR was refused as late 61 ms after it was sent, though the timeout was 2 s. | `TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy` in `internal/server/redis` | no |
-| [935](935-a-majority-that-was-given-up-serves-again.md) | review-935 | open | Nodes that `node trust` had given up started while the trusted nodes were down, and acknowledged a write that the cell did not keep. | `TestAMajorityThatReturnsAfterTrustAcknowledgesNoWriteThatIsLost` in `cmd/cellstone` | no |
+| [931](931-a-busy-redis-connection-has-fresh-counters-refused.md) | review-931 | partly fixed | On a connection that always had commands waiting, an INCR was refused as late 61 ms after it was sent, though the timeout was 2 s. | `TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy` in `internal/server/redis` | no |
+| [935](935-a-majority-that-was-given-up-serves-again.md) | review-935 | partly fixed | Nodes that `node trust` had given up started while the trusted nodes were down, and acknowledged a write that the cell did not keep. | `TestAMajorityThatWasGivenUpStopsForGoodOnceItMeetsATrustedNode` in `cmd/cellstone` | no |
 | [936](936-a-restarted-replica-took-its-peers-for-given-up.md) | review-936 | fixed | A replica that restarted just after `node trust` took sound peers for empty disks, and kept waiting for them. | `TestARestartedReplicaBelievesPeersThatAppliedAChangeFromBeforeTheTrust` in `internal/replication/replica` | no |
-| [937](937-two-trusts-give-the-same-count.md) | review-937 | open | A replica on a trusted disk was dropped by a move that had been given up, because that move came after an earlier trust which the disk had missed. | `TestAMoveThatASecondTrustGaveUpDropsNoReplica` in `internal/replication/replica` | no |
-| [940](940-a-frozen-leader-trusts-its-permits.md) | review-940 | open | A range's leader that had been frozen with both its clocks accepted a task's write after the task's successor had begun, which breaks P11. | `TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit` in `internal/lab/sim` | no |
-| [945](945-a-new-directory-leader-and-a-restored-standby-of-jobs.md) | review-945 | open | a failover to a restored standby did not say that accepted jobs may be missing, because the directory had a new leader. | `TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs` in `internal/lab/sim` | no |
-| [946](946-a-new-directory-leader-and-a-silent-standby.md) | review-946 | open | a write that had waited for the standby was at no home and in no salvage, after its home was restored and the silent standby was failed over. | `TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome` in `internal/lab/sim` | no |
-| [947](947-remote-reads-across-the-spans-of-a-stream.md) | review-947 | open | one Go client read a span at watermark 2000, and then another span of the same stream at 1000, after their standby was replaced. | `TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced` in `client` | no |
-| [948](948-a-learner-that-outlives-a-trust.md) | review-948 | open | In one of 60 new seeds, two replicas of a range had different contents at the same log index after `node trust`. | `TestReplicasAgreeAfterATrustThatALearnerOutlives` in `internal/lab/sim` | yes, by `TestGoingBackSeeds`, with seed 94538 |
-| [949](949-a-salvage-lists-a-delete-that-nobody-made.md) | review-949 | open | After a home and a range of its standby had both gone back, a salvage listed as deleted a key that the standby had merely lost. | `TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost` in `internal/lab/sim` | no |
+| [937](937-two-trusts-give-the-same-count.md) | review-937 | fixed | A replica on a trusted disk was dropped by a move that had been given up, because that move came after an earlier trust which the disk had missed. | `TestAMoveThatASecondTrustGaveUpDropsNoReplica` in `internal/replication/replica` | no |
+| [940](940-a-frozen-leader-trusts-its-permits.md) | review-940 | fixed | A range's leader that had been frozen with both its clocks accepted a task's write after the task's successor had begun, which breaks P11. | `TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit` in `internal/lab/sim` | no |
+| [945](945-a-new-directory-leader-and-a-restored-standby-of-jobs.md) | review-945 | fixed | A failover to a restored standby did not say that accepted jobs may be missing, because the directory had a new leader. | `TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs` in `internal/lab/sim` | no |
+| [946](946-a-new-directory-leader-and-a-silent-standby.md) | review-946 | fixed | A write that had waited for the standby was at no home and in no salvage, after its home was restored and the silent standby was failed over. | `TestStoryANewDirectoryLeaderKeepsASilentStandbyThatIsAheadOfItsHome` in `internal/lab/sim` | no |
+| [947](947-remote-reads-across-the-spans-of-a-stream.md) | review-947 | fixed | One Go client read a span at watermark 2000, and then another span of the same stream at 1000, after their standby was replaced. | `TestRemoteReadsOfTwoSpansShowOnePrefixWhenTheirStandbyIsReplaced` in `client` | no |
+| [948](948-a-learner-that-outlives-a-trust.md) | review-948 | fixed | In one of 60 new seeds, two replicas of a range had different contents at the same log index after `node trust`. | `TestReplicasAgreeAfterATrustThatALearnerOutlives` in `internal/lab/sim` | yes, by `TestGoingBackSeeds`, with seed 94538 |
+| [949](949-a-salvage-lists-a-delete-that-nobody-made.md) | review-949 | fixed | After a home and a range of its standby had both gone back, a salvage listed as deleted a key that the standby had merely lost. | `TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost` in `internal/lab/sim` | no |
+| [1000](1000-a-trust-that-took-effect-in-some-ranges.md) | review-1000 | fixed | Nodes that were given up returned before the trusted metadata range had elected a leader, and the cell ended with no working copy of that range. | `TestAMoveThatWasGivenUpDropsNoReplicaThatHasYetToElectALeader` in `internal/replication/replica` | no |
+| [1001](1001-elections-that-wait-for-slow-disks.md) | replication-4, suspects-4 | fixed | With one node dead and another syncing in 600 ms, or with every disk syncing in 1.1 s, ranges elected no leader and even reads failed. | `TestStoryAnElectionWaitsForAVoterWithASlowDisk` in `internal/lab/sim` | no |
+| [1002](1002-a-hung-leader-with-unfit-followers.md) | replication-6 | fixed | A leader with a hung disk answered nothing, and did not hand over, because one follower had a wrong clock and the other was low on space. | `TestStoryALeaderWhoseDiskHangsYieldsToFollowersThatAreOnlyUnfit` in `internal/lab/sim` | no |
+| [1003](1003-a-large-write-on-a-slow-link.md) | records-K16 | fixed | On a link of 100 Mbit/s inside a cell, ten writes of 2 MiB caused 182 elections. | `TestALargeFrameOnASlowLinkShowsThatItsSenderIsAlive` in `internal/replication/transport` | no |
+| [1004](1004-a-repair-across-a-cut-link.md) | replication-8 | fixed | A range stayed at two copies for good, because one link between its leader and the node that was chosen for the third was cut. | `TestStoryARepairGoesElsewhereIfItsLeaderCannotReachTheNewReplica` in `internal/lab/sim` | no |
+| [1005](1005-a-move-of-a-range-that-was-given-up.md) | replication-10 | fixed | `node remove` said that an empty node held a replica, because the planner still had a move for a range that the cell had given up. | `TestAnEmptyNodeCanBeRemovedAfterAMovingRangeIsGivenUp` in `internal/control/controller` | no |
+| [1006](1006-old-failures-held-back-repair.md) | aging-7 | fixed | After several machines had died and been replaced, repair slowed down and then stopped, because the dead nodes still counted as missing. | `TestStories/old-failures` in `internal/control/controller` | no |
+| [1007](1007-the-rows-of-abandoned-ranges.md) | aging-4 | fixed | Each new controller read the rows of every range that its cell had ever given up, and past a million it could not read them in time. | `TestANewControllerReadsNoMoreAsCopiesComeAndGo` in `internal/control/controller` | no |
+| [1020](1020-a-new-table-stopped-the-streams.md) | cells-1 | fixed | After `table create` in a fleet with one dark rack, the lag of all tables grew without bound, and writes that waited for a standby failed. | `TestStoryANewTableDoesNotStopTheStreamsOfTheOthers` in `internal/lab/sim` | no |
+| [1021](1021-a-failover-exited-0-while-a-range-did-not-serve.md) | records-K11 | fixed | `cell failover` exited 0 although a range of a promoted span had lost its majority in the new home. | `TestStoryARepeatedFailoverNamesANewHomeWhoseRangeHasLostItsMajority` in `internal/lab/sim` | no |
+| [1022](1022-a-lag-limit-lapsed-after-a-failover.md) | records-K14 | fixed | A promoted span of a table with a lag limit of 1 s took writes 20 s later, with no standby at all. | `TestStoryAPromotedSpanWithALagLimitRefusesWritesUntilItHasAStandby` in `internal/lab/sim` | no |
+| [1023](1023-a-lost-span-could-not-be-given-up.md) | cells-8 | fixed | After the loss of a cell with a `--no-standby` table, its keys could never be written again, no table could be backed up, and no new cell could take the name. | `TestStoryASpanWhoseCopiesAreAllLostCanBeGivenUp` in `internal/lab/sim` | no |
+| [1024](1024-the-directory-dies-in-mid-move.md) | suspects-10 | partly fixed | 30 s after the directory died during a drain, half of the keys could not be read, and status said that the cells go on without it. | `TestStatusSaysThatASpanInMidMoveWaitsForTheDirectory` in `internal/server/adminserver` | no |
+| [1040](1040-a-saturated-link.md) | cells-2 | partly fixed | Through a link of 2 Mbit/s with 6 s of queue, streams advanced at 0% of real time, and a home served nothing for 40 s of 50. | `TestStoryStreamsShareASaturatedLinkAndThenDrain` in `internal/lab/sim` | no |
+| [1041](1041-writes-that-wait-for-a-standby-that-is-behind.md) | suspects-14 | fixed | With a delay of 1 s each way, `put --wait-remote` in a busy range and `job run` failed, whatever their timeout. | `TestStoryAWriteWaitsForAStandbyThatIsFarBehindABusyRange` in `internal/lab/sim` | no |
+| [1042](1042-the-clocks-of-a-stream-in-a-large-cell.md) | aging-2 | fixed | In a cell of 30 nodes, a restart of a stream's replicas after its home was lost had the failover refused with `lag_unknown`. | `TestStoryALossIsStillBoundedInACellOfMoreThanAFewNodes` in `internal/lab/sim` | no |
+| [1043](1043-a-backup-on-a-narrow-link.md) | suspects-13 | fixed | A backup of eight values of 1 MiB over 2 Mbit/s gave up after 134 s. | `TestATransferOutlastsItsTimeoutWhileBytesAreMoving` in `internal/platform/rangeclient` | no |
+| [1044](1044-a-backfill-from-an-overloaded-home.md) | load-7 | fixed | After four minutes a page had 64 KiB, where four times the span's writes would have been 200 KiB. | `TestABackfillFromAnOverloadedHomeReachesFourTimesItsSpansPace` in `internal/multicell/stream` | no |
+| [1045](1045-many-ranges-on-a-saturated-link.md) | review-1045 | partly fixed | In the simulation, through 2 Mbit/s, the stated lag of a stream with many ranges grew almost as fast as time passed. | `TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink` in `internal/lab/sim` | no |
+| [1060](1060-rows-that-are-read-ahead.md) | load-3 | fixed | A reader's 50 KB of legal transactions took a node to three times its `--memory`. | `TestRowsThatAreReadAheadStayWithinTheirLimit` in `internal/storage/store` | no |
+| [1061](1061-a-stranger-holds-answers-open.md) | suspects-7 | fixed | With 2 MiB of HTTP/2 requests and no token, a caller took a node with `--memory 256MiB` to 1.5 GiB. | `TestRepliesThatNobodyReadsAreBoundedWithOrWithoutAToken` in `internal/server/node` | no |
+| [1062](1062-listeners-count-what-they-hold.md) | clients-2 | fixed | Any token could take a node from 50 to 5,000 MiB in four ways, or shut other gRPC and JSON callers out for good. | `TestAMessageOfCountlessEmptyOpsIsRefusedBeforeItIsDecoded` in `internal/server/gateway` | no |
+| [1063](1063-forwarders-get-around-a-cut-link.md) | records-K4 | fixed | While one link between two nodes was cut, calls that either node forwarded failed for every key that the other led. | `TestJSONAndRedisAreServedAtBothEndsOfACutLink` in `internal/server/node` | no |
+| [1064](1064-the-listeners-limits-add-up.md) | review-1064 | open | Ten kinds of flood at once, from one reader's token and from strangers, took a node with `--memory 512MiB` to 548 MiB. | `TestTheLimitsThatACallerCanFillFitInMemoryTogether` in `internal/server/node` | no |
+| [1080](1080-a-scan-listed-an-expired-key.md) | clients-9 | fixed | After 2,048 expired keys in a row, a scan through gRPC or JSON listed the last of them, with `found` set to false. | `TestAScanGoesOnPastExpiredKeysAndListsNoneOfThem` in `internal/server/gateway` | no |
+| [1081](1081-a-sound-store-was-called-corrupt.md) | storage-5 | fixed | If a compaction added blob files just as a store opened, the check for missing blob files failed, and the node set its sound store aside. | `TestACompactionThatAddsBlobFilesDoesNotMakeASoundStoreLookCorrupt` in `internal/storage/store` | no |
+| [1082](1082-a-quiet-node-got-slower-every-minute.md) | aging-1 | fixed | Under about 100 writes and 100 scans a second in a table with a standby, the p99 rose from 23 ms to 163 ms in 22 minutes, and nodes held elections with no fault. | `TestAQuietRangeWithAStandbyCostsNoMoreAsTheHoursPass` in `internal/storage/store` | no |
+| [1083](1083-a-scan-over-deleted-keys-froze-its-node.md) | storage-4 | partly fixed | One scan over 200,000 keys that had just been deleted held the event loop for over a second, and the cell held three elections. | `TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes` in `internal/storage/store` | no |
+| [1084](1084-overloaded-disks-answered-nothing.md) | load-1 | fixed | Offered three times the reads that its disks could do, a cell refused none of them, and answered none in time. | `TestAConnectionThatIsOfferedMoreThanTheDiskCanReadRefusesTheExcess` in `internal/server/node` | no |
+| [1085](1085-readers-used-up-threads-and-files.md) | load-2 | fixed | Sixty clients that read from a slow disk took a node to its limit of 1,000 threads, and 400 took one to its limit of 1,024 files. Each time the node exited. | `TestAllOfANodesConnectionsShareABoundedNumberOfReaders` in `internal/server/node` | no |
+| [1086](1086-a-node-outgrew-its-memory.md) | load-4 | fixed | A node that was built with cgo, as a plain `go build` does, passed `--memory` as its data grew, and was killed where it was held to that. | `TestABlockCacheThatManyThreadsFillTakesItsMemoryOnlyOnce` in `internal/server/node` | no |
+| [1087](1087-some-replicas-got-no-filter.md) | load-5 | partly fixed | A restarted node with more than one key for every 48 bytes of `--memory` gave full-size filters to its first replicas and none to the rest, and a busy cell then refused calls. | `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` in `internal/storage/store` | no |
+| [1100](1100-one-full-disk-and-one-other-fault-stopped-reads.md) | replication-7, records-K3 | fixed | A follower with an exhausted disk dropped an entry that the range could not commit without it, because the other follower was cut off or hung, and every read waited behind that entry. | `TestStoryAnExhaustedDiskStillCommitsWhenItsOtherPeerCannot` in `internal/lab/sim` | no |
+| [1101](1101-status-counted-a-replica-on-a-full-disk.md) | suspects-8 | fixed | Status said that the cell could lose one more node while a replica was far behind on a full disk, and still said "serving" after that loss had stopped ranges. | `TestAReplicaThatIsBehindOnAFullDiskIsNoSpare` in `internal/control/controller` | no |
+| [1102](1102-a-change-of-the-metadata-range-waited-for-disk-space.md) | storage-2 | fixed | On full disks, a drain made every member of the metadata range stop applying entries, and reads failed after the next election. | `TestAChangeOfTheCellGroupDoesNotWaitForDiskSpace` in `internal/replication/multiraft` | no |
+| [1103](1103-snapshots-filled-the-disks.md) | storage-1 | fixed | A repair sent nodes snapshots that did not fit, the half-written files filled their disks, and the cell refused writes until those nodes were restarted. | `TestASnapshotThatRunsOutOfSpaceIsDeletedAndNotTakenAgainAtOnce` in `internal/replication/snapshot` | no |
+| [1104](1104-a-compaction-took-the-last-space.md) | suspects-5 | fixed | After ordinary writes had been refused, a compaction filled the disk and waited for more space while it kept its output, so that the user could not delete anything. | `TestACompactionThatDoesNotFitGivesItsSpaceBack` in `internal/storage/store` | no |
+| [1105](1105-a-standby-with-full-disks-could-not-be-promoted.md) | suspects-6 | fixed | A failover to a standby that had a little less than `--min-free-space` was refused, with the false reason that the standby did not answer. | `TestStoryAStandbyWithFullDisksIsPromoted` in `internal/lab/sim` | no |
+| [1106](1106-the-fourth-start-on-a-full-disk.md) | suspects-11 | fixed | Each start on a full disk took files from the reserve and none came back, so the fourth waited for space and its cell answered no reads. | `TestTheLogAndTheStoreOpenAgainAndAgainOnAFullDisk` in `internal/server/node` | no |
+| [1107](1107-refused-writes-crowded-out-reads.md) | load-6 | fixed | Callers resent writes to a cell whose disks were full, and 12 to 30% of a few reads ended as `overloaded` or timed out. | `TestOnFullDisksWritesGiveWayToReads` in `internal/replication/admission` | no |
+| [1120](1120-a-refused-job-ran.md) | suspects-9 | fixed | `job run` exited 3, which says that nothing was changed, and the job ran. | `TestNoCommandIsRefusedAfterAnAttemptThatMayHaveTakenEffect` and `TestNoCommandIsRefusedWhileItWaitsForItsOwnChange` in `cmd/cellstone/internal/cli` | no |
+| [1121](1121-a-failover-waited-for-a-paused-node.md) | records-K12 | fixed | The failover finished after 10 s, but the command waited for its whole timeout, because the node that took its request was paused. | `TestACommandLeavesANodeThatIsPausedInMidCall` in `cmd/cellstone/internal/cli` | no |
+| [1122](1122-a-writer-could-move-a-ranges-clock.md) | records-K15 | fixed | One write moved a range's clock nine years ahead, and a later failover stated that date as the cut-off of the whole stream. | `TestStoryAClientCannotMoveAFailoversCutOffIntoTheFuture` in `internal/lab/sim` | no |
+| [1123](1123-a-step-back-was-taken-for-a-freeze.md) | review-1123 | fixed | After every wall clock stepped back by a minute, a failover stated a possible loss that was a minute too long, and was refused for it. | `TestClocksThatStepBackTogetherAreNotTakenForAFreeze` in `internal/replication/celltime` | no |
+| [1124](1124-no-alert-for-a-cell-that-is-cut-off.md) | operations-6 | fixed | A cell was cut off and refused every read for over a minute, and no critical alert was even pending. | `TestACellThatIsCutOffSaysThatItIsUnleased` in `internal/server/adminserver`, and two stories in `deploy/prometheus/alerts_test.yml` | no |
+| [1125](1125-status-called-served-keys-out-of-reach.md) | records-K13 | fixed | A node whose cell was cut from the two others said "Some keys are out of reach", although no write failed. | `TestACellThatOthersCanReachIsNotCalledOutOfReach` and `TestANodeThatReachesNobodySaysWhoseViewItGives` in `internal/server/adminserver` | no |
+| [1126](1126-a-cell-that-was-cut-off-denied-a-table.md) | clients-10 | fixed | A cell answered `unknown_table` for a table that had been created while it was cut off, so the caller did not try again. | `TestKeysAmongCells` in `cmd/cellstone` | no |
+| [1127](1127-the-maintenance-of-a-retired-domain.md) | operations-9 | fixed | After the last node of a domain under maintenance was removed, that maintenance could not be ended, and blocked every other. | `TestStories` in `internal/control/controller`, with `testdata/maintenance-of-a-retired-domain` | no |
+| [1128](1128-routes-that-did-not-fit-in-a-frame.md) | records-K17 | fixed | A new client could not use a table of over about 26,000 ranges in one cell, and got "malformed frame". | `TestANewClientCanUseATableOfManyRanges` in `client` | no |
+| [1129](1129-documented-steps-that-misled.md) | operations-commands | fixed | An independent review followed the documents to the letter, and eight steps failed or misled. | `TestADrainIsNotDoneWhileItsNodeMayRunATask` in `cmd/cellstone/internal/cli` | no |
+| [1140](1140-a-forgotten-lease-is-waited-out-once.md) | promises-3 | fixed | The task of a machine that came back with an empty disk waited 35 s to run again, because each new scheduler began the wait anew. | `TestATaskOfAnEmptiedNodeRunsAgainInTimeThoughLeadersChange` in `internal/jobs/scheduler` | no |
+| [1141](1141-room-is-asked-for-the-smallest-tasks-too.md) | jobs-11 | fixed | Behind 64 queued sizes that fitted nowhere, a task was never passed to a cell that had room for it. | `TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting` in `internal/jobs/scheduler/engine` | no |
+| [1142](1142-the-tasks-of-a-cell-are-bounded.md) | jobs-4, aging-3 | fixed | Queued or finished tasks took the scheduler's memory without bound, and a new scheduler took longer than a lease to read them. | `TestAcceptedJobsFitInTheSchedulersMemory` in `internal/jobs/scheduler/engine` | no |
+| [1143](1143-every-cell-gets-a-share-of-the-jobs.md) | fleetsim-8 | partly fixed | A cell with under 1/256 of the checkout nodes was home to no docket, so none of its machines could run a task. | `TestEveryActiveCellIsHomeToADocket` in `internal/multicell/directory` | no |
+| [1144](1144-a-forgotten-loan-stays-returned.md) | aging-5 | fixed | A returned loan became active again in every cell, when a cell that had been down came back after 100 other loans. | `TestAReturnedLoanStaysReturnedWhenACellComesBackAfterManyOtherLoans` in `internal/jobs/loan` | no |
+| [1145](1145-a-limit-on-a-tasks-threads.md) | jobs-8 | fixed | A task could use up the threads that it shared with its node, which then aborted. | `TestTasksLeaveTheirNodeSomeThreads` in `internal/jobs/runner` | no |
+| [1146](1146-temporary-and-deleted-files-of-tasks.md) | jobs-12, suspects-12 | fixed | A task's files in `/var/tmp`, and deleted files that it had mapped, filled the disk uncounted, so the store refused writes. | `TestADeletedFileThatATaskHasMappedIsCounted` in `internal/jobs/runner` | no |
+| [1147](1147-tasks-outlive-low-disks-and-two-machines.md) | suspects-3 | partly fixed | Tasks on healthy machines were killed, and ran nowhere, whenever their cell could not store or confirm their leases. | `TestStoryTasksOutliveTheirSchedulerWhileDisksAreLow` in `internal/lab/sim` | no |
+| [1148](1148-a-woken-leader-shortens-a-ttl.md) | review-1148 | fixed | A leader that had been frozen with its clocks for 3 s set a ttl of 5 s as it woke, and the key expired 3 s early. | `TestStoryALeaderThatHasJustWokenDatesATTLByTheTrueTime` in `internal/lab/sim` | no |
+| [1160](1160-a-new-tables-standby-was-held-to-another-stream.md) | review-1160 | fixed | A client that had read from one of a home's streams would get no remote read from a table in another, stalled stream, although no standby had been replaced. | `TestOnlyAStandbyThatFollowsAnotherIsMarkedAsAReplacement` in `internal/multicell/directory` | no |
+| [1161](1161-a-short-freeze-was-counted-late.md) | review-1161 | fixed | A node that had been frozen for 170 ms did not add that to its lags when a peer showed it. | `TestAShortFreezeIsCountedAtOnce` in `internal/replication/celltime` | no |
+| [1162](1162-an-unsigned-clock-hid-signed-ones.md) | review-1162 | fixed | A client kept an unsigned clock as its highest, so its writes carried nothing that a range would accept. | `TestAnUnsignedClockDoesNotDisplaceASignedOne` in `client` | no |
+| [1170](1170-checkout-scales-after-a-failover.md) | review-1170 | fixed | Once a failover had brought a cell more batch tasks than its limit, it refused to scale checkout's services up. | `TestCheckoutScalesUpThoughAFailoverHasBroughtMuchBatchWork` in `internal/jobs/scheduler/engine` | no |
+| [1171](1171-forgotten-leases-outgrow-the-record.md) | review-1171 | fixed | The ages of 100,000 forgotten leases did not fit in the scheduler's record, which is one value. | `TestTheAgesOfManyForgottenLeasesFitInOneValue` in `internal/jobs/scheduler/engine` | no |
+| [1180](1180-a-long-pipeline-of-counters.md) | review-1180 | fixed | On a connection that had sent no `HELLO`, 62,808 INCRs of one pipeline were applied and answered over 3 s after it was sent, though the timeout was 2.5 s. | `TestWhichPipelinesMayOutlastTheirTimeout` in `internal/server/redis` | no |
+| [1181](1181-a-paused-node-and-redis.md) | review-1181 | fixed | An INCR and a SET that were sent to a stopped process were applied 6 s later, though the timeout was 2.5 s. | `TestAWriteThatHasWaitedForAPausedNodeIsRefused` in `internal/server/redis` | no |
+| [1182](1182-strangers-close-other-connections.md) | review-1182 | fixed | While strangers held 2,400 unfinished requests, every JSON get of a 200 KB value lost its connection. | `TestAFloodOverManyConnectionsClosesOnlyItsOwn` in `internal/server/node` | no |
+| [1183](1183-hand-offs-have-no-limit-in-bytes.md) | review-1183 | fixed | While a node's event loop was busy, its queue could take 256 hand-offs of up to 8 MiB each. | `TestRequestsThatWaitForABusyLoopAreBoundedInBytes` in `internal/server/node` | no |
+| [1184](1184-a-restore-is-refused-as-overloaded.md) | review-1184 | fixed | A restore of 16 tables into an idle cell with `--memory 512MiB` ended as interrupted, because a step was refused as `overloaded`. | `TestASmallNodeHasRoomForAllTheStepsOfARestore` in `internal/server/node` | no |
+| [1185](1185-fresh-counters-beside-large-values.md) | review-1185 | open | With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s. | `TestACounterThatIsNotLateRunsBesideLargeValues` in `internal/server/redis` | no |
+| [1190](1190-a-batch-node-stopped-a-restored-cell.md) | review-1190 | fixed | The controller of a restored cell stopped, and told the operator to empty its folder, because a batch node still had a map from after a `node trust`. | `TestABatchNodesMapDoesNotStopACellThatWasRestoredToBeforeATrust` in `internal/control/membership` | no |
+| [1191](1191-a-trusted-replica-that-left-kept-its-range-in-doubt.md) | review-1191 | fixed | The controller never again recorded a move or a split of a range, after one report from a trusted replica that the range then dropped. | `TestMovesAreRecordedAgainOnceATrustedReplicaHasLeft` in `internal/control/controller` | no |
+| [1192](1192-a-new-controller-forgot-a-split-that-was-given-up.md) | review-1192 | fixed | A new controller let nodes that `node trust` had given up serve their range again, if the map had kept their split and no trusted node had reported to it. | `TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt` in `internal/control/controller` | no |
+| [1193](1193-a-trusted-replica-served-keys-that-had-split-off.md) | review-1193 | fixed | A trusted replica that had missed a split acknowledged writes to keys that belonged to a healthy range on other nodes, and that range never had them. | `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndMovedAway` in `internal/lab/sim` | no |
+| [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md) | review-1194 | open | After `node trust`, the map kept a split that the trusted replicas lacked, and the two never agreed again. | `TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit` in `internal/lab/sim` | no |
+| [1195](1195-routes-from-before-a-trust.md) | review-1195 | fixed | After `node trust` on old disks whose ranges had since moved, the stream from that cell stalled for about 60 s, although the cell was settled. | `TestARouteFromAfterATrustReplacesOneThatWasGivenUp` in `internal/platform/routecache` | no |
+| [1200](1200-a-blob-file-waited-for-space.md) | review-1200 | fixed | A compaction whose blob file found no space waited for some, and kept all its output meanwhile, so the disk stayed full. | `TestABlobFileThatRunsOutOfSpaceIsGivenUp` in `internal/storage/store` | no |
+| [1201](1201-a-move-to-a-node-without-room-never-ended.md) | review-1201 | fixed | A repair went on offering its snapshot to a node that declined it for its size, although other nodes had room, so the range stayed one replica short. | `TestARepairLeavesANodeThatHasLostItsRoomSinceTheMoveBegan` in `internal/control/controller` | no |
+| [1202](1202-new-jobs-used-up-the-reserve.md) | review-1202 | fixed | A cell whose disks were full went on accepting jobs, until its nodes had no space for their logs and no range served. | `TestStoryACellWithExhaustedDisksTakesNoNewJob` in `internal/lab/sim` | no |
+| [1220](1220-the-last-copy-of-a-span-that-was-given-up.md) | review-1220 | fixed | After `cell forget` had emptied a span, an older copy in another cell held its keys, but no salvage listed them, and the copy was then deleted. | `TestStoryASalvageListsEveryKeyOfASpanThatWasGivenUp` in `internal/lab/sim` | no |
+| [1221](1221-old-spans-were-all-backfilled-at-once.md) | review-1221 | fixed | A cell sent six backfills at once instead of two, when it was given its first neighbor, or was drained of tables without standbys. | `TestOldSpansThatHaveNeverChangedAreBackfilledTwoAtATime` in `internal/multicell/directory` | no |
+| [1222](1222-a-lag-limit-lapsed-in-two-more-ways.md) | review-1222 | fixed | Spans of a table with a lag limit were allowed to take writes with no standby, although the fleet had a cell for one. | `TestANewTableWithALagLimitWaitsForAStandbyWhoseCellIsDown` in `internal/multicell/directory` | no |
+| [1223](1223-a-false-delete-after-the-clocks-went-back.md) | review-1223 | open | A key that a restored home had just written was listed as deleted by the salvage of its standby. | `TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo` in `internal/lab/sim` | no |
+| [1224](1224-a-forgotten-home-deleted-its-keys-on-its-return.md) | review-1224 | fixed | A cell that had been forgotten went on taking orders, and deleted them, with all the span's other keys, as soon as it was reconnected. | `TestStoryAHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeysForASalvage` in `internal/lab/sim` | no |
+| [1230](1230-a-slow-warm-up-built-no-filter.md) | review-1230 | fixed | A restarted node that could not count all its keys in three minutes ended its warm-up with no Bloom filter at all, and then took its leaderships back. | `TestWarmingUpThatRunsOutOfTimeHasBuiltTheBusiestReplicasFilter` in `internal/storage/store` | no |
+| [1231](1231-wide-transactions-took-the-disk.md) | review-1231 | fixed | While one table overloaded a node's disk with transactions of 100 rows, another that asked for a fifth of the disk had 95% of its requests refused. | `TestATableOfWideTransactionsDoesNotTakeTheDiskFromOthers` in `internal/server/node` | no |
+| [1240](1240-a-deposed-scheduler-and-an-earlier-seal.md) | review-1240 | fixed | In a test, a scheduler that had lost its job shard still confirmed a request that changed nothing in its own stale state. | `TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal` in `internal/jobs/scheduler` | no |
+| [1241](1241-a-paced-write-ignored-its-deadline.md) | review-1241 | fixed | In a test, a write with a deadline of 1 s waited a minute for a peer that acknowledged nothing. | `TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing` in `internal/platform/pacing` | no |
+| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | open | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim` | no |
+| [1243](1243-status-across-a-saturated-link.md) | review-1243 | open | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver` | no |
+| [1260](1260-a-probe-that-was-always-about-to-expire.md) | review-1260 | fixed | After a failure that outlasted the callers' timeout and left the same leader in place, a client under a steady load sent a healthy range nothing that could succeed, for as long as the load lasted. | `TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout` in `client` | no |
+| [1261](1261-a-busy-client-never-found-a-restored-cell.md) | review-1261 | fixed | After a cell had gone back to old disks, Go clients went on reporting `unreachable` for some of its ranges, although the cell was settled. | `TestABusyClientFindsARestoredCell`, `TestABusyClientFindsARestoredRangeThatHasALaterTerm` and `TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm` in `client` | no |
+| [1262](1262-a-stall-of-a-range-that-did-not-exist.md) | review-1262 | fixed | A drill reported that two ranges took no write for 121 s, during which those ranges did not exist and their keys belonged to others. | `TestARangeDoesNotStallWhileItDoesNotExist` in `internal/lab/workload/checkout` | no |
+| [1270](1270-a-leftover-replica-hid-a-working-route.md) | review-1270 | fixed | A cache of routes replaced a range's working route with that of a trusted replica which the range had dropped, and then ignored the range's real members. | `TestATrustedReplicaWithNoLeaderDoesNotHideAWorkingRoute` in `internal/platform/routecache` | no |
+| [1271](1271-both-sides-of-a-split-were-trusted.md) | review-1271 | partly fixed | A trusted replica that had missed a split went on acknowledging writes to keys of the part that split off, although that part had been trusted too and served them. | `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndWereTrustedToo` in `internal/lab/sim` | no |
+| [1280](1280-a-frozen-home-deleted-its-keys.md) | review-1280 | fixed | A home was cut off while it was frozen for a move, its span was given up, and it deleted the last copy of the span's keys when it was reconnected. | `TestStoryAFrozenHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeys` in `internal/lab/sim` | no |
+| [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md) | review-1300 | open | In the simulation, a home refused a write for lack of a lease, about 8 s after its link to its standby had become narrow. | `TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow` in `internal/lab/sim` | yes, `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` |
+| [1310](1310-a-scan-over-deleted-keys-has-no-bound.md) | review-1310 | open | One scan over three million deleted keys of a tag took 535 ms, and a scan runs on its node's event loop. | `TestAScanOverDeletedKeysReturnsToItsCallerAfterBoundedWork` in `internal/storage/store` | no |
+| [1311](1311-an-idle-cell-uses-up-its-reserve.md) | review-1311 | open | An idle cell with full disks wrote 110 bytes of log a second, which would use up the default reserve in about a week, and stop its reads. | `TestStoryAnIdleCellWithExhaustedDisksStopsWritingItsLogs` in `internal/lab/sim` | no |
+| [1312](1312-a-cell-of-a-very-large-fleet-gets-no-jobs.md) | review-1312 | open | In a settled fleet of 150 cells, one cell was home to no docket, so it could run no task. | `TestEveryCellOfAVeryLargeFleetIsHomeToADocket` in `internal/multicell/directory` | no |
+| [1313](1313-one-wide-transaction-stalled-its-table.md) | review-1313 | fixed | Beside three greedy tables, a table that asked for less than its share of the disk had a third of its requests refused, because one each second was wide. | `TestAnOccasionalWideTransactionDoesNotCostAModestTableItsOtherRequests` in `internal/server/node` | no |
+| [1320](1320-one-side-of-a-restored-range-was-never-found.md) | review-1320 | fixed | A restored range split, the leader that the client knew still led one side, and under a steady load every call to the other side timed out for as long as the load lasted. | `TestABusyClientFindsBothSidesOfARestoredRangeThatHasSplit` in `client` | no |
 
 These entries are about the tests and the costs.
 
