@@ -42,8 +42,10 @@ func TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal(t *testing.T) {
 		s.pass(sealPatience + time.Second)
 		return sealed
 	}
-	if !confirms() || !confirms() {
-		t.Fatal("the owner of a job shard could not confirm a request, and then its retry")
+	for _, attempt := range []string{"a request", "its retry"} {
+		if !confirms() {
+			t.Fatalf("the owner of a job shard could not confirm %s", attempt)
+		}
 	}
 	home.leader.kill()
 	home.elect()
