@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -104,6 +105,21 @@ func TestAFirstAttemptThatIsRefusedChangesNothing(t *testing.T) {
 	refuse := func(w http.ResponseWriter, _ *http.Request) { adminapi.Respond(w, nil, errExpiredToken) }
 	addr := nodeThatRefusesAfter(t, "stop-job", refuse, errExpiredToken)
 	expectError(t, exitRefused, wire.RejectToken, "expired", "", "job", "stop", "pay", addr)
+}
+
+func TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this test waits for a command to give up after 30 s")
+	}
+	t.Parallel()
+	doubt := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	refusal := adminapi.Errorf(adminapi.Refused, adminapi.CodeCellUnreachable, "east-1 does not answer")
+	addr := nodeThatRefusesAfter(t, "drain-cell", doubt, refusal)
+	began := time.Now()
+	expectUnknown(t, "cell drain east-1 --detach --timeout=90s", addr)
+	if took := time.Since(began); took >= 90*time.Second {
+		t.Errorf("the command repeated a refused request for its whole timeout, %v", took)
+	}
 }
 
 func TestACommandLeavesANodeThatIsPausedInMidCall(t *testing.T) {

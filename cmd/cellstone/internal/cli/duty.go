@@ -9,6 +9,10 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
+// dutyRequestTimeout bounds the request that starts a drain or a failback. The command's own timeout is meant for the
+// wait that follows, and may be a day. A request that was repeated so long could take effect when nobody expects it.
+const dutyRequestTimeout = 3 * defaultTimeout
+
 // A dutyCall starts or watches a drain or a failback.
 type dutyCall func(adminapi.Client, context.Context, adminapi.CellRequest) (adminapi.Progress, error)
 
@@ -36,8 +40,10 @@ func (a *app) dutyCommand(action string, call dutyCall, cmd *cobra.Command) *cob
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := a.within(cmd.Context(), drainTimeout)
 		defer cancel()
+		asking, stopAsking := context.WithTimeoutCause(ctx, dutyRequestTimeout, timeoutError(dutyRequestTimeout))
+		defer stopAsking()
 		var progress adminapi.Progress
-		err := a.insist(ctx, true, func(ctx context.Context, node contact) (err error) {
+		err := a.insist(asking, true, func(ctx context.Context, node contact) (err error) {
 			progress, err = call(node.Client, ctx, adminapi.CellRequest{Cell: args[0]})
 			return err
 		})
