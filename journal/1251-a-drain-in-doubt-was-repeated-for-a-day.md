@@ -6,7 +6,7 @@
 - Test: `TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout` in `cmd/cellstone/internal/cli`
 - Found by a random generator: no
 
-The outside check of [entry 1210](README.md#bugs-and-their-fixes) saw it in the scene *races*, with seed 359575694. The directory restarted during the first attempt, and
+The outside check of [entry 1210](1210-a-check-of-the-promises-after-the-second-fixes.md) saw it in the scene *races*, with seed 359575694. The directory restarted during the first attempt, and
 111 later attempts were refused with `cell_unreachable`, until the check killed the command after 360 s. The cell would have been drained whenever it returned.
 
 ## Cause

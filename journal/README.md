@@ -315,6 +315,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1241](1241-a-paced-write-ignored-its-deadline.md) | review-1241 | fixed | In a test, a write with a deadline of 1 s waited a minute for a peer that acknowledged nothing. | `TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing` in `internal/platform/pacing` | no |
 | [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | open | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim` | no |
 | [1243](1243-status-across-a-saturated-link.md) | review-1243 | open | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver` | no |
+| [1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md) | review-1251 | fixed | After one attempt had an unknown outcome, `cell drain --detach` on a cell that was cut off printed nothing, and repeated its refused request for up to 24 hours. | `TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout` in `cmd/cellstone/internal/cli` | no |
 | [1260](1260-a-probe-that-was-always-about-to-expire.md) | review-1260 | fixed | After a failure that outlasted the callers' timeout and left the same leader in place, a client under a steady load sent a healthy range nothing that could succeed, for as long as the load lasted. | `TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout` in `client` | no |
 | [1261](1261-a-busy-client-never-found-a-restored-cell.md) | review-1261 | fixed | After a cell had gone back to old disks, Go clients went on reporting `unreachable` for some of its ranges, although the cell was settled. | `TestABusyClientFindsARestoredCell`, `TestABusyClientFindsARestoredRangeThatHasALaterTerm` and `TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm` in `client` | no |
 | [1262](1262-a-stall-of-a-range-that-did-not-exist.md) | review-1262 | fixed | A drill reported that two ranges took no write for 121 s, during which those ranges did not exist and their keys belonged to others. | `TestARangeDoesNotStallWhileItDoesNotExist` in `internal/lab/workload/checkout` | no |
@@ -334,3 +335,5 @@ These entries are about the tests and the costs.
 | --- | --- |
 | [850](850-tests-that-passed-by-luck.md) | Tests that passed by the luck of their seeds |
 | [853](853-what-the-fixes-for-lost-data-cost.md) | What the fixes for lost data cost in steady operation |
+| [1210](1210-a-check-of-the-promises-after-the-second-fixes.md) | A check of the promises after the second set of fixes |
+| [1250](1250-what-the-fixes-for-answers-and-outages-cost.md) | What the fixes for wrong answers, security and outages cost in steady operation |
