@@ -25,3 +25,11 @@ Once a second the load notes which ranges do not exist. That ends a range's gap,
 ## The cost
 
 The load keeps three bits for each range and millisecond, where it kept two.
+
+## Review
+
+An independent review agreed that the old measure was wrong. It saw the test report a stall of 2.2 s for an outage of 0.2 s without the fix. By reading, the new measure is the same for a range that exists throughout,
+for one that never returns, and for any time in which a write is waiting.
+
+It differs in one other case. If a range vanishes and returns within one outage, and none of its writes is waiting in between, the outage is reported in parts under the names that its keys had. The old measure did the same
+whenever the name did not return. The failed writes are counted either way.

@@ -24,3 +24,8 @@ All 510 requests are served again, and a greedy lane still gets one row for each
 ## The cost
 
 A table that has been quiet can get up to 128 rows ahead of the others with several requests, as it already could with one.
+
+## Review
+
+An independent review saw the test fail without the fix, and pass five times with it. By reading, a queued request always needs at least one row, so a lane never gains credit, and a lane that owes nothing never passes,
+so the widest request is served too. A lane keeps its place until it has paid, so falling idle does not clear its debt. No fault was found.

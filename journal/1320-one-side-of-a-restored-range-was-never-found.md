@@ -27,3 +27,11 @@ The test fails without the fix.
 ## The cost
 
 If a leader answers `moved` for 5 s for some other reason, the client may take a stale route for that range. A replica's next answer puts that right.
+
+## Review
+
+An independent review saw the test fail without the fix. By reading, splits that follow each other within 5 s under one leader can also make a run of such answers, which has the cost above.
+
+One case remains. A single call that is refused for 5 s is enough, but a shorter timeout ends it sooner, and the count begins again after 5 s with no such answer. The review kept one key busy on the side that works,
+and called a key on the other side 8 s after each such call had ended. With the default timeout of 10 s, all 12 calls succeeded, and without the fix none did. With a timeout of 2 s none did, with the fix or without it.
+That was against a fake cell, and has no test in the repository.
