@@ -339,6 +339,40 @@ func TestABusyClientFindsBothSidesOfARestoredRangeThatHasSplit(t *testing.T) {
 	})
 }
 
+// As above, but the other side is seldom used, and each of its calls gives up before the route can count as failed.
+func TestABusyClientFindsTheSeldomUsedSideOfARestoredRange(t *testing.T) {
+	story(t, func(t *testing.T, f *fakeCell) {
+		f.setRoutes(testRoute(2, 4, 0, end, "abc", "a", 9))
+		table := f.table(Config{Timeout: 2 * time.Second})
+		startBurst(t.Context(), table, "k", 1).mustSucceed(t)
+		var busyKey, rareKey string
+		for i := 0; busyKey == "" || rareKey == ""; i++ {
+			key := fmt.Sprint("k", i)
+			if keyspace.PositionOf([]byte(key)) < half {
+				busyKey = key
+			} else {
+				rareKey = key
+			}
+		}
+		f.setRoutes(testRoute(2, 2, 0, half-1, "abc", "a", 3), testRoute(3, 2, half, end, "abc", "b", 3))
+		ctx, stop := context.WithCancel(t.Context())
+		var load sync.WaitGroup
+		defer load.Wait()
+		defer stop()
+		load.Go(func() {
+			for ctx.Err() == nil {
+				table.Add(ctx, busyKey, 1)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		table.Add(ctx, rareKey, 1) // This call fails, since the client cannot yet tell a restore from a stale answer.
+		time.Sleep(2 * goneBackAfter)
+		if _, err := table.Add(ctx, rareKey, 1); err != nil {
+			t.Errorf("a later call did not find its range either: %v", err)
+		}
+	})
+}
+
 // After a failure one call at a time is sent. If the outage has outlasted the callers' timeout, the oldest call
 // is always about to expire, and its answer comes too late for it. The leader stays the same, so no new route helps.
 func TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout(t *testing.T) {

@@ -55,7 +55,7 @@ type leaderWatch struct {
 	probing       bool      // Only one call may be in flight.
 	refusedByCell bool      // The last failure was not for lack of a leader: the cell does not serve the span.
 
-	// The first and the last of a run of answers that said "moved". Answers for other keys do not end the run.
+	// The first and the last answer that said "moved" since the route's bounds, leader or term changed.
 	movedSince, movedAt time.Time
 
 	lookedUpAt time.Time
@@ -107,13 +107,19 @@ func (w *leaderWatch) failed(now time.Time) {
 
 // moved records that the leader said that it does not serve a call's key.
 func (w *leaderWatch) moved(now time.Time) {
-	if now.Sub(w.movedAt) > goneBackAfter {
+	if w.movedSince.IsZero() {
 		w.movedSince = now
 	}
 	w.movedAt = now
 }
 
-// hasMisledFor reports whether the leader has kept saying "moved" for so long, and has done so lately.
+// newBounds forgets the answers that said "moved", which the new bounds may explain.
+func (w *leaderWatch) newBounds() {
+	w.movedSince = time.Time{}
+	w.movedAt = time.Time{}
+}
+
+// hasMisledFor reports whether the leader said "moved" so long ago, and has said it again lately.
 func (w *leaderWatch) hasMisledFor(d time.Duration, now time.Time) bool {
 	return w.movedAt.Sub(w.movedSince) >= d && now.Sub(w.movedAt) < d
 }

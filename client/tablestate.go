@@ -339,6 +339,9 @@ func (q *rangeQueue) inherit(old *rangeQueue, now time.Time) {
 	if !q.sameLeader(old) || q.leader != nil && !q.sameTerm(&old.target) {
 		q.watch.newRoute(now)
 	}
+	if !q.sameBounds(&old.target) {
+		q.watch.newBounds()
+	}
 	if q.leader != nil && old.Known() && !q.sameLeader(old) {
 		q.leader.tookOver(now)
 	}

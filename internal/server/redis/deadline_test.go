@@ -221,6 +221,30 @@ func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
 	keepBusyAndExpectNoRefusal(t, 6, 600<<10)
 }
 
+// watchForPauses returns a function that tells when this process last woke from a pause of at least some length.
+func watchForPauses(t *testing.T, length time.Duration) (lastPauseEnd func() time.Time) {
+	var mu sync.Mutex
+	var pauseEnd time.Time
+	lastAwake := time.Now()
+	lastPauseEnd = func() time.Time {
+		mu.Lock()
+		defer mu.Unlock()
+		now := time.Now()
+		if now.Sub(lastAwake) >= length {
+			pauseEnd = now
+		}
+		lastAwake = now
+		return pauseEnd
+	}
+	go func() {
+		for t.Context().Err() == nil {
+			lastPauseEnd()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	return lastPauseEnd
+}
+
 // keepBusyAndExpectNoRefusal keeps some requests of a size in flight on one connection. Each ends with a counter.
 // A starved machine can pause this process, and a node must take what comes just after a long pause to be old.
 func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
@@ -230,8 +254,7 @@ func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
 	r.slowDown(t, 20*time.Millisecond)
 	echo := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", size, strings.Repeat("x", size))
 	var sent []time.Time
-	var pauseEnd time.Time
-	lastReply := time.Now()
+	lastPauseEnd := watchForPauses(t, timeout/2)
 	for began := time.Now(); time.Since(began) < 10*timeout; sent = sent[1:] {
 		for len(sent) < callers {
 			sent = append(sent, time.Now())
@@ -240,13 +263,8 @@ func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
 		}
 		replies, err := c.receiveAll(4)
 		must(t, err)
-		now := time.Now()
-		if now.Sub(lastReply) >= timeout/2 {
-			pauseEnd = now
-		}
-		lastReply = now
-		followsPause := sent[0].Before(pauseEnd.Add(timeout / 4))
-		if waited := now.Sub(sent[0]); waited < timeout/2 && !followsPause && strings.Contains(replies[3], waitedTooLong) {
+		followsPause := sent[0].Before(lastPauseEnd().Add(timeout / 4))
+		if waited := time.Since(sent[0]); waited < timeout/2 && !followsPause && strings.Contains(replies[3], waitedTooLong) {
 			t.Fatalf("an INCR was refused as late after only %v: %s", waited, replies[3])
 		}
 	}
