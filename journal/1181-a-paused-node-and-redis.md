@@ -36,8 +36,10 @@ system call, and a node with Redis clients has a timer of 100 ms. Speed was not 
 
 An independent review stopped the process of the Redis tests again and again. With pauses of 1.2 s and a timeout of 2 s, no fresh counter was refused. With pauses of 1.8 s some
 were, which is the cost above, and `TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy` failed. A starved machine could have done the same to it, so that test was wrong.
-It now allows a refusal of what is sent up to 500 ms after a second with no reply, and is otherwise unchanged. It still fails without the fix of
+It was changed to allow a refusal of what is sent up to 500 ms after a second with no reply, and was otherwise unchanged. It still failed without the fix of
 [931](931-a-busy-redis-connection-has-fresh-counters-refused.md).
 
-A second review read that change, and did not run it. The old test did forbid what `docs/redis.md` allows, and the new allowance has the node's own figures of 1 s and 500 ms. The test is as strict as before in any run
-in which replies are never a second apart. It judges a pause by the replies, so it would also excuse a refusal just after the node had stalled for a second with no pause of the process, which the old test did not.
+A second review read that change, and did not run it. The old test did forbid what `docs/redis.md` allows, and the new allowance has the node's own figures of 1 s and 500 ms. The test was as strict as before in any run
+in which replies were never a second apart. It judged a pause by the replies, so it would also have excused a refusal just after the node had stalled for a second with no pause of the process, which the old test did not.
+
+The test now times a pause of its own process with a watcher, `watchForPauses`, instead of by the replies, which closes that gap. A third review, by reading, found it as strict as the original apart from what `docs/redis.md` allows.

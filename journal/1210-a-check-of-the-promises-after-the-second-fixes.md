@@ -21,6 +21,7 @@ Each bug has an entry of its own.
 - **[review-1261](1261-a-busy-client-never-found-a-restored-cell.md).** In the same record, three Go clients got `unreachable` for some of that cell's keys for 16 s, until the load ended, although the cell was settled. That breaks P22.
   The check `serves` missed it, because other callers were answered. A stricter form holds each Go client to it. That form failed on this record, and passed on the 32 others to which it applies.
 - **[review-1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md).** In *races*, `cell drain --detach` of a cell that was cut off printed nothing for 6 minutes, and was then killed. No check covers that, so the scene counts as ok. Its fix was not played here.
+- **[review-1252](1252-a-salvage-just-after-a-restore-is-empty.md).** In *home-restored*, a salvage 1 s after the restore gave no error and no `uncertain` notice, and did not list a lost write. It is open.
 
 ## The 33 scenes
 
@@ -64,7 +65,7 @@ All were ok.
 
 ## The eight further scenes
 
-Six were written again from [their descriptions](860-a-check-of-the-promises-after-the-first-fixes.md#the-six-new-scenes), since their code was lost. None of the eight was played at 9fe74d7, so only *given-up* has been seen to catch a bug. Two are new.
+Six were written again from [their descriptions](860-a-check-of-the-promises-after-the-first-fixes.md#the-six-new-scenes), since their code was lost. None of the eight was played at 9fe74d7, so only *given-up* and *home-restored* have been seen to catch a bug. Two are new.
 
 - **deep-queue.** Real TCP between east and the other regions passes a link of 2 Mbit/s with a queue of 6 s, under more writes than it can carry. The homes must serve, and each stream must advance by 5 s in 35 s. East is then cut off behind that link, failed over, salvaged and failed back.
   **The slower stream advanced by only 5 s, so this passed with no margin.** That fits [review-1045](1045-many-ranges-on-a-saturated-link.md), but the cause was not traced.
@@ -87,8 +88,11 @@ Six were written again from [their descriptions](860-a-check-of-the-promises-aft
 
 The later runs of *given-up* followed the fixes, and have the stricter `serves`. The one at db7fa24 made its last demands from 2 s to 12 s after the fleet had settled. The one at ff59bbf has the first run's seed and timing, from 0 s to 7 s.
 
-Two first runs were broken by mistakes in the scenes, which were corrected before their second runs.
+Two broken first runs were put down to mistakes in the scenes, which were changed before their second runs. An independent review then examined both changes, and accepted only one.
 
-- *home-restored* asked for salvage 1 s after the restore, before status had reported the broken stream, and a lost write was not yet listed. Seven seconds later all were. The scene now waits until the streams confirm new writes.
+- *home-restored* asked for salvage 1 s after the restore, before status had reported the broken stream, and a lost write was not yet listed. Seven seconds later all were. The scene was changed to wait until the streams confirm new writes.
+  **That was no mistake in the scene: the first run showed review-1252.** The changed scene is less strict, so its ok says nothing of that bug. The immediate salvage should be restored, and pass if each write is kept or listed, or the command is refused.
 - *directory-trust* ran `node trust` on the survivors, where the documents and status say to run it on an empty node. The directory stayed down until that was done by hand, and then recovered.
   The check `false-alarm` failed because it took the wipe to have ended with the failed attempt to heal. What status said was true.
+  The review accepted the new scene as equally strict, with two remarks. The sentence about trusting an empty node was added to the documents along with these fixes, and was not among the promises at 9fe74d7.
+  And the first scene passed `--timeout 3s`, at which the later trusts timed out, so that run does not show that trusting the survivors fails.

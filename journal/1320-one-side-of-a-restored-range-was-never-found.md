@@ -18,7 +18,7 @@ With a timeout of 2 s, the bug was there before the fix for 1260. With one of 10
 
 ## The fix
 
-A route has also failed once its leader has kept answering `moved` for 5 s, whatever it answers for other keys. A new leader or term begins the count again, and so do new bounds.
+A route has also failed once it has had two `moved` answers at least 5 s apart, whatever its leader answers for other keys. A new leader or term begins the count again, and so do new bounds.
 
 ## The tests
 
@@ -26,7 +26,7 @@ The test fails without the fix.
 
 ## The cost
 
-If a leader answers `moved` for 5 s for some other reason, the client may take a stale route for that range. A replica's next answer puts that right.
+If one route has two `moved` answers at least 5 s apart for some other reason, the client may take a stale route for that range. A replica's next answer puts that right.
 
 ## Review
 
@@ -35,3 +35,5 @@ An independent review saw the test fail without the fix. By reading, splits that
 The review found a case that the first version of the fix left. A single call that is refused for 5 s is enough, but a shorter timeout ends it sooner, and the count began again after 5 s with no such answer. The review kept one key busy on the side that works,
 and called a key on the other side 8 s after each such call had ended. With the default timeout of 10 s, all 12 calls succeeded, and without the fix none did. With a timeout of 2 s none did, with the fix or without it.
 The count now lasts until the route changes. `TestABusyClientFindsTheSeldomUsedSideOfARestoredRange` shows that case against a fake cell, and fails without this change.
+
+A further review of that rule, by reading, found no way for the client to flap between routes or to keep a stale one.

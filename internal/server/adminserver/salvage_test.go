@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -73,5 +74,42 @@ func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
 	page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1", AllowUncertain: true})
 	if err != nil || !page.Uncertain || len(page.Writes) != 1 {
 		t.Errorf("when it may be uncertain, it gave %+v, %v", page, err)
+	}
+}
+
+// The home has gone back to old disks and the standby has noticed, but the directory has yet to make a remnant of its copy.
+func TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1252", Symptom: `it gave an empty list as the whole list`}) {
+		return
+	}
+	standby := fleet.Follower{Copy: fleet.Copy{Cell: "west-1"}}
+	m := &fleet.Map{
+		Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}},
+		Spans: []fleet.Span{{Home: fleet.Copy{Cell: "east-1"}, Phase: fleet.Serving, Standby: &standby}},
+	}
+	reports := map[string]fleet.Report{
+		"east-1": {Spans: []fleet.SpanReport{{Enacted: true, Compared: false}}},
+		"west-1": {
+			Spans:   []fleet.SpanReport{{Enacted: true}},
+			Streams: []fleet.StreamReport{{Home: "east-1", Broken: true, WentBack: true, Comparing: true, Members: make([]fleet.MemberReport, 1)}},
+		},
+	}
+	overview := directory.Overview{
+		Map:     m,
+		Streams: []adminapi.StreamStatus{{Home: "east-1", Standby: "west-1", State: adminapi.StreamBroken, WentBack: true}},
+	}
+	door := New(Config{
+		Map: func() *fleet.Map { return m },
+		Do: func(_ context.Context, cellName string, cmd kv.Command) kv.Result {
+			return actor.Methods{
+				directory.MethodMap:      actor.Typed(func(*actor.Task, struct{}) (*fleet.Map, error) { return m, nil }),
+				directory.MethodOverview: actor.Typed(func(*actor.Task, struct{}) (directory.Overview, error) { return overview, nil }),
+				fleet.MethodSurvey:       actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return reports[cellName], nil }),
+			}.Serve(nil, &cmd)
+		},
+	})
+	page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1"})
+	if err == nil && !page.Uncertain && len(page.Writes) == 0 {
+		t.Error("it gave an empty list as the whole list")
 	}
 }
