@@ -316,6 +316,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | open | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim` | no |
 | [1243](1243-status-across-a-saturated-link.md) | review-1243 | open | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver` | no |
 | [1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md) | review-1251 | fixed | After one attempt had an unknown outcome, `cell drain --detach` on a cell that was cut off printed nothing, and repeated its refused request for up to 24 hours. | `TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout` in `cmd/cellstone/internal/cli` | no |
+| [1252](1252-a-salvage-just-after-a-restore-is-empty.md) | review-1252 | open | One second after a home was restored from old disks, a salvage of its standby gave no error and no `uncertain` notice, and did not list a lost write that had waited for that standby. | `TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome` in `internal/server/adminserver` | no |
 | [1260](1260-a-probe-that-was-always-about-to-expire.md) | review-1260 | fixed | After a failure that outlasted the callers' timeout and left the same leader in place, a client under a steady load sent a healthy range nothing that could succeed, for as long as the load lasted. | `TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout` in `client` | no |
 | [1261](1261-a-busy-client-never-found-a-restored-cell.md) | review-1261 | fixed | After a cell had gone back to old disks, Go clients went on reporting `unreachable` for some of its ranges, although the cell was settled. | `TestABusyClientFindsARestoredCell`, `TestABusyClientFindsARestoredRangeThatHasALaterTerm` and `TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm` in `client` | no |
 | [1262](1262-a-stall-of-a-range-that-did-not-exist.md) | review-1262 | fixed | A drill reported that two ranges took no write for 121 s, during which those ranges did not exist and their keys belonged to others. | `TestARangeDoesNotStallWhileItDoesNotExist` in `internal/lab/workload/checkout` | no |
