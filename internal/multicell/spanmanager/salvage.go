@@ -29,7 +29,7 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 					continue
 				}
 				if checked {
-					r = r.Checked(d.report.Unseen[r.Table])
+					r.Unchecked = 0
 				}
 			}
 			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {

@@ -19,8 +19,6 @@ const (
 	methodFresh   = "fresh"
 	methodWake    = "wake"
 	methodVerify  = "verify"
-
-	methodSeenWrites = "seen-writes"
 )
 
 // Methods returns what the Desk's receivers serve.
@@ -32,8 +30,6 @@ func (d *Desk) Methods() actor.Methods {
 		methodWake:    actor.Typed(d.wake),
 		methodFresh:   actor.Typed(d.fresh),
 		methodVerify:  actor.Typed(d.verify),
-
-		methodSeenWrites: actor.Typed(d.seenWrites),
 	}
 }
 
@@ -105,18 +101,6 @@ func (d *Desk) release(t *actor.Task, req request) ([]End, error) {
 		}
 		return r.applied.Ends, nil
 	})
-}
-
-// FirstUnseen returns the earliest of a home's eval.FirstWrites that a stream has not seen, or zero.
-func FirstUnseen(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map, versions []kv.Version) (kv.Version, error) {
-	req := request{Stream: id, Serial: serial, Map: m}
-	seen, err := actor.Call[seenWrites](t, Address(cell, id), methodSeenWrites, req, actor.Timeout)
-	return seen.firstUnseen(versions), err
-}
-
-func (d *Desk) seenWrites(t *actor.Task, req request) (seenWrites, error) {
-	d.Follow(req.Serial, req.Map)
-	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (seenWrites, error) { return r.firstWrites, nil })
 }
 
 var (
