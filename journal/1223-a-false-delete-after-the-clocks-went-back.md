@@ -28,7 +28,7 @@ Two designs were worked through on paper.
 The second has since been built, with the version of a leader's first write as its name. The story passed with it, and so did new ones in which the standby is drained or silent, or the home goes back to having no standby.
 With the receiver's memory switched off, which makes it the first design, real deletes were left out, as predicted.
 
-It has not been merged. It changes the size of some entries and answers, and with that the course of the simulation's seeds, and `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` then fails.
+It is commit `0274be8`, which the next commit takes out again. It changes the size of some entries and answers, and with that the course of the simulation's seeds, and `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` then fails.
 The same failure occurs without it in another seed, and is [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md). That must be fixed first.
 
 ## The tests
