@@ -71,8 +71,8 @@ func Add(key string, by int64, opts ...Option) Op {
 
 // Scan reads one page of the keys that start with prefix, which must hold a
 // whole {tag}. It takes [After] and [Limit], and must be a request's only Op.
-// After many expired keys its page is one Item that is not Found, to go on from;
-// [Table.Scan] does that by itself.
+// After many expired or deleted keys its page is one Item that is not Found, to
+// go on from; [Table.Scan] does that by itself.
 func Scan(prefix string, opts ...Option) Op {
 	return newOp(kv.Op{Kind: kv.Scan, Limit: defaultScanLimit}, prefix, opts)
 }

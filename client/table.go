@@ -74,7 +74,7 @@ func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result
 		if err != nil || len(page.Items) != 1 || page.Items[0].Found {
 			return page, err
 		}
-		pageOpts = append(slices.Clip(opts), After(page.Items[0].Key)) // The node found only expired keys so far.
+		pageOpts = append(slices.Clip(opts), After(page.Items[0].Key)) // The node found only expired or deleted keys so far.
 	}
 }
 

@@ -1,7 +1,7 @@
 # A scan over deleted keys froze its node
 
 - Bug: storage-4
-- Status: partly fixed
+- Status: fixed
 - What happened: One scan over 200,000 keys that had just been deleted held the event loop for over a second, and the cell held three elections.
 - Test: `TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes` in `internal/storage/store`
 - Found by a random generator: no
@@ -40,4 +40,4 @@ answer, and the test catches the store's half of the mutant `swept-live-key`.
 The time of a scan is still not bounded. On a busy machine, the first scan over three million deleted keys of one tag took 535 ms, and the next ones 60 to 100 ms.
 It took microseconds from a second after the memtable was flushed. That was one run, on the store alone.
 
-The growth with the square of the deletions is fixed. The missing bound is open as [review-1310](1310-a-scan-over-deleted-keys-has-no-bound.md).
+The growth with the square of the deletions is fixed. The missing bound was fixed later, as [review-1310](1310-a-scan-over-deleted-keys-has-no-bound.md).

@@ -39,6 +39,9 @@ func (g *groupRows) exec(_ context.Context, cmd kv.Command) (res kv.Result) {
 		case kv.Get:
 			res.Items = append(res.Items, kv.Item{Key: op.Key, Value: g.values[key], Found: true})
 		case kv.Scan:
+			if op.After == nil { // A node answers so when a scan begins with thousands of deleted keys.
+				return kv.Result{Items: []kv.Item{{Key: op.Key}}, More: true}
+			}
 			if g.sorted == nil {
 				g.sorted = slices.Sorted(maps.Keys(g.values))
 			}

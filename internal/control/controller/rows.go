@@ -54,10 +54,13 @@ func Load(ctx context.Context, exec Exec) (*cell.Map, error) {
 			return nil, fmt.Errorf("%w: reading the map: %v", ErrDeposed, res.Code)
 		}
 		for _, item := range res.Items {
+			after = item.Key
+			if !item.Found {
+				continue // It is only the place to go on from, among many deleted rows.
+			}
 			if err := readRow(&whole.Rows, item); err != nil {
 				return nil, err
 			}
-			after = item.Key
 		}
 		more = res.More
 	}

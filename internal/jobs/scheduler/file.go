@@ -59,9 +59,15 @@ func (f *file) claim(t *actor.Task, id engine.DocketID) (rows []kv.Item, err err
 		return nil, err
 	}
 	f.version = result.Items[0].Version
-	for scan := (kv.Op{Kind: kv.Scan, Key: id.Prefix(), Limit: kv.MaxScanLimit}); ; scan.After = rows[len(rows)-1].Key {
+	for scan := (kv.Op{Kind: kv.Scan, Key: id.Prefix(), Limit: kv.MaxScanLimit}); ; {
 		page, err := f.exec(t, kv.Command{Ops: []kv.Op{scan}})
-		if rows = append(rows, page.Items...); err != nil || !page.More {
+		for _, item := range page.Items {
+			scan.After = item.Key
+			if item.Found { // Otherwise it is only the place to go on from, among many deleted rows.
+				rows = append(rows, item)
+			}
+		}
+		if err != nil || !page.More {
 			return rows, err
 		}
 	}

@@ -62,11 +62,16 @@ func (r rows) run(cmd kv.Command, now time.Duration, log *[]write) kv.Result {
 
 func (r rows) scan(tag string, op kv.Op) (page kv.Result) {
 	for key, item := range r[tag] {
-		if item.Found && strings.HasPrefix(key, string(op.Key)) && key > string(op.After) {
+		if strings.HasPrefix(key, string(op.Key)) && key > string(op.After) {
 			page.Items = append(page.Items, item)
 		}
 	}
 	slices.SortFunc(page.Items, func(a, b kv.Item) int { return cmp.Compare(string(a.Key), string(b.Key)) })
+	deleted := func(item kv.Item) bool { return !item.Found }
+	if len(page.Items) > 0 && deleted(page.Items[0]) { // A node does this only after thousands of deleted keys.
+		return kv.Result{Items: []kv.Item{{Key: page.Items[0].Key}}, More: true}
+	}
+	page.Items = slices.DeleteFunc(page.Items, deleted)
 	const limit = 3 // So that there are pages.
 	page.Items, page.More = page.Items[:min(len(page.Items), limit)], len(page.Items) > limit
 	return page

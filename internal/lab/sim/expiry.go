@@ -74,7 +74,9 @@ func checkExpiryIndex(st *store.Store, bounds keyspace.Bounds) error {
 		if err != nil {
 			return err
 		}
-		inIndex[string(entry.Key)] = entry.Expires
+		if !entry.Gap {
+			inIndex[string(entry.Key)] = entry.Expires
+		}
 	}
 	if !maps.Equal(inRows, inIndex) {
 		return fmt.Errorf("the expiry index has %v, and the rows have %v", inIndex, inRows)

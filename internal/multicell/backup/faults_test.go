@@ -310,3 +310,29 @@ func TestOnlyAWholeBackupIsReportedAsCreated(t *testing.T) {
 		}
 	}
 }
+
+// A gappyFleet answers its first looks for rows as a range with very many deleted keys does: with a place to go on from.
+type gappyFleet struct{ *failingFleet }
+
+func (f gappyFleet) Call(ctx context.Context, method string, request, reply any) error {
+	err := f.failingFleet.Call(ctx, method, request, reply)
+	if req, _ := request.(StepRequest); req.Step.Verb == eval.Look && len(req.Step.Key) < 3 {
+		report := &reply.(*StepReply).Report
+		report.HasRows = false
+		report.Next = &eval.Place{Position: req.Step.Bounds.First + 1, Key: append(req.Step.Key, 'k')}
+	}
+	return err
+}
+
+func TestARestoreFindsAKeyThatComesAfterManyDeletedOnes(t *testing.T) {
+	dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t"})
+	f := gappyFleet{newFailingFleet()}
+	f.before = func(string, eval.Verb) {}
+	if _, err := Plan(t.Context(), f, dir, quiet); err != nil {
+		t.Errorf("a table that has only deleted keys was refused: %v", err)
+	}
+	f.home["live"] = true
+	if _, err := Plan(t.Context(), f, dir, quiet); !hasCode(err, CodeNotEmpty) {
+		t.Errorf("a restore into a table that has a key got %v", err)
+	}
+}

@@ -70,15 +70,21 @@ func (r *Restore) checkEmpty(ctx context.Context) error {
 }
 
 func (r *Restore) checkPart(ctx context.Context, p Part) error {
-	for first := p.Bounds.First; ; {
-		_, reply, err := r.stepAt(ctx, p.Table, first, eval.Step{Verb: eval.Look}, nil)
+	for at := (eval.Place{Position: p.Bounds.First}); ; {
+		_, reply, err := r.stepAt(ctx, p.Table, at.Position, eval.Step{Verb: eval.Look, Key: at.Key}, nil)
 		if err == nil && reply.HasRows {
 			err = adminapi.Errorf(adminapi.Refused, CodeNotEmpty, "table %s already has keys", p.Table).Advise("Restore into a new fleet, before its clients start.")
 		}
-		if err != nil || reply.Last >= p.Bounds.Last {
+		switch {
+		case err != nil:
 			return err
+		case reply.Next != nil:
+			at = *reply.Next
+		case reply.Last >= p.Bounds.Last:
+			return nil
+		default:
+			at = eval.Place{Position: reply.Last + 1}
 		}
-		first = reply.Last + 1
 	}
 }
 

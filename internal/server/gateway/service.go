@@ -116,7 +116,7 @@ func (s service) Add(ctx context.Context, req *pb.AddRequest) (*pb.AddResponse, 
 func (s service) Scan(ctx context.Context, req *pb.ScanRequest) (*pb.ScanResponse, error) {
 	t := new(translator)
 	res, _, err := s.run(ctx, t, req, t.scan(req))
-	// After many expired keys in a row, a node answers with one that is not found, as the place to go on from.
+	// After many expired or deleted keys in a row, a node answers with one that is not found, as the place to go on from.
 	for err == nil && res.More && len(res.Items) == 1 && !res.Items[0].Found {
 		req.After, req.AfterBytes = "", []byte(res.Items[0].Key)
 		res, _, err = s.run(ctx, t, req, t.scan(req))

@@ -21,7 +21,7 @@ type Step struct {
 	Backup  uint64       `json:",omitempty"` // See Cut.
 	At      kv.Timestamp `json:",omitempty"`
 	AtLeast kv.Timestamp `json:",omitempty"` // Mark and Load first raise the range's clock to this.
-	Key     []byte       `json:",omitempty"` // Read starts at this key of the first position.
+	Key     []byte       `json:",omitempty"` // Read and Look start at this key of the first position.
 
 	// Now is the time on the machine that takes the backup. See leadSeenByBoth.
 	Now kv.Timestamp `json:",omitempty"`
@@ -76,7 +76,7 @@ type Report struct {
 	HasRows bool   `json:",omitempty"` // Look.
 	Lacks   bool   `json:",omitempty"` // Find.
 	Rows    int    `json:",omitempty"` // How many Read returns, or Load or Find has dealt with.
-	Next    *Place `json:",omitempty"` // Read has more before Last.
+	Next    *Place `json:",omitempty"` // Read has more before Last, or Look has found no row before this.
 
 	// Breaks divides the rows that Load has dealt with into runs that are each stored by one log entry. It has the
 	// index at which each run but the first begins. There are several only if some rows were stored already.
@@ -129,7 +129,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	case e.bounds.Table >= fleet.FirstCopy && meta.Span.Role.Mode != Home:
 		report.Verdict = NotHome
 	case s.Verb == Look:
-		report.HasRows, err = e.hasRows(bounds)
+		report.HasRows, report.Next, err = e.hasRows(bounds, s.Key)
 	case s.Verb == Mark && s.At > 0:
 		report.Verdict = e.mark(s)
 	case s.Verb == Await:
@@ -157,18 +157,22 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	return report, out, err
 }
 
-func (e *Evaluator) hasRows(bounds keyspace.Bounds) (bool, error) {
+// hasRows looks for a row from key start of the first position. Among many deleted keys, it says where to go on instead.
+func (e *Evaluator) hasRows(bounds keyspace.Bounds, start []byte) (found bool, next *Place, _ error) {
 	for _, c := range e.view.changes {
 		if !c.Deleted && bounds.Contains(bounds.Table, c.Position) {
-			return true, nil
+			return true, nil, nil
 		}
 	}
-	for row, err := range e.view.reader.Within(bounds, nil) {
+	for row, err := range e.view.reader.Within(bounds, start) {
+		if row.Gap {
+			return false, &Place{Position: row.Position, Key: row.Key}, nil
+		}
 		if c, changed := e.view.changes[string(row.Key)]; err != nil || !changed || !c.Deleted {
-			return true, err
+			return true, nil, err
 		}
 	}
-	return false, nil
+	return false, nil, nil
 }
 
 // load takes rows until it comes to one that is out of bounds, or the batch is full. They get new versions,
@@ -235,7 +239,7 @@ func gather(rows iter.Seq2[Keyed, error], limit *Keyed) (page []Keyed, _ *Keyed,
 		if err != nil || limit != nil && row.Compare(*limit) >= 0 {
 			return page, limit, err
 		}
-		if size >= pageSize {
+		if row.Gap || size >= pageSize {
 			return page, &row, nil
 		}
 		page, size = append(page, row), size+len(row.Key)+len(row.Value)+overhead

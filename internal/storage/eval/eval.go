@@ -21,6 +21,8 @@ import (
 )
 
 // A Reader is the applied state. The caller may keep what it returns, but not change it.
+//
+// Rows, Expiring and Within also yield gaps (see Keyed), so that their caller can stop among many deleted keys.
 type Reader interface {
 	Row(table keyspace.TableID, p keyspace.Position, key []byte) (Row, bool, error)
 	Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error)
@@ -42,6 +44,7 @@ type Reader interface {
 
 	// Dump adds about size bytes of rows and retry records to into, from a place
 	// that it returned before, or from the start. It returns nil at the end.
+	// Deleted keys count towards size, so a page may be empty before the end.
 	Dump(bounds keyspace.Bounds, place []byte, size int, into *Effects) ([]byte, error)
 }
 
@@ -58,6 +61,9 @@ type Keyed struct {
 	Position keyspace.Position
 	Key      []byte
 	Row
+
+	// Gap says that this is no row, but only how far a read has got: the key is deleted, and so were thousands before it.
+	Gap bool
 }
 
 // Time is a node's two clocks, read together.

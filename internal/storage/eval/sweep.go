@@ -61,7 +61,7 @@ func (e *Evaluator) Sweep() (stale int, err error) {
 		if err != nil {
 			return page.stale, err
 		}
-		if page.entries == sweepPage || page.bytes >= sweepPageBytes {
+		if entry.Gap || page.entries == sweepPage || page.bytes >= sweepPageBytes {
 			e.sweep.at = entry
 			return page.stale, nil
 		}

@@ -39,7 +39,7 @@ func (e *Evaluator) transact(ops []kv.Op, p keyspace.Position, recorded bool) (k
 			e.staged = append(e.staged, change)
 			stored.written += changeSize(change.Key, change.Row.Value)
 			if e.straddles(found) {
-				e.keeping = append(e.keeping, Keyed{p, op.Key, Row{Value: found.Value, Version: found.Version, Expires: found.Expires}})
+				e.keeping = append(e.keeping, Keyed{Position: p, Key: op.Key, Row: Row{Value: found.Value, Version: found.Version, Expires: found.Expires}})
 				stored.kept += changeSize(op.Key, found.Value)
 			}
 		}
@@ -178,7 +178,7 @@ func failure(code kv.Code, index int, op *kv.Op, found kv.Item) (result kv.Resul
 }
 
 // maxSkipped bounds the expired rows that one scan steps over, and so how long
-// it can hold up the node.
+// it can hold up the node. The reader bounds the deleted ones, with a gap.
 const maxSkipped = 2048
 
 // scan returns one page of a prefix.
@@ -196,8 +196,8 @@ func (e *Evaluator) scan(op *kv.Op, p keyspace.Position) (kv.Result, error) {
 		if !bytes.HasPrefix(row.Key, op.Key) {
 			break
 		}
-		if !e.live(row.Row) {
-			if skipped++; skipped < maxSkipped {
+		if row.Gap || !e.live(row.Row) {
+			if skipped++; skipped < maxSkipped && !row.Gap {
 				continue
 			}
 			if page.More = true; len(page.Items) == 0 {

@@ -112,7 +112,7 @@ func (v *view) rows(p keyspace.Position, start []byte) iter.Seq2[Keyed, error] {
 	var pending []Keyed
 	for _, c := range v.changes {
 		if c.Position == p && !c.Deleted && bytes.Compare(c.Key, start) >= 0 {
-			pending = append(pending, Keyed{p, c.Key, c.Row})
+			pending = append(pending, Keyed{Position: p, Key: c.Key, Row: c.Row})
 		}
 	}
 	slices.SortFunc(pending, func(a, b Keyed) int { return bytes.Compare(a.Key, b.Key) })

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -55,9 +54,6 @@ func TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes(t *testing.T) {
 // The evaluator can end a page only when the store yields something. So the work before that must not grow with the
 // number of deleted keys.
 func TestAScanOverDeletedKeysReturnsToItsCallerAfterBoundedWork(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1310", Symptom: `a scan read the disk \d+ times before it returned`}) {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		const some, many = 10_000, 80_000
 		forSome, forMany := readsToPassDeletedKeys(t, some), readsToPassDeletedKeys(t, many)

@@ -48,8 +48,14 @@ type dump struct {
 
 func (d *dump) pairs(pairs iter.Seq2[pair, error]) (next []byte, err error) {
 	for pair, err := range pairs {
+		if pair.gap {
+			d.room -= gapSize
+		}
 		if err != nil || d.room < 0 {
 			return pair.key, err
+		}
+		if pair.gap {
+			continue
 		}
 		d.room -= len(pair.key) + len(pair.value)
 		if err := d.pair(pair); err != nil {

@@ -22,13 +22,14 @@ const overlaySize = 512
 //
 // Only the changes that add a key to the section are sorted. A deletion yields nothing, so no caller could stop a read
 // that went through the buffers once for every few hundred deletions. Each key of the tree is looked up in the buffers
-// instead. See journal/1083.
+// instead. See journal/1083. A gap is yielded for every GapKeys deleted keys of the tree.
 func (s *Store) latest(bounds keyspace.Bounds, e extent) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
+		gaps := newGapCounter()
 		for left := e; bytes.Compare(left.start, left.end) < 0; {
 			over, end, buffers := s.overlay(bounds, left)
 			s.yield(BuffersRead)
-			for p, err := range merge(over, s.pairsUnder(buffers, extent{left.start, end})) {
+			for p, err := range merge(over, s.pairsUnder(buffers, extent{left.start, end}, gaps)) {
 				if !yield(p, err) || err != nil {
 					return
 				}
@@ -40,30 +41,30 @@ func (s *Store) latest(bounds keyspace.Bounds, e extent) iter.Seq2[pair, error] 
 
 // pairsUnder yields the keys that the tree has in e, as some buffers leave them. It does not read a value that a buffer
 // has replaced or deleted, which could take a read of the disk for each.
-func (s *Store) pairsUnder(buffers writeBuffers, e extent) iter.Seq2[pair, error] {
-	if buffers == (writeBuffers{}) || section(e.start[0]) == sectionKept { // No change alters a kept row.
+func (s *Store) pairsUnder(buffers writeBuffers, e extent, gaps *gapCounter) iter.Seq2[pair, error] {
+	if section(e.start[0]) == sectionKept { // No change alters a kept row, and they are only deleted all at once.
 		return s.pairs(e)
 	}
 	return func(yield func(pair, error) bool) {
-		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end})
+		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: e.start, UpperBound: e.end, SkipPoint: gaps.see})
 		if err != nil {
 			yield(pair{}, classify(err))
 			return
 		}
-		wanted := true
-		for valid := it.First(); valid; valid = it.Next() {
-			value, changed := s.bufferedValue(buffers, it.Key())
-			if changed && value == nil {
-				continue
-			}
-			if !changed {
-				stored, err := it.ValueAndErr()
-				if err != nil {
+		wanted, limit := true, gaps.limit[:]
+		for state := it.SeekGEWithLimit(e.start, limit); state != pebble.IterExhausted; state = it.NextWithLimit(limit) {
+			var value []byte
+			if state == pebble.IterValid {
+				if value, err = s.valueUnder(buffers, it); err != nil {
 					break // Close returns it.
 				}
-				value = bytes.Clone(stored)
 			}
-			wanted = yield(pair{bytes.Clone(it.Key()), value}, nil)
+			if value != nil {
+				gaps.sawRow()
+				wanted = yield(pair{key: bytes.Clone(it.Key()), value: value}, nil)
+			} else if gaps.due() {
+				wanted = yield(gaps.takeGap(), nil)
+			}
 			if !wanted {
 				break
 			}
@@ -72,6 +73,17 @@ func (s *Store) pairsUnder(buffers writeBuffers, e extent) iter.Seq2[pair, error
 			yield(pair{}, classify(err))
 		}
 	}
+}
+
+// valueUnder returns a copy of the value at an iterator, as some buffers leave it, or nil if they delete it.
+func (s *Store) valueUnder(buffers writeBuffers, it *pebble.Iterator) ([]byte, error) {
+	if buffers != (writeBuffers{}) {
+		if value, changed := s.bufferedValue(buffers, it.Key()); changed {
+			return value, nil
+		}
+	}
+	stored, err := it.ValueAndErr()
+	return append([]byte{}, stored...), err
 }
 
 // bufferedValue returns what a key's latest change leaves in the key's section, or nil if it leaves nothing.
@@ -120,7 +132,7 @@ func (s *Store) overlay(bounds keyspace.Bounds, e extent) (over []pair, end []by
 	var from eval.Change
 	from.Position, from.Key = splitDataKey(e.start)
 	for _, c := range lowest(h.changesIn(sec, &from, bounds.Last), overlaySize+1) {
-		over = append(over, pair{dataKey(nil, sec, bounds.Table, c.Position, c.Key), valueIn(sec, c)})
+		over = append(over, pair{key: dataKey(nil, sec, bounds.Table, c.Position, c.Key), value: valueIn(sec, c)})
 	}
 	h.scanned = h.scanned || len(over) > 0
 	if len(over) > overlaySize {

@@ -71,23 +71,29 @@ func (s *Store) keyed(sec section, bounds keyspace.Bounds, start []byte, parse f
 				yield(eval.Keyed{}, err)
 				return
 			}
-			p, key := splitDataKey(pair.key)
-			row, err := parse(pair.value)
-			if !yield(eval.Keyed{Position: p, Key: key, Row: row}, corrupt(err)) {
+			row := eval.Keyed{Gap: pair.gap}
+			row.Position, row.Key = splitDataKey(pair.key)
+			if !pair.gap {
+				row.Row, err = parse(pair.value)
+			}
+			if !yield(row, corrupt(err)) {
 				return
 			}
 		}
 	}
 }
 
-type pair struct{ key, value []byte }
+type pair struct {
+	key, value []byte
+	gap        bool // See eval.Keyed.
+}
 
 // pairs yields a copy of each key in e, with its value.
 func (s *Store) pairs(e extent) iter.Seq2[pair, error] {
 	return func(yield func(pair, error) bool) {
 		wanted := true
 		err := walk(s.db, e, func(key, value []byte) bool {
-			wanted = yield(pair{bytes.Clone(key), bytes.Clone(value)}, nil)
+			wanted = yield(pair{key: bytes.Clone(key), value: bytes.Clone(value)}, nil)
 			return wanted
 		})
 		if err != nil && wanted {
