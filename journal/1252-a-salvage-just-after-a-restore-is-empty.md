@@ -1,9 +1,9 @@
-# A salvage just after a home is restored lists nothing
+# A salvage just after a home is restored listed nothing
 
 - Bug: review-1252
-- Status: open
+- Status: fixed
 - What happened: One second after a home was restored from old disks, a salvage of its standby gave no error and no `uncertain` notice, and did not list a lost write that had waited for that standby.
-- Test: `TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome` in `internal/server/adminserver`
+- Test: `TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes` in `internal/server/adminserver`
 - Found by a random generator: no
 
 ## How it showed
@@ -15,14 +15,27 @@ This was first taken for a mistake in the scene. An independent review pointed o
 
 ## The cause
 
-This comes from reading the code. `retiredRemnants` in `internal/server/adminserver/salvage.go` answers with an empty list, and the command exits with 0, until the directory has made a remnant of the standby's copy.
-It never asks whether a stream into that cell is broken, or has yet to be compared with its home. The window is longer if the link between the two cells is cut.
+A salvage lists only remnants, and a standby becomes one only when a new copy has been backfilled and replaces it. Until then the list was empty, and the command exited with 0.
+Nothing asked whether a standby in that cell had writes that its home had lost.
 
-## The fix that is left to try
+## The fix
 
-No fix has been tried. Refuse with `not_ready` while a span whose standby is in that cell is broken, or has not been compared with its home since the home restarted.
+Before its first page, a salvage has the cell compare each of its standbys and incoming copies with every range of their homes. It is refused with `not_ready` if a home has lost
+anything, or does not answer within 5 s. With `--allow-uncertain` it goes on, and sets `uncertain`.
 
-## The test
+The first idea was to refuse while a stream reports that it is broken or still being compared. That leaves out the time before the standby has noticed the restore, which lasts for as long as the link is cut.
+So the comparison is made during the call. It sends its own pulls, because a stream sends none while its cell is short of space, and that is when an operator needs `--forget`.
 
-The test is marked as expected to fail. Fake cells report a stream that is broken and still being compared, and the map has no remnant, so nothing rests on timing. It accepts a refusal, a list, or `uncertain`.
-It does not cover the time before the standby has noticed the restore, or a cut link. A fix needs tests of those too.
+A promoted standby follows nobody, so an old home that is gone for good holds up no salvage. Spans of jobs are not compared, since a salvage lists no jobs.
+
+## The tests
+
+The test in the header and `TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome` fail without the fix. `TestStoryASalvageIsRefusedUntilItCanListWhatARestoredHomeHasLost` asks again and again from the moment
+of the restore, with the link up and with it cut. `TestStoryASalvageIsNotRefusedForAHomeThatHasLostNothing` asks under load, after a split and during an election.
+Its seed 5 failed with a first version of the fix, which asked the right half of a split about a time that only the left half had reached.
+
+## The cost
+
+- A salvage takes two more round trips to the homes of the cell's standbys, with one small pull for each range.
+- While one of those homes is down and has not been failed over, or is out of the cell's reach, a salvage needs `--allow-uncertain`, and so `--forget` must wait.
+- Span managers and receivers each have one more request.

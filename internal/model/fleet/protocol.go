@@ -24,6 +24,10 @@ const (
 
 	MethodSalvage = "salvage" // To an envoy: a SalvageCursor, and a SalvagePage.
 
+	// To an envoy: some Spans, and nothing. It compares their followers in its cell with their homes, and fails unless
+	// every home answers and has lost nothing.
+	MethodCompare = "compare"
+
 	// To an envoy: some keyspace.Bounds, and nothing. It fails unless every range within them answers within ProbeTimeout.
 	MethodProbe = "probe"
 )

@@ -108,6 +108,7 @@ func (e *Envoy) Methods() actor.Methods {
 		fleet.MethodBrief:   actor.Typed(e.brief),
 		fleet.MethodProbe:   actor.Typed(e.probe),
 		fleet.MethodSalvage: actor.Typed(e.salvage),
+		fleet.MethodCompare: actor.Typed(e.compare),
 
 		fleet.MethodRenewDirect: actor.Typed(e.renewDirect),
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -39,6 +40,21 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 	}
 	slices.SortStableFunc(wrecks, func(a, b wreck) int { return cmp.Compare(a.Table, b.Table) })
 	return wrecks
+}
+
+// compare serves fleet.MethodCompare.
+func (e *Envoy) compare(t *actor.Task, spans []fleet.Span) (none struct{}, failure error) {
+	actor.Each(t, spans, func(t *actor.Task, s fleet.Span) {
+		for _, f := range s.Followers() {
+			if f.Cell != e.config.Name {
+				continue
+			}
+			if err := stream.Compare(t, s, f); err != nil && failure == nil {
+				failure = err
+			}
+		}
+	})
+	return none, failure
 }
 
 // salvage lists a page of the writes that failovers dropped from this cell.

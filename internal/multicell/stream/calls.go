@@ -19,6 +19,7 @@ const (
 	methodFresh   = "fresh"
 	methodWake    = "wake"
 	methodVerify  = "verify"
+	methodCompare = "compare"
 )
 
 // Methods returns what the Desk's receivers serve.
@@ -30,6 +31,7 @@ func (d *Desk) Methods() actor.Methods {
 		methodWake:    actor.Typed(d.wake),
 		methodFresh:   actor.Typed(d.fresh),
 		methodVerify:  actor.Typed(d.verify),
+		methodCompare: actor.Typed(d.compare),
 	}
 }
 
@@ -44,6 +46,7 @@ type request struct {
 	Copy     keyspace.TableID  `json:"copy,omitempty"`
 	Epoch    fleet.Epoch       `json:"epoch,omitempty"`
 	Position keyspace.Position `json:"position,omitempty"`
+	Last     keyspace.Position `json:"last,omitempty"`
 	MaxLag   time.Duration     `json:"max_lag_ns,omitempty"`
 
 	Frozen fleet.Revision `json:"frozen,omitempty"`

@@ -25,8 +25,17 @@ func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page a
 		}
 		page.Uncertain = noDirectory != nil
 		page.Remnants, err = d.retiredRemnants(ctx, m, req.Cell)
-		if len(page.Remnants) == 0 {
+		if err != nil {
 			return page, err
+		}
+		if err := d.compareFollowers(ctx, m, req.Cell); err != nil {
+			if !req.AllowUncertain {
+				return adminapi.SalvagePage{}, err
+			}
+			page.Uncertain = true
+		}
+		if len(page.Remnants) == 0 {
+			return page, nil
 		}
 	} else if err := json.Unmarshal(req.Cursor, &cursor); err != nil {
 		return page, adminapi.Errorf(adminapi.Invalid, "bad_request", "cannot read the cursor: %v", err)
@@ -71,6 +80,29 @@ func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName strin
 		return nil, err
 	}
 	return remnants, nil
+}
+
+// compareFollowers fails if a cell's standbys may have writes that their homes have lost. Such a copy cannot be listed
+// until the directory has replaced it, and nobody may have noticed the loss yet.
+func (d *Door) compareFollowers(ctx context.Context, m *fleet.Map, cellName string) error {
+	followed := slices.DeleteFunc(fleet.OfUsers(m.Spans), func(s fleet.Span) bool {
+		return !slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == cellName })
+	})
+	if len(followed) == 0 {
+		return nil
+	}
+	_, err := call[struct{}](ctx, d, salvageTimeout, cellName, fleet.MethodCompare, followed)
+	if err == nil {
+		return nil
+	}
+	reason := err.Error()
+	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
+		reason = failure.Message
+	}
+	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady,
+		"the standbys in %s may have writes that cannot be listed yet: %s", cellName, reason).
+		Advise("Try again once status shows that the streams into %s flow. If a home is gone for good, fail it over. "+
+			"--allow-uncertain lists the rest now.", cellName)
 }
 
 func hasRemnantIn(m *fleet.Map, cellName string) bool {

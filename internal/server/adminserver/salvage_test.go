@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -79,9 +78,6 @@ func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
 
 // The home has gone back to old disks and the standby has noticed, but the directory has yet to make a remnant of its copy.
 func TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1252", Symptom: `it gave an empty list as the whole list`}) {
-		return
-	}
 	standby := fleet.Follower{Copy: fleet.Copy{Cell: "west-1"}}
 	m := &fleet.Map{
 		Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}},
@@ -111,5 +107,49 @@ func TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome(t *testi
 	page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1"})
 	if err == nil && !page.Uncertain && len(page.Writes) == 0 {
 		t.Error("it gave an empty list as the whole list")
+	}
+}
+
+func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
+	here, elsewhere := fleet.Follower{Copy: fleet.Copy{Cell: "west-1"}}, fleet.Copy{Cell: "east-1"}
+	retired := []fleet.Remnant{{Copy: here.Copy, CutKnown: true}}
+	for name, c := range map[string]struct {
+		span              fleet.Span
+		matches, complete bool
+	}{
+		"a standby matches":             {fleet.Span{Home: elsewhere, Standby: &here}, true, true},
+		"a standby does not":            {fleet.Span{Home: elsewhere, Standby: &here}, false, false},
+		"an incoming copy does not":     {fleet.Span{Home: elsewhere, Incoming: &here}, false, false},
+		"there are dropped writes too":  {fleet.Span{Home: elsewhere, Standby: &here, Remnants: retired}, false, false},
+		"the standby has been promoted": {fleet.Span{Home: here.Copy, Remnants: []fleet.Remnant{{Copy: elsewhere}}}, false, true},
+		"the standby is one of jobs":    {fleet.Span{Table: fleet.JobsTable, Home: elsewhere, Standby: &here}, false, true},
+	} {
+		m := &fleet.Map{Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}}, Spans: []fleet.Span{c.span}}
+		methods := actor.Methods{
+			directory.MethodMap: actor.Typed(func(*actor.Task, struct{}) (*fleet.Map, error) { return m, nil }),
+			fleet.MethodTell: actor.Typed(func(*actor.Task, *fleet.Map) (fleet.Report, error) {
+				return fleet.Report{Spans: []fleet.SpanReport{{Enacted: true}}}, nil
+			}),
+			fleet.MethodSalvage: actor.Typed(func(*actor.Task, fleet.SalvageCursor) (fleet.SalvagePage, error) {
+				return fleet.SalvagePage{}, nil
+			}),
+			fleet.MethodCompare: actor.Typed(func(*actor.Task, []fleet.Span) (none struct{}, err error) {
+				if !c.matches {
+					err = adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "east-1 has gone back")
+				}
+				return none, err
+			}),
+		}
+		door := New(Config{
+			Map: func() *fleet.Map { return m },
+			Do:  func(_ context.Context, _ string, cmd kv.Command) kv.Result { return methods.Serve(nil, &cmd) },
+		})
+		if _, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1"}); (err == nil) != c.complete {
+			t.Errorf("%s: the error is %v", name, err)
+		}
+		page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1", AllowUncertain: true})
+		if err != nil || page.Uncertain == c.complete {
+			t.Errorf("%s: when it may be uncertain, it gave %+v, %v", name, page, err)
+		}
 	}
 }
