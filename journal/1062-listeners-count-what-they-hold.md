@@ -59,3 +59,4 @@ That did not happen in 180 runs. The test now waits for the flood's first refusa
 
 A third review agreed, by reading, that the race was real. The test's checks are unchanged. With the limit taken out, the old test failed, and the new one was still failing its probe when the run was cut off after 75 s.
 Both versions pass when all tokens share one account for admin requests, because the other token's small request fits in what the flood leaves over. So this test does not show that one token leaves room for another.
+It does now: a second flood, of the smallest requests, takes what the first leaves over. The test fails when all tokens share one account.

@@ -1,9 +1,9 @@
 # The listeners' limits add up to more than a node's memory
 
 - Bug: review-1064
-- Status: open
+- Status: fixed
 - What happened: Ten kinds of flood at once, from one reader's token and from strangers, took a node with `--memory 512MiB` to 548 MiB.
-- Test: `TestTheLimitsThatACallerCanFillFitInMemoryTogether` in `internal/server/node`
+- Test: `TestFloodsOnEveryListenerAtOnceFitInMemoryAndLeaveRoomForOthers` in `internal/server/node`
 - Found by a random generator: no
 
 ## How it showed
@@ -18,16 +18,35 @@ A connection is also counted as 64 KiB, though it may hold a small frame or Redi
 
 ## The fix
 
-None has worked yet. An independent review halved the limits on connections, strangers, answers, frames and Redis. The same flood then took a node with an empty cache to 405 MiB,
+A first attempt failed. An independent review halved the limits on connections, strangers, answers, frames and Redis. The same flood then took a node with an empty cache to 405 MiB,
 where it had reached 534 MiB. That was not kept: it halves the connections that a node takes, and the limits still add up to more than a full cache leaves.
 
 The review also considered closing connections whenever the heap is over its limit. Streams, backlogs and a lagging store can fill the heap too, and innocent clients would then be disconnected.
-One budget that all the listeners charge by caller has neither fault, and is the likely fix. It has not been tried.
+Shares that add up would not do either: the floors that hold one largest request in each listener are more than a small node has.
+
+So each listener keeps its limit, and also charges what it holds to the connection's `fairshare.Meter`. That includes the connection itself, small frames and Redis's allowance.
+The node's ledger adds those up by caller, and keeps the sum within a third of `--memory`. Near that limit it refuses the callers that hold much. At the limit it closes connections,
+first of strangers and then of the token that holds the most. A closed connection counts until its work has ended, and new ones are accepted slowly while such remains are large.
+[limits.md](../docs/limits.md#all-callers-together) has the numbers, and says what is outside the sum.
 
 ## The tests
 
-The test above is marked as expected to fail. It adds up the limits, and does not run a flood.
+The test above sends nine kinds of flood at once to a node with 256 MiB. They held 246 MiB without the ledger, and about 62 MiB with it. Another token keeps its connection and is served.
+`ledger_test.go` checks who is refused and who is closed.
+
+The same floods, three times over, were sent to a real process after its cache had been filled. The program of the first case was not kept, so they stand in for it. They use no TLS.
+
+| `--memory` | Peak before | Peak after |
+| --- | --- | --- |
+| 128 MiB | | 156 MiB, of which 37 MiB are the program's file in the page cache |
+| 256 MiB | | 227 MiB |
+| 512 MiB | 583 MiB | 367 MiB |
+| 2,048 MiB | | 1,371 MiB |
+
+`TestTheLimitsThatACallerCanFillFitInMemoryTogether` added up the listeners' limits, which no longer says what they can hold together. It now adds the ledger's limit to those of the queues behind
+the listeners, for the same sizes and against the same bound.
 
 ## The cost
 
-Nothing was changed.
+A token that has all of `--max-connections` open holds three quarters of the ledger, and is refused sooner than before. `--max-connections` above four for each MiB of `--memory` is now an error at start.
+Each charge takes one more uncontended lock, and one more shared counter. Speed was not measured.

@@ -51,6 +51,7 @@ func NewFrameMemory(limit int64, partTime time.Duration) *FrameMemory {
 type Reservation struct {
 	memory *FrameMemory
 	size   int64
+	charge func(bytes int64)
 }
 
 // Release gives the memory back. It must be called once.
@@ -58,24 +59,39 @@ func (r Reservation) Release() {
 	if r.memory != nil {
 		r.memory.free.Release(r.size)
 	}
+	if r.charge != nil {
+		r.charge(-r.size)
+	}
 }
 
 // ReadFrame reads one frame from r, which reads conn, once there is memory for it. It sets and clears conn's read
 // deadline. After an error the Reservation is zero, and the connection must be closed.
 func (m *FrameMemory) ReadFrame(ctx context.Context, conn net.Conn, r io.Reader) (Kind, []byte, Reservation, error) {
+	return m.ReadChargedFrame(ctx, conn, r, func(int64) {})
+}
+
+// ReadChargedFrame is ReadFrame, and also charges for a frame of any size, from before its body is read until its release.
+func (m *FrameMemory) ReadChargedFrame(ctx context.Context, conn net.Conn, r io.Reader, charge func(bytes int64)) (Kind, []byte, Reservation, error) {
 	header, err := readHeader(r, MaxFrameSize)
 	if err != nil {
 		return 0, nil, Reservation{}, err
 	}
 	if header.size <= smallFrame {
+		charge(int64(header.size))
 		body, err := header.readBody(r)
-		return header.kind, body, Reservation{}, err
+		if err != nil {
+			charge(-int64(header.size))
+			return 0, nil, Reservation{}, err
+		}
+		return header.kind, body, Reservation{size: int64(header.size), charge: charge}, nil
 	}
 
 	reservation, err := m.reserve(ctx, int64(header.size))
 	if err != nil {
 		return 0, nil, Reservation{}, err
 	}
+	reservation.charge = charge
+	charge(reservation.size)
 	body := make([]byte, header.size)
 	err = m.readInParts(conn, r, body)
 	if err == nil {

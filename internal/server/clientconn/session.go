@@ -18,6 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/replica"
@@ -67,6 +68,7 @@ type Node interface {
 type session struct {
 	node    Node
 	replies *ReplyMemory
+	charge  func(bytes int64) // To the connection's meter.
 	conn    net.Conn
 	purpose wire.Purpose
 	locates chan struct{}
@@ -91,11 +93,13 @@ type session struct {
 	unsentSince time.Time // When the present write began, or the first frame for the next was queued.
 }
 
-// Serve answers a client, whose hello has been checked, until the connection ends.
+// Serve answers a client, whose hello has been checked, until the connection ends. What it holds for the client is
+// charged to the fairshare.Meter of ctx.
 func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wire.Purpose, node Node) {
 	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates), watches: make(chan struct{}, maxWatches)}
 	s.changed.L, s.refusals.send, s.traffic = &s.mu, s.send, node.Traffic()
 	s.replies = node.Replies()
+	s.charge = fairshare.MeterOf(ctx).Charge
 	if purpose != wire.ForAgent {
 		s.replies.addClient(s)
 		defer s.replies.removeClient(s)
@@ -121,7 +125,7 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	if !s.waitForRoom() {
 		return net.ErrClosed
 	}
-	kind, body, reservation, err := s.node.Frames().of(s.purpose).ReadFrame(ctx, s.conn, reader)
+	kind, body, reservation, err := s.node.Frames().of(s.purpose).ReadChargedFrame(ctx, s.conn, reader, s.charge)
 	defer reservation.Release()
 	var q wire.Locate
 	switch {
@@ -148,8 +152,10 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 		return nil
 	}
 	room <- struct{}{}
+	s.charge(locateCost)
 	helpers.Go(func() {
 		s.locate(ctx, q, true)
+		s.charge(-locateCost)
 		<-room
 		if isClient {
 			s.replies.locates.Add(-1)
@@ -216,6 +222,7 @@ func (s *session) send(frame []byte) {
 // addUnsent needs s.mu.
 func (s *session) addUnsent(bytes int) {
 	s.unsent += bytes
+	s.charge(int64(bytes))
 	s.replies.unsent.Add(int64(bytes))
 	if s.purpose != wire.ForAgent {
 		s.replies.forClients.Add(int64(bytes))

@@ -51,7 +51,8 @@ func HeaderSize(r *http.Request) int {
 func admit(budget *fairshare.Budget, next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		call := &callMemory{ReadCloser: r.Body, share: budget.Open(access.From(r.Context()).Caller()), compressed: isCompressed(r)}
+		share := budget.OpenMetered(access.From(r.Context()).Caller(), fairshare.MeterOf(r.Context()))
+		call := &callMemory{ReadCloser: r.Body, share: share, compressed: isCompressed(r)}
 		defer call.release()
 		if !call.take(CallCost + max(0, HeaderSize(r)-CallCost/8)) {
 			_ = refusals.Write(w, r, toStatus(errNoRoom)) // The caller may have gone.

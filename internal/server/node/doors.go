@@ -77,6 +77,7 @@ func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.W
 	context.AfterFunc(ctx, func() { listener.Close() })
 	hall := newHall(d.cfg)
 	for {
+		hall.ledger.slowDownAccepting()
 		conn, err := listener.Accept()
 		if err != nil {
 			if ctx.Err() != nil {
@@ -138,6 +139,9 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	case hello.Purpose == wire.ForAgent: // Its answers may cross a link between regions.
 		clientconn.Serve(ctx, pacing.Wrap(conn, v.conn), reader, hello.Purpose, d.doorFor(grant))
 	default:
+		ctx, cancel := context.WithCancel(fairshare.WithMeter(ctx, v))
+		defer cancel()
+		defer context.AfterFunc(v.stay, cancel)() // A session that is waiting for memory does not notice that it was closed.
 		clientconn.Serve(ctx, conn, reader, hello.Purpose, d.doorFor(grant))
 	}
 }

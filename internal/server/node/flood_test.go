@@ -37,12 +37,8 @@ func appendH2Frame(b []byte, kind, flags byte, stream int, payload string) []byt
 // floodRequests is how many requests flood sends on a connection, which is all that HTTP/2 allows.
 const floodRequests = 250
 
-// flood opens an HTTP/2 connection that has no room for replies, and sends requests with some fields. It returns a
-// channel that gets a value for each reply that the node begins, and is closed after the last, or if the node hangs up.
-func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan struct{} {
-	conn, err := net.Dial("tcp", n.addr)
-	must(t, err)
-	t.Cleanup(func() { conn.Close() })
+// floodOf returns all that flood sends.
+func floodOf(flags byte, fields ...string) []byte {
 	var block string
 	for i, text := range append([]string{":scheme", "http", ":authority", "node"}, fields...) {
 		if i%2 == 0 {
@@ -54,7 +50,16 @@ func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan stru
 	for i := range floodRequests {
 		out = appendH2Frame(out, h2Headers, flags, 2*i+1, block)
 	}
-	conn.Write(out) // The node need not read it all.
+	return out
+}
+
+// flood opens an HTTP/2 connection that has no room for replies, and sends requests with some fields. It returns a
+// channel that gets a value for each reply that the node begins, and is closed after the last, or if the node hangs up.
+func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan struct{} {
+	conn, err := net.Dial("tcp", n.addr)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	conn.Write(floodOf(flags, fields...)) // The node need not read it all.
 
 	begun := make(chan struct{}, floodRequests)
 	go func() {
@@ -149,25 +154,33 @@ func TestOneTokensUnfinishedCallsLeaveRoomForAnothers(t *testing.T) {
 }
 
 func TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens(t *testing.T) {
+	const path = adminapi.PathPrefix + adminapi.MethodEvents
 	n := startNodeWithLeastMemory(t)
 	eventually(t, n.admin().Init)
 	other := adminapi.Client{Addr: n.addr, Token: n.createDashboardToken(t)}
+	expectOverloaded := func(body func() io.Reader) {
+		eventually(t, func(ctx context.Context) error {
+			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.addr+path, body())
+			req.Header.Set("Authorization", "Bearer "+token)
+			resp, err := http.DefaultClient.Do(req)
+			must(t, err)
+			defer resp.Body.Close()
+			if reply, _ := io.ReadAll(resp.Body); !strings.Contains(string(reply), "overloaded") {
+				return fmt.Errorf("one request too many got %s", reply)
+			}
+			return nil
+		})
+	}
 
 	// These have no body yet, and may bring one of any size, so the first reply is a refusal. A request that was sent
 	// before that could take a place from the flood, and would leave it free for good.
-	<-n.flood(t, h2EndHeaders, ":method", "POST", ":path", adminapi.PathPrefix+adminapi.MethodEvents, "authorization", "Bearer "+token)
-	eventually(t, func(ctx context.Context) error {
-		unsized := io.MultiReader(strings.NewReader("{}"))
-		req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.addr+adminapi.PathPrefix+adminapi.MethodEvents, unsized)
-		req.Header.Set("Authorization", "Bearer "+token)
-		resp, err := http.DefaultClient.Do(req)
-		must(t, err)
-		defer resp.Body.Close()
-		if body, _ := io.ReadAll(resp.Body); !strings.Contains(string(body), "overloaded") {
-			return fmt.Errorf("one request too many got %s", body)
-		}
-		return nil
-	})
+	fields := []string{":method", "POST", ":path", path, "authorization", "Bearer " + token}
+	<-n.flood(t, h2EndHeaders, fields...)
+	expectOverloaded(func() io.Reader { return io.MultiReader(strings.NewReader("{}")) })
+
+	// Small requests still fit in what those leave over, so a flood of the smallest takes that too.
+	<-n.flood(t, h2EndHeaders, append(fields, "content-length", "2")...)
+	expectOverloaded(func() io.Reader { return strings.NewReader("{}") })
 	must(t, other.Call(deadline(t), adminapi.MethodEvents, nil, new(adminapi.EventList)))
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/console"
 )
@@ -20,7 +21,8 @@ import (
 type originKey struct{}
 
 func withOrigin(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, originKey{}, conn.(*pacedConn).from)
+	from := conn.(*pacedConn).from
+	return fairshare.WithMeter(context.WithValue(ctx, originKey{}, from), from.visitor)
 }
 
 // A guard lets through the requests that the rules allow, and ends those whose grant is revoked.
@@ -76,11 +78,7 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from ori
 		return
 	}
 	if !grant.Node && rule.need != access.Anyone && !strings.HasPrefix(r.URL.Path, gatewayPath) {
-		budget := g.adminMemory
-		if rule.need == access.Admin {
-			budget = g.operatorMemory
-		}
-		share, cost := budget.Open(grant.Caller()), adminCost(r, rule.need)
+		share, cost := g.openShare(grant, rule.need, from), adminCost(r, rule.need)
 		defer share.Close()
 		if !share.Take(cost) {
 			deny(w, r, adminapi.CodeOverloaded, "this node is answering all the requests that it can; nothing was changed")
@@ -106,6 +104,15 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from ori
 	} else {
 		g.mux.ServeHTTP(w, r)
 	}
+}
+
+// openShare is for a request that is not the gateway's. Those that only an admin may make are outside the ledger, so
+// that a restore and a node's clients cannot crowd each other out.
+func (g guard) openShare(grant access.Grant, need access.Need, from origin) *fairshare.Share {
+	if need == access.Admin {
+		return g.operatorMemory.Open(grant.Caller())
+	}
+	return g.adminMemory.OpenMetered(grant.Caller(), from.visitor)
 }
 
 func bearer(r *http.Request) string {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"container/list"
+	"context"
 	"io"
 	"log/slog"
 	"math"
@@ -38,11 +39,13 @@ const (
 //
 // It also bounds the memory that cannot be refused: what strangers have sent, and the HTTP replies that are waiting for
 // their callers, of which a refusal is one. At that limit it closes a connection of the caller that holds the most.
+// Its ledger bounds the sum of that and all else that is held for callers.
 // See journal/1061-a-stranger-holds-answers-open.md and journal/1182-strangers-close-other-connections.md.
 type hall struct {
 	open, reserved *semaphore.Weighted
 	standingRoom   int
 	maxHeld        int64
+	ledger         ledger
 	logger         *slog.Logger
 
 	// requests counts the HTTP requests that have handlers. A flood can start them faster than they are charged, or than
@@ -65,12 +68,16 @@ type holdings struct {
 	visitors list.List // Those that hold any, in the order in which they began to.
 }
 
-// A visitor is one connection. The lock of its hall guards all but the atomic fields.
+// A visitor is one connection. The lock of its hall guards the fields from place on.
 type visitor struct {
 	hall   *hall
 	conn   net.Conn
 	hasSat atomic.Bool
 	gone   atomic.Bool // It has been evicted, or has left.
+	load   load
+
+	stay    context.Context // It ends when gone is set.
+	endStay func()
 
 	place  *list.Element       // Nil unless it stands.
 	seat   *semaphore.Weighted // Nil unless it sits.
@@ -89,6 +96,7 @@ func newHall(cfg Config) *hall {
 		open: semaphore.NewWeighted(int64(seats)), reserved: semaphore.NewWeighted(int64(min(files/8, maxStanding))),
 		standingRoom: min(maxStanding, files/8, int(cfg.strangerMemory()/connectionCost)),
 		maxHeld:      int64(cfg.unrefusableMemory()), logger: cfg.Logger,
+		ledger:      ledger{limit: int64(cfg.callerMemory())},
 		maxRequests: int64(cfg.unrefusableMemory()+5*cfg.callMemory()) / requestCost,
 		seated:      map[string]*list.List{}, holders: map[string]*holdings{},
 	}
@@ -102,13 +110,13 @@ func fileLimit() int {
 }
 
 // unlock releases the lock, and then closes the connections that were evicted under it. Closing one waits for its reader.
+// Before that, it makes room for whatever has been charged under the lock.
 func (h *hall) unlock() {
+	h.shed()
 	evicted := h.evicted
 	h.evicted = nil
 	h.mu.Unlock()
-	for _, conn := range evicted {
-		conn.Close()
-	}
+	closeAll(evicted)
 }
 
 // awaitTurnToRead returns once a flood of requests has been charged or refused, which needs nothing from any caller. It
@@ -122,6 +130,9 @@ func (v *visitor) awaitTurnToRead() bool {
 
 func (h *hall) enter(conn net.Conn) *visitor {
 	v := &visitor{hall: h, conn: conn}
+	v.stay, v.endStay = context.WithCancel(context.Background())
+	v.load.add(connectionCost)
+	v.load.moveTo(&h.ledger.strangers)
 	h.mu.Lock()
 	defer h.unlock()
 	v.place = h.standing.PushBack(v)
@@ -162,7 +173,10 @@ func (v *visitor) sit(grant access.Grant, mayReserve bool) bool {
 	v.stopStanding()
 	v.hasSat.Store(true)
 	v.forgetInput()
-	if !grant.Node {
+	if grant.Node {
+		v.load.moveTo(nil)
+	} else {
+		v.load.moveTo(&h.ledger.seated)
 		if h.seated[caller] == nil {
 			h.seated[caller] = list.New()
 		}
@@ -228,6 +242,7 @@ func (v *visitor) forgetInput() {
 
 // charge needs the hall's lock. It may evict any visitor, including this one.
 func (v *visitor) charge(bytes int64) {
+	v.load.add(bytes)
 	if v.gone.Load() {
 		return
 	}
@@ -322,11 +337,15 @@ func (v *visitor) evict() {
 		}
 	}
 	v.hold(-v.held)
+	v.load.moveTo(&h.ledger.closing)
 	v.gone.Store(true)
+	v.endStay()
 }
 
 func (v *visitor) leave() {
 	v.hall.mu.Lock()
 	defer v.hall.unlock()
 	v.evict()
+	v.load.add(-connectionCost) // The rest is given back by whatever holds it, which may outlast the connection.
+	v.forgetInput()
 }

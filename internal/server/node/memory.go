@@ -37,6 +37,10 @@ func (c Config) readQueueMemory() bytesize.Size { return c.Memory / 32 }
 func (c Config) clientFrameMemory() bytesize.Size { return c.Memory / 8 }
 func (c Config) nodeFrameMemory() bytesize.Size   { return c.Memory / 16 }
 
+// callerMemory bounds the sum of clients' frames and replies, and of all the limits below but operatorMemory. See ledger.
+// Its floor holds the largest call with its reply.
+func (c Config) callerMemory() bytesize.Size { return max(c.Memory/3, 48<<20) }
+
 // connectionMemory and strangerMemory are for what connections take while they are idle, with and without a credential.
 
 func (c Config) connectionMemory() bytesize.Size { return c.Memory / 4 }

@@ -3,7 +3,6 @@ package node
 import (
 	"testing"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/bytesize"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
@@ -25,15 +24,12 @@ func TestNodesFlushAtDifferentTimesUnlessTold(t *testing.T) {
 	}
 }
 
-// One token with a read role can fill all of these at once, through every listener.
+// One token can fill all of these at once. TestFloodsOnEveryListenerAtOnceFitInMemoryAndLeaveRoomForOthers shows that
+// callerMemory bounds the listeners together.
 func TestTheLimitsThatACallerCanFillFitInMemoryTogether(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1064", Symptom: `a caller can fill limits of \d+ MiB`}) {
-		return
-	}
 	for _, memory := range []bytesize.Size{128 << 20, 512 << 20, 2 << 30} {
 		c := Config{Memory: memory}
-		total := c.connectionMemory() + c.strangerMemory() + c.unrefusableMemory() + 2*c.callMemory() + c.redisMemory() +
-			2*c.replyMemory() + c.clientFrameMemory()
+		total := c.callerMemory() + c.requestMemory() + c.readQueueMemory() + handOffMemory
 		if left := memory - c.cacheSize(); total > left {
 			t.Errorf("with --memory %v, a caller can fill limits of %d MiB, and the cache leaves %d MiB", memory, total>>20, left>>20)
 		}

@@ -24,7 +24,7 @@ func (d *doors) serveRedis(conn net.Conn, reader *bufio.Reader, arrivals *redis.
 		io.WriteString(conn, "-ERR this node speaks only TLS; use rediss:// or --tls\r\n")
 		return
 	}
-	d.redis.Serve(conn, reader, arrivals, func(grant access.Grant) bool { return from.visitor.sit(grant, false) })
+	d.redis.Serve(conn, reader, arrivals, from.visitor, func(grant access.Grant) bool { return from.visitor.sit(grant, false) })
 }
 
 func (d *doors) closeRedis(life context.Context) {

@@ -20,6 +20,7 @@ const (
 // An account is the memory that one connection holds.
 type account struct {
 	budget *fairshare.Budget
+	meter  fairshare.Meter
 
 	mu      sync.Mutex
 	share   *fairshare.Share // Its caller's.
@@ -27,10 +28,11 @@ type account struct {
 	trusted bool // Until it has shown a token, it has only its allowance.
 }
 
-func (a *account) open(budget *fairshare.Budget) {
+func (a *account) open(budget *fairshare.Budget, meter fairshare.Meter) {
 	const strangers = "callers with no token"
 	a.budget = budget
-	a.share = budget.Open(strangers)
+	a.meter = meter
+	a.share = budget.OpenMetered(strangers, meter)
 }
 
 // close must come after the last charge.
@@ -42,7 +44,7 @@ func (a *account) trust(caller string) {
 	defer a.mu.Unlock()
 	a.share.Charge(-a.held)
 	a.share.Close()
-	a.share = a.budget.Open(caller)
+	a.share = a.budget.OpenMetered(caller, a.meter)
 	a.share.Charge(a.held)
 	a.trusted = true
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/server/redis/resp"
 )
 
@@ -54,12 +55,12 @@ type conn struct {
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 
-func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func(access.Grant) bool) *conn {
+func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, meter fairshare.Meter, admit func(access.Grant) bool) *conn {
 	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
 	c.arrivals = arrivals
 	c.pipeline.timeout = d.cfg.Timeout
 	arrivals.startDating(&d.pauses)
-	c.account.open(d.budget)
+	c.account.open(d.budget, meter)
 	c.in, c.out = resp.Reader{In: in, Afford: c.afford}, newOutbox(&c.account)
 	return c
 }

@@ -96,12 +96,13 @@ func Opens(in *bufio.Reader) bool {
 // Serve reads commands from in until the client leaves or the door closes. It answers
 // all that it has read before it returns. It asks admit whether the node has room for a
 // client that has shown a good token. All that in reads must come through arrivals.
-func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, admit func(access.Grant) bool) {
+// The memory that it holds for the connection is charged to meter.
+func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, meter fairshare.Meter, admit func(access.Grant) bool) {
 	if d.seats.TryAcquire(1) {
 		defer d.seats.Release(1)
 		d.pauses.join()
 		defer d.pauses.leave()
-		newConn(d, socket, in, arrivals, admit).serve()
+		newConn(d, socket, in, arrivals, meter, admit).serve()
 	}
 }
 

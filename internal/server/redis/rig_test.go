@@ -17,6 +17,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 	"github.com/cellstone/cellstone/internal/lab/testcell"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/redis"
 )
@@ -112,7 +113,7 @@ func newRig(t testing.TB, timeout time.Duration) *rig {
 			conns.Go(func() {
 				defer conn.Close()
 				arrivals := redis.NewArrivals(pausingConn{conn.(*net.TCPConn), &r.pause})
-				r.Serve(conn, bufio.NewReader(arrivals), arrivals, func(access.Grant) bool { return true })
+				r.Serve(conn, bufio.NewReader(arrivals), arrivals, fairshare.Unmetered{}, func(access.Grant) bool { return true })
 			})
 		}
 	})

@@ -1,0 +1,158 @@
+package node
+
+import (
+	"cmp"
+	"container/list"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A ledger adds up all the memory that a node holds for its callers: their connections, and what every listener holds
+// for those. Each listener has a limit of its own, which one flood reaches first. The ledger's is for several at once.
+//
+// When callers with tokens hold thirteen sixteenths of it, the node is crowded, and refuses all that it can refuse to
+// callers that hold much. At the limit, it closes connections until a sixteenth is free: those of strangers while they hold
+// over an eighth, and then those of the token that holds the most. Other nodes are not counted.
+// See journal/1064-the-listeners-limits-add-up.md.
+type ledger struct {
+	limit int64
+
+	// Closing is for the visitors that have been evicted, and whose work has yet to end.
+	strangers, seated, closing atomic.Int64
+}
+
+func (l *ledger) isFull() bool { return l.strangers.Load()+l.seated.Load() > l.limit }
+
+// slowDownAccepting keeps a flood from opening connections faster than the closed ones give their memory back.
+func (l *ledger) slowDownAccepting() {
+	if l.strangers.Load()+l.seated.Load()+l.closing.Load() > l.limit+l.limit/16 {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// A load is one visitor's part of the ledger. Its lock is taken after any other.
+type load struct {
+	mu    sync.Mutex
+	bytes int64
+	sum   *atomic.Int64 // The one that includes it. It is nil for a node.
+}
+
+func (l *load) add(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bytes += bytes
+	if l.sum != nil {
+		l.sum.Add(bytes)
+	}
+}
+
+func (l *load) moveTo(sum *atomic.Int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sum != nil {
+		l.sum.Add(-l.bytes)
+	}
+	l.sum = sum
+	if sum != nil {
+		sum.Add(l.bytes)
+	}
+}
+
+func (l *load) size() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bytes
+}
+
+// Charge implements fairshare.Meter. The hall's lock must not be held.
+func (v *visitor) Charge(bytes int64) {
+	h := v.hall
+	v.load.add(bytes)
+	if bytes <= 0 || !h.ledger.isFull() {
+		return
+	}
+	h.mu.Lock()
+	h.shed()
+	evicted := h.evicted
+	h.evicted = nil
+	h.mu.Unlock()
+	if len(evicted) > 0 {
+		go closeAll(evicted) // This may be the node's goroutine, which must not wait.
+	}
+}
+
+// IsCrowded implements fairshare.Meter. Strangers do not count, so they cannot have others refused.
+func (v *visitor) IsCrowded() bool {
+	l := &v.hall.ledger
+	return l.seated.Load()+l.closing.Load() > l.limit/16*13
+}
+
+func closeAll(conns []net.Conn) {
+	for _, conn := range conns {
+		conn.Close()
+	}
+}
+
+// A crowd is one caller's visitors, in the order in which they are evicted.
+type crowd struct {
+	bytes    int64
+	visitors []weighed
+}
+
+type weighed struct {
+	*visitor
+	bytes int64
+}
+
+func crowdOf(visitors *list.List) *crowd {
+	c := &crowd{visitors: make([]weighed, 0, visitors.Len())}
+	for e := visitors.Front(); e != nil; e = e.Next() {
+		v := e.Value.(*visitor)
+		size := v.load.size()
+		c.visitors = append(c.visitors, weighed{v, size})
+		c.bytes += size
+	}
+	return c
+}
+
+// evictNext returns the memory that will be freed.
+func (c *crowd) evictNext() int64 {
+	next := c.visitors[0]
+	c.visitors = c.visitors[1:]
+	c.bytes -= next.bytes
+	next.evict()
+	return next.bytes
+}
+
+// shed evicts visitors if the ledger is full. It frees much at once, so that it seldom runs. It needs the hall's lock.
+func (h *hall) shed() {
+	if !h.ledger.isFull() {
+		return
+	}
+	h.warn("closing connections of the callers that hold the most memory; see --memory")
+
+	// The oldest strangers go first, but for small ones, such as a peer's handshake beside a flood of large requests.
+	strangers := crowdOf(&h.standing)
+	halfMean := strangers.bytes / int64(2*len(strangers.visitors)+1)
+	slices.SortStableFunc(strangers.visitors, func(a, b weighed) int {
+		return cmp.Compare(min(b.bytes, halfMean), min(a.bytes, halfMean))
+	})
+	excess := strangers.bytes - h.ledger.limit/16*15
+	var tokens []*crowd
+	for _, visitors := range h.seated {
+		c := crowdOf(visitors)
+		slices.SortStableFunc(c.visitors, func(a, b weighed) int { return cmp.Compare(b.bytes, a.bytes) })
+		tokens = append(tokens, c)
+		excess += c.bytes
+	}
+	for excess > 0 && strangers.bytes > h.ledger.limit/8 {
+		excess -= strangers.evictNext()
+	}
+	for excess > 0 {
+		most := slices.MaxFunc(tokens, func(a, b *crowd) int { return cmp.Compare(a.bytes, b.bytes) })
+		excess -= most.evictNext()
+	}
+}
