@@ -32,4 +32,4 @@ A stream goes on up to a second after its standby has space again. Each stream w
 
 An independent review measured the log of an idle cell with full disks, two spans, their streams and a service of eight tasks. It grew by 110 bytes a second, which uses up the default reserve in about a week. New jobs used it up much faster: see [1202](1202-new-jobs-used-up-the-reserve.md).
 
-The standby is promoted, so this bug is fixed. The slow use of the reserve is open as [review-1311](1311-an-idle-cell-uses-up-its-reserve.md).
+The standby is promoted, so this bug is fixed. The slow use of the reserve was fixed later, as [review-1311](1311-an-idle-cell-uses-up-its-reserve.md).

@@ -21,7 +21,7 @@ The range cannot tell a submission from the scheduler's other writes, so the sch
 ## The cost
 
 A result has one more flag. Jobs that were accepted before the disks filled still record their tasks' states in the reserve.
-That use, and an idle cell's, is open as [review-1311](1311-an-idle-cell-uses-up-its-reserve.md).
+That use, and an idle cell's, was bounded later, as [review-1311](1311-an-idle-cell-uses-up-its-reserve.md).
 
 ## Review
 

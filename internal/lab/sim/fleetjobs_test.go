@@ -11,7 +11,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -213,9 +212,6 @@ func TestStoryACellWithExhaustedDisksTakesNoNewJob(t *testing.T) {
 // A log cannot be trimmed on a disk with no space, so any steady trickle of entries uses up the reserve in the end.
 func TestStoryAnIdleCellWithExhaustedDisksStopsWritingItsLogs(t *testing.T) {
 	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1311", Symptom: `the idle cell added \d+ entries to its logs`}) {
-		return
-	}
 	outcome := playFleet(newWorld(*firstSeed, openTrace(t)).withJobs(), plainFleet(), func(g *globe) {
 		full := g.cells[0]
 		entries := func() (sum uint64) {
@@ -236,4 +232,63 @@ func TestStoryAnIdleCellWithExhaustedDisksStopsWritingItsLogs(t *testing.T) {
 	if outcome.Failure != nil {
 		t.Fatal(outcome.Failure)
 	}
+}
+
+func (s *site) logEntries() (sum uint64) {
+	for _, h := range s.ranges.all {
+		sum += h.measured.Index
+	}
+	return sum
+}
+
+func (s *site) setSpaceOfStores(space multiraft.Space) {
+	for _, m := range s.machines {
+		if m.pool != cell.PoolBatch {
+			m.setSpace(space)
+		}
+	}
+}
+
+func TestStoryAFleetWithExhaustedDisksKeepsItsTasksWithoutWriting(t *testing.T) {
+	settings := plainFleet()
+	settings.cell.nodes, settings.cell.batch, settings.cell.auditEvery = 5, 2, 20*time.Second
+	tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		running, sites := j.Running(), append(slices.Clone(sc.cells), sc.directory)
+		for _, s := range sites {
+			s.setSpaceOfStores(multiraft.Exhausted)
+		}
+		sc.wait(20 * time.Second)
+		before := map[*site]uint64{}
+		for _, s := range sites {
+			before[s] = s.logEntries()
+		}
+		sc.mustKeepItsTasks(j, running)
+		for _, s := range sites {
+			sc.must(s.logEntries() == before[s], "%s added %d entries to its logs", s.name, s.logEntries()-before[s])
+			s.setSpaceOfStores(multiraft.Roomy)
+		}
+	})
+}
+
+// The job was accepted before the disks filled. Its tasks' states would take what is left of the reserve.
+func TestStoryTasksThatStartAndEndDoNotUseUpTheReserve(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		spec := sc.owners.spec(service.Spec.Name, cell.PoolBatch, 1000)
+		spec.Spread = nil
+		j := sc.owners.place(sc.owners.floor.NewOrder(spec, jobcheck.Work{Lasts: 200 * ms}))
+		sc.expect("the job was accepted", func() bool { return j.Accepted })
+		sc.home.setSpaceOfStores(multiraft.Depleted)
+		sc.wait(25 * time.Second)
+		before := sc.home.logEntries()
+		sc.wait(10 * time.Second)
+		sc.must(sc.home.logEntries() == before, "the cell added %d entries to its logs", sc.home.logEntries()-before)
+
+		sc.home.setSpaceOfStores(multiraft.Roomy)
+		sc.wait(job.LeaseWait)
+		sc.expect("the job went on", func() bool { return len(j.Running()) > 0 })
+		j.Stopped = true
+		sc.owners.command(sc.home, scheduler.MethodStop, adminapi.JobRequest{Name: spec.Name})
+	})
 }

@@ -99,7 +99,7 @@ func (m *machine) setSnapshotRoom(room multiraft.SnapshotRoom) {
 
 // The standby has the data, and a failover adds none. It stores only where the stream was cut.
 func TestStoryAStandbyWithFullDisksIsPromoted(t *testing.T) {
-	for name, space := range map[string]multiraft.Space{"low": multiraft.Low, "exhausted": multiraft.Exhausted} {
+	for name, space := range map[string]multiraft.Space{"low": multiraft.Low, "exhausted": multiraft.Exhausted, "depleted": multiraft.Depleted} {
 		t.Run(name, func(t *testing.T) {
 			tellOfFleet(t, plainFleet(), func(sc *scene) {
 				sc.standby.each(func(m *machine) { m.setSpace(space) })

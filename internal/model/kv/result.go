@@ -123,7 +123,8 @@ type Result struct {
 	RetryAfter time.Duration // After Overloaded: a retry any sooner would only add to the load.
 
 	// DisksExhausted says, after a read, that the range's disks are too full even for deletes. Only the ranges that take
-	// writes all the same say so, which are the metadata range and those of the table of jobs.
+	// writes all the same say so, which are the metadata range and those of the table of jobs. The streams'
+	// table says so after a write too.
 	DisksExhausted bool
 
 	// The rest are zero in a retry record, and in a cell that stands alone, but for

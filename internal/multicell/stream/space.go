@@ -34,3 +34,10 @@ func (r *receiver) awaitSpace(t *actor.Task) {
 	}
 	delete(r.desk.lacksSpace, r.id)
 }
+
+// sparesReserve reports whether a stream at rest must leave its head as it is, because its disks are exhausted. A log
+// cannot be trimmed there, so any steady trickle of entries would stop the cell in the end. The head's marks then grow
+// old, and a successor that cannot reach the home overstates the lag. See journal/1311.
+func (r *receiver) sparesReserve(t *actor.Task) bool {
+	return r.record.DisksExhausted() && (r.record.Confirm(t) != nil || r.record.DisksExhausted())
+}

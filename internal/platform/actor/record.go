@@ -34,6 +34,8 @@ type Record[T any] struct {
 	owner   []byte // Random, and the start of the row.
 	version kv.Version
 	lost    bool
+
+	disksExhausted bool
 }
 
 // Claim reads a record, or starts from T's zero, and writes it back, which
@@ -90,6 +92,7 @@ func (r *Record[T]) Confirm(t *Task) error {
 	if result.Code != kv.OK {
 		return fmt.Errorf("%w: %v %s", ErrUnconfirmed, result.Code, result.Detail)
 	}
+	r.disksExhausted = result.DisksExhausted
 	if r.lost = r.lost || !bytes.HasPrefix(result.Items[0].Value, r.owner); r.lost {
 		return ErrDeposed
 	}
@@ -98,6 +101,9 @@ func (r *Record[T]) Confirm(t *Task) error {
 
 // Lost reports whether any call has ended in ErrDeposed.
 func (r *Record[T]) Lost() bool { return r.lost }
+
+// DisksExhausted returns kv.Result.DisksExhausted of the last call that succeeded.
+func (r *Record[T]) DisksExhausted() bool { return r.disksExhausted }
 
 func (r *Record[T]) unchanged() kv.Condition {
 	if r.version == 0 {
@@ -119,5 +125,6 @@ func (r *Record[T]) exec(t *Task, ops ...kv.Op) (kv.Item, error) {
 		r.lost = true
 		return kv.Item{}, fmt.Errorf("%w: %v %s", ErrDeposed, result.Code, result.Detail)
 	}
+	r.disksExhausted = result.DisksExhausted
 	return result.Items[0], nil
 }

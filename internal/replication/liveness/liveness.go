@@ -42,6 +42,9 @@ type Fitness struct {
 	// Exhausted says that its disk is too full even for deletes. It implies Full.
 	Exhausted bool
 
+	// Depleted says that it has also used most of the space that it had set aside for its log. It implies Exhausted.
+	Depleted bool
+
 	Strain admission.Strain
 
 	// BacklogShare is zero unless the node keeps more for standbys than its limit allows. It is then the most bytes

@@ -127,7 +127,7 @@ func Parse(body []byte) (messages []Message, err error) {
 }
 
 func appendBeat(b []byte, beat *liveness.Beat) []byte {
-	for _, flag := range [...]bool{beat.Unfit, beat.Full, beat.Hears, beat.Needs, beat.Alert, beat.Exhausted, beat.Busy} {
+	for _, flag := range [...]bool{beat.Unfit, beat.Full, beat.Hears, beat.Needs, beat.Alert, beat.Exhausted, beat.Busy, beat.Depleted} {
 		b = codec.AppendBool(b, flag)
 	}
 	b = codec.AppendUint(b, beat.BacklogShare)
@@ -143,6 +143,7 @@ func readBeat(r *codec.Reader) *liveness.Beat {
 	beat := &liveness.Beat{Fitness: liveness.Fitness{Unfit: r.Bool(), Full: r.Bool()}, Hears: r.Bool(), Needs: r.Bool(), Alert: r.Bool()}
 	beat.Exhausted = r.Bool()
 	beat.Busy = r.Bool()
+	beat.Depleted = r.Bool()
 	beat.BacklogShare = r.Uint()
 	beat.Strain = admission.Strain(r.UintUpTo(uint64(admission.MaxStrain)))
 	beat.Mood = admission.Mood(r.UintUpTo(uint64(admission.Hurt)))

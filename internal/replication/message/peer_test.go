@@ -45,6 +45,7 @@ var (
 		raftOf(pb.MsgHeartbeat, []byte("8 bytes.")),
 		raftOf(pb.MsgVote, []byte("CampaignTransfer")),
 		{Beat: &liveness.Beat{Fitness: liveness.Fitness{Full: true, Exhausted: true, Strain: 3}, Mood: 2, Needs: true}},
+		{Beat: &liveness.Beat{Fitness: liveness.Fitness{Full: true, Exhausted: true, Depleted: true}}},
 		{Snapshot: &snapshot.Message{Step: snapshot.Offer, Transfer: 1, Size: 7, Needed: true, State: &store.State{Range: sampleRange, Index: 5, Term: 3}}},
 		{Range: 9, Notice: &Notice{Testimony: &rejoin.Testimony{Range: &sampleRange, Proposed: []cell.Range{sampleRange}, Last: raftlog.Position{Term: 3, Index: 5}, Sound: true}}},
 		{Range: 9, Notice: &Notice{Digest: &consistency.Digest{Index: 5, Sum: 1<<64 - 1}}},
@@ -80,7 +81,7 @@ func TestRoundTrip(t *testing.T) {
 
 // Nodes of this version of the protocol send these bytes.
 func TestFormatIsStable(t *testing.T) {
-	const want = "010903010203040506070100020300000302066368616e67650201000100010001000000010903020304000000000000000102000000000000000304726f77730409347b227175657374696f6e223a7b226e6f6e6365223a393232333337323033363835343737353830382c2266656e6365223a347d7d"
+	const want = "010903010203040506070100020300000302066368616e6765020100010001000100000000010903020304000000000000000102000000000000000304726f77730409347b227175657374696f6e223a7b226e6f6e6365223a393232333337323033363835343737353830382c2266656e6365223a347d7d"
 	if got := hex.EncodeToString(encode(samples[:4]...)); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -14,11 +14,13 @@ type Space int
 
 // With Low space a node stops leading and counts against new writes. Once it
 // is Exhausted it counts against deletes too, and takes only the entries that
-// cannot be committed without it.
+// cannot be committed without it. Once it is Depleted, most of its reserve is
+// gone too, and its ranges ration those entries.
 const (
 	Roomy Space = iota
 	Low
 	Exhausted
+	Depleted
 )
 
 // SnapshotRoom is how many more bytes of snapshots a disk can take.
@@ -92,7 +94,8 @@ func (f *fitness) advertised() liveness.Fitness {
 	return liveness.Fitness{
 		Unfit:        f.impaired() || f.wrongClock || f.sickness != "",
 		Full:         f.space != Roomy,
-		Exhausted:    f.space == Exhausted,
+		Exhausted:    f.space >= Exhausted,
+		Depleted:     f.space == Depleted,
 		Strain:       f.strain,
 		BacklogShare: f.backlogShare,
 	}

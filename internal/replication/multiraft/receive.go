@@ -71,7 +71,7 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 	tombstone, buried := h.roster.tombstones[id]
 	switch {
 	case s != nil && s.ID() == to:
-		if h.fitness.space == Exhausted && len(m.Entries) > 0 && id != cell.GroupRange && !replica.Needed(m) {
+		if h.fitness.space >= Exhausted && len(m.Entries) > 0 && id != cell.GroupRange && !replica.Needed(m) {
 			return // Falling behind is better than using up the reserve.
 		}
 		if len(m.Entries) > 0 && id != cell.GroupRange && !h.takesEntries(s.Replica) {

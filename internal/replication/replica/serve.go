@@ -105,6 +105,7 @@ func (t *tenure) serve() {
 		t.queue.Class = t.class()
 		t.giveWay()
 		t.eval.SetRound(t.round)
+		t.reviewThrift()
 		t.eval.SetBacklogShare(t.backlogShare())
 		t.commit(t.evaluate())
 	}
@@ -223,11 +224,12 @@ func (t *tenure) run(req *Request, full bool) (kv.Result, error) {
 		}
 	}
 	full = full && !onlyStoresStreamHead(&req.Command)
-	if full && !req.Command.IsInternal() && req.Command.Writes() && t.exhausted() {
+	noRoom := full && t.exhausted() || t.thrift == eval.Refusing && fleet.IsSystem(req.Command.Table)
+	if noRoom && !req.Command.IsInternal() && req.Command.Writes() {
 		return t.eval.Refuse(&req.Command, req.Position, kv.DiskFull)
 	}
 	result, err := t.eval.Run(&req.Command, req.Position, full)
-	result.DisksExhausted = t.exempt() && !req.Command.Writes() && t.usesReserve() && t.hasExhaustedVoter()
+	result.DisksExhausted = t.thrift != eval.Free && (t.exempt() && !req.Command.Writes() || req.Command.Table == fleet.StreamTable)
 	return result, err
 }
 
@@ -240,7 +242,8 @@ func (t *tenure) full() bool {
 }
 
 // exempt reports whether the range takes writes whatever its space. The cell group does, because its writes are small, and
-// they are how replicas get moved away. So does the table of jobs, without which a new scheduler can renew no task's lease.
+// they are how replicas get moved away. So does the table of jobs, without which a new scheduler can renew no task's lease,
+// until it has spent its ration.
 func (t *tenure) exempt() bool {
 	r := &t.replica.state.Range
 	return r.ID == cell.GroupRange || fleet.IsSystem(r.Bounds.Table)
@@ -267,6 +270,7 @@ func (t *tenure) commit(b batch) {
 	if t.finish(b); ok {
 		t.entry = entry // Raft makes its own copy.
 		t.earnCatchUp(len(entry))
+		t.spendRation(len(entry))
 		t.proposed(r.raft.Propose(entry))
 		r.proposals = append(r.proposals, proposal{index: t.last, term: r.term, deadline: r.now() + giveUp, batch: b})
 	} else if len(b) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // This file decides when a range uses a follower whose disk is exhausted.
@@ -118,6 +119,38 @@ func (t *tenure) hasExhaustedVoter() bool {
 	isExhausted := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Exhausted }
 	return slices.ContainsFunc(r.state.Range.Voters(), isExhausted)
 }
+
+// livesOnReserve reports whether the range's entries use up the reserve of an exhausted disk.
+func (t *tenure) livesOnReserve() bool { return t.hasExhaustedVoter() && t.usesReserve() }
+
+// A node that has used up its reserve stops all its ranges, and their reads. So once the reserve is nearly gone, a leader
+// has a ration of entries, which is enough to drain the cell or to start a new scheduler. After that it refuses whatever
+// could make entries without end. See journal/1311.
+const (
+	ration = 128 << 10
+
+	// entryWeight is what an entry takes of the log beyond its bytes.
+	entryWeight = 256
+)
+
+// reviewThrift runs before each batch.
+func (t *tenure) reviewThrift() {
+	r := t.replica
+	isDepleted := func(id cell.ReplicaID) bool { return r.env.Peers.Up(id.Node()) && r.env.Peers.Peer(id.Node()).Depleted }
+	t.thrift = eval.Free
+	if t.livesOnReserve() {
+		t.thrift = eval.Sparing
+	}
+	if t.thrift == eval.Free || !slices.ContainsFunc(r.state.Range.Voters(), isDepleted) {
+		t.rationSpent = 0
+	} else if t.rationSpent >= ration {
+		t.thrift = eval.Refusing
+	}
+	t.eval.SetThrift(t.thrift)
+}
+
+// spendRation charges for an entry of some size. The next batch undoes that, unless a reserve is nearly gone.
+func (t *tenure) spendRation(size int) { t.rationSpent += size + entryWeight }
 
 // needs reports whether the range has no majority without a replica, which may then take a snapshot on a nearly full disk.
 func (r *Replica) needs(id cell.ReplicaID) bool {

@@ -34,6 +34,8 @@ type tenure struct {
 	readNumber  uint64
 	entry       []byte
 	sweep       bool
+	thrift      eval.Thrift // As of the latest batch.
+	rationSpent int
 	load        load
 	round       time.Duration // From a batch's arrival to its answer, at worst, lately.
 	held        []*Request    // Committed; see answer.go.
@@ -203,7 +205,7 @@ func (r *Replica) Chores() {
 	if t.eval.SweepDue() {
 		t.stir()
 	}
-	if r.drain(); r.tenure == t && r.now()-r.audited >= r.env.AuditEvery && t.successor == 0 {
+	if r.drain(); r.tenure == t && r.now()-r.audited >= r.env.AuditEvery && t.successor == 0 && !t.livesOnReserve() {
 		r.audited = r.now()
 		t.proposed(r.raft.Propose([]byte{entryAudit}))
 		t.stir()

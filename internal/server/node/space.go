@@ -21,11 +21,15 @@ import (
 //	below 1/2   host.Exhausted: deletes are refused too
 //	below 1/8   compactions and snapshots are given up, and their files deleted
 //	none        the log and the store live on their reserve (see package reserve)
+//	            host.Depleted, once only the file for a restart is left of it: entries are rationed
 //
 // The space between two lines is the time in which to react to the first. The first two lines are raised by the space that
 // the store's compactions may need, so that deletes still free space after writes have stopped.
 
 const checkSpaceEvery = 500 * time.Millisecond
+
+// logPool names the reserve's files for the log.
+const logPool = "log"
 
 // taskFloor returns the free space that tasks must leave.
 func (c Config) taskFloor() uint64 { return uint64(c.MinFreeSpace) * 3 / 2 }
@@ -40,7 +44,7 @@ func newReserve(ctx context.Context, cfg Config, fs vfs.FS, onShortage func()) *
 	// A very short log gets more, so that it can go on for a mebibyte.
 	segment := raftlog.SegmentSize(int64(cfg.LogSize))
 	log := reserve.Pool{
-		Name: "log", FileSize: segment + eval.MaxEntrySize, Files: int(min(max((1<<20)/segment, 3), 16)),
+		Name: logPool, FileSize: segment + eval.MaxEntrySize, Files: int(min(max((1<<20)/segment, 3), 16)),
 		Serves:  func(path string) bool { return filepath.Dir(path) == filepath.Join(cfg.DataDir, logDir) },
 		Padding: func(string) byte { return 0 },
 	}
@@ -96,11 +100,16 @@ func (p *plane) checkSpace(was multiraft.Space) multiraft.Space {
 	room := multiraft.SnapshotRoom{Usual: spare - min(spare, minimum), Needed: free - min(free, p.cfg.storeFloor())}
 	p.post(func() { p.host.SetSnapshotRoom(room) })
 	// A disk that is out of inodes or quota still reports free blocks, and only a failed write shows that it is full.
-	if now != multiraft.Exhausted && (p.reserve.Waiting() || reserve.IsNoSpace(p.reserve.Refill())) {
+	starved := now != multiraft.Exhausted && (p.reserve.Waiting() || reserve.IsNoSpace(p.reserve.Refill()))
+	if starved {
 		now = multiraft.Exhausted
 	}
+	if (starved || free < p.cfg.storeFloor()) && p.reserve.NearlyUsedUp(logPool) {
+		now = multiraft.Depleted
+	}
 	if now != was {
-		p.cfg.Logger.Warn("free space has crossed a limit", "free", usage.AvailBytes, "low", now != multiraft.Roomy)
+		p.cfg.Logger.Warn("free space has crossed a limit", "free", usage.AvailBytes, "low", now != multiraft.Roomy,
+			"reserve_nearly_gone", now == multiraft.Depleted)
 		p.post(func() { p.host.SetSpace(now) })
 	}
 	return now

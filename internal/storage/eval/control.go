@@ -62,6 +62,8 @@ func (e *Evaluator) control(body []byte, full bool) (_ kv.Result, err error) {
 	case bad != nil:
 	case c.Assign != nil && c.Assign.Role.Mode <= Retired: // No replica could read another back.
 		answer = e.assign(*c.Assign)
+	case c.Pull != nil && e.refusesPull(*c.Pull):
+		return noRoomForEntry(), nil
 	case c.Pull != nil:
 		answer, out, err = e.pull(*c.Pull)
 	case c.Apply != nil:

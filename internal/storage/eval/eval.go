@@ -87,6 +87,9 @@ type Evaluator struct {
 	paced  kv.Timestamp
 	sealed kv.Timestamp // The clock of the last entry.
 
+	sealedTime kv.Timestamp // The range's time in that entry.
+	thrift     Thrift
+
 	// lastSlowed is the range's time when a leader may last have slowed it. Since then it has advanced at least as fast
 	// as the monotonic clock.
 	lastSlowed kv.Timestamp
@@ -134,6 +137,7 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		paced:  meta.Clock,
 		batch:  Effects{Meta: meta},
 
+		sealedTime:     meta.Time,
 		lastSlowed:     meta.Time, // The last leader may have slowed it.
 		inherited:      meta.Span.Outbox.Followers,
 		inheritedClock: meta.Clock,
@@ -224,7 +228,7 @@ func (e *Evaluator) Seal(b []byte, index uint64) (entry []byte, ok bool) {
 	}
 	meta := &e.batch.Meta
 	meta.Clock = max(meta.Clock, e.sealed+1)
-	e.sealed = meta.Clock
+	e.sealed, e.sealedTime = meta.Clock, meta.Time
 	if e.batch.Ship {
 		// The backlog keeps the whole entry, and under a light load most of an entry is its Meta.
 		e.scratch = AppendMeta(e.scratch[:0], *meta)
@@ -254,7 +258,11 @@ func (e *Evaluator) Run(cmd *kv.Command, p keyspace.Position, full bool) (kv.Res
 	if cmd.IsInternal() {
 		return e.control(cmd.Ops[0].Value, full)
 	}
+	stamped := e.stamp
 	result, err := e.serve(cmd, p, full)
+	if e.thrift == Refusing && e.stamp && !stamped && !cmd.Writes() {
+		result, e.stamp = noRoomForEntry(), false
+	}
 
 	// A control later in the batch may move these on.
 	span := &e.batch.Meta.Span

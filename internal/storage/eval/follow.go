@@ -31,7 +31,7 @@ type Applied struct {
 	Role   Role
 
 	// Done says that the range now has every shipment. If not, it has another role, or reaches beyond the bounds,
-	// or its batch had no room for them all. The sender tries again, and the range skips those that it has.
+	// or its batch or its disks had no room for them all. The sender tries again, and the range skips those that it has.
 	Done bool
 
 	Number     uint64       `json:",omitempty"` // Of the last shipment that it has applied.
@@ -75,7 +75,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 		if !answer.Done || s.number <= span.Applied {
 			continue
 		}
-		if !e.hasRoomFor(contentsSize(&s.effects)) {
+		if e.thrift == Refusing || !e.hasRoomFor(contentsSize(&s.effects)) {
 			answer.Done = false
 			break
 		}

@@ -234,10 +234,13 @@ func (e *Evaluator) acknowledge(f *Follower, p Pull) error {
 	return nil
 }
 
+// mustClose reports whether a pull asks for more than the range's entries already promise.
+func (e *Evaluator) mustClose(p Pull) bool { return p.Close || p.AtLeast > e.sealed }
+
 // close returns the clock up to which the store's outbox is complete for good.
 func (e *Evaluator) close(p Pull) kv.Timestamp {
 	meta := &e.batch.Meta
-	if !p.Close && p.AtLeast <= e.sealed {
+	if !e.mustClose(p) {
 		return e.view.stored
 	}
 	var closed kv.Timestamp

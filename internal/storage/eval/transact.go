@@ -79,7 +79,7 @@ func (e *Evaluator) find(key []byte, p keyspace.Position) (item kv.Item, expirin
 
 func (e *Evaluator) live(row Row) bool {
 	expired := row.expiredAt(e.batch.Meta.Time)
-	e.stamp = e.stamp || expired
+	e.stamp = e.stamp || expired && (e.thrift == Free || !e.expiryIsLogged(row))
 	return !expired
 }
 

@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -141,6 +142,23 @@ func (fs *FS) Refill() error {
 	}
 	fs.complete = true
 	return nil
+}
+
+// NearlyUsedUp reports whether a pool has at most one file left. It is false if there is no pool of that name.
+func (fs *FS) NearlyUsedUp(name string) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	i := slices.IndexFunc(fs.config.Pools, func(pool Pool) bool { return pool.Name == name })
+	if i < 0 || fs.complete {
+		return false
+	}
+	pool, left := fs.config.Pools[i], 0
+	for n := range pool.Files {
+		if _, err := fs.Stat(fs.pathIn(pool, n)); err == nil {
+			left++
+		}
+	}
+	return left <= 1
 }
 
 func (fs *FS) pathIn(pool Pool, i int) string {

@@ -167,3 +167,24 @@ func TestADeletedFileReturnsToTheReserveAndShowsNoneOfItsOldContents(t *testing.
 		}
 	}
 }
+
+func TestAPoolIsNearlyUsedUpWhenOneFileIsLeft(t *testing.T) {
+	r := newRig(t)
+	r.fs.config.Pools[0].Files, r.fs.complete = 3, false
+	r.must(r.fs.Refill())
+	r.disk.full.Store(true)
+	for _, name := range []string{"1.log", "2.log"} {
+		if r.fs.NearlyUsedUp("log") {
+			t.Errorf("the pool is nearly used up before %s is taken", name)
+		}
+		r.fill(r.create(name), name)
+	}
+	if !r.fs.NearlyUsedUp("log") || r.fs.NearlyUsedUp("another") {
+		t.Error("the pool that has one file left is not the only one that is nearly used up")
+	}
+	r.disk.full.Store(false)
+	r.must(r.fs.Refill())
+	if r.fs.NearlyUsedUp("log") {
+		t.Error("the pool is nearly used up though it has been refilled")
+	}
+}

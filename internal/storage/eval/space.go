@@ -1,0 +1,37 @@
+package eval
+
+import "github.com/cellstone/cellstone/internal/model/kv"
+
+// Thrift says how hard a range must try to make no entries, because they would use up its nodes' reserve of disk space.
+// It concerns the entries that no client's write asks for. See journal/1311.
+type Thrift int
+
+// The degrees of Thrift.
+const (
+	Free Thrift = iota
+
+	// Sparing makes no entry for a read of an expired key if an earlier entry already shows that the key has expired.
+	// No sweep deletes such keys meanwhile, so every read of one would otherwise make an entry.
+	Sparing
+
+	// Refusing also refuses the reads that still need an entry, and the parts of streams that do.
+	Refusing
+)
+
+// SetThrift applies to the commands that are run from now on.
+func (e *Evaluator) SetThrift(thrift Thrift) { e.thrift = thrift }
+
+func noRoomForEntry() kv.Result {
+	return kv.Failure(kv.DiskFull, "this needs an entry in the range's log, and its disks are full")
+}
+
+// expiryIsLogged reports whether every later leader will agree that a row has expired. A follower's time may go back.
+func (e *Evaluator) expiryIsLogged(row Row) bool {
+	return row.expiredAt(e.sealedTime) && !e.Following()
+}
+
+// refusesPull reports whether a pull must be refused. While the home's other ranges are busy, one like it comes many
+// times a second, and makes an entry each time. A frozen home has only so much left to send.
+func (e *Evaluator) refusesPull(p Pull) bool {
+	return e.thrift == Refusing && !p.CompareOnly && e.mustClose(p) && e.batch.Meta.Span.Role.Mode == Home
+}
