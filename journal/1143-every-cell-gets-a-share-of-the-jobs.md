@@ -1,7 +1,7 @@
 # Every cell gets a share of the jobs
 
 - Bug: fleetsim-8
-- Status: partly fixed
+- Status: fixed
 - What happened: A cell with under 1/256 of the checkout nodes was home to no docket, so none of its machines could run a task.
 - Test: `TestEveryActiveCellIsHomeToADocket` in `internal/multicell/directory`
 - Found by a random generator: no
@@ -31,5 +31,5 @@ A small cell is home to as many jobs as a large one, and passes on the tasks tha
 
 An independent review read the change. It did not try a fleet of a hundred cells either.
 
-A second review measured it. Every cell of 27, 45, 60 or 99 had a docket, and one of 150 had none. That remainder is open as
+A second review measured it. Every cell of 27, 45, 60 or 99 had a docket, and one of 150 had none. That remainder was fixed later, as
 [review-1312](1312-a-cell-of-a-very-large-fleet-gets-no-jobs.md).

@@ -42,7 +42,7 @@ func (d *draft) nextChore(table fleet.Table) (chore, bool) {
 		return chore{}, false
 	}
 	still := !slices.ContainsFunc(spans, d.busy)
-	if c, needed := d.shareOut(table, homes); needed {
+	if c, needed := d.shareOutWithDockets(table, homes); needed {
 		return c, still
 	}
 	for _, home := range homes {
@@ -93,7 +93,10 @@ func (d *draft) shareOut(table fleet.Table, homes []string) (chore, bool) {
 	}
 	slices.SortStableFunc(offered, byShare)
 	narrowest, what := offered[0], shortOf(poor, table.Name)
-	offered = slices.DeleteFunc(offered, func(s fleet.Span) bool { return share(s) > 0.6*(surplus[rich]-surplus[poor]) })
+	owned := slices.Clone(offered)
+	offered = slices.DeleteFunc(offered, func(s fleet.Span) bool {
+		return share(s) > 0.6*(surplus[rich]-surplus[poor]) || holdsAllDockets(s, owned)
+	})
 	if len(offered) == 0 {
 		return chore{narrowest, func() { d.split(narrowest) }, what}, len(d.Map.Spans) < maxSpansForSplit
 	}

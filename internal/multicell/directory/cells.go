@@ -18,6 +18,11 @@ func (d *draft) admit(r fleet.Report) error {
 	}
 	d.learn(r.Map)
 	c, known := d.Map.Cell(r.Cell)
+	if !known || c.CellID != r.CellID {
+		if err := d.checkDocketFor(r.Cell); err != nil {
+			return err
+		}
+	}
 	switch {
 	case known && c.CellID != r.CellID:
 		if err := d.bury(c); err != nil {

@@ -5,15 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/golang/snappy"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -22,25 +21,14 @@ import (
 // A DocketID is from 1 to Dockets. A cell that stands alone has only the first.
 type DocketID int
 
-// Dockets is how many a fleet has. It is part of the disk format.
-const Dockets = 256
+// Dockets is how many a fleet has.
+const Dockets = fleet.Dockets
 
 // DocketOf returns the head of the jobs that have a name, in a fleet.
 func DocketOf(name string) DocketID { return 1 + DocketID(xxhash.Sum64String(name)%Dockets) }
 
-// tags are chosen to lie evenly over the positions, so that every cell has some.
-var tags = sync.OnceValue(func() (tags [Dockets]string) {
-	for n, left := 0, Dockets; left > 0; n++ {
-		tag := fmt.Sprintf("{docket-%d}", n)
-		if i := keyspace.PositionOf([]byte(tag)) / (math.MaxUint64/Dockets + 1); tags[i] == "" {
-			tags[i], left = tag, left-1
-		}
-	}
-	return tags
-})
-
 // Tag returns what all of a docket's keys start with.
-func (id DocketID) Tag() string { return tags()[id-1] }
+func (id DocketID) Tag() string { return fleet.DocketTag(int(id) - 1) }
 
 // Position returns where a docket lies in the table of jobs.
 func (id DocketID) Position() keyspace.Position { return keyspace.PositionOf([]byte(id.Tag())) }
