@@ -26,15 +26,22 @@ func NewLedger(now time.Duration) *Ledger {
 // Give answers for a task's present lease. Left is how long the scheduler can
 // speak for it.
 func (l *Ledger) Give(task job.TaskID, left, now time.Duration) Answer {
+	if left = min(left, Term); left <= 0 {
+		return Answer{}
+	}
+	l.Note(task, left, now)
+	return Answer{Left: left}
+}
+
+// Note records that a task has a permit, perhaps from another cell, which lasts for some time by another clock.
+func (l *Ledger) Note(task job.TaskID, left, now time.Duration) {
 	if now >= l.nextSweep {
 		l.nextSweep = now + Wait
 		maps.DeleteFunc(l.until, func(_ job.TaskID, until time.Duration) bool { return until <= now })
 	}
-	if left = min(left, Term); left <= 0 {
-		return Answer{}
+	if left > 0 {
+		l.until[task] = max(l.until[task], now+left+left/10)
 	}
-	l.until[task] = max(l.until[task], now+left+left/10)
-	return Answer{Left: left}
 }
 
 // Outstanding returns how long a task that has had a lease must wait for another.

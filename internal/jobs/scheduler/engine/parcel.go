@@ -187,6 +187,8 @@ func (p *part) receive(tasks []Passed) {
 		p.grow(passed.Index + 1)
 		if t := p.tasks[passed.Index]; passed.Hops > t.Hops {
 			passed.Owed, t.notBefore = false, p.docket.board.now+passed.Wait+passed.Wait/10
+			// The wait is not stored, and the ledger outlasts a docket that is closed and opened again.
+			t.board().permits.Note(t.id(), passed.Wait, t.board().now)
 			t.set(passed.Task)
 			t.reconcile()
 		}

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"testing"
+	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/fence"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -73,5 +75,32 @@ func TestAFailoverDoesNotTakeBackTheEpochsThatAParcelBrought(t *testing.T) {
 	heir, err := reopen(t, nil, 1, 0).Open(2, 2, copied)
 	if err != nil || heir.epochAfter(0) <= lost {
 		t.Errorf("epoch %d follows %d; %v", heir.epochAfter(0), lost, err)
+	}
+}
+
+// A deposed scheduler can still claim a docket, and its successor then closes the docket and opens it again.
+func TestAPassedTaskWaitsForItsPermitsThoughItsDocketIsOpenedAgain(t *testing.T) {
+	_, parcel := dealt(t)
+	passed := &parcel.Items[0].Tasks[0]
+	passed.Epoch, passed.Runs, passed.Wait = parcel.Last, 1, fence.Wait
+
+	r := reopen(t, nil, 1, 0)
+	r.pass(2 * fence.Wait) // The permits of this cell's last scheduler have run out.
+	guest, err := r.Open(2, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	guest.Receive(parcel)
+	rows := rowsOf(guest)
+	guest.Close()
+	if guest, err = r.Open(2, 1, rows); err != nil {
+		t.Fatal(err)
+	}
+	task := guest.parts["report"].tasks[0]
+	if r.pass(fence.Wait - TickEvery); task.State == leased {
+		t.Error("the task was granted again while its last lease could still write")
+	}
+	if r.pass(time.Second); task.State != leased {
+		t.Error("the task was never granted again")
 	}
 }
