@@ -31,6 +31,7 @@ type logView struct {
 
 	several bool // There are tasks to tell apart.
 	reader  *logs.Reader
+	unheard []string // The cells that hold some of the tasks, and did not say on which nodes.
 	out     *bufio.Writer
 	lines   []adminapi.OutputLine  // For --json.
 	epochs  map[int]job.LeaseEpoch // The lease that each task last printed under.
@@ -44,7 +45,7 @@ that have ended or were run again. If the job has several tasks, each line start
 with the index of its own.
 
 Output is kept on the node that ran the task, which deletes the oldest. Nodes
-that do not answer are named on stderr.`,
+and cells that do not answer are named on stderr.`,
 	}
 	v := &logView{app: a, epochs: map[int]job.LeaseEpoch{}}
 	cmd.Flags().BoolVarP(&v.follow, "follow", "f", false, "go on until the job has ended")
@@ -71,7 +72,7 @@ func (v *logView) run(ctx context.Context) error {
 	v.reader = logs.NewReader(logs.Config{
 		Request: adminapi.OutputRequest{Job: v.name, FirstEpoch: seen.job.FirstEpoch, Task: v.task},
 		Token:   seen.token, Timeout: cmp.Or(v.timeout, defaultTimeout),
-		Silenced: func(node string) { v.note("%s does not answer, so what was printed there is missing.", node) },
+		Silenced: v.noteSilence,
 	})
 	if err = v.round(ctx, seen, logs.Patiently); err == nil && v.follow {
 		err = v.keepUp(ctx, seen)
@@ -79,7 +80,12 @@ func (v *logView) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return v.print(fields{"name": v.name, "lines": list(v.lines), "silent": list(v.reader.Silent())}, func(io.Writer) {})
+	silent := slices.Concat(v.reader.Silent(), v.unheard)
+	return v.print(fields{"name": v.name, "lines": list(v.lines), "silent": list(silent)}, func(io.Writer) {})
+}
+
+func (v *logView) noteSilence(name string) {
+	v.note("%s does not answer, so what was printed there is missing.", name)
 }
 
 // keepUp lets neither a slow node nor a slow scheduler hold up the output, until
@@ -134,6 +140,12 @@ func (v *logView) look(ctx context.Context, last sighting) (next sighting, err e
 
 func (v *logView) round(ctx context.Context, seen sighting, wait time.Duration) error {
 	v.reader.Cover(seen.nodes)
+	for _, name := range seen.job.Silent {
+		if !slices.Contains(v.unheard, name) {
+			v.noteSilence(name)
+		}
+	}
+	v.unheard = seen.job.Silent
 	v.several = seen.job.Count > 1 && v.task == nil
 	for line := range v.reader.Read(ctx, wait) {
 		if v.json {

@@ -250,17 +250,34 @@ func (b *Board) Lookup(req adminapi.LookupRequest) (found []adminapi.Endpoint, e
 	if len(parts) == 0 {
 		return nil, UnknownJob(req.Name)
 	}
-	ports := parts[0].Spec.Ports
+	var ports []string // Of every version that an update has yet to replace, the newest first.
+	for _, p := range parts {
+		for _, v := range p.versions {
+			for _, name := range v.Ports {
+				if !slices.Contains(ports, name) {
+					ports = append(ports, name)
+				}
+			}
+		}
+	}
 	if len(ports) == 0 || req.Port != "" && !slices.Contains(ports, req.Port) {
 		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_port", "the ports of %s are %q", req.Name, ports)
 	}
 	for _, p := range parts {
 		for _, t := range p.tasks {
-			if l := t.lease; l != nil && l.healthy() && l.report.Ports[cmp.Or(req.Port, ports[0])] != 0 {
-				addr := fmt.Sprintf("%s:%d", l.node.host, l.report.Ports[cmp.Or(req.Port, ports[0])])
+			if l := t.lease; l != nil && l.healthy() && l.port(req.Port) != 0 {
+				addr := fmt.Sprintf("%s:%d", l.node.host, l.port(req.Port))
 				found = append(found, adminapi.Endpoint{Task: t.index, Cell: b.cell, Node: l.node.name, Addr: addr})
 			}
 		}
 	}
 	return found, nil
+}
+
+// port returns the number of a task's port, or zero. No name stands for the first of the version that the task runs.
+func (l *lease) port(name string) int {
+	if ports := l.task.part.versionFor(l.task.index).Ports; name == "" && len(ports) > 0 {
+		name = ports[0]
+	}
+	return l.report.Ports[name]
 }

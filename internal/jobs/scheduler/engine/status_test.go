@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// The update is a bad one, whose first task never becomes healthy. It must take no other task out of service.
+func TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts(t *testing.T) {
+	for name, ports := range map[string][]string{"renamed": {"web"}, "added": {"admin", "http"}, "removed": nil} {
+		r, req := reopen(t, nil, 1, 0), specOf("shop", cell.PoolBatch, 3)
+		req.Spec.Kind, req.Spec.Ports = job.Service, []string{"http"}
+		r.docket.Submit(req)
+		r.pass(2 * TickEvery)
+		for i := range r.calls[0].Reports {
+			report := &r.calls[0].Reports[i]
+			report.Healthy, report.Ports = true, map[string]int{"http": 8000 + report.Task.Index}
+		}
+		r.CheckIn(r.calls[0])
+		req.Spec.Ports = ports
+		if _, err := r.docket.Submit(req); err != nil {
+			t.Fatal(err)
+		}
+		for _, port := range []string{"", "http"} {
+			found, err := r.Lookup(adminapi.LookupRequest{Name: "shop", Port: port})
+			var addrs []string
+			for _, endpoint := range found {
+				addrs = append(addrs, endpoint.Addr)
+			}
+			if !slices.Equal(addrs, []string{":8001", ":8002"}) {
+				t.Errorf("with a port %s, a lookup of %q gave %q, %v", name, port, addrs, err)
+			}
+		}
+		if _, err := r.Lookup(adminapi.LookupRequest{Name: "shop", Port: "other"}); err == nil {
+			t.Errorf("with a port %s, a port that no version has was no error", name)
+		}
+	}
+}
