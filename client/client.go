@@ -94,7 +94,7 @@ type Config struct {
 	MaxPendingBytes int
 
 	// Watermarks may be shared by several clients of one fleet. Their remote reads then never go
-	// backward, as if they were one client. By default, each client has its own.
+	// backward, and their writes keep their order, as if they were one client. By default, each client has its own.
 	Watermarks *Watermarks
 }
 

@@ -59,6 +59,21 @@ func TestEachCellIsShownItsOwnClock(t *testing.T) {
 	})
 }
 
+// A gateway has a client for each token, and closes those that are idle. A range whose clock is behind would give the
+// second write a lower version than the first, and a standby could then show it alone.
+func TestWritesOfClientsThatShareWatermarksKeepTheirOrder(t *testing.T) {
+	fleetStory(t, func(t *testing.T, f *fakeFleet) {
+		ctx, cfg := t.Context(), Config{Watermarks: new(Watermarks)}
+		answeredBy(t, "east", 1)(f.table(cfg, "east/1").Add(ctx, leftKey, 1))
+		second := f.table(cfg, "east/1")
+		answeredBy(t, "east", 1)(second.Add(ctx, keyIn(half-half/4, half-1), 1))
+		answeredBy(t, "north", 1)(second.Add(ctx, rightKey, 1))
+		want(t, "Seen", f.cell("east").commands[1].Seen, 'e')
+		want(t, "its signature", f.cell("east").commands[1].SeenSignature, 'e'+1)
+		want(t, "Seen in north", f.cell("north").commands[0].Seen, 0)
+	})
+}
+
 func TestPlannedMoveIsFollowed(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, far} {
 		for _, distant := range []string{"east", "west"} {

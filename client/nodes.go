@@ -65,14 +65,17 @@ type cellState struct {
 	lastFailure sharedReason // Of any of the cell's nodes.
 	roundTrip   roundTripEstimate
 	correction  atomic.Pointer[clockCorrection] // Nil unless the cell has found this machine's clock wrong.
-	clock       atomic.Pointer[signedClock]     // The highest that the cell has sent as a home. Nil before the first.
+	clock       *highestClock                   // It may be shared with other clients.
 	bytes       atomic.Int64                    // Of the pending calls that are routed to the cell.
 }
 
 func newCellState(name, id string) *cellState {
 	// The first turn is random, so that clients with the same list of nodes do not all ask the same node.
-	return &cellState{name: name, id: id, byAddr: map[string]*node{}, turn: rand.N(1 << 16)}
+	return &cellState{name: name, id: id, byAddr: map[string]*node{}, turn: rand.N(1 << 16), clock: new(highestClock)}
 }
+
+// A highestClock holds the highest clock that a cell has sent as a home, or nil before the first.
+type highestClock = atomic.Pointer[signedClock]
 
 // A signedClock is a kv.Result.Clock with its signature.
 type signedClock struct {
@@ -136,14 +139,16 @@ type nodeSet struct {
 	cells       []*cellState // The seeds, and then the cells in the order in which the client learned of them.
 	turn        int          // The index of the cell that nextInAnyCell last used.
 	lastFailure sharedReason // Of any node.
+
+	watermarks *Watermarks // They hold the cells' clocks.
 }
 
-func newNodeSet(seedAddrs []string) *nodeSet {
+func newNodeSet(seedAddrs []string, watermarks *Watermarks) *nodeSet {
 	seeds := newCellState("", "")
 	for _, addr := range seedAddrs {
 		seeds.node(addr)
 	}
-	return &nodeSet{seeds: seeds, cells: []*cellState{seeds}}
+	return &nodeSet{seeds: seeds, cells: []*cellState{seeds}, watermarks: watermarks}
 }
 
 func (s *nodeSet) all(yield func(*node) bool) {
@@ -161,6 +166,7 @@ func (s *nodeSet) cell(name, id string) *cellState {
 	c := s.cellWithID(id)
 	if c == nil {
 		c = newCellState(name, id)
+		c.clock = s.watermarks.clockOf(id)
 		s.cells = append(s.cells, c)
 	}
 	return c

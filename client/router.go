@@ -81,7 +81,7 @@ func newRouter(cfg Config, ids *idSource) *router {
 		ids:       ids,
 		created:   time.Now(),
 		connected: make(chan struct{}),
-		nodes:     newNodeSet(cfg.Addrs),
+		nodes:     newNodeSet(cfg.Addrs, cfg.Watermarks),
 
 		watermarks: cfg.Watermarks,
 	}

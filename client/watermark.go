@@ -21,10 +21,26 @@ import (
 //     client cannot always tell which stream the span was in before, or which spans went with it.
 //
 // See journal/947-remote-reads-across-the-spans-of-a-stream.md.
+//
+// It also records each home's clock, after which later writes are ordered.
 type Watermarks struct {
 	mu      sync.Mutex
 	tables  map[string][]spanWatermarks // Each list covers every position, in order.
 	streams map[streamKey]kv.Timestamp
+	clocks  map[string]*highestClock // By the cell's ID.
+}
+
+// clockOf returns the record of a cell's clock, which it adds if that is new.
+func (w *Watermarks) clockOf(cellID string) *highestClock {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.clocks == nil {
+		w.clocks = map[string]*highestClock{}
+	}
+	if w.clocks[cellID] == nil {
+		w.clocks[cellID] = new(highestClock)
+	}
+	return w.clocks[cellID]
 }
 
 // A streamKey names a stream by the IDs of its cells, which are the same for every client.

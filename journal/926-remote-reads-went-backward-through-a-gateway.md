@@ -19,7 +19,7 @@ A node has one Go client for each token, and closes it after an idle minute. Eac
 All of a node's forwarders share one `client.Watermarks`, through the new field `Config.Watermarks`. It lasts as long as the node's process, so
 a node that restarts begins again with none. [Entry 925](925-remote-reads-went-backward-for-one-client.md) describes the mechanism.
 
-The review also suspected that writes with different tokens through one gateway may not keep their order, since the forwarders do not share their clocks. That was not examined.
+The review also suspected that writes with different tokens through one gateway may not keep their order, since the forwarders do not share their clocks. That is [entry 1520](1520-writes-through-one-gateway-lost-their-order.md).
 
 ## The tests
 

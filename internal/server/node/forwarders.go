@@ -46,7 +46,8 @@ type forwarder struct {
 }
 
 func newForwarders(config client.Config, memory int64) *forwarders {
-	config.Watermarks = new(client.Watermarks) // Remote reads through one node never go backward, whatever their tokens.
+	// Through one node, remote reads never go backward and writes keep their order, whatever their tokens.
+	config.Watermarks = new(client.Watermarks)
 	return &forwarders{
 		config: config, room: fairshare.NewBudget(memory), taskRoom: fairshare.NewBudget(memory), byToken: map[string]*forwarder{},
 	}

@@ -1,0 +1,23 @@
+# `job logs` left out a silent cell's output, and did not say so
+
+- Bug: review-1523
+- Status: fixed
+- What happened: While a cell that had run some of a job's tasks was down, `job logs` printed the rest of the output, with no warning and with `silent` empty.
+- Test: `TestJobLogsNamesACellWhoseOutputIsMissing` in `cmd/cellstone/internal/cli`
+- Found by a random generator: no
+
+## How it showed
+
+An independent review spread a service over two cells of real processes, and killed the one that was not the job's home.
+
+## The cause
+
+The command names the nodes that it asks and that do not answer. Only each cell knows which of its nodes have run the job, so a silent cell's nodes were never asked.
+
+## The fix
+
+The command names such cells too, on stderr and in `silent`. The case above now names the cell.
+
+## The cost
+
+`silent` can now hold the name of a cell as well as that of a node.
