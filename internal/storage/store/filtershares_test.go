@@ -69,3 +69,25 @@ func expectFiltersAfterARestart(t *testing.T, orders, keysToAWord int) {
 		t.Errorf("the filters have %d words, and there is room for %d", words, room)
 	}
 }
+
+// The estimate of this replica's size is below minWarmUpSize. So can that of a much larger one be.
+func TestAReplicaWithManyKeysWarmsUpThoughItLooksSmall(t *testing.T) {
+	const orders = 20000
+	fs := vfs.NewMem()
+	r := open(t, fs)
+	state := stateOf(1, keyspace.Whole(1))
+	r.addOrders(&state, 0, orders)
+	r.must(r.db.Flush())
+	r.close()
+
+	r = open(t, fs)
+	defer r.close()
+	if size, err := r.Size(keyspace.Whole(1)); err != nil || size >= minWarmUpSize {
+		t.Fatalf("the replica does not look small: %d bytes, %v", size, err)
+	}
+	r.addOrders(&state, orders, 10)
+	r.must(r.Tend(t.Context()))
+	if _, wasted := r.lookUp(1, 2*orders, 1000); wasted > 100 {
+		t.Errorf("the replica has warmed up, but of 2,000 lookups for new keys, %d searched Pebble", wasted)
+	}
+}

@@ -20,6 +20,10 @@ const (
 
 	// A smaller replica is left to tendFilters too, which builds its filter after very few lookups.
 	minWarmUpSize = fewLookups * bytesPerLookup
+
+	// A replica with so many keys is large whatever its size is estimated to be. Pebble spreads the values of a file
+	// evenly over its keys, so a replica's estimate can be a fraction of its true size. See journal/1460.
+	minWarmUpKeys = minWarmUpSize / 256
 )
 
 // WarmingUp reports whether the store is building the Bloom filters that it lost when it was last closed. It gives
@@ -51,10 +55,9 @@ func (s *Store) buildLargeFilters(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if size < minWarmUpSize {
-			continue
+		if size >= minWarmUpSize {
+			s.warmingUp.Store(true)
 		}
-		s.warmingUp.Store(true)
 		count, err := s.countKeys(counting, bounds)
 		if err != nil && err == counting.Err() {
 			break
@@ -63,6 +66,10 @@ func (s *Store) buildLargeFilters(ctx context.Context) error {
 			return err
 		}
 		s.noteKeys(bounds, count)
+		if size < minWarmUpSize && count < minWarmUpKeys {
+			continue
+		}
+		s.warmingUp.Store(true)
 		large = append(large, bounds)
 		counts = append(counts, count)
 	}
