@@ -1,7 +1,7 @@
 # Fresh counters are refused on a Redis connection that always has megabytes waiting
 
 - Bug: review-1185
-- Status: open
+- Status: partly fixed
 - What happened: With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s.
 - Test: `TestACounterThatIsNotLateRunsBesideLargeValues` in `internal/server/redis`
 - Found by a random generator: no
@@ -17,13 +17,24 @@ A long load of counters through `redis-cli --pipe` keeps the buffer full too, an
 
 ## The fix
 
-None. On the wire, such a connection is the same as one huge pipeline whose client is about to time out. To run its counters would bring back
-[1180](1180-a-long-pipeline-of-counters.md), and a larger buffer only moves the limit. The refusal changes nothing, so no answer is wrong.
+The connection of the first case can be told from one huge pipeline. Just before it sends replies, the node now takes a long queue from the kernel, whole. If the client is held back,
+flow control has cut that queue anywhere, and refills it until the node's 8 MiB for the connection are full. If it is not, the queue ends with a whole command. So when three of the last eight
+queues have ended so, and all have fitted, the later bytes are dated from when the last of those was taken. Under TLS a queue must also end with a whole record, since a part of one is hidden from the parser.
+What was read ahead is dropped when the connection is reset, as it is in the kernel.
+
+A first attempt took the queue before each read, and required three clean ends in a row. Its test failed now and then, because the client was often in the middle of the write that the last replies had prompted.
+
+The load through `redis-cli --pipe` is still partly refused, and no fix is possible while [1180](1180-a-long-pipeline-of-counters.md) stays fixed. That tool sends the file's bytes and nothing before them.
+An old library or a proxy sends the same bytes for one pipeline, and may read replies as it goes. The first needs every counter to run, however late. The second needs every counter to be answered
+within its timeout, or it sends all of them again. A node that cannot run them all in time must decide before it has seen any difference, and only the refusal keeps every answer true.
+A way for a client to say that it has no timeout would settle it, but that would be a new command.
 
 ## The tests
 
-The test above is marked as expected to fail.
+The test above fails without the fix. `TestACounterAtTheEndOfASlowPipelineOfLargeValuesIsLate` sends such requests as one pipeline, and `readahead_test.go` checks the rule and the reset.
+`TestALongLoadOfCountersIsNotRefused` shows what remains, and is marked as expected to fail.
 
 ## The cost
 
-Nothing was changed.
+A connection with a long queue may hold 8 MiB more, within a quarter of the limit for Redis, and its bytes are copied once more. The rule is evidence and no proof: if three queues of a pipeline
+end with a command by chance, its later commands are dated too late, by the time that the node took to take those queues. Speed was not measured.

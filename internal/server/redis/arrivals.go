@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 )
 
 const (
@@ -47,6 +49,9 @@ type Arrivals struct {
 	// the only proof that it has none is an empty queue at the end of a command.
 	heldUntil    time.Time
 	atCommandEnd bool
+
+	ahead   readAhead
+	records tlsRecords
 }
 
 // A queueSample says that the bytes from an offset on were sent after some time.
@@ -68,23 +73,27 @@ func (a *Arrivals) startDating(pauses *pauseWatch) {
 }
 
 // widen lets more bytes wait before the client is held back. About half of a buffer is open to data, so the window is
-// certainly open while a quarter is in use.
-func (a *Arrivals) widen() {
+// certainly open while a quarter is in use. Longer queues are read ahead, into a share that it opens once.
+func (a *Arrivals) widen(open func() *fairshare.Share) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.longQueue = max(minLongQueue, growReceiveBuffer(a.socket, wantedBuffer)/4)
+	if a.ahead.share == nil {
+		a.ahead.share = open()
+	}
 }
 
 // Read implements io.Reader.
 func (a *Arrivals) Read(b []byte) (int, error) {
 	if !a.dating {
-		return a.socket.Read(b)
+		return a.next(b)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.endQueue()
 	caughtUp := a.sampleQueue()
 	began := time.Now()
-	n, err := a.socket.Read(b)
+	n, err := a.next(b)
 	now := time.Now()
 	pause := a.pauseDuring(now.Sub(began), now)
 	a.overslept += pause
@@ -117,16 +126,19 @@ func (a *Arrivals) pauseDuring(read time.Duration, end time.Time) time.Duration 
 // sampleQueue looks at the socket's queue. It reports whether all that the client has sent has been read.
 func (a *Arrivals) sampleQueue() (caughtUp bool) {
 	now := time.Now()
-	queued := queuedBytes(a.socket)
+	inKernel := queuedBytes(a.socket)
+	queued := inKernel + a.ahead.unread
 	switch {
-	case queued >= a.longQueue:
+	case inKernel >= a.longQueue:
 		a.heldUntil = now.Add(refillTime)
 		return false
 	case queued == 0 && a.atCommandEnd:
 		a.heldUntil = time.Time{}
+		a.ahead.cleanEnds = 0
 	case now.Before(a.heldUntil):
 		return false
 	}
+	a.ahead.overflowed = a.ahead.overflowed && len(a.ahead.queues) > 0
 	if len(a.samples) < maxSamples && a.isSampleDue(now) {
 		a.samples = append(a.samples, queueSample{a.offset + int64(queued), now})
 	}
@@ -145,6 +157,7 @@ func (a *Arrivals) beforeReplying() {
 	}
 	defer a.mu.Unlock()
 	if a.isSampleDue(time.Now()) {
+		a.takeQueue() // A client that waits for these replies is now least likely to be in the middle of a write.
 		a.sampleQueue()
 	}
 }
@@ -175,6 +188,9 @@ func (a *Arrivals) postpone(wait time.Duration) {
 	a.sentAfter = earlier(a.sentAfter.Add(wait), now)
 	for i := range a.samples {
 		a.samples[i].at = earlier(a.samples[i].at.Add(wait), now)
+	}
+	for i := range a.ahead.queues {
+		a.ahead.queues[i].at = earlier(a.ahead.queues[i].at.Add(wait), now)
 	}
 }
 

@@ -215,10 +215,42 @@ func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
 }
 
 func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `refused as late after only`, ByChance: true}) {
+	keepBusyAndExpectNoRefusal(t, 6, 600<<10)
+}
+
+// These are the requests of the test above, sent as one pipeline. Replies flow, and the node reads ahead.
+func TestACounterAtTheEndOfASlowPipelineOfLargeValuesIsLate(t *testing.T) {
+	const requests, size, roundTrip, timeout = 30, 600 << 10, 100 * time.Millisecond, time.Second
+	r := newRig(t, timeout)
+	c := r.connect(t)
+	r.slowDown(t, roundTrip)
+	request := fmt.Sprintf("WATCH %s\r\nUNWATCH\r\n*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", unique(), size, strings.Repeat("x", size))
+	began := time.Now()
+	go io.WriteString(c.Conn, strings.Repeat(request, requests)+"INCR "+unique()+"\r\n")
+	replies, err := c.receiveAll(3*requests + 1)
+	must(t, err)
+	if reply, waited := replies[3*requests], time.Since(began); waited > 2*timeout && !strings.Contains(reply, waitedTooLong) {
+		t.Errorf("an INCR that had waited for %v got %s", waited, reply)
+	}
+}
+
+// This is what redis-cli --pipe sends. It has no timeout for the whole load, and sends nothing again.
+func TestALongLoadOfCountersIsNotRefused(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `counter \d+ of the load was refused`}) {
 		return
 	}
-	keepBusyAndExpectNoRefusal(t, 6, 600<<10)
+	const counters = 100_000
+	r := newRig(t, time.Second)
+	c := r.connect(t)
+	r.slowDown(t, 50*time.Millisecond)
+	go io.WriteString(c.Conn, strings.Repeat("INCR "+unique()+"\r\n", counters))
+	for i := range counters {
+		reply, err := c.receive()
+		must(t, err)
+		if strings.HasPrefix(reply, "-REFUSED") {
+			t.Fatalf("counter %d of the load was refused: %s", i+1, reply)
+		}
+	}
 }
 
 // watchForPauses returns a function that tells when this process last woke from a pause of at least some length.
