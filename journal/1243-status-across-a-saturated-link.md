@@ -1,7 +1,7 @@
 # Status gives no lag from across a saturated link
 
 - Bug: review-1243
-- Status: open
+- Status: fixed
 - What happened: In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown.
 - Test: `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`
 - Found by a random generator: no
@@ -11,5 +11,16 @@ P15 says that status shows the lag as it grows. A node on the directory's side o
 **Cause.** Status waits 1.5 s for the directory, then 0.8 s for each standby, and 2 s for each cell. A round trip across a saturated link
 takes one or two seconds (see [1040](1040-a-saturated-link.md)).
 
-**Left to try.** No fix has been tried. Longer waits everywhere would slow status whenever a cell is down. A node could wait longer only
-for the cells that it has lately heard from.
+**Fix.** Longer waits everywhere would slow status whenever a cell is down, so it waits longer only for a cell that is known to be up
+(`adminserver/patience.go`). A span manager's report names the grantors that have taken over 0.4 s to renew its leases in the last 5 s.
+
+- The directory surveys a cell that reports it as slow for 3 s, instead of 0.7 s.
+- A node waits until 7 s for the cells that its own span manager names, and for those that answered a directory whose overview was slow.
+- It waits as long for a directory that answers a second, cheap question, since the overview itself may be waiting for a slow cell.
+- Without any such sign, it waits 2.3 s for the directory. It now asks the standbys during the last 0.8 s of that, so the total is as before.
+
+**Tests.** `TestStatusWaitsForSlowCellsButNotForDeadOnes` covers those cases, and bounds the wait for dead cells.
+`TestStoryTheDirectoryGivesTheLagOfAStandbyThatIsSlowToAnswer` in `internal/lab/sim` covers the report and the survey.
+
+**Cost.** A report has one more field. A status across a saturated link takes up to 7 s, and so can one in the 5 s after a slow cell has died.
+A status that takes over 0.4 s makes up to two more calls. A round trip of over 3 s to the directory still gives an unknown lag.

@@ -1,7 +1,7 @@
 # A lease runs out as a busy link becomes narrow
 
 - Bug: review-1300
-- Status: open
+- Status: fixed
 - What happened: in the simulation, a home refused a write for lack of a lease, about 8 s after its link to its standby had become narrow.
 - Test: `TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow` in `internal/lab/sim`
 - Found by a random generator: yes, `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver`
@@ -13,17 +13,27 @@ Only the standby can renew the home's leases in that story, and both directions 
 
 ## The cause
 
-It has not been established. In the trace of the first failure, the standby's cell went on answering renewals, but none of those after the link became narrow extended the lease in time. For the first 3 s the pulls in that direction still had limits of
-100 to 200 KB and room for 1.4 MB each, on a link of 250 KB/s. So their answers probably filled the link's queue ahead of the renewals. It is a relative of [cells-2](1040-a-saturated-link.md).
+It is a relative of [cells-2](1040-a-saturated-link.md). A stream's window counts each pull at the size that is expected of its answer. A range that is not
+known to be behind expects next to nothing, so it may have eight pulls on their way. When the link became narrow, those pulls waited in
+the queue behind the answers of the opposite stream. They reached the home a second or two late, and each then found a backlog and took an entry of 100 KB.
+In three of eight seeds, the two queues together reached 3.6 to 5.1 s, about 2 s after the link had narrowed. A lease does not outlast a round trip of about 6 s.
 
-## Why it is still open
+## The fix
 
-No fix has been tried.
+Such a pull now expires (`feed.expiry` in `stream/window.go`). It names the range's own time at which it should arrive, and 0.19 s more, so no two clocks
+need agree. After that time the range sends no entries, only the size of the next one. The receiver then knows that the range is behind, and its next pulls
+count in full against the window. Those never expire, so a stream always advances.
+
+In 24 seeds, the queues together then stayed at or under 2.3 s.
 
 ## The tests
 
-The story is marked as expected to fail.
+The story now also requires that the queues stay under half of a lease, in two seeds, because a lost lease alone shows in too few.
+`TestAnExpiredPullOnlyTellsTheSizeOfTheNextEntry` in `internal/storage/eval` shows the home's part.
 
 ## The cost
 
-There is none.
+A pull has one more field, of about 25 bytes. When a pull is delayed by over 0.19 s on a link with room, the entries that it would have fetched come one round trip later.
+
+Pulls that arrive in time still fetch what was written in the 0.4 s after the link narrowed. In the simulation, which has no sockets, writes at
+many times the rate of these stories could fill the queue with that alone. On a real connection, TCP's window and package `pacing` bound it too.

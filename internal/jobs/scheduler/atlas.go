@@ -92,6 +92,12 @@ func (a *atlas) Reachable(id engine.DocketID) bool {
 	return !silent(span.Home.Cell) && (span.Standby == nil || !silent(span.Standby.Cell)) && (span.Incoming == nil || !silent(span.Incoming.Cell))
 }
 
+// standbyIsGone reports whether a docket's standby has answered no question for longer than a saturated link explains.
+func (a *atlas) standbyIsGone(id engine.DocketID, now time.Duration) bool {
+	standby := a.spans[id].Standby
+	return standby != nil && now-a.answered[standby.Cell] > 3*shareEvery
+}
+
 // awaitsStandby reports whether a docket has none, though it could have.
 func (a *atlas) awaitsStandby(id engine.DocketID) bool {
 	return a.spans[id].Standby == nil &&

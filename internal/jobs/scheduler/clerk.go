@@ -90,9 +90,6 @@ func (c *clerk) keepStored(t *actor.Task, f *file) error {
 	}
 }
 
-// seal reports whether a docket's changes so far would survive the loss of the cell.
-func (s *Scheduler) seal(t *actor.Task, f *file) bool { return s.await(t, f, f.newSeal()) }
-
 // await reports whether a seal's changes would survive the loss of the cell.
 func (s *Scheduler) await(t *actor.Task, f *file, pending *seal) bool {
 	sealed := f.await(t, pending, func() bool { return s.atlas.stale() || len(s.atlas.spans[f.ID].Followers()) > 0 })
@@ -114,28 +111,6 @@ func (c *clerk) keepPosting(t *actor.Task, f *file) {
 			if carriers[to] == nil || carriers[to].Ended() {
 				carriers[to], pause = t.Go(func(t *actor.Task) { c.post(t, f, to) }), postPause
 			}
-		}
-	}
-}
-
-// post returns once nothing is owed to a docket.
-func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
-	for {
-		c.board(t)
-		parcel := f.ParcelFor(to)
-		if len(parcel.Items) == 0 {
-			return
-		}
-		if !c.seal(t, f) {
-			f.Recall(parcel)
-			t.Sleep(retryAfter)
-			continue
-		}
-		f.Sending(parcel)
-		if _, err := actor.Call[struct{}](t, actor.Chief(c.atlas.home(to)), methodDeliver, parcel, actor.Timeout); err != nil {
-			t.Sleep(job.CheckInEvery / 4)
-		} else {
-			f.Delivered(parcel)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type file struct {
 
 	disksExhausted bool // As of the last confirm. See checkSpace.
 
-	pendingSeals map[string]*seal // By job. See sealFor.
+	pendingSeals map[string]*seal // By job or parcel. See sealFor.
 }
 
 func ownerKey(id engine.DocketID) []byte { return []byte(id.Tag() + "owner") }

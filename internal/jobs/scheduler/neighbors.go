@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 
 	// patience is how long a question waits for another cell.
 	patience = 1500 * time.Millisecond
+
+	// sharingPatience is for the regular questions, which hold nothing up. Across a saturated link they take seconds.
+	sharingPatience = 8 * time.Second
 )
 
 func (s *Scheduler) reviewNeighbors(t *actor.Task) {
@@ -29,20 +33,41 @@ func (s *Scheduler) reviewNeighbors(t *actor.Task) {
 	}
 }
 
+// keepSharing asks at a steady pace, however long the answers take, so that a slow cell is not taken for a silent one.
+// Wants can be large, so only one question at a time has any.
 func (s *Scheduler) keepSharing(t *actor.Task, with string) {
+	var offering *actor.Task
+	idle := func() bool { return offering == nil || offering.Ended() }
 	for {
-		jams, wants := s.core.Jams(), s.board(t).Wants()
-		rooms, err := s.askRooms(t, with, wants)
-		if err == nil && t.Now()-s.started >= engine.SilentAfter { // Till then, room here may only be unreported.
-			s.board(t).Share(with, wants, rooms, s.atlas)
+		jams := s.core.Jams()
+		offered := idle()
+		if offered {
+			offering = t.Go(func(t *actor.Task) { s.share(t, with) })
+			t.Until(shareEvery/5, idle)
+		} else {
+			overtaken := offering
+			t.Go(func(t *actor.Task) {
+				if _, err := s.askRooms(t, with, nil, sharingPatience); err == nil {
+					overtaken.Stop() // It was asked earlier, so it has probably been lost.
+				}
+			})
 		}
 		t.Sleep(shareEvery / 10)
-		t.Until(shareEvery*9/10, func() bool { return s.core.Jams() != jams })
+		t.Until(shareEvery*9/10, func() bool { return idle() && (!offered || s.core.Jams() != jams) })
 	}
 }
 
-func (s *Scheduler) askRooms(t *actor.Task, cellName string, wants []engine.Want) ([]engine.Room, error) {
-	rooms, err := actor.Call[[]engine.Room](t, actor.Chief(cellName), methodRooms, wants, patience)
+// share passes on the stuck tasks that another cell has room for.
+func (s *Scheduler) share(t *actor.Task, with string) {
+	wants := s.board(t).Wants()
+	rooms, err := s.askRooms(t, with, wants, sharingPatience)
+	if err == nil && t.Now()-s.started >= engine.SilentAfter { // Till then, room here may only be unreported.
+		s.board(t).Share(with, wants, rooms, s.atlas)
+	}
+}
+
+func (s *Scheduler) askRooms(t *actor.Task, cellName string, wants []engine.Want, timeout time.Duration) ([]engine.Room, error) {
+	rooms, err := actor.Call[[]engine.Room](t, actor.Chief(cellName), methodRooms, wants, timeout)
 	if s.atlas.now = t.Now(); err == nil {
 		s.atlas.answered[cellName] = t.Now()
 	}
@@ -70,7 +95,7 @@ func (s *Scheduler) survey(t *actor.Task, spec job.Spec) (cells []string, err er
 		return nil, nil
 	}
 	actor.Each(t, names, func(t *actor.Task, name string) {
-		if answer, err := s.askRooms(t, name, wants); err == nil && len(answer) == 1 {
+		if answer, err := s.askRooms(t, name, wants, patience); err == nil && len(answer) == 1 {
 			rooms[name] = answer[0]
 		}
 	})
@@ -115,10 +140,14 @@ func (s *Scheduler) deliver(t *actor.Task, parcel engine.Parcel) (none struct{},
 	if err != nil {
 		return none, err
 	}
-	if f.Reserve(parcel) && !s.seal(t, f) {
+	// The sender repeats a parcel until it is acknowledged, and each repeat waits for the seals of the first.
+	key := fmt.Sprintf("parcel %x %d", parcel.Digest(), parcel.Last) // No job has such a name.
+	if f.Reserve(parcel) && !s.await(t, f, f.sealFor(key+" reserved", methodDeliver, false, t.Now())) {
 		return none, s.unavailable()
 	}
-	if f.Receive(parcel); !s.seal(t, f) {
+	before := f.lastChange()
+	f.Receive(parcel)
+	if !s.await(t, f, f.sealFor(key, methodDeliver, f.lastChange() != before, t.Now())) {
 		return none, s.unavailable()
 	}
 	return none, nil

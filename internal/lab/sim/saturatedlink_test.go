@@ -6,14 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // In these stories two cells are joined by a link of 2 Mbit/s with 6 s of queue, which calls share with the streams.
@@ -146,20 +149,20 @@ func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
 	})
 }
 
-// The story above passes in most seeds. This one is known to fail.
+// The pulls that are on their way when the link becomes narrow must not fill its queue, which the renewals share.
 func TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow(t *testing.T) {
 	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1300", Symptom: `got no_lease|for lack of a lease`, ByChance: true}) {
-		return
-	}
 	settings := withManyRanges()
 	settings.cell.policy.RangesPerNode = 8
-	tellSeedsOfFleet(t, 59, 1, settings, func(sc *scene) {
+	tellSeedsOfFleet(t, 59, 2, settings, func(sc *scene) {
 		sc.home.leaseRefusals = 0
 		_, stop := sc.saturateBothWays(4, 100_000)
 		defer stop()
 		cut := sc.isolate(sc.directory)
-		sc.wait(10 * time.Second)
+		for end := sc.now + 10*time.Second; sc.now < end; sc.wait(100 * ms) {
+			queued := sc.routes.between(sc.home, sc.standby).queueingDelay() + sc.routes.between(sc.standby, sc.home).queueingDelay()
+			sc.must(queued < fleet.LeaseTerm/2, "a renewal would wait for %v in the link's queues", queued)
+		}
 		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
 		sc.routes.mend(cut)
 	})
@@ -178,6 +181,20 @@ func TestStoryLeasesOutlastARoundTripOfFiveSeconds(t *testing.T) {
 		}
 		sc.wait(12 * time.Second)
 		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
+	})
+}
+
+func TestStoryTheDirectoryGivesTheLagOfAStandbyThatIsSlowToAnswer(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		for _, r := range sc.routes.bothWays(sc.standby, sc.directory) {
+			r.delay = time.Second
+		}
+		sc.wait(5 * time.Second)
+		o, err := ask[directory.Overview](sc.directory, directory.MethodOverview, nil)
+		sc.must(err == nil && len(o.Streams) > 0, "the overview is %+v, %v", o.Streams, err)
+		for _, s := range o.Streams {
+			sc.must(s.Lag != nil, "the lag of %s behind %s is unknown", s.Standby, s.Home)
+		}
 	})
 }
 
@@ -214,10 +231,6 @@ func TestStoryAJobIsAcceptedWhileItsStandbyIsFarBehind(t *testing.T) {
 
 // The home has no room left, and a third cell has. The tasks may leave only once the home's standby knows of it.
 func TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind(t *testing.T) {
-	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1242", Symptom: `30s after the fault, only these run`, ByChance: true}) {
-		return
-	}
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		j := sc.owners.place(service)
 		sc.owners.expectReruns(j, sc.now)
@@ -227,5 +240,22 @@ func TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind(t *testing.T) 
 			m.cutPower()
 		}
 		sc.owners.expectReruns(j, sc.now, lost...)
+	})
+}
+
+// Other cells run the tasks. Their job's new count may leave the home only once its standby has it.
+func TestStoryANewCountReachesAnotherCellWhileTheStandbyIsFarBehind(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		lost := sc.home.machines[3:]
+		for _, m := range lost {
+			m.cutPower()
+		}
+		sc.owners.expectReruns(j, sc.now, lost...)
+		sc.routes.between(sc.home, sc.standby).delay = 5 * time.Second
+		sc.wait(5 * time.Second)
+		sc.owners.command(sc.home, scheduler.MethodScale, adminapi.ScaleRequest{Name: j.Spec.Name, Count: 0})
+		sc.must(sc.until(40*time.Second, func() bool { return len(j.Running()) == 0 }), "these still run: %v", j.Running())
 	})
 }

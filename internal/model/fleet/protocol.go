@@ -91,7 +91,14 @@ type Report struct {
 
 	// Strays are records that made this cell a home, and that a later era strands.
 	Strays []Span `json:"strays,omitempty"`
+
+	// Slow names the grantors that have lately taken longer than SlowRoundTrip to answer. Such a cell is up, and
+	// is worth a longer wait than one that may be down.
+	Slow []string `json:"slow,omitempty"`
 }
+
+// SlowRoundTrip is longer than the round trip between any two regions, unless their link is saturated.
+const SlowRoundTrip = 400 * time.Millisecond
 
 // A SpanReport says how far a cell has come with a span's record.
 type SpanReport struct {

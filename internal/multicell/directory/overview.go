@@ -16,6 +16,9 @@ const (
 	// SurveyPatience is how long an overview waits for a cell.
 	SurveyPatience = 700 * time.Millisecond
 
+	// SlowSurveyPatience takes its place for a cell whose reports come slowly, as they do across a saturated link.
+	SlowSurveyPatience = actor.Timeout
+
 	// worryingLag is the lag from which a stream is listed as a problem.
 	worryingLag = 5 * time.Second
 )
@@ -46,7 +49,11 @@ func (d *Directory) overview(t *actor.Task, _ struct{}) (Overview, error) {
 	confirming := t.Go(func(t *actor.Task) { _, err = d.confirmedMap(t, struct{}{}) })
 	actor.Each(t, live, func(t *actor.Task, c fleet.Cell) {
 		asked := t.Now()
-		if r, err := d.ask(t, c.Name, fleet.MethodSurvey, nil, SurveyPatience); err == nil {
+		patience := SurveyPatience
+		if d.view.cells[c.Name].slow {
+			patience = SlowSurveyPatience
+		}
+		if r, err := d.ask(t, c.Name, fleet.MethodSurvey, nil, patience); err == nil {
 			sightings[c.Name] = sight(r, asked)
 			answered = append(answered, c.Name)
 		} else {

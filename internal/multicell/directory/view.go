@@ -63,6 +63,7 @@ type sighting struct {
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
 	uptime  time.Duration
+	slow    bool // The cell's calls to the directory are.
 
 	directAt time.Duration // Of the last report that was not relayed.
 
@@ -74,6 +75,7 @@ type sighting struct {
 func sight(r fleet.Report, at time.Duration) sighting {
 	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
 	s.uptime = r.Uptime
+	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell)
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span
 	}

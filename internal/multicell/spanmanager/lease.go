@@ -17,6 +17,8 @@ type leases struct {
 	held      fleet.Leases
 	renewals  map[string]renewal // The latest from each grantor.
 	confirmed time.Duration      // Before the record was last confirmed, or zero.
+
+	slowAt map[string]time.Duration // When each grantor last answered slowly.
 }
 
 type renewal struct {
@@ -24,7 +26,18 @@ type renewal struct {
 	grants  []fleet.Grant
 }
 
-func newLeases() leases { return leases{renewals: map[string]renewal{}} }
+func newLeases() leases {
+	return leases{renewals: map[string]renewal{}, slowAt: map[string]time.Duration{}}
+}
+
+// slowFor is how long a slow answer marks its grantor. The queue of a saturated link is empty now and then.
+const slowFor = 5 * fleet.RenewEvery
+
+// slowGrantors returns a Report's Slow.
+func (l *leases) slowGrantors(now time.Duration) (names []string) {
+	maps.DeleteFunc(l.slowAt, func(_ string, at time.Duration) bool { return now-at > slowFor })
+	return slices.Sorted(maps.Keys(l.slowAt))
+}
 
 // grantedAt returns when a grantor was asked, if it granted the span.
 func (l *leases) grantedAt(grantor string, s fleet.Span, atLeast fleet.Revision) (time.Duration, bool) {
@@ -111,8 +124,12 @@ func (e *Envoy) ask(t *actor.Task, p *petitioner, call func(fleet.Petition) (fle
 	if p.behind {
 		petition.Map = e.fleet
 	}
+	calledAt := t.LeaseNow()
 	answer, err := call(petition)
 	if err == nil {
+		if t.LeaseNow()-calledAt > fleet.SlowRoundTrip {
+			e.leases.slowAt[p.grantor] = t.LeaseNow()
+		}
 		err = e.learn(t, answer.Map, p.grantor)
 	}
 	if err != nil {

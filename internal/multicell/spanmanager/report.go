@@ -42,6 +42,7 @@ func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 		trusted := kv.TimestampOf(time.Unix(int64(epoch), 0)) // An epoch is the second of the trust, or later.
 		report.Uptime = min(report.Uptime, max(0, t.Wall().Sub(trusted)))
 	}
+	report.Slow = e.leases.slowGrantors(t.LeaseNow())
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
 	for _, s := range e.spans {
 		progress := fleet.SpanReport{Span: s.ID, Revision: s.Revision}

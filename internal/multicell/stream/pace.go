@@ -26,10 +26,12 @@ const (
 // the two cells.
 type pace struct {
 	window window
+	stride stride
 
 	limit     int // The most bytes in one answer.
 	changedAt time.Duration
 	slow      bool          // The last answer queued on the link.
+	slowAt    moment        // When the last answer came that did.
 	clearAt   time.Duration // When the last pull was sent whose answer did not.
 
 	homeRound, ownRound time.Duration // What a batch takes in the home, and a segment here.
@@ -56,6 +58,11 @@ func (p *pace) depth(behind bool) int {
 	return 1
 }
 
+// latelySlow reports whether the link seems narrow. The queue of a saturated link is empty now and then.
+func (p *pace) latelySlow(now time.Duration) bool {
+	return p.slowAt.known && now-p.slowAt.at < strideTime
+}
+
 // period returns how far back the window looks. Only cells that are very slow lengthen it, because of two streams on
 // a link, the one with the longer period takes more than its share.
 func (p *pace) period() time.Duration { return max(flightTime, congested+p.excuse()) }
@@ -71,7 +78,9 @@ func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRou
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 	p.heardAt = now
 	p.slow = now-askedAt-p.excuse() > congested
-	if !p.slow {
+	if p.slow {
+		p.slowAt = moment{at: now, known: true}
+	} else {
 		p.clearAt = max(p.clearAt, askedAt)
 	}
 	switch {

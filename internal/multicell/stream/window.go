@@ -1,8 +1,12 @@
 package stream
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // This file is a stream's congestion control. See journal/1040-a-saturated-link.md.
@@ -27,9 +31,20 @@ const (
 	// baseWindow adds an eighth of a second to the queue of a link of 2 Mbit/s.
 	baseWindow = 32 << 10
 
+	// backlogWindow is added while a stream has a backlog behind a narrow link. Only the constant part of their windows
+	// brings two streams to the same rate, and with baseWindow alone one of them could keep a third more for 20 s.
+	backlogWindow = 16 << 10
+
 	// slowDepth is how many pulls one range may divide the window among while answers queue. With two, the answers were
 	// so large that the window swung between a sixth of its size and the whole.
 	slowDepth = 4
+
+	// lateAfter is how much longer than usual a pull may take to reach its range. See expiry.
+	lateAfter = flightTime / 4
+
+	// strideTime is about two round trips of a saturated link, so a horizon that holds the stream back doubles. See horizon.
+	strideTime = 3 * flightTime
+	minStride  = 500 * time.Millisecond
 
 	// pullOverhead is about what a pull and an answer without entries take on the wire.
 	pullOverhead = 800
@@ -75,8 +90,13 @@ type linkPlan struct {
 	window int
 	free   int // The last pull of a round may take more than is free.
 
-	feeds  int
-	behind int // The feeds that share the window: an entry is waiting for each at the home, and it is not early.
+	// The bounded feeds fetch only up to the horizon. Backfills are not among them.
+	horizon kv.Timestamp
+	bounded map[*feed]bool
+
+	feeds   int
+	written int // The feeds whose range is known to have a write that has not been applied.
+	behind  int // The feeds that share the window: an entry is waiting for each at the home, and it is not early.
 
 	// early holds the feeds that must wait for the watermark. The link is narrow, an older feed needs it, and they have
 	// already received their share of a window. What they would fetch could not be applied for a long time.
@@ -86,15 +106,26 @@ type linkPlan struct {
 // planLink works out what is free at the start of a round. The feeds are in order, oldest first.
 func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
 	window := r.pace.window.size(now, r.pace.period())
-	plan := linkPlan{window: window, free: window, feeds: len(feeds), early: map[*feed]bool{}}
+	horizon := r.horizon(feeds, now)
+	if horizon != noHorizon {
+		window += backlogWindow
+	}
+	plan := linkPlan{window: window, free: window, horizon: horizon, feeds: len(feeds), early: map[*feed]bool{}, bounded: map[*feed]bool{}}
 	contended := false
 	for _, f := range feeds {
+		if plan.horizon != noHorizon && f.member.active() && f.member.nextPage == nil {
+			plan.bounded[f.feed] = true
+		}
 		switch {
-		case contended && f.size-f.exempt >= max(minLimit, window/len(feeds)):
+		case contended && f.size-f.exempt >= max(minLimit, window/len(feeds)),
+			plan.bounded[f.feed] && f.reaches(plan.horizon):
 			plan.early[f.feed] = true
 		case f.behind():
 			plan.behind++
 			contended = contended || r.pace.slow && f.member.active()
+		}
+		if f.written() {
+			plan.written++
 		}
 		// A silent range of a copy that the watermark does not wait for must not stop the others.
 		if f.member.active() || now-f.heardAt < r.pace.period() {
@@ -102,6 +133,63 @@ func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
 		}
 	}
 	return plan
+}
+
+// horizon returns the time beyond which a feed is early, whatever it holds: the watermark will not need it for a few
+// round trips. Without that, idle ranges would fill a narrow link with empty pulls, and the ranges that are seldom
+// written to would take it for entries that cannot be applied yet. The feeds are in order, oldest first.
+func (r *receiver) horizon(feeds []memberFeed, now time.Duration) kv.Timestamp {
+	oldest := slices.IndexFunc(feeds, func(f memberFeed) bool { return f.member.active() })
+	if oldest < 0 {
+		return noHorizon
+	}
+	closed := feeds[oldest].closed
+	r.pace.stride.note(closed, now)
+	backlog := slices.ContainsFunc(feeds, func(f memberFeed) bool { return f.member.active() && f.behind() })
+	if !backlog || !r.pace.latelySlow(now) {
+		return noHorizon
+	}
+	return closed.Add(max(minStride, r.pace.stride.length))
+}
+
+const noHorizon kv.Timestamp = math.MaxInt64
+
+// reaches reports whether a feed has come to a time, or probably will with the pulls that are on their way.
+func (f *feed) reaches(horizon kv.Timestamp) bool {
+	return f.closed > horizon || f.asking > 0 && f.wantsUpTo(horizon) <= 0
+}
+
+// wantsUpTo estimates the bytes of a feed's entries up to a time that it has yet to ask for.
+func (f *feed) wantsUpTo(horizon kv.Timestamp) int {
+	return f.density.bytesIn(horizon.Sub(f.closed)) - f.inFlightSince(0)
+}
+
+// A density is a moving average of the bytes that a range's outbox holds for a stretch of the home's time.
+type density struct {
+	bytes   int
+	stretch time.Duration
+}
+
+func (d *density) note(bytes int, stretch time.Duration) {
+	d.bytes = d.bytes/2 + bytes
+	d.stretch = d.stretch/2 + min(stretch, strideTime) // A long rest says nothing of the writes that follow it.
+}
+
+func (d *density) bytesIn(stretch time.Duration) int {
+	return int(min(maxWaiting, float64(d.bytes)*float64(stretch)/float64(max(time.Millisecond, d.stretch))))
+}
+
+// A stride measures how far the oldest feed has come in the last whole strideTime.
+type stride struct {
+	began  time.Duration
+	from   kv.Timestamp
+	length time.Duration
+}
+
+func (s *stride) note(closed kv.Timestamp, now time.Duration) {
+	if now-s.began >= strideTime {
+		*s = stride{began: now, from: closed, length: closed.Sub(cmp.Or(s.from, closed))}
+	}
 }
 
 // A flight is a pull that has yet to be answered.
@@ -129,10 +217,17 @@ func (f *feed) land(pull flight) {
 // behind reports whether the home is known to have an entry that has not been received.
 func (f *feed) behind() bool { return f.nextSize > 0 }
 
-// limit returns the bytes of entries that one pull should aim for. Ranges that are behind share the window equally.
+// written reports whether the range is known to have a write that has not been applied.
+func (f *feed) written() bool { return len(f.samples) > 0 }
+
+// limit returns the bytes of entries that one pull should aim for. Ranges that are behind share the window equally,
+// unless there is a horizon.
 func (l *linkPlan) limit(f *feed, p *pace, withPage bool) int {
 	share := l.window / l.feeds
 	switch {
+	case f.behind() && l.bounded[f]:
+		// An answer holds whole entries, so it falls short of its limit by about half of one.
+		share = min(l.window/slowDepth, f.wantsUpTo(l.horizon)) + f.nextSize/2
 	case f.behind():
 		share = l.window / max(slowDepth, l.behind)
 	case withPage:
@@ -148,15 +243,45 @@ func (l *linkPlan) hasRoomFor(f *feed) bool { return l.free > 0 && !l.early[f] }
 
 // probeIsDue reports whether a feed that gets none of the window should be probed.
 func (l *linkPlan) probeIsDue(f *feed, now time.Duration) bool {
-	interval := flightTime * time.Duration(l.feeds*pullOverhead*probeDivisor) / time.Duration(l.window)
-	return f.asking == 0 && now-f.askedAt >= max(minProbeInterval, interval)
+	return f.asking == 0 && now-f.askedAt >= max(minProbeInterval, l.probeInterval(f))
+}
+
+// isOverdue reports whether a feed should have another pull, although it has as many on their way as a slow link allows.
+// Where a round trip takes seconds, a write would otherwise wait for one before it was even asked for.
+func (l *linkPlan) isOverdue(f *feed, now time.Duration) bool {
+	return !f.behind() && f.asking < maxAsking && now-f.askedAt >= max(2*flightTime, l.probeInterval(f))
+}
+
+func (l *linkPlan) probeInterval(f *feed) time.Duration {
+	// The stated lag is too high by the time between two pulls of a range that is written to. If such ranges are few, they
+	// get about half of the probes.
+	sharing := l.feeds
+	if few := 2*l.written < l.feeds; few && f.written() {
+		sharing = 2 * l.written
+	} else if few {
+		sharing = min(2*(l.feeds-l.written), l.feeds+4*l.written)
+	}
+	return flightTime * time.Duration(sharing*pullOverhead*probeDivisor) / time.Duration(l.window)
 }
 
 // expectedSize returns what a pull is likely to take on the link.
 func (f *feed) expectedSize(room, limit int) int {
 	entries := min(limit, f.lastSize)
 	if f.behind() {
-		entries = max(limit, f.nextSize)
+		entries = max(limit-f.nextSize/2, f.nextSize)
 	}
 	return pullOverhead + min(room, entries)
+}
+
+// expiry returns the range's time after which a pull that is sent now must fetch no entries, or zero for none.
+//
+// A feed that is not behind expects little, so the window lets it have many pulls on their way. If the link becomes
+// narrow and they wait in its queue, each finds a backlog, and their answers together are many times the window. So a
+// late pull only learns that the feed is behind. The next ones count in full against the window, and never expire.
+func (f *feed) expiry(p *pace, now time.Duration) kv.Timestamp {
+	if f.behind() || f.time == 0 {
+		return 0
+	}
+	arrival := f.time.Add(now - f.heardAt + f.took) // If it travels as the last pull and its answer did.
+	return arrival.Add(lateAfter + p.excuse())
 }

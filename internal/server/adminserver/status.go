@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,13 @@ const (
 
 	// cellPatience leaves a far cell that has no quorum the time to ask its own nodes.
 	cellPatience = 2 * time.Second
+
+	// overviewPatience is how long a status waits for a directory that has shown no sign of life.
+	overviewPatience = 2*statusPatience + directory.SurveyPatience
+
+	// slowPatience takes the place of all those for a cell that is known to be up. Across a saturated link, a new
+	// connection and a question take three round trips of up to 2 s. A command waits 10 s, and a scrape of the metrics 8 s.
+	slowPatience = 7 * time.Second
 )
 
 func (d *Door) status(ctx context.Context, req adminapi.StatusRequest) (adminapi.Status, error) {
@@ -55,13 +63,15 @@ func (d *Door) census(ctx context.Context) *census {
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	var asked []string
+	p := d.newPatience(ctx)
+	defer p.end()
 	ask := func(name string) {
 		if slices.Contains(asked, name) {
 			return
 		}
 		asked = append(asked, name)
 		asking.Go(func() {
-			answer := d.askCell(ctx, name)
+			answer := d.askCell(ctx, p, name)
 			mu.Lock()
 			defer mu.Unlock()
 			c.cells[name] = answer
@@ -72,7 +82,7 @@ func (d *Door) census(ctx context.Context) *census {
 	for _, known := range d.knownMap().Cells {
 		ask(known.Name)
 	}
-	c.Overview, c.directed = d.bestOverview(ctx)
+	c.Overview, c.directed = d.bestOverview(ctx, p)
 	for _, named := range c.Map.Cells {
 		ask(named.Name)
 	}
@@ -81,8 +91,8 @@ func (d *Door) census(ctx context.Context) *census {
 }
 
 // askCell returns a cell's own status, or else the last that it gave.
-func (d *Door) askCell(ctx context.Context, name string) cellAnswer {
-	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+func (d *Door) askCell(ctx context.Context, p *patience, name string) cellAnswer {
+	ctx, cancel := p.limit(ctx, name, cellPatience, p.overviewDone)
 	defer cancel()
 	status, err := d.cellStatus(ctx, name)
 	d.mu.Lock()
@@ -105,18 +115,52 @@ func (d *Door) cellStatus(ctx context.Context, name string) (adminapi.Status, er
 
 // bestOverview returns the directory's account of the fleet. If that does not come,
 // it asks the standbys themselves about their streams, and returns false.
-func (d *Door) bestOverview(ctx context.Context) (o directory.Overview, directed bool) {
-	o, err := call[directory.Overview](ctx, d, statusPatience+directory.SurveyPatience, fleet.DirectoryCell, directory.MethodOverview, nil)
+func (d *Door) bestOverview(ctx context.Context, p *patience) (o directory.Overview, directed bool) {
+	var reckoned directory.Overview
+	reckoning := startAfter(ctx, statusPatience+directory.SurveyPatience, func(ctx context.Context) { reckoned = d.reckon(ctx, p) })
+	defer reckoning.stop()
+	o, err := d.overview(ctx, p)
 	if err == nil {
 		d.hear(o.Map)
 		return o, true
 	}
+	reckoning.finish()
+	return reckoned, false
+}
+
+// overview asks the directory, and tells p what the answer shows.
+func (d *Door) overview(ctx context.Context, p *patience) (directory.Overview, error) {
+	defer close(p.overviewDone)
+	ctx, cancel := p.limit(ctx, fleet.DirectoryCell, overviewPatience, nil)
+	defer cancel()
+	// The directory may be near, and itself be waiting for a slow cell.
+	probing := startAfter(ctx, statusPatience, func(ctx context.Context) {
+		if _, err := call[json.RawMessage](ctx, d, overviewPatience, fleet.DirectoryCell, directory.MethodMap, nil); err == nil {
+			p.extend(fleet.DirectoryCell)
+		}
+	})
+	defer probing.stop()
+	began := time.Now()
+	o, err := call[directory.Overview](ctx, d, slowPatience, fleet.DirectoryCell, directory.MethodOverview, nil)
+	if err == nil && time.Since(began) > statusPatience {
+		p.extend(fleet.DirectoryCell)
+		p.extend(o.Answered...)
+	}
+	return o, err
+}
+
+// reckon makes an overview from the standbys' own reports.
+func (d *Door) reckon(ctx context.Context, p *patience) directory.Overview {
 	m, began := d.knownMap(), time.Now()
 	reports := make([]fleet.Report, len(m.Cells))
 	var asking sync.WaitGroup
 	for i, c := range m.Cells {
-		asking.Go(func() { reports[i], _ = call[fleet.Report](ctx, d, statusPatience, c.Name, fleet.MethodSurvey, nil) })
+		asking.Go(func() {
+			ctx, cancel := p.limit(ctx, c.Name, statusPatience, nil)
+			defer cancel()
+			reports[i], _ = call[fleet.Report](ctx, d, slowPatience, c.Name, fleet.MethodSurvey, nil)
+		})
 	}
 	asking.Wait()
-	return directory.Reckon(m, reports, time.Since(began), kv.TimestampOf(d.cfg.Now())), false
+	return directory.Reckon(m, reports, time.Since(began), kv.TimestampOf(d.cfg.Now()))
 }

@@ -1,24 +1,27 @@
 package adminserver
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // P15 says that status shows the lag as it grows. A round trip across a saturated link takes up to 2 s.
 func TestStatusHearsTheDirectoryAcrossASaturatedLink(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
-			if roundTrip > time.Second && knownbug.Expect(t, knownbug.Bug{ID: "review-1243", Symptom: `did not hear the directory`}) {
-				return
-			}
 			bubble.Test(t, func(t *testing.T) {
 				m := healthyCensus().Map
 				answer, _ := json.Marshal(map[string]any{"body": healthyCensus().Overview})
@@ -33,10 +36,108 @@ func TestStatusHearsTheDirectoryAcrossASaturatedLink(t *testing.T) {
 						}
 					},
 				})
-				if o, directed := d.bestOverview(t.Context()); !directed {
+				p := d.newPatience(t.Context())
+				defer p.end()
+				if o, directed := d.bestOverview(t.Context(), p); !directed {
 					t.Errorf("status did not hear the directory, and has the streams %+v", o.Streams)
 				}
 			})
 		})
 	}
+}
+
+// A farFleet answers a door in east-1. A question to a cell takes its round trip, or for ever if it has none.
+type farFleet struct {
+	roundTrips map[string]time.Duration
+	survey     time.Duration // What the directory waits for its cells.
+	slow       []string      // As the door's own span manager reports.
+}
+
+func (f farFleet) travel(ctx context.Context, cellName string, trips int) error {
+	var arrived <-chan time.Time
+	if roundTrip, up := f.roundTrips[cellName]; up {
+		arrived = time.After(time.Duration(trips) * roundTrip)
+	}
+	select {
+	case <-arrived:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f farFleet) do(ctx context.Context, cellName string, cmd kv.Command) kv.Result {
+	if f.travel(ctx, cellName, 1) != nil {
+		return kv.Result{Code: kv.Interrupted}
+	}
+	var body any = fleet.Report{Slow: f.slow}
+	if bytes.Contains(kv.AppendCommand(nil, &cmd), []byte(directory.MethodOverview)) {
+		select {
+		case <-time.After(f.survey):
+		case <-ctx.Done():
+			return kv.Result{Code: kv.Interrupted}
+		}
+		o := healthyCensus().Overview
+		o.Answered = slices.Collect(maps.Keys(f.roundTrips))
+		body = o
+	}
+	answer, _ := json.Marshal(map[string]any{"body": body})
+	return kv.Result{Items: []kv.Item{{Value: answer}}}
+}
+
+// RoundTrip gives a cell's own status, on a new connection with TLS.
+func (f farFleet) RoundTrip(req *http.Request) (*http.Response, error) {
+	name := req.URL.Hostname()
+	if err := f.travel(req.Context(), name, 3); err != nil {
+		return nil, err
+	}
+	w := httptest.NewRecorder()
+	adminapi.Respond(w, healthyCensus().cells[name].Status, nil)
+	return w.Result(), nil
+}
+
+func TestStatusWaitsForSlowCellsButNotForDeadOnes(t *testing.T) {
+	const own, dir, far = "east-1", fleet.DirectoryCell, 2 * time.Second
+	type trips = map[string]time.Duration
+	for name, c := range map[string]struct {
+		farFleet
+		within time.Duration
+	}{
+		"a slow directory":             {farFleet{roundTrips: trips{own: 0, dir: far, "west-1": far}, survey: far, slow: []string{dir}}, slowPatience},
+		"a slow cell":                  {farFleet{roundTrips: trips{own: 0, dir: 0, "west-1": far}, survey: directory.SlowSurveyPatience}, slowPatience},
+		"a slow cell and no directory": {farFleet{roundTrips: trips{own: 0, "west-1": far}, slow: []string{"west-1"}}, slowPatience},
+		"a dead cell":                  {farFleet{roundTrips: trips{own: 0, dir: 0}, survey: directory.SurveyPatience}, cellPatience},
+		"nobody else":                  {farFleet{roundTrips: trips{own: 0}}, overviewPatience},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				m := healthyCensus().Map
+				for i := range m.Cells {
+					m.Cells[i].Addrs = []string{m.Cells[i].Name + ":1"}
+					m.Cells[i].Revision = 1
+				}
+				d := New(Config{Name: own, Cell: healthyCell{}, Directory: []string{dir + ":1"}, Map: func() *fleet.Map { return m }, Do: c.do})
+				d.http = &http.Client{Transport: c.farFleet}
+				began := time.Now()
+				census := d.census(t.Context())
+				if took := time.Since(began); took > c.within {
+					t.Errorf("status took %v", took)
+				}
+				if _, up := c.roundTrips[dir]; census.directed != up {
+					t.Errorf("whether status heard the directory is %v", census.directed)
+				}
+				for _, name := range []string{dir, "west-1", "old-1"} {
+					if _, up := c.roundTrips[name]; census.cells[name].silent == up {
+						t.Errorf("whether %s is silent is %v", name, census.cells[name].silent)
+					}
+				}
+			})
+		})
+	}
+}
+
+type healthyCell struct{ Cell }
+
+func (healthyCell) Status(context.Context) (adminapi.Status, error) {
+	return healthyCensus().cells["east-1"].Status, nil
 }

@@ -26,6 +26,10 @@ type Pull struct {
 	// pass it; see Pulled.NextSize. Zero is room for any entry.
 	Room int `json:",omitempty"`
 
+	// Expires is the range's Time after which the pull has no room for entries. Zero is never. A pull that has waited
+	// in a link's queue would otherwise fetch all that was written meanwhile, where its sender expects next to nothing.
+	Expires kv.Timestamp `json:",omitempty"`
+
 	// Onward goes on from where the last answer ended, if that is later, so that
 	// several pulls can be on their way at once.
 	Onward bool `json:",omitempty"`
@@ -266,6 +270,9 @@ func (e *Evaluator) shipments(p Pull, after, closed kv.Timestamp, answer *Pulled
 		return nil, nil
 	}
 	room := cmp.Or(p.Room, MaxEntrySize)
+	if p.Expires != 0 && e.batch.Meta.Time > p.Expires {
+		room = 0
+	}
 	var parsed Effects
 	for entry, err := range e.view.reader.Outbox(e.bounds, after) {
 		if err != nil {

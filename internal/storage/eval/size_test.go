@@ -314,6 +314,18 @@ func TestAPullNeverSendsMoreThanTheFollowerHasRoomFor(t *testing.T) {
 	}
 }
 
+func TestAnExpiredPullOnlyTellsTheSizeOfTheNextEntry(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	version := r.write("a", noise(0, 10_000)).Items[0].Version
+	answer, entries := r.pullAsIs(eval.Pull{Limit: 1 << 20, Expires: 1})
+	if len(entries) != 0 || answer.To >= version || answer.NextSize < 10_000 {
+		t.Fatalf("got %d entries and %+v, with a write at %d", len(entries), answer, version)
+	}
+	if _, entries := r.pullAsIs(eval.Pull{After: answer.To, Limit: 1 << 20, Expires: answer.Time.Add(time.Minute)}); len(entries) != 1 {
+		t.Error("the entry did not come to a pull that was in time")
+	}
+}
+
 // Clients can make any number of request IDs in one microsecond.
 func TestABackfillPagesThroughLargeDedupRecordsOfOneMoment(t *testing.T) {
 	const requests = 5

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/json"
 	"iter"
 	"maps"
 	"slices"
@@ -37,6 +39,19 @@ type Passed struct {
 	Task
 	Index int           `json:"index"`
 	Wait  time.Duration `json:"wait_ns,omitempty"`
+}
+
+// Digest identifies what a parcel says of its jobs and tasks. It leaves out Last and the waits, which change as time passes.
+func (p Parcel) Digest() [sha256.Size]byte {
+	hash := sha256.New()
+	for _, item := range p.Items {
+		item.Tasks = slices.Clone(item.Tasks)
+		for i := range item.Tasks {
+			item.Tasks[i].Wait = 0
+		}
+		json.NewEncoder(hash).Encode(item) // It is plain data.
+	}
+	return [sha256.Size]byte(hash.Sum(nil))
 }
 
 // Owing reports whether Creditors may return owes.
@@ -125,13 +140,31 @@ func (d *Docket) Sending(parcel Parcel) {
 // new docket may have heard of them.
 func (d *Docket) Recall(parcel Parcel) {
 	for t := range d.passed(parcel) {
-		if next := t.Task; t.unsent && t.State == queued {
+		if next := t.Task; t.recallable() {
 			next.In, next.Hops, next.Owed = t.part.place(), t.Hops+1, false
 			t.set(next)
 			t.reconcile()
 			t.part.conclude() // A job that is stopping may have been waiting for this task alone.
 		}
 	}
+}
+
+func (t *task) recallable() bool { return t.unsent && t.State == queued }
+
+// WorthRecalling reports whether Recall would take back a task that could start in this cell, or is no longer wanted.
+func (d *Docket) WorthRecalling(parcel Parcel) bool {
+	measured := map[Demand]bool{}
+	for t := range d.passed(parcel) {
+		if !t.recallable() {
+			continue
+		}
+		demand := t.demand()
+		if !t.wanted() || !measured[demand] && d.board.Rooms([]Want{{Demand: demand, Count: 1}})[0].Count > 0 {
+			return true
+		}
+		measured[demand] = true
+	}
+	return false
 }
 
 // Delivered says that a parcel of this docket's has been acknowledged.

@@ -1,0 +1,132 @@
+package scheduler
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// A parcel leaves only once the docket's standby has what it says, and the standby may be far behind. So a parcel waits
+// for one seal, however long that takes, and what comes to be owed meanwhile gets a parcel and a seal of its own.
+// See journal/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
+const (
+	// While parcels wait, one is added in each repackEvery if there is news, up to maxUnsealed.
+	repackEvery = 500 * time.Millisecond
+	maxUnsealed = 8
+
+	// firstPostPatience is how long a parcel waits before its tasks are queued here again, although there is no free room
+	// for them. Later tasks may have been taking all that came free. It doubles each time, and so outlasts any lag.
+	firstPostPatience = 30 * time.Second
+)
+
+// A posting is a parcel with its seal.
+type posting struct {
+	engine.Parcel
+	digest  [sha256.Size]byte
+	began   time.Duration
+	sealing *actor.Task
+	sealed  bool
+}
+
+// A carrier takes what one docket owes to another.
+type carrier struct {
+	*clerk
+	from *file
+
+	waiting []*posting // For their seals, oldest first.
+	sent    posting    // The last one.
+
+	patience   time.Duration
+	reviewedAt time.Duration // When it last considered a recall.
+}
+
+// post returns once nothing is owed to a docket.
+func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
+	k := &carrier{clerk: c, from: f, patience: firstPostPatience}
+	for {
+		c.board(t)
+		owed := f.ParcelFor(to)
+		if len(owed.Items) == 0 {
+			return
+		}
+		digest := owed.Digest()
+		if digest == k.sent.digest {
+			owed.Last = k.sent.Last // A repeat needs no new seal, here or at the receiver.
+			k.send(t, owed)
+			continue
+		}
+		if n := len(k.waiting); n == 0 || n < maxUnsealed && k.waiting[n-1].digest != digest {
+			k.beginSeal(t, &posting{Parcel: owed, digest: digest, began: t.Now()})
+		}
+		if t.Until(repackEvery, func() bool { return k.newestSealed() >= 0 }) {
+			k.sent = *k.drop(k.newestSealed() + 1)
+			k.send(t, k.sent.Parcel)
+		} else {
+			k.considerRecall(t, owed)
+		}
+	}
+}
+
+func (k *carrier) beginSeal(t *actor.Task, p *posting) {
+	pending := k.from.newSeal()
+	p.sealing = t.Go(func(t *actor.Task) {
+		for !k.await(t, k.from, pending) {
+			t.Sleep(retryAfter)
+		}
+		p.sealed = true
+	})
+	k.waiting = append(k.waiting, p)
+}
+
+// newestSealed returns an index in waiting, or -1.
+func (k *carrier) newestSealed() int {
+	for i, p := range slices.Backward(k.waiting) {
+		if p.sealed {
+			return i
+		}
+	}
+	return -1
+}
+
+// drop ends the wait of the oldest n postings, and returns the last of them.
+func (k *carrier) drop(n int) (last *posting) {
+	for _, last = range k.waiting[:n] {
+		last.sealing.Stop()
+	}
+	k.waiting = slices.Delete(k.waiting, 0, n)
+	return last
+}
+
+// considerRecall takes queued tasks back if they are better off here, so that a dead link cannot keep them from running.
+func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
+	began := k.waiting[0].began
+	if t.Now()-max(began, k.reviewedAt) < sealPatience {
+		return
+	}
+	k.reviewedAt = t.Now()
+	k.board(t)
+	if t.Now()-began >= k.patience {
+		k.patience *= 2
+	} else if !k.atlas.standbyIsGone(k.id, t.Now()) && !k.from.WorthRecalling(owed) {
+		return
+	}
+	k.drop(len(k.waiting)) // No parcel may leave that has a recalled task.
+	k.from.Recall(owed)
+}
+
+func (k *carrier) send(t *actor.Task, parcel engine.Parcel) {
+	if k.from.lost {
+		t.Sleep(retryAfter)
+		return
+	}
+	k.from.Sending(parcel)
+	if _, err := actor.Call[struct{}](t, actor.Chief(k.atlas.home(parcel.To)), methodDeliver, parcel, actor.Timeout); err != nil {
+		t.Sleep(job.CheckInEvery / 4)
+	} else {
+		k.from.Delivered(parcel)
+	}
+}
