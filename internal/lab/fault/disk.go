@@ -42,12 +42,16 @@ func (d *disk) await() *edition {
 	}
 }
 
-// beforeSync does to a sync what the rules say.
-func (d *disk) beforeSync(name string) error {
+// beforeSync does what the rules say to a sync of so many new bytes.
+func (d *disk) beforeSync(name string, written int64) error {
 	rule := d.await().Disks[d.self]
-	if rule.SyncDelay > 0 {
+	delay := rule.SyncDelay
+	if rule.WriteRate > 0 {
+		delay += time.Duration(float64(written) / float64(rule.WriteRate) * float64(time.Second))
+	}
+	if delay > 0 {
 		select {
-		case <-time.After(rule.SyncDelay):
+		case <-time.After(delay):
 		case <-d.injector.done:
 		}
 	}

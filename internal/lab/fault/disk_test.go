@@ -80,6 +80,21 @@ func TestCrawl(t *testing.T) {
 	}
 }
 
+func TestASyncLastsAsLongAsItsNewBytesTakeToWrite(t *testing.T) {
+	r := newDiskRig(t)
+	f := r.create("log", 10)
+	r.set(Disk{WriteRate: uint64(1000 * time.Second / moment)})
+	_, err := f.Write(make([]byte, 1000))
+	r.must(err)
+	start := time.Now()
+	r.must(f.Sync())
+	if took := time.Since(start); took < moment {
+		t.Fatalf("the sync took only %v", took)
+	}
+	r.set(Disk{WriteRate: 1})
+	r.must(f.Sync()) // If it paid for those bytes again, the test would time out.
+}
+
 func TestFailedSyncs(t *testing.T) {
 	r := newDiskRig(t)
 	f := r.create("log", 10)

@@ -1,6 +1,10 @@
 package fault
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // A file is a folder, or a file that is open for writing, on a faulty disk.
 type file struct {
@@ -8,6 +12,8 @@ type file struct {
 	disk   *disk
 	name   string
 	offset int64 // Of the next Read or Write.
+
+	unsynced atomic.Int64 // Bytes written since the last sync.
 }
 
 func (f *file) Read(p []byte) (int, error) {
@@ -21,6 +27,7 @@ func (f *file) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := f.File.Write(p)
+	f.unsynced.Add(int64(n))
 	f.offset += int64(n)
 	return n, err
 }
@@ -29,7 +36,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.growTo(offset + int64(len(p))); err != nil {
 		return 0, err
 	}
-	return f.File.WriteAt(p, offset)
+	n, err := f.File.WriteAt(p, offset)
+	f.unsynced.Add(int64(n))
+	return n, err
 }
 
 func (f *file) Preallocate(offset, length int64) error {
@@ -54,21 +63,21 @@ func (f *file) growTo(end int64) error {
 }
 
 func (f *file) Sync() error {
-	if err := f.disk.beforeSync(f.name); err != nil {
+	if err := f.disk.beforeSync(f.name, f.unsynced.Swap(0)); err != nil {
 		return err
 	}
 	return f.File.Sync()
 }
 
 func (f *file) SyncData() error {
-	if err := f.disk.beforeSync(f.name); err != nil {
+	if err := f.disk.beforeSync(f.name, f.unsynced.Swap(0)); err != nil {
 		return err
 	}
 	return f.File.SyncData()
 }
 
 func (f *file) SyncTo(length int64) (fullSync bool, err error) {
-	if err := f.disk.beforeSync(f.name); err != nil {
+	if err := f.disk.beforeSync(f.name, f.unsynced.Swap(0)); err != nil {
 		return false, err
 	}
 	return f.File.SyncTo(length)

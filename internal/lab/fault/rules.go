@@ -67,6 +67,10 @@ type Disk struct {
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"` // Added to every sync.
 	FailSyncs bool          `json:"fail_syncs,omitempty"`    // Syncs return EIO.
 
+	// WriteRate makes each sync last as long as its file's new bytes would take, at so many bytes a second. Each file
+	// has that rate to itself.
+	WriteRate uint64 `json:"write_bytes_per_s,omitempty"`
+
 	// Full leaves no free space, whatever the node deletes. Capacity bounds the
 	// total size of the files under Dir, so deleting helps.
 	Full     bool   `json:"full,omitempty"`

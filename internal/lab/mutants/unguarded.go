@@ -18,6 +18,16 @@ var Unguarded = []Bug{
 		},
 	},
 	{
+		Name:  "late-rerun",
+		Story: "the scheduler waits for three leases, and not for one, before it runs a lost task again",
+		edits: []edit{{file: "internal/jobs/scheduler/engine/node.go", old: "b.now >= l.renewed+job.LeaseWait:", new: "b.now >= l.renewed+3*job.LeaseWait:"}},
+	},
+	{
+		Name:  "late-election",
+		Story: "a peer must be silent for ten times as long as it should before its ranges elect other leaders",
+		edits: []edit{{file: "internal/replication/liveness/liveness.go", old: "patience{base: silence}", new: "patience{base: 10 * silence}"}},
+	},
+	{
 		Name:  "slow-is-dead",
 		Story: "a node that falls silent is dead at once, and its replicas are rebuilt with no brake",
 		edits: []edit{
