@@ -100,6 +100,7 @@ func (d *Detector) Receive(from cell.NodeID, m Message, now time.Duration) {
 		}
 		d.window.longestRoundTrip = max(d.window.longestRoundTrip, roundTrip)
 	}
+	d.judgeOnset(now)
 }
 
 // Forget drops what is known of a node whose connection has ended. Its next process will have another clock.

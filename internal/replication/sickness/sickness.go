@@ -104,6 +104,7 @@ type Detector struct {
 	stalls    recentMax // The longest waits of this node's event loop and timers.
 	peers     []*peer
 	probation probation
+	onset     onset
 	hungUntil time.Duration
 
 	usualRTT         time.Duration
@@ -259,12 +260,20 @@ func (d *Detector) judge(now time.Duration, m measurement) {
 		return
 	}
 
+	if m.resource == Network && *bucket == 0 {
+		d.onset = onset{began: now - m.delay}
+	}
 	*bucket += slowWeight
 	if m.severe {
 		*bucket += slowWeight
 	}
 	if *bucket >= bucketSize {
 		*bucket = bucketSize
+		if m.resource == Network {
+			d.onset.awaitsReport = true
+			d.judgeOnset(now)
+			return
+		}
 		d.probation.restart(now, causes[m.resource])
 	}
 }
