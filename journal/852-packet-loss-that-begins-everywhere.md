@@ -43,4 +43,5 @@ The test above allows no false verdict in 600 runs, and fails without the wait. 
 
 ## The cost
 
-A node that really is lossy is found about 90 ms later. The heartbeat's format is the same.
+A node that really is lossy is found about 90 ms later. In the drill `sick-node`, on two busy cores, the verdict took 1.5 to 2.1 s in three runs, against 0.7 and 1.6 s in two runs without the wait.
+Elections had taken the leaderships within 0.5 s in all five. The heartbeat's format is the same.
