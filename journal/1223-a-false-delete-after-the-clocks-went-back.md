@@ -1,7 +1,7 @@
-# A salvage lists a delete that nobody made, after a home's clocks went back with its disks
+# A salvage listed a delete that nobody made, after a home's clocks went back with its disks
 
 - Bug: review-1223
-- Status: open
+- Status: fixed
 - What happened: a key that a restored home had just written was listed as deleted by the salvage of its standby.
 - Test: `TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo` in `internal/lab/sim`
 - Found by a random generator: no
@@ -13,28 +13,38 @@ reach its standby. It took a write, and restarted once more before the link retu
 
 ## The cause
 
-A key that the standby lacks is listed as deleted if its version is no later than two bounds. One is the clock with which the home's present leader began, and the second restart moves that past
+A key that the standby lacks was listed as deleted if its version was no later than two bounds. One is the clock with which the home's present leader began, and the second restart moves that past
 the new write. The other is how far the standby had copied, and clocks that went back put the new write before that too.
 
-## Why it is still open
+## The fix
 
-Two designs were worked through on paper.
+A range that goes back always gets a new leader, so the two histories part at the first leader that the standby has never seen. The version of a leader's first write serves as its name. A home's range
+stores those versions until its followers have copied them, and gives them with each answer to a pull. The receiver stores those that it was given while nothing was lost.
+When it finds a loss, no key is listed from the first version that it has not seen.
 
-- **The range stores the clock of the first leader that its standby has not compared.** That leaves out the new write. But if the disks were copied after an election during an outage of the link,
-  it also leaves out real deletes that are listed today. The home alone cannot tell the two cases apart: in both, it has an election, a write and another election.
-- **The standby says which of the home's leaders it has seen.** That does tell them apart. The range must store every leader since the last comparison, and the receiver every leader that it has seen,
-  with a bound on each list. It changes the formats of a range's state and of a stream's head.
+If the standby is replaced before it can reach its home, the home's list goes into the retired copy's record, and the standby's cell checks it against the receiver's.
 
-The second has since been built, with the version of a leader's first write as its name. The story passed with it, and so did new ones in which the standby is drained or silent, or the home goes back to having no standby.
-With the receiver's memory switched off, which makes it the first design, real deletes were left out, as predicted.
+## An option that fails
 
-It is commit `0274be8`, which the next commit takes out again. It changes the size of some entries and answers, and with that the course of the simulation's seeds, and `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` then fails.
-The same failure occurs without it in another seed, and is [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md). That must be fixed first.
+The home could go by its first leader that the standby has not compared, with no memory at the standby. But if the disks were copied after an election during an outage of the link, that leaves out real deletes.
+With the receiver's memory switched off, all three cases of `TestStoryASalvageTellsALeaderThatTheStandbySawFromOneThatItDidNot` fail in that way.
 
 ## The tests
 
-The story is marked as expected to fail.
+With the new bound switched off, the story in the header lists the false delete. So does `TestStoryASalvageTellsALeaderThatTheStandbySawFromOneThatItDidNot`, whether the link returns, the standby is drained, or it is silent.
+`TestStoryASalvageListsNoFalseDeleteAfterAHomeWentBackToHavingNoStandby` failed with a first version of the fix, in which only a home with a follower kept the list.
 
 ## The cost
 
-There is none.
+None of this was measured.
+
+- The formats of a range's state, a stream's head and a remnant have new fields, and a receiver has one more request.
+- A home's entries are about 8 bytes longer for each leader in the list, which is empty once the standby has caught up. A home with no standby keeps up to 8 leaders there. A stream's head grows by up to about 2 KB.
+- The salvage of a standby that was drained before it could reach its home may have to wait for the check.
+- Both lists are bounded, and beyond the bounds a salvage leaves a delete out rather than risk a false one. That concerns only disks that were copied before the standby had a leader's first write, as during an outage of
+  the link. Deletes of keys that were written from that leader on are left out if it was the eighth such leader, or if the stream has seen 128 leaders since.
+
+## What is left
+
+This comes from reading, and no test has shown it. If a standby is replaced before it is compared, or more than 16 ranges of one copy have a loss, the ranges share one bound. A range that makes its first write only after
+that bound was taken could still give it an earlier version, if the cell's wall clocks are then behind the clock with which another range's leader began.

@@ -42,4 +42,4 @@ A retired copy could record that it was incomplete, and then list no deletes.
 
 Tests have since shown that the suspicion is right for a copy with a gap, and wrong for a backfill. See [949](949-a-salvage-lists-a-delete-that-nobody-made.md).
 
-A second independent review showed in the simulation the false delete that is left when the wall clocks go back too. See [1223](1223-a-false-delete-after-the-clocks-went-back.md).
+A second independent review showed in the simulation the false delete that is left when the wall clocks go back too. It has since been fixed. See [1223](1223-a-false-delete-after-the-clocks-went-back.md).

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -249,10 +248,6 @@ func TestStoryASalvageListsNoDeleteForKeysThatTheStandbyHasLost(t *testing.T) {
 // The home's clocks go back with its disks, so a new write has a version that the standby has already passed. The second
 // restart hides when the home went back.
 func TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo(t *testing.T) {
-	bug := knownbug.Bug{ID: "review-1223", Symptom: `the salvage lists a delete that nobody made`, ByChance: true}
-	if knownbug.Expect(t, bug) {
-		return
-	}
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		l.placeAndWait("1")
@@ -260,18 +255,99 @@ func TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo(t *te
 		l.wait(30 * time.Second)
 		l.placeAndWait("2")
 		l.routes.cut(l.routes.bothWays(home, standby))
-		goBack()
-		home.each(func(m *machine) { m.stepClock(-30 * time.Second) })
-		l.wait(8 * time.Second)
-		l.place(watchedOrder+"3", false)
-		l.wait(time.Second)
-		l.must(len(l.placed) == 3, "the restored home took no write")
-		home.each(restart)
-		l.wait(5 * time.Second)
+		l.goBackWithClocksAndWrite(home, goBack)
 		l.heal()
 		l.wait(5 * time.Second)
 		l.settle()
 		l.must(!l.salvageable()[watchedOrder+"3"], "the salvage lists a delete that nobody made")
+	})
+}
+
+// goBackWithClocksAndWrite restores a home with its clocks 30 s behind, places the third order, and restarts the home.
+func (l *orderLog) goBackWithClocksAndWrite(home *site, goBack func()) {
+	goBack()
+	home.each(func(m *machine) { m.stepClock(-30 * time.Second) })
+	l.wait(8 * time.Second)
+	before := len(l.placed)
+	l.place(watchedOrder+"3", false)
+	l.wait(time.Second)
+	l.must(len(l.placed) > before, "the restored home took no write")
+	home.each(restart)
+	l.wait(5 * time.Second)
+}
+
+// The home's disks are copied during an outage of the link, after an election and a write. So the restored home has had two
+// leaders that wrote while the standby was out of reach, and only the first was ever copied.
+func TestStoryASalvageTellsALeaderThatTheStandbySawFromOneThatItDidNot(t *testing.T) {
+	for _, ending := range []string{"the link returns", "the standby is drained", "the standby is silent"} {
+		t.Run(ending, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				l.routes.cut(l.routes.bothWays(home, standby))
+				home.each(restart)
+				l.wait(8 * time.Second)
+				l.place(watchedOrder+"1", false)
+				l.wait(time.Second)
+				l.must(len(l.placed) == 1, "the home took no write")
+				l.placed = nil
+				goBack := home.prepareRestore()
+				l.routes.heal()
+				l.wait(30 * time.Second)
+				l.placeAndWait("2")
+				l.deleteAndWait(watchedOrder + "1")
+				l.routes.cut(l.routes.bothWays(home, standby))
+				if ending == "the standby is silent" {
+					standby.each((*machine).cutPower)
+				}
+				l.goBackWithClocksAndWrite(home, goBack)
+				switch ending {
+				case "the standby is drained":
+					l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+					l.wait(30 * time.Second)
+				case "the standby is silent":
+					l.replaceSilentStandby(standby)
+				}
+				l.heal()
+				l.wait(15 * time.Second)
+				l.must(!l.salvageable()[watchedOrder+"3"], "the salvage lists a delete that nobody made")
+				l.must(l.salvageable()[watchedOrder+"1"], "the salvage lacks the delete")
+			})
+		})
+	}
+}
+
+// The home's disks are from before it had its standby, and it cannot hear of that standby until it has restarted.
+func TestStoryASalvageListsNoFalseDeleteAfterAHomeWentBackToHavingNoStandby(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		standby.each((*machine).cutPower)
+		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
+		l.must(err == nil, "the failover ended in %v", err)
+		l.wait(10 * time.Second)
+		l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: standby.name, All: true})
+		l.wait(5 * time.Second)
+		home.each(restart)
+		l.wait(8 * time.Second)
+		l.place(watchedOrder+"0", false)
+		l.wait(time.Second)
+		l.must(len(l.placed) == 2 && len(l.spanOf([]byte(watchedOrder)).Followers()) == 0, "it took no write without a standby")
+		l.placed = nil
+		goBack := home.prepareRestore()
+		l.heal()
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+		backfilled := l.until(fleetPatience, func() bool { return l.spanOf([]byte(watchedOrder)).Standby != nil })
+		l.must(backfilled, "the span has no standby")
+		l.wait(30 * time.Second)
+		l.placeAndWait("2")
+		l.deleteAndWait(watchedOrder + "0")
+		l.must(l.spanOf([]byte(watchedOrder)).Home.Cell == home.name, "the span has moved")
+		l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		l.goBackWithClocksAndWrite(home, goBack)
+		l.heal()
+		l.wait(15 * time.Second)
+		l.must(!l.salvageable()[watchedOrder+"3"], "the salvage lists a delete that nobody made")
+		l.must(l.salvageable()[watchedOrder+"0"], "the salvage lacks the delete")
 	})
 }
 

@@ -146,6 +146,12 @@ type Remnant struct {
 	// Ahead. It is the stream that the copy followed, whose receiver can tell how far it had come.
 	Unchecked StreamID `json:"unchecked,omitempty"`
 
+	// FirstWrites are the home's SpanReport.FirstWrites, for an Unchecked copy. The check tells which of them it had seen.
+	FirstWrites []kv.Version `json:"first_writes,omitempty"`
+
+	// Certain says that an Unchecked copy is already known to be Ahead, and is checked only for its FirstWrites.
+	Certain bool `json:"certain,omitempty"`
+
 	// Provisional says that the Straddles of an Unchecked copy are from shortly before its home dropped it. It may have
 	// been sent more since, so it is not checked until the home has given its final figure.
 	Provisional bool `json:"provisional,omitempty"`
@@ -153,6 +159,18 @@ type Remnant struct {
 	// Whole says that the span has since been given up, and has started again empty. Its home lacks every row of this
 	// copy, whatever the Cut and the Straddles say.
 	Whole bool `json:"whole,omitempty"`
+}
+
+// Checked returns an Unchecked remnant as it is once it has been found to be ahead. Unseen is from SpanReport.Unseen.
+func (r Remnant) Checked(unseen kv.Version) Remnant {
+	r.Unchecked = 0
+	r.FirstWrites = nil
+	r.Certain = false
+	r.Straddles = slices.Clone(r.Straddles)
+	for i, s := range r.Straddles {
+		r.Straddles[i] = s.Before(unseen)
+	}
+	return r
 }
 
 // A Straddle is an entry that lies beyond a cut while its first writes do not:
@@ -163,6 +181,14 @@ type Straddle struct {
 	Last  keyspace.Position `json:"last"`
 	From  kv.Version        `json:"from"`
 	At    kv.Timestamp      `json:"at"`
+}
+
+// Before returns the straddle of an Ahead remnant with an At that is earlier than a version, unless that is zero.
+func (s Straddle) Before(version kv.Version) Straddle {
+	if version != 0 {
+		s.At = min(s.At, version-1)
+	}
+	return s
 }
 
 // A Cut is what an heir reports for a Remnant's fields.

@@ -87,7 +87,8 @@ func (d *draft) restart(s fleet.Span, home string) {
 	for i, r := range s.Remnants {
 		// An older copy is now the last one. It has nothing more to wait for, and no check may free it.
 		r.Whole, r.CutKnown = true, true
-		r.Unchecked, r.Provisional = 0, false
+		r = r.Checked(0)
+		r.Provisional = false
 		s.Remnants[i] = r
 	}
 	s.Epoch++

@@ -101,7 +101,7 @@ func (d *draft) recordChecks(s fleet.Span) {
 		}
 		s.Remnants = slices.Clone(s.Remnants)
 		if ahead {
-			s.Remnants[i].Unchecked = 0
+			s.Remnants[i] = r.Checked(d.account(s, r.Cell).Unseen[r.Table])
 			d.put(s, "its home has lost writes, which are kept in "+r.Cell)
 		} else {
 			s.Remnants = slices.Delete(s.Remnants, i, i+1)
@@ -124,6 +124,7 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: d.unsent(s), Ahead: true}
 		kept.Unchecked = f.Stream
 		kept.Provisional = true
+		kept.FirstWrites = d.account(s, s.Home.Cell).FirstWrites
 		s.Remnants = append(slices.Clone(s.Remnants), kept)
 		d.tell("keeps its old standby until "+f.Cell+" has checked it", s)
 	case len(ahead) == 0:
@@ -131,6 +132,13 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 		d.tell("its home has lost changes to jobs, which are given up", s)
 	default:
 		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: ahead, Ahead: true}
+		foundByReceiver := len(d.cells[f.Cell].standing(s, *f).Ahead) > 0
+		if firstWrites := d.account(s, s.Home.Cell).FirstWrites; !foundByReceiver && len(firstWrites) > 0 {
+			// The copy is ahead, but only its receiver can say where the two histories part.
+			kept.Unchecked = f.Stream
+			kept.FirstWrites = firstWrites
+			kept.Certain = true
+		}
 		s.Remnants = append(slices.Clone(s.Remnants), kept)
 		d.tell("its home has lost writes, which are kept in "+f.Cell, s)
 	}
@@ -140,7 +148,9 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 // aheadIn selects the spans of which a cell keeps writes that their home has lost.
 func aheadIn(cellName string) func(fleet.Span) bool {
 	return func(s fleet.Span) bool {
-		return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Ahead && r.Unchecked == 0 && r.Cell == cellName })
+		return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool {
+			return r.Ahead && (r.Unchecked == 0 || r.Certain) && r.Cell == cellName
+		})
 	}
 }
 

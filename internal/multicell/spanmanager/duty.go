@@ -74,10 +74,23 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 // checkRemnant reports whether a standby that was replaced unchecked had come further than its home had sent.
 func (e *Envoy) checkRemnant(t *actor.Task, s fleet.Span, r fleet.Remnant, d *duty) {
 	end := cutOf(e.release(t, r.Unchecked), s.Bounds(r.Copy), r.Epoch)
+	if len(r.FirstWrites) > 0 {
+		unseen := map[keyspace.TableID]kv.Version{r.Table: e.firstUnseen(t, r)}
+		maps.Copy(unseen, d.report.Unseen)
+		d.report.Unseen = unseen
+	}
 	beyond := slices.ContainsFunc(r.Straddles, func(unsent fleet.Straddle) bool { return end.At >= unsent.From })
-	ahead := map[keyspace.TableID]bool{r.Table: beyond || end.Uncertain}
+	ahead := map[keyspace.TableID]bool{r.Table: beyond || end.Uncertain || r.Certain}
 	maps.Copy(ahead, d.report.Ahead)
 	d.report.Ahead = ahead
+}
+
+func (e *Envoy) firstUnseen(t *actor.Task, r fleet.Remnant) kv.Version {
+	for ; ; t.Sleep(retryAfter) {
+		if first, err := stream.FirstUnseen(t, e.config.Name, r.Unchecked, e.serial, e.fleet, r.FirstWrites); err == nil {
+			return first
+		}
+	}
 }
 
 // reassignEvery is how long a range that has gone back to an older role may keep it. The range serves nobody meanwhile.
@@ -98,6 +111,7 @@ func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 		if c == s.Home && s.Standby != nil && s.Incoming != nil {
 			d.report.Unsent = sum.sent + 1
 			d.report.Resumed = sum.resumed
+			d.report.FirstWrites = slices.Compact(slices.Sorted(slices.Values(sum.firstWrites)))
 			d.report.Compared = sum.compared
 		}
 		provisional := func(r fleet.Remnant) bool { return r.Provisional && r.Table == sum.replaced.Copy }
@@ -161,6 +175,7 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 type standbySummary struct {
 	sent, resumed kv.Timestamp
 	compared      bool
+	firstWrites   []kv.Version
 	replaced      eval.Replaced // Its Copy is zero unless all the ranges name the same one.
 	answered      bool
 }
@@ -172,6 +187,7 @@ func newStandbySummary() *standbySummary {
 func (s *standbySummary) add(answer eval.Assigned) {
 	s.sent = min(s.sent, answer.Sent)
 	s.resumed = max(s.resumed, answer.InheritedClock)
+	s.firstWrites = append(s.firstWrites, answer.FirstWrites...)
 	s.compared = s.compared && answer.Compared
 	switch {
 	case !s.answered:

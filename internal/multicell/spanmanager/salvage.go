@@ -30,7 +30,7 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 					continue
 				}
 				if checked {
-					r.Unchecked = 0
+					r = r.Checked(d.report.Unseen[r.Table])
 				}
 			}
 			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {

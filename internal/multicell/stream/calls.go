@@ -20,6 +20,8 @@ const (
 	methodWake    = "wake"
 	methodVerify  = "verify"
 	methodCompare = "compare"
+
+	methodSeenWrites = "seen-writes"
 )
 
 // Methods returns what the Desk's receivers serve.
@@ -32,6 +34,8 @@ func (d *Desk) Methods() actor.Methods {
 		methodFresh:   actor.Typed(d.fresh),
 		methodVerify:  actor.Typed(d.verify),
 		methodCompare: actor.Typed(d.compare),
+
+		methodSeenWrites: actor.Typed(d.seenWrites),
 	}
 }
 
@@ -104,6 +108,18 @@ func (d *Desk) release(t *actor.Task, req request) ([]End, error) {
 		}
 		return r.applied.Ends, nil
 	})
+}
+
+// FirstUnseen returns the earliest of a home's eval.FirstWrites that a stream has not seen, or zero.
+func FirstUnseen(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map, versions []kv.Version) (kv.Version, error) {
+	req := request{Stream: id, Serial: serial, Map: m}
+	seen, err := actor.Call[seenWrites](t, Address(cell, id), methodSeenWrites, req, actor.Timeout)
+	return seen.firstUnseen(versions), err
+}
+
+func (d *Desk) seenWrites(t *actor.Task, req request) (seenWrites, error) {
+	d.Follow(req.Serial, req.Map)
+	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (seenWrites, error) { return r.firstWrites, nil })
 }
 
 var (

@@ -45,6 +45,46 @@ type loss struct {
 	// Resumed is the home's clock after it went back, so a later version there is a new write. It is zero if the copy
 	// may be incomplete. See eval.ListKeys.
 	Resumed kv.Timestamp `json:"resumed,omitempty"`
+
+	// Unseen is the first write of the first leader at the home that the copy has not seen, or zero. No version from
+	// there on has been copied. It is earlier than Resumed if the home has had several leaders since it went back.
+	Unseen kv.Version `json:"unseen,omitempty"`
+}
+
+// seenWrites are the latest eval.FirstWrites that a home has told of while it had lost nothing. The list is never changed
+// in place, because heads share it.
+type seenWrites []kv.Version
+
+// maxSeenWrites bounds seenWrites. A leader that has been forgotten counts as unseen, so a salvage may then leave out a
+// delete, but lists no false one.
+const maxSeenWrites = 128
+
+// with adds the FirstWrites of one answer, apart from the last of a full list.
+func (s seenWrites) with(versions []kv.Version) seenWrites {
+	for _, version := range versions[:min(len(versions), eval.MaxFirstWrites-1)] {
+		if !slices.Contains(s, version) {
+			s = append(slices.Clip(s), version)
+		}
+	}
+	return s[max(0, len(s)-maxSeenWrites):]
+}
+
+// firstUnseen returns the earliest of some versions that is not in the list, or zero.
+func (s seenWrites) firstUnseen(versions []kv.Version) (first kv.Version) {
+	for _, version := range versions {
+		if !slices.Contains(s, version) {
+			first = earlier(first, version)
+		}
+	}
+	return first
+}
+
+// earlier is min for versions, where zero means none.
+func earlier(a, b kv.Version) kv.Version {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
 }
 
 type lossKind string
@@ -81,6 +121,7 @@ func (r *receiver) noteLoss(found loss) {
 		merged.Bounds.Last = max(merged.Bounds.Last, l.Bounds.Last)
 		merged.Kept = min(merged.Kept, l.Kept)
 		merged.Resumed = max(merged.Resumed, l.Resumed)
+		merged.Unseen = earlier(merged.Unseen, l.Unseen)
 	}
 	if count < maxLosses {
 		r.losses = append(slices.Clip(r.losses), found)
@@ -142,7 +183,8 @@ func (r *receiver) ahead(p progress) (parts []fleet.Straddle) {
 		l.Bounds.Last = min(l.Bounds.Last, p.Bounds.Last)
 		lostEarlierEpoch := l.Kept == 0 && l.Epoch > 1 // The receipts say nothing of what the copy had then.
 		if lostEarlierEpoch || r.receipts.highest(l.Epoch, l.Bounds).newest > l.Kept {
-			parts = append(parts, fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1, At: l.Resumed})
+			part := fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1, At: l.Resumed}
+			parts = append(parts, part.Before(l.Unseen))
 		}
 	}
 	return parts
@@ -185,6 +227,9 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 	case answer.Copied > m.Through:
 		found.Kind = copyWentBack
 	default:
+		if !r.broken { // A broken stream copies nothing more.
+			r.firstWrites = r.firstWrites.with(answer.FirstWrites)
+		}
 		return true
 	}
 	if found.Kind == homeWentBack && !m.Standby {
@@ -192,6 +237,7 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 		found.Bounds, found.Kept = m.Bounds, 0
 	} else if found.Kind == homeWentBack {
 		found.Resumed = answer.InheritedClock
+		found.Unseen = r.firstWrites.firstUnseen(answer.FirstWrites)
 	}
 	r.noteLoss(found)
 	return false

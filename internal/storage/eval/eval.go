@@ -104,6 +104,7 @@ type Evaluator struct {
 
 	inherited      [2]Follower  // The outbox's, as this tenure began.
 	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
+	hasWritten     bool         // This tenure has written as the home in this epoch; see FirstWrites.
 
 	replaced Replaced // The last standby that this tenure has dropped.
 
@@ -321,6 +322,7 @@ func (e *Evaluator) write(c Change) {
 		panic(fmt.Sprintf("eval: a write at %x is outside the range's bounds %+v", c.Position, e.bounds))
 	}
 	e.grow(changeSize(c.Key, c.Row.Value))
+	e.noteFirstWrite()
 	if c.Deleted {
 		e.graves.note(c.Key, c.Row.Version)
 	}

@@ -22,6 +22,8 @@ type Outbox struct {
 	Since kv.Timestamp // The Time at which the standby last had everything.
 
 	Written, Trimmed uint64 // Bytes, roughly.
+
+	FirstWrites FirstWrites
 }
 
 // A Follower is what a home knows of one copy.

@@ -59,3 +59,26 @@ func TestAfterASplitARangeSendsOnlyItsOwnRows(t *testing.T) {
 		t.Errorf("the left half sent %q, with %+v", values, answer)
 	}
 }
+
+// The last of a full list must match nothing that a standby has seen, because it stands for later leaders too.
+func TestAHomeTellsOfEachLeadersFirstWriteUntilItHasBeenCopied(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	var want []kv.Version
+	for range eval.MaxFirstWrites + 2 {
+		r.elect()
+		want = append(want, r.write("k", "first").Items[0].Version)
+		r.write("k", "second")
+	}
+	want = want[:eval.MaxFirstWrites]
+	want[eval.MaxFirstWrites-1]--
+	answer, _ := r.pull(eval.Pull{Follower: standbyCopy, Close: true})
+	if !slices.Equal(answer.FirstWrites, want) {
+		t.Errorf("it tells of %v, not %v", answer.FirstWrites, want)
+	}
+
+	copied := eval.Pull{Follower: standbyCopy, After: answer.To, Copied: answer.To}
+	r.pull(copied)
+	if answer, _ := r.pull(copied); len(answer.FirstWrites) != 0 {
+		t.Errorf("it still tells of %v", answer.FirstWrites)
+	}
+}

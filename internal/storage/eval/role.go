@@ -64,16 +64,18 @@ type Span struct {
 
 // These are added to an encoded Mode, to say what follows it, and whether the range is Incomplete.
 const (
-	withCensus Mode = 8
-	withCut    Mode = 16
-	incomplete Mode = 32
-	withLead   Mode = 64
-	modeFlags       = withCensus | withCut | incomplete | withLead
+	withCensus      Mode = 8
+	withCut         Mode = 16
+	incomplete      Mode = 32
+	withLead        Mode = 64
+	withFirstWrites Mode = 128
+	modeFlags            = withCensus | withCut | incomplete | withLead | withFirstWrites
 )
 
 func appendSpan(b []byte, s *Span) []byte {
 	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut))|
-		codec.Flag(s.Incomplete, uint64(incomplete))|codec.Flag(s.KeptLead != 0, uint64(withLead)))
+		codec.Flag(s.Incomplete, uint64(incomplete))|codec.Flag(s.KeptLead != 0, uint64(withLead))|
+		codec.Flag(s.Outbox.FirstWrites[0] != 0, uint64(withFirstWrites)))
 	if s.Census != 0 {
 		b = codec.AppendUint(b, s.Census)
 	}
@@ -88,7 +90,11 @@ func appendSpan(b []byte, s *Span) []byte {
 	}
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Role.Epoch), s.Role.Revision), s.Role.Source)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendInt(b, s.Role.LagLimit), s.Applied), s.Through)
-	return appendOutbox(b, &s.Outbox)
+	b = appendOutbox(b, &s.Outbox)
+	if s.Outbox.FirstWrites[0] != 0 {
+		b = appendFirstWrites(b, &s.Outbox.FirstWrites)
+	}
+	return b
 }
 
 func readSpan(r *codec.Reader) (s Span) {
@@ -109,6 +115,9 @@ func readSpan(r *codec.Reader) (s Span) {
 	s.Role.Epoch, s.Role.Revision, s.Role.Source = fleet.Epoch(r.Uint()), fleet.Revision(r.Uint()), fleet.StreamID(r.UintUpTo(math.MaxUint32))
 	s.Role.LagLimit, s.Applied, s.Through = time.Duration(r.Int()), r.Uint(), kv.Timestamp(r.Int())
 	s.Outbox = readOutbox(r)
+	if mode&withFirstWrites != 0 {
+		s.Outbox.FirstWrites = readFirstWrites(r)
+	}
 	return s
 }
 
@@ -142,6 +151,7 @@ type Assigned struct {
 
 	Sent           kv.Timestamp `json:",omitempty"` // The standby's Follower.Sent.
 	InheritedClock kv.Timestamp `json:",omitempty"` // See Pulled.
+	FirstWrites    []kv.Version `json:",omitempty"` // See Pulled.
 
 	// Compared says that the standby has compared itself with the range under this leader, and has found no loss.
 	Compared bool `json:",omitempty"`
@@ -174,6 +184,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census}
 			span.KeptLead = keptLead
 			e.largeEntries = nil // They were the old outbox's.
+			e.hasWritten = false
 			e.batch.Trim = true
 		}
 		if old := span.Outbox.Followers[0]; old.Copy != 0 && old.Copy != a.Followers[0] {
@@ -193,6 +204,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 	if standby := span.Outbox.Followers[0]; standby.Copy != 0 {
 		answer.Sent = standby.Sent
 		answer.InheritedClock = e.inheritedClock
+		answer.FirstWrites = span.Outbox.FirstWrites.list()
 		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
 	}
 	return answer

@@ -142,6 +142,9 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 			},
 		},
 	}
+	for i := range meta.Span.Outbox.FirstWrites {
+		meta.Span.Outbox.FirstWrites[i] = wide
+	}
 	header := eval.MaxEntrySize - eval.BatchSize - kv.MaxWriteSize
 	if size := len(eval.AppendEffects(nil, &eval.Effects{Meta: meta})); size+16 > header {
 		t.Errorf("an empty entry has %d bytes, and %d are allowed for it", size, header)
