@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A home goes back, perhaps with its clocks, and then writes, splits and elects at random before it is compared.
+func TestStoryASalvageListsJustTheLostDeletesWhateverFollowsARestore(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		watched := func() *history { return l.rangeOf(l.spanOf([]byte(watchedOrder)).Home) }
+		l.placeAndWait("1")
+		l.placeEverywhere("order-")
+		goBack := home.prepareRestore()
+		l.wait(20 * time.Second)
+		l.placeAndWait("2")
+		l.deleteAndWait(watchedOrder + "1")
+		l.routes.cut(l.routes.bothWays(home, standby))
+		goBack()
+		back := pick(l.dice, 0, 20*time.Second, time.Minute, 10*time.Minute, 10*time.Minute)
+		home.each(func(m *machine) { m.stepClock(-back) })
+		l.wait(8 * time.Second)
+		disturb := func(round int) {
+			for i := range pick(l.dice, 0, 3, 30) {
+				l.place(fmt.Sprint("later-", round, "-", i), false)
+			}
+			l.wait(time.Second)
+			pick(l.dice,
+				func() { home.each(restart) },
+				func() { standby.each(restart) },
+				func() { restart(home.leaderOf(watched())) },
+				func() { newMeddler(home).split(watched(), watched().Bounds.Middle()) },
+			)()
+			l.wait(5 * time.Second)
+		}
+		for round := range l.IntN(4) {
+			disturb(round)
+		}
+		if l.chance(0.5) {
+			l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+			l.wait(30 * time.Second)
+		} else {
+			l.routes.heal()
+		}
+		disturb(4)
+		l.heal()
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+		l.wait(5 * time.Second)
+		l.settle()
+
+		var deleted []string
+		for cursor := new(fleet.SalvageCursor); cursor != nil; {
+			l.await("the salvage", func() error {
+				page, err := ask[fleet.SalvagePage](standby, fleet.MethodSalvage, cursor)
+				if err != nil {
+					return err
+				}
+				for _, w := range page.Writes {
+					if w.Deleted {
+						deleted = append(deleted, string(w.Key))
+					}
+				}
+				cursor = page.Next
+				return nil
+			})
+		}
+		l.must(strings.Join(deleted, " ") == watchedOrder+"1", "with the clocks %v behind, the salvage lists as deleted %v", back, deleted)
+	})
+}
