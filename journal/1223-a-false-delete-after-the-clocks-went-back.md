@@ -48,3 +48,13 @@ None of this was measured.
 
 This comes from reading, and no test has shown it. If a standby is replaced before it is compared, or more than 16 ranges of one copy have a loss, the ranges share one bound. A range that makes its first write only after
 that bound was taken could still give it an earlier version, if the cell's wall clocks are then behind the clock with which another range's leader began.
+
+## Review
+
+The fix was first taken out again, because it led a seed of another story into [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md). It came back once that was fixed, and the seed is unchanged.
+
+An independent review wrote `TestStoryASalvageListsJustTheLostDeletesWhateverFollowsARestore`. It sets a restored home's clocks back by up to ten minutes, and then writes, splits, and restarts either cell at random, until the link returns
+or the standby is drained. The salvage must list the one lost delete, and no other. That held in 90 seeds. With the new bound switched off, it failed in 5 of the first 8.
+
+The review restored three lines that the change had dropped from `docs/formats.md`. By reading, it found one more cost. A standby that joined after a leader's first write had been copied is never told of that leader.
+So if the disks were copied before that write reached the earlier standby, the salvage leaves out deletes of keys that were written from that leader on, even if no clock went back.
