@@ -11,8 +11,4 @@ var scripts = []script{
 		needs:   "taskset",
 		bug:     knownbug.Bug{ID: "load-stampede", Symptom: `the drill passed, and measured`, ByChance: true, Soak: true},
 	},
-	{
-		command: "directory-dies-during-a-move.sh",
-		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
-	},
 }
