@@ -56,5 +56,6 @@ The fix was first taken out again, because it led a seed of another story into [
 An independent review wrote `TestStoryASalvageListsJustTheLostDeletesWhateverFollowsARestore`. It sets a restored home's clocks back by up to ten minutes, and then writes, splits, and restarts either cell at random, until the link returns
 or the standby is drained. The salvage must list the one lost delete, and no other. That held in 90 seeds. With the new bound switched off, it failed in 5 of the first 8.
 
-The review restored three lines that the change had dropped from `docs/formats.md`. By reading, it found one more cost. A standby that joined after a leader's first write had been copied is never told of that leader.
+The review restored three lines that the change had dropped from `docs/formats.md`. It found one more cost. A standby that joined after a leader's first write had been copied is never told of that leader.
 So if the disks were copied before that write reached the earlier standby, the salvage leaves out deletes of keys that were written from that leader on, even if no clock went back.
+A story then showed that. It is [1420](1420-a-salvage-leaves-out-a-delete-after-a-new-standby.md).

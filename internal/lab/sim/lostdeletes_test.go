@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -72,5 +73,32 @@ func TestStoryASalvageListsJustTheLostDeletesWhateverFollowsARestore(t *testing.
 			})
 		}
 		l.must(strings.Join(deleted, " ") == watchedOrder+"1", "with the clocks %v behind, the salvage lists as deleted %v", back, deleted)
+	})
+}
+
+// The disks are from before any standby had a new leader's first write, and the standby that then saw it has been replaced.
+func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1420", Symptom: `the salvage lacks the delete`, ByChance: true}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.routes.cut(l.routes.bothWays(home, standby))
+		home.each(restart)
+		l.wait(8 * time.Second)
+		l.place(watchedOrder+"1", false)
+		l.wait(time.Second)
+		l.must(len(l.placed) == 1, "the home took no write")
+		l.placed = nil
+		goBack := home.prepareRestore()
+		l.routes.heal()
+		l.wait(5 * time.Second)
+		l.drain(standby)
+		l.settle()
+		l.deleteAndWait(watchedOrder + "1")
+		goBack()
+		l.wait(10 * time.Second)
+		l.settle()
+		l.must(l.salvageable()[watchedOrder+"1"], "the salvage lacks the delete")
 	})
 }
