@@ -17,7 +17,7 @@ The trusted replica has the bounds from before the split, and a node finds a rep
 ## The fix
 
 A node answers `moved` if its replica has been trusted, the map gives the key to another range, and that range has a majority on other nodes. Where it has not, the trusted replica may have the only copy, and serves as before.
-The replica still keeps its old copy of those keys; see [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md).
+That rule has since been replaced by the stricter one of [1271](1271-both-sides-of-a-split-were-trusted.md).
 
 ## The tests
 

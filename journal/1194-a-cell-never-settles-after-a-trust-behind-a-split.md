@@ -1,7 +1,7 @@
 # A cell never settles after a trust of a replica that missed a split
 
 - Bug: review-1194
-- Status: open
+- Status: fixed
 - What happened: After `node trust`, the map kept a split that the trusted replicas lacked, and the two never agreed again.
 - Test: `TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit` in `internal/lab/sim`
 - Found by a random generator: no
@@ -16,13 +16,25 @@ The map cannot take back a split. The controller's orders name the map's generat
 
 ## The fix
 
-None has been made. The trusted range could split again where the map has it. If the right part is lost, that would bring it back. But if the right part is healthy elsewhere, the new one would outrank it, and its nodes would be stopped.
-That case needs a new kind of entry, which cuts a range short and discards the rest.
+The controller has the trusted range repeat each split that it missed, from its far end, with a new kind of entry. That entry also raises the generation above the map's.
+
+- If a running voter has the part that split off, the trusted range discards its own older copy. That also frees its nodes to take the part, which may need them for a majority. A range in between counts too, if it missed only later splits.
+- If the part's voters have all reported that they lack it, the part is split off again under its old ID, in the new trust epoch. A part that no node ever reported gets a new ID.
+- Otherwise the range waits, and status shows `missed_split` with the nodes. It does not wait for a voter that the trust itself gave up.
+
+A first version took the first report of a restarted node at its word. One seed showed such a node still replaying its log, so its later copy was passed over and then dropped. A survey now says when that is so.
+
+If both empty nodes take the part first, they cannot hold the older replica beside it, and that has no majority. Nothing is lost, and status advises a drain of one of them. Erasing one of the part's replicas
+unasked was rejected, because it weakens a range that has just lost two disks.
+
+A range that has passed the generations that were given up no longer believes that one of them dropped it. The new entry would have made that common.
 
 ## The tests
 
-The test is marked as expected to fail.
+The marked test passes unchanged. `TestStoryNoSurvivingWriteIsLostWhateverATrustedReplicaMissed` chooses the splits, the survivors and later power cuts by its seed. See also the other tests in `missedsplits_test.go`,
+in `internal/lab/sim` and `internal/control/controller`, and `TestAMoveThatWasGivenUpDropsNoReplicaThatHasPassedItsGeneration` in `internal/replication/replica`. No test has a trusted range whose part has left for another cell.
+With real processes, one node went back to before three splits and its two peers were emptied. The cell settled within 4 s of the trust, with all its keys.
 
 ## The cost
 
-None.
+There is one more kind of entry, and one more field in an order and in a survey. While a part's nodes are missing, the keys that stayed in the trusted range are not served either.

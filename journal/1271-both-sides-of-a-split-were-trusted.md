@@ -1,7 +1,7 @@
 # Both sides of a split served the same keys after a trust
 
 - Bug: review-1271
-- Status: partly fixed
+- Status: fixed
 - What happened: A trusted replica that had missed a split went on acknowledging writes to keys of the part that split off, although that part had been trusted too and served them.
 - Test: `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndWereTrustedToo` in `internal/lab/sim`
 - Found by a random generator: no
@@ -17,22 +17,21 @@ The fix for 1193 applied only where the part that split off had a majority on ot
 
 ## The fix
 
-The trusted replica also answers `moved` once the map shows that the other part has had a leader since a later trust.
+A trusted range serves nothing until its node's map has its trust epoch, and gives it all of its keys. The controller records that only for a range that has missed no split, or has repeated those that it missed
+([1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md)). So an old map makes a node wait, where it used to let it serve. The whole range waits, because a scan or a stream would run on into the other part's keys.
 
-Until its node has that map, it still serves those keys, and what it acknowledges is lost. Also, if both empty nodes join the replica that missed the split, the other part never has a majority. The keys are
-then served as they were before the split, although one disk has their later writes.
-
-A first attempt answered `moved` whenever the other part had any voter on another node. In that last case nobody then served the keys at all, so it was not kept. A full fix needs the new kind of entry that
-[1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md) describes.
+Two earlier attempts decided from the map alone. One answered `moved` whenever the other part had a voter elsewhere. If both empty nodes then joined the replica that missed the split, nobody ever served those keys.
+The other did so once the map showed that the other part had been trusted. It lost what was acknowledged before that map came, and with both empty nodes on the wrong side it served the keys as they were before the split.
 
 ## The tests
 
-The story fails without the fix. `TestStoryBothSidesOfASplitDoNotServeBeforeTheMapHasTheirTrust` shows what is left, and is marked as expected to fail.
+`TestStoryBothSidesOfASplitDoNotServeBeforeTheMapHasTheirTrust` was marked as expected to fail, and passes. The second case is
+`TestStoryAPartThatSplitOffKeepsItsWritesThoughBothEmptyNodesJoinTheReplicaThatMissedTheSplit`. Both fail without the fix. The stories that used to stop early now go on to settle and read everything back.
 
 ## The cost
 
-None was found.
+After any `node trust`, a range needs a working metadata range before it serves, and one round of reports. A new controller first listens to every node, for up to four report intervals if one is missing.
 
-## Review
+## Review of the second attempt
 
 An independent review saw the story fail without the fix. It went on offering writes to the trusted replica for almost two minutes, with twelve seeds, and none was acknowledged. The README lacked the case in which both empty nodes join that replica, and now has it. That case has no test of its own.

@@ -58,7 +58,7 @@ An independent review agrees with the proof. It also covers the seconds before f
 of a trusted node was enough. It now states that gap, and the README's limits warn of it.
 
 The review found a false stop ([1190](1190-a-batch-node-stopped-a-restored-cell.md)), and three faults after a split that was given up ([1192](1192-a-new-controller-forgot-a-split-that-was-given-up.md),
-[1193](1193-a-trusted-replica-served-keys-that-had-split-off.md) and [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md), which is open). With real processes, it restored each cell of a fleet of two
+[1193](1193-a-trusted-replica-served-keys-that-had-split-off.md) and [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md)). With real processes, it restored each cell of a fleet of two
 to before a trust. The cell stopped, and the runbook's steps brought it back. It did not try TLS or the directory's own cell.
 
 Both tests fail without the fix, and passed in every run under the race detector.

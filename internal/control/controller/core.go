@@ -74,8 +74,14 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 	if c.health.informed(now) {
 		c.capacity.Note(now, c.uses(now))
 		c.adopt(now, view, c.planner.Plan(now, view))
+		c.takeBackLostMoves(now)
+		c.noteSplitsThatTheMapMissed()
+		c.repeatSplits(now)
 	}
 	if d := c.record(now); d != nil {
+		return d
+	}
+	if d := c.nameLostPart(now); d != nil {
 		return d
 	}
 	if c.plan.NeedsIDs {
@@ -93,7 +99,7 @@ const idsPerGrant = 16
 // Commit tells the Core that a delta has been written.
 func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	before, after := c.m.Ledger, d.Rows.Ledger
-	if after.LastRange > before.LastRange && len(d.Rows.Tables) == 0 {
+	if after.LastRange > before.LastRange && len(d.Rows.Tables)+len(d.Rows.Ranges) == 0 {
 		c.planner.Grant(before.LastRange+1, after.LastRange)
 		c.plan.NeedsIDs = false
 	}

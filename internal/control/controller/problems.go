@@ -22,6 +22,7 @@ const (
 	codeUnreachable = "leader_unreachable"
 	codeNotStarted  = "not_started"
 	codeDistrusted  = "waiting_for_peers"
+	codeMissedSplit = "missed_split"
 	codeNoTable     = "no_table"
 	codeNodeAway    = "node_away"
 	codeNodeStuck   = "node_stuck"
@@ -92,6 +93,7 @@ func (s *inspection) findProblems(quorum bool) {
 	}
 	s.adviseOnWaitingMetadata(quorum)
 	for i := range s.View.Ranges {
+		s.checkMissedSplit(&s.View.Ranges[i])
 		s.checkService(&s.View.Ranges[i])
 	}
 	s.checkTables()

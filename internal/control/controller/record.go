@@ -64,7 +64,7 @@ func count(totals, counted *cell.Counters, latest cell.Counters) {
 
 // outdated reports whether the map is wrong about more than a range's leader.
 func (w *watch) outdated(p *cell.Placement) bool {
-	if w.trusted != nil && (p.Trusted == nil || w.trusted.TrustEpoch > p.Trusted.TrustEpoch) {
+	if w.trusted != nil && (p.Trusted == nil || isLater(w.trusted, p.Trusted)) {
 		return true
 	}
 	return w.newest.Generation > p.Generation || w.started && !p.Started || w.newest.TrustEpoch > p.TrustEpoch
@@ -76,7 +76,12 @@ func (c *Core) putRange(now time.Time, d *cell.Delta, w *watch) {
 
 func (c *Core) recordRanges(now time.Time, d *cell.Delta) {
 	for i := range c.m.Ranges {
-		if w := c.ranges.byID[c.m.Ranges[i].ID]; w.outdated(&c.m.Ranges[i]) && len(d.Rows.Ranges) < maxRangeRows/2 {
+		p := &c.m.Ranges[i]
+		w := c.ranges.byID[p.ID]
+		if p.ID != cell.GroupRange && w.newest.TrustEpoch > p.TrustEpoch && !c.knowsEveryReplica(now) {
+			continue // The record would let a trusted range serve, and a node may yet report a part that split off.
+		}
+		if w.outdated(p) && len(d.Rows.Ranges) < maxRangeRows/2 {
 			c.putRange(now, d, w)
 		}
 	}

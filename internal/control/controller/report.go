@@ -65,7 +65,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		}
 		r.Survey = last.Survey
 	}
-	givenUp, certain := c.ranges.checkHistory(&r.Survey, c.reports)
+	givenUp, certain := c.checkHistory(&r.Survey)
 	if certain {
 		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
 			"empty its data folder, and start it again", givenUp)

@@ -26,6 +26,8 @@ type watch struct {
 
 	trusted *cell.Range // See cell.Placement.
 
+	firstEpoch cell.TrustEpoch // Of the generation in which a range that the map lacks was first reported.
+
 	leader    cell.NodeID
 	term      uint64
 	confirmed time.Time // When a replica last named that leader.
@@ -60,7 +62,7 @@ func (ws *watches) commit(d *cell.Delta) {
 	for _, p := range d.Rows.Ranges {
 		delete(ws.unmapped, p.ID)
 		if ws.byID[p.ID] == nil {
-			ws.byID[p.ID] = &watch{newest: p.Range}
+			ws.byID[p.ID] = &watch{newest: p.Range, started: p.Started}
 		}
 	}
 }
@@ -117,18 +119,16 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 		if s.Range.Generation < 2 {
 			return false // No split made it: the replica is still waiting for its copy.
 		}
-		w = new(watch)
+		w = &watch{firstEpoch: s.Range.TrustEpoch}
 		ws.byID[s.Range.ID], ws.unmapped[s.Range.ID] = w, true
 	}
-	if s.Range.ID != cell.GroupRange && s.Range.Generation < w.newest.Generation && s.AppliedEpoch > w.newest.TrustEpoch {
-		news = w.goBackTo(s)
+	if own, other := w.newest.Bounds, s.Range.Bounds; w.newest.Generation > 0 && (own.Table != other.Table || own.First != other.First) {
+		return false // It is from writes that were given up, and its ID has been given out again.
 	}
-	if s.Range.Generation > w.newest.Generation {
-		w.newest, news = s.Range, true
-	}
-	if s.Range.Generation == w.newest.Generation && s.AppliedEpoch > w.newest.TrustEpoch {
-		w.newest.TrustEpoch = s.AppliedEpoch
-		news = true
+	if s.Range.ID != cell.GroupRange && w.newest.Generation > 0 && s.AppliedEpoch > w.newest.TrustEpoch {
+		news = w.followTrusted(s)
+	} else {
+		news = w.advance(s)
 	}
 	w.termEpoch = max(w.termEpoch, cell.TrustEpochOf(s.Term))
 	w.started = w.started || s.Leader != 0 || s.Range.Generation > 1
@@ -140,20 +140,38 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 	return news || ws.leaderOf(now, w) != leader
 }
 
-// goBackTo follows a trusted replica that lacks a generation which the map has. So that generation was given up, though
-// the metadata range kept it. The map cannot take back a split, but the nodes that have one can still be stopped.
-func (w *watch) goBackTo(s *cell.ReplicaSurvey) (changesMap bool) {
+// advance takes a replica's generation if that is the newest.
+func (w *watch) advance(s *cell.ReplicaSurvey) (changesMap bool) {
+	if s.Range.Generation > w.newest.Generation {
+		w.newest, changesMap = s.Range, true
+	}
+	if s.Range.Generation == w.newest.Generation && s.AppliedEpoch > w.newest.TrustEpoch {
+		w.newest.TrustEpoch = s.AppliedEpoch
+		changesMap = true
+	}
+	return changesMap
+}
+
+// followTrusted follows a replica that has gone on after a trust which the map lacks. If the map has another generation,
+// that was given up, though the metadata range kept it. The map cannot take back a split, so a range that has missed one
+// is recorded only once it has repeated it; see repeatSplits. The nodes that have the split can be stopped meanwhile.
+func (w *watch) followTrusted(s *cell.ReplicaSurvey) (changesMap bool) {
 	trusted := s.Range
 	trusted.TrustEpoch = s.AppliedEpoch
-	if trusted.Bounds != w.newest.Bounds {
-		if w.trusted != nil && w.trusted.TrustEpoch >= trusted.TrustEpoch {
-			return false
-		}
+	switch {
+	case w.trusted != nil && !isLater(&trusted, w.trusted):
+		return false
+	case trusted.Bounds.Last > w.newest.Bounds.Last:
 		w.trusted = &trusted
-		return true
+	default:
+		w.newest, w.trusted = trusted, nil
 	}
-	w.newest = trusted
 	return true
+}
+
+// isLater compares two generations of a range by trust epoch first.
+func isLater(r, other *cell.Range) bool {
+	return cmp.Or(cmp.Compare(r.TrustEpoch, other.TrustEpoch), cmp.Compare(r.Generation, other.Generation)) > 0
 }
 
 // follow keeps track of who leads.

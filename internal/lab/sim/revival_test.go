@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
@@ -278,14 +277,10 @@ func TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndMovedAway(t *testing
 		if err := st.clients.ledger.Check(); err != nil {
 			st.failf("%v", err)
 		}
-		panic(stopped{}) // The usual ending is left to the next story.
 	})
 }
 
 func TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1194", Symptom: `converging took more than`}) {
-		return
-	}
 	tell(t, plainSettings(6, 3), func(st *stage) { st.trustBehindASplit() })
 }
 
@@ -334,16 +329,11 @@ func TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndWereTrustedToo(t *te
 		if err := st.clients.ledger.Check(); err != nil {
 			st.failf("%v", err)
 		}
-		panic(stopped{}) // The cell does not settle; see review-1194.
 	})
 }
 
 func TestStoryBothSidesOfASplitDoNotServeBeforeTheMapHasTheirTrust(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1271", Symptom: `acknowledged a write, which the range will never have`, ByChance: true}) {
-		return
-	}
 	tell(t, plainSettings(6, 3), func(st *stage) {
 		st.mustNotTakeAWrite(st.trustBothSidesOfASplit()...)
-		panic(stopped{})
 	})
 }

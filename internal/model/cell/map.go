@@ -82,6 +82,19 @@ func (m *Map) RangeAt(bounds keyspace.Bounds) (Placement, bool) {
 	return m.Ranges[i], true
 }
 
+// RangeHolding finds the range that holds a position.
+func (m *Map) RangeHolding(table keyspace.TableID, at keyspace.Position) (Placement, bool) {
+	start := Placement{Range: Range{Bounds: keyspace.Bounds{Table: table, First: at}}}
+	i, exact := slices.BinarySearchFunc(m.Ranges, start, compareRanges)
+	if !exact {
+		i--
+	}
+	if i < 0 || !m.Ranges[i].Bounds.Contains(table, at) {
+		return Placement{}, false
+	}
+	return m.Ranges[i], true
+}
+
 // TableByID finds a table by its ID.
 func (m *Map) TableByID(id keyspace.TableID) (Table, bool) {
 	i, ok := slices.BinarySearchFunc(m.Tables, id, func(t Table, id keyspace.TableID) int { return cmp.Compare(t.ID, id) })
@@ -103,8 +116,8 @@ type Placement struct {
 	// Leader is a hint, and may be stale or zero.
 	Leader NodeID `json:"leader,omitempty"`
 
-	// Trusted is set if this generation comes from a split that an operator has given up, which the map cannot take
-	// back. It is the range as the trusted replicas have it.
+	// Trusted is set if this generation comes from a split that an operator has given up, until the trusted replicas
+	// have repeated that split. It is the range as they have it.
 	Trusted *Range `json:"trusted,omitempty"`
 
 	Changed uint64 `json:"changed,omitempty"`

@@ -7,7 +7,7 @@ func (r Range) Members() []ReplicaID { return r.With(Voter, Learner, Incoming, O
 
 // SplitBy returns the two ranges that a split leaves.
 func (r Range) SplitBy(split Split) (left, right Range) {
-	r.Generation++
+	r.Generation = max(r.Generation+1, split.Generation)
 	left, right = r, r
 	right.ID = split.Right
 	left.Bounds, right.Bounds = r.Bounds.SplitAt(split.At)

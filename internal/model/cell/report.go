@@ -36,6 +36,10 @@ type Survey struct {
 	// WrongClock says that the offset is so large that the node would give away any leadership.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
 	WrongClock  bool          `json:"wrong_clock,omitempty"`
+
+	// Replaying is set while a node that has just started applies its log. Until then its replicas are older than its
+	// disk, and one may be hidden in the range that it split from.
+	Replaying bool `json:"replaying,omitempty"`
 }
 
 // A Sickness says why a node is too slow to lead, or was until lately. It is "" for a node that is well.
@@ -137,4 +141,9 @@ type Order struct {
 type Split struct {
 	At    keyspace.Position `json:"at"`
 	Right RangeID           `json:"right"`
+
+	// Generation is set if a trusted range repeats a split that it missed. Both sides take it, so that they outrank what
+	// the map has. Right is then the map's range at those positions, or zero if they are to be discarded because that
+	// range has a later copy of them.
+	Generation Generation `json:"generation,omitempty"`
 }

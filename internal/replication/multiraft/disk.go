@@ -30,6 +30,7 @@ type disk struct {
 	queue    []pendingUpdate
 	applied  map[cell.RangeID]uint64 // How far the store has each range.
 	trimming bool
+	mustTrim bool // Some erased replica's log is in the way.
 
 	// An erased replica's log stays until the erasure is on disk: it may hold a
 	// split that is not. The value says whether the store shows the erasure yet.
@@ -105,7 +106,7 @@ func (d *disk) flush(keepLog bool) {
 	if d.spilling == replica.Never && d.store.Fullness() >= 1 {
 		d.spill(now)
 	}
-	if !d.trimming && (d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
+	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
 		d.trim()
 	}
 }
@@ -197,12 +198,15 @@ func (d *disk) write(p pendingUpdate) error {
 
 // trim flushes the store, after which the log need not keep what that holds.
 func (d *disk) trim() {
-	d.trimming = true
+	d.trimming, d.mustTrim = true, false
 	durable, erased := maps.Clone(d.applied), maps.Clone(d.erased)
 	d.shell.Background(d.store.Flush, func() {
 		d.trimming = false
 		d.log.Prune(func(id cell.RangeID) bool { return !erased[id] || !d.erased[id] })
 		maps.DeleteFunc(d.erased, func(id cell.RangeID, shown bool) bool { return shown && erased[id] })
+		if !d.log.Overgrown() {
+			return // It was asked only to forget erased replicas.
+		}
 		if err := d.log.Trim(durable); err != nil {
 			d.shell.Halt(err)
 		}

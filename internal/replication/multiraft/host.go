@@ -199,7 +199,7 @@ func (h *Host) Begin(now celltime.Reading) {
 // Submit takes a valid request.
 func (h *Host) Submit(req *replica.Request) {
 	s := h.roster.at(req.Command.Table, req.Position)
-	if s == nil || h.servedElsewhere(s, req.Position) {
+	if s == nil || h.missedSplit(s) || h.awaitsMap(s) {
 		req.End(kv.Moved)
 		return
 	}
@@ -223,6 +223,7 @@ func (h *Host) End() time.Duration {
 	if h.now.Mono >= h.nextChores {
 		h.nextChores = h.now.Mono + choresEvery
 		h.dropAbandoned()
+		h.forgetMovesThatWereGivenUp()
 		h.each((*replica.Replica).Chores)
 	}
 	h.roster.work(h.now.Mono)

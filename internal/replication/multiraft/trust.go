@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
 // noteTrust tells every peer that an operator has told this node to trust its disk, so the cell may have lost writes.
@@ -22,27 +21,49 @@ func (h *Host) noteTrust() {
 // or zero if this process knows of no such time.
 func (h *Host) TrustOf(node cell.NodeID) uint64 { return h.trusts[node] }
 
-// servedElsewhere reports whether a trusted replica holds a position only because it missed a split, while the part that
-// split off has moved to nodes that can serve it, or has gone on after a trust of its own. The replica must not serve
-// that part's keys a second time. The nodes that the map names for the replica's own range do not count, because they
-// are stopped if they return with the split. See journal/1193 and journal/1271.
-func (h *Host) servedElsewhere(s *seat, at keyspace.Position) bool {
-	if _, term := s.Leader(); cell.TrustEpochOf(term) == 0 {
+// awaitsMap reports whether a range has been trusted, and the node's map does not yet show that all its keys are still
+// its own. It may have missed a split, and then another range serves some of them, or has a later copy. The controller
+// records the trust only once the range has repeated such splits. See journal/1271.
+//
+// The whole range waits, because a scan or a stream that begins at one of its own keys would go on into the others.
+func (h *Host) awaitsMap(s *seat) bool {
+	_, term := s.Leader()
+	epoch := cell.TrustEpochOf(term)
+	if epoch == 0 || s.Range().ID == cell.GroupRange || h.known == nil {
 		return false
 	}
 	own := s.Range()
-	left := mapped(h.known, own.ID, own.Bounds)
-	if left == nil || at <= left.Bounds.Last {
+	p, ok := h.known.RangeHolding(own.Bounds.Table, own.Bounds.First)
+	splitOffSince := own.TrustEpoch == epoch && own.Generation > p.Generation
+	return !ok || p.TrustEpoch < epoch || p.Bounds.Last < own.Bounds.Last || p.ID != own.ID && !splitOffSince
+}
+
+// missedSplit reports whether the controller's map has a split that a replica lacks. A leader is in that state for long
+// only if most of its range's disks have gone back, and it must not serve keys that another range has. See journal/1401.
+func (h *Host) missedSplit(s *seat) bool {
+	own := s.Range()
+	if h.confirmed == nil {
 		return false
 	}
-	isOutsider := func(node cell.NodeID) bool {
-		_, trusted := own.ReplicaOn(node)
-		_, givenUp := left.ReplicaOn(node)
-		return !trusted && !givenUp
+	p, ok := h.confirmed.RangeAt(own.Bounds)
+	return ok && p.ID == own.ID && p.Bounds.Last < own.Bounds.Last
+}
+
+// forgetMovesThatWereGivenUp removes the tombstone of each replica that the controller's map names again after a trust.
+// The replica's old log has to go first, or a new copy would repeat the move from it. See journal/1402.
+func (h *Host) forgetMovesThatWereGivenUp() {
+	for id, placed := range h.roster.placed {
+		tombstone, buried := h.roster.tombstones[id]
+		member, _ := placed.ReplicaOn(h.config.Self)
+		if h.confirmed == nil || !buried || tombstone.TrustEpoch >= placed.TrustEpoch || !tombstone.Dropped(member.ID) {
+			continue
+		}
+		if _, hasLog := h.disk.erased[id]; hasLog {
+			h.disk.mustTrim = true
+		} else {
+			delete(h.roster.tombstones, id)
+		}
 	}
-	return slices.ContainsFunc(h.known.Ranges, func(right cell.Placement) bool {
-		return right.Bounds.Contains(own.Bounds.Table, at) && (right.HasQuorum(isOutsider) || right.TrustEpoch > left.TrustEpoch)
-	})
 }
 
 // IsSilent reports whether a node that shares a range with this one has stopped sending heartbeats.

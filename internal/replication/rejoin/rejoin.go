@@ -164,10 +164,21 @@ func (q *Inquiry) Hear(node cell.NodeID, t Testimony) (askAgain bool) {
 }
 
 // Trust ends the waiting on an operator's word that the disk is not old.
-func (q *Inquiry) Trust(own Testimony) {
-	if q.behind {
-		q.mute, q.behind, q.term, q.floor = false, false, max(q.term, own.Term), own.Last
+//
+// It gives up only what is out of reach. If a sound voter of the same generation is up and has a longer log, the replica
+// stays behind and may vote for that one. Two fresh copies of a survivor could otherwise outvote it. See journal/1403.
+func (q *Inquiry) Trust(own Testimony, isUp func(cell.NodeID) bool) {
+	if !q.behind {
+		return
 	}
+	q.mute, q.term, q.floor = false, max(q.term, own.Term), own.Last
+	for node, t := range q.answers {
+		couldLead := t.Sound && t.electable(node) && t.Range.Generation == own.Range.Generation && isUp(node)
+		if couldLead && t.Last.Compare(q.floor) > 0 {
+			q.floor = t.Last
+		}
+	}
+	q.behind = q.floor != own.Last
 }
 
 // Vouch says that the range has gained no voters that nobody has told of. Only a

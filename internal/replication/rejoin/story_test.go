@@ -22,7 +22,7 @@ import (
 //	append last=P               its log grows
 //	candidate term=T last=P     would it vote?
 //	split index=I               would the new range be newborn?
-//	trust | vouch
+//	trust [down=N] | vouch
 //
 // A TESTIMONY is blank, or has term=T and last=P. It may add unsound, members
 // (generation=G voters=(...) and so on), and proposed=(...) for a next generation's voters.
@@ -57,7 +57,7 @@ func (s *story) tell(t *testing.T, d *datadriven.TestData) string {
 	case "append":
 		s.own.Last = position(t, d)
 	case "trust":
-		s.inquiry.Trust(s.own)
+		s.inquiry.Trust(s.own, func(node cell.NodeID) bool { return int(node) != scan[int](t, d, "down") })
 	case "vouch":
 		s.inquiry.Vouch()
 	case "candidate":

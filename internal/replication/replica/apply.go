@@ -18,12 +18,17 @@ import (
 
 // The first byte of a normal entry. One with no bytes opens a term, or is a barrier (see proposeBarrier).
 const (
-	entryEffects byte = iota + 1 // eval.Effects.
-	entrySplit                   // The position, and the new range.
-	entryAudit                   // Nothing more.
+	entryEffects       byte = iota + 1 // eval.Effects.
+	entrySplit                         // The position, and the new range.
+	entryAudit                         // Nothing more.
+	entryRepeatedSplit                 // The position, the range or zero, and the generation. See cell.Split.
 )
 
 func encodeSplit(s cell.Split) []byte {
+	if s.Generation != 0 {
+		entry := codec.AppendUint(codec.AppendWord([]byte{entryRepeatedSplit}, s.At), s.Right)
+		return codec.AppendUint(entry, s.Generation)
+	}
 	return codec.AppendUint(codec.AppendWord([]byte{entrySplit}, s.At), s.Right)
 }
 
@@ -99,6 +104,10 @@ func (r *Replica) applyEntry(entry *pb.Entry, update *store.Update) (audited boo
 		update.Effects = append(update.Effects, entry.Data[1:])
 	case entrySplit:
 		r.applySplit(cell.Split{At: keyspace.Position(fields.Word()), Right: cell.RangeID(fields.Uint())}, update)
+	case entryRepeatedSplit:
+		split := cell.Split{At: keyspace.Position(fields.Word()), Right: cell.RangeID(fields.Uint())}
+		split.Generation = cell.Generation(fields.Uint())
+		r.applySplit(split, update)
 	case entryAudit:
 		r.audited, audited = r.now(), true
 	default:
@@ -122,6 +131,10 @@ func (r *Replica) applySplit(split cell.Split, update *store.Update) {
 	r.reshape(left, update)
 	if r.tenure != nil && r.tenure.eval != nil {
 		r.tenure.eval.Shrink(left.Bounds)
+	}
+	if right.ID == 0 {
+		update.Discarded = &right.Bounds
+		return
 	}
 	update.Right = new(Initial(right, r.state.Meta))
 	// A split in writes that were given up may have had the same ID, and the new range must outrank that one too.

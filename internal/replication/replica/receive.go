@@ -234,8 +234,12 @@ func (r *Replica) withoutGivenUp(t rejoin.Testimony) rejoin.Testimony {
 	return t
 }
 
+// leaveIfDropped believes no generation that the replica has passed. If that lacks the replica, it is from writes that
+// were given up.
 func (r *Replica) leaveIfDropped(latest cell.Range) {
-	if !r.stopped && latest.ID == r.state.Range.ID && latest.Dropped(r.id) {
+	own := &r.state.Range
+	isNews := latest.Generation > own.Generation || latest.TrustEpoch > cell.TrustEpochOf(r.log.Last().Term)
+	if !r.stopped && latest.ID == own.ID && isNews && latest.Dropped(r.id) {
 		r.env.Host.Dropped(r, latest)
 	}
 }
@@ -263,7 +267,7 @@ func (r *Replica) ReplayEnded() {
 func (r *Replica) Trust() {
 	if !r.inquiry.Sound() {
 		r.logger.Warn("trusting the disk on an operator's word")
-		r.inquiry.Trust(r.testimony())
+		r.inquiry.Trust(r.testimony(), r.env.Peers.Up)
 		r.SkipLostTerms()
 	}
 }

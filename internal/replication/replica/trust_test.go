@@ -108,6 +108,20 @@ func TestAMoveThatWasGivenUpDropsNoReplica(t *testing.T) {
 	}
 }
 
+// The trusted range has since made more changes than those that were given up.
+func TestAMoveThatWasGivenUpDropsNoReplicaThatHasPassedItsGeneration(t *testing.T) {
+	r := newRig(t)
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	givenUp := without(state.Range)
+	state.Term = cell.TermsPerTrust + 2
+	state.Range.Generation, state.Range.TrustEpoch = givenUp.Generation+1, 1
+	trusted := replica.New(r.env, state, nil)
+	r.replicas = append(r.replicas, trusted)
+	if trusted.Notice(2, &message.Notice{Dropped: &givenUp}); r.dropped {
+		t.Error("the trusted replica is dropped")
+	}
+}
+
 func TestARestartedReplicaDoesNotWaitForVotersThatWereGivenUp(t *testing.T) {
 	r := newRig(t)
 	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -17,6 +18,9 @@ type Update struct {
 	Effects  [][]byte // Encoded eval.Effects, in log order. The store keeps them.
 	Reshaped bool     // State.Range has changed, or the replica is new.
 	Right    *State   // The new side of a split.
+
+	// Discarded is set instead of Right if the replica deletes what a split takes from it.
+	Discarded *keyspace.Bounds
 
 	// Erase deletes the replica and its data instead. It leaves Tombstone
 	// behind, if that is set.
@@ -79,6 +83,9 @@ func (s *Store) reshape(u *Update) error {
 	if err != nil {
 		return err
 	}
+	if u.Discarded != nil {
+		return s.shorten(h, u.State.Range, *u.Discarded)
+	}
 	if u.Right == nil {
 		return s.spill(h, s.batch, func(batch *pebble.Batch) error { return writeRange(batch, u.State.Range) })
 	}
@@ -96,6 +103,24 @@ func (s *Store) reshape(u *Update) error {
 	s.holdings.add(&holding{
 		id: right.ID, bounds: right.Bounds, life: h.life, records: h.records, filter: h.filter, keys: h.keys, idle: h.idle,
 	})
+	return err
+}
+
+// shorten has the effect of a split whose right side is erased, in one step. The caller has s.writing.
+func (s *Store) shorten(h *holding, left cell.Range, discarded keyspace.Bounds) error {
+	defer s.noteErased(discarded)
+	err := s.spill(h, s.db.NewIndexedBatch(), func(batch *pebble.Batch) error {
+		if err := s.cutPacks(batch, left.Bounds); err != nil {
+			return err
+		}
+		for _, e := range extentsOf(discarded) {
+			s.deleteExtent(batch, e)
+		}
+		return writeRange(batch, left)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.bounds = left.Bounds
 	return err
 }
 

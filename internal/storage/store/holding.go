@@ -124,6 +124,9 @@ func (s *Store) holdingFor(u *Update) (*holding, error) {
 	if u.Right != nil {
 		bounds.Last = u.Right.Range.Bounds.Last // The effects come before the split.
 	}
+	if u.Discarded != nil {
+		bounds.Last = u.Discarded.Last
+	}
 	stored, _, err := readState(s.db, u.State.Range.ID)
 	s.lives++
 	h := &holding{id: u.State.Range.ID, bounds: bounds, life: s.lives, records: records{newest: slices.Max(stored.Meta.Window.Newest[:])}}

@@ -107,6 +107,29 @@ func TestEachSideOfASplitDropsItsOwnRecords(t *testing.T) {
 	r.expect(1, "bx", "bx", "bx", "bxb", "bxb", "bxb")
 }
 
+func TestASplitThatDiscardsItsRightSideKeepsOnlyTheLeft(t *testing.T) {
+	for _, buffered := range []bool{false, true} {
+		r := open(t, vfs.NewMem())
+		state := stateOf(1, keyspace.Whole(1))
+		update := next(&state, filling("a", edges...))
+		if !buffered {
+			r.must(r.Apply([]Update{update}))
+			update = next(&state, eval.Effects{})
+		}
+		left, right := state.Range.SplitBy(cell.Split{At: edges[3]})
+		update.State.Range, update.Discarded = left, &right.Bounds
+		r.must(r.Apply([]Update{update}))
+		r.expect(1, "axa", "axa", "axa", "", "", "")
+		if states, _, err := r.Replicas(); err != nil || !reflect.DeepEqual(states, []State{update.State}) {
+			t.Errorf("got %+v, with error %v", states, err)
+		}
+
+		r.apply(new(stateOf(2, right.Bounds)), filling("b", edges[4]))
+		r.expect(1, "axa", "axa", "axa", "", "bxb", "")
+		r.close()
+	}
+}
+
 func TestAnUnreadableEntryChangesNothing(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()

@@ -1,0 +1,202 @@
+package controller_test
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A missedSplit is a range that node 1 has as it was before a split. Nodes 2 and 3 are its other voters, and the part
+// that split off has moved to nodes 4 to 6.
+type missedSplit struct {
+	*world
+	t                  *testing.T
+	whole, left, right cell.Range
+}
+
+func newMissedSplit(t *testing.T) *missedSplit {
+	m := &missedSplit{world: settledWorld(t, 6, 3, placement.Policy{}), t: t}
+	p := m.core.Map().Ranges[1]
+	m.whole = cell.NewRange(p.ID, p.Bounds, []cell.NodeID{1, 2, 3})
+	m.whole.Generation = p.Generation + 1
+	m.left, m.right = m.whole.SplitBy(cell.Split{At: p.Bounds.First + 1000, Right: 99})
+	m.right.Replicas = cell.NewRange(0, p.Bounds, []cell.NodeID{4, 5, 6}).Replicas
+	m.report(1, cell.ReplicaSurvey{Range: m.whole})
+	return m
+}
+
+// report has a node report some replicas, and records all that follows from it.
+func (m *missedSplit) report(node cell.NodeID, replicas ...cell.ReplicaSurvey) controller.Reply {
+	reply, _ := m.core.Report(m.now, controller.Report{Node: node, Boot: 1, Survey: cell.Survey{Replicas: replicas}})
+	for range 3 {
+		m.must(m.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(m.now), nil }))
+	}
+	return reply
+}
+
+// reportTrusted has node 1 report that it leads a range after a trust, and returns the split that it is ordered to make.
+func (m *missedSplit) reportTrusted(r cell.Range) *cell.Split {
+	survey := cell.ReplicaSurvey{Range: r, Leader: 1, Term: cell.TermsPerTrust + 1, AppliedEpoch: 1}
+	m.report(1, survey)
+	for _, order := range m.report(1, survey).Orders {
+		if order.Range == r.ID {
+			return order.Split
+		}
+	}
+	return nil
+}
+
+// restartController starts one that has heard from nobody.
+func (m *missedSplit) restartController() {
+	m.core = controller.NewCore(m.now, m.core.Map(), m.policy, slog.New(slog.DiscardHandler))
+}
+
+func (m *missedSplit) reportEmpty(nodes ...cell.NodeID) {
+	for _, node := range nodes {
+		m.report(node)
+	}
+}
+
+func (m *missedSplit) mayServe() bool {
+	p, _ := m.core.Map().RangeAt(m.whole.Bounds)
+	return p.TrustEpoch > 0
+}
+
+func (m *missedSplit) mustAdvise(advice string) {
+	m.t.Helper()
+	advises := func(p adminapi.Problem) bool { return p.Code == "missed_split" && strings.Contains(p.Message, advice) }
+	if problems := m.status().Problems; !slices.ContainsFunc(problems, advises) {
+		m.t.Errorf("status does not say %q: %+v", advice, problems)
+	}
+}
+
+func TestATrustedRangeIsRecordedOnlyOnceItHasRepeatedTheSplitThatItMissed(t *testing.T) {
+	m := newMissedSplit(t)
+	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	split := m.reportTrusted(m.whole)
+	if split == nil || split.At != m.right.Bounds.First || split.Right != 0 || m.mayServe() {
+		t.Fatalf("it is ordered to make the split %+v, and whether it may serve is %v", split, m.mayServe())
+	}
+	left, _ := m.whole.SplitBy(*split)
+	m.reportTrusted(left)
+	if p, _ := m.core.Map().RangeAt(left.Bounds); !m.mayServe() || p.Trusted != nil || p.Generation != left.Generation {
+		t.Errorf("the map has %+v", p)
+	}
+}
+
+func TestAPartThatSplitOffIsBroughtBackOnlyOnceAllItsVotersHaveReportedItLost(t *testing.T) {
+	m := newMissedSplit(t)
+	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.restartController()
+	for range 60 {
+		m.now = m.now.Add(tick)
+		m.reportEmpty(2, 3, 4, 5)
+		if split := m.reportTrusted(m.whole); split != nil {
+			t.Fatalf("it is ordered to make the split %+v", split)
+		}
+	}
+	m.mustAdvise("waits for n6")
+	m.core.Report(m.now, controller.Report{Node: 6, Boot: 1, Survey: cell.Survey{Replaying: true}})
+	if split := m.reportTrusted(m.whole); split != nil {
+		t.Fatalf("it is ordered to make the split %+v while a voter replays its log", split)
+	}
+	m.reportEmpty(6)
+	if split := m.reportTrusted(m.whole); split == nil || split.Right != m.right.ID || split.Generation <= m.right.Generation {
+		t.Errorf("it is ordered to make the split %+v", split)
+	}
+}
+
+func TestAPartThatWasLostBeforeTheMapHadItIsBroughtBackUnderANewID(t *testing.T) {
+	m := newMissedSplit(t)
+	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.reportEmpty(2, 3)
+	used := m.core.Map().Ledger.LastRange
+	split := m.reportTrusted(m.whole)
+	if split == nil || split.At != m.right.Bounds.First || split.Right <= used || split.Right > m.core.Map().Ledger.LastRange {
+		t.Errorf("it is ordered to make the split %+v", split)
+	}
+}
+
+// The metadata range has gone back too, and its new controller hears from the trusted replica first.
+func TestAPartThatSplitOffKeepsItsKeysThoughTheMapMissedTheSplitToo(t *testing.T) {
+	m := newMissedSplit(t)
+	m.restartController()
+	m.reportTrusted(m.whole)
+	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.reportEmpty(2, 3, 5, 6)
+	if split := m.reportTrusted(m.whole); split == nil || split.At != m.right.Bounds.First || split.Right != 0 || m.mayServe() {
+		t.Errorf("it is ordered to make the split %+v, and whether it may serve is %v", split, m.mayServe())
+	}
+	if p, _ := m.core.Map().RangeAt(m.right.Bounds); p.ID != m.right.ID {
+		t.Errorf("the map gives the part's keys to %+v", p)
+	}
+}
+
+func TestANodeIsStoppedIfItReturnsWithAPartWhoseKeysTheTrustedRangeServes(t *testing.T) {
+	m := newMissedSplit(t)
+	if m.reportTrusted(m.whole); !m.mayServe() {
+		t.Fatal("the trust is not recorded")
+	}
+	if m.report(4, cell.ReplicaSurvey{Range: m.right}).Stop == "" {
+		t.Error("the node is not told to stop")
+	}
+}
+
+func TestStatusAdvisesADrainIfATrustedReplicaCannotBeCopiedBesideThePartThatSplitOff(t *testing.T) {
+	m := newMissedSplit(t)
+	m.right.Replicas = cell.NewRange(0, m.right.Bounds, []cell.NodeID{2, 3, 4}).Replicas
+	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.restartController()
+	for _, node := range []cell.NodeID{2, 3, 4} {
+		m.report(node, cell.ReplicaSurvey{Range: m.right})
+	}
+	m.report(1, cell.ReplicaSurvey{Range: m.whole, Term: cell.TermsPerTrust + 1})
+	m.mustAdvise("cellstone node drain n2")
+}
+
+func TestStatusSaysWhatToDoIfEveryVoterWasRestoredToBeforeASplit(t *testing.T) {
+	m := newMissedSplit(t)
+	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	for _, node := range []cell.NodeID{1, 2, 3} {
+		m.report(node, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 100})
+	}
+	m.mustAdvise("start all but one")
+}
+
+// The metadata range went back to before a table was created, and has given the ID of one of its ranges to another.
+func TestARangeOfALostTableIsNotTakenForTheRangeThatNowHasItsID(t *testing.T) {
+	m := newMissedSplit(t)
+	lost := m.whole
+	lost.Bounds.Table, lost.Generation = 777, lost.Generation+5
+	m.report(4, cell.ReplicaSurvey{Range: lost})
+	if p, recorded := m.core.Map().RangeAt(lost.Bounds); recorded {
+		t.Errorf("the map has %+v", p)
+	}
+}
+
+func TestTheMapTakesBackMovesOnlyOnceNoVoterHasThem(t *testing.T) {
+	m := newMissedSplit(t)
+	moved := m.whole
+	moved.Generation += 8
+	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
+	mapped := func() cell.Generation {
+		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+		p, _ := m.core.Map().RangeAt(moved.Bounds)
+		return p.Generation
+	}
+	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	if m.reportEmpty(6); mapped() != moved.Generation {
+		t.Fatal("the map has given up moves that a voter has")
+	}
+	if m.reportEmpty(5); mapped() != m.whole.Generation {
+		t.Error("the map keeps moves that no voter has")
+	}
+}

@@ -1,0 +1,31 @@
+# A part that split off stayed outside a map that had missed the split too
+
+- Bug: review-1400
+- Status: fixed
+- What happened: If the metadata range and a data range were both trusted as they were before a split, the part that split off kept running on other nodes, and both ranges served its keys.
+- Test: `TestAPartThatSplitOffKeepsItsKeysThoughTheMapMissedTheSplitToo` in `internal/control/controller`
+- Found by a random generator: no
+
+## How it showed
+
+It was found by reading, among the relatives of [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md). It was not run in the simulation or with real processes.
+
+## The cause
+
+The part overlapped a range in the map, so it was never recorded. Nodes were stopped only for ranges that the map had.
+
+## The fix
+
+A part that is reported before the trust is recorded counts as proof of the split. The map takes it, and the trusted range repeats the split. The controller hears from every live node before it records a trust.
+A node that brings such a part later is stopped, like any other with a split that was given up.
+
+A map that has gone back also gives out range IDs again. The controller now ignores a replica that has a known ID but starts at another key, such as one of a table that was lost. It used to record that one's generation.
+Such a replica still stays on its node, which cannot take the new range with that ID until its folder is emptied.
+
+## The tests
+
+See also `TestANodeIsStoppedIfItReturnsWithAPartWhoseKeysTheTrustedRangeServes` and `TestARangeOfALostTableIsNotTakenForTheRangeThatNowHasItsID`. All three fail without the fix.
+
+## The cost
+
+None was found.
