@@ -25,28 +25,28 @@ The review also considered closing connections whenever the heap is over its lim
 Shares that add up would not do either: the floors that hold one largest request in each listener are more than a small node has.
 
 So each listener keeps its limit, and also charges what it holds to the connection's `fairshare.Meter`. That includes the connection itself, small frames and Redis's allowance.
-The node's ledger adds those up by caller, and keeps the sum within a third of `--memory`. Near that limit it refuses the callers that hold much. At the limit it closes connections,
+The node's ledger adds those up by caller, and keeps the sum within a quarter of `--memory`. Near that limit it refuses the callers that hold much. At the limit it closes connections,
 first of strangers and then of the token that holds the most. A closed connection counts until its work has ended, and new ones are accepted slowly while such remains are large.
 [limits.md](../docs/limits.md#all-callers-together) has the numbers, and says what is outside the sum.
 
+The ledger's first limit was a third. That held against a reader, but a token that also flooded the node with large writes took it to 565 MiB of 512: the copies that wait for the event loop beside their frames
+were not charged, and the queues behind the listeners were full too. Those copies are now charged, and the limit is a quarter. A node with 128 MiB still reached 187 MiB, so the least `--memory` is now 256 MiB.
+
 ## The tests
 
-The test above sends nine kinds of flood at once to a node with 256 MiB. They held 246 MiB without the ledger, and about 62 MiB with it. Another token keeps its connection and is served.
+The test above sends nine kinds of flood at once to a node with 256 MiB. They held 246 MiB without the ledger, and under 100 MiB with it. Another token keeps its connection and is served.
 `ledger_test.go` checks who is refused and who is closed.
 
 The same floods, three times over, were sent to a real process after its cache had been filled. The program of the first case was not kept, so they stand in for it. They use no TLS.
 
-| `--memory` | Peak before | Peak after |
-| --- | --- | --- |
-| 128 MiB | | 156 MiB, of which 37 MiB are the program's file in the page cache |
-| 256 MiB | | 227 MiB |
-| 512 MiB | 583 MiB | 367 MiB |
-| 2,048 MiB | | 1,371 MiB |
+With 512 MiB, it peaked at 583 MiB without the ledger. With the ledger, and with six rounds that add floods of large writes, it peaked at 430 and 460 MiB in two runs. It peaked at 251 MiB of 256, and at 1,793 MiB of 2,048.
+`TestAFrameAndItsCopiesAreChargedWhileTheyWaitForTheNode` in `internal/server/clientconn` checks the charge for copies.
 
 `TestTheLimitsThatACallerCanFillFitInMemoryTogether` added up the listeners' limits, which no longer says what they can hold together. It now adds the ledger's limit to those of the queues behind
-the listeners, for the same sizes and against the same bound.
+the listeners, for the same sizes and against the same bound. The tests that use the least memory now have 256 MiB, with which the limits that they fill are the same.
 
 ## The cost
 
-A token that has all of `--max-connections` open holds three quarters of the ledger, and is refused sooner than before. `--max-connections` above four for each MiB of `--memory` is now an error at start.
+A node takes three connections for each MiB of `--memory`, which is 6,144 by default, where it took 8,192. A larger `--max-connections`, or a `--memory` under 256 MiB, is now an error at start.
+A token that has all those connections open holds three quarters of the ledger, and is refused sooner than before.
 Each charge takes one more uncontended lock, and one more shared counter. Speed was not measured.

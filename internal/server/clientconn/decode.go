@@ -25,6 +25,7 @@ const (
 	maxHandOffOps = 4 * maxHandOff
 	fewHandOffOps = 32
 	maxDecodedOps = 1 << 16
+	decodedOpCost = 384
 
 	// A decoded command points into its frame, and keeps all of it for as long as the command waits. So a command of a
 	// client's frame that is larger than sharedFrame is copied out.
@@ -36,6 +37,10 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 	decoded := &s.node.Frames().decodedOps
 	r := codec.NewReader(body)
 	copyOut := len(body) > sharedFrame && s.purpose != wire.ForAgent
+	if copyOut { // The copies wait for the node beside the frame.
+		s.charge(int64(len(body)))
+		defer s.charge(int64(-len(body)))
+	}
 	var arrived arrivals
 	for first := true; r.More(); first = false {
 		requests, ops := s.decode(r, handOffOps(decoded), copyOut, &arrived)
@@ -44,7 +49,9 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 		}
 		if len(requests) > 0 {
 			decoded.Add(int64(ops))
+			s.charge(int64(ops) * decodedOpCost)
 			s.node.Submit(ctx, requests)
+			s.charge(int64(-ops) * decodedOpCost)
 			decoded.Add(int64(-ops))
 		}
 		if len(s.refused) > 0 {

@@ -1,17 +1,22 @@
 package clientconn
 
 import (
+	"bufio"
 	"errors"
 	"io"
+	"net"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/replication/admission"
 )
 
 func TestClientsThatEachLeaveOneLargeAnswerUnreadAreDisconnected(t *testing.T) {
@@ -119,5 +124,34 @@ func TestALongQuestionDoesNotWait(t *testing.T) {
 		r.send(wire.Frame(wire.KindLocate, []byte(`{"table":"slow"`+strings.Repeat(" ", 1<<20)+"}")))
 		r.conn.SetReadDeadline(time.Now().Add(time.Second))
 		r.read(wire.KindRoutes)
+	})
+}
+
+type countingMeter struct {
+	fairshare.Unmetered
+	bytes atomic.Int64
+}
+
+func (m *countingMeter) Charge(bytes int64) { m.bytes.Add(bytes) }
+
+func TestAFrameAndItsCopiesAreChargedWhileTheyWaitForTheNode(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		defer ours.Close()
+		r := &rig{
+			t: t, conn: ours, gate: admission.NewGate(), replies: &ReplyMemory{Limit: deafReader}, frames: NewFrameMemory(0, 0),
+			busy: make(chan struct{}),
+		}
+		meter := new(countingMeter)
+		go Serve(fairshare.WithMeter(t.Context(), meter), theirs, bufio.NewReader(theirs), wire.ForClient, r)
+		r.read(wire.KindWelcome)
+
+		r.send(wire.Frame(wire.KindCommands, calls(withValue())))
+		waiting := meter.bytes.Load()
+		close(r.busy)
+		synctest.Wait()
+		if waiting < 2*kv.MaxValueSize || meter.bytes.Load() != 0 {
+			t.Errorf("the session was charged %d bytes while the node was busy, and %d afterwards", waiting, meter.bytes.Load())
+		}
 	})
 }

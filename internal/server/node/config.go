@@ -99,7 +99,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Directory, "directory", c.Directory, "the host:port of the directory's nodes; without it, the cell stands alone")
 	flags.StringVar(&c.FaultsFile, "faults-file", c.FaultsFile, "obey the injected faults in this `file` (for local fleets)")
 
-	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away clients beyond this many connections (default: half the limit on open files; at most four for each MiB of --memory); nodes and operators have a reserve")
+	flags.IntVar(&c.MaxConnections, "max-connections", c.MaxConnections, "turn away clients beyond this many connections (default: half the limit on open files; at most three for each MiB of --memory); nodes and operators have a reserve")
 	flags.DurationVar(&c.Silence, "silence", c.Silence, "how long a peer is silent before its ranges elect other leaders: less for a busy peer, and more with jitter; between regions, use 1s")
 	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over, then for gRPC and JSON calls to end, and then for Redis commands")
 	flags.DurationVar(&c.RedisTimeout, "redis-timeout", c.RedisTimeout, "how long a Redis command may take from its arrival; keep it under the clients' own timeout, after which they send it again")
@@ -142,10 +142,10 @@ func (c Config) validate() error {
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
 	case min(c.StopTimeout, c.RedisTimeout, c.RetryWindow, c.AuditEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
 		return errors.New("no duration or limit may be negative")
-	case c.Memory < 128<<20:
-		return errors.New("--memory is at least 128MiB")
+	case c.Memory < 256<<20: // With less, the limits that must hold one largest request do not fit together.
+		return errors.New("--memory is at least 256MiB")
 	case c.MaxConnections > int(c.connectionMemory()/connectionCost):
-		return fmt.Errorf("--max-connections is at most four for each MiB of --memory, which makes %d; raise --memory for more", c.connectionMemory()/connectionCost)
+		return fmt.Errorf("--max-connections is at most three for each MiB of --memory, which makes %d; raise --memory for more", c.connectionMemory()/connectionCost)
 	case c.BacklogSize < 1<<20: // Twice eval.BatchSize, so that no one entry that counts toward it can fill it.
 		return errors.New("--backlog-size is at least 1MiB")
 	case min(c.LogSize, c.memTableSize()) < 1<<20 || c.LogSize > 64<<30 || c.memTableSize() > 1<<30:

@@ -81,7 +81,7 @@ func (n *testNode) flood(t *testing.T, flags byte, fields ...string) <-chan stru
 
 func startNodeWithLeastMemory(t *testing.T) *testNode {
 	cfg := configOf("a", t.TempDir())
-	cfg.Memory = 128 << 20
+	cfg.Memory = 256 << 20
 	return start(t, cfg)
 }
 

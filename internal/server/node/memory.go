@@ -38,12 +38,12 @@ func (c Config) clientFrameMemory() bytesize.Size { return c.Memory / 8 }
 func (c Config) nodeFrameMemory() bytesize.Size   { return c.Memory / 16 }
 
 // callerMemory bounds the sum of clients' frames and replies, and of all the limits below but operatorMemory. See ledger.
-// Its floor holds the largest call with its reply.
-func (c Config) callerMemory() bytesize.Size { return max(c.Memory/3, 48<<20) }
+// With the least --memory, it holds the largest call with its reply.
+func (c Config) callerMemory() bytesize.Size { return c.Memory / 4 }
 
 // connectionMemory and strangerMemory are for what connections take while they are idle, with and without a credential.
 
-func (c Config) connectionMemory() bytesize.Size { return c.Memory / 4 }
+func (c Config) connectionMemory() bytesize.Size { return c.Memory / 16 * 3 }
 func (c Config) strangerMemory() bytesize.Size   { return c.Memory / 8 }
 
 // callMemory is for the gRPC and JSON calls of clients, again for those of tasks, and again for all other HTTP requests.
