@@ -18,6 +18,9 @@ The command names the nodes that it asks and that do not answer. Only each cell 
 
 The command names such cells too, on stderr and in `silent`. The case above now names the cell.
 
+A relative was found by reading. A job that has run on 256 nodes or more names none, and while it was `queued` the command took that to mean that it had never run, and printed nothing.
+It now asks every node if any of the first 1,000 tasks has run. `TestEveryNodeIsAskedForAQueuedJobThatRanOnTooManyToName` shows that.
+
 ## The cost
 
 `silent` can now hold the name of a cell as well as that of a node.

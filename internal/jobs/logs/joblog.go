@@ -59,7 +59,8 @@ func NewReader(config Config) *Reader {
 // NodesOf returns the nodes that may hold a job's output. One that the fleet does
 // not list has only a name.
 func NodesOf(job adminapi.JobStatus, fleet adminapi.Status) []adminapi.NodeStatus {
-	if len(job.Nodes) == 0 && job.State != adminapi.Queued {
+	hasRun := func(t adminapi.TaskStatus) bool { return t.Runs > 0 }
+	if len(job.Nodes) == 0 && (job.State != adminapi.Queued || slices.ContainsFunc(job.Tasks, hasRun)) {
 		return fleet.Nodes // They were too many to name.
 	}
 	listed := map[string]adminapi.NodeStatus{}

@@ -88,3 +88,15 @@ func TestASlowNodeHoldsUpNoOther(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+// A job that has run on very many nodes names none, and is queued while all its tasks wait to run again.
+func TestEveryNodeIsAskedForAQueuedJobThatRanOnTooManyToName(t *testing.T) {
+	fleet := adminapi.Status{Nodes: []adminapi.NodeStatus{{Name: "a"}, {Name: "b"}}}
+	for runs, want := range []int{0, 2} {
+		status := adminapi.JobStatus{Tasks: []adminapi.TaskStatus{{Runs: runs}}}
+		status.State = adminapi.Queued
+		if nodes := NodesOf(status, fleet); len(nodes) != want {
+			t.Errorf("after %d runs, it asks %+v", runs, nodes)
+		}
+	}
+}

@@ -40,3 +40,25 @@ func TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts(t *testing.T) {
 		}
 	}
 }
+
+// An operator scales a harmful version to zero, and then runs the corrected file.
+func TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion(t *testing.T) {
+	r, req := reopen(t, nil, 1, 0), specOf("shop", cell.PoolBatch, 3)
+	req.Spec.Kind = job.Service
+	r.docket.Submit(req)
+	if err := r.docket.Scale("shop", 0); err != nil {
+		t.Fatal(err)
+	}
+	req.Spec.Command = job.Command{"corrected"}
+	r.docket.Submit(req)
+	r.pass(2 * TickEvery)
+	status, _ := r.docket.Status(adminapi.JobRequest{Name: "shop"}, nil)
+	if status.Counts.Running != 3 {
+		t.Fatalf("the tasks are %+v", status.Tasks)
+	}
+	for _, task := range status.Tasks {
+		if task.Version != status.Version {
+			t.Errorf("task %d was started with the old version", task.Index)
+		}
+	}
+}

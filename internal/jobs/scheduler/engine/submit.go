@@ -105,7 +105,9 @@ func (p *part) update(req adminapi.SubmitRequest) error {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "a running service cannot change its pool or its region").
 			Advise("Run it under another name, and then stop %s.", spec.Name)
 	}
-	if spec.Digest() != p.versions[0].digest {
+	if j.Spec.Count == 0 {
+		j.Updated, j.Older = 0, nil // There is no task to keep in service, so no old version is started again.
+	} else if spec.Digest() != p.versions[0].digest {
 		last := Stage{Template: j.Spec.Template, Below: job.MaxCount}
 		if len(j.Older) > 0 {
 			last.Below = j.Updated
