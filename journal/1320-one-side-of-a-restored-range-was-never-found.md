@@ -35,5 +35,6 @@ An independent review saw the test fail without the fix. By reading, splits that
 The review found a case that the first version of the fix left. A single call that is refused for 5 s is enough, but a shorter timeout ends it sooner, and the count began again after 5 s with no such answer. The review kept one key busy on the side that works,
 and called a key on the other side 8 s after each such call had ended. With the default timeout of 10 s, all 12 calls succeeded, and without the fix none did. With a timeout of 2 s none did, with the fix or without it.
 The count now lasts until the route changes. `TestABusyClientFindsTheSeldomUsedSideOfARestoredRange` shows that case against a fake cell, and fails without this change.
+Another independent review [checked that change](1529-a-search-of-the-leads-that-were-left.md#the-last-changes-for-1320), and found no fault.
 
 A further review of that rule, by reading, found no way for the client to flap between routes or to keep a stale one.

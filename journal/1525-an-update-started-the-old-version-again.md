@@ -18,6 +18,7 @@ During an update, every task that it has yet to reach runs the old version, incl
 
 If the service's count was zero, the new file takes effect for all tasks at once. Otherwise added tasks still start with the old version, which [jobs.md](../docs/jobs.md#services) now says.
 That is kept on purpose: while a bad update is stuck, scaling up must add tasks that work.
+On real processes, with the fix, all four tasks of such an update started with the new version.
 
 ## The cost
 
