@@ -29,3 +29,10 @@ Other compactions that have a table open at that moment are cancelled too. A rew
 ## Review
 
 An independent review read Pebble 2.1.7 for a way to keep an incomplete blob file, and found none. Each table of a compaction is created before its blob file and closed after it, and an error from that close fails the whole compaction, with its earlier outputs. Flushes and rewrites have other write categories, so none of their bytes are dropped. That order must be checked again whenever Pebble is upgraded.
+
+## A race in the test
+
+The test failed in about one run of five on two cores, with "no blob file was begun". Its blob file is begun by the compaction that Pebble starts by itself for a
+snapshot's tables. If the test's own compaction came first, it also had a flushed table as input, which refers to a blob file, and Pebble then writes no new one.
+So the fault was never injected. The store was not at fault. The test now waits for Pebble's compaction before it flushes, and asserts what it did before.
+It passed 200 runs of 200, and still fails if the table does not cancel the compaction.

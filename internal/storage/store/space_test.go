@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -195,6 +196,9 @@ func TestABlobFileThatRunsOutOfSpaceIsGivenUp(t *testing.T) {
 			defer source.close()
 			source.apply(state, filling(noise(1, 30_000), edges...))
 			r.must(r.stage(source, 1, math.MaxInt).Install(state.Range.Bounds))
+			// Pebble compacts those tables by itself, and that begins the blob file. A compaction that came first, and also
+			// had the next flush as input, would begin none, because that flush already refers to a blob file.
+			synctest.Wait()
 			r.apply(state, filling("small", edges[0]))
 		},
 		rewriteCategory: func(r rig, state *State) {
