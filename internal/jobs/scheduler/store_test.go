@@ -61,6 +61,9 @@ func (r rows) run(cmd kv.Command, now time.Duration, log *[]write) kv.Result {
 }
 
 func (r rows) scan(tag string, op kv.Op) (page kv.Result) {
+	if op.After == nil { // Every scan meets a place to go on from, which here is just before its prefix.
+		return kv.Result{Items: []kv.Item{{Key: op.Key[:len(op.Key)-1]}}, More: true}
+	}
 	for key, item := range r[tag] {
 		if strings.HasPrefix(key, string(op.Key)) && key > string(op.After) {
 			page.Items = append(page.Items, item)

@@ -127,3 +127,33 @@ func TestAScanDoesNotShowADeletedValueWhoseKeyIsWrittenAgainMeanwhile(t *testing
 		}
 	}
 }
+
+// The read takes the buffered rows in two parts, and a gap falls due at Pebble's last key within the first.
+func TestADumpListsNoRowTwiceAfterAGap(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	defer r.close()
+	state := stateOf(1, keyspace.Whole(1))
+	var deletions, writes, last eval.Effects
+	for i := range GapKeys {
+		deletions.Changes = append(deletions.Changes, eval.Change{Position: 5, Key: fmt.Append(nil, "a", i), Deleted: true})
+	}
+	for i := range overlaySize + 1 {
+		writes.Changes = append(writes.Changes, eval.Change{Position: 5, Key: fmt.Append(nil, "b", i)})
+	}
+	last.Changes = []eval.Change{{Position: 5, Key: []byte("c")}}
+	r.apply(&state, deletions)
+	r.apply(&state, last)
+	r.must(r.Spill())
+	r.must(r.Apply([]Update{quick(&state, writes)}))
+
+	var all eval.Effects
+	pages := 0
+	for place := []byte{}; place != nil; pages++ {
+		var err error
+		place, err = r.Dump(state.Range.Bounds, place, gapSize/2, &all)
+		r.must(err)
+	}
+	if want := len(writes.Changes) + 1; len(all.Changes) != want || pages < 2 {
+		t.Errorf("%d pages listed %d rows of %d", pages, len(all.Changes), want)
+	}
+}

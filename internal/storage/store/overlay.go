@@ -71,6 +71,8 @@ func (s *Store) pairsUnder(buffers writeBuffers, e extent, gaps *gapCounter) ite
 		}
 		if err := it.Close(); err != nil && wanted {
 			yield(pair{}, classify(err))
+		} else if wanted && gaps.due() {
+			yield(gaps.takeGap(), nil) // In the next extent it would be out of order. See journal/1463.
 		}
 	}
 }
