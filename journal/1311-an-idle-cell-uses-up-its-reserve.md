@@ -31,7 +31,7 @@ While a range's entries need an exhausted disk, the ones that serve no request s
 audits. A read of an expired key makes an entry only if none shows that time yet.
 
 The others are wanted, so they go on until a node has only one of its reserve's log files left, which is the one for a restart. It has then just begun a
-whole file, and says so in its beats. Each leader that needs such a node has a ration of 128 KiB, so that a drain can still finish, and then refuses writes to the
+whole file, and says so in its beats. Each leader that needs such a node has a ration of 128 KiB, and then refuses writes to the
 table of jobs, pulls and shipments that need an entry, and reads of keys that have expired since its last entry. The metadata range, the streams' heads, changes
 of role and elections are never refused. They happen on events, and not at a steady rate.
 
@@ -51,3 +51,12 @@ refused. Each node had one log file left. A key without a ttl could still be rea
 - Jobs and streams stop when about half of the space is used, where the whole node stopped when all of it was, and a range's tasks can then lose their leases.
 
 Elections still write, and each new leader has a new ration. A node that must catch up with a range can still use up its reserve, as `docs/operations.md` says.
+
+## Review
+
+An independent review ran the full-disk tests on ext4, and saw the tests of refused pulls and shipments fail without those refusals. It then filled only some of
+the disks of a simulated cell under load. A home could not be drained ([1461](1461-a-cell-that-had-spent-its-ration-could-not-be-drained.md)), and a promoted standby
+did not serve ([1462](1462-a-standby-that-had-spent-its-ration-did-not-serve.md)). Both are fixed.
+
+One cost remains. A stream has one watermark, so a range that has spent its ration holds back the copies of all the other ranges in its stream, until it has space,
+is moved, or its cell is drained.

@@ -44,3 +44,7 @@ The test above drives the balancing steps alone, for 150 and 256 cells at once a
 ## The cost
 
 A fleet has at most 256 active cells. In a fleet of over about a hundred, a few more spans of the table of jobs move, and their tasks restart.
+
+## Review
+
+An independent review read each place that makes a cell active, and saw the test of the limit fail without its check. It found no fault.

@@ -23,3 +23,7 @@ count when the memory is shared out. The test that showed it is unchanged, and t
 ## The cost
 
 A restarted node also reads the keys of its small replicas once.
+
+## Review
+
+An independent review read the change, and saw the test fail without it. It found no fault.

@@ -155,9 +155,11 @@ func (r *receiver) deliver(t *actor.Task, d *delivery) {
 // the last position that this has dealt with.
 func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part []byte) keyspace.Position {
 	after := r.receipts.highest(d.epoch, at(target.Table, target.First)).number
-	cmd := eval.Control{Apply: &eval.Apply{Bounds: d.bounds, Epoch: d.epoch, Stream: r.id, After: max(after, eval.Joined)}}.Command(target, part)
+	apply := eval.Apply{Bounds: d.bounds, Epoch: d.epoch, Stream: r.id, After: max(after, eval.Joined)}
 	warnAt := t.Now() + fleet.StallAfter
 	for ; ; t.Sleep(retryAfter) {
+		apply.Needed = r.mustFinishSegment()
+		cmd := eval.Control{Apply: &apply}.Command(target, part)
 		var answer eval.Applied
 		_, err := eval.ParseAnswer(t.Exec(r.desk.config.Cell, cmd, actor.Timeout), &answer)
 		r.pace.crowded = r.pace.crowded || answer.Crowded

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -40,4 +41,22 @@ func (r *receiver) awaitSpace(t *actor.Task) {
 // old, and a successor that cannot reach the home overstates the lag. See journal/1311.
 func (r *receiver) sparesReserve(t *actor.Task) bool {
 	return r.record.DisksExhausted() && (r.record.Confirm(t) != nil || r.record.DisksExhausted())
+}
+
+// homeIs reports whether the stream comes from a cell that has some duty.
+func (r *receiver) homeIs(duty fleet.Duty) bool {
+	home, _ := r.desk.fleet.Cell(r.home)
+	return home.Duty == duty
+}
+
+// mustFinishSegment reports whether a stored segment has to be applied even by ranges whose reserve is nearly gone. A
+// standby is promoted only after that, and a new receiver cannot even report its lag before. See journal/1462.
+func (r *receiver) mustFinishSegment() bool {
+	if !r.opened || r.homeIs(fleet.Failed) {
+		return true
+	}
+	return slices.ContainsFunc(r.members, func(m *member) bool {
+		s, _ := r.desk.fleet.Span(m.Span)
+		return s.Phase == fleet.Fenced
+	})
 }

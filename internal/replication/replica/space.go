@@ -124,8 +124,8 @@ func (t *tenure) hasExhaustedVoter() bool {
 func (t *tenure) livesOnReserve() bool { return t.hasExhaustedVoter() && t.usesReserve() }
 
 // A node that has used up its reserve stops all its ranges, and their reads. So once the reserve is nearly gone, a leader
-// has a ration of entries, which is enough to drain the cell or to start a new scheduler. After that it refuses whatever
-// could make entries without end. See journal/1311.
+// has a ration of entries, which is enough to start a new scheduler. After that it refuses whatever could make entries
+// without end, unless a drain or a failover needs it. See journal/1311.
 const (
 	ration = 128 << 10
 

@@ -20,6 +20,9 @@ type Apply struct {
 
 	// Join gives the number Joined to a range that has had no shipment yet.
 	Join bool `json:",omitempty"`
+
+	// Needed says that a failover may be waiting for the shipments, so the range must take them even if it is Refusing.
+	Needed bool `json:",omitempty"`
 }
 
 // Joined is the number of a range that is part of its stream, and has had no shipment. Those of shipments are higher.
@@ -75,7 +78,7 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 		if !answer.Done || s.number <= span.Applied {
 			continue
 		}
-		if e.thrift == Refusing || !e.hasRoomFor(contentsSize(&s.effects)) {
+		if e.thrift == Refusing && !a.Needed || !e.hasRoomFor(contentsSize(&s.effects)) {
 			answer.Done = false
 			break
 		}

@@ -42,6 +42,9 @@ type Pull struct {
 	Close   bool         `json:",omitempty"`
 	AtLeast kv.Timestamp `json:",omitempty"`
 
+	// Needed says that the home's cell is being drained, so the range must answer even if it is Refusing.
+	Needed bool `json:",omitempty"`
+
 	// See Follower. Confirmed is worked out from the Time of an answer with this Tenure.
 	Copied    kv.Timestamp  `json:",omitempty"`
 	Confirmed kv.Timestamp  `json:",omitempty"`

@@ -33,5 +33,5 @@ func (e *Evaluator) expiryIsLogged(row Row) bool {
 // refusesPull reports whether a pull must be refused. While the home's other ranges are busy, one like it comes many
 // times a second, and makes an entry each time. A frozen home has only so much left to send.
 func (e *Evaluator) refusesPull(p Pull) bool {
-	return e.thrift == Refusing && !p.CompareOnly && e.mustClose(p) && e.batch.Meta.Span.Role.Mode == Home
+	return e.thrift == Refusing && !p.Needed && !p.CompareOnly && e.mustClose(p) && e.batch.Meta.Span.Role.Mode == Home
 }
