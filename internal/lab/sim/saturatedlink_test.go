@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -146,6 +147,27 @@ func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
 		stop()
 		sc.home.destroy()
 		sc.failOver(sc.home, 30*time.Second)
+	})
+}
+
+// The operator accepts a loss of 30 s at most, so the failover is refused unless it can state one.
+func TestStoryACellOfSixtyNodesBehindASaturatedLinkCanBeFailedOver(t *testing.T) {
+	if os.Getenv("CELLSTONE_SOAK") == "" {
+		t.Skip("it is too heavy for CI; set CELLSTONE_SOAK=1 to run it")
+	}
+	settings := withManyRanges()
+	settings.cell.nodes = 60
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.home.leaseRefusals = 0
+		_, stop := sc.saturateBothWays(2, 8000)
+		sc.wait(12 * time.Second)
+		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
+		lag := sc.lagOf(sc.span())
+		sc.must(lag > 3*time.Second, "the standby is only %v behind", lag)
+		stop()
+		sc.home.destroy()
+		f := sc.failOver(sc.home, 30*time.Second)
+		t.Logf("with a lag of %v, the failover stated a loss of %v", lag, f.Loss.Duration())
 	})
 }
 
