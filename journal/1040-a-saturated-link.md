@@ -64,6 +64,7 @@ but reads them from the window, since the limit no longer shrinks with the round
 - Where the round trip is well over 0.75 s for reasons that are not ours, a stream gets about 32 KiB for each round trip.
 - Each write to a connection between actors takes one or two more system calls. The effect on throughput was not measured.
 - The queue grows by up to an eighth of a second, at 2 Mbit/s, for each connection that has a large answer to send. Cells of 60 nodes were not tried on a real queue.
+  In the simulation, a failover of such a cell with a lag of 10 s stated a loss of 18 s, and dropped no more (`TestStoryACellOfSixtyNodesBehindASaturatedLinkCanBeFailedOver`, one seed).
 - A direction with few streams gets no more for each than the streams of a saturated opposite direction do.
 
 ## Review

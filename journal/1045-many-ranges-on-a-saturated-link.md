@@ -33,7 +33,27 @@ shortfall is a lag that is overstated, which is the safe direction.
 
 **Tried next.** Smaller pulls for every range but the one that is furthest behind, in two variants, changed the figures by no more than a seed does.
 
-**Left to try.** One pull could cover all the ranges that a node leads.
+**Fixed: fetching too far ahead.** Counting the bytes showed that up to 1.4 MB, or nearly 3 s of writes, waited for the watermark in ranges that were
+seldom written to. While a stream has a backlog behind a narrow link, it now has a horizon (`stream/window.go`), which is as far beyond its oldest range as
+that range came in the last 2.25 s. A range asks only for the bytes that it probably has up to there. Such a stream also has 16 KiB more of window, which makes two
+streams share more evenly, and the ranges that are written to get more of the probes.
+
+| Ranges of a stream | Seeds | Before | After | Waiting in memory afterwards |
+| --- | --- | --- | --- | --- |
+| 2 or 3 | 4 before, 10 after | 49% to 86% | 62% to 86% | Under 0.2 MB |
+| 120 | 1 | 31%, and less than nothing | 38% and 30% | 0.2 MB, from 0.4 and 1.1 MB |
+| 40 to 90, which split at 512 KiB | 1 | 54% and 39% | 33% and 23% | 0.3 and 0.9 MB |
+
+The first row is from a version just before the last. Seeds differ widely in the third row, where four gave 6% to 54% before, so it shows no gain.
+`TestStoryStreamsShareASaturatedLinkAndThenDrain` had been close to its limit, and now passes in 16 seeds of 16.
+The cost is 16 KiB more in the link's queue for each stream with a backlog.
+
+**Tried without gain.** An answer shows only one split, so a range that has become ten takes ten round trips to find. Looking all the ranges up after a split gave the same figures, and was dropped.
+
+**What remains.** With 120 ranges, the empty pulls that are on their way when the link narrows take about 3 s of it, and probes then take an eighth or more.
+The watermark advances at about half of what the link allows, and the stated lag is 1 to 2 s more than its age.
+
+**Left to try.** One pull could cover all the ranges that a node leads. A binary encoding would make a pull and its answer about a third of their size.
 
 **Review.** An independent review read how a half of a split range leaves the other half's rows out of an entry, and found no way for a
 standby to miss a row. A receiver divides its feed before it takes any entry from an answer, and the new feed starts where the old one stood.

@@ -24,7 +24,7 @@ Such a pull now expires (`feed.expiry` in `stream/window.go`). It names the rang
 need agree. After that time the range sends no entries, only the size of the next one. The receiver then knows that the range is behind, and its next pulls
 count in full against the window. Those never expire, so a stream always advances.
 
-In 24 seeds, the queues together then stayed at or under 2.3 s.
+In 24 seeds, the queues together then stayed at or under 2.3 s. The story that found the bug passes in seeds 45 to 74.
 
 ## The tests
 
