@@ -196,6 +196,7 @@ func TestABadFailoverChangesNothing(t *testing.T) {
 func leanStampede(binary string) drill.Options {
 	o := lean(drill.Options{Binary: binary, Patience: fleettest.Patience, Cells: 4})
 	o.Capacity = 30
+	o.NoOverload = true
 	return o
 }
 

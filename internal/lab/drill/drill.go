@@ -7,7 +7,8 @@
 // clients run from the first scene to the last.
 //
 // Whether a drill passed depends only on safety and on progress within its
-// patience. Stalls and latencies are reported beside their targets, and
+// patience, and in a stampede on the share of their traffic that the neighbors
+// keep. Stalls and latencies are reported beside their targets, and
 // Report.MissedTargets lists the misses for a caller who wants to enforce them.
 package drill
 
@@ -111,6 +112,10 @@ type Options struct {
 	Capacity  float64 // Of a cell, in writes a second, for a drill with a crowd. Zero to measure it.
 	cellCores []localfleet.Cores
 	ownCores  localfleet.Cores
+
+	// NoOverload says that Capacity is far below the true one, and that the machine may be busy with other work. A stampede
+	// then reports the shares of traffic that were served, and does not fail for them.
+	NoOverload bool
 
 	// Patience bounds each wait for something that the cell must do unaided.
 	Patience time.Duration

@@ -4,7 +4,9 @@ package drill_test
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
@@ -14,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/drill"
 	"github.com/cellstone/cellstone/internal/lab/fault"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 	"github.com/cellstone/cellstone/internal/lab/workload/overload"
@@ -31,6 +34,8 @@ type floodPlan struct {
 	diskRate uint64  // Bytes a second.
 	ownPeak  float64 // Writes a second for each cell, with as many reads.
 	flood    float64 // The same for the lost cell, from the fault on.
+
+	memoryMiB int // If it is set, each node has so much memory, and first stores more than that.
 }
 
 var (
@@ -39,6 +44,8 @@ var (
 	// Each of two heirs also seeds a new standby in the other. A seed never goes slower than 32 KiB for each round
 	// trip, so these need faster disks, and more load to fill them.
 	twoHeirs = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 16_000}
+
+	largeStores = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 8000, memoryMiB: 128}
 )
 
 const (
@@ -58,6 +65,13 @@ func TestANeighborKeepsItsTrafficUnderALostCellsFlood(t *testing.T) { oneHeir.ex
 func TestNeighborsKeepTheirTrafficWhileTheySeedNewStandbys(t *testing.T) {
 	skipUnlessSoaking(t)
 	twoHeirs.expectKept(t)
+}
+
+func TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `a neighbor kept only`, ByChance: true, Soak: true}) {
+		return
+	}
+	largeStores.expectKept(t)
 }
 
 func TestAStarvedNeighborIsCaught(t *testing.T) {
@@ -84,7 +98,11 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 	const lost = "east-1"
 	shape := localfleet.Shape{Cells: p.cells, Nodes: 3, Domains: 3}
 	defer fleettest.Room(t, (shape.Cells+1)*shape.Nodes)()
-	fleet := fleettest.Up(t, localfleet.Spec{Binary: binary, Shape: shape, NodeFlags: []string{"--ranges-per-node=1", "--silence=1s"}})
+	flags := []string{"--ranges-per-node=1", "--silence=1s"}
+	if p.memoryMiB > 0 {
+		flags = append(flags, fmt.Sprintf("--memory=%dMiB", p.memoryMiB))
+	}
+	fleet := fleettest.Up(t, localfleet.Spec{Binary: binary, Shape: shape, NodeFlags: flags})
 	ctx, cancel := context.WithTimeout(t.Context(), fleettest.Patience)
 	defer cancel()
 	must := func(err error) {
@@ -106,7 +124,15 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 
 	addrs, err := fleet.Addrs()
 	must(err)
-	crowd, err := overload.New(overload.Config{Client: client.Config{Addrs: addrs, Token: fleet.Token()}, Servers: 2, Seed: 1})
+	place := client.Config{Addrs: addrs, Token: fleet.Token()}
+	if p.memoryMiB > 0 {
+		must(storeMiB(ctx, place, p.memoryMiB*p.cells*2/3)) // With the standbys' copies, a third more than its memory on each node.
+		finder, err := fleet.Finder()
+		must(err)
+		_, err = finder.Await(ctx, streamsCaughtUp, func(string) {})
+		must(err)
+	}
+	crowd, err := overload.New(overload.Config{Client: place, Servers: 2, Seed: 1})
 	must(err)
 	defer crowd.Close()
 	first := spans()
@@ -153,9 +179,43 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 	time.Sleep(watchFor)
 	lacksStandby := func(span adminapi.SpanStatus) bool { return !slices.Contains(neighbors, span.Standby) }
 	for len(neighbors) > 1 && slices.ContainsFunc(spans(), lacksStandby) {
-		time.Sleep(time.Second)
+		time.Sleep(watchFor)
+		if leastServed("while seeding", promoted, neighbors...) < promisedShare && time.Since(promoted) > 4*watchFor {
+			break // The seeds would take many minutes more.
+		}
 	}
 	return leastServed("after the promotion", promoted, neighbors...), leastServed("after the promotion", promoted, lost)
+}
+
+// storeMiB writes values that do not compress.
+func storeMiB(ctx context.Context, place client.Config, mib int) error {
+	c, err := client.New(place)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	const size = 16 << 10
+	dice, value := rand.NewChaCha8([32]byte{}), make([]byte, size)
+	for i := range mib << 20 / size {
+		_, _ = dice.Read(value) // It never fails.
+		err := adminapi.Retry(ctx, func(string) {}, func(ctx context.Context) error {
+			_, err := c.Table(cell.DefaultTable).Put(ctx, fmt.Sprint("ballast-", i), value)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func streamsCaughtUp(status adminapi.Status) (waitsFor string) {
+	for _, stream := range status.Streams {
+		if stream.State != adminapi.StreamFlowing || stream.Lag == nil || stream.Lag.Duration() > time.Second {
+			return "waiting for " + stream.Standby + " to catch up with " + stream.Home
+		}
+	}
+	return ""
 }
 
 // keysAt returns a test for the keys that a cell is home to.

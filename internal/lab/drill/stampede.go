@@ -2,18 +2,37 @@ package drill
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/workload/overload"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// The checks of a stampede.
+const (
+	NeighborStarved history.Check = "neighbor_starved" // A cell kept less of its own traffic than P16 promises.
+	PremiseUnmet    history.Check = "premise_unmet"    // The cells' own peak did not fit, so P16 could not be judged.
 )
 
 const (
 	peakShare    = 2.0 / 3
 	busiestShare = 0.75
 	rudePart     = 0.1
+
+	// A peak that does not fit is lowered by this factor, and tried so many times in all.
+	lowerPeakBy = 0.75
+	peakTries   = 4
+
+	// floodShare is what the lost cell's shoppers ask of each heir, as a share of its capacity and on top of its own peak.
+	floodShare = 1.0
+
+	promisedPercent    = 90.0 // Of its own traffic, for each neighbor.
+	leastExcessPercent = 25.0 // Of the flood. If the heirs have room for more of it, they are hardly overloaded.
 
 	adoptionTarget = 30 * time.Second
 	darkFor        = 4 * time.Second
@@ -26,26 +45,69 @@ var stampede = Drill{
 	Scenes: []Scene{{Name: "cell", play: loseTheBusiestCell}, {Name: "region", play: loseARegion}},
 }
 
+// loseTheBusiestCell floods the heirs until every span has a standby again. The lost cell's shoppers then go back to
+// their peak, for which the heirs should have room.
 func loseTheBusiestCell(s *stage) {
 	busiest := pick(s.dice, s.cellsIn(s.fullestRegion()))
 	others, heir, usual := s.cellsBut(busiest), s.standbyOf(busiest), s.offerThePeak(busiest)
 	s.measureForecast(busiest, busiest)
+	s.offer(floodShare*float64(s.countHeirs(busiest)), rudePart, busiest)
 	struck, tasks := time.Now(), s.aboutToLose(s.workers(busiest)...)
 	calm := s.expectCalm(s.workers(others...)...)
 	defer calm()
 	s.destroy(busiest)
 	adopted := s.adopt(struck, usual, others, busiest)
-	inFull := s.shoppersOf(busiest).GoodFrom(adopted.from, adopted.to, time.Second, servedInFull)
-	s.measureUntil("the promotion until the lost cell's traffic was served in full", adopted, inFull, adoptionTarget)
+	s.measureInAtLeast("% of the lost cell's traffic that there was no room for", 100*max(1-adopted.of(s.shoppersOf(busiest)).Served(), 0), leastExcessPercent)
 	s.expectNoneDead()
 	calm()
 
 	rack := s.darkenARack(heir, others)
 	s.expectAnswers(s.surge.Groups(), adopted.from)
+	s.awaitStandbysAmong(others)
+	s.measureIn("seconds from the promotion until every span was seen with a standby, under the flood", time.Since(adopted.from).Seconds(), nil)
+	s.measureNeighbors("until every span had a standby", usual, phase{from: adopted.from, to: time.Now()}, others)
+
+	s.offer(s.surge.peakScale*busiestShare, rudePart, busiest)
+	ebb := phase{from: time.Now()}
 	s.expectReruns(tasks)
 	s.settle()
 	s.expectNoneDead(rack...)
 	s.measureIn("seconds from the promotion until the fleet was seen whole, under load", time.Since(adopted.from).Seconds(), nil)
+	s.measureEbb(ebb.from, busiest)
+}
+
+// measureEbb reports how soon a lost cell's shoppers were all served, once their flood had ended.
+func (s *stage) measureEbb(from time.Time, lost string) {
+	ebb := phase{from: from}
+	var inFull time.Time
+	for {
+		ebb.to = time.Now()
+		inFull = s.shoppersOf(lost).GoodFrom(ebb.from, ebb.to, time.Second, servedInFull)
+		if inFull.Before(ebb.to) || ebb.to.Sub(ebb.from) >= s.Duration {
+			break
+		}
+		s.hold(time.Second)
+	}
+	s.tabulate("after the flood", ebb)
+	s.measureUntil("the flood's end until the lost cell's traffic was served in full", ebb, inFull, adoptionTarget)
+}
+
+func (s *stage) countHeirs(home string) int {
+	heirs := map[string]bool{}
+	for _, span := range s.spans() {
+		if span.Home == home {
+			heirs[span.Standby] = true
+		}
+	}
+	return len(heirs)
+}
+
+// awaitStandbysAmong demands that every span of the table under load has a standby in one of some cells.
+func (s *stage) awaitStandbysAmong(cells []string) {
+	s.until(func() string {
+		bare := slices.DeleteFunc(s.spans(), func(span adminapi.SpanStatus) bool { return slices.Contains(cells, span.Standby) })
+		return unless(len(bare) == 0, fmt.Sprintf("a standby for each of %+v", bare))
+	})
 }
 
 func loseARegion(s *stage) {
@@ -93,15 +155,35 @@ func (s *stage) failBackTogether(lost []string) {
 	}
 }
 
-// offerThePeak includes the shoppers of a cell that is gone, who have not gone.
+// offerThePeak finds a peak that every cell serves in full, for as long as its neighbors will be watched, and leaves it
+// on. P16 assumes such a peak. The capacity alone does not give one, since it was held for only seconds, on young stores.
+// The peak includes the shoppers of a cell that is gone, who have not gone.
 func (s *stage) offerThePeak(busiest ...string) (usual phase) {
-	s.offer(peakShare, rudePart, s.surge.Groups().Names()...)
-	s.offer(busiestShare, rudePart, busiest...)
-	s.hold(overload.Timeout)
-	usual = s.observe(s.Duration / 3)
-	s.tabulate("before", usual)
-	s.measureInAtLeast("% of all traffic that was served before the fault", 100*usual.of(s.surge.Groups()).Served(), 100*overload.InFull)
-	return usual
+	names := s.surge.Groups().Names()
+	s.surge.peakScale = 1
+	for try := 1; ; try++ {
+		s.offer(s.surge.peakScale*peakShare, rudePart, names...)
+		s.offer(s.surge.peakScale*busiestShare, rudePart, busiest...)
+		s.hold(overload.Timeout)
+		usual = s.observe(s.Duration)
+		served := 1.0
+		for _, name := range names {
+			served = min(served, usual.of(s.shoppersOf(name)).Served())
+		}
+		rate := s.surge.peakScale * peakShare * s.Capacity
+		s.say("  at a peak of %.0f writes/s, the worst cell served %.1f%% of its traffic", rate, 100*served)
+		if fits := served >= overload.InFull; fits || try == peakTries || s.NoOverload {
+			s.tabulate("before", usual)
+			s.measureIn("% of the capacity that the peak was", 100*s.surge.peakScale*peakShare, nil)
+			s.measureInAtLeast("% of its traffic that the worst cell served before the fault", 100*served, 100*overload.InFull)
+			if !fits && !s.NoOverload {
+				s.fail(PremiseUnmet, "with no fault, a cell served only %.1f%% of %.0f writes/s; give a lower --capacity, or more cores", 100*served, rate)
+				s.must(errors.New("no peak was found that fits"))
+			}
+			return usual
+		}
+		s.surge.peakScale *= lowerPeakBy
+	}
 }
 
 // adopt fails over cells that were struck, and watches the others bear their load.
@@ -149,7 +231,7 @@ func (s *stage) darkenARack(name string, cells []string) (rack []string) {
 	return rack
 }
 
-// measureNeighbors reports the worst that any of some cells did for its own shoppers.
+// measureNeighbors reports the worst that any of some cells did for its own shoppers, and fails the drill if that breaks P16.
 func (s *stage) measureNeighbors(when string, usual, during phase, cells []string) {
 	var kept, slowed []float64
 	worstSecond := 1.0
@@ -163,6 +245,9 @@ func (s *stage) measureNeighbors(when string, usual, during phase, cells []strin
 	}
 	s.measureIn("% of its own traffic that any neighbor kept in its worst second, "+when, 100*worstSecond, nil)
 	s.measureInAtLeast("% of its own traffic that the worst neighbor kept, "+when, slices.Min(kept), keepsTarget)
+	if worst := slices.Min(kept); worst < promisedPercent && !s.NoOverload {
+		s.fail(NeighborStarved, "%s kept %.1f%% of its own traffic, %s", cells[slices.Index(kept, worst)], worst, when)
+	}
 	s.measureIn("times its usual p99, for the worst neighbor, "+when, slices.Max(slowed), new(2.0))
 	s.measureLeases(during, cells...)
 }

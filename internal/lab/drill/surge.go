@@ -68,6 +68,7 @@ type surge struct {
 	spans        []adminapi.RangeStatus // As they were when the drill began.
 	lost         []string               // Cells that were failed over.
 
+	peakScale    float64 // What a stampede's shares of the capacity had to be multiplied by, for its peak to fit.
 	itemCapacity float64 // Decrements a second of one hot item. Zero until it has been measured.
 }
 

@@ -1,0 +1,40 @@
+# The stampede drill did not check its premise, and no test could fail for P13, P16 or P17
+
+- Bug: load-stampede
+- Status: partly fixed
+- What happened: The drill passed while a neighbor kept 78% of its traffic, and it never checked that the neighbors' own peak fitted. The drill is fixed; what is left in the product is review-1500.
+- Test: `TestANeighborKeepsItsTrafficUnderALostCellsFlood` in `internal/lab/drill`
+- Found by a random generator: no
+
+## The cause
+
+The drill took a cell's capacity from 3 s on a young store, and assumed that two thirds of it would fit for minutes. An independent review found neighbors that refused 8% of their writes before the fault.
+We could not repeat that measurement at full size, for want of cores. On two shared cores the search erred the other way: it gave 64 writes a second for cells that had completed 1,000, so that the drill overloaded nothing. Either way, it passed.
+
+The drill was not all of it. With a peak that fits, a neighbor can still be starved: see [1500](1500-an-heirs-streams-starve-its-standby.md).
+
+## The fix
+
+- The drill holds its peak for the scene's whole duration, and each cell must serve 98% of it. If not, the peak is lowered by a quarter. After four tries the drill fails with `premise_unmet`.
+- The overload comes from the lost cell, whose shoppers ask each heir for a whole capacity until every span has a standby. Before, they asked for three quarters of one capacity in all. The report says how much found no room.
+- A neighbor that keeps less than 90% fails the drill with `neighbor_starved`. The target of 95% is still reported.
+- The 30 s in which the lost cell's traffic should be served in full now count from the flood's end, since a flood cannot be served in full. The fleet must then settle under the peak, as before.
+
+`TestAStampedePasses` shares its machine and overloads nothing, so it sets `NoOverload` and judges no share, as before. The script that showed this bug is removed: given a capacity that its cores lack, the drill now lowers the peak or fails.
+On two cores we saw it lower the peak, and fail with `neighbor_starved`. **It has not been run at full size since this change.**
+
+## The tests
+
+A new disk fault limits the bytes a second that a node can sync. It gives a cell a small capacity that does not depend on the machine. Each test ran on two cores, and so did its planted bug, which runs only with `CELLSTONE_SOAK`.
+
+| Promise | Test | Honest | Planted bug | With it |
+| --- | --- | --- | --- | --- |
+| P16 | `TestANeighborKeepsItsTrafficUnderALostCellsFlood` | Kept 99%, while over 80% of the flood found no room | `no-admission` | Kept 1% |
+| P13 | `TestALostTaskRunsAgainWithin30Seconds` | 15 s | `late-rerun` | 42 s |
+| P17 | `TestAFailureStallsNoRangeForLongerThanPromised` | At most 71 ms | `late-election` | 1.4 s or more in every round |
+
+We first put those slow disks under the drill itself. Its 29 processes and its rude clients filled both cores, so it showed nothing, and we took that option out.
+
+## The cost
+
+CI takes about 100 s longer, because the tests of P16 and P17 run alone. Each scene of the drill takes at least 20 s longer.
