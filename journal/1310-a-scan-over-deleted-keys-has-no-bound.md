@@ -43,3 +43,15 @@ stand-in stores of the scheduler's tests and of `TestANewControllerReadsNoMoreAs
 A scan over many deleted keys takes one round trip for every 8,192 of them, and each goes through the replica's write buffer once. In one run on the store
 alone, three million deleted keys, of which 400,000 stayed buffered throughout, took 367 pages and 3.2 s in all, and the longest page took 14 ms. A page can be
 shorter than its limit. A backup's step `look` has a key, and can answer with a place.
+
+## Review
+
+An independent review read every caller of the ordered reads, and found none that takes a gap for a row, or a short page for the end. Snapshots and audits
+do not use these reads. Pebble 2.1.7 compares each key with the caller's limit before it shows the key to the callback, and resumes at that same key, so lowering
+the limit skips nothing.
+
+It then made a gap of every two deleted keys. With that, real fleets passed the tests of keys, splits, backups, salvage, drains and jobs, and so did the simulation's stories of
+those, with the check of a scan's last page relaxed. The store's model test passed once it followed pages. Two tests of the evaluator still failed, because they expect one page.
+
+It found one fault, a gap that came out of order ([1463](1463-a-dump-listed-rows-twice-after-a-gap.md)). The new tests fail without the fix, but the scheduler's tests
+passed without its part. Their stand-in store now begins every scan with a place to go on from.
