@@ -19,12 +19,13 @@ The part overlapped a range in the map, so it was never recorded. Nodes were sto
 A part that is reported before the trust is recorded counts as proof of the split. The map takes it, and the trusted range repeats the split. The controller hears from every live node before it records a trust.
 A node that brings such a part later is stopped, like any other with a split that was given up.
 
-A map that has gone back also gives out range IDs again. The controller now ignores a replica that has a known ID but starts at another key, such as one of a table that was lost. It used to record that one's generation.
-Such a replica still stays on its node, which cannot take the new range with that ID until its folder is emptied.
+A map that has gone back also gave out range IDs again, such as that of the part, or of a range of a table that was lost. After a trust of the metadata range, the controller now skips every ID that a node reports.
+A node that returns only after the ID was given out again has its replica ignored, where the map used to take that one's generation. It cannot take the new range until its folder is emptied.
 
 ## The tests
 
-See also `TestANodeIsStoppedIfItReturnsWithAPartWhoseKeysTheTrustedRangeServes` and `TestARangeOfALostTableIsNotTakenForTheRangeThatNowHasItsID`. All three fail without the fix.
+See also `TestANodeIsStoppedIfItReturnsWithAPartWhoseKeysTheTrustedRangeServes`, `TestATrustedMetadataRangeGivesOutNoIDThatSomeNodeStillHas` and
+`TestARangeOfALostTableIsNotTakenForTheRangeThatNowHasItsID`. All four fail without the fix.
 
 ## The cost
 

@@ -182,6 +182,17 @@ func TestARangeOfALostTableIsNotTakenForTheRangeThatNowHasItsID(t *testing.T) {
 	}
 }
 
+func TestATrustedMetadataRangeGivesOutNoIDThatSomeNodeStillHas(t *testing.T) {
+	m := newMissedSplit(t)
+	lost := m.whole
+	lost.ID, lost.Bounds.Table, lost.Generation = 500, 777, 1
+	m.report(1, cell.ReplicaSurvey{Range: m.core.Map().Group().Range, AppliedEpoch: 1})
+	m.report(4, cell.ReplicaSurvey{Range: lost})
+	if last := m.core.Map().Ledger.LastRange; last < lost.ID {
+		t.Errorf("the next range gets the ID %d", last+1)
+	}
+}
+
 func TestTheMapTakesBackMovesOnlyOnceNoVoterHasThem(t *testing.T) {
 	m := newMissedSplit(t)
 	moved := m.whole
