@@ -3,7 +3,7 @@
 - Bug: suspects-10
 - Status: partly fixed
 - What happened: 30 s after the directory died during a drain, half of the keys could not be read, and status said that the cells go on without it.
-- Test: `TestStoryAFrozenSpanOpensAgainWithoutTheDirectory` in `internal/lab/sim`
+- Test: `TestStatusSaysThatASpanInMidMoveWaitsForTheDirectory` in `internal/server/adminserver`
 - Found by a random generator: no
 
 ## How it showed
@@ -12,55 +12,55 @@ An independent review killed all the directory's nodes just after it had frozen 
 
 ## The cause
 
-Only the directory ended a freeze. Status did not look at the spans' phases.
+Only the directory ends a freeze. Status did not look at the spans' phases.
 
 ## The fix
 
 While the directory does not answer, status says that keys are out of reach in the home of every frozen or fenced span, and why.
 
-**The target of a move now calls it off.** The home cannot do that, because the directory may have stored the move. But a move takes effect only when its target stores it, so the target can decide alone.
-If the directory has been silent for 5 s, also by way of other cells, the target exchanges maps with the home. If the span is still frozen, it stores the next revision, serving in the same epoch, with `revoked` set to the frozen revision.
-
-There is still one home, for these reasons.
-
-- The target's span manager stores either the move or the revocation, in one row. The home resumes only once it has the revocation, and the target opens only once it has the move.
-- Every merge drops the records whose `handover` has been revoked, whatever their era or revision. All later records of the span carry `revoked`.
-- From a frozen record the directory can otherwise only resume or fence. Both have the revocation's revision, and win the tie. So a standby that reports that revision after it was told of a fence has stored the fence.
-- A directory that had stored the move begins a new era, and revises the record. That outranks whatever a range, a client or a stream took from the move.
-
-This assumes that the target's metadata range does not go back to old disks between the revocation and the directory's return.
-
 ## What is still open
 
-Other cells can act on the move until they hear that it is void. If the span has two followers, or its table has no standbys, the move tells one of them to delete its copy, and that can be the home to which the span is returning.
-With two followers, a failover of the target could also promote a third copy while the old home serves. So those moves are not called off, and their spans stay closed until the directory is back. No data is lost.
-They include most moves by which spans are balanced, and failbacks to a cell that does not hold the standby.
-
-That is no proof that they cannot be fixed. What is left to try is to move in two steps: first make the target the only standby, and then move to it. A table with no standbys would keep its old home until the new one has opened.
-
-## Designs that were rejected
+The span stays closed until the directory is back. No data is lost. One design was built and undone, as the next section tells. Three others were worked through on paper, and none of those was built, because each risks acknowledged writes to end an
+outage that takes the directory's majority within half a second.
 
 - **The home resumes after a timeout.** The directory may have stored the move already. When it returns, the new home opens without the writes that came since.
-- **The cells finish the move by themselves.** They would have to choose the new epoch's stream without the directory's last decisions, which nobody may have heard. Two writers of epochs would also break the census,
-  by which a stream knows that its map lacks a span.
-- **The revocation outranks all of the directory's era.** A target that stored it and was then cut off would, on its return, undo every later move and failover.
+- **The home finishes the move by itself.** The directory may be only cut off, and may meanwhile call the move off and fail the home over. If the span is moving to a cell other than its
+  standby, that gives it two homes. So the standby must be the one that commits, after the home has stored a promise not to resume, and that promise closes the span if the standby then dies.
+  The next record, with its stream, would also have to be fixed at the freeze, and the directory would have to accept records that it did not write without beginning a new era.
+- **All the copies agree to resume for now.** Each must then hold back the directory's decision when it arrives, until the span has been frozen and drained again. That needs roles between two
+  revisions, and closes the span if the old home dies during the second freeze.
+
+The second is the most promising.
+
+## An attempt that failed: the target calls the move off
+
+A move takes effect only when its target stores it, so it seemed that the target could decide alone. After 5 s without the directory, it exchanged maps with the home. If the span was still frozen, it stored
+a record that revoked the move, and the home resumed in its old epoch. Every merge dropped the records that came from a revoked move, whatever their era or revision.
+The span opened again after about 7 s. The attempt was undone, because an independent review found that it could lose acknowledged writes, which is worse than a closed span.
+
+1. The directory stores the move, and is cut off before it tells anybody. The target revokes the move, and the old home serves.
+2. The target is restored from disks from before the revocation, while the old home is out of reach.
+3. The directory returns, and tells the target of the move. The target opens the span, and acknowledges writes. Until the old home's lease ends, there are two homes.
+4. The old home returns with the revocation, after any length of time. That voids the move. The target's copy is backfilled again, and no salvage lists what it acknowledged.
+
+A restore may cost a cell the writes from before it, but here it cost those from after it. The root is that one cell's disks were the only guard of a decision that outranked the directory's.
+A target cannot tell that it has been restored, so it would have to wait for the old home before it opens any span. A home that dies just after a move would then close the span, and a failover would not open it.
+
+The attempt had two more faults.
+
+- An old home that heard of the move between the revocation and the news of it became a follower, and then began its old epoch again. Its standby took that for a loss, so status falsely said that the home had gone back, and asked for a salvage.
+- It could not cover a span with two followers, or of a table with no standbys, since such a move tells a cell to delete its copy.
 
 ## The tests
 
-The test of status, `TestStatusSaysThatASpanInMidMoveWaitsForTheDirectory`, fails without its fix.
+The test of status fails without the fix. The script `directory-dies-during-a-move.sh` shows the closed span, and is marked as expected to fail.
 
-The story in the header loses the directory before and after it has stored the move, and brings it back in five ways. `TestStoryAFailbackThatItsTargetCalledOffIsFinishedLater`
-does the same to a failback. Both fail without the fix. `TestStoryARevocationRacesTheDirectorysReturn` adds partitions, power cuts and failovers at random, and `TestStoryAHomeThatActsOnARevokedMoveLosesNothing` forces the worst order.
-
-`TestStoryASpanFrozenForAMoveToAThirdCellOpensAgainWithoutTheDirectory` shows what is open, and is marked as expected to fail. It replaces a script with real processes, which showed the first case and passes with the fix.
+`TestStoryAMoveStandsOnceItsRestoredTargetHasServed` tells the four steps above. It failed with the attempt on each of four seeds, and passes without it. The next attempt must pass it too.
 
 ## The cost
 
-- A span's record has one more field, and the directory is no longer its only writer.
-- A directory that had stored the move begins a new era when it returns. It then changes no span until every cell has reported.
-- If the old home hears of the move after the target has revoked it, and before it hears of that, it becomes a follower and then begins its old epoch again. It keeps all its rows, but its standby takes that for a loss.
-  The stream is then backfilled again, and status asks for a salvage, whose `uncertain` list has only writes that were kept. The directory must return within one trip between the two cells, or while they are cut off from each other.
+There is none.
 
 ## Review
 
-An independent review read the change to status, and found no fault. The revocation has not been reviewed.
+An independent review read the change to status, and found no fault. A second one attacked the revocation, and found the lost writes.

@@ -207,8 +207,9 @@ func (l *orderLog) send(to fleet.Copy, cmd kv.Command, then func(kv.Result)) {
 }
 
 // place sends an order once.
-func (l *orderLog) place(key string, waited bool) {
-	home := l.spanOf([]byte(key)).Home
+func (l *orderLog) place(key string, waited bool) { l.placeAt(l.spanOf([]byte(key)).Home, key, waited) }
+
+func (l *orderLog) placeAt(home fleet.Copy, key string, waited bool) {
 	o := &placedOrder{key: []byte(key), home: home.Cell, waited: waited}
 	l.send(home, kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: o.key, Value: o.key}}, WaitRemote: waited}, func(result kv.Result) {
 		if result.Code == kv.OK {

@@ -103,12 +103,5 @@ func (f *Follower) unless(c Copy) *Follower {
 
 // compareAge orders two records of the same keys, the older first.
 func (s Span) compareAge(other Span) int {
-	order := cmp.Or(cmp.Compare(s.Revision.Era(), other.Revision.Era()), cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Revision, other.Revision))
-	switch {
-	case order != 0 || s.JustRevoked() == other.JustRevoked():
-		return order
-	case s.JustRevoked():
-		return -1 // The directory's own record of that revision may be a fence.
-	}
-	return 1
+	return cmp.Or(cmp.Compare(s.Revision.Era(), other.Revision.Era()), cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Revision, other.Revision))
 }

@@ -2,7 +2,7 @@
 // lease, and what cells and the directory say to each other. It holds data and
 // the questions that can be asked of it, and does no I/O.
 //
-// Only the directory changes a record, apart from Span.Revoke, and every cell keeps them all. Any two
+// Only the directory changes a record, and every cell keeps them all. Any two
 // maps can be merged, record by record, so news travels by whatever path is up,
 // and a directory that has lost its memory learns the present from the cells. An
 // Era keeps what it does not learn in time from doing harm later.
@@ -139,7 +139,7 @@ func (m *Map) Digest() Digest {
 func (m *Map) Merge(other *Map) *Map {
 	m, other = m.orEmpty(), other.orEmpty()
 	era, heard := mergeEras(m, other)
-	spans := newest(withoutRevoked(slices.Concat(m.Spans, other.Spans)), compareSpans, Span.compareAge)
+	spans := newest(slices.Concat(m.Spans, other.Spans), compareSpans, Span.compareAge)
 	return &Map{
 		Fleet: cmp.Or(m.Fleet, other.Fleet), Era: era, Heard: heard,
 		Cells: newest(slices.Concat(m.Cells, other.Cells),

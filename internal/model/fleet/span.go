@@ -86,9 +86,6 @@ type Span struct {
 	// the Home had that revision, and so had those of a Standby that is no Seed.
 	Handover Revision `json:"handover,omitempty"`
 
-	// Revoked is the frozen revision of the last move that its target called off, without the directory. See revoke.go.
-	Revoked Revision `json:"revoked,omitempty"`
-
 	// Emptied is the latest epoch that began with no keys, because an operator had given up the span's only copy. If an
 	// earlier home turns up after all, it is kept as a Stray.
 	Emptied Epoch `json:"emptied,omitempty"`

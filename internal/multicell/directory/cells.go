@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -62,9 +61,7 @@ func (d *draft) learn(m *fleet.Map) {
 		return
 	}
 	for _, s := range d.Map.Spans {
-		if now, _ := merged.Span(s.ID); now.JustRevoked() && !s.JustRevoked() {
-			d.Notes[s.ID] = noteAfterRevocation(d.Notes[s.ID], s, now)
-		} else if now.Revision != s.Revision {
+		if now, _ := merged.Span(s.ID); now.Revision != s.Revision {
 			delete(d.Notes, s.ID)
 			if t, under := d.Failovers[s.Home.Cell]; under {
 				d.Failovers[s.Home.Cell] = terms{MaxLoss: t.MaxLoss, Partial: t.Partial, AcceptUnknown: t.AcceptUnknown} // The home may have been renewed since.
@@ -74,9 +71,6 @@ func (d *draft) learn(m *fleet.Map) {
 	// Only this directory writes in its era, so news from that era shows that it has lost state.
 	forgetful := slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
 		known, _ := d.Map.Span(s.ID)
-		if s.JustRevoked() && known.Revision >= s.Revoked {
-			return s.Epoch != known.Epoch // A cell may have acted on the new epoch, and only a new era outranks that.
-		}
 		return s.Revision.Era() == d.Map.Era && s.Revision != known.Revision
 	})
 	overtaken := merged.Era != d.Map.Era
@@ -94,18 +88,6 @@ func (d *draft) learn(m *fleet.Map) {
 		d.beginEra()
 	}
 	d.tell("learned of changes that it had forgotten", fleet.Span{})
-}
-
-// noteAfterRevocation returns the note for a span whose move has been called off by its target. If the directory had
-// stored the move, it undoes what that did to the note.
-func noteAfterRevocation(n note, known, revoked fleet.Span) note {
-	switch {
-	case known.Epoch == revoked.Epoch:
-		return n
-	case n.Origin == revoked.Home.Cell:
-		return note{}
-	}
-	return note{Origin: cmp.Or(n.Origin, known.Home.Cell)} // The move may have been a failback.
 }
 
 // setAside makes remnants of the homes that a cell had in a forgotten history.

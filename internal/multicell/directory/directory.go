@@ -1,6 +1,6 @@
 // Package directory decides which cells hold each span, and renews their leases.
 //
-// Apart from fleet.Span.Revoke, it is the only writer of the fleet's map. It is never on a request's path. It
+// It is the only writer of the fleet's map, and is never on a request's path. It
 // finds standbys, moves and splits spans, and promotes standbys when an operator
 // asks, and only then. A span gets a new home in one of two ways: the old home
 // has stopped and says that its followers have everything, or nobody renews its

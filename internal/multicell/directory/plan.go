@@ -87,8 +87,6 @@ func (d *draft) advance(s fleet.Span) {
 	switch {
 	case s.Phase == fleet.Fenced: // For a failover that a restored directory knows nothing of.
 		d.resume(s, "failover called off")
-	case s.JustRevoked(): // The new record outranks any role that a range took from the revoked one.
-		d.put(s, "move called off by its target")
 	case s.HomeBehind:
 		d.finishRescue(s)
 	case s.Phase == fleet.Frozen:

@@ -140,11 +140,6 @@ func (e *Envoy) learn(t *actor.Task, m *fleet.Map, from string) error {
 	if !e.fleet.Believes(m, from) {
 		return nil
 	}
-	return e.store(t, m)
-}
-
-// store merges a map into the stored one. The caller must have entered learning.
-func (e *Envoy) store(t *actor.Task, m *fleet.Map) error {
 	merged := e.fleet.Merge(m)
 	if merged.Digest() == e.digest {
 		return nil

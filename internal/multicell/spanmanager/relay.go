@@ -3,7 +3,6 @@ package spanmanager
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -20,7 +19,7 @@ func (e *Envoy) keepDetouring(t *actor.Task) {
 	for failures := 0; ; {
 		t.Sleep(fleet.RenewEvery / 2)
 		neighbors := e.neighbors()
-		if len(neighbors) == 0 || e.directorySilence(t) < overdue {
+		if len(neighbors) == 0 || t.LeaseNow()-max(e.leases.started, e.leases.renewals[fleet.DirectoryCell].askedAt) < overdue {
 			failures = 0
 			continue
 		}
@@ -32,14 +31,8 @@ func (e *Envoy) keepDetouring(t *actor.Task) {
 			return actor.Call[fleet.Renewal](t, via, fleet.MethodRelay, report, overdue)
 		}) != nil {
 			failures++
-			e.endStalledMoves(t)
 		}
 	}
-}
-
-// directorySilence returns how old the directory's last renewal is, by whichever path it came.
-func (e *Envoy) directorySilence(t *actor.Task) time.Duration {
-	return t.LeaseNow() - max(e.leases.started, e.leases.renewals[fleet.DirectoryCell].askedAt)
 }
 
 // neighbors returns the other cells, those heard from most lately first.
