@@ -59,3 +59,4 @@ or the standby is drained. The salvage must list the one lost delete, and no oth
 The review restored three lines that the change had dropped from `docs/formats.md`. It found one more cost. A standby that joined after a leader's first write had been copied is never told of that leader.
 So if the disks were copied before that write reached the earlier standby, the salvage leaves out deletes of keys that were written from that leader on, even if no clock went back.
 A story then showed that. It is [1420](1420-a-salvage-leaves-out-a-delete-after-a-new-standby.md).
+Since its fix, the keys that either bound leaves in doubt are listed apart, and no longer left out.

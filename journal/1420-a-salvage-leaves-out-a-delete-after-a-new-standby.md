@@ -1,7 +1,7 @@
 # A salvage leaves out a lost delete after the standby has been replaced
 
 - Bug: review-1420
-- Status: open
+- Status: fixed
 - What happened: in the simulation, a restored home had lost a delete, and the salvage of its standby did not list it.
 - Test: `TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw` in `internal/lab/sim`
 - Found by a random generator: no
@@ -16,17 +16,29 @@ The link returned, the standby was replaced, the key was deleted, and the disks 
 No delete is listed for keys from the first leader that the standby has not seen. The home forgets a leader once its followers have copied that leader's first write, so a later standby never hears of it.
 To that standby it looks like a leader from after the restore whose clock is behind. The same happens beyond the bounds of the two lists of leaders.
 
-## Why it is still open
+## The fix
 
-No fix has been tried. The fix for 1223 was kept, because a delete that nobody made can lead an operator to remove a live order, while this leaves a key as the restored home has it. Two ideas are left.
+Two histories look the same to such a standby. In one, the leader is from before the disks were copied, and the key was deleted. In the other, the leader is from after the restore, its clock was behind, and the key is new.
+The salvage took the second to be true, and said nothing. It now lists those keys apart, as `maybe_deleted`, and says what decides between the two: whether the home's clocks went back.
+So no lost delete is left out for a leader that is unknown, whatever the reason, and `writes` still has no delete that nobody made.
 
-- The home keeps its last leaders in a row of their own, outside its entries, and gives them to each new follower.
-- A leader from before the standby joined counts as seen, unless the home's clock is behind what the standby has copied. That brings the false delete back if the clock was corrected before the two were compared.
+A straddle now keeps both bounds, the clock with which the home's leader began and the first write that the standby has not seen. The home lists its keys up to the first, and the second only divides the answer.
+
+## Options that were not taken
+
+These were weighed by reading, and not built.
+
+| Option | Why not |
+| --- | --- |
+| The home keeps its last leaders, and gives them to each new follower | Any such list is bounded, so the bug would only need more elections. A receiver remembers 128 leaders for all its ranges, and the old leaders of a new span would push out those of the others. |
+| A leader from before the standby joined counts as seen, unless the home's clock is behind | It lists a false delete if the clock was corrected before the two were compared, as it is when a machine resumes from a snapshot and then sets its time. |
 
 ## The tests
 
-The story is marked as expected to fail.
+The story in the header lost its mark, and now requires that the two lists together have that delete and no other. `TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatTheHomeLeftOut` does the same beyond the bound of the home's list.
+Both fail if the second list is left empty. `TestASalvageListsPossibleDeletesApart` shows that the command prints it. The stories of 1223 are unchanged.
 
 ## The cost
 
-There is none.
+The salvage does not decide those keys, and the operator must. After a restore that set the clocks back, `maybe_deleted` can name keys that are new. A script that reads only `writes` gets what it got before.
+A straddle, a salvage's page and the command's JSON have one more field each.

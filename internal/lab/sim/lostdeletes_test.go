@@ -2,14 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // A home goes back, perhaps with its clocks, and then writes, splits and elects at random before it is compared.
@@ -77,10 +78,8 @@ func TestStoryASalvageListsJustTheLostDeletesWhateverFollowsARestore(t *testing.
 }
 
 // The disks are from before any standby had a new leader's first write, and the standby that then saw it has been replaced.
+// Its successor cannot tell that leader from one that began after the restore, so the delete is listed as a possible one.
 func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1420", Symptom: `the salvage lacks the delete`, ByChance: true}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		l.routes.cut(l.routes.bothWays(home, standby))
@@ -99,6 +98,57 @@ func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbyS
 		goBack()
 		l.wait(10 * time.Second)
 		l.settle()
-		l.must(l.salvageable()[watchedOrder+"1"], "the salvage lacks the delete")
+		deletes := l.possibleDeletes()
+		l.must(slices.Equal(deletes, []string{watchedOrder + "1"}), "the salvage lacks the delete, or has others: %v", deletes)
 	})
+}
+
+// The disks are from after more leaders than a range remembers had written while the standby was cut off.
+func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatTheHomeLeftOut(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.routes.cut(l.routes.bothWays(home, standby))
+		var last string
+		for i := range eval.MaxFirstWrites + 1 {
+			restart(home.leaderOf(l.rangeOf(l.spanOf([]byte(watchedOrder)).Home)))
+			l.wait(3 * time.Second)
+			last = fmt.Sprint(watchedOrder, i)
+			l.place(last, false)
+			l.wait(time.Second)
+		}
+		l.must(len(l.placed) == eval.MaxFirstWrites+1, "the home took only %d writes", len(l.placed))
+		l.placed = nil
+		goBack := home.prepareRestore()
+		l.routes.heal()
+		l.wait(10 * time.Second)
+		l.settle()
+		l.deleteAndWait(last)
+		goBack()
+		l.wait(10 * time.Second)
+		l.settle()
+		deletes := l.possibleDeletes()
+		l.must(slices.Equal(deletes, []string{last}), "the salvage lacks the delete, or has others: %v", deletes)
+	})
+}
+
+// possibleDeletes returns the keys that any cell's salvage lists as deleted, or as maybe deleted.
+func (l *orderLog) possibleDeletes() (keys []string) {
+	for _, s := range l.cells {
+		for cursor := new(fleet.SalvageCursor); cursor != nil; {
+			l.await("the salvage of "+s.name, func() error {
+				page, err := ask[fleet.SalvagePage](s, fleet.MethodSalvage, cursor)
+				if err != nil {
+					return err
+				}
+				for _, w := range slices.Concat(page.Writes, page.MaybeDeleted) {
+					if w.Deleted {
+						keys = append(keys, string(w.Key))
+					}
+				}
+				cursor = page.Next
+				return nil
+			})
+		}
+	}
+	return keys
 }

@@ -253,6 +253,10 @@ type SalvagePage struct {
 	Writes []DroppedWrite `json:"writes"`
 	Next   *SalvageCursor `json:"next,omitempty"`
 
+	// MaybeDeleted are keys that a home which went back has, and that its old standby lacks. Either the home has lost
+	// their deletes, or it has written them since with clocks that went back too.
+	MaybeDeleted []DroppedWrite `json:"maybe_deleted,omitempty"`
+
 	// Partial says that the backlog had overflowed, so that from that time only
 	// each key's last value is listed.
 	Partial bool `json:"partial,omitempty"`

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -168,7 +169,7 @@ func (r Remnant) Checked(unseen kv.Version) Remnant {
 	r.Certain = false
 	r.Straddles = slices.Clone(r.Straddles)
 	for i, s := range r.Straddles {
-		r.Straddles[i] = s.Before(unseen)
+		r.Straddles[i].Unseen = cmp.Or(s.Unseen, unseen)
 	}
 	return r
 }
@@ -181,14 +182,16 @@ type Straddle struct {
 	Last  keyspace.Position `json:"last"`
 	From  kv.Version        `json:"from"`
 	At    kv.Timestamp      `json:"at"`
+
+	// Unseen is for an Ahead remnant. It is the first write of the first leader at the home that the copy does not know
+	// of, or zero. A version from there up to At may be from before the home went back, or from after.
+	Unseen kv.Version `json:"unseen,omitempty"`
 }
 
-// Before returns the straddle of an Ahead remnant with an At that is earlier than a version, unless that is zero.
-func (s Straddle) Before(version kv.Version) Straddle {
-	if version != 0 {
-		s.At = min(s.At, version-1)
-	}
-	return s
+// ShowsDelete reports whether the copy of an Ahead remnant is known to have had a version that its home still has at a
+// position. If the copy lacks that key, it has deleted it.
+func (s Straddle) ShowsDelete(p keyspace.Position, version kv.Version) bool {
+	return s.First <= p && p <= s.Last && version <= s.At && (s.Unseen == 0 || version < s.Unseen)
 }
 
 // A Cut is what an heir reports for a Remnant's fields.

@@ -39,7 +39,11 @@ func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCurso
 		for _, k := range absent.Keys {
 			earliest := max(k.LostFrom, k.Version+1)
 			deleted := fleet.DroppedWrite{Table: w.name, Key: k.Key, Deleted: true, Version: earliest, Epoch: w.Epoch}
-			page.Writes = append(page.Writes, deleted)
+			if slices.ContainsFunc(w.Straddles, func(s fleet.Straddle) bool { return s.ShowsDelete(k.Position, k.Version) }) {
+				page.Writes = append(page.Writes, deleted)
+			} else {
+				page.MaybeDeleted = append(page.MaybeDeleted, deleted)
+			}
 		}
 		rest = slices.DeleteFunc(rest, func(k eval.ListedKey) bool { return absent.Bounds.Contains(w.Table, k.Position) })
 	}

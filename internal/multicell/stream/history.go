@@ -47,7 +47,7 @@ type loss struct {
 	Resumed kv.Timestamp `json:"resumed,omitempty"`
 
 	// Unseen is the first write of the first leader at the home that the copy has not seen, or zero. No version from
-	// there on has been copied. It is earlier than Resumed if the home has had several leaders since it went back.
+	// there on is known to have been copied. See fleet.Straddle.Unseen.
 	Unseen kv.Version `json:"unseen,omitempty"`
 }
 
@@ -55,8 +55,8 @@ type loss struct {
 // in place, because heads share it.
 type seenWrites []kv.Version
 
-// maxSeenWrites bounds seenWrites. A leader that has been forgotten counts as unseen, so a salvage may then leave out a
-// delete, but lists no false one.
+// maxSeenWrites bounds seenWrites. A leader that has been forgotten counts as unseen, so a salvage then lists the
+// deletes of its keys as only possible.
 const maxSeenWrites = 128
 
 // with adds the FirstWrites of one answer, apart from the last of a full list.
@@ -183,8 +183,8 @@ func (r *receiver) ahead(p progress) (parts []fleet.Straddle) {
 		l.Bounds.Last = min(l.Bounds.Last, p.Bounds.Last)
 		lostEarlierEpoch := l.Kept == 0 && l.Epoch > 1 // The receipts say nothing of what the copy had then.
 		if lostEarlierEpoch || r.receipts.highest(l.Epoch, l.Bounds).newest > l.Kept {
-			part := fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1, At: l.Resumed}
-			parts = append(parts, part.Before(l.Unseen))
+			part := fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1, At: l.Resumed, Unseen: l.Unseen}
+			parts = append(parts, part)
 		}
 	}
 	return parts

@@ -225,6 +225,10 @@ type SalvagePage struct {
 	Uncertain bool `json:"uncertain,omitempty"` // It may list writes that were kept, or miss a failover.
 
 	Remnants []Remnant `json:"remnants,omitempty"` // On the first page: all that the listing covers.
+
+	// MaybeDeleted are keys whose deletes a home has lost, unless its clocks went back with its disks, or had once run
+	// ahead. They may then be keys that it has written since.
+	MaybeDeleted []DroppedWrite `json:"maybe_deleted,omitempty"`
 }
 
 // A DroppedWrite was committed in an old home and never reached its heir.

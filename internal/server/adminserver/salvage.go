@@ -45,14 +45,21 @@ func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page a
 	if err != nil {
 		return page, unreadable(err)
 	}
-	for _, w := range found.Writes {
-		page.Writes = append(page.Writes, adminapi.DroppedWrite{Table: w.Table, Key: w.Key, Value: w.Value, Deleted: w.Deleted, Version: int64(w.Version), Epoch: uint64(w.Epoch)})
-	}
+	page.Writes, page.MaybeDeleted = describeDropped(found.Writes), describeDropped(found.MaybeDeleted)
 	page.Uncertain = page.Uncertain || found.Uncertain
 	if page.Partial = found.Partial; found.Next != nil {
 		page.Next, err = json.Marshal(found.Next)
 	}
 	return page, err
+}
+
+func describeDropped(writes []fleet.DroppedWrite) (described []adminapi.DroppedWrite) {
+	for _, w := range writes {
+		described = append(described, adminapi.DroppedWrite{
+			Table: w.Table, Key: w.Key, Value: w.Value, Deleted: w.Deleted, Version: int64(w.Version), Epoch: uint64(w.Epoch),
+		})
+	}
+	return described
 }
 
 // retiredRemnants lists a cell's remnants, once it knows of them all. A cell that

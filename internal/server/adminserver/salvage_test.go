@@ -55,7 +55,7 @@ func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
 			return fleet.Report{Spans: []fleet.SpanReport{{Enacted: true}}}, nil
 		}),
 		fleet.MethodSalvage: actor.Typed(func(*actor.Task, fleet.SalvageCursor) (fleet.SalvagePage, error) {
-			return fleet.SalvagePage{Writes: make([]fleet.DroppedWrite, 1)}, nil
+			return fleet.SalvagePage{Writes: make([]fleet.DroppedWrite, 1), MaybeDeleted: make([]fleet.DroppedWrite, 2)}, nil
 		}),
 	}
 	door := New(Config{
@@ -71,7 +71,7 @@ func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
 		t.Errorf("it gave %+v as the whole list", page)
 	}
 	page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1", AllowUncertain: true})
-	if err != nil || !page.Uncertain || len(page.Writes) != 1 {
+	if err != nil || !page.Uncertain || len(page.Writes) != 1 || len(page.MaybeDeleted) != 2 {
 		t.Errorf("when it may be uncertain, it gave %+v, %v", page, err)
 	}
 }

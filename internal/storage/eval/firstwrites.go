@@ -10,7 +10,8 @@ import (
 // A range that goes back to an older state always gets a new leader. If its clocks went back too, that leader's versions
 // look like those that the standby has already copied. So a home remembers the version of each leader's first write until
 // its followers have copied it, and a receiver remembers those that it has been told of. The earliest that a receiver has
-// not seen is where the two histories part. See journal/1223-a-false-delete-after-the-clocks-went-back.md.
+// not seen is the earliest point at which the two histories can have parted.
+// See journal/1223-a-false-delete-after-the-clocks-went-back.md.
 
 // MaxFirstWrites bounds FirstWrites, which is in every entry while it is not empty.
 const MaxFirstWrites = 8

@@ -11,9 +11,10 @@ import (
 // A standby keeps no trace of a delete. So to salvage the deletes that a home lost when it went back, the home lists the
 // keys that it has from before the loss, and the retired standby says which of those it once had, and now lacks.
 //
-// A key that the home wrote after it went back must never be listed, nor one that the standby has lost itself. Two checks
-// of the key's version prevent that. The home leaves out what it has written since the two histories parted (see FirstWrites), and
-// the standby what is later than it has copied. See journal/888 and journal/949.
+// A key that the home wrote after it went back must never be listed as deleted, nor one that the standby has lost itself.
+// Three checks of the key's version prevent that. The home leaves out what is later than its clock was when the loss was
+// found, and the standby what is later than it has copied. A key from a leader that the standby does not know of is then
+// listed apart, as only possibly deleted (see FirstWrites). See journal/888, journal/949 and journal/1420.
 
 // ListKeys asks a home's range for a page of the keys that lie within a Straddle, and were last written no later than its At.
 type ListKeys struct {

@@ -81,6 +81,7 @@ func (l *salvageListing) finish(ctx context.Context,
 			l.all = adminapi.SalvagePage{Remnants: page.Remnants}
 		}
 		l.all.Writes = append(l.all.Writes, page.Writes...)
+		l.all.MaybeDeleted = append(l.all.MaybeDeleted, page.MaybeDeleted...)
 		l.all.Partial = l.all.Partial || page.Partial
 		l.all.Uncertain = l.all.Uncertain || page.Uncertain
 		l.request.Cursor = page.Next
@@ -99,25 +100,40 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 		a.progress("The backlog had overflowed, or a home went back to older data, " +
 			"so from that time only each key's last value is listed.")
 	}
-	writes := make([]fields, len(all.Writes))
-	for i, w := range all.Writes {
-		writes[i] = fields{"table": w.Table, "deleted": w.Deleted, "version": w.Version, "epoch": w.Epoch}
-		setText(writes[i], "key", w.Key)
-		setText(writes[i], "value", w.Value)
+	if len(all.MaybeDeleted) > 0 {
+		a.progress("The home has lost the deletes of the keys that are listed as maybe deleted, unless its clocks went " +
+			"back with its disks, or had once run ahead. It may then have written those keys since, so check each one.")
 	}
-	return a.print(fields{"writes": writes, "partial": all.Partial, "uncertain": all.Uncertain}, func(out io.Writer) {
+	result := fields{"writes": droppedFields(all.Writes), "partial": all.Partial, "uncertain": all.Uncertain}
+	if len(all.MaybeDeleted) > 0 {
+		result["maybe_deleted"] = droppedFields(all.MaybeDeleted)
+	}
+	return a.print(result, func(out io.Writer) {
 		for _, w := range all.Writes {
 			if w.Deleted {
 				w.Value = []byte("(deleted)")
 			}
 			fmt.Fprintf(out, "%s\t%s\t%s\n", w.Table, w.Key, w.Value)
 		}
+		for _, w := range all.MaybeDeleted {
+			fmt.Fprintf(out, "%s\t%s\t(maybe deleted)\n", w.Table, w.Key)
+		}
 		if all.Uncertain {
-			a.progress(count(len(all.Writes), "write") + " may have been dropped.")
+			a.progress(count(len(all.Writes)+len(all.MaybeDeleted), "write") + " may have been dropped.")
 		} else {
 			a.progress(count(len(all.Writes), "dropped write") + ".")
 		}
 	})
+}
+
+func droppedFields(dropped []adminapi.DroppedWrite) []fields {
+	writes := make([]fields, len(dropped))
+	for i, w := range dropped {
+		writes[i] = fields{"table": w.Table, "deleted": w.Deleted, "version": w.Version, "epoch": w.Epoch}
+		setText(writes[i], "key", w.Key)
+		setText(writes[i], "value", w.Value)
+	}
+	return writes
 }
 
 func (a *app) forget(ctx context.Context, req adminapi.ForgetRequest) (forgotten adminapi.Forgotten, _ error) {

@@ -3,8 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -57,6 +61,30 @@ func TestASalvageListsExactlyTheRetiredCopiesThatItNames(t *testing.T) {
 		}
 		if !slices.Equal(named, later) || !slices.Equal(got, want) {
 			t.Errorf("%s: it names the copies %v, and lists the writes %v", name, named, got)
+		}
+	}
+}
+
+// A script that replays the writes must not take a possible delete for a known one.
+func TestASalvageListsPossibleDeletesApart(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) != "salvage" {
+			adminapi.Respond(w, adminapi.Status{Cells: []adminapi.CellStatus{{Name: "west-1", Quorum: true}}}, nil)
+			return
+		}
+		doubtful := adminapi.DroppedWrite{Table: "orders", Key: []byte("order-1"), Deleted: true}
+		adminapi.Respond(w, adminapi.SalvagePage{Uncertain: true, MaybeDeleted: []adminapi.DroppedWrite{doubtful}}, nil)
+	}))
+	defer server.Close()
+	for flag, wanted := range map[string][]string{
+		"--json":       {`"writes":[]`, `"maybe_deleted":[{`, `"key":"order-1"`},
+		"--json=false": {"orders\torder-1\t(maybe deleted)\n"},
+	} {
+		var out, complaint strings.Builder
+		args := []string{"cell", "salvage", "west-1", flag, "--token=any", "--addr", server.Listener.Addr().String()}
+		exit := Run(t.Context(), args, nil, &out, &complaint)
+		if exit != 0 || slices.ContainsFunc(wanted, func(part string) bool { return !strings.Contains(out.String(), part) }) {
+			t.Errorf("with %s it exited %d, and printed %s%s", flag, exit, &out, &complaint)
 		}
 	}
 }
