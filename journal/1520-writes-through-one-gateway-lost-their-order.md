@@ -27,3 +27,11 @@ The client's test fails without the fix, and `TestForwardersShareTheirWatermarks
 ## The cost
 
 All of a node's forwarders update one atomic pointer for each cell. That was not measured. A node that restarts begins again with no clocks, as a new Go client does.
+
+## Review
+
+An independent review saw the test fail without the fix, and checked the rest by reading. A caller cannot put a value into the shared clock: it is raised only by a home's signed answer,
+a caller's own watermark is only compared with an answer, and the correction for a machine's wrong clock is not shared. A restored cell keeps its ID and its secret, so it accepts the clock from before the restore,
+and its ranges move up to it. That hides no loss, which is found by marks that only pulls raise.
+
+It found one more cost. A clock that once ran far ahead now stays with a node until that restarts, and not only until a token is idle, and reaches every range of the cell that is written through the node.

@@ -22,3 +22,7 @@ The wait also goes into the scheduler's ledger of permits, which outlasts any sh
 ## The cost
 
 The ledger has an entry for a few seconds for each such task. Nothing more is stored.
+
+## Review
+
+An independent review saw the test fail without the fix. By reading, a parcel that was not stored is sent again with its wait, and a task that is passed on takes the ledger's wait with it. It found nothing.

@@ -22,3 +22,8 @@ A name is known if any version that the update has yet to replace has it. With n
 ## The cost
 
 During an update that changes the first port, a lookup with no name gives the old first port of some tasks and the new one of others. Callers that care name the port.
+
+## Review
+
+An independent review saw the test fail without the fix. By reading, a task whose version is no longer its index's has been given notice, and is not healthy, so no lookup takes its port from the wrong version.
+A cell that does not know a port's name does not hide another cell's answer. It found nothing.

@@ -24,3 +24,7 @@ It now asks every node if any of the first 1,000 tasks has run. `TestEveryNodeIs
 ## The cost
 
 `silent` can now hold the name of a cell as well as that of a node.
+
+## Review
+
+An independent review saw both tests fail without their fixes, and read how a job's status names silent cells. It found nothing.

@@ -21,3 +21,7 @@ If no cell has the name, and the nodes of some cell are not listed, the command 
 ## The cost
 
 A misspelt name gets that answer too while such a cell is silent. A domain that is given without its cell is still taken to be in the one listed cell that has it.
+
+## Review
+
+An independent review found that the fix missed a cell of which the asked node has an old list. That is [1530](1530-a-node-that-had-joined-a-silent-cell-was-called-unknown.md), and the rule now covers every silent cell.

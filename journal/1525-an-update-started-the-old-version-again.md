@@ -23,3 +23,9 @@ On real processes, with the fix, all four tasks of such an update started with t
 ## The cost
 
 A bad file that is run on a service with no tasks starts no good task either.
+
+## Review
+
+An independent review wrote `TestACellThatMissedAScaleToZeroStartsOnlyTheNewVersion`, in which another cell hears of the scale only with the corrected file, and then gets an old parcel again.
+That cell stops all its old tasks at once, as the scale asked, and would start only the new version. Both tests fail without the fix.
+Until such a cell hears, it goes on running the old version, and `job status` names it as silent but does not say `updating`.

@@ -112,7 +112,7 @@ func (c contact) otherThan(ctx context.Context, name string) adminapi.Client {
 }
 
 // askCellOf is ask for a call that only one cell can take: the one that has
-// matching nodes. If none has, any cell can say so, unless the nodes of some cell are not known.
+// matching nodes. If none has, any cell can say so, unless some cell is silent.
 func (a *app) askCellOf(ctx context.Context, kind, name string, match func(adminapi.NodeStatus) bool, call func(context.Context, contact) error) error {
 	return a.ask(ctx, func(ctx context.Context, node contact) error {
 		fleet, err := node.fleetStatus(ctx)
@@ -127,9 +127,9 @@ func (a *app) askCellOf(ctx context.Context, kind, name string, match func(admin
 		}
 		if len(cells) == 1 {
 			node, err = node.inCell(ctx, fleet, cells[0])
-		} else if unlisted := unlistedCells(fleet); len(unlisted) > 0 {
+		} else if silent := silentCells(fleet); len(silent) > 0 {
 			err = fail(exitRefused, adminapi.CodeCellUnreachable, "no cell that answers has a %s named %q, and no answer came from %s",
-				kind, name, strings.Join(unlisted, ", "))
+				kind, name, strings.Join(silent, ", "))
 		}
 		if err != nil {
 			return err
@@ -138,12 +138,11 @@ func (a *app) askCellOf(ctx context.Context, kind, name string, match func(admin
 	})
 }
 
-// unlistedCells returns the cells that are silent, and of which a status lists no node. It leaves out those that were
-// failed over, which may never answer again.
-func unlistedCells(status adminapi.Status) (names []string) {
+// silentCells returns the cells that may have nodes which a status does not list: what it has of them is only their last
+// answer, if any. It leaves out those that were failed over, which may never answer again.
+func silentCells(status adminapi.Status) (names []string) {
 	for _, c := range status.Cells {
-		listed := slices.ContainsFunc(status.Nodes, func(n adminapi.NodeStatus) bool { return n.Cell == c.Name })
-		if c.Silent && !listed && c.Duty != string(fleet.Failed) {
+		if c.Silent && c.Duty != string(fleet.Failed) {
 			names = append(names, c.Name)
 		}
 	}

@@ -13,13 +13,18 @@ import (
 
 // besideASilentCell runs a command at the one node of east-1, which has never had an answer from west-1.
 func besideASilentCell(t *testing.T, duty fleet.Duty, args ...string) (exit int, stdout, stderr string) {
+	return besideASilentCellOf(t, nil, duty, args...)
+}
+
+// besideASilentCellOf is besideASilentCell for a node that remembers some nodes of west-1.
+func besideASilentCellOf(t *testing.T, remembered []adminapi.NodeStatus, duty fleet.Duty, args ...string) (exit int, stdout, stderr string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path.Base(r.URL.Path) {
 		case "status":
 			adminapi.Respond(w, adminapi.Status{
 				Directory: &adminapi.DirectoryStatus{Quorum: true},
 				Cells:     []adminapi.CellStatus{{Name: "east-1", Quorum: true}, {Name: "west-1", Silent: true, Duty: string(duty)}},
-				Nodes:     []adminapi.NodeStatus{{Name: "e1", Cell: "east-1", Domain: "rack-1", State: adminapi.Live, Addr: r.Host}},
+				Nodes:     append([]adminapi.NodeStatus{{Name: "e1", Cell: "east-1", Domain: "rack-1", State: adminapi.Live, Addr: r.Host}}, remembered...),
 			}, nil)
 		case "job-status":
 			adminapi.Respond(w, adminapi.JobStatus{Nodes: []string{"e1"}, Silent: []string{"west-1"}}, nil)
@@ -56,5 +61,14 @@ func TestANodeIsNotCalledUnknownWhileItsCellMayBeSilent(t *testing.T) {
 	// A cell that was failed over may be silent for ever.
 	if exit, stdout, _ := besideASilentCell(t, fleet.Failed, "node", "remove", "w1"); exit != exitFailed {
 		t.Errorf("beside a failed cell, it exited %d, and printed %s", exit, stdout)
+	}
+}
+
+// The asked node last saw the silent cell before w2 joined it.
+func TestANodeIsNotCalledUnknownOnAnOldListOfASilentCell(t *testing.T) {
+	remembered := []adminapi.NodeStatus{{Name: "w1", Cell: "west-1", Domain: "rack-1", State: adminapi.Suspect}}
+	exit, stdout, _ := besideASilentCellOf(t, remembered, fleet.Active, "node", "remove", "w2")
+	if exit != exitRefused || !strings.Contains(stdout, adminapi.CodeCellUnreachable) {
+		t.Errorf("it exited %d, and printed %s", exit, stdout)
 	}
 }

@@ -62,3 +62,40 @@ func TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion(t *testing.T) {
 		}
 	}
 }
+
+// The cell that runs the tasks hears of the scale to zero only with the corrected file, and then gets an old parcel again.
+func TestACellThatMissedAScaleToZeroStartsOnlyTheNewVersion(t *testing.T) {
+	head, req := reopen(t, nil, 1, 0), specOf("shop", cell.PoolBatch, 3)
+	req.Spec.Kind = job.Service
+	head.docket.Submit(req)
+	head.docket.Deal("shop", []string{"west-1"}, toDocket(2))
+	first := head.docket.ParcelFor(2)
+	head.docket.Sending(first)
+	head.docket.Delivered(first)
+
+	west := reopen(t, nil, 1, 0)
+	guest, err := west.Open(2, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	guest.Receive(first)
+	west.pass(2 * TickEvery)
+
+	head.docket.Scale("shop", 0)
+	req.Spec.Command = job.Command{"corrected"}
+	head.docket.Submit(req)
+	guest.Receive(head.docket.ParcelFor(2))
+	guest.Receive(first)
+	p := guest.parts["shop"]
+	if len(p.tasks) != 3 {
+		t.Fatalf("the cell has %d tasks", len(p.tasks))
+	}
+	for _, task := range p.tasks {
+		if task.lease == nil || task.lease.notice == "" {
+			t.Errorf("task %d never ran, or is left to run the old version", task.index)
+		}
+		if p.versionFor(task.index).digest != req.Spec.Digest() {
+			t.Errorf("task %d would start again with the old version", task.index)
+		}
+	}
+}
