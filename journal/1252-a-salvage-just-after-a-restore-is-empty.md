@@ -39,3 +39,15 @@ Its seed 5 failed with a first version of the fix, which asked the right half of
 - A salvage takes two more round trips to the homes of the cell's standbys, with one small pull for each range.
 - While one of those homes is down and has not been failed over, or is out of the cell's reach, a salvage needs `--allow-uncertain`, and so `--forget` must wait.
 - Span managers and receivers each have one more request.
+
+## Review
+
+An independent review looked for failovers after which the comparison would refuse a salvage for good, and found none. It added three stories.
+
+- `TestStoryACellThatReturnsAfterAFailoverCanBeSalvaged` asks while stale standbys are replaced, during a failback, and with disks that are low, nearly out of reserve, or exhausted.
+- `TestStoryASalvageWaitsForADeadHomeOnlyUntilItIsFailedOver` asks a cell that is the standby of a dead home, before and after that home's failover.
+- `TestStoryAnUnfinishedBackfillFromADeadHomeDoesNotHoldUpASalvage` loses the new home while it backfills the old one.
+
+As a trial, every surviving cell also made the comparison at the end of 30 new seeds each of the fleet, recovery and going-back simulations, and each succeeded within three tries. Four tests that salvage real processes passed.
+
+The runbook and the command's help did not say that other homes must answer, or what to do if one does not. They do now.

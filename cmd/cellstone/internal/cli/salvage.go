@@ -18,13 +18,14 @@ func (a *app) salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "salvage CELL", Short: "List the writes that a failover dropped from a cell", Args: cobra.ExactArgs(1),
 		Long: `List every write that a cell committed and its heirs never got. The cell must be
-up. It keeps those writes, and a whole copy of each span, until --forget. That
-deletes only what this run has listed, and only once the list is written out.`,
+up, and so must the homes of its standbys. It keeps those writes, and a whole
+copy of each span, until --forget. That deletes only what this run has listed,
+and only once the list is written out.`,
 		Example: "  cellstone cell salvage east-1 --json > dropped.json\n  cellstone cell salvage east-1 --json --forget > forgotten.json",
 	}
 	forget := cmd.Flags().Bool("forget", false, "list the writes one last time, and then delete them")
 	uncertain := cmd.Flags().Bool("allow-uncertain", false,
-		"list what may have been dropped, even if a new home or the directory cannot confirm it")
+		"list what may have been dropped, even if a home or the directory cannot confirm it")
 	cmd.MarkFlagsMutuallyExclusive("forget", "allow-uncertain")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := a.within(cmd.Context(), salvageTimeout)
@@ -92,7 +93,7 @@ func (l *salvageListing) finish(ctx context.Context,
 func (a *app) printSalvage(all adminapi.SalvagePage) error {
 	switch {
 	case all.Uncertain:
-		a.progress("A new home or the directory could not confirm this list, a cell has gone back to older data, " +
+		a.progress("A home or the directory could not confirm this list, a cell has gone back to older data, " +
 			"or a span was given up. " +
 			"The list may have writes that were kept, have only the last value of a key, " +
 			"or lack what a later failover dropped.")
