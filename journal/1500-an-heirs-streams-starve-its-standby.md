@@ -19,7 +19,7 @@ Each heir must then seed two spans in the other. All runs had two cores, and the
 | 2 | 128 | 8,000 | 55% over 40 s | 100% | With the attempt below. |
 
 With almost no data, and the same disks of 2 MiB/s, the seeds end within 10 s and both heirs keep 97% or more (`TestNeighborsKeepTheirTrafficWhileTheySeedNewStandbys`).
-With one heir, which has no standby to seed, it keeps 99%. Disks as slow as these are not realistic. We do not know whether a cell that is bound by faster disks, or by its cores, fails in the same way.
+With one heir, which has no standby to seed, it keeps 99%. Disks as slow as these are not realistic. We do not know whether a cell that is bound by faster disks fails in the same way. In one run of the drill with small stores, cells that were bound by their cores kept 99.8%.
 
 ## The cause
 

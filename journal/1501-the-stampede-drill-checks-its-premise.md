@@ -21,7 +21,12 @@ The drill was not all of it. With a peak that fits, a neighbor can still be star
 - The 30 s in which the lost cell's traffic should be served in full now count from the flood's end, since a flood cannot be served in full. The fleet must then settle under the peak, as before.
 
 `TestAStampedePasses` shares its machine and overloads nothing, so it sets `NoOverload` and judges no share, as before. The script that showed this bug is removed: given a capacity that its cores lack, the drill now lowers the peak or fails.
-On two cores we saw it lower the peak, and fail with `neighbor_starved`. **It has not been run at full size since this change.**
+On two cores we saw it lower the peak, and fail with `neighbor_starved`. **It has not been run at full size since this change.** These runs had four cells:
+
+- The script's own case, `--capacity 12000` on four shared cores, with `--duration 10s`, passed. The peak of 8,000 fitted, 77% of the flood found no room, and the worst neighbor kept 99.8%.
+  Every span had a standby 65 s after the promotion, under the flood. The generator sent only 81% of the load on time.
+- With a core for each cell, the search gave 10,608, and the peak of 7,072 fitted at once. So the search does not always overestimate. Every span got a standby under the flood, but 170 s after the
+  dark rack the fleet had not settled: a span was still being seeded in another cell. Our time limit then ended the run, before it printed its figures. We did not trace that.
 
 ## The tests
 
