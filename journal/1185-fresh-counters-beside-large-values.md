@@ -1,7 +1,7 @@
 # Fresh counters are refused on a Redis connection that always has megabytes waiting
 
 - Bug: review-1185
-- Status: partly fixed
+- Status: open
 - What happened: With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s.
 - Test: `TestACounterThatIsNotLateRunsBesideLargeValues` in `internal/server/redis`
 - Found by a random generator: no
@@ -17,24 +17,31 @@ A long load of counters through `redis-cli --pipe` keeps the buffer full too, an
 
 ## The fix
 
-The connection of the first case can be told from one huge pipeline. Just before it sends replies, the node now takes a long queue from the kernel, whole. If the client is held back,
-flow control has cut that queue anywhere, and refills it until the node's 8 MiB for the connection are full. If it is not, the queue ends with a whole command. So when three of the last eight
-queues have ended so, and all have fitted, the later bytes are dated from when the last of those was taken. Under TLS a queue must also end with a whole record, since a part of one is hidden from the parser.
-What was read ahead is dropped when the connection is reset, as it is in the kernel.
+None. On the wire, such a connection is the same as one huge pipeline whose client is about to time out. To run its counters would bring back
+[1180](1180-a-long-pipeline-of-counters.md), and a larger buffer only moves the limit. The refusal changes nothing, so no answer is wrong.
 
-A first attempt took the queue before each read, and required three clean ends in a row. Its test failed now and then, because the client was often in the middle of the write that the last replies had prompted.
+An attempt was made, and undone. The node took each long queue from the kernel whole, up to 8 MiB. It assumed that flow control cuts a pipeline anywhere, so when three of the last
+eight queues had ended with a whole command, it dated later bytes from when the last of them was taken. That made the test pass, but let late counters run; see below.
 
-The load through `redis-cli --pipe` is still partly refused, and no fix is possible while [1180](1180-a-long-pipeline-of-counters.md) stays fixed. That tool sends the file's bytes and nothing before them.
-An old library or a proxy sends the same bytes for one pipeline, and may read replies as it goes. The first needs every counter to run, however late. The second needs every counter to be answered
-within its timeout, or it sends all of them again. A node that cannot run them all in time must decide before it has seen any difference, and only the refusal keeps every answer true.
+For the load through `redis-cli --pipe`, no fix is possible while 1180 stays fixed. That tool sends the file's bytes and nothing before them, and an old library or a proxy sends the same bytes
+for one pipeline. The first needs every counter to run, however late. The second needs every counter to be answered within its timeout, or it sends all of them again.
 A way for a client to say that it has no timeout would settle it, but that would be a new command.
 
 ## The tests
 
-The test above fails without the fix. `TestACounterAtTheEndOfASlowPipelineOfLargeValuesIsLate` sends such requests as one pipeline, and `readahead_test.go` checks the rule and the reset.
-`TestALongLoadOfCountersIsNotRefused` shows what remains, and is marked as expected to fail.
+The test above and `TestALongLoadOfCountersIsNotRefused` are marked as expected to fail. `TestALongQueueThatEndsWithACommandDoesNotDateLaterBytes` fails with the attempt that was undone.
 
 ## The cost
 
-A connection with a long queue may hold 8 MiB more, within a quarter of the limit for Redis, and its bytes are copied once more. The rule is evidence and no proof: if three queues of a pipeline
-end with a command by chance, its later commands are dated too late, by the time that the node took to take those queues. Speed was not measured.
+Nothing was changed.
+
+## Review
+
+An independent review sent pipelines of 7 MiB of writes and counters, one request in each write, to a door with a timeout of 2 s whose cell was silent for the first 0.9 s.
+With a send buffer of 64 KiB or less, such a client is mostly held back between two writes, so most queues ended with a whole command, with or without TLS. The attempt then dated
+the rest of the pipeline a second or more too late. With a receive buffer of 208 KiB, which is a common limit, 2,267 of one pipeline's 5,147 counters ran after the timeout under TLS,
+and none was refused. With 2 MiB, 361 did. A client would have sent those again. That is worse than a refusal, so the attempt was undone.
+
+The review also saw late counters without the attempt. If the node reads faster than such a client writes, as it may while it refuses an overdue pipeline, the socket runs empty at the
+end of a command, and the next is taken for new. That command was still in its client, and reaches the node exactly as a new one does, so no rule can refuse only the old one.
+[redis.md](../docs/redis.md) now says so.

@@ -4,8 +4,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/platform/fairshare"
 )
 
 const (
@@ -49,9 +47,6 @@ type Arrivals struct {
 	// the only proof that it has none is an empty queue at the end of a command.
 	heldUntil    time.Time
 	atCommandEnd bool
-
-	ahead   readAhead
-	records tlsRecords
 }
 
 // A queueSample says that the bytes from an offset on were sent after some time.
@@ -73,27 +68,23 @@ func (a *Arrivals) startDating(pauses *pauseWatch) {
 }
 
 // widen lets more bytes wait before the client is held back. About half of a buffer is open to data, so the window is
-// certainly open while a quarter is in use. Longer queues are read ahead, into a share that it opens once.
-func (a *Arrivals) widen(open func() *fairshare.Share) {
+// certainly open while a quarter is in use.
+func (a *Arrivals) widen() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.longQueue = max(minLongQueue, growReceiveBuffer(a.socket, wantedBuffer)/4)
-	if a.ahead.share == nil {
-		a.ahead.share = open()
-	}
 }
 
 // Read implements io.Reader.
 func (a *Arrivals) Read(b []byte) (int, error) {
 	if !a.dating {
-		return a.next(b)
+		return a.socket.Read(b)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.endQueue()
 	caughtUp := a.sampleQueue()
 	began := time.Now()
-	n, err := a.next(b)
+	n, err := a.socket.Read(b)
 	now := time.Now()
 	pause := a.pauseDuring(now.Sub(began), now)
 	a.overslept += pause
@@ -126,19 +117,16 @@ func (a *Arrivals) pauseDuring(read time.Duration, end time.Time) time.Duration 
 // sampleQueue looks at the socket's queue. It reports whether all that the client has sent has been read.
 func (a *Arrivals) sampleQueue() (caughtUp bool) {
 	now := time.Now()
-	inKernel := queuedBytes(a.socket)
-	queued := inKernel + a.ahead.unread
+	queued := queuedBytes(a.socket)
 	switch {
-	case inKernel >= a.longQueue:
+	case queued >= a.longQueue:
 		a.heldUntil = now.Add(refillTime)
 		return false
 	case queued == 0 && a.atCommandEnd:
 		a.heldUntil = time.Time{}
-		a.ahead.cleanEnds = 0
 	case now.Before(a.heldUntil):
 		return false
 	}
-	a.ahead.overflowed = a.ahead.overflowed && len(a.ahead.queues) > 0
 	if len(a.samples) < maxSamples && a.isSampleDue(now) {
 		a.samples = append(a.samples, queueSample{a.offset + int64(queued), now})
 	}
@@ -157,7 +145,6 @@ func (a *Arrivals) beforeReplying() {
 	}
 	defer a.mu.Unlock()
 	if a.isSampleDue(time.Now()) {
-		a.takeQueue() // A client that waits for these replies is now least likely to be in the middle of a write.
 		a.sampleQueue()
 	}
 }
@@ -188,9 +175,6 @@ func (a *Arrivals) postpone(wait time.Duration) {
 	a.sentAfter = earlier(a.sentAfter.Add(wait), now)
 	for i := range a.samples {
 		a.samples[i].at = earlier(a.samples[i].at.Add(wait), now)
-	}
-	for i := range a.ahead.queues {
-		a.ahead.queues[i].at = earlier(a.ahead.queues[i].at.Add(wait), now)
 	}
 }
 

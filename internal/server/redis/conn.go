@@ -67,7 +67,6 @@ func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, met
 
 func (c *conn) serve() {
 	c.socket.SetReadDeadline(time.Now().Add(loginTimeout))
-	defer c.arrivals.stopReadingAhead() // Until then, TLS needs every byte to linger.
 	defer context.AfterFunc(c.door.open, c.stopReading)()
 	if reply := c.logIn(defaultTable, ""); c.leaving { // A fleet may need no token.
 		c.reply(reply)

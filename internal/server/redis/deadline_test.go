@@ -215,10 +215,13 @@ func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
 }
 
 func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `refused as late after only`, ByChance: true}) {
+		return
+	}
 	keepBusyAndExpectNoRefusal(t, 6, 600<<10)
 }
 
-// These are the requests of the test above, sent as one pipeline. Replies flow, and the node reads ahead.
+// These are the requests of the test above, sent as one pipeline. Replies flow all the time.
 func TestACounterAtTheEndOfASlowPipelineOfLargeValuesIsLate(t *testing.T) {
 	const requests, size, roundTrip, timeout = 30, 600 << 10, 100 * time.Millisecond, time.Second
 	r := newRig(t, timeout)

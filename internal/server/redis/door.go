@@ -61,9 +61,6 @@ type Door struct {
 	budget *fairshare.Budget
 	serial atomic.Int64
 
-	// readAhead is apart from budget, so that commands which wait cannot take the room that they need to run.
-	readAhead *fairshare.Budget
-
 	deadlines deadlines
 	pauses    pauseWatch
 
@@ -81,7 +78,6 @@ func New(cfg Config) *Door {
 		cfg.HasCellTime = func() bool { return true }
 	}
 	d := &Door{cfg: cfg, lanes: newLanes(), budget: fairshare.NewBudget(cmp.Or(cfg.Memory, MaxMemory)), seats: semaphore.NewWeighted(math.MaxInt32)}
-	d.readAhead = fairshare.NewBudget(cmp.Or(cfg.Memory, MaxMemory) / 4)
 	d.deadlines.timeout = cfg.Timeout
 	d.open, d.shut = context.WithCancel(context.Background())
 	return d

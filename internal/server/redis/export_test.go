@@ -7,7 +7,7 @@ import (
 
 const MaxPerConn = maxPerConn
 
-func (d *Door) Held() int64 { return d.budget.Held() + d.readAhead.Held() }
+func (d *Door) Held() int64 { return d.budget.Held() }
 
 // Waiting counts the units that are in a lane, behind its batch.
 func (d *Door) Waiting() (n int) {

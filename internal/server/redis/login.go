@@ -8,7 +8,6 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
-	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/server/redis/resp"
 )
 
@@ -72,7 +71,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		mayRead: grant.MayRead(table), mayWrite: grant.MayWrite(table),
 		end: func() { unwatch(); release() },
 	}
-	c.arrivals.widen(func() *fairshare.Share { return c.door.readAhead.OpenMetered(grant.Caller(), c.account.meter) })
+	c.arrivals.widen()
 	c.account.trust(grant.Caller())
 	if c.socket.SetReadDeadline(time.Time{}); c.door.open.Err() != nil {
 		c.stopReading()

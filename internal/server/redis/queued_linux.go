@@ -49,25 +49,3 @@ func growReceiveBuffer(socket net.Conn, bytes int) (size int) {
 	})
 	return size
 }
-
-// checkReadable returns an error if a socket has been closed or reset, or if its read deadline has passed.
-func checkReadable(socket net.Conn) error {
-	withDescriptor, ok := socket.(syscall.Conn)
-	if !ok {
-		return nil
-	}
-	raw, err := withDescriptor.SyscallConn()
-	if err != nil {
-		return err
-	}
-	polled := []unix.PollFd{{}} // Errors and hang-ups are reported unasked.
-	err = raw.Read(func(fd uintptr) bool {
-		polled[0].Fd = int32(fd)
-		_, _ = unix.Poll(polled, 0) // If this is interrupted, the next read asks again.
-		return true
-	})
-	if err == nil && polled[0].Revents != 0 {
-		return net.ErrClosed
-	}
-	return err
-}

@@ -13,5 +13,3 @@ func queuedBytes(net.Conn) int { return 0 }
 func growReceiveBuffer(net.Conn, int) int { return 0 }
 
 func sinceLastData(net.Conn) time.Duration { return 0 }
-
-func checkReadable(net.Conn) error { return nil }
