@@ -50,3 +50,12 @@ the listeners, for the same sizes and against the same bound. The tests that use
 A node takes three connections for each MiB of `--memory`, which is 6,144 by default, where it took 8,192. A larger `--max-connections`, or a `--memory` under 256 MiB, is now an error at start.
 A token that has all those connections open holds three quarters of the ledger, and is refused sooner than before.
 Each charge takes one more uncontended lock, and one more shared counter. Speed was not measured.
+
+## Review
+
+An independent review found two bugs in the ledger: [1485](1485-strangers-use-the-ledger-against-tokens.md) and [1486](1486-large-writes-fill-the-ledger.md). The peaks above were measured before those were fixed.
+It read every charge against its release, and found no leak. A session that is closed drops only requests that it has not answered, so its client sees an unknown outcome.
+No test, script or example gives a node under 256 MiB. The floods were not repeated under TLS.
+
+The review accepted the two changed tests. `TestTheLimitsThatACallerCanFillFitInMemoryTogether` cannot show that the listeners obey the ledger, but the test of floods does.
+With 256 MiB, the limits on calls and on unread replies are at the same floors as with 128 MiB.

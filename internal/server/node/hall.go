@@ -337,7 +337,11 @@ func (v *visitor) evict() {
 		}
 	}
 	v.hold(-v.held)
-	v.load.moveTo(&h.ledger.closing)
+	if v.hasSat.Load() {
+		v.load.moveTo(&h.ledger.closing)
+	} else {
+		v.load.moveTo(&h.ledger.closingStrangers)
+	}
 	v.gone.Store(true)
 	v.endStay()
 }

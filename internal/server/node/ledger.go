@@ -14,21 +14,28 @@ import (
 // for those. Each listener has a limit of its own, which one flood reaches first. The ledger's is for several at once.
 //
 // When callers with tokens hold thirteen sixteenths of it, the node is crowded, and refuses all that it can refuse to
-// callers that hold much. At the limit, it closes connections until a sixteenth is free: those of strangers while they hold
-// over an eighth, and then those of the token that holds the most. Other nodes are not counted.
+// callers that hold much. When they hold all of it, the token that holds the most loses connections until a sixteenth is free.
+// Strangers have what the tokens leave, so they can have no token refused or closed. Other nodes are not counted.
 // See journal/1064-the-listeners-limits-add-up.md.
 type ledger struct {
 	limit int64
 
-	// Closing is for the visitors that have been evicted, and whose work has yet to end.
-	strangers, seated, closing atomic.Int64
+	strangers, seated atomic.Int64
+
+	// These are for the visitors that have been evicted, and whose work has yet to end.
+	closingStrangers, closing atomic.Int64
 }
 
-func (l *ledger) isFull() bool { return l.strangers.Load()+l.seated.Load() > l.limit }
+// strangersRoom is at least a sixteenth, even beyond the limit, since every caller and every peer begins as a stranger.
+func (l *ledger) strangersRoom() int64 { return max(l.limit-l.seated.Load(), l.limit/16) }
+
+func (l *ledger) isFull() bool {
+	return l.seated.Load() > l.limit || l.strangers.Load() > l.strangersRoom()
+}
 
 // slowDownAccepting keeps a flood from opening connections faster than the closed ones give their memory back.
 func (l *ledger) slowDownAccepting() {
-	if l.strangers.Load()+l.seated.Load()+l.closing.Load() > l.limit+l.limit/16 {
+	if l.strangers.Load()+l.seated.Load()+l.closingStrangers.Load()+l.closing.Load() > l.limit+l.limit/16 {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -133,14 +140,17 @@ func (h *hall) shed() {
 		return
 	}
 	h.warn("closing connections of the callers that hold the most memory; see --memory")
+	if h.ledger.seated.Load() > h.ledger.limit {
+		h.shedTokens()
+	}
+	if room := h.ledger.strangersRoom(); h.ledger.strangers.Load() > room {
+		h.shedStrangers(room - min(room/4, h.ledger.limit/16))
+	}
+}
 
-	// The oldest strangers go first, but for small ones, such as a peer's handshake beside a flood of large requests.
-	strangers := crowdOf(&h.standing)
-	halfMean := strangers.bytes / int64(2*len(strangers.visitors)+1)
-	slices.SortStableFunc(strangers.visitors, func(a, b weighed) int {
-		return cmp.Compare(min(b.bytes, halfMean), min(a.bytes, halfMean))
-	})
-	excess := strangers.bytes - h.ledger.limit/16*15
+// shedTokens evicts the largest visitors of the tokens that hold the most.
+func (h *hall) shedTokens() {
+	excess := -h.ledger.limit / 16 * 15
 	var tokens []*crowd
 	for _, visitors := range h.seated {
 		c := crowdOf(visitors)
@@ -148,11 +158,20 @@ func (h *hall) shed() {
 		tokens = append(tokens, c)
 		excess += c.bytes
 	}
-	for excess > 0 && strangers.bytes > h.ledger.limit/8 {
-		excess -= strangers.evictNext()
-	}
 	for excess > 0 {
 		most := slices.MaxFunc(tokens, func(a, b *crowd) int { return cmp.Compare(a.bytes, b.bytes) })
 		excess -= most.evictNext()
+	}
+}
+
+// shedStrangers evicts the oldest strangers first, but for small ones, such as a peer's handshake beside a flood of large requests.
+func (h *hall) shedStrangers(keep int64) {
+	strangers := crowdOf(&h.standing)
+	halfMean := strangers.bytes / int64(2*len(strangers.visitors)+1)
+	slices.SortStableFunc(strangers.visitors, func(a, b weighed) int {
+		return cmp.Compare(min(b.bytes, halfMean), min(a.bytes, halfMean))
+	})
+	for strangers.bytes > keep {
+		strangers.evictNext()
 	}
 }

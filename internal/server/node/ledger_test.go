@@ -2,10 +2,13 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/model/bytesize"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // hallWithRoomFor returns a hall whose ledger holds so many idle connections.
@@ -85,7 +88,52 @@ func TestTheLedgerCountsAnEvictedVisitorUntilItsWorkHasEnded(t *testing.T) {
 	v.leave()
 	v.releaseReply(connectionCost)
 	v.Charge(-20 * connectionCost)
-	if l := &h.ledger; l.strangers.Load() != 0 || l.seated.Load() != 0 || l.closing.Load() != 0 {
+	if l := &h.ledger; l.strangers.Load() != 0 || l.seated.Load() != 0 || l.closing.Load()+l.closingStrangers.Load() != 0 {
 		t.Errorf("still counted: %d, %d and %d bytes", l.strangers.Load(), l.seated.Load(), l.closing.Load())
+	}
+}
+
+// Every seat can be taken by an idle Go client, with a question about routes. Those hold fifteen sixteenths of the ledger.
+func TestStrangersEvictNoTokenThatNearlyFillsTheLedger(t *testing.T) {
+	h := hallWithRoomFor(160)
+	var clients []*visitor
+	for range 120 {
+		v := seat(h, access.Grant{Name: "shop"})
+		v.Charge(connectionCost / 4)
+		clients = append(clients, v)
+	}
+	for range 200 {
+		if enterPipe(h).gone.Load() {
+			t.Fatal("a new connection had no time to show its token")
+		}
+	}
+	if slices.ContainsFunc(clients, func(v *visitor) bool { return v.gone.Load() }) {
+		t.Error("a token lost a connection")
+	}
+	if held := h.ledger.strangers.Load(); held > h.ledger.limit/16 {
+		t.Errorf("strangers hold %d bytes", held)
+	}
+}
+
+func TestEvictedStrangersWhoseWorkHasYetToEndCrowdNoToken(t *testing.T) {
+	h := hallWithRoomFor(160)
+	shop := seat(h, access.Grant{Name: "shop"})
+	shop.Charge(100 * connectionCost)
+	for range 200 {
+		enterPipe(h)
+	}
+	if shop.IsCrowded() {
+		t.Error("the token is refused")
+	}
+}
+
+// A frame that waits for the event loop is charged twice. Its limit must stop the reading before the ledger closes connections.
+func TestWritersThatWaitForABusyNodeDoNotFillTheLedger(t *testing.T) {
+	for _, memory := range []bytesize.Size{256 << 20, 2 << 30} {
+		c := Config{Memory: memory}
+		frames := max(c.clientFrameMemory(), 2*wire.MaxFrameSize)
+		if 2*frames > c.callerMemory()/2 {
+			t.Errorf("with --memory %v, frames and their copies take %v of a ledger of %v", memory, 2*frames, c.callerMemory())
+		}
 	}
 }

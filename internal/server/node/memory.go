@@ -32,9 +32,9 @@ func (c Config) peerQueueMemory() bytesize.Size { return c.Memory / 8 }
 func (c Config) readQueueMemory() bytesize.Size { return c.Memory / 32 }
 
 // Arriving frames have three limits: one for clients, and one of nodeFrameMemory each for the Raft messages and for the
-// commands of other nodes.
+// commands of other nodes. A client's frame may wait beside a copy, and both together must leave room in callerMemory.
 
-func (c Config) clientFrameMemory() bytesize.Size { return c.Memory / 8 }
+func (c Config) clientFrameMemory() bytesize.Size { return c.Memory / 16 }
 func (c Config) nodeFrameMemory() bytesize.Size   { return c.Memory / 16 }
 
 // callerMemory bounds the sum of clients' frames and replies, and of all the limits below but operatorMemory. See ledger.

@@ -29,7 +29,7 @@ func TestNodesFlushAtDifferentTimesUnlessTold(t *testing.T) {
 func TestTheLimitsThatACallerCanFillFitInMemoryTogether(t *testing.T) {
 	for _, memory := range []bytesize.Size{128 << 20, 512 << 20, 2 << 30} {
 		c := Config{Memory: memory}
-		total := c.callerMemory() + c.requestMemory() + c.readQueueMemory() + handOffMemory
+		total := c.callerMemory()/16*17 + c.requestMemory() + c.readQueueMemory() + handOffMemory
 		if left := memory - c.cacheSize(); total > left {
 			t.Errorf("with --memory %v, a caller can fill limits of %d MiB, and the cache leaves %d MiB", memory, total>>20, left>>20)
 		}
