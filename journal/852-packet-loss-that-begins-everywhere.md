@@ -45,3 +45,9 @@ The test above allows no false verdict in 600 runs, and fails without the wait. 
 
 A node that really is lossy is found about 90 ms later. In the drill `sick-node`, on two busy cores, the verdict took 1.5 to 2.1 s in three runs, against 0.7 and 1.6 s in two runs without the wait.
 Elections had taken the leaderships within 0.5 s in all five. The heartbeat's format is the same.
+
+## Review
+
+An independent review timed the verdict on one lossy node for 2,000 fresh seeds. `TestOneSlowNodeIsSickWithinASecondAndItsPeersAreNot` has one seed and a simulated clock, so it cannot fail now and then.
+Its 800 ms do not hold for every seed, and did not before. With three nodes, 250 runs took longer, 27 took over a second, and the longest took 1.31 s. With nine, one took longer.
+These figures for long runs are the same with and without the wait, which delays only the earlier verdicts. `TestOneLossyNodeIsSoonSickWhicheverPacketsAreLost` now checks many seeds.
