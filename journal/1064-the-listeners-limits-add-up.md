@@ -55,7 +55,9 @@ Each charge takes one more uncontended lock, and one more shared counter. Speed 
 
 An independent review found two bugs in the ledger: [1485](1485-strangers-use-the-ledger-against-tokens.md) and [1486](1486-large-writes-fill-the-ledger.md). The peaks above were measured before those were fixed.
 It read every charge against its release, and found no leak. A session that is closed drops only requests that it has not answered, so its client sees an unknown outcome.
-No test, script or example gives a node under 256 MiB. The floods were not repeated under TLS.
+No test, script or example gives a node under 256 MiB.
+Three rounds of about 2,200 connections flooded a node with 256 MiB under TLS, from strangers and three tokens, and a quarter of them stopped partway. A fourth token kept its connection and was served.
+After each round the ledger held the same seven idle connections. The process also held the clients, so the peak under TLS was not measured.
 
 The review accepted the two changed tests. `TestTheLimitsThatACallerCanFillFitInMemoryTogether` cannot show that the listeners obey the ledger, but the test of floods does.
 With 256 MiB, the limits on calls and on unread replies are at the same floors as with 128 MiB.
