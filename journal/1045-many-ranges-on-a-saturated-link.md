@@ -57,3 +57,5 @@ The watermark advances at about half of what the link allows, and the stated lag
 
 **Review.** An independent review read how a half of a split range leaves the other half's rows out of an entry, and found no way for a
 standby to miss a row. A receiver divides its feed before it takes any entry from an answer, and the new feed starts where the old one stood.
+
+A later review found that the horizon kept a stream from catching up where a round trip takes 2 s or more ([1446](1446-the-horizon-held-back-a-stream-with-long-round-trips.md)).

@@ -1,9 +1,9 @@
 # Status gives no lag from across a saturated link
 
 - Bug: review-1243
-- Status: fixed
+- Status: partly fixed
 - What happened: In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown.
-- Test: `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`
+- Test: `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`, and for what is open `TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue` in `internal/lab/sim`
 - Found by a random generator: no
 
 P15 says that status shows the lag as it grows. A node on the directory's side of the link shows it, and one on the other side may not.
@@ -24,3 +24,13 @@ takes one or two seconds (see [1040](1040-a-saturated-link.md)).
 
 **Cost.** A report has one more field. A status across a saturated link takes up to 7 s, and so can one in the 5 s after a slow cell has died.
 A status that takes over 0.4 s makes up to two more calls. A round trip of over 3 s to the directory still gives an unknown lag.
+
+**Left to try.** The directory could give the lag of a slow cell's last routine report, and add that report's age.
+
+## Review
+
+An independent review measured both queues of a simulated link of 2 Mbit/s with 6 s of queue, under four loads with one seed each. Together they reached 2.8 s in the first second
+after the link narrowed, and at most 1.7 s afterwards. So the streams alone did not take a round trip past 3 s, though they came close.
+
+Other traffic can. With a round trip of 6 s, three overviews of six had unknown lags. With 5 s it was one, and with 3.5 s none. The review reopened the bug for that, with a marked story.
+The first test lost only its mark, and is as strict as before.

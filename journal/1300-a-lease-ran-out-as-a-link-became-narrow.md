@@ -37,3 +37,8 @@ A pull has one more field, of about 25 bytes. When a pull is delayed by over 0.1
 
 Pulls that arrive in time still fetch what was written in the 0.4 s after the link narrowed. In the simulation, which has no sockets, writes at
 many times the rate of these stories could fill the queue with that alone. On a real connection, TCP's window and package `pacing` bound it too.
+
+## Review
+
+An independent review made every pull that can expire do so, which is the worst that a wrong clock or a long round trip can cause. A light stream still kept up, at round trips
+of 1 to 5 s. With no expiry, the story fails with 6 s in the queues. It keeps its first seed, its load and its check of the lease, so it is stricter than before.

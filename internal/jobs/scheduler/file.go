@@ -32,6 +32,10 @@ type file struct {
 	disksExhausted bool // As of the last confirm. See checkSpace.
 
 	pendingSeals map[string]*seal // By job or parcel. See sealFor.
+
+	// overdueSeals counts the parcels' waits that were given up since the standby last kept up. It outlasts a carrier, which
+	// ends when a recall leaves nothing owed. See firstPostPatience.
+	overdueSeals int
 }
 
 func ownerKey(id engine.DocketID) []byte { return []byte(id.Tag() + "owner") }

@@ -40,13 +40,12 @@ type carrier struct {
 	waiting []*posting // For their seals, oldest first.
 	sent    posting    // The last one.
 
-	patience   time.Duration
 	reviewedAt time.Duration // When it last considered a recall.
 }
 
 // post returns once nothing is owed to a docket.
 func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
-	k := &carrier{clerk: c, from: f, patience: firstPostPatience}
+	k := &carrier{clerk: c, from: f}
 	for {
 		c.board(t)
 		owed := f.ParcelFor(to)
@@ -78,6 +77,9 @@ func (k *carrier) beginSeal(t *actor.Task, p *posting) {
 			t.Sleep(retryAfter)
 		}
 		p.sealed = true
+		if t.Now()-p.began < sealPatience {
+			k.from.overdueSeals = 0
+		}
 	})
 	k.waiting = append(k.waiting, p)
 }
@@ -109,8 +111,8 @@ func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 	}
 	k.reviewedAt = t.Now()
 	k.board(t)
-	if t.Now()-began >= k.patience {
-		k.patience *= 2
+	if t.Now()-began >= firstPostPatience<<k.from.overdueSeals {
+		k.from.overdueSeals++
 	} else if !k.atlas.standbyIsGone(k.id, t.Now()) && !k.from.WorthRecalling(owed) {
 		return
 	}

@@ -86,11 +86,20 @@ type span struct {
 	rows   rows
 	log    []write
 	copied int
+
+	lag    time.Duration            // Takes the place of streamLag if it is longer.
+	copies map[kv.RequestID]copying // For each request's first attempt.
+}
+
+// A copying says when the standby will have a length of the log.
+type copying struct {
+	length int
+	at     time.Duration
 }
 
 func newSpan(record fleet.Span, standby string) *span {
 	record.Phase, record.Standby = fleet.Serving, &fleet.Follower{Copy: fleet.Copy{Cell: standby}}
-	return &span{Span: record, rows: rows{}}
+	return &span{Span: record, rows: rows{}, copies: map[kv.RequestID]copying{}}
 }
 
 const streamLag = 50 * time.Millisecond
@@ -102,10 +111,15 @@ func (sp *span) serve(s *site, cmd kv.Command, reply func(kv.Result)) {
 	}
 	result := sp.rows.run(cmd, s.now, &sp.log)
 	result.Epoch = uint64(sp.Epoch)
-	length, epoch := len(sp.log), sp.Epoch
-	s.after(streamLag, func() {
+	needed, epoch := copying{length: len(sp.log), at: s.now + max(streamLag, sp.lag)}, sp.Epoch
+	if !result.Duplicate {
+		sp.copies[cmd.ID] = needed
+	} else if sp.lag > streamLag { // A retry waits only for the first attempt's entry.
+		needed = sp.copies[cmd.ID]
+	}
+	s.after(needed.at-s.now, func() {
 		if sp.Epoch == epoch && !s.cut && !s.siteNamed(sp.Standby.Cell).cut {
-			if sp.copied = max(sp.copied, length); cmd.WaitRemote {
+			if sp.copied = max(sp.copied, needed.length); cmd.WaitRemote {
 				reply(result)
 			}
 		}

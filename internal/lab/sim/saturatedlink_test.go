@@ -220,6 +220,27 @@ func TestStoryTheDirectoryGivesTheLagOfAStandbyThatIsSlowToAnswer(t *testing.T) 
 	})
 }
 
+// The streams leave a link's queue nearly empty, but somebody else's traffic can fill it.
+func TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue(t *testing.T) {
+	leaveToFullRun(t)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1243", Symptom: `the lag of \S+ behind \S+ is unknown`, ByChance: true}) {
+		return
+	}
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		for _, r := range sc.routes.linking([]*site{sc.standby}, append(sc.sites(), sc.directory)) {
+			r.delay = linkQueue / 2
+		}
+		for range 6 {
+			sc.wait(4 * time.Second)
+			o, err := ask[directory.Overview](sc.directory, directory.MethodOverview, nil)
+			sc.must(err == nil && len(o.Streams) > 0, "the overview is %+v, %v", o.Streams, err)
+			for _, s := range o.Streams {
+				sc.must(s.Lag != nil, "the lag of %s behind %s is unknown", s.Standby, s.Home)
+			}
+		}
+	})
+}
+
 func TestStoryAWriteWaitsForAStandbyThatIsFarBehindABusyRange(t *testing.T) {
 	tellOfFleet(t, withManyRanges(), func(sc *scene) {
 		const multiple = 2
@@ -280,4 +301,33 @@ func TestStoryANewCountReachesAnotherCellWhileTheStandbyIsFarBehind(t *testing.T
 		sc.owners.command(sc.home, scheduler.MethodScale, adminapi.ScaleRequest{Name: j.Spec.Name, Count: 0})
 		sc.must(sc.until(40*time.Second, func() bool { return len(j.Running()) == 0 }), "these still run: %v", j.Running())
 	})
+}
+
+// Where somebody else's traffic makes a round trip last seconds, a stream still gets 32 KiB for each. The writes here
+// need under half of that, so the lag must stay at a few round trips.
+func TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds(t *testing.T) {
+	for _, roundTrip := range []time.Duration{1400 * ms, 2 * time.Second, 3 * time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			tellOfFleet(t, withManyRanges(), func(sc *scene) {
+				const every, bytesPerTrip = 100 * ms, 12_000
+				sc.shoppers.running = false
+				span, c := sc.span(), newCourier(sc.home, nil)
+				put := kv.Op{Kind: kv.Put, Value: make([]byte, bytesPerTrip*every/roundTrip)}
+				for i := 0; put.Key == nil; i++ {
+					key := fmt.Appendf(nil, "{trickle-%d}", i)
+					if p := keyspace.PositionOf(key); span.First <= p && p <= span.Last {
+						put.Key = key
+					}
+				}
+				for _, r := range sc.routes.bothWays(sc.home, sc.standby) {
+					r.delay = roundTrip / 2
+				}
+				for end := sc.now + 80*time.Second; sc.now < end; sc.wait(every) {
+					c.Exec(span.Home.Cell, kv.Command{Table: span.Home.Table, Ops: []kv.Op{put}}, time.Second, func(kv.Result) {})
+				}
+				lag := sc.lagOf(span)
+				sc.must(lag < 6*roundTrip, "the standby is %v behind", lag)
+			})
+		})
+	}
 }

@@ -46,6 +46,10 @@ const (
 	strideTime = 3 * flightTime
 	minStride  = 500 * time.Millisecond
 
+	// maxStrideTrip is the longest round trip at which a stream has a horizon. The oldest feed comes one stride further in
+	// each round trip, so where only one fits in strideTime, the stride could not grow and the stream would never catch up.
+	maxStrideTrip = 2 * flightTime
+
 	// pullOverhead is about what a pull and an answer without entries take on the wire.
 	pullOverhead = 800
 
@@ -146,7 +150,7 @@ func (r *receiver) horizon(feeds []memberFeed, now time.Duration) kv.Timestamp {
 	closed := feeds[oldest].closed
 	r.pace.stride.note(closed, now)
 	backlog := slices.ContainsFunc(feeds, func(f memberFeed) bool { return f.member.active() && f.behind() })
-	if !backlog || !r.pace.latelySlow(now) {
+	if !backlog || !r.pace.latelySlow(now) || feeds[oldest].took > maxStrideTrip {
 		return noHorizon
 	}
 	return closed.Add(max(minStride, r.pace.stride.length))
