@@ -42,3 +42,14 @@ Both fail if the second list is left empty. `TestASalvageListsPossibleDeletesApa
 
 The salvage does not decide those keys, and the operator must. After a restore that set the clocks back, `maybe_deleted` can name keys that are new. A script that reads only `writes` gets what it got before.
 A straddle, a salvage's page and the command's JSON have one more field each.
+
+## Review
+
+An independent review agreed, by reading, that the standby cannot decide these keys from what it stores, since it keeps no trace of a delete. Waiting does not help, so they stay undecided.
+The command joins the new list across pages, and writes it out with the rest before `--forget` deletes anything.
+
+The changed story accepts the delete in either list, where it used to need it in `writes`. That asked for a decision which the standby cannot make. It now also refuses any other delete, and it fails if the second list is left empty.
+The stories of 1223 still need a delete that can be decided to be in `writes`. The random one of those now also requires `maybe_deleted` to be empty if no clock went back.
+
+The review found two faults. With `--allow-uncertain`, `writes` could still have a false delete ([1590](1590-a-false-delete-before-a-standby-was-checked.md)).
+And the runbook's summary did not count the new list, so an operator could reach `--forget` without looking at it. It now does, and the runbook says not to delete those keys unchecked.

@@ -21,3 +21,7 @@ If no cell has the name, and any cell is silent that has not been failed over, t
 ## The cost
 
 A misspelt name, or that of a node which has been removed, gets that answer whenever such a cell is silent.
+
+## Review
+
+An independent review saw the test fail without the fix, and read the callers. The rule applies only when no cell lists the name, so a silent cell holds up no command about another cell's node. It found nothing.

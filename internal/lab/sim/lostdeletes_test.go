@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -69,6 +70,7 @@ func TestStoryASalvageListsJustTheLostDeletesWhateverFollowsARestore(t *testing.
 						deleted = append(deleted, string(w.Key))
 					}
 				}
+				l.must(back > 0 || len(page.MaybeDeleted) == 0, "no clock went back, and it lists as maybe deleted %v", page.MaybeDeleted)
 				cursor = page.Next
 				return nil
 			})
@@ -128,6 +130,51 @@ func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatTheHomeLeftOut(t *tes
 		l.settle()
 		deletes := l.possibleDeletes()
 		l.must(slices.Equal(deletes, []string{last}), "the salvage lacks the delete, or has others: %v", deletes)
+	})
+}
+
+// The standby was replaced while it was silent. It returns and is retired, but its receiver is then slow to say which
+// leaders it has seen. Meanwhile an operator asks with --allow-uncertain.
+func TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("1")
+		goBack := home.prepareRestore()
+		l.wait(30 * time.Second)
+		l.placeAndWait("2")
+		l.deleteAndWait(watchedOrder + "1")
+		l.routes.cut(l.routes.bothWays(home, standby))
+		standby.each((*machine).cutPower)
+		l.goBackWithClocksAndWrite(home, goBack)
+		l.replaceSilentStandby(standby)
+		l.heal()
+		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.command, []byte("seen-writes")) }
+		l.wait(15 * time.Second)
+		remnants := l.spanOf([]byte(watchedOrder)).Remnants
+		l.must(len(remnants) == 1 && remnants[0].Unchecked != 0, "no copy waits for its check: %v", remnants)
+		var listed []string
+		for cursor := new(fleet.SalvageCursor); cursor != nil; {
+			l.await("the salvage", func() error {
+				cursor.AllowUncertain = true
+				page, err := ask[fleet.SalvagePage](standby, fleet.MethodSalvage, cursor)
+				if err != nil {
+					return err
+				}
+				for _, w := range page.Writes {
+					l.must(string(w.Key) != watchedOrder+"3", "the salvage lists a delete that nobody made")
+				}
+				for _, w := range slices.Concat(page.Writes, page.MaybeDeleted) {
+					listed = append(listed, string(w.Key))
+				}
+				cursor = page.Next
+				return nil
+			})
+		}
+		l.must(slices.Contains(listed, watchedOrder+"1"), "the salvage lacks the delete")
+
+		l.routes.detained = nil
+		l.wait(15 * time.Second)
+		l.must(l.salvageable()[watchedOrder+"1"], "after the check, the delete is not among the writes")
 	})
 }
 

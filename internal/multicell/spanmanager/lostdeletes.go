@@ -39,7 +39,9 @@ func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCurso
 		for _, k := range absent.Keys {
 			earliest := max(k.LostFrom, k.Version+1)
 			deleted := fleet.DroppedWrite{Table: w.name, Key: k.Key, Deleted: true, Version: earliest, Epoch: w.Epoch}
-			if slices.ContainsFunc(w.Straddles, func(s fleet.Straddle) bool { return s.ShowsDelete(k.Position, k.Version) }) {
+			showsDelete := func(s fleet.Straddle) bool { return s.ShowsDelete(k.Position, k.Version) }
+			// Until a copy has been checked, its straddles do not say which leaders it has seen.
+			if w.Unchecked == 0 && slices.ContainsFunc(w.Straddles, showsDelete) {
 				page.Writes = append(page.Writes, deleted)
 			} else {
 				page.MaybeDeleted = append(page.MaybeDeleted, deleted)
