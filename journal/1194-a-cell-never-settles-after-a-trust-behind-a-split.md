@@ -38,3 +38,9 @@ With real processes, one node went back to before three splits and its two peers
 ## The cost
 
 There is one more kind of entry, and one more field in an order and in a survey. While a part's nodes are missing, the keys that stayed in the trusted range are not served either.
+
+## Review
+
+An independent review wrote `TestStoryATrustKeepsEverySurvivingWriteOfARangeOfThree`, and the same for five replicas. Their seeds choose the nodes that stop, the splits and moves that they miss, the disks that are lost, and power cuts during the recovery.
+No seed lost a write. Some did not settle: see [1405](1405-a-move-held-up-the-drain-that-status-advised.md), [1406](1406-a-tombstone-kept-a-range-from-moving-back.md) and [1407](1407-the-map-missed-the-same-moves.md).
+Reading found [1408](1408-a-backlog-held-up-a-repeated-split.md). The changes to existing tests only make them stricter, or add an argument.

@@ -30,3 +30,8 @@ See also `TestANodeIsStoppedIfItReturnsWithAPartWhoseKeysTheTrustedRangeServes`,
 ## The cost
 
 None was found.
+
+## Review
+
+An independent review ran this in the simulation, in `TestStoryACellSettlesIfItsMapMissedTheSameMovesAsATrustedReplica` and in random stories, and saw no lost write.
+It replaced the skipping of IDs, so that none is given out again ([1409](1409-range-ids-were-given-out-twice.md)), and found [1411](1411-no-trust-helps-after-moves-that-the-map-missed.md).

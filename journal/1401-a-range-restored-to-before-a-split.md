@@ -25,3 +25,8 @@ The story fails without the fix. It was not run with real processes.
 ## The cost
 
 Each request makes one binary search of the map's ranges, which was not measured. Such a range used to serve its own keys, and now waits for an operator.
+
+## Review
+
+An independent review read the two checks of each request for a cell that was never trusted. One needs a term that only a trust makes. The other needs a confirmed map with a split that the replica lacks, so it
+refuses only a replica that has yet to apply a committed split, and only until it has. An old map or none refuses nothing, so neither check needs the metadata range.

@@ -109,6 +109,33 @@ func TestTrustShowsLostDisksBeforeItGivesThemUp(t *testing.T) {
 	})
 }
 
+// One of the three emptied nodes has no replica of the metadata range, which keeps three voters of its five.
+func TestTrustFailsForARangeOfWhichNoCopyIsLeft(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=6", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	sh.ok("put", "k", "v")
+	var ranges []object
+	sh.eventually("the metadata range has five voters", func() bool {
+		sh.awaitSettled()
+		ranges = sh.ok("ranges").list("ranges")
+		return len(ranges[0]["replicas"].([]any)) == 5
+	})
+	isNoVoter := func(node any) bool { return !slices.Contains(ranges[0]["replicas"].([]any), node) }
+	i := slices.IndexFunc(ranges, func(r object) bool { return slices.ContainsFunc(r["replicas"].([]any), isNoVoter) })
+	var lost []string
+	for _, node := range ranges[i]["replicas"].([]any) {
+		lost = append(lost, node.(string))
+	}
+	for _, step := range []string{"kill", "wipe", "restart"} {
+		sh.ok(append([]string{"dev", step}, lost...)...)
+	}
+	sh.eventually("status says that no trust helps", func() bool { return strings.Contains(sh.run("status").stdout, "no trust can bring it back") })
+	sh.eventually("the trust fails", func() bool {
+		trust := sh.run("node", "trust", lost[0], "--accept-loss")
+		return trust.exit == 1 && strings.Contains(trust.String(), "no_copy")
+	})
+}
+
 // Two nodes go back to before they were drained, and an operator trusts them. The third then returns, and in its history
 // the two have left every range.
 func TestANodeThatReturnsAfterTrustErasesNoLaterWrite(t *testing.T) {

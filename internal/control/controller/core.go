@@ -41,8 +41,6 @@ type Core struct {
 
 	cellTimeOffset time.Duration // See SetCellTime.
 
-	highestRange cell.RangeID // That any node has reported. See skipUsedIDs.
-
 	opened     time.Time
 	lastJoin   time.Time
 	lastChange time.Time // Of the map or the plan.
@@ -83,9 +81,6 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 	if d := c.record(now); d != nil {
 		return d
 	}
-	if d := c.skipUsedIDs(); d != nil {
-		return d
-	}
 	if d := c.nameLostPart(now); d != nil {
 		return d
 	}
@@ -101,21 +96,10 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 // could give it out again. Those that a steward leaves unused are skipped.
 const idsPerGrant = 16
 
-// skipUsedIDs returns a delta if a trusted metadata range has forgotten that it gave out the IDs of ranges that still exist.
-func (c *Core) skipUsedIDs() *cell.Delta {
-	if c.highestRange <= c.m.Ledger.LastRange || c.m.Group().TrustEpoch == 0 {
-		return nil
-	}
-	d := c.m.Next()
-	d.Rows.Ledger.LastRange = c.highestRange
-	return d
-}
-
 // Commit tells the Core that a delta has been written.
 func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	before, after := c.m.Ledger, d.Rows.Ledger
-	skipsIDs := before.LastRange < c.highestRange && c.m.Group().TrustEpoch > 0
-	if after.LastRange > before.LastRange && len(d.Rows.Tables)+len(d.Rows.Ranges) == 0 && !skipsIDs {
+	if after.LastRange > before.LastRange && len(d.Rows.Tables)+len(d.Rows.Ranges) == 0 {
 		c.planner.Grant(before.LastRange+1, after.LastRange)
 		c.plan.NeedsIDs = false
 	}
@@ -145,7 +129,7 @@ func (c *Core) view(now time.Time) placement.View {
 			node.Resting = resting || r.Leaving || r.Survey.Unfit
 			node.DiskFull = r.Survey.DiskFull
 			node.Room = r.Survey.Use.Room()
-			node.NoRoomFor = r.Survey.NoRoomFor
+			node.NoRoomFor = slices.Concat(r.Survey.NoRoomFor, c.partsInTheWay(&r.Survey))
 			node.WrongClock = r.Survey.WrongClock
 			node.Sick = r.Survey.Sick != ""
 		}

@@ -20,16 +20,44 @@ func (c *Core) takeBackLostMoves(now time.Time) {
 		if survivor == nil || cell.TrustEpochOf(survivor.Term) <= w.newest.TrustEpoch+1 {
 			continue
 		}
+		hasLeft := func(node cell.NodeID) bool {
+			return c.reports[node] != nil && slices.Contains(c.reports[node].Survey.Left, w.newest.ID)
+		}
 		takesCopy := func(node cell.NodeID) bool {
 			member, _ := survivor.Range.ReplicaOn(node)
-			return !w.newest.Dropped(member.ID) && !c.holdsPartOf(node, &survivor.Range)
+			return !w.newest.Dropped(member.ID) && !hasLeft(node) && !c.holdsPartOf(node, &survivor.Range)
 		}
-		if survivor.Range.HasQuorum(takesCopy) || slices.Equal(survivor.Range.Replicas, w.newest.Replicas) {
+		mapHasMoves := !slices.Equal(survivor.Range.Replicas, w.newest.Replicas)
+		if survivor.Range.HasQuorum(takesCopy) || !mapHasMoves && !slices.ContainsFunc(nodesOf(w.newest.Voters()), hasLeft) {
 			continue
 		}
+		if !c.knowsEveryReplica(now) || c.hasLaterGeneration(now, &w.newest) {
+			continue // The map may have missed moves too, and then it does not name the voters that have them. See journal/1407.
+		}
+		c.leaveOutUnmappedParts(w)
 		// This epoch outranks the moves. It is below the replica's own, which the map takes only once the range may serve.
 		w.newest.TrustEpoch = cell.TrustEpochOf(survivor.Term) - 1
 		w.newest.Generation, w.newest.Replicas = survivor.Range.Generation, survivor.Range.Replicas
+	}
+}
+
+// hasLaterGeneration reports whether a live node has a range in a generation that the map lacks.
+func (c *Core) hasLaterGeneration(now time.Time, r *cell.Range) bool {
+	isLater := func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID && s.Range.Generation > r.Generation }
+	return slices.ContainsFunc(c.m.Nodes, func(n cell.Node) bool {
+		report := c.reports[n.ID]
+		return report != nil && c.health.of(now, n.ID).Live() && slices.ContainsFunc(report.Survey.Replicas, isLater)
+	})
+}
+
+// leaveOutUnmappedParts shortens a range so that the map can take the parts that have split off from it. Once the range
+// has a later epoch, their nodes would otherwise be stopped; see findLatePart.
+func (c *Core) leaveOutUnmappedParts(w *watch) {
+	for id := range c.ranges.unmapped {
+		part := c.ranges.byID[id].newest.Bounds
+		if part.Overlaps(w.newest.Bounds) && w.newest.Bounds.CanSplitAt(part.First) {
+			w.newest.Bounds, _ = w.newest.Bounds.SplitAt(part.First)
+		}
 	}
 }
 

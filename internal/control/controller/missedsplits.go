@@ -257,6 +257,26 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 	return nil
 }
 
+// partsInTheWay returns the ranges that a node cannot take, because it has a trusted replica from before they split off.
+// A move to that node would never end, and would hold up the drain that the trusted replica may need. See journal/1405.
+func (c *Core) partsInTheWay(survey *cell.Survey) (parts []cell.RangeID) {
+	for i := range survey.Replicas {
+		own := &survey.Replicas[i].Range
+		if cell.TrustEpochOf(survey.Replicas[i].Term) == 0 {
+			continue
+		}
+		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
+			continue
+		}
+		for _, p := range c.m.Ranges {
+			if p.ID != own.ID && p.Bounds.Overlaps(own.Bounds) {
+				parts = append(parts, p.ID)
+			}
+		}
+	}
+	return parts
+}
+
 // holdsPartOf reports whether a node last reported another range within the bounds of one that missed a split.
 func (c *Core) holdsPartOf(node cell.NodeID, r *cell.Range) bool {
 	return c.reports[node] != nil && slices.ContainsFunc(c.reports[node].Survey.Replicas, func(other cell.ReplicaSurvey) bool {

@@ -162,6 +162,27 @@ func TestStatusAdvisesADrainIfATrustedReplicaCannotBeCopiedBesideThePartThatSpli
 	m.mustAdvise("cellstone node drain n2")
 }
 
+// The move could never end, and the part could make no other, such as the one that frees a node for the trusted replica.
+func TestAMoveOfAPartIsCalledOffIfItsTargetHasATrustedReplicaFromBeforeTheSplit(t *testing.T) {
+	m := newMissedSplit(t)
+	m.right.Replicas = cell.NewRange(0, m.right.Bounds, []cell.NodeID{2, 3, 4}).Replicas
+	m.right, _ = m.right.StepToward([]cell.NodeID{1, 2, 3}, func(cell.ReplicaID) bool { return false })
+	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.report(2, cell.ReplicaSurvey{Range: m.right})
+	m.must(m.request(func(c *controller.Core) (*cell.Delta, error) { return c.Drain(adminapi.DrainRequest{Node: "n4"}) }))
+	m.restartController()
+	part := cell.ReplicaSurvey{Range: m.right, Leader: 2, Term: 5}
+	m.report(1, cell.ReplicaSurvey{Range: m.whole, Term: cell.TermsPerTrust + 1})
+	m.reportEmpty(5, 6)
+	for _, node := range []cell.NodeID{2, 3, 4} {
+		m.report(node, part)
+	}
+	orders := m.report(2, part).Orders
+	if len(orders) != 1 || len(orders[0].Voters) != 3 || slices.Contains(orders[0].Voters, 1) {
+		t.Errorf("the part's leader has the orders %+v", orders)
+	}
+}
+
 func TestStatusSaysWhatToDoIfEveryVoterWasRestoredToBeforeASplit(t *testing.T) {
 	m := newMissedSplit(t)
 	m.report(2, cell.ReplicaSurvey{Range: m.left})
@@ -190,6 +211,68 @@ func TestATrustedMetadataRangeGivesOutNoIDThatSomeNodeStillHas(t *testing.T) {
 	m.report(4, cell.ReplicaSurvey{Range: lost})
 	if last := m.core.Map().Ledger.LastRange; last < lost.ID {
 		t.Errorf("the next range gets the ID %d", last+1)
+	}
+}
+
+// The node that has the lost table's range is away, so the controller cannot know how many IDs it has forgotten.
+func TestATrustedMetadataRangeGivesOutNoIDThatAMissingNodeMayHave(t *testing.T) {
+	m := newMissedSplit(t)
+	create := func(name string) *cell.Delta {
+		d, err := m.core.CreateTable(m.now, adminapi.TableSpec{Name: name, Replicas: 3})
+		m.must(err)
+		return d
+	}
+	lost := create("scratch")
+	m.report(1, cell.ReplicaSurvey{Range: m.core.Map().Group().Range, AppliedEpoch: 1})
+	if id := create("stock").Rows.Ranges[0].ID; id <= lost.Rows.Ledger.LastRange {
+		t.Errorf("the new table has range %d, and the lost one had up to %d", id, lost.Rows.Ledger.LastRange)
+	}
+}
+
+func TestStatusAdvisesNoTrustForARangeOfWhichNoCopyIsLeft(t *testing.T) {
+	m := newMissedSplit(t)
+	m.restartController()
+	m.reportEmpty(1, 2, 3, 4, 5, 6)
+	if p := m.problemOf(m.whole.ID); !p.NoCopy || p.DisksLost || strings.Contains(p.Message, "node trust") {
+		t.Errorf("with no copy, status has %+v", p)
+	}
+	m.report(1, cell.ReplicaSurvey{Range: m.whole})
+	if p := m.problemOf(m.whole.ID); p.NoCopy || !strings.Contains(p.Message, "node trust") {
+		t.Errorf("with one copy, status has %+v", p)
+	}
+}
+
+// problemOf returns the first problem that status has with a range.
+func (m *missedSplit) problemOf(id cell.RangeID) adminapi.Problem {
+	problems := m.status().Problems
+	i := slices.IndexFunc(problems, func(p adminapi.Problem) bool { return p.Range == uint64(id) })
+	if i < 0 {
+		m.t.Fatalf("status has no problem with range %d: %+v", id, problems)
+	}
+	return problems[i]
+}
+
+func TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeHasMovesThatItMissed(t *testing.T) {
+	m := newMissedSplit(t)
+	moved := m.whole
+	moved.Generation += 8
+	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{4, 5, 6}).Replicas
+	givesUpMoves := func() bool {
+		for _, node := range []cell.NodeID{2, 3} {
+			m.core.Report(m.now, controller.Report{Node: node, Boot: 1, Survey: cell.Survey{Left: []cell.RangeID{moved.ID}}})
+		}
+		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+		p, _ := m.core.Map().RangeAt(moved.Bounds)
+		return p.TrustEpoch > 0
+	}
+	m.restartController()
+	m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+	m.report(4, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	if m.reportEmpty(5, 6); givesUpMoves() {
+		t.Fatal("the map has given up moves that a node has")
+	}
+	if m.reportEmpty(4); !givesUpMoves() {
+		t.Error("the nodes that left are not told to take the trusted copy")
 	}
 }
 

@@ -145,6 +145,18 @@ func (s *inspection) lost(node cell.NodeID, r cell.Range) bool {
 	})
 }
 
+// hasNoCopy reports whether every voter of a range has reported that it lacks it, and no other live node has its keys.
+func (s *inspection) hasNoCopy(r cell.Range) bool {
+	if slices.ContainsFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.live(id) || !s.lost(id, r) }) {
+		return false
+	}
+	hasKeys := func(replica cell.ReplicaSurvey) bool { return replica.Range.Bounds.Overlaps(r.Bounds) }
+	return !slices.ContainsFunc(s.m.Nodes, func(n cell.Node) bool {
+		report := s.reports[n.ID]
+		return s.live(n.ID) && (report == nil || report.Survey.Replaying || slices.ContainsFunc(report.Survey.Replicas, hasKeys))
+	})
+}
+
 func (s *inspection) roomy(node cell.NodeID) bool {
 	r := s.reports[node]
 	return r == nil || !r.Survey.DiskFull
@@ -195,6 +207,13 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.votesIn(r)):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
+	case r.Leader == 0 && s.hasNoCopy(r.Range):
+		lost := s.names(nodesOf(r.Voters()))
+		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and no running node has a copy, so no trust can bring it back; "+
+			"put a disk back, or fail the cell over, or restore a backup into a new cell", r.ID, strings.Join(lost, " and "))
+		if s.problems.count[codeNoQuorum] <= mostOfAKind {
+			s.problems.found[len(s.problems.found)-1].NoCopy = true
+		}
 	case r.Leader == 0 && !r.HasQuorum(func(id cell.NodeID) bool { return !s.lost(id, r.Range) }):
 		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
 		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the rest may lack writes; put a disk back, or accept that with `cellstone node trust %s`",

@@ -70,7 +70,15 @@ func (w *watch) outdated(p *cell.Placement) bool {
 	return w.newest.Generation > p.Generation || w.started && !p.Started || w.newest.TrustEpoch > p.TrustEpoch
 }
 
+// idsPerEpoch is far more range IDs than a cell gives out in a second, and keeps them all below 2^53.
+const idsPerEpoch = 100_000
+
 func (c *Core) putRange(now time.Time, d *cell.Delta, w *watch) {
+	if w.newest.ID == cell.GroupRange {
+		// A trusted map has forgotten some IDs that it gave out, and nodes that are away may have replicas or tombstones
+		// under them. A trust epoch is drawn from the clock, so these IDs are new. See journal/1409.
+		d.Rows.Ledger.LastRange = max(d.Rows.Ledger.LastRange, cell.RangeID(w.newest.TrustEpoch)*idsPerEpoch)
+	}
 	d.PutRange(cell.Placement{Range: w.newest, Started: w.started, Leader: c.ranges.leaderOf(now, w), Trusted: w.trusted})
 }
 

@@ -86,7 +86,6 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		return reply, news // What it says of ranges is not recorded until that is known either way.
 	}
 	for i := range r.Survey.Replicas {
-		c.highestRange = max(c.highestRange, r.Survey.Replicas[i].Range.ID)
 		if s := &r.Survey.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || !c.m.Abandons(s.Range.Bounds) {
 			news = c.ranges.observe(now, r.Node, s) || news
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -288,4 +289,68 @@ func (m *mishap) leaveInMidMove() {
 	m.laggard.kill()
 	m.move(h, m.trio()...)
 	m.network.reconnect(cut)
+}
+
+// The former member's tombstone is from writes that were given up, and says that the part's present leader has left.
+func TestStoryAPartThatWasBroughtBackCanMoveToANodeThatHadLeftIt(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		m := st.missSplits(2, nil)
+		part, former := m.parts[1], st.neighbor(m.a)
+		st.replace(part, m.laggard, st.neighbor(m.laggard))
+		st.replace(part, m.a, former)
+		st.replace(part, former, m.a)
+		st.wait(2 * time.Second)
+		st.neighbor(m.laggard).wipe()
+		m.loseBothDisks()
+		st.unguided = false
+		m.trustUntil("the part was back", m.wentOn(1), m.trio()...)
+		st.unguided = true
+		st.wait(time.Second)
+		part = st.ranges.byID[part.ID]
+		st.move(part, m.laggard, former, m.b)
+	})
+}
+
+// missMovesWithTheMap has the metadata range go back too, so its map has neither the moves nor the split that the laggard
+// missed. The disks that the range moved to are lost.
+func (st *stage) missMovesWithTheMap(beforeRestart func(oldMap *cell.Map)) {
+	var old *drive
+	m := st.missSplits(1+st.telling%2, func(m *mishap) { old = st.neighbor(m.laggard).drive.image() })
+	lost := []*machine{st.neighbor(m.a), st.neighbor(m.b)}
+	st.replace(m.parts[0], m.a, lost[0])
+	st.replace(m.parts[0], m.b, lost[1])
+	if len(m.parts) > 1 {
+		m.rescue(1, m.b)
+	}
+	st.wait(2 * time.Second)
+	st.neighbor(m.laggard).restore(old)
+	for _, node := range lost {
+		node.wipe()
+	}
+	beforeRestart(old.known)
+	st.forgetHistory()
+	st.meetBehindACut(st.machines...)
+	st.wait(3 * time.Second)
+	st.unguided = false
+	m.trustUntil("the cell settled", m.isSettled, st.machines...)
+}
+
+// Only the tombstones of the former members show the moves.
+func TestStoryACellSettlesIfItsMapMissedTheSameMovesAsATrustedReplica(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(func(*cell.Map) {}) })
+}
+
+// A former member is killed before its store has the tombstone, and returns as a learner with a longer log than the laggard's.
+func TestStoryACellSettlesIfAFormerMemberReturnsWithMovesThatItsMapMissed(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1411", Symptom: `no trust brought it about that the cell settled`, ByChance: true}) {
+		return
+	}
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		st.missMovesWithTheMap(func(oldMap *cell.Map) {
+			for _, m := range st.machines {
+				m.kill()
+				m.drive.known = oldMap // A real node replaces a map from a lost history by itself.
+			}
+		})
+	})
 }

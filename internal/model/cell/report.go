@@ -40,6 +40,10 @@ type Survey struct {
 	// Replaying is set while a node that has just started applies its log. Until then its replicas are older than its
 	// disk, and one may be hidden in the range that it split from.
 	Replaying bool `json:"replaying,omitempty"`
+
+	// Left lists the ranges that an operator has told the node to take from any survivor, and that it refuses because it
+	// has left them in moves which its map lacks.
+	Left []RangeID `json:"left,omitempty"`
 }
 
 // A Sickness says why a node is too slow to lead, or was until lately. It is "" for a node that is well.

@@ -125,6 +125,9 @@ type Problem struct {
 
 	// DisksLost says that nodes are up, but no longer have the range. Trusting one of them would end the wait.
 	DisksLost bool `json:"disks_lost,omitempty"`
+
+	// NoCopy says that no running node has the range at all, so no trust would help.
+	NoCopy bool `json:"no_copy,omitempty"`
 }
 
 // RangeStatus describes one range.

@@ -103,7 +103,7 @@ func (h *Host) Survey() cell.Survey {
 		Sick:     h.fitness.sickness,
 		Counters: cell.Counters{Elections: h.elections, RepairBytes: h.sender.RepairBytes, BalanceBytes: h.sender.BalanceBytes},
 	}
-	survey.Replaying = h.replaying
+	survey.Replaying, survey.Left = h.replaying, h.leftRanges()
 	survey.NoRoomFor = h.receiver.NoRoomFor()
 	survey.ClockOffset = h.clockOffset()
 	survey.SlowTogether = h.detector.SharesSlowDisks(h.now.Mono)

@@ -66,5 +66,17 @@ func (h *Host) forgetMovesThatWereGivenUp() {
 	}
 }
 
+// leftRanges is for cell.Survey.Left.
+func (h *Host) leftRanges() (left []cell.RangeID) {
+	for id := range h.roster.givenUp {
+		member, placed := h.roster.placed[id].ReplicaOn(h.config.Self)
+		if tombstone, buried := h.roster.tombstones[id]; placed && buried && tombstone.Dropped(member.ID) {
+			left = append(left, id)
+		}
+	}
+	slices.Sort(left)
+	return left
+}
+
 // IsSilent reports whether a node that shares a range with this one has stopped sending heartbeats.
 func (h *Host) IsSilent(node cell.NodeID) bool { return slices.Contains(h.peers.Silent(), node) }

@@ -15,7 +15,7 @@ import (
 var handOverLimit = liveness.Wait{InRoom: 150 * time.Millisecond, RoundTrips: 3}
 
 // maxSplitBacklog is the largest outbox that a split will copy. Beyond it, the
-// split waits.
+// split waits, unless it is a repeated one: that range serves no stream meanwhile, so its outbox would never shrink.
 const maxSplitBacklog = 32 << 20
 
 // Order takes an order from the steward, if it is still current.
@@ -30,7 +30,8 @@ func (r *Replica) Order(order cell.Order) {
 	case len(order.Voters) > 0:
 		t.goal = &order
 	case !t.mayReshape():
-	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At) && r.state.Meta.Span.Outbox.Size() <= maxSplitBacklog:
+	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At) &&
+		(order.Split.Generation != 0 || r.state.Meta.Span.Outbox.Size() <= maxSplitBacklog):
 		// Evaluation waits for the split, so no effect lands on the wrong side.
 		t.proposed(r.raft.Propose(encodeSplit(*order.Split)))
 		t.reshaping, t.splitting, t.goal = t.last, t.last, nil

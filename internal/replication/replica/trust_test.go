@@ -312,3 +312,25 @@ func TestATrustedReplicaWithNoLeaderIsDroppedOnlyIfItsPeersKeepSayingSo(t *testi
 		})
 	}
 }
+
+// A range that missed a split answers no pull until it has repeated that, so its backlog cannot shrink first.
+func TestALargeBacklogDoesNotHoldUpARepeatedSplit(t *testing.T) {
+	r := newRig(t)
+	var meta eval.Meta
+	meta.Span.Outbox.Written = 1 << 30
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1}), meta)
+	leader := replica.New(r.env, state, new(rejoin.Inquiry))
+	r.replicas = append(r.replicas, leader)
+	r.settle()
+	splits := func(split cell.Split) bool {
+		leader.Order(cell.Order{Range: 2, Generation: leader.Range().Generation, Split: &split})
+		r.settle()
+		return r.splitOff != nil
+	}
+	if splits(cell.Split{At: 1000, Right: 3}) {
+		t.Fatal("an ordinary split has copied the backlog")
+	}
+	if !splits(cell.Split{At: 1000, Right: 3, Generation: 5}) {
+		t.Error("the range has not repeated the split")
+	}
+}

@@ -118,7 +118,7 @@ func (c *census) directoryOutage() adminapi.Problem {
 // not restart, or else every other voter, has shown it that its disk is not old. See package rejoin.
 func (c *census) directoryRemedy() (remedy string, missing []string) {
 	for _, p := range c.cells[fleet.DirectoryCell].Problems {
-		if p.DisksLost {
+		if p.DisksLost || p.NoCopy {
 			return p.Message, p.WaitsFor
 		}
 	}

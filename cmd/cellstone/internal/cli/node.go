@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -194,5 +195,20 @@ func (a *app) trust(ctx context.Context, via contact, name string, accept, dryRu
 	if err := target.Trust(ctx, req); err != nil {
 		return err
 	}
+	if lost := withNoCopy(waiting, via.status); len(lost) > 0 {
+		return fail(exitFailed, "no_copy", "%s now trusts its disk, but no running node has a copy of range %s", name, strings.Join(lost, ", ")).
+			advise("No trust can bring those back. Put a disk back, or fail the cell over, or restore a backup into a new cell.")
+	}
 	return a.say(object, "%s now trusts its disk. If that disk was old, acknowledged writes have been lost.", name)
+}
+
+// withNoCopy returns the ranges that a node waits for in vain, going by the status of its cell.
+func withNoCopy(waiting []adminapi.Problem, status adminapi.Status) (ranges []string) {
+	for _, p := range status.Problems {
+		inCell := p.Cell == "" || p.Cell == status.Cells[0].Name
+		if p.NoCopy && inCell && slices.ContainsFunc(waiting, func(wait adminapi.Problem) bool { return wait.Range == p.Range }) {
+			ranges = append(ranges, strconv.FormatUint(p.Range, 10))
+		}
+	}
+	return ranges
 }

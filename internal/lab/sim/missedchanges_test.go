@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// In these stories the seed chooses which nodes stop, which splits and moves they miss, which disks are then emptied, and
+// the faults that follow. The operator trusts every node, and drains one if status says so. No surviving write may be lost.
+
+func TestStoryATrustKeepsEverySurvivingWriteOfARangeOfThree(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) { st.missAnything() })
+}
+
+func TestStoryATrustKeepsEverySurvivingWriteOfARangeOfFive(t *testing.T) {
+	tell(t, plainSettings(10, 5), func(st *stage) {
+		st.createWideTable()
+		st.expect("there was a table of five replicas", func() bool { return len(st.latest.Tables) == 2 })
+		st.family = st.clients.workload.use(cellcheck.Family{Table: st.latest.Tables[1].ID, Prefix: "{wide}/"})
+		st.write()
+		st.converge()
+		st.missAnything()
+	})
+}
+
+// A saga is a range whose parts go on changing while some of their nodes are stopped.
+type saga struct {
+	*stage
+	starts   []keyspace.Position // Where it may split.
+	families []cellcheck.Family  // One after each start.
+	stopped  []stoppedNode
+}
+
+type stoppedNode struct {
+	*machine
+	had map[cell.RangeID]cell.ReplicaSurvey
+}
+
+func (st *stage) missAnything() {
+	const slots = 5
+	s, whole := &saga{stage: st}, st.watched().Bounds
+	st.vacate(st.holders(st.watched()), st.watched())
+	width := (whole.Last - whole.First) / slots
+	for i := range keyspace.Position(slots) {
+		first := whole.First + i*width
+		s.starts = append(s.starts, first)
+		s.families = append(s.families, st.clients.workload.within(keyspace.Bounds{Table: whole.Table, First: first, Last: first + width - 1}))
+	}
+	st.insist(s.families, count)
+	s.stopAVoter(s.part(0))
+	for range pick(st.dice, 3, 6, 9) {
+		s.changeSomething()
+	}
+	lost := s.chooseLostDisks()
+	for i := range s.families {
+		if s.hasSurvivor(s.part(i), lost) {
+			st.insist(s.families[i:i+1], count)
+		}
+	}
+	st.wait(2 * time.Second)
+	for _, m := range lost {
+		m.wipe()
+	}
+	st.forgetHistory()
+	st.meetBehindACut(st.machines...)
+	st.wait(3 * time.Second)
+	s.recover()
+}
+
+func (s *saga) part(slot int) *history { return s.ranges.at(s.family.Table, s.starts[slot]) }
+
+func (s *saga) anySlot() int { return slices.Index(s.starts, pick(s.dice, s.starts...)) }
+
+func (s *saga) running(h *history) []*machine {
+	return slices.DeleteFunc(s.holders(h), func(m *machine) bool { return !m.up() })
+}
+
+// stopAVoter does nothing if some range needs that node for its majority.
+func (s *saga) stopAVoter(h *history) {
+	s.wait(2 * time.Second)
+	m := pick(s.dice, s.running(h)...)
+	stays := func(id cell.NodeID) bool { return id != m.id && s.machine(id).up() }
+	if !slices.ContainsFunc(s.ranges.all, func(other *history) bool { return !other.HasQuorum(stays) }) {
+		s.tracef(m, "is left behind")
+		s.stopped = append(s.stopped, stoppedNode{m, m.replicas()})
+		m.kill()
+		s.wait(2 * time.Second)
+	}
+}
+
+func (s *saga) changeSomething() {
+	slot := s.anySlot()
+	h := s.part(slot)
+	switch leaving := pick(s.dice, s.holders(h)...); {
+	case s.chance(0.2):
+		s.stopAVoter(h)
+	case h.Bounds.CanSplitAt(s.starts[slot]) && s.chance(0.7):
+		s.splitAt(h, s.starts[slot])
+	case s.neighbor(leaving).up():
+		s.replace(h, leaving, s.neighbor(leaving))
+	}
+	s.wait(time.Second)
+}
+
+func (s *saga) hasSurvivor(h *history, lost []*machine) bool {
+	return slices.ContainsFunc(s.running(h), func(m *machine) bool { return !slices.Contains(lost, m) })
+}
+
+// chooseLostDisks returns the running voters of some part, or as many of them as leave a copy of every key.
+func (s *saga) chooseLostDisks() []*machine {
+	lost := s.running(s.part(pick(s.dice, 0, s.anySlot())))
+	for slices.ContainsFunc(s.ranges.all, func(h *history) bool { return !s.hasSurvivor(h, lost) && !s.isLeftBehind(h, lost) }) {
+		lost = lost[1:]
+	}
+	return lost
+}
+
+// isLeftBehind reports whether a stopped node has a range's keys, in a replica that no later copy will replace.
+func (s *saga) isLeftBehind(h *history, lost []*machine) bool {
+	for _, node := range s.stopped {
+		for id, old := range node.had {
+			now := s.ranges.byID[id]
+			member, _ := old.Range.ReplicaOn(node.id)
+			if old.Range.Bounds.Overlaps(h.Bounds) && slices.Contains(now.Voters(), member.ID) && !s.hasSurvivor(now, lost) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *saga) recover() {
+	s.unguided = false
+	settled := func() bool { return s.mapTrouble() == nil && s.replicaTrouble() == nil }
+	faults := pick(s.dice, 0, 3, 8)
+	var advice []string
+	for range 20 {
+		for _, m := range s.those((*machine).up) {
+			m.process.post(m.process.host.Trust)
+		}
+		for ; faults > 0 && s.chance(0.8); faults-- {
+			s.wait(s.between(ms, 500*ms))
+			victim := s.anyMachine()
+			victim.cutPower()
+			victim.start()
+		}
+		if s.wait(3 * time.Second); settled() {
+			return
+		}
+		advice = s.followAdvice()
+	}
+	s.failf("the cell did not settle: %v; %v; status says %q", s.mapTrouble(), s.replicaTrouble(), advice)
+}
+
+// followAdvice drains the nodes that status names, and no others. It returns what status said.
+func (s *saga) followAdvice() (advice []string) {
+	s.operate(func(core *controller.Core, now time.Time) (*cell.Delta, error) {
+		for _, p := range core.Status(now, true).Problems {
+			advice = append(advice, p.Message)
+		}
+		return nil, nil
+	})
+	s.wait(500 * ms)
+	for _, n := range s.latest.Nodes {
+		if named := strings.Contains(strings.Join(advice, "\n"), "node drain "+n.Name+"`"); named != n.Draining {
+			s.drain(s.machine(n.ID), !named)
+			s.wait(500 * ms)
+		}
+	}
+	return advice
+}
