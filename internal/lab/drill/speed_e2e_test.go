@@ -45,7 +45,7 @@ var (
 	// trip, so these need faster disks, and more load to fill them.
 	twoHeirs = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 16_000}
 
-	largeStores = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 8000, memoryMiB: 128}
+	largeStores = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 8000, memoryMiB: 256}
 )
 
 const (
@@ -266,7 +266,7 @@ const stallRounds = 3
 func TestAFailureStallsNoRangeForLongerThanPromised(t *testing.T) {
 	for scene := range promisedStallMs {
 		t.Run(scene, func(t *testing.T) {
-			if late := countLateRounds(t, fleettest.PlainBinary(t), scene); late > stallRounds/2 {
+			if late, broken := judgeStalls(t, fleettest.PlainBinary(t), scene); broken {
 				t.Errorf("a range stalled for over %.0f ms in %d of %d rounds", promisedStallMs[scene], late, stallRounds)
 			}
 		})
@@ -275,24 +275,28 @@ func TestAFailureStallsNoRangeForLongerThanPromised(t *testing.T) {
 
 func TestALateElectionIsCaught(t *testing.T) {
 	skipUnlessSoaking(t)
-	if late := countLateRounds(t, plant(t, "late-election"), "dark-domain"); late <= stallRounds/2 {
+	if late, broken := judgeStalls(t, plant(t, "late-election"), "dark-domain"); !broken {
 		t.Errorf("the planted bug was not caught: only %d of %d rounds were late", late, stallRounds)
 	}
 }
 
-// countLateRounds counts the rounds in which a range stalled for longer than promised. A bug stalls it in every round,
+// judgeStalls counts the rounds in which a range stalled for longer than promised. A bug stalls it in every round,
 // and a hiccup of the machine in one. Such a hiccup also stalls the ranges that the fault did not touch, so their longest
-// stall is not charged to the fault.
-func countLateRounds(t *testing.T, binary, scene string) (late int) {
+// stall is not charged to the fault. But a bug may stall those ranges too, so nothing is excused if every round is late.
+func judgeStalls(t *testing.T, binary, scene string) (late int, broken bool) {
 	report := pass(t, "failover", drill.Options{
 		Binary: binary, Patience: fleettest.Patience, Only: []string{scene}, Rounds: stallRounds, Duration: time.Second,
 		Rate: 1000, RecordRate: 100, LightRecord: true, NodeFlags: []string{"--steady-after=1s"},
 	})
+	unexcused := 0
 	for _, round := range report.Scenes[0].Rounds {
 		t.Logf("a stall of %.0f ms, and of %.0f ms among the bystanders", round.StallMs, round.BystanderStallMs)
-		if round.StallMs-round.BystanderStallMs > promisedStallMs[scene] {
+		if round.StallMs > promisedStallMs[scene] {
 			late++
 		}
+		if round.StallMs-round.BystanderStallMs > promisedStallMs[scene] {
+			unexcused++
+		}
 	}
-	return late
+	return late, unexcused > stallRounds/2 || late == stallRounds
 }

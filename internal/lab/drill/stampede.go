@@ -16,7 +16,7 @@ import (
 // The checks of a stampede.
 const (
 	NeighborStarved history.Check = "neighbor_starved" // A cell kept less of its own traffic than P16 promises.
-	PremiseUnmet    history.Check = "premise_unmet"    // The cells' own peak did not fit, so P16 could not be judged.
+	PremiseUnmet    history.Check = "premise_unmet"    // The cells' own peak did not fit, or the flood did, so P16 could not be judged.
 )
 
 const (
@@ -57,7 +57,7 @@ func loseTheBusiestCell(s *stage) {
 	defer calm()
 	s.destroy(busiest)
 	adopted := s.adopt(struck, usual, others, busiest)
-	s.measureInAtLeast("% of the lost cell's traffic that there was no room for", 100*max(1-adopted.of(s.shoppersOf(busiest)).Served(), 0), leastExcessPercent)
+	s.measureFlood(adopted, busiest)
 	s.expectNoneDead()
 	calm()
 
@@ -74,6 +74,21 @@ func loseTheBusiestCell(s *stage) {
 	s.expectNoneDead(rack...)
 	s.measureIn("seconds from the promotion until the fleet was seen whole, under load", time.Since(adopted.from).Seconds(), nil)
 	s.measureEbb(ebb.from, busiest)
+}
+
+// measureFlood reports how soon the heirs served as much of a flood as the lost cell's peak had been, and demands that
+// they had no room for all of it. Whoever gives a low capacity may want no overload, and only misses a target.
+func (s *stage) measureFlood(adopted phase, lost string) {
+	peak := s.surge.peakScale * busiestShare * s.Capacity
+	servesThePeak := func(t *overload.Tally) bool { return t.PerS(min(t.OK, t.Reads)) >= overload.InFull*peak }
+	reached := s.shoppersOf(lost).GoodFrom(adopted.from, adopted.to, time.Second, servesThePeak)
+	s.measureUntil("the promotion until the heirs served as much as the lost cell's peak", adopted, reached, adoptionTarget)
+
+	excess := 100 * max(1-adopted.of(s.shoppersOf(lost)).Served(), 0)
+	s.measureInAtLeast("% of the lost cell's traffic that there was no room for", excess, leastExcessPercent)
+	if excess < leastExcessPercent && !s.surge.capacityGiven {
+		s.fail(PremiseUnmet, "the heirs had room for %.1f%% of the flood, so they were hardly overloaded; the search underestimated the capacity", 100-excess)
+	}
 }
 
 // measureEbb reports how soon a lost cell's shoppers were all served, once their flood had ended.
@@ -115,6 +130,9 @@ func loseARegion(s *stage) {
 	lost := s.cellsIn(region)
 	others, usual := without(s.cells(), lost...), s.offerThePeak(lost...)
 	s.measureForecast(region, lost...)
+	// If the peak was lowered, the lost cells' shoppers make up for it, so that the heirs are offered no less in all.
+	takenOff := (1 - s.surge.peakScale) * peakShare * float64(len(s.surge.Groups().Names())-len(lost))
+	s.offer(busiestShare+takenOff/float64(len(lost)), rudePart, lost...)
 	struck, tasks, calm := time.Now(), s.aboutToLose(s.workers(region)...), s.expectCalm(s.workers(others...)...)
 	defer calm()
 	s.killMachines(s.nodesOf(region)...)
@@ -125,6 +143,7 @@ func loseARegion(s *stage) {
 	s.expectNoneDead(s.nodesOf(region)...)
 	calm()
 
+	s.offer(s.surge.peakScale*busiestShare, rudePart, lost...)
 	back := phase{from: time.Now()}
 	s.failBackTogether(lost)
 	for _, name := range lost {
@@ -174,7 +193,7 @@ func (s *stage) offerThePeak(busiest ...string) (usual phase) {
 		s.say("  at a peak of %.0f writes/s, the worst cell served %.1f%% of its traffic", rate, 100*served)
 		if fits := served >= overload.InFull; fits || try == peakTries || s.NoOverload {
 			s.tabulate("before", usual)
-			s.measureIn("% of the capacity that the peak was", 100*s.surge.peakScale*peakShare, nil)
+			s.measureInAtLeast("% of the planned peak that was offered", 100*s.surge.peakScale, 100)
 			s.measureInAtLeast("% of its traffic that the worst cell served before the fault", 100*served, 100*overload.InFull)
 			if !fits && !s.NoOverload {
 				s.fail(PremiseUnmet, "with no fault, a cell served only %.1f%% of %.0f writes/s; give a lower --capacity, or more cores", 100*served, rate)

@@ -68,8 +68,9 @@ type surge struct {
 	spans        []adminapi.RangeStatus // As they were when the drill began.
 	lost         []string               // Cells that were failed over.
 
-	peakScale    float64 // What a stampede's shares of the capacity had to be multiplied by, for its peak to fit.
-	itemCapacity float64 // Decrements a second of one hot item. Zero until it has been measured.
+	capacityGiven bool    // It was not searched for.
+	peakScale     float64 // What a stampede's shares of the capacity had to be multiplied by, for its peak to fit.
+	itemCapacity  float64 // Decrements a second of one hot item. Zero until it has been measured.
 }
 
 // gather makes the crowd, and finds the capacity of a cell unless it was given.
@@ -93,7 +94,7 @@ func (s *stage) gather() {
 	} else {
 		s.say("each cell has cores of its own, %v, and the load has %v", s.cellCores, s.ownCores)
 	}
-	if s.Capacity == 0 {
+	if s.surge.capacityGiven = s.Capacity != 0; !s.surge.capacityGiven {
 		s.findCapacity()
 	} else {
 		s.surge.itemCapacity = s.Capacity // A capacity that was given spares every search.
