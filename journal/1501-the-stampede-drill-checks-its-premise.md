@@ -43,3 +43,27 @@ We first put those slow disks under the drill itself. Its 29 processes and its r
 ## The cost
 
 CI takes about 100 s longer, because the tests of P16 and P17 run alone. Each scene of the drill takes at least 20 s longer.
+
+## Review
+
+An independent review compared the drill with the old one, line by line. It was less strict in three ways, which are now put right.
+
+- The old drill timed the lost cell's traffic from the promotion, while the heirs' valves opened and the seeds ran. The new one timed it only after both were over.
+  It now also has the old 30 s, from the promotion until the heirs serve as much of the flood as the lost cell's peak was.
+- A peak of two thirds that did not fit was a missed target, and had become none. A lowered peak is a missed target again.
+- A lowered peak also lightened the scene `region`, which has no flood. The lost cells' shoppers now ask for all that was taken off, until the region returns.
+
+The drill also still passed when its search gave a capacity so low that the flood overloaded nothing. That now fails with `premise_unmet`, unless the capacity was given.
+`NoOverload` loosens nothing: the old `TestAStampedePasses` judged no share either, and no flag sets it. Of these changes, only what that test reaches has been run, and it lowers no peak and searches for no capacity.
+
+The test of P17 subtracted the bystanders' stall, so a bug that stalled every range alike could never fail it. It now excuses nothing if every round is late. It still allows one late round of three, as docs/promises.md says.
+
+The three tests were run with `CELLSTONE_RACE_NODES`, on two to four cores that were mostly shared with other drills. None failed. In CI, those of P16 and P17 have the machine to themselves.
+
+| Promise | Runs | Worst result | Limit |
+| --- | --- | --- | --- |
+| P13 | 6 | 15.5 s | 30 s |
+| P16 | 4 | 98.8% | 90% |
+| P17 | 6 | 102 ms for a dark domain, and 61 ms for a kill, with nothing subtracted | 300 ms and 150 ms |
+
+The test of review-1500 asked for `--memory=128MiB`, which a node has since come to refuse. With 256 MiB, and twice the data, it shows the bug: a neighbor kept 34%.
