@@ -32,7 +32,7 @@ A range that has passed the generations that were given up no longer believes th
 ## The tests
 
 The marked test passes unchanged. `TestStoryNoSurvivingWriteIsLostWhateverATrustedReplicaMissed` chooses the splits, the survivors and later power cuts by its seed. See also the other tests in `missedsplits_test.go`,
-in `internal/lab/sim` and `internal/control/controller`, and `TestAMoveThatWasGivenUpDropsNoReplicaThatHasPassedItsGeneration` in `internal/replication/replica`. No test has a trusted range whose part has left for another cell.
+in `internal/lab/sim` and `internal/control/controller`, and `TestAMoveThatWasGivenUpDropsNoReplicaThatHasPassedItsGeneration` in `internal/replication/replica`. A part that has left for another cell has only a test of the controller.
 With real processes, one node went back to before three splits and its two peers were emptied. The cell settled within 4 s of the trust, with all its keys.
 
 ## The cost

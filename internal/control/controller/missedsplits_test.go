@@ -294,3 +294,24 @@ func TestTheMapTakesBackMovesOnlyOnceNoVoterHasThem(t *testing.T) {
 		t.Error("the map keeps moves that no voter has")
 	}
 }
+
+func TestATrustedRangeDiscardsAPartThatHasLeftForAnotherCell(t *testing.T) {
+	m := newMissedSplit(t)
+	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	shrunk := *m.core.Map()
+	shrunk.Tables = slices.Clone(shrunk.Tables)
+	shrunk.Tables[0].Copy = true
+	for _, p := range shrunk.Ranges[1:] {
+		shrunk.Tables[0].Parts = append(shrunk.Tables[0].Parts, p.Bounds)
+	}
+	m.core = controller.NewCore(m.now, &shrunk, m.policy, slog.New(slog.DiscardHandler))
+	m.reportEmpty(2, 3, 4, 5, 6)
+	split := m.reportTrusted(m.whole)
+	if split == nil || split.At != m.right.Bounds.First || split.Right != 0 || m.mayServe() {
+		t.Fatalf("it is ordered to make the split %+v, and whether it may serve is %v", split, m.mayServe())
+	}
+	left, _ := m.whole.SplitBy(*split)
+	if m.reportTrusted(left); !m.mayServe() {
+		t.Error("the trust is not recorded")
+	}
+}
