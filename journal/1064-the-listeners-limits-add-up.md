@@ -53,7 +53,7 @@ Each charge takes one more uncontended lock, and one more shared counter. Speed 
 
 ## Review
 
-An independent review found two bugs in the ledger: [1485](1485-strangers-use-the-ledger-against-tokens.md) and [1486](1486-large-writes-fill-the-ledger.md). The peaks above were measured before those were fixed.
+An independent review found two bugs in the ledger: [1485](1485-strangers-use-the-ledger-against-tokens.md) and [1486](1486-large-writes-fill-the-ledger.md). The peaks above were measured before those were fixed; [1491](1491-floods-with-writes-pass-the-least-memory.md) has later ones, which are higher with 256 MiB.
 It read every charge against its release, and found no leak. A session that is closed drops only requests that it has not answered, so its client sees an unknown outcome.
 No test, script or example gives a node under 256 MiB.
 Three rounds of about 2,200 connections flooded a node with 256 MiB under TLS, from strangers and three tokens, and a quarter of them stopped partway. A fourth token kept its connection and was served.

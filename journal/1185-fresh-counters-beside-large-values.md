@@ -45,3 +45,27 @@ and none was refused. With 2 MiB, 361 did. A client would have sent those again.
 The review also saw late counters without the attempt. If the node reads faster than such a client writes, as it may while it refuses an overdue pipeline, the socket runs empty at the
 end of a command, and the next is taken for new. That command was still in its client, and reaches the node exactly as a new one does, so no rule can refuse only the old one.
 [redis.md](../docs/redis.md) now says so.
+
+## A second review: a counter that waits in its client
+
+Another independent review asked whether those late counters are a bug. They are not, because they break no promise, and no node could prevent them.
+
+**What is promised.** `--redis-timeout` is "how long a Redis command may take from its arrival", and [redis.md](../docs/redis.md) has always warned that a client's own retry can repeat an INCR.
+These counters run within the timeout of their arrival, and the node applies each copy that it receives once. `Arrivals` dates a byte in one of two ways. One is the time just before a look at the queue which did not yet find the byte,
+and that is before its arrival. The other is the end of a read that began on an empty queue, less any pause of the node of 100 ms or more. That is at most about 100 ms late, and a command must begin with a quarter of its time left.
+So a slow writer does not make a command outlast its own timeout. What runs out is the client's timer, which started before the command was written.
+
+**Why no fix is possible.** Take any run A in which a client starts a timer for a whole pipeline, writes its counters c1 to cn at the times t1 to tn, and the node runs cn after that timer has ended.
+Let cn be one of the counters in question: the node had read all before it, it found the socket empty, and it could run cn at once.
+
+Now take a run B, in which a client shares one connection among n callers. Caller i asks for ci at ti, and starts its own timer then. The client opens the connection with the same words as in A,
+writes the same bytes at the same times, reads replies at the same times, and leaves the connection open for as long as in A. Nothing in the protocol prevents this, since it marks neither the start nor the end of a pipeline, and carries no time.
+
+Until the node decides on cn, its kernel receives the same segments at the same times in both runs, so it has the same queue lengths, windows and TCP timestamps. The store behaves alike too.
+Whatever rule the node follows, it therefore does the same in both. In B, cn is fresh and the node is free to run it, so a refusal is the bug of [931](931-a-busy-redis-connection-has-fresh-counters-refused.md).
+A rule that refuses cn in A has that bug, and a rule that runs it in B runs it late in A.
+
+Nor does it help to accept some needless refusals, for example by distrusting a connection for a while after it was held back. The argument holds for n = 1: a client that is paused between starting its timer and writing its only command
+looks like any healthy client. Only a node that refuses every counter never runs one late. `TestAnOverduePipelineStaysOverdueUntilItsEnd` holds the node to both sides of what it can know: a command that had partly arrived stays late, and a new one runs.
+
+A client that must not count twice has `CELLSTONE.TAKE`, or can turn its retries off. This review read the code, and did not repeat the first review's runs.

@@ -26,3 +26,8 @@ The test above and `TestEvictedStrangersWhoseWorkHasYetToEndCrowdNoToken` fail w
 ## The cost
 
 The sum can pass its limit by a sixty-fourth of `--memory`, which `TestTheLimitsThatACallerCanFillFitInMemoryTogether` now counts. While tokens fill the ledger, strangers are sure of half as much room as before.
+
+## Review
+
+An independent review read this fix and that of [1486](1486-large-writes-fill-the-ledger.md), and found no fault in either. The one test that they changed became stricter.
+With real processes, it found that questions about routes could fill the ledger ([1490](1490-questions-about-routes-close-connections.md)), and that floods can take the smallest node past its memory ([1491](1491-floods-with-writes-pass-the-least-memory.md)).

@@ -38,8 +38,8 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 	r := codec.NewReader(body)
 	copyOut := len(body) > sharedFrame && s.purpose != wire.ForAgent
 	if copyOut { // The copies wait for the node beside the frame.
-		s.charge(int64(len(body)))
-		defer s.charge(int64(-len(body)))
+		s.meter.Charge(int64(len(body)))
+		defer s.meter.Charge(int64(-len(body)))
 	}
 	var arrived arrivals
 	for first := true; r.More(); first = false {
@@ -49,9 +49,9 @@ func (s *session) submit(ctx context.Context, body []byte) error {
 		}
 		if len(requests) > 0 {
 			decoded.Add(int64(ops))
-			s.charge(int64(ops) * decodedOpCost)
+			s.meter.Charge(int64(ops) * decodedOpCost)
 			s.node.Submit(ctx, requests)
-			s.charge(int64(-ops) * decodedOpCost)
+			s.meter.Charge(int64(-ops) * decodedOpCost)
 			decoded.Add(int64(-ops))
 		}
 		if len(s.refused) > 0 {

@@ -68,7 +68,7 @@ type Node interface {
 type session struct {
 	node    Node
 	replies *ReplyMemory
-	charge  func(bytes int64) // To the connection's meter.
+	meter   fairshare.Meter
 	conn    net.Conn
 	purpose wire.Purpose
 	locates chan struct{}
@@ -99,7 +99,7 @@ func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wir
 	s := &session{node: node, conn: conn, purpose: purpose, locates: make(chan struct{}, maxLocates), watches: make(chan struct{}, maxWatches)}
 	s.changed.L, s.refusals.send, s.traffic = &s.mu, s.send, node.Traffic()
 	s.replies = node.Replies()
-	s.charge = fairshare.MeterOf(ctx).Charge
+	s.meter = fairshare.MeterOf(ctx)
 	if purpose != wire.ForAgent {
 		s.replies.addClient(s)
 		defer s.replies.removeClient(s)
@@ -125,7 +125,7 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	if !s.waitForRoom() {
 		return net.ErrClosed
 	}
-	kind, body, reservation, err := s.node.Frames().of(s.purpose).ReadChargedFrame(ctx, s.conn, reader, s.charge)
+	kind, body, reservation, err := s.node.Frames().of(s.purpose).ReadChargedFrame(ctx, s.conn, reader, s.meter.Charge)
 	defer reservation.Release()
 	var q wire.Locate
 	switch {
@@ -147,15 +147,15 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 		room = s.watches
 	}
 	isClient := s.purpose != wire.ForAgent
-	if len(room) == cap(room) || len(body) > maxWaitingLocate || isClient && !s.replies.admitLocate() {
+	if len(room) == cap(room) || len(body) > maxWaitingLocate || isClient && !s.admitLocate() {
 		s.locate(ctx, q, false) // Slow questions must not hold up the commands behind them.
 		return nil
 	}
 	room <- struct{}{}
-	s.charge(locateCost)
+	s.meter.Charge(locateCost)
 	helpers.Go(func() {
 		s.locate(ctx, q, true)
-		s.charge(-locateCost)
+		s.meter.Charge(-locateCost)
 		<-room
 		if isClient {
 			s.replies.locates.Add(-1)
@@ -163,6 +163,10 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	})
 	return nil
 }
+
+// admitLocate is ReplyMemory.admitLocate, except that no question waits at a crowded node. All clients ask at once when
+// a range stalls, and to hold their questions would cost some of them their connections.
+func (s *session) admitLocate() bool { return !s.meter.IsCrowded() && s.replies.admitLocate() }
 
 func (s *session) locate(ctx context.Context, q wire.Locate, mayWait bool) {
 	if routes, err := s.node.Locate(ctx, q, mayWait); err == nil {
@@ -222,7 +226,7 @@ func (s *session) send(frame []byte) {
 // addUnsent needs s.mu.
 func (s *session) addUnsent(bytes int) {
 	s.unsent += bytes
-	s.charge(int64(bytes))
+	s.meter.Charge(int64(bytes))
 	s.replies.unsent.Add(int64(bytes))
 	if s.purpose != wire.ForAgent {
 		s.replies.forClients.Add(int64(bytes))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"runtime"
 	"slices"
@@ -147,5 +148,49 @@ func TestFloodsOnEveryListenerAtOnceFitInMemoryAndLeaveRoomForOthers(t *testing.
 	}
 	if _, err := bystander.Read(make([]byte, 1)); err != nil {
 		t.Errorf("another token's connection was closed: %v", err)
+	}
+}
+
+// When a range stalls, each of its clients asks who leads it, and the node holds those questions until it has news.
+func TestQuestionsFromClientsInNearlyEverySeatCloseNoConnection(t *testing.T) {
+	const clients, questions = 750, 3
+	cfg := configOf("a", t.TempDir())
+	cfg.Memory = 256 << 20
+	cfg.MaxConnections = 768
+	n := start(t, cfg)
+	eventually(t, n.admin().Init)
+	reader, _ := n.prepareForFloods(t)
+	route := n.routes(t).Ranges[0]
+	have := &wire.Have{Range: route.Range, Generation: math.MaxUint32, Term: math.MaxUint32}
+	question := wire.JSONFrame(wire.KindLocate, wire.Locate{Table: cell.DefaultTable, Have: have})
+	var conns []net.Conn
+	for range clients {
+		conn, err := wire.Connect(deadline(t), wire.DialTCP, n.addr, wire.Hello{Purpose: wire.ForClient, Token: reader})
+		must(t, err)
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(patience))
+		conns = append(conns, conn)
+	}
+
+	closed := map[net.Conn]bool{}
+	readFromEach := func() {
+		for _, conn := range conns {
+			if _, _, err := wire.ReadFrame(conn); err != nil {
+				closed[conn] = true
+			}
+		}
+	}
+	for _, conn := range conns {
+		conn.Write(append(bytes.Repeat(question, questions), wire.Frame(wire.KindPing, nil)...)) // A failure shows in the reads.
+	}
+	readFromEach() // The questions are now waiting, unless they have been answered.
+	put := &kv.Command{Table: route.Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("large"), Value: make([]byte, kv.MaxValueSize)}}}
+	twoPuts := wire.Frame(wire.KindCommands, wire.AppendCall(wire.AppendCall(nil, 1, put), 2, put))
+	n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token}), twoPuts)
+	for range questions {
+		readFromEach()
+	}
+	if len(closed) > 0 {
+		t.Errorf("%d of %d clients lost their connections", len(closed), clients)
 	}
 }
