@@ -1,9 +1,9 @@
 # Status gives no lag from across a saturated link
 
 - Bug: review-1243
-- Status: partly fixed
+- Status: fixed
 - What happened: In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown.
-- Test: `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`, and for what is open `TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue` in `internal/lab/sim`
+- Test: `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`, and `TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue` in `internal/lab/sim`
 - Found by a random generator: no
 
 P15 says that status shows the lag as it grows. A node on the directory's side of the link shows it, and one on the other side may not.
@@ -23,9 +23,7 @@ takes one or two seconds (see [1040](1040-a-saturated-link.md)).
 `TestStoryTheDirectoryGivesTheLagOfAStandbyThatIsSlowToAnswer` in `internal/lab/sim` covers the report and the survey.
 
 **Cost.** A report has one more field. A status across a saturated link takes up to 7 s, and so can one in the 5 s after a slow cell has died.
-A status that takes over 0.4 s makes up to two more calls. A round trip of over 3 s to the directory still gives an unknown lag.
-
-**Left to try.** The directory could give the lag of a slow cell's last routine report, and add that report's age.
+A status that takes over 0.4 s makes up to two more calls.
 
 ## Review
 
@@ -34,3 +32,21 @@ after the link narrowed, and at most 1.7 s afterwards. So the streams alone did 
 
 Other traffic can. With a round trip of 6 s, three overviews of six had unknown lags. With 5 s it was one, and with 3.5 s none. The review reopened the bug for that, with a marked story.
 The first test lost only its mark, and is as strict as before.
+
+## Round trips of over 3 s
+
+**Cause.** When a survey fails, the directory already gives a lag from the marks in the cell's last report, which cannot understate it. Three things defeated that.
+
+- A span manager waited 3 s for each answer before it sent its next report. Between two reports, the directory took the cell for silent.
+- It never took an answer, so its streams got no new readings of the directory's clock, and their marks grew old.
+- It then also reported by way of another cell. A relayed report has no streams, and it erased those of the last direct one.
+
+**Fix.** A span manager sends its next report after 2 s, and takes an answer for as long as a lease lasts, as it does from a standby. A lease still counts from the request.
+The directory keeps the streams of a direct report for 3 s through relayed ones, for the overview alone. A report also gives its cell's round trip. If that is 3 s or more, the directory
+does not wait long for a survey that cannot come back, so a node across the link still gets the overview within its 7 s. No wait for a dead cell is longer.
+
+**Tests.** The story lost its mark. It now also bounds the lag, and requires that no cell is called silent. `TestStatusHearsTheDirectoryBehindAFullQueue` shows the far node's part, which needed no change.
+
+**Cost.** A report has one more field. A directory that does not answer has up to four calls open from each cell, instead of one. With a round trip of 6 s, the lag is given as 8 to 12 s.
+Beyond about 6 s, where leases run out too, a node across the link does not get the overview in time. Nor does one that must first open a connection through such a queue.
+This was tested only in the simulation.

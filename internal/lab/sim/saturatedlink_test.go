@@ -222,10 +222,6 @@ func TestStoryTheDirectoryGivesTheLagOfAStandbyThatIsSlowToAnswer(t *testing.T) 
 
 // The streams leave a link's queue nearly empty, but somebody else's traffic can fill it.
 func TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue(t *testing.T) {
-	leaveToFullRun(t)
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1243", Symptom: `the lag of \S+ behind \S+ is unknown`, ByChance: true}) {
-		return
-	}
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		for _, r := range sc.routes.linking([]*site{sc.standby}, append(sc.sites(), sc.directory)) {
 			r.delay = linkQueue / 2
@@ -236,6 +232,11 @@ func TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue(t *testing.T) {
 			sc.must(err == nil && len(o.Streams) > 0, "the overview is %+v, %v", o.Streams, err)
 			for _, s := range o.Streams {
 				sc.must(s.Lag != nil, "the lag of %s behind %s is unknown", s.Standby, s.Home)
+				// The stream takes about one round trip. The reading of the directory's clock and the report add another.
+				sc.must(s.Lag.Duration() < 3*linkQueue, "the lag of %s behind %s is given as %v", s.Standby, s.Home, s.Lag.Duration())
+			}
+			for _, p := range o.Problems {
+				sc.must(p.Code != directory.CodeCellSilent, "the directory says: %s", p.Message)
 			}
 		}
 	})

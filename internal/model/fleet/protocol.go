@@ -95,6 +95,9 @@ type Report struct {
 	// Slow names the grantors that have lately taken longer than SlowRoundTrip to answer. Such a cell is up, and
 	// is worth a longer wait than one that may be down.
 	Slow []string `json:"slow,omitempty"`
+
+	// RoundTrip is how long the directory's last slow answer took, if Slow names it.
+	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 }
 
 // SlowRoundTrip is longer than the round trip between any two regions, unless their link is saturated.

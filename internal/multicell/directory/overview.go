@@ -17,6 +17,7 @@ const (
 	SurveyPatience = 700 * time.Millisecond
 
 	// SlowSurveyPatience takes its place for a cell whose reports come slowly, as they do across a saturated link.
+	// If a round trip takes even longer, the wait would be in vain, and the lags come from the marks in the last report.
 	SlowSurveyPatience = actor.Timeout
 
 	// worryingLag is the lag from which a stream is listed as a problem.

@@ -63,9 +63,12 @@ type sighting struct {
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
 	uptime  time.Duration
-	slow    bool // The cell's calls to the directory are.
+	slow    bool // The cell's calls to the directory are, but a survey can still come back in time.
 
 	directAt time.Duration // Of the last report that was not relayed.
+
+	// lastStreams are that report's, while it is recent. A relayed report has none, and on a slow link both kinds arrive.
+	lastStreams map[fleet.StreamID]fleet.StreamReport
 
 	// The last revision of each span that the cell has said was enacted. A new envoy
 	// says so of none at first, though the copies are all there.
@@ -75,7 +78,7 @@ type sighting struct {
 func sight(r fleet.Report, at time.Duration) sighting {
 	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
 	s.uptime = r.Uptime
-	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell)
+	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell) && r.RoundTrip < SlowSurveyPatience
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span
 	}
@@ -93,9 +96,9 @@ const advancingHolds = 3 * fleet.RenewEvery
 // not, because nobody knows how long the report was on its way.
 func (s sighting) aged(now time.Duration) sighting {
 	aged := sighting{at: now, streams: map[fleet.StreamID]fleet.StreamReport{}}
-	for id, r := range s.streams {
+	for id, r := range s.lastStreams {
 		r.Lag, r.RenewedAgo = kv.LagUnknown, 0
-		r.Advancing = r.Advancing && now-s.at < advancingHolds
+		r.Advancing = r.Advancing && now-s.directAt < advancingHolds
 		aged.streams[id] = r
 	}
 	return aged
@@ -105,9 +108,13 @@ func (s sighting) aged(now time.Duration) sighting {
 // so an older one must not undo the word that a frozen span waits for.
 func (v *view) observe(r fleet.Report) {
 	next := sight(r, v.now)
-	next.directAt = v.now
-	if r.Relayed {
-		next.directAt = v.cells[r.Cell].directAt
+	if last := v.cells[r.Cell]; !r.Relayed {
+		next.directAt, next.lastStreams = v.now, next.streams
+	} else {
+		next.directAt = last.directAt
+		if v.now-last.directAt < liveFor {
+			next.lastStreams = last.lastStreams
+		}
 	}
 	next.enacted = map[fleet.SpanID]fleet.Revision{}
 	for _, span := range r.Spans {

@@ -18,8 +18,10 @@ type leases struct {
 	renewals  map[string]renewal // The latest from each grantor.
 	confirmed time.Duration      // Before the record was last confirmed, or zero.
 
-	slowAt map[string]time.Duration // When each grantor last answered slowly.
+	slow map[string]slowAnswer // The last from each grantor.
 }
+
+type slowAnswer struct{ at, took time.Duration }
 
 type renewal struct {
 	askedAt time.Duration
@@ -27,7 +29,7 @@ type renewal struct {
 }
 
 func newLeases() leases {
-	return leases{renewals: map[string]renewal{}, slowAt: map[string]time.Duration{}}
+	return leases{renewals: map[string]renewal{}, slow: map[string]slowAnswer{}}
 }
 
 // slowFor is how long a slow answer marks its grantor. The queue of a saturated link is empty now and then.
@@ -35,8 +37,8 @@ const slowFor = 5 * fleet.RenewEvery
 
 // slowGrantors returns a Report's Slow.
 func (l *leases) slowGrantors(now time.Duration) (names []string) {
-	maps.DeleteFunc(l.slowAt, func(_ string, at time.Duration) bool { return now-at > slowFor })
-	return slices.Sorted(maps.Keys(l.slowAt))
+	maps.DeleteFunc(l.slow, func(_ string, a slowAnswer) bool { return now-a.at > slowFor })
+	return slices.Sorted(maps.Keys(l.slow))
 }
 
 // grantedAt returns when a grantor was asked, if it granted the span.
@@ -127,8 +129,8 @@ func (e *Envoy) ask(t *actor.Task, p *petitioner, call func(fleet.Petition) (fle
 	calledAt := t.LeaseNow()
 	answer, err := call(petition)
 	if err == nil {
-		if t.LeaseNow()-calledAt > fleet.SlowRoundTrip {
-			e.leases.slowAt[p.grantor] = t.LeaseNow()
+		if took := t.LeaseNow() - calledAt; took > fleet.SlowRoundTrip {
+			e.leases.slow[p.grantor] = slowAnswer{at: t.LeaseNow(), took: took}
 		}
 		err = e.learn(t, answer.Map, p.grantor)
 	}

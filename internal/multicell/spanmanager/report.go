@@ -19,16 +19,26 @@ type streamNews struct {
 	serial  uint64 // Of the map that it has been given.
 }
 
+// keepReporting does not wait long for an answer before it sends the next report, and still takes a late one. Across a
+// link with a full queue, the directory would otherwise take the cell for silent between two reports, and the streams
+// would get no readings of its clock. See journal/1243-status-across-a-saturated-link.md.
 func (e *Envoy) keepReporting(t *actor.Task) {
 	for p := (petitioner{grantor: fleet.DirectoryCell}); ; {
 		serial, news, since, wasBehind := e.serial, e.news, t.LeaseNow(), p.behind
-		err := e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
-			return actor.Call[fleet.Renewal](t, actor.Chief(fleet.DirectoryCell), fleet.MethodReport, e.report(t, petition), actor.Timeout)
+		asking := t.Go(func(t *actor.Task) {
+			err := e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
+				return actor.Call[fleet.Renewal](t, actor.Chief(fleet.DirectoryCell), fleet.MethodReport, e.report(t, petition), fleet.LeaseTerm)
+			})
+			if err != nil {
+				e.config.Logger.Debug("the directory did not take the report", "error", err)
+				t.Sleep(10 * retryAfter)
+			}
 		})
-		if err != nil {
-			e.config.Logger.Debug("the directory did not take the report", "error", err)
-			t.Sleep(10 * retryAfter)
+		wait := overdue
+		if wasBehind {
+			wait = actor.Timeout // The report carries the whole map.
 		}
+		t.Until(wait, asking.Ended)
 		if !p.behind || wasBehind {
 			waitUntil(t, since+fleet.RenewEvery, func() bool { return e.serial != serial || e.news != news })
 		}
@@ -43,6 +53,7 @@ func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 		report.Uptime = min(report.Uptime, max(0, t.Wall().Sub(trusted)))
 	}
 	report.Slow = e.leases.slowGrantors(t.LeaseNow())
+	report.RoundTrip = e.leases.slow[fleet.DirectoryCell].took
 	report.Addrs, report.Nodes = e.config.Cell.Roster()
 	for _, s := range e.spans {
 		progress := fleet.SpanReport{Span: s.ID, Revision: s.Revision}

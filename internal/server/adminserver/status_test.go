@@ -136,6 +136,22 @@ func TestStatusWaitsForSlowCellsButNotForDeadOnes(t *testing.T) {
 	}
 }
 
+// The directory does not wait for the survey of a cell that is this far away, so its overview still arrives in time.
+func TestStatusHearsTheDirectoryBehindAFullQueue(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := farFleet{
+			roundTrips: map[string]time.Duration{"east-1": 0, fleet.DirectoryCell: 6 * time.Second},
+			survey:     directory.SurveyPatience, slow: []string{fleet.DirectoryCell},
+		}
+		d := New(Config{Name: "east-1", Map: func() *fleet.Map { return healthyCensus().Map }, Do: f.do})
+		p := d.newPatience(t.Context())
+		defer p.end()
+		if _, directed := d.bestOverview(t.Context(), p); !directed {
+			t.Error("status did not hear the directory")
+		}
+	})
+}
+
 type healthyCell struct{ Cell }
 
 func (healthyCell) Status(context.Context) (adminapi.Status, error) {
