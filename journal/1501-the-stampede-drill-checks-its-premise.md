@@ -64,6 +64,6 @@ The three tests were run with `CELLSTONE_RACE_NODES`, on two to four cores that 
 | --- | --- | --- | --- |
 | P13 | 6 | 15.5 s | 30 s |
 | P16 | 4 | 98.8% | 90% |
-| P17 | 6 | 102 ms for a dark domain, and 61 ms for a kill, with nothing subtracted | 300 ms and 150 ms |
+| P17 | 6 | 102 ms for a dark domain, and 64 ms for a kill, with nothing subtracted | 300 ms and 150 ms |
 
 The test of review-1500 asked for `--memory=128MiB`, which a node has since come to refuse. With 256 MiB, and twice the data, it shows the bug: a neighbor kept 34%.
