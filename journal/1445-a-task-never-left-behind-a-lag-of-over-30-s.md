@@ -14,3 +14,8 @@ when nothing is owed. If the other cell already knew of the job, a recall left n
 **Fix.** The job shard counts the waits that it has given up (`file.overdueSeals`), until a parcel is sealed within 4 s again.
 
 **Cost.** After a long lag, the next parcel may wait for longer before it is recalled without a reason. A recall for room at home, or for a silent standby, still comes after 4 s.
+
+## Review
+
+An independent review saw the test fail without the fix, and found no fault by reading. The count cannot overflow the wait, because each step needs a whole wait to pass.
+A new leader begins again at 30 s, so leaders that change more often than the lag still delay a task. That belongs to review-1242.

@@ -17,3 +17,8 @@ So the horizon grows only if well over one round trip fits in 2.25 s. Otherwise 
 The lags at round trips of 2, 3 and 5 s are now about what they are without a horizon. `TestStoryStreamsShareASaturatedLinkAndThenDrain` passes in 8 seeds of 8.
 
 **Cost.** At such round trips, a stream may again fetch entries that it cannot apply yet. Between 1 and 1.5 s the horizon grows slowly, so the lag reached 8 s, instead of about 3 s, in the first 20 s after the delay began.
+
+## Review
+
+An independent review found that a heavy stream starved without its horizon, and replaced this fix ([1450](1450-a-heavy-stream-starved-without-its-horizon.md)). The test here is unchanged, and fails if both fixes are left out.
+Review-1300 did not return: in 20 new seeds, each run with one of the two fixes, no lease ran out, and the queues together stayed under 3.5 s. Once the link was wide again, a backlog of up to 15 MB drained in 3 to 5 s, with or without this fix.

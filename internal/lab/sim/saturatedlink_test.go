@@ -332,3 +332,26 @@ func TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds(t *testing.T) {
 		})
 	}
 }
+
+// Here the writes are many times what such a stream gets, so it must not spend its window on what it cannot apply yet.
+func TestStoryAHeavyStreamGetsItsShareThoughARoundTripTakesSeconds(t *testing.T) {
+	tellOfFleet(t, withManyRanges(), func(sc *scene) {
+		const roundTrip, lasts, bytesPerTrip = 1400 * ms, time.Minute, 32 << 10
+		const due = lasts / roundTrip * bytesPerTrip * time.Second / linkRate
+		sc.shoppers.running = false
+		routes := sc.routes.bothWays(sc.home, sc.standby)
+		for _, r := range routes {
+			r.delay = roundTrip / 2
+		}
+		spans, stop := sc.saturateBothWays(1, 8000)
+		sc.wait(lasts)
+		stop()
+		for _, span := range spans {
+			advanced := lasts - sc.lagOf(span)
+			sc.must(advanced >= due, "in %v the stream from %s advanced by %v, and not by %v", lasts, span.Home.Cell, advanced, due)
+		}
+		for _, r := range routes {
+			r.rate, r.delay = 0, 0
+		}
+	})
+}

@@ -46,8 +46,9 @@ const (
 	strideTime = 3 * flightTime
 	minStride  = 500 * time.Millisecond
 
-	// maxStrideTrip is the longest round trip at which a stream has a horizon. The oldest feed comes one stride further in
-	// each round trip, so where only one fits in strideTime, the stride could not grow and the stream would never catch up.
+	// maxStrideTrip is the longest round trip at which the stride alone sets the horizon. The oldest feed comes one stride
+	// further in each round trip, so where only one fits in strideTime, the stride could not grow and the stream would
+	// never catch up. The horizon is then at least two round trips ahead.
 	maxStrideTrip = 2 * flightTime
 
 	// pullOverhead is about what a pull and an answer without entries take on the wire.
@@ -150,8 +151,11 @@ func (r *receiver) horizon(feeds []memberFeed, now time.Duration) kv.Timestamp {
 	closed := feeds[oldest].closed
 	r.pace.stride.note(closed, now)
 	backlog := slices.ContainsFunc(feeds, func(f memberFeed) bool { return f.member.active() && f.behind() })
-	if !backlog || !r.pace.latelySlow(now) || feeds[oldest].took > maxStrideTrip {
+	if !backlog || !r.pace.latelySlow(now) {
 		return noHorizon
+	}
+	if trip := feeds[oldest].took; trip > maxStrideTrip {
+		return closed.Add(max(2*trip, r.pace.stride.length))
 	}
 	return closed.Add(max(minStride, r.pace.stride.length))
 }
