@@ -36,3 +36,6 @@ The test failed in about one run of five on two cores, with "no blob file was be
 snapshot's tables. If the test's own compaction came first, it also had a flushed table as input, which refers to a blob file, and Pebble then writes no new one.
 So the fault was never injected. The store was not at fault. The test now waits for Pebble's compaction before it flushes, and asserts what it did before.
 It passed 200 runs of 200, and still fails if the table does not cancel the compaction.
+
+An independent review checked that change. The fault, the limits and the assertions are the same. The test passed 130 runs of 130, and failed 10 of 10 when the
+table did not cancel the compaction.

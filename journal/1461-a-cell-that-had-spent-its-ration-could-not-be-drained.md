@@ -23,3 +23,8 @@ A receiver marks its pulls as needed while the map says that the home's cell is 
 ## The cost
 
 A pull has one more field. A drain that cannot finish keeps its streams busy, and so can use up the rest of the reserve, as it could before there was a ration.
+
+## Review
+
+An independent review saw the test fail without the fix. In the simulation it then cut the receiver's power as the drain began, and failed over a home that had
+spent its ration. The span moved each time. It found no fault.

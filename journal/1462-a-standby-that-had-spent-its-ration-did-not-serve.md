@@ -25,3 +25,9 @@ has spent. A new receiver also marks the segment that its predecessor left, beca
 ## The cost
 
 A part of a segment has one more field. A failover takes from the reserve what the stream still has to apply, and each new receiver takes one segment.
+
+## Review
+
+An independent review saw both parts of the test fail without the fix. In the simulation it then tried three more scenes with a standby that had spent its ration.
+It cut the receiver's power as a failover began, and the span served. It drained the standby's cell, and the span got a new standby. It drained the home, and the
+span took a write while the standby was full, and had moved once there was space again. It found no fault. It did not try these scenes on real disks.

@@ -23,3 +23,11 @@ A gap that is due when an iterator ends is yielded at once.
 ## The cost
 
 A read can end with a gap, and then takes one more page, which is empty.
+
+## Review
+
+An independent review dumped 60 random stores in which runs of 8,191 to 8,193 deleted keys end at or near the end of an extent, some with the last of those keys
+written again. With the fix, every dump listed each row once and in order. Without it, many did not. It found no fault.
+
+The same change made the scheduler's model of a table begin every scan with a page that has only a place to go on from. That removes no assertion. The scheduler's
+tests fail if it takes that place for a row, or if it stops at such a page.
