@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -77,6 +78,22 @@ func TestStoryRangesServeWhileEveryDiskIsSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each write makes every node sick, and each pause makes them well again, but never at quite the same moment.
+func TestStoryLeadersStayThroughPausesWhileEveryDiskIsSlow(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		st.write()
+		leader, before := st.leader(), st.terms()
+		for _, m := range st.machines {
+			m.sickness = sickness{share: 1, delay: 2200 * ms} // Each sync takes at least half of that.
+		}
+		for range 3 {
+			st.ask(leader, count(st.family))
+			st.wait(15 * time.Second)
+		}
+		st.must(maps.Equal(before, st.terms()), "the terms went from %v to %v", before, st.terms())
+	})
 }
 
 // The leader and the full node are a majority, and the range could answer reads, as it does if the third node is dead.

@@ -52,6 +52,10 @@ func (s services) HangsBeside(node cell.NodeID) bool {
 	return s.h.detector.HangsBeside(node, s.h.diskWaits(), s.h.diskLeeway())
 }
 
+func (s services) IsNoWorseThan(node cell.NodeID) bool {
+	return !s.h.fitness.impaired() && !s.h.fitness.wrongClock && s.h.detector.IsNoWorseThan(node, s.h.now.Mono)
+}
+
 func (s services) Stopwatch() time.Duration { return s.h.config.Stopwatch() }
 
 func (s services) Leases() fleet.Leases { return s.h.leases }

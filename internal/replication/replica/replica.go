@@ -60,6 +60,9 @@ type Host interface {
 	// HangsBeside reports whether this node's disk hangs, while another node's works.
 	HangsBeside(cell.NodeID) bool
 
+	// IsNoWorseThan reports whether this node is unfit only for a slow disk, and another node's is about as slow.
+	IsNoWorseThan(cell.NodeID) bool
+
 	// HasSlowNetwork reports whether the node is sick because its links are lossy or slow.
 	HasSlowNetwork() bool
 

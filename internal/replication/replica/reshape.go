@@ -148,9 +148,18 @@ func (t *tenure) steer() {
 	case t.successor != 0:
 		r.wakeBy(t.handOverBy)
 	case (t.yielding || r.env.Peers.Peer(r.env.Self).Unfit) && r.now() >= t.handOverBy:
+		if t.yielding || !t.isAsGoodAsAnySuccessor() {
+			t.abdicate()
+		}
 		t.yielding = false
-		t.abdicate()
 	}
+}
+
+// isAsGoodAsAnySuccessor reports whether some replicas look fit to lead, but all of them have disks as slow as this one's.
+func (t *tenure) isAsGoodAsAnySuccessor() bool {
+	r := t.replica
+	fit := slices.DeleteFunc(r.state.Range.Members(), func(id cell.ReplicaID) bool { return !t.couldLead(id) })
+	return len(fit) > 0 && !slices.ContainsFunc(fit, func(id cell.ReplicaID) bool { return !r.env.Host.IsNoWorseThan(id.Node()) })
 }
 
 // PreferSuccessor tells a leader which node should lead next, if it has to give up its leadership. Only the host sees

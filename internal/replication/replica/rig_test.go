@@ -99,6 +99,7 @@ func (r *rig) Changed()          {}
 
 func (r *rig) SyncTime(cell.NodeID) time.Duration { return 0 }
 func (r *rig) HangsBeside(cell.NodeID) bool       { return false }
+func (r *rig) IsNoWorseThan(cell.NodeID) bool     { return false }
 
 func (r *rig) Stopwatch() time.Duration { return r.now + r.spent }
 

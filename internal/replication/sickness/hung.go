@@ -51,7 +51,17 @@ func (d *Detector) judgeWait(now time.Duration, resource Resource, wait time.Dur
 	peersWait, _ := d.peersDelay(resource)
 	if wait > slowFactor*peersWait || wait >= longestExcused[resource] {
 		d.hungUntil = now + firstProbation
+		for _, p := range d.peers {
+			p.wasAsSlow = hungAfter <= wait && wait < slowestShared && wait <= slowFactor*p.delays[LogWait]
+		}
 	}
+}
+
+// IsNoWorseThan reports whether this node is sick only for a long wait, during which a peer had about as long a sync. Such
+// a peer looks well for a moment before and after this node does, but would be no better a leader. See journal/1571.
+func (d *Detector) IsNoWorseThan(node cell.NodeID, now time.Duration) bool {
+	p := d.findPeer(node)
+	return p != nil && p.wasAsSlow && now < d.hungUntil && now >= d.probation.end
 }
 
 // SyncTime returns the longest that a peer's syncs have lately taken, or zero if it has not said.
