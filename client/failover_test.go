@@ -99,6 +99,39 @@ func TestASlowRangeCostsItsReplicasAboutAQuestionASecond(t *testing.T) {
 	})
 }
 
+// A crowded node holds no question, so only the client's own pauses keep it from asking in a tight loop.
+func TestAReplicaThatAnswersAtOnceIsAskedLessAndLessOften(t *testing.T) {
+	for name, fault := range map[string]func(*fakeCell){
+		"killed":     func(f *fakeCell) { f.kill("a") },
+		"paused":     func(f *fakeCell) { f.pause("a") },
+		"leaderless": func(f *fakeCell) { f.elect("") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(t *testing.T, f *fakeCell) {
+				table := f.table(Config{Timeout: time.Hour})
+				fault(f)
+				b := startBurst(t.Context(), table, "k", 1000)
+				for _, period := range []struct {
+					length    time.Duration
+					questions int
+				}{
+					{200 * time.Millisecond, 50},
+					{1800 * time.Millisecond, 50},
+					{10 * time.Second, 200}, // The pauses start again when the client gives up on a silent connection.
+					{10 * time.Second, 110},
+				} {
+					f.with("b", func(n *fakeNode) { n.locates = 0 })
+					time.Sleep(period.length)
+					t.Logf("%d questions in the next %v", f.node("b").locates, period.length)
+					wantAtMost(t, "questions to a follower", f.node("b").locates, period.questions)
+				}
+				f.elect("b")
+				b.mustSucceed(t)
+			})
+		})
+	}
+}
+
 func TestSilenceAloneNeverCausesAResend(t *testing.T) {
 	story(t, func(t *testing.T, f *fakeCell) {
 		table := f.table(Config{})

@@ -33,3 +33,10 @@ and some of about 16,000 writes timed out after the pause of two nodes: 259 with
 
 A cost of [1064](1064-the-listeners-limits-add-up.md) remains. With nearly every seat taken, the JSON calls that pile up during a stall make the node crowded, and those beyond the token's reserve are refused as `overloaded`.
 With 300 JSON clients, 1,039 tries were refused around the pause of two nodes, and none at other times. To hold more would take the room that keeps connections from being closed.
+
+## Review
+
+An independent review asked whether clients can now ask in a tight loop. They cannot: a timer starts each round of questions, an answer never does, and a client has at most one unanswered question about a range's leader at each node.
+`TestAReplicaThatAnswersAtOnceIsAskedLessAndLessOften` in `client` now holds them to that. For each stalled range on which it has a call, a client asks a replica up to 47 times in the first 200 ms (18 if the leader is only silent),
+38 times in the next 1.8 s, and then about ten times a second. With hundreds of such clients, that is still a real load in the first moments of an election.
+A question that is answered at once still makes the node doubt the leader, as a held one does. The review also saw the test of the fix fail without it.

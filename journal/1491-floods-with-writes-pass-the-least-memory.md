@@ -15,7 +15,7 @@ With seven rounds of floods, five runs with 256 MiB peaked at 238, 249, 252, 262
 
 ## The cause
 
-It was not found. In the run that reached 262 MiB, the live heap reached 166 MiB, so the collector's slack does not explain it. The ledger allows 68 MiB.
+No single cause was found. In the run that reached 262 MiB, the live heap reached 166 MiB, so the collector's slack does not explain it. The ledger allows 68 MiB.
 Writes also fill limits that are outside it: the requests at ranges, the entries that wait for the store, and the frames for peers.
 
 Heap profiles were taken only in the run that peaked at 238 MiB, and showed no single holder. The largest had 133 MiB: 33 in copies of clients' writes, 18 in clients' frames, 18 in peers' frames, 12 in Redis commands,
@@ -23,7 +23,22 @@ Heap profiles were taken only in the run that peaked at 238 MiB, and showed no s
 
 ## The fix
 
-None has been tried. The candidates are to raise the least `--memory`, or to give a small node a smaller cache.
+One attempt has failed: to give a small node a smaller cache. It used the floods of the test above, with one run for each row, two at a time on two cores of a busy machine. The program was built with cgo. All figures are in MiB.
+
+| `--memory` | Cache | Memtable | Go's memory limit | Largest live heap | Stacks | Peak |
+| --- | --- | --- | --- | --- | --- | --- |
+| 256 | 85, the default | 16 | 135 | 157 | 20 | 301 |
+| 256 | 32 | 4 | 135 | 152 | 15 | 260 |
+| 256 | 16 | 4 | 110, and one `malloc` arena | 144 | 17 | 243 |
+| 384 | 128, the default | 24 | 203 | 175 | 19 | 344 |
+
+The plan for 256 MiB is 135 for Go, 57 for Pebble outside the heap, and 64 for all else, of which the program's file takes 37. But the live heap and the stacks take about 175, and the collector cannot hold a limit that is below them.
+They hardly shrink with the cache, and a half more `--memory` adds only a tenth to them, so most of them do not scale with it. The limits that writes can fill allow more still: 68 for the ledger, 32 each for requests, unstored entries
+and frames for peers, and 16 each for the two kinds of frames from nodes, which is 196.
+
+So only a node with almost no cache stayed within its memory, by 13 MiB, where runs of one build differ by 48. That would slow every small node and prove nothing, and it was not kept.
+What is left to try is to count the writes that wait at ranges and for the disk in the ledger, or to raise the least `--memory` to 512 MiB, which would stop smaller nodes from starting.
+The last row does not show that 384 MiB is enough, because its floods were sized for 256. A build without cgo was not measured.
 
 ## The tests
 
