@@ -40,3 +40,6 @@ An independent review asked whether clients can now ask in a tight loop. They ca
 `TestAReplicaThatAnswersAtOnceIsAskedLessAndLessOften` in `client` now holds them to that. For each stalled range on which it has a call, a client asks a replica up to 47 times in the first 200 ms (18 if the leader is only silent),
 38 times in the next 1.8 s, and then about ten times a second. With hundreds of such clients, that is still a real load in the first moments of an election.
 A question that is answered at once still makes the node doubt the leader, as a held one does. The review also saw the test of the fix fail without it.
+
+It then killed the first of three processes under 748 Go clients that each wrote four times a second, all on two cores. No write failed. The slowest took 42 and 101 ms in two runs with 256 MiB,
+and 81 and 113 ms in two with 1 GiB, where there is room to hold every question. It did not record whether the smaller nodes became crowded.

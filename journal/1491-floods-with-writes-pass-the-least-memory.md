@@ -24,6 +24,7 @@ Heap profiles were taken only in the run that peaked at 238 MiB, and showed no s
 ## The fix
 
 One attempt has failed: to give a small node a smaller cache. It used the floods of the test above, with one run for each row, two at a time on two cores of a busy machine. The program was built with cgo. All figures are in MiB.
+The live heap is as the collector reports it, which includes what was allocated during a collection.
 
 | `--memory` | Cache | Memtable | Go's memory limit | Largest live heap | Stacks | Peak |
 | --- | --- | --- | --- | --- | --- | --- |
