@@ -20,25 +20,45 @@ func (c *Core) takeBackLostMoves(now time.Time) {
 		if survivor == nil || cell.TrustEpochOf(survivor.Term) <= w.newest.TrustEpoch+1 {
 			continue
 		}
-		hasLeft := func(node cell.NodeID) bool {
-			return c.reports[node] != nil && slices.Contains(c.reports[node].Survey.Left, w.newest.ID)
-		}
 		takesCopy := func(node cell.NodeID) bool {
 			member, _ := survivor.Range.ReplicaOn(node)
-			return !w.newest.Dropped(member.ID) && !hasLeft(node) && !c.holdsPartOf(node, &survivor.Range)
+			return !w.newest.Dropped(member.ID) && !c.hasLeft(node, w.newest.ID) && !c.holdsPartOf(node, &survivor.Range)
 		}
 		mapHasMoves := !slices.Equal(survivor.Range.Replicas, w.newest.Replicas)
-		if survivor.Range.HasQuorum(takesCopy) || !mapHasMoves && !slices.ContainsFunc(nodesOf(w.newest.Voters()), hasLeft) {
+		if survivor.Range.HasQuorum(takesCopy) || !mapHasMoves && !c.mapMissedMoves(&w.newest) {
 			continue
 		}
 		if !c.knowsEveryReplica(now) || c.hasLaterGeneration(now, &w.newest) {
 			continue // The map may have missed moves too, and then it does not name the voters that have them. See journal/1407.
+		}
+		if c.mapMissedMoves(&w.newest) && len(c.unaskedNodes(now)) > 0 {
+			continue // The range may be whole on those nodes, or even serving. See journal/1412.
 		}
 		c.leaveOutUnmappedParts(w)
 		// This epoch outranks the moves. It is below the replica's own, which the map takes only once the range may serve.
 		w.newest.TrustEpoch = cell.TrustEpochOf(survivor.Term) - 1
 		w.newest.Generation, w.newest.Replicas = survivor.Range.Generation, survivor.Range.Replicas
 	}
+}
+
+// hasLeft reports whether a node refuses a range for the reason in cell.Survey.Left.
+func (c *Core) hasLeft(node cell.NodeID, id cell.RangeID) bool {
+	return c.reports[node] != nil && slices.Contains(c.reports[node].Survey.Left, id)
+}
+
+// mapMissedMoves reports whether a voter has left a range in moves that the map lacks. Any node may then have the range.
+func (c *Core) mapMissedMoves(r *cell.Range) bool {
+	return slices.ContainsFunc(nodesOf(r.Voters()), func(node cell.NodeID) bool { return c.hasLeft(node, r.ID) })
+}
+
+// unaskedNodes returns the storage nodes that are not reporting what their disks hold.
+func (c *Core) unaskedNodes(now time.Time) (nodes []cell.NodeID) {
+	for _, n := range c.m.Nodes {
+		if n.Pool == cell.PoolCheckout && !c.isPresent(now, n.ID) {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
 }
 
 // hasLaterGeneration reports whether a live node has a range in a generation that the map lacks.

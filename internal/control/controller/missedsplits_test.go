@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -273,6 +274,48 @@ func TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeHasMovesThatItMissed(t *t
 	}
 	if m.reportEmpty(4); !givesUpMoves() {
 		t.Error("the nodes that left are not told to take the trusted copy")
+	}
+}
+
+// outlast lets some nodes fall silent until they count as dead, while the others go on reporting.
+func (m *missedSplit) outlast(report func()) {
+	for end := m.now.Add(time.Minute); m.now.Before(end); m.now = m.now.Add(time.Second / 2) {
+		report()
+	}
+}
+
+// The range has moved to nodes 4 to 6, which the map does not know, and has all its writes there.
+func TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeThatMayHaveItsMovesIsDown(t *testing.T) {
+	m := newMissedSplit(t)
+	report := func() {
+		for _, node := range []cell.NodeID{2, 3} {
+			m.core.Report(m.now, controller.Report{Node: node, Boot: 1, Survey: cell.Survey{Left: []cell.RangeID{m.whole.ID}}})
+		}
+		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+		m.reportEmpty(4)
+	}
+	m.restartController()
+	if m.outlast(report); m.mayServe() {
+		t.Fatal("the map has given up the range's moves, though two nodes have not been asked")
+	}
+	if p := m.problemOf(m.whole.ID); p.DisksLost || !slices.Equal(p.WaitsFor, []string{"n5", "n6"}) {
+		t.Errorf("status has %+v", p)
+	}
+	if m.reportEmpty(5, 6); !m.mayServe() {
+		t.Error("the map keeps moves that no node has")
+	}
+}
+
+// Node 6 may be a learner, or have the range from before a split, or have it from a move that the map missed.
+func TestStatusDoesNotSayThatNoCopyIsLeftWhileANodeIsDown(t *testing.T) {
+	m := newMissedSplit(t)
+	m.restartController()
+	m.outlast(func() { m.reportEmpty(1, 2, 3, 4, 5) })
+	if p := m.problemOf(m.whole.ID); p.NoCopy || !slices.Equal(p.WaitsFor, []string{"n6"}) {
+		t.Errorf("with a node down, status has %+v", p)
+	}
+	if m.reportEmpty(6); !m.problemOf(m.whole.ID).NoCopy {
+		t.Errorf("with every node empty, status has %+v", m.problemOf(m.whole.ID))
 	}
 }
 

@@ -207,6 +207,10 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.votesIn(r)):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
+	case r.Leader == 0 && (s.hasNoCopy(r.Range) || s.mapMissedMoves(&r.Range)) && len(s.unaskedNodes(s.now)) > 0:
+		unasked := s.names(s.unaskedNodes(s.now))
+		s.problems.add(codeNoQuorum, r.ID, unasked, "range %d is gone from disks that the map names, and waits for %s, which may have a copy; "+
+			"start what is missing, with an empty disk if its own is gone", r.ID, strings.Join(unasked, " and "))
 	case r.Leader == 0 && s.hasNoCopy(r.Range):
 		lost := s.names(nodesOf(r.Voters()))
 		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and no running node has a copy, so no trust can bring it back; "+
