@@ -21,3 +21,7 @@ A tombstone answers only messages for a replica that is older than itself. A sen
 ## The cost
 
 None was found.
+
+## Review
+
+An independent review read the orders in which a sender can know of a later replica than the tombstone does. Each needs a trust, and the node then answers as one with an empty disk would. It found nothing.

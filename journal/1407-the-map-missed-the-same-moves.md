@@ -24,3 +24,7 @@ A first attempt had the trusted node forget its tombstone by itself. It was drop
 ## The cost
 
 A survey has one more field.
+
+## Review
+
+An independent review found that the moves were given up while nodes that had them were only down. See [1412](1412-moves-were-given-up-while-their-nodes-were-down.md).

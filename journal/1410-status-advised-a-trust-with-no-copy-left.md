@@ -22,3 +22,7 @@ If no running node has the range's keys, status says so, and names what can help
 ## The cost
 
 A problem has one more field. The command goes by the problems that status lists, which are at most 16 of a kind.
+
+## Review
+
+An independent review found that `no_copy` was said while a node that was down might have a copy. See [1413](1413-status-denied-a-copy-on-a-node-that-was-down.md).

@@ -1,9 +1,9 @@
 # No trust helps after some moves that the map missed
 
 - Bug: review-1411
-- Status: open
+- Status: partly fixed
 - What happened: When the metadata range went back to before some moves of a range, and that range lost most of its disks too, it sometimes never got a leader, and status gave no true remedy.
-- Test: `TestStoryACellSettlesIfAFormerMemberReturnsWithMovesThatItsMapMissed` in `internal/lab/sim`
+- Test: `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed` in `internal/lab/sim`
 - Found by a random generator: yes
 
 ## How it showed
@@ -19,8 +19,19 @@ From reading, there is a second way. The controller records no generation of a r
 
 ## The fix
 
-There is none yet. [1407](1407-the-map-missed-the-same-moves.md) covers the case in which the former members have their tombstones. Dropping the learner unasked was rejected, because it may have the latest copy that is left.
+After a trust, a learner sends a snapshot to a candidate that lacks what it has applied, so the later writes are kept. A replica that has gone on since the trust refuses it.
+The controller records a generation once every trusted member has it. `TestStoryACellSettlesIfAFormerMemberReturnsWithMovesThatItsMapMissed` failed on every seed that was tried before, and passes on 60.
+See also `TestAReplicaThatHasGoneOnAfterATrustTakesNoSnapshotFromBeforeIt` in `internal/replication/replica`.
+
+## What remains
+
+The range still gets no leader if the trusted replica missed a split too. Status then says that no further trust helps, and what does; see `TestStatusAdvisesNoTrustThatALearnerFromAfterASplitWouldRefuse` in `internal/control/controller`.
+
+An attempt let the snapshot through in that case as well, and the story settled on all of 18 seeds. It was withdrawn, because the snapshot erases the trusted replica's copy of the part that split off, and a node cannot tell whether that is the last one.
+The next thing to try is an order from the controller, which can tell. Dropping the learner unasked was rejected, because it may have the latest copy that is left.
+
+The variant of 300 seeds was not run again.
 
 ## The cost
 
-None.
+After a trust, a learner with no leader may offer a snapshot at each pre-vote.

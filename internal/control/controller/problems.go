@@ -207,6 +207,10 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.votesIn(r)):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
+	case r.Leader == 0 && s.learnersInTheWay(r.ID) != nil:
+		learners := s.names(s.learnersInTheWay(r.ID))
+		s.problems.add(codeNoQuorum, r.ID, learners, "range %d was trusted as it was before a split, and the later copy on %s can neither lead nor vote for it, "+
+			"so no further trust helps; put a later disk back, or fail the cell over, or restore a backup into a new cell", r.ID, strings.Join(learners, " and "))
 	case r.Leader == 0 && (s.hasNoCopy(r.Range) || s.mapMissedMoves(&r.Range)) && len(s.unaskedNodes(s.now)) > 0:
 		unasked := s.names(s.unaskedNodes(s.now))
 		s.problems.add(codeNoQuorum, r.ID, unasked, "range %d is gone from disks that the map names, and waits for %s, which may have a copy; "+

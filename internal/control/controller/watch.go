@@ -94,20 +94,22 @@ func (ws *watches) checkHistory(survey *cell.Survey, reports map[cell.NodeID]*Re
 		if s.AppliedEpoch < known.TrustEpoch {
 			return s.Range.ID, true
 		}
-		if s.AppliedEpoch < w.termEpoch && hasMemberAfter(known, s.AppliedEpoch, reports) {
+		if s.AppliedEpoch < w.termEpoch && hasMemberAfter(known, s, reports) {
 			id = s.Range.ID
 		}
 	}
 	return id, false
 }
 
-// hasMemberAfter reports whether a member of a range last reported a term from after an epoch. A trusted replica that
-// has been moved away does not count. The range may never reach its epoch, and would then be in doubt for ever.
-func hasMemberAfter(r *cell.Range, epoch cell.TrustEpoch, reports map[cell.NodeID]*Report) bool {
+// hasMemberAfter reports whether a member of a range last reported a term from after the epoch of a changed replica, and
+// may lack its change. A trusted replica that has been moved away does not count. The range may never reach its epoch,
+// and would then be in doubt for ever.
+func hasMemberAfter(r *cell.Range, changed *cell.ReplicaSurvey, reports map[cell.NodeID]*Report) bool {
 	return slices.ContainsFunc(r.Replicas, func(member cell.Replica) bool {
 		report := reports[member.ID.Node()]
 		return report != nil && slices.ContainsFunc(report.Survey.Replicas, func(s cell.ReplicaSurvey) bool {
-			return s.Range.ID == r.ID && cell.TrustEpochOf(s.Term) > epoch
+			hasChange := s.AppliedEpoch == changed.AppliedEpoch && s.Range.Generation >= changed.Range.Generation
+			return s.Range.ID == r.ID && cell.TrustEpochOf(s.Term) > changed.AppliedEpoch && !hasChange
 		})
 	})
 }

@@ -313,9 +313,9 @@ func TestStoryAPartThatWasBroughtBackCanMoveToANodeThatHadLeftIt(t *testing.T) {
 
 // missMovesWithTheMap has the metadata range go back too, so its map has neither the moves nor the split that the laggard
 // missed. The disks that the range moved to are lost.
-func (st *stage) missMovesWithTheMap(beforeRestart func(oldMap *cell.Map)) {
+func (st *stage) missMovesWithTheMap(parts int, beforeRestart func(oldMap *cell.Map)) {
 	var old *drive
-	m := st.missSplits(1+st.telling%2, func(m *mishap) { old = st.neighbor(m.laggard).drive.image() })
+	m := st.missSplits(parts, func(m *mishap) { old = st.neighbor(m.laggard).drive.image() })
 	lost := []*machine{st.neighbor(m.a), st.neighbor(m.b)}
 	st.replace(m.parts[0], m.a, lost[0])
 	st.replace(m.parts[0], m.b, lost[1])
@@ -337,20 +337,24 @@ func (st *stage) missMovesWithTheMap(beforeRestart func(oldMap *cell.Map)) {
 
 // Only the tombstones of the former members show the moves.
 func TestStoryACellSettlesIfItsMapMissedTheSameMovesAsATrustedReplica(t *testing.T) {
-	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(func(*cell.Map) {}) })
+	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(1+st.telling%2, func(*cell.Map) {}) })
 }
 
 // A former member is killed before its store has the tombstone, and returns as a learner with a longer log than the laggard's.
 func TestStoryACellSettlesIfAFormerMemberReturnsWithMovesThatItsMapMissed(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(1, st.killAllWithMap) })
+}
+
+func TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-1411", Symptom: `no trust brought it about that the cell settled`, ByChance: true}) {
 		return
 	}
-	tell(t, plainSettings(6, 3), func(st *stage) {
-		st.missMovesWithTheMap(func(oldMap *cell.Map) {
-			for _, m := range st.machines {
-				m.kill()
-				m.drive.known = oldMap // A real node replaces a map from a lost history by itself.
-			}
-		})
-	})
+	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(2, st.killAllWithMap) })
+}
+
+func (st *stage) killAllWithMap(oldMap *cell.Map) {
+	for _, m := range st.machines {
+		m.kill()
+		m.drive.known = oldMap // A real node replaces a map from a lost history by itself.
+	}
 }

@@ -180,7 +180,7 @@ func (h *Host) wants(state *store.State) bool {
 		return false // The tombstone went with an earlier disk.
 	}
 	s := h.roster.byID[offered.ID]
-	needed := s == nil || s.ID() == member.ID && s.Needs(raftlog.Position{Term: state.Term, Index: state.Index})
+	needed := s == nil || s.ID() == member.ID && !s.WouldLose(state) && s.Needs(raftlog.Position{Term: state.Term, Index: state.Index})
 	return needed && h.roster.vacant(offered.ID, offered.Bounds)
 }
 

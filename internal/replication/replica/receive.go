@@ -116,7 +116,7 @@ func (r *Replica) admitCandidate(m *pb.Message) bool {
 	candidate := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	if m.GetType() == pb.MsgPreVote && r.raft.BasicStatus().Lead == raft.None {
 		r.raiseTerm(m.GetTerm() - 1) // See package rejoin.
-		r.enlighten(cell.ReplicaID(m.GetFrom()))
+		r.enlighten(cell.ReplicaID(m.GetFrom()), candidate)
 		if !r.contest(m) {
 			return false
 		}
@@ -130,9 +130,17 @@ func (r *Replica) admitCandidate(m *pb.Message) bool {
 // enlighten tells a candidate that takes this learner for a voter how far the log
 // is committed. It may hold the end of a swap without knowing that, and wait for
 // ever for the vote of a replica with a longer log, which will never stand.
-func (r *Replica) enlighten(candidate cell.ReplicaID) {
-	if self, _ := r.state.Range.ReplicaOn(r.env.Self); self.Role == cell.Learner {
-		r.notify(candidate.Node(), message.Notice{Applied: &raftlog.Position{Term: r.state.Term, Index: r.state.Index}})
+//
+// After a trust the candidate may lack those entries, and no voter may be left to send them. It then gets a snapshot.
+// See journal/1411.
+func (r *Replica) enlighten(candidate cell.ReplicaID, last raftlog.Position) {
+	if self, _ := r.state.Range.ReplicaOn(r.env.Self); self.Role != cell.Learner {
+		return
+	}
+	applied := raftlog.Position{Term: r.state.Term, Index: r.state.Index}
+	r.notify(candidate.Node(), message.Notice{Applied: &applied})
+	if cell.TrustEpochOf(r.term) > cell.TrustEpochOf(applied.Term) && last.Compare(applied) < 0 {
+		r.sendSnapshot(candidate)
 	}
 }
 

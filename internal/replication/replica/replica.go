@@ -206,6 +206,17 @@ func (r *Replica) Needs(p raftlog.Position) bool {
 	return !r.Leads() && p.Index > r.raft.BasicStatus().GetCommit() && !r.log.Contains(p)
 }
 
+// WouldLose reports whether a snapshot from before a trust might erase writes that only this replica has. A learner may
+// offer one; see enlighten.
+func (r *Replica) WouldLose(offered *store.State) bool {
+	epoch := cell.TrustEpochOf(offered.Term)
+	if r.givenUp(&offered.Range) && epoch < cell.TrustEpochOf(r.log.Last().Term) {
+		return true // The range has gone on since the trust, though the snapshot's index may be the higher.
+	}
+	// This may be the last copy of a part that split off.
+	return r.lead == 0 && epoch < cell.TrustEpochOf(r.term) && offered.Range.Bounds.Last < r.state.Range.Bounds.Last
+}
+
 // Stop answers every request that the replica holds, and ends it. The inquiry
 // that it returns holds for a successor with the same log.
 func (r *Replica) Stop() *rejoin.Inquiry {

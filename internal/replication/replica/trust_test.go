@@ -334,3 +334,30 @@ func TestALargeBacklogDoesNotHoldUpARepeatedSplit(t *testing.T) {
 		t.Error("the range has not repeated the split")
 	}
 }
+
+func TestAReplicaThatHasGoneOnAfterATrustTakesNoSnapshotFromBeforeIt(t *testing.T) {
+	r := newRig(t)
+	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	moved := state
+	moved.Index += 100
+	moved.Range.Generation += 8
+	split := moved
+	split.Range.Bounds, _ = split.Range.Bounds.SplitAt(1000)
+
+	waiting := replica.New(r.env, state, new(rejoin.Inquiry))
+	if waiting.WouldLose(&split) {
+		t.Error("with no trust, it refuses a split")
+	}
+	if waiting.SkipLostTerms(); waiting.WouldLose(&moved) {
+		t.Error("it refuses the moves that it missed")
+	}
+	r.replicas = append(r.replicas, waiting)
+	if r.settle(); !waiting.WouldLose(&split) {
+		t.Error("it would erase what may be the last copy of a part")
+	}
+	r = newRig(t)
+	state.Term += cell.TermsPerTrust
+	if !replica.New(r.env, state, new(rejoin.Inquiry)).WouldLose(&moved) {
+		t.Error("it would erase the writes since the trust")
+	}
+}
