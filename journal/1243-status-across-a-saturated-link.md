@@ -50,3 +50,9 @@ does not wait long for a survey that cannot come back, so a node across the link
 **Cost.** A report has one more field. A directory that does not answer has up to four calls open from each cell, instead of one. With a round trip of 6 s, the lag is given as 8 to 12 s.
 Beyond about 6 s, where leases run out too, a node across the link does not get the overview in time. Nor does one that must first open a connection through such a queue.
 This was tested only in the simulation.
+
+## Review of the overlapping reports
+
+An independent review found no fault of safety. A lease counts from its request, so a late answer gives no more than a prompt one would have. An answer to an older request does not replace
+the grants of a newer one, maps are merged, and an older reading or mark can only overstate a lag. `TestStoryLateReportsReviveNoHomeThatWasFailedOver` delays, loses and reorders
+reports and answers before a failover, and delivers held answers after it. The review did find that a late answer could not ask for the cell's map ([1452](1452-a-late-answer-never-asked-for-the-map.md)).

@@ -110,7 +110,8 @@ func (e *Envoy) keepGranting(t *actor.Task) {
 	}
 }
 
-// A petitioner keeps asking one grantor.
+// A petitioner keeps asking one grantor. It must not be a loop variable: each iteration would have its own copy, and
+// what a late answer notes would be lost.
 type petitioner struct {
 	grantor string
 	behind  bool // It lacks something that we know.
@@ -168,7 +169,8 @@ func (e *Envoy) keepPetitioning(t *actor.Task, name string) {
 	follows := func(s fleet.Span) bool {
 		return slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == name })
 	}
-	for p := (petitioner{grantor: name}); slices.ContainsFunc(e.homes(), follows); {
+	p := petitioner{grantor: name}
+	for slices.ContainsFunc(e.homes(), follows) {
 		serial, since, wasBehind := e.serial, t.LeaseNow(), p.behind
 		// A lease counts from the request, so a late answer is safe, and is of use for as long as a lease lasts.
 		asking := t.Go(func(t *actor.Task) {

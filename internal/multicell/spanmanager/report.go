@@ -23,7 +23,8 @@ type streamNews struct {
 // link with a full queue, the directory would otherwise take the cell for silent between two reports, and the streams
 // would get no readings of its clock. See journal/1243-status-across-a-saturated-link.md.
 func (e *Envoy) keepReporting(t *actor.Task) {
-	for p := (petitioner{grantor: fleet.DirectoryCell}); ; {
+	p := petitioner{grantor: fleet.DirectoryCell}
+	for {
 		serial, news, since, wasBehind := e.serial, e.news, t.LeaseNow(), p.behind
 		asking := t.Go(func(t *actor.Task) {
 			err := e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
