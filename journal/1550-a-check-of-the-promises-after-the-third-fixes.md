@@ -129,8 +129,12 @@ In that last run, one replica of the left part moved before the disks were lost.
 The stream from that cell stayed broken until the scene ended, so writes that waited for the standby were not answered. The scene was not changed afterwards, and **its pass at b330165 is a different order of events, and no evidence about this one.**
 Both failures of `false-alarm` were of true reports: that check takes a wipe to have ended with the attempt to heal.
 
-Two changes after failed trials made the scenes easier, and no second review has examined them. The scenes with a split now split one range only, so that each key normally keeps a copy.
+Two changes after failed trials made the scenes easier. The scenes with a split now split one range only, so that each key normally keeps a copy.
 And a salvage after the fleet has settled now has 30 s in place of 5 s. The immediate ones still have 5 s.
+
+A second review read both changes, without playing the scenes, and found that the scenes had been wrong: no promise gives a salvage 5 s (its default is 10 minutes, and the checks of its list are unchanged),
+and none says that a range recovers once every copy is gone. But the new split scenes are narrower, since they no longer have a disk that missed several splits, or parts that moved off it.
+Nor does this verdict clear the last *trust-split-fleet* trial, which came after the change to one split: there the product itself replaced the cell's only copy of a part, after a fault beyond the assumptions, and only the advice was corrected.
 
 ## The simulations
 

@@ -35,3 +35,9 @@ If every fit peer has had a sync of over a third of a second within the last 5 s
 That is under 3 s, since a peer with a sync of a second is not fit.
 
 The controller is unchanged, and can still ask for a move from a node that it last saw sick. A steward whose write takes over 2 s still stops and starts again.
+
+## Review
+
+An independent review found that this cost broke P17, and cut the leader's wait to 1.5 s: see [1580](1580-a-hung-leader-stayed-for-over-two-seconds.md).
+It also read the code for stale `wasAsSlow` flags. They count only until `hungUntil`, and are all rewritten whenever that is set. A wait for the store can overwrite
+what a longer wait for the log had set, but the new limit looks at the present waits, so no flag can keep a hung leader.

@@ -96,6 +96,30 @@ func TestStoryLeadersStayThroughPausesWhileEveryDiskIsSlow(t *testing.T) {
 	})
 }
 
+// The followers' slow syncs are over, and were too short to make them sick. P17 allows a stall of 2 s.
+func TestStoryALeaderWhoseDiskHangsYieldsInTimeAfterItsFollowersHadASlowSync(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		st.write()
+		a, b, c := st.cast()
+		b.sickness = sickness{share: 1, delay: 980 * ms}
+		c.sickness = b.sickness
+		for range 3 {
+			st.answered(st.ask(a, count(st.family)))
+		}
+		b.sickness, c.sickness = sickness{}, sickness{}
+		st.wait(time.Second)
+
+		a = st.leader()
+		a.sickness = sickness{share: 1}
+		st.ask(a, count(st.family))
+		hungAt := st.now
+		st.expect("another node led", func() bool { return st.leader() != a })
+		write := st.ask(st.leader(), count(st.family))
+		st.answered(write)
+		st.must(write.ok() && st.now-hungAt <= 2*time.Second, "a write ended with %v after %v", write.Code, st.now-hungAt)
+	})
+}
+
 // The leader and the full node are a majority, and the range could answer reads, as it does if the third node is dead.
 func TestStoryAnExhaustedDiskStillCommitsWhenItsOtherPeerCannot(t *testing.T) {
 	for name, impair := range map[string]func(st *stage, leader, other *machine){

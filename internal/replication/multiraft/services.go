@@ -53,7 +53,10 @@ func (s services) HangsBeside(node cell.NodeID) bool {
 }
 
 func (s services) IsNoWorseThan(node cell.NodeID) bool {
-	return !s.h.fitness.impaired() && !s.h.fitness.wrongClock && s.h.detector.IsNoWorseThan(node, s.h.now.Mono)
+	if s.h.fitness.impaired() || s.h.fitness.wrongClock || s.h.diskWaits().TooLongToLead(s.h.diskLeeway()) {
+		return false
+	}
+	return s.h.detector.IsNoWorseThan(node, s.h.now.Mono)
 }
 
 func (s services) Stopwatch() time.Duration { return s.h.config.Stopwatch() }

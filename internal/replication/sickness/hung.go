@@ -34,6 +34,15 @@ func (d *Detector) NoteDiskWaits(now time.Duration, waits DiskWaits, leeway time
 // Hung reports whether either wait shows a hung disk, whatever the peers' disks are doing.
 func (w DiskWaits) Hung(leeway time.Duration) bool { return max(w.Log, w.Store)-leeway >= hungAfter }
 
+// longestLeadersWait gives peers that are as slow the time to say that they are sick too. It leaves time for a transfer
+// within the 2 s for which a hung disk may stall a range. See journal/1580.
+const longestLeadersWait = 1500 * time.Millisecond
+
+// TooLongToLead reports whether either wait is so long that any fit peer should take over, whatever its syncs were like.
+func (w DiskWaits) TooLongToLead(leeway time.Duration) bool {
+	return max(w.Log, w.Store)-leeway >= longestLeadersWait
+}
+
 func (d *Detector) noteWait(now time.Duration, resource Resource, wait time.Duration) {
 	d.peaks[resource].add(now, wait)
 	if wait >= hungAfter {
