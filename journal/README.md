@@ -178,7 +178,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [828](828-ten-thousand-tokens.md) | aging-6 | fixed | After a fleet had had 10,000 tokens, no machine could join, though none of them was valid. | `TestTokensThatExpiredLongAgoDoNotKeepNodesFromJoining` in `internal/auth/credentials` | no |
 | [840](840-marking-known-bugs.md) | none; this is how every open bug is tested | fixed | Open bugs had no tests in the project, because Go has no way to say that a test is expected to fail. | `TestAMarkJudgesItsTest` and `TestTheReadmeListsExactlyTheMarkedBugs` in `internal/lab/knownbug` | no |
 | [851](851-a-new-home-that-was-named-as-closed.md) | stories-1 | fixed | A failover's answer named a healthy new home among those that had yet to serve. | `TestStoryAFailoverDoesNotNameANewHomeThatServes` in `internal/lab/sim` | no |
-| [852](852-packet-loss-that-begins-everywhere.md) | stories-3 | partly fixed | When all of a cell's links began to lose packets together, one node was often called sick, and gave up its leaderships. | `TestLossThatBeginsEverywhereSeldomMakesANodeSick` in `internal/replication/sickness` | no |
+| [852](852-packet-loss-that-begins-everywhere.md) | stories-3 | fixed | When all of a cell's links began to lose packets together, one node was often called sick, and gave up its leaderships. | `TestLossThatBeginsEverywhereNeverMakesANodeSick` in `internal/replication/sickness` | no |
 | [860](860-a-check-of-the-promises-after-the-first-fixes.md) | review-860 | fixed | An independent review found no lost write in 39 fault scenes, but one client's remote reads go backward after a standby's whole cell is restored. | `TestRemoteReadsWaitForAStandbyThatWentBack` in `client`; [entry 927](927-remote-reads-went-backward-after-a-restore.md) has the fix | no |
 | [865](865-a-backup-while-clocks-are-behind.md) | review-865 | fixed | With most of a cell's clocks a day behind, a backup dated every expiry a day early, so a restore would have left out live keys. | `TestABackupHasTrueExpiriesWhileItsCellsClocksAreBehind` in `internal/storage/eval` | no |
 | [866](866-a-former-home-with-a-lead.md) | review-866 | fixed | A range that was two minutes ahead became the standby and then the home again, and its keys expired two minutes late. | `TestStoryExpiriesSurviveADrainOfACellWhoseClocksWereAhead` in `internal/lab/sim` | no |
@@ -248,11 +248,11 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1061](1061-a-stranger-holds-answers-open.md) | suspects-7 | fixed | With 2 MiB of HTTP/2 requests and no token, a caller took a node with `--memory 256MiB` to 1.5 GiB. | `TestRepliesThatNobodyReadsAreBoundedWithOrWithoutAToken` in `internal/server/node` | no |
 | [1062](1062-listeners-count-what-they-hold.md) | clients-2 | fixed | Any token could take a node from 50 to 5,000 MiB in four ways, or shut other gRPC and JSON callers out for good. | `TestAMessageOfCountlessEmptyOpsIsRefusedBeforeItIsDecoded` in `internal/server/gateway` | no |
 | [1063](1063-forwarders-get-around-a-cut-link.md) | records-K4 | fixed | While one link between two nodes was cut, calls that either node forwarded failed for every key that the other led. | `TestJSONAndRedisAreServedAtBothEndsOfACutLink` in `internal/server/node` | no |
-| [1064](1064-the-listeners-limits-add-up.md) | review-1064 | open | Ten kinds of flood at once, from one reader's token and from strangers, took a node with `--memory 512MiB` to 548 MiB. | `TestTheLimitsThatACallerCanFillFitInMemoryTogether` in `internal/server/node` | no |
+| [1064](1064-the-listeners-limits-add-up.md) | review-1064 | fixed | Ten kinds of flood at once, from one reader's token and from strangers, took a node with `--memory 512MiB` to 548 MiB. | `TestFloodsOnEveryListenerAtOnceFitInMemoryAndLeaveRoomForOthers` in `internal/server/node` | no |
 | [1080](1080-a-scan-listed-an-expired-key.md) | clients-9 | fixed | After 2,048 expired keys in a row, a scan through gRPC or JSON listed the last of them, with `found` set to false. | `TestAScanGoesOnPastExpiredKeysAndListsNoneOfThem` in `internal/server/gateway` | no |
 | [1081](1081-a-sound-store-was-called-corrupt.md) | storage-5 | fixed | If a compaction added blob files just as a store opened, the check for missing blob files failed, and the node set its sound store aside. | `TestACompactionThatAddsBlobFilesDoesNotMakeASoundStoreLookCorrupt` in `internal/storage/store` | no |
 | [1082](1082-a-quiet-node-got-slower-every-minute.md) | aging-1 | fixed | Under about 100 writes and 100 scans a second in a table with a standby, the p99 rose from 23 ms to 163 ms in 22 minutes, and nodes held elections with no fault. | `TestAQuietRangeWithAStandbyCostsNoMoreAsTheHoursPass` in `internal/storage/store` | no |
-| [1083](1083-a-scan-over-deleted-keys-froze-its-node.md) | storage-4 | partly fixed | One scan over 200,000 keys that had just been deleted held the event loop for over a second, and the cell held three elections. | `TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes` in `internal/storage/store` | no |
+| [1083](1083-a-scan-over-deleted-keys-froze-its-node.md) | storage-4 | fixed | One scan over 200,000 keys that had just been deleted held the event loop for over a second, and the cell held three elections. | `TestAScanOverDeletedKeysGoesThroughTheBufferOnlyAFewTimes` in `internal/storage/store` | no |
 | [1084](1084-overloaded-disks-answered-nothing.md) | load-1 | fixed | Offered three times the reads that its disks could do, a cell refused none of them, and answered none in time. | `TestAConnectionThatIsOfferedMoreThanTheDiskCanReadRefusesTheExcess` in `internal/server/node` | no |
 | [1085](1085-readers-used-up-threads-and-files.md) | load-2 | fixed | Sixty clients that read from a slow disk took a node to its limit of 1,000 threads, and 400 took one to its limit of 1,024 files. Each time the node exited. | `TestAllOfANodesConnectionsShareABoundedNumberOfReaders` in `internal/server/node` | no |
 | [1086](1086-a-node-outgrew-its-memory.md) | load-4 | fixed | A node that was built with cgo, as a plain `go build` does, passed `--memory` as its data grew, and was killed where it was held to that. | `TestABlockCacheThatManyThreadsFillTakesItsMemoryOnlyOnce` in `internal/server/node` | no |
@@ -278,7 +278,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1140](1140-a-forgotten-lease-is-waited-out-once.md) | promises-3 | fixed | The task of a machine that came back with an empty disk waited 35 s to run again, because each new scheduler began the wait anew. | `TestATaskOfAnEmptiedNodeRunsAgainInTimeThoughLeadersChange` in `internal/jobs/scheduler` | no |
 | [1141](1141-room-is-asked-for-the-smallest-tasks-too.md) | jobs-11 | fixed | Behind 64 queued sizes that fitted nowhere, a task was never passed to a cell that had room for it. | `TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting` in `internal/jobs/scheduler/engine` | no |
 | [1142](1142-the-tasks-of-a-cell-are-bounded.md) | jobs-4, aging-3 | fixed | Queued or finished tasks took the scheduler's memory without bound, and a new scheduler took longer than a lease to read them. | `TestAcceptedJobsFitInTheSchedulersMemory` in `internal/jobs/scheduler/engine` | no |
-| [1143](1143-every-cell-gets-a-share-of-the-jobs.md) | fleetsim-8 | partly fixed | A cell with under 1/256 of the checkout nodes was home to no docket, so none of its machines could run a task. | `TestEveryActiveCellIsHomeToADocket` in `internal/multicell/directory` | no |
+| [1143](1143-every-cell-gets-a-share-of-the-jobs.md) | fleetsim-8 | fixed | A cell with under 1/256 of the checkout nodes was home to no docket, so none of its machines could run a task. | `TestEveryActiveCellIsHomeToADocket` in `internal/multicell/directory` | no |
 | [1144](1144-a-forgotten-loan-stays-returned.md) | aging-5 | fixed | A returned loan became active again in every cell, when a cell that had been down came back after 100 other loans. | `TestAReturnedLoanStaysReturnedWhenACellComesBackAfterManyOtherLoans` in `internal/jobs/loan` | no |
 | [1145](1145-a-limit-on-a-tasks-threads.md) | jobs-8 | fixed | A task could use up the threads that it shared with its node, which then aborted. | `TestTasksLeaveTheirNodeSomeThreads` in `internal/jobs/runner` | no |
 | [1146](1146-temporary-and-deleted-files-of-tasks.md) | jobs-12, suspects-12 | fixed | A task's files in `/var/tmp`, and deleted files that it had mapped, filled the disk uncounted, so the store refused writes. | `TestADeletedFileThatATaskHasMappedIsCounted` in `internal/jobs/runner` | no |
@@ -299,7 +299,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1191](1191-a-trusted-replica-that-left-kept-its-range-in-doubt.md) | review-1191 | fixed | The controller never again recorded a move or a split of a range, after one report from a trusted replica that the range then dropped. | `TestMovesAreRecordedAgainOnceATrustedReplicaHasLeft` in `internal/control/controller` | no |
 | [1192](1192-a-new-controller-forgot-a-split-that-was-given-up.md) | review-1192 | fixed | A new controller let nodes that `node trust` had given up serve their range again, if the map had kept their split and no trusted node had reported to it. | `TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt` in `internal/control/controller` | no |
 | [1193](1193-a-trusted-replica-served-keys-that-had-split-off.md) | review-1193 | fixed | A trusted replica that had missed a split acknowledged writes to keys that belonged to a healthy range on other nodes, and that range never had them. | `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndMovedAway` in `internal/lab/sim` | no |
-| [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md) | review-1194 | open | After `node trust`, the map kept a split that the trusted replicas lacked, and the two never agreed again. | `TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit` in `internal/lab/sim` | no |
+| [1194](1194-a-cell-never-settles-after-a-trust-behind-a-split.md) | review-1194 | fixed | After `node trust`, the map kept a split that the trusted replicas lacked, and the two never agreed again. | `TestStoryACellSettlesAfterATrustOfAReplicaThatMissedASplit` in `internal/lab/sim` | no |
 | [1195](1195-routes-from-before-a-trust.md) | review-1195 | fixed | After `node trust` on old disks whose ranges had since moved, the stream from that cell stalled for about 60 s, although the cell was settled. | `TestARouteFromAfterATrustReplacesOneThatWasGivenUp` in `internal/platform/routecache` | no |
 | [1200](1200-a-blob-file-waited-for-space.md) | review-1200 | fixed | A compaction whose blob file found no space waited for some, and kept all its output meanwhile, so the disk stayed full. | `TestABlobFileThatRunsOutOfSpaceIsGivenUp` in `internal/storage/store` | no |
 | [1201](1201-a-move-to-a-node-without-room-never-ended.md) | review-1201 | fixed | A repair went on offering its snapshot to a node that declined it for its size, although other nodes had room, so the range stayed one replica short. | `TestARepairLeavesANodeThatHasLostItsRoomSinceTheMoveBegan` in `internal/control/controller` | no |
@@ -307,28 +307,66 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1220](1220-the-last-copy-of-a-span-that-was-given-up.md) | review-1220 | fixed | After `cell forget` had emptied a span, an older copy in another cell held its keys, but no salvage listed them, and the copy was then deleted. | `TestStoryASalvageListsEveryKeyOfASpanThatWasGivenUp` in `internal/lab/sim` | no |
 | [1221](1221-old-spans-were-all-backfilled-at-once.md) | review-1221 | fixed | A cell sent six backfills at once instead of two, when it was given its first neighbor, or was drained of tables without standbys. | `TestOldSpansThatHaveNeverChangedAreBackfilledTwoAtATime` in `internal/multicell/directory` | no |
 | [1222](1222-a-lag-limit-lapsed-in-two-more-ways.md) | review-1222 | fixed | Spans of a table with a lag limit were allowed to take writes with no standby, although the fleet had a cell for one. | `TestANewTableWithALagLimitWaitsForAStandbyWhoseCellIsDown` in `internal/multicell/directory` | no |
-| [1223](1223-a-false-delete-after-the-clocks-went-back.md) | review-1223 | open | A key that a restored home had just written was listed as deleted by the salvage of its standby. | `TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo` in `internal/lab/sim` | no |
+| [1223](1223-a-false-delete-after-the-clocks-went-back.md) | review-1223 | fixed | A key that a restored home had just written was listed as deleted by the salvage of its standby. | `TestStoryASalvageListsNoDeleteForAKeyWrittenAfterTheClocksWentBackToo` in `internal/lab/sim` | no |
 | [1224](1224-a-forgotten-home-deleted-its-keys-on-its-return.md) | review-1224 | fixed | A cell that had been forgotten went on taking orders, and deleted them, with all the span's other keys, as soon as it was reconnected. | `TestStoryAHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeysForASalvage` in `internal/lab/sim` | no |
 | [1230](1230-a-slow-warm-up-built-no-filter.md) | review-1230 | fixed | A restarted node that could not count all its keys in three minutes ended its warm-up with no Bloom filter at all, and then took its leaderships back. | `TestWarmingUpThatRunsOutOfTimeHasBuiltTheBusiestReplicasFilter` in `internal/storage/store` | no |
 | [1231](1231-wide-transactions-took-the-disk.md) | review-1231 | fixed | While one table overloaded a node's disk with transactions of 100 rows, another that asked for a fifth of the disk had 95% of its requests refused. | `TestATableOfWideTransactionsDoesNotTakeTheDiskFromOthers` in `internal/server/node` | no |
 | [1240](1240-a-deposed-scheduler-and-an-earlier-seal.md) | review-1240 | fixed | In a test, a scheduler that had lost its job shard still confirmed a request that changed nothing in its own stale state. | `TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal` in `internal/jobs/scheduler` | no |
 | [1241](1241-a-paced-write-ignored-its-deadline.md) | review-1241 | fixed | In a test, a write with a deadline of 1 s waited a minute for a peer that acknowledged nothing. | `TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing` in `internal/platform/pacing` | no |
-| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | open | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim` | no |
-| [1243](1243-status-across-a-saturated-link.md) | review-1243 | open | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver` | no |
+| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | partly fixed | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, and for what is open `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler` | no |
+| [1243](1243-status-across-a-saturated-link.md) | review-1243 | fixed | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`, and `TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue` in `internal/lab/sim` | no |
 | [1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md) | review-1251 | fixed | After one attempt had an unknown outcome, `cell drain --detach` on a cell that was cut off printed nothing, and repeated its refused request for up to 24 hours. | `TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout` in `cmd/cellstone/internal/cli` | no |
-| [1252](1252-a-salvage-just-after-a-restore-is-empty.md) | review-1252 | open | One second after a home was restored from old disks, a salvage of its standby gave no error and no `uncertain` notice, and did not list a lost write that had waited for that standby. | `TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome` in `internal/server/adminserver` | no |
+| [1252](1252-a-salvage-just-after-a-restore-is-empty.md) | review-1252 | fixed | One second after a home was restored from old disks, a salvage of its standby gave no error and no `uncertain` notice, and did not list a lost write that had waited for that standby. | `TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes` in `internal/server/adminserver` | no |
 | [1260](1260-a-probe-that-was-always-about-to-expire.md) | review-1260 | fixed | After a failure that outlasted the callers' timeout and left the same leader in place, a client under a steady load sent a healthy range nothing that could succeed, for as long as the load lasted. | `TestASteadyLoadResumesAfterAnOutageThatOutlastsItsTimeout` in `client` | no |
 | [1261](1261-a-busy-client-never-found-a-restored-cell.md) | review-1261 | fixed | After a cell had gone back to old disks, Go clients went on reporting `unreachable` for some of its ranges, although the cell was settled. | `TestABusyClientFindsARestoredCell`, `TestABusyClientFindsARestoredRangeThatHasALaterTerm` and `TestARestoredCellIsFoundThoughItRepeatsAGenerationOrATerm` in `client` | no |
 | [1262](1262-a-stall-of-a-range-that-did-not-exist.md) | review-1262 | fixed | A drill reported that two ranges took no write for 121 s, during which those ranges did not exist and their keys belonged to others. | `TestARangeDoesNotStallWhileItDoesNotExist` in `internal/lab/workload/checkout` | no |
 | [1270](1270-a-leftover-replica-hid-a-working-route.md) | review-1270 | fixed | A cache of routes replaced a range's working route with that of a trusted replica which the range had dropped, and then ignored the range's real members. | `TestATrustedReplicaWithNoLeaderDoesNotHideAWorkingRoute` in `internal/platform/routecache` | no |
-| [1271](1271-both-sides-of-a-split-were-trusted.md) | review-1271 | partly fixed | A trusted replica that had missed a split went on acknowledging writes to keys of the part that split off, although that part had been trusted too and served them. | `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndWereTrustedToo` in `internal/lab/sim` | no |
+| [1271](1271-both-sides-of-a-split-were-trusted.md) | review-1271 | fixed | A trusted replica that had missed a split went on acknowledging writes to keys of the part that split off, although that part had been trusted too and served them. | `TestStoryATrustedReplicaDoesNotServeKeysThatSplitOffAndWereTrustedToo` in `internal/lab/sim` | no |
 | [1280](1280-a-frozen-home-deleted-its-keys.md) | review-1280 | fixed | A home was cut off while it was frozen for a move, its span was given up, and it deleted the last copy of the span's keys when it was reconnected. | `TestStoryAFrozenHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeys` in `internal/lab/sim` | no |
-| [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md) | review-1300 | open | In the simulation, a home refused a write for lack of a lease, about 8 s after its link to its standby had become narrow. | `TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow` in `internal/lab/sim` | yes, `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` |
-| [1310](1310-a-scan-over-deleted-keys-has-no-bound.md) | review-1310 | open | One scan over three million deleted keys of a tag took 535 ms, and a scan runs on its node's event loop. | `TestAScanOverDeletedKeysReturnsToItsCallerAfterBoundedWork` in `internal/storage/store` | no |
-| [1311](1311-an-idle-cell-uses-up-its-reserve.md) | review-1311 | open | An idle cell with full disks wrote 110 bytes of log a second, which would use up the default reserve in about a week, and stop its reads. | `TestStoryAnIdleCellWithExhaustedDisksStopsWritingItsLogs` in `internal/lab/sim` | no |
-| [1312](1312-a-cell-of-a-very-large-fleet-gets-no-jobs.md) | review-1312 | open | In a settled fleet of 150 cells, one cell was home to no docket, so it could run no task. | `TestEveryCellOfAVeryLargeFleetIsHomeToADocket` in `internal/multicell/directory` | no |
+| [1300](1300-a-lease-ran-out-as-a-link-became-narrow.md) | review-1300 | fixed | In the simulation, a home refused a write for lack of a lease, about 8 s after its link to its standby had become narrow. | `TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow` in `internal/lab/sim` | yes, `TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver` |
+| [1310](1310-a-scan-over-deleted-keys-has-no-bound.md) | review-1310 | fixed | One scan over three million deleted keys of a tag took 535 ms, and a scan runs on its node's event loop. | `TestAScanOverDeletedKeysReturnsToItsCallerAfterBoundedWork` in `internal/storage/store` | no |
+| [1311](1311-an-idle-cell-uses-up-its-reserve.md) | review-1311 | fixed | An idle cell with full disks wrote 110 bytes of log a second, which would use up the default reserve in about a week, and stop its reads. | `TestStoryAnIdleCellWithExhaustedDisksStopsWritingItsLogs` in `internal/lab/sim` | no |
+| [1312](1312-a-cell-of-a-very-large-fleet-gets-no-jobs.md) | review-1312 | fixed | In a settled fleet of 150 cells, one cell was home to no docket, so it could run no task. | `TestBalancingGivesEveryCellADocket` in `internal/multicell/directory` | no |
 | [1313](1313-one-wide-transaction-stalled-its-table.md) | review-1313 | fixed | Beside three greedy tables, a table that asked for less than its share of the disk had a third of its requests refused, because one each second was wide. | `TestAnOccasionalWideTransactionDoesNotCostAModestTableItsOtherRequests` in `internal/server/node` | no |
 | [1320](1320-one-side-of-a-restored-range-was-never-found.md) | review-1320 | fixed | A restored range split, the leader that the client knew still led one side, and under a steady load every call to the other side timed out for as long as the load lasted. | `TestABusyClientFindsBothSidesOfARestoredRangeThatHasSplit` in `client` | no |
+| [1400](1400-the-map-missed-a-split-too.md) | review-1400 | fixed | If the metadata range and a data range were both trusted as they were before a split, the part that split off kept running on other nodes, and both ranges served its keys. | `TestAPartThatSplitOffKeepsItsKeysThoughTheMapMissedTheSplitToo` in `internal/control/controller` | no |
+| [1401](1401-a-range-restored-to-before-a-split.md) | review-1401 | fixed | When all the disks of a range were restored to before a split, and the metadata range was not, it acknowledged writes to keys that a healthy range served elsewhere. | `TestStoryARangeThatIsRestoredToBeforeASplitDoesNotServeThePartThatMovedAway` in `internal/lab/sim` | no |
+| [1402](1402-a-trusted-replica-missed-moves.md) | review-1402 | fixed | A node that a range had left in writes that `node trust` gave up refused that range for ever. If both peers of the trusted replica had left, the range never served again. | `TestStoryACellSettlesAfterATrustOfAReplicaThatMissedTheMovesOfBothItsPeers` in `internal/lab/sim` | no |
+| [1403](1403-two-trusted-copies-outvoted-their-source.md) | review-1403 | fixed | A `node trust` on two nodes that had just copied a surviving replica let them elect a leader without the end of the survivor's log, and an acknowledged write was lost. | `TestStories/trust` in `internal/replication/rejoin` | yes |
+| [1405](1405-a-move-held-up-the-drain-that-status-advised.md) | review-1405 | fixed | A part that had split off began a move to the node of a trusted replica that missed the split. That move never ended, so the drain that the trusted replica needed never ran. | `TestAMoveOfAPartIsCalledOffIfItsTargetHasATrustedReplicaFromBeforeTheSplit` in `internal/control/controller` | yes |
+| [1406](1406-a-tombstone-kept-a-range-from-moving-back.md) | review-1406 | fixed | After a trust, a move to a node that had left the range in the writes that were given up never ended, so that range could make no other move or repair. | `TestStoryAPartThatWasBroughtBackCanMoveToANodeThatHadLeftIt` in `internal/lab/sim` | yes |
+| [1407](1407-the-map-missed-the-same-moves.md) | review-1407 | fixed | If the metadata range went back to before the moves that a trusted replica had missed, the former members refused that replica for ever, and status went on advising a trust of them. | `TestStoryACellSettlesIfItsMapMissedTheSameMovesAsATrustedReplica` in `internal/lab/sim` | yes |
+| [1408](1408-a-backlog-held-up-a-repeated-split.md) | review-1408 | fixed | A trusted range that had missed a split, and had over 32 MiB waiting for its standby, would never have served again. | `TestALargeBacklogDoesNotHoldUpARepeatedSplit` in `internal/replication/replica` | no |
+| [1409](1409-range-ids-were-given-out-twice.md) | review-1409 | fixed | A trusted map gave out IDs under which a missing node still had replicas, or any node had tombstones. | `TestATrustedMetadataRangeGivesOutNoIDThatAMissingNodeMayHave` in `internal/control/controller` | no |
+| [1410](1410-status-advised-a-trust-with-no-copy-left.md) | review-1410 | fixed | With all of a range's disks emptied, status advised `node trust` for ever. The command exited 0, and the range never got a leader. | `TestTrustFailsForARangeOfWhichNoCopyIsLeft` in `cmd/cellstone` | yes |
+| [1411](1411-no-trust-helps-after-moves-that-the-map-missed.md) | review-1411 | partly fixed | When the metadata range went back to before some moves of a range, and that range lost most of its disks too, it sometimes never got a leader, and status gave no true remedy. | `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed` in `internal/lab/sim` | yes |
+| [1412](1412-moves-were-given-up-while-their-nodes-were-down.md) | review-1412 | fixed | If the map had missed a range's moves, a trust took the range back to an old replica without waiting for nodes that were down or cut off, and that had all its writes. | `TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeThatMayHaveItsMovesIsDown` in `internal/control/controller` | no |
+| [1413](1413-status-denied-a-copy-on-a-node-that-was-down.md) | review-1413 | fixed | Status said `no_copy`, and advised a failover or a restore, although starting a stopped node might have brought the range back. | `TestStatusDoesNotSayThatNoCopyIsLeftWhileANodeIsDown` in `internal/control/controller` | no |
+| [1420](1420-a-salvage-leaves-out-a-delete-after-a-new-standby.md) | review-1420 | fixed | In the simulation, a restored home had lost a delete, and the salvage of its standby did not list it. | `TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw` in `internal/lab/sim` | no |
+| [1445](1445-a-task-never-left-behind-a-lag-of-over-30-s.md) | review-1445 | fixed | With the stream of jobs 40 s behind, a lost task had not run again after 160 s, although another cell had room. | `TestALostTaskLeavesInTheEndThoughTheLagOutlastsTheFirstWait` in `internal/jobs/scheduler` | no |
+| [1446](1446-the-horizon-held-back-a-stream-with-long-round-trips.md) | review-1446 | fixed | In the simulation, with a round trip of 2 s and writes of 6 KB/s, a standby fell 41 s behind in 80 s. Without the horizon it stayed 3 or 4 s behind. | `TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds` in `internal/lab/sim` | no |
+| [1450](1450-a-heavy-stream-starved-without-its-horizon.md) | review-1450 | fixed | In the simulation, on a link of 2 Mbit/s with a round trip of 1.4 s, a stream with a backlog advanced by 6 s in 90 s. Before the fix of review-1446 it advanced by 15 s. | `TestStoryAHeavyStreamGetsItsShareThoughARoundTripTakesSeconds` in `internal/lab/sim` | no |
+| [1452](1452-a-late-answer-never-asked-for-the-map.md) | review-1452 | fixed | In the simulation, with a round trip of 2.4 s to every cell, a directory that was restored from a backup still knew nothing of a later failover after 30 s. | `TestStoryARestoredDirectoryLearnsOfAFailoverThoughItsAnswersAreLate` in `internal/lab/sim` | no |
+| [1460](1460-a-large-replica-looked-too-small-to-warm-up.md) | review-1460 | fixed | A restarted node said that it had warmed up, though one large replica had no Bloom filter, and the others had taken its share of the memory. | `TestAReplicaWithManyKeysWarmsUpThoughItLooksSmall` in `internal/storage/store` | no |
+| [1461](1461-a-cell-that-had-spent-its-ration-could-not-be-drained.md) | review-1461 | fixed | After one range on nearly exhausted reserves had spent its ration of entries, a drain of its cell never moved the span. | `TestStoryACellThatHasSpentItsRationCanBeDrained` in `internal/lab/sim` | no |
+| [1462](1462-a-standby-that-had-spent-its-ration-did-not-serve.md) | review-1462 | fixed | A failover to a standby with one range on nearly exhausted reserves reported success, and the span then served not even reads. | `TestStoryAStandbyThatHasSpentItsRationIsPromoted` in `internal/lab/sim` | no |
+| [1463](1463-a-dump-listed-rows-twice-after-a-gap.md) | review-1463 | fixed | An ordered read could yield a gap out of order, and the next page of a seeding, a backfill or a salvage then repeated up to 512 rows. | `TestADumpListsNoRowTwiceAfterAGap` in `internal/storage/store` | no |
+| [1485](1485-strangers-use-the-ledger-against-tokens.md) | review-1485 | fixed | When tokens held most of the listeners' ledger, idle connections with no token made the node close connections that had one. | `TestStrangersEvictNoTokenThatNearlyFillsTheLedger` in `internal/server/node` | no |
+| [1486](1486-large-writes-fill-the-ledger.md) | review-1486 | fixed | When 150 Go clients each wrote one value of 1 MiB at a time to nodes with 256 MiB, the ledger closed 12 and 33 of their connections in two runs of 5 s. | `TestWritersThatWaitForABusyNodeDoNotFillTheLedger` in `internal/server/node` | no |
+| [1490](1490-questions-about-routes-close-connections.md) | review-1490 | fixed | With 748 clients on nodes that take 768, a pause of two nodes for 1.5 s made the third close connections, and 35 JSON writes lost their answers. | `TestQuestionsFromClientsInNearlyEverySeatCloseNoConnection` in `internal/server/node` | no |
+| [1491](1491-floods-with-writes-pass-the-least-memory.md) | review-1491 | open | Under floods of reads and of 1 MiB writes on every listener at once, a node with `--memory 256MiB` peaked at up to 322 MiB. | `TestTheSmallestNodeKeepsWithinItsMemoryUnderFloodsOfReadsAndWrites` in `internal/server/node` | no |
+| [1500](1500-an-heirs-streams-starve-its-standby.md) | review-1500 | open | While a lost cell's shoppers flooded two heirs with slow disks, one of them kept only 25% to 84% of its own traffic, and the new standbys were not seeded within minutes. | `TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory` in `internal/lab/drill`, marked as expected to fail; it runs with `CELLSTONE_SOAK` | no |
+| [1501](1501-the-stampede-drill-checks-its-premise.md) | load-stampede | partly fixed | The drill passed while a neighbor kept 78% of its traffic, and it never checked that the neighbors' own peak fitted. The drill is fixed; what is left in the product is review-1500. | `TestANeighborKeepsItsTrafficUnderALostCellsFlood` in `internal/lab/drill` | no |
+| [1520](1520-writes-through-one-gateway-lost-their-order.md) | review-1520 | fixed | A write that was sent through a node after another token's write had been acknowledged there could get the lower version, so a standby could show it without the earlier one. | `TestWritesOfClientsThatShareWatermarksKeepTheirOrder` in `client` | no |
+| [1521](1521-a-passed-task-forgot-its-permits.md) | review-1521 | fixed | In a test, a scheduler that opened a job shard a second time granted a task at once, although the task's permits from another cell had up to 4.4 s left. | `TestAPassedTaskWaitsForItsPermitsThoughItsDocketIsOpenedAgain` in `internal/jobs/scheduler/engine` | no |
+| [1522](1522-a-change-of-ports-hid-a-service.md) | review-1522 | fixed | As soon as an update renamed a service's first port, or put another before it, `job lookup` listed none of the tasks that the update had yet to reach. | `TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts` in `internal/jobs/scheduler/engine` | no |
+| [1523](1523-job-logs-left-out-a-silent-cell.md) | review-1523 | fixed | While a cell that had run some of a job's tasks was down, `job logs` printed the rest of the output, with no warning and with `silent` empty. | `TestJobLogsNamesACellWhoseOutputIsMissing` in `cmd/cellstone/internal/cli` | no |
+| [1524](1524-a-node-of-a-silent-cell-was-called-unknown.md) | review-1524 | fixed | `node remove`, `node drain`, `node trust` and `maintenance` exited 1 and said that a node or a domain did not exist, when its cell was only out of reach. | `TestANodeIsNotCalledUnknownWhileItsCellMayBeSilent` in `cmd/cellstone/internal/cli` | no |
+| [1525](1525-an-update-started-the-old-version-again.md) | review-1525 | fixed | In a test, a service was scaled to zero and a corrected file with `count: 3` was run, and two of the three tasks started with the version that had been shut down. | `TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion` in `internal/jobs/scheduler/engine` | no |
+| [1530](1530-a-node-that-had-joined-a-silent-cell-was-called-unknown.md) | review-1530 | fixed | In a test, `node remove` exited 1 with `unknown_node` for a node of a silent cell, because the asked node's list of that cell was from before the node joined. | `TestANodeIsNotCalledUnknownOnAnOldListOfASilentCell` in `cmd/cellstone/internal/cli` | no |
+| [1571](1571-leaders-moved-while-every-disk-was-slow.md) | review-1571 | fixed | While every sync took over a second, leaders handed over at the start and the end of each burst of writes, and their ranges served nothing for seconds. | `TestStoryLeadersStayThroughPausesWhileEveryDiskIsSlow` in `internal/lab/sim` | no |
+| [1580](1580-a-hung-leader-stayed-for-over-two-seconds.md) | review-1580 | fixed | If both followers had lately had a sync of nearly a second, a leader whose disk hung stalled its range for 2.7 s. P17 allows 2 s. | `TestStoryALeaderWhoseDiskHangsYieldsInTimeAfterItsFollowersHadASlowSync` in `internal/lab/sim` | no |
+| [1590](1590-a-false-delete-before-a-standby-was-checked.md) | review-1590 | fixed | In the simulation, a salvage with `--allow-uncertain` listed among its `writes` the delete of a key that a restored home had just written. | `TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked` in `internal/lab/sim` | no |
 
 These entries are about the tests and the costs.
 
@@ -338,3 +376,6 @@ These entries are about the tests and the costs.
 | [853](853-what-the-fixes-for-lost-data-cost.md) | What the fixes for lost data cost in steady operation |
 | [1210](1210-a-check-of-the-promises-after-the-second-fixes.md) | A check of the promises after the second set of fixes |
 | [1250](1250-what-the-fixes-for-answers-and-outages-cost.md) | What the fixes for wrong answers, security and outages cost in steady operation |
+| [1529](1529-a-search-of-the-leads-that-were-left.md) | A search of the leads that earlier reviews left |
+| [1550](1550-a-check-of-the-promises-after-the-third-fixes.md) | A check of the promises after the third set of fixes |
+| [1570](1570-the-first-reproductions-were-run-again.md) | The first reproductions were run again |
