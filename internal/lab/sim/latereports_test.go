@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 )
 
@@ -55,6 +57,30 @@ func TestStoryARestoredDirectoryLearnsOfAFailoverThoughItsAnswersAreLate(t *test
 		sc.must(err == nil, "the overview failed: %v", err)
 		s, _ := spanOf(o.Map, sc.list)
 		sc.must(s.Epoch == 2, "the directory still has the span in epoch %d", s.Epoch)
+		for _, r := range slow {
+			r.delay = 0
+		}
+	})
+}
+
+// The standby hears of the drain only if the home sends its map, and each answer that asks for the map is late.
+func TestStoryAStandbyLearnsOfADrainThoughItsAnswersAreLate(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.part(sc.standby, sc.directory, sc.third)
+		sc.routes.detained = func(p *parcel) bool {
+			return p.site == sc.standby && p.to != sc.standby && p.cmd.Ops[0].Kind == kv.Call && p.cmd.Table == cell.GroupTable
+		}
+		slow := sc.routes.bothWays(sc.home, sc.standby)
+		for _, r := range slow {
+			r.delay = 1200 * ms
+		}
+		sc.wait(5 * time.Second)
+		before, _ := sc.standby.stored.Cell(sc.third.name)
+		sc.drain(sc.third)
+		sc.wait(2 * fleet.LeaseTerm)
+		after, _ := sc.standby.stored.Cell(sc.third.name)
+		sc.must(after.Duty != before.Duty, "the standby still has the drained cell as %v", after.Duty)
+		sc.routes.detained = nil
 		for _, r := range slow {
 			r.delay = 0
 		}

@@ -210,7 +210,7 @@ func (r *Replica) Needs(p raftlog.Position) bool {
 // offer one; see enlighten.
 func (r *Replica) WouldLose(offered *store.State) bool {
 	epoch := cell.TrustEpochOf(offered.Term)
-	if r.givenUp(&offered.Range) && epoch < cell.TrustEpochOf(r.log.Last().Term) {
+	if epoch < cell.TrustEpochOf(r.log.Last().Term) {
 		return true // The range has gone on since the trust, though the snapshot's index may be the higher.
 	}
 	// This may be the last copy of a part that split off.

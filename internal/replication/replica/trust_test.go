@@ -361,3 +361,27 @@ func TestAReplicaThatHasGoneOnAfterATrustTakesNoSnapshotFromBeforeIt(t *testing.
 		t.Error("it would erase the writes since the trust")
 	}
 }
+
+// A learner offers its snapshot before the election, and it arrives after the range has taken writes. The generations
+// show nothing if the writes that were given up moved no replica, or no more than the range has moved since.
+func TestALateSnapshotFromBeforeATrustErasesNoWritesWhateverItsGeneration(t *testing.T) {
+	before := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1, 2, 3}), eval.Meta{})
+	late := before
+	late.Index += 100
+	for _, movesSince := range []int{0, 8} {
+		own := before
+		own.Term += cell.TermsPerTrust
+		own.Index += 10
+		for range movesSince {
+			own.Range.Generation++
+		}
+		follower := replica.New(newRig(t).env, own, new(rejoin.Inquiry))
+		if !follower.WouldLose(&late) {
+			t.Errorf("%d generations after the trust, it would erase the writes since then", movesSince)
+		}
+		own.Index += 200
+		if follower.WouldLose(&own) {
+			t.Error("it refuses a snapshot from after the trust")
+		}
+	}
+}
