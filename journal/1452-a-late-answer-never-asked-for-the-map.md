@@ -11,6 +11,6 @@ An independent review of [1243](1243-status-across-a-saturated-link.md) found th
 **Cause.** An answer tells a span manager that the grantor lacks something, and the next request then carries the map. That note was kept in a variable of a `for` statement,
 and Go gives each iteration its own copy. An answer that came after the next report had left wrote to a copy that nobody read again.
 
-**Fix.** The variable is declared before the loop. The loop that asks a standby for leases had the same mistake, for answers later than 1 s, and has the same fix. That half has no test of its own.
+**Fix.** The variable is declared before the loop. The loop that asks a standby for leases had the same mistake, for answers later than 1 s, and has the same fix. `TestStoryAStandbyLearnsOfADrainThoughItsAnswersAreLate` fails without that half.
 
 **Cost.** Across a slow link, a request now carries the whole map whenever a late answer shows that the digests differ, as it does across a fast one.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -20,14 +21,24 @@ func TestStoryATrustKeepsEverySurvivingWriteOfARangeOfThree(t *testing.T) {
 }
 
 func TestStoryATrustKeepsEverySurvivingWriteOfARangeOfFive(t *testing.T) {
-	tell(t, plainSettings(10, 5), func(st *stage) {
-		st.createWideTable()
-		st.expect("there was a table of five replicas", func() bool { return len(st.latest.Tables) == 2 })
-		st.family = st.clients.workload.use(cellcheck.Family{Table: st.latest.Tables[1].ID, Prefix: "{wide}/"})
-		st.write()
-		st.converge()
-		st.missAnything()
-	})
+	tell(t, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
+// With this seed the latest copy is on a running voter that joined the range after the trusted replica had stopped.
+func TestStoryATrustKeepsTheWritesOfAVoterThatJoinedLater(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1415", Symptom: `has moved or split in writes that`, ByChance: true}) {
+		return
+	}
+	tellSeeds(t, 914313, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
+func (st *stage) missAnythingWithFive() {
+	st.createWideTable()
+	st.expect("there was a table of five replicas", func() bool { return len(st.latest.Tables) == 2 })
+	st.family = st.clients.workload.use(cellcheck.Family{Table: st.latest.Tables[1].ID, Prefix: "{wide}/"})
+	st.write()
+	st.converge()
+	st.missAnything()
 }
 
 // A saga is a range whose parts go on changing while some of their nodes are stopped.

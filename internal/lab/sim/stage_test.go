@@ -27,8 +27,11 @@ type stage struct {
 }
 
 func tell(t *testing.T, settings settings, story func(*stage)) {
+	tellSeeds(t, *firstSeed, seedsToRun(tellings), settings, story)
+}
+
+func tellSeeds(t *testing.T, first, count uint64, settings settings, story func(*stage)) {
 	t.Parallel()
-	first, count := *firstSeed, seedsToRun(tellings)
 	for seed := first; seed < first+count; seed++ {
 		outcome := play(newWorld(seed, openTrace(t)), settings, func(s *site) {
 			st := &stage{site: s, client: s.clients.newClient(), meddler: newMeddler(s), telling: int(seed - 1)}
