@@ -1,7 +1,7 @@
 # A trust passed over a voter that had joined later
 
 - Bug: review-1415
-- Status: open
+- Status: fixed
 - What happened: In the simulation, a trusted replica that had missed moves took its range back, although a running voter had the later writes and had said so. Status then told the operator to empty that voter's folder.
 - Test: `TestStoryATrustKeepsTheWritesOfAVoterThatJoinedLater` in `internal/lab/sim`
 - Found by a random generator: yes
@@ -10,3 +10,8 @@ An independent review found this with seed 914313 of `TestStoryATrustKeepsEveryS
 
 **Cause.** `Inquiry.Trust` defers to a sound peer with a longer log only if both have the same generation. Here the trusted replica had generation 2, and the peer had 14, in which the trusted
 replica was still a voter. The trusted replica refilled the empty nodes of generation 2, and they elected it.
+
+**Fix.** It now defers to a later generation too, if that has the same keys, is not from a history that was given up, and has the trusted replica as a voter. The test fails without the fix.
+A peer that has split since is still passed over here, and is left to the rules for missed splits. This fix has had no review of its own.
+
+**Cost.** The range waits for that voter to be elected. If it cannot be, stop its node and repeat the trust. That remedy was read, and not run.

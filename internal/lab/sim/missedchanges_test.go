@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -26,10 +27,17 @@ func TestStoryATrustKeepsEverySurvivingWriteOfARangeOfFive(t *testing.T) {
 
 // With this seed the latest copy is on a running voter that joined the range after the trusted replica had stopped.
 func TestStoryATrustKeepsTheWritesOfAVoterThatJoinedLater(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1415", Symptom: `has moved or split in writes that`, ByChance: true}) {
+	tellSeeds(t, 914313, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
+// With these seeds a range misses splits, and no trust brings all its parts back.
+func TestStoryATrustBringsBackEveryPartOfARangeOfFive(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1416", Symptom: `the map has \d+ ranges, and the nodes have had`, ByChance: true}) {
 		return
 	}
-	tellSeeds(t, 914313, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+	for _, seed := range []uint64{914128, 914528} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { tellSeeds(t, seed, 1, plainSettings(10, 5), (*stage).missAnythingWithFive) })
+	}
 }
 
 func (st *stage) missAnythingWithFive() {

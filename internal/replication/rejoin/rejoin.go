@@ -163,9 +163,18 @@ func (q *Inquiry) Hear(node cell.NodeID, t Testimony) (askAgain bool) {
 	return true
 }
 
+// continues reports whether a peer's range is this replica's own generation, or a later one of the same history that has
+// the same keys and still counts this replica's vote. See journal/1415.
+func (q *Inquiry) continues(peer *cell.Range, own Testimony) bool {
+	if peer.Generation <= own.Range.Generation {
+		return peer.Generation == own.Range.Generation
+	}
+	return peer.Bounds == own.Range.Bounds && peer.TrustEpoch >= cell.TrustEpochOf(own.Last.Term) && slices.Contains(peer.Voters(), q.self)
+}
+
 // Trust ends the waiting on an operator's word that the disk is not old.
 //
-// It gives up only what is out of reach. If a sound voter of the same generation is up and has a longer log, the replica
+// It gives up only what is out of reach. If a sound voter that continues its range is up and has a longer log, the replica
 // stays behind and may vote for that one. Two fresh copies of a survivor could otherwise outvote it. See journal/1403.
 func (q *Inquiry) Trust(own Testimony, isUp func(cell.NodeID) bool) {
 	if !q.behind {
@@ -173,7 +182,7 @@ func (q *Inquiry) Trust(own Testimony, isUp func(cell.NodeID) bool) {
 	}
 	q.mute, q.term, q.floor = false, max(q.term, own.Term), own.Last
 	for node, t := range q.answers {
-		couldLead := t.Sound && t.electable(node) && t.Range.Generation == own.Range.Generation && isUp(node)
+		couldLead := t.Sound && t.electable(node) && q.continues(t.Range, own) && isUp(node)
 		if couldLead && t.Last.Compare(q.floor) > 0 {
 			q.floor = t.Last
 		}
