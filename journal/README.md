@@ -342,6 +342,9 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1411](1411-no-trust-helps-after-moves-that-the-map-missed.md) | review-1411 | partly fixed | When the metadata range went back to before some moves of a range, and that range lost most of its disks too, it sometimes never got a leader, and status gave no true remedy. | `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed` in `internal/lab/sim` | yes |
 | [1412](1412-moves-were-given-up-while-their-nodes-were-down.md) | review-1412 | fixed | If the map had missed a range's moves, a trust took the range back to an old replica without waiting for nodes that were down or cut off, and that had all its writes. | `TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeThatMayHaveItsMovesIsDown` in `internal/control/controller` | no |
 | [1413](1413-status-denied-a-copy-on-a-node-that-was-down.md) | review-1413 | fixed | Status said `no_copy`, and advised a failover or a restore, although starting a stopped node might have brought the range back. | `TestStatusDoesNotSayThatNoCopyIsLeftWhileANodeIsDown` in `internal/control/controller` | no |
+| [1414](1414-a-late-snapshot-could-erase-writes-after-a-trust.md) | review-1414 | fixed | A replica would accept a snapshot from before a trust, though its log had entries from after the trust, if the snapshot had a higher index and no later generation. | `TestALateSnapshotFromBeforeATrustErasesNoWritesWhateverItsGeneration` in `internal/replication/replica` | no |
+| [1415](1415-a-trust-passed-over-a-voter-that-joined-later.md) | review-1415 | fixed | In the simulation, a trusted replica that had missed moves took its range back, although a running voter had the later writes and had said so. Status then told the operator to empty that voter's folder. | `TestStoryATrustKeepsTheWritesOfAVoterThatJoinedLater` in `internal/lab/sim` | yes |
+| [1416](1416-no-trust-brought-back-every-part-of-a-range-of-five.md) | review-1416 | open | In the simulation, after missed splits and the loss of most disks of a range of five, the map had more ranges than the nodes, and twenty rounds of trusts did not settle the cell. | `TestStoryATrustBringsBackEveryPartOfARangeOfFive` in `internal/lab/sim` | yes |
 | [1420](1420-a-salvage-leaves-out-a-delete-after-a-new-standby.md) | review-1420 | fixed | In the simulation, a restored home had lost a delete, and the salvage of its standby did not list it. | `TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw` in `internal/lab/sim` | no |
 | [1445](1445-a-task-never-left-behind-a-lag-of-over-30-s.md) | review-1445 | fixed | With the stream of jobs 40 s behind, a lost task had not run again after 160 s, although another cell had room. | `TestALostTaskLeavesInTheEndThoughTheLagOutlastsTheFirstWait` in `internal/jobs/scheduler` | no |
 | [1446](1446-the-horizon-held-back-a-stream-with-long-round-trips.md) | review-1446 | fixed | In the simulation, with a round trip of 2 s and writes of 6 KB/s, a standby fell 41 s behind in 80 s. Without the horizon it stayed 3 or 4 s behind. | `TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds` in `internal/lab/sim` | no |
