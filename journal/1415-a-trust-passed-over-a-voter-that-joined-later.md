@@ -12,6 +12,10 @@ An independent review found this with seed 914313 of `TestStoryATrustKeepsEveryS
 replica was still a voter. The trusted replica refilled the empty nodes of generation 2, and they elected it.
 
 **Fix.** It now defers to a later generation too, if that has the same keys, is not from a history that was given up, and has the trusted replica as a voter. The test fails without the fix.
-A peer that has split since is still passed over here, and is left to the rules for missed splits. This fix has had no review of its own.
+A peer that has split since is still passed over here, and is left to the rules for missed splits.
 
-**Cost.** The range waits for that voter to be elected. If it cannot be, stop its node and repeat the trust. That remedy was read, and not run.
+**Cost.** The range waits for that voter to be elected. If it cannot be, stop its node and repeat the trust.
+
+## Review
+
+An independent review ran that remedy, in `TestStoryASecondTrustEndsTheWaitForALaterVoterThatHasStopped`, and the range went on. The trust has to be repeated after the voter's node is seen to be down.

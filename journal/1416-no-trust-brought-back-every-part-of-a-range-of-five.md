@@ -1,12 +1,20 @@
 # No trust brought back every part of a range of five
 
 - Bug: review-1416
-- Status: open
-- What happened: In the simulation, after missed splits and the loss of most disks of a range of five, the map had more ranges than the nodes, and twenty rounds of trusts did not settle the cell.
-- Test: `TestStoryATrustBringsBackEveryPartOfARangeOfFive` in `internal/lab/sim`
+- Status: fixed
+- What happened: In the simulation, after missed splits and the loss of most disks of a range of five, the map gave the same keys to two ranges, and twenty rounds of trusts did not settle the cell.
+- Test: `TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff` in `internal/control/controller`
 - Found by a random generator: yes
 
-An independent review found this with two of about 220 new seeds of `TestStoryATrustKeepsEverySurvivingWriteOfARangeOfFive`. Both fail in the same way with and without the fixes of 1414 and 1415.
+An independent review found this with seed 914528 of `TestStoryATrustKeepsEverySurvivingWriteOfARangeOfFive`. Seed 914128 failed too, for another reason; see [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md).
 
-With seed 914128, status says that no copy of the range is left. The generator means to leave a copy of every key, so either a copy was erased or the generator is wrong.
-With seed 914528, status goes on advising a trust that does not help. The causes have not been found, they may differ, and no fix has been tried.
+**Cause.** The map had taken back a range's moves, so it had generation 1 with the bounds from after three splits. The trusted range had generation 9, and lacked the splits. A follower that was catching up
+reported generation 9 before it had applied an entry from after the trust. `watch.advance` took that for the newest generation, bounds and all. The map then had overlapping ranges, and the controller
+had the range repeat only one of its splits before it let the range serve.
+
+**Fix.** `watch.advance` ignores a generation that has more keys than the newest. The test fails without the fix, and so does `TestStoryATrustBringsBackEveryPartOfARangeOfFive`, which replays the seed.
+
+**Cost.** None was found. Ranges never merge, so no true generation is ignored.
+
+**Not covered.** In that run the controller told the node with generation 9 to stop, because the map had gone back to generation 1. A simulated node ignores that order, and a real one would have exited.
+`latestCopy` asks only the map's voters, so it passes over a former voter with a later copy.

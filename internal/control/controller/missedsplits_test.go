@@ -357,6 +357,30 @@ func TestTheMapTakesBackMovesOnlyOnceNoVoterHasThem(t *testing.T) {
 	}
 }
 
+// The map goes back to the members of node 1's replica. The trusted log has one more move, which node 2 then applies.
+func TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff(t *testing.T) {
+	m := newMissedSplit(t)
+	moved := m.left
+	moved.Generation += 8
+	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
+	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.reportEmpty(5, 6)
+	const term = 100 * cell.TermsPerTrust
+	m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: term})
+	if p, _ := m.core.Map().RangeAt(m.left.Bounds); p.Generation != m.whole.Generation {
+		t.Fatalf("the map has not taken back the moves: %+v", p)
+	}
+
+	later := m.whole
+	later.Generation++
+	m.report(1, cell.ReplicaSurvey{Range: later, Applied: 12, Leader: 1, Term: term, AppliedEpoch: 100})
+	m.report(2, cell.ReplicaSurvey{Range: later, Applied: 11, Leader: 1, Term: term})
+	if p, _ := m.core.Map().RangeAt(m.left.Bounds); p.Bounds != m.left.Bounds {
+		t.Errorf("the map gives range %d the keys %v, and range %d has %v", p.ID, p.Bounds, m.right.ID, m.right.Bounds)
+	}
+}
+
 func TestATrustedRangeDiscardsAPartThatHasLeftForAnotherCell(t *testing.T) {
 	m := newMissedSplit(t)
 	m.report(2, cell.ReplicaSurvey{Range: m.left})

@@ -143,7 +143,13 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 }
 
 // advance takes a replica's generation if that is the newest.
+//
+// It never gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
+// one passes through higher generations than the map's, which lack its splits. See journal/1416.
 func (w *watch) advance(s *cell.ReplicaSurvey) (changesMap bool) {
+	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last {
+		return false
+	}
 	if s.Range.Generation > w.newest.Generation {
 		w.newest, changesMap = s.Range, true
 	}

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -30,23 +30,81 @@ func TestStoryATrustKeepsTheWritesOfAVoterThatJoinedLater(t *testing.T) {
 	tellSeeds(t, 914313, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
-// With these seeds a range misses splits, and no trust brings all its parts back.
+// The trusted replica defers to the later voter, which is then lost too. Another trust has to end the wait.
+func TestStoryASecondTrustEndsTheWaitForALaterVoterThatHasStopped(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(10, 5), func(st *stage) {
+		st.watchARangeOfFive()
+		h := st.watched()
+		st.vacate(st.holders(h), h)
+		st.wait(2 * time.Second)
+		voters := st.holders(h)
+		laggard, leaving, later := voters[0], voters[1], st.neighbor(voters[1])
+		laggard.kill()
+		st.wait(2 * time.Second)
+		st.replace(h, leaving, later)
+		st.wait(2 * time.Second)
+		for _, m := range voters[2:] {
+			m.wipe()
+		}
+		st.forgetHistory()
+		st.meetBehindACut(st.machines...)
+		st.wait(3 * time.Second)
+
+		m := &mishap{stage: st, parts: []*history{h}}
+		m.trust(laggard)
+		st.wait(3 * time.Second)
+		later.kill()
+		m.trustUntil("the range went on", m.wentOn(0), voters...)
+		later.wipe()
+		st.forgetHistory()
+	})
+}
+
+// With this seed the map takes back some moves, and a follower then passes through generations that lack the splits.
 func TestStoryATrustBringsBackEveryPartOfARangeOfFive(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1416", Symptom: `the map has \d+ ranges, and the nodes have had`, ByChance: true}) {
+	tellSeeds(t, 914528, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
+// The laggard has the only copy of the part that split off. The other part still has a majority, and brings it up to date.
+func TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1417", Symptom: `the snapshot erased the last copy`}) {
 		return
 	}
-	for _, seed := range []uint64{914128, 914528} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { tellSeeds(t, seed, 1, plainSettings(10, 5), (*stage).missAnythingWithFive) })
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		m := st.missSplits(2, nil)
+		m.rescue(0, m.a, m.b)
+		m.watch(0)
+		m.loseBothDisks()
+		lost := m.parts[1].Bounds
+		hasKeys := func(node *machine) bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(node.replicas())), func(s cell.ReplicaSurvey) bool {
+				return s.Range.Bounds.Overlaps(lost)
+			})
+		}
+		m.must(slices.ContainsFunc(m.machines, hasKeys), "the snapshot erased the last copy of %v", lost)
+		m.trustUntil("the cell settled", m.isSettled, m.trio()...)
+	})
+}
+
+// With this seed one stopped node has the range from before a split, and another has its first part from after it.
+func TestStoryATrustSparesTheLastCopyOfAPartOfARangeOfFive(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1417", Symptom: `no running node has a copy`, ByChance: true}) {
+		return
 	}
+	tellSeeds(t, 914128, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
 func (st *stage) missAnythingWithFive() {
+	st.watchARangeOfFive()
+	st.missAnything()
+}
+
+func (st *stage) watchARangeOfFive() {
 	st.createWideTable()
 	st.expect("there was a table of five replicas", func() bool { return len(st.latest.Tables) == 2 })
 	st.family = st.clients.workload.use(cellcheck.Family{Table: st.latest.Tables[1].ID, Prefix: "{wide}/"})
 	st.write()
 	st.converge()
-	st.missAnything()
 }
 
 // A saga is a range whose parts go on changing while some of their nodes are stopped.
