@@ -17,6 +17,13 @@ had the range repeat only one of its splits before it let the range serve.
 **Cost.** None was found. Ranges never merge, so no true generation is ignored.
 
 **Not covered.** In that run the controller told the node with generation 9 to stop, because the map had gone back to generation 1. A simulated node ignores that order, and a real one would have exited.
-`latestCopy` asks only the map's voters, so it passes over a former voter with a later copy.
+`latestCopy` asks only the map's voters, so it passes over a former voter with a later copy. That is [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md).
 
-Of 85 new seeds, 915082 fails with and without this fix. Its range serves from generation 1 and status is clean, but the simulation still expects generation 5, which a former voter showed as it restarted. That seems to be a fault of the check.
+## Review
+
+An independent review saw both tests fail without the fix, and ran the stories of restores and trusts. It found no true report that the fix ignores. Within one history a range only shrinks,
+and a replica that has applied an entry from a later trust goes to `followTrusted`, which is unchanged.
+
+Of 85 new seeds, 915082 failed with and without the fix, by a fault of the check. A former voter started with generation 5, learned that it had left the range, and discarded its copy before any trust.
+The range rightly went on from generation 1, which its last member had, but the check still expected generation 5. It now forgets a generation that only a former member had and that no node has kept.
+`TestStoryATrustedRangeGoesOnAfterAFormerVoterDiscardsALaterCopy` replays the seed.

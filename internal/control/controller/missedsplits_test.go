@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -378,6 +379,31 @@ func TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff
 	m.report(2, cell.ReplicaSurvey{Range: later, Applied: 11, Leader: 1, Term: term})
 	if p, _ := m.core.Map().RangeAt(m.left.Bounds); p.Bounds != m.left.Bounds {
 		t.Errorf("the map gives range %d the keys %v, and range %d has %v", p.ID, p.Bounds, m.right.ID, m.right.Bounds)
+	}
+}
+
+// Node 1 stopped first. Node 2 stopped after more writes and a move, and the range then left it. Both are trusted.
+func TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1418", Symptom: `the node with the latest copy is told`}) {
+		return
+	}
+	m := newMissedSplit(t)
+	moved := m.left
+	moved.Generation += 8
+	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
+	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.reportEmpty(5, 6)
+
+	later := m.whole
+	later.Generation += 4
+	later.Replicas = cell.NewRange(0, later.Bounds, []cell.NodeID{1, 2, 4}).Replicas
+	const term = 100 * cell.TermsPerTrust
+	for range 2 {
+		if stop := m.report(2, cell.ReplicaSurvey{Range: later, Applied: 15, Term: term}).Stop; stop != "" {
+			t.Fatalf("the node with the latest copy is told: %s", stop)
+		}
+		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: term})
 	}
 }
 

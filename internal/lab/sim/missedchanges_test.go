@@ -65,6 +65,11 @@ func TestStoryATrustBringsBackEveryPartOfARangeOfFive(t *testing.T) {
 	tellSeeds(t, 914528, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
+// With this seed a former voter starts with the latest generation that is left, and discards it before any trust.
+func TestStoryATrustedRangeGoesOnAfterAFormerVoterDiscardsALaterCopy(t *testing.T) {
+	tellSeeds(t, 915082, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
 // The laggard has the only copy of the part that split off. The other part still has a majority, and brings it up to date.
 func TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-1417", Symptom: `the snapshot erased the last copy`}) {
@@ -145,10 +150,36 @@ func (st *stage) missAnything() {
 	for _, m := range lost {
 		m.wipe()
 	}
+	before := st.ranges
 	st.forgetHistory()
 	st.meetBehindACut(st.machines...)
 	st.wait(3 * time.Second)
+	s.forgetDiscardedCopies(before)
 	s.recover()
+}
+
+// forgetDiscardedCopies stops expecting a generation that only a former member showed as it started, before it learned
+// that it had left the range. It goes on expecting whatever a member had when the disks were lost.
+func (s *saga) forgetDiscardedCopies(before *ranges) {
+	for _, h := range s.ranges.all {
+		var kept cell.Generation
+		for _, m := range s.those((*machine).up) {
+			kept = max(kept, m.replicas()[h.ID].Range.Generation)
+		}
+		discarded := false
+		for _, node := range s.stopped {
+			old := node.had[h.ID].Range
+			if member, had := old.ReplicaOn(node.id); had && before.byID[h.ID].Dropped(member.ID) {
+				discarded = discarded || old.Generation == h.Generation
+			} else {
+				kept = max(kept, old.Generation)
+			}
+		}
+		if i := slices.IndexFunc(h.generations, func(r cell.Range) bool { return r.Generation == kept }); discarded && i >= 0 {
+			h.Range = h.generations[i]
+			h.generations = slices.DeleteFunc(h.generations, func(r cell.Range) bool { return r.Generation > kept })
+		}
+	}
 }
 
 func (s *saga) part(slot int) *history { return s.ranges.at(s.family.Table, s.starts[slot]) }
