@@ -144,3 +144,9 @@ Nor does this verdict clear the last *trust-split-fleet* trial, which came after
 
 Six of the last check's further scenes were not played, since their code was lost: *deep-queue*, *given-up*, *replaced-reboots*, *standby-restored*, *standby-trust* and *task-copied-disk*.
 Nor were the reproductions of the original bugs, or the simulations at b330165 or later. The check does not measure speed or memory, and has no real queues on a link.
+
+## Scenes played again at de5ab13
+
+Nine scenes were played once more, to cover the later changes to leadership on slow disks, to streams and to trusts. All were ok: *hung-leader* (seed 880282604), *slow-disk* (981687646),
+*backlog* (1058772605), *trust-split-apart* (336810940), *trust-split-fleet* (664949289), *directory* (580407064), *minority* (326781487), *cut-link* (179931656) and *metadata* (263310313).
+The fixes of review-1414, 1415, 1416, 1452 and 1580 came after that.

@@ -382,3 +382,4 @@ These entries are about the tests and the costs.
 | [1529](1529-a-search-of-the-leads-that-were-left.md) | A search of the leads that earlier reviews left |
 | [1550](1550-a-check-of-the-promises-after-the-third-fixes.md) | A check of the promises after the third set of fixes |
 | [1570](1570-the-first-reproductions-were-run-again.md) | The first reproductions were run again |
+| [1600](1600-what-all-the-fixes-cost-at-the-top-rate.md) | What all the fixes cost at the top rate, and at a kill or a pause |
