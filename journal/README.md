@@ -347,6 +347,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1416](1416-no-trust-brought-back-every-part-of-a-range-of-five.md) | review-1416 | fixed | In the simulation, after missed splits and the loss of most disks of a range of five, the map gave the same keys to two ranges, and twenty rounds of trusts did not settle the cell. | `TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff` in `internal/control/controller` | yes |
 | [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md) | review-1417 | open | A replica that had missed a split held the last copy of the part that split off. It installed a snapshot of the other part, which erased that copy and its acknowledged writes. | `TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff` in `internal/lab/sim` | yes |
 | [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md) | review-1418 | open | After most disks of a range were lost, two nodes with old copies were trusted. The controller chose the earlier copy, stopped the node with the later one, and told the operator to empty its folder. | `TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy` in `internal/control/controller` | yes |
+| [1419](1419-a-former-voter-discards-the-last-copy-of-a-write.md) | review-1419 | open | A range left a stopped node and then lost all its other current disks. That node started, learned that it had left, and discarded the only copy of an acknowledged write before anybody could trust it. | `TestStoryAFormerVoterKeepsTheLastCopyOfAWrite` in `internal/lab/sim` | no |
 | [1420](1420-a-salvage-leaves-out-a-delete-after-a-new-standby.md) | review-1420 | fixed | In the simulation, a restored home had lost a delete, and the salvage of its standby did not list it. | `TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw` in `internal/lab/sim` | no |
 | [1445](1445-a-task-never-left-behind-a-lag-of-over-30-s.md) | review-1445 | fixed | With the stream of jobs 40 s behind, a lost task had not run again after 160 s, although another cell had room. | `TestALostTaskLeavesInTheEndThoughTheLagOutlastsTheFirstWait` in `internal/jobs/scheduler` | no |
 | [1446](1446-the-horizon-held-back-a-stream-with-long-round-trips.md) | review-1446 | fixed | In the simulation, with a round trip of 2 s and writes of 6 KB/s, a standby fell 41 s behind in 80 s. Without the horizon it stayed 3 or 4 s behind. | `TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds` in `internal/lab/sim` | no |

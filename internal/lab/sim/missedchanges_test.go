@@ -70,6 +70,38 @@ func TestStoryATrustedRangeGoesOnAfterAFormerVoterDiscardsALaterCopy(t *testing.
 	tellSeeds(t, 915082, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
+// The range leaves a stopped node, which has a write that an earlier one lacks. Then all its other disks are lost.
+func TestStoryAFormerVoterKeepsTheLastCopyOfAWrite(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1419", Symptom: `is not linearizable`}) {
+		return
+	}
+	tell(t, plainSettings(10, 5), func(st *stage) {
+		st.watchARangeOfFive()
+		h := st.watched()
+		st.vacate(st.holders(h), h)
+		st.wait(2 * time.Second)
+		s, voters := &saga{stage: st}, st.holders(h)
+		stop := func(m *machine) {
+			s.stopped = append(s.stopped, stoppedNode{m, m.replicas()})
+			m.kill()
+			st.wait(2 * time.Second)
+		}
+		moveOff := func(m *machine) {
+			st.replace(h, m, st.neighbor(m))
+			st.wait(2 * time.Second)
+		}
+
+		stop(voters[0])
+		moveOff(voters[2])
+		st.write()
+		st.wait(2 * time.Second)
+		stop(voters[1])
+		moveOff(voters[1])
+		s.loseDisks(s.running(h))
+		s.recover()
+	})
+}
+
 // The laggard has the only copy of the part that split off. The other part still has a majority, and brings it up to date.
 func TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-1417", Symptom: `the snapshot erased the last copy`}) {
@@ -147,15 +179,20 @@ func (st *stage) missAnything() {
 		}
 	}
 	st.wait(2 * time.Second)
+	s.loseDisks(lost)
+	s.recover()
+}
+
+// loseDisks empties some nodes, and then starts every node.
+func (s *saga) loseDisks(lost []*machine) {
 	for _, m := range lost {
 		m.wipe()
 	}
-	before := st.ranges
-	st.forgetHistory()
-	st.meetBehindACut(st.machines...)
-	st.wait(3 * time.Second)
+	before := s.ranges
+	s.forgetHistory()
+	s.meetBehindACut(s.machines...)
+	s.wait(3 * time.Second)
 	s.forgetDiscardedCopies(before)
-	s.recover()
 }
 
 // forgetDiscardedCopies stops expecting a generation that only a former member showed as it started, before it learned
