@@ -373,6 +373,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1571](1571-leaders-moved-while-every-disk-was-slow.md) | review-1571 | fixed | While every sync took over a second, leaders handed over at the start and the end of each burst of writes, and their ranges served nothing for seconds. | `TestStoryLeadersStayThroughPausesWhileEveryDiskIsSlow` in `internal/lab/sim` | no |
 | [1580](1580-a-hung-leader-stayed-for-over-two-seconds.md) | review-1580 | fixed | If both followers had lately had a sync of nearly a second, a leader whose disk hung stalled its range for 2.7 s. P17 allows 2 s. | `TestStoryALeaderWhoseDiskHangsYieldsInTimeAfterItsFollowersHadASlowSync` in `internal/lab/sim` | no |
 | [1590](1590-a-false-delete-before-a-standby-was-checked.md) | review-1590 | fixed | In the simulation, a salvage with `--allow-uncertain` listed among its `writes` the delete of a key that a restored home had just written. | `TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked` in `internal/lab/sim` | no |
+| [1601](1601-a-replaced-standby-listed-writes-that-were-kept.md) | review-1601 | fixed | A silent standby was replaced, and its home was failed over just afterwards. A salvage of that standby then listed writes that the new home had, in a list marked `uncertain`. | `TestAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver` in `internal/lab/sim` | yes |
 
 These entries are about the tests and the costs.
 

@@ -23,6 +23,15 @@ func TestFleetSeeds(t *testing.T) {
 	sweep(t, RunFleet, seedsToRun(quickFleetSeeds), enoughFleetSeeds, fleetHappenings)
 }
 
+// With this seed a silent standby is replaced, and its home is failed over before it says how much it had sent there.
+func TestAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver(t *testing.T) {
+	leaveToFullRun(t)
+	t.Parallel()
+	if outcome := RunFleet(1196, openTrace(t)); outcome.Failure != nil {
+		t.Fatal(outcome.Failure)
+	}
+}
+
 func TestAFleetSeedAlwaysGivesTheSameRun(t *testing.T) {
 	leaveToFullRun(t)
 	compareRuns(t, RunFleet, 2)

@@ -86,7 +86,7 @@ func (d *draft) recordChecks(s fleet.Span) {
 		if r.Unchecked == 0 || s.Phase != fleet.Serving {
 			continue
 		}
-		if home := d.account(s, s.Home.Cell); r.Provisional && home.Enacted {
+		if home := d.account(s, formerHome(s, r)); r.Provisional && home.Enacted {
 			final := r.Straddles[0]
 			final.From = max(final.From, home.FinalUnsent[r.Table])
 			s.Remnants = slices.Clone(s.Remnants)
@@ -109,6 +109,17 @@ func (d *draft) recordChecks(s fleet.Span) {
 		}
 		return
 	}
+}
+
+// formerHome returns the cell that a replaced standby followed, which alone knows how much it was sent. If a failover has
+// replaced that home and its copy has been forgotten, it returns the present home.
+func formerHome(s fleet.Span, standby fleet.Remnant) string {
+	for _, r := range s.Remnants {
+		if r.Epoch == standby.Epoch && r.Failover != 0 {
+			return r.Cell
+		}
+	}
+	return s.Home.Cell
 }
 
 // keepIfAhead is for a follower that is about to be dropped. If that may have the only copy of some acknowledged writes,

@@ -115,7 +115,7 @@ func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 			d.report.Compared = sum.compared
 		}
 		provisional := func(r fleet.Remnant) bool { return r.Provisional && r.Table == sum.replaced.Copy }
-		if c == s.Home && slices.ContainsFunc(s.Remnants, provisional) {
+		if slices.ContainsFunc(s.Remnants, provisional) { // This copy was its home, though it may have been failed over since.
 			d.report.FinalUnsent = map[keyspace.TableID]kv.Timestamp{sum.replaced.Copy: sum.replaced.Sent + 1}
 		}
 	})
