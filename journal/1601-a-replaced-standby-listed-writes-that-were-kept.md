@@ -19,9 +19,22 @@ So the earlier figure stood, and the standby seemed to have writes that its home
 ## The fix
 
 The directory waits for the cell that the standby followed, and that cell gives the figure from its retired copy. In the same seed the old standby is now freed, and lists nothing.
-The test pins that seed, so a change of timing can take it away from this case. No directed story covers the case yet.
+The test pins that seed, so a change of timing can take it away from this case.
 
 ## The cost
 
 Such a standby stays unchecked while its old home is down, and a salvage of it needs `--allow-uncertain` meanwhile. If the old home's ranges no longer know the figure,
 or its copy is forgotten first, the earlier figure still stands, and the list says `uncertain`.
+
+## Review
+
+An independent review confirmed that the test fails without the fix, and found that the fix could lose a write. A home is restored and so loses a write that its silent standby has.
+The standby is replaced, the home is failed over, and the restore is then undone with the newer disks. Those disks say that the standby was sent the write, so the standby was freed.
+The write lies before the heir's cut, so no salvage listed it.
+
+A retired range now gives the figure only if it has also sent something to the standby's successor.
+`TestStoryAReplacedStandbyIsKeptThoughItsFailedOverHomeIsRestoredAgain` fails without that. Disks from a lost history are still believed if the successor's backfill had begun in that history.
+A first attempt went by the range's revision instead, and seed 9 of that story still lost the write.
+
+If the old home is destroyed, a failback of the standby's cell is accepted, but the standby stays unchecked until `cellstone cell forget` is run for the old home.
+Until then, a salvage of it without `--allow-uncertain` is refused, and the refusal does not say why.

@@ -536,6 +536,37 @@ func TestStoryASilentStandbyIsFreedIfItWasCopyingWhenItWasReplaced(t *testing.T)
 	})
 }
 
+// The home loses a write, and is failed over before it hears that its standby was replaced. The disks from before that
+// loss say that the standby was sent the write, but the heir never had it.
+func TestStoryAReplacedStandbyIsKeptThoughItsFailedOverHomeIsRestoredAgain(t *testing.T) {
+	for _, disks := range []string{"older", "newer"} {
+		t.Run(disks, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				l.placeAndWait("0")
+				restore := map[string]func(){"older": home.prepareRestore()}
+				l.placeAndWait("1")
+				l.routes.cut(l.routes.bothWays(standby, l.directory))
+				l.wait(2 * time.Second)
+				goBack := home.prepareRestore()
+				l.placeAndWait("2")
+				standby.each((*machine).cutPower)
+				l.wait(2 * time.Second)
+				restore["newer"] = home.prepareRestore()
+				goBack()
+				l.replaceSilentStandby(standby)
+				l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true})
+				l.must(err == nil, "the failover ended in %v", err)
+				l.wait(2 * time.Second)
+				restore[disks]()
+				l.heal()
+				l.wait(30 * time.Second)
+			})
+		})
+	}
+}
+
 func (l *orderLog) replaceSilentStandby(standby *site) {
 	l.wait(5 * time.Second)
 	_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})

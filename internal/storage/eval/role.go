@@ -189,6 +189,10 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		}
 		if old := span.Outbox.Followers[0]; old.Copy != 0 && old.Copy != a.Followers[0] {
 			e.replaced = Replaced{Copy: old.Copy, Sent: old.Sent}
+			// A retired range that never served the standby's successor may be from a history that the heir lacks.
+			if a.Role.Mode == Retired && span.Outbox.Followers[1].Sent == 0 {
+				e.replaced.Sent = 0
+			}
 		}
 		if span.Role = a.Role; a.Role.Mode != Retired {
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
