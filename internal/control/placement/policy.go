@@ -49,7 +49,7 @@ func fill[T comparable](field *T, value T) {
 // AddFlags binds the policy to flags.
 func (p *Policy) AddFlags(flags *pflag.FlagSet) {
 	*p = p.WithDefaults()
-	flags.DurationVar(&p.ReportInterval, "report-interval", p.ReportInterval, "how often a node reports to the steward; two missed reports make it suspect")
+	flags.DurationVar(&p.ReportInterval, "report-interval", p.ReportInterval, "how often a node reports to the cell controller; two missed reports make it suspect")
 	flags.DurationVar(&p.DeadAfter, "dead-after", p.DeadAfter, "how long a node is silent before its replicas are rebuilt")
 	flags.DurationVar(&p.SteadyAfter, "steady-after", p.SteadyAfter, "how long a node that was suspect or restarted must be well before it gets leaders back")
 	flags.IntVar(&p.RangesPerNode, "ranges-per-node", p.RangesPerNode, "the fewest ranges that a table has for each storage node")

@@ -115,7 +115,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.NoDiskReserve, "no-disk-reserve", c.NoDiskReserve,
 		"set no disk space aside, which saves about 95MiB; on a full disk the node then waits, and cannot vote or start")
 	flags.DurationVar(&c.StreamInterval, "stream-interval", c.StreamInterval, "how often a standby asks a busy home for its writes")
-	flags.Var(&c.BacklogSize, "backlog-size", "how much a range keeps for its standby; one that falls further behind is seeded again")
+	flags.Var(&c.BacklogSize, "backlog-size", "how much a range keeps for its standby; one that falls further behind is backfilled again")
 	flags.Var(&c.NodeBacklogSize, "node-backlog-size",
 		"how much all the node's ranges together keep for their standbys; beyond it, the standbys that are furthest "+
 			"behind are backfilled again (default: a quarter of the disk)")

@@ -17,7 +17,7 @@ const salvageTimeout = 10 * time.Minute
 func (a *app) salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "salvage CELL", Short: "List the writes that a failover dropped from a cell", Args: cobra.ExactArgs(1),
-		Long: `List every write that a cell committed and its heirs never got. The cell must be
+		Long: `List every write that a cell committed and the new homes lack. The cell must be
 up, and so must the homes of its standbys. It keeps those writes, and a whole
 copy of each span, until --forget. That deletes only what this run has listed,
 and only once the list is written out.`,
