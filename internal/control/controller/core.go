@@ -129,7 +129,7 @@ func (c *Core) view(now time.Time) placement.View {
 			node.Resting = resting || r.Leaving || r.Survey.Unfit
 			node.DiskFull = r.Survey.DiskFull
 			node.Room = r.Survey.Use.Room()
-			node.NoRoomFor = slices.Concat(r.Survey.NoRoomFor, c.partsInTheWay(&r.Survey))
+			node.NoRoomFor = slices.Concat(r.Survey.NoRoomFor, c.partsInTheWay(&r.Survey), c.formerVotersInTheWay(&r.Survey))
 			node.WrongClock = r.Survey.WrongClock
 			node.Sick = r.Survey.Sick != ""
 		}

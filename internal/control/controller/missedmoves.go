@@ -1,14 +1,16 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
 // takeBackLostMoves helps a trusted replica that has missed so many moves that most of its peers have left the range.
-// Those nodes refuse its copy while the map says so, and it knows of no others. So if no voter has anything later, the map
+// Those nodes refuse its copy while the map says so, and it knows of no others. So if no node has anything later, the map
 // goes back to the replica's members. See journal/1402.
 func (c *Core) takeBackLostMoves(now time.Time) {
 	for i := range c.m.Ranges {
@@ -17,7 +19,7 @@ func (c *Core) takeBackLostMoves(now time.Time) {
 			continue
 		}
 		survivor := c.latestCopy(now, &w.newest)
-		if survivor == nil || cell.TrustEpochOf(survivor.Term) <= w.newest.TrustEpoch+1 {
+		if survivor == nil || survivor.stopped || cell.TrustEpochOf(survivor.Term) <= w.newest.TrustEpoch+1 {
 			continue
 		}
 		takesCopy := func(node cell.NodeID) bool {
@@ -81,19 +83,69 @@ func (c *Core) leaveOutUnmappedParts(w *watch) {
 	}
 }
 
-// latestCopy returns the replica of a range's voters that has applied the most, or nil unless all have said what they hold.
-func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *cell.ReplicaSurvey) {
-	for _, node := range nodesOf(r.Voters()) {
-		if !c.isPresent(now, node) {
-			return nil
-		}
-		replicas := c.reports[node].Survey.Replicas
+// A survivingCopy is what one node has of a range.
+type survivingCopy struct {
+	*cell.ReplicaSurvey
+	node    cell.NodeID
+	stopped bool // See cell.Survey.FormerVoters.
+}
+
+// latestCopy returns the replica of a range that has applied the most, or nil unless all the voters have said what they
+// hold. A former voter counts too, since it may have stopped later than any voter whose disk is left. See journal/1418.
+func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) {
+	voters := nodesOf(r.Voters())
+	if slices.ContainsFunc(voters, func(node cell.NodeID) bool { return !c.isPresent(now, node) }) {
+		return nil
+	}
+	consider := func(node cell.NodeID, replicas []cell.ReplicaSurvey, stopped bool) {
 		i := slices.IndexFunc(replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID })
-		if i >= 0 && (latest == nil || replicas[i].Applied > latest.Applied) {
-			latest = &replicas[i]
+		if i < 0 || latest != nil && !hasAppliedMore(&replicas[i], latest.ReplicaSurvey) {
+			return
+		}
+		if slices.Contains(voters, node) || votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
+			latest = &survivingCopy{ReplicaSurvey: &replicas[i], node: node, stopped: stopped}
+		}
+	}
+	for _, node := range voters {
+		consider(node, c.reports[node].Survey.Replicas, false)
+	}
+	for _, n := range c.m.Nodes {
+		if report := c.reports[n.ID]; report != nil {
+			consider(n.ID, report.Survey.Replicas, false)
+			consider(n.ID, report.Survey.FormerVoters, true)
 		}
 	}
 	return latest
+}
+
+// hasAppliedMore compares trust epochs first, because a history that was given up may be the longer.
+func hasAppliedMore(s, other *cell.ReplicaSurvey) bool {
+	return cmp.Or(cmp.Compare(s.AppliedEpoch, other.AppliedEpoch), cmp.Compare(s.Applied, other.Applied)) > 0
+}
+
+// formerVotersInTheWay returns the ranges that a node cannot take, because it keeps a former voter with some of their keys.
+// A move of the replica's own range is not held up: if that has a leader, the replica is about to be erased.
+func (c *Core) formerVotersInTheWay(survey *cell.Survey) (ranges []cell.RangeID) {
+	for i := range survey.FormerVoters {
+		own := &survey.FormerVoters[i].Range
+		for _, p := range c.m.Ranges {
+			if p.ID != own.ID && p.Bounds.Overlaps(own.Bounds) {
+				ranges = append(ranges, p.ID)
+			}
+		}
+	}
+	return ranges
+}
+
+// formerVoterToTrust returns the node that keeps the latest copy of a range as a former voter, or zero.
+func (s *inspection) formerVoterToTrust(r *placement.Range) cell.NodeID {
+	if r.Leader != 0 || r.HasQuorum(func(id cell.NodeID) bool { return !s.lost(id, r.Range) }) {
+		return 0
+	}
+	if latest := s.latestCopy(s.now, &r.Range); latest != nil && latest.stopped {
+		return latest.node
+	}
+	return 0
 }
 
 // learnersInTheWay returns the nodes whose votes a trusted replica needs, and that have become learners after a split

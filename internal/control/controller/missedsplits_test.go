@@ -9,7 +9,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -384,9 +383,6 @@ func TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff
 
 // Node 1 stopped first. Node 2 stopped after more writes and a move, and the range then left it. Both are trusted.
 func TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1418", Symptom: `the node with the latest copy is told`}) {
-		return
-	}
 	m := newMissedSplit(t)
 	moved := m.left
 	moved.Generation += 8

@@ -153,7 +153,8 @@ func (s *inspection) hasNoCopy(r cell.Range) bool {
 	hasKeys := func(replica cell.ReplicaSurvey) bool { return replica.Range.Bounds.Overlaps(r.Bounds) }
 	return !slices.ContainsFunc(s.m.Nodes, func(n cell.Node) bool {
 		report := s.reports[n.ID]
-		return s.live(n.ID) && (report == nil || report.Survey.Replaying || slices.ContainsFunc(report.Survey.Replicas, hasKeys))
+		return s.live(n.ID) && (report == nil || report.Survey.Replaying ||
+			slices.ContainsFunc(report.Survey.Replicas, hasKeys) || slices.ContainsFunc(report.Survey.FormerVoters, hasKeys))
 	})
 }
 
@@ -211,6 +212,14 @@ func (s *inspection) checkService(r *placement.Range) {
 		learners := s.names(s.learnersInTheWay(r.ID))
 		s.problems.add(codeNoQuorum, r.ID, learners, "range %d was trusted as it was before a split, and the later copy on %s can neither lead nor vote for it, "+
 			"so no further trust helps; put a later disk back, or fail the cell over, or restore a backup into a new cell", r.ID, strings.Join(learners, " and "))
+	case s.formerVoterToTrust(r) != 0:
+		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
+		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the latest copy is on %s, which the range has left, "+
+			"so it may lack writes; put a disk back, or accept that with `cellstone node trust %[3]s`, before you trust any other node",
+			r.ID, strings.Join(lost, " and "), s.name(s.formerVoterToTrust(r)))
+		if s.problems.count[codeNoQuorum] <= mostOfAKind {
+			s.problems.found[len(s.problems.found)-1].DisksLost = true
+		}
 	case r.Leader == 0 && (s.hasNoCopy(r.Range) || s.mapMissedMoves(&r.Range)) && len(s.unaskedNodes(s.now)) > 0:
 		unasked := s.names(s.unaskedNodes(s.now))
 		s.problems.add(codeNoQuorum, r.ID, unasked, "range %d is gone from disks that the map names, and waits for %s, which may have a copy; "+

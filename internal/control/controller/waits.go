@@ -33,6 +33,10 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 			add(codeDistrusted, id, nil, "may lack writes that it once had, and waits for a leader to send them")
 		}
 	}
+	for _, replica := range survey.FormerVoters {
+		held[replica.Range.ID] = true
+		add(codeDistrusted, replica.Range.ID, nil, "has a copy from before the range left it, and would offer that, though it may lack writes")
+	}
 	for _, p := range m.Ranges {
 		if !held[p.ID] && slices.Contains(nodesOf(p.Voters()), node) {
 			add(codeNoQuorum, p.ID, nil, "has no copy, and would take one from any survivor, which may lack writes")

@@ -205,6 +205,20 @@ func (m *machine) halted(err error) {
 	m.kill()
 }
 
+// exit is the node obeying the controller's order to stop. Its operator then does as the order says, and starts it with
+// an empty data folder.
+func (m *machine) exit(why string) {
+	m.site.tracef(m, "exits: %s", why)
+	m.kill()
+	boots := m.boots
+	m.site.after(time.Second, func() {
+		if m.boots == boots {
+			m.wipe()
+			m.start()
+		}
+	})
+}
+
 func (m *machine) setSpace(space multiraft.Space) {
 	m.space = space
 	if m.runner != nil {

@@ -130,6 +130,10 @@ func (m *member) report() {
 		if !to.over() {
 			reply := to.report(report)
 			s.network.call(to.process, p, func() {
+				if reply.Stop != "" {
+					p.site.after(0, func() { p.ifAlive(func() { p.machine.exit(reply.Stop) }) })
+					return
+				}
 				if reply.CellTime != 0 {
 					p.host.FollowCellTime(reply.CellTime, sent, p.time().Mono)
 				}

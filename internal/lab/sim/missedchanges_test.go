@@ -65,16 +65,13 @@ func TestStoryATrustBringsBackEveryPartOfARangeOfFive(t *testing.T) {
 	tellSeeds(t, 914528, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
-// With this seed a former voter starts with the latest generation that is left, and discards it before any trust.
-func TestStoryATrustedRangeGoesOnAfterAFormerVoterDiscardsALaterCopy(t *testing.T) {
+// With this seed a former voter starts with the latest generation that is left, and learns that it has left before any trust.
+func TestStoryATrustedRangeGoesOnFromTheLaterCopyOfAFormerVoter(t *testing.T) {
 	tellSeeds(t, 915082, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
 // The range leaves a stopped node, which has a write that an earlier one lacks. Then all its other disks are lost.
 func TestStoryAFormerVoterKeepsTheLastCopyOfAWrite(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1419", Symptom: `is not linearizable`}) {
-		return
-	}
 	tell(t, plainSettings(10, 5), func(st *stage) {
 		st.watchARangeOfFive()
 		h := st.watched()
@@ -188,35 +185,9 @@ func (s *saga) loseDisks(lost []*machine) {
 	for _, m := range lost {
 		m.wipe()
 	}
-	before := s.ranges
 	s.forgetHistory()
 	s.meetBehindACut(s.machines...)
 	s.wait(3 * time.Second)
-	s.forgetDiscardedCopies(before)
-}
-
-// forgetDiscardedCopies stops expecting a generation that only a former member showed as it started, before it learned
-// that it had left the range. It goes on expecting whatever a member had when the disks were lost.
-func (s *saga) forgetDiscardedCopies(before *ranges) {
-	for _, h := range s.ranges.all {
-		var kept cell.Generation
-		for _, m := range s.those((*machine).up) {
-			kept = max(kept, m.replicas()[h.ID].Range.Generation)
-		}
-		discarded := false
-		for _, node := range s.stopped {
-			old := node.had[h.ID].Range
-			if member, had := old.ReplicaOn(node.id); had && before.byID[h.ID].Dropped(member.ID) {
-				discarded = discarded || old.Generation == h.Generation
-			} else {
-				kept = max(kept, old.Generation)
-			}
-		}
-		if i := slices.IndexFunc(h.generations, func(r cell.Range) bool { return r.Generation == kept }); discarded && i >= 0 {
-			h.Range = h.generations[i]
-			h.generations = slices.DeleteFunc(h.generations, func(r cell.Range) bool { return r.Generation > kept })
-		}
-	}
 }
 
 func (s *saga) part(slot int) *history { return s.ranges.at(s.family.Table, s.starts[slot]) }

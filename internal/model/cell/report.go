@@ -44,6 +44,10 @@ type Survey struct {
 	// Left lists the ranges that an operator has told the node to take from any survivor, and that it refuses because it
 	// has left them in moves which its map lacks.
 	Left []RangeID `json:"left,omitempty"`
+
+	// FormerVoters lists the replicas that their ranges have left, and whose data the node keeps, because no voter has yet shown it a later copy.
+	// They neither vote nor serve, unless an operator trusts the node.
+	FormerVoters []ReplicaSurvey `json:"former_voters,omitempty"`
 }
 
 // A Sickness says why a node is too slow to lead, or was until lately. It is "" for a node that is well.

@@ -23,6 +23,9 @@ func (h *Host) Order(order cell.Order) {
 func (h *Host) Trust() {
 	h.noteTrust()
 	h.each((*replica.Replica).Trust)
+	for _, old := range h.formerVoters() {
+		h.reinstate(old, (*replica.Replica).Trust)
+	}
 	h.markWhole()
 	if h.known == nil || h.replaying {
 		return
@@ -111,6 +114,9 @@ func (h *Host) Survey() cell.Survey {
 	survey.Counters.Refused, survey.Strain = h.gate.Refused(), int(h.fitness.strain)
 	for _, s := range h.roster.seats {
 		survey.Replicas = append(survey.Replicas, s.Survey())
+	}
+	for _, old := range h.formerVoters() {
+		survey.FormerVoters = append(survey.FormerVoters, old.survey)
 	}
 	return survey
 }

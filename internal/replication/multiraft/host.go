@@ -233,6 +233,7 @@ func (h *Host) End() time.Duration {
 	h.measureUnstored()
 	h.receiver.Work()
 	h.wake = h.roster.nextWake(h.auditor.Work(h.sender.Work(replica.Never)))
+	h.wake = h.askForLaterCopies(h.wake)
 	if h.disk.ready() {
 		h.wake = h.now.Mono
 	}

@@ -114,6 +114,11 @@ func (h *Host) dropAbandoned() {
 			h.erase(s.Replica, nil)
 		}
 	}
+	for _, old := range h.formerVoters() {
+		if abandoned(h.confirmed, old.state.Range.Bounds) {
+			h.eraseFormerVoter(old)
+		}
+	}
 }
 
 // abandoned reports whether a replica's range has been given up. One that has missed

@@ -100,6 +100,8 @@ func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *message.Notic
 	case s != nil:
 		s.Notice(from, n)
 		s.wake = 0
+	case n.Testimony != nil && n.Testimony.Range != nil && n.Testimony.Last.Index > 0: // A tombstone has no log.
+		h.noteCopy(from, n.Testimony.Range, n.Testimony.Last.Term)
 	case n.Question != nil && abandoned(h.known, n.Question.Bounds):
 		// It has erased its votes, and would pass for a node that never had any.
 	case n.Question != nil:

@@ -17,8 +17,9 @@ type roster struct {
 	byID       map[cell.RangeID]*seat
 	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
 	tombstones map[cell.RangeID]cell.Range
-	placed     map[cell.RangeID]cell.Range // What the cell's map says it holds.
-	givenUp    map[cell.RangeID]bool       // Those of them that it lacked when an operator trusted it, until they arrive.
+	former     map[cell.RangeID]*formerVoter // Each has a tombstone, but its keys are still in the store.
+	placed     map[cell.RangeID]cell.Range   // What the cell's map says it holds.
+	givenUp    map[cell.RangeID]bool         // Those of them that it lacked when an operator trusted it, until they arrive.
 	ended      map[cell.RangeID]forebear
 	whole      bool // This disk has held all of that, at some time.
 }
@@ -40,7 +41,7 @@ func newRoster(tombstones []cell.Range) roster {
 	r := roster{
 		byID: map[cell.RangeID]*seat{}, reserved: map[cell.RangeID]keyspace.Bounds{},
 		tombstones: map[cell.RangeID]cell.Range{}, ended: map[cell.RangeID]forebear{},
-		givenUp: map[cell.RangeID]bool{},
+		givenUp: map[cell.RangeID]bool{}, former: map[cell.RangeID]*formerVoter{},
 	}
 	for _, tombstone := range tombstones {
 		r.tombstones[tombstone.ID] = tombstone
@@ -132,6 +133,11 @@ func (r *roster) newborn(arriving cell.Range) bool {
 func (r *roster) vacant(id cell.RangeID, bounds keyspace.Bounds) bool {
 	for _, other := range r.reserved {
 		if other.Overlaps(bounds) {
+			return false
+		}
+	}
+	for _, old := range r.former {
+		if old.state.Range.Bounds.Overlaps(bounds) {
 			return false
 		}
 	}

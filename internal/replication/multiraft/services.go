@@ -138,7 +138,7 @@ func (s services) Diverged(id cell.RangeID) {
 }
 
 func (s services) Split(right store.State, newborn, leads bool) { s.h.split(right, newborn, leads) }
-func (s services) Dropped(r *replica.Replica, by cell.Range)    { s.h.erase(r, &by) }
+func (s services) Dropped(r *replica.Replica, by cell.Range)    { s.h.drop(r, by) }
 func (s services) Wants(state *store.State) bool                { return s.h.wants(state) }
 
 func (s services) Room(needed bool) uint64 {

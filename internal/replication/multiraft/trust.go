@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/replication/replica"
 )
 
 // noteTrust tells every peer that an operator has told this node to trust its disk, so the cell may have lost writes.
@@ -52,10 +53,14 @@ func (h *Host) missedSplit(s *seat) bool {
 // forgetMovesThatWereGivenUp removes the tombstone of each replica that the controller's map names again after a trust.
 // The replica's old log has to go first, or a new copy would repeat the move from it. See journal/1402.
 func (h *Host) forgetMovesThatWereGivenUp() {
-	for id, placed := range h.roster.placed {
-		tombstone, buried := h.roster.tombstones[id]
-		member, _ := placed.ReplicaOn(h.config.Self)
-		if h.confirmed == nil || !buried || tombstone.TrustEpoch >= placed.TrustEpoch || !tombstone.Dropped(member.ID) {
+	for _, old := range h.formerVoters() {
+		id := old.state.Range.ID
+		if h.isNamedAgain(id) && slices.Contains(h.roster.placed[id].Members(), old.id) {
+			h.reinstate(old, func(*replica.Replica) {})
+		}
+	}
+	for id := range h.roster.placed {
+		if !h.isNamedAgain(id) || h.roster.former[id] != nil {
 			continue
 		}
 		if _, hasLog := h.disk.erased[id]; hasLog {
@@ -64,6 +69,14 @@ func (h *Host) forgetMovesThatWereGivenUp() {
 			delete(h.roster.tombstones, id)
 		}
 	}
+}
+
+// isNamedAgain reports whether the controller's map, after a trust, names a replica here that a tombstone has dropped.
+func (h *Host) isNamedAgain(id cell.RangeID) bool {
+	tombstone, buried := h.roster.tombstones[id]
+	placed := h.roster.placed[id]
+	member, _ := placed.ReplicaOn(h.config.Self)
+	return h.confirmed != nil && buried && tombstone.TrustEpoch < placed.TrustEpoch && tombstone.Dropped(member.ID)
 }
 
 // leftRanges is for cell.Survey.Left.

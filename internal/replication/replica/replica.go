@@ -181,6 +181,9 @@ func (r *Replica) ID() cell.ReplicaID { return r.id }
 // Range returns the generation that the replica has applied.
 func (r *Replica) Range() cell.Range { return r.state.Range }
 
+// State returns what the replica has applied.
+func (r *Replica) State() store.State { return r.state }
+
 // Leader returns the node that the replica follows, or zero, and its term.
 func (r *Replica) Leader() (cell.NodeID, uint64) { return r.lead.Node(), r.term }
 

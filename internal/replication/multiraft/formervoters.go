@@ -1,0 +1,118 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/replication/message"
+	"github.com/cellstone/cellstone/internal/replication/rejoin"
+	"github.com/cellstone/cellstone/internal/replication/replica"
+	"github.com/cellstone/cellstone/internal/storage/store"
+)
+
+// A voter that was away while its range left it may have the last copy of some writes, if the range has lost its disks
+// since. So at first it only stops, and the node answers for it as for any replica that has left, but its data and
+// its log stay. They are erased once a voter shows a later copy, which usually takes one round trip. Until then an
+// operator's trust starts it again. Nothing of this is on disk, so after a restart it learns anew that it has left. See journal/1419.
+
+// askForLaterCopyEvery is the time between a former voter's questions.
+const askForLaterCopyEvery = 250 * time.Millisecond
+
+// A formerVoter is the last state of such a voter. The roster has its tombstone.
+type formerVoter struct {
+	id      cell.ReplicaID
+	state   store.State
+	survey  cell.ReplicaSurvey
+	nextAsk time.Duration
+}
+
+// drop ends a replica that its range has left. A learner has seen the voters that took its place, and could not lead. The
+// metadata range is left out because the map, which a trust of a former voter relies on, is its own contents.
+func (h *Host) drop(r *replica.Replica, by cell.Range) {
+	own := r.Range()
+	if own.ID == cell.GroupRange || !slices.Contains(own.Voters(), r.ID()) {
+		h.erase(r, &by)
+		return
+	}
+	h.config.Logger.Info("the range has left this replica, which stays until a voter shows a later copy", "range", own.ID)
+	survey := r.Survey()
+	survey = cell.ReplicaSurvey{
+		Range: own, Term: survey.Term, Applied: survey.Applied, AppliedEpoch: survey.AppliedEpoch, LoggedEpoch: survey.LoggedEpoch,
+	}
+	h.stop(r)
+	h.roster.tombstones[own.ID] = by
+	h.roster.former[own.ID] = &formerVoter{id: r.ID(), state: r.State(), survey: survey}
+}
+
+// formerVoters returns them in order of range.
+func (h *Host) formerVoters() (all []*formerVoter) {
+	if len(h.roster.former) == 0 {
+		return nil // Every iteration of the event loop asks.
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.roster.former)) {
+		all = append(all, h.roster.former[id])
+	}
+	return all
+}
+
+// askForLaterCopies returns the sooner of wake and the time of the next question.
+func (h *Host) askForLaterCopies(wake time.Duration) time.Duration {
+	for _, old := range h.formerVoters() {
+		own := old.state.Range
+		if h.now.Mono >= old.nextAsk {
+			old.nextAsk = h.now.Mono + askForLaterCopyEvery
+			for _, node := range h.laterVoters(own) {
+				h.notify(node, own.ID, message.Notice{Question: &rejoin.Question{Bounds: own.Bounds}})
+			}
+		}
+		wake = min(wake, old.nextAsk)
+	}
+	return wake
+}
+
+// laterVoters returns the other nodes that vote in a range, according to its tombstone or the map.
+func (h *Host) laterVoters(own cell.Range) (nodes []cell.NodeID) {
+	voters := h.roster.tombstones[own.ID].Voters()
+	if latest := mapped(h.known, own.ID, own.Bounds); latest != nil {
+		voters = append(voters, latest.Voters()...)
+	}
+	for _, id := range voters {
+		if node := id.Node(); node != h.config.Self && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// noteCopy erases a former voter if a voter's copy has taken its place: that has applied the move, or has gone on
+// after a trust. The copy's last entry has the given term.
+func (h *Host) noteCopy(holder cell.NodeID, other *cell.Range, term uint64) {
+	old := h.roster.former[other.ID]
+	member, isMember := other.ReplicaOn(holder)
+	if old == nil || !isMember || member.Role == cell.Learner {
+		return
+	}
+	hasMove := other.Generation > old.state.Range.Generation && other.Dropped(old.id)
+	if hasMove || cell.TrustEpochOf(term) > old.survey.LoggedEpoch {
+		h.eraseFormerVoter(old)
+	}
+}
+
+func (h *Host) eraseFormerVoter(old *formerVoter) {
+	own := old.state.Range
+	tombstone := h.roster.tombstones[own.ID]
+	h.config.Logger.Info("dropped from the range", "range", own.ID, "generation", tombstone.Generation)
+	delete(h.roster.former, own.ID)
+	h.disk.erase(own, &tombstone)
+	h.changed = true
+}
+
+// reinstate starts a former voter again, as a restart would, and calls then with it.
+func (h *Host) reinstate(old *formerVoter, then func(*replica.Replica)) {
+	own := old.state.Range
+	delete(h.roster.former, own.ID)
+	h.roster.reserved[own.ID] = own.Bounds
+	h.disk.afterApplied(func() { then(h.start(old.state, nil)) })
+}
