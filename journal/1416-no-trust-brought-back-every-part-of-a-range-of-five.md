@@ -16,8 +16,8 @@ had the range repeat only one of its splits before it let the range serve.
 
 **Cost.** None was found. Ranges never merge, so no true generation is ignored.
 
-**Not covered.** In that run the controller told the node with generation 9 to stop, because the map had gone back to generation 1. A simulated node ignores that order, and a real one would have exited.
-`latestCopy` asks only the map's voters, so it passes over a former voter with a later copy. That is [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md).
+**Not covered.** In that run the controller told the node with generation 9 to stop, because the map had gone back to generation 1. A simulated node ignored that order, and a real one would have exited.
+`latestCopy` asked only the map's voters, so it passed over a former voter with a later copy. Both have been fixed; see [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md).
 
 ## Review
 
@@ -26,4 +26,4 @@ and a replica that has applied an entry from a later trust goes to `followTruste
 
 Of 85 new seeds, 915082 failed with and without the fix, by a fault of the check. A former voter started with generation 5, learned that it had left the range, and discarded its copy before any trust.
 The range rightly went on from generation 1, which its last member had, but the check still expected generation 5. It now forgets a generation that only a former member had and that no node has kept.
-`TestStoryATrustedRangeGoesOnAfterAFormerVoterDiscardsALaterCopy` replays the seed.
+The fix of [1419](1419-a-former-voter-discards-the-last-copy-of-a-write.md) keeps such a copy, so that exception has been removed again. `TestStoryATrustedRangeGoesOnFromTheLaterCopyOfAFormerVoter` replays the seed.

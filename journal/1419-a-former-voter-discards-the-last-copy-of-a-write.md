@@ -1,7 +1,7 @@
 # A former voter discards the last copy of a write
 
 - Bug: review-1419
-- Status: open
+- Status: fixed
 - What happened: A range left a stopped node and then lost all its other current disks. That node started, learned that it had left, and discarded the only copy of an acknowledged write before anybody could trust it.
 - Test: `TestStoryAFormerVoterKeepsTheLastCopyOfAWrite` in `internal/lab/sim`
 - Found by a random generator: no
@@ -14,9 +14,26 @@ The history was then not linearizable, in four seeds of four. The range has by t
 
 ## The cause
 
-A node discards a replica once a confirmed map says that the range has left it. It does not ask whether the present voters still have their data.
+A node discarded a replica once a confirmed map, or another node's tombstone, said that the range had left it. It did not ask whether the present voters still had their data.
 
-## What to try next
+## The fix
 
-No fix has been tried. A former voter could keep its copy until a leader of the range has been heard from, and report it meanwhile, so that status can advise trusting it.
-That needs the fix of [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md) too.
+A replica that learns that it has left, while its own state still has it as a voter, is stopped but not erased (`multiraft/formervoters.go`). The node answers its peers with a tombstone, as before, so the copy
+neither votes nor serves. Four times a second it asks the present voters what they have, and it erases the copy once one of them shows a replica that has applied the move, or has gone on after a trust.
+That needs no controller. In an ordinary move the voter becomes a learner first, and is erased at once.
+
+Until then the node reports the copy in `Survey.FormerVoters`. If the range has lost most of its disks and that copy is the latest, status says to trust that node first. A trust starts the replica again.
+
+Two other designs were rejected. A replica that simply ignored the news could have helped old disks to revive the range with no trust. An order from the controller would have left the copies in place whenever the
+metadata range is down, which is when operators trust nodes, and each trust would then have started stale replicas of healthy ranges.
+
+## The tests
+
+The marked test passes unchanged. `TestStoryStatusLeadsToTheCopyOfAFormerVoter` loses all three disks and trusts only what status names. `TestStoryAFormerVoterErasesItsCopyOnceItHearsFromAVoter` shows that
+the copy goes, and that the range can move back. The generators no longer excuse a generation that only a former voter had.
+
+## The cost
+
+The copy usually stays for one more round trip. While no voter answers, it keeps its disk space, and no range with those keys can move to that node. A report has one more optional field, which older nodes ignore.
+
+An operator who trusts the other nodes first may let the range go on from an earlier copy, and the former voter's is then given up. The metadata range is not covered, because a trust of a former voter relies on the map.
