@@ -31,6 +31,7 @@ metadata range is down, which is when operators trust nodes, and each trust woul
 
 The marked test passes unchanged. `TestStoryStatusLeadsToTheCopyOfAFormerVoter` loses all three disks and trusts only what status names. `TestStoryAFormerVoterErasesItsCopyOnceItHearsFromAVoter` shows that
 the copy goes, and that the range can move back. The generators no longer excuse a generation that only a former voter had.
+They do excuse one that shows only in the replay of a replica which had been erased before its node stopped. Seed 1720023 failed for that reason, with or without the fix.
 
 ## The cost
 

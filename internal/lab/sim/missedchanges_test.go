@@ -70,6 +70,11 @@ func TestStoryATrustedRangeGoesOnFromTheLaterCopyOfAFormerVoter(t *testing.T) {
 	tellSeeds(t, 915082, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
+// With this seed a node stops just after it has left the range, and replays its last generations as it starts.
+func TestStoryATrustedRangeGoesOnWithoutAReplicaThatWasErasedBeforeTheLoss(t *testing.T) {
+	tellSeeds(t, 1720023, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
 // The range leaves a stopped node, which has a write that an earlier one lacks. Then all its other disks are lost.
 func TestStoryAFormerVoterKeepsTheLastCopyOfAWrite(t *testing.T) {
 	tell(t, plainSettings(10, 5), func(st *stage) {
@@ -185,9 +190,30 @@ func (s *saga) loseDisks(lost []*machine) {
 	for _, m := range lost {
 		m.wipe()
 	}
+	before := s.ranges
 	s.forgetHistory()
 	s.meetBehindACut(s.machines...)
 	s.wait(3 * time.Second)
+	s.forgetErasedLearners(before)
+}
+
+// forgetErasedLearners stops expecting a generation that only a former learner showed as it started. A node that is killed
+// just after it has erased its replica finds that again, and erases it again. Whatever a node had as it stopped is expected.
+func (s *saga) forgetErasedLearners(before *ranges) {
+	for _, h := range s.ranges.all {
+		var kept cell.Generation
+		for _, m := range s.those((*machine).up) {
+			kept = max(kept, m.replicas()[h.ID].Range.Generation)
+		}
+		for _, node := range s.stopped {
+			kept = max(kept, node.had[h.ID].Range.Generation)
+		}
+		hasFormerLearner := slices.ContainsFunc(h.With(cell.Learner), before.byID[h.ID].Dropped)
+		if i := slices.IndexFunc(h.generations, func(r cell.Range) bool { return r.Generation == kept }); hasFormerLearner && i >= 0 {
+			h.Range = h.generations[i]
+			h.generations = slices.DeleteFunc(h.generations, func(r cell.Range) bool { return r.Generation > kept })
+		}
+	}
 }
 
 func (s *saga) part(slot int) *history { return s.ranges.at(s.family.Table, s.starts[slot]) }
