@@ -3,7 +3,7 @@
 - Bug: review-1601
 - Status: fixed
 - What happened: A silent standby was replaced, and its home was failed over just afterwards. A salvage of that standby then listed writes that the new home had, in a list marked `uncertain`.
-- Test: `TestAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver` in `internal/lab/sim`
+- Test: `TestStoryAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver` in `internal/lab/sim`
 - Found by a random generator: yes
 
 ## How it showed
@@ -19,7 +19,7 @@ So the earlier figure stood, and the standby seemed to have writes that its home
 ## The fix
 
 The directory waits for the cell that the standby followed, and that cell gives the figure from its retired copy. In the same seed the old standby is now freed, and lists nothing.
-The test pins that seed, so a change of timing can take it away from this case.
+`TestAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver` pins that seed, so a change of timing can take it away from this case. The story sets the scene itself, and fails without the fix.
 
 ## The cost
 
@@ -33,8 +33,12 @@ The standby is replaced, the home is failed over, and the restore is then undone
 The write lies before the heir's cut, so no salvage listed it.
 
 A retired range now gives the figure only if it has also sent something to the standby's successor.
-`TestStoryAReplacedStandbyIsKeptThoughItsFailedOverHomeIsRestoredAgain` fails without that. Disks from a lost history are still believed if the successor's backfill had begun in that history.
+`TestStoryAReplacedStandbyIsKeptThoughItsFailedOverHomeIsRestoredAgain` fails without that. Disks from a lost history were still believed if the successor's backfill had begun in that history.
 A first attempt went by the range's revision instead, and seed 9 of that story still lost the write.
 
 If the old home is destroyed, a failback of the standby's cell is accepted, but the standby stays unchecked until `cellstone cell forget` is run for the old home.
-Until then, a salvage of it without `--allow-uncertain` is refused, and the refusal does not say why.
+Until then, a salvage of it without `--allow-uncertain` is refused. The refusal now names the old home and that command, which `TestStoryTheSalvageOfAnUncheckedStandbySaysWhichCellItWaitsFor` checks.
+
+A second review showed the loss that remained, and replaced that rule: see [1740](1740-a-restore-that-was-undone-freed-an-old-standby.md). It also found that the first fix missed a home
+that hears of the replacement before it hears of the failover. Retiring its ranges overwrote their figure with one for the successor, so the old standby again listed kept writes.
+A range now notes a figure only for a standby that has an incoming copy beside it. The first case of the story fails without that.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -515,25 +516,32 @@ func TestStoryASilentStandbyIsFreedIfItsHomeHasLostNothing(t *testing.T) {
 // The standby begins to copy again between the home's last report and the replacement.
 func TestStoryASilentStandbyIsFreedIfItWasCopyingWhenItWasReplaced(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
-		l.victim = home
+		l.backfillBesideSilentStandby(home, standby)
+		l.awaitReplacement(standby)
 		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
-		l.placeAndWait("1")
-		l.routes.cut(l.routes.bothWays(standby, l.sites()...))
-		home.each(restart)
-		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
-		_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
-		l.must(err == nil, "the failover ended in %v", err)
-		l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
-		l.wait(500 * ms)
-
-		l.routes.heal()
-		l.routes.cut(l.routes.bothWays(standby, l.directory))
-		l.place(watchedOrder+"2", false)
-		l.must(l.until(fleetPatience, func() bool { return span().Standby.Cell != standby.name }), "the standby was not replaced")
 		l.heal()
 		l.wait(10 * time.Second)
 		l.must(len(span().Remnants) == 0, "the old standby is kept: %v", span().Remnants)
 	})
+}
+
+// backfillBesideSilentStandby returns when a backfill is about to end, and the standby that it will replace, which the
+// directory cannot hear, has begun to copy again.
+func (l *orderLog) backfillBesideSilentStandby(home, standby *site) {
+	l.victim = home
+	span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+	l.placeAndWait("1")
+	l.routes.cut(l.routes.bothWays(standby, l.sites()...))
+	home.each(restart)
+	l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+	_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
+	l.must(err == nil, "the failover ended in %v", err)
+	l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
+	l.wait(500 * ms)
+
+	l.routes.heal()
+	l.routes.cut(l.routes.bothWays(standby, l.directory))
+	l.place(watchedOrder+"2", false)
 }
 
 // The home loses a write, and is failed over before it hears that its standby was replaced. The disks from before that
@@ -567,10 +575,162 @@ func TestStoryAReplacedStandbyIsKeptThoughItsFailedOverHomeIsRestoredAgain(t *te
 	}
 }
 
+// A restore is undone at some point between the backfill of a silent standby's successor and a failover to that successor.
+// The disks that return have sent the standby a write, which the successor never got.
+func TestStoryAReplacedStandbyIsKeptThoughARestoreOfItsHomeIsUndone(t *testing.T) {
+	stories := map[string]func(l *orderLog, home, standby *site){
+		"after the failover, with disks that had begun a backfill": func(l *orderLog, home, standby *site) {
+			undo := l.loseWriteOfSilentStandby(home, standby, func() { l.backfillUnheard(standby) })
+			givenUp := l.until(fleetPatience, func() bool { return l.spanOf([]byte(watchedOrder)).Incoming == nil })
+			l.must(givenUp, "the first backfill was not given up")
+			l.routes.heal()
+			l.awaitReplacement(standby)
+			l.routes.cut(l.routes.bothWays(home, l.sites()...))
+			l.failOverAtAnyLoss(home)
+			l.wait(2 * time.Second)
+			undo()
+			l.heal()
+			l.wait(30 * time.Second)
+		},
+		"just after the replacement": func(l *orderLog, home, standby *site) {
+			undo := l.loseWriteOfSilentStandby(home, standby, func() {})
+			l.replaceSilentStandby(standby)
+			l.routes.cut(l.routes.bothWays(home, l.site(l.spanOf([]byte(watchedOrder)).Standby.Cell)))
+			undo()
+			l.wait(8 * time.Second)
+			l.routes.cut(l.routes.bothWays(home, l.sites()...))
+			l.failOverAtAnyLoss(home)
+		},
+		"just before the replacement": func(l *orderLog, home, standby *site) {
+			undo := l.loseWriteOfSilentStandby(home, standby, func() {})
+			l.wait(5 * time.Second)
+			successor := l.backfillUnheard(standby)
+			l.routes.drop(l.routes.all)
+			l.routes.heal()
+			l.routes.cut(l.routes.bothWays(home, successor))
+			undo()
+			l.wait(8 * time.Second)
+			if l.spanOf([]byte(watchedOrder)).Standby.Cell == successor.name {
+				l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				l.failOverAtAnyLoss(home)
+			}
+		},
+	}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) { tellOfFleetGoingBack(t, 3, 3, story) })
+	}
+}
+
+// The standby's reports from before the restore reach the directory just as its successor is complete.
+func TestStoryAStandbyIsKeptThoughALateReportSaysThatItFollowsItsRestoredHome(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.loseWriteOfSilentStandby(home, standby, func() {})
+		l.wait(5 * time.Second)
+		l.backfillUnheard(standby)
+		late := l.routes.between(standby, l.directory)
+		for _, m := range late.held {
+			m.arrive()
+		}
+		late.held = nil
+		l.wait(200 * ms)
+		l.routes.heal()
+		l.awaitReplacement(standby)
+	})
+}
+
+// loseWriteOfSilentStandby restores a home to before a write that its standby has. The function that it returns undoes that.
+func (l *orderLog) loseWriteOfSilentStandby(home, standby *site, beforeRestore func()) (undo func()) {
+	l.victim = home
+	l.placeAndWait("1")
+	l.routes.cut(l.routes.bothWays(standby, l.directory))
+	l.wait(2 * time.Second)
+	goBack := home.prepareRestore()
+	l.placeAndWait("2")
+	standby.each((*machine).cutPower)
+	l.wait(2 * time.Second)
+	beforeRestore()
+	undo = home.prepareRestore()
+	goBack()
+	return undo
+}
+
+// backfillUnheard fails a silent standby over, and keeps the directory from hearing that its successor is complete.
+func (l *orderLog) backfillUnheard(standby *site) (successor *site) {
+	span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+	l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+	l.failOverAtAnyLoss(standby)
+	l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
+	l.wait(time.Second)
+	successor = l.site(span().Incoming.Cell)
+	l.routes.cut(l.routes.bothWays(successor, l.directory))
+	l.routes.detained = nil
+	l.wait(3 * time.Second)
+	l.must(span().Standby.Cell == standby.name, "the standby was replaced too soon")
+	return successor
+}
+
+// The standby copies a write after the home's last report, and the home is cut off before it can report again.
+func TestStoryAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver(t *testing.T) {
+	for name, restarts := range map[string]bool{"it hears of the replacement first": false, "it restarts, and hears of both": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.backfillBesideSilentStandby(home, standby)
+				l.routes.cut(l.routes.bothWays(home, l.directory))
+				l.awaitReplacement(standby)
+				isolated := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				l.failOverAtAnyLoss(home)
+				if restarts {
+					home.each(restart)
+					l.routes.drop(isolated)
+				}
+				remnants := func() []fleet.Remnant { return l.spanOf([]byte(watchedOrder)).Remnants }
+				l.must(len(remnants()) == 2 && remnants()[0].Provisional, "the scene is not set: %v", remnants())
+				l.heal()
+				l.wait(10 * time.Second)
+				l.must(len(remnants()) == 1 && remnants()[0].Cell == home.name, "the old standby is kept: %v", remnants())
+			})
+		})
+	}
+}
+
+// The old home is lost before it can say how much it sent.
+func TestStoryTheSalvageOfAnUncheckedStandbySaysWhichCellItWaitsFor(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.backfillBesideSilentStandby(home, standby)
+		l.routes.cut(l.routes.bothWays(home, l.directory))
+		l.awaitReplacement(standby)
+		l.routes.drop(l.routes.cut(l.routes.bothWays(home, l.sites()...)))
+		l.failOverAtAnyLoss(home)
+		l.routes.mend(l.routes.bothWays(standby, l.directory))
+		l.wait(5 * time.Second)
+
+		_, err := ask[fleet.SalvagePage](standby, fleet.MethodSalvage, fleet.SalvageCursor{})
+		refusal, refused := errors.AsType[*adminapi.Error](err)
+		l.must(refused && strings.HasPrefix(refusal.Message, home.name+" has yet to say"), "the salvage ended in %v", err)
+		l.must(strings.Contains(refusal.Advice, "cell forget "+home.name), "the advice is %q", refusal.Advice)
+
+		l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: home.name, All: true})
+		l.await("the salvage", func() error {
+			_, err := ask[fleet.SalvagePage](standby, fleet.MethodSalvage, fleet.SalvageCursor{})
+			return err
+		})
+	})
+}
+
+// failOverAtAnyLoss leaves behind the spans that have no standby yet.
+func (l *orderLog) failOverAtAnyLoss(s *site) {
+	_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true})
+	l.must(err == nil, "the failover ended in %v", err)
+}
+
 func (l *orderLog) replaceSilentStandby(standby *site) {
 	l.wait(5 * time.Second)
 	_, err := l.operator.awaitFailover(adminapi.FailoverRequest{Cell: standby.name, MaxLoss: anyLoss, AcceptUnknown: true})
 	l.must(err == nil, "the failover ended in %v", err)
+	l.awaitReplacement(standby)
+}
+
+func (l *orderLog) awaitReplacement(standby *site) {
 	replaced := l.until(fleetPatience, func() bool { return l.spanOf([]byte(watchedOrder)).Standby.Cell != standby.name })
 	l.must(replaced, "the standby was not replaced")
 }

@@ -251,6 +251,9 @@ type SalvageCursor struct {
 // CodeCutoffUnknown is the code of that refusal.
 const CodeCutoffUnknown = "cutoff_unknown"
 
+// CodeUnchecked refuses the salvage of a Provisional remnant. It comes with advice of its own.
+const CodeUnchecked = "unchecked"
+
 // A SalvagePage lists some of the writes that failovers dropped from a cell.
 type SalvagePage struct {
 	Writes []DroppedWrite `json:"writes"`

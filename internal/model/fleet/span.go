@@ -143,8 +143,8 @@ type Remnant struct {
 	// the home's versions beyond At were written after it went back.
 	Ahead bool `json:"ahead,omitempty"`
 
-	// Unchecked is set if the copy was replaced while its cell was silent, so that nobody knows yet whether it is really
-	// Ahead. It is the stream that the copy followed, whose receiver can tell how far it had come.
+	// Unchecked is set if the copy was replaced before a comparison with its home, so that nobody knows yet whether it
+	// is really Ahead. It is the stream that the copy followed, whose receiver can tell how far it had come.
 	Unchecked StreamID `json:"unchecked,omitempty"`
 
 	// FirstWrites are the home's SpanReport.FirstWrites, for an Unchecked copy. The check tells which of them it had seen.
@@ -157,9 +157,24 @@ type Remnant struct {
 	// been sent more since, so it is not checked until the home has given its final figure.
 	Provisional bool `json:"provisional,omitempty"`
 
+	// Successor is how far the copy that replaced a Provisional one had come by then. A home that has not sent it that
+	// much is on disks from another history, which may have writes that the successor lacks. Its figure does not count.
+	Successor Extent `json:"successor,omitzero"`
+
 	// Whole says that the span has since been given up, and has started again empty. Its home lacks every row of this
 	// copy, whatever the Cut and the Straddles say.
 	Whole bool `json:"whole,omitempty"`
+}
+
+// An Extent is how far one follower has come, or has been answered.
+type Extent struct {
+	Table   keyspace.TableID `json:"table"`
+	Through kv.Timestamp     `json:"through"`
+}
+
+// Covers reports whether e is of the same follower as other, and reaches at least as far.
+func (e Extent) Covers(other Extent) bool {
+	return e.Table == other.Table && e.Through >= other.Through
 }
 
 // Checked returns an Unchecked remnant as it is once it has been found to be ahead. Unseen is from SpanReport.Unseen.
@@ -230,6 +245,17 @@ func (s Span) Followers() (followers []Follower) {
 // Relieved reports whether the standby's copy must serve no more reads. All that is said of a
 // standby is said of its cell, so the old copy stops before anybody speaks for the new one.
 func (s Span) Relieved() bool { return s.Incoming != nil && s.Incoming.Due }
+
+// FormerHome returns the cell that a replaced standby followed, which alone knows how much it was sent. If a failover has
+// replaced that home and its copy has been forgotten, it returns the present home.
+func (s Span) FormerHome(standby Remnant) string {
+	for _, r := range s.Remnants {
+		if r.Epoch == standby.Epoch && r.Failover != 0 {
+			return r.Cell
+		}
+	}
+	return s.Home.Cell
+}
 
 // Copies returns every copy that must be kept.
 func (s Span) Copies() []Copy {

@@ -89,6 +89,7 @@ func (d *draft) restart(s fleet.Span, home string) {
 		r.Whole, r.CutKnown = true, true
 		r = r.Checked(0)
 		r.Provisional = false
+		r.Successor = fleet.Extent{}
 		s.Remnants[i] = r
 	}
 	s.Epoch++

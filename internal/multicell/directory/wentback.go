@@ -34,10 +34,19 @@ func (d *draft) awaitsComparison(s fleet.Span) bool {
 	case old.stream.Comparing && !d.Notes[s.ID].Condemned:
 		return true
 	case old.stream.Advancing || old.heard && old.stream.Lag != kv.LagUnknown && old.stream.Lag < fleet.StallAfter:
-		return false // Each of its pulls is compared.
+		// Each of its pulls is compared, but this report may have been long on its way, so the home must say so too.
+		// Pulls tell it that only if the copy is ready and knows its lag.
+		return d.cannotBeCompared(s) && old.Ready && old.stream.Lag != kv.LagUnknown
 	}
 	suspect, certain := d.exceedsSent(s)
-	return !d.account(s, s.Home.Cell).Enacted || suspect && !certain
+	return !d.account(s, s.Home.Cell).Enacted || suspect && !certain || d.incomingPredatesHome(s)
+}
+
+// incomingPredatesHome reports whether a span's home may have been given other disks since its incoming copy last pulled.
+// What that home has sent to the standby is then no guide to what the incoming copy has.
+func (d *draft) incomingPredatesHome(s fleet.Span) bool {
+	lag := d.standing(s, *s.Incoming).stream.Lag
+	return lag == kv.LagUnknown || lag+d.silence(s.Incoming.Cell) > d.cells[s.Home.Cell].uptime+d.silence(s.Home.Cell)
 }
 
 // unsentRefresh bounds the age of a home's fleet.SpanReport.Unsent. It is measured every 5 s, and reported every second.
@@ -72,12 +81,12 @@ func (d *draft) unsent(s fleet.Span) []fleet.Straddle {
 	return []fleet.Straddle{{First: s.First, Last: s.Last, From: home.Unsent, At: home.Resumed}}
 }
 
-// cannotBeCompared reports whether a span's home may have gone back since its standby last compared the two, and the
-// standby's cell does not say how far it has come. Its last report proves nothing, even if this leader has one, because
-// the standby may have gone on copying afterwards.
+// cannotBeCompared reports whether a span's home may have gone back since its standby last compared the two. The
+// standby's last report proves nothing, even if it has only just arrived, because the standby may have gone on copying
+// afterwards. A broken stream copies nothing more.
 func (d *draft) cannotBeCompared(s fleet.Span) bool {
 	home := d.account(s, s.Home.Cell)
-	return home.Unsent != 0 && !home.Compared && !d.standing(s, *s.Standby).heard
+	return home.Unsent != 0 && !home.Compared && !d.standing(s, *s.Standby).stream.Broken
 }
 
 // recordChecks settles the standbys that were replaced unchecked, once their cells have checked them.
@@ -86,12 +95,13 @@ func (d *draft) recordChecks(s fleet.Span) {
 		if r.Unchecked == 0 || s.Phase != fleet.Serving {
 			continue
 		}
-		if home := d.account(s, formerHome(s, r)); r.Provisional && home.Enacted {
+		if home := d.account(s, s.FormerHome(r)); r.Provisional && home.Enacted {
 			final := r.Straddles[0]
 			final.From = max(final.From, home.FinalUnsent[r.Table])
 			s.Remnants = slices.Clone(s.Remnants)
 			s.Remnants[i].Straddles = []fleet.Straddle{final}
 			s.Remnants[i].Provisional = false
+			s.Remnants[i].Successor = fleet.Extent{}
 			d.put(s, "noted what its old standby was sent")
 			return
 		}
@@ -111,17 +121,6 @@ func (d *draft) recordChecks(s fleet.Span) {
 	}
 }
 
-// formerHome returns the cell that a replaced standby followed, which alone knows how much it was sent. If a failover has
-// replaced that home and its copy has been forgotten, it returns the present home.
-func formerHome(s fleet.Span, standby fleet.Remnant) string {
-	for _, r := range s.Remnants {
-		if r.Epoch == standby.Epoch && r.Failover != 0 {
-			return r.Cell
-		}
-	}
-	return s.Home.Cell
-}
-
 // keepIfAhead is for a follower that is about to be dropped. If that may have the only copy of some acknowledged writes,
 // it returns the span with the follower as a retired copy, which stays until an operator has salvaged it, or until a
 // check shows that it has none.
@@ -135,6 +134,7 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: d.unsent(s), Ahead: true}
 		kept.Unchecked = f.Stream
 		kept.Provisional = true
+		kept.Successor = fleet.Extent{Table: s.Incoming.Table, Through: d.standing(s, *s.Incoming).stream.Watermark}
 		kept.FirstWrites = d.account(s, s.Home.Cell).FirstWrites
 		s.Remnants = append(slices.Clone(s.Remnants), kept)
 		d.tell("keeps its old standby until "+f.Cell+" has checked it", s)

@@ -114,7 +114,9 @@ func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 			d.report.FirstWrites = slices.Compact(slices.Sorted(slices.Values(sum.firstWrites)))
 			d.report.Compared = sum.compared
 		}
-		provisional := func(r fleet.Remnant) bool { return r.Provisional && r.Table == sum.replaced.Copy }
+		provisional := func(r fleet.Remnant) bool {
+			return r.Provisional && r.Table == sum.replaced.Copy && sum.replaced.Successor.Covers(r.Successor)
+		}
 		if slices.ContainsFunc(s.Remnants, provisional) { // This copy was its home, though it may have been failed over since.
 			d.report.FinalUnsent = map[keyspace.TableID]kv.Timestamp{sum.replaced.Copy: sum.replaced.Sent + 1}
 		}
@@ -176,7 +178,7 @@ type standbySummary struct {
 	sent, resumed kv.Timestamp
 	compared      bool
 	firstWrites   []kv.Version
-	replaced      eval.Replaced // Its Copy is zero unless all the ranges name the same one.
+	replaced      eval.Replaced // Its Copy is zero unless all the ranges name the same one, and the same successor.
 	answered      bool
 }
 
@@ -192,10 +194,11 @@ func (s *standbySummary) add(answer eval.Assigned) {
 	switch {
 	case !s.answered:
 		s.replaced = answer.Replaced
-	case s.replaced.Copy != answer.Replaced.Copy:
+	case s.replaced.Copy != answer.Replaced.Copy || s.replaced.Successor.Table != answer.Replaced.Successor.Table:
 		s.replaced = eval.Replaced{}
 	default:
 		s.replaced.Sent = min(s.replaced.Sent, answer.Replaced.Sent)
+		s.replaced.Successor.Through = min(s.replaced.Successor.Through, answer.Replaced.Successor.Through)
 	}
 	s.answered = true
 }

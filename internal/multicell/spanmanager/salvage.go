@@ -18,6 +18,8 @@ type wreck struct {
 	name   string
 	bounds keyspace.Bounds
 	home   fleet.Copy // The span's present one.
+
+	followed string // For an old standby, the cell that was its home.
 }
 
 // wrecksFrom returns, in order, those that end at or after a cursor.
@@ -34,7 +36,7 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 				}
 			}
 			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {
-				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy), s.Home})
+				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy), s.Home, s.FormerHome(r)})
 			}
 		}
 	}
@@ -64,6 +66,13 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		return page, nil
 	}
 	for _, w := range wrecks {
+		if w.Provisional && !cursor.AllowUncertain {
+			return page, adminapi.Errorf(adminapi.Refused, fleet.CodeUnchecked,
+				"%s has yet to say how much of table %s it sent to its old standby in %s, so what that copy alone has is not known yet",
+				w.followed, w.name, w.Cell).
+				Advise("Try again once %[1]s is up. If it is gone for good, fail it over if you have not, and run `cellstone cell forget %[1]s --accept-loss`. "+
+					"--allow-uncertain lists now all that %[1]s may have lost.", w.followed)
+		}
 		if w.Unchecked != 0 && !cursor.AllowUncertain {
 			return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 		}

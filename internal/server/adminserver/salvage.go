@@ -139,6 +139,9 @@ func unreadable(err error) error {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s", failure.Message).
 			Advise("Try again once that cell is up. If it is gone for good, --allow-uncertain lists all that it may have lacked.")
 	}
+	if ok && failure.Code == fleet.CodeUnchecked {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s", failure.Message).Advise("%s", failure.Advice)
+	}
 	if ok && failure.Kind != adminapi.Invalid {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%s", failure.Message).Advise("Only the old home has the dropped writes. Try again when it is up.")
 	}

@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -40,6 +41,13 @@ func TestASalvageIsEmptyOnlyIfNothingWasDropped(t *testing.T) {
 		if (err == nil) != c.empty {
 			t.Errorf("%s: the error is %v", name, err)
 		}
+	}
+}
+
+func TestTheRefusalForAnUncheckedStandbyKeepsItsAdvice(t *testing.T) {
+	err := unreadable(adminapi.Errorf(adminapi.Refused, fleet.CodeUnchecked, "east-1 has yet to say").Advise("Forget east-1."))
+	if refusal, ok := errors.AsType[*adminapi.Error](err); !ok || refusal.Code != adminapi.CodeNotReady || refusal.Advice != "Forget east-1." {
+		t.Errorf("the refusal is %#v", err)
 	}
 }
 

@@ -159,10 +159,12 @@ type Assigned struct {
 	Replaced Replaced `json:",omitzero"`
 }
 
-// Replaced is how far a range had answered a standby when it dropped it. Only the leader that did so knows that.
+// Replaced is how far a range had answered a standby when it dropped it for another. Only the leader that did so knows that.
 type Replaced struct {
 	Copy keyspace.TableID
 	Sent kv.Timestamp
+
+	Successor fleet.Extent // How far it had answered its incoming copy.
 }
 
 func (e *Evaluator) assign(a Assign) Assigned {
@@ -187,12 +189,8 @@ func (e *Evaluator) assign(a Assign) Assigned {
 			e.hasWritten = false
 			e.batch.Trim = true
 		}
-		if old := span.Outbox.Followers[0]; old.Copy != 0 && old.Copy != a.Followers[0] {
-			e.replaced = Replaced{Copy: old.Copy, Sent: old.Sent}
-			// A retired range that never served the standby's successor may be from a history that the heir lacks.
-			if a.Role.Mode == Retired && span.Outbox.Followers[1].Sent == 0 {
-				e.replaced.Sent = 0
-			}
+		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
+			e.replaced = Replaced{Copy: old.Copy, Sent: old.Sent, Successor: fleet.Extent{Table: next.Copy, Through: next.Sent}}
 		}
 		if span.Role = a.Role; a.Role.Mode != Retired {
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
