@@ -107,8 +107,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.AuditEvery, "audit-every", c.AuditEvery, "how often a range's replicas compare their contents")
 	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")
 	flags.Var(&c.Memory, "memory", "how much memory the node keeps within, apart from its tasks")
-	flags.Var(&c.CacheSize, "cache-size", "the most memory for cached and recently written data (default: a third of --memory)")
-	flags.Var(&c.MemTableSize, "memtable-size", "how much is written to the store between flushes (default: about a sixteenth of --memory)")
+	flags.Var(&c.CacheSize, "cache-size", "the most memory for cached and recently written data (default: a third of --memory, or less if that is under 512MiB)")
+	flags.Var(&c.MemTableSize, "memtable-size", "how much is written to the store between flushes (default: about a sixteenth of --memory, or less if that is under 512MiB)")
 	flags.Var(&c.SnapshotRate, "snapshot-rate", "the most that it sends in snapshots each second")
 	flags.Var(&c.MinFreeSpace, "min-free-space",
 		"refuse writes when the disk has less free space than this; tasks must leave half as much again")

@@ -195,11 +195,16 @@ func (d *doors) httpServer(ctx context.Context) *http.Server {
 		mux.Handle(path, handler)
 	}
 	handleProfiles(mux)
+	return newHTTPServer(ctx, guard{d, mux})
+}
+
+func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: guard{d, mux}, Protocols: protocols, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute,
+		Handler: handler, Protocols: protocols, ReadHeaderTimeout: helloTimeout,
+		IdleTimeout: -1, ConnState: noteState, // See idleTimeout.
 		MaxHeaderBytes: maxHeaderSize, HTTP2: &http.HTTP2Config{MaxReadFrameSize: maxHeaderSize, WriteByteTimeout: 2 * transferTimeout},
 		ConnContext: withOrigin,
 		BaseContext: func(net.Listener) context.Context { return ctx },

@@ -45,7 +45,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer requests.Add(-1)
 	reply := &boundedReply{ResponseWriter: w, request: r, visitor: from.visitor}
 	defer reply.release()
-	limitBodyTime(w, r, rule.need)
+	limitBodyTime(reply, r, rule.need)
 	if rule.need == access.Anyone { // No budget covers these.
 		reply.chargeRequest()
 	}

@@ -97,7 +97,7 @@ func newHall(cfg Config) *hall {
 		standingRoom: min(maxStanding, files/8, int(cfg.strangerMemory()/connectionCost)),
 		maxHeld:      int64(cfg.unrefusableMemory()), logger: cfg.Logger,
 		ledger:      ledger{limit: int64(cfg.callerMemory())},
-		maxRequests: int64(cfg.unrefusableMemory()+5*cfg.callMemory()) / requestCost,
+		maxRequests: cfg.maxRequests(),
 		seated:      map[string]*list.List{}, holders: map[string]*holdings{},
 	}
 }

@@ -9,13 +9,19 @@ import (
 )
 
 const (
-	// handOffMemory bounds the clients' requests in the large hand-offs that wait for the event loop. It holds two of the
-	// largest frames. See journal/1183-hand-offs-have-no-limit-in-bytes.md.
-	handOffMemory = 16 << 20
+	// maxHandOffMemory is the handOffRoom of all but a small node. It holds two of the largest frames.
+	maxHandOffMemory = 16 << 20
 
 	// A hand-off of up to smallHandOff needs no room, and so never waits for a large one. The queue's length bounds those.
 	smallHandOff = 64 << 10
 )
+
+// A handOffRoom bounds the clients' requests in the large hand-offs that wait for the event loop. One that is larger than
+// the room takes all of it. See journal/1183-hand-offs-have-no-limit-in-bytes.md.
+type handOffRoom struct {
+	*semaphore.Weighted
+	size int64
+}
 
 // A requestBatch is one hand-off: the requests that the loop is given at a time.
 type requestBatch struct {
@@ -33,7 +39,7 @@ func (b requestBatch) take() []replica.Request {
 }
 
 // handOn queues requests for the loop. It waits for room, and drops them if ctx ends first or the node stops.
-func (l *loop) handOn(ctx context.Context, requests []replica.Request, room *semaphore.Weighted) {
+func (l *loop) handOn(ctx context.Context, requests []replica.Request, room handOffRoom) {
 	batch := requestBatch{requests: requests}
 	for i := range requests {
 		if !requests[i].Agent { // The fleet's own requests are bounded by their senders.
@@ -47,8 +53,8 @@ func (l *loop) handOn(ctx context.Context, requests []replica.Request, room *sem
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
-	batch.room = room
-	batch.size = min(batch.size, handOffMemory)
+	batch.room = room.Weighted
+	batch.size = min(batch.size, room.size)
 	if room.Acquire(ctx, batch.size) != nil {
 		return
 	}

@@ -17,7 +17,7 @@ func TestRequestsThatWaitForABusyLoopAreBoundedInBytes(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		l := newLoop(ctx, func(err error) { t.Error(err) })
-		p := newPrefetcher(l, new(slowDisk), 8<<20, 2)
+		p := newPrefetcher(l, new(slowDisk), 8<<20, 2, maxHandOffMemory)
 		send := func(value []byte, agent bool) {
 			op := kv.Op{Kind: kv.Put, Key: []byte("cached"), Value: value}
 			p.submit(t.Context(), []replica.Request{{Command: kv.Command{Ops: []kv.Op{op}}, Agent: agent}})

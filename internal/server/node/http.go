@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"sync/atomic"
 )
 
@@ -25,13 +26,19 @@ func newHandoff(ctx context.Context, addr net.Addr) *handoff {
 	return &handoff{ctx: ctx, addr: addr, conns: make(chan net.Conn), open: open, shut: shut}
 }
 
+const http2Opening = "PRI "
+
 // lend returns once the server has closed the connection, or the node stops.
 func (h *handoff) lend(conn net.Conn, peeked *bufio.Reader, from origin) {
 	defer conn.Close()
 	ctx, closed := context.WithCancel(h.ctx)
 	defer closed()
+	lent := newPacedConn(peekedConn{conn, peeked, from, closed})
+	defer lent.stopTimers()
+	first, _ := peeked.Peek(min(peeked.Buffered(), len(http2Opening))) // They have been looked at before.
+	lent.isHTTP2 = string(first) == http2Opening
 	select {
-	case h.conns <- newPacedConn(peekedConn{conn, peeked, from, closed}):
+	case h.conns <- lent:
 	case <-ctx.Done():
 	case <-h.open.Done():
 		return
@@ -69,12 +76,20 @@ func (c peekedConn) Close() error {
 // write sends up to 240 replies to control frames.
 const readsPerWrite = 128
 
+// readsPerYield is how often a connection's reader lets other goroutines run. A request counts only once its handler has
+// begun, and the reader and the server would otherwise pass the processor between them while they make hundreds.
+const readsPerYield = 16
+
 // A pacedConn stops reading from a caller that does not read. HTTP/2 answers some frames by itself, and would otherwise
 // queue ten thousand such answers for each connection. It also pauses while the node catches up with a flood of requests.
 type pacedConn struct {
 	peekedConn
 	writing chan struct{} // It is full during a write.
 	reads   atomic.Uint32
+
+	isHTTP2       bool
+	changes       atomic.Uint32 // Of its http.ConnState.
+	idle, leaving alarm
 }
 
 func newPacedConn(conn peekedConn) *pacedConn {
@@ -88,9 +103,13 @@ func (c *pacedConn) Write(b []byte) (int, error) {
 }
 
 func (c *pacedConn) Read(b []byte) (int, error) {
-	if c.reads.Add(1)%readsPerWrite == 0 {
+	reads := c.reads.Add(1)
+	if reads%readsPerWrite == 0 {
 		c.writing <- struct{}{}
 		<-c.writing
+	}
+	if reads%readsPerYield == 0 {
+		runtime.Gosched()
 	}
 	if !c.from.visitor.awaitTurnToRead() {
 		return 0, net.ErrClosed

@@ -12,24 +12,41 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/bytesize"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 	"github.com/cellstone/cellstone/internal/server/redis"
+	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
-func (c Config) cacheSize() bytesize.Size { return cmp.Or(c.CacheSize, c.Memory/3) }
+// scalable is the part of --memory from which the cache is sized, and the limits on requests that have left the ledger.
+// The program's file, and the limits that must hold one largest frame, do not shrink with a node. So it is all of
+// 512 MiB or more, and half of 256 MiB. See journal/1491-floods-with-writes-pass-the-least-memory.md.
+func (c Config) scalable() bytesize.Size { return min(max(c.Memory*3/2-256<<20, c.Memory/2), c.Memory) }
+
+func (c Config) cacheSize() bytesize.Size { return cmp.Or(c.CacheSize, c.scalable()/3) }
 
 // These limits hold for a whole node; docs/limits.md says what happens at each. A healthy node uses a few megabytes
 // of each, and different faults fill different ones. So each is as large as it can be while a node that has reached
 // it stays well within --memory. They were not tuned.
 
-func (c Config) requestMemory() bytesize.Size   { return c.Memory / 8 }
 func (c Config) unstoredMemory() bytesize.Size  { return c.Memory / 8 }
 func (c Config) streamMemory() bytesize.Size    { return c.Memory / 8 }
 func (c Config) replyMemory() bytesize.Size     { return c.Memory / 8 }
 func (c Config) peerQueueMemory() bytesize.Size { return c.Memory / 8 }
 
 // readQueueMemory is for the requests that wait for their rows to be read from the disk.
-func (c Config) readQueueMemory() bytesize.Size { return c.Memory / 32 }
+func (c Config) readQueueMemory() bytesize.Size { return c.scalable() / 32 }
+
+// fetchMemory is for the rows that are being read ahead, and again for those that have been.
+func (c Config) fetchMemory() bytesize.Size { return min(c.scalable()/32, store.DefaultFetchMemory) }
+
+// readers allows for the largest value, and for its block in Pebble, which each reader may hold beyond fetchMemory.
+func (c Config) readers() int {
+	return min(maxReaders(fileLimit()), int(c.scalable()/(8*kv.MaxValueSize)))
+}
+
+func (c Config) handOffMemory() bytesize.Size { return min(c.scalable()/32, maxHandOffMemory) }
+func (c Config) requestMemory() bytesize.Size { return c.scalable() / 8 }
 
 // Arriving frames have three limits: one for clients, and one of nodeFrameMemory each for the Raft messages and for the
 // commands of other nodes. A client's frame may wait beside a copy, and both together must leave room in callerMemory.
@@ -61,6 +78,13 @@ func (c Config) redisMemory() bytesize.Size { return min(max(c.Memory/8, 32<<20)
 // their replies are refused long before they are disconnected.
 func (c Config) unrefusableMemory() bytesize.Size { return 2 * c.callMemory() }
 
+// maxRequests is hall.maxRequests. The accounts can keep no more waiting than their own limits allow, nor than the ledger
+// and an admin's requests do.
+func (c Config) maxRequests() int64 {
+	const ofAdmins = operatorMemory * 3 / 2 / (requestCost + surveyCost)
+	return min(int64(c.unrefusableMemory()+5*c.callMemory())/requestCost, int64(c.callerMemory()/16*17)/requestCost+ofAdmins)
+}
+
 // nodeBacklogSize leaves three quarters of the disk for rows, logs and compactions, unless the operator has chosen.
 func (c Config) nodeBacklogSize(fs vfs.FS) bytesize.Size {
 	const withoutDiskSize = 16 << 30
@@ -79,7 +103,7 @@ func (c Config) staggered(self cell.NodeID) Config {
 
 // memTableSize stops growing where a restart would have too much log to replay.
 func (c Config) memTableSize() bytesize.Size {
-	return cmp.Or(c.MemTableSize, min(c.Memory/16, 256<<20))
+	return cmp.Or(c.MemTableSize, min(c.scalable()/16, 256<<20))
 }
 
 // TuneCollector sets Go's collector for a process that is this node alone, unless

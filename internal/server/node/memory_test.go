@@ -29,9 +29,18 @@ func TestNodesFlushAtDifferentTimesUnlessTold(t *testing.T) {
 func TestTheLimitsThatACallerCanFillFitInMemoryTogether(t *testing.T) {
 	for _, memory := range []bytesize.Size{128 << 20, 512 << 20, 2 << 30} {
 		c := Config{Memory: memory}
-		total := c.callerMemory()/16*17 + c.requestMemory() + c.readQueueMemory() + handOffMemory
+		total := c.callerMemory()/16*17 + c.requestMemory() + c.readQueueMemory() + maxHandOffMemory
 		if left := memory - c.cacheSize(); total > left {
 			t.Errorf("with --memory %v, a caller can fill limits of %d MiB, and the cache leaves %d MiB", memory, total>>20, left>>20)
+		}
+	}
+}
+
+// A flood can start so many before any account has them.
+func TestTheHTTPRequestsThatMayHaveHandlersFitInMemory(t *testing.T) {
+	for _, memory := range []bytesize.Size{256 << 20, 512 << 20, 2 << 30} {
+		if held := newHall(Config{Memory: memory}).maxRequests * requestCost; held > int64(memory/3) {
+			t.Errorf("with --memory %v, handlers may take %d MiB", memory, held>>20)
 		}
 	}
 }

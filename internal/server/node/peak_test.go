@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -96,8 +95,8 @@ func (n *testNode) writeFloods(t *testing.T) []floodKind {
 }
 
 func TestTheSmallestNodeKeepsWithinItsMemoryUnderFloodsOfReadsAndWrites(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1491", Symptom: `the node peaked at \d+ MiB`, ByChance: true, Soak: true}) {
-		return
+	if os.Getenv("CELLSTONE_SOAK") == "" {
+		t.Skip("this test is too heavy for CI; set CELLSTONE_SOAK=1")
 	}
 	const memoryMiB, rounds = 256, 12
 	n, pid := startProcess(t, memoryMiB)
@@ -114,7 +113,9 @@ func TestTheSmallestNodeKeepsWithinItsMemoryUnderFloodsOfReadsAndWrites(t *testi
 			time.Sleep(time.Second)
 		})
 	}
-	if peak := peakMiB(t, pid); peak > memoryMiB {
+	peak := peakMiB(t, pid)
+	t.Logf("the peak was %d MiB", peak)
+	if peak > memoryMiB {
 		t.Errorf("the node peaked at %d MiB, and --memory is %d MiB", peak, memoryMiB)
 	}
 }

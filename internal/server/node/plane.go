@@ -79,7 +79,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 	if p.log, p.store, err = openDisk(p.reserve, p.cfg.staggered(self), p.fail); err != nil {
 		return err
 	}
-	p.prefetcher = newPrefetcher(p.loop, p.store, int(p.cfg.readQueueMemory()), maxReaders(fileLimit()))
+	p.prefetcher = newPrefetcher(p.loop, p.store, int(p.cfg.readQueueMemory()), p.cfg.readers(), int64(p.cfg.handOffMemory()))
 	p.mesh = transport.New(p.ctx, transport.Config{
 		Hello: wire.Hello{
 			Token: p.cfg.Access.NodeSecret, CellID: m.CellID, From: uint32(self), Addr: p.cfg.Advertise,

@@ -60,7 +60,7 @@ type prefetcher struct {
 	// reads for itself, while it holds a place in this channel.
 	urgentReaders chan struct{}
 
-	handOffRoom *semaphore.Weighted
+	handOffRoom handOffRoom
 
 	mu       sync.Mutex
 	queue    readQueue
@@ -70,11 +70,11 @@ type prefetcher struct {
 	lastRead time.Time
 }
 
-func newPrefetcher(l *loop, rows rowSource, maxSize, maxReaders int) *prefetcher {
+func newPrefetcher(l *loop, rows rowSource, maxSize, maxReaders int, handOffMemory int64) *prefetcher {
 	return &prefetcher{
 		loop: l, rows: rows, maxSize: maxSize, maxReaders: maxReaders,
 		urgentReaders: make(chan struct{}, max(maxReaders/4, 1)),
-		handOffRoom:   semaphore.NewWeighted(handOffMemory),
+		handOffRoom:   handOffRoom{semaphore.NewWeighted(handOffMemory), handOffMemory},
 		queue:         readQueue{lanes: map[laneKey]*readLane{}},
 		limit:         float64(min(fewReaders, maxReaders)),
 		rowTime:       fetchTime,

@@ -81,7 +81,7 @@ func newPrefetchRig(t *testing.T, disk *slowDisk) *prefetchRig {
 	ctx, cancel := context.WithCancel(t.Context())
 	p := &plane{loop: newLoop(ctx, func(err error) { t.Error(err) }), frames: clientconn.NewFrameMemory(0, 0)}
 	p.replies.Limit = 1 << 30
-	p.prefetcher = newPrefetcher(p.loop, disk, 8<<20, maxReaders(1<<20))
+	p.prefetcher = newPrefetcher(p.loop, disk, 8<<20, maxReaders(1<<20), maxHandOffMemory)
 	r := &prefetchRig{clientDoor: clientDoor{plane: p}, stop: cancel}
 	p.running.Go(func() {
 		for {

@@ -14,6 +14,9 @@ const (
 	// requestCost is about what an HTTP request takes while it waits: its goroutine, its stream and their buffers.
 	requestCost = 24 << 10
 
+	// surveyCost is for an answer that is gathered from other nodes, or for reflection's stream.
+	surveyCost = 256 << 10
+
 	// Once a reply has begun, its caller must take each replyPart within about transferTimeout. A body gets as long.
 	transferTimeout = 30 * time.Second
 	replyPart       = 256 << 10
@@ -31,6 +34,8 @@ type boundedReply struct {
 	held     int64
 	largest  int       // The longest write so far.
 	extended time.Time // When the deadline was last set.
+
+	reading, writing alarm // The deadlines of an HTTP/2 stream.
 }
 
 func (r *boundedReply) Unwrap() http.ResponseWriter { return r.ResponseWriter }
@@ -57,7 +62,7 @@ func (r *boundedReply) beforeSending() {
 	now := time.Now()
 	if now.Sub(r.extended) > time.Second {
 		r.extended = now
-		_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(now.Add(transferTimeout)) // A node's server always can.
+		_ = r.SetWriteDeadline(now.Add(transferTimeout)) // A node's server always can.
 	}
 }
 
@@ -93,14 +98,15 @@ func (r *boundedReply) finish() {
 	}
 }
 
-func (r *boundedReply) release() { r.visitor.releaseReply(r.held) }
+func (r *boundedReply) release() {
+	r.reading.stop()
+	r.writing.stop()
+	r.visitor.releaseReply(r.held)
+}
 
 // adminCost estimates the memory of a request to anything but the gateway, which keeps its own account.
 func adminCost(r *http.Request, need access.Need) int64 {
-	const (
-		surveyCost   = 256 << 10 // For an answer that is gathered from other nodes, or for reflection's stream.
-		decodingCost = 32        // For each byte of JSON, which may be a list of empty objects.
-	)
+	const decodingCost = 32 // For each byte of JSON, which may be a list of empty objects.
 	cost := int64(requestCost + gateway.HeaderSize(r))
 	switch {
 	case strings.HasPrefix(r.URL.Path, reflectionPrefix):

@@ -38,8 +38,8 @@ type fetchedRow struct {
 	found bool
 }
 
-// maxFetched bounds the rows that wait in fetched, and separately the values that fetches under way have read.
-const maxFetched = 16 << 20
+// DefaultFetchMemory bounds the rows that wait in fetched, and separately the values that fetches under way have read.
+const DefaultFetchMemory = 16 << 20
 
 // Misses returns the keys for which Row would now have to read the tree.
 func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
@@ -60,7 +60,7 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 // Fetch reads rows ahead of need, on any goroutine, so that the one which runs
 // commands need not wait for the disk. It changes no answer.
 //
-// It stops once all the fetches under way hold maxFetched, because no limit on requests has applied yet. The other rows
+// It stops once all the fetches under way hold FetchMemory, because no limit on requests has applied yet. The other rows
 // are read when they are needed, if their requests are admitted.
 func (s *Store) Fetch(misses []Miss) (err error) {
 	own, commits := s.borrowSeeker()
@@ -69,7 +69,7 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 	var held int64
 	defer func() { s.fetching.Add(-held) }()
 	for i := 0; i < len(misses) && err == nil; i++ {
-		if s.fetching.Load() >= maxFetched {
+		if s.fetching.Load() >= int64(s.maxFetched) {
 			misses = misses[:i]
 			break
 		}
@@ -89,7 +89,7 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 			misses[i].holding.wasted.Add(1)
 		}
 		if !s.cache.note(misses[i].name, rows[i].Row, rows[i].found) {
-			s.fetched.put(misses[i].name, rows[i])
+			s.fetched.put(misses[i].name, rows[i], s.maxFetched)
 		}
 	}
 	kept := s.keepSeeker(own, commits)
@@ -155,8 +155,8 @@ func closeSeekers(seekers ...*seeker) error {
 	return classify(err)
 }
 
-func (f *fetched) put(name counterName, row fetchedRow) {
-	if f.rows == nil || f.size > maxFetched {
+func (f *fetched) put(name counterName, row fetchedRow, limit int) {
+	if f.rows == nil || f.size > limit {
 		*f = fetched{rows: map[counterName]fetchedRow{}} // Those left were for requests that never ran.
 	}
 	f.rows[name], f.size = row, f.size+len(row.Value)+itemOverhead

@@ -48,6 +48,7 @@ type Options struct {
 	CacheSize    int64
 	MemTableSize uint64
 	BufferSize   int // Zero for half a memtable.
+	FetchMemory  int // Zero for DefaultFetchMemory.
 	MaxOpenFiles int
 	Logger       *slog.Logger
 
@@ -109,7 +110,8 @@ type Store struct {
 	fetched        fetched
 	commits        uint64
 
-	fetching atomic.Int64 // The bytes of the values that all calls of Fetch under way have read.
+	fetching   atomic.Int64 // The bytes of the values that all calls of Fetch under way have read.
+	maxFetched int
 }
 
 // State is how far a replica has applied its log, and what it found there.
@@ -129,6 +131,7 @@ func Open(o Options) (*Store, error) {
 	}
 	s.writing = cmp.Or[Interleaver](o.Interleaver, new(goroutines))
 	s.bufferSize = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2))
+	s.maxFetched = cmp.Or(o.FetchMemory, DefaultFetchMemory)
 	s.cache = newRowCache(o.CacheSize / 5)
 	s.filterRoom = int(o.CacheSize / 8 / 8)
 	names, err := o.FS.List(o.Dir)
