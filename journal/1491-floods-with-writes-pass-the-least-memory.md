@@ -62,7 +62,7 @@ Each row has the floods of the test, on two cores of a busy machine, in a build 
 | 256 | Smaller queues, and a count of uncharged handlers that was not kept | 1 | 260, 268 |
 | 256 | That, and the smaller cache | 1 | 231, 253 |
 | 256 | All of the fix but the smaller cache and memtables | 1 | 216, 259 |
-| 256 | The fix | 1 | PEAKS |
+| 256 | The fix | 1 | 217, 230, 231, 234 |
 | 512 | The fix | 2 | 385, 400 |
 | 2,048 | The fix | 3 | 1,384 |
 
@@ -72,7 +72,7 @@ A run with 2,048 MiB and four times the floods peaked at 1,386 MiB, but the test
 ## The tests
 
 The test above has lost its mark, and is otherwise as it was. It takes a minute and a real process, so it runs only with `CELLSTONE_SOAK`. CI runs the tests of 1760, and `TestTheHTTPRequestsThatMayHaveHandlersFitInMemory`.
-Only the test above shows that the smaller cache, the smaller queues and the yield are needed.
+No test in CI covers the smaller cache, the smaller queues or the yield. With the yield, the most goroutines in a run fell from about 11,000 to 2,000.
 
 ## The cost
 

@@ -28,7 +28,7 @@ To keep the charge for two minutes instead would have let a stranger fill the le
 
 ## The tests
 
-Each test above opens and closes 1,000 connections. Without the fix they hold 22 and 36 MiB ten seconds later. `httptimers_test.go` checks in simulated time that idle connections are still closed, that busy ones are not,
+Each test above opens and closes 1,000 connections. Without the fix they hold 22 and 36 MiB ten seconds later, and with only the idle timer fixed, the second still holds 35 MiB. `httptimers_test.go` checks in simulated time that idle connections are still closed, that busy ones are not,
 and that a stream's body and reply still have their deadlines.
 
 ## The cost
