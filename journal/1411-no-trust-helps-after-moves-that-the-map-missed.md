@@ -1,7 +1,7 @@
 # No trust helps after some moves that the map missed
 
 - Bug: review-1411
-- Status: partly fixed
+- Status: fixed
 - What happened: When the metadata range went back to before some moves of a range, and that range lost most of its disks too, it sometimes never got a leader, and status gave no true remedy.
 - Test: `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed` in `internal/lab/sim`
 - Found by a random generator: yes
@@ -23,12 +23,14 @@ After a trust, a learner sends a snapshot to a candidate that lacks what it has 
 The controller records a generation once every trusted member has it. `TestStoryACellSettlesIfAFormerMemberReturnsWithMovesThatItsMapMissed` failed on every seed that was tried before, and passes on 60.
 See also `TestAReplicaThatHasGoneOnAfterATrustTakesNoSnapshotFromBeforeIt` in `internal/replication/replica`.
 
-## What remains
+## If the trusted replica missed a split too
 
-The range still gets no leader if the trusted replica missed a split too. Status then says that no further trust helps, and what does; see `TestStatusAdvisesNoTrustThatALearnerFromAfterASplitWouldRefuse` in `internal/control/controller`.
+At first the range still got no leader in this case. An attempt let the snapshot through, and was withdrawn, because the snapshot erases the trusted replica's copy of the part that split off, and a node cannot tell whether that is the last one.
+Dropping the learner unasked was rejected, because it may have the latest copy that is left.
 
-An attempt let the snapshot through in that case as well, and the story settled on all of 18 seeds. It was withdrawn, because the snapshot erases the trusted replica's copy of the part that split off, and a node cannot tell whether that is the last one.
-The next thing to try is an order from the controller, which can tell. Dropping the learner unasked was rejected, because it may have the latest copy that is left.
+Since [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md), the replica takes the snapshot once the controller has seen a later copy of that part, or has had it revived. The test failed before that, and now passes on 100 seeds.
+So does `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitWhoseOtherPartIsLost`, in which the offered snapshot is the only trace of the split, and the map takes the split from that.
+Status no longer says that no further trust helps, and the test of that message is gone.
 
 The variant of 300 seeds was not run again.
 

@@ -39,6 +39,8 @@ type Core struct {
 	deltas  map[uint64]*cell.Delta // To the present version, by the version that they start from.
 	stamp   cell.Stamp             // Of the version that News was last asked for.
 
+	hearings map[cell.NodeID]hearing // Of the nodes in reports.
+
 	cellTimeOffset time.Duration // See SetCellTime.
 
 	opened     time.Time
@@ -60,6 +62,8 @@ func NewCore(now time.Time, m *cell.Map, policy placement.Policy, log *slog.Logg
 		reports: map[cell.NodeID]*Report{},
 		deltas:  map[uint64]*cell.Delta{},
 		opened:  now, lastJoin: now, lastChange: now,
+
+		hearings: map[cell.NodeID]hearing{},
 	}
 }
 
@@ -76,12 +80,17 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 		c.adopt(now, view, c.planner.Plan(now, view))
 		c.takeBackLostMoves(now)
 		c.noteSplitsThatTheMapMissed()
+		c.noteSplitsThatOffersShow(now)
 		c.repeatSplits(now)
+		c.spareLastCopies(now)
 	}
 	if d := c.record(now); d != nil {
 		return d
 	}
 	if d := c.nameLostPart(now); d != nil {
+		return d
+	}
+	if d := c.nameGapOfLastCopy(now); d != nil {
 		return d
 	}
 	if c.plan.NeedsIDs {
@@ -110,6 +119,7 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	for _, removal := range d.Rows.Removed {
 		c.health.forget(removal.Node)
 		delete(c.reports, removal.Node)
+		delete(c.hearings, removal.Node)
 	}
 	c.ranges.commit(d)
 	c.m, c.lastChange, c.lastCommit = c.m.Apply(d), now, now

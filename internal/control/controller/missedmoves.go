@@ -147,35 +147,3 @@ func (s *inspection) formerVoterToTrust(r *placement.Range) cell.NodeID {
 	}
 	return 0
 }
-
-// learnersInTheWay returns the nodes whose votes a trusted replica needs, and that have become learners after a split
-// which it missed. Their logs are longer, and it does not take their copy. See journal/1411.
-func (s *inspection) learnersInTheWay(id cell.RangeID) []cell.NodeID {
-	replicaOn := func(node cell.NodeID) *cell.ReplicaSurvey {
-		if !s.live(node) || !s.held[replicaKey{node, id}] {
-			return nil
-		}
-		replicas := s.reports[node].Survey.Replicas
-		return &replicas[slices.IndexFunc(replicas, func(own cell.ReplicaSurvey) bool { return own.Range.ID == id })]
-	}
-	newest := &s.ranges.byID[id].newest
-	for _, holder := range nodesOf(newest.Voters()) {
-		trusted := replicaOn(holder)
-		if trusted == nil || cell.TrustEpochOf(trusted.Term) <= trusted.AppliedEpoch {
-			continue
-		}
-		isLaterLearner := func(node cell.NodeID) bool {
-			own := replicaOn(node)
-			return own != nil && !votesIn(&own.Range, node) && own.Range.Bounds.Last < trusted.Range.Bounds.Last
-		}
-		mayVote := func(node cell.NodeID) bool {
-			member, _ := trusted.Range.ReplicaOn(node)
-			return !isLaterLearner(node) && !s.hasLeft(node, id) && !newest.Dropped(member.ID)
-		}
-		learners := slices.DeleteFunc(nodesOf(trusted.Range.Voters()), func(node cell.NodeID) bool { return !isLaterLearner(node) })
-		if len(learners) > 0 && !trusted.Range.HasQuorum(mayVote) {
-			return learners
-		}
-	}
-	return nil
-}

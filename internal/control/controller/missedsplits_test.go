@@ -277,25 +277,6 @@ func TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeHasMovesThatItMissed(t *t
 	}
 }
 
-func TestStatusAdvisesNoTrustThatALearnerFromAfterASplitWouldRefuse(t *testing.T) {
-	for _, mapHasMoves := range []bool{false, true} {
-		m := newMissedSplit(t)
-		moved := m.left
-		moved.Generation += 8
-		moved.Replicas = append(cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas, cell.Replica{ID: m.whole.Replicas[1].ID, Role: cell.Learner})
-		m.restartController()
-		if m.reportEmpty(3, 4, 5, 6); mapHasMoves {
-			m.report(2, cell.ReplicaSurvey{Range: moved, Applied: 20})
-		}
-		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
-		m.report(2, cell.ReplicaSurvey{Range: moved, Applied: 20, Term: 100 * cell.TermsPerTrust})
-		m.core.Report(m.now, controller.Report{Node: 3, Boot: 1, Survey: cell.Survey{Left: []cell.RangeID{moved.ID}}})
-		if p := m.problemOf(moved.ID); p.DisksLost || !strings.Contains(p.Message, "no further trust helps") {
-			t.Errorf("status has %+v", p)
-		}
-	}
-}
-
 // outlast lets some nodes fall silent until they count as dead, while the others go on reporting.
 func (m *missedSplit) outlast(report func()) {
 	for end := m.now.Add(time.Minute); m.now.Before(end); m.now = m.now.Add(time.Second / 2) {

@@ -92,6 +92,7 @@ func (s *inspection) findProblems(quorum bool) {
 				"unless most of their nodes restart together, but the cell runs no jobs, and repairs, splits and moves wait")
 	}
 	s.adviseOnWaitingMetadata(quorum)
+	s.checkLastCopies()
 	for i := range s.View.Ranges {
 		s.checkMissedSplit(&s.View.Ranges[i])
 		s.checkService(&s.View.Ranges[i])
@@ -208,10 +209,6 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.votesIn(r)):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
-	case r.Leader == 0 && s.learnersInTheWay(r.ID) != nil:
-		learners := s.names(s.learnersInTheWay(r.ID))
-		s.problems.add(codeNoQuorum, r.ID, learners, "range %d was trusted as it was before a split, and the later copy on %s can neither lead nor vote for it, "+
-			"so no further trust helps; put a later disk back, or fail the cell over, or restore a backup into a new cell", r.ID, strings.Join(learners, " and "))
 	case s.formerVoterToTrust(r) != 0:
 		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
 		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the latest copy is on %s, which the range has left, "+

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -81,7 +82,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		return reply, news
 	}
 	c.reports[r.Node] = &r
-	reply.Orders, reply.Has = c.orders[r.Node], r.Serial
+	reply.Orders, reply.Has = slices.Concat(c.orders[r.Node], c.shedOrders(now, c.noteLaggards(now, &r))), r.Serial
 	if givenUp != 0 {
 		return reply, news // What it says of ranges is not recorded until that is known either way.
 	}

@@ -24,6 +24,9 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 		id := replica.Range.ID
 		held[id] = true
 		peers := c.names(slices.DeleteFunc(slices.Clone(replica.WaitsFor), func(n cell.NodeID) bool { return n == node }))
+		if _, ok := shrinkingOf(&survey, id); ok {
+			add(codeMissedSplit, id, nil, "has missed a split, and would bring back any part that is lost, which may then lack writes")
+		}
 		switch {
 		case slices.Contains(replica.WaitsFor, node):
 			add(codeDistrusted, id, peers, waitsForMetadata)

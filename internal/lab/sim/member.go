@@ -147,12 +147,15 @@ func (m *member) report() {
 func (m *member) obey(reply controller.Reply) {
 	p := m.process
 	m.reportWithin(reply.Next)
-	if p.site.unguided {
-		return
-	}
 	for _, order := range reply.Orders {
-		p.site.note(kindOf(order), nil)
-		p.order(order)
+		switch {
+		case order.Shed != nil && !p.site.unadvised:
+			p.site.tracef(p.machine, "may shed from r%d: %+v", order.Range, *order.Shed)
+			p.host.Order(order)
+		case order.Shed == nil && !p.site.unguided:
+			p.site.note(kindOf(order), nil)
+			p.order(order)
+		}
 	}
 }
 

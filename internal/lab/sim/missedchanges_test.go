@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -106,9 +105,6 @@ func TestStoryAFormerVoterKeepsTheLastCopyOfAWrite(t *testing.T) {
 
 // The laggard has the only copy of the part that split off. The other part still has a majority, and brings it up to date.
 func TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1417", Symptom: `the snapshot erased the last copy`}) {
-		return
-	}
 	tell(t, plainSettings(6, 3), func(st *stage) {
 		m := st.missSplits(2, nil)
 		m.rescue(0, m.a, m.b)
@@ -125,11 +121,72 @@ func TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff(t *testing.T) {
 	})
 }
 
+// The laggard has missed several splits. The seed chooses which of the parts survive, which were moved away from the
+// laggard before they were lost, and the power cuts that fall while it brings those back.
+func TestStoryATrustRevivesEveryLostPartFromAReplicaThatMustTakeASnapshot(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		m := st.missSplits(pick(st.dice, 2, 3, 5), func(m *mishap) {
+			// It is needed for these writes, and is stopped before its disk shows that the last of them is committed.
+			cut := st.network.part([]*machine{m.b}, []*machine{m.a, m.laggard})
+			st.insist(m.families, count)
+			st.network.reconnect(cut)
+		})
+		m.rescue(0, m.a, m.b)
+		for i := 1; i < len(m.parts); i++ {
+			if st.chance(0.4) {
+				m.rescue(i, m.trio()[:pick(st.dice, 2, 3)]...)
+			}
+		}
+		m.loseBothDisks()
+		st.unguided = false
+		st.wait(pick(st.dice, 0, 3*st.settings.policy.DeadAfter))
+		for range pick(st.dice, 0, 4, 8) {
+			m.trust(m.trio()...)
+			st.until(st.between(ms, 3*time.Second), func() bool { return m.laggard.replicas()[m.parts[0].ID].Applied == 0 })
+			st.wait(st.around(10*us, 20*ms))
+			victim := pick(st.dice, m.laggard, m.laggard, st.anyMachine())
+			victim.cutPower()
+			victim.start()
+			st.wait(st.between(ms, time.Second))
+		}
+		m.trustUntil("the cell settled", m.isSettled, m.trio()...)
+	})
+}
+
+// No disk is lost. A follower needs the controller's word only if the other part has moved away from it.
+func TestStoryAFollowerThatMissedASplitCatchesUpFromASnapshot(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		m, movedAway := st.missSplits(2, nil), st.telling%2 == 0
+		m.rescue(0, m.a, m.b)
+		if m.rescue(1, m.a, m.b); movedAway {
+			m.rescue(1, m.laggard)
+		}
+		st.unadvised = !movedAway
+		m.laggard.start()
+		st.must(st.until(3*time.Second, m.isSettled), "the follower did not catch up: %v", m.replicaTrouble())
+		st.unadvised = false
+	})
+}
+
+// The other part's disks are whole, but their nodes are down. No trust may give up their writes.
+func TestStoryATrustRevivesNoPartWhileItsNodesAreDown(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		m := st.missSplits(2, nil)
+		m.rescue(0, m.a, m.b)
+		st.insist(m.families[1:], count)
+		m.a.kill()
+		m.b.kill()
+		m.laggard.start()
+		for range 10 {
+			st.wait(st.settings.policy.DeadAfter / 2)
+			m.trust(m.laggard)
+		}
+		st.must(m.laggard.replicas()[m.parts[0].ID].Range.Bounds.Overlaps(m.parts[1].Bounds), "the laggard gave up its copy")
+	})
+}
+
 // With this seed one stopped node has the range from before a split, and another has its first part from after it.
 func TestStoryATrustSparesTheLastCopyOfAPartOfARangeOfFive(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1417", Symptom: `no running node has a copy`, ByChance: true}) {
-		return
-	}
 	tellSeeds(t, 914128, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
@@ -264,13 +321,13 @@ func (s *saga) chooseLostDisks() []*machine {
 	return lost
 }
 
-// isLeftBehind reports whether a stopped node has a range's keys, in a replica that no later copy will replace.
+// isLeftBehind reports whether a stopped node has a range's keys, in a replica that is still a voter.
 func (s *saga) isLeftBehind(h *history, lost []*machine) bool {
 	for _, node := range s.stopped {
 		for id, old := range node.had {
 			now := s.ranges.byID[id]
 			member, _ := old.Range.ReplicaOn(node.id)
-			if old.Range.Bounds.Overlaps(h.Bounds) && slices.Contains(now.Voters(), member.ID) && !s.hasSurvivor(now, lost) {
+			if old.Range.Bounds.Overlaps(h.Bounds) && slices.Contains(now.Voters(), member.ID) {
 				return true
 			}
 		}

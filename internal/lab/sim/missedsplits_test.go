@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -346,10 +345,33 @@ func TestStoryACellSettlesIfAFormerMemberReturnsWithMovesThatItsMapMissed(t *tes
 }
 
 func TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1411", Symptom: `no trust brought it about that the cell settled`, ByChance: true}) {
-		return
-	}
 	tell(t, plainSettings(6, 3), func(st *stage) { st.missMovesWithTheMap(2, st.killAllWithMap) })
+}
+
+// Neither the map nor any disk has the part that split off, so it has to be named again.
+func TestStoryACellSettlesIfAFormerMemberReturnsWithASplitWhoseOtherPartIsLost(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		var old *drive
+		m := st.missSplits(2, func(m *mishap) { old = st.neighbor(m.laggard).drive.image() })
+		for _, part := range []*history{m.parts[1], m.parts[0]} {
+			st.replace(part, m.a, st.neighbor(m.a))
+			st.replace(part, m.b, st.neighbor(m.b))
+			st.wait(2 * time.Second)
+			if part == m.parts[1] { // A trust flushes the store, so only this part leaves tombstones on the disks.
+				m.trust(m.a, m.b)
+				st.wait(time.Second)
+			}
+		}
+		st.neighbor(m.laggard).restore(old)
+		st.neighbor(m.a).wipe()
+		st.neighbor(m.b).wipe()
+		st.killAllWithMap(old.known)
+		st.forgetHistory()
+		st.meetBehindACut(st.machines...)
+		st.wait(3 * time.Second)
+		st.unguided = false
+		m.trustUntil("the cell settled", m.isSettled, st.machines...)
+	})
 }
 
 func (st *stage) killAllWithMap(oldMap *cell.Map) {

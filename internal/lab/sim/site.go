@@ -22,10 +22,11 @@ type site struct {
 	ranges   *ranges
 	wiretap  *wiretap
 
-	latest   *cell.Map // The newest that a steward has written.
-	stewards []*stewardship
-	tampered *machine // A story has changed its store, so it is not compared.
-	unguided bool     // The stewards' orders are lost, so that only a script gives any.
+	latest    *cell.Map // The newest that a steward has written.
+	stewards  []*stewardship
+	tampered  *machine // A story has changed its store, so it is not compared.
+	unguided  bool     // The stewards' orders are lost, so that only a script gives any.
+	unadvised bool     // The orders that let a replica shed keys are lost. No script gives those.
 
 	hasReplacements bool // A running machine has been replaced.
 

@@ -48,6 +48,18 @@ type Survey struct {
 	// FormerVoters lists the replicas that their ranges have left, and whose data the node keeps, because no voter has yet shown it a later copy.
 	// They neither vote nor serve, unless an operator trusts the node.
 	FormerVoters []ReplicaSurvey `json:"former_voters,omitempty"`
+
+	// Shrinking lists the replicas that have missed a split, and have lately been offered a snapshot from after it.
+	Shrinking []Shrinking `json:"shrinking,omitempty"`
+}
+
+// Shrinking says that a snapshot would erase some of a replica's keys. The node takes it only once those are safe; see Shed.
+type Shrinking struct {
+	Range RangeID           `json:"range"`
+	From  keyspace.Position `json:"from"` // The first position that the snapshot lacks.
+
+	// Trusted says that an operator has just trusted the replica.
+	Trusted bool `json:"trusted,omitempty"`
 }
 
 // A Sickness says why a node is too slow to lead, or was until lately. It is "" for a node that is well.
@@ -99,7 +111,11 @@ type ReplicaSurvey struct {
 	// AppliedEpoch is the trust epoch of the last entry that the replica has applied.
 	AppliedEpoch TrustEpoch `json:"applied_epoch,omitempty"`
 
-	// LoggedEpoch is that of the last entry in its log. Only its own node needs it.
+	// Logged and LoggedTerm are the index and the term of the last entry in its log.
+	Logged     uint64 `json:"logged,omitempty"`
+	LoggedTerm uint64 `json:"logged_term,omitempty"`
+
+	// LoggedEpoch is the trust epoch of that entry. Only its own node needs it.
 	LoggedEpoch TrustEpoch `json:"-"`
 
 	// Lopsided says that nearly all those bytes are in one half of its positions.
@@ -128,8 +144,8 @@ type ReplicaSurvey struct {
 
 // An Order asks a range's leader for one change. Orders are not stored: the
 // steward repeats an order until a survey shows it done, and a range ignores
-// one that was meant for another generation. Exactly one of Voters, Split and
-// Lead is set.
+// one that was meant for another generation. Exactly one of Voters, Split,
+// Lead and Shed is set.
 type Order struct {
 	Range      RangeID    `json:"range"`
 	Generation Generation `json:"generation"`
@@ -143,6 +159,17 @@ type Order struct {
 	Split *Split `json:"split,omitempty"`
 
 	Lead NodeID `json:"lead,omitempty"` // Hand leadership to this voter.
+
+	Shed *Shed `json:"shed,omitempty"` // Unlike the others, it is for a follower.
+}
+
+// A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/1417.
+type Shed struct {
+	// Safe are the keys of which another node has a later copy, or that the cell no longer holds.
+	Safe []keyspace.Bounds `json:"safe,omitempty"`
+
+	// Revive are lost ranges, in order. The replica has been trusted, and its keys become their first replicas.
+	Revive []Range `json:"revive,omitempty"`
 }
 
 // A Split gives the positions from At upward to a new range.

@@ -12,7 +12,11 @@ import (
 
 // Order passes an order to the range that it is for.
 func (h *Host) Order(order cell.Order) {
-	if s := h.roster.byID[order.Range]; s != nil {
+	switch s := h.roster.byID[order.Range]; {
+	case s == nil:
+	case order.Shed != nil:
+		h.takeShedOrder(s, order)
+	default:
 		s.Order(order)
 		s.wake = 0
 	}
@@ -22,6 +26,7 @@ func (h *Host) Order(order cell.Order) {
 // replica that has been lost may then be copied from any survivor.
 func (h *Host) Trust() {
 	h.noteTrust()
+	h.trustLastCopies()
 	h.each((*replica.Replica).Trust)
 	for _, old := range h.formerVoters() {
 		h.reinstate(old, (*replica.Replica).Trust)
@@ -106,7 +111,8 @@ func (h *Host) Survey() cell.Survey {
 		Sick:     h.fitness.sickness,
 		Counters: cell.Counters{Elections: h.elections, RepairBytes: h.sender.RepairBytes, BalanceBytes: h.sender.BalanceBytes},
 	}
-	survey.Replaying, survey.Left = h.replaying, h.leftRanges()
+	survey.Replaying, survey.Left = h.replaying || h.reviving > 0, h.leftRanges()
+	survey.Shrinking = h.shrinking()
 	survey.NoRoomFor = h.receiver.NoRoomFor()
 	survey.ClockOffset = h.clockOffset()
 	survey.SlowTogether = h.detector.SharesSlowDisks(h.now.Mono)

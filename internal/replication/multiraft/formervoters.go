@@ -40,6 +40,7 @@ func (h *Host) drop(r *replica.Replica, by cell.Range) {
 	survey := r.Survey()
 	survey = cell.ReplicaSurvey{
 		Range: own, Term: survey.Term, Applied: survey.Applied, AppliedEpoch: survey.AppliedEpoch, LoggedEpoch: survey.LoggedEpoch,
+		Logged: survey.Logged, LoggedTerm: survey.LoggedTerm,
 	}
 	h.stop(r)
 	h.roster.tombstones[own.ID] = by

@@ -118,6 +118,7 @@ type Host struct {
 	confirmed  *cell.Map // See Confirm. It is acted on once that is over.
 	known      *cell.Map // See Learn.
 	vouched    bool      // See Vouch.
+	reviving   int       // How many replicas are hidden in the store while their keys go to lost ranges. See install.
 	changed    bool
 	nextChores time.Duration
 	elections  uint64

@@ -186,7 +186,8 @@ func (h *Host) wants(state *store.State) bool {
 	}
 	s := h.roster.byID[offered.ID]
 	needed := s == nil || s.ID() == member.ID && !s.WouldLose(state) && s.Needs(raftlog.Position{Term: state.Term, Index: state.Index})
-	return needed && h.roster.vacant(offered.ID, offered.Bounds)
+	h.noteOfferedPart(state)
+	return needed && (s == nil || h.mayShrink(s, offered.Bounds)) && h.roster.vacant(offered.ID, offered.Bounds)
 }
 
 // install replaces the replica, if there is one, by a new one over the same
@@ -194,8 +195,10 @@ func (h *Host) wants(state *store.State) bool {
 func (h *Host) install(state *store.State, im *store.Import, done func()) {
 	id, replaces := state.Range.ID, state.Range.Bounds
 	var inquiry *rejoin.Inquiry
+	var revived []store.State
 	refilled := !h.roster.whole
 	if s := h.roster.byID[id]; s != nil {
+		revived = h.carve(s, state.Range.Bounds)
 		refilled = s.Refilled()
 		inquiry = h.stop(s.Replica)
 		replaces = s.Range().Bounds
@@ -203,6 +206,9 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 		inquiry = new(rejoin.Inquiry)
 	}
 	h.roster.reserved[id] = replaces
+	if len(revived) > 0 {
+		replaces = state.Range.Bounds // The rest has been erased, or is theirs.
+	}
 	h.disk.afterApplied(func() {
 		h.config.Shell.Background(func() error { return im.Install(replaces) }, func() {
 			h.config.Logger.Info("installed a snapshot", "range", id, "index", state.Index)
@@ -211,6 +217,7 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 			if refilled {
 				r.MarkRefilled()
 			}
+			h.startRevived(revived)
 			done()
 		})
 	})

@@ -29,6 +29,7 @@ type seat struct {
 	*replica.Replica
 	start keyspace.Bounds // Its table and first position never change.
 	wake  time.Duration
+	shed  shedding
 }
 
 // A forebear is a range whose replica this process has ended.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -136,10 +137,42 @@ func (r *Replica) applySplit(split cell.Split, update *store.Update) {
 		update.Discarded = &right.Bounds
 		return
 	}
-	update.Right = new(Initial(right, r.state.Meta))
-	// A split in writes that were given up may have had the same ID, and the new range must outrank that one too.
-	update.Right.Term += uint64(right.TrustEpoch) * cell.TermsPerTrust
+	update.Right = new(initialPart(right, r.state.Meta))
 	r.env.Host.Split(*update.Right, r.inquiry.Postdates(r.state.Index), r.Leads())
+}
+
+// initialPart returns the first state of a range that takes some of another's keys. A split in writes that were given up
+// may have had the same ID, and the new range must outrank that one too.
+func initialPart(part cell.Range, meta eval.Meta) store.State {
+	state := Initial(part, meta)
+	state.Term += uint64(part.TrustEpoch) * cell.TermsPerTrust
+	return state
+}
+
+// Carve returns the update that erases a trusted replica, and leaves some of its keys to lost ranges that split from it.
+// Those also get the writes in its log, as far as any split, because these may have been acknowledged.
+func (r *Replica) Carve(parts []cell.Range) store.Update {
+	update := store.Update{State: r.state, Erase: true}
+	entries, err := r.log.Entries(r.state.Index+1, r.log.Last().Index+1, math.MaxUint64)
+	if err != nil {
+		r.env.Host.Halt(err)
+	}
+	for _, entry := range entries {
+		if entry.GetType() != pb.EntryNormal || len(entry.Data) == 0 || entry.Data[0] == entryAudit {
+			continue
+		}
+		if entry.Data[0] != entryEffects {
+			break
+		}
+		fields := codec.NewReader(entry.Data[1:])
+		update.State.Index, update.State.Meta = entry.GetIndex(), eval.ReadMeta(fields)
+		update.Effects = append(update.Effects, entry.Data[1:])
+		r.mustParse(entry, fields.Err())
+	}
+	for _, part := range parts {
+		update.Revived = append(update.Revived, initialPart(part, update.State.Meta))
+	}
+	return update
 }
 
 func (r *Replica) applyConfChange(entry *pb.Entry, update *store.Update) {

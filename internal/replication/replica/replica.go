@@ -212,12 +212,8 @@ func (r *Replica) Needs(p raftlog.Position) bool {
 // WouldLose reports whether a snapshot from before a trust might erase writes that only this replica has. A learner may
 // offer one; see enlighten.
 func (r *Replica) WouldLose(offered *store.State) bool {
-	epoch := cell.TrustEpochOf(offered.Term)
-	if epoch < cell.TrustEpochOf(r.log.Last().Term) {
-		return true // The range has gone on since the trust, though the snapshot's index may be the higher.
-	}
-	// This may be the last copy of a part that split off.
-	return r.lead == 0 && epoch < cell.TrustEpochOf(r.term) && offered.Range.Bounds.Last < r.state.Range.Bounds.Last
+	// The range may have gone on since the trust, though the snapshot's index is the higher.
+	return cell.TrustEpochOf(offered.Term) < cell.TrustEpochOf(r.log.Last().Term)
 }
 
 // Stop answers every request that the replica holds, and ends it. The inquiry
@@ -343,6 +339,7 @@ func (r *Replica) noteRole(ready *raft.Ready) {
 func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey := cell.ReplicaSurvey{Range: r.state.Range, Leader: r.lead.Node(), Term: r.term, Applied: r.state.Index}
 	survey.AppliedEpoch = cell.TrustEpochOf(r.state.Term)
+	survey.Logged, survey.LoggedTerm = r.log.Last().Index, r.log.Last().Term
 	survey.LoggedEpoch = cell.TrustEpochOf(r.log.Last().Term)
 	survey.Recovering = !r.inquiry.Sound()
 	if r.inquiry.Mute() {

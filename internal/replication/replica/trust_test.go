@@ -352,8 +352,8 @@ func TestAReplicaThatHasGoneOnAfterATrustTakesNoSnapshotFromBeforeIt(t *testing.
 		t.Error("it refuses the moves that it missed")
 	}
 	r.replicas = append(r.replicas, waiting)
-	if r.settle(); !waiting.WouldLose(&split) {
-		t.Error("it would erase what may be the last copy of a part")
+	if r.settle(); waiting.WouldLose(&split) {
+		t.Error("it refuses a split, although only its host can tell whether the other part is safe")
 	}
 	r = newRig(t)
 	state.Term += cell.TermsPerTrust

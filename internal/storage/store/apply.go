@@ -26,6 +26,10 @@ type Update struct {
 	// behind, if that is set.
 	Erase     bool
 	Tombstone *cell.Range
+
+	// Revived may be set with Erase. They are new replicas, in order, that keep their keys as those are after Effects.
+	// None may begin where the erased replica does.
+	Revived []State
 }
 
 // Quick reports whether applying the update only fills memory, and so waits for nothing.
@@ -38,6 +42,8 @@ func (s *Store) Apply(updates []Update) (err error) {
 		switch u := &updates[i]; {
 		case u.Quick():
 			_, err = s.buffer(u)
+		case len(u.Revived) > 0:
+			err = s.carve(u)
 		case u.Erase:
 			err = s.erase(u.State.Range, u.Tombstone)
 		default:
@@ -122,6 +128,50 @@ func (s *Store) shorten(h *holding, left cell.Range, discarded keyspace.Bounds) 
 	defer s.mu.Unlock()
 	h.bounds = left.Bounds
 	return err
+}
+
+// carve erases a replica, all but the keys of the ranges that it revives, in one step.
+func (s *Store) carve(u *Update) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	h, err := s.buffer(u)
+	if err != nil {
+		return err
+	}
+	whole := u.State.Range
+	defer s.noteErased(whole.Bounds)
+	defer s.forget(whole.Bounds)
+	return s.spill(h, s.db.NewIndexedBatch(), func(batch *pebble.Batch) error {
+		var erased []keyspace.Bounds
+		rest := whole.Bounds
+		cutAt := func(at keyspace.Position) (before keyspace.Bounds) {
+			before, rest = rest.SplitAt(at)
+			err = errors.Join(err, s.cutPacks(batch, before))
+			return before
+		}
+		for _, part := range u.Revived {
+			bounds := part.Range.Bounds
+			if rest.CanSplitAt(bounds.First) {
+				erased = append(erased, cutAt(bounds.First))
+			}
+			if bounds.Last < rest.Last {
+				cutAt(bounds.Last + 1)
+			}
+			writeApplied(batch, &part)
+			err = errors.Join(err, writeRange(batch, part.Range), copyOutbox(batch, whole.Bounds, bounds))
+		}
+		if u.Revived[len(u.Revived)-1].Range.Bounds.Last < whole.Bounds.Last {
+			erased = append(erased, rest)
+		}
+		for _, bounds := range erased {
+			for _, e := range extentsOf(bounds) {
+				s.deleteExtent(batch, e)
+			}
+		}
+		batch.Delete(rangeKey(sectionApplied, whole.ID), nil)
+		batch.Delete(rangeKey(sectionRange, whole.ID), nil)
+		return err
+	})
 }
 
 func (s *Store) erase(r cell.Range, tombstone *cell.Range) error {

@@ -130,6 +130,31 @@ func TestASplitThatDiscardsItsRightSideKeepsOnlyTheLeft(t *testing.T) {
 	}
 }
 
+func TestAnErasedReplicaLeavesOnlyTheKeysOfTheRangesThatItRevives(t *testing.T) {
+	for kept := 1; kept < 1<<(len(edges)-1); kept++ { // Each bit gives one of the later edges a range of its own.
+		r := open(t, vfs.NewMem())
+		state := stateOf(1, keyspace.Whole(1))
+		r.apply(&state, filling("a", edges...))
+		late := filling("b", edges...)
+		late.Retries = nil
+		update := next(&state, late)
+		update.Erase = true
+		want := make([]string, len(edges))
+		for i, p := range edges[1:] {
+			if kept&(1<<i) != 0 {
+				update.Revived = append(update.Revived, stateOf(cell.RangeID(i+2), keyspace.Bounds{Table: 1, First: p, Last: p}))
+				want[i+1] = "bxa"
+			}
+		}
+		r.must(r.Apply([]Update{update}))
+		r.expect(1, want...)
+		if states, tombstones, err := r.Replicas(); err != nil || len(tombstones) > 0 || !reflect.DeepEqual(states, update.Revived) {
+			t.Errorf("got %+v and %+v, with error %v", states, tombstones, err)
+		}
+		r.close()
+	}
+}
+
 func TestAnUnreadableEntryChangesNothing(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
