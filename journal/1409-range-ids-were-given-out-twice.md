@@ -26,4 +26,4 @@ After such a trust, new ranges have IDs of 15 digits, which take some six more b
 ## Review
 
 An independent review read where range IDs are encoded, stored, converted and shown. They are 64-bit words or varints, nothing is indexed by them, and they stay below 2^53 for JSON and the console. It ran no fleet with such IDs.
-A table that is created before the controller has recorded the trust can still get an old ID, as it could before this fix. That was read, and not run.
+A table that is created before the controller has recorded the trust could still get an old ID. That is fixed in [1742](1742-a-table-got-old-range-ids-before-a-trust-was-recorded.md).

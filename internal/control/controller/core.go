@@ -93,9 +93,9 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 	if d := c.nameGapOfLastCopy(now); d != nil {
 		return d
 	}
-	if c.plan.NeedsIDs {
+	if c.plan.NeedsIDs && c.knowsOwnTerm() {
 		d := c.m.Next()
-		d.Rows.Ledger.LastRange += idsPerGrant
+		d.Rows.Ledger.LastRange = c.lastRangeID() + idsPerGrant
 		return d
 	}
 	return c.firstTable(now, view)
@@ -109,7 +109,7 @@ const idsPerGrant = 16
 func (c *Core) Commit(now time.Time, d *cell.Delta) {
 	before, after := c.m.Ledger, d.Rows.Ledger
 	if after.LastRange > before.LastRange && len(d.Rows.Tables)+len(d.Rows.Ranges) == 0 {
-		c.planner.Grant(before.LastRange+1, after.LastRange)
+		c.planner.Grant(after.LastRange-idsPerGrant+1, after.LastRange)
 		c.plan.NeedsIDs = false
 	}
 	if after.LastNode > before.LastNode {

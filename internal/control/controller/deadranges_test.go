@@ -80,7 +80,7 @@ func TestANewControllerReadsNoMoreAsCopiesComeAndGo(t *testing.T) {
 	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
 	for now = now.Add(time.Second); len(core.Map().Tables) == 0 && now.Unix() < 1_800_000_003; now = now.Add(time.Second) {
 		for _, n := range m.Nodes {
-			core.Report(now, controller.Report{Node: n.ID, Version: m.Version})
+			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, Survey: groupSurvey(m, n.ID)})
 		}
 	}
 

@@ -66,7 +66,7 @@ func (c *Core) addCopy(now time.Time, holdings []fleet.Holding) (_ *cell.Delta, 
 		}
 		tried[h.Replicas] = true
 		table := cell.Table{ID: h.Bounds.Table, Name: h.Name, Replicas: h.Replicas, Copy: true, Parts: partsOf(holdings, h.Bounds.Table)}
-		ranges, err := placement.LayoutCopy(c.view(now), c.policy, table, shareOf(holdings, table), c.m.Ledger.LastRange+1)
+		ranges, err := placement.LayoutCopy(c.view(now), c.policy, table, shareOf(holdings, table), c.lastRangeID()+1)
 		d, err := c.addTable(now, table, ranges, err)
 		if err == nil {
 			return d, nil

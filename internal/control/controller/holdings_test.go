@@ -28,7 +28,7 @@ func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
 	for range 3 {
 		now = now.Add(time.Second)
 		for _, n := range m.Nodes {
-			core.Report(now, controller.Report{Node: n.ID, Version: m.Version})
+			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, Survey: groupSurvey(m, n.ID)})
 		}
 	}
 
@@ -47,4 +47,12 @@ func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
 	if _, err := core.Hold(now, 1, holdings); err == nil {
 		t.Error("five replicas were placed on three nodes")
 	}
+}
+
+// groupSurvey is from a node that holds nothing, unless it is node 1, which leads the metadata range.
+func groupSurvey(m *cell.Map, node cell.NodeID) (survey cell.Survey) {
+	if node == 1 {
+		survey.Replicas = []cell.ReplicaSurvey{{Range: m.Group().Range, Leader: 1, Term: 1}}
+	}
+	return survey
 }

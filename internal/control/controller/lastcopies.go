@@ -236,7 +236,7 @@ func (c *Core) nameGapOfLastCopy(now time.Time) *cell.Delta {
 				continue
 			}
 			d := c.m.Next()
-			d.Rows.Ledger.LastRange++
+			d.Rows.Ledger.LastRange = c.lastRangeID() + 1
 			part := l.Range
 			part.ID, part.Bounds, part.Generation = d.Rows.Ledger.LastRange, gap, l.Range.Generation+1
 			d.PutRange(cell.Placement{Range: part, Started: true})

@@ -185,7 +185,7 @@ func (c *Core) nameLostPart(now time.Time) *cell.Delta {
 			continue
 		}
 		d := c.m.Next()
-		d.Rows.Ledger.LastRange++
+		d.Rows.Ledger.LastRange = c.lastRangeID() + 1
 		part.ID = d.Rows.Ledger.LastRange
 		d.PutRange(cell.Placement{Range: part, Started: true})
 		return d

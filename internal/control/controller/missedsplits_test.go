@@ -230,6 +230,31 @@ func TestATrustedMetadataRangeGivesOutNoIDThatAMissingNodeMayHave(t *testing.T) 
 	}
 }
 
+// A request for a table does not wait for the controller's next step.
+func TestATableThatIsCreatedBeforeATrustIsRecordedGetsNoOldID(t *testing.T) {
+	m := newMissedSplit(t)
+	create := func() (*cell.Delta, error) {
+		return m.core.CreateTable(m.now, adminapi.TableSpec{Name: "stock", Replicas: 3})
+	}
+	lost, err := create()
+	m.must(err)
+	m.restartController()
+	m.reportEmpty(1, 2, 3, 4, 5, 6)
+	if d, _ := create(); d != nil {
+		t.Errorf("before any word of the metadata range, the table got range %d", d.Rows.Ranges[0].ID)
+	}
+
+	group := cell.ReplicaSurvey{Range: m.core.Map().Group().Range, Leader: 1, Term: cell.TermsPerTrust + 1, AppliedEpoch: 1}
+	m.core.Report(m.now, controller.Report{Node: 1, Boot: 1, Survey: cell.Survey{Replicas: []cell.ReplicaSurvey{group}}})
+	d, err := create()
+	m.must(err)
+	for _, r := range d.Rows.Ranges {
+		if r.ID <= lost.Rows.Ledger.LastRange || r.ID > d.Rows.Ledger.LastRange {
+			t.Errorf("the table has range %d; the lost one had up to %d, and the last ID is %d", r.ID, lost.Rows.Ledger.LastRange, d.Rows.Ledger.LastRange)
+		}
+	}
+}
+
 func TestStatusAdvisesNoTrustForARangeOfWhichNoCopyIsLeft(t *testing.T) {
 	m := newMissedSplit(t)
 	m.restartController()

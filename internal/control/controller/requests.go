@@ -74,7 +74,7 @@ func (c *Core) CreateTable(now time.Time, spec adminapi.TableSpec) (*cell.Delta,
 
 func (c *Core) layOut(now time.Time, view placement.View, spec adminapi.TableSpec) (*cell.Delta, error) {
 	table := cell.Table{ID: c.newTableID(now, spec.Name), Name: spec.Name, Replicas: spec.Replicas}
-	ranges, err := placement.Layout(view, c.policy, table, c.m.Ledger.LastRange+1)
+	ranges, err := placement.Layout(view, c.policy, table, c.lastRangeID()+1)
 	return c.addTable(now, table, ranges, err)
 }
 
@@ -101,7 +101,7 @@ func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, er
 		return nil, adminapi.Errorf(adminapi.Refused, "too_few_domains", "%d replicas need %[1]d live checkout nodes in at least 3 domains, with no majority in one; add nodes and try again", table.Replicas)
 	}
 	// Until then, one lost disk could take with it the only record of the table.
-	if len(c.m.Group().With(cell.Voter)) < 3 || !c.health.informed(now) {
+	if len(c.m.Group().With(cell.Voter)) < 3 || !c.health.informed(now) || !c.knowsOwnTerm() {
 		return nil, errNotReady
 	}
 	d := c.m.Next()
@@ -109,7 +109,7 @@ func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, er
 	for _, r := range ranges {
 		d.PutRange(cell.Placement{Range: r, Leader: r.Replicas[0].ID.Node()})
 	}
-	d.Rows.Ledger.LastRange += cell.RangeID(len(ranges))
+	d.Rows.Ledger.LastRange = c.lastRangeID() + cell.RangeID(len(ranges))
 	return d, nil
 }
 
