@@ -14,3 +14,10 @@ and Go gives each iteration its own copy. An answer that came after the next rep
 **Fix.** The variable is declared before the loop. The loop that asks a standby for leases had the same mistake, for answers later than 1 s, and has the same fix. `TestStoryAStandbyLearnsOfADrainThoughItsAnswersAreLate` fails without that half.
 
 **Cost.** Across a slow link, a request now carries the whole map whenever a late answer shows that the digests differ, as it does across a fast one.
+
+## Review
+
+An independent review confirmed that each story fails without the fix, and ran both with 12 new seeds. It searched the product's code for other `for` statements whose variable is shared with a task or has its address taken, and found no second mistake.
+It read the case of answers that pass each other: an older one can clear the note, but the next answer sets it again. A loop skips its pause only once for each note, so it cannot spin. It found no fault, and ran no real processes.
+
+Reports that are this late did expose an older fault in the directory. See [1741](1741-a-late-report-freed-a-standby.md).

@@ -22,3 +22,8 @@ Until a copy has been checked, all its deletes are listed as `maybe_deleted`. Th
 ## The cost
 
 With `--allow-uncertain`, a real delete is in `maybe_deleted` until the check ends. That flag cannot be combined with `--forget`, so the last list has it in `writes`.
+
+## Review
+
+An independent review confirmed that the story fails without the fix, and ran it with 12 new seeds. It read the other ways in which a copy stops being unchecked. The cell's own check and the directory's record of it both
+take the unseen leader from the same report as the verdict, and that report never has the verdict first. A span that is given up clears the mark without a check, but a salvage that begins after that lists no deletes. It found no fault, and ran no real processes.
