@@ -67,7 +67,7 @@ Each row has the floods of the test, on two cores of a busy machine, in a build 
 | 2,048 | The fix | 3 | 1,384 |
 
 The count of uncharged handlers missed those that had not begun. It would also have stopped all HTTP while a few hundred calls waited for a restarted node to learn its tokens.
-A run with 2,048 MiB and four times the floods peaked at 1,386 MiB, but the test's own process, which holds the node's peers, ran out of files. Builds without cgo, and floods under TLS, were not measured.
+A run with 2,048 MiB and four times the floods peaked at 1,386 MiB, but the test's own process, which holds the node's peers, ran out of files. A build without cgo peaked at 221 MiB of 256 in one run. Floods under TLS were not measured, nor floods at a node whose row cache is full of small rows.
 
 ## The tests
 

@@ -23,6 +23,17 @@ No case said that its bug was still there. Bugs that have only a Go test or a se
 
 load-1 and load-4 need 6 and 9 GB of disk, and load-5 needs five quiet cores. load-5 is still open.
 
+## Later runs
+
+These ran once each, on four cores of a busy machine, against builds with the fix of [1491](1491-floods-with-writes-pass-the-least-memory.md). That fix halves the cache of a node with 256 MiB, which load-1 and load-4 use.
+
+| Case | Result |
+| --- | --- |
+| load-1 | It passed. Offered three times its capacity of 777 gets a second, the cell completed 101% of that capacity, and refused the rest as `overloaded`. |
+| load-4 | It passed. With 2,886 MiB stored, the largest node had 194 MiB of its 256. |
+| load-5 | It gave no verdict, because it needs five cores. |
+| jobs-3 (two cases), jobs-4, suspects-7 | They passed. |
+
 ## What the logs showed
 
 The end of nearly every log was read too, because a script can pass and still show a fault.
