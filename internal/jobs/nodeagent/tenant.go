@@ -126,7 +126,7 @@ func (tn *Tenant) obey(order job.Order, askedAt time.Duration) {
 		l.Stop, l.Grace = order.Stop, order.Grace
 	}
 	if order.Spec != nil {
-		holder := fence.Holder{Cell: tn.config.Cell, Task: k.task, Epoch: k.epoch, Batch: order.Pool == cell.PoolBatch}
+		holder := fence.Holder{Cell: cmp.Or(order.Cell, tn.config.Cell), Task: k.task, Epoch: k.epoch, Batch: order.Pool == cell.PoolBatch}
 		holder.Granted = order.Granted
 		token := tn.config.Token(fence.Claims{Holder: holder, Delegation: order.Spec.Delegation})
 		l.Spec = *order.Spec

@@ -190,7 +190,7 @@ func (r *run) askPermit() {
 	m.operator.post(func() {
 		m.operator.tasks.Go(func(t *actor.Task) {
 			askedAt, holders := t.Now(), []fence.Holder{r.holder}
-			answers, err := actor.Call[[]fence.Answer](t, actor.Chief(m.site.name), fence.Method, holders, time.Second)
+			answers, err := actor.Call[[]fence.Answer](t, actor.Chief(r.holder.Cell), fence.Method, holders, time.Second)
 			later := func(other *run) bool { return other != r && other.Epoch >= r.Epoch }
 			if err == nil && answers[0].Left > 0 {
 				if m.fenced[r.Task] = max(m.fenced[r.Task], askedAt+answers[0].Left); slices.ContainsFunc(m.runs[r.Task], later) {

@@ -29,6 +29,7 @@ func (s *Scheduler) reviewNeighbors(t *actor.Task) {
 		if c.Name != s.config.Name && !s.tended[c.Name] {
 			s.tended[c.Name] = true
 			t.Go(func(t *actor.Task) { s.keepSharing(t, c.Name) })
+			t.Go(func(t *actor.Task) { s.keepReserving(t, c.Name) })
 		}
 	}
 }
@@ -60,10 +61,18 @@ func (s *Scheduler) keepSharing(t *actor.Task, with string) {
 // share passes on the stuck tasks that another cell has room for.
 func (s *Scheduler) share(t *actor.Task, with string) {
 	wants := s.board(t).Wants()
+	askedAt := t.Now()
 	rooms, err := s.askRooms(t, with, wants, sharingPatience)
-	if err == nil && t.Now()-s.started >= engine.SilentAfter { // Till then, room here may only be unreported.
-		s.board(t).Share(with, wants, rooms, s.atlas)
+	if err != nil || t.Now()-s.started < engine.SilentAfter { // Till then, room here may only be unreported.
+		return
 	}
+	if hasRoom(rooms) && t.Now()-askedAt <= hostPatience {
+		if reserved := s.askHost(t, with, s.board(t).Overdue()); len(reserved) > 0 {
+			s.board(t).OfferRemote(with, reserved)
+			return // There is less room now than the answer said.
+		}
+	}
+	s.board(t).Share(with, wants, rooms, s.atlas)
 }
 
 func (s *Scheduler) askRooms(t *actor.Task, cellName string, wants []engine.Want, timeout time.Duration) ([]engine.Room, error) {
@@ -147,6 +156,9 @@ func (s *Scheduler) deliver(t *actor.Task, parcel engine.Parcel) (none struct{},
 	}
 	before := f.lastChange()
 	f.Receive(parcel)
+	if len(parcel.Items) == 0 { // See prepareReceiver.
+		return none, nil
+	}
 	if !s.await(t, f, f.sealFor(key, methodDeliver, f.lastChange() != before, t.Now())) {
 		return none, s.unavailable()
 	}

@@ -19,10 +19,24 @@ const confirmEvery = 500 * time.Millisecond
 
 func (s *Scheduler) checkIn(t *actor.Task, c job.CheckIn) (job.Orders, error) {
 	visit := s.board(t).CheckIn(c)
-	if err := s.strike(t, c.Node); err != nil {
+	return s.answer(t, c.Node, visit, s.core.Relays(c))
+}
+
+// answer returns a visit's orders, with those of the cells that it is relayed to if they come in time.
+func (s *Scheduler) answer(t *actor.Task, node string, visit *engine.Visit, relays []engine.Relay) (job.Orders, error) {
+	if err := s.strike(t, node); err != nil {
 		return job.Orders{}, err
 	}
-	t.Until(job.CheckInEvery, visit.Stored)
+	unanswered := len(relays)
+	for _, r := range relays {
+		t.Go(func(t *actor.Task) {
+			if answer, err := actor.Call[job.Orders](t, actor.Chief(r.Grantor), methodRelay, r, job.CheckInEvery); err == nil {
+				visit.AddRemote(r.Grantor, answer.Orders)
+			}
+			unanswered--
+		})
+	}
+	t.Until(job.CheckInEvery, func() bool { return visit.Stored() && unanswered == 0 })
 	return s.board(t).Orders(visit), nil
 }
 

@@ -72,9 +72,20 @@ func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
 
 func (k *carrier) beginSeal(t *actor.Task, p *posting) {
 	pending := k.from.newSeal()
+	urgent := k.from.HasLostTasks(p.Parcel)
 	p.sealing = t.Go(func(t *actor.Task) {
+		ready := !urgent
+		if urgent {
+			t.Go(func(t *actor.Task) {
+				k.prepareReceiver(t, p.Parcel)
+				ready = true
+			})
+		}
 		for !k.await(t, k.from, pending) {
 			t.Sleep(retryAfter)
+		}
+		if !ready {
+			t.Until(actor.Forever, func() bool { return ready })
 		}
 		p.sealed = true
 		if t.Now()-p.began < sealPatience {
@@ -82,6 +93,18 @@ func (k *carrier) beginSeal(t *actor.Task, p *posting) {
 		}
 	})
 	k.waiting = append(k.waiting, p)
+}
+
+// prepareReceiver returns once a parcel's tasks could start on arrival. The receiver may first have to wait for its own standby
+// (see engine.Docket.Reserve), and a task that had been sent could then no longer get a remote lease.
+func (k *carrier) prepareReceiver(t *actor.Task, parcel engine.Parcel) {
+	parcel.Items = nil
+	for {
+		if _, err := actor.Call[struct{}](t, actor.Chief(k.atlas.home(parcel.To)), methodDeliver, parcel, actor.Timeout); err == nil {
+			return
+		}
+		t.Sleep(job.CheckInEvery / 4)
+	}
 }
 
 // newestSealed returns an index in waiting, or -1.
@@ -103,7 +126,7 @@ func (k *carrier) drop(n int) (last *posting) {
 	return last
 }
 
-// considerRecall takes queued tasks back if they are better off here, so that a dead link cannot keep them from running.
+// considerRecall takes queued tasks back if they are better off here or on remote leases, so that a dead link cannot keep them from running.
 func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 	began := k.waiting[0].began
 	if t.Now()-max(began, k.reviewedAt) < sealPatience {
@@ -111,13 +134,19 @@ func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 	}
 	k.reviewedAt = t.Now()
 	k.board(t)
+	var host string
+	var reserved []engine.Reservation
 	if t.Now()-began >= firstPostPatience<<k.from.overdueSeals {
 		k.from.overdueSeals++
 	} else if !k.atlas.standbyIsGone(k.id, t.Now()) && !k.from.WorthRecalling(owed) {
-		return
+		if host, reserved = k.findHost(t, k.from.OverdueIn(owed)); len(reserved) == 0 {
+			return
+		}
 	}
 	k.drop(len(k.waiting)) // No parcel may leave that has a recalled task.
+	k.board(t)
 	k.from.Recall(owed)
+	k.core.OfferRemote(host, reserved)
 }
 
 func (k *carrier) send(t *actor.Task, parcel engine.Parcel) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
@@ -41,9 +40,6 @@ func (s *story) play(steps ...string) string {
 func TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag(t *testing.T) {
 	for _, lag := range []time.Duration{5 * time.Second, 10 * time.Second, 25 * time.Second} {
 		t.Run(lag.String(), func(t *testing.T) {
-			if lag > 15*time.Second && knownbug.Expect(t, knownbug.Bug{ID: "review-1242", Symptom: `its task has not started again`}) {
-				return
-			}
 			s := newSpillingStory(t)
 			s.spans[0].lag = lag
 			if got := s.play("kill e1", "pass 30s"); !strings.Contains(got, "web/0 starts on w") {

@@ -42,6 +42,8 @@ const (
 	methodRooms   = "rooms"   // []dispatch.Want, []dispatch.Room.
 	methodDeliver = "deliver" // dispatch.Parcel, and nothing.
 	methodRelease = "release" // dispatch.Release, and nothing.
+	methodReserve = "reserve" // reserveRequest, []engine.Reservation.
+	methodRelay   = "relay"   // engine.Relay, job.Orders.
 )
 
 const (
@@ -134,6 +136,8 @@ func (s *Scheduler) Methods() actor.Methods {
 		methodRooms:       actor.Typed(s.rooms),
 		methodDeliver:     actor.Typed(s.deliver),
 		methodRelease:     actor.Typed(s.release),
+		methodReserve:     actor.Typed(s.reserve),
+		methodRelay:       actor.Typed(s.relayed),
 	}
 }
 

@@ -52,4 +52,5 @@ type Order struct {
 	Boot    cell.Boot `json:"boot,omitempty"`
 	Pool    string    `json:"pool,omitempty"`
 	Granted GrantTime `json:"granted,omitempty"`
+	Cell    string    `json:"cell,omitempty"` // That granted it, unless that is the node's own.
 }

@@ -48,7 +48,7 @@ func (d *Docket) waitOutLastHome() {
 func (b *Board) paceAdoptions() {
 	live := 0
 	for _, n := range b.nodes {
-		live += oneIf(n.live)
+		live += oneIf(n.live && !n.remote())
 	}
 	rate := float64(max(adoptionsPerNode*live, minAdoptions))
 	b.stirred = b.stirred || b.adoptions < 1

@@ -16,6 +16,7 @@ type Visit struct {
 	arrived time.Duration
 	over    []job.Report // Of leases that have ended, or are unknown.
 	granted []*task
+	remote  []job.Order // See AddRemote.
 }
 
 // CheckIn takes in a node's reports, renews its leases, and grants what it was offered.
@@ -56,7 +57,7 @@ func (b *Board) hearAll(v *Visit, reports []job.Report) {
 			b.hear(l, r)
 		}
 		if l == nil || r.State == job.Exited {
-			v.over, n.strangers = append(v.over, r), n.strangers+oneIf(r.State != job.Exited)
+			v.over, n.strangers = append(v.over, r), n.strangers+oneIf(r.State != job.Exited && !n.reservedFor(r.Task))
 		}
 	}
 }
@@ -113,7 +114,7 @@ func (b *Board) Orders(v *Visit) job.Orders {
 	}
 	answer, starts := job.Orders{Orders: make([]job.Order, 0, len(v.over)+len(v.node.leases))}, 0
 	for _, r := range v.over {
-		if t := b.find(r.Task, r.Epoch); t != nil && t.leaseAt(r.Epoch) == nil && t.saved() {
+		if t := b.find(r.Task, r.Epoch); t != nil && t.leaseAt(r.Epoch) == nil && t.saved() && !t.mayRunForLastHome() {
 			answer.Orders = append(answer.Orders, job.Order{Task: r.Task, Epoch: r.Epoch, Forget: true})
 		}
 	}
@@ -126,6 +127,7 @@ func (b *Board) Orders(v *Visit) job.Orders {
 			answer.Orders = append(answer.Orders, l.order(left))
 		}
 	}
+	answer.Orders = append(answer.Orders, v.remoteOrders()...)
 	answer.More = starts > maxStarts
 	return answer
 }

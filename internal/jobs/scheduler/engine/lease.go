@@ -89,13 +89,14 @@ func (l *lease) count(by int) {
 func (b *Board) grant(l *lease) {
 	t, n := l.task, l.node
 	l.offered, l.since, l.renewed, t.adopted = false, b.now, b.now, false
+	t.passBy = 0
 	next := t.Task
 	next.State, next.Epoch, next.Runs = leased, t.part.docket.epochAfter(t.Epoch), t.Runs+1
 	next.Granted = b.grantTime(next.Epoch)
-	next.Cell, next.Node, next.Boot = b.cell, n.name, n.fitness.Boot
+	next.Cell, next.Node, next.Boot = cmp.Or(n.cell, b.cell), n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
 	t.set(next)
-	t.part.noteNode(n.name)
+	t.part.noteNode(n.ownName())
 	l.enter()
 }
 
@@ -124,6 +125,9 @@ func (t *task) resume() {
 		next.State, next.Reason, next.ExitCode = queued, "its job has left "+t.Cell, nil
 		t.set(next)
 	default:
+		if name, remote := t.lastNode(); remote && t.Cell != b.cell {
+			b.remoteNode(t.Cell, name)
+		}
 		l := b.hold(t, b.node(t.Node), t.Needs)
 		l.inherited, l.renewed = true, l.node.heard
 		l.enter()
@@ -138,10 +142,15 @@ func (t *task) resume() {
 func (b *Board) review(l *lease) {
 	t, n, spec := l.task, l.node, &l.task.part.Spec
 	grace := time.Duration(spec.Grace)
-	switch loan, lent := b.loans[n.name]; {
-	case l.pool != n.pool && lent:
+	loan, lent := b.loans[n.name]
+	if n.remote() {
+		loan, lent = n.hostLoan, n.hostLoan != Loan{}
+	}
+	otherPool := l.pool != n.pool && (!n.remote() || n.pool != "") // A host names the pool in its first relay.
+	switch {
+	case otherPool && lent:
 		b.giveNotice(l, n.name+" now works for pool "+n.pool, loan.Grace)
-	case l.pool != n.pool:
+	case otherPool:
 		b.giveNotice(l, n.name+" has left pool "+l.pool, grace)
 	case t.part.docket.left:
 		b.giveNotice(l, "its job has left "+b.cell, grace)

@@ -39,6 +39,13 @@ type node struct {
 	granted map[leaseID]*lease
 	used    job.Resources
 	foreign int // Leases for another pool than its present one.
+
+	reservations []reservation // For other cells' tasks. They count as used.
+
+	// These are for a node of another cell: see remote.go.
+	cell        string
+	hostLoan    Loan
+	hostLeaving int
 }
 
 // node returns the node with a name, which it adds if need be.
@@ -59,19 +66,26 @@ func (b *Board) SetNodes(m *cell.Map) {
 		members[b.node(member.Name)] = member
 	}
 	for _, n := range b.nodes {
+		if n.remote() {
+			continue
+		}
 		member := members[n]
 		n.paused = m.Ledger.Maintenance.Covers(member, time.UnixMicro(int64(b.wall)))
 		n.host = member.Addr[:max(strings.LastIndexByte(member.Addr, ':'), 0)]
 		if n.domain != member.Domain || n.ownPool != member.Pool || n.draining != member.Draining {
 			n.domain, n.ownPool, n.draining = member.Domain, member.Pool, member.Draining
-			if !slices.Contains(b.domains, n.domain) {
-				b.domains = append(b.domains, n.domain)
-			}
-			n.domainID = domainID(slices.Index(b.domains, n.domain))
+			n.domainID = b.domainID(n.domain)
 			b.reassign(n)
 		}
 	}
 	b.stirred = true
+}
+
+func (b *Board) domainID(domain string) domainID {
+	if !slices.Contains(b.domains, domain) {
+		b.domains = append(b.domains, domain)
+	}
+	return domainID(slices.Index(b.domains, domain))
 }
 
 // A Loan has a node work for another pool. Once it is returned, it has no Pool.
@@ -108,7 +122,12 @@ func (b *Board) reassign(n *node) {
 }
 
 // leaving counts the tasks that must go before a node belongs to its pool alone.
-func (n *node) leaving() int { return n.strangers + n.foreign }
+func (n *node) leaving() int {
+	if n.remote() {
+		return n.hostLeaving
+	}
+	return n.strangers + n.foreign + n.reservedForOtherPools()
+}
 
 func (n *node) free() job.Resources {
 	return job.Resources{CPU: n.fitness.Capacity.CPU - n.used.CPU, Memory: n.fitness.Capacity.Memory - n.used.Memory}
@@ -118,6 +137,9 @@ func (n *node) free() job.Resources {
 func (b *Board) watch(n *node) {
 	if n.live && b.now-n.heard >= SilentAfter {
 		n.live, b.stirred = false, true
+	}
+	if n.dropReservations(func(r reservation) bool { return b.now >= r.until }) {
+		b.stirred = true
 	}
 	if n.shunned > b.ticked && n.shunned <= b.now {
 		b.stirred = true
@@ -178,6 +200,7 @@ func (b *Board) Nodes() (nodes []NodeStatus) {
 		if loan := b.loans[n.name]; loan.Pool != "" || status.Leaving > 0 {
 			status.Loan = loan.Name
 		}
+		status.Tasks = len(n.reservations) - n.reservedForOtherPools()
 		for _, l := range n.leases {
 			if l.pool == n.pool && !l.offered {
 				status.Tasks++

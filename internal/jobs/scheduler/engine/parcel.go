@@ -132,7 +132,7 @@ func (d *Docket) passed(parcel Parcel) iter.Seq[*task] {
 // Sending must be called before a parcel is sent.
 func (d *Docket) Sending(parcel Parcel) {
 	for t := range d.passed(parcel) {
-		t.unsent = false
+		t.unsent, t.passBy = false, 0
 	}
 }
 

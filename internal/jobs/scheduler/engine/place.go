@@ -121,7 +121,7 @@ func (n *node) shortage(needs job.Resources) rejection {
 func (b *Board) candidates(least job.Resources) map[string][]candidate {
 	pools := map[string][]candidate{}
 	for _, n := range b.nodes {
-		if covers(n.free(), least) && b.rejection(n, n.pool) == accepted {
+		if !n.remote() && covers(n.free(), least) && b.rejection(n, n.pool) == accepted {
 			pools[n.pool] = append(pools[n.pool], newCandidate(n))
 		}
 	}

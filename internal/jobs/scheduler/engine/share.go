@@ -114,7 +114,7 @@ func (b *Board) Rooms(wants []Want) []Room {
 // measure counts the nodes that could be lent, and those not yet heard from.
 func (b *Board) measure(d Demand) (r Room) {
 	for _, n := range b.nodes {
-		if all := n.fitness.Capacity; n.ownPool == d.Pool || n.pool == d.Pool || n.ownPool == cell.PoolBatch {
+		if all := n.fitness.Capacity; !n.remote() && (n.ownPool == d.Pool || n.pool == d.Pool || n.ownPool == cell.PoolBatch) {
 			r.Fits = r.Fits || covers(all, d.Needs) || n.fitness == job.Fitness{}
 			r.Largest = job.Resources{CPU: max(r.Largest.CPU, all.CPU), Memory: max(r.Largest.Memory, all.Memory)}
 		}
@@ -155,6 +155,7 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 }
 
 func (t *task) passToward(cellName string, routes Routes) bool {
+	t.noteRoomElsewhere()
 	into := routes.Into(cellName, t.part.docket.ID)
 	if into == 0 || !routes.Reachable(t.part.Head) {
 		return false
@@ -202,4 +203,5 @@ func (t *task) pass(to DocketID) {
 	next.In, next.Hops, next.Owed = to, t.Hops+1, true
 	t.set(next)
 	t.unsent = true
+	t.noteRoomElsewhere()
 }

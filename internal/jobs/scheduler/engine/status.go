@@ -120,8 +120,9 @@ func (t *task) publicState() adminapi.JobState {
 }
 
 func (t *task) status(explained map[Demand]string) adminapi.TaskStatus {
+	node, _ := t.lastNode()
 	s := adminapi.TaskStatus{
-		Index: t.index, State: t.publicState(), Cell: t.Cell, Node: t.Node, LeaseEpoch: t.Epoch, Reason: t.Reason,
+		Index: t.index, State: t.publicState(), Cell: t.Cell, Node: node, LeaseEpoch: t.Epoch, Reason: t.Reason,
 		Runs: t.Runs, Failures: t.Failures, ExitCode: t.ExitCode, Version: t.Version,
 	}
 	switch t.State {
@@ -267,7 +268,7 @@ func (b *Board) Lookup(req adminapi.LookupRequest) (found []adminapi.Endpoint, e
 		for _, t := range p.tasks {
 			if l := t.lease; l != nil && l.healthy() && l.port(req.Port) != 0 {
 				addr := fmt.Sprintf("%s:%d", l.node.host, l.port(req.Port))
-				found = append(found, adminapi.Endpoint{Task: t.index, Cell: b.cell, Node: l.node.name, Addr: addr})
+				found = append(found, adminapi.Endpoint{Task: t.index, Cell: cmp.Or(l.node.cell, b.cell), Node: l.node.ownName(), Addr: addr})
 			}
 		}
 	}

@@ -62,6 +62,8 @@ type task struct {
 	resting   bool
 	unsent    bool // This leader passed it on, and has told nobody.
 	adopted   bool // It came with its docket from another cell, and has not run here.
+
+	passBy time.Duration // The end of its passPatience, or zero. See remote.go.
 }
 
 func (t *task) id() job.TaskID { return job.TaskID{Job: t.part.name(), Index: t.index} }

@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/job"
+)
+
+// This is the host's side of a remote lease (see remote.go). The host stores nothing and grants nothing. It keeps room
+// for as long as the granting cell keeps asking, and a run that has no reservation is a stranger like any other.
+
+// reservationTerm is how long a reservation lasts. The granting cell repeats it every second.
+const reservationTerm = 3 * time.Second
+
+// A Reservation is room on a node for a task that another cell holds. Without a Node, it is a request for some.
+type Reservation struct {
+	Task job.TaskID `json:"task"`
+	Demand
+	Node string `json:"node,omitempty"`
+}
+
+// A reservation is a Reservation as its host keeps it.
+type reservation struct {
+	grantor string
+	task    job.TaskID
+	pool    string
+	needs   job.Resources
+	until   time.Duration
+}
+
+// Reserve keeps the reservations that name a node, and finds room for the others. It returns those that it has added a node to.
+func (b *Board) Reserve(grantor string, reservations []Reservation) (placed []Reservation) {
+	var pools map[string][]candidate
+	for _, r := range reservations {
+		if r.Needs.CPU <= 0 || r.Needs.Memory <= 0 {
+			continue
+		}
+		if n := b.byName[r.Node]; n != nil && !n.remote() {
+			b.reserve(n, grantor, r)
+		}
+		if r.Node != "" || !b.inRegion(r.Demand) {
+			continue
+		}
+		if pools == nil {
+			pools = b.candidates(job.Resources{})
+		}
+		if c := best(pools[r.Pool], new(part), r.Needs); c != nil {
+			b.reserve(c.node, grantor, r)
+			b.nudge(c.node)
+			c.free, r.Node = c.node.free(), c.node.name
+			placed = append(placed, r)
+		}
+	}
+	return placed
+}
+
+func (b *Board) reserve(n *node, grantor string, r Reservation) {
+	n.dropReservations(func(old reservation) bool { return old.grantor == grantor && old.task == r.Task })
+	n.reservations = append(n.reservations, reservation{grantor, r.Task, r.Pool, r.Needs, b.now + reservationTerm})
+	n.used.CPU += r.Needs.CPU
+	n.used.Memory += r.Needs.Memory
+}
+
+func (n *node) dropReservations(matches func(reservation) bool) (dropped bool) {
+	n.reservations = slices.DeleteFunc(n.reservations, func(r reservation) bool {
+		if !matches(r) {
+			return false
+		}
+		n.used.CPU -= r.needs.CPU
+		n.used.Memory -= r.needs.Memory
+		dropped = true
+		return true
+	})
+	return dropped
+}
+
+func (n *node) reservedFor(task job.TaskID) bool {
+	return slices.ContainsFunc(n.reservations, func(r reservation) bool { return r.task == task })
+}
+
+// reservedForOtherPools counts the reservations that are for another pool than the node's present one.
+func (n *node) reservedForOtherPools() (count int) {
+	for _, r := range n.reservations {
+		count += oneIf(r.pool != n.pool)
+	}
+	return count
+}
+
+// A Relay is a node's check-in as its host passes it on, with what the host knows of the node.
+type Relay struct {
+	Grantor string `json:"grantor"`
+	Cell    string `json:"cell"`
+
+	// CheckIn lacks the host's own leases, and its capacity is what the grantor has reserved.
+	CheckIn job.CheckIn `json:"check_in"`
+
+	Host     string `json:"host"` // Of the node's address.
+	Pool     string `json:"pool"`
+	Loan     Loan   `json:"loan,omitzero"`
+	Draining bool   `json:"draining,omitempty"`
+	Paused   bool   `json:"paused,omitempty"`
+	Leaving  int    `json:"leaving,omitempty"` // See NodeStatus.
+}
+
+// Relays returns a check-in that has just been taken in, for each cell that has room reserved on its node.
+func (b *Board) Relays(c job.CheckIn) (relays []Relay) {
+	n := b.node(c.Node)
+	if len(n.reservations) == 0 {
+		return nil
+	}
+	c.Fitness.Capacity = job.Resources{}
+	c.Reports = slices.DeleteFunc(slices.Clone(c.Reports), func(r job.Report) bool { return n.granted[leaseID{r.Task, r.Epoch}] != nil })
+	for _, r := range n.reservations {
+		i := slices.IndexFunc(relays, func(relay Relay) bool { return relay.Grantor == r.grantor })
+		if i < 0 {
+			i, relays = len(relays), append(relays, Relay{
+				Grantor: r.grantor, Cell: b.cell, CheckIn: c,
+				Host: n.host, Pool: n.pool, Loan: b.loans[n.name], Draining: n.draining, Paused: n.paused, Leaving: n.leaving(),
+			})
+		}
+		relays[i].CheckIn.Fitness.Capacity.CPU += r.needs.CPU
+		relays[i].CheckIn.Fitness.Capacity.Memory += r.needs.Memory
+	}
+	return relays
+}
+
+// AddRemote adds a grantor's answer to the visit that was relayed to it. Its times count from when the node asked, as the
+// host's own do.
+func (v *Visit) AddRemote(grantor string, orders []job.Order) {
+	for _, order := range orders {
+		if order.Spec != nil {
+			order.Cell = grantor
+		}
+		v.remote = append(v.remote, order)
+	}
+}
+
+// remoteOrders holds back an order to start unless the task still has its room.
+func (v *Visit) remoteOrders() []job.Order {
+	n := v.node
+	return slices.DeleteFunc(v.remote, func(o job.Order) bool {
+		hasRoom := n.reservedFor(o.Task) && o.Pool == n.pool && n.leaving() == 0 && covers(n.free(), job.Resources{})
+		return o.Spec != nil && !o.Stop && !hasRoom
+	})
+}

@@ -1,0 +1,152 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// A task can be passed to another cell only once its docket's standby knows of that. A lost task cannot wait so long, so
+// it may get a remote lease instead: it stays in its docket, and runs on a node of another cell, the host. The host sets
+// room aside, and relays the node's check-ins (see host.go). The lease is granted, renewed and waited out like any
+// other, so a failover needs to know nothing of it. See journal/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
+
+const (
+	// passPatience is how long a lost task may take to be passed on, once another cell has room for it. A remote lease
+	// comes second because it depends on both cells, and on the link between them.
+	passPatience = 7 * time.Second
+
+	// maxRemoteLeases keeps a cell's reservations within one request.
+	maxRemoteLeases = 2000
+)
+
+// remoteNode returns a node of another cell. Its name, here and in a task's record, is "NODE in CELL".
+func (b *Board) remoteNode(cellName, name string) *node {
+	n := b.node(RemoteName(cellName, name))
+	if n.cell == "" {
+		n.cell, n.domain = cellName, RemoteName(cellName, "")
+		n.domainID = b.domainID(n.domain)
+	}
+	return n
+}
+
+// RemoteName returns the name that a Board has for a node of another cell.
+func RemoteName(cellName, node string) string { return node + " in " + cellName }
+
+func (n *node) remote() bool { return n.cell != "" }
+
+// ownName returns the name that a node has in its own cell.
+func (n *node) ownName() string {
+	if n.remote() {
+		return strings.TrimSuffix(n.name, RemoteName(n.cell, ""))
+	}
+	return n.name
+}
+
+// lastNode returns the node of a task's last lease by its name in its own cell, and whether that lease was remote.
+func (t Task) lastNode() (name string, remote bool) {
+	return strings.CutSuffix(t.Node, RemoteName(t.Cell, ""))
+}
+
+// noteRoomElsewhere starts a task's passPatience, unless that has begun.
+func (t *task) noteRoomElsewhere() {
+	if t.passBy == 0 {
+		t.passBy = t.board().now + passPatience
+	}
+}
+
+// lost reports whether a task is queued because its node, or its cell, lost it.
+func (t *task) lost() bool { return t.State == queued && t.Runs > 0 && t.ExitCode == nil && t.wanted() }
+
+func (t *task) overdue() bool { return t.lost() && t.passBy != 0 && t.board().now >= t.passBy }
+
+// HasLostTasks reports whether a parcel has a lost task that Recall would take back.
+func (d *Docket) HasLostTasks(parcel Parcel) bool {
+	for t := range d.passed(parcel) {
+		if t.recallable() && t.lost() {
+			return true
+		}
+	}
+	return false
+}
+
+// Overdue returns requests for the stuck tasks that should have a remote lease.
+func (b *Board) Overdue() []Reservation {
+	var tasks []*task
+	for _, l := range b.queue.inOrder() {
+		if l.stuck && l.tasks[0].Runs > 0 { // Tasks that have run come first.
+			tasks = append(tasks, l.tasks...)
+		}
+	}
+	return b.requestsFor(tasks)
+}
+
+// OverdueIn is Overdue for the tasks that Recall would take back from a parcel.
+func (d *Docket) OverdueIn(parcel Parcel) []Reservation {
+	return d.board.requestsFor(slices.DeleteFunc(slices.Collect(d.passed(parcel)), func(t *task) bool { return !t.recallable() }))
+}
+
+func (b *Board) requestsFor(tasks []*task) (requests []Reservation) {
+	limit := maxRemoteLeases
+	for _, n := range b.nodes {
+		limit -= oneIf(n.remote()) * len(n.leases)
+	}
+	for _, t := range tasks {
+		if t.overdue() && len(requests) < limit {
+			requests = append(requests, Reservation{Task: t.id(), Demand: t.demand()})
+		}
+	}
+	return requests
+}
+
+// OfferRemote offers tasks to the nodes on which a host has reserved room for them, if they are still in line.
+func (b *Board) OfferRemote(host string, reserved []Reservation) {
+	for _, r := range reserved {
+		for _, p := range b.parts[r.Task.Job] {
+			if r.Task.Index < 0 || r.Task.Index >= len(p.tasks) {
+				continue
+			}
+			if t := p.tasks[r.Task.Index]; t.line != nil && t.line.Demand == r.Demand {
+				n := b.remoteNode(host, r.Node)
+				n.heard, n.live = b.now, true // The host has just heard from it.
+				b.offer(t, n)
+			}
+		}
+	}
+}
+
+// RemoteLeases returns the reservations that a host must keep for this cell's leases and offers.
+func (b *Board) RemoteLeases(host string) (held []Reservation) {
+	for _, n := range b.nodes {
+		if n.cell != host {
+			continue
+		}
+		for _, l := range n.leases {
+			held = append(held, Reservation{Task: l.task.id(), Demand: Demand{Pool: l.pool, Needs: l.needs}, Node: n.ownName()})
+		}
+	}
+	return held
+}
+
+// CheckInRemote is CheckIn for a node of another cell.
+func (b *Board) CheckInRemote(r Relay) *Visit {
+	n := b.remoteNode(r.Cell, r.CheckIn.Node)
+	n.host, n.paused, n.hostLeaving = r.Host, r.Paused, r.Leaving
+	if n.pool != r.Pool || n.draining != r.Draining || n.hostLoan != r.Loan {
+		n.pool, n.draining, n.hostLoan = r.Pool, r.Draining, r.Loan
+		for _, l := range slices.Clone(n.leases) {
+			if !l.offered || l.pool != n.pool {
+				l.task.reconcile()
+			}
+		}
+	}
+	r.CheckIn.Node = n.name
+	return b.CheckIn(r.CheckIn)
+}
+
+// mayRunForLastHome reports whether a task's last home may still hold it on a remote lease. Only that cell may tell the node
+// to forget the run. Otherwise it would miss the run in the next check-in, and order it to start again under the same epoch.
+func (t *task) mayRunForLastHome() bool {
+	_, remote := t.lastNode()
+	return remote && t.part.docket.header.Adopting > 0
+}
