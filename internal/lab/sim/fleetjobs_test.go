@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -119,6 +120,40 @@ func TestStoryTasksOutliveTwoStorageNodesOfFive(t *testing.T) {
 		followers := slices.DeleteFunc(sc.home.replicasOf(record), func(m *machine) bool { return m == leader })
 		leader.cutPower()
 		followers[0].cutPower()
+		sc.mustKeepItsTasks(j, before)
+	})
+}
+
+// Three machines die that hold most of the job's range. They run no task, and the metadata range keeps its majority.
+func TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `these ran on machines with no fault`}) {
+		return
+	}
+	settings := plainFleet()
+	settings.cell = plainSettings(12, 5)
+	settings.cell.policy = plainFleet().cell.policy
+	settings.cell.batch = 2
+	tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
+		sc.home.await("the metadata range growing", func() error { return sc.home.groupShort(5) })
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		sc.wait(10 * time.Second)
+		before := j.Running()
+		metadata := sc.home.replicasOf(sc.home.rangeAt(cell.GroupTable, 0))
+		voters := sc.home.replicasOf(sc.home.rangeAt(sc.docket(service).Home.Table, engine.DocketOf(service.Spec.Name).Position()))
+		lost, lostMetadata := 0, 0
+		for _, m := range voters {
+			if !slices.Contains(metadata, m) && lost < 3 {
+				m.cutPower()
+				lost++
+			}
+		}
+		for _, m := range voters {
+			if slices.Contains(metadata, m) && lost+lostMetadata < 3 && lostMetadata < 2 {
+				m.cutPower()
+				lostMetadata++
+			}
+		}
 		sc.mustKeepItsTasks(j, before)
 	})
 }
