@@ -3,7 +3,7 @@
 - Bug: review-1242
 - Status: partly fixed
 - What happened: In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room.
-- Test: `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, and for what is open `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`
+- Test: `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`, and for what is open `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` in `internal/lab/sim`
 - Found by a random generator: no
 
 This breaks P13, and is what remains of [suspects-14](1041-writes-that-wait-for-a-standby-that-is-behind.md). With a delay of 1 s the same story passes.
@@ -30,11 +30,8 @@ of the scheduler were rewritten for new times. In the second, tasks now come bac
 **Cost.** A cell that is down is asked every second instead of every 2.5 s. A receiver keeps a note of each parcel for a minute. A task that waits for a slow standby
 can miss room at home for up to 4 s, as before, or for longer if other tasks take that room at once.
 
-**What is open.** A task does not leave before the standby knows of it, or a failover could run it twice. So a lag of over about 15 s still takes a lost task past 30 s,
-and so does a standby that is out of reach. The test's case with a lag of 25 s is marked as expected to fail.
-
-**Left to try.** This limit belongs to the design, and has not been shown to hold for every design. Until the standby knows, the other cell could run the task on leases
-that the home grants, as it does for its own nodes. A failover already waits those out. That needs leases between cells, and has not been tried.
+**What that left.** A task does not leave before the standby knows of it, or a failover could run it twice. So a lag of over about 15 s still took a lost task past 30 s,
+and so did a standby that was out of reach. [Remote leases](#the-second-fix-remote-leases) mend most of that.
 
 ## Review
 
@@ -47,3 +44,43 @@ The review took it out of the promise, and reopened this bug for it.
 
 The two recordings are compared as exactly as before. In `neighbor`, the tasks still wait at home while the standby is cut off, and the last one leaves when it returns,
 though for another cell. In `cells`, one task starts 0.3 s later.
+
+## The second fix: remote leases
+
+We weighed four designs, and built the last.
+
+| Design | Against it |
+| --- | --- |
+| The home tells the standby's scheduler directly, beside the stream | It does nothing for a standby that is out of reach. |
+| A promoted standby asks every cell what it has been given | One silent cell would keep it from starting any task, so the loss of a region would stop both cells' jobs. |
+| The directory records which cells may have been given tasks | The heir must still hear from those cells. And jobs would depend on the directory, with a new format there. |
+| The task stays in its job shard, and the home grants it a lease on another cell's node | The task depends on both cells while that run lasts. |
+
+A lost task still tries to leave in the usual way. If it has not been sent 7 s after another cell had room, the home asks that cell, the *host*, to reserve room on a node.
+It then takes the task back, and offers it to that node. The host relays the node's check-ins to the home, and adds the home's orders to its own. The code is in `engine/remote.go`, `engine/host.go` and `scheduler/remote.go`.
+
+**Why no task runs twice.** The home grants, renews and waits out the lease with the same code as for its own nodes. A lease counts from when the node asked, so a relay is only a slower network.
+It never outlasts the home's last confirmation by more than 12 s, and an heir waits 14.2 s for all such leases, whether or not it knows of them. The task's token names the home, which therefore gives its permits too.
+The host stores nothing and grants nothing. A reservation lasts 3 s, and the home repeats it every second. A run that has none stops its node from taking other work, as any unknown run does.
+
+Two more things were needed.
+
+- If the host becomes the job's home, its copy says that the task is queued. It must not tell the node to forget the run while the last home may still renew it, because that cell would order the same epoch to start again.
+- A receiver takes no task from a later reign until its own standby has heard of that reign, and a task that has been sent cannot be taken back. So an empty parcel now goes ahead of a lost task, while the sender waits for its own standby.
+
+**Tests.** The case with a lag of 25 s is no longer marked. `scheduler/remote_test.go` and `sim/remoteleases_test.go` cover a standby that is out of reach, new leaders at both ends, status, permits, the host's room, and failovers.
+`TestFaultsAndCommandsAmongRemoteLeases` plays random histories with about eight remote leases in each. It passed 120 seeds, and so did `TestFaultsAndCommandsWhileStandbysFallBehind`.
+The scheduler's test machines now ask for a permit in the cell that the token names, as real nodes do.
+
+**Cost.**
+
+- A run on a remote lease is not handed over when the standby catches up, since that would restart it. So it ends if either cell, or the link, is down for 12 s, and then runs again as a lost task.
+- A node's check-in waits up to 1 s for the home, for at most 3 s after the home has fallen silent. The host keeps the room for up to 3 s after the run.
+- The copies of a service are not kept apart within a host.
+- Schedulers have two new methods, `reserve` and `relay`, and an order has the new field `cell`. A task's record may name its node as `NODE in CELL`. No version number changes.
+  An older scheduler refuses the methods, and waits such a lease out as a silent node's. An older node under a new scheduler puts its own cell in the token, so the store refuses that task's requests.
+
+**What is open.** A relay must be answered within the node's check-in, so only a cell that answers within 0.7 s is taken as a host. If the standby is far behind, and every cell with room is slower than that, a lost task still waits.
+That is likely when one saturated link carries all of the home's traffic. `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` shows it, and is marked as expected to fail.
+The host could keep a late answer for the node's next check-in. That has not been built: a kept order to start could arrive after its run had been forgotten, and by our arithmetic the 30 s would still be missed at a round trip of 2 s.
+A new leader at the home also begins the 7 s again, and a cell grants at most 2,000 remote leases. Tasks beyond that wait to be passed on.
