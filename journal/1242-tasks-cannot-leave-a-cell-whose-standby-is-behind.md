@@ -53,14 +53,14 @@ We weighed four designs, and built the last.
 | --- | --- |
 | The home tells the standby's scheduler directly, beside the stream | It does nothing for a standby that is out of reach. |
 | A promoted standby asks every cell what it has been given | One silent cell would keep it from starting any task, so the loss of a region would stop both cells' jobs. |
-| The directory records which cells may have been given tasks | The heir must still hear from those cells. And jobs would depend on the directory, with a new format there. |
+| The directory records which cells may have been given tasks | The new home must still hear from those cells. And jobs would depend on the directory, with a new format there. |
 | The task stays in its job shard, and the home grants it a lease on another cell's node | The task depends on both cells while that run lasts. |
 
 A lost task still tries to leave in the usual way. If it has not been sent 7 s after another cell had room, the home asks that cell, the *host*, to reserve room on a node.
 It then takes the task back, and offers it to that node. The host relays the node's check-ins to the home, and adds the home's orders to its own. The code is in `engine/remote.go`, `engine/host.go` and `scheduler/remote.go`.
 
 **Why no task runs twice.** The home grants, renews and waits out the lease with the same code as for its own nodes. A lease counts from when the node asked, so a relay is only a slower network.
-It never outlasts the home's last confirmation by more than 12 s, and an heir waits 14.2 s for all such leases, whether or not it knows of them. The task's token names the home, which therefore gives its permits too.
+It never outlasts the home's last confirmation by more than 12 s, and a new home waits 14.2 s for all such leases, whether or not it knows of them. The task's token names the home, which therefore gives its permits too.
 The host stores nothing and grants nothing. A reservation lasts 3 s, and the home repeats it every second. A run that has none stops its node from taking other work, as any unknown run does.
 
 Two more things were needed.

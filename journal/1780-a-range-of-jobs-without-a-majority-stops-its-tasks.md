@@ -21,7 +21,7 @@ metadata range, any failure that left the one a majority would leave the others 
 
 We let leases be renewed on the metadata range's confirmation alone (`Docket.horizon`). The test then passes, which confirms the cause. But
 `TestStoryTheTasksOfACellThatIsCutOffDieBeforeItsHeirStartsThem` then finds two instances of a task. An answer from the job's range is the scheduler's only proof that its cell
-still holds the span's write lease, and that no heir has been promoted. That breaks P11, which matters more, so the change was dropped.
+still holds the span's write lease, and that no standby has been promoted. That breaks P11, which matters more, so the change was dropped.
 
 ## What is left to try
 
