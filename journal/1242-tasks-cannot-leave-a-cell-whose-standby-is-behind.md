@@ -70,6 +70,8 @@ Two more things were needed.
 
 **Tests.** The case with a lag of 25 s is no longer marked. `scheduler/remote_test.go` and `sim/remoteleases_test.go` cover a standby that is out of reach, new leaders at both ends, status, permits, the host's room, and failovers.
 `TestFaultsAndCommandsAmongRemoteLeases` plays random histories with about eight remote leases in each. It passed 120 seeds, and so did `TestFaultsAndCommandsWhileStandbysFallBehind`.
+With a trial patch that gives any stuck task a remote lease at once, 36 seeds of `TestFleetJobSeeds` passed with about 400 such offers, and 30 of `TestFaultsAndCommandsInAnyOrder` with about 2,000.
+On real processes with TLS, with the home cut from its standby, a killed node's task ran in the third cell after 21 s, and its token was accepted.
 The scheduler's test machines now ask for a permit in the cell that the token names, as real nodes do.
 
 **Cost.**

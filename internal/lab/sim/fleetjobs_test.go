@@ -126,7 +126,7 @@ func TestStoryTasksOutliveTwoStorageNodesOfFive(t *testing.T) {
 
 // Three machines die that hold most of the job's range. They run no task, and the metadata range keeps its majority.
 func TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `these ran on machines with no fault`}) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `these ran on machines with no fault`, ByChance: true}) {
 		return
 	}
 	settings := plainFleet()
