@@ -24,6 +24,9 @@ That needs no controller. In an ordinary move the voter becomes a learner first,
 
 Until then the node reports the copy in `Survey.FormerVoters`. If the range has lost most of its disks and that copy is the latest, status says to trust that node first. A trust starts the replica again.
 
+A former voter that missed a split may have the last copy of a part, while its own range is well. It then waits as a follower does before a snapshot with fewer keys, and a trust revives the part from it in the same way;
+see [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md). `TestStoryAFormerVoterThatMissedASplitKeepsTheLastCopyOfAPart` shows that. Such a copy stays until the other keys are known to be safe, which may take the controller's word.
+
 Two other designs were rejected. A replica that simply ignored the news could have helped old disks to revive the range with no trust. An order from the controller would have left the copies in place whenever the
 metadata range is down, which is when operators trust nodes, and each trust would then have started stale replicas of healthy ranges.
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -41,8 +42,7 @@ type hearing struct {
 // be offered its snapshot, so that the order is on its way by then.
 func (c *Core) noteLaggards(now time.Time, r *Report) (found []*laggard) {
 	last, heard := c.hearings[r.Node], hearing{boot: r.Boot, at: now}
-	for i := range r.Survey.Replicas {
-		own := &r.Survey.Replicas[i]
+	for own := range copiesIn(&r.Survey) {
 		shrinking, ok := shrinkingOf(&r.Survey, own.Range.ID)
 		if !ok && own.Recovering {
 			if w := c.ranges.byID[own.Range.ID]; w != nil && w.newest.Bounds.Last < own.Range.Bounds.Last {
@@ -84,6 +84,24 @@ func (c *Core) shedOrders(now time.Time, laggards []*laggard) (orders []cell.Ord
 	return orders
 }
 
+// copiesIn yields a node's replicas, and then its former voters.
+func copiesIn(survey *cell.Survey) iter.Seq[*cell.ReplicaSurvey] {
+	return func(yield func(*cell.ReplicaSurvey) bool) {
+		for _, list := range [][]cell.ReplicaSurvey{survey.Replicas, survey.FormerVoters} {
+			for i := range list {
+				if !yield(&list[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// isFormerVoter reports whether a node has a range only as a former voter.
+func (c *Core) isFormerVoter(node cell.NodeID, id cell.RangeID) bool {
+	return slices.ContainsFunc(c.reports[node].Survey.FormerVoters, func(s cell.ReplicaSurvey) bool { return s.Range.ID == id })
+}
+
 func shrinkingOf(survey *cell.Survey, id cell.RangeID) (cell.Shrinking, bool) {
 	if i := slices.IndexFunc(survey.Shrinking, func(s cell.Shrinking) bool { return s.Range == id }); i >= 0 {
 		return survey.Shrinking[i], true
@@ -98,8 +116,7 @@ func (c *Core) laggards(now time.Time) (found []*laggard) {
 		if report == nil || len(report.Survey.Shrinking) == 0 || !c.health.of(now, n.ID).Live() {
 			continue
 		}
-		for i := range report.Survey.Replicas {
-			own := &report.Survey.Replicas[i]
+		for own := range copiesIn(&report.Survey) {
 			if shrinking, ok := shrinkingOf(&report.Survey, own.Range.ID); ok && own.Range.Bounds.CanSplitAt(shrinking.From) {
 				found = append(found, c.examine(now, c.hearings[n.ID].laggards[own.Range.ID], n.ID, own, shrinking))
 			}
@@ -249,7 +266,7 @@ func (c *Core) nameGapOfLastCopy(now time.Time) *cell.Delta {
 // spareLastCopies withholds the orders that would move a range away from a laggard with exposed keys, and so erase them.
 func (c *Core) spareLastCopies(now time.Time) {
 	for _, l := range c.laggards(now) {
-		if w := c.ranges.byID[l.Range.ID]; w != nil && len(l.exposed) > 0 {
+		if w := c.ranges.byID[l.Range.ID]; w != nil && len(l.exposed) > 0 && !c.isFormerVoter(l.node, l.Range.ID) {
 			leader := c.ranges.leaderOf(now, w)
 			c.orders[leader] = slices.DeleteFunc(slices.Clone(c.orders[leader]), func(o cell.Order) bool {
 				return o.Range == l.Range.ID && len(o.Voters) > 0 && !slices.Contains(o.Voters, l.node)
@@ -291,7 +308,10 @@ func (s *inspection) checkLastCopies() {
 		if len(l.exposed) == 0 || s.isInDoubt(s.now, l) {
 			continue
 		}
-		const waits = "range %d does not catch up on %s, which missed a split and has the only running copy of the part that split off; "
+		waits := "range %d does not catch up on %s, which missed a split and has the only running copy of the part that split off; "
+		if s.isFormerVoter(l.node, l.Range.ID) {
+			waits = "range %d has left %s, which missed a split and has the only running copy of the part that split off; "
+		}
 		if unasked := s.names(s.awaitedBy(s.now, l)); len(unasked) > 0 {
 			s.problems.add(codeMissedSplit, l.Range.ID, unasked, waits+"start %s, with an empty disk if its own is gone",
 				l.Range.ID, s.name(l.node), strings.Join(unasked, " and "))

@@ -124,12 +124,12 @@ func hasAppliedMore(s, other *cell.ReplicaSurvey) bool {
 }
 
 // formerVotersInTheWay returns the ranges that a node cannot take, because it keeps a former voter with some of their keys.
-// A move of the replica's own range is not held up: if that has a leader, the replica is about to be erased.
+// Its own range counts only if that has split. Otherwise the copy is erased as soon as the range can move at all.
 func (c *Core) formerVotersInTheWay(survey *cell.Survey) (ranges []cell.RangeID) {
 	for i := range survey.FormerVoters {
 		own := &survey.FormerVoters[i].Range
 		for _, p := range c.m.Ranges {
-			if p.ID != own.ID && p.Bounds.Overlaps(own.Bounds) {
+			if p.Bounds != own.Bounds && p.Bounds.Overlaps(own.Bounds) {
 				ranges = append(ranges, p.ID)
 			}
 		}

@@ -92,3 +92,43 @@ func TestStoryAFormerVoterErasesItsCopyOnceItHearsFromAVoter(t *testing.T) {
 		st.must(!former.keeps(h.ID) && !former.stores(h.ID), "%v still has its copy", former)
 	})
 }
+
+// The first part has left the laggard, and survives. The seed chooses which of the others survive too, and the power cuts
+// that fall while the laggard brings back the rest.
+func TestStoryAFormerVoterThatMissedASplitKeepsTheLastCopyOfAPart(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		m := st.missSplits(pick(st.dice, 2, 3), nil)
+		m.rescue(0, m.trio()...)
+		if len(m.parts) > 2 && st.chance(0.5) {
+			m.rescue(pick(st.dice, 1, 2), m.trio()...)
+		}
+		m.loseBothDisks()
+		st.must(m.laggard.keeps(m.parts[0].ID), "%v erased the last copy of a part", m.laggard)
+		st.unguided = false
+		st.wait(pick(st.dice, 0, 3*st.settings.policy.DeadAfter))
+		advice := strings.Join((&saga{stage: st}).followAdvice(), "\n")
+		st.must(strings.Contains(advice, "node trust "+m.laggard.String()+"`"), "status says %q", advice)
+		for range pick(st.dice, 0, 3) {
+			m.trust(m.laggard)
+			st.until(3*time.Second, func() bool { return !m.laggard.keeps(m.parts[0].ID) })
+			st.wait(st.around(10*us, 20*ms))
+			m.laggard.cutPower()
+			m.laggard.start()
+			st.wait(st.between(ms, time.Second))
+		}
+		m.trustUntil("the cell settled", m.isSettled, m.trio()...)
+	})
+}
+
+// No disk is lost. The other part has left the laggard too, or has to send it a snapshot.
+func TestStoryAFormerVoterThatMissedASplitErasesItsCopy(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		m := st.missSplits(2, nil)
+		if m.rescue(0, m.laggard); st.telling%2 == 0 {
+			m.rescue(1, m.laggard)
+		}
+		m.laggard.start()
+		erased := func() bool { return !m.laggard.keeps(m.parts[0].ID) && m.isSettled() }
+		st.must(st.until(3*time.Second, erased), "the copy is still there: %v", m.replicaTrouble())
+	})
+}

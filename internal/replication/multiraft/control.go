@@ -12,7 +12,9 @@ import (
 
 // Order passes an order to the range that it is for.
 func (h *Host) Order(order cell.Order) {
-	switch s := h.roster.byID[order.Range]; {
+	switch s, old := h.roster.byID[order.Range], h.roster.former[order.Range]; {
+	case old != nil && order.Shed != nil:
+		h.takeShedOrder(old.seat, order)
 	case s == nil:
 	case order.Shed != nil:
 		h.takeShedOrder(s, order)
@@ -29,7 +31,9 @@ func (h *Host) Trust() {
 	h.trustLastCopies()
 	h.each((*replica.Replica).Trust)
 	for _, old := range h.formerVoters() {
-		h.reinstate(old, (*replica.Replica).Trust)
+		if !h.isShrinking(old.seat) { // Otherwise its own range has a later copy, and only a part of it is needed.
+			h.reinstate(old, (*replica.Replica).Trust)
+		}
 	}
 	h.markWhole()
 	if h.known == nil || h.replaying {

@@ -9,7 +9,6 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
 	"github.com/cellstone/cellstone/internal/replication/replica"
-	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
 // A voter that was away while its range left it may have the last copy of some writes, if the range has lost its disks
@@ -22,8 +21,7 @@ const askForLaterCopyEvery = 250 * time.Millisecond
 
 // A formerVoter is the last state of such a voter. The roster has its tombstone.
 type formerVoter struct {
-	id      cell.ReplicaID
-	state   store.State
+	*seat   // Its replica has stopped, and it is not among the roster's seats.
 	survey  cell.ReplicaSurvey
 	nextAsk time.Duration
 }
@@ -42,9 +40,9 @@ func (h *Host) drop(r *replica.Replica, by cell.Range) {
 		Range: own, Term: survey.Term, Applied: survey.Applied, AppliedEpoch: survey.AppliedEpoch, LoggedEpoch: survey.LoggedEpoch,
 		Logged: survey.Logged, LoggedTerm: survey.LoggedTerm,
 	}
+	h.roster.former[own.ID] = &formerVoter{seat: h.roster.byID[own.ID], survey: survey}
 	h.stop(r)
 	h.roster.tombstones[own.ID] = by
-	h.roster.former[own.ID] = &formerVoter{id: r.ID(), state: r.State(), survey: survey}
 }
 
 // formerVoters returns them in order of range.
@@ -58,10 +56,19 @@ func (h *Host) formerVoters() (all []*formerVoter) {
 	return all
 }
 
+// seatsWithData returns the running replicas, and then the former voters.
+func (h *Host) seatsWithData() []*seat {
+	seats := slices.Clip(h.roster.seats)
+	for _, old := range h.formerVoters() {
+		seats = append(seats, old.seat)
+	}
+	return seats
+}
+
 // askForLaterCopies returns the sooner of wake and the time of the next question.
 func (h *Host) askForLaterCopies(wake time.Duration) time.Duration {
 	for _, old := range h.formerVoters() {
-		own := old.state.Range
+		own := old.Range()
 		if h.now.Mono >= old.nextAsk {
 			old.nextAsk = h.now.Mono + askForLaterCopyEvery
 			for _, node := range h.laterVoters(own) {
@@ -88,21 +95,43 @@ func (h *Host) laterVoters(own cell.Range) (nodes []cell.NodeID) {
 }
 
 // noteCopy erases a former voter if a voter's copy has taken its place: that has applied the move, or has gone on
-// after a trust. The copy's last entry has the given term.
+// after a trust. The copy's last entry has the given term. If it has fewer keys, the rest must be safe too; see shed.go.
 func (h *Host) noteCopy(holder cell.NodeID, other *cell.Range, term uint64) {
 	old := h.roster.former[other.ID]
 	member, isMember := other.ReplicaOn(holder)
 	if old == nil || !isMember || member.Role == cell.Learner {
 		return
 	}
-	hasMove := other.Generation > old.state.Range.Generation && other.Dropped(old.id)
-	if hasMove || cell.TrustEpochOf(term) > old.survey.LoggedEpoch {
+	hasMove := other.Generation > old.Range().Generation && other.Dropped(old.ID())
+	isLater := hasMove || cell.TrustEpochOf(term) > old.survey.LoggedEpoch
+	if !isLater || !h.mayShrink(old.seat, other.Bounds) {
+		return
+	}
+	if parts := h.partsToRevive(old.seat, other.Bounds); len(parts) > 0 {
+		h.carveFormerVoter(old, parts)
+	} else {
 		h.eraseFormerVoter(old)
 	}
 }
 
+// carveFormerVoter erases it, all but the keys of some lost ranges that split from it. See carve.
+func (h *Host) carveFormerVoter(old *formerVoter, parts []cell.Range) {
+	own, update := old.Range(), old.Carve(parts)
+	delete(h.roster.former, own.ID)
+	h.roster.reserved[own.ID] = own.Bounds
+	h.reviving++
+	h.disk.erased[own.ID] = false
+	h.disk.apply(update, false, func() {
+		h.disk.erased[own.ID] = true
+		h.config.Shell.Background(h.config.Store.Flush, func() {
+			delete(h.roster.reserved, own.ID)
+			h.startRevived(update.Revived)
+		})
+	})
+}
+
 func (h *Host) eraseFormerVoter(old *formerVoter) {
-	own := old.state.Range
+	own := old.Range()
 	tombstone := h.roster.tombstones[own.ID]
 	h.config.Logger.Info("dropped from the range", "range", own.ID, "generation", tombstone.Generation)
 	delete(h.roster.former, own.ID)
@@ -112,8 +141,8 @@ func (h *Host) eraseFormerVoter(old *formerVoter) {
 
 // reinstate starts a former voter again, as a restart would, and calls then with it.
 func (h *Host) reinstate(old *formerVoter, then func(*replica.Replica)) {
-	own := old.state.Range
+	own := old.Range()
 	delete(h.roster.former, own.ID)
 	h.roster.reserved[own.ID] = own.Bounds
-	h.disk.afterApplied(func() { then(h.start(old.state, nil)) })
+	h.disk.afterApplied(func() { then(h.start(old.State(), nil)) })
 }

@@ -115,7 +115,7 @@ func (h *Host) dropAbandoned() {
 		}
 	}
 	for _, old := range h.formerVoters() {
-		if abandoned(h.confirmed, old.state.Range.Bounds) {
+		if abandoned(h.confirmed, old.Range().Bounds) {
 			h.eraseFormerVoter(old)
 		}
 	}

@@ -138,7 +138,7 @@ func (r *roster) vacant(id cell.RangeID, bounds keyspace.Bounds) bool {
 		}
 	}
 	for _, old := range r.former {
-		if old.state.Range.Bounds.Overlaps(bounds) {
+		if old.Range().Bounds.Overlaps(bounds) {
 			return false
 		}
 	}

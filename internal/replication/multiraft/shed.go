@@ -52,6 +52,11 @@ func (h *Host) takeShedOrder(s *seat, order cell.Order) {
 func (h *Host) noteOfferedPart(offered *store.State) {
 	bounds := offered.Range.Bounds
 	s := h.roster.at(bounds.Table, bounds.First)
+	for _, old := range h.formerVoters() {
+		if old.Range().Bounds.Contains(bounds.Table, bounds.First) {
+			s = old.seat
+		}
+	}
 	if s == nil || !s.Range().Bounds.CanSplitAt(bounds.First) || s.WouldLose(offered) {
 		return
 	}
@@ -129,7 +134,7 @@ func (h *Host) startRevived(revived []store.State) {
 
 // trustLastCopies notes an operator's trust in the replicas that are waiting.
 func (h *Host) trustLastCopies() {
-	for _, s := range h.roster.seats {
+	for _, s := range h.seatsWithData() {
 		if !s.Sound() || h.isShrinking(s) {
 			s.shed.trustedUntil = h.now.Mono + trustLasts
 		}
@@ -142,7 +147,7 @@ func (h *Host) isShrinking(s *seat) bool {
 
 // shrinking is for cell.Survey.Shrinking.
 func (h *Host) shrinking() (list []cell.Shrinking) {
-	for _, s := range h.roster.seats {
+	for _, s := range h.seatsWithData() {
 		if h.isShrinking(s) {
 			list = append(list, cell.Shrinking{Range: s.Range().ID, From: s.shed.from, Trusted: h.now.Mono < s.shed.trustedUntil})
 		}

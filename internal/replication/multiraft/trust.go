@@ -54,8 +54,8 @@ func (h *Host) missedSplit(s *seat) bool {
 // The replica's old log has to go first, or a new copy would repeat the move from it. See journal/1402.
 func (h *Host) forgetMovesThatWereGivenUp() {
 	for _, old := range h.formerVoters() {
-		id := old.state.Range.ID
-		if h.isNamedAgain(id) && slices.Contains(h.roster.placed[id].Members(), old.id) {
+		id := old.Range().ID
+		if h.isNamedAgain(id) && slices.Contains(h.roster.placed[id].Members(), old.ID()) {
 			h.reinstate(old, func(*replica.Replica) {})
 		}
 	}
