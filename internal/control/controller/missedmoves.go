@@ -90,7 +90,7 @@ type survivingCopy struct {
 	stopped bool // See cell.Survey.FormerVoters.
 }
 
-// latestCopy returns the replica of a range that has applied the most, or nil unless all the voters have said what they
+// latestCopy returns the latest replica of a range, or nil unless all the voters have said what they
 // hold. A former voter counts too, since it may have stopped later than any voter whose disk is left. See journal/1418.
 func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) {
 	voters := nodesOf(r.Voters())
@@ -99,7 +99,7 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 	}
 	consider := func(node cell.NodeID, replicas []cell.ReplicaSurvey, stopped bool) {
 		i := slices.IndexFunc(replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID })
-		if i < 0 || latest != nil && !hasAppliedMore(&replicas[i], latest.ReplicaSurvey) {
+		if i < 0 || latest != nil && compareCopies(&replicas[i], latest.ReplicaSurvey) <= 0 {
 			return
 		}
 		if slices.Contains(voters, node) || votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
@@ -118,9 +118,16 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 	return latest
 }
 
-// hasAppliedMore compares trust epochs first, because a history that was given up may be the longer.
-func hasAppliedMore(s, other *cell.ReplicaSurvey) bool {
-	return cmp.Or(cmp.Compare(s.AppliedEpoch, other.AppliedEpoch), cmp.Compare(s.Applied, other.Applied)) > 0
+// compareCopies orders two replicas of one range. Trust epochs come first, because a history that was given up may be the
+// longer. The logs count because a snapshot of a restarted replica lacks the last writes that the replica acknowledged.
+func compareCopies(a, b *cell.ReplicaSurvey) int {
+	return cmp.Or(
+		cmp.Compare(a.AppliedEpoch, b.AppliedEpoch),
+		cmp.Compare(a.Range.Generation, b.Range.Generation),
+		cmp.Compare(a.LoggedTerm, b.LoggedTerm),
+		cmp.Compare(a.Logged, b.Logged),
+		cmp.Compare(a.Applied, b.Applied),
+	)
 }
 
 // formerVotersInTheWay returns the ranges that a node cannot take, because it keeps a former voter with some of their keys.

@@ -429,3 +429,23 @@ func TestATrustedRangeDiscardsAPartThatHasLeftForAnotherCell(t *testing.T) {
 		t.Error("the trust is not recorded")
 	}
 }
+
+// Both have restarted, and have applied the same. Only the former voter's log has the last write.
+func TestStatusNamesAFormerVoterWhoseLogIsTheLongest(t *testing.T) {
+	m := newMissedSplit(t)
+	moved := m.whole
+	moved.Generation += 8
+	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
+	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	for range 60 {
+		m.now = m.now.Add(tick)
+		m.reportEmpty(3, 4, 5, 6)
+		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Logged: 10})
+		former := []cell.ReplicaSurvey{{Range: m.whole, Applied: 10, Logged: 11}}
+		m.core.Report(m.now, controller.Report{Node: 2, Boot: 1, Survey: cell.Survey{FormerVoters: former}})
+	}
+	advises := func(p adminapi.Problem) bool { return strings.Contains(p.Message, "the latest copy is on n2") }
+	if problems := m.status().Problems; !slices.ContainsFunc(problems, advises) {
+		t.Errorf("status says %+v", problems)
+	}
+}
