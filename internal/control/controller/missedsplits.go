@@ -250,11 +250,29 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 			}
 			isFree := func(node cell.NodeID) bool { return !s.holdsPartOf(node, &own.Range) }
 			if !own.Range.HasQuorum(isFree) {
-				return slices.DeleteFunc(nodesOf(own.Range.Voters()), isFree)
+				return s.drainableFirst(slices.DeleteFunc(nodesOf(own.Range.Voters()), isFree), &own.Range)
 			}
 		}
 	}
 	return nil
+}
+
+// drainableFirst puts those nodes first that a drain can free for a trusted range. A part with no leader cannot move,
+// and may itself be waiting for a node to be freed. See journal/1701.
+func (s *inspection) drainableFirst(nodes []cell.NodeID, trusted *cell.Range) []cell.NodeID {
+	isStuck := func(other cell.ReplicaSurvey) bool {
+		w := s.ranges.byID[other.Range.ID]
+		return other.Range.Bounds.Overlaps(trusted.Bounds) && (w == nil || s.ranges.leaderOf(s.now, w) == 0)
+	}
+	var drainable, stuck []cell.NodeID
+	for _, node := range nodes {
+		if slices.ContainsFunc(s.reports[node].Survey.Replicas, isStuck) {
+			stuck = append(stuck, node)
+		} else {
+			drainable = append(drainable, node)
+		}
+	}
+	return append(drainable, stuck...)
 }
 
 // partsInTheWay returns the ranges that a node cannot take, because it has a trusted replica from before they split off.

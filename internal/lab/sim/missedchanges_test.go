@@ -69,6 +69,11 @@ func TestStoryATrustedRangeGoesOnFromTheLaterCopyOfAFormerVoter(t *testing.T) {
 	tellSeeds(t, 915082, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
+// With this seed two trusted replicas missed different splits, and the first needs a node on which the second waits.
+func TestStoryStatusAdvisesADrainThatCanEnd(t *testing.T) {
+	tellSeeds(t, 1701090, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
 // With this seed a node stops just after it has left the range, and replays its last generations as it starts.
 func TestStoryATrustedRangeGoesOnWithoutAReplicaThatWasErasedBeforeTheLoss(t *testing.T) {
 	tellSeeds(t, 1720023, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
