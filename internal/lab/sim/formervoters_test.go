@@ -132,3 +132,17 @@ func TestStoryAFormerVoterThatMissedASplitErasesItsCopy(t *testing.T) {
 		st.must(st.until(3*time.Second, erased), "the copy is still there: %v", m.replicaTrouble())
 	})
 }
+
+// The former voter refills the empty nodes with snapshots, which lack the end of its log. Another node's tombstone tells
+// them that it has left.
+func TestStoryCopiesOfATrustedFormerVoterDoNotOutvoteIt(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(6), plainSettings(10, 5), func(st *stage) {
+		st.watchARangeOfFive()
+		former, h, s := st.leaveAStoppedVoter(), st.watched(), &saga{stage: st}
+		leaving := st.those(func(m *machine) bool { return slices.Contains(st.holders(h), m) && m.domain != former.domain })[0]
+		st.replace(h, leaving, st.neighbor(leaving))
+		st.wait(2 * time.Second)
+		s.loseDisks(st.holders(h))
+		s.recover()
+	})
+}

@@ -201,11 +201,13 @@ func (q *Inquiry) Judge(own Testimony, now time.Duration) {
 	}
 	term, floor, voters := own.Term, own.Last, q.voters(own)
 	for node, t := range q.answers {
-		if term = max(term, t.Term); t.Last.Compare(floor) > 0 && slices.Contains(voters, node) && t.electable(node) {
+		counts := slices.Contains(voters, node) || t.isTrustedIn(own.Range)
+		if term = max(term, t.Term); t.Last.Compare(floor) > 0 && counts && t.electable(node) {
 			floor = t.Last
 		}
 	}
 	switch {
+	case q.awaitsTrustedPeer(own, term, now):
 	case !q.convinced(own, term, now):
 	case q.mute:
 		q.mute, q.term, q.floor = false, term, floor
@@ -213,6 +215,23 @@ func (q *Inquiry) Judge(own Testimony, now time.Duration) {
 		q.floor = floor // Later answers are as good, and a witness may have lost its tail.
 	}
 	q.behind = q.mute || own.Last.Compare(q.floor) < 0
+}
+
+// isTrustedIn reports whether a witness stands for election in a generation on an operator's word. Its log then counts
+// even if a tombstone says that it has left, or its own snapshots could outvote it. See journal/1700.
+func (t Testimony) isTrustedIn(r *cell.Range) bool {
+	return t.Sound && t.Range != nil && t.Range.Generation == r.Generation && cell.TrustEpochOf(t.Term) > cell.TrustEpochOf(t.Last.Term)
+}
+
+// awaitsTrustedPeer reports whether such a witness may be about to answer. The wait ends with the grace.
+func (q *Inquiry) awaitsTrustedPeer(own Testimony, term uint64, now time.Duration) bool {
+	if !q.mute || now >= q.hurryAt || cell.TrustEpochOf(term) <= cell.TrustEpochOf(own.Last.Term) {
+		return false
+	}
+	return slices.ContainsFunc(own.Range.Voters(), func(id cell.ReplicaID) bool {
+		_, answered := q.answers[id.Node()]
+		return !answered && id != q.self
+	})
 }
 
 func (q *Inquiry) convinced(own Testimony, term uint64, now time.Duration) bool {
