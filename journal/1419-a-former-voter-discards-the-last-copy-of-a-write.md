@@ -41,3 +41,6 @@ They do excuse one that shows only in the replay of a replica which had been era
 The copy usually stays for one more round trip. While no voter answers, it keeps its disk space, and no range with those keys can move to that node. A report has one more optional field, which older nodes ignore.
 
 An operator who trusts the other nodes first may let the range go on from an earlier copy, and the former voter's is then given up. The metadata range is not covered, because a trust of a former voter relies on the map.
+Nor is a replica that had become a learner before its node stopped, which cannot lead.
+
+With real processes, two scenes of the check of the promises that had lost writes pass, and so did a trial in which the metadata range lost its majority too.
