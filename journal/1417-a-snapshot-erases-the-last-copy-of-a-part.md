@@ -43,6 +43,9 @@ Keeping the leftover keys beside the new replica was rejected. It needs a new ki
 See also `TestStoryATrustRevivesEveryLostPartFromAReplicaThatMustTakeASnapshot`, which cuts the power during the revival, `TestStoryATrustRevivesNoPartWhileItsNodesAreDown`, `TestStoryAFollowerThatMissedASplitCatchesUpFromASnapshot`,
 and the tests in `internal/control/controller/lastcopies_test.go`. The generator now also loses parts whose parent survives.
 
+With real processes, an independent check had lost the part in the same way. With the fix, two runs of that scene brought the part back when the operator did as status said.
+They gave each node 512 MiB of memory, because in two earlier runs the range had not split in time.
+
 ## The cost
 
 A follower that missed a split does not catch up from a snapshot while no running node has the other part. Its range has one replica fewer meanwhile, and does not serve if it needs that one.
