@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -193,6 +194,22 @@ func TestStoryATrustRevivesNoPartWhileItsNodesAreDown(t *testing.T) {
 // With this seed one stopped node has the range from before a split, and another has its first part from after it.
 func TestStoryATrustSparesTheLastCopyOfAPartOfARangeOfFive(t *testing.T) {
 	tellSeeds(t, 914128, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
+}
+
+// With this seed two former members take the survivor's snapshot, stop as former voters, and are then trusted.
+func TestStoryTwoTrustedCopiesOfASurvivorKeepTheWriteThatIsOnlyInItsLog(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1720", Symptom: `is not linearizable`, ByChance: true}) {
+		return
+	}
+	tellSeeds(t, 1721145, 1, plainSettings(6, 3), (*stage).missAnything)
+}
+
+// With this seed a node misses two splits, and learns only of the first from a log.
+func TestStoryAPartGoesOnFromAReplicaThatLearnedOfItLateAndMissedItsSplit(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1721", Symptom: `the cell did not settle`, ByChance: true}) {
+		return
+	}
+	tellSeeds(t, 1721011, 1, plainSettings(6, 3), (*stage).missAnything)
 }
 
 func (st *stage) missAnythingWithFive() {
