@@ -1,0 +1,150 @@
+# A check of the promises before and during the fourth set of fixes
+
+An independent review repeated [the last check](1550-a-check-of-the-promises-after-the-third-fixes.md). It recorded what clients sent and got back while real node processes failed under load,
+and checked each record against the promises as they stood at 9fe74d7. It tested commit **2e60468**, and says nothing of later commits except where it names one.
+Each scene was played on a fresh seed, on 8 cores. An odd seed has TLS, except in *monitoring* and *formats*. The 33 scenes and their checks were unchanged.
+
+| | Broken | Unsure | ok |
+| --- | --- | --- | --- |
+| The 33 scenes | 0 | 4 | 29 |
+| The four unsure ones again, on the same seeds | 0 | 0 | 4 |
+| The seven further scenes of the last check | 1 | 0 | 6 |
+| Eight new scenes | 4 | 0 | 4 |
+| 14 runs at later commits | 0 | 0 | 14 |
+
+The first 33 records hold 5.5 million calls, 227 faults, 14 failovers and 5 restored backups. The self-test planted a fault for each of the 54 checks, and each noticed it.
+
+The review at first played five scenes at once, which starved the machine: the recorders of the four unsure scenes waited from 20 to 83 s for a core. Only their checks of timeouts failed.
+The procedure plays such a scene once more. One other scene ran beside most of those replays, and their records replaced the first ones.
+
+## What it found
+
+- **review-1821,** which is new, and has entry 1821. In *trust-split-fleet*, a healthy node exited and said to empty its folder, because it had just become a learner of a range that a trust then took back. The later pass of that scene is another order of events, and no evidence about this bug.
+- **review-1417, review-1418 and review-1419** showed with real processes. Ranges stayed unreadable in *last-copy-split* and *last-copy-moved*, and *last-copy-behind* lost 86 writes that a disk had. Each scene passes after the fixes. *last-copy-behind* does not tell review-1418 from review-1419.
+- **A missed target for speed.** One run of `drill overload --only five-times`, with seed 1409797698, completed 62% of the cell's capacity, where the target is 85%. That was not among the [known misses](../docs/performance.md#known-misses).
+  The cell had 2 cores of a machine that was busy with other work. The cause was not traced, and the drill was not run again.
+
+## The 33 scenes
+
+| Scene | Seed | Calls | Faults | Failovers | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| backlog | 444942865 | 209,431 | 5 | 1 | Unsure: `timeout` |
+| backups | 241502942 | 106,577 | 2 | 0 | ok |
+| calm | 759504607 | 181,381 | 11 | 0 | ok |
+| cell-chaos | 849568353 | 219,480 | 23 | 0 | Unsure: `redis-timeout`, `timeout` |
+| chaos | 505879826 | 203,983 | 15 | 2 | Unsure: `timeout` |
+| clocks | 823498554 | 227,537 | 21 | 1 | Unsure: `timeout` |
+| command-dies | 804154569 | 126,162 | 7 | 2 | ok |
+| cut-link | 719107328 | 207,210 | 4 | 0 | ok |
+| damage | 921302724 | 159,263 | 9 | 0 | ok |
+| directory | 235219155 | 206,125 | 5 | 1 | ok |
+| failover | 402031742 | 244,565 | 5 | 1 | ok |
+| former-members | 64994937 | 115,766 | 6 | 0 | ok |
+| full-and-cut | 1028158465 | 231,312 | 4 | 0 | ok |
+| full-disks | 630853678 | 328,341 | 6 | 0 | ok |
+| full-drain | 214168537 | 248,891 | 2 | 0 | ok |
+| hung-leader | 308721965 | 120,070 | 3 | 0 | ok |
+| lag-limit | 647559764 | 183,233 | 3 | 0 | ok |
+| loans | 1020190220 | 61,950 | 4 | 0 | ok |
+| metadata | 399943239 | 124,223 | 2 | 0 | ok |
+| minority | 1019229968 | 281,141 | 10 | 0 | ok |
+| new-table | 865143555 | 371,480 | 2 | 0 | ok |
+| old-disks | 867607859 | 149,547 | 15 | 0 | ok |
+| pauses | 319711585 | 223,382 | 8 | 0 | ok |
+| power | 661225105 | 114,510 | 18 | 0 | ok |
+| power-failover | 343401134 | 84,131 | 4 | 1 | ok |
+| races | 480714177 | 148,938 | 8 | 4 | ok |
+| rebuild | 753791276 | 137,116 | 1 | 0 | ok |
+| replaced | 72108927 | 71,245 | 4 | 0 | ok |
+| replaced-hung | 838206867 | 32,822 | 3 | 0 | ok |
+| slow-disk | 233768246 | 35,357 | 2 | 0 | ok |
+| stampede | 758411706 | 197,206 | 1 | 1 | ok |
+| task-disks | 43389638 | 69,479 | 7 | 0 | ok |
+| tasks | 559918046 | 83,498 | 7 | 0 | ok |
+
+These are the replays.
+
+| Scene | Seed | Calls | Faults | Failovers | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| backlog | 444942865 | 165,542 | 5 | 1 | ok |
+| cell-chaos | 849568353 | 314,652 | 31 | 0 | ok |
+| chaos | 505879826 | 249,350 | 23 | 2 | ok |
+| clocks | 823498554 | 187,733 | 21 | 1 | ok |
+
+## The seven further scenes
+
+| Scene | Seed | Calls | Faults | Failovers | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| directory-trust | 502931585 | 118,188 | 6 | 1 | ok |
+| home-restored | 388077759 | 57,271 | 6 | 0 | ok |
+| home-restored-clocks | 581260082 | 69,328 | 6 | 0 | ok |
+| home-restored-cut | 713335032 | 82,737 | 8 | 0 | ok |
+| trust-split | 381664144 | 35,567 | 5 | 0 | ok |
+| trust-split-apart | 625432192 | 35,990 | 5 | 0 | ok |
+| trust-split-fleet | 337131857 | 79,455 | 5 | 0 | **Broken**: `exits` |
+
+## The eight new scenes
+
+The self-test does not cover their own checks. Only those of the first three have been seen to catch a bug.
+
+- **last-copy-split.** A disk from before a split has the last copy of the right part, and the left part has a later copy elsewhere. The operator trusts only the nodes that status names, and empties a folder if its node exits and says so.
+- **last-copy-moved.** A range leaves a stopped node, and then loses all its present disks. The operator starts every node, and does the same. What was acknowledged until 2 s before that node stopped must be kept.
+- **last-copy-behind.** The same, but one present voter has an earlier copy than the former voter.
+- **silent-standby.** A silent standby is replaced, and its home is failed over at once, as in review-1601. Every acknowledged write must be kept or listed by a salvage, and no row may be both.
+- **silent-standby-restored.** The home also goes back before its failover, and gets its older or its newer disks afterwards. Every write that waited for the standby must be kept or listed. Only a list marked `uncertain` may have rows that were kept, and two later runs had 5 and 6.
+- **updates**, **monitoring** and **formats** check promises that no earlier check had covered. See below.
+
+| Scene | Seed | Calls | Faults | Failovers | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| formats | 797355426 | 11,612 | 1 | 0 | ok |
+| last-copy-behind | 658848558 | 35,137 | 5 | 0 | **Broken**: `lost` |
+| last-copy-moved | 397120540 | 36,951 | 4 | 0 | **Broken**: `doors`, `false-alarm`, `recovers`, `serves`, `unreadable` |
+| last-copy-split | 44112448 | 43,183 | 4 | 0 | **Broken**: `false-alarm`, `recovers`, `serves`, `unreadable` |
+| monitoring | 895167143 | 58,667 | 6 | 0 | **Broken**: `reports` |
+| silent-standby | 105197633 | 38,367 | 2 | 2 | ok |
+| silent-standby-restored | 1029373073 | 35,430 | 8 | 2 | ok |
+| updates | 15513984 | 44,820 | 1 | 0 | ok |
+
+Both failures of `false-alarm` were of true reports: that check takes a wipe to have ended with the attempt to heal.
+
+Three scenes were changed after their first runs. No second review has read these changes.
+
+- *monitoring* failed by its own mistake. It expected status 200 for the console without a token, but the page then comes with 401, and asks for one. The scene now demands that page, and with a token demands 200 and the fleet's feed.
+- *silent-standby* misread the list of spans, and failed the home over 36 s late, so its first pass is no evidence about review-1601. It now also gives the home a new leader, and checks that the replaced standby was kept.
+- *updates* told runs apart by their lease epochs, which tasks share. Each run now prints a random name.
+
+## Promises that had not been checked
+
+| Promise | What was checked | Result |
+| --- | --- | --- |
+| Updates, health checks and `job logs` | *updates*: at most `update.parallel` tasks are down, though the scheduler restarts; a bad version stops there; the old file takes it back; a sick task is replaced; the logs have each run that answered. | Kept |
+| Metrics, alerts, probes and the console | *monitoring*: the values of eleven metrics and both probes, before or during cuts, full and hung disks and lost cells; the presence of 25 more; the console's page and one feed. `promtool test rules` passed. The metrics of loans and certificates, and the console's panels, were not checked. | Kept |
+| An overloaded cell refuses the excess and stays up | The project's own drill, once, as above: no wrong answer, no lost write and no election. Status has a verdict on the loss of each cell, but its truth was not checked. | It stayed up, and missed two targets for speed, one of them known |
+| Unknown formats and protocols are refused | *formats*: a folder of format 1 or 99 makes the node exit with 2, name the format and change no file. A hello of protocol 1 or 99 is refused by name. The formats of the log, the directory's row and backups were not checked. | Kept |
+
+## Scenes played at later commits
+
+The seed 1001 was chosen because it gives the home its newer disks. The others were fresh.
+
+| Scene | Commit | Seed | Calls | Faults | Failovers | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| last-copy-moved | 72645f8 | 479569268 | 35,147 | 4 | 0 | ok |
+| last-copy-behind | 72645f8 | 262737628 | 34,900 | 5 | 0 | ok |
+| silent-standby | 72645f8 | 779230670 | 36,455 | 4 | 2 | ok |
+| monitoring | 72645f8 | 99993148 | 32,493 | 6 | 0 | ok |
+| updates | 72645f8 | 175309990 | 42,072 | 1 | 0 | ok |
+| last-copy-split | 29d480c | 759933868 | 34,624 | 4 | 0 | ok |
+| silent-standby-restored | 29d480c | 306529292 | 36,255 | 8 | 2 | ok |
+| silent-standby-restored | 29d480c | 1001 | 36,451 | 7 | 2 | ok |
+| trust-split | 4bb23cb | 602763414 | 35,202 | 5 | 0 | ok |
+| trust-split-apart | 4bb23cb | 498715821 | 32,094 | 5 | 0 | ok |
+| trust-split-fleet | 4bb23cb | 336567379 | 65,209 | 5 | 0 | ok |
+| last-copy-moved | 4bb23cb | 981609852 | 35,691 | 4 | 0 | ok |
+| last-copy-split | 4bb23cb | 301900187 | 36,130 | 4 | 0 | ok |
+| last-copy-behind | 4bb23cb | 111098085 | 34,070 | 5 | 0 | ok |
+
+The author of a fix reported that in two other runs of *last-copy-split* at 29d480c, the range did not split within the scene's wait, before any fault. Those records were not examined.
+
+## What was not played
+
+The six further scenes whose code was lost, the reproductions of the original bugs, and the simulations. Nor was the whole check played after the fixes of this set.
