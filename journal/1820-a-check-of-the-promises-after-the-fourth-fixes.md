@@ -118,7 +118,7 @@ Three scenes were changed after their first runs. No second review has read thes
 | Promise | What was checked | Result |
 | --- | --- | --- |
 | Updates, health checks and `job logs` | *updates*: at most `update.parallel` tasks are down, though the scheduler restarts; a bad version stops there; the old file takes it back; a sick task is replaced; the logs have each run that answered. | Kept |
-| Metrics, alerts, probes and the console | *monitoring*: the values of eleven metrics and both probes, before or during cuts, full and hung disks and lost cells; the presence of 25 more; the console's page and one feed. `promtool test rules` passed. The metrics of loans and certificates, and the console's panels, were not checked. | Kept |
+| Metrics, alerts, probes and the console | *monitoring*: the values of eleven metrics and both probes, before or during cuts, full and hung disks and lost cells; the presence of 23 more; the console's page and one feed. `promtool test rules` passed. The metrics of loans and certificates, and the console's panels, were not checked. | Kept |
 | An overloaded cell refuses the excess and stays up | The project's own drill, once, as above: no wrong answer, no lost write and no election. Status has a verdict on the loss of each cell, but its truth was not checked. | It stayed up, and missed two targets for speed, one of them known |
 | Unknown formats and protocols are refused | *formats*: a folder of format 1 or 99 makes the node exit with 2, name the format and change no file. A hello of protocol 1 or 99 is refused by name. The formats of the log, the directory's row and backups were not checked. | Kept |
 
