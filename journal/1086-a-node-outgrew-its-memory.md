@@ -23,7 +23,7 @@ would have left the default build wrong.
 
 In the test, eight threads fill one cache in turn. It takes 17 MiB with the fix, and 34 MiB without. With the race detector Pebble uses Go's heap, so there the test
 only counts the arenas. In the review's case, with 2,834 MiB stored, the largest
-node peaked at 193 MiB of its 256 (one run). `big` has not been run at full size again, for want of disk.
+node peaked at 193 MiB of its 256 (one run). `big` has since fitted at its full size too ([1890](1890-large-fleets-and-a-large-store.md)).
 
 ## The cost
 
