@@ -75,6 +75,11 @@ func TestStoryStatusAdvisesADrainThatCanEnd(t *testing.T) {
 	tellSeeds(t, 1701090, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)
 }
 
+// With this seed a power cut follows the first trust, and a part that missed a split elects a leader with no trust epoch.
+func TestStoryATrustReachesALeaderThatMissedASplit(t *testing.T) {
+	tellSeeds(t, 1703060, 1, plainSettings(6, 3), (*stage).missAnything)
+}
+
 // With this seed a node stops just after it has left the range, and replays its last generations as it starts.
 func TestStoryATrustedRangeGoesOnWithoutAReplicaThatWasErasedBeforeTheLoss(t *testing.T) {
 	tellSeeds(t, 1720023, 1, plainSettings(10, 5), (*stage).missAnythingWithFive)

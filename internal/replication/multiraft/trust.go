@@ -50,6 +50,21 @@ func (h *Host) missedSplit(s *seat) bool {
 	return ok && p.ID == own.ID && p.Bounds.Last < own.Bounds.Last
 }
 
+// trustLeadersThatMissedSplits starts a trust epoch in each range that has such a leader and no epoch that the map lacks.
+// It waits for no witness, but serves nothing until it has repeated the split, which needs that epoch. See journal/1702.
+func (h *Host) trustLeadersThatMissedSplits() {
+	for _, s := range h.roster.snapshot() {
+		if !s.Leads() || !h.missedSplit(s) {
+			continue
+		}
+		_, term := s.Leader()
+		if cell.TrustEpochOf(term) <= mapped(h.confirmed, s.Range().ID, s.Range().Bounds).TrustEpoch {
+			s.SkipLostTerms()
+			s.wake = 0
+		}
+	}
+}
+
 // forgetMovesThatWereGivenUp removes the tombstone of each replica that the controller's map names again after a trust.
 // The replica's old log has to go first, or a new copy would repeat the move from it. See journal/1402.
 func (h *Host) forgetMovesThatWereGivenUp() {
