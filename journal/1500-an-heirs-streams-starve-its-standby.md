@@ -1,9 +1,9 @@
 # An heir's streams starve the cell that holds its standbys
 
 - Bug: review-1500
-- Status: open
+- Status: partly fixed
 - What happened: While a lost cell's shoppers flooded two heirs with slow disks, one of them kept only 25% to 84% of its own traffic, and the new standbys were not seeded within minutes.
-- Test: `TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory` in `internal/lab/drill`, marked as expected to fail; it runs with `CELLSTONE_SOAK`
+- Test: `TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory` in `internal/lab/drill`, marked as expected to fail; it runs with `CELLSTONE_SOAK`, as does `TestNeighborsKeepTheirTrafficBesideEachOthersStreams`, which shows what is fixed
 - Found by a random generator: no
 
 ## How it showed
@@ -21,7 +21,7 @@ Each heir must then seed two spans in the other. All runs had two cores, and the
 With almost no data, and the same disks of 2 MiB/s, the seeds end within 10 s and both heirs keep 97% or more (`TestNeighborsKeepTheirTrafficWhileTheySeedNewStandbys`).
 With one heir, which has no standby to seed, it keeps 99%. Disks as slow as these are not realistic. We do not know whether a cell that is bound by faster disks fails in the same way. In one run of the drill with small stores, cells that were bound by their cores kept 99.8%.
 
-## The cause
+## The cause, as first understood
 
 The trials below bear this out. An heir admits as much of the flood as its own clients can bear, and streams all of it to its standby, with a seed's pages besides.
 Nothing tells it to admit less when the standby's cell suffers. That cell writes each byte twice: once in the stream's log, which is never held back, and once in the standby range.
@@ -53,7 +53,57 @@ In both runs that began well and then declined, a compiler may have shared the c
 The size of a segment is thus the main cause: closing the heir's valve does nothing without it. We did not keep the pair, for three reasons. It passed only one run of two. The heirs served only
 about 340 of the lost cell's writes a second, a third of its usual peak. And a backlog also grows behind a dead link, where P15 says that the home goes on serving, so that rule would throttle adopted traffic for nothing.
 
-## What is left to try
+## What a trace of the segments showed
 
-Keep the small segments. Close the adopted valve only while the backlog grows and the standby's cell also says that it suffers, and open it as the backlog falls.
-Then check that the lost cell's usual peak is served, and that a stream into a cell which is overloaded by its own clients does not fall behind for good.
+A segment of several MiB holds the standby's disks for seconds, and its own clients are refused meanwhile. Segments grew that large in three ways.
+
+1. **Pages gathered.** A seed asked for pages at the pace of the link, however slowly they were stored. It also heard that the standby was crowded only once in each segment, so the pages grew to 500 KiB meanwhile.
+2. **The least pace fed on itself.** A page had to be four times the entries since the last. A larger page made a slower segment, during which more entries gathered.
+3. **The flood itself.** This needs no seed. With almost no data, one heir served 7,300 of the flood's writes a second, its stream fell behind without end, and the other heir kept 30%. The older test stopped watching after 10 s.
+
+## The fix, which is partial
+
+A stream is a burden (`stream/burden.go`) if the standby's cell is crowded and a segment takes over 80 ms.
+
+- Its seeds then take turns, with one page that is not yet in a segment, until that cell has been at ease for 30 s. They also do so behind any segment that is slow.
+- While its segments are slow, a seed's least pace is that of its span's writes, and not four times as much.
+- If such a segment has 64 KiB of entries, the next pulls ask the home to yield. Its adopted traffic then shrinks, but only until a node serves no more of it than of its own.
+
+Entries are never held back and segments are not cut smaller, so a stream into an overloaded cell lags no more for this. The request to yield expires within 4 s, so a dead link throttles nothing.
+
+## Every run
+
+Each had three cores of a busy machine, and disks of 2 MiB/s. The figure is what the worse neighbor kept from the promotion on. A test stops after 40 s if that is under 90%.
+
+| Version | Data, MiB | Kept |
+| --- | --- | --- |
+| No change | 512 | 42% over 40 s |
+| No change | None | 48% over 50 s |
+| One page for each seed | 512 | 86% over 110 s; and 75% over 40 s, with pages that do not grow for slow cells |
+| The same | None | 39% over 70 s |
+| With the yield and the lower least pace, all by a new signal that the standby's own clients suffer | None | 99.8% over 70 s |
+| The same, in three variants | 512 | 89% and 76% over 40 s; 89% over 110 s |
+| The last of those | 256 | 79% over 40 s |
+| With one page for the whole stream | 256 | 86% over 40 s; 94% over 100 s, when we stopped it. That signal came and went, and pages gathered in its gaps. |
+| By crowding and slow segments instead | None | 100% over 50 s |
+| The same | 256 | 75% over 40 s, because 22 pages gathered behind the first slow segment |
+| **As it is now** | None | 100% over 50 s, and all of it in the older test of 10 s |
+| **As it is now** | 256 | 85% over 20 s, 92% over 40 s and 98.8% over 260 s, when the test's time ran out |
+| **As it is now**, with no limit on time | 256 | 84% over 20 s, 92% over 40 s and 98.3% over 311 s, when every span had a standby |
+| **As it is now** (the marked test) | 512 | 94% over 20 s, 97% over 40 s and 99.5% over 251 s, when the test's time ran out |
+
+`TestNeighborsKeepTheirTrafficBesideEachOthersStreams` is the run of 50 s with no data. CI has the rules' own tests, in `stream/pace_test.go` and in `admission`.
+
+## The cost
+
+- The heirs serve less of a flood on such disks: 17% of it, where they served 45% by starving one of them. That is still more than twice the lost cell's peak.
+- Seeds into a crowded cell with slow segments can be slower. With cells that were bound by their cores, the drill saw every span with a standby after 91 s, against 72 s without the change. That is one run each, and the first had a third more load of its own, so it settles little.
+- A node that leads adopted ranges and none of its cell's own may yield down to the valve's floor.
+- A pull has one more optional field. Older nodes skip it, so the protocol's version stays.
+
+## What remains
+
+- **The first seconds.** An adopted range has no follower at first, so its valve opens fully. The new follower then begins with a second or two of the whole flood, in a segment of 2 to 3 MiB, before anything has told the heir to yield.
+  That costs the standby's cell up to about 3 s of its traffic, once. Segments could start small when a seed joins, and double while they are quick.
+- **Seeds take minutes.** The second attempt above took 170 s for 256 MiB, and this takes 311 s, since it serves four times as much of the flood. The marked test now fails because its five minutes end first.
+  It must copy at least 170 MiB into each cell, and each byte is written twice, so it can hardly pass while pages go through the stream's log.

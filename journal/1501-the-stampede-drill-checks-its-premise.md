@@ -67,3 +67,20 @@ The three tests were run with `CELLSTONE_RACE_NODES`, on two to four cores that 
 | P17 | 6 | 102 ms for a dark domain, and 64 ms for a kill, with nothing subtracted | 300 ms and 150 ms |
 
 The test of review-1500 asked for `--memory=128MiB`, which a node has since come to refuse. With 256 MiB, and twice the data, it shows the bug: a neighbor kept 34%.
+
+## Review of those changes
+
+Another independent review compared the tightened drill with the one at 9fe74d7, line by line. **It is stricter in what P16 promises, but it is not as strict in every respect.**
+
+The three repairs do what is said above. Every figure and check of the old drill is still there. The heirs are offered at least as much in all, in both scenes, however far the peak was lowered.
+A lowered peak is not among the known misses, so it is reported as a new one. The old drill could not fail for a starved neighbor, and this one does. The test of P17 fails in every case in which it failed before.
+Two runs of the scene `cell` on three cores, with `--capacity 9000`, lowered the peak once and twice, and passed. The generator could not keep up in either. The scene `region` with a lowered peak, and the search's `premise_unmet`, have still not been run.
+
+These things are still looser. None was changed, because the drill cannot be run at full size here.
+
+- **The fleet has longer to settle.** The old drill gave it one `--patience` for its seeds and all else. The new one gives one for the seeds, under the flood, and another for the rest.
+- **A lowered peak lightens the recovery.** The fleet settles, and a region returns, under the lowered peak. The old drill failed if they could not under two thirds of the capacity.
+  The new one then only misses a target, which fails it only with `--enforce-targets`.
+- **The 30 s from the promotion count all the heirs together.** One heir could serve the lost cell's whole peak while another served none of its part. That would show only after the flood.
+
+So a pass is comparable with an old one only if the whole planned peak was offered. To close the first gap, the two waits should share one deadline.

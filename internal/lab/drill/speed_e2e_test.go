@@ -36,6 +36,8 @@ type floodPlan struct {
 	flood    float64 // The same for the lost cell, from the fault on.
 
 	memoryMiB int // If it is set, each node has so much memory, and first stores more than that.
+
+	lingers time.Duration // How long the flood is watched once every span has a standby.
 }
 
 var (
@@ -46,6 +48,8 @@ var (
 	twoHeirs = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 16_000}
 
 	largeStores = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 8000, memoryMiB: 256}
+
+	lastingFlood = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 16_000, lingers: 4 * watchFor}
 )
 
 const (
@@ -67,8 +71,15 @@ func TestNeighborsKeepTheirTrafficWhileTheySeedNewStandbys(t *testing.T) {
 	twoHeirs.expectKept(t)
 }
 
+// Seeds keep both heirs busy, and so hold back the flood. Without them, one heir could take so much of it that its stream
+// starved the other.
+func TestNeighborsKeepTheirTrafficBesideEachOthersStreams(t *testing.T) {
+	skipUnlessSoaking(t)
+	lastingFlood.expectKept(t)
+}
+
 func TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `a neighbor kept only`, ByChance: true, Soak: true}) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `a neighbor kept only|deadline exceeded`, ByChance: true, Soak: true}) {
 		return
 	}
 	largeStores.expectKept(t)
@@ -184,6 +195,7 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 			break // The seeds would take many minutes more.
 		}
 	}
+	time.Sleep(p.lingers)
 	return leastServed("after the promotion", promoted, neighbors...), leastServed("after the promotion", promoted, lost)
 }
 

@@ -163,6 +163,7 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 		var answer eval.Applied
 		_, err := eval.ParseAnswer(t.Exec(r.desk.config.Cell, cmd, actor.Timeout), &answer)
 		r.pace.crowded = r.pace.crowded || answer.Crowded
+		r.pace.burden.crowded = r.pace.burden.crowded || answer.Crowded
 		if err == nil && answer.Done {
 			r.receipts.add(receipt{bounds: answer.Bounds, epoch: d.epoch, number: answer.Number, newest: d.newest()})
 		}

@@ -27,6 +27,7 @@ const (
 type pace struct {
 	window window
 	stride stride
+	burden burden
 
 	limit     int // The most bytes in one answer.
 	changedAt time.Duration
@@ -113,7 +114,17 @@ func (p *pace) notePage(pages int) {
 	}
 	least := minPage * min(1+int(min(p.excuse(), p.heardAt-p.pagedAt)/pageEvery), 8)
 	p.pagedAt = p.heardAt
-	p.owed = min(maxLimit, 4*p.live*min(pages, patientPages)/patientPages)
+	p.owed = min(maxLimit, p.lead()*p.live*min(pages, patientPages)/patientPages)
 	p.page = min(maxLimit, max(p.page, least, p.owed))
 	p.live = 0
+}
+
+// lead returns how many times as fast as its span's entries a seed must go. A page that slows the standby lets more
+// entries gather, so at four times each page could be larger than the last. A seed that only keeps pace still ends,
+// because the further it has come, the fewer of the new rows lie ahead of it.
+func (p *pace) lead() int {
+	if p.burden.careful(p.heardAt) && p.ownRound > slowSegment {
+		return 1
+	}
+	return 4
 }

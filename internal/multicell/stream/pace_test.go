@@ -80,3 +80,93 @@ func TestASlowStandbyIsSentNoLargerPagesUnlessTheyAreRarer(t *testing.T) {
 		t.Errorf("pages are of %d bytes", p.page)
 	}
 }
+
+func TestSeedsIntoACellWhoseClientsSufferTakeTurnsWithOnePage(t *testing.T) {
+	const now = time.Minute
+	seed := func(askedAt time.Duration) *member {
+		m := &member{nextPage: new(seedPlace), pageAskedAt: askedAt, feeds: []*feed{{closed: 1}}}
+		m.Seeding = m.nextPage
+		return m
+	}
+	first, second, silent := seed(2), seed(3), seed(1)
+	silent.feeds, silent.pages = []*feed{{closed: 1}, {}}, []page{{}} // No segment will take its page.
+	r := &receiver{pace: newPace(), members: []*member{first, second, silent}}
+	expect := func(when string, at time.Duration, wantFirst, wantSecond bool) {
+		t.Helper()
+		if a, b := r.mayPage(first, at), r.mayPage(second, at); a != wantFirst || b != wantSecond {
+			t.Errorf("%s, the first may ask: %v, and the second: %v", when, a, b)
+		}
+	}
+	expect("at ease", now, true, true)
+	r.pace.burden.carefulUntil = now + carefulFor
+	expect("with no page", now, true, false)
+	first.paging, first.pageAskedAt = true, now
+	expect("with a page on its way", now, false, false)
+	first.paging, first.pages = false, []page{{}}
+	expect("with a page waiting", now+carefulFor/2, false, false)
+	expect("at ease again", now+carefulFor, true, true)
+	r.pace.burden.began = moment{at: now + carefulFor, known: true}
+	expect("behind a quick segment", now+carefulFor+slowSegment/2, true, true)
+	expect("behind a slow one", now+carefulFor+2*slowSegment, false, false)
+	first.pages = nil
+	expect("with that page in a segment", now, false, true)
+}
+
+// Each segment holds a page, and the entries that were written while the last was being stored.
+func TestASeedDoesNotOutgrowAStandbyWithSlowDisks(t *testing.T) {
+	const stored, written = 700 << 10, 200 << 10 // Bytes a second.
+	p, now, took := newPace(), time.Duration(0), time.Duration(0)
+	for pages := 1; pages <= 2*patientPages; pages++ {
+		live := int(written * took.Seconds())
+		took = time.Duration(p.page+live) * time.Second / stored
+		now += took
+		p.live, p.crowded, p.burden.crowded = live, true, true
+		p.burden.note(nil, took, now)
+		p.noteSegment(took)
+		p.note(now-time.Millisecond, now, false, false)
+		p.notePage(pages)
+		if took > 2*pageEvery || pages > patientPages && p.page < live {
+			t.Fatalf("segment %d took %v, and the next page has %d bytes for %d of entries", pages, took, p.page, live)
+		}
+	}
+}
+
+func TestAStreamIsABurdenOnlyIfItsStandbyIsCrowdedAndItsSegmentsAreSlow(t *testing.T) {
+	const now, quick, slow = time.Minute, slowSegment / 2, 2 * slowSegment
+	large := make([]byte, heavyEntries)
+	for name, tc := range map[string]struct {
+		shipment       shipment
+		crowded        bool
+		took           time.Duration
+		careful, yield bool
+	}{
+		"a standby at ease": {shipment{effects: large}, false, slow, false, false},
+		"a quick segment":   {shipment{effects: large}, true, quick, false, false},
+		"few entries":       {shipment{effects: large[:100]}, true, slow, true, false},
+		"a page":            {shipment{effects: large, page: true}, true, slow, true, false},
+		"many entries":      {shipment{effects: large}, true, slow, true, true},
+	} {
+		b := burden{crowded: tc.crowded}
+		b.note([]shipment{tc.shipment}, tc.took, now)
+		if b.careful(now) != tc.careful || b.yield(now) > 0 != tc.yield {
+			t.Errorf("with %s, careful is %v, and the home yields for %v", name, b.careful(now), b.yield(now))
+		}
+		if later := now + carefulFor; b.careful(later) || b.yield(later) != 0 {
+			t.Errorf("with %s, it stays a burden", name)
+		}
+	}
+}
+
+func TestSeedsStayCarefulForAsLongAsTheStandbyIsCrowded(t *testing.T) {
+	b, now := burden{crowded: true}, time.Duration(0)
+	b.note(nil, time.Second, now)
+	for _, crowded := range []bool{true, false} {
+		for end := now + 2*carefulFor; now < end; now += time.Second {
+			b.crowded = crowded
+			b.note(nil, time.Millisecond, now)
+		}
+		if b.careful(now) != crowded {
+			t.Errorf("after quick segments with crowded %v, careful is %v", crowded, b.careful(now))
+		}
+	}
+}

@@ -425,6 +425,28 @@ func TestAdoptedTrafficYieldsToTheClientsOfItsFollowers(t *testing.T) {
 	}
 }
 
+func TestAdoptedTrafficYieldsToItsStandbyUntilItIsNoMoreThanTheNodesOwn(t *testing.T) {
+	m, own, adopted := newModel(), &flow{rate: capacity / 10}, &flow{rate: capacity / 2}
+	m.add(Own, own)
+	m.add(Adopted, adopted)
+	m.run(10 * time.Second)
+	for range 2 {
+		m.gate.Yield(maxYield)
+		m.run(maxYield)
+	}
+	if served, want := len(adopted.delays), len(own.delays); served < want*2/3 || served > want*3/2 {
+		t.Errorf("while yielding, it served %d adopted requests and %d of its own", served, want)
+	}
+	if m.gate.Mood() == Hurt || m.gate.Overloaded() {
+		t.Error("the node took another cell's suffering for its own, and would pass it on")
+	}
+
+	m.gate.Yield(time.Hour) // The link then dies.
+	m.run(maxYield + 5*time.Second)
+	m.run(time.Second)
+	wantAllServed(t, adopted, 10*time.Millisecond)
+}
+
 func TestANodeSaysHowItsClientsFare(t *testing.T) {
 	m, own, adopted := newModel(), &flow{rate: capacity / 2}, &flow{}
 	m.add(Own, own)

@@ -64,6 +64,7 @@ type Gate struct {
 	next       time.Duration
 	turnedAway int              // Between the last two reviews.
 	refused    [Standby + 1]int // Since the last review.
+	served     [Adopted + 1]int // Requests in about the last half second.
 	doors      atomic.Pointer[Doors]
 
 	mood, heard Mood
@@ -72,6 +73,7 @@ type Gate struct {
 	overloadedUntil time.Duration
 	pressedUntil    time.Duration
 	crowdedUntil    time.Duration
+	yieldUntil      time.Duration
 	total           uint64
 }
 
@@ -84,6 +86,9 @@ const (
 
 	// linger is how long it counts as crowded or overloaded: long enough for a seed to hear of it.
 	linger = 3 * reviewEvery
+
+	// maxYield bounds what one request of a standby can ask for.
+	maxYield = 4 * time.Second
 
 	// crowd is how many requests must be waiting at a node, or newly refused, before it refuses any
 	// for delay. Fewer than that are slow for some reason that refusing would not cure.
@@ -134,11 +139,15 @@ func (g *Gate) review(elapsed time.Duration) {
 		g.crowdedUntil = g.now + linger
 	}
 	ownRefused := g.refused[Own] > 0
+	yields := g.now < g.yieldUntil && g.served[Adopted] > g.served[Own]
 	g.adopted.review(elapsed, loadSignals{
-		refused: ownRefused, delayed: suffers || g.heard == Hurt, delayGrowing: g.own.growing,
+		refused: ownRefused || yields, delayed: suffers || g.heard == Hurt, delayGrowing: g.own.growing,
 	})
 	g.standby.review(elapsed, loadSignals{refused: ownRefused})
 	g.refused, g.suffered, g.heard = [Standby + 1]int{}, suffers, Easy
+	for class, n := range g.served {
+		g.served[class] = n * 4 / 5
+	}
 }
 
 // Mood returns what the node tells its peers of its clients.
@@ -147,6 +156,11 @@ func (g *Gate) Mood() Mood { return g.mood }
 // Hear gives the Mood of a node that follows one of this one's adopted or standby ranges.
 // It bears that range's writes too, and the leader may have no clients to feel them by.
 func (g *Gate) Hear(m Mood) { g.heard = max(g.heard, m) }
+
+// Yield says that one of the node's adopted ranges is written to faster than its standby's cell can bear. For a time,
+// adopted traffic then shrinks as long as there is more of it than of the node's own. It shrinks no further, since that
+// cell may suffer for reasons of its own, and must not be able to shut out a lost cell's clients.
+func (g *Gate) Yield(d time.Duration) { g.yieldUntil = max(g.yieldUntil, g.now+min(d, maxYield)) }
 
 // Adopt says that the node's cell has taken over spans. Their traffic starts from a trickle.
 func (g *Gate) Adopt() { g.adopted.rate = g.adopted.floor }
@@ -157,6 +171,7 @@ func (g *Gate) Finished(b Batch) {
 		return // The others' batches are few and large, and slow by their own nature.
 	}
 	g.window.note(b)
+	g.served[b.Class] += b.Requests
 	if b.Class == Own {
 		g.own.note(b)
 	}

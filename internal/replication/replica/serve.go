@@ -143,6 +143,9 @@ func (t *tenure) giveWay() {
 			gate.Hear(r.env.Peers.Mood(id.Node()))
 		}
 	}
+	if yield := t.eval.TakeYield(); t.queue.Class == admission.Adopted {
+		gate.Yield(yield)
+	}
 	t.eval.SetCrowded(gate.Overloaded() || t.queue.Class == admission.Standby && gate.Crowded())
 }
 

@@ -100,6 +100,7 @@ type Evaluator struct {
 	vouched  confirmation  // The standby's last that is on this tenure's Time.
 	resting  bool          // The last pull was from a stream at rest.
 	crowded  bool
+	yield    time.Duration // The longest Pull.Yield since TakeYield.
 	round    time.Duration
 
 	inherited      [2]Follower  // The outbox's, as this tenure began.
@@ -203,6 +204,13 @@ func (e *Evaluator) elapsedSince(then kv.Timestamp) time.Duration {
 // SetCrowded says whether clients are feeling the load on this node. Streams are
 // told, so that their seeds can wait their turn.
 func (e *Evaluator) SetCrowded(crowded bool) { e.crowded = crowded }
+
+// TakeYield returns the longest Pull.Yield since it was last called.
+func (e *Evaluator) TakeYield() time.Duration {
+	yield := e.yield
+	e.yield = 0
+	return yield
+}
 
 // SetRound says how long the range's batches have been taking. Streams are told, so
 // that they do not take a slow home for a narrow link.

@@ -45,6 +45,10 @@ type Pull struct {
 	// Needed says that the home's cell is being drained, so the range must answer even if it is Refusing.
 	Needed bool `json:",omitempty"`
 
+	// Yield says that the stream makes the clients of the follower's cell suffer, and asks the range to hold back
+	// adopted traffic for so long.
+	Yield time.Duration `json:",omitempty"`
+
 	// See Follower. Confirmed is worked out from the Time of an answer with this Tenure.
 	Copied    kv.Timestamp  `json:",omitempty"`
 	Confirmed kv.Timestamp  `json:",omitempty"`
@@ -151,6 +155,7 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 		return answer, nil, err
 	}
 	e.resting = e.resting || !p.Close
+	e.yield = max(e.yield, p.Yield)
 	key := feed{p.Follower, p.Bounds.First}
 	if answer.From = p.After; p.Onward {
 		answer.From = max(p.After, e.feeds[key])

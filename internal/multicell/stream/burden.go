@@ -1,0 +1,55 @@
+package stream
+
+import "time"
+
+const (
+	// A segment is written twice, and the standby's clients may wait behind either write. They suffer from 40 ms on.
+	slowSegment = 80 * time.Millisecond
+
+	// If a slow segment has fewer bytes of entries than this, they are not why it was slow.
+	heavyEntries = 64 << 10
+
+	// carefulFor is long, because a single second of pages can undo a standby that has only just recovered.
+	carefulFor = 30 * time.Second
+)
+
+// burden watches for a stream that is too much for its standby: the clients of that cell feel the load, and segments
+// are slow. The stream's entries are not held back for that, which would only put the work off and add to what a
+// failover loses. Its seeds are, and so is the adopted traffic at its home.
+// See journal/1500-an-heirs-streams-starve-its-standby.md.
+type burden struct {
+	crowded bool   // A range of the standby has said so, since the last segment.
+	began   moment // Of the segment that is being stored and applied, if there is one.
+
+	carefulUntil, yieldUntil time.Duration
+}
+
+// note is given a segment that has just been applied.
+func (b *burden) note(shipments []shipment, took, now time.Duration) {
+	crowded, slow := b.crowded, took > slowSegment
+	b.crowded, b.began = false, moment{}
+	if crowded && (slow || b.careful(now)) { // Segments that are quick only because it is careful are no reason to stop.
+		b.carefulUntil = now + carefulFor
+	}
+	if crowded && slow && entryBytes(shipments) >= heavyEntries {
+		b.yieldUntil = now + 2*took // The next segment may be larger.
+	}
+}
+
+// careful reports whether seeds must wait for the standby to store their pages; see mayPage. They also must while
+// a segment is slow, for only its end will show whether the standby is crowded.
+func (b *burden) careful(now time.Duration) bool {
+	return now < b.carefulUntil || b.began.known && now-b.began.at > slowSegment
+}
+
+// yield returns how much longer the home should hold back its adopted traffic.
+func (b *burden) yield(now time.Duration) time.Duration { return max(0, b.yieldUntil-now) }
+
+func entryBytes(shipments []shipment) (size int) {
+	for _, s := range shipments {
+		if !s.page {
+			size += len(s.effects)
+		}
+	}
+	return size
+}
