@@ -1,7 +1,7 @@
 # Two trusted copies of a survivor lose the write that is only in its log
 
 - Bug: review-1720
-- Status: open
+- Status: fixed
 - What happened: A range lost all its disks but one, which had missed some moves. After every node had been trusted a few times, the range went on without an acknowledged write that the survivor had.
 - Test: `TestStoryTwoTrustedCopiesOfASurvivorKeepTheWriteThatIsOnlyInItsLog` in `internal/lab/sim`
 - Found by a random generator: yes
@@ -9,6 +9,8 @@
 It showed with one of 300 new seeds of `TestStoryATrustKeepsEverySurvivingWriteOfARangeOfThree`, after the fixes of [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md) and [1419](1419-a-former-voter-discards-the-last-copy-of-a-write.md).
 
 The trace shows that two former members installed the survivor's snapshot, and at once stopped as former voters. The next trust started both again, and one of them became the leader.
-The likely cause is that the write was only in the survivor's log, and that a former voter is trusted as it starts, before any peer has answered it. `Inquiry.Trust` then knows of no longer log to defer to.
+The write was only in the survivor's log. A former voter was trusted as it started, before any peer had answered it, so `Inquiry.Trust` knew of no longer log to defer to, and the two outvoted the survivor.
 
-No fix has been tried. The first to try is to have a former voter hear from the peers that are up before its trust takes effect.
+**Fix.** A former voter that a trust starts again asks its peers for 400 ms before the trust takes effect. The test fails without that. A second trust within that time still takes effect at once.
+
+**Cost.** Such a range goes on 400 ms later.

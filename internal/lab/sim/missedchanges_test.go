@@ -203,9 +203,6 @@ func TestStoryATrustSparesTheLastCopyOfAPartOfARangeOfFive(t *testing.T) {
 
 // With this seed two former members take the survivor's snapshot, stop as former voters, and are then trusted.
 func TestStoryTwoTrustedCopiesOfASurvivorKeepTheWriteThatIsOnlyInItsLog(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1720", Symptom: `is not linearizable`, ByChance: true}) {
-		return
-	}
 	tellSeeds(t, 1721145, 1, plainSettings(6, 3), (*stage).missAnything)
 }
 

@@ -33,7 +33,7 @@ func (h *Host) Trust() {
 	h.trustLeadersThatMissedSplits()
 	for _, old := range h.formerVoters() {
 		if !h.isShrinking(old.seat) { // Otherwise its own range has a later copy, and only a part of it is needed.
-			h.reinstate(old, (*replica.Replica).Trust)
+			h.reinstate(old, (*replica.Replica).TrustOnceHeard)
 		}
 	}
 	h.markWhole()

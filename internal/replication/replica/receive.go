@@ -280,6 +280,16 @@ func (r *Replica) Trust() {
 	}
 }
 
+// hearPeersFor is how long TrustOnceHeard waits. It allows for a few rounds of questions.
+var hearPeersFor = liveness.Wait{InRoom: 400 * time.Millisecond, RoundTrips: 4}
+
+// TrustOnceHeard is Trust for a replica that has only just started. Its peers first get time to answer, so that it can
+// defer to one with a longer log. See journal/1720.
+func (r *Replica) TrustOnceHeard() {
+	r.SkipLostTerms()
+	r.trustAt = r.now() + r.span(hearPeersFor)
+}
+
 // Sound reports whether the replica has caught up since its start, and so waits for no witness.
 func (r *Replica) Sound() bool { return r.inquiry.Sound() }
 
@@ -298,6 +308,10 @@ func (r *Replica) notify(to cell.NodeID, n message.Notice) {
 }
 
 func (r *Replica) inquire() {
+	if r.trustAt != 0 && r.now() >= r.trustAt {
+		r.trustAt = 0
+		r.Trust()
+	}
 	own, wasMute := r.testimony(), r.inquiry.Mute()
 	if r.inquiry.Judge(own, r.now()); wasMute && !r.inquiry.Mute() {
 		r.raiseTerm(r.inquiry.Term())

@@ -129,6 +129,7 @@ type Replica struct {
 	inquiry   *rejoin.Inquiry
 	refilled  bool // See MarkRefilled.
 	nextAsk   time.Duration
+	trustAt   time.Duration // See TrustOnceHeard. Zero for never.
 	election  election
 	tenure    *tenure // Nil unless it leads.
 	proposals proposals
