@@ -72,7 +72,7 @@ A run with 2,048 MiB and four times the floods peaked at 1,386 MiB, but the test
 ## The tests
 
 The test above has lost its mark, and is otherwise as it was. It takes a minute and a real process, so it runs only with `CELLSTONE_SOAK`. CI runs the tests of 1760, and `TestTheHTTPRequestsThatMayHaveHandlersFitInMemory`.
-No test in CI covers the smaller cache, the smaller queues or the yield. With the yield, the most goroutines in a run fell from about 11,000 to 2,000.
+No test in CI covers the yield. With the yield, the most goroutines in a run fell from about 11,000 to 2,000.
 
 ## The cost
 
@@ -80,3 +80,12 @@ A node with 256 MiB has a cache of 43 MiB where it had 85, and so half the room 
 That difference shrinks to nothing at 512 MiB. Under 1 GiB a node has fewer threads that read ahead: 16 with 256 MiB, and 64 with 512 MiB, where it had up to 128.
 
 A node with up to about 3 GiB stops reading HTTP sooner in a flood: at 23,912 requests by default, where it was 38,229. Speed was not measured.
+
+## Review
+
+An independent review ran the test once as it is, and once with every connection under TLS. Both runs peaked at 231 MiB of 256.
+
+It sent gRPC and JSON writes and reads from 500 callers with values of 200 bytes, 64 with 64 KiB, and 8 with 1 MiB. None was refused, with 256 MiB or with the default `--memory`.
+The machine was too busy to compare speed. Small gRPC calls seemed about a fifth slower than before the fix, but runs of one build differed by a factor of two.
+
+It added `TestTheSmallestNodeLeavesRoomForWhatDoesNotShrinkWithIt` and `TestOnlyNodesUnder512MiBHaveASmallerCacheAndQueues`, which fail without the smaller cache and queues. They check the sizes, and do not run a node.

@@ -35,3 +35,11 @@ and that a stream's body and reply still have their deadlines.
 
 The empty frame or the trailers that end an HTTP/2 reply are sent after the handler has ended, and no longer have the stream's deadline of 30 s. They need no room in the caller's window, and the connection is closed if it takes no byte for a minute.
 Speed was not measured. A request has as many timers as before.
+
+## Review
+
+An independent review used Python's and Go's gRPC clients, Go's HTTP client and curl on connections that were reused before, at and after a shortened idle timeout. Python's ran with and without TLS, and the others with it.
+It found two bugs in this fix, [1920](1920-a-call-on-an-idle-connection-failed.md) and [1921](1921-a-json-call-was-applied-and-not-answered.md), and fixed both. No call was applied twice, or applied and reported as refused.
+
+The last frame of a reply lets a caller hold nothing that it could not hold before. It can wait only for the socket, and the stream's deadline never ended such a wait, since the reset that it sends must wait for the socket too.
+`TestAnHTTP2CallerThatStopsReadingIsClosed` shows that the connection is closed if the caller stops reading before that frame, when it is idle, or between the two `GOAWAY` frames.

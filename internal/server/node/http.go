@@ -90,10 +90,11 @@ type pacedConn struct {
 	isHTTP2       bool
 	changes       atomic.Uint32 // Of its http.ConnState.
 	idle, leaving alarm
+	streams       streamGate
 }
 
 func newPacedConn(conn peekedConn) *pacedConn {
-	return &pacedConn{peekedConn: conn, writing: make(chan struct{}, 1)}
+	return &pacedConn{peekedConn: conn, writing: make(chan struct{}, 1), streams: streamGate{skip: http2PrefaceSize}}
 }
 
 func (c *pacedConn) Write(b []byte) (int, error) {
@@ -114,7 +115,13 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 	if !c.from.visitor.awaitTurnToRead() {
 		return 0, net.ErrClosed
 	}
-	return c.peekedConn.Read(b)
+	n, err := c.peekedConn.Read(b)
+	if c.isHTTP2 && !c.streams.pass(b[:n]) {
+		c.writing <- struct{}{} // The server must not close the connection before hangUp has written.
+		<-c.writing
+		return 0, net.ErrClosed
+	}
+	return n, err
 }
 
 // finishCalls tells gRPC and JSON clients to go elsewhere, and answers the calls

@@ -16,9 +16,6 @@ const (
 	// A connection that has had no request for idleTimeout is closed. With HTTP/2 it is told to go, and has leavingTime to.
 	idleTimeout = 2 * time.Minute
 	leavingTime = 5 * time.Second
-
-	// goAway is the HTTP/2 frame that asks a client to begin no more streams, and lets it finish any that it has begun.
-	goAway = "\x00\x00\x08" + "\x07\x00" + "\x00\x00\x00\x00" + "\x7f\xff\xff\xff" + "\x00\x00\x00\x00"
 )
 
 // An alarm is a timer whose function does not begin once the alarm has been set again or stopped.
@@ -77,22 +74,32 @@ func noteState(conn net.Conn, state http.ConnState) {
 
 // dismiss ends an idle connection, unless its state has changed again.
 func (c *pacedConn) dismiss(changes uint32) {
-	isIdle := func() bool { return c.changes.Load() == changes }
 	if !c.isHTTP2 {
-		if isIdle() {
-			c.Close()
+		if c.changes.Load() == changes { // The server then closes it, but first answers a request that it has just read.
+			_ = c.SetReadDeadline(time.Unix(1, 0)) // The caller may have gone.
 		}
 		return
 	}
-	c.leaving.set(time.Now().Add(leavingTime), func() {
-		if isIdle() {
-			go c.Close() // That also ends a write that the caller does not take.
-		}
-	})
+	c.leaving.set(time.Now().Add(leavingTime), func() { go c.hangUp(changes) })
 	c.writing <- struct{}{}
 	defer func() { <-c.writing }()
-	if isIdle() { // So the server is not in the middle of a reply.
-		_, _ = c.peekedConn.Write([]byte(goAway)) // The caller may have gone.
+	if c.changes.Load() == changes { // So the server is not in the middle of a reply.
+		_, _ = c.peekedConn.Write(goAway(anyStream)) // The caller may have gone.
+	}
+}
+
+// hangUp closes an HTTP/2 connection that is still idle. It names the last stream that the server may have seen, so that
+// a client knows that a later call was not applied, and sends it again. See journal/1920-a-call-on-an-idle-connection-failed.md.
+func (c *pacedConn) hangUp(changes uint32) {
+	if c.changes.Load() != changes {
+		return
+	}
+	defer time.AfterFunc(time.Second, func() { c.Close() }).Stop() // That ends a write that the caller does not take.
+	c.writing <- struct{}{}
+	defer func() { <-c.writing }()
+	if c.changes.Load() == changes {
+		_, _ = c.peekedConn.Write(goAway(c.streams.seal())) // The caller may have gone.
+		c.Close()
 	}
 }
 

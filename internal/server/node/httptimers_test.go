@@ -47,7 +47,12 @@ func clientOn(conn net.Conn, http2 bool) *http.Client {
 func TestAConnectionIsClosedOnceItHasBeenIdleButNotDuringARequest(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
-			conn := servePipe(t, func(*boundedReply, *http.Request) { time.Sleep(2 * idleTimeout) })
+			conn := servePipe(t, func(_ *boundedReply, r *http.Request) {
+				time.Sleep(2 * idleTimeout)
+				if err := r.Context().Err(); err != nil {
+					t.Errorf("with HTTP/2 %v, a long request ended with %v", http2, err)
+				}
+			})
 			client := clientOn(conn, http2)
 			for range 2 {
 				resp, err := client.Get("http://node/")
@@ -68,6 +73,11 @@ func TestAConnectionIsClosedOnceItHasBeenIdleButNotDuringARequest(t *testing.T) 
 const (
 	h2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00" // It has no room for replies.
 	h2Post    = "\x00\x00\x03\x01\x04\x00\x00\x00\x01" + "\x83\x86\x84"                                                  // Its body is to follow.
+	h2Get     = "\x00\x00\x03\x01\x05\x00\x00\x00\x01" + "\x82\x86\x84"
+
+	h2NoError    = "\x00\x00\x00\x00"
+	h2Leave      = "\x00\x00\x08\x07\x00\x00\x00\x00\x00" + "\x7f\xff\xff\xff" + h2NoError
+	h2LeaveAfter = "\x00\x00\x08\x07\x00\x00\x00\x00\x00" + "\x00\x00\x00" // The stream's last byte is to follow.
 )
 
 func TestAnIdleHTTP2CallerThatDoesNotLeaveIsClosed(t *testing.T) {
@@ -76,7 +86,7 @@ func TestAnIdleHTTP2CallerThatDoesNotLeaveIsClosed(t *testing.T) {
 		go conn.Write([]byte(h2Preface))
 		conn.SetDeadline(began.Add(time.Hour))
 		got, err := io.ReadAll(conn)
-		if took := time.Since(began); err != nil || took != idleTimeout+leavingTime || !strings.HasSuffix(string(got), goAway) {
+		if took := time.Since(began); err != nil || took != idleTimeout+leavingTime || !strings.HasSuffix(string(got), h2Leave+h2LeaveAfter+"\x00"+h2NoError) {
 			t.Errorf("after %v, the caller had got %q, and %v", took, got, err)
 		}
 	})
@@ -100,4 +110,76 @@ func TestAnHTTP2StreamHasDeadlinesForItsBodyAndItsReply(t *testing.T) {
 		go io.Copy(io.Discard, conn)
 		<-done
 	})
+}
+
+func TestAnIdleHTTP2CallerIsToldWhichOfItsCallsWasTheLastToBeServed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		conn := servePipe(t, func(*boundedReply, *http.Request) {})
+		go conn.Write([]byte(h2Preface + h2Get))
+		if got, err := io.ReadAll(conn); err != nil || !strings.HasSuffix(string(got), h2LeaveAfter+"\x01"+h2NoError) {
+			t.Errorf("the caller got %q, and %v", got, err)
+		}
+	})
+}
+
+func TestAnHTTP2CallThatCrossesTheFirstGoAwayIsServed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		conn := servePipe(t, func(reply *boundedReply, _ *http.Request) {
+			time.Sleep(2 * leavingTime)
+			reply.Header().Set("A", "~~~") // HTTP/2 has no shorter way to write it.
+		})
+		go func() {
+			conn.Write([]byte(h2Preface))
+			time.Sleep(idleTimeout + time.Second)
+			conn.Write([]byte(h2Get))
+		}()
+		got, _ := io.ReadAll(conn)
+		if _, later, _ := strings.Cut(string(got), h2Leave); !strings.Contains(later, "~~~") {
+			t.Errorf("the caller got %q", got)
+		}
+	})
+}
+
+func TestAnHTTP1RequestThatIsReadAsItsConnectionIsDismissedIsAnswered(t *testing.T) {
+	ours, theirs := net.Pipe()
+	defer theirs.Close()
+	conn := newPacedConn(peekedConn{Conn: ours, closed: func() {}})
+	conn.dismiss(conn.changes.Load())
+	go io.Copy(io.Discard, theirs)
+	if _, err := conn.Write([]byte("the reply")); err != nil {
+		t.Errorf("the reply got %v", err)
+	}
+}
+
+// The last frame of a reply is written after its handler has ended, and so after the stream's own deadline has.
+func TestAnHTTP2CallerThatStopsReadingIsClosed(t *testing.T) {
+	const lastFrame = "\x00\x00\x00\x00\x01\x00\x00\x00\x01"
+	for name, c := range map[string]struct {
+		readsUpTo string
+		within    time.Duration
+	}{
+		"before a reply's last frame": {"~~~", 2 * transferTimeout},
+		"when it is idle":             {lastFrame, idleTimeout + leavingTime + time.Second},
+		"when it is told to leave":    {h2Leave, time.Second + leavingTime},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			conn := servePipe(t, func(reply *boundedReply, _ *http.Request) {
+				reply.Header().Set("A", "~~~")
+				reply.Flush()
+				time.Sleep(time.Millisecond) // So the last frame has a write of its own.
+			})
+			go conn.Write([]byte(h2Preface + h2Get))
+			for got, b := "", make([]byte, 4<<10); !strings.Contains(got, c.readsUpTo); {
+				n, err := conn.Read(b)
+				if err != nil {
+					t.Fatalf("%s: the caller got %q, and %v", name, got, err)
+				}
+				got += string(b[:n])
+			}
+			time.Sleep(c.within + time.Second)
+			if err := conn.SetDeadline(time.Time{}); err == nil {
+				t.Errorf("a caller that stops reading %s is still connected", name)
+			}
+		})
+	}
 }

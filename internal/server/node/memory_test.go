@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/bytesize"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 func TestNodesFlushAtDifferentTimesUnlessTold(t *testing.T) {
@@ -41,6 +43,28 @@ func TestTheHTTPRequestsThatMayHaveHandlersFitInMemory(t *testing.T) {
 	for _, memory := range []bytesize.Size{256 << 20, 512 << 20, 2 << 30} {
 		if held := newHall(Config{Memory: memory}).maxRequests * requestCost; held > int64(memory/3) {
 			t.Errorf("with --memory %v, handlers may take %d MiB", memory, held>>20)
+		}
+	}
+}
+
+// The figures are those of journal/1491-floods-with-writes-pass-the-least-memory.md, whose own test is too heavy for CI.
+func TestTheSmallestNodeLeavesRoomForWhatDoesNotShrinkWithIt(t *testing.T) {
+	const programFile = 37 << 20
+	c := Config{Memory: 256 << 20}
+	forCallers := c.callerMemory()/16*17 + c.requestMemory() + c.readQueueMemory() + 2*c.handOffMemory()
+	forRows := c.cacheSize() + 2*c.fetchMemory() + bytesize.Size(c.readers())*2*kv.MaxValueSize
+	if total := programFile + forCallers + forRows + 2*c.nodeFrameMemory(); total > c.Memory {
+		t.Errorf("the limits that floods fill come to %d MiB", total>>20)
+	}
+}
+
+func TestOnlyNodesUnder512MiBHaveASmallerCacheAndQueues(t *testing.T) {
+	for memory, base := range map[bytesize.Size]bytesize.Size{256 << 20: 128 << 20, 384 << 20: 320 << 20, 512 << 20: 512 << 20, 2 << 30: 2 << 30} {
+		c := Config{Memory: memory}
+		got := []bytesize.Size{c.cacheSize(), c.memTableSize(), c.requestMemory(), c.readQueueMemory(), c.fetchMemory(), c.handOffMemory()}
+		want := []bytesize.Size{base / 3, base / 16, base / 8, base / 32, min(base/32, 16<<20), min(base/32, 16<<20)}
+		if !slices.Equal(got, want) {
+			t.Errorf("with --memory %v, the limits are %v, and should be %v", memory, got, want)
 		}
 	}
 }
