@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -87,6 +88,32 @@ func TestANodeThatMissedATrustIsNotStopped(t *testing.T) {
 	w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, Survey: w.model.Survey(1)})
 	if problems := w.status().Problems; len(problems) > 0 {
 		t.Errorf("status has the problems %+v", problems)
+	}
+}
+
+// A move had only added a learner when the range's voters went back to an earlier copy. Nobody gave the learner's node
+// up, and its other replicas may be the best copies of their ranges.
+func TestANodeIsNotStoppedForALearnerThatATrustGaveUp(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1821", Symptom: `the learner's node is told`}) {
+		return
+	}
+	w := settledWorld(t, 6, 3, placement.Policy{})
+	moving := w.core.Map().Ranges[1].Range
+	voter, spare := moving.Replicas[0].ID.Node(), cell.NodeID(1)
+	for slices.ContainsFunc(moving.Replicas, func(r cell.Replica) bool { return r.ID.Node() == spare }) {
+		spare++
+	}
+	trusted := w.model.Survey(voter)
+	trusted.Replicas[slices.IndexFunc(trusted.Replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == moving.ID })].AppliedEpoch = 1
+	w.core.Report(w.now, controller.Report{Node: voter, Boot: 1, Survey: trusted})
+
+	moving.Generation++
+	learner := cell.Replica{ID: cell.NewReplicaID(moving.Generation, spare), Role: cell.Learner}
+	moving.Replicas = append(slices.Clone(moving.Replicas), learner)
+	survey := w.model.Survey(spare)
+	survey.Replicas = append(survey.Replicas, cell.ReplicaSurvey{Range: moving, Applied: 8})
+	if reply, _ := w.core.Report(w.now, controller.Report{Node: spare, Boot: 1, Survey: survey}); reply.Stop != "" {
+		t.Errorf("the learner's node is told: %s", reply.Stop)
 	}
 }
 
