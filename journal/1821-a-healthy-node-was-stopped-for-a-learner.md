@@ -1,9 +1,9 @@
 # A healthy node was stopped for a learner
 
 - Bug: review-1821
-- Status: open
+- Status: fixed
 - What happened: A node had just become a learner of a range when that range lost all its current disks. After `node trust` on other nodes, the healthy node exited, and said to empty its whole data folder.
-- Test: `TestANodeIsNotStoppedForALearnerThatATrustGaveUp` in `internal/control/controller`
+- Test: `TestANodeIsNotStoppedForALearnerThatATrustGaveUp` and `TestLearnersThatWereGivenUpAreKeptUntilAVoterHasGoneOn` in `internal/control/controller`, and `TestStoryALearnerThatATrustGaveUpIsDiscardedAndItsNodeRunsOn`
 - Found by a random generator: no
 
 ## How it showed
@@ -20,10 +20,23 @@ An operator who had followed the advice would have emptied a third disk in that 
 
 ## The cause
 
-`watches.checkHistory` stops any node that has a replica with a later generation than the trusted history's. It does not ask whether that replica is only a learner.
+`watches.checkHistory` stopped any node that has a replica with a later generation than the trusted history's. It did not ask whether that replica is only a learner.
 [The runbook](../docs/runbook.md#a-cell-has-lost-power) describes such an exit for a node that the operator gave up, which this one was not.
 
-## What to try next
+## The fix
 
-No fix has been tried. The controller could order the node to discard that one replica, and ignore what it says of the range meanwhile. The trusted history will give out
-the same generations and replica IDs again, so the replica must be gone before the range moves to that node, and must leave no tombstone.
+The controller takes such a learner out of the node's report, so it records nothing from it and has no reason to stop the node. Learners of parts that split off in the
+same writes are taken out with it. See `controller/lostlearners.go`.
+
+The learner may have the last copy of some writes, so it stays until a live voter has applied an entry since the trust, as [a former voter](1419-a-former-voter-discards-the-last-copy-of-a-write.md) does.
+The controller then orders the node to discard it. The order comes at once if the trusted generation has that node as a voter, because the range may need its vote to go on.
+
+The node obeys only if the replica is still a learner in that generation, and its log has nothing from after the trust. It leaves no tombstone, because the range will give
+out the same generation and replica ID again. The story repeats the move to show that.
+
+A node that had become a *voter* in the writes that were given up is stopped as before. With its peers from that history it could serve, and the runbook describes that exit.
+
+## The cost
+
+An order has the new field `discard_before`. No version changes. A node that keeps such a learner sends its whole survey with each report.
+The learner's later writes were given up by the trust, and are now erased without a further step by the operator.

@@ -66,6 +66,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		}
 		r.Survey = last.Survey
 	}
+	discards, setAside := c.setAsideLostLearners(now, &r)
 	givenUp, certain := c.checkHistory(&r.Survey)
 	if certain {
 		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
@@ -83,6 +84,9 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	}
 	c.reports[r.Node] = &r
 	reply.Orders, reply.Has = slices.Concat(c.orders[r.Node], c.shedOrders(now, c.noteLaggards(now, &r))), r.Serial
+	if setAside {
+		reply.Orders, reply.Has = slices.Concat(reply.Orders, discards), 0 // The survey that is kept lacks the learners.
+	}
 	if givenUp != 0 {
 		return reply, news // What it says of ranges is not recorded until that is known either way.
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -94,9 +93,6 @@ func TestANodeThatMissedATrustIsNotStopped(t *testing.T) {
 // A move had only added a learner when the range's voters went back to an earlier copy. Nobody gave the learner's node
 // up, and its other replicas may be the best copies of their ranges.
 func TestANodeIsNotStoppedForALearnerThatATrustGaveUp(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1821", Symptom: `the learner's node is told`}) {
-		return
-	}
 	w := settledWorld(t, 6, 3, placement.Policy{})
 	moving := w.core.Map().Ranges[1].Range
 	voter, spare := moving.Replicas[0].ID.Node(), cell.NodeID(1)

@@ -152,6 +152,9 @@ func (m *member) obey(reply controller.Reply) {
 		case order.Shed != nil && !p.site.unadvised:
 			p.site.tracef(p.machine, "may shed from r%d: %+v", order.Range, *order.Shed)
 			p.host.Order(order)
+		case order.DiscardBefore != 0:
+			p.site.tracef(p.machine, "must discard its learner of r%d", order.Range)
+			p.host.Order(order)
 		case order.Shed == nil && !p.site.unguided:
 			p.site.note(kindOf(order), nil)
 			p.order(order)

@@ -145,7 +145,7 @@ type ReplicaSurvey struct {
 // An Order asks a range's leader for one change. Orders are not stored: the
 // steward repeats an order until a survey shows it done, and a range ignores
 // one that was meant for another generation. Exactly one of Voters, Split,
-// Lead and Shed is set.
+// Lead, Shed and DiscardBefore is set.
 type Order struct {
 	Range      RangeID    `json:"range"`
 	Generation Generation `json:"generation"`
@@ -161,6 +161,9 @@ type Order struct {
 	Lead NodeID `json:"lead,omitempty"` // Hand leadership to this voter.
 
 	Shed *Shed `json:"shed,omitempty"` // Unlike the others, it is for a follower.
+
+	// DiscardBefore is for a learner. If its log ends before this epoch, it is from writes that were given up, and is erased.
+	DiscardBefore TrustEpoch `json:"discard_before,omitempty"`
 }
 
 // A Shed tells a replica that has missed a split which of its keys a snapshot may take from it. See journal/1417.

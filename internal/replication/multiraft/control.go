@@ -18,6 +18,8 @@ func (h *Host) Order(order cell.Order) {
 	case s == nil:
 	case order.Shed != nil:
 		h.takeShedOrder(s, order)
+	case order.DiscardBefore != 0:
+		h.discardLostLearner(s, order)
 	default:
 		s.Order(order)
 		s.wake = 0

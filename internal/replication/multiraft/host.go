@@ -225,6 +225,7 @@ func (h *Host) End() time.Duration {
 		h.nextChores = h.now.Mono + choresEvery
 		h.dropAbandoned()
 		h.forgetMovesThatWereGivenUp()
+		h.remindTrustedLearners()
 		h.each((*replica.Replica).Chores)
 	}
 	h.roster.work(h.now.Mono)

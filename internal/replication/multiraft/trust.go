@@ -94,6 +94,36 @@ func (h *Host) isNamedAgain(id cell.RangeID) bool {
 	return h.confirmed != nil && buried && tombstone.TrustEpoch < placed.TrustEpoch && tombstone.Dropped(member.ID)
 }
 
+// discardLostLearner erases a learner that was added in writes which an operator gave up. It leaves no tombstone, because
+// the range will give out the same generations and replica IDs again. See journal/1821.
+func (h *Host) discardLostLearner(s *seat, order cell.Order) {
+	own := s.Range()
+	isLost := own.Generation == order.Generation && s.Survey().LoggedEpoch < order.DiscardBefore
+	if h.replaying || !isLost || slices.Contains(own.Voters(), s.ID()) {
+		return
+	}
+	h.config.Logger.Warn("discarding a learner from writes that `node trust` gave up", "range", own.ID)
+	h.erase(s.Replica, nil)
+	h.disk.afterApplied(func() { h.disk.mustTrim = true }) // A later copy must not find this one's log.
+}
+
+// remindTrustedLearners repeats what the controller's map says of them. A trusted replica believes that it was dropped only
+// after a minute of such claims. A voter draws them with its pre-votes, but a learner sends nothing. See journal/1861.
+func (h *Host) remindTrustedLearners() {
+	if h.confirmed == nil || h.replaying {
+		return
+	}
+	for _, s := range h.roster.snapshot() {
+		own := s.Range()
+		if _, term := s.Leader(); cell.TrustEpochOf(term) == 0 || slices.Contains(own.Voters(), s.ID()) {
+			continue
+		}
+		if latest := mapped(h.confirmed, own.ID, own.Bounds); latest != nil {
+			s.Learn(*latest)
+		}
+	}
+}
+
 // leftRanges is for cell.Survey.Left.
 func (h *Host) leftRanges() (left []cell.RangeID) {
 	for id := range h.roster.givenUp {
