@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[A check of the promises](1820-a-check-of-the-promises-after-the-fourth-fixes.md) played *trust-split-fleet* with seed 337131857 at 2e60468, with real processes.
+An independent check of the promises (journal 1820) played *trust-split-fleet* with seed 337131857 at 2e60468, with real processes.
 Balancing began to move a range 0.4 s before its three voters were killed. The fourth node had joined as a learner, in generation 2, and had installed a snapshot at index 8.
 Two voters were then emptied. The third got an older disk, with generation 1, and was trusted while it was cut off from the learner and the controller.
 
