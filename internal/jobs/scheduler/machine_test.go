@@ -98,7 +98,7 @@ func (m *machine) Assign(leases []job.Lease) {
 		r := m.runOf(l)
 		if r.listed, r.until = true, max(r.until, l.Until); l.Stop && !r.noticed {
 			r.noticed, r.Healthy = true, false
-			m.after(min(l.Grace, 300*time.Millisecond), func() { r.end(job.Stopped, 0, "") })
+			m.after(min(l.Grace, 300*time.Millisecond), r.stop)
 		}
 	}
 	m.running = slices.DeleteFunc(m.running, func(r *run) bool {
@@ -167,6 +167,15 @@ func (r *run) checkAlone() {
 		if other.State == job.Running && other.pool != r.pool {
 			m.failf("%s runs %v and %v, of two pools", m.name, r.Task, other.Task)
 		}
+	}
+}
+
+// stop gives a run that never started no exit code, as the real runner does.
+func (r *run) stop() {
+	if r.State == job.Preparing {
+		r.end(job.Stopped, -1, "")
+	} else {
+		r.end(job.Stopped, 0, "")
 	}
 }
 

@@ -18,6 +18,7 @@ const hostPatience = 700 * time.Millisecond
 type reserveRequest struct {
 	Grantor      string               `json:"grantor"`
 	Reservations []engine.Reservation `json:"reservations"`
+	Shunned      []string             `json:"shunned,omitempty"` // See engine.Board.Shunned.
 }
 
 func hasRoom(rooms []engine.Room) bool {
@@ -56,7 +57,8 @@ func (s *Scheduler) askHost(t *actor.Task, host string, requests []engine.Reserv
 	if c, _ := s.atlas.fleet.Cell(host); len(requests) == 0 || c.Duty != fleet.Active {
 		return nil
 	}
-	reserved, _ := actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, reserveRequest{s.config.Name, requests}, hostPatience)
+	req := reserveRequest{Grantor: s.config.Name, Reservations: requests, Shunned: s.board(t).Shunned(host)}
+	reserved, _ := actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, req, hostPatience)
 	return reserved
 }
 
@@ -66,14 +68,14 @@ func (s *Scheduler) keepReserving(t *actor.Task, host string) {
 		t.Sleep(job.CheckInEvery)
 		if held := s.core.RemoteLeases(host); len(held) > 0 {
 			t.Go(func(t *actor.Task) {
-				actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, reserveRequest{s.config.Name, held}, patience)
+				actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, reserveRequest{Grantor: s.config.Name, Reservations: held}, patience)
 			})
 		}
 	}
 }
 
 func (s *Scheduler) reserve(t *actor.Task, req reserveRequest) ([]engine.Reservation, error) {
-	return s.board(t).Reserve(req.Grantor, req.Reservations), nil
+	return s.board(t).Reserve(req.Grantor, req.Reservations, req.Shunned), nil
 }
 
 // relayed answers the check-in of another cell's node.

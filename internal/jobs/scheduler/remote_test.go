@@ -188,3 +188,16 @@ func TestFaultsAndCommandsAmongRemoteLeases(t *testing.T) {
 		})
 	}
 }
+
+// Only the home sees that n1 starts nothing. In north it stays the node with the most room.
+func TestALostTaskLeavesAHostsNodeThatStartsNothing(t *testing.T) {
+	s := new(story)
+	s.world = newWorld(1, t.Errorf, s.event)
+	defer s.close()
+	s.play("found 2 east west north", "kill e2 w1 w2", "hang n1")
+	s.machineNamed("n1").fitness.Capacity = job.Resources{CPU: 64 * job.Core, Memory: 64 << 30}
+	s.play("pass 10s")
+	s.expect(t, "web/0 starts on e1", "run name: web, kind: service, count: 1, cpu: 0.5, command: [serve]", "pass 5s")
+	s.spans[0].lag = 10 * time.Minute
+	s.expect(t, "web/0 starts on n2", "kill e1", "pass 40s")
+}

@@ -67,7 +67,7 @@ func (b *Board) hear(l *lease, r job.Report) {
 	if r.State == job.Exited && r.Outcome == job.Lost && !l.running() && n.fitness.Boot == l.task.Boot {
 		n.shunned = b.now + shunFor
 	} else if r.State != job.Preparing && !l.running() && l.notice == "" {
-		n.lastStart = b.now
+		n.lastStart, l.task.passBy = b.now, 0
 	}
 	if r.Healthy && !l.report.Healthy {
 		l.healthyAt = b.now
@@ -83,7 +83,9 @@ func (b *Board) renew(l *lease) {
 	if !l.stored() {
 		l.since = b.now // The node has yet to hear of it.
 	}
-	if t := l.task; !l.running() && len(t.part.versionFor(t.index).Files) == 0 {
+	// Files may take any time to fetch. But a relay can arrive, time after time, without its answer reaching the node.
+	unheard := l.node.remote() && !l.listed
+	if t := l.task; !l.running() && (unheard || len(t.part.versionFor(t.index).Files) == 0) {
 		if from = max(l.since, l.node.lastStart); b.now-from >= startPatience && l.notice == "" {
 			l.node.shunned = b.now + shunFor
 			b.giveNotice(l, l.node.name+" took too long to start it", 0)

@@ -55,3 +55,24 @@ func TestAnOldGrantWaitsUntilTheNodeIsClearOfOtherWork(t *testing.T) {
 		t.Error("it was never told to start")
 	}
 }
+
+// The host's relays arrive, but the answers come too late for it, so the node never hears of its lease.
+func TestARemoteLeaseThatNeverReachesItsNodeRunsOutThoughItsTaskHasFiles(t *testing.T) {
+	r := reopen(t, nil, 1, 0)
+	req := specOf("report", cell.PoolBatch, 1)
+	req.Spec.Files = []job.File{{}}
+	r.docket.Submit(req)
+	report := r.docket.parts["report"].tasks[0]
+	r.OfferRemote("north", []Reservation{{Task: report.id(), Demand: report.demand(), Node: "n1"}})
+	relay := Relay{Cell: "north", Pool: cell.PoolBatch, CheckIn: job.CheckIn{Node: "n1", Fitness: r.calls[0].Fitness}}
+	if !starts(r.answer(r.CheckInRemote(relay))) {
+		t.Fatal("the task was not granted")
+	}
+	first := report.Epoch
+	for end := r.now + startPatience + job.LeaseWait + job.CheckInEvery; r.now < end; r.answer(r.CheckInRemote(relay)) {
+		r.pass(job.CheckInEvery)
+	}
+	if report.leaseAt(first) != nil {
+		t.Error("the lease is still renewed")
+	}
+}

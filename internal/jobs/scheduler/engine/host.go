@@ -29,8 +29,9 @@ type reservation struct {
 	until   time.Duration
 }
 
-// Reserve keeps the reservations that name a node, and finds room for the others. It returns those that it has added a node to.
-func (b *Board) Reserve(grantor string, reservations []Reservation) (placed []Reservation) {
+// Reserve keeps the reservations that name a node, and finds room for the others, on any node but the shunned ones.
+// It returns those that it has added a node to.
+func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []string) (placed []Reservation) {
 	var pools map[string][]candidate
 	for _, r := range reservations {
 		if r.Needs.CPU <= 0 || r.Needs.Memory <= 0 {
@@ -44,6 +45,9 @@ func (b *Board) Reserve(grantor string, reservations []Reservation) (placed []Re
 		}
 		if pools == nil {
 			pools = b.candidates(job.Resources{})
+			for pool, candidates := range pools {
+				pools[pool] = slices.DeleteFunc(candidates, func(c candidate) bool { return slices.Contains(shunned, c.node.name) })
+			}
 		}
 		if c := best(pools[r.Pool], new(part), r.Needs); c != nil {
 			b.reserve(c.node, grantor, r)

@@ -89,7 +89,9 @@ func (l *lease) count(by int) {
 func (b *Board) grant(l *lease) {
 	t, n := l.task, l.node
 	l.offered, l.since, l.renewed, t.adopted = false, b.now, b.now, false
-	t.passBy = 0
+	if !n.remote() { // Otherwise the task stays overdue until it is seen to start.
+		t.passBy = 0
+	}
 	next := t.Task
 	next.State, next.Epoch, next.Runs = leased, t.part.docket.epochAfter(t.Epoch), t.Runs+1
 	next.Granted = b.grantTime(next.Epoch)

@@ -128,6 +128,16 @@ func (b *Board) RemoteLeases(host string) (held []Reservation) {
 	return held
 }
 
+// Shunned returns the nodes of a host that have just failed to start this cell's tasks. The host does not know of that.
+func (b *Board) Shunned(host string) (names []string) {
+	for _, n := range b.nodes {
+		if n.cell == host && b.now < n.shunned {
+			names = append(names, n.ownName())
+		}
+	}
+	return names
+}
+
 // CheckInRemote is CheckIn for a node of another cell.
 func (b *Board) CheckInRemote(r Relay) *Visit {
 	n := b.remoteNode(r.Cell, r.CheckIn.Node)
