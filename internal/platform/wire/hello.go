@@ -16,7 +16,7 @@ import (
 const Magic = "\xceLLS"
 
 // Version is the protocol that this build speaks.
-const Version = 8
+const Version = 9
 
 const maxHelloSize = 16 << 10
 
