@@ -79,10 +79,26 @@ The scheduler's test machines now ask for a permit in the cell that the token na
 - A run on a remote lease is not handed over when the standby catches up, since that would restart it. So it ends if either cell, or the link, is down for 12 s, and then runs again as a lost task.
 - A node's check-in waits up to 1 s for the home, for at most 3 s after the home has fallen silent. The host keeps the room for up to 3 s after the run.
 - The copies of a service are not kept apart within a host.
-- Schedulers have two new methods, `reserve` and `relay`, and an order has the new field `cell`. A task's record may name its node as `NODE in CELL`. No version number changes.
-  An older scheduler refuses the methods, and waits such a lease out as a silent node's. An older node under a new scheduler puts its own cell in the token, so the store refuses that task's requests.
+- Schedulers have two new methods, `reserve` and `relay`, and an order has the new field `cell`. A task's record may name its node as `NODE in CELL`, which an older scheduler waits out as a silent node's lease.
+  The protocol's version is now 9, because an older node would put its own cell in the token, and the store would refuse that task's requests. So there is no rolling upgrade from version 8, and Go clients must be rebuilt.
 
 **What is open.** A relay must be answered within the node's check-in, so only a cell that answers within 0.7 s is taken as a host. If the standby is far behind, and every cell with room is slower than that, a lost task still waits.
 That is likely when one saturated link carries all of the home's traffic. `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` shows it, and is marked as expected to fail.
 The host could keep a late answer for the node's next check-in. That has not been built: a kept order to start could arrive after its run had been forgotten, and by our arithmetic the 30 s would still be missed at a round trip of 2 s.
 A new leader at the home also begins the 7 s again, and a cell grants at most 2,000 remote leases. Tasks beyond that wait to be passed on.
+
+## Review of remote leases
+
+An independent review found no way to run a task twice at once, to lose one, or to widen what a token reaches. It found two ways in which a lost task could wait without end, and mended both:
+see [1940](1940-a-lost-task-kept-returning-to-a-node-that-could-not-start-it.md). It also raised the protocol's version, which the fix had left as it was.
+
+- On real processes, tasks on remote leases outlived the death of the host's scheduler, and in another run that of the home's. They ran again 13 s after their healthy home was failed over, and 24 s after their host was cut off and failed over.
+  The check of the record found no second instance and no unfenced write. These were trial scenes, which are not kept. The one that fails the home over used a build that grants a remote lease at once,
+  because in a first run the tasks had been passed on in the usual way, and the scene waited in vain for their restart.
+- The drills `cell-jobs`, `task-failover` and `zombie-task` passed.
+- In the scheduler's test world, a stop, a new count, an update, a loan under new leaders at both ends, a paused node, cuts of 5, 9 and 13 s, and a move there and back all did what the documents say.
+- `reserve` and `relay` are internal commands, which only nodes may send. A node could already start a task in another cell through `deliver`.
+- The change to the test machines' `askPermit` is as strict as before. It asks the same cell for any lease that is not remote, and the real `fence.Keeper` asks the cell that the token names.
+- The marked story failed with its symptom in 12 new seeds of 12, and the two other stories of remote leases passed in all of them.
+
+A restore from backups, and `cell forget`, were considered only by reading the code.
