@@ -96,6 +96,7 @@ see [1940](1940-a-lost-task-kept-returning-to-a-node-that-could-not-start-it.md)
   The check of the record found no second instance and no unfenced write. These were trial scenes, which are not kept. The one that fails the home over used a build that grants a remote lease at once,
   because in a first run the tasks had been passed on in the usual way, and the scene waited in vain for their restart.
 - The drills `cell-jobs`, `task-failover` and `zombie-task` passed.
+- With a trial patch that gives any stuck task a remote lease at once, 60 new seeds of `TestFleetJobSeeds` passed, with about 650 such offers.
 - In the scheduler's test world, a stop, a new count, an update, a loan under new leaders at both ends, a paused node, cuts of 5, 9 and 13 s, and a move there and back all did what the documents say.
 - `reserve` and `relay` are internal commands, which only nodes may send. A node could already start a task in another cell through `deliver`.
 - The change to the test machines' `askPermit` is as strict as before. It asks the same cell for any lease that is not remote, and the real `fence.Keeper` asks the cell that the token names.
