@@ -25,10 +25,17 @@ The home gives two figures, and each now counts only if it comes from the succes
 
 The story's first case fails without the first rule, and its third case without the second.
 
-Both rules are as strong as a stream's own comparison, which goes by timestamps. Neither could tell two histories apart that had answered the same follower with the same timestamps. That needs clocks that go back with the disks, a lost answer, and two restores. It was not run.
+Both rules are as strong as a stream's own comparison, which goes by timestamps. Neither could tell two histories apart that had answered the same follower with the same timestamps. That needs clocks that go back with the disks, a lost answer, and two restores. See [1901](1901-a-standby-missed-a-restore-that-was-undone.md).
 
 ## The cost
 
 A remnant has a new field, `successor`, and so has the answer to a role's assignment. Readers skip fields that they do not know, so no format's number changes. A provisional remnant from an earlier version has no successor, and keeps its provisional figure.
 If a figure is not believed, the old standby may be kept for a salvage although the home has all its writes. That list says `uncertain`.
 After a home's cell has restarted, the replacement of a stalled or silent standby waits until the successor has caught up with that restart.
+
+## Review
+
+An independent review ran the case with clocks that go back, and it lost a write: see [1901](1901-a-standby-missed-a-restore-that-was-undone.md). It found that the refactored stories take the same steps and make the same checks as before.
+
+It read the new wait against idle homes, restarts and saturated links, and found none that lasts for ever, with one doubt that it did not run. After a trust, a cell's uptime is counted from the trust's date.
+If the cell's clocks are then put back, that uptime is zero until they pass that date, and a silent standby is replaced only at a moment when its successor's lag is less than the age of the home's last report.

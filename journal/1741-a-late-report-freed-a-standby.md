@@ -22,3 +22,8 @@ If it does not seem to be, or does not know its lag, it is kept unchecked, as a 
 ## The cost
 
 After an election at a home, the replacement of a working standby can wait for the home's next figures, which takes about 6 s. A stalled standby can be kept as a remnant until its cell has checked it.
+
+## Review
+
+An independent review found that the same late report still lost the write if the home was silent at that moment. See [1900](1900-a-late-report-freed-the-standby-of-a-silent-home.md).
+It read that the pulls of an idle or a saturated stream also give the home its word, so the new wait ends. It did not run a late report of a broken stream, which is still believed.

@@ -27,3 +27,8 @@ Two tests had nodes that reported no replica at all. Their first node now report
 ## The cost
 
 Just after a change of controller, a request for a table can be refused as `not_ready` for one more report.
+
+## Review
+
+An independent review read every place that gives out an ID, and the grant to the planner, and found no fault. The new wait ends with the first report that names the metadata range's leader.
+The two changed tests differ only in that report, and keep all their checks. The package's tests pass with the race detector.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -638,6 +640,78 @@ func TestStoryAStandbyIsKeptThoughALateReportSaysThatItFollowsItsRestoredHome(t 
 	})
 }
 
+// The late report comes while the directory has no word from the home, which alone can show that it is out of date.
+func TestStoryAStandbyIsKeptThoughALateReportComesWhileItsHomeIsSilent(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.loseWriteOfSilentStandby(home, standby, func() {})
+		l.wait(5 * time.Second)
+		successor := l.backfillUnheard(standby, home)
+		l.wait(200 * ms)
+		l.routes.between(standby, l.directory).deliver(math.MaxInt)
+		l.routes.between(successor, l.directory).deliver(1) // A later one may relay a report of the home's.
+		l.wait(time.Second)
+		l.routes.heal()
+		l.awaitReplacement(standby)
+	})
+}
+
+// deliver lets the first few messages that a cut route has held arrive.
+func (r *route) deliver(count int) {
+	count = min(count, len(r.held))
+	late := r.held[:count]
+	r.held = r.held[count:]
+	for _, m := range late {
+		m.arrive()
+	}
+}
+
+func TestStoryAStandbyNoticesARestoreThatIsUndoneThoughTheClocksWentBack(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
+		undo()
+	})
+}
+
+func TestStoryARestartedStandbyNoticesARestoreThatIsUndoneThoughTheClocksWentBack(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1901", Symptom: `order3, which .* is lost since`, ByChance: true}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
+		standby.each(restart)
+		undo()
+	})
+}
+
+// followRestoredHomeWithEarlierClocks has a standby copy a write from a restored home. The home's former disks have answered
+// it up to a later time, but those answers never arrived. So when undo brings them back, the standby seems merely behind.
+func (l *orderLog) followRestoredHomeWithEarlierClocks(home, standby *site) (undo func()) {
+	l.victim = home
+	l.placeAndWait("1")
+	l.routes.cut(l.routes.bothWays(home, standby))
+	l.wait(time.Second)
+	goBack := home.prepareRestore()
+	l.wait(30 * time.Second)
+	l.place(watchedOrder+"2", false)
+	l.wait(time.Second)
+	l.routes.drop(l.routes.all)
+	l.routes.mend([]*route{l.routes.between(standby, home)})
+	l.wait(3 * time.Second)
+	goForward := home.prepareRestore()
+
+	goBack()
+	home.each(func(m *machine) { m.stepClock(-time.Minute) })
+	l.routes.drop(l.routes.all)
+	l.routes.heal()
+	l.wait(5 * time.Second)
+	l.placeAndWait("3")
+	return func() {
+		goForward()
+		home.each(func(m *machine) { m.stepClock(time.Minute) })
+		l.wait(10 * time.Second)
+	}
+}
+
 // loseWriteOfSilentStandby restores a home to before a write that its standby has. The function that it returns undoes that.
 func (l *orderLog) loseWriteOfSilentStandby(home, standby *site, beforeRestore func()) (undo func()) {
 	l.victim = home
@@ -655,7 +729,8 @@ func (l *orderLog) loseWriteOfSilentStandby(home, standby *site, beforeRestore f
 }
 
 // backfillUnheard fails a silent standby over, and keeps the directory from hearing that its successor is complete.
-func (l *orderLog) backfillUnheard(standby *site) (successor *site) {
+// Any other cells that are given are cut off from the directory at the same moment.
+func (l *orderLog) backfillUnheard(standby *site, others ...*site) (successor *site) {
 	span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
 	l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
 	l.failOverAtAnyLoss(standby)
@@ -663,6 +738,7 @@ func (l *orderLog) backfillUnheard(standby *site) (successor *site) {
 	l.wait(time.Second)
 	successor = l.site(span().Incoming.Cell)
 	l.routes.cut(l.routes.bothWays(successor, l.directory))
+	l.routes.cut(l.routes.bothWays(l.directory, others...))
 	l.routes.detained = nil
 	l.wait(3 * time.Second)
 	l.must(span().Standby.Cell == standby.name, "the standby was replaced too soon")

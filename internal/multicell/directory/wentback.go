@@ -33,13 +33,15 @@ func (d *draft) awaitsComparison(s fleet.Span) bool {
 		return old.stream.Comparing || !old.heard
 	case old.stream.Comparing && !d.Notes[s.ID].Condemned:
 		return true
+	case !d.account(s, s.Home.Cell).Enacted:
+		return true // Only the home can say whether it may have gone back.
 	case old.stream.Advancing || old.heard && old.stream.Lag != kv.LagUnknown && old.stream.Lag < fleet.StallAfter:
 		// Each of its pulls is compared, but this report may have been long on its way, so the home must say so too.
 		// Pulls tell it that only if the copy is ready and knows its lag.
-		return d.cannotBeCompared(s) && old.Ready && old.stream.Lag != kv.LagUnknown
+		return d.cannotBeCompared(s) && (old.Ready && old.stream.Lag != kv.LagUnknown || d.incomingPredatesHome(s))
 	}
 	suspect, certain := d.exceedsSent(s)
-	return !d.account(s, s.Home.Cell).Enacted || suspect && !certain || d.incomingPredatesHome(s)
+	return suspect && !certain || d.incomingPredatesHome(s)
 }
 
 // incomingPredatesHome reports whether a span's home may have been given other disks since its incoming copy last pulled.

@@ -224,11 +224,17 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 		found.Kind, found.Kept = homeWentBack, answer.Inherited
 	case answer.Ahead:
 		found.Kind, found.Kept = homeWentBack, answer.Sent
+	case newTenure && f.followedAnotherHistory(answer):
+		found.Kind, found.Kept = homeWentBack, answer.Copied
 	case answer.Copied > m.Through:
 		found.Kind = copyWentBack
 	default:
+		if newTenure && f.firstWrite > f.closed {
+			f.firstWrite = 0 // It was never received, so the range may have lost it harmlessly.
+		}
 		if !r.broken { // A broken stream copies nothing more.
 			r.firstWrites = r.firstWrites.with(answer.FirstWrites)
+			f.noteFirstWrites(answer.FirstWrites)
 		}
 		return true
 	}
@@ -241,6 +247,21 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 	}
 	r.noteLoss(found)
 	return false
+}
+
+// noteFirstWrites keeps the latest of a range's eval.FirstWrites. The last of a full list is no real version.
+func (f *feed) noteFirstWrites(versions []kv.Version) {
+	for _, version := range versions[:min(len(versions), eval.MaxFirstWrites-1)] {
+		f.firstWrite = max(f.firstWrite, version)
+	}
+}
+
+// followedAnotherHistory reports whether the feed has received the first write of a leader that the range has never had.
+// A range lists such a write until it knows that it has been copied. The marks cannot always show this loss: if a restore
+// is undone, the disks that return may have sent answers that never arrived, with later timestamps than the other disks
+// reached. See journal/1901-a-standby-missed-a-restore-that-was-undone.md.
+func (f *feed) followedAnotherHistory(answer *eval.Pulled) bool {
+	return answer.Copied < f.firstWrite && f.firstWrite <= f.closed && !slices.Contains(answer.FirstWrites, f.firstWrite)
 }
 
 // comparedSince reports whether every range of the member's home has been compared since a moment.
