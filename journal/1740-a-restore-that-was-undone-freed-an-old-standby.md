@@ -37,5 +37,5 @@ After a home's cell has restarted, the replacement of a stalled or silent standb
 
 An independent review ran the case with clocks that go back, and it lost a write: see [1901](1901-a-standby-missed-a-restore-that-was-undone.md). It found that the refactored stories take the same steps and make the same checks as before.
 
-It read the new wait against idle homes, restarts and saturated links, and found none that lasts for ever, with one doubt that it did not run. After a trust, a cell's uptime is counted from the trust's date.
-If the cell's clocks are then put back, that uptime is zero until they pass that date, and a silent standby is replaced only at a moment when its successor's lag is less than the age of the home's last report.
+All three cases of the story fail without the fix. By reading, the new wait ends for an idle home, after restarts and on a saturated link. It did not end after a trust with wrong clocks:
+see [1902](1902-a-silent-standby-was-never-replaced-after-a-trust.md).

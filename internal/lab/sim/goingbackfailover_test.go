@@ -810,3 +810,22 @@ func (l *orderLog) awaitReplacement(standby *site) {
 	replaced := l.until(fleetPatience, func() bool { return l.spanOf([]byte(watchedOrder)).Standby.Cell != standby.name })
 	l.must(replaced, "the standby was not replaced")
 }
+
+// The trust is dated an hour ahead, so the home's clocks cannot show that its next standby has pulled since then.
+func TestStoryASilentStandbyIsReplacedThoughItsHomeWasTrustedWithItsClocksAhead(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		home.each(func(m *machine) { m.stepClock(time.Hour) })
+		l.wait(5 * time.Second)
+		home.prepareTrust(home.rangeAt(fleet.StreamTable, 0))()
+		l.wait(15 * time.Second)
+		l.settle()
+		home.each(func(m *machine) { m.stepClock(-time.Hour) })
+		standby = l.site(l.spanOf([]byte(watchedOrder)).Standby.Cell)
+		for _, r := range l.routes.bothWays(home, l.cells...) {
+			r.delay = 600 * ms // No lag is then as short as the time between two reports.
+		}
+		standby.each((*machine).cutPower)
+		l.replaceSilentStandby(standby)
+	})
+}

@@ -67,6 +67,10 @@ type Envoy struct {
 	// upSince is when the oldest process that this envoy has briefed was started. It may be negative.
 	upSince time.Duration
 
+	// The streams' latest trust, and when this envoy first saw it. That bounds its age even if the clocks were put back.
+	trust     cell.TrustEpoch
+	trustSeen time.Duration
+
 	// These follow the record.
 	serial uint64
 	fleet  *fleet.Map

@@ -50,8 +50,11 @@ func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 	report := fleet.Report{Petition: petition, Region: e.config.Region, Strays: e.record.Value.Strays}
 	report.Uptime = t.Now() - e.upSince
 	if epoch := e.config.Cell.StreamsTrustEpoch(); epoch != 0 {
+		if epoch != e.trust {
+			e.trust, e.trustSeen = epoch, t.Now()
+		}
 		trusted := kv.TimestampOf(time.Unix(int64(epoch), 0)) // An epoch is the second of the trust, or later.
-		report.Uptime = min(report.Uptime, max(0, t.Wall().Sub(trusted)))
+		report.Uptime = min(report.Uptime, max(t.Now()-e.trustSeen, t.Wall().Sub(trusted)))
 	}
 	report.Slow = e.leases.slowGrantors(t.LeaseNow())
 	report.RoundTrip = e.leases.slow[fleet.DirectoryCell].took
