@@ -813,7 +813,7 @@ func (l *orderLog) awaitReplacement(standby *site) {
 
 // The trust is dated an hour ahead, so the home's clocks cannot show that its next standby has pulled since then.
 func TestStoryASilentStandbyIsReplacedThoughItsHomeWasTrustedWithItsClocksAhead(t *testing.T) {
-	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
 		l.victim = home
 		home.each(func(m *machine) { m.stepClock(time.Hour) })
 		l.wait(5 * time.Second)
@@ -821,7 +821,7 @@ func TestStoryASilentStandbyIsReplacedThoughItsHomeWasTrustedWithItsClocksAhead(
 		l.wait(15 * time.Second)
 		l.settle()
 		home.each(func(m *machine) { m.stepClock(-time.Hour) })
-		standby = l.site(l.spanOf([]byte(watchedOrder)).Standby.Cell)
+		standby := l.site(l.spanOf([]byte(watchedOrder)).Standby.Cell)
 		for _, r := range l.routes.bothWays(home, l.cells...) {
 			r.delay = 600 * ms // No lag is then as short as the time between two reports.
 		}
