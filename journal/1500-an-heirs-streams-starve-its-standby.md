@@ -98,7 +98,7 @@ Each had three cores of a busy machine, and disks of 2 MiB/s. The figure is what
 
 - The heirs serve less of a flood on such disks: 17% of it, where they served 45% by starving one of them. That is still more than twice the lost cell's peak.
 - Seeds into a crowded cell with slow segments can be slower. With cells that were bound by their cores, the drill saw every span with a standby after 91 s, against 72 s without the change. That is one run each, and the first had a third more load of its own, so it settles little.
-- A node that leads adopted ranges and none of its cell's own may yield down to the valve's floor.
+- A node that leads adopted ranges and none of its cell's own may yield down to about 1,000 requests a second; see the review.
 - A pull has one more optional field. Older nodes skip it, so the protocol's version stays.
 
 ## What remains
@@ -107,3 +107,28 @@ Each had three cores of a busy machine, and disks of 2 MiB/s. The figure is what
   That costs the standby's cell up to about 3 s of its traffic, once. Segments could start small when a seed joins, and double while they are quick.
 - **Seeds take minutes.** The second attempt above took 170 s for 256 MiB, and this takes 311 s, since it serves four times as much of the flood. The marked test now fails because its five minutes end first.
   It must copy at least 170 MiB into each cell, and each byte is written twice, so it can hardly pass while pages go through the stream's log.
+
+## Review
+
+An independent review found one fault in the fix, and mended most of it.
+
+**A busy standby could throttle ordinary traffic.** The yield did not ask whether there was a flood, and it had no lower limit but the node's own traffic. In the model of `admission`, a node with only adopted
+ranges refused 96% of a load that took a quarter of its capacity. One with a little traffic of its own refused 80%. Now a node yields only while it is already refusing adopted traffic, and never to less than about 1,000 requests a second.
+`TestABusyStandbyDoesNotThrottleAdoptedTrafficThatFits` and `TestABusyStandbyDoesNotShutTheValveOfANodeWithOnlyAdoptedRanges` fail without that. The fix's own test of yielding used a load that fitted, and now uses a flood.
+
+| A node yields only if it is refusing adopted traffic, and | The worse neighbor kept, in each run of `TestNeighborsKeepTheirTrafficBesideEachOthersStreams` |
+| --- | --- |
+| Nothing more | 100% |
+| Only if it has 250 requests a second of its own. This attempt failed, probably because some nodes lead only adopted ranges. | 69% |
+| **Only down to 1,000 requests a second, as it is now** | 100%, 99.9% and 100%, while 15% to 18% of the flood was served |
+
+**This cost remains.** A node cannot tell a flood from ordinary traffic that it has begun to refuse for another reason, as it does while its valve opens after the promotion. If its standby's cell is then crowded and slow,
+the node holds that traffic down for as long as segments have 64 KiB of entries. It stops within 4 s of the last pull that asks for it, and the valve then opens in a few seconds.
+Drains and failbacks make no adopted ranges, so they cause no yield.
+
+The turns of the seeds were checked only by reading. A turn passes when a page is asked for, whether or not one comes. A waiting page needs only the watermark, which no seed's turn holds back, so there is no deadlock.
+A page whose answer is lost holds up the stream's other seeds until its pull ends, which takes at most a minute. A seed that only keeps pace with its span's writes ends within 1.7 times as long as those take to write its first size.
+Over a long round trip, a careful stream gets one page for all its seeds in about two round trips. That was not measured, on such a link or on a saturated one.
+
+The marked test's symptom had been widened to `deadline exceeded`, which would also have excused a failover or a load that hung. The test now says that a span still had no standby, reports what the neighbors kept even then, and
+the mark names only that. The marked test was not run again. `floodPlan.lingers` is zero in every older plan, so it loosens nothing.

@@ -79,7 +79,7 @@ func TestNeighborsKeepTheirTrafficBesideEachOthersStreams(t *testing.T) {
 }
 
 func TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `a neighbor kept only|deadline exceeded`, ByChance: true, Soak: true}) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1500", Symptom: `a neighbor kept only|a span still had no standby`, ByChance: true, Soak: true}) {
 		return
 	}
 	largeStores.expectKept(t)
@@ -193,6 +193,10 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 		time.Sleep(watchFor)
 		if leastServed("while seeding", promoted, neighbors...) < promisedShare && time.Since(promoted) > 4*watchFor {
 			break // The seeds would take many minutes more.
+		}
+		if ctx.Err() != nil {
+			t.Errorf("a span still had no standby %.0f s after the promotion", time.Since(promoted).Seconds())
+			break
 		}
 	}
 	time.Sleep(p.lingers)

@@ -426,7 +426,7 @@ func TestAdoptedTrafficYieldsToTheClientsOfItsFollowers(t *testing.T) {
 }
 
 func TestAdoptedTrafficYieldsToItsStandbyUntilItIsNoMoreThanTheNodesOwn(t *testing.T) {
-	m, own, adopted := newModel(), &flow{rate: capacity / 10}, &flow{rate: capacity / 2}
+	m, own, adopted := newModel(), &flow{rate: capacity / 10}, &flow{rate: 2 * capacity}
 	m.add(Own, own)
 	m.add(Adopted, adopted)
 	m.run(10 * time.Second)
@@ -441,10 +441,37 @@ func TestAdoptedTrafficYieldsToItsStandbyUntilItIsNoMoreThanTheNodesOwn(t *testi
 		t.Error("the node took another cell's suffering for its own, and would pass it on")
 	}
 
+	adopted.rate = capacity / 2
 	m.gate.Yield(time.Hour) // The link then dies.
 	m.run(maxYield + 5*time.Second)
 	m.run(time.Second)
 	wantAllServed(t, adopted, 10*time.Millisecond)
+}
+
+// The standby's cell may be busy for reasons of its own.
+func TestABusyStandbyDoesNotThrottleAdoptedTrafficThatFits(t *testing.T) {
+	m, own, adopted := newModel(), &flow{rate: capacity / 20}, &flow{rate: capacity / 4}
+	m.add(Own, own)
+	m.add(Adopted, adopted)
+	m.run(10 * time.Second)
+	for range 2 {
+		m.gate.Yield(maxYield)
+		m.run(maxYield)
+	}
+	wantAllServed(t, adopted, 10*time.Millisecond)
+}
+
+// It is asked from the promotion on, while its valve is still opening and so refuses some.
+func TestABusyStandbyDoesNotShutTheValveOfANodeWithOnlyAdoptedRanges(t *testing.T) {
+	m, adopted := newModel(), &flow{rate: capacity / 4}
+	m.add(Adopted, adopted)
+	for range 3 {
+		m.gate.Yield(maxYield)
+		m.run(maxYield)
+	}
+	if perSecond := float64(len(adopted.delays)) / maxYield.Seconds(); perSecond < 800 {
+		t.Errorf("it served %.0f requests a second", perSecond)
+	}
 }
 
 func TestANodeSaysHowItsClientsFare(t *testing.T) {

@@ -90,6 +90,10 @@ const (
 	// maxYield bounds what one request of a standby can ask for.
 	maxYield = 4 * time.Second
 
+	// leastYielded, in the unit of Gate.served, is about 1,000 requests a second. A node yields no further, however little
+	// traffic it has of its own.
+	leastYielded = 500
+
 	// crowd is how many requests must be waiting at a node, or newly refused, before it refuses any
 	// for delay. Fewer than that are slow for some reason that refusing would not cure.
 	crowd = 128
@@ -139,9 +143,8 @@ func (g *Gate) review(elapsed time.Duration) {
 		g.crowdedUntil = g.now + linger
 	}
 	ownRefused := g.refused[Own] > 0
-	yields := g.now < g.yieldUntil && g.served[Adopted] > g.served[Own]
 	g.adopted.review(elapsed, loadSignals{
-		refused: ownRefused || yields, delayed: suffers || g.heard == Hurt, delayGrowing: g.own.growing,
+		refused: ownRefused || g.yields(), delayed: suffers || g.heard == Hurt, delayGrowing: g.own.growing,
 	})
 	g.standby.review(elapsed, loadSignals{refused: ownRefused})
 	g.refused, g.suffered, g.heard = [Standby + 1]int{}, suffers, Easy
@@ -158,9 +161,15 @@ func (g *Gate) Mood() Mood { return g.mood }
 func (g *Gate) Hear(m Mood) { g.heard = max(g.heard, m) }
 
 // Yield says that one of the node's adopted ranges is written to faster than its standby's cell can bear. For a time,
-// adopted traffic then shrinks as long as there is more of it than of the node's own. It shrinks no further, since that
+// a flood of adopted traffic then shrinks as long as there is more of it than of the node's own. It shrinks no further, since that
 // cell may suffer for reasons of its own, and must not be able to shut out a lost cell's clients.
 func (g *Gate) Yield(d time.Duration) { g.yieldUntil = max(g.yieldUntil, g.now+min(d, maxYield)) }
+
+// yields reports whether adopted traffic must shrink for a standby's sake. Only a flood must, and traffic that is
+// served in full is none.
+func (g *Gate) yields() bool {
+	return g.now < g.yieldUntil && g.refused[Adopted] > 0 && g.served[Adopted] > max(g.served[Own], leastYielded)
+}
 
 // Adopt says that the node's cell has taken over spans. Their traffic starts from a trickle.
 func (g *Gate) Adopt() { g.adopted.rate = g.adopted.floor }
