@@ -76,11 +76,21 @@ The three repairs do what is said above. Every figure and check of the old drill
 A lowered peak is not among the known misses, so it is reported as a new one. The old drill could not fail for a starved neighbor, and this one does. The test of P17 fails in every case in which it failed before.
 Two runs of the scene `cell` on three cores, with `--capacity 9000`, lowered the peak once and twice, and passed. The generator could not keep up in either. The scene `region` with a lowered peak, and the search's `premise_unmet`, have still not been run.
 
-These things are still looser. None was changed, because the drill cannot be run at full size here.
+These things were still looser. The next section closes all three.
 
 - **The fleet has longer to settle.** The old drill gave it one `--patience` for its seeds and all else. The new one gives one for the seeds, under the flood, and another for the rest.
 - **A lowered peak lightens the recovery.** The fleet settles, and a region returns, under the lowered peak. The old drill failed if they could not under two thirds of the capacity.
   The new one then only misses a target, which fails it only with `--enforce-targets`.
 - **The 30 s from the promotion count all the heirs together.** One heir could serve the lost cell's whole peak while another served none of its part. That would show only after the flood.
 
-So a pass is comparable with an old one only if the whole planned peak was offered. To close the first gap, the two waits should share one deadline.
+## The three gaps, closed
+
+- **One patience.** The drill fails with `no_progress` if the wait for the seeds and the wait to settle together take longer than `--patience`. The seeds run under the flood, so this asks more than the old drill did.
+- **Recovery under the planned peak.** When the flood ends, every cell's shoppers go back to the whole planned peak, and the fleet must settle under it. A lost region's shoppers make up for a lowered peak until the region has returned,
+  so the fleet is offered no less in all. Then every cell gets the planned peak, for the last figure and the last wait to settle. The neighbors' own peak stays lowered while their 90% is judged, because P16 assumes that it fits.
+- **Each heir is counted.** The lost cell's answers are tallied by the heir of their key. Within the 30 s, each heir must serve its part of the lost cell's planned peak, and not of a lowered one.
+  The load is unchanged. `TestOneHeirCannotServeThePeakForAnother` checks the rule.
+
+`TestAStampedePasses` lowers no peak and enforces no target, so only the first change can fail it. It passed on two busy cores, and its whole scene `cell` took 81 s, where the patience is 5 minutes.
+The scene `region` passed with four cells on three cores, `--capacity 12000` and a peak that was lowered once. The generator sent only 22% of that load on time, so the run shows no more than that the new steps work.
+The drill has still not been run at full size.

@@ -46,41 +46,50 @@ var stampede = Drill{
 }
 
 // loseTheBusiestCell floods the heirs until every span has a standby again. The lost cell's shoppers then go back to
-// their peak, for which the heirs should have room.
+// their peak, and the fleet must settle under the planned peak, even if the neighbors were judged under a lower one.
 func loseTheBusiestCell(s *stage) {
 	busiest := pick(s.dice, s.cellsIn(s.fullestRegion()))
+	heirs := s.divideAmongHeirs(busiest)
 	others, heir, usual := s.cellsBut(busiest), s.standbyOf(busiest), s.offerThePeak(busiest)
 	s.measureForecast(busiest, busiest)
-	s.offer(floodShare*float64(s.countHeirs(busiest)), rudePart, busiest)
+	s.offer(floodShare*float64(len(heirs)), rudePart, busiest)
 	struck, tasks := time.Now(), s.aboutToLose(s.workers(busiest)...)
 	calm := s.expectCalm(s.workers(others...)...)
 	defer calm()
 	s.destroy(busiest)
 	adopted := s.adopt(struck, usual, others, busiest)
-	s.measureFlood(adopted, busiest)
+	s.measureFlood(usual, adopted, busiest)
 	s.expectNoneDead()
 	calm()
 
 	rack := s.darkenARack(heir, others)
 	s.expectAnswers(s.surge.Groups(), adopted.from)
-	s.awaitStandbysAmong(others)
+	seeding := timeOf(func() { s.awaitStandbysAmong(others) })
 	s.measureIn("seconds from the promotion until every span was seen with a standby, under the flood", time.Since(adopted.from).Seconds(), nil)
 	s.measureNeighbors("until every span had a standby", usual, phase{from: adopted.from, to: time.Now()}, others)
 
-	s.offer(s.surge.peakScale*busiestShare, rudePart, busiest)
+	s.offerPeakTimes(1, busiest)
 	ebb := phase{from: time.Now()}
 	s.expectReruns(tasks)
-	s.settle()
+	if waited := seeding + timeOf(s.settle); waited > s.Patience { // The two waits share one patience.
+		s.fail(history.NoProgress, "the fleet took %v to seed its standbys and settle, and may take %v", waited.Round(time.Second), s.Patience)
+	}
 	s.expectNoneDead(rack...)
 	s.measureIn("seconds from the promotion until the fleet was seen whole, under load", time.Since(adopted.from).Seconds(), nil)
 	s.measureEbb(ebb.from, busiest)
 }
 
-// measureFlood reports how soon the heirs served as much of a flood as the lost cell's peak had been, and demands that
+func timeOf(f func()) time.Duration {
+	began := time.Now()
+	f()
+	return time.Since(began)
+}
+
+// measureFlood reports how soon each heir served as much of a flood as its part of the lost cell's planned peak, and demands that
 // they had no room for all of it. Whoever gives a low capacity may want no overload, and only misses a target.
-func (s *stage) measureFlood(adopted phase, lost string) {
-	peak := s.surge.peakScale * busiestShare * s.Capacity
-	servesThePeak := func(t *overload.Tally) bool { return t.PerS(min(t.OK, t.Reads)) >= overload.InFull*peak }
+func (s *stage) measureFlood(usual, adopted phase, lost string) {
+	before := usual.of(s.shoppersOf(lost))
+	servesThePeak := func(t *overload.Tally) bool { return servesEachPart(t, before, busiestShare*s.Capacity) }
 	reached := s.shoppersOf(lost).GoodFrom(adopted.from, adopted.to, time.Second, servesThePeak)
 	s.measureUntil("the promotion until the heirs served as much as the lost cell's peak", adopted, reached, adoptionTarget)
 
@@ -89,6 +98,17 @@ func (s *stage) measureFlood(adopted phase, lost string) {
 	if excess < leastExcessPercent && !s.surge.capacityGiven {
 		s.fail(PremiseUnmet, "the heirs had room for %.1f%% of the flood, so they were hardly overloaded; the search underestimated the capacity", 100-excess)
 	}
+}
+
+// servesEachPart reports whether a rate was served in full, in all and in each part. The parts share it as they shared
+// the usual traffic.
+func servesEachPart(t, usual *overload.Tally, rate float64) bool {
+	for name, part := range usual.Parts {
+		if t.CompletedIn(name) < overload.InFull*rate*float64(part.OK)/float64(usual.OK) {
+			return false
+		}
+	}
+	return t.Completed() >= overload.InFull*rate
 }
 
 // measureEbb reports how soon a lost cell's shoppers were all served, once their flood had ended.
@@ -107,14 +127,25 @@ func (s *stage) measureEbb(from time.Time, lost string) {
 	s.measureUntil("the flood's end until the lost cell's traffic was served in full", ebb, inFull, adoptionTarget)
 }
 
-func (s *stage) countHeirs(home string) int {
-	heirs := map[string]bool{}
+// divideAmongHeirs has the answers to a cell's shoppers counted by the cell that will take their keys over.
+func (s *stage) divideAmongHeirs(home string) (heirs map[string][]adminapi.RangeStatus) {
+	heirs = map[string][]adminapi.RangeStatus{}
 	for _, span := range s.spans() {
 		if span.Home == home {
-			heirs[span.Standby] = true
+			heirs[span.Standby] = append(heirs[span.Standby], adminapi.RangeStatus{First: span.First, Last: span.Last})
 		}
 	}
-	return len(heirs)
+	for _, g := range s.shoppersOf(home) {
+		g.Divide(func(key string) string {
+			for heir, spans := range heirs {
+				if slices.ContainsFunc(spans, func(r adminapi.RangeStatus) bool { return contains(r, key) }) {
+					return heir
+				}
+			}
+			return ""
+		})
+	}
+	return heirs
 }
 
 // awaitStandbysAmong demands that every span of the table under load has a standby in one of some cells.
@@ -131,6 +162,7 @@ func loseARegion(s *stage) {
 	others, usual := without(s.cells(), lost...), s.offerThePeak(lost...)
 	s.measureForecast(region, lost...)
 	// If the peak was lowered, the lost cells' shoppers make up for it, so that the heirs are offered no less in all.
+	// They do so until the region has returned. The fleet must then serve the planned peak, and settle under it.
 	takenOff := (1 - s.surge.peakScale) * peakShare * float64(len(s.surge.Groups().Names())-len(lost))
 	s.offer(busiestShare+takenOff/float64(len(lost)), rudePart, lost...)
 	struck, tasks, calm := time.Now(), s.aboutToLose(s.workers(region)...), s.expectCalm(s.workers(others...)...)
@@ -143,7 +175,6 @@ func loseARegion(s *stage) {
 	s.expectNoneDead(s.nodesOf(region)...)
 	calm()
 
-	s.offer(s.surge.peakScale*busiestShare, rudePart, lost...)
 	back := phase{from: time.Now()}
 	s.failBackTogether(lost)
 	for _, name := range lost {
@@ -155,8 +186,13 @@ func loseARegion(s *stage) {
 	after := s.observe(s.Duration / 3)
 	back.to = after.to
 	s.tabulate("return", phase{from: back.from, to: after.from})
-	s.tabulate("after", after)
 	s.measureNeighbors("as the region returned", usual, back, others)
+	if s.surge.peakScale < 1 {
+		s.offerPeakTimes(1, lost...)
+		after = s.observe(s.Duration / 3)
+		back.to = after.to
+	}
+	s.tabulate("after", after)
 	s.measureUntil("the return until all traffic was served in full", back, s.surge.Groups().GoodFrom(back.from, back.to, time.Second, servedInFull), 0)
 	s.measureInAtLeast("% of all traffic that was served in the end", 100*after.of(s.surge.Groups()).Served(), 100*overload.InFull)
 }
@@ -181,8 +217,7 @@ func (s *stage) offerThePeak(busiest ...string) (usual phase) {
 	names := s.surge.Groups().Names()
 	s.surge.peakScale = 1
 	for try := 1; ; try++ {
-		s.offer(s.surge.peakScale*peakShare, rudePart, names...)
-		s.offer(s.surge.peakScale*busiestShare, rudePart, busiest...)
+		s.offerPeakTimes(s.surge.peakScale, busiest...)
 		s.hold(overload.Timeout)
 		usual = s.observe(s.Duration)
 		served := 1.0
@@ -203,6 +238,12 @@ func (s *stage) offerThePeak(busiest ...string) (usual phase) {
 		}
 		s.surge.peakScale *= lowerPeakBy
 	}
+}
+
+// offerPeakTimes gives all shoppers a multiple of their planned peak.
+func (s *stage) offerPeakTimes(scale float64, busiest ...string) {
+	s.offer(scale*peakShare, rudePart, s.surge.Groups().Names()...)
+	s.offer(scale*busiestShare, rudePart, busiest...)
 }
 
 // adopt fails over cells that were struck, and watches the others bear their load.

@@ -39,7 +39,9 @@ func balanceTheBooks(t *testing.T, blocking bool) {
 	}
 	defer c.Close()
 	for _, kind := range []Kind{{Name: "polite", Table: "default"}, {Name: "rude", Table: "default", Rude: true}} {
-		c.Add(kind).Offer(200)
+		g := c.Add(kind)
+		g.Divide(func(key string) string { return key[len(key)-1:] })
+		g.Offer(200)
 	}
 	serve(t, c.Groups())
 	if err := cell.Stop("n1"); err != nil {
@@ -49,6 +51,13 @@ func balanceTheBooks(t *testing.T, blocking bool) {
 	c.Close()
 	if all := c.Groups().Between(began, time.Now().Add(Tick)); c.Pending() != 0 || all.Offered != all.OK+all.Refused+all.Unknown || all.Offered != all.Reads+all.LostReads {
 		t.Errorf("%d are pending, and the tally is %+v", c.Pending(), all)
+	}
+	all, sum := c.Groups().Between(began, time.Now().Add(Tick)), Part{}
+	for _, part := range all.Parts {
+		sum = Part{OK: sum.OK + part.OK, Reads: sum.Reads + part.Reads}
+	}
+	if len(all.Parts) < 2 || sum != (Part{OK: all.OK, Reads: all.Reads}) {
+		t.Errorf("%d writes and %d reads were answered, and the parts are %v", all.OK, all.Reads, all.Parts)
 	}
 
 	auditor, _ := client.New(cfg)

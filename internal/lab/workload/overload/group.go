@@ -38,6 +38,7 @@ type Group struct {
 	logItems float64
 	tills    []*till // One for each server.
 	rate     atomic.Uint64
+	partOf   atomic.Pointer[func(key string) string]
 
 	mu    sync.Mutex
 	ticks []*Tally
@@ -60,6 +61,9 @@ func newGroup(c *Crowd, kind Kind) *Group {
 
 // Offer sets the writes a second, from now on. There are as many reads.
 func (g *Group) Offer(rate float64) { g.rate.Store(math.Float64bits(rate)) }
+
+// Divide has the group's answers also counted by the part that their key is in, from now on.
+func (g *Group) Divide(partOf func(key string) string) { g.partOf.Store(&partOf) }
 
 // Rate returns what was last given to Offer.
 func (g *Group) Rate() float64 { return math.Float64frombits(g.rate.Load()) }

@@ -33,7 +33,12 @@ type Tally struct {
 
 	// Of reads and writes alike. A rude client's retry is due when it is refused.
 	Answers, Failures Latencies
+
+	Parts map[string]Part // The answers again, by the part that their key is in. See Group.Divide.
 }
+
+// A Part counts the answered writes and reads of some of a group's keys.
+type Part struct{ OK, Reads int64 }
 
 var noRequests Tally
 
@@ -60,7 +65,18 @@ func (t *Tally) count(e ending, write bool, took time.Duration) {
 	}
 }
 
+func (t *Tally) addPart(name string, p Part) {
+	if t.Parts == nil {
+		t.Parts = map[string]Part{}
+	}
+	sum := t.Parts[name]
+	t.Parts[name] = Part{OK: sum.OK + p.OK, Reads: sum.Reads + p.Reads}
+}
+
 func (t *Tally) add(o *Tally) {
+	for name, p := range o.Parts {
+		t.addPart(name, p)
+	}
 	t.Offered, t.Late, t.Dropped = t.Offered+o.Offered, t.Late+o.Late, t.Dropped+o.Dropped
 	t.OK, t.Refused, t.Unknown = t.OK+o.OK, t.Refused+o.Refused, t.Unknown+o.Unknown
 	t.Reads, t.LostReads = t.Reads+o.Reads, t.LostReads+o.LostReads
@@ -75,6 +91,11 @@ func (t *Tally) PerS(count int64) float64 { return float64(count) / max(t.Second
 // Completed is the rate of writes, or of reads if fewer of those were answered: a
 // cell cannot do well by serving only the cheaper kind.
 func (t *Tally) Completed() float64 { return t.PerS(min(t.OK, t.Reads)) }
+
+// CompletedIn is Completed for one part.
+func (t *Tally) CompletedIn(part string) float64 {
+	return t.PerS(min(t.Parts[part].OK, t.Parts[part].Reads))
+}
 
 // Served is the share of what was offered that was completed.
 func (t *Tally) Served() float64 { return float64(min(t.OK, t.Reads)) / float64(max(t.Offered, 1)) }

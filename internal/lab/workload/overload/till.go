@@ -29,12 +29,12 @@ func (t *till) ring(kind kv.OpKind, key string, value []byte, due time.Duration,
 		if enter != nil {
 			enter(e.Outcome)
 		}
-		t.count(e, enter != nil, from, crowd.now())
+		t.count(e, key, enter != nil, from, crowd.now())
 		crowd.pending.Add(-1)
 	})
 }
 
-func (t *till) count(e ending, write bool, from, now time.Duration) {
+func (t *till) count(e ending, key string, write bool, from, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now/Tick > t.at/Tick {
@@ -42,6 +42,13 @@ func (t *till) count(e ending, write bool, from, now time.Duration) {
 		t.at = now
 	}
 	t.open.count(e, write, now-from)
+	if partOf := t.group.partOf.Load(); partOf != nil && e.Outcome == kv.Answered {
+		answer := Part{Reads: 1}
+		if write {
+			answer = Part{OK: 1}
+		}
+		t.open.addPart((*partOf)(key), answer)
+	}
 	t.dirty = true
 }
 
