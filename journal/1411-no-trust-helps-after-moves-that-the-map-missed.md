@@ -43,3 +43,5 @@ After a trust, a learner with no leader may offer a snapshot at each pre-vote.
 An independent review found that a snapshot which arrives late could replace writes from after the trust. See [1414](1414-a-late-snapshot-could-erase-writes-after-a-trust.md).
 By reading, a learner sends nothing unless a trust has raised its term, and the receiver keeps its term and its vote. The generators ran on 150 new seeds with three replicas and about 140 with five.
 One failed, for an older reason; see [1415](1415-a-trust-passed-over-a-voter-that-joined-later.md).
+
+The fix for a missed split was reviewed with [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md#review).

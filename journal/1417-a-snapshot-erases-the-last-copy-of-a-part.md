@@ -52,3 +52,16 @@ A follower that missed a split does not catch up from a snapshot while no runnin
 If the other part has moved away from the follower, it waits for the controller, which usually takes a report or two. In a rolling upgrade it waits until the controller has been upgraded. Reports and orders have new JSON fields, which older nodes ignore.
 
 A revival gives up a later copy that only a learner has, as a repeated split does.
+
+## Review
+
+An independent review read the fix for followers that only missed a split, and found no way in which one stays behind while the controller runs and a voter has the other part. Retired parts count as safe, the metadata range never splits,
+and every chunk of a long snapshot keeps the request to the controller alive. Without the controller, the other part's offers must come every 10 s, and two long transfers can crowd them out. The promises now state that cost.
+
+By reading, a revival is one write to the store, and its parts start only after a flush. It needs a trust, and an answer from every storage node that none has a later voter, so it makes no second history of a part on a known disk.
+No existing test was made less strict. Two checks of the old refusal went with it, and the generator loses more disks than before.
+
+The generator for three replicas ran on 300 new seeds. One failed, for another reason; see [1980](1980-a-range-went-back-before-a-move-without-an-epoch.md). Standby ranges and retired parts were only read, and not run.
+
+The scene with real processes had missed its split for a reason that has nothing to do with memory. Pebble charges a range for large values in proportion to its share of each file of keys, and a tiny file is mostly overhead.
+A range with 2.5 MiB of values was estimated at 1.3 to 1.9 MiB, with 2 GiB of memory and with 256 MiB alike, and the scene split at 2 MiB. It now adds data until the range splits.

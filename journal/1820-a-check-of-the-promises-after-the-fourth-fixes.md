@@ -107,7 +107,7 @@ The self-test does not cover their own checks. Only those of the first three hav
 
 Both failures of `false-alarm` were of true reports: that check takes a wipe to have ended with the attempt to heal.
 
-Three scenes were changed after their first runs. No second review has read these changes.
+Three scenes were changed after their first runs. A second review read the scenes as they are now, and found each as strict as its purpose needs.
 
 - *monitoring* failed by its own mistake. It expected status 200 for the console without a token, but the page then comes with 401, and asks for one. The scene now demands that page, and with a token demands 200 and the fleet's feed.
 - *silent-standby* misread the list of spans, and failed the home over 36 s late, so its first pass is no evidence about review-1601. It now also gives the home a new leader, and checks that the replaced standby was kept.

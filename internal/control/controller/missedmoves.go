@@ -154,3 +154,16 @@ func (s *inspection) formerVoterToTrust(r *placement.Range) cell.NodeID {
 	}
 	return 0
 }
+
+// hasStrandedLeader reports whether a range has lost the disks that had the map's generation, and has elected a leader
+// in an earlier one without starting a trust epoch. See journal/1980.
+func (s *inspection) hasStrandedLeader(r *placement.Range) bool {
+	isStranded := func(own cell.ReplicaSurvey) bool { return own.Range.ID == r.ID && own.Stranded }
+	isLost := func(node cell.NodeID) bool { return s.lost(node, r.Range) }
+	if !slices.ContainsFunc(nodesOf(r.Voters()), isLost) || s.reports[r.Leader] == nil ||
+		!slices.ContainsFunc(s.reports[r.Leader].Survey.Replicas, isStranded) {
+		return false
+	}
+	latest := s.latestCopy(s.now, &r.Range)
+	return latest != nil && latest.Range.Generation < r.Generation
+}

@@ -449,3 +449,24 @@ func TestStatusNamesAFormerVoterWhoseLogIsTheLongest(t *testing.T) {
 		t.Errorf("status says %+v", problems)
 	}
 }
+
+func TestStatusAdvisesATrustOfALeaderThatMissedAMoveOnlyOnceTheLaterCopiesAreGone(t *testing.T) {
+	m := newMissedSplit(t)
+	moved := m.whole
+	moved.Generation += 4
+	moved.Replicas = append(slices.Clone(m.whole.Replicas[:2]), cell.Replica{ID: cell.NewReplicaID(moved.Generation, 6), Role: cell.Voter})
+	advisesTrust := func() bool {
+		return slices.ContainsFunc(m.status().Problems, func(p adminapi.Problem) bool {
+			return p.Range == uint64(moved.ID) && strings.Contains(p.Message, "node trust")
+		})
+	}
+	m.report(6, cell.ReplicaSurvey{Range: moved})
+	m.report(2, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9})
+	m.report(1, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9, Stranded: true})
+	if advisesTrust() {
+		t.Error("it advises a trust while a voter has the move")
+	}
+	if m.reportEmpty(6); !advisesTrust() {
+		t.Errorf("status has %+v", m.status().Problems)
+	}
+}

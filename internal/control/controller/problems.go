@@ -230,8 +230,12 @@ func (s *inspection) checkService(r *placement.Range) {
 		}
 	case r.Leader == 0 && !r.HasQuorum(func(id cell.NodeID) bool { return !s.lost(id, r.Range) }):
 		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
-		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the rest may lack writes; put a disk back, or accept that with `cellstone node trust %s`",
-			r.ID, strings.Join(lost, " and "), lost[0])
+		var also string
+		if latest := s.latestCopy(s.now, &r.Range); latest != nil && latest.Stranded {
+			also = ", and trust " + s.name(latest.node) + " too, whose copy may be from before a split or a move"
+		}
+		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the rest may lack writes; put a disk back, or accept that with `cellstone node trust %s`%s",
+			r.ID, strings.Join(lost, " and "), lost[0], also)
 		if s.problems.count[codeNoQuorum] <= mostOfAKind {
 			s.problems.found[len(s.problems.found)-1].DisksLost = true
 		}
@@ -247,6 +251,9 @@ func (s *inspection) checkService(r *placement.Range) {
 		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
 	case !s.live(r.Leader):
 		s.problems.add(codeUnreachable, r.ID, []string{s.name(r.Leader)}, "range %d cannot be moved or repaired until its leader, %s, reaches the steward", r.ID, s.name(r.Leader))
+	case s.hasStrandedLeader(r):
+		s.problems.add(codeNoQuorum, r.ID, nil, "range %d has gone back to before a split or a move, and cannot be repaired; "+
+			"put a disk back, or accept that with `cellstone node trust %s`", r.ID, s.name(r.Leader))
 	case s.stalledFor(r) != nil:
 		stranded := s.names(s.stalledFor(r))
 		s.problems.add(codeNoQuorum, r.ID, append(stranded, absent...),

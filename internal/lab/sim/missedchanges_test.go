@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -208,10 +208,92 @@ func TestStoryTwoTrustedCopiesOfASurvivorKeepTheWriteThatIsOnlyInItsLog(t *testi
 
 // With this seed a node misses two splits, and learns only of the first from a log.
 func TestStoryAPartGoesOnFromAReplicaThatLearnedOfItLateAndMissedItsSplit(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1721", Symptom: `the cell did not settle`, ByChance: true}) {
-		return
-	}
 	tellSeeds(t, 1721011, 1, plainSettings(6, 3), (*stage).missAnything)
+}
+
+// With this seed a part comes back from a log, on the nodes that it had before a move, and elects a leader in no new epoch.
+func TestStoryATrustReachesALeaderThatMissedAMove(t *testing.T) {
+	tellSeeds(t, 1980024, 1, plainSettings(6, 3), (*stage).missAnything)
+}
+
+// The survivor was only cut off, so it waits for no witness. The operator does only what status says.
+func TestStoryARangeGoesOnFromASurvivorThatMissedChangesWithoutARestart(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		whole := st.watched()
+		m := &mishap{stage: st, parts: []*history{whole}}
+		m.a, m.b, m.laggard = st.cast()
+		st.vacate(m.trio(), whole)
+		st.write()
+		st.wait(2 * time.Second)
+		cut := st.network.part([]*machine{m.laggard}, st.those(func(other *machine) bool { return other != m.laggard }))
+		var lost []*machine
+		if st.telling%2 == 0 {
+			// The part that splits off survives on b, and a takes it again.
+			st.splitAt(whole, whole.Bounds.Middle())
+			lost = []*machine{m.a, st.neighbor(m.b)}
+		} else {
+			st.replace(whole, m.a, st.neighbor(m.a))
+			lost = []*machine{st.neighbor(m.a), st.neighbor(m.b)}
+		}
+		st.replace(whole, m.b, st.neighbor(m.b))
+		st.vacate([]*machine{st.neighbor(m.b)}, whole) // No other range is to lose its majority.
+		st.wait(2 * time.Second)
+		for _, node := range lost {
+			node.wipe()
+		}
+		st.forgetHistory()
+		st.network.reconnect(cut)
+		st.meetBehindACut(st.machines...)
+		m.doAsStatusSays()
+	})
+}
+
+// The empty node forgets the trust in a power cut, and so starts no epoch when it takes the survivor's copy. A disk with
+// the move could then return, win an election, and overwrite whatever had been acknowledged meanwhile.
+func TestStoryALeaderThatMissedAMoveServesOnlyInANewEpoch(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		whole := st.watched()
+		m := &mishap{stage: st, parts: []*history{whole}}
+		m.a, m.b, m.laggard = st.cast()
+		st.vacate(m.trio(), whole)
+		st.write()
+		st.wait(2 * time.Second)
+		cut := st.network.part([]*machine{m.laggard}, st.those(func(other *machine) bool { return other != m.laggard }))
+		st.replace(whole, m.b, st.neighbor(m.b))
+		st.wait(2 * time.Second)
+		m.a.wipe()
+		st.neighbor(m.b).wipe()
+		st.forgetHistory()
+		m.a.start()
+		st.neighbor(m.b).start()
+		st.wait(2 * time.Second)
+		m.trust(m.a)
+		st.wait(2 * time.Second)
+		m.a.cutPower()
+		m.a.start()
+		st.network.reconnect(cut)
+		st.expect("the range had a leader", func() bool { return m.laggard.replicas()[whole.ID].Leader != 0 })
+		st.wait(2 * time.Second)
+		st.mustNotTakeAWrite(m.trio()...)
+		m.doAsStatusSays()
+	})
+}
+
+// doAsStatusSays trusts and drains the nodes that status names, and no others, until the cell has settled.
+func (m *mishap) doAsStatusSays() {
+	m.unguided = false
+	var advice []string
+	for range 20 {
+		if m.wait(3 * time.Second); m.isSettled() {
+			return
+		}
+		advice = (&saga{stage: m.stage}).followAdvice()
+		for _, message := range advice {
+			_, named, _ := strings.Cut(message, "node trust")
+			m.trust(m.those(func(node *machine) bool { return strings.Contains(named, fmt.Sprint("n", node.id)) })...)
+		}
+	}
+	m.failf("the cell did not settle: %v; %v; status says %q", m.mapTrouble(), m.replicaTrouble(), advice)
 }
 
 func (st *stage) missAnythingWithFive() {

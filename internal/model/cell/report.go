@@ -118,6 +118,10 @@ type ReplicaSurvey struct {
 	// LoggedEpoch is the trust epoch of that entry. Only its own node needs it.
 	LoggedEpoch TrustEpoch `json:"-"`
 
+	// Stranded says that a voter follows no leader, and may need an operator's trust although it waits for no witness. It
+	// has missed a split or a move that the map has, or the peers that it needs have no replica and are asking it for one.
+	Stranded bool `json:"stranded,omitempty"`
+
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.
 	Lopsided bool `json:"lopsided,omitempty"`

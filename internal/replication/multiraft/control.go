@@ -32,7 +32,7 @@ func (h *Host) Trust() {
 	h.noteTrust()
 	h.trustLastCopies()
 	h.each((*replica.Replica).Trust)
-	h.trustLeadersThatMissedSplits()
+	h.trustSoundLaggards()
 	for _, old := range h.formerVoters() {
 		if !h.isShrinking(old.seat) { // Otherwise its own range has a later copy, and only a part of it is needed.
 			h.reinstate(old, (*replica.Replica).TrustOnceHeard)
@@ -126,7 +126,9 @@ func (h *Host) Survey() cell.Survey {
 	survey.WrongClock = h.fitness.wrongClock
 	survey.Counters.Refused, survey.Strain = h.gate.Refused(), int(h.fitness.strain)
 	for _, s := range h.roster.seats {
-		survey.Replicas = append(survey.Replicas, s.Survey())
+		own := s.Survey()
+		own.Stranded = h.isStranded(s)
+		survey.Replicas = append(survey.Replicas, own)
 	}
 	for _, old := range h.formerVoters() {
 		survey.FormerVoters = append(survey.FormerVoters, old.survey)

@@ -200,7 +200,7 @@ func (h *Host) Begin(now celltime.Reading) {
 // Submit takes a valid request.
 func (h *Host) Submit(req *replica.Request) {
 	s := h.roster.at(req.Command.Table, req.Position)
-	if s == nil || h.missedSplit(s) || h.awaitsMap(s) {
+	if s == nil || h.missedSplit(s) || h.awaitsMap(s) || s.Leads() && h.missedMove(s) {
 		req.End(kv.Moved)
 		return
 	}

@@ -50,19 +50,40 @@ func (h *Host) missedSplit(s *seat) bool {
 	return ok && p.ID == own.ID && p.Bounds.Last < own.Bounds.Last
 }
 
-// trustLeadersThatMissedSplits starts a trust epoch in each range that has such a leader and no epoch that the map lacks.
-// It waits for no witness, but serves nothing until it has repeated the split, which needs that epoch. See journal/1702.
-func (h *Host) trustLeadersThatMissedSplits() {
+// missedMove reports whether the controller's map has a later generation than a replica, in the replica's trust epoch or
+// a later one. A leader is in that state for long only if its range has gone back without starting an epoch. It must not
+// serve, because a disk with the move could return and overwrite its log. See journal/1980.
+func (h *Host) missedMove(s *seat) bool {
+	own := s.Range()
+	latest := mapped(h.confirmed, own.ID, own.Bounds)
+	_, term := s.Leader()
+	return latest != nil && own.Generation < latest.Generation && own.ID != cell.GroupRange && cell.TrustEpochOf(term) <= latest.TrustEpoch
+}
+
+// trustSoundLaggards starts a trust epoch in the replicas that need one, although they wait for no witness. The controller
+// has a range repeat a split, or takes back its moves, only in an epoch that the map lacks. See journal/1702, 1721 and 1980.
+func (h *Host) trustSoundLaggards() {
 	for _, s := range h.roster.snapshot() {
-		if !s.Leads() || !h.missedSplit(s) {
-			continue
-		}
-		_, term := s.Leader()
-		if cell.TrustEpochOf(term) <= mapped(h.confirmed, s.Range().ID, s.Range().Bounds).TrustEpoch {
+		if h.isStranded(s) {
 			s.SkipLostTerms()
 			s.wake = 0
 		}
 	}
+}
+
+// isStranded is for cell.ReplicaSurvey.Stranded.
+func (h *Host) isStranded(s *seat) bool {
+	own := s.Range()
+	leader, term := s.Leader()
+	if leader != 0 && !s.Leads() || !s.Sound() || own.ID == cell.GroupRange {
+		return false
+	}
+	latest := mapped(h.confirmed, own.ID, own.Bounds)
+	if latest == nil || cell.TrustEpochOf(term) > latest.TrustEpoch {
+		return false
+	}
+	needsEpoch := h.missedSplit(s) || h.missedMove(s) || s.LacksPeers()
+	return needsEpoch && slices.Contains(own.Voters(), s.ID())
 }
 
 // forgetMovesThatWereGivenUp removes the tombstone of each replica that the controller's map names again after a trust.

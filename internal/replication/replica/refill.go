@@ -42,6 +42,13 @@ func (r *Replica) replaceVote(old, vote uint64) {
 type preVoteAnswers struct {
 	granted []cell.NodeID    // These nodes have granted the pre-vote.
 	lost    []cell.ReplicaID // The nodes of these replicas do not have them, and refill has not sent them a snapshot.
+	asking  []cell.NodeID    // These nodes have no replica, and have asked for a snapshot.
+}
+
+// LacksPeers reports whether a candidate has no majority without nodes that are asking for its snapshot.
+func (r *Replica) LacksPeers() bool {
+	hasReplica := func(node cell.NodeID) bool { return !slices.Contains(r.election.answers.asking, node) }
+	return r.raft.BasicStatus().RaftState == raft.StatePreCandidate && !r.state.Range.HasQuorum(hasReplica)
 }
 
 // notePreVote records an answer to this replica's pre-vote.
@@ -73,6 +80,9 @@ func (r *Replica) noteMissingReplica(id cell.ReplicaID) {
 	if r.tenure == nil && slices.Contains(r.state.Range.With(cell.Incoming), id) {
 		r.noteLostReplica(id)
 		return
+	}
+	if answers := &r.election.answers; !slices.Contains(answers.asking, id.Node()) {
+		answers.asking = append(answers.asking, id.Node())
 	}
 	r.sendSnapshot(id)
 }
