@@ -104,6 +104,9 @@ func (s *site) mapTrouble() error {
 func (s *site) replicaTrouble() error {
 	applied := map[cell.RangeID]uint64{}
 	for _, m := range s.those((*machine).up) {
+		if kept := m.process.host.Survey().FormerVoters; len(kept) > 0 {
+			return fmt.Errorf("r%d has left %v, which still keeps its copy", kept[0].Range.ID, m)
+		}
 		held := m.replicas()
 		for _, h := range s.ranges.all {
 			replica, holds := held[h.ID]

@@ -146,3 +146,47 @@ func TestStoryCopiesOfATrustedFormerVoterDoNotOutvoteIt(t *testing.T) {
 		s.recover()
 	})
 }
+
+// No disk is lost. The seed chooses what the stopped nodes miss, and the power cuts and needless trusts as they return.
+func TestStoryNoCopyIsLeftOnNodesThatMissedMovesAndSplits(t *testing.T) {
+	tell(t, plainSettings(6, 3), (*stage).returnFromMissedChanges)
+}
+
+func TestStoryNoCopyOfARangeOfFiveIsLeftOnNodesThatMissedMovesAndSplits(t *testing.T) {
+	tell(t, plainSettings(10, 5), func(st *stage) {
+		st.watchARangeOfFive()
+		st.returnFromMissedChanges()
+	})
+}
+
+func (st *stage) returnFromMissedChanges() {
+	s := st.missChanges()
+	for i := range s.families {
+		if h, node := s.part(i), s.stopped; len(node) > 0 && slices.Contains(s.holders(h), node[0].machine) && s.neighbor(node[0].machine).up() && s.chance(0.6) {
+			s.replace(h, node[0].machine, s.neighbor(node[0].machine))
+		}
+	}
+	st.insist(s.families, count)
+	st.unguided = false
+	trusts := st.chance(0.3)
+	for _, node := range s.stopped {
+		node.start()
+		for range pick(st.dice, 0, 1, 3) {
+			st.until(time.Second, func() bool { return len(node.process.host.Survey().FormerVoters) > 0 })
+			if trusts {
+				node.process.post(node.process.host.Trust)
+			}
+			if st.wait(st.around(10*us, 500*ms)); st.chance(0.7) {
+				node.cutPower()
+				node.start()
+			}
+		}
+	}
+	st.insist(s.families, count)
+	limit := 20 * time.Second
+	if trusts {
+		limit += 2 * time.Minute // A trusted replica takes a minute to believe that it has left; see journal/1000.
+	}
+	m := &mishap{stage: st}
+	st.must(st.until(limit, m.isSettled), "the cell did not settle: %v; %v", m.mapTrouble(), m.replicaTrouble())
+}

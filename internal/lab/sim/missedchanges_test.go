@@ -322,7 +322,8 @@ type stoppedNode struct {
 	had map[cell.RangeID]cell.ReplicaSurvey
 }
 
-func (st *stage) missAnything() {
+// missChanges stops some voters while the watched range splits and moves.
+func (st *stage) missChanges() *saga {
 	const slots = 5
 	s, whole := &saga{stage: st}, st.watched().Bounds
 	st.vacate(st.holders(st.watched()), st.watched())
@@ -337,6 +338,11 @@ func (st *stage) missAnything() {
 	for range pick(st.dice, 3, 6, 9) {
 		s.changeSomething()
 	}
+	return s
+}
+
+func (st *stage) missAnything() {
+	s := st.missChanges()
 	lost := s.chooseLostDisks()
 	for i := range s.families {
 		if s.hasSurvivor(s.part(i), lost) {
