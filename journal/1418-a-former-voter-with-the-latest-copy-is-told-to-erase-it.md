@@ -33,3 +33,7 @@ The marked test passes unchanged. With nodes that obey, `TestStoryATrustBringsBa
 ## The cost
 
 A trusted range may wait for one more trust, that of the former voter. If that node is down, the range goes on without it, and its copy is given up like that of any node which is down during a trust.
+
+## Review
+
+An independent review read `latestCopy` and found no fault. A stale former voter never outranks a voter with a later copy, and nothing is taken back until every voter has reported. See the review in [1419](1419-a-former-voter-discards-the-last-copy-of-a-write.md) for the stories that it ran.

@@ -40,7 +40,23 @@ They do excuse one that shows only in the replay of a replica which had been era
 
 The copy usually stays for one more round trip. While no voter answers, it keeps its disk space, and no range with those keys can move to that node. A report has one more optional field, which older nodes ignore.
 
-An operator who trusts the other nodes first may let the range go on from an earlier copy, and the former voter's is then given up. The metadata range is not covered, because a trust of a former voter relies on the map.
-Nor is a replica that had become a learner before its node stopped, which cannot lead.
+An operator who trusts the other nodes first may let the range go on from an earlier copy, and the former voter's is then given up. That is the loss which `--accept-loss` accepts, and status and the runbook give the order that avoids it.
+The metadata range was left out at first; see [1960](1960-a-former-voter-erased-the-last-copy-of-the-metadata-range.md). A replica that had become a learner is still erased at once; see [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md).
 
 With real processes, two scenes of the check of the promises that had lost writes pass, and so did a trial in which the metadata range lost its majority too.
+
+## Review
+
+An independent review asked whether kept copies can pile up, block a move, or displace later writes.
+
+- **The simulation had become less strict.** Its check of convergence fails if a node holds a range that has left it, but it read only `Survey.Replicas`, so a former voter could have stayed for ever unseen. It now fails for those too.
+- Two new stories, `TestStoryNoCopyIsLeftOnNodesThatMissedMovesAndSplits` and its twin for a range of five, lose no disk. Nodes miss moves and splits, and return through power cuts and needless trusts. No copy was left, and no write was lost.
+- `TestStoryATrustedFormerVoterDoesNotDisplaceVotersThatAreOutOfReach` trusts a stale former voter while the voters are down, with or without one empty disk among them. It took no write, and the voters' later writes survived.
+- By reading, a former voter of a copy that was given up is erased with the other replicas of that copy, and a restart makes it a replica that must hear its peers again.
+- One cost was not recorded. A former voter that missed a split keeps every part off its node until a voter of its own range answers, and until each other part has offered a copy or the controller has vouched for it.
+
+The review also checked the changes to the generators, which it had not written.
+
+- `forgetErasedLearners` replaces a check that was wrong in seed 1720023, where it expected a generation that the node had erased before it stopped. The new one expects whatever any node had as it stopped, former voters included, which the old one excused.
+  It excuses only a generation that no running node has, that no stopped node had, and that has a learner which the range had already dropped. It changes which generation is awaited, and not the check of the writes. It is as strict.
+- `isLeftBehind` lost a condition, so the generator empties more disks than before. A simulated node now obeys an order to stop, and loses its disk. Both are stricter.

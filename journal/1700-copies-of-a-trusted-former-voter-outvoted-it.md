@@ -15,3 +15,7 @@ But it counted only the voters of the newest generation that it had heard of, an
 The test failed on 9 of 20 seeds without the fix, and passes on 60 with it.
 
 **Cost.** After a trust, a replica may rejoin up to 500 ms later if one of its voters is silent. If the trusted witness is lost before it is elected, the range needs another trust.
+
+## Review
+
+An independent review read the fix and found no fault. Both new rules apply only while some term is from a later trust than the log, and both can only delay a replica or raise its floor. A story that trusts a stale former voter beside restarting voters lost no write, and the range went on without a further trust.

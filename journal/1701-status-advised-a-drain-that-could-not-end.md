@@ -13,3 +13,7 @@ Seed 1701090 of `TestStoryATrustKeepsEverySurvivingWriteOfARangeOfFive` showed t
 **Fix.** Status names first a node whose parts all have leaders. The test fails without the fix.
 
 **Cost.** None was found.
+
+## Review
+
+An independent review read the fix and found no fault. It changes only the order of the nodes that status names.

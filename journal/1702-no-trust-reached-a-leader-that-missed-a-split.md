@@ -13,3 +13,7 @@ Seed 1703060 of `TestStoryATrustKeepsEverySurvivingWriteOfARangeOfThree` showed 
 **Fix.** A trust also starts an epoch in a replica that leads and lacks a split that the controller's map has. The test fails without the fix.
 
 **Cost.** A trust of a deposed leader that has yet to hear of a split causes one election in its range. Status does not always say that the leader's node is the one to trust.
+
+## Review
+
+An independent review read the fix and found no fault. It acts only on a trust, and only on a leader that lacks a split which the confirmed map has.

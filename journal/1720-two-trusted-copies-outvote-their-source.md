@@ -14,3 +14,7 @@ The write was only in the survivor's log. A former voter was trusted as it start
 **Fix.** A former voter that a trust starts again asks its peers for 400 ms before the trust takes effect. The test fails without that. A second trust within that time still takes effect at once.
 
 **Cost.** Such a range goes on 400 ms later.
+
+## Review
+
+An independent review read the fix and found no new fault. It rests on time: a survivor that does not answer within the wait, or that has restarted and has yet to be trusted itself, is given up like any node that is out of reach during a trust.

@@ -40,3 +40,7 @@ A node that had become a *voter* in the writes that were given up is stopped as 
 
 An order has the new field `discard_before`. No version changes. A node that keeps such a learner sends its whole survey with each report.
 The learner's later writes were given up by the trust, and are now erased without a further step by the operator.
+
+## Review
+
+An independent review read the fix and found no fault. Nothing is set aside unless a trust has certainly given it up, and the node checks the generation, the role and its log again before it erases anything.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
@@ -149,11 +150,11 @@ func TestStoryCopiesOfATrustedFormerVoterDoNotOutvoteIt(t *testing.T) {
 
 // No disk is lost. The seed chooses what the stopped nodes miss, and the power cuts and needless trusts as they return.
 func TestStoryNoCopyIsLeftOnNodesThatMissedMovesAndSplits(t *testing.T) {
-	tell(t, plainSettings(6, 3), (*stage).returnFromMissedChanges)
+	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(6, 3), (*stage).returnFromMissedChanges)
 }
 
 func TestStoryNoCopyOfARangeOfFiveIsLeftOnNodesThatMissedMovesAndSplits(t *testing.T) {
-	tell(t, plainSettings(10, 5), func(st *stage) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(10, 5), func(st *stage) {
 		st.watchARangeOfFive()
 		st.returnFromMissedChanges()
 	})
@@ -161,9 +162,11 @@ func TestStoryNoCopyOfARangeOfFiveIsLeftOnNodesThatMissedMovesAndSplits(t *testi
 
 func (st *stage) returnFromMissedChanges() {
 	s := st.missChanges()
-	for i := range s.families {
-		if h, node := s.part(i), s.stopped; len(node) > 0 && slices.Contains(s.holders(h), node[0].machine) && s.neighbor(node[0].machine).up() && s.chance(0.6) {
-			s.replace(h, node[0].machine, s.neighbor(node[0].machine))
+	for _, node := range s.stopped {
+		for i := range s.families {
+			if h, next := s.part(i), s.neighbor(node.machine); slices.Contains(s.holders(h), node.machine) && next.up() && s.chance(0.6) {
+				s.replace(h, node.machine, next)
+			}
 		}
 	}
 	st.insist(s.families, count)
@@ -189,4 +192,93 @@ func (st *stage) returnFromMissedChanges() {
 	}
 	m := &mishap{stage: st}
 	st.must(st.until(limit, m.isSettled), "the cell did not settle: %v; %v", m.mapTrouble(), m.replicaTrouble())
+}
+
+// The voters have later writes, and are only out of reach. One of them may have lost its disk, and nobody trusts that one.
+func TestStoryATrustedFormerVoterDoesNotDisplaceVotersThatAreOutOfReach(t *testing.T) {
+	tell(t, plainSettings(9, 3), func(st *stage) {
+		former, h := st.leaveAStoppedVoter(), st.watched()
+		st.vacate(st.holders(h), h)
+		st.write()
+		voters := st.holders(h)
+		if st.chance(0.5) {
+			i := slices.IndexFunc(voters, func(m *machine) bool { return m.domain != former.domain })
+			voters[i].wipe()
+			voters = slices.Delete(voters, i, i+1)
+		}
+		for _, m := range voters {
+			m.kill()
+		}
+		for _, m := range st.those(func(m *machine) bool { return !m.up() && !slices.Contains(voters, m) }) {
+			m.start()
+		}
+		st.expect("the node learned that the range had left", func() bool { return former.keeps(h.ID) })
+		m := &mishap{stage: st}
+		for range 3 {
+			m.trust(former)
+			st.wait(time.Second)
+		}
+		st.mustNotTakeAWrite(st.those((*machine).up)...)
+		for _, voter := range voters {
+			voter.start()
+			st.wait(st.around(ms, 3*time.Second))
+		}
+		st.write()
+		st.unguided = false
+		st.must(st.until(2*time.Minute, m.isSettled), "the cell did not settle: %v; %v", m.mapTrouble(), m.replicaTrouble())
+	})
+}
+
+// A node stops in the last step of a move, as a learner. The range then loses all three of its disks.
+func TestStoryAFormerLearnerKeepsTheLastCopyOfARange(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1961", Symptom: `erased the last copy`}) {
+		return
+	}
+	tell(t, plainSettings(9, 3), func(st *stage) {
+		h, s := st.watched(), &saga{stage: st}
+		st.vacate(st.holders(h), h)
+		st.write()
+		st.wait(2 * time.Second)
+		voters := st.holders(h)
+		former := voters[0]
+		voters[0] = st.neighbor(former)
+		st.command(h, moveTo(voters...), func() bool {
+			own := former.replicas()[h.ID].Range
+			member, _ := own.ReplicaOn(former.id)
+			return member.Role == cell.Learner
+		})
+		former.process.guard(func() { former.process.chores.finishWrite() })
+		cut := st.network.part([]*machine{former}, st.those(func(m *machine) bool { return m != former }))
+		st.move(h, voters...)
+		st.vacate(voters, h)
+		st.wait(2 * time.Second)
+		st.must(former.stores(h.ID), "%v heard of the move too soon", former)
+		for _, m := range voters {
+			m.wipe()
+		}
+		st.network.reconnect(cut)
+		s.loseDisks(nil)
+		st.must(former.stores(h.ID), "%v erased the last copy", former)
+		s.recover()
+	})
+}
+
+// The metadata range leaves a stopped node and a running one, and then loses all three of its disks.
+func TestStoryAFormerVoterKeepsTheLastCopyOfTheMetadataRange(t *testing.T) {
+	tell(t, plainSettings(9, 3), func(st *stage) {
+		h, s := st.ranges.byID[cell.GroupRange], &saga{stage: st}
+		st.vacate(st.holders(h), h)
+		voters := st.holders(h)
+		former := voters[0]
+		st.wait(2 * time.Second)
+		former.kill()
+		st.wait(2 * time.Second)
+		for _, leaving := range voters[:2] {
+			st.replace(h, leaving, st.neighbor(leaving))
+			st.wait(2 * time.Second)
+		}
+		s.loseDisks(st.holders(h))
+		st.must(former.stores(h.ID), "%v erased the last copy", former)
+		s.recover()
+	})
 }

@@ -26,11 +26,10 @@ type formerVoter struct {
 	nextAsk time.Duration
 }
 
-// drop ends a replica that its range has left. A learner has seen the voters that took its place, and could not lead. The
-// metadata range is left out because the map, which a trust of a former voter relies on, is its own contents.
+// drop ends a replica that its range has left. A learner is erased at once, because no trust could make it lead. See journal/1961.
 func (h *Host) drop(r *replica.Replica, by cell.Range) {
 	own := r.Range()
-	if own.ID == cell.GroupRange || !slices.Contains(own.Voters(), r.ID()) {
+	if !slices.Contains(own.Voters(), r.ID()) {
 		h.erase(r, &by)
 		return
 	}
