@@ -28,3 +28,8 @@ A first attempt went by the map alone. It did not help this seed, in which the m
 ## The cost
 
 A trust of a node whose replica is between leaders, and has yet to apply a move or a split, starts an epoch in a range that did not need one. Reports have a new JSON field, which older nodes ignore.
+
+## Review
+
+An independent review read the fix with that of [1980](1980-a-range-went-back-before-a-move-without-an-epoch.md#review), and found no fault in it. Being stranded changes nothing in a replica until an operator trusts its node.
+Status names a stranded survivor only beside a majority of empty disks, or if it leads and no voter has the map's generation.

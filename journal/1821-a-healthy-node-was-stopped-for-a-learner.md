@@ -44,3 +44,7 @@ The learner's later writes were given up by the trust, and are now erased withou
 ## Review
 
 An independent review read the fix and found no fault. Nothing is set aside unless a trust has certainly given it up, and the node checks the generation, the role and its log again before it erases anything.
+
+A second review ran two trial stories on 8 seeds each, one for a learner of the metadata range and one for a learner of another range. On half the seeds the node lost power within 300 ms of the discard.
+The learner was always gone in the end, its node ran on, and the cell settled. A late order was only read: a newer learner was added after the trust, so its log ends in the new epoch, and the node refuses the order.
+A new copy that arrives before the old log has been forgotten resets that log, because the log lacks the copy's last entry.

@@ -23,3 +23,7 @@ The host's chores repeat what the controller's map says to each learner whose te
 ## The cost
 
 There is one more pass over the node's replicas every 2 s.
+
+## Review
+
+An independent review read the fix and found no fault. It repeats only what each new map already tells the replica, and passes over voters.

@@ -157,11 +157,15 @@ func (s *inspection) formerVoterToTrust(r *placement.Range) cell.NodeID {
 
 // hasStrandedLeader reports whether a range has lost the disks that had the map's generation, and has elected a leader
 // in an earlier one without starting a trust epoch. See journal/1980.
+//
+// If its voters have old disks and not empty ones, the leader must have applied its whole log. After a power cut, a healthy
+// leader has the move in its log for a moment before it applies it again. See journal/2040.
 func (s *inspection) hasStrandedLeader(r *placement.Range) bool {
-	isStranded := func(own cell.ReplicaSurvey) bool { return own.Range.ID == r.ID && own.Stranded }
 	isLost := func(node cell.NodeID) bool { return s.lost(node, r.Range) }
-	if !slices.ContainsFunc(nodesOf(r.Voters()), isLost) || s.reports[r.Leader] == nil ||
-		!slices.ContainsFunc(s.reports[r.Leader].Survey.Replicas, isStranded) {
+	isStranded := func(own cell.ReplicaSurvey) bool {
+		return own.Range.ID == r.ID && own.Stranded && (own.Applied >= own.Logged || slices.ContainsFunc(nodesOf(r.Voters()), isLost))
+	}
+	if s.reports[r.Leader] == nil || !slices.ContainsFunc(s.reports[r.Leader].Survey.Replicas, isStranded) {
 		return false
 	}
 	latest := s.latestCopy(s.now, &r.Range)

@@ -470,3 +470,26 @@ func TestStatusAdvisesATrustOfALeaderThatMissedAMoveOnlyOnceTheLaterCopiesAreGon
 		t.Errorf("status has %+v", m.status().Problems)
 	}
 }
+
+// After a power cut, the voters may have a move only in their logs, until a new leader has applied it again.
+func TestStatusAdvisesNoTrustOfALeaderThatMayHaveTheMoveInItsLog(t *testing.T) {
+	m := newMissedSplit(t)
+	moved := m.whole
+	moved.Generation += 4
+	advisesTrust := func() bool {
+		return slices.ContainsFunc(m.status().Problems, func(p adminapi.Problem) bool {
+			return p.Range == uint64(moved.ID) && strings.Contains(p.Message, "node trust")
+		})
+	}
+	m.report(3, cell.ReplicaSurvey{Range: moved})
+	m.report(3, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9})
+	m.report(2, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9})
+	m.report(1, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9, Stranded: true, Applied: 5, Logged: 8})
+	if advisesTrust() {
+		t.Error("it advises a trust of a leader that has entries to apply")
+	}
+	m.report(1, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9, Stranded: true, Applied: 8, Logged: 8})
+	if !advisesTrust() {
+		t.Errorf("status has %+v", m.status().Problems)
+	}
+}

@@ -252,7 +252,7 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !s.live(r.Leader):
 		s.problems.add(codeUnreachable, r.ID, []string{s.name(r.Leader)}, "range %d cannot be moved or repaired until its leader, %s, reaches the steward", r.ID, s.name(r.Leader))
 	case s.hasStrandedLeader(r):
-		s.problems.add(codeNoQuorum, r.ID, nil, "range %d has gone back to before a split or a move, and cannot be repaired; "+
+		s.problems.add(codeNoQuorum, r.ID, nil, "range %d has gone back to before a split or a move, and does not serve; "+
 			"put a disk back, or accept that with `cellstone node trust %s`", r.ID, s.name(r.Leader))
 	case s.stalledFor(r) != nil:
 		stranded := s.names(s.stalledFor(r))

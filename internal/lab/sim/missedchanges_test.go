@@ -279,6 +279,41 @@ func TestStoryALeaderThatMissedAMoveServesOnlyInANewEpoch(t *testing.T) {
 	})
 }
 
+// All the range's disks go back to before a move that has only added a learner, or that was then called off. The map does
+// not. No voter has an empty disk, and the old disks agree with each other, so they elect a leader that may not serve.
+func TestStoryStatusNamesTheLeaderOfARangeThatIsRestoredToBeforeAMove(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(6, 3), func(st *stage) {
+		whole := st.watched()
+		m := &mishap{stage: st, parts: []*history{whole}}
+		m.a, m.b, m.laggard = st.cast()
+		st.vacate(m.trio(), whole)
+		st.write()
+		st.wait(2 * time.Second)
+		old := map[*machine]*drive{}
+		for _, node := range m.trio() {
+			old[node] = node.drive.image()
+		}
+
+		learner := st.neighbor(m.b)
+		st.command(whole, moveTo(m.a, learner, m.laggard), func() bool { return len(whole.With(cell.Learner)) > 0 })
+		learner.kill()
+		st.wait(2 * time.Second)
+		if st.telling%2 == 0 {
+			st.move(whole, m.trio()...)
+			st.wait(2 * time.Second)
+		}
+		for _, node := range m.trio() {
+			node.restore(old[node])
+		}
+		st.forgetHistory()
+		st.meetBehindACut(st.machines...)
+		st.wait(3 * time.Second)
+		st.mustNotTakeAWrite(m.trio()...)
+		m.doAsStatusSays()
+		st.write()
+	})
+}
+
 // doAsStatusSays trusts and drains the nodes that status names, and no others, until the cell has settled.
 func (m *mishap) doAsStatusSays() {
 	m.unguided = false
