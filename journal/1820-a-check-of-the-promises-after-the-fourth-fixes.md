@@ -147,4 +147,105 @@ The author of a fix reported that in two other runs of *last-copy-split* at 29d4
 
 ## What was not played
 
-The six further scenes whose code was lost, the reproductions of the original bugs, and the simulations. Nor was the whole check played after the fixes of this set.
+The six further scenes whose code was lost, the reproductions of the original bugs, and the simulations. The whole check was played again at 4e0bc93, as follows, but not at any later commit.
+
+## The whole check at 4e0bc93
+
+The 33 scenes, unchanged, and the 15 others were played on fresh seeds, three at a time on 8 cores of a busy machine. Of the 48, 45 were ok, two were unsure and one was broken.
+Their records hold 6.2 million calls, 307 faults, 21 failovers and 5 restored backups. The self-test's 54 checks each noticed their planted fault.
+
+Only checks of timeouts failed in the unsure scenes, and only while the recorder itself was starved. In *stampede* that was 3 calls, and the recorder waited 20.6 s for a core.
+Both were ok when the procedure played them once more, alone. The replay of *races* replaced its first record before anyone had read it.
+
+| Scene | Seed | Calls | Faults | Failovers | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| backlog | 974091824 | 194,047 | 5 | 1 | ok |
+| backups | 950429519 | 95,362 | 2 | 0 | ok |
+| calm | 751879108 | 176,826 | 11 | 0 | ok |
+| cell-chaos | 894918974 | 283,858 | 28 | 0 | ok |
+| chaos | 176163658 | 235,136 | 21 | 2 | ok |
+| clocks | 1058210538 | 218,163 | 20 | 1 | ok |
+| command-dies | 751300422 | 121,483 | 7 | 2 | ok |
+| cut-link | 41746273 | 204,174 | 4 | 0 | ok |
+| damage | 83756929 | 159,078 | 9 | 0 | ok |
+| directory | 786932627 | 203,459 | 5 | 1 | ok |
+| directory-trust | 72351474 | 101,956 | 6 | 1 | ok |
+| failover | 106056166 | 244,249 | 5 | 1 | ok |
+| formats | 754126460 | 11,470 | 1 | 0 | ok |
+| former-members | 64174858 | 116,795 | 6 | 0 | ok |
+| full-and-cut | 371002396 | 216,124 | 4 | 0 | ok |
+| full-disks | 63301707 | 319,459 | 6 | 0 | ok |
+| full-drain | 510444431 | 254,036 | 2 | 0 | ok |
+| home-restored | 463728109 | 59,477 | 6 | 0 | ok |
+| home-restored-clocks | 975971129 | 55,675 | 6 | 0 | ok |
+| home-restored-cut | 777394202 | 69,933 | 8 | 0 | ok |
+| hung-leader | 117375274 | 108,943 | 3 | 0 | ok |
+| lag-limit | 394905371 | 173,895 | 3 | 0 | ok |
+| last-copy-behind | 74952697 | 35,217 | 5 | 0 | ok |
+| last-copy-moved | 70789683 | 34,536 | 4 | 0 | ok |
+| last-copy-split | 551371796 | 35,193 | 4 | 0 | ok |
+| loans | 174176470 | 114,713 | 4 | 0 | ok |
+| metadata | 538239739 | 125,109 | 2 | 0 | ok |
+| minority | 338261461 | 315,489 | 10 | 0 | ok |
+| monitoring | 872562927 | 71,678 | 6 | 0 | **Broken**: `reports` |
+| new-table | 636820277 | 285,102 | 2 | 0 | ok |
+| old-disks | 94630774 | 131,012 | 15 | 0 | ok |
+| pauses | 508529669 | 217,010 | 8 | 0 | ok |
+| power | 482160763 | 150,810 | 18 | 0 | ok |
+| power-failover | 1048665044 | 89,475 | 4 | 1 | ok |
+| races | 707943463 | 151,416 | 5 | 6 | Unsure: `redis-timeout`, `timeout` |
+| rebuild | 277151764 | 137,066 | 1 | 0 | ok |
+| replaced | 449957835 | 71,031 | 4 | 0 | ok |
+| replaced-hung | 510288782 | 33,452 | 3 | 0 | ok |
+| silent-standby | 186401053 | 36,944 | 4 | 2 | ok |
+| silent-standby-restored | 639083465 | 35,705 | 7 | 2 | ok |
+| slow-disk | 638668087 | 41,707 | 2 | 0 | ok |
+| stampede | 114795519 | 145,014 | 1 | 1 | Unsure: `timeout` |
+| task-disks | 726139415 | 70,313 | 7 | 0 | ok |
+| tasks | 106272063 | 83,895 | 7 | 0 | ok |
+| trust-split | 854148266 | 34,226 | 5 | 0 | ok |
+| trust-split-apart | 993890870 | 34,531 | 5 | 0 | ok |
+| trust-split-fleet | 760574387 | 99,602 | 5 | 0 | ok |
+| updates | 299399648 | 41,345 | 1 | 0 | ok |
+| races, again | 707943463 | 142,286 | 5 | 6 | ok |
+| stampede, again | 114795519 | 180,932 | 1 | 1 | ok |
+
+### Why *monitoring* failed
+
+A further review traced its two false claims. Both were mistakes of the scene.
+
+- **`/livez` seemed to answer "2001" or "2007".** The scene kept each answer in a file named `probe`. The recorder writes the time into a file of the same name ten times a second, to measure syncs.
+  The time has 12 characters and `loop ok 200` has 11, so the time's last digit stayed. The node had answered 200. The scene now keeps the answer in a variable, and demands the same patterns.
+- **One node had answered no write.** That was true. It led only the metadata range, a range of the streams and three ranges of standbys, and a write is counted by the leader of its home's range.
+  Its count rose once it led such a range. The roles of the ranges were read from a new fleet of the same shape.
+  The scene now demands answered reads and writes of every node that leads a home's range, in all three cells, and at least one such node in each.
+
+With the same seed and commit, the changed scene was ok, with 31,543 calls and 6 faults. No second reader had checked these two changes when this was written.
+
+### The growing ballast
+
+*last-copy-split* and the *trust-split* scenes must make a range split before their faults. They used to write 2.64 MB to it, with a `--split-size` of 2 MiB, and sometimes it did not split.
+They now write more with each try, up to 6.0 MB. The further review read that change. The first try, the number of tries, the faults and the checks of the data are as before, so the scenes are as strict about their bugs.
+Their claim that the range splits is looser, and is no evidence that `--split-size` is accurate. That is not among the listed promises.
+
+Five runs needed 3.1, 3.1, 3.1, 4.1 and 6.0 MB. In the last, the split came 0.2 s after the scene had given up, and two neighbors without ballast were each listed at over 1 MiB.
+So the estimate seems to share a file's large values among the ranges in that file. The [operations guide](../docs/operations.md) had said that a small range may grow to twice the size, and now says several times.
+
+### The case of review-1821 again
+
+*trust-split-fleet* with seed 337131857 was ok at e6af8a8, which has wire version 9, with 122,146 calls and 5 faults. But no move was under way when the voters were killed, so it is no evidence about that bug.
+
+A new scene, *trust-learner*, brings the case about. It drains a node, stops a range's three voters as soon as the learner has its snapshot, and goes on as *trust-split* does.
+These are all its runs. None stopped a node or failed a check of the data.
+
+| Commit | Seed | Calls | What became of the learner | Verdict |
+| --- | --- | --- | --- | --- |
+| e6af8a8 | 432233360 | 34,711 | The fix discarded it, and its node ran on. | ok |
+| e6af8a8 | 466979922 | 35,198 | The same. | ok |
+| e6af8a8 | 432233360 | 34,597 | The range dropped it. | **Broken**: `recovers`, for the late split above |
+| e6af8a8 | 43519722 | 34,423 | Its leader contradicted it, and it was rebuilt. | **Broken**: `logs` |
+| 2e60468 | 432233360 | 34,357 | The same. | **Broken**: `logs` |
+
+In the last two, the trusted range repeated the move before the controller had acted. The learner found that the leader lacked its entries, and logged the error "this replica differs from a majority of its range, and will be rebuilt".
+That is true, and is what `discardLostHistory` is meant to do after a trust, but `logs` allows that line in no scene. The check was left as it is.
+The one run before the fix took this path, so the new scene has not been seen to show the exit of review-1821.
