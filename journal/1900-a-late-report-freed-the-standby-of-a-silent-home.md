@@ -23,3 +23,7 @@ A standby that seemed to be copying, but did not know its lag, also escaped the 
 ## The cost
 
 A working standby is not replaced while its home is silent. The backfill of its successor was already given up after 15 s of that.
+
+## Review
+
+A second independent review read the change for a wait that does not end, and found none. It wrote no new story.

@@ -21,3 +21,7 @@ The span manager also counts, by its monotonic clock, from when it first saw the
 ## The cost
 
 There is none.
+
+## Review
+
+A second independent review read the change for an uptime that is overstated, and found none. It wrote no new story.

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -14,12 +16,15 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // These stories are about what the directory and the span managers do after a cell has gone back to older data.
@@ -673,14 +678,162 @@ func TestStoryAStandbyNoticesARestoreThatIsUndoneThoughTheClocksWentBack(t *test
 }
 
 func TestStoryARestartedStandbyNoticesARestoreThatIsUndoneThoughTheClocksWentBack(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1901", Symptom: `order3, which .* is lost since`, ByChance: true}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
 		standby.each(restart)
 		undo()
 	})
+}
+
+// The range's first write after the restore is made before the split, so the new half must inherit what is known of it.
+func TestStoryAStandbyNoticesARestoreThatIsUndoneAfterASplit(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
+		h := l.rangeOf(l.spanOf([]byte(watchedOrder)).Home)
+		newMeddler(home).split(h, keyspace.PositionOf([]byte(watchedOrder)))
+		l.wait(3 * time.Second)
+		undo()
+	})
+}
+
+// The first pulls that reach the returning disks tell them how far the standby has come, and their answers are lost.
+func TestStoryAStandbyNoticesARestoreThatIsUndoneThoughTheFirstAnswersAreLost(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
+		l.routes.cut([]*route{l.routes.between(home, standby)})
+		undo()
+		l.routes.drop(l.routes.all)
+		l.routes.heal()
+		l.wait(10 * time.Second)
+	})
+}
+
+// The standby is plainly ahead of the returning disks, but it also differs from them before their last answer.
+func TestStoryASalvageListsAnEarlyWriteOfARestoreThatIsUndoneLate(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
+		l.wait(70 * time.Second)
+		l.placeAndWait("4")
+		undo()
+		l.settle()
+		l.must(!l.salvageable()[watchedOrder+"2"], "the salvage lists a delete of an order that the standby never had")
+	})
+}
+
+// The restored range has a further leader, so the latest first write that the standby knows is not the one that matters.
+func TestStoryASalvageListsAnEarlyWriteOfARestoreThatIsUndoneAfterAnElection(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
+		l.wait(70 * time.Second)
+		home.each(restart)
+		l.placeAndWait("4")
+		undo()
+	})
+}
+
+func TestStoryADrainLosesNoWriteThatAStandbySkippedDuringARestoreThatIsUndone(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.restoreHomeWhoseAnswersWereLost(home, standby)
+		l.routes.heal()
+		l.wait(4 * time.Second)
+		undo()
+		l.drain(home)
+		l.mustBeAtHome(watchedOrder + "2")
+	})
+}
+
+// The restored range's first answer takes the standby past a write of the former disks, and no other answer arrives.
+func TestStoryADrainLosesNoWriteThatAStandbySkippedInOneAnswerOfARestoredHome(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.restoreHomeWhoseAnswersWereLost(home, standby)
+		l.routes.heal()
+		l.routes.detained = reportsProgress(l.spanOf([]byte(watchedOrder)).Home)
+		l.wait(4 * time.Second)
+		l.routes.cut(l.routes.bothWays(home, standby))
+		l.routes.detained = nil
+		undo()
+		l.routes.drop(l.routes.all)
+		l.routes.heal()
+		l.wait(10 * time.Second)
+		l.drain(home)
+		l.mustBeAtHome(watchedOrder + "2")
+	})
+}
+
+// reportsProgress selects the pulls that report a later watermark to a home than the first one did.
+func reportsProgress(home fleet.Copy) func(*parcel) bool {
+	var first kv.Timestamp
+	return func(p *parcel) bool {
+		var c eval.Control
+		if p.cmd.Table != home.Table || json.Unmarshal(codec.NewReader(p.cmd.Ops[0].Value).Bytes(), &c) != nil || c.Pull == nil {
+			return false
+		}
+		first = cmp.Or(first, c.Pull.Copied)
+		return c.Pull.Copied > first
+	}
+}
+
+func TestStoryASilentStandbyIsKeptThoughARestoreIsUndoneAndTheClocksWentBack(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1901", Symptom: `order3, which .* is lost since`, ByChance: true}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
+		standby.each((*machine).cutPower)
+		undo()
+		l.replaceSilentStandby(standby)
+		l.heal()
+		l.wait(30 * time.Second)
+	})
+}
+
+// placeInAnotherRange places an order that shares the watched order's stream, but not its range.
+func (l *orderLog) placeInAnotherRange() {
+	watched := l.spanOf([]byte(watchedOrder))
+	for i := range 1000 {
+		key := fmt.Appendf(nil, "other-%d", i)
+		s := l.spanOf(key)
+		sameRange := s.Home == watched.Home && l.rangeOf(s.Home).Bounds.Contains(s.Home.Table, keyspace.PositionOf(key))
+		if s.Standby.Stream == watched.Standby.Stream && !sameRange {
+			l.send(s.Home, kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: key, Value: key}}}, func(kv.Result) {})
+			return
+		}
+	}
+	l.must(false, "the stream has only one range")
+}
+
+// restoreHomeWhoseAnswersWereLost restores a home to before its second order, which its standby has never received. The
+// former disks have answered the standby up to half a minute after that order, and the clocks go back to between the two.
+// It returns with the link between the two cells cut.
+func (l *orderLog) restoreHomeWhoseAnswersWereLost(home, standby *site) (undo func()) {
+	l.victim = home
+	h := l.rangeOf(l.spanOf([]byte(watchedOrder)).Home)
+	newMeddler(home).split(h, h.Bounds.Middle())
+	l.placeAndWait("1")
+	l.routes.cut(l.routes.bothWays(home, standby))
+	l.placeInAnotherRange() // The standby will have this to copy from the restored home, so its watermark will move.
+	l.wait(time.Second)
+	goBack := home.prepareRestore()
+	l.place(watchedOrder+"2", false)
+	l.wait(30 * time.Second)
+	l.place(watchedOrder+"3", false)
+	l.placeInAnotherRange()
+	l.wait(time.Second)
+	l.routes.drop(l.routes.all)
+	l.routes.mend([]*route{l.routes.between(standby, home)})
+	l.wait(3 * time.Second)
+	goForward := home.prepareRestore()
+
+	l.routes.cut(l.routes.bothWays(home, standby))
+	goBack()
+	home.each(func(m *machine) { m.stepClock(-30 * time.Second) })
+	l.wait(5 * time.Second)
+	l.routes.drop(l.routes.all)
+	return func() {
+		goForward()
+		home.each(func(m *machine) { m.stepClock(30 * time.Second) })
+		l.wait(10 * time.Second)
+	}
 }
 
 // followRestoredHomeWithEarlierClocks has a standby copy a write from a restored home. The home's former disks have answered

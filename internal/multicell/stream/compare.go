@@ -74,6 +74,7 @@ func (r *receiver) isAhead(t *actor.Task, req request) (ahead, answered bool) {
 func (r *receiver) homeHasLost(t *actor.Task, m *member, f feed) (lost, answered bool) {
 	for rest := f.bounds; ; {
 		p := &eval.Pull{Bounds: rest, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true}
+		p.Landmarks = r.landmarks.of(m, rest.First)
 		var answer eval.Pulled
 		_, err := eval.ParseAnswer(t.Exec(r.home, eval.Control{Pull: p}.Command(rest, nil), compareTimeout), &answer)
 		if err != nil || !answer.Ready {

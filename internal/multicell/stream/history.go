@@ -20,7 +20,8 @@ import (
 // can go back alone, so each is checked against a mark that another keeps.
 //
 //   - A home's range stores how far it has answered each follower (eval.Follower.Sent). Only pulls raise that mark, so
-//     new writes cannot hide a loss. A follower that has more shows that the home has gone back.
+//     new writes cannot hide a loss. A follower that has more shows that the home has gone back. If a restore is
+//     undone, the follower may have less and still differ, which its eval.Landmarks show.
 //   - A home's range also stores how far the follower has said that it has come. A head with less has gone back.
 //   - The head stores a receipt for each range of the copy, with the number of its last shipment. A range with a lower
 //     number has gone back. A range with a number that the head has not given out shows that the head has.
@@ -155,12 +156,14 @@ func (r *receiver) stopLosers() {
 
 func (r *receiver) hasUnsavedLosses() bool { return !slices.Equal(r.losses, r.applied.Losses) }
 
-// forgetFormerMembers drops the receipts and losses of copies that have left the stream.
+// forgetFormerMembers drops the receipts, landmarks and losses of copies that have left the stream.
 func (r *receiver) forgetFormerMembers() {
 	current := func(epoch fleet.Epoch, bounds keyspace.Bounds) bool {
 		return slices.ContainsFunc(r.members, func(m *member) bool { return m.Epoch == epoch && m.Bounds.Overlaps(bounds) })
 	}
-	r.receipts = slices.DeleteFunc(r.receipts, func(rc receipt) bool { return !current(rc.epoch, rc.bounds) })
+	former := func(rc receipt) bool { return !current(rc.epoch, rc.bounds) }
+	r.receipts = slices.DeleteFunc(r.receipts, former)
+	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, former)
 	r.losses = slices.DeleteFunc(slices.Clone(r.losses), func(l loss) bool { return !current(l.Epoch, l.Bounds) })
 }
 
@@ -221,20 +224,14 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 	switch {
 	case newTenure && f.closed > answer.Inherited:
 		// The range cannot always see this itself. A pull that was long on its way asks for less than has come since.
-		found.Kind, found.Kept = homeWentBack, answer.Inherited
+		found.Kind, found.Kept = homeWentBack, min(answer.Inherited, answer.Sent)
 	case answer.Ahead:
 		found.Kind, found.Kept = homeWentBack, answer.Sent
-	case newTenure && f.followedAnotherHistory(answer):
-		found.Kind, found.Kept = homeWentBack, answer.Copied
 	case answer.Copied > m.Through:
 		found.Kind = copyWentBack
 	default:
-		if newTenure && f.firstWrite > f.closed {
-			f.firstWrite = 0 // It was never received, so the range may have lost it harmlessly.
-		}
 		if !r.broken { // A broken stream copies nothing more.
 			r.firstWrites = r.firstWrites.with(answer.FirstWrites)
-			f.noteFirstWrites(answer.FirstWrites)
 		}
 		return true
 	}
@@ -244,24 +241,24 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 	} else if found.Kind == homeWentBack {
 		found.Resumed = answer.InheritedClock
 		found.Unseen = r.firstWrites.firstUnseen(answer.FirstWrites)
+		if r.mayDifferBefore(found.Kept, answer) {
+			found.Kept = min(found.Kept, answer.Copied)
+			found.Unseen = earlier(found.Unseen, found.Kept+1)
+		}
 	}
 	r.noteLoss(found)
 	return false
 }
 
-// noteFirstWrites keeps the latest of a range's eval.FirstWrites. The last of a full list is no real version.
-func (f *feed) noteFirstWrites(versions []kv.Version) {
-	for _, version := range versions[:min(len(versions), eval.MaxFirstWrites-1)] {
-		f.firstWrite = max(f.firstWrite, version)
+// mayDifferBefore reports whether a range that has gone back may differ from its copy even in what it has sent, as it does
+// if a restore was undone. The two are then known to agree only as far as the copy had acknowledged. Either the range has
+// found that from the landmarks, and has lowered Sent, or the stream has seen a first write since then that it lacks.
+// That write may be another range's, in which case a salvage lists a few writes too many.
+func (r *receiver) mayDifferBefore(sent kv.Timestamp, answer *eval.Pulled) bool {
+	unknownToRange := func(write kv.Version) bool {
+		return answer.Copied < write && write <= sent && !slices.Contains(answer.FirstWrites, write)
 	}
-}
-
-// followedAnotherHistory reports whether the feed has received the first write of a leader that the range has never had.
-// A range lists such a write until it knows that it has been copied. The marks cannot always show this loss: if a restore
-// is undone, the disks that return may have sent answers that never arrived, with later timestamps than the other disks
-// reached. See journal/1901-a-standby-missed-a-restore-that-was-undone.md.
-func (f *feed) followedAnotherHistory(answer *eval.Pulled) bool {
-	return answer.Copied < f.firstWrite && f.firstWrite <= f.closed && !slices.Contains(answer.FirstWrites, f.firstWrite)
+	return answer.Copied != 0 && (answer.Sent < answer.Inherited || slices.ContainsFunc(r.firstWrites, unknownToRange))
 }
 
 // comparedSince reports whether every range of the member's home has been compared since a moment.
@@ -293,6 +290,7 @@ func (r *receiver) keepComparing(t *actor.Task) {
 func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) {
 	askedAt := t.Now()
 	p := &eval.Pull{Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true}
+	p.Landmarks = r.landmarks.of(m, f.bounds.First)
 	var answer eval.Pulled
 	_, err := eval.ParseAnswer(t.Exec(r.home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout), &answer)
 	f.comparing = false

@@ -36,7 +36,7 @@ type Follower struct {
 	// These let the two ends of a stream notice that one of them has lost data; see stream/history.go.
 	Sent     kv.Timestamp // No answer to its pulls has reached beyond this. It is stored before the answer leaves.
 	Reported bool         // Copied is what the follower has reported, and not merely where it started.
-	Ahead    bool         // It has been given more than Sent, so this range has lost part of its log.
+	Ahead    bool         // It has been given more than Sent, so this range has lost part of its log. See also Landmarks.
 }
 
 // The flags of an encoded Follower.

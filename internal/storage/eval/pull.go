@@ -22,6 +22,8 @@ type Pull struct {
 	After kv.Timestamp
 	Limit int // The bytes of entries to aim for. The first entry may pass it.
 
+	Landmarks Landmarks `json:",omitzero"`
+
 	// Room is the memory that the follower has set aside for the entries of the answer. Not even the first entry may
 	// pass it; see Pulled.NextSize. Zero is room for any entry.
 	Room int `json:",omitempty"`
@@ -146,6 +148,9 @@ func (e *Evaluator) pull(p Pull) (answer Pulled, shipments []byte, err error) {
 	answer.Lost = f.Lost
 	if span.Role.Mode == Frozen && !e.batch.Ship {
 		answer.Frozen = span.Role.Revision
+	}
+	if err := e.checkLandmarks(f, p); err != nil {
+		return answer, nil, err
 	}
 	e.compare(f, p, &answer)
 	if f.Lost || f.Ahead || p.CompareOnly {
