@@ -15,6 +15,11 @@ const (
 	// An answer that takes this long has been queueing on the link.
 	congested = flightTime / 2
 
+	// longTrip takes the place of congested while a complete copy waits to replace a standby. The link may only be long, and
+	// with the few pulls of a slow link the copy would never be current enough. The window still bounds the link's queue.
+	// See journal/2060-a-drain-waits-across-a-long-link.md.
+	longTrip = time.Second
+
 	// maxExcuse bounds the part of an answer's time that is put down to slow cells.
 	maxExcuse = 4 * time.Second
 
@@ -34,6 +39,8 @@ type pace struct {
 	slow      bool          // The last answer queued on the link.
 	slowAt    moment        // When the last answer came that did.
 	clearAt   time.Duration // When the last pull was sent whose answer did not.
+
+	replacing bool // See longTrip.
 
 	homeRound, ownRound time.Duration // What a batch takes in the home, and a segment here.
 
@@ -78,10 +85,11 @@ func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRou
 // standby that came back with much to catch up on could take every batch.
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 	p.heardAt = now
-	p.slow = now-askedAt-p.excuse() > congested
+	trip := now - askedAt - p.excuse()
+	p.slow = trip > congested && (!p.replacing || trip > longTrip)
 	if p.slow {
 		p.slowAt = moment{at: now, known: true}
-	} else {
+	} else if trip <= congested {
 		p.clearAt = max(p.clearAt, askedAt)
 	}
 	switch {

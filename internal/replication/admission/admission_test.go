@@ -474,6 +474,19 @@ func TestABusyStandbyDoesNotShutTheValveOfANodeWithOnlyAdoptedRanges(t *testing.
 	}
 }
 
+func TestAFloodYieldsToItsStandbyOnANodeWithOnlyAdoptedRanges(t *testing.T) {
+	m, adopted := newModel(), &flow{rate: 2 * capacity}
+	m.add(Adopted, adopted)
+	m.run(10 * time.Second)
+	for range 2 {
+		m.gate.Yield(maxYield)
+		m.run(maxYield)
+	}
+	if perSecond := float64(len(adopted.delays)) / maxYield.Seconds(); perSecond < 800 || perSecond > 1500 {
+		t.Errorf("it served %.0f requests a second", perSecond)
+	}
+}
+
 func TestANodeSaysHowItsClientsFare(t *testing.T) {
 	m, own, adopted := newModel(), &flow{rate: capacity / 2}, &flow{}
 	m.add(Own, own)
