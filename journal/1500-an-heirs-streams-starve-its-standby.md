@@ -132,3 +132,8 @@ Over a long round trip, a careful stream gets one page for all its seeds in abou
 
 The marked test's symptom had been widened to `deadline exceeded`, which would also have excused a failover or a load that hung. The test now says that a span still had no standby, reports what the neighbors kept even then, and
 the mark names only that. The marked test was not run again. `floodPlan.lingers` is zero in every older plan, so it loosens nothing.
+
+## Review of that mend
+
+A second independent review found no fault in it. Each of its two conditions has a test that fails without it. The changed test keeps its bounds, and still fails if the node never yields. Its old load is one that the node must now serve in full.
+The test of a node with only adopted ranges asserts only a floor, so it would pass with the failed attempt in the table above. `TestAFloodYieldsToItsStandbyOnANodeWithOnlyAdoptedRanges` now bounds such a node from both sides, and fails with a rule of that kind. No drill was run.

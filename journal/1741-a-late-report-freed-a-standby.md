@@ -29,4 +29,4 @@ An independent review found that the same late report still lost the write if th
 It read that the pulls of an idle or a saturated stream also give the home its word, so the new wait ends. It did not run a late report of a broken stream, which is still believed.
 
 The review also ran `cellstone drill cell-drain --only slower-standby --seed 3477189322` on four cores, with the default load, and it failed with `no_progress`. The cause is not this wait, which the stuck spans never reached.
-Their successors lagged by 3 to 7 s over the long link, and a standby is not replaced by a copy that is over a second further behind. A build from before these fixes was stuck in the same way. Why the lag is that long was not traced.
+Their successors lagged by 3 to 7 s over the long link, and a standby is not replaced by a copy that is over a second further behind. A build from before these fixes was stuck in the same way. [2061](2061-a-busy-stream-lags-on-a-long-link.md) says why the lag is that long.

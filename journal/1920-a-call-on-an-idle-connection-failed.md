@@ -31,3 +31,8 @@ The first test above fails without the second frame. The other cuts a client's f
 ## The cost
 
 Each read from an HTTP/2 connection takes a lock. An idle caller that does not read keeps its connection for one more second.
+
+## Review
+
+An independent review read `hangUp` and `streamGate` against Go's server, and found no fault. A call whose headers pass the gate just before it is sealed is named in the second `GOAWAY`, so its outcome is unknown to the client, and it is not sent again.
+The tests fail if that frame names any stream, or if reads bypass the gate. `TestAnIdleHTTP2CallerThatDoesNotLeaveIsClosed` asks for more than it did, at the same instant. No real client was run again.

@@ -27,3 +27,8 @@ The test above fails if the timer closes the connection. A timer that wrongly fi
 ## The cost
 
 None is known.
+
+## Review
+
+An independent review read the fix against Go's server. If the timer's deadline is overwritten because a request has begun, the timeout for headers takes its place. If it comes just after the request was read, it can cancel that request, but does not close the connection under its reply.
+The new test fails if the timer closes the connection, and the changed one only gained a check.

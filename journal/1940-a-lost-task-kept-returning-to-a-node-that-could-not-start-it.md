@@ -19,3 +19,9 @@ A remote lease that its node does not list has the usual 8 s to start, whether o
 **Tests.** Both tests fail without the fix. The scheduler's test machines now give no exit code for a run that is stopped before it starts, as the real runner does.
 
 **Cost.** The request has one more field.
+
+## Review
+
+An independent review read the fix for a change of leader, for a host whose nodes are all shunned, and for a running task that one relay leaves out. It found no fault.
+The real runner does give `NoCode` to a run that is stopped before it starts, so the change to the test machines makes them truer, and loosens no check.
+The tests fail without the shunned nodes, and without the limit for an unlisted lease. The first still passes if a task stops being overdue at its grant, so it does not pin that part.

@@ -1,0 +1,30 @@
+# A drain never replaced a standby across a long link
+
+- Bug: review-2060
+- Status: fixed
+- What happened: With a round trip of 0.8 s between a home and its next standby, and little load, the drain of the old standby's cell ended only by chance.
+- Test: `TestStoryAStandbyIsReplacedAcrossALongLink` in `internal/lab/sim`
+- Found by a random generator: no
+
+## How it showed
+
+An independent review traced a failure of the drill `cell-drain/slower-standby`; see [2061](2061-a-busy-stream-lags-on-a-long-link.md). It then ran the scene six times with the load of CI, `--rate 200 --record-rate 500`, on a busy machine.
+Two runs ended the scene's wait within 25 s, and one within 140 s. Two were stopped after 200 s, and the one with seed 4160128339 failed after five minutes. So the scene could also fail CI.
+
+## The cause
+
+A stream takes an answer that needs over 375 ms for a sign of a saturated link, and then has only one pull on its way to each range. Its lag is then two or three round trips, here 1.7 to 2.9 s.
+Since [740](740-a-standby-is-kept-until-its-replacement-is-current.md), a standby is kept until its successor is at most a second further behind. Presumably the scene passed when the old standby fell behind for a moment.
+
+## The fix
+
+While a stream has a complete copy that is not yet the standby, it takes its link for slow only if an answer needs over a second. Its window is computed as before, so the bound on the link's queue is the same.
+The rule of 740 is unchanged.
+
+## The tests
+
+Without the fix, the story fails at each of the two seeds that were tried. With it, seeds 1 to 4 pass, and so does the drill with seed 4160128339.
+
+## The cost
+
+While such a copy waits, its stream can spend more of its share of a saturated link on empty pulls. That was not measured on a real queue. The fix has had no review by anybody else.
