@@ -23,7 +23,7 @@ The rule of 740 is unchanged.
 
 ## The tests
 
-Without the fix, the story fails at each of the two seeds that were tried. With it, seeds 1 to 4 pass, and so does the drill with seed 4160128339.
+Without the fix, the story fails at each of the two seeds that were tried. With it, seeds 1 to 4 pass, and so does the drill with seed 4160128339 and three others, each with a wait of under 30 s. At the default load it still fails, which is 2061.
 
 ## The cost
 

@@ -14,7 +14,7 @@
 
 It is not a lack of cores. A trace showed answers after 0.80 to 0.83 s, of which the two cells took under 0.1 s.
 The window of [1040](1040-a-saturated-link.md) holds what has arrived in the last 0.75 s, so it cannot keep growing where a round trip is longer. The stream also takes the link for a saturated one, and holds back most of its ranges
-for the one that is furthest behind. Its backfills took over a minute.
+for the one that is furthest behind. A backfill was still under way after a minute.
 
 A standby is [kept until its successor is as current](740-a-standby-is-kept-until-its-replacement-is-current.md), so the drain waits, and says which cell it waits for. No write is lost.
 [2060](2060-a-drain-waits-across-a-long-link.md) mends only the case in which the stream has no backlog. Across a round trip of over a second, no successor can come within a second of a standby that is near.
