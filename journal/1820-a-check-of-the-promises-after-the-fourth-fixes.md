@@ -220,7 +220,7 @@ A further review traced its two false claims. Both were mistakes of the scene.
   Its count rose once it led such a range. The roles of the ranges were read from a new fleet of the same shape.
   The scene now demands answered reads and writes of every node that leads a home's range, in all three cells, and at least one such node in each.
 
-With the same seed and commit, the changed scene was ok, with 31,543 calls and 6 faults. No second reader had checked these two changes when this was written.
+With the same seed and commit, the changed scene was ok, with 31,543 calls and 6 faults. A second reader found the probes as strict as before, and the counts as strict wherever a node must have answered, though they no longer cover other nodes or other kinds of request.
 
 ### The growing ballast
 

@@ -71,3 +71,10 @@ No fix for that was written. Two were considered.
 
 Narrower gaps come from reading, and no test shows them. A head stores the landmarks of only 2,000 ranges, so a receiver that restarts knows none for the rest until they answer.
 A salvage after a restore that is undone late can still begin too late, if the restored range's list of 8 first writes was full, or if the stream has seen 128 leaders since.
+
+## Review of the landmarks
+
+A third independent review looked for false alarms. It read the check against elections, splits, trims, backfills, moves, restarts of either end, late answers and heads without the field, and found none. It wrote no story for them, and did not measure a stream of many ranges.
+The simulation fails a run in which a stream reports a loss though no cell has gone back. `TestGoingBackSeeds` passed on 150 new seeds, but makes that check only until its first restore. New seeds of the two fleet generators ran for six minutes.
+One raised a false alarm, which did not come from the landmarks; see [2080](2080-a-restored-directory-brought-back-a-former-standby.md).
+The story of a restarted standby lost its mark and is otherwise as it was, so it is as strict.

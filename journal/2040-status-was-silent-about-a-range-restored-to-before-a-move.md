@@ -14,3 +14,8 @@ An independent review of [1980](1980-a-range-went-back-before-a-move-without-an-
 after a power cut, whose new leader has the move in its log and is about to apply it. The message now says that the range does not serve. Both tests fail without the fix.
 
 **Cost.** None was found. Only status changes. As before, it gives this advice only while all the map's voters are running, because one that is down may have the move.
+
+## Review
+
+An independent review read the change for advice without cause, and found none. In an ordinary move, the leader has the change in its log before the map has it, so it is either not stranded or has entries to apply. Both facts come from one report.
+A deposed leader that missed the move may report both, but the voter whose report gave the map its generation then keeps the advice back. It wrote no new test.

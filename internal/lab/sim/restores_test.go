@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
@@ -84,6 +86,45 @@ func TestStoryARestoredDirectoryDoesNotPromoteAStandbyThatWasReplaced(t *testing
 		sc.operator.failOver(req, func(adminapi.Failover, error) { failing = false })
 		sc.expect("the failover was answered", func() bool { return !failing })
 		sc.must(sc.decided().Epoch == 1, "the span was promoted, though its home has another standby to renew it")
+	})
+}
+
+// The restored directory begins a failover of the home before it has heard from it, so its record of the span outranks the
+// one that replaced the standby. When the failover is called off, the home is given its former standby again.
+func TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		anyway := func(s *site) adminapi.FailoverRequest {
+			return adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true}
+		}
+		before := sc.directory.backUp()
+		sc.part(sc.directory, sc.standby, sc.third)
+		sc.part(sc.home, sc.standby, sc.third)
+		sc.wait(5 * time.Second)
+		for _, away := range []*site{sc.standby, sc.third} {
+			_, err := sc.operator.awaitFailover(anyway(away))
+			sc.must(err == nil, "the failover of %s ended in %v", away.name, err)
+		}
+		sc.expect("the standby was dropped", func() bool { return sc.docket(service).Standby == nil })
+		sc.await("the submission of a job", func() error {
+			req := adminapi.SubmitRequest{Spec: service.Spec, RequestID: service.Spec.Name}
+			_, err := ask[adminapi.Acceptance](sc.home, scheduler.MethodSubmit, req)
+			return err
+		})
+
+		sc.part(sc.directory, sc.home)
+		sc.directory.restore(before)
+		links := sc.routes.bothWays(sc.directory, sc.standby, sc.third)
+		sc.routes.drop(sc.routes.all)
+		sc.routes.mend(links)
+		sc.directory.calm()
+		sc.wait(8 * time.Second)
+		sc.operator.failOver(anyway(sc.home), func(adminapi.Failover, error) {})
+		sc.expect("the span was fenced", func() bool { return sc.docket(service).Phase == fleet.Fenced })
+		sc.directory.each(restart)
+		sc.routes.heal()
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
 	})
 }
 

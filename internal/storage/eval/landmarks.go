@@ -36,6 +36,9 @@ func (l Landmarks) With(answer *Pulled, lastEntry kv.Timestamp) Landmarks {
 // checkLandmarks notices a follower that differs from this range even before Sent. If the range has merely gone back, the
 // two agree as far as Sent, and that is left to compare.
 func (e *Evaluator) checkLandmarks(f *Follower, p Pull) (err error) {
+	if f.Lost && f.Copied == 0 {
+		return nil // Nothing is known of what it has; see bringsBackFormerStandby.
+	}
 	write := p.Landmarks.FirstWrite
 	differs := f.Copied < write && write <= f.Sent && !slices.Contains(e.batch.Meta.Span.Outbox.FirstWrites[:], write)
 	seemsBehind := p.After <= f.Sent && !f.Ahead && !f.Lost

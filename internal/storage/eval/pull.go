@@ -211,7 +211,7 @@ func (e *Evaluator) compare(f *Follower, p Pull, answer *Pulled) {
 	}
 	for _, inherited := range e.inherited {
 		if inherited.Copy == f.Copy {
-			answer.Inherited = inherited.Sent
+			answer.Inherited = max(answer.Inherited, inherited.Sent)
 		}
 	}
 }

@@ -192,8 +192,14 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
 			e.replaced = Replaced{Copy: old.Copy, Sent: old.Sent, Successor: fleet.Extent{Table: next.Copy, Through: next.Sent}}
 		}
+		returns := span.bringsBackFormerStandby(a)
 		if span.Role = a.Role; a.Role.Mode != Retired {
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
+		}
+		if returns {
+			// It lacks entries that are gone. It has been sent nothing later than the clock, so it is not ahead.
+			span.Outbox.Followers[0] = Follower{Copy: a.Followers[0], Lost: true, Sent: e.batch.Meta.Clock}
+			e.inherited[0] = span.Outbox.Followers[0]
 		}
 		if wentBack && a.Role.Mode == Following {
 			span.Incomplete = true
@@ -210,6 +216,16 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
 	}
 	return answer
+}
+
+// bringsBackFormerStandby reports whether a restored directory names a standby that this home has dropped. A home that has
+// gone back may not know its standby either, but it has missed at least two revisions: the start and the end of the seed.
+// See journal/2080-a-restored-directory-brought-back-a-former-standby.md.
+func (s *Span) bringsBackFormerStandby(a Assign) bool {
+	own, next := s.Role.Revision, a.Role.Revision
+	staysHome := a.Role.Epoch == s.Role.Epoch && (a.Role.Mode == Home || a.Role.Mode == Frozen)
+	unknown := a.Followers[0] != 0 && s.Outbox.follower(a.Followers[0]) == nil
+	return staysHome && unknown && next.Era() > own.Era() && next.Count() <= own.Count()+1
 }
 
 func (r Role) mustRelease(a Assign) bool {
