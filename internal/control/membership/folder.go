@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// folderFormat stands for the whole folder. Version 1 kept every retry record under a key of its own, and
-	// version 2 did not say which of its node's disks it was, or whether its cell was in a fleet.
-	folderFormat = 3
+	// folderFormat stands for the whole folder. Version 1 kept every retry record under a key of its own,
+	// version 2 did not say which of its node's disks it was, or whether its cell was in a fleet, and version 3 did not
+	// keep what a range had sent to a standby that it had replaced.
+	folderFormat = 4
 
 	identityFile = "identity.json"
 	mapFile      = "map.json"

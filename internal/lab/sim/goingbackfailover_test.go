@@ -922,6 +922,33 @@ func TestStoryAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver(t *test
 	}
 }
 
+// The home's ranges drop the standby, and restart before the directory has heard how much they had sent to it.
+func TestStoryAReplacedStandbyIsFreedThoughItsHomeRestartsBeforeItReports(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.backfillBesideSilentStandby(home, standby)
+		toDirectory := l.routes.cut(l.routes.bothWays(home, l.directory))
+		l.awaitReplacement(standby)
+		provisional := func(r fleet.Remnant) bool { return r.Provisional }
+		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		heard := func() bool {
+			return slices.ContainsFunc(home.stored.Spans, func(s fleet.Span) bool {
+				return s.ID == span().ID && slices.ContainsFunc(s.Remnants, provisional)
+			})
+		}
+		l.routes.mend(toDirectory)
+		l.must(l.until(fleetPatience, heard), "the home never heard of the replacement")
+		isolated := l.routes.cut(l.routes.bothWays(home, append(l.sites(), l.directory)...))
+		l.wait(time.Second)
+		home.each(restart)
+		l.wait(time.Second) // A report from before the restart may still be on its way.
+		l.routes.drop(isolated)
+		l.must(slices.ContainsFunc(span().Remnants, provisional), "the scene is not set: %v", span().Remnants)
+		l.heal()
+		l.wait(10 * time.Second)
+		l.must(len(span().Remnants) == 0, "the old standby is kept: %v", span().Remnants)
+	})
+}
+
 // The old home is lost before it can say how much it sent.
 func TestStoryTheSalvageOfAnUncheckedStandbySaysWhichCellItWaitsFor(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {

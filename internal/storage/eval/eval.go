@@ -107,8 +107,6 @@ type Evaluator struct {
 	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
 	hasWritten     bool         // This tenure has written as the home in this epoch; see FirstWrites.
 
-	replaced Replaced // The last standby that this tenure has dropped.
-
 	backlogShare uint64 // See SetBacklogShare.
 	largeEntries largeEntries
 

@@ -60,6 +60,8 @@ type Span struct {
 	// KeptLead is how far a follower's time and its rows' expiries are ahead of the cell time. It is zero unless the
 	// range had a lead when it stopped being the home. See dates.go.
 	KeptLead kv.Timestamp
+
+	Replaced Replaced // The last standby that a home has dropped for another.
 }
 
 // These are added to an encoded Mode, to say what follows it, and whether the range is Incomplete.
@@ -70,12 +72,14 @@ const (
 	withLead        Mode = 64
 	withFirstWrites Mode = 128
 	modeFlags            = withCensus | withCut | incomplete | withLead | withFirstWrites
+
+	withReplaced = 256 // Beyond the bits of a Mode.
 )
 
 func appendSpan(b []byte, s *Span) []byte {
 	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut))|
 		codec.Flag(s.Incomplete, uint64(incomplete))|codec.Flag(s.KeptLead != 0, uint64(withLead))|
-		codec.Flag(s.Outbox.FirstWrites[0] != 0, uint64(withFirstWrites)))
+		codec.Flag(s.Outbox.FirstWrites[0] != 0, uint64(withFirstWrites))|codec.Flag(s.Replaced.Copy != 0, withReplaced))
 	if s.Census != 0 {
 		b = codec.AppendUint(b, s.Census)
 	}
@@ -84,6 +88,9 @@ func appendSpan(b []byte, s *Span) []byte {
 	}
 	if s.KeptLead != 0 {
 		b = codec.AppendInt(b, s.KeptLead)
+	}
+	if s.Replaced.Copy != 0 {
+		b = appendReplaced(b, s.Replaced)
 	}
 	if s.Role.Mode == Unassigned {
 		return b
@@ -98,7 +105,8 @@ func appendSpan(b []byte, s *Span) []byte {
 }
 
 func readSpan(r *codec.Reader) (s Span) {
-	mode := Mode(r.UintUpTo(uint64(Retired | modeFlags)))
+	bits := r.UintUpTo(uint64(Retired|modeFlags) | withReplaced)
+	mode := Mode(bits &^ withReplaced)
 	s.Incomplete = mode&incomplete != 0
 	if mode&withCensus != 0 {
 		s.Census = fleet.Census(r.Uint())
@@ -108,6 +116,9 @@ func readSpan(r *codec.Reader) (s Span) {
 	}
 	if mode&withLead != 0 {
 		s.KeptLead = kv.Timestamp(r.Int())
+	}
+	if bits&withReplaced != 0 {
+		s.Replaced = readReplaced(r)
 	}
 	if s.Role.Mode = min(mode&^modeFlags, Retired); s.Role.Mode == Unassigned {
 		return s
@@ -159,12 +170,23 @@ type Assigned struct {
 	Replaced Replaced `json:",omitzero"`
 }
 
-// Replaced is how far a range had answered a standby when it dropped it for another. Only the leader that did so knows that.
+// Replaced is how far a range had answered a standby when it dropped it for another.
 type Replaced struct {
 	Copy keyspace.TableID
 	Sent kv.Timestamp
 
 	Successor fleet.Extent // How far it had answered its incoming copy.
+}
+
+func appendReplaced(b []byte, r Replaced) []byte {
+	b = codec.AppendInt(codec.AppendUint(b, r.Copy), r.Sent)
+	return codec.AppendInt(codec.AppendUint(b, r.Successor.Table), r.Successor.Through)
+}
+
+func readReplaced(r *codec.Reader) (replaced Replaced) {
+	replaced.Copy, replaced.Sent = keyspace.TableID(r.UintUpTo(math.MaxUint32)), kv.Timestamp(r.Int())
+	replaced.Successor.Table, replaced.Successor.Through = keyspace.TableID(r.UintUpTo(math.MaxUint32)), kv.Timestamp(r.Int())
+	return replaced
 }
 
 func (e *Evaluator) assign(a Assign) Assigned {
@@ -183,14 +205,14 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		if begins {
 			e.dropCut()
 			keptLead := e.leadToKeepAs(a.Role.Mode)
-			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census}
+			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census, Replaced: span.Replaced}
 			span.KeptLead = keptLead
 			e.largeEntries = nil // They were the old outbox's.
 			e.hasWritten = false
 			e.batch.Trim = true
 		}
 		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
-			e.replaced = Replaced{Copy: old.Copy, Sent: old.Sent, Successor: fleet.Extent{Table: next.Copy, Through: next.Sent}}
+			span.Replaced = Replaced{Copy: old.Copy, Sent: old.Sent, Successor: fleet.Extent{Table: next.Copy, Through: next.Sent}}
 		}
 		returns := span.bringsBackFormerStandby(a)
 		if span.Role = a.Role; a.Role.Mode != Retired {
@@ -208,7 +230,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		}
 	}
 	drained := span.Role.Mode == Frozen && !e.batch.Ship && span.Outbox.drained()
-	answer := Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained, Replaced: e.replaced}
+	answer := Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained, Replaced: span.Replaced}
 	if standby := span.Outbox.Followers[0]; standby.Copy != 0 {
 		answer.Sent = standby.Sent
 		answer.InheritedClock = e.inheritedClock

@@ -136,6 +136,7 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 			},
 			Census: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
 			KeptLead: wide,
+			Replaced: eval.Replaced{Copy: math.MaxUint32, Sent: wide, Successor: fleet.Extent{Table: math.MaxUint32, Through: wide}},
 			Outbox: eval.Outbox{
 				Followers: [2]eval.Follower{follower, follower},
 				Start:     wide, Floor: wide, Last: wide, Since: wide, Written: math.MaxUint64, Trimmed: math.MaxUint64,
