@@ -23,8 +23,8 @@ The directory waits for the cell that the standby followed, and that cell gives 
 
 ## The cost
 
-Such a standby stays unchecked while its old home is down, and a salvage of it needs `--allow-uncertain` meanwhile. If the old home's ranges no longer know the figure,
-or its copy is forgotten first, the earlier figure still stands, and the list says `uncertain`.
+Such a standby stays unchecked while its old home is down, and a salvage of it needs `--allow-uncertain` meanwhile. If the old home's copy is forgotten first,
+the earlier figure still stands, and the list says `uncertain`. It also stood after an election at the old home, until [1892](1892-a-restart-lost-what-a-replaced-standby-was-sent.md).
 
 ## Review
 

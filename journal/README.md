@@ -313,7 +313,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1231](1231-wide-transactions-took-the-disk.md) | review-1231 | fixed | While one table overloaded a node's disk with transactions of 100 rows, another that asked for a fifth of the disk had 95% of its requests refused. | `TestATableOfWideTransactionsDoesNotTakeTheDiskFromOthers` in `internal/server/node` | no |
 | [1240](1240-a-deposed-scheduler-and-an-earlier-seal.md) | review-1240 | fixed | In a test, a scheduler that had lost its job shard still confirmed a request that changed nothing in its own stale state. | `TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal` in `internal/jobs/scheduler` | no |
 | [1241](1241-a-paced-write-ignored-its-deadline.md) | review-1241 | fixed | In a test, a write with a deadline of 1 s waited a minute for a peer that acknowledged nothing. | `TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing` in `internal/platform/pacing` | no |
-| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | partly fixed | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, and for what is open `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler` | no |
+| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | partly fixed | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`, and for what is open `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` in `internal/lab/sim` | no |
 | [1243](1243-status-across-a-saturated-link.md) | review-1243 | fixed | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`, and `TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue` in `internal/lab/sim` | no |
 | [1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md) | review-1251 | fixed | After one attempt had an unknown outcome, `cell drain --detach` on a cell that was cut off printed nothing, and repeated its refused request for up to 24 hours. | `TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout` in `cmd/cellstone/internal/cli` | no |
 | [1252](1252-a-salvage-just-after-a-restore-is-empty.md) | review-1252 | fixed | One second after a home was restored from old disks, a salvage of its standby gave no error and no `uncertain` notice, and did not list a lost write that had waited for that standby. | `TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes` in `internal/server/adminserver` | no |
@@ -339,15 +339,15 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1408](1408-a-backlog-held-up-a-repeated-split.md) | review-1408 | fixed | A trusted range that had missed a split, and had over 32 MiB waiting for its standby, would never have served again. | `TestALargeBacklogDoesNotHoldUpARepeatedSplit` in `internal/replication/replica` | no |
 | [1409](1409-range-ids-were-given-out-twice.md) | review-1409 | fixed | A trusted map gave out IDs under which a missing node still had replicas, or any node had tombstones. | `TestATrustedMetadataRangeGivesOutNoIDThatAMissingNodeMayHave` in `internal/control/controller` | no |
 | [1410](1410-status-advised-a-trust-with-no-copy-left.md) | review-1410 | fixed | With all of a range's disks emptied, status advised `node trust` for ever. The command exited 0, and the range never got a leader. | `TestTrustFailsForARangeOfWhichNoCopyIsLeft` in `cmd/cellstone` | yes |
-| [1411](1411-no-trust-helps-after-moves-that-the-map-missed.md) | review-1411 | partly fixed | When the metadata range went back to before some moves of a range, and that range lost most of its disks too, it sometimes never got a leader, and status gave no true remedy. | `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed` in `internal/lab/sim` | yes |
+| [1411](1411-no-trust-helps-after-moves-that-the-map-missed.md) | review-1411 | fixed | When the metadata range went back to before some moves of a range, and that range lost most of its disks too, it sometimes never got a leader, and status gave no true remedy. | `TestStoryACellSettlesIfAFormerMemberReturnsWithASplitThatItsMapMissed` in `internal/lab/sim` | yes |
 | [1412](1412-moves-were-given-up-while-their-nodes-were-down.md) | review-1412 | fixed | If the map had missed a range's moves, a trust took the range back to an old replica without waiting for nodes that were down or cut off, and that had all its writes. | `TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeThatMayHaveItsMovesIsDown` in `internal/control/controller` | no |
 | [1413](1413-status-denied-a-copy-on-a-node-that-was-down.md) | review-1413 | fixed | Status said `no_copy`, and advised a failover or a restore, although starting a stopped node might have brought the range back. | `TestStatusDoesNotSayThatNoCopyIsLeftWhileANodeIsDown` in `internal/control/controller` | no |
 | [1414](1414-a-late-snapshot-could-erase-writes-after-a-trust.md) | review-1414 | fixed | A replica would accept a snapshot from before a trust, though its log had entries from after the trust, if the snapshot had a higher index and no later generation. | `TestALateSnapshotFromBeforeATrustErasesNoWritesWhateverItsGeneration` in `internal/replication/replica` | no |
 | [1415](1415-a-trust-passed-over-a-voter-that-joined-later.md) | review-1415 | fixed | In the simulation, a trusted replica that had missed moves took its range back, although a running voter had the later writes and had said so. Status then told the operator to empty that voter's folder. | `TestStoryATrustKeepsTheWritesOfAVoterThatJoinedLater` in `internal/lab/sim` | yes |
 | [1416](1416-no-trust-brought-back-every-part-of-a-range-of-five.md) | review-1416 | fixed | In the simulation, after missed splits and the loss of most disks of a range of five, the map gave the same keys to two ranges, and twenty rounds of trusts did not settle the cell. | `TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff` in `internal/control/controller` | yes |
-| [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md) | review-1417 | open | A replica that had missed a split held the last copy of the part that split off. It installed a snapshot of the other part, which erased that copy and its acknowledged writes. | `TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff` in `internal/lab/sim` | yes |
-| [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md) | review-1418 | open | After most disks of a range were lost, two nodes with old copies were trusted. The controller chose the earlier copy, stopped the node with the later one, and told the operator to empty its folder. | `TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy` in `internal/control/controller` | yes |
-| [1419](1419-a-former-voter-discards-the-last-copy-of-a-write.md) | review-1419 | open | A range left a stopped node and then lost all its other current disks. That node started, learned that it had left, and discarded the only copy of an acknowledged write before anybody could trust it. | `TestStoryAFormerVoterKeepsTheLastCopyOfAWrite` in `internal/lab/sim` | no |
+| [1417](1417-a-snapshot-erases-the-last-copy-of-a-part.md) | review-1417 | fixed | A replica that had missed a split held the last copy of the part that split off. It installed a snapshot of the other part, which erased that copy and its acknowledged writes. | `TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff` in `internal/lab/sim` | yes |
+| [1418](1418-a-former-voter-with-the-latest-copy-is-told-to-erase-it.md) | review-1418 | fixed | After most disks of a range were lost, two nodes with old copies were trusted. The controller chose the earlier copy, stopped the node with the later one, and told the operator to empty its folder. | `TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy` in `internal/control/controller` | yes |
+| [1419](1419-a-former-voter-discards-the-last-copy-of-a-write.md) | review-1419 | fixed | A range left a stopped node and then lost all its other current disks. That node started, learned that it had left, and discarded the only copy of an acknowledged write before anybody could trust it. | `TestStoryAFormerVoterKeepsTheLastCopyOfAWrite` in `internal/lab/sim` | no |
 | [1420](1420-a-salvage-leaves-out-a-delete-after-a-new-standby.md) | review-1420 | fixed | In the simulation, a restored home had lost a delete, and the salvage of its standby did not list it. | `TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbySaw` in `internal/lab/sim` | no |
 | [1445](1445-a-task-never-left-behind-a-lag-of-over-30-s.md) | review-1445 | fixed | With the stream of jobs 40 s behind, a lost task had not run again after 160 s, although another cell had room. | `TestALostTaskLeavesInTheEndThoughTheLagOutlastsTheFirstWait` in `internal/jobs/scheduler` | no |
 | [1446](1446-the-horizon-held-back-a-stream-with-long-round-trips.md) | review-1446 | fixed | In the simulation, with a round trip of 2 s and writes of 6 KB/s, a standby fell 41 s behind in 80 s. Without the horizon it stayed 3 or 4 s behind. | `TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds` in `internal/lab/sim` | no |
@@ -360,8 +360,8 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1485](1485-strangers-use-the-ledger-against-tokens.md) | review-1485 | fixed | When tokens held most of the listeners' ledger, idle connections with no token made the node close connections that had one. | `TestStrangersEvictNoTokenThatNearlyFillsTheLedger` in `internal/server/node` | no |
 | [1486](1486-large-writes-fill-the-ledger.md) | review-1486 | fixed | When 150 Go clients each wrote one value of 1 MiB at a time to nodes with 256 MiB, the ledger closed 12 and 33 of their connections in two runs of 5 s. | `TestWritersThatWaitForABusyNodeDoNotFillTheLedger` in `internal/server/node` | no |
 | [1490](1490-questions-about-routes-close-connections.md) | review-1490 | fixed | With 748 clients on nodes that take 768, a pause of two nodes for 1.5 s made the third close connections, and 35 JSON writes lost their answers. | `TestQuestionsFromClientsInNearlyEverySeatCloseNoConnection` in `internal/server/node` | no |
-| [1491](1491-floods-with-writes-pass-the-least-memory.md) | review-1491 | open | Under floods of reads and of 1 MiB writes on every listener at once, a node with `--memory 256MiB` peaked at up to 322 MiB. | `TestTheSmallestNodeKeepsWithinItsMemoryUnderFloodsOfReadsAndWrites` in `internal/server/node` | no |
-| [1500](1500-an-heirs-streams-starve-its-standby.md) | review-1500 | open | While a lost cell's shoppers flooded two heirs with slow disks, one of them kept only 25% to 84% of its own traffic, and the new standbys were not seeded within minutes. | `TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory` in `internal/lab/drill`, marked as expected to fail; it runs with `CELLSTONE_SOAK` | no |
+| [1491](1491-floods-with-writes-pass-the-least-memory.md) | review-1491 | fixed | Under floods of reads and of 1 MiB writes on every listener at once, a node with `--memory 256MiB` peaked at up to 322 MiB. | `TestTheSmallestNodeKeepsWithinItsMemoryUnderFloodsOfReadsAndWrites` in `internal/server/node` | no |
+| [1500](1500-an-heirs-streams-starve-its-standby.md) | review-1500 | partly fixed | While a lost cell's shoppers flooded two heirs with slow disks, one of them kept only 25% to 84% of its own traffic, and the new standbys were not seeded within minutes. | `TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory` in `internal/lab/drill`, marked as expected to fail; it runs with `CELLSTONE_SOAK`, as does `TestNeighborsKeepTheirTrafficBesideEachOthersStreams`, which shows what is fixed | no |
 | [1501](1501-the-stampede-drill-checks-its-premise.md) | load-stampede | partly fixed | The drill passed while a neighbor kept 78% of its traffic, and it never checked that the neighbors' own peak fitted. The drill is fixed; what is left in the product is review-1500. | `TestANeighborKeepsItsTrafficUnderALostCellsFlood` in `internal/lab/drill` | no |
 | [1520](1520-writes-through-one-gateway-lost-their-order.md) | review-1520 | fixed | A write that was sent through a node after another token's write had been acknowledged there could get the lower version, so a standby could show it without the earlier one. | `TestWritesOfClientsThatShareWatermarksKeepTheirOrder` in `client` | no |
 | [1521](1521-a-passed-task-forgot-its-permits.md) | review-1521 | fixed | In a test, a scheduler that opened a job shard a second time granted a task at once, although the task's permits from another cell had up to 4.4 s left. | `TestAPassedTaskWaitsForItsPermitsThoughItsDocketIsOpenedAgain` in `internal/jobs/scheduler/engine` | no |
@@ -373,7 +373,35 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1571](1571-leaders-moved-while-every-disk-was-slow.md) | review-1571 | fixed | While every sync took over a second, leaders handed over at the start and the end of each burst of writes, and their ranges served nothing for seconds. | `TestStoryLeadersStayThroughPausesWhileEveryDiskIsSlow` in `internal/lab/sim` | no |
 | [1580](1580-a-hung-leader-stayed-for-over-two-seconds.md) | review-1580 | fixed | If both followers had lately had a sync of nearly a second, a leader whose disk hung stalled its range for 2.7 s. P17 allows 2 s. | `TestStoryALeaderWhoseDiskHangsYieldsInTimeAfterItsFollowersHadASlowSync` in `internal/lab/sim` | no |
 | [1590](1590-a-false-delete-before-a-standby-was-checked.md) | review-1590 | fixed | In the simulation, a salvage with `--allow-uncertain` listed among its `writes` the delete of a key that a restored home had just written. | `TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked` in `internal/lab/sim` | no |
-| [1601](1601-a-replaced-standby-listed-writes-that-were-kept.md) | review-1601 | fixed | A silent standby was replaced, and its home was failed over just afterwards. A salvage of that standby then listed writes that the new home had, in a list marked `uncertain`. | `TestAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver` in `internal/lab/sim` | yes |
+| [1601](1601-a-replaced-standby-listed-writes-that-were-kept.md) | review-1601 | fixed | A silent standby was replaced, and its home was failed over just afterwards. A salvage of that standby then listed writes that the new home had, in a list marked `uncertain`. | `TestStoryAReplacedStandbyListsNoKeptWriteThoughItsHomeWasFailedOver` in `internal/lab/sim` | yes |
+| [1700](1700-copies-of-a-trusted-former-voter-outvoted-it.md) | review-1700 | fixed | In the simulation, a trusted former voter of a range of five refilled three empty nodes. They elected one of themselves, and an acknowledged write that only the former voter's log had was lost. | `TestStoryCopiesOfATrustedFormerVoterDoNotOutvoteIt` in `internal/lab/sim` | yes |
+| [1701](1701-status-advised-a-drain-that-could-not-end.md) | review-1701 | fixed | After two missed splits and the loss of most disks of a range of five, two trusted ranges never got a leader, because status kept naming nodes whose drains could not end. | `TestStoryStatusAdvisesADrainThatCanEnd` in `internal/lab/sim` | yes |
+| [1702](1702-no-trust-reached-a-leader-that-missed-a-split.md) | review-1702 | fixed | After a power cut in the middle of a trust, a range that had missed a split elected a leader and never served. Further trusts changed nothing. | `TestStoryATrustReachesALeaderThatMissedASplit` in `internal/lab/sim` | yes |
+| [1720](1720-two-trusted-copies-outvote-their-source.md) | review-1720 | fixed | A range lost all its disks but one, which had missed some moves. After every node had been trusted a few times, the range went on without an acknowledged write that the survivor had. | `TestStoryTwoTrustedCopiesOfASurvivorKeepTheWriteThatIsOnlyInItsLog` in `internal/lab/sim` | yes |
+| [1721](1721-a-middle-part-gets-no-leader-after-two-missed-splits.md) | review-1721 | fixed | A node missed two splits, and the middle part lost its other disks. That part never got a leader, and status went on advising a trust that did not help. | `TestStoryAPartGoesOnFromAReplicaThatLearnedOfItLateAndMissedItsSplit` in `internal/lab/sim` | yes |
+| [1740](1740-a-restore-that-was-undone-freed-an-old-standby.md) | review-1740 | fixed | In the simulation, a home was restored, its silent standby was replaced, the restore was undone, and the home was failed over. A write that had waited for the old standby was then at no home and in no salvage. | `TestStoryAReplacedStandbyIsKeptThoughARestoreOfItsHomeIsUndone` in `internal/lab/sim` | no |
+| [1741](1741-a-late-report-freed-a-standby.md) | review-1741 | fixed | In the simulation, a standby's report arrived 25 s late, after its home had been restored. The directory dropped that standby without keeping it, and a write that had waited for it was lost. | `TestStoryAStandbyIsKeptThoughALateReportSaysThatItFollowsItsRestoredHome` in `internal/lab/sim` | yes |
+| [1742](1742-a-table-got-old-range-ids-before-a-trust-was-recorded.md) | review-1742 | fixed | A table, or a span's copy, that was laid out between a trust of the metadata range and the record of that trust got the range IDs of a table that the trust had lost. | `TestATableThatIsCreatedBeforeATrustIsRecordedGetsNoOldID` in `internal/control/controller` | no |
+| [1760](1760-closed-http2-connections-keep-their-memory.md) | review-1760 | fixed | A caller with no token could make a node hold 22 to 36 KiB for each HTTP/2 connection that it had opened and closed, for up to two minutes and with no limit on the sum. | `TestAnHTTP2ConnectionThatIsClosedDuringARequestLeavesNothingBehind` and `TestHTTP2RequestsThatAreResetAtOnceLeaveNothingBehind` in `internal/server/node` | no |
+| [1780](1780-a-range-of-jobs-without-a-majority-stops-its-tasks.md) | review-1780 | open | In a simulated cell of ten storage nodes, three died that held most of a job's range of `(jobs)`. The metadata range kept its majority, yet the job's tasks were killed on healthy machines, and ran nowhere. | `TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority` in `internal/lab/sim` | no |
+| [1821](1821-a-healthy-node-was-stopped-for-a-learner.md) | review-1821 | fixed | A node had just become a learner of a range when that range lost all its current disks. After `node trust` on other nodes, the healthy node exited, and said to empty its whole data folder. | `TestANodeIsNotStoppedForALearnerThatATrustGaveUp` and `TestLearnersThatWereGivenUpAreKeptUntilAVoterHasGoneOn` in `internal/control/controller`, and `TestStoryALearnerThatATrustGaveUpIsDiscardedAndItsNodeRunsOn` | no |
+| [1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md) | review-1860 | open | One of three nodes lost 10% of its packets, and another was killed. Ranges then took no write for up to 2.7 s, and P17 allows 300 ms. No write was lost. | `majority-with-a-lossy-link.sh` in `internal/lab/knownbug/reproduce/testdata`. It needs root and rests on timing, so it runs only with `CELLSTONE_SOAK`. | no |
+| [1861](1861-a-trusted-learner-was-never-erased.md) | review-1861 | fixed | A node had a learner that its range had left, and was trusted before it heard so. It kept that copy for good. | `TestStoryATrustedLearnerThatItsRangeHasLeftIsErased` | no |
+| [1892](1892-a-restart-lost-what-a-replaced-standby-was-sent.md) | review-1892 | fixed | A silent standby was replaced, and its home elected a new leader just afterwards. The directory then said that the home had lost writes, which it had not, and a salvage listed them in a list marked `uncertain`. | `TestStoryAReplacedStandbyIsFreedThoughItsHomeRestartsBeforeItReports` in `internal/lab/sim` | yes |
+| [1893](1893-an-overloaded-cell-completes-too-little.md) | review-1893 | open | A cell that was offered five times its capacity completed as little as 54% of that capacity, where the target is 85%. | `TestACellOfferedFiveTimesItsCapacityCompletesMostOfThatCapacity` in `internal/lab/drill` | no |
+| [1900](1900-a-late-report-freed-the-standby-of-a-silent-home.md) | review-1900 | fixed | In the simulation, a standby's late report arrived while the directory had no word from its restored home. The standby was dropped without being kept, and a write that had waited for it was lost. | `TestStoryAStandbyIsKeptThoughALateReportComesWhileItsHomeIsSilent` in `internal/lab/sim` | no |
+| [1901](1901-a-standby-missed-a-restore-that-was-undone.md) | review-1901 | partly fixed | In the simulation, a home was restored with its clocks set back, and the restore was later undone. Its standby noticed nothing, and a write that had waited for it was in no salvage and was lost. | `TestStoryASilentStandbyIsKeptThoughARestoreIsUndoneAndTheClocksWentBack` in `internal/lab/sim` | no |
+| [1902](1902-a-silent-standby-was-never-replaced-after-a-trust.md) | review-1902 | fixed | In the simulation, a home was trusted while its clocks were an hour ahead, and they were then put right. When its standby failed, that was not replaced in two minutes, though its successor was complete. | `TestStoryASilentStandbyIsReplacedThoughItsHomeWasTrustedWithItsClocksAhead` in `internal/lab/sim` | no |
+| [1920](1920-a-call-on-an-idle-connection-failed.md) | review-1920 | fixed | A call that reached an idle HTTP/2 connection over 5 s after its `GOAWAY` failed with an unknown outcome, though the node never saw it. Clients used to send such a call again by themselves. | `TestAnIdleHTTP2CallerIsToldWhichOfItsCallsWasTheLastToBeServed` and `TestTheLastStreamIsKnownHoweverTheFramesAreCut` in `internal/server/node` | no |
+| [1921](1921-a-json-call-was-applied-and-not-answered.md) | review-1921 | fixed | The node could close an idle HTTP/1 connection just after reading a request from it, and then apply that request. Clients such as curl send a request again when a reused connection closes without a reply. | `TestAnHTTP1RequestThatIsReadAsItsConnectionIsDismissedIsAnswered` in `internal/server/node` | no |
+| [1940](1940-a-lost-task-kept-returning-to-a-node-that-could-not-start-it.md) | review-1940 | fixed | In the scheduler's test world, a lost task got a remote lease on a node that starts nothing. It had not run after three minutes, although the node next to that one was idle. | `TestALostTaskLeavesAHostsNodeThatStartsNothing` in `internal/jobs/scheduler`, and `TestARemoteLeaseThatNeverReachesItsNodeRunsOutThoughItsTaskHasFiles` in `internal/jobs/scheduler/engine` | no |
+| [1960](1960-a-former-voter-erased-the-last-copy-of-the-metadata-range.md) | review-1960 | fixed | The metadata range left a stopped node and then lost all its current disks. That node started, heard from another former member that it had left, and erased the only copy of the cell's map before anybody could trust it. | `TestStoryAFormerVoterKeepsTheLastCopyOfTheMetadataRange` in `internal/lab/sim` | no |
+| [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md) | review-1961 | open | A node was cut off in the last step of a move, when it had gone from voter to learner. The range then lost all three of its disks. The node heard that it had left, and erased the only copy. | `TestStoryAFormerLearnerKeepsTheLastCopyOfARange` in `internal/lab/sim` | no |
+| [1980](1980-a-range-went-back-before-a-move-without-an-epoch.md) | review-1980 | fixed | After a trust, a range elected a leader among the voters that it had before a move, and started no trust epoch. It served, but was never repaired, and status gave no remedy. | `TestStoryALeaderThatMissedAMoveServesOnlyInANewEpoch` in `internal/lab/sim` | yes |
+| [2040](2040-status-was-silent-about-a-range-restored-to-before-a-move.md) | review-2040 | fixed | All the disks of a range went back to before a move that had only added a learner, or had been called off, and the map did not. The range refused every request for good, and status showed no problem, or only a move. | `TestStoryStatusNamesTheLeaderOfARangeThatIsRestoredToBeforeAMove` in `internal/lab/sim`, and `TestStatusAdvisesNoTrustOfALeaderThatMayHaveTheMoveInItsLog` in `internal/control/controller` | no |
+| [2060](2060-a-drain-waits-across-a-long-link.md) | review-2060 | fixed | With a round trip of 0.8 s between a home and its next standby, and little load, the drain of the old standby's cell ended only by chance. | `TestStoryAStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
+| [2061](2061-a-busy-stream-lags-on-a-long-link.md) | review-2061 | open | With a round trip of 0.8 s and a few hundred KB/s of writes, a stream stayed 3 to 10 s behind on a wide link. The drain of the old standby's cell did not end, and the drill failed with `no_progress`. | `TestStoryABusyStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
+| [2080](2080-a-restored-directory-brought-back-a-former-standby.md) | review-2080 | fixed | A directory was restored to before it had dropped a standby of jobs, and began a failover of the home, which was then called off. The stream reported that the home had lost data. The span moved to the stale standby, and accepted jobs were lost. | `TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced` in `internal/lab/sim` | yes |
 
 These entries are about the tests and the costs.
 
@@ -387,3 +415,7 @@ These entries are about the tests and the costs.
 | [1550](1550-a-check-of-the-promises-after-the-third-fixes.md) | A check of the promises after the third set of fixes |
 | [1570](1570-the-first-reproductions-were-run-again.md) | The first reproductions were run again |
 | [1600](1600-what-all-the-fixes-cost-at-the-top-rate.md) | What all the fixes cost at the top rate, and at a kill or a pause |
+| [1820](1820-a-check-of-the-promises-after-the-fourth-fixes.md) | The checks of the promises before, during and after the fourth set of fixes |
+| [1840](1840-soak-tests-of-earlier-commits.md) | Soak tests of earlier commits |
+| [1890](1890-large-fleets-and-a-large-store.md) | Large fleets, and a store of ten times the memory |
+| [1891](1891-what-the-fixes-cost-over-a-minute.md) | What the fixes cost, at a rate that is held for a minute |
