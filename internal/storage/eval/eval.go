@@ -107,7 +107,8 @@ type Evaluator struct {
 	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
 	hasWritten     bool         // This tenure has written as the home in this epoch; see FirstWrites.
 
-	backlogShare uint64 // See SetBacklogShare.
+	lastSent     map[keyspace.TableID]kv.Timestamp // Follower.Sent of the copies that this tenure has had; see noteFollowers.
+	backlogShare uint64                            // See SetBacklogShare.
 	largeEntries largeEntries
 
 	batch Effects // Its Meta is always current.
@@ -141,6 +142,7 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		lastSlowed:     meta.Time, // The last leader may have slowed it.
 		inherited:      meta.Span.Outbox.Followers,
 		inheritedClock: meta.Clock,
+		lastSent:       map[keyspace.TableID]kv.Timestamp{},
 		largeEntries:   inheritedLargeEntries(&meta.Span.Outbox),
 	}
 }

@@ -214,13 +214,15 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
 			span.Replaced = Replaced{Copy: old.Copy, Sent: old.Sent, Successor: fleet.Extent{Table: next.Copy, Through: next.Sent}}
 		}
-		returns := span.bringsBackFormerStandby(a)
+		returns := e.bringsBackFormerStandby(a)
+		e.noteFollowers()
 		if span.Role = a.Role; a.Role.Mode != Retired {
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
 		}
 		if returns {
-			// It lacks entries that are gone. It has been sent nothing later than the clock, so it is not ahead.
-			span.Outbox.Followers[0] = Follower{Copy: a.Followers[0], Lost: true, Sent: e.batch.Meta.Clock}
+			// It lacks entries that are gone. If this leader never had it, it has been sent nothing in this tenure.
+			sent := cmp.Or(e.lastSent[a.Followers[0]], e.inheritedClock)
+			span.Outbox.Followers[0] = Follower{Copy: a.Followers[0], Lost: true, Sent: sent}
 			e.inherited[0] = span.Outbox.Followers[0]
 		}
 		if wentBack && a.Role.Mode == Following {
@@ -243,11 +245,19 @@ func (e *Evaluator) assign(a Assign) Assigned {
 // bringsBackFormerStandby reports whether a restored directory names a standby that this home has dropped. A home that has
 // gone back may not know its standby either, but it has missed at least two revisions: the start and the end of the seed.
 // See journal/2080-a-restored-directory-brought-back-a-former-standby.md.
-func (s *Span) bringsBackFormerStandby(a Assign) bool {
+func (e *Evaluator) bringsBackFormerStandby(a Assign) bool {
+	s := &e.batch.Meta.Span
 	own, next := s.Role.Revision, a.Role.Revision
 	staysHome := a.Role.Epoch == s.Role.Epoch && (a.Role.Mode == Home || a.Role.Mode == Frozen)
 	unknown := a.Followers[0] != 0 && s.Outbox.follower(a.Followers[0]) == nil
-	return staysHome && unknown && next.Era() > own.Era() && next.Count() <= own.Count()+1
+	return staysHome && unknown && next.Era() > own.Era() && (e.lastSent[a.Followers[0]] != 0 || next.Count() <= own.Count()+1)
+}
+
+// noteFollowers keeps how far each follower has been answered, before a new role may drop it.
+func (e *Evaluator) noteFollowers() {
+	for _, f := range e.batch.Meta.Span.Outbox.Followers {
+		e.lastSent[f.Copy] = f.Sent
+	}
 }
 
 func (r Role) mustRelease(a Assign) bool {
