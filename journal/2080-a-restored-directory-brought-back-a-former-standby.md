@@ -29,5 +29,9 @@ The range then records that the standby lacks entries that are gone. The stream 
 
 No format changes. The standby needed a backfill in any case.
 
-Two limits come from reading, and no test shows them. A range that misses the restored directory's first two revisions of its span, or more if it had forgotten more, still takes the standby to be ahead.
-And if the home is later restored to the history that the directory forgot, it may take a standby that is really ahead for a former one. Nobody else has reviewed this fix.
+## Review
+
+An independent review wrote a story for each of two limits that had only been read, and both lost a job. Both were narrowed, and both remain after a change of the range's leader.
+A range that misses the restored directory's first revisions still had this bug; see [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md).
+A home that is later restored to the forgotten history took a standby that was really ahead for a former one. That loss came with this fix; see [2101](2101-a-restored-home-took-its-standby-for-a-former-one.md).
+The fix is still better than the bug, which took one restore. The new loss takes the same restore, a second one, and a change of leader at the wrong time.
