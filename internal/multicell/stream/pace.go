@@ -41,6 +41,7 @@ type pace struct {
 	clearAt   time.Duration // When the last pull was sent whose answer did not.
 
 	replacing bool // See longTrip.
+	late      bool // The last answer took longer than congested, even if the link is not taken for slow.
 
 	homeRound, ownRound time.Duration // What a batch takes in the home, and a segment here.
 
@@ -66,6 +67,15 @@ func (p *pace) depth(behind bool) int {
 	return 1
 }
 
+// room returns how much of the free memory a pull may offer its range. While answers are late, a large entry must be
+// announced first, so that the window can allow for it.
+func (p *pace) room(free, limit, announced int) int {
+	if !p.late {
+		return free
+	}
+	return min(free, max(limit, announced+announced/4))
+}
+
 // latelySlow reports whether the link seems narrow. The queue of a saturated link is empty now and then.
 func (p *pace) latelySlow(now time.Duration) bool {
 	return p.slowAt.known && now-p.slowAt.at < strideTime
@@ -86,10 +96,11 @@ func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRou
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 	p.heardAt = now
 	trip := now - askedAt - p.excuse()
-	p.slow = trip > congested && (!p.replacing || trip > longTrip)
+	p.late = trip > congested
+	p.slow = p.late && (!p.replacing || trip > longTrip)
 	if p.slow {
 		p.slowAt = moment{at: now, known: true}
-	} else if trip <= congested {
+	} else if !p.late {
 		p.clearAt = max(p.clearAt, askedAt)
 	}
 	switch {

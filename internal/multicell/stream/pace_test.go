@@ -170,3 +170,20 @@ func TestSeedsStayCarefulForAsLongAsTheStandbyIsCrowded(t *testing.T) {
 		}
 	}
 }
+
+// The link may be narrow and not merely long. Unannounced entries would then fill the queue that leases share.
+func TestALargeEntryIsAnnouncedOnALateLinkThoughACopyWaitsToReplaceAStandby(t *testing.T) {
+	const free, large = 1 << 20, 100_000
+	p := newPace()
+	p.replacing = true
+	p.note(0, (congested+longTrip)/2, false, false)
+	if depth := p.depth(false); depth != maxAsking {
+		t.Errorf("only %d pulls may be on their way", depth)
+	}
+	if room := p.room(free, baseWindow, 0); room != baseWindow {
+		t.Errorf("with no entry announced, a pull has room for %d bytes", room)
+	}
+	if room := p.room(free, baseWindow, large); room < large {
+		t.Errorf("an announced entry of %d bytes has room for %d", large, room)
+	}
+}
