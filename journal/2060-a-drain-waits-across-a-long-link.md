@@ -27,4 +27,23 @@ Without the fix, the story fails at each of the two seeds that were tried. With 
 
 ## The cost
 
-While such a copy waits, its stream can spend more of its share of a saturated link on empty pulls. That was not measured on a real queue. The fix has had no review by anybody else.
+While such a copy waits, its stream can spend more of its share of a saturated link on empty pulls. That was not measured on a real queue.
+
+## Review
+
+An independent review found that the bound on the link's queue was not the same. A stream that does not take its link for slow also fetches large entries unannounced, and the window cannot allow for those.
+
+It measured the worst case in the simulation, with both streams of a link forced to act as if a copy were waiting. The scene was that of `TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow`, with values of 100 kB, no shoppers, and seeds 59 to 70.
+
+| | Longest wait in the link's queues | Mean of the seeds' longest waits |
+| --- | --- | --- |
+| No copy waits | 3.9 s | 2.2 s |
+| A copy waits, with the first fix | 5.3 s | 2.8 s |
+| A copy waits, now | 3.9 s | 2.2 s |
+
+That story allows 4 s, which is half of a lease. No home refused a request in any run. With values of 8 kB, two seeds showed little difference.
+
+A large entry is now announced first whenever an answer needs over 375 ms, as it was before the fix. Nothing changes for a stream without a waiting copy.
+`TestALargeEntryIsAnnouncedOnALateLinkThoughACopyWaitsToReplaceAStandby` fails without that, and this bug's story passes with seeds 1 to 6. The cost is a round trip more for such an entry. The drill was not run again, and nobody else has reviewed this change.
+
+One cost of the first fix remains. With 160 ranges for each node, one seed's streams were 21 and 18 s behind after 20 s of overload, against 18 and 17 s with no waiting copy. So on a saturated link, the other spans of such a stream may advance more slowly; see [1045](1045-many-ranges-on-a-saturated-link.md).
