@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -64,9 +63,6 @@ func TestStoryAHomeThatMissesRevisionsLosesNoJobToAFormerStandby(t *testing.T) {
 }
 
 func TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2100", Symptom: `finding the job .* there is no job named`, ByChance: true}) {
-		return
-	}
 	tellOfMissedRevisions(t, func(sc *scene) { sc.home.each(restart) })
 }
 
@@ -95,9 +91,6 @@ func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory(t *testing.T) {
 }
 
 func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2101", Symptom: `finding the job .* there is no job named`, ByChance: true}) {
-		return
-	}
 	tellOfHomeInForgottenHistory(t, func(sc *scene, service *jobcheck.Order) {
 		away := sc.isolate(sc.home)
 		sc.wait(3 * time.Second)

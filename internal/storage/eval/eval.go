@@ -107,8 +107,7 @@ type Evaluator struct {
 	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
 	hasWritten     bool         // This tenure has written as the home in this epoch; see FirstWrites.
 
-	lastSent     map[keyspace.TableID]kv.Timestamp // Follower.Sent of the copies that this tenure has had; see noteFollowers.
-	backlogShare uint64                            // See SetBacklogShare.
+	backlogShare uint64 // See SetBacklogShare.
 	largeEntries largeEntries
 
 	batch Effects // Its Meta is always current.
@@ -142,7 +141,6 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		lastSlowed:     meta.Time, // The last leader may have slowed it.
 		inherited:      meta.Span.Outbox.Followers,
 		inheritedClock: meta.Clock,
-		lastSent:       map[keyspace.TableID]kv.Timestamp{},
 		largeEntries:   inheritedLargeEntries(&meta.Span.Outbox),
 	}
 }

@@ -62,6 +62,7 @@ type Span struct {
 	KeptLead kv.Timestamp
 
 	Replaced Replaced // The last standby that a home has dropped for another.
+	Former   Former   // Of a home.
 }
 
 // These are added to an encoded Mode, to say what follows it, and whether the range is Incomplete.
@@ -73,13 +74,16 @@ const (
 	withFirstWrites Mode = 128
 	modeFlags            = withCensus | withCut | incomplete | withLead | withFirstWrites
 
-	withReplaced = 256 // Beyond the bits of a Mode.
+	// These are beyond the bits of a Mode.
+	withReplaced = 256
+	withFormer   = 512
 )
 
 func appendSpan(b []byte, s *Span) []byte {
 	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut))|
 		codec.Flag(s.Incomplete, uint64(incomplete))|codec.Flag(s.KeptLead != 0, uint64(withLead))|
-		codec.Flag(s.Outbox.FirstWrites[0] != 0, uint64(withFirstWrites))|codec.Flag(s.Replaced.Copy != 0, withReplaced))
+		codec.Flag(s.Outbox.FirstWrites[0] != 0, uint64(withFirstWrites))|codec.Flag(s.Replaced.Copy != 0, withReplaced)|
+		codec.Flag(s.Former[0].Copy != 0, withFormer))
 	if s.Census != 0 {
 		b = codec.AppendUint(b, s.Census)
 	}
@@ -91,6 +95,9 @@ func appendSpan(b []byte, s *Span) []byte {
 	}
 	if s.Replaced.Copy != 0 {
 		b = appendReplaced(b, s.Replaced)
+	}
+	if s.Former[0].Copy != 0 {
+		b = appendFormer(b, &s.Former)
 	}
 	if s.Role.Mode == Unassigned {
 		return b
@@ -105,8 +112,8 @@ func appendSpan(b []byte, s *Span) []byte {
 }
 
 func readSpan(r *codec.Reader) (s Span) {
-	bits := r.UintUpTo(uint64(Retired|modeFlags) | withReplaced)
-	mode := Mode(bits &^ withReplaced)
+	bits := r.UintUpTo(uint64(Retired|modeFlags) | withReplaced | withFormer)
+	mode := Mode(bits &^ (withReplaced | withFormer))
 	s.Incomplete = mode&incomplete != 0
 	if mode&withCensus != 0 {
 		s.Census = fleet.Census(r.Uint())
@@ -119,6 +126,9 @@ func readSpan(r *codec.Reader) (s Span) {
 	}
 	if bits&withReplaced != 0 {
 		s.Replaced = readReplaced(r)
+	}
+	if bits&withFormer != 0 {
+		s.Former = readFormer(r)
 	}
 	if s.Role.Mode = min(mode&^modeFlags, Retired); s.Role.Mode == Unassigned {
 		return s
@@ -186,6 +196,9 @@ func appendReplaced(b []byte, r Replaced) []byte {
 func readReplaced(r *codec.Reader) (replaced Replaced) {
 	replaced.Copy, replaced.Sent = keyspace.TableID(r.UintUpTo(math.MaxUint32)), kv.Timestamp(r.Int())
 	replaced.Successor.Table, replaced.Successor.Through = keyspace.TableID(r.UintUpTo(math.MaxUint32)), kv.Timestamp(r.Int())
+	if replaced.Copy == 0 {
+		return Replaced{}
+	}
 	return replaced
 }
 
@@ -214,14 +227,13 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
 			span.Replaced = Replaced{Copy: old.Copy, Sent: old.Sent, Successor: fleet.Extent{Table: next.Copy, Through: next.Sent}}
 		}
-		returns := e.bringsBackFormerStandby(a)
-		e.noteFollowers()
+		sent, returns := e.formerStandbyIn(a)
 		if span.Role = a.Role; a.Role.Mode != Retired {
+			span.noteDropped(a.Followers)
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
 		}
 		if returns {
-			// It lacks entries that are gone. If this leader never had it, it has been sent nothing in this tenure.
-			sent := cmp.Or(e.lastSent[a.Followers[0]], e.inheritedClock)
+			// It lacks entries that are gone. It keeps its old mark, so it is still found to be ahead if it is.
 			span.Outbox.Followers[0] = Follower{Copy: a.Followers[0], Lost: true, Sent: sent}
 			e.inherited[0] = span.Outbox.Followers[0]
 		}
@@ -240,24 +252,6 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
 	}
 	return answer
-}
-
-// bringsBackFormerStandby reports whether a restored directory names a standby that this home has dropped. A home that has
-// gone back may not know its standby either, but it has missed at least two revisions: the start and the end of the seed.
-// See journal/2080-a-restored-directory-brought-back-a-former-standby.md.
-func (e *Evaluator) bringsBackFormerStandby(a Assign) bool {
-	s := &e.batch.Meta.Span
-	own, next := s.Role.Revision, a.Role.Revision
-	staysHome := a.Role.Epoch == s.Role.Epoch && (a.Role.Mode == Home || a.Role.Mode == Frozen)
-	unknown := a.Followers[0] != 0 && s.Outbox.follower(a.Followers[0]) == nil
-	return staysHome && unknown && next.Era() > own.Era() && (e.lastSent[a.Followers[0]] != 0 || next.Count() <= own.Count()+1)
-}
-
-// noteFollowers keeps how far each follower has been answered, before a new role may drop it.
-func (e *Evaluator) noteFollowers() {
-	for _, f := range e.batch.Meta.Span.Outbox.Followers {
-		e.lastSent[f.Copy] = f.Sent
-	}
 }
 
 func (r Role) mustRelease(a Assign) bool {

@@ -146,6 +146,9 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 	for i := range meta.Span.Outbox.FirstWrites {
 		meta.Span.Outbox.FirstWrites[i] = wide
 	}
+	for i := range meta.Span.Former {
+		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide}
+	}
 	header := eval.MaxEntrySize - eval.BatchSize - kv.MaxWriteSize
 	if size := len(eval.AppendEffects(nil, &eval.Effects{Meta: meta})); size+16 > header {
 		t.Errorf("an empty entry has %d bytes, and %d are allowed for it", size, header)
