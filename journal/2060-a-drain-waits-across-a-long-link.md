@@ -44,6 +44,12 @@ It measured the worst case in the simulation, with both streams of a link forced
 That story allows 4 s, which is half of a lease. No home refused a request in any run. With values of 8 kB, two seeds showed little difference.
 
 A large entry is now announced first whenever an answer needs over 375 ms, as it was before the fix. Nothing changes for a stream without a waiting copy.
-`TestALargeEntryIsAnnouncedOnALateLinkThoughACopyWaitsToReplaceAStandby` fails without that, and this bug's story passes with seeds 1 to 6. The cost is a round trip more for such an entry. The drill was not run again, and nobody else has reviewed this change.
+`TestALargeEntryIsAnnouncedOnALateLinkThoughACopyWaitsToReplaceAStandby` fails without that, and this bug's story passes with seeds 1 to 6. The cost is a round trip more for such an entry. The drill was not run again.
 
 One cost of the first fix remains. With 160 ranges for each node, one seed's streams were 21 and 18 s behind after 20 s of overload, against 18 and 17 s with no waiting copy. So on a saturated link, the other spans of such a stream may advance more slowly; see [1045](1045-many-ranges-on-a-saturated-link.md).
+
+## Review of the second change
+
+Another independent review read the change that announces large entries, and found no fault. Without a waiting copy, a late link and a slow one are the same thing, so other streams act as before. An announced entry always gets room if memory allows, so a stream cannot stall on it.
+One difference from a slow link remains: a range that is not behind may be asked for twice its last answer, so a large entry that follows another can still come unannounced. The window then expects as much as the last answer.
+The review ran the new unit test and this bug's story at one seed, and both pass. It did not run the drill or repeat the measurements.

@@ -1,9 +1,9 @@
 # A restored home took its standby for a former one
 
 - Bug: review-2101
-- Status: fixed
+- Status: partly fixed
 - What happened: A restored directory overruled a span's history, and the home was later restored to disks from that history. Nobody noticed that the home had gone back. Its standby was backfilled again, and an accepted job was lost.
-- Test: `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory` and `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart` in `internal/lab/sim`
+- Test: `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart` and the marked `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills` in `internal/lab/sim`
 - Found by a random generator: no
 
 ## The cause
@@ -25,3 +25,7 @@ The attempt stopped counting revisions, and recognized only a standby that the p
 ## The fix
 
 A range now stores the followers that it has dropped, and takes only those for former standbys. [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md) has the details, the cost, and the limit of that list.
+
+## What is open
+
+Once that list is full, the count of revisions decides again. The marked story fills it with backfills that are given up, and still loses the job. The review in 2100 has the details.

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // In these, a restored directory overrules the record that dropped a standby of jobs.
@@ -29,6 +31,21 @@ func (sc *scene) dropStandbyOf(o *jobcheck.Order) {
 		sc.must(err == nil, "the failover of %s ended in %v", away.name, err)
 	}
 	sc.expect("the standby was dropped", func() bool { return sc.docket(o).Standby == nil })
+}
+
+// obstructBackfills has the directory hear the third cell, which hears nobody. So backfills there are given up, and
+// only the home knows of them.
+func (sc *scene) obstructBackfills() {
+	sc.isolate(sc.standby)
+	sc.part(sc.home, sc.third)
+	sc.routes.cut([]*route{sc.routes.between(sc.directory, sc.third)})
+}
+
+// expectBackfillsGivenUp waits for the start and the end of each, counting from an earlier revision of a job's span.
+func (sc *scene) expectBackfillsGivenUp(o *jobcheck.Order, since fleet.Revision, backfills int) {
+	for i := range uint64(backfills) {
+		sc.expect("a backfill was given up", func() bool { return sc.docket(o).Revision.Count() >= since.Count()+2*(i+1) })
+	}
 }
 
 // submitToHome submits a job, whether or not it has a standby.
@@ -66,6 +83,33 @@ func TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby(t *tes
 	tellOfMissedRevisions(t, func(sc *scene) { sc.home.each(restart) })
 }
 
+func TestStoryAHomeThatHasDroppedManyFollowersLosesNoJobToAFormerStandby(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2100", Symptom: `finding the job .* there is no job named`, ByChance: true, Soak: true}) {
+		return
+	}
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		before := sc.directory.backUp()
+		sc.dropStandbyOf(service)
+		sc.routes.drop(sc.routes.all)
+		sc.routes.heal()
+		sc.obstructBackfills()
+		sc.expectBackfillsGivenUp(service, sc.docket(service).Revision, len(eval.Former{})+1)
+		sc.submitToHome(service)
+		known := sc.docket(service).Revision.Count()
+		sc.restoreDirectoryAwayFromHome(before)
+		sc.cellWentBack = true // This lets the story go on from a false report of a loss to the loss of the job.
+		sc.abandonFailoverOfHome(service)
+		for sc.docket(service).Revision.Count() <= known+1 {
+			sc.abandonFailoverOfHome(service)
+		}
+		sc.routes.drop(sc.routes.all)
+		sc.routes.heal()
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+	})
+}
+
 // tellOfMissedRevisions has the restored directory revise a span three times before its home hears of any of them.
 func tellOfMissedRevisions(t *testing.T, meanwhile func(*scene)) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
@@ -87,38 +131,45 @@ func tellOfMissedRevisions(t *testing.T, meanwhile func(*scene)) {
 }
 
 func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory(t *testing.T) {
-	tellOfHomeInForgottenHistory(t, func(*scene, *jobcheck.Order) {})
+	tellOfHomeInForgottenHistory(t, 2, func(*scene, *jobcheck.Order) {})
 }
 
 func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart(t *testing.T) {
-	tellOfHomeInForgottenHistory(t, func(sc *scene, service *jobcheck.Order) {
-		away := sc.isolate(sc.home)
-		sc.wait(3 * time.Second)
-		other := sc.owners.plainService(cell.PoolBatch, 0)
-		for i := 0; i == 0 || sc.docket(other).ID != sc.docket(service).ID; i++ {
-			other.Spec.Name = fmt.Sprint("other", i)
-		}
-		sc.submitToHome(other) // This moves the range's clock past all that the standby has.
-		sc.home.each(restart)
-		sc.wait(3 * time.Second)
-		sc.routes.mend(away)
-	})
+	tellOfHomeInForgottenHistory(t, 2, (*scene).writeAndRestartAlone)
+}
+
+func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2101", Symptom: `finding the job .* there is no job named`, ByChance: true, Soak: true}) {
+		return
+	}
+	tellOfHomeInForgottenHistory(t, len(eval.Former{})+1, (*scene).writeAndRestartAlone)
+}
+
+// writeAndRestartAlone has the home write to a job's span and restart, before it hears any other cell.
+func (sc *scene) writeAndRestartAlone(service *jobcheck.Order) {
+	away := sc.isolate(sc.home)
+	sc.wait(3 * time.Second)
+	other := sc.owners.plainService(cell.PoolBatch, 0)
+	for i := 0; i == 0 || sc.docket(other).ID != sc.docket(service).ID; i++ {
+		other.Spec.Name = fmt.Sprint("other", i)
+	}
+	sc.submitToHome(other) // This moves the range's clock past all that the standby has.
+	sc.home.each(restart)
+	sc.wait(3 * time.Second)
+	sc.routes.mend(away)
 }
 
 // tellOfHomeInForgottenHistory restores a home to a record that counts more revisions than the one with its present standby.
-func tellOfHomeInForgottenHistory(t *testing.T, afterRestore func(*scene, *jobcheck.Order)) {
+func tellOfHomeInForgottenHistory(t *testing.T, backfills int, afterRestore func(*scene, *jobcheck.Order)) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		before := sc.directory.backUp()
 		first := sc.docket(service)
-		// The directory hears the third cell, which hears nobody. So seeds there are given up, and only the home knows of them.
-		sc.isolate(sc.standby)
-		sc.part(sc.home, sc.third)
-		sc.routes.cut([]*route{sc.routes.between(sc.directory, sc.third)})
+		sc.obstructBackfills()
 		sc.wait(5 * time.Second)
 		_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.standby))
 		sc.must(err == nil, "the failover of the standby ended in %v", err)
-		sc.expect("two seeds were given up", func() bool { return sc.docket(service).Revision.Count() >= first.Revision.Count()+4 })
+		sc.expectBackfillsGivenUp(service, first.Revision, backfills)
 		sc.dropStandbyOf(service)
 		sc.wait(3 * time.Second)
 		goBack := sc.home.prepareRestore()
