@@ -402,8 +402,8 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [2060](2060-a-drain-waits-across-a-long-link.md) | review-2060 | fixed | With a round trip of 0.8 s between a home and its next standby, and little load, the drain of the old standby's cell ended only by chance. | `TestStoryAStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
 | [2061](2061-a-busy-stream-lags-on-a-long-link.md) | review-2061 | open | With a round trip of 0.8 s and a few hundred KB/s of writes, a stream stayed 3 to 10 s behind on a wide link. The drain of the old standby's cell did not end, and the drill failed with `no_progress`. | `TestStoryABusyStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
 | [2080](2080-a-restored-directory-brought-back-a-former-standby.md) | review-2080 | fixed | A directory was restored to before it had dropped a standby of jobs, and began a failover of the home, which was then called off. The stream reported that the home had lost data. The span moved to the stale standby, and accepted jobs were lost. | `TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced` in `internal/lab/sim` | yes |
-| [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md) | review-2100 | fixed | A restored directory named a standby that the home had dropped, and revised the span three times before the home heard of it. The span of jobs moved to the stale standby, and an accepted job was lost. | `TestStoryAHomeThatMissesRevisionsLosesNoJobToAFormerStandby` and `TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby` in `internal/lab/sim` | no |
-| [2101](2101-a-restored-home-took-its-standby-for-a-former-one.md) | review-2101 | fixed | A restored directory overruled a span's history, and the home was later restored to disks from that history. Nobody noticed that the home had gone back. Its standby was backfilled again, and an accepted job was lost. | `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory` and `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart` in `internal/lab/sim` | no |
+| [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md) | review-2100 | partly fixed | A restored directory named a standby that the home had dropped, and revised the span three times before the home heard of it. The span of jobs moved to the stale standby, and an accepted job was lost. | `TestStoryAHomeThatMissesRevisionsLosesNoJobToAFormerStandby`, `TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby` and the marked `TestStoryAHomeThatHasDroppedManyFollowersLosesNoJobToAFormerStandby` in `internal/lab/sim` | no |
+| [2101](2101-a-restored-home-took-its-standby-for-a-former-one.md) | review-2101 | partly fixed | A restored directory overruled a span's history, and the home was later restored to disks from that history. Nobody noticed that the home had gone back. Its standby was backfilled again, and an accepted job was lost. | `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart` and the marked `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills` in `internal/lab/sim` | no |
 
 These entries are about the tests and the costs.
 
