@@ -147,7 +147,7 @@ The author of a fix reported that in two other runs of *last-copy-split* at 29d4
 
 ## What was not played
 
-The six further scenes whose code was lost, the reproductions of the original bugs, and the simulations. The whole check was played again at 4e0bc93, as follows, but not at any later commit.
+The six further scenes whose code was lost, the reproductions of the original bugs, and the simulations. The whole check was played again at 4e0bc93, and part of it at 54a22ac, as follows.
 
 ## The whole check at 4e0bc93
 
@@ -249,3 +249,81 @@ These are all its runs. None stopped a node or failed a check of the data.
 In the last two, the trusted range repeated the move before the controller had acted. The learner found that the leader lacked its entries, and logged the error "this replica differs from a majority of its range, and will be rebuilt".
 That is true, and is what `discardLostHistory` is meant to do after a trust, but `logs` allows that line in no scene. The check was left as it is.
 The one run before the fix took this path, so the new scene has not been seen to show the exit of review-1821.
+
+## Part of the check at 54a22ac
+
+The 33 scenes, unchanged, and the 16 others were begun on fresh seeds, on a machine that also ran CI and had a load average of up to 290. **The run was stopped early.**
+Of the 49 scenes, 31 have a verdict: 28 were ok, two were broken and one was unsure. Their records hold 3.7 million calls, 214 faults, 15 failovers and 5 restored backups.
+An independent review judged the three that were not ok, and found no bug of the product in them.
+
+The other 18 scenes and the self-test have no verdict at this commit. Six of them were under way: *full-disks*, *lag-limit*, *loans*, *metadata*, *minority* and *new-table*.
+Nodes of the first and the last logged a corrupt store, but only once the stop had removed their folders under them. This section says nothing of later commits.
+
+| Scene | Seed | Calls | Faults | Failovers | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| backlog | 207010878 | 239,104 | 5 | 1 | ok |
+| backups | 287011146 | 84,662 | 2 | 0 | ok |
+| calm | 621070709 | 198,144 | 11 | 0 | ok |
+| cell-chaos | 475851787 | 283,090 | 28 | 0 | ok |
+| chaos | 925003468 | 274,818 | 24 | 4 | ok |
+| clocks | 415522476 | 233,404 | 21 | 1 | ok |
+| command-dies | 372845397 | 151,100 | 7 | 2 | ok |
+| cut-link | 179548701 | 208,478 | 4 | 0 | Unsure: `timeout` |
+| damage | 418844858 | 165,876 | 9 | 0 | ok |
+| directory | 656029774 | 200,507 | 5 | 1 | ok |
+| directory-trust | 200257079 | 113,160 | 6 | 1 | ok |
+| failover | 408041342 | 246,389 | 5 | 1 | ok |
+| formats | 346264538 | 11,679 | 1 | 0 | ok |
+| former-members | 887109630 | 122,144 | 6 | 0 | ok |
+| full-and-cut | 852177866 | 218,100 | 4 | 0 | ok |
+| full-drain | 805053889 | 228,942 | 2 | 0 | ok |
+| home-restored | 234058192 | 73,542 | 6 | 0 | ok |
+| home-restored-clocks | 769182461 | 60,923 | 6 | 0 | ok |
+| home-restored-cut | 637707577 | 80,610 | 8 | 0 | ok |
+| hung-leader | 789810035 | 86,391 | 3 | 0 | ok |
+| last-copy-behind | 674884878 | 37,623 | 5 | 0 | ok |
+| last-copy-moved | 612639634 | 26,972 | 4 | 0 | ok |
+| last-copy-split | 671510264 | 35,375 | 4 | 0 | ok |
+| monitoring | 849037522 | 48,130 | 6 | 0 | ok |
+| silent-standby | 77475284 | 33,699 | 4 | 2 | ok |
+| silent-standby-restored | 258016468 | 33,401 | 7 | 2 | ok |
+| trust-learner | 951521264 | 35,774 | 5 | 0 | **Broken**: `logs` |
+| trust-split | 812749189 | 33,851 | 5 | 0 | ok |
+| trust-split-apart | 428377008 | 32,779 | 5 | 0 | **Broken**: `lost` |
+| trust-split-fleet | 986045869 | 83,312 | 5 | 0 | ok |
+| updates | 476159323 | 43,915 | 1 | 0 | ok |
+| cut-link, again | 179548701 | 214,339 | 4 | 0 | ok |
+| trust-split-apart, replaced | 428377008 | 34,638 | 5 | 0 | ok |
+
+### Why *trust-split-apart* failed
+
+The scene was wrong. It drains a node until the left part of a split has moved away, and demands every write of the right part, which should still have its disk on that node.
+But the drain went on while the scene asked its questions. Range 14, the right part, left that node in an ordinary move 0.2 s before the kill. The scene then emptied two of its three disks, put the third back to before the split, and trusted them.
+No disk that was kept had those writes.
+
+The record was judged again. With only range 14 taken to be intact, the same 157 writes are reported. With no range taken to be intact, no rule is broken. The main load's record broke none either.
+Ranges 12 and 13, which did keep a disk on that node, have every write that was acknowledged until 2 s before the kill.
+
+The scene now reads the right part's bounds before the drain, and kills the nodes as soon as the left part has moved. Before any restart or trust, it reads in the drained node's log whether the right part has left too.
+If so, it reports that it missed its premise, which fails the run. Its load, its faults and its checks of the data are as before. The review that judged the failure made this change, and nobody else has read it yet.
+
+It was played once, with the same seed and commit. The right part kept only its one good disk, came back from it, and lost none of the writes that the scene demands.
+
+### Why *trust-learner* failed
+
+This is the case of [the last section](#the-case-of-review-1821-again), and the logs show each step.
+
+1. A learner of range 5 installed a snapshot at index 344. The three voters were then killed, two were emptied, and the third went back to an older disk.
+2. That disk was trusted, 12 s before the error. The range went on from about index 102, in a new term.
+3. The range added the same learner again. Within 3 ms the learner logged that the leader lacked its entries, which only `discardLostHistory` does, and then the error.
+4. It installed the range's snapshot at index 111, and became a voter.
+
+So the error came from the history that the trust gave up, and not from an audit of the replicas' contents. No other error was logged, and no check of the data failed.
+The learner's node had been trusted too, and its later copy was still given up: a trust cannot make a learner lead, as in [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md).
+
+The scene also said that it had missed its premise, because it looks only for the fix of review-1821 or for the exit. So this run is no evidence about that fix. Neither the scene nor `logs` was changed, it was not played again, and its verdict stays broken.
+
+### What stays unexplained
+
+In *cut-link*, one call of 134,492 outlived its timeout by over 2 s while the machine was starved. The recorder waited 10.6 s for a core in that scene. The call was not traced, so starvation is its likely cause and not a proven one.
+In the one replay that the procedure allows, the recorder waited 0.4 s, and no call was late.
