@@ -33,3 +33,7 @@ We ran five fleets at once on four cores that other work also used, with the two
 So the recorder's own process does not get to run its timers. The drill's load arrives at a fixed rate, and each request is a goroutine, so a starved recorder
 falls ever further behind. This second experiment reached delays of 9 s, and not the 31 s that the check needs, so it shows the mechanism but does not repeat the finding.
 The checks are unchanged. `scripts/test` gives the drills the machine to themselves.
+
+## How long the quick tests take
+
+With the fixes up to entry 2101, `scripts/test quick -count=1` took 152 s on 6 cores, in one run. That misses its aim of two minutes. The simulation's package took 132 s of it.
