@@ -80,8 +80,6 @@ func (c *Core) addCopy(now time.Time, holdings []fleet.Holding) (_ *cell.Delta, 
 func shareOf(holdings []fleet.Holding, table cell.Table) float64 {
 	if table.ID == fleet.StreamTable {
 		return streamShare
-	} else if fleet.IsSystem(table.ID) {
-		return 0 // One range for each span.
 	}
 	var own, all float64
 	for _, h := range holdings {

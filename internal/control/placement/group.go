@@ -38,7 +38,7 @@ func (b *board) groupSize(present int) int {
 // sizedLikeMetadata reports whether a range has as many voters as groupSize gives. Tasks are killed while their range
 // of the table of jobs has no majority, so those ranges should survive whatever the metadata range does.
 func (r *Range) sizedLikeMetadata() bool {
-	return r.ID == cell.GroupRange || fleet.IsSystem(r.Bounds.Table)
+	return r.ID == cell.GroupRange || r.holdsJobs()
 }
 
 // resizeGroups takes such ranges to their size. No budget applies to the metadata range, which holds little data.
@@ -57,7 +57,9 @@ func (r *round) resize(group *Range) {
 	if _, moving := r.moves[group.ID]; moving || size == len(voters) || !r.canChange(group) {
 		return
 	}
-	if size < len(voters) {
+	if to := r.resizedLikeMetadata(group, size); to != nil {
+		voters = to
+	} else if size < len(voters) {
 		voters = r.votersToKeep(voters, size)
 	}
 	if r.plan.Brake.Level == Stopped && len(voters) < size {

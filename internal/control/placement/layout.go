@@ -48,8 +48,8 @@ func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Rang
 // LayoutCopy is Layout for a copy, which gets a share of the ranges that a whole
 // table would. Copies take the nodes in turn, and are evened out together.
 func LayoutCopy(v View, p Policy, table cell.Table, share float64, first cell.RangeID) (ranges []cell.Range, err error) {
-	if fleet.IsSystem(table.ID) && v.Fits(mostMetadataVoters, (*Node).available) {
-		table.Replicas = mostMetadataVoters // See sizedLikeMetadata.
+	if fleet.IsSystem(table.ID) {
+		return layOutJobs(v, table, first)
 	}
 	v = v.withoutSickNodesIfPossible(table.Replicas)
 	if !v.Fits(table.Replicas, (*Node).available) {
@@ -69,6 +69,30 @@ func LayoutCopy(v View, p Policy, table cell.Table, share float64, first cell.Ra
 			b.introduce(voters)
 			ranges = append(ranges, cell.NewRange(first+cell.RangeID(len(ranges)), slicePart(part, i, n), voters))
 		}
+	}
+	return ranges, nil
+}
+
+// layOutJobs gives a copy of the table of jobs one range for each part, on the metadata range's voters. See jobs.go.
+func layOutJobs(v View, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
+	if !v.Fits(table.Replicas, (*Node).available) {
+		return nil, ErrTooFewDomains
+	}
+	b := newBoard(v.withoutSickNodesIfPossible(mostMetadataVoters))
+	group := groupOf(table.ID)
+	voters := b.complete(group, b.seedForJobs(mostMetadataVoters), mostMetadataVoters, anyNode)
+	if voters == nil {
+		voters = b.complete(group, b.seedForJobs(table.Replicas), table.Replicas, anyNode)
+	}
+	if voters == nil {
+		return nil, ErrTooFewDomains
+	}
+	for i, part := range table.Parts {
+		leader := b.successor(&Range{Range: cell.NewRange(0, part, voters)}, anyNode)
+		leader = cmp.Or(leader, voters[0])
+		b.leaders[holding{leader, group}]++
+		leaderFirst := append([]cell.NodeID{leader}, without(voters, leader)...)
+		ranges = append(ranges, cell.NewRange(first+cell.RangeID(i), part, leaderFirst))
 	}
 	return ranges, nil
 }

@@ -136,7 +136,12 @@ func (r *round) resume(rng *Range) []cell.NodeID {
 	for _, id := range voters {
 		to := append(without(voters, id), learners[0])
 		gain := r.replicas[holding{id, rng.table()}] - r.replicas[holding{learners[0], rng.table()}]
-		if n := r.node(id); r.spread(to) && (!n.Health.Live() || !n.Stores() || gain >= 2) {
+		improves := gain >= 2
+		if rng.holdsJobs() {
+			wanted := r.plannedMetadataVoters()
+			improves = slices.Contains(wanted, learners[0]) && !slices.Contains(wanted, id)
+		}
+		if n := r.node(id); r.spread(to) && (!n.Health.Live() || !n.Stores() || improves) {
 			choice.offer(to, cost{oneIf(n.Health != Dead), oneIf(n.Stores()), int(n.Health), -gain})
 		}
 	}

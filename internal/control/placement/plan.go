@@ -89,8 +89,9 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 	}
 	r.replace()
 	r.resizeGroups()
+	r.colocateJobs()
 	for _, table := range r.tables {
-		if !r.split(table) {
+		if !r.split(table) && !table[0].holdsJobs() {
 			r.balance(table)
 		}
 	}

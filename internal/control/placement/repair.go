@@ -86,6 +86,9 @@ func (r *round) needOf(rng *Range) need {
 
 // meet replaces one of a range's leaving voters, or notes why none can be.
 func (r *round) meet(n need) {
+	if n.holdsJobs() && r.colocate(n.Range) {
+		return
+	}
 	var waits []Wait
 	for _, node := range n.leaving {
 		reason := r.replaceVoter(n.Range, node)
@@ -105,7 +108,7 @@ func (r *round) replaceVoter(rng *Range, leaving *Node) Reason {
 		return NoSpareDomain
 	case r.plan.Brake.Level == Stopped && leaving.Stores():
 		return Held
-	case r.running >= r.budget || !r.free(r.node(rng.Leader)):
+	case r.running >= r.budget || !r.free(r.node(rng.Leader)) || r.awaitsMetadata(rng, leaving):
 		return Queued
 	}
 	receives := func(n *Node) bool { return r.free(n) && r.hasRoom(n, rng) && r.reaches(rng, n) }

@@ -103,7 +103,7 @@ func (r *Range) table() keyspace.TableID { return groupOf(r.Bounds.Table) }
 
 // groupOf returns the table with which another is evened out. All a fleet's
 // copies count as one, since each alone has too few ranges to go round. Those of
-// jobs count as another, so that no node is given only them.
+// jobs count as another, of which only the leaders are evened out.
 func groupOf(table keyspace.TableID) keyspace.TableID {
 	if fleet.IsSystem(table) {
 		return fleet.FirstSystemCopy

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -124,11 +123,8 @@ func TestStoryTasksOutliveTwoStorageNodesOfFive(t *testing.T) {
 	})
 }
 
-// Three machines die that hold most of the job's range. They run no task, and the metadata range keeps its majority.
+// As many voters of the job's range die, up to three, as leave the metadata range its majority. They run no task.
 func TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `these ran on machines with no fault`, ByChance: true}) {
-		return
-	}
 	settings := plainFleet()
 	settings.cell = plainSettings(12, 5)
 	settings.cell.policy = plainFleet().cell.policy
