@@ -76,7 +76,8 @@ func (tn *Tenant) Run(t *actor.Task) {
 
 func (tn *Tenant) checkIn(t *actor.Task) error {
 	runner := tn.config.Runner
-	askedAt, c := runner.Now(), job.CheckIn{Node: tn.config.Node, Fitness: runner.Fitness(), Reports: runner.Reports()}
+	askedAt := runner.Now()
+	c := job.CheckIn{Node: tn.config.Node, Fitness: runner.Fitness(), Reports: runner.Reports(), AskedAt: askedAt}
 	if c.Fitness.DiskHangs {
 		return errors.New("the node's disk hangs")
 	}

@@ -30,15 +30,19 @@ type atlas struct {
 	own    string
 	latest func() *fleet.Map // Nil if the cell stands alone.
 
-	fleet    *fleet.Map
-	spans    [engine.Dockets + 1]fleet.Span // By docket.
-	homed    map[string][]engine.DocketID   // By cell.
-	answered map[string]time.Duration       // When each cell last did.
-	now      time.Duration
+	fleet      *fleet.Map
+	spans      [engine.Dockets + 1]fleet.Span // By docket.
+	homed      map[string][]engine.DocketID   // By cell.
+	answered   map[string]time.Duration       // When each cell last did.
+	roundTrips map[string]time.Duration       // How long that answer took.
+	now        time.Duration
 }
 
 func newAtlas(config Config) *atlas {
-	a := &atlas{own: config.Name, latest: config.Fleet, fleet: new(fleet.Map), answered: map[string]time.Duration{}}
+	a := &atlas{
+		own: config.Name, latest: config.Fleet, fleet: new(fleet.Map),
+		answered: map[string]time.Duration{}, roundTrips: map[string]time.Duration{},
+	}
 	if a.alone() {
 		a.spans[1].Home = fleet.Copy{Cell: a.own, Table: cell.GroupTable}
 	}
@@ -92,10 +96,17 @@ func (a *atlas) Reachable(id engine.DocketID) bool {
 	return !silent(span.Home.Cell) && (span.Standby == nil || !silent(span.Standby.Cell)) && (span.Incoming == nil || !silent(span.Incoming.Cell))
 }
 
-// standbyIsGone reports whether a docket's standby has answered no question for longer than a saturated link explains.
+// RoundTrip returns how long a cell took over its last answer about room.
+func (a *atlas) RoundTrip(cellName string) time.Duration { return a.roundTrips[cellName] }
+
+// isGone reports whether a cell has answered no question for longer than a saturated link explains.
+func (a *atlas) isGone(cellName string, now time.Duration) bool {
+	return now-a.answered[cellName] > 3*shareEvery
+}
+
 func (a *atlas) standbyIsGone(id engine.DocketID, now time.Duration) bool {
 	standby := a.spans[id].Standby
-	return standby != nil && now-a.answered[standby.Cell] > 3*shareEvery
+	return standby != nil && a.isGone(standby.Cell, now)
 }
 
 // awaitsStandby reports whether a docket has none, though it could have.

@@ -38,17 +38,24 @@ func (s *Scheduler) reviewNeighbors(t *actor.Task) {
 // Wants can be large, so only one question at a time has any.
 func (s *Scheduler) keepSharing(t *actor.Task, with string) {
 	var offering *actor.Task
+	var answered *actor.Task // The last offering that got its answer. It may go on to reserve room.
 	idle := func() bool { return offering == nil || offering.Ended() }
 	for {
 		jams := s.core.Jams()
 		offered := idle()
 		if offered {
-			offering = t.Go(func(t *actor.Task) { s.share(t, with) })
+			offering = t.Go(func(t *actor.Task) {
+				wants := s.board(t).Wants()
+				if rooms, err := s.askRooms(t, with, wants, sharingPatience); err == nil {
+					answered = t
+					s.share(t, with, wants, rooms)
+				}
+			})
 			t.Until(shareEvery/5, idle)
 		} else {
 			overtaken := offering
 			t.Go(func(t *actor.Task) {
-				if _, err := s.askRooms(t, with, nil, sharingPatience); err == nil {
+				if _, err := s.askRooms(t, with, nil, sharingPatience); err == nil && answered != overtaken {
 					overtaken.Stop() // It was asked earlier, so it has probably been lost.
 				}
 			})
@@ -58,27 +65,35 @@ func (s *Scheduler) keepSharing(t *actor.Task, with string) {
 	}
 }
 
-// share passes on the stuck tasks that another cell has room for.
-func (s *Scheduler) share(t *actor.Task, with string) {
-	wants := s.board(t).Wants()
-	askedAt := t.Now()
-	rooms, err := s.askRooms(t, with, wants, sharingPatience)
-	if err != nil || t.Now()-s.started < engine.SilentAfter { // Till then, room here may only be unreported.
+// share passes on the stuck tasks that another cell has just said it has room for.
+func (s *Scheduler) share(t *actor.Task, with string, wants []engine.Want, rooms []engine.Room) {
+	if t.Now()-s.started < engine.SilentAfter { // Till then, room here may only be unreported.
 		return
 	}
-	if hasRoom(rooms) && t.Now()-askedAt <= hostPatience {
-		if reserved := s.askHost(t, with, s.board(t).Overdue()); len(reserved) > 0 {
-			s.board(t).OfferRemote(with, reserved)
-			return // There is less room now than the answer said.
-		}
+	roundTrip := s.atlas.RoundTrip(with)
+	canHost := hasRoom(rooms) && roundTrip <= hostPatience
+	if canHost && s.offerOverdue(t, with) {
+		return // There is less room now than the answer said.
 	}
 	s.board(t).Share(with, wants, rooms, s.atlas)
+	if canHost && roundTrip > quickAnswer { // The tasks that could not be passed on may have no time for another question.
+		s.offerOverdue(t, with)
+	}
+}
+
+// offerOverdue offers remote leases in a cell to the stuck tasks that are overdue, and reports whether it had room for any.
+func (s *Scheduler) offerOverdue(t *actor.Task, host string) bool {
+	reserved := s.askHost(t, host, s.board(t).Overdue())
+	s.board(t).OfferRemote(host, reserved)
+	return len(reserved) > 0
 }
 
 func (s *Scheduler) askRooms(t *actor.Task, cellName string, wants []engine.Want, timeout time.Duration) ([]engine.Room, error) {
+	askedAt := t.Now()
 	rooms, err := actor.Call[[]engine.Room](t, actor.Chief(cellName), methodRooms, wants, timeout)
 	if s.atlas.now = t.Now(); err == nil {
 		s.atlas.answered[cellName] = t.Now()
+		s.atlas.roundTrips[cellName] = t.Now() - askedAt
 	}
 	return rooms, err
 }

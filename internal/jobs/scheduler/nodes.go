@@ -22,21 +22,26 @@ func (s *Scheduler) checkIn(t *actor.Task, c job.CheckIn) (job.Orders, error) {
 	return s.answer(t, c.Node, visit, s.core.Relays(c))
 }
 
-// answer returns a visit's orders, with those of the cells that it is relayed to if they come in time.
+// answer returns a visit's orders, with those of the cells that it is relayed to. A relay outlasts the call if its
+// answer is slow, and a later check-in then takes that answer to the node.
 func (s *Scheduler) answer(t *actor.Task, node string, visit *engine.Visit, relays []engine.Relay) (job.Orders, error) {
 	if err := s.strike(t, node); err != nil {
 		return job.Orders{}, err
 	}
-	unanswered := len(relays)
-	for _, r := range relays {
-		t.Go(func(t *actor.Task) {
-			if answer, err := actor.Call[job.Orders](t, actor.Chief(r.Grantor), methodRelay, r, job.CheckInEvery); err == nil {
-				visit.AddRemote(r.Grantor, answer.Orders)
-			}
-			unanswered--
-		})
+	relaying := make([]*actor.Task, len(relays))
+	for i, r := range relays {
+		relaying[i] = s.root.Go(func(t *actor.Task) { s.relay(t, visit, r) })
 	}
-	t.Until(job.CheckInEvery, func() bool { return visit.Stored() && unanswered == 0 })
+	t.Until(job.CheckInEvery, func() bool {
+		for i, r := range relays {
+			// From a quick cell, the answer to this check-in is worth waiting for although an earlier one has come.
+			slow := s.atlas.RoundTrip(r.Grantor) > quickAnswer
+			if !relaying[i].Ended() && !(slow && visit.HasRemote(r.Grantor)) {
+				return false
+			}
+		}
+		return visit.Stored()
+	})
 	return s.board(t).Orders(visit), nil
 }
 

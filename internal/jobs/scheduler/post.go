@@ -139,7 +139,7 @@ func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 	if t.Now()-began >= firstPostPatience<<k.from.overdueSeals {
 		k.from.overdueSeals++
 	} else if !k.atlas.standbyIsGone(k.id, t.Now()) && !k.from.WorthRecalling(owed) {
-		if host, reserved = k.findHost(t, k.from.OverdueIn(owed)); len(reserved) == 0 {
+		if host, reserved = k.findHost(t, k.atlas.home(owed.To), k.from.OverdueIn(owed)); len(reserved) == 0 {
 			return
 		}
 	}

@@ -12,8 +12,16 @@ import (
 
 // This file carries the messages of remote leases, which engine/remote.go describes.
 
-// hostPatience is how soon a cell must answer to be given a remote lease. A relayed check-in waits for only job.CheckInEvery.
-const hostPatience = 700 * time.Millisecond
+const (
+	// A cell that answers within quickAnswer is preferred as a host. Its relays are answered within the node's check-in.
+	quickAnswer = 700 * time.Millisecond
+
+	// hostPatience is how soon a cell must answer to be given a remote lease. A slower one can be passed no task either.
+	hostPatience = actor.Timeout
+
+	// relayPatience leaves the grantor a second to store what it grants.
+	relayPatience = hostPatience + job.CheckInEvery
+)
 
 type reserveRequest struct {
 	Grantor      string               `json:"grantor"`
@@ -25,11 +33,36 @@ func hasRoom(rooms []engine.Room) bool {
 	return slices.ContainsFunc(rooms, func(r engine.Room) bool { return r.Count > 0 })
 }
 
-// findHost has the first cell that has room for some tasks reserve it.
-func (s *Scheduler) findHost(t *actor.Task, requests []engine.Reservation) (host string, reserved []engine.Reservation) {
+// findHost has a cell reserve room for some tasks, which were to be passed to their destination. The quick cells come
+// first. A slow destination is not asked about room again, which would cost a lost task another round trip.
+func (s *Scheduler) findHost(t *actor.Task, destination string, requests []engine.Reservation) (string, []engine.Reservation) {
 	if len(requests) == 0 {
 		return "", nil
 	}
+	var quick, slow []string
+	for _, name := range s.cellsIn("") {
+		switch roundTrip := s.atlas.RoundTrip(name); {
+		case name == s.config.Name:
+		case roundTrip <= quickAnswer:
+			quick = append(quick, name)
+		case roundTrip <= hostPatience && !s.atlas.isGone(name, t.Now()):
+			slow = append(slow, name)
+		}
+	}
+	if host, reserved := s.findHostAmong(t, quick, requests, quickAnswer); len(reserved) > 0 {
+		return host, reserved
+	}
+	if i := slices.Index(slow, destination); i >= 0 {
+		if reserved := s.askHost(t, destination, requests); len(reserved) > 0 {
+			return destination, reserved
+		}
+		slow = slices.Delete(slow, i, i+1)
+	}
+	return s.findHostAmong(t, slow, requests, hostPatience)
+}
+
+// findHostAmong has the first of some cells that has room for some tasks reserve it.
+func (s *Scheduler) findHostAmong(t *actor.Task, cells []string, requests []engine.Reservation, timeout time.Duration) (string, []engine.Reservation) {
 	var wants []engine.Want
 	listed := map[engine.Demand]bool{}
 	for _, r := range requests {
@@ -37,10 +70,9 @@ func (s *Scheduler) findHost(t *actor.Task, requests []engine.Reservation) (host
 			listed[r.Demand], wants = true, append(wants, engine.Want{Demand: r.Demand, Count: 1})
 		}
 	}
-	others := slices.DeleteFunc(s.cellsIn(""), func(name string) bool { return name == s.config.Name })
 	var hosts []string // The quickest first.
-	actor.Each(t, others, func(t *actor.Task, name string) {
-		if rooms, err := s.askRooms(t, name, wants, hostPatience); err == nil && hasRoom(rooms) {
+	actor.Each(t, cells, func(t *actor.Task, name string) {
+		if rooms, err := s.askRooms(t, name, wants, timeout); err == nil && hasRoom(rooms) {
 			hosts = append(hosts, name)
 		}
 	})
@@ -58,7 +90,8 @@ func (s *Scheduler) askHost(t *actor.Task, host string, requests []engine.Reserv
 		return nil
 	}
 	req := reserveRequest{Grantor: s.config.Name, Reservations: requests, Shunned: s.board(t).Shunned(host)}
-	reserved, _ := actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, req, hostPatience)
+	timeout := min(quickAnswer+2*s.atlas.RoundTrip(host), hostPatience)
+	reserved, _ := actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, req, timeout)
 	return reserved
 }
 
@@ -68,7 +101,7 @@ func (s *Scheduler) keepReserving(t *actor.Task, host string) {
 		t.Sleep(job.CheckInEvery)
 		if held := s.core.RemoteLeases(host); len(held) > 0 {
 			t.Go(func(t *actor.Task) {
-				actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, reserveRequest{Grantor: s.config.Name, Reservations: held}, patience)
+				actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, reserveRequest{Grantor: s.config.Name, Reservations: held}, hostPatience)
 			})
 		}
 	}
@@ -76,6 +109,14 @@ func (s *Scheduler) keepReserving(t *actor.Task, host string) {
 
 func (s *Scheduler) reserve(t *actor.Task, req reserveRequest) ([]engine.Reservation, error) {
 	return s.board(t).Reserve(req.Grantor, req.Reservations, req.Shunned), nil
+}
+
+// relay passes a node's check-in on to a cell that has room reserved on the node.
+func (s *Scheduler) relay(t *actor.Task, visit *engine.Visit, r engine.Relay) {
+	answer, err := actor.Call[job.Orders](t, actor.Chief(r.Grantor), methodRelay, r, relayPatience)
+	if err == nil && len(answer.Orders) > 0 { // An empty answer must not replace one that the node has yet to be given.
+		s.board(t).AddRemote(visit, r.Grantor, answer.Orders)
+	}
 }
 
 // relayed answers the check-in of another cell's node.

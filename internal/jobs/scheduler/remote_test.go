@@ -137,7 +137,14 @@ func TestAHostThatBecomesTheHomeLeavesARemoteLeaseToItsGrantor(t *testing.T) {
 }
 
 // Here tasks are lost in full cells whose standbys are far behind, so remote leases are common.
-func TestFaultsAndCommandsAmongRemoteLeases(t *testing.T) {
+func TestFaultsAndCommandsAmongRemoteLeases(t *testing.T) { playAmongRemoteLeases(t, 0) }
+
+// Each message between cells takes its own time, so the answers to relays are late, and overtake each other.
+func TestFaultsAndCommandsAmongRemoteLeasesAcrossSlowLinks(t *testing.T) {
+	playAmongRemoteLeases(t, 1800*time.Millisecond)
+}
+
+func playAmongRemoteLeases(t *testing.T, longestDelay time.Duration) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -154,6 +161,7 @@ func TestFaultsAndCommandsAmongRemoteLeases(t *testing.T) {
 				tr.setLags(0)
 				tr.command()
 				tr.setLags(6*time.Second, 35*time.Second, 35*time.Second, 35*time.Second)
+				tr.setDelays(longestDelay)
 				emptied := pick(tr.world, tr.cells)
 				for _, m := range emptied.machines {
 					m.kill()
@@ -169,6 +177,7 @@ func TestFaultsAndCommandsAmongRemoteLeases(t *testing.T) {
 				for _, m := range emptied.machines {
 					m.boot()
 				}
+				tr.setDelays(0)
 			}
 			tr.setLags(0)
 			tr.pass(35 * time.Second)

@@ -89,6 +89,7 @@ type Scheduler struct {
 	saving  actor.Turnstile
 	storing state // The last that was sent to be stored.
 	started time.Duration
+	root    *actor.Task // That opened the scheduler, and runs it.
 	core    *engine.Board
 
 	members *cell.Map
@@ -107,7 +108,7 @@ func Open(t *actor.Task, config Config) (*Scheduler, error) {
 		return nil, fmt.Errorf("the scheduler's record has format %d, and this version reads up to %d", record.Value.Format, recordFormat)
 	}
 	s := &Scheduler{
-		config: config, record: record, storing: record.Value, started: t.Now(), tended: map[string]bool{},
+		config: config, record: record, storing: record.Value, started: t.Now(), root: t, tended: map[string]bool{},
 		core: engine.New(config.Name, config.Region, record.Value.Silent, t.Now()), atlas: newAtlas(config),
 	}
 	s.core.InheritAbandoned(record.Value.Abandoned)

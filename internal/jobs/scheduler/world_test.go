@@ -136,6 +136,10 @@ func (p *process) Exec(name string, cmd kv.Command, timeout time.Duration, done 
 		p.after(timeout, func() { answer(kv.Result{Code: kv.NoQuorum}) })
 		return
 	}
+	if p.site != nil && p.site != to && p.site.delay != nil {
+		p.execSlowly(to, cmd, timeout, answer)
+		return
+	}
 	p.after(step, func() {
 		to.serve(cmd, func(result kv.Result) {
 			if (cmd.Table != cell.GroupTable || cmd.IsInternal()) && p.rand.Float64() < p.loss {
@@ -149,6 +153,19 @@ func (p *process) Exec(name string, cmd kv.Command, timeout time.Duration, done 
 	})
 }
 
+// execSlowly is Exec across a link that delays both the command and its result.
+func (p *process) execSlowly(to *site, cmd kv.Command, timeout time.Duration, answer func(kv.Result)) {
+	p.after(timeout, func() { answer(kv.Result{Code: kv.Interrupted}) })
+	there, back := p.site.delay(to), p.site.delay(to)
+	p.after(step+there, func() {
+		to.serve(cmd, func(result kv.Result) {
+			if p.rand.Float64() >= p.loss {
+				p.after(back, func() { answer(result) })
+			}
+		})
+	})
+}
+
 // A site is one cell.
 type site struct {
 	*world
@@ -158,6 +175,8 @@ type site struct {
 	machines []*machine
 	group    rows
 	cut      bool // From every other cell.
+
+	delay func(to *site) time.Duration // Of each message of a call to another cell. Nil for none.
 
 	leader *process
 	post   *actor.Post[*Scheduler]

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
@@ -49,8 +48,5 @@ func TestStoryTasksOnRemoteLeasesEndBeforeAnHeirStartsThem(t *testing.T) {
 }
 
 func TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1242", Symptom: `after the fault, only these run`}) {
-		return
-	}
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) { sc.loseTasksWithoutTheStandby(service, time.Second) })
 }

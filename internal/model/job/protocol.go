@@ -26,6 +26,9 @@ type CheckIn struct {
 	Node    string   `json:"node"`
 	Fitness Fitness  `json:"fitness"`
 	Reports []Report `json:"reports,omitempty"`
+
+	// AskedAt is when the node asked, on its runner's clock. It is compared only with others of the same Boot.
+	AskedAt time.Duration `json:"asked_at_ns,omitempty"`
 }
 
 // Orders answer a CheckIn. A lease that they leave out is neither renewed nor

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
@@ -12,19 +13,23 @@ const maxStarts = 16
 
 // A Visit is a check-in that has been taken in, and not yet answered.
 type Visit struct {
-	node    *node
-	arrived time.Duration
-	over    []job.Report // Of leases that have ended, or are unknown.
-	granted []*task
-	remote  []job.Order // See AddRemote.
+	node     *node
+	arrived  time.Duration
+	over     []job.Report // Of leases that have ended, or are unknown.
+	granted  []*task
+	answered bool
+	boot     cell.Boot
+	askedAt  time.Duration // On the node's clock.
 }
 
 // CheckIn takes in a node's reports, renews its leases, and grants what it was offered.
 func (b *Board) CheckIn(c job.CheckIn) *Visit {
 	n := b.node(c.Node)
-	v, before, was := &Visit{node: n, arrived: b.now}, b.rejection(n, n.pool), n.fitness
+	v := &Visit{node: n, arrived: b.now, boot: c.Fitness.Boot, askedAt: c.AskedAt}
+	before, was := b.rejection(n, n.pool), n.fitness
 	n.heard, n.live, n.nudged, n.fitness, n.visit = b.now, true, false, c.Fitness, v
 	b.hearAll(v, c.Reports)
+	n.relayed.noteReports(v)
 	rejected := b.rejection(n, n.pool)
 	b.stirred = b.stirred || rejected != before || n.fitness != was
 	for _, l := range slices.Clone(n.leases) {
@@ -114,6 +119,7 @@ func (b *Board) Orders(v *Visit) job.Orders {
 	if v != v.node.visit {
 		return job.Orders{More: true}
 	}
+	v.answered = true
 	answer, starts := job.Orders{Orders: make([]job.Order, 0, len(v.over)+len(v.node.leases))}, 0
 	for _, r := range v.over {
 		if t := b.find(r.Task, r.Epoch); t != nil && t.leaseAt(r.Epoch) == nil && t.saved() && !t.mayRunForLastHome() {

@@ -10,8 +10,13 @@ import (
 // This is the host's side of a remote lease (see remote.go). The host stores nothing and grants nothing. It keeps room
 // for as long as the granting cell keeps asking, and a run that has no reservation is a stranger like any other.
 
-// reservationTerm is how long a reservation lasts. The granting cell repeats it every second.
-const reservationTerm = 3 * time.Second
+const (
+	// reservationTerm is how long a reservation lasts. The granting cell repeats it every second.
+	reservationTerm = 3 * time.Second
+
+	// A new reservation lasts longer, because its first repeat comes a round trip later still.
+	firstReservationTerm = 5 * time.Second
+)
 
 // A Reservation is room on a node for a task that another cell holds. Without a Node, it is a request for some.
 type Reservation struct {
@@ -38,7 +43,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 			continue
 		}
 		if n := b.byName[r.Node]; n != nil && !n.remote() {
-			b.reserve(n, grantor, r)
+			b.reserve(n, grantor, r, reservationTerm)
 		}
 		if r.Node != "" || !b.inRegion(r.Demand) {
 			continue
@@ -50,7 +55,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 			}
 		}
 		if c := best(pools[r.Pool], new(part), r.Needs); c != nil {
-			b.reserve(c.node, grantor, r)
+			b.reserve(c.node, grantor, r, firstReservationTerm)
 			b.nudge(c.node)
 			c.free, r.Node = c.node.free(), c.node.name
 			placed = append(placed, r)
@@ -59,9 +64,9 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 	return placed
 }
 
-func (b *Board) reserve(n *node, grantor string, r Reservation) {
+func (b *Board) reserve(n *node, grantor string, r Reservation, term time.Duration) {
 	n.dropReservations(func(old reservation) bool { return old.grantor == grantor && old.task == r.Task })
-	n.reservations = append(n.reservations, reservation{grantor, r.Task, r.Pool, r.Needs, b.now + reservationTerm})
+	n.reservations = append(n.reservations, reservation{grantor, r.Task, r.Pool, r.Needs, b.now + term})
 	n.used.CPU += r.Needs.CPU
 	n.used.Memory += r.Needs.Memory
 }
@@ -127,24 +132,4 @@ func (b *Board) Relays(c job.CheckIn) (relays []Relay) {
 		relays[i].CheckIn.Fitness.Capacity.Memory += r.needs.Memory
 	}
 	return relays
-}
-
-// AddRemote adds a grantor's answer to the visit that was relayed to it. Its times count from when the node asked, as the
-// host's own do.
-func (v *Visit) AddRemote(grantor string, orders []job.Order) {
-	for _, order := range orders {
-		if order.Spec != nil {
-			order.Cell = grantor
-		}
-		v.remote = append(v.remote, order)
-	}
-}
-
-// remoteOrders holds back an order to start unless the task still has its room.
-func (v *Visit) remoteOrders() []job.Order {
-	n := v.node
-	return slices.DeleteFunc(v.remote, func(o job.Order) bool {
-		hasRoom := n.reservedFor(o.Task) && o.Pool == n.pool && n.leaving() == 0 && covers(n.free(), job.Resources{})
-		return o.Spec != nil && !o.Stop && !hasRoom
-	})
 }

@@ -41,6 +41,7 @@ type node struct {
 	foreign int // Leases for another pool than its present one.
 
 	reservations []reservation // For other cells' tasks. They count as used.
+	relayed      relayState
 
 	// These are for a node of another cell: see remote.go.
 	cell        string

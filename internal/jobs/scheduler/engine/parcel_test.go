@@ -13,6 +13,7 @@ import (
 type toDocket DocketID
 
 func (to toDocket) Into(string, DocketID) DocketID { return DocketID(to) }
+func (toDocket) RoundTrip(string) time.Duration    { return 0 }
 func (toDocket) Reachable(DocketID) bool           { return true }
 
 // dealt returns a head, in the fifth epoch of its span, that owes docket 2 a task.

@@ -48,10 +48,11 @@ func (t Task) lastNode() (name string, remote bool) {
 	return strings.CutSuffix(t.Node, RemoteName(t.Cell, ""))
 }
 
-// noteRoomElsewhere starts a task's passPatience, unless that has begun.
-func (t *task) noteRoomElsewhere() {
+// noteRoomElsewhere starts a task's passPatience, unless that has begun. It takes about three more round trips to the
+// cell with room to start a remote lease there, so the patience is shorter by as much.
+func (t *task) noteRoomElsewhere(roundTrip time.Duration) {
 	if t.passBy == 0 {
-		t.passBy = t.board().now + passPatience
+		t.passBy = t.board().now + max(0, passPatience-3*roundTrip)
 	}
 }
 

@@ -130,6 +130,9 @@ type Routes interface {
 	// Reachable reports whether a docket's home and standby have answered lately. A task
 	// that was passed on without them would wait for them, and not for room.
 	Reachable(DocketID) bool
+
+	// RoundTrip returns how long a cell takes to answer.
+	RoundTrip(cell string) time.Duration
 }
 
 // Share passes on as many stuck tasks as another cell has room for.
@@ -155,7 +158,7 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 }
 
 func (t *task) passToward(cellName string, routes Routes) bool {
-	t.noteRoomElsewhere()
+	t.noteRoomElsewhere(routes.RoundTrip(cellName))
 	into := routes.Into(cellName, t.part.docket.ID)
 	if into == 0 || !routes.Reachable(t.part.Head) {
 		return false
@@ -203,5 +206,5 @@ func (t *task) pass(to DocketID) {
 	next.In, next.Hops, next.Owed = to, t.Hops+1, true
 	t.set(next)
 	t.unsent = true
-	t.noteRoomElsewhere()
+	t.noteRoomElsewhere(0)
 }
