@@ -42,6 +42,6 @@ In a cell of five storage nodes or more, a change to a job is stored five times 
 
 ## Review
 
-An independent review agreed with the argument for the metadata range. It does not cover the ranges of `(jobs)`: they could be kept on the metadata range's machines, and are not, so in a large cell more
-sets of three failures stop some tasks than must. That is the open bug [review-1780](1780-a-range-of-jobs-without-a-majority-stops-its-tasks.md), and P13 makes no exception for it. P13 now says that a voter which restarts counts as lost.
+An independent review agreed with the argument for the metadata range. It does not cover the ranges of `(jobs)`: they could be kept on the metadata range's machines, and were not, so in a large cell more
+sets of three failures stopped some tasks than must. That was the bug [review-1780](1780-a-range-of-jobs-without-a-majority-stops-its-tasks.md), and P13 makes no exception for it. P13 now says that a voter which restarts counts as lost.
 The third case had no test left. `TestStoryTasksRunAgainOnceTheMetadataRangeHasAMajority` now checks that no task runs twice in it, and that all run again within 30 s of the machines' return.

@@ -1,9 +1,9 @@
 # Tasks cannot leave a cell whose standby is far behind
 
 - Bug: review-1242
-- Status: partly fixed
+- Status: fixed
 - What happened: In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room.
-- Test: `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`, and for what is open `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` in `internal/lab/sim`
+- Test: `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`, and `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` in `internal/lab/sim`
 - Found by a random generator: no
 
 This breaks P13, and is what remains of [suspects-14](1041-writes-that-wait-for-a-standby-that-is-behind.md). With a delay of 1 s the same story passes.
@@ -82,9 +82,8 @@ The scheduler's test machines now ask for a permit in the cell that the token na
 - Schedulers have two new methods, `reserve` and `relay`, and an order has the new field `cell`. A task's record may name its node as `NODE in CELL`, which an older scheduler waits out as a silent node's lease.
   The protocol's version is now 9, because an older node would put its own cell in the token, and the store would refuse that task's requests. So there is no rolling upgrade from version 8, and Go clients must be rebuilt.
 
-**What is open.** A relay must be answered within the node's check-in, so only a cell that answers within 0.7 s is taken as a host. If the standby is far behind, and every cell with room is slower than that, a lost task still waits.
-That is likely when one saturated link carries all of the home's traffic. `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` shows it, and is marked as expected to fail.
-The host could keep a late answer for the node's next check-in. That has not been built: a kept order to start could arrive after its run had been forgotten, and by our arithmetic the 30 s would still be missed at a round trip of 2 s.
+**What that left.** A relay had to be answered within the node's check-in, so only a cell that answered within 0.7 s was taken as a host. If the standby was far behind, and every cell with room was slower than that, a lost task still waited.
+[The third fix](#the-third-fix-slow-hosts) mends that.
 A new leader at the home also begins the 7 s again, and a cell grants at most 2,000 remote leases. Tasks beyond that wait to be passed on.
 
 ## Review of remote leases
@@ -103,3 +102,29 @@ see [1940](1940-a-lost-task-kept-returning-to-a-node-that-could-not-start-it.md)
 - The marked story failed with its symptom in 12 new seeds of 12, and the two other stories of remote leases passed in all of them.
 
 A restore from backups, and `cell forget`, were considered only by reading the code.
+
+## The third fix: slow hosts
+
+A relay now outlasts the node's check-in, and the host gives a late answer to the node at its next one (`engine/relayed.go`). So a host may take 3 s to answer, which is the limit
+of every call that passes a task on. We had turned this design down for two reasons, and a third appeared.
+
+| The danger | What prevents it |
+| --- | --- |
+| A late order to start arrives after its run has been forgotten. | The host remembers which runs the node has reported, and a late answer starts none of those. It is dropped altogether if the node has restarted. The runner also refuses a lease that it has had. |
+| A late answer stretches a lease. | It is shortened by the time between the two check-ins. A check-in now says when the node asked, on the node's own clock. The host's clock is not used, because a frozen machine's stands still. |
+| The 30 s are missed at a round trip of 2 s. | The wait for the usual way is shorter by three round trips, and the cell that the task was bound for is not asked about room again. |
+
+The first version failed from a round trip of 1.4 s. A later question about room overtook the one whose answer had led to a reservation, and the home then gave that reservation up as lost.
+
+**Tests.** The story of a slow cell is no longer marked. `TestALostTaskRunsInASlowCellWithin30SecondsWhateverItsStandbyDoes` tries round trips of up to 2.9 s. In a sweep of 56 such cases, the latest start was after 27.7 s.
+`TestALateAnswerEndsALeaseWhenAPromptOneWould` and `TestALateAnswerIsDroppedOnceItCouldMislead` cover the first two rows. `TestFaultsAndCommandsAmongRemoteLeasesAcrossSlowLinks` plays
+random histories in which messages overtake each other. It passed 60 seeds. This fix was not tried on real processes.
+
+**Cost.**
+
+- A check-in has the new field `asked_at_ns`. An older scheduler ignores it, and an older node is given no late answers, so the protocol's version is unchanged.
+- A new reservation keeps its room for 5 s, and not 3 s, if the home never uses it.
+- A task may now get a remote lease across a slow link where it would have been passed on a few seconds later.
+- Across a round trip of over 1.3 s, the host's nodes get no permits for the task, and so refuse its requests. That holds for any task that is so far from a node.
+
+A cell that takes over 3 s to answer still gets no task, whatever the standby does. That is [review-2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md).

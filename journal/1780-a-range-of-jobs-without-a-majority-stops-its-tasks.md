@@ -1,7 +1,7 @@
 # A range of jobs without a majority stops its tasks
 
 - Bug: review-1780
-- Status: open
+- Status: fixed
 - What happened: In a simulated cell of ten storage nodes, three died that held most of a job's range of `(jobs)`. The metadata range kept its majority, yet the job's tasks were killed on healthy machines, and ran nowhere.
 - Test: `TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority` in `internal/lab/sim`
 - Found by a random generator: no
@@ -10,24 +10,44 @@ This breaks P13. The promise had made an exception of it, which [1147](1147-task
 
 ## The cause
 
-A lease is renewed only while both the metadata range and the job's range answer. Each has five voters, but they are placed independently.
+A lease is renewed only while both the metadata range and the job's range answer. Each has five voters, but they were placed independently.
 
 ## Why it is not unavoidable
 
 The argument of 1147 shows that tasks must depend on some majority. It does not show that they must depend on two. If the ranges of `(jobs)` had the same voters as the
 metadata range, any failure that left the one a majority would leave the others one too. So the argument cannot be extended, and this is a bug.
 
-## What we tried
+## What we tried first
 
 We let leases be renewed on the metadata range's confirmation alone (`Docket.horizon`). The test then passes, which confirms the cause. But
 `TestStoryTheTasksOfACellThatIsCutOffDieBeforeItsHeirStartsThem` then finds two instances of a task. An answer from the job's range is the scheduler's only proof that its cell
 still holds the span's write lease, and that no standby has been promoted. That breaks P11, which matters more, so the change was dropped.
 
-## What is left to try
+We also weighed giving the scheduler that proof from the span manager. Running tasks would then outlive the range's majority, but a new scheduler could not
+read their records, and a lost task could not be granted again.
 
-Neither of these has been built.
+## The fix
 
-- Give the scheduler that proof from the span manager, which holds the span's lease and runs beside it. Running tasks would then outlive the range's majority.
-  That is only half a fix: a new scheduler could not read their records, and a lost task could not be granted again.
-- Keep the ranges of `(jobs)` on the metadata range's voters. Layout, repair, drains and balancing would all have to follow that range, and its five machines would store every job of the cell.
-  The two would still differ for a moment whenever a voter moves.
+The ranges of `(jobs)` are kept on the metadata range's voters (`placement/jobs.go`). Nothing about leases has changed, so the fix cannot make a task run twice.
+
+- A new range is laid out on those voters, even on one whose disk is low.
+- Balancing leaves the ranges alone, though their leaders are still evened out.
+- When the metadata range is ordered to move, they are ordered to the same nodes in the same plan, one voter at a time. They do not wait for the budget of moves.
+- A range of jobs on a node that is being drained waits for the metadata range to choose. One on a dead node does not: it is repaired on any node, and follows later.
+- A cell that was laid out by an earlier version moves its ranges by itself.
+
+## The tests
+
+The story above is no longer marked. In `internal/control/controller`, `TestRangesOfJobsEndOnTheMetadataVotersAfterAnyHistory` plays random histories,
+`TestRangesOfJobsMoveAtTheSameTimeAsTheMetadataRange` covers a death and a drain with a budget of one move, and `TestANewRangeOfJobsUsesAMetadataVoterWhoseDiskIsLow` covers the layout.
+
+## What the fix cannot do
+
+Two Raft groups cannot change their voters in one step. So while a voter is being replaced, tasks need a majority of both the old and the new voters, as
+a single range does during its joint consensus. That lasts as long as the copy of a range of jobs takes. It lasts longer if the new voter fails, is put under maintenance
+or runs low on disk before it has its copy. Any two machines may still fail meanwhile.
+
+## The cost
+
+Five nodes store all of a cell's jobs, and its standby copies of other cells' jobs, however large the cell is. [Their size is bounded](1142-the-tasks-of-a-cell-are-bounded.md).
+Their copies can exceed `--moves-per-cell` and `--moves-per-node` for a moment. A sick node keeps or gets such a replica if it is a voter of the metadata range.

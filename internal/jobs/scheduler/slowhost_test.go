@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // setDelays has each message between cells take a random time up to longest.
@@ -53,4 +55,13 @@ func TestALostTaskRunsInASlowCellWithin30SecondsWhateverItsStandbyDoes(t *testin
 			})
 		}
 	}
+}
+
+func TestALostTaskRunsInACellThatTakesFourSecondsToAnswer(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2320", Symptom: `"web/0 starts on n1" has not happened`}) {
+		return
+	}
+	s := newSlowHostStory(t, 4*time.Second)
+	s.spans[0].lag = 0
+	s.expect(t, "web/0 starts on n1", "pass 10s", "kill e1", "pass 30s")
 }
