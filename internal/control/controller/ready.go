@@ -58,6 +58,8 @@ func unreadyIn(r cell.Range, asked cell.NodeID, reports map[cell.NodeID]Report) 
 			return 0, "is moving or splitting"
 		case len(survey.Replicas[i].WaitsFor) > 0:
 			return node, "has yet to be shown that its disk is not old"
+		case survey.Replicas[i].Recovering:
+			return node, "is catching up"
 		case len(survey.Replicas[i].Behind) > 0:
 			return survey.Replicas[i].Behind[0], "is catching up"
 		case survey.Unfit:

@@ -222,6 +222,36 @@ func TestStoryARefilledReplicaIsStillABlankAfterAPowerCut(t *testing.T) {
 	})
 }
 
+// An operator replaces two disks of a range, one after the other, and waits in between for the first to catch up. That
+// one hangs as soon as it has its snapshot, and loses power as the second is replaced.
+func TestStoryARefilledReplicaThatHasCaughtUpStaysSoAfterAPowerCut(t *testing.T) {
+	tell(t, plainSettings(6, 3), func(st *stage) {
+		st.vacate(st.holders(st.watched()), st.watched()) // The metadata range goes on confirming maps.
+		st.write()
+		st.wait(2 * time.Second)
+		_, a, b := st.cast()
+		hasCaughtUp := func() bool {
+			replica := a.replicas()[st.watched().ID]
+			return replica.Leader != 0 && !replica.Recovering
+		}
+		a.wipe()
+		a.start()
+		st.expect("a had a snapshot", func() bool { return a.replicas()[st.watched().ID].Applied > 0 })
+		a.sickness = sickness{share: 1}
+		if !st.until(2*time.Second, hasCaughtUp) {
+			a.mendDisk()
+			st.expect("a had caught up", hasCaughtUp)
+		}
+
+		a.cutPower()
+		a.mendDisk()
+		b.wipe()
+		a.start()
+		b.start()
+		st.write()
+	})
+}
+
 func (st *stage) refillFromADeposedLeader(meanwhile func(wiped *machine)) {
 	c, a, b := st.cast()
 	c.pause()

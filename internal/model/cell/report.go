@@ -132,6 +132,7 @@ type ReplicaSurvey struct {
 	WaitsFor []NodeID `json:"waits_for,omitempty"`
 
 	// Recovering says that a restarted replica waits for those nodes, or for entries that they have shown it to lack.
+	// On a new disk, it also waits until its log has stored that it has rejoined.
 	Recovering bool `json:"recovering,omitempty"`
 
 	// Only a leader fills in the rest.

@@ -196,7 +196,7 @@ func (r *Replica) second() {
 // mayCampaign reports whether the replica is a voter that could win an election.
 func (r *Replica) mayCampaign() bool {
 	isVoter := slices.Contains(r.state.Range.Voters(), r.id)
-	return isVoter && r.inquiry.Sound() && r.state.Range.HasQuorum(r.env.Peers.Up)
+	return isVoter && r.inquiry.Sound() && !r.unmarking && r.state.Range.HasQuorum(r.env.Peers.Up)
 }
 
 func (r *Replica) isFit(id cell.ReplicaID) bool { return !r.env.Peers.Peer(id.Node()).Unfit }

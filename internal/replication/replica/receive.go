@@ -26,7 +26,7 @@ func (r *Replica) Step(m *pb.Message) {
 	switch {
 	case r.state.Range.Dropped(from):
 		r.notify(from.Node(), message.Notice{Dropped: new(r.state.Range)})
-	case r.inquiry.Mute():
+	case r.inquiry.Mute() || r.unmarking:
 		r.inquiry.Hint(from.Node())
 	case r.contradicts(m):
 		r.discardLostHistory()

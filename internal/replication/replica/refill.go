@@ -21,8 +21,17 @@ func (r *Replica) MarkRefilled() {
 	r.replaceVote(raft.None, refilledVote)
 }
 
-// Refilled reports whether the replica has that mark.
-func (r *Replica) Refilled() bool { return r.refilled }
+// Refilled reports whether the replica has that mark, or would have it after a crash.
+func (r *Replica) Refilled() bool { return r.refilled || r.unmarking }
+
+// unmark removes the mark. Until the log is synced, a crash would make the replica a blank again, so until then it
+// ignores Raft and reports that it is recovering. An operator might otherwise replace the next disk. See journal/2360.
+func (r *Replica) unmark() {
+	r.refilled = false
+	r.unmarking = true
+	r.replaceVote(refilledVote, raft.None)
+	r.env.Host.AfterSync(r, func() { r.unmarking = false })
+}
 
 // save writes what Raft asks for. Raft has not been shown the mark, so a new term would otherwise overwrite it.
 func (r *Replica) save(m *pb.Message) {

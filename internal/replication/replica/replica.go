@@ -128,6 +128,7 @@ type Replica struct {
 
 	inquiry   *rejoin.Inquiry
 	refilled  bool // See MarkRefilled.
+	unmarking bool // The log on the disk may still have that mark. See unmark.
 	nextAsk   time.Duration
 	trustAt   time.Duration // See TrustOnceHeard. Zero for never.
 	election  election
@@ -237,8 +238,7 @@ func (r *Replica) Work() time.Duration {
 		r.inquire()
 	}
 	if r.refilled && !r.inquiry.Mute() {
-		r.refilled = false
-		r.replaceVote(refilledVote, raft.None)
+		r.unmark()
 	}
 	if r.tenure != nil {
 		r.tenure.work()
@@ -342,7 +342,7 @@ func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey.AppliedEpoch = cell.TrustEpochOf(r.state.Term)
 	survey.Logged, survey.LoggedTerm = r.log.Last().Index, r.log.Last().Term
 	survey.LoggedEpoch = cell.TrustEpochOf(r.log.Last().Term)
-	survey.Recovering = !r.inquiry.Sound()
+	survey.Recovering = !r.inquiry.Sound() || r.unmarking
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())
 	}
