@@ -28,6 +28,31 @@ func TestStoryNewsOfAnInstalledSnapshotIsLost(t *testing.T) {
 	})
 }
 
+// The learner's node held the range's parent, so its new replica has no earlier life and asks its peers nothing. The
+// map drops that replica while a slow disk installs its snapshot, and then changes no more.
+func TestStoryAMoveIsCalledOffWhileItsSnapshotIsInstalled(t *testing.T) {
+	tell(t, sixNodes(), func(st *stage) {
+		a, b, c := st.cast()
+		learner := st.outsiders()[0]
+		st.move(st.watched(), a, b, learner)
+		st.move(st.watched(), a, b, c)
+		st.wait(time.Second)
+		st.splitOff()
+		st.wait(time.Second)
+
+		learner.sickness = sickness{share: 1, delay: time.Second}
+		st.beginMove(0, a, b, learner)
+		st.wait(700*ms + time.Duration(st.telling%4)*150*ms)
+		st.move(st.watched(), a, b, c)
+		st.wait(3 * time.Second)
+		learner.mendDisk()
+		st.expect("the learner had erased its copy", func() bool {
+			_, holds := learner.replicas()[st.watched().ID]
+			return !holds
+		})
+	})
+}
+
 func TestStoryMostOfARangesNodesLackIt(t *testing.T) {
 	tell(t, withShortLog(threeNodes()), func(st *stage) {
 		a, b, c := st.cast()

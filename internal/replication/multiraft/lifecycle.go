@@ -219,6 +219,10 @@ func (h *Host) install(state *store.State, im *store.Import, done func()) {
 			}
 			h.startRevived(revived)
 			done()
+			// Confirm did not see this replica while it was installed, and nobody else need ever tell a learner.
+			if latest := mapped(h.confirmed, id, state.Range.Bounds); latest != nil && latest.Dropped(r.ID()) {
+				r.Learn(*latest)
+			}
 		})
 	})
 }
