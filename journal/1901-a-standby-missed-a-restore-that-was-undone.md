@@ -1,7 +1,7 @@
 # A standby missed a restore that was undone
 
 - Bug: review-1901
-- Status: partly fixed
+- Status: fixed
 - What happened: In the simulation, a home was restored with its clocks set back, and the restore was later undone. Its standby noticed nothing, and a write that had waited for it was in no salvage and was lost.
 - Test: `TestStoryASilentStandbyIsKeptThoughARestoreIsUndoneAndTheClocksWentBack` in `internal/lab/sim`
 - Found by a random generator: no
@@ -40,7 +40,7 @@ A second independent review found no false alarm in that check by reading, but l
 
 A second attempt also remembered how far the range had stored the standby's progress. It failed in the last story, in which the restored range never hears of any progress.
 
-## What was fixed
+## The fix for a standby that can reach its home
 
 The receiver keeps two *landmarks* for each of the home's ranges: the last entry that it has received, and the latest first write. They go by position, so a split inherits them, and the stream's head stores them.
 Each pull repeats them, and the range checks them before it takes any acknowledgment, much as a Raft follower checks the previous entry. It must have that entry, no other that the standby has passed, and that first write.
@@ -52,7 +52,7 @@ If the histories differ, the salvage begins at that acknowledgment. Keys that th
 
 All seven stories fail without this fix. `TestAHomeChecksTheLandmarksOfAFollowerThatSeemsBehind` in `internal/storage/eval` covers the range's side.
 
-## The cost
+## Its cost
 
 None of this was measured.
 
@@ -61,20 +61,50 @@ None of this was measured.
 - A stream may need one more round trip after an election at its home.
 - When the histories differ, the salvage begins at the last acknowledgment, so it may list some writes that the home still has. That can also follow an ordinary restore, if the disks were copied while another range's first write was on its way.
 
-## What is left
-
-The marked test shows a standby that is replaced while it is silent. It sends no pull, so it is still checked by timestamps alone, and is freed with the only copy of a write.
-No fix for that was written. Two were considered.
-
-- The check could go by what the standby had acknowledged, and not by what it was sent. Then a standby that fails with writes on their way would be kept for a salvage after a mere election at its home, and would list writes that were never lost.
-- The home could check the landmarks when the standby returns. But it drops that part of its backlog and its first writes at the replacement. Keeping them changes the formats of a range's state and of the directory's row, and there was no time to test that.
-
-Narrower gaps come from reading, and no test shows them. A head stores the landmarks of only 2,000 ranges, so a receiver that restarts knows none for the rest until they answer.
-A salvage after a restore that is undone late can still begin too late, if the restored range's list of 8 first writes was full, or if the stream has seen 128 leaders since.
-
 ## Review of the landmarks
 
 A third independent review looked for false alarms. It read the check against elections, splits, trims, backfills, moves, restarts of either end, late answers and heads without the field, and found none. It wrote no story for them, and did not measure a stream of many ranges.
 The simulation fails a run in which a stream reports a loss though no cell has gone back. `TestGoingBackSeeds` passed on 150 new seeds, but makes that check only until its first restore. New seeds of the two fleet generators ran for six minutes.
 One raised a false alarm, which did not come from the landmarks; see [2080](2080-a-restored-directory-brought-back-a-former-standby.md).
 The story of a restarted standby lost its mark and is otherwise as it was, so it is as strict.
+
+## The fix for a silent standby
+
+That left the story in the header. A standby that is replaced while it is silent sends no pull, so it was still checked by timestamps alone, and was freed with the only copy of a write.
+To go by what it had acknowledged was rejected: a standby that fails with writes on their way would be kept for a salvage after a mere election at its home.
+
+Each of the home's ranges now describes its *tail*: how far the standby has acknowledged, and for the entries after that, each leader's first write and last entry. The range stores the tail when it drops the standby,
+and the directory keeps the tails with the retired copy. The receiver keeps its landmarks until the check. The standby is freed only if, in every range, its last entry is one that its latest leader made in the home's history.
+That is Raft's check of a term and an index. A leader's name alone would not do, since two histories can share a leader and only one have its last entries.
+A dedup record now counts as a first write too, so that every entry belongs to a leader.
+
+Three narrower gaps had been found by reading, and are closed too.
+
+- **A salvage could begin too late** if a list of 8 first writes was full, or if the stream had seen 128 leaders since. It no longer depends on either list. After any loss it begins at the last acknowledgment, because no answer beyond that is known to have arrived.
+- **A full list hid later leaders** once its first ones had been copied. It now stays full until those that it left out are copied too. Its last place serves as a landmark for all of them, and a tail vouches for none of their entries.
+- **A head stored the landmarks of only 2,000 ranges.** A larger stream now stores them in rows of their own, in two sets that segments use in turn.
+
+| What else happens | Test | Before the fix |
+| --- | --- | --- |
+| The clocks pass the lost answers. | `TestStoryASalvageBeginsAtTheLastAcknowledgmentAfterARestoreIsUndoneLate` | The silent standby's write was not listed. |
+| The restore is undone and then repeated. No clock need be wrong. | `TestStoryAStandbyIsKeptThoughARestoreIsUndoneAndThenRepeated` | Three of its four cases lost a write. |
+| The list of first writes is full. | `TestStoryAStandbyIsKeptThoughARestoreIsUndoneAfterManyElections` | Three of its four cases lost a write. |
+| Nothing is restored. The standby fails with the writes of several leaders unacknowledged. | `TestStoryASilentStandbyIsFreedThoughItHadNotAcknowledgedSeveralLeaders` | It passed. It guards against a false alarm. |
+
+`TestAReplacedStandbysHistoryHasEveryEntryThatItWasSentAndNoOther`, `TestAFullListOfFirstWritesStaysUntilTheLeadersThatItLeftOutAreCopied` and `TestTheLandmarksOfAnyNumberOfRangesOutlastTheirReceiver` cover the parts. No story has 128 leaders or 2,000 ranges.
+This work also found [2220](2220-a-false-delete-after-a-restore-was-undone.md).
+
+## The cost of that fix
+
+None of this was measured.
+
+- **The wire's format is now 10, the data folder's 5, and that of the directory's row 5.**
+- The role of a range that has replaced a standby is about 5 bytes longer, and about 8 more for each leader in the tail. Each listed first write takes about 4 more bytes. Both are in every entry. The bound on an entry's header rose from 640 to 896 bytes.
+- An unchecked standby takes about 45 bytes of the map for each range of its home. Beyond about 8,000 ranges in all, the directory keeps only the last acknowledgment.
+- A standby is kept for a salvage, with nothing lost, if it has unacknowledged entries that no tail vouches for. Those are the entries beyond that bound, and those of a range's eighth leader since the standby last caught up.
+- After an ordinary restore, a salvage also lists the writes that were on their way when the disks were copied. The home still has them, and the list says `uncertain`, as before.
+- A standby that is known to be ahead from its reports alone now always waits for its receiver's check before it can be salvaged.
+- A stream of more than 2,000 ranges makes one more write for each segment.
+
+One comparison still goes by timestamps: whether the home's final figure comes from the successor's history ([1740](1740-a-restore-that-was-undone-freed-an-old-standby.md)). By reading, to defeat it the restore must be undone between the replacement and that figure,
+the returning disks must have sent lost answers to the same successor, and the home must be failed over before that successor has pulled again. No test shows it.

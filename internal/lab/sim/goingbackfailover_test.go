@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -774,9 +773,6 @@ func reportsProgress(home fleet.Copy) func(*parcel) bool {
 }
 
 func TestStoryASilentStandbyIsKeptThoughARestoreIsUndoneAndTheClocksWentBack(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1901", Symptom: `order3, which .* is lost since`, ByChance: true}) {
-		return
-	}
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		undo := l.followRestoredHomeWithEarlierClocks(home, standby)
 		standby.each((*machine).cutPower)

@@ -120,14 +120,20 @@ type SpanReport struct {
 	// FirstWrites comes with Unsent. It has the version of the first write of each leader that the standby may not have seen.
 	FirstWrites []kv.Version `json:"first_writes,omitempty"`
 
+	// History comes with Unsent. It has each range's entries that the standby has not acknowledged.
+	History History `json:"history,omitempty"`
+
 	// FinalUnsent is from a home with a Provisional remnant. It is Unsent as of when that copy was dropped, if the ranges
 	// still know that.
 	FinalUnsent map[keyspace.TableID]kv.Timestamp `json:"final_unsent,omitempty"`
 
-	// Ahead says, for each Unchecked remnant here that has now been checked, whether it has more than its home had sent.
+	// FinalHistory comes with FinalUnsent, and is of the same copy and moment.
+	FinalHistory History `json:"final_history,omitempty"`
+
+	// Ahead says, for each Unchecked remnant here that has now been checked, whether it has anything that its home had not sent.
 	Ahead map[keyspace.TableID]bool `json:"ahead,omitempty"`
 
-	// Unseen comes with Ahead. It is the earliest of each remnant's FirstWrites that the copy had not seen, if there is one.
+	// Unseen comes with Ahead. It is each remnant's Straddle.Unseen, if it has one.
 	Unseen map[keyspace.TableID]kv.Version `json:"unseen,omitempty"`
 
 	// Cuts are from an heir, for each remnant whose cut is not yet in the record.

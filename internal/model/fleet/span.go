@@ -150,7 +150,10 @@ type Remnant struct {
 	// FirstWrites are the home's SpanReport.FirstWrites, for an Unchecked copy. The check tells which of them it had seen.
 	FirstWrites []kv.Version `json:"first_writes,omitempty"`
 
-	// Certain says that an Unchecked copy is already known to be Ahead, and is checked only for its FirstWrites.
+	// History has the home's entries that an Unchecked copy had not acknowledged. It is Ahead if it has any others.
+	History History `json:"history,omitempty"`
+
+	// Certain says that an Unchecked copy is already known to be Ahead, and is checked only for where the two part.
 	Certain bool `json:"certain,omitempty"`
 
 	// Provisional says that the Straddles of an Unchecked copy are from shortly before its home dropped it. It may have
@@ -178,13 +181,19 @@ func (e Extent) Covers(other Extent) bool {
 }
 
 // Checked returns an Unchecked remnant as it is once it has been found to be ahead. Unseen is from SpanReport.Unseen.
+// Its Straddles then begin where the copy is last known to have agreed with its home.
 func (r Remnant) Checked(unseen kv.Version) Remnant {
+	agreed := r.History.Agreed()
+	r.History = nil
 	r.Unchecked = 0
 	r.FirstWrites = nil
 	r.Certain = false
 	r.Straddles = slices.Clone(r.Straddles)
 	for i, s := range r.Straddles {
 		r.Straddles[i].Unseen = cmp.Or(s.Unseen, unseen)
+		if agreed < s.From {
+			r.Straddles[i].From = agreed + 1
+		}
 	}
 	return r
 }
@@ -198,8 +207,8 @@ type Straddle struct {
 	From  kv.Version        `json:"from"`
 	At    kv.Timestamp      `json:"at"`
 
-	// Unseen is for an Ahead remnant. It is the first write of the first leader at the home that the copy does not know
-	// of, or zero. A version from there up to At may be from before the home went back, or from after.
+	// Unseen is for an Ahead remnant. It is the home's first version that the copy may never have been sent, or zero. That
+	// is usually the first write of a leader that the copy does not know of. A version from there up to At shows no delete.
 	Unseen kv.Version `json:"unseen,omitempty"`
 }
 

@@ -102,6 +102,9 @@ func (d *draft) recordChecks(s fleet.Span) {
 			final.From = max(final.From, home.FinalUnsent[r.Table])
 			s.Remnants = slices.Clone(s.Remnants)
 			s.Remnants[i].Straddles = []fleet.Straddle{final}
+			if home.FinalUnsent[r.Table] != 0 {
+				s.Remnants[i].History = d.fitHistory(home.FinalHistory, len(r.History))
+			}
 			s.Remnants[i].Provisional = false
 			s.Remnants[i].Successor = fleet.Extent{}
 			d.put(s, "noted what its old standby was sent")
@@ -138,6 +141,7 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 		kept.Provisional = true
 		kept.Successor = fleet.Extent{Table: s.Incoming.Table, Through: d.standing(s, *s.Incoming).stream.Watermark}
 		kept.FirstWrites = d.account(s, s.Home.Cell).FirstWrites
+		kept.History = d.fitHistory(d.account(s, s.Home.Cell).History, 0)
 		s.Remnants = append(slices.Clone(s.Remnants), kept)
 		d.tell("keeps its old standby until "+f.Cell+" has checked it", s)
 	case len(ahead) == 0:
@@ -145,17 +149,36 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 		d.tell("its home has lost changes to jobs, which are given up", s)
 	default:
 		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: ahead, Ahead: true}
-		foundByReceiver := len(d.cells[f.Cell].standing(s, *f).Ahead) > 0
-		if firstWrites := d.account(s, s.Home.Cell).FirstWrites; !foundByReceiver && len(firstWrites) > 0 {
+		if foundByReceiver := len(d.cells[f.Cell].standing(s, *f).Ahead) > 0; !foundByReceiver {
 			// The copy is ahead, but only its receiver can say where the two histories part.
 			kept.Unchecked = f.Stream
-			kept.FirstWrites = firstWrites
+			kept.FirstWrites = d.account(s, s.Home.Cell).FirstWrites
+			kept.History = d.fitHistory(d.account(s, s.Home.Cell).History, 0)
 			kept.Certain = true
 		}
 		s.Remnants = append(slices.Clone(s.Remnants), kept)
 		d.tell("its home has lost writes, which are kept in "+f.Cell, s)
 	}
 	return s
+}
+
+// maxHistories bounds the bytes of all the remnants' histories, which as JSON then take a third of the directory's row.
+// That is enough for about 8,000 ranges.
+const maxHistories = 256 << 10
+
+// fitHistory returns a history for a remnant, in place of one of the given size. If the map has no room for it, it
+// returns a coarse one, with which the copy is kept for a salvage if it has any entry that it had not acknowledged.
+func (d *draft) fitHistory(h fleet.History, replaces int) fleet.History {
+	size := len(h) - replaces
+	for _, s := range d.Map.Spans {
+		for _, r := range s.Remnants {
+			size += len(r.History)
+		}
+	}
+	if size > maxHistories && len(h) > replaces {
+		return h.Coarse()
+	}
+	return h
 }
 
 // aheadIn selects the spans of which a cell keeps writes that their home has lost.

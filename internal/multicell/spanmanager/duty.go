@@ -71,24 +71,25 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 	e.keepAssigned(t, s, d)
 }
 
-// checkRemnant reports whether a standby that was replaced unchecked had come further than its home had sent.
+// checkRemnant reports whether a standby that was replaced unchecked has anything that its home had not sent.
 func (e *Envoy) checkRemnant(t *actor.Task, s fleet.Span, r fleet.Remnant, d *duty) {
 	end := cutOf(e.release(t, r.Unchecked), s.Bounds(r.Copy), r.Epoch)
-	if len(r.FirstWrites) > 0 {
-		unseen := map[keyspace.TableID]kv.Version{r.Table: e.firstUnseen(t, r)}
+	found := e.checkHistory(t, s, r)
+	if found.Unseen != 0 {
+		unseen := map[keyspace.TableID]kv.Version{r.Table: found.Unseen}
 		maps.Copy(unseen, d.report.Unseen)
 		d.report.Unseen = unseen
 	}
 	beyond := slices.ContainsFunc(r.Straddles, func(unsent fleet.Straddle) bool { return end.At >= unsent.From })
-	ahead := map[keyspace.TableID]bool{r.Table: beyond || end.Uncertain || r.Certain}
+	ahead := map[keyspace.TableID]bool{r.Table: beyond || found.Differs || end.Uncertain || r.Certain}
 	maps.Copy(ahead, d.report.Ahead)
 	d.report.Ahead = ahead
 }
 
-func (e *Envoy) firstUnseen(t *actor.Task, r fleet.Remnant) kv.Version {
+func (e *Envoy) checkHistory(t *actor.Task, s fleet.Span, r fleet.Remnant) stream.Finding {
 	for ; ; t.Sleep(retryAfter) {
-		if first, err := stream.FirstUnseen(t, e.config.Name, r.Unchecked, e.serial, e.fleet, r.FirstWrites); err == nil {
-			return first
+		if found, err := stream.CheckHistory(t, s, r, e.serial, e.fleet); err == nil {
+			return found
 		}
 	}
 }
@@ -113,12 +114,14 @@ func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 			d.report.Resumed = sum.resumed
 			d.report.FirstWrites = slices.Compact(slices.Sorted(slices.Values(sum.firstWrites)))
 			d.report.Compared = sum.compared
+			d.report.History = sum.history
 		}
 		provisional := func(r fleet.Remnant) bool {
 			return r.Provisional && r.Table == sum.replaced.Copy && sum.replaced.Successor.Covers(r.Successor)
 		}
 		if slices.ContainsFunc(s.Remnants, provisional) { // This copy was its home, though it may have been failed over since.
 			d.report.FinalUnsent = map[keyspace.TableID]kv.Timestamp{sum.replaced.Copy: sum.replaced.Sent + 1}
+			d.report.FinalHistory = sum.replacedHistory
 		}
 	})
 }
@@ -180,6 +183,8 @@ type standbySummary struct {
 	firstWrites   []kv.Version
 	replaced      eval.Replaced // Its Copy is zero unless all the ranges name the same one, and the same successor.
 	answered      bool
+
+	history, replacedHistory fleet.History
 }
 
 func newStandbySummary() *standbySummary {
@@ -190,6 +195,9 @@ func (s *standbySummary) add(answer eval.Assigned) {
 	s.sent = min(s.sent, answer.Sent)
 	s.resumed = max(s.resumed, answer.InheritedClock)
 	s.firstWrites = append(s.firstWrites, answer.FirstWrites...)
+	s.history = append(s.history, answer.History...)
+	replaced := fleet.NewHistory(answer.Bounds.First, answer.Bounds.Last, &answer.Replaced.Tail)
+	s.replacedHistory = append(s.replacedHistory, replaced...)
 	s.compared = s.compared && answer.Compared
 	switch {
 	case !s.answered:

@@ -93,6 +93,9 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		}
 		return page, err
 	}
+	if w.Unchecked != 0 {
+		w.Remnant = w.Checked(0) // It may turn out to be ahead.
+	}
 	var answer eval.Salvaged
 	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Place: cursor.Place}
 	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole

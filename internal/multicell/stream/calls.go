@@ -21,7 +21,7 @@ const (
 	methodVerify  = "verify"
 	methodCompare = "compare"
 
-	methodSeenWrites = "seen-writes"
+	methodCheckHistory = "check-seen-writes"
 )
 
 // Methods returns what the Desk's receivers serve.
@@ -35,7 +35,7 @@ func (d *Desk) Methods() actor.Methods {
 		methodVerify:  actor.Typed(d.verify),
 		methodCompare: actor.Typed(d.compare),
 
-		methodSeenWrites: actor.Typed(d.seenWrites),
+		methodCheckHistory: actor.Typed(d.checkHistory),
 	}
 }
 
@@ -54,6 +54,9 @@ type request struct {
 	MaxLag   time.Duration     `json:"max_lag_ns,omitempty"`
 
 	Frozen fleet.Revision `json:"frozen,omitempty"`
+
+	History     fleet.History `json:"history,omitempty"`
+	FirstWrites []kv.Version  `json:"first_writes,omitempty"`
 }
 
 // Report asks a stream's receiver how far it has come. If m is not nil, the
@@ -110,18 +113,6 @@ func (d *Desk) release(t *actor.Task, req request) ([]End, error) {
 	})
 }
 
-// FirstUnseen returns the earliest of a home's eval.FirstWrites that a stream has not seen, or zero.
-func FirstUnseen(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fleet.Map, versions []kv.Version) (kv.Version, error) {
-	req := request{Stream: id, Serial: serial, Map: m}
-	seen, err := actor.Call[seenWrites](t, Address(cell, id), methodSeenWrites, req, actor.Timeout)
-	return seen.firstUnseen(versions), err
-}
-
-func (d *Desk) seenWrites(t *actor.Task, req request) (seenWrites, error) {
-	d.Follow(req.Serial, req.Map)
-	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (seenWrites, error) { return r.firstWrites, nil })
-}
-
 var (
 	errBusy     = adminapi.Errorf(adminapi.Refused, "stream_busy", "the standby is still applying the stream")
 	errNotReady = adminapi.Errorf(adminapi.Refused, "not_ready", "the standby has not caught up with its stream yet")
@@ -144,6 +135,9 @@ func (d *Desk) dismiss(t *actor.Task, req request) (none struct{}, err error) {
 		return none, err
 	}
 	if err := deleteSlots(t, record, req.Stream); err != nil {
+		return none, err
+	}
+	if err := record.Beside(t, deleteLandmarkRows(req.Stream, record.Value)...); err != nil {
 		return none, err
 	}
 	// The head does not count the parts of a segment that was half stored, so more are deleted than it has.

@@ -47,37 +47,8 @@ type loss struct {
 	// may be incomplete. See eval.ListKeys.
 	Resumed kv.Timestamp `json:"resumed,omitempty"`
 
-	// Unseen is the first write of the first leader at the home that the copy has not seen, or zero. No version from
-	// there on is known to have been copied. See fleet.Straddle.Unseen.
+	// No version from Unseen on is known to have been copied. It may be zero. See fleet.Straddle.Unseen.
 	Unseen kv.Version `json:"unseen,omitempty"`
-}
-
-// seenWrites are the latest eval.FirstWrites that a home has told of while it had lost nothing. The list is never changed
-// in place, because heads share it.
-type seenWrites []kv.Version
-
-// maxSeenWrites bounds seenWrites. A leader that has been forgotten counts as unseen, so a salvage then lists the
-// deletes of its keys as only possible.
-const maxSeenWrites = 128
-
-// with adds the FirstWrites of one answer, apart from the last of a full list.
-func (s seenWrites) with(versions []kv.Version) seenWrites {
-	for _, version := range versions[:min(len(versions), eval.MaxFirstWrites-1)] {
-		if !slices.Contains(s, version) {
-			s = append(slices.Clip(s), version)
-		}
-	}
-	return s[max(0, len(s)-maxSeenWrites):]
-}
-
-// firstUnseen returns the earliest of some versions that is not in the list, or zero.
-func (s seenWrites) firstUnseen(versions []kv.Version) (first kv.Version) {
-	for _, version := range versions {
-		if !slices.Contains(s, version) {
-			first = earlier(first, version)
-		}
-	}
-	return first
 }
 
 // earlier is min for versions, where zero means none.
@@ -156,14 +127,17 @@ func (r *receiver) stopLosers() {
 
 func (r *receiver) hasUnsavedLosses() bool { return !slices.Equal(r.losses, r.applied.Losses) }
 
-// forgetFormerMembers drops the receipts, landmarks and losses of copies that have left the stream.
-func (r *receiver) forgetFormerMembers() {
+// forgetFormerMembers drops the receipts, landmarks and losses of copies that have left the stream. It keeps the
+// landmarks of a standby that has yet to be checked. Followed is the serial of the map that the members follow.
+func (r *receiver) forgetFormerMembers(followed uint64) {
 	current := func(epoch fleet.Epoch, bounds keyspace.Bounds) bool {
 		return slices.ContainsFunc(r.members, func(m *member) bool { return m.Epoch == epoch && m.Bounds.Overlaps(bounds) })
 	}
 	former := func(rc receipt) bool { return !current(rc.epoch, rc.bounds) }
 	r.receipts = slices.DeleteFunc(r.receipts, former)
-	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, former)
+	r.landmarks.byRange = slices.DeleteFunc(r.landmarks.byRange, func(rc receipt) bool {
+		return former(rc) && !r.awaitsCheck(rc.epoch, rc.bounds, followed)
+	})
 	r.losses = slices.DeleteFunc(slices.Clone(r.losses), func(l loss) bool { return !current(l.Epoch, l.Bounds) })
 }
 
@@ -231,7 +205,7 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 		found.Kind = copyWentBack
 	default:
 		if !r.broken { // A broken stream copies nothing more.
-			r.firstWrites = r.firstWrites.with(answer.FirstWrites)
+			r.firstWrites.note(m.Epoch, found.Bounds, answer)
 		}
 		return true
 	}
@@ -241,24 +215,14 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 	} else if found.Kind == homeWentBack {
 		found.Resumed = answer.InheritedClock
 		found.Unseen = r.firstWrites.firstUnseen(answer.FirstWrites)
-		if r.mayDifferBefore(found.Kept, answer) {
-			found.Kept = min(found.Kept, answer.Copied)
-			found.Unseen = earlier(found.Unseen, found.Kept+1)
+		for _, tail := range answer.History.Tails() {
+			// The answers beyond Copied may never have arrived, while the copy got others from other disks of the home's.
+			found.Kept = min(found.Kept, tail.Copied)
+			found.Unseen = earlier(found.Unseen, r.firstSkipped(m.Epoch, found.Bounds, &tail.Tail))
 		}
 	}
 	r.noteLoss(found)
 	return false
-}
-
-// mayDifferBefore reports whether a range that has gone back may differ from its copy even in what it has sent, as it does
-// if a restore was undone. The two are then known to agree only as far as the copy had acknowledged. Either the range has
-// found that from the landmarks, and has lowered Sent, or the stream has seen a first write since then that it lacks.
-// That write may be another range's, in which case a salvage lists a few writes too many.
-func (r *receiver) mayDifferBefore(sent kv.Timestamp, answer *eval.Pulled) bool {
-	unknownToRange := func(write kv.Version) bool {
-		return answer.Copied < write && write <= sent && !slices.Contains(answer.FirstWrites, write)
-	}
-	return answer.Copied != 0 && (answer.Sent < answer.Inherited || slices.ContainsFunc(r.firstWrites, unknownToRange))
 }
 
 // comparedSince reports whether every range of the member's home has been compared since a moment.

@@ -94,11 +94,15 @@ func (rs receipts) coarser() (merged receipts) {
 	return merged
 }
 
-func (rs receipts) encode() (b []byte) {
+func (rs receipts) encode() []byte {
 	for before := len(rs) + 1; len(rs) > maxStoredReceipts && len(rs) < before; {
 		before = len(rs)
 		rs = rs.coarser()
 	}
+	return rs.encodeAll()
+}
+
+func (rs receipts) encodeAll() (b []byte) {
 	for _, r := range rs {
 		b = codec.AppendWord(codec.AppendWord(codec.AppendUint(b, r.bounds.Table), r.bounds.First), r.bounds.Last)
 		b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, r.epoch), r.number), r.newest)

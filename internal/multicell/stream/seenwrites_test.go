@@ -9,10 +9,10 @@ import (
 func TestALeaderThatHasBeenForgottenCountsAsUnseen(t *testing.T) {
 	var seen seenWrites
 	for version := range kv.Version(maxSeenWrites + 1) {
-		seen = seen.with([]kv.Version{version + 1})
+		seen.add(receipt{newest: version + 1})
 	}
-	if first := seen.firstUnseen([]kv.Version{1000, 1, 2}); len(seen) != maxSeenWrites || first != 1 {
-		t.Errorf("it keeps %d versions, and the first unseen one is %d", len(seen), first)
+	if first := seen.firstUnseen([]kv.Version{1000, 1, 2}); len(seen.latest) != maxSeenWrites || first != 1 {
+		t.Errorf("it keeps %d versions, and the first unseen one is %d", len(seen.latest), first)
 	}
 	if first := seen.firstUnseen([]kv.Version{2, 3}); first != 0 {
 		t.Errorf("it has not seen %d", first)

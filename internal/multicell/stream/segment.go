@@ -155,6 +155,9 @@ func partKey(id fleet.StreamID, i int) []byte { return fmt.Appendf(nil, "%spart-
 // storeSegment makes a segment and its head durable. It writes over the last
 // segment's rows, which have been applied, and the head goes last.
 func (r *receiver) storeSegment(t *actor.Task, next *head, shipments []shipment) error {
+	if err := r.storeLandmarks(t, next); err != nil {
+		return err
+	}
 	var parts []kv.Op
 	if len(shipments) > 0 {
 		for part := range slices.Chunk(snappy.Encode(nil, encodeShipments(shipments)), partSize) {

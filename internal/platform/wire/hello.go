@@ -16,7 +16,7 @@ import (
 const Magic = "\xceLLS"
 
 // Version is the protocol that this build speaks.
-const Version = 9
+const Version = 10
 
 const maxHelloSize = 16 << 10
 

@@ -107,6 +107,9 @@ type Evaluator struct {
 	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
 	hasWritten     bool         // This tenure has written as the home in this epoch; see FirstWrites.
 
+	// latestFirstWrite bounds the first writes that a follower may lack, including those that FirstWrites has left out.
+	latestFirstWrite kv.Version
+
 	backlogShare uint64 // See SetBacklogShare.
 	largeEntries largeEntries
 
@@ -142,6 +145,8 @@ func New(reader Reader, bounds keyspace.Bounds, meta Meta, limits Limits, now Ti
 		inherited:      meta.Span.Outbox.Followers,
 		inheritedClock: meta.Clock,
 		largeEntries:   inheritedLargeEntries(&meta.Span.Outbox),
+
+		latestFirstWrite: meta.Span.Outbox.Last,
 	}
 }
 
@@ -328,7 +333,6 @@ func (e *Evaluator) write(c Change) {
 		panic(fmt.Sprintf("eval: a write at %x is outside the range's bounds %+v", c.Position, e.bounds))
 	}
 	e.grow(changeSize(c.Key, c.Row.Value))
-	e.noteFirstWrite()
 	if c.Deleted {
 		e.graves.note(c.Key, c.Row.Version)
 	}
@@ -352,6 +356,7 @@ func (e *Evaluator) write(c Change) {
 
 // grow accounts for something that the batch stores, and a follower will need.
 func (e *Evaluator) grow(size int) {
+	e.noteFirstWrite()
 	_, followed := e.Leased()
 	e.size, e.batch.Ship = e.size+size, e.batch.Ship || followed
 }

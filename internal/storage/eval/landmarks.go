@@ -25,7 +25,7 @@ func (l Landmarks) With(answer *Pulled, lastEntry kv.Timestamp) Landmarks {
 	if answer.Last <= answer.To {
 		l.Entry = max(l.Entry, answer.Last, 1) // To know that there has been no entry is to know something.
 	}
-	for _, version := range answer.FirstWrites[:min(len(answer.FirstWrites), MaxFirstWrites-1)] { // See FirstWrites.list.
+	for _, version := range answer.FirstWrites {
 		if version <= answer.To {
 			l.FirstWrite = max(l.FirstWrite, version)
 		}
@@ -40,7 +40,7 @@ func (e *Evaluator) checkLandmarks(f *Follower, p Pull) (err error) {
 		return nil // Nothing is known of what it has; see bringsBackFormerStandby.
 	}
 	write := p.Landmarks.FirstWrite
-	differs := f.Copied < write && write <= f.Sent && !slices.Contains(e.batch.Meta.Span.Outbox.FirstWrites[:], write)
+	differs := f.Copied < write && write <= f.Sent && !slices.Contains(e.batch.Meta.Span.Outbox.FirstWrites.list(), write)
 	seemsBehind := p.After <= f.Sent && !f.Ahead && !f.Lost
 	if !differs && seemsBehind && p.Tenure != e.opened { // A follower that knows this tenure has been checked in it.
 		differs, err = e.hasOtherEntries(f, p)

@@ -3,6 +3,7 @@ package eval_test
 import (
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -38,5 +39,59 @@ func TestAHomeChecksTheLandmarksOfAFollowerThatSeemsBehind(t *testing.T) {
 				t.Errorf("%+v was answered with %+v", pull, answer)
 			}
 		})
+	}
+}
+
+// Each leader writes twice, and the follower receives every write and acknowledges none.
+func TestAReplacedStandbysHistoryHasEveryEntryThatItWasSentAndNoOther(t *testing.T) {
+	r := newHome(t, standbyCopy, incomingCopy)
+	var received []eval.Landmarks
+	var latest eval.Landmarks
+	for range eval.MaxFirstWrites {
+		r.elect()
+		for range 2 {
+			r.write("k", "v")
+			answer, _ := r.pull(eval.Pull{Follower: standbyCopy, Close: true})
+			latest = latest.With(&answer, 0)
+			received = append(received, latest)
+		}
+	}
+	withoutStandby := eval.Role{Epoch: 1, Revision: 2, Mode: eval.Home}
+	r.assign(withoutStandby, incomingCopy)
+	r.elect()
+	history := fleet.NewHistory(0, 0, new(r.assign(withoutStandby, incomingCopy).Replaced.Tail))
+	tail, coarse := history.Tails()[0], history.Coarse().Tails()[0]
+	for i, l := range received {
+		named := i/2 < eval.MaxFirstWrites-1
+		if tail.Has(l.Entry, l.FirstWrite) != named {
+			t.Errorf("it is wrong about write %d, with %+v: %+v", i, l, tail)
+		}
+		if tail.Has(l.Entry, l.FirstWrite+1) || i%2 == 1 && tail.Has(l.Entry+1, l.FirstWrite) {
+			t.Errorf("it has another history's entry in place of write %d: %+v", i, tail)
+		}
+		if coarse.Has(l.Entry, l.FirstWrite) {
+			t.Errorf("the coarse history vouches for write %d", i)
+		}
+	}
+}
+
+// If the list were shortened, it would no longer show that a leader had been left out.
+func TestAFullListOfFirstWritesStaysUntilTheLeadersThatItLeftOutAreCopied(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	var answer eval.Pulled
+	for range eval.MaxFirstWrites {
+		r.elect()
+		r.write("k", "v")
+		answer, _ = r.pull(eval.Pull{Follower: standbyCopy, Close: true})
+	}
+	r.elect()
+	r.write("k", "v")
+	for _, leader := range []string{"the one that was left out", "a later one"} {
+		copied := eval.Pull{Follower: standbyCopy, After: answer.To, Copied: answer.To}
+		r.pull(copied)
+		if later, _ := r.pull(copied); len(later.FirstWrites) != eval.MaxFirstWrites {
+			t.Errorf("with %s as its leader, it tells of %v", leader, later.FirstWrites)
+		}
+		r.elect()
 	}
 }

@@ -39,6 +39,15 @@ type Follower struct {
 	Ahead    bool         // It has been given more than Sent, so this range has lost part of its log. See also Landmarks.
 }
 
+// agreed returns how far the follower is known to have this range's history and no other. Sent does not show that,
+// because the answers may never have arrived. But it is all that is known of a former standby that has come back.
+func (f *Follower) agreed() kv.Timestamp {
+	if f.Lost && f.Copied == 0 {
+		return f.Sent
+	}
+	return f.Copied
+}
+
 // The flags of an encoded Follower.
 const (
 	followerLost = 1 << iota

@@ -90,8 +90,12 @@ type Pulled struct {
 	// kept is later, and none that it has written since is earlier.
 	InheritedClock kv.Timestamp `json:",omitempty"`
 
-	// FirstWrites are the Outbox's.
-	FirstWrites []kv.Version `json:",omitempty"`
+	// History comes with InheritedClock, and has the range's tail for this follower.
+	History fleet.History `json:",omitempty"`
+
+	// FirstWrites are the Outbox's, and Afters has the FirstWrite.After of each.
+	FirstWrites []kv.Version   `json:",omitempty"`
+	Afters      []kv.Timestamp `json:",omitempty"`
 
 	// Frozen is the revision in which the range is frozen, if Last is its last entry until a later one.
 	Frozen fleet.Revision `json:",omitempty"`
@@ -203,8 +207,10 @@ func (e *Evaluator) compare(f *Follower, p Pull, answer *Pulled) {
 	answer.Ahead = f.Ahead
 	answer.Sent = f.Sent
 	answer.FirstWrites = e.batch.Meta.Span.Outbox.FirstWrites.list()
+	answer.Afters = e.batch.Meta.Span.Outbox.FirstWrites.afters()
 	if f.Ahead || p.Tenure != e.opened { // A follower that knows this tenure has compared itself with it.
 		answer.InheritedClock = e.inheritedClock
+		answer.History = e.history(*f)
 	}
 	if f.Reported {
 		answer.Copied = f.Copied
@@ -237,7 +243,7 @@ func (e *Evaluator) acknowledge(f *Follower, p Pull) error {
 	if covered := cmp.Or(p.Covers, &p.Bounds); covered.First <= e.bounds.First && e.bounds.Last <= covered.Last {
 		f.Reported = f.Reported || p.Copied > f.Copied
 		f.Copied, f.Confirmed = max(f.Copied, p.Copied), max(f.Confirmed, min(p.Confirmed, meta.Time))
-		o.dropCopiedFirstWrites()
+		e.dropCopiedFirstWrites()
 		if p.Tenure == e.opened && p.Confirmed != 0 && f == &o.Followers[0] {
 			e.vouched = confirmation{f.Copy, p.Confirmed}
 		}

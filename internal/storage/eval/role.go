@@ -82,7 +82,7 @@ const (
 func appendSpan(b []byte, s *Span) []byte {
 	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut))|
 		codec.Flag(s.Incomplete, uint64(incomplete))|codec.Flag(s.KeptLead != 0, uint64(withLead))|
-		codec.Flag(s.Outbox.FirstWrites[0] != 0, uint64(withFirstWrites))|codec.Flag(s.Replaced.Copy != 0, withReplaced)|
+		codec.Flag(s.Outbox.FirstWrites[0].Version != 0, uint64(withFirstWrites))|codec.Flag(s.Replaced.Copy != 0, withReplaced)|
 		codec.Flag(s.Former[0].Copy != 0, withFormer))
 	if s.Census != 0 {
 		b = codec.AppendUint(b, s.Census)
@@ -105,7 +105,7 @@ func appendSpan(b []byte, s *Span) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Role.Epoch), s.Role.Revision), s.Role.Source)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendInt(b, s.Role.LagLimit), s.Applied), s.Through)
 	b = appendOutbox(b, &s.Outbox)
-	if s.Outbox.FirstWrites[0] != 0 {
+	if s.Outbox.FirstWrites[0].Version != 0 {
 		b = appendFirstWrites(b, &s.Outbox.FirstWrites)
 	}
 	return b
@@ -174,27 +174,30 @@ type Assigned struct {
 	InheritedClock kv.Timestamp `json:",omitempty"` // See Pulled.
 	FirstWrites    []kv.Version `json:",omitempty"` // See Pulled.
 
+	History fleet.History `json:",omitempty"` // The range's tail for the standby.
+
 	// Compared says that the standby has compared itself with the range under this leader, and has found no loss.
 	Compared bool `json:",omitempty"`
 
 	Replaced Replaced `json:",omitzero"`
 }
 
-// Replaced is how far a range had answered a standby when it dropped it for another.
+// Replaced is what a range had sent to a standby when it dropped it for another.
 type Replaced struct {
 	Copy keyspace.TableID
-	Sent kv.Timestamp
+	fleet.Tail
 
 	Successor fleet.Extent // How far it had answered its incoming copy.
 }
 
 func appendReplaced(b []byte, r Replaced) []byte {
-	b = codec.AppendInt(codec.AppendUint(b, r.Copy), r.Sent)
+	b = fleet.AppendTail(codec.AppendUint(b, r.Copy), &r.Tail)
 	return codec.AppendInt(codec.AppendUint(b, r.Successor.Table), r.Successor.Through)
 }
 
 func readReplaced(r *codec.Reader) (replaced Replaced) {
-	replaced.Copy, replaced.Sent = keyspace.TableID(r.UintUpTo(math.MaxUint32)), kv.Timestamp(r.Int())
+	replaced.Copy = keyspace.TableID(r.UintUpTo(math.MaxUint32))
+	replaced.Tail = fleet.ReadTail(r)
 	replaced.Successor.Table, replaced.Successor.Through = keyspace.TableID(r.UintUpTo(math.MaxUint32)), kv.Timestamp(r.Int())
 	if replaced.Copy == 0 {
 		return Replaced{}
@@ -225,7 +228,8 @@ func (e *Evaluator) assign(a Assign) Assigned {
 			e.batch.Trim = true
 		}
 		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
-			span.Replaced = Replaced{Copy: old.Copy, Sent: old.Sent, Successor: fleet.Extent{Table: next.Copy, Through: next.Sent}}
+			span.Replaced = Replaced{Copy: old.Copy, Tail: span.Outbox.tail(old)}
+			span.Replaced.Successor = fleet.Extent{Table: next.Copy, Through: next.Sent}
 		}
 		sent, returns := e.formerStandbyIn(a)
 		if span.Role = a.Role; a.Role.Mode != Retired {
@@ -249,6 +253,7 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		answer.Sent = standby.Sent
 		answer.InheritedClock = e.inheritedClock
 		answer.FirstWrites = span.Outbox.FirstWrites.list()
+		answer.History = e.history(standby)
 		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
 	}
 	return answer

@@ -136,7 +136,7 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 			},
 			Census: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
 			KeptLead: wide,
-			Replaced: eval.Replaced{Copy: math.MaxUint32, Sent: wide, Successor: fleet.Extent{Table: math.MaxUint32, Through: wide}},
+			Replaced: eval.Replaced{Copy: math.MaxUint32, Successor: fleet.Extent{Table: math.MaxUint32, Through: wide}},
 			Outbox: eval.Outbox{
 				Followers: [2]eval.Follower{follower, follower},
 				Start:     wide, Floor: wide, Last: wide, Since: wide, Written: math.MaxUint64, Trimmed: math.MaxUint64,
@@ -144,8 +144,10 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 		},
 	}
 	for i := range meta.Span.Outbox.FirstWrites {
-		meta.Span.Outbox.FirstWrites[i] = wide
+		meta.Span.Outbox.FirstWrites[i] = eval.FirstWrite{Version: wide}
+		meta.Span.Replaced.Runs[i] = fleet.Run{FirstWrite: wide, LastEntry: wide}
 	}
+	meta.Span.Replaced.Sent = wide
 	for i := range meta.Span.Former {
 		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide}
 	}

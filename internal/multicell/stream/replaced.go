@@ -1,0 +1,57 @@
+package stream
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// A Finding is the result of comparing a replaced standby with its home's fleet.History.
+type Finding struct {
+	Differs bool       `json:"differs,omitempty"` // The copy has received an entry that its home may lack.
+	Unseen  kv.Version `json:"unseen,omitempty"`  // See fleet.Straddle.Unseen.
+}
+
+// CheckHistory compares an Unchecked remnant with what its home had sent to it. Its stream must have released it.
+func CheckHistory(t *actor.Task, s fleet.Span, r fleet.Remnant, serial uint64, m *fleet.Map) (Finding, error) {
+	req := request{
+		Stream: r.Unchecked, Serial: serial, Map: m, Copy: r.Table, Epoch: r.Epoch, Position: s.First, Last: s.Last,
+		History: r.History, FirstWrites: r.FirstWrites,
+	}
+	return actor.Call[Finding](t, Address(r.Cell, r.Unchecked), methodCheckHistory, req, actor.Timeout)
+}
+
+func (d *Desk) checkHistory(t *actor.Task, req request) (Finding, error) {
+	d.Follow(req.Serial, req.Map)
+	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (Finding, error) { return r.checkHistory(req), nil })
+}
+
+func (r *receiver) checkHistory(req request) Finding {
+	found := Finding{Unseen: r.firstWrites.firstUnseen(req.FirstWrites)}
+	for _, tail := range req.History.Tails() {
+		bounds := keyspace.Bounds{Table: req.Copy, First: max(tail.First, req.Position), Last: min(tail.Last, req.Last)}
+		if bounds.First > bounds.Last {
+			continue // The span has split since.
+		}
+		for _, known := range r.landmarks.byRange.within(req.Epoch, bounds) {
+			found.Differs = found.Differs || !tail.Has(kv.Timestamp(known.number), known.newest)
+		}
+		found.Unseen = earlier(found.Unseen, r.firstSkipped(req.Epoch, bounds, &tail.Tail))
+	}
+	return found
+}
+
+// awaitsCheck reports whether a part of a copy that has left the stream may have yet to be compared with its home.
+func (r *receiver) awaitsCheck(epoch fleet.Epoch, bounds keyspace.Bounds, followed uint64) bool {
+	if r.desk.serial < followed {
+		return true // The desk's map is older than the one that the members follow.
+	}
+	return slices.ContainsFunc(r.desk.fleet.Spans, func(s fleet.Span) bool {
+		return slices.ContainsFunc(s.Remnants, func(retired fleet.Remnant) bool {
+			return retired.Unchecked == r.id && retired.Epoch == epoch && s.Bounds(retired.Copy).Overlaps(bounds)
+		})
+	})
+}
