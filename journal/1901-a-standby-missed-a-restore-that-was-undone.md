@@ -92,7 +92,7 @@ Three narrower gaps had been found by reading, and are closed too.
 | Nothing is restored. The standby fails with the writes of several leaders unacknowledged. | `TestStoryASilentStandbyIsFreedThoughItHadNotAcknowledgedSeveralLeaders` | It passed. It guards against a false alarm. |
 
 `TestAReplacedStandbysHistoryHasEveryEntryThatItWasSentAndNoOther`, `TestAFullListOfFirstWritesStaysUntilTheLeadersThatItLeftOutAreCopied` and `TestTheLandmarksOfAnyNumberOfRangesOutlastTheirReceiver` cover the parts. No story has 128 leaders or 2,000 ranges.
-This work also found [2220](2220-a-false-delete-after-a-restore-was-undone.md).
+This work also found [2220](2220-a-false-delete-after-a-restore-was-undone.md) and [2221](2221-a-final-figure-from-another-history.md).
 
 ## The cost of that fix
 
@@ -105,6 +105,3 @@ None of this was measured.
 - After an ordinary restore, a salvage also lists the writes that were on their way when the disks were copied. The home still has them, and the list says `uncertain`, as before.
 - A standby that is known to be ahead from its reports alone now always waits for its receiver's check before it can be salvaged.
 - A stream of more than 2,000 ranges makes one more write for each segment.
-
-One comparison still goes by timestamps: whether the home's final figure comes from the successor's history ([1740](1740-a-restore-that-was-undone-freed-an-old-standby.md)). By reading, to defeat it the restore must be undone between the replacement and that figure,
-the returning disks must have sent lost answers to the same successor, and the home must be failed over before that successor has pulled again. No test shows it.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -204,4 +205,50 @@ func (l *orderLog) writeUnderNewLeaders(home *site, count int) {
 		})
 	}
 	l.wait(time.Second)
+}
+
+// The former disks have sent the standby an order, and have sent its successor later answers that never arrived. So when
+// they return after a failover, they seem to be from the history that the successor has copied.
+func TestStoryAReplacedStandbyIsKeptThoughTheReturningDisksHadAnsweredItsSuccessor(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		l.placeAndWait("1")
+		l.routes.cut(l.routes.bothWays(standby, l.directory))
+		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+		l.failOverAtAnyLoss(standby)
+		l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
+		l.wait(time.Second)
+		successor, old := l.site(span().Incoming.Cell), span().Standby.Copy
+
+		l.routes.cut(l.routes.bothWays(home, successor))
+		l.wait(100 * ms)
+		goBack := home.prepareRestore()
+		l.place(watchedOrder+"2", false)
+		l.wait(1500 * ms)
+		_, copied := l.rows(span(), old)[watchedOrder+"2"]
+		l.must(copied, "the standby lacks the order")
+		standby.each((*machine).cutPower)
+		l.wait(time.Second)
+		l.routes.detained = nil
+		l.routes.drop(l.routes.all)
+		l.routes.mend([]*route{l.routes.between(successor, home)})
+		l.wait(1500 * ms)
+		undo := home.prepareRestore()
+
+		goBack()
+		home.each(func(m *machine) { m.stepClock(-time.Minute) })
+		l.routes.drop(l.routes.all)
+		l.routes.heal()
+		l.routes.detained = nil
+		l.awaitReplacement(standby)
+		l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		l.failOverAtAnyLoss(home)
+		undo()
+		home.each(func(m *machine) { m.stepClock(time.Minute) })
+		l.failBackEveryCell()
+		l.wait(10 * time.Second)
+		l.settle()
+		l.must(l.salvageable()[watchedOrder+"2"], "the salvage lacks order 2")
+	})
 }

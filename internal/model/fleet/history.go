@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -21,6 +22,9 @@ const MaxRuns = 8
 type Tail struct {
 	Copied kv.Timestamp // The follower has acknowledged every entry up to this, so the two agree that far.
 	Sent   kv.Timestamp // No answer has reached beyond this.
+
+	// Reporter names the leader that gave a provisional figure. See eval.Reporters.
+	Reporter uint32 `json:",omitempty"`
 
 	// The first run is that of the leaders whose first writes are no later than Copied, and has no FirstWrite. The
 	// others follow in order, and unused ones are zero. An entry whose leader has no name is in none of them.
@@ -65,6 +69,7 @@ func AppendTail(b []byte, t *Tail) []byte {
 		named++
 	}
 	b = codec.AppendInt(codec.AppendInt(b, t.Sent), t.Sent-t.Copied)
+	b = codec.AppendUint(b, t.Reporter)
 	b = codec.AppendUint(codec.AppendInt(b, t.Runs[0].LastEntry-t.Copied), named)
 	for _, run := range t.Runs[1 : named+1] {
 		b = codec.AppendInt(codec.AppendInt(b, run.FirstWrite-t.Copied), run.LastEntry-t.Copied)
@@ -76,6 +81,7 @@ func AppendTail(b []byte, t *Tail) []byte {
 func ReadTail(r *codec.Reader) (t Tail) {
 	t.Sent = kv.Timestamp(r.Int())
 	t.Copied = t.Sent - kv.Timestamp(r.Int())
+	t.Reporter = uint32(r.UintUpTo(math.MaxUint32))
 	t.Runs[0].LastEntry = t.Copied + kv.Timestamp(r.Int())
 	for i := range min(r.UintUpTo(MaxRuns-1), MaxRuns-1) {
 		run := Run{FirstWrite: t.Copied + kv.Version(r.Int()), LastEntry: t.Copied + kv.Timestamp(r.Int())}

@@ -176,6 +176,24 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 	return a
 }
 
+// reportersOf returns the eval.Assign.Reporters for a piece of a span's copy.
+func reportersOf(s fleet.Span, piece keyspace.Bounds) map[keyspace.TableID][]uint32 {
+	reporters := map[keyspace.TableID][]uint32{}
+	for _, r := range s.Remnants {
+		if !r.Provisional {
+			continue
+		}
+		var names []uint32
+		for _, tail := range r.History.Tails() {
+			if tail.First <= piece.Last && piece.First <= tail.Last {
+				names = append(names, tail.Reporter)
+			}
+		}
+		reporters[r.Table] = names
+	}
+	return reporters
+}
+
 // A standbySummary is what some of a home's ranges say of their standby. See fleet.SpanReport.Unsent.
 type standbySummary struct {
 	sent, resumed kv.Timestamp
@@ -214,6 +232,9 @@ func (s *standbySummary) add(answer eval.Assigned) {
 // assign returns once every range in a piece has its role, and if that is to be
 // frozen, has drained. A range may first have to be created, or split. It adds their answers to sum.
 func (e *Envoy) assign(t *actor.Task, a eval.Assign, piece keyspace.Bounds, h *herald, sum *standbySummary) {
+	if h != nil { // Otherwise the Assign has no role.
+		a.Reporters = reportersOf(h.span, piece)
+	}
 	for pause := retryAfter; ; {
 		var answer eval.Assigned
 		_, err := eval.ParseAnswer(t.Exec(e.config.Name, eval.Control{Assign: &a}.Command(piece, nil), actor.Timeout), &answer)

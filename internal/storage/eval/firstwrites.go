@@ -106,8 +106,10 @@ func (o *Outbox) tail(f Follower) fleet.Tail {
 	return t
 }
 
-func (e *Evaluator) history(f Follower) fleet.History {
-	return fleet.NewHistory(e.bounds.First, e.bounds.Last, new(e.batch.Meta.Span.Outbox.tail(f)))
+func (e *Evaluator) history(f Follower, reporter uint32) fleet.History {
+	tail := e.batch.Meta.Span.Outbox.tail(f)
+	tail.Reporter = reporter
+	return fleet.NewHistory(e.bounds.First, e.bounds.Last, &tail)
 }
 
 func appendFirstWrites(b []byte, w *FirstWrites) []byte {

@@ -210,7 +210,7 @@ func (e *Evaluator) compare(f *Follower, p Pull, answer *Pulled) {
 	answer.Afters = e.batch.Meta.Span.Outbox.FirstWrites.afters()
 	if f.Ahead || p.Tenure != e.opened { // A follower that knows this tenure has compared itself with it.
 		answer.InheritedClock = e.inheritedClock
-		answer.History = e.history(*f)
+		answer.History = e.history(*f, 0)
 	}
 	if f.Reported {
 		answer.Copied = f.Copied

@@ -61,8 +61,9 @@ type Span struct {
 	// range had a lead when it stopped being the home. See dates.go.
 	KeptLead kv.Timestamp
 
-	Replaced Replaced // The last standby that a home has dropped for another.
-	Former   Former   // Of a home.
+	Replaced  Replaced  // The last standby that a home has dropped for another.
+	Reporters Reporters // Of a home.
+	Former    Former    // Of a home.
 }
 
 // These are added to an encoded Mode, to say what follows it, and whether the range is Incomplete.
@@ -75,15 +76,16 @@ const (
 	modeFlags            = withCensus | withCut | incomplete | withLead | withFirstWrites
 
 	// These are beyond the bits of a Mode.
-	withReplaced = 256
-	withFormer   = 512
+	withReplaced  = 256
+	withFormer    = 512
+	withReporters = 1024
 )
 
 func appendSpan(b []byte, s *Span) []byte {
 	b = codec.AppendUint(b, uint64(s.Role.Mode)|codec.Flag(s.Census != 0, uint64(withCensus))|codec.Flag(s.Cut.At != 0, uint64(withCut))|
 		codec.Flag(s.Incomplete, uint64(incomplete))|codec.Flag(s.KeptLead != 0, uint64(withLead))|
 		codec.Flag(s.Outbox.FirstWrites[0].Version != 0, uint64(withFirstWrites))|codec.Flag(s.Replaced.Copy != 0, withReplaced)|
-		codec.Flag(s.Former[0].Copy != 0, withFormer))
+		codec.Flag(s.Former[0].Copy != 0, withFormer)|codec.Flag(s.Reporters[0] != 0, withReporters))
 	if s.Census != 0 {
 		b = codec.AppendUint(b, s.Census)
 	}
@@ -95,6 +97,9 @@ func appendSpan(b []byte, s *Span) []byte {
 	}
 	if s.Replaced.Copy != 0 {
 		b = appendReplaced(b, s.Replaced)
+	}
+	if s.Reporters[0] != 0 {
+		b = appendReporters(b, &s.Reporters)
 	}
 	if s.Former[0].Copy != 0 {
 		b = appendFormer(b, &s.Former)
@@ -112,8 +117,8 @@ func appendSpan(b []byte, s *Span) []byte {
 }
 
 func readSpan(r *codec.Reader) (s Span) {
-	bits := r.UintUpTo(uint64(Retired|modeFlags) | withReplaced | withFormer)
-	mode := Mode(bits &^ (withReplaced | withFormer))
+	bits := r.UintUpTo(uint64(Retired|modeFlags) | withReplaced | withFormer | withReporters)
+	mode := Mode(bits &^ (withReplaced | withFormer | withReporters))
 	s.Incomplete = mode&incomplete != 0
 	if mode&withCensus != 0 {
 		s.Census = fleet.Census(r.Uint())
@@ -126,6 +131,9 @@ func readSpan(r *codec.Reader) (s Span) {
 	}
 	if bits&withReplaced != 0 {
 		s.Replaced = readReplaced(r)
+	}
+	if bits&withReporters != 0 {
+		s.Reporters = readReporters(r)
 	}
 	if bits&withFormer != 0 {
 		s.Former = readFormer(r)
@@ -149,6 +157,9 @@ type Assign struct {
 
 	// Followers are the copies of a home's standby and incoming, or zero.
 	Followers [2]keyspace.TableID
+
+	// Reporters has, for each standby whose final figure is awaited, the leaders that gave its provisional one.
+	Reporters map[keyspace.TableID][]uint32 `json:",omitempty"`
 
 	// Released is a following role whose stream has been applied to its end. A
 	// follower takes no other part before that.
@@ -230,6 +241,9 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
 			span.Replaced = Replaced{Copy: old.Copy, Tail: span.Outbox.tail(old)}
 			span.Replaced.Successor = fleet.Extent{Table: next.Copy, Through: next.Sent}
+			if !span.mayGiveFinalFigure(old.Copy, a) {
+				span.Replaced = Replaced{}
+			}
 		}
 		sent, returns := e.formerStandbyIn(a)
 		if span.Role = a.Role; a.Role.Mode != Retired {
@@ -249,11 +263,12 @@ func (e *Evaluator) assign(a Assign) Assigned {
 	}
 	drained := span.Role.Mode == Frozen && !e.batch.Ship && span.Outbox.drained()
 	answer := Assigned{Bounds: e.bounds, Role: span.Role, Drained: drained, Replaced: span.Replaced}
+	reporter := e.noteReporter()
 	if standby := span.Outbox.Followers[0]; standby.Copy != 0 {
 		answer.Sent = standby.Sent
 		answer.InheritedClock = e.inheritedClock
 		answer.FirstWrites = span.Outbox.FirstWrites.list()
-		answer.History = e.history(standby)
+		answer.History = e.history(standby, reporter)
 		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
 	}
 	return answer

@@ -35,7 +35,7 @@ const (
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the
 // encodings, with the widest possible numbers.
 const (
-	maxHeaderSize  = 896 // Meta, the flags, and the lengths of the lists.
+	maxHeaderSize  = 960 // Meta, the flags, and the lengths of the lists.
 	changeOverhead = 32
 	retryOverhead  = 40
 

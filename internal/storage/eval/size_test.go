@@ -148,6 +148,9 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 		meta.Span.Replaced.Runs[i] = fleet.Run{FirstWrite: wide, LastEntry: wide}
 	}
 	meta.Span.Replaced.Sent = wide
+	for i := range meta.Span.Reporters {
+		meta.Span.Reporters[i] = math.MaxUint32
+	}
 	for i := range meta.Span.Former {
 		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide}
 	}
