@@ -1,9 +1,9 @@
 # A restored home took its standby for a former one
 
 - Bug: review-2101
-- Status: partly fixed
+- Status: fixed
 - What happened: A restored directory overruled a span's history, and the home was later restored to disks from that history. Nobody noticed that the home had gone back. Its standby was backfilled again, and an accepted job was lost.
-- Test: `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart` and the marked `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills` in `internal/lab/sim`
+- Test: `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills` and `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyStandbys` in `internal/lab/sim`, and `TestAFollowerFromAfterTheHomesRoleIsNeverTakenForAFormerOne` in `internal/storage/eval`
 - Found by a random generator: no
 
 ## The cause
@@ -22,10 +22,13 @@ If the restored range takes a write and then changes its leader before it gets t
 
 The attempt stopped counting revisions, and recognized only a standby that the present leader had dropped. The second story then passed. It was not kept, because any election in the home would bring back the bug of 2080, which takes one restore where this takes two.
 
-## The fix
+## A second fix
 
 A range now stores the followers that it has dropped, and takes only those for former standbys. [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md) has the details, the cost, and the limit of that list.
 
-## What is open
+Once that list was full, the count of revisions decided again. A story that filled it with backfills that were given up still lost the job.
 
-Once that list is full, the count of revisions decides again. The marked story fills it with backfills that are given up, and still loses the job. The review in 2100 has the details.
+## The fix
+
+A span's record now says in which revision each follower was added. A range never takes a follower for a former one if that is later than the range's own role, however many followers it has dropped.
+2100 has the details and the cost.

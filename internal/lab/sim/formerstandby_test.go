@@ -2,11 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -16,6 +17,13 @@ import (
 
 // In these, a restored directory overrules the record that dropped a standby of jobs.
 // See journal/2080-a-restored-directory-brought-back-a-former-standby.md.
+
+// leaveToSoak is for the stories that overflow eval.Former. The tests in eval/former_test.go cover that in CI.
+func leaveToSoak(t *testing.T) {
+	if os.Getenv("CELLSTONE_SOAK") == "" {
+		t.Skip("this story is too slow for CI; set CELLSTONE_SOAK=1")
+	}
+}
 
 func failoverAtAnyCost(s *site) adminapi.FailoverRequest {
 	return adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true}
@@ -68,10 +76,14 @@ func (sc *scene) restoreDirectoryAwayFromHome(before backup) {
 
 // abandonFailoverOfHome has the directory fence a job's span, and then forget the failover in a restart.
 func (sc *scene) abandonFailoverOfHome(o *jobcheck.Order) {
+	sc.abandonFailoverOf(func() fleet.Span { return sc.docket(o) })
+}
+
+func (sc *scene) abandonFailoverOf(span func() fleet.Span) {
 	sc.wait(8 * time.Second)
-	before := sc.docket(o).Revision
+	before := span().Revision
 	sc.operator.failOver(failoverAtAnyCost(sc.home), func(adminapi.Failover, error) {})
-	sc.expect("the span was fenced", func() bool { return sc.docket(o).Phase == fleet.Fenced && sc.docket(o).Revision != before })
+	sc.expect("the span was fenced", func() bool { return span().Phase == fleet.Fenced && span().Revision != before })
 	sc.directory.each(restart)
 }
 
@@ -84,9 +96,7 @@ func TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby(t *tes
 }
 
 func TestStoryAHomeThatHasDroppedManyFollowersLosesNoJobToAFormerStandby(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2100", Symptom: `finding the job .* there is no job named`, ByChance: true, Soak: true}) {
-		return
-	}
+	leaveToSoak(t)
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		before := sc.directory.backUp()
@@ -139,9 +149,7 @@ func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart(t *tes
 }
 
 func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2101", Symptom: `finding the job .* there is no job named`, ByChance: true, Soak: true}) {
-		return
-	}
+	leaveToSoak(t)
 	tellOfHomeInForgottenHistory(t, len(eval.Former{})+1, (*scene).writeAndRestartAlone)
 }
 
@@ -186,5 +194,168 @@ func tellOfHomeInForgottenHistory(t *testing.T, backfills int, afterRestore func
 		afterRestore(sc, service)
 		sc.wait(20 * time.Second)
 		sc.mustHaveJob(service)
+	})
+}
+
+// fourCells has two cells between which a span's standby can move, while its first standby is away.
+func fourCells() fleetSettings {
+	settings := plainFleet()
+	settings.cells = 4
+	settings.cell.nodes = 4
+	settings.cell.batch = 1
+	return settings
+}
+
+func (sc *scene) spareCells() []*site {
+	return slices.DeleteFunc(slices.Clone(sc.cells), func(s *site) bool { return s == sc.home || s == sc.standby })
+}
+
+// replaceStandby cuts off a span's standby, and has it replaced. It returns a backup of the directory from before that,
+// which will not wait to hear from the spare cells.
+func (sc *scene) replaceStandby(span func() fleet.Span) (before backup) {
+	for _, spare := range sc.spareCells() {
+		sc.failOver(spare, anyLoss)
+		sc.wait(10 * time.Second) // Its spans get new standbys.
+	}
+	sc.must(span().Standby.Cell == sc.standby.name && span().Incoming == nil, "the scene is not set: %v", span())
+	before = sc.directory.backUp()
+	sc.isolate(sc.standby)
+	_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.standby))
+	sc.must(err == nil, "the failover of the standby ended in %v", err)
+	sc.expectStandbyToLeave(span, sc.standby)
+	return before
+}
+
+func (sc *scene) expectStandbyToLeave(span func() fleet.Span, s *site) {
+	sc.expect("the standby was replaced", func() bool { return span().Standby != nil && span().Standby.Cell != s.name })
+}
+
+// replaceStandbyOften goes on to overflow the home's list of former followers with standbys that it has answered.
+func (sc *scene) replaceStandbyOften(span func() fleet.Span) (before backup) {
+	before = sc.replaceStandby(span)
+	for range len(eval.Former{}) + 1 {
+		present := sc.site(span().Standby.Cell)
+		sc.failBack(present) // A repeated failover would not give up its standbys.
+		away := sc.isolate(present)
+		_, err := sc.operator.awaitFailover(failoverAtAnyCost(present))
+		sc.must(err == nil, "the failover of %s ended in %v", present.name, err)
+		sc.expectStandbyToLeave(span, present)
+		sc.wait(3 * time.Second) // The other spans follow.
+		sc.routes.mend(away)
+		sc.isolate(sc.standby)
+		sc.wait(3 * time.Second)
+	}
+	sc.must(span().Epoch == 1, "the scene is not set: %v", span())
+	return before
+}
+
+// overrule restores the directory where only the first standby hears it, and has it fence a span until its record counts
+// more than so many revisions.
+func (sc *scene) overrule(before backup, span func() fleet.Span, revisions uint64) {
+	sc.restoreDirectoryAwayFromHome(before)
+	for _, spare := range sc.spareCells() {
+		sc.isolate(spare)
+	}
+	sc.abandonFailoverOf(span)
+	for span().Revision.Count() <= revisions {
+		sc.abandonFailoverOf(span)
+	}
+	sc.routes.drop(sc.routes.all)
+	sc.routes.heal()
+}
+
+// Only the directory goes back, so the simulation also fails if a stream of jobs or of a table reports a loss.
+func TestStoryAHomeThatHasReplacedManyStandbysLosesNoJobToAFormerOne(t *testing.T) {
+	leaveToSoak(t)
+	tellOfFleetJobsWith(t, fourCells(), func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		span := func() fleet.Span { return sc.docket(service) }
+		before := sc.replaceStandbyOften(span)
+		sc.splitHomeRange(span())
+		sc.acceptJob(service)
+		sc.overrule(before, span, span().Revision.Count()+1)
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+	})
+}
+
+func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyStandbys(t *testing.T) {
+	leaveToSoak(t)
+	tellOfFleetJobsWith(t, fourCells(), func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		span := func() fleet.Span { return sc.docket(service) }
+		first := span().Standby.Copy
+		before := sc.replaceStandbyOften(span)
+		sc.third = sc.site(span().Standby.Cell)
+		for _, spare := range sc.spareCells() {
+			sc.isolate(spare)
+		}
+		sc.dropStandbyOf(service) // With no standby, the restored home needs no lease.
+		sc.wait(3 * time.Second)
+		goBack := sc.home.prepareRestore()
+		sc.overrule(before, span, 0)
+		sc.expect("the span had a new standby", func() bool {
+			return span().Standby != nil && span().Standby.Copy != first && span().Incoming == nil
+		})
+		sc.acceptJob(service)
+		goBack()
+		sc.writeAndRestartAlone(service)
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+	})
+}
+
+// The span moves, and its old home becomes the standby. The restored directory makes that the home again.
+func TestStoryAHomeOfAnEarlierEpochLosesNoJobToAFormerStandby(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		span := func() fleet.Span { return sc.docket(service) }
+		before := sc.replaceStandby(span)
+		sc.acceptJob(service)
+		sc.failBack(sc.third)
+		sc.drain(sc.home)
+		sc.expect("the span had moved", func() bool { return span().Epoch == 2 })
+		sc.wait(3 * time.Second)
+		sc.overrule(before, span, 0)
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+	})
+}
+
+func (sc *scene) splitHomeRange(s fleet.Span) {
+	h := sc.home.rangeAt(s.Home.Table, s.First)
+	middle := h.Bounds.Middle()
+	sc.expect("the range had split", func() bool {
+		newMeddler(sc.home).split(h, middle)
+		sc.wait(time.Second)
+		return sc.home.rangeAt(s.Home.Table, middle) != sc.home.rangeAt(s.Home.Table, s.First)
+	})
+}
+
+// The simulation fails if the stream takes the copy to be ahead of its home.
+func TestStoryAnIncomingCopyThatWasGivenUpReturnsWithARestoredDirectory(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		span := func() fleet.Span { return sc.docket(service) }
+		sc.drain(sc.standby)
+		sc.expect("the third cell knew of a backfill", func() bool {
+			known, _ := sc.third.stored.Span(span().ID)
+			return known.Incoming != nil
+		})
+		sc.part(sc.directory, sc.third)
+		sc.wait(3 * time.Second)
+		sc.must(span().Incoming != nil, "the scene is not set: %v", span())
+		before := sc.directory.backUp()
+		sc.isolate(sc.standby)
+		sc.isolate(sc.third)
+		sc.expect("the backfill was given up", func() bool { return span().Incoming == nil })
+		sc.wait(2 * time.Second)
+		sc.splitHomeRange(span())
+		sc.restoreDirectoryAwayFromHome(before)
+		sc.abandonFailoverOfHome(service)
+		sc.routes.drop(sc.routes.all)
+		sc.routes.heal()
+		sc.wait(20 * time.Second)
+		sc.failBack(sc.standby)
 	})
 }

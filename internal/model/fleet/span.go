@@ -53,6 +53,9 @@ type Follower struct {
 	// two were equal when the epoch began.
 	Seed bool `json:"seed,omitempty"`
 
+	// Added is the revision that began the backfill of a copy with Seed. A home whose role is older has never had it.
+	Added Revision `json:"added,omitempty"`
+
 	// Replaces says that the span may have had another standby earlier in the epoch, which remote readers may have seen
 	// further than this copy. Of the copies with Seed, only the first of a new table is known not to.
 	Replaces bool `json:"replaces,omitempty"`

@@ -58,20 +58,27 @@ func newDraft(l ledger, v *view, pace Pace, random *rand.Rand) *draft {
 // put revises a span's record, and logs why.
 func (d *draft) put(s fleet.Span, what string) { d.tell(what, d.revise(s)) }
 
-// revise gives a span a new record, which it returns. One that may be out of date stays in its era, or it
-// would outrank the truth.
+// revise gives a span a new record, which it returns.
 func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
 	s.Holders = d.Map.HoldersOf(s)
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
 	s.HomeBehind = s.HomeBehind && s.Phase == fleet.Frozen
-	if s.Revision++; d.trusts(d.Map.Spans[i]) {
-		s.Revision = s.Revision.In(d.Map.Era)
-	}
+	s.Revision = d.nextRevision(s)
 	d.Map.Spans[i] = s
 	d.touched[s.ID] = true
 	d.changed = true
 	return s
+}
+
+// nextRevision returns the revision of a span's next record. One that may be out of date stays in its era, or it would
+// outrank the truth.
+func (d *draft) nextRevision(s fleet.Span) fleet.Revision {
+	next := s.Revision + 1
+	if d.trusts(d.Map.Spans[d.indexOf(s)]) {
+		return next.In(d.Map.Era)
+	}
+	return next
 }
 
 func (d *draft) tell(what string, s fleet.Span) {

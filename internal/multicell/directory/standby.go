@@ -163,7 +163,7 @@ func (d *draft) room(of fleet.Span, to string) bool {
 
 func (d *draft) seed(s fleet.Span, to string, stream fleet.StreamID) {
 	first := s.Standby == nil && s.Revision.Count() == revisionCreated
-	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Seed: true, Replaces: !first}
+	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Seed: true, Added: d.nextRevision(s), Replaces: !first}
 	d.put(s, "seeding")
 }
 

@@ -171,6 +171,7 @@ func (e *Envoy) assignment(s fleet.Span, c fleet.Copy) eval.Assign {
 	for i, f := range []*fleet.Follower{s.Standby, s.Incoming} {
 		if f != nil {
 			a.Followers[i] = f.Table
+			a.Added[i] = f.Added
 		}
 	}
 	return a

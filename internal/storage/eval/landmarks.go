@@ -37,7 +37,7 @@ func (l Landmarks) With(answer *Pulled, lastEntry kv.Timestamp) Landmarks {
 // two agree as far as Sent, and that is left to compare.
 func (e *Evaluator) checkLandmarks(f *Follower, p Pull) (err error) {
 	if f.Lost && f.Copied == 0 {
-		return nil // Nothing is known of what it has; see bringsBackFormerStandby.
+		return nil // Nothing is known of what it has; see returningFollowers.
 	}
 	write := p.Landmarks.FirstWrite
 	differs := f.Copied < write && write <= f.Sent && !slices.Contains(e.batch.Meta.Span.Outbox.FirstWrites.list(), write)

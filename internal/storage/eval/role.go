@@ -63,7 +63,8 @@ type Span struct {
 
 	Replaced  Replaced  // The last standby that a home has dropped for another.
 	Reporters Reporters // Of a home.
-	Former    Former    // Of a home.
+	Former    Former    // It outlives the epoch, because a restored directory may go back to an earlier one.
+	Evicted   Evicted   // From Former.
 }
 
 // These are added to an encoded Mode, to say what follows it, and whether the range is Incomplete.
@@ -102,7 +103,7 @@ func appendSpan(b []byte, s *Span) []byte {
 		b = appendReporters(b, &s.Reporters)
 	}
 	if s.Former[0].Copy != 0 {
-		b = appendFormer(b, &s.Former)
+		b = appendFormer(b, &s.Former, s.Evicted)
 	}
 	if s.Role.Mode == Unassigned {
 		return b
@@ -136,7 +137,7 @@ func readSpan(r *codec.Reader) (s Span) {
 		s.Reporters = readReporters(r)
 	}
 	if bits&withFormer != 0 {
-		s.Former = readFormer(r)
+		s.Former, s.Evicted = readFormer(r)
 	}
 	if s.Role.Mode = min(mode&^modeFlags, Retired); s.Role.Mode == Unassigned {
 		return s
@@ -157,6 +158,9 @@ type Assign struct {
 
 	// Followers are the copies of a home's standby and incoming, or zero.
 	Followers [2]keyspace.TableID
+
+	// Added has the fleet.Follower.Added of each.
+	Added [2]fleet.Revision `json:",omitzero"`
 
 	// Reporters has, for each standby whose final figure is awaited, the leaders that gave its provisional one.
 	Reporters map[keyspace.TableID][]uint32 `json:",omitempty"`
@@ -229,11 +233,15 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		e.graves = graves{floor: e.batch.Meta.Clock} // A seed brings no word of what was deleted before it.
 		begins := a.Role.Epoch != span.Role.Epoch && a.Role.Mode != Retired
 		wentBack := begins && a.Handover != 0 && span.Role.Compare(Role{Epoch: a.Role.Epoch - 1, Revision: a.Handover}) < 0
+		last := span.Role
 		if begins {
 			e.dropCut()
+			e.noteDropped([2]keyspace.TableID{})
+			former, evicted := span.Former, span.Evicted
 			keptLead := e.leadToKeepAs(a.Role.Mode)
 			*span = Span{Outbox: newOutbox(e.batch.Meta.Clock), Through: span.Through, Census: span.Census, Replaced: span.Replaced}
 			span.KeptLead = keptLead
+			span.Former, span.Evicted = former, evicted
 			e.largeEntries = nil // They were the old outbox's.
 			e.hasWritten = false
 			e.batch.Trim = true
@@ -245,15 +253,15 @@ func (e *Evaluator) assign(a Assign) Assigned {
 				span.Replaced = Replaced{}
 			}
 		}
-		sent, returns := e.formerStandbyIn(a)
+		returning := e.returningFollowers(last, a)
 		if span.Role = a.Role; a.Role.Mode != Retired {
-			span.noteDropped(a.Followers)
+			e.noteDropped(a.Followers)
 			e.batch.Trim = span.Outbox.follow(a.Followers, e.batch.Meta.Clock) || e.batch.Trim
 		}
-		if returns {
-			// It lacks entries that are gone. It keeps its old mark, so it is still found to be ahead if it is.
-			span.Outbox.Followers[0] = Follower{Copy: a.Followers[0], Lost: true, Sent: sent}
-			e.inherited[0] = span.Outbox.Followers[0]
+		for place, f := range returning {
+			if f.Copy != 0 {
+				e.takeBack(place, f)
+			}
 		}
 		if wentBack && a.Role.Mode == Following {
 			span.Incomplete = true

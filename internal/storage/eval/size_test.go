@@ -152,8 +152,9 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 		meta.Span.Reporters[i] = math.MaxUint32
 	}
 	for i := range meta.Span.Former {
-		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide}
+		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide, Unchecked: true}
 	}
+	meta.Span.Evicted = eval.Evicted{Greatest: wide, LeastUnchecked: wide}
 	header := eval.MaxEntrySize - eval.BatchSize - kv.MaxWriteSize
 	if size := len(eval.AppendEffects(nil, &eval.Effects{Meta: meta})); size+16 > header {
 		t.Errorf("an empty entry has %d bytes, and %d are allowed for it", size, header)
