@@ -1,9 +1,9 @@
 # After a restart, some replicas got no Bloom filter
 
 - Bug: load-5
-- Status: partly fixed
+- Status: fixed
 - What happened: A restarted node with more than one key for every 48 bytes of `--memory` gave full-size filters to its first replicas and none to the rest, and a busy cell then refused calls.
-- Test: `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` in `internal/storage/store`
+- Test: `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` and `TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters` in `internal/storage/store`
 - Found by a random generator: no
 
 ## How it showed
@@ -23,9 +23,9 @@ lookup in five then searches Pebble for nothing, in place of every one.
 Two tests need a store with room for only one filter, and dense filters need less. So their room was lowered, and their checks are unchanged:
 `TestALeadersFilterTakesTheMemoryOfAFollowers` and `TestWarmingUpGivesTheMemoryForFiltersToTheBusiestReplicas`.
 
-## What is left
+## What that left
 
-The limit has only moved, from about 45 to about 180 million keys at the default `--memory`. `TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters` is marked
+The limit had only moved, from about 45 to about 180 million keys at the default `--memory`. `TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters` was marked
 as expected to fail. The cure would be filters on disk, or a separate filter for request IDs, whose number does not grow with the data.
 
 The review's case with real processes was not run again. With its own trial of this fix, the review still saw errors in two runs of three, at rates
@@ -57,3 +57,36 @@ allows a tenth. A separate filter for request IDs would take their lookups off t
 life cycle of its own, and a mistake in it would apply a request twice. The case with real processes was not run, for lack of free processors.
 
 The attempt did find another way for a replica to get no filter, which is fixed: see [1460](1460-a-large-replica-looked-too-small-to-warm-up.md).
+
+## The third attempt: filters on the disk
+
+Once the keys outgrow the memory even at 16 to a word, each replica writes a filter of its keys to a file (`store/filterfile.go`). Its filter in memory then holds only the keys
+that were flushed since, and both are rebuilt when that one fills. So the filters' memory is bounded as before, and a smaller store works as it did.
+
+[672](672-a-restarted-node-that-led-too-soon.md) had turned this down, because a filter on the disk could hide a key after a crash. These files are deleted at every start, and never change once written.
+Each block has a checksum, and a block that cannot be read sends the lookup to Pebble. A file that cannot be written is given up.
+
+A lookup reads one block of 128 bytes. For a row, the prefetch reads it. For an undated request ID, the event loop reads up to three. Pebble's own filters are no substitute:
+it reads a table's whole filter, and at this size those no longer fit in its cache.
+
+Each of these is *measured* in one run, on three shared cores. The first two rows have 15 million keys and a cache scaled down to match.
+
+| | Before | After |
+| --- | --- | --- |
+| Looking for a new row and its ID, at 20 keys to a word | 21 µs | 7 µs |
+| The same at 32 keys to a word | 170 µs | 16 µs |
+| Errors through three restarts, on real processes with 4.2 million keys, 32 to a word, at 6,000 writes/s | About 375,000, in 77 of 80 s | About 14,500, in 9 of 80 s |
+
+**The errors that are left were not traced.** All came straight after the first of the three restarts, while the nodes used 2.3 of the three cores that they shared with the client. Both versions also refused calls for
+over 10 s after all three nodes had started at once. Rebuilding filters takes processor time, and the same may explain the errors that the first review saw near the nodes' capacity. We have not shown that.
+
+**Tests.** The second test above is no longer marked, and is otherwise unchanged. `filterfile_test.go` covers many segments, the prefetch, a damaged file, a full disk, and a store that grows past the limit while it runs.
+`TestTheStoreAgreesWithAMapWhenItsFiltersAreOnTheDisk` repeats the store's model test with files. It caught each of four bugs that we planted by hand, in 11 to 74 of its 100 seeds. The simulation's stores are too small to use files.
+The two tests that need room for only one filter now turn files off, as a node that has run out of them would, and their checks are unchanged.
+
+**Cost.** These apply only above the limit.
+
+- The files take 2.1 bytes for each key, and one open file for each replica, up to a thirty-second of the process's limit. Replicas beyond that, or on a disk that is nearly full, may still have no filter.
+- A node may warm up for 15 minutes and not three, during which the store's other chores wait. Filters that are not built by then follow as they are needed.
+- A replica's keys are read again whenever its filter in memory fills. At 360 million keys and the default memory, that is about six keys read for each new one (*derived*).
+- The event loop waits for the disk if the kernel has not cached a block for a request ID, as it did for Pebble's.

@@ -22,7 +22,7 @@ The counting stops when half the time has passed, and the replicas that have bee
 ## The cost
 
 The replicas that were not counted are left out of the shares of memory. If the memory is short as well as the time, they may get no filter
-until others fall idle. That is part of load-5, which is still open.
+until others fall idle. That was part of [load-5](1087-some-replicas-got-no-filter.md).
 
 ## Review
 

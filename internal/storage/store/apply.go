@@ -107,7 +107,8 @@ func (s *Store) reshape(u *Update) error {
 	defer s.mu.Unlock()
 	h.bounds = left.Bounds
 	s.holdings.add(&holding{
-		id: right.ID, bounds: right.Bounds, life: h.life, records: h.records, filter: h.filter, keys: h.keys, idle: h.idle,
+		id: right.ID, bounds: right.Bounds, life: h.life, records: h.records, keys: h.keys, idle: h.idle,
+		filter: h.filter, file: h.file,
 	})
 	return err
 }

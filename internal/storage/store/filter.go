@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -16,7 +17,7 @@ import (
 // A filter is a Bloom filter of the rows, and the undated request IDs, that Pebble has for a replica. Pebble has one for
 // each file, but asking a dozen of those costs a hundred times as much, and every new order must be shown to be new.
 //
-// It is in memory only. It is built, or built again once it has filled, when the lookups that it would have saved have
+// It is lost when the store closes. It is built, or built again once it has filled, when the lookups that it would have saved have
 // cost as much as building it. A follower makes no lookups, so it counts those that it would have made as the leader.
 // It then has a filter when it takes over, which is when it can least afford to be slow. See journal/641.
 type filter []atomic.Uint64
@@ -26,7 +27,8 @@ const (
 	fullKeysPerWord = 8 // When it counts as full, at about 1 in 30.
 
 	// When the store's keys outgrow the memory for filters, all filters are built denser, up to mostKeysPerWord. About
-	// 1 lookup in 5 then gets a false positive, which is still far better than having no filter.
+	// 1 lookup in 5 then gets a false positive, which is still far better than having no filter. With more
+	// keys than that, the filters go to the disk: see filterFile.
 	mostKeysPerWord = 16
 
 	// A lookup costs about as much as reading the keys of this many bytes of rows.
@@ -46,7 +48,13 @@ const (
 )
 
 func (f filter) place(hash uint64) (*atomic.Uint64, uint64) {
-	return &f[hash>>32*uint64(len(f))>>32], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+	word, bits := placeInFilter(hash, len(f))
+	return &f[word], bits
+}
+
+// placeInFilter returns the word that has a key's bits, in a filter of so many words, and those bits.
+func placeInFilter(hash uint64, words int) (word int, bits uint64) {
+	return int(hash >> 32 * uint64(words) >> 32), 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
 }
 
 func (f filter) add(hash uint64) {
@@ -65,10 +73,10 @@ func (f filter) lacks(hash uint64) bool {
 	return word.Load()&bits != bits
 }
 
-// lacks reports whether the tree surely lacks a key. The caller has s.mu.
+// lacks reports whether memory alone shows that the tree lacks a key. The caller has s.mu.
 func (h *holding) lacks(hash uint64) bool {
 	h.idle = 0
-	return h.filter.lacks(hash)
+	return h.file == nil && h.filter.lacks(hash)
 }
 
 // isIdle reports whether the replica has made no lookups lately. The caller has s.mu.
@@ -77,7 +85,11 @@ func (h *holding) isIdle() bool { return h.idle > maxIdle }
 // noteFlushed accounts for the keys of a flush, of which some were new to the filter. The caller has s.mu.
 func (h *holding) noteFlushed(keys, newKeys int) {
 	h.keys += newKeys
-	if h.filter == nil || h.keys > max(fullKeysPerWord*len(h.filter), h.counted*3/2) {
+	full := max(fullKeysPerWord*len(h.filter), h.counted*3/2)
+	if h.file != nil {
+		full = h.counted + fullKeysPerWord*len(h.filter)
+	}
+	if h.filter == nil || h.keys > full {
 		h.wasted.Add(int64(keys))
 	}
 }
@@ -93,15 +105,18 @@ func (s *Store) tendFilters(ctx context.Context) error {
 	s.prefetching.Lock()
 	seekers := s.takeSeekers() // They may be keeping files that a compaction has replaced.
 	s.prefetching.Unlock()
+	needsFiles := s.needsFilterFiles()
 	for _, h := range s.holdings {
 		h.idle++
 		wasted := h.wasted.Load()
-		if wasted >= fewLookups && (!h.isIdle() || h.keys/mostKeysPerWord < s.roomForFilter(h)) {
+		getsFile := needsFiles && s.mayWriteFile(h)
+		if wasted >= fewLookups && (!h.isIdle() || getsFile || h.keys/mostKeysPerWord < s.roomForFilter(h)) {
 			candidates = append(candidates, candidate{h.bounds, wasted})
 		}
 	}
 	s.mu.Unlock()
-	err := closeSeekers(seekers...)
+	s.removeUnusedFilterFiles()
+	err := errors.Join(closeSeekers(seekers...), s.moveAFilterToDisk(ctx))
 	if err != nil {
 		return err
 	}
@@ -141,6 +156,7 @@ func (s *Store) dropIdleFilters() {
 		if used > s.filterRoom && h.isIdle() {
 			used -= len(h.filter)
 			h.filter = nil
+			h.file = nil
 		}
 	}
 }
@@ -207,6 +223,15 @@ func (s *Store) countKeys(ctx context.Context, bounds keyspace.Bounds) (count in
 }
 
 func (s *Store) buildFilter(ctx context.Context, h *holding, bounds keyspace.Bounds, room, count int) (err error) {
+	if count == 0 && !s.knowsKeys(h) {
+		if count, err = s.countKeys(ctx, bounds); err != nil {
+			return err
+		}
+		s.noteKeys(bounds, count)
+	}
+	if built, err := s.buildFilterFile(ctx, h, bounds); built || err != nil {
+		return err
+	}
 	if count == 0 {
 		count, err = s.countKeys(ctx, bounds)
 	}
@@ -215,13 +240,34 @@ func (s *Store) buildFilter(ctx context.Context, h *holding, bounds keyspace.Bou
 	if words := s.filterWords(h, count, room); err == nil && words > 0 {
 		// From here on spills add to it, so it can miss no key that the reading does.
 		built = make(filter, words)
-		s.writing.Lock()
-		h.building = built
-		s.writing.Unlock()
+		s.setBuilding(h, built)
 		s.yield(FilterBegun)
 		err = s.eachKey(ctx, bounds, func(key []byte) { built.add(hashOf(splitDataKey(key))) })
 		s.yield(FilterFilled)
 	}
+	if err != nil {
+		built = nil
+	}
+	s.installFilter(h, built, nil, count)
+	return err
+}
+
+// knowsKeys reports whether a replica's keys have been counted or estimated, which its share of the memory depends on.
+func (s *Store) knowsKeys(h *holding) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return h.keys > 0
+}
+
+func (s *Store) setBuilding(h *holding, building filter) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	h.building = building
+}
+
+// installFilter ends the building of a replica's filter, for which so many keys were counted. If built is nil, the
+// replica keeps the filter and the file that it has.
+func (s *Store) installFilter(h *holding, built filter, file *filterFile, count int) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.mu.Lock()
@@ -230,11 +276,11 @@ func (s *Store) buildFilter(ctx context.Context, h *holding, bounds keyspace.Bou
 	h.wasted.Store(0)
 	h.keys = count
 	h.counted = count
-	if err == nil && built != nil {
+	if built != nil {
 		h.filter = built
+		h.file = file
 		s.dropIdleFilters()
 	}
-	return err
 }
 
 // eachKey lends visit every key within bounds that belongs in a filter. It reads no large value.

@@ -84,7 +84,8 @@ func TestAFilterHasRoomForARangeThatGrowsQuickly(t *testing.T) {
 func TestALeadersFilterTakesTheMemoryOfAFollowers(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
-	r.filterRoom = 300 // Enough for one dense filter of 4,000 keys.
+	r.filterRoom = 300   // Enough for one dense filter of 4,000 keys.
+	r.maxFilterFiles = 0 // With files, both replicas would get a filter.
 	first, second := stateOf(1, keyspace.Whole(1)), stateOf(2, keyspace.Whole(2))
 	r.follow(t, &first, 0, 2000)
 	r.follow(t, &second, 0, 2000)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
@@ -19,14 +18,10 @@ func TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory(t *testing.T) {
 	expectFiltersAfterARestart(t, 20000, keysPerWord*3/2)
 }
 
-// Filters are kept only in memory, so with keys enough they are too dense to be of use, and then some are missing.
+// With keys enough, filters in memory would be too dense to be of use. They must then go to the disk.
 func TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test takes seconds")
-	}
-	bug := knownbug.Bug{ID: "load-5", Symptom: `lookups for new keys, \d+ searched Pebble`, Soak: true}
-	if knownbug.Expect(t, bug) {
-		return
 	}
 	expectFiltersAfterARestart(t, 2000, 2*mostKeysPerWord)
 }

@@ -30,7 +30,9 @@ type holding struct {
 	// The tree has no outbox entry of this replica below this clock. It is guarded by the store's writing.
 	outboxStart kv.Timestamp
 
+	// Every key that the tree has is in filter or in file, unless filter is nil. The two are replaced together.
 	filter   filter
+	file     *filterFile
 	building filter // Guarded by the store's writing.
 	keys     int    // About how many keys a filter has to hold.
 	idle     int    // Calls of Tend since the last lookup.

@@ -24,6 +24,8 @@ type Miss struct {
 	key     Key
 	name    counterName
 	holding *holding
+
+	hasFile bool // Its replica had a filterFile.
 }
 
 // fetched holds what the tree said about rows that are too large for the cache, or
@@ -35,7 +37,8 @@ type fetched struct {
 
 type fetchedRow struct {
 	eval.Row
-	found bool
+	found    bool
+	filtered bool // A filterFile showed that it is absent, so Pebble was not searched.
 }
 
 // DefaultFetchMemory bounds the rows that wait in fetched, and separately the values that fetches under way have read.
@@ -50,7 +53,7 @@ func (s *Store) Misses(keys iter.Seq[Key]) (misses []Miss) {
 			// The cache comes first here: if it has a row, it does not matter who else does.
 			name := nameOf(h.life, k.Position, k.Key)
 			if !h.lacks(name[0]) && !s.cache.has(name) && h.change(name[0], k.Position, k.Key) == nil {
-				misses = append(misses, Miss{k.Request, k, name, h})
+				misses = append(misses, Miss{k.Request, k, name, h, h.file != nil})
 			}
 		}
 	}
@@ -73,6 +76,11 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 			misses = misses[:i]
 			break
 		}
+		// The filters are consulted after the seeker has been borrowed, so they have every key of so many commits.
+		if misses[i].hasFile && s.fileToAsk(&misses[i]).lacksRow(misses[i].key) {
+			rows[i].filtered = true
+			continue
+		}
 		rows[i].Row, rows[i].found, err = own.row(s.db, misses[i].key)
 		size := int64(len(rows[i].Value))
 		held += size
@@ -85,7 +93,7 @@ func (s *Store) Fetch(misses []Miss) (err error) {
 
 	s.prefetching.Lock()
 	for i := 0; i < len(misses) && s.commits == commits; i++ {
-		if !rows[i].found {
+		if !rows[i].found && !rows[i].filtered {
 			misses[i].holding.wasted.Add(1)
 		}
 		if !s.cache.note(misses[i].name, rows[i].Row, rows[i].found) {

@@ -36,6 +36,9 @@ func (s *Store) Row(table keyspace.TableID, p keyspace.Position, key []byte) (ev
 	if row, ok := s.takeFetched(name); ok {
 		return row.Row, row.found, nil
 	}
+	if h.fileToAsk(name[0]).lacksRow(Key{Table: table, Position: p, Key: key}) {
+		return eval.Row{}, false, nil
+	}
 	row, found, err := s.seeker.row(s.db, Key{Table: table, Position: p, Key: key})
 	s.cache.note(name, row, found)
 	if !found {

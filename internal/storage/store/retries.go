@@ -100,15 +100,21 @@ func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.Request
 			return nil, false, nil
 		}
 	}
+	var file *filterFile
+	if h != nil && !id.Dated() {
+		file = h.fileToAsk(hashOfUndated(p, id))
+	}
+	searched := false
 	for slot := range eval.Slots {
-		if cleared[slot] {
+		if cleared[slot] || file != nil && file.lacks(retryKey(nil, slot, table, p, id)) {
 			continue
 		}
+		searched = true
 		if record, found, err := s.storedRetry(slot, table, p, id); found || err != nil {
 			return record, found, err
 		}
 	}
-	if h != nil && !id.Dated() {
+	if h != nil && !id.Dated() && searched {
 		h.wasted.Add(1)
 	}
 	return nil, false, nil

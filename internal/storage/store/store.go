@@ -63,6 +63,9 @@ type Options struct {
 	// cancelled. Otherwise Sleep must be set. See space.go.
 	CompactionFloor uint64
 
+	// AlwaysFilterFiles has the store keep its Bloom filters on the disk however few its keys are. It is for tests.
+	AlwaysFilterFiles bool
+
 	// Interleaver is nil except in tests and in the simulation.
 	Interleaver Interleaver
 }
@@ -71,7 +74,7 @@ type Options struct {
 type Store struct {
 	db      *pebble.DB
 	options *pebble.Options
-	staging string // Where snapshots gather before they are installed.
+	staging string // Where snapshots gather before they are installed, and where filter files are.
 	sleep   func(time.Duration)
 	guard   *spaceGuard
 
@@ -85,6 +88,14 @@ type Store struct {
 
 	tended  int   // Only Tend touches these two.
 	flushes int64 // As of its last look for garbage.
+
+	// Only Tend and BuildFilter touch these.
+	filterFiles     []*filterFile // All that exist.
+	filterFilesMade int
+	maxFilterFiles  int // Each is kept open.
+	noFilesUntil    int // The count of calls of Tend, after a file could not be written.
+
+	alwaysFilterFiles bool
 
 	warmingUp atomic.Bool
 
@@ -134,6 +145,8 @@ func Open(o Options) (*Store, error) {
 	s.maxFetched = cmp.Or(o.FetchMemory, DefaultFetchMemory)
 	s.cache = newRowCache(o.CacheSize / 5)
 	s.filterRoom = int(o.CacheSize / 8 / 8)
+	s.maxFilterFiles = cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles) / 4
+	s.alwaysFilterFiles = o.AlwaysFilterFiles
 	names, err := o.FS.List(o.Dir)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return nil, err
@@ -184,7 +197,7 @@ func pebbleOptions(o Options) *pebble.Options {
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
 		},
 	}
-	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, 1000))
+	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles))
 	options.Experimental.LevelMultiplier = 5
 	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -209,6 +222,8 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.EnsureDefaults()
 	return options
 }
+
+const defaultMaxOpenFiles = 1000
 
 // closingFiles is how many files each shard of Pebble's file cache may have evicted, and not yet closed.
 const closingFiles = 100
@@ -238,6 +253,9 @@ func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 func (s *Store) Close() error {
 	if s.guard != nil {
 		s.guard.closing.Store(true)
+	}
+	for _, f := range s.filterFiles {
+		f.close()
 	}
 	return errors.Join(s.changed(), s.db.Close())
 }

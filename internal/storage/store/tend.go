@@ -8,7 +8,7 @@ import (
 )
 
 // Tend does the chores that nothing waits for. It may take seconds, and the first call may
-// take up to maxWarmUp. Call it about once a second, from one goroutine.
+// take up to maxWarmUpWithFiles. Call it about once a second, from one goroutine.
 func (s *Store) Tend(ctx context.Context) error {
 	if s.tended++; s.tended == 1 {
 		if err := s.warmUp(ctx); err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// Bloom filters are kept only in memory, so a store that has just been opened has none. A leader without one searches
+// Bloom filters are lost when a store closes, so a store that has just been opened has none. A leader without one searches
 // Pebble for every new key, which a busy range cannot afford. So the store builds the filters of its active replicas at
 // once, and reports that it is warming up, and the cell's controller gives the node no leaderships back until that is over.
 // See journal/672.
@@ -17,6 +17,10 @@ const (
 	// maxWarmUp bounds how long the other nodes carry this one's leaderships. The filters that have not been built by
 	// then are left to tendFilters.
 	maxWarmUp = 3 * time.Minute
+
+	// maxWarmUpWithFiles is for a store whose keys need filter files. A leader without a filter is slowest there, and the
+	// keys take longer to read. This is time enough for about two billion.
+	maxWarmUpWithFiles = 15 * time.Minute
 
 	// A smaller replica is left to tendFilters too, which builds its filter after very few lookups.
 	minWarmUpSize = fewLookups * bytesPerLookup
@@ -36,49 +40,81 @@ func (s *Store) warmUp(ctx context.Context) error {
 	defer s.warmingUp.Store(false)
 	limited, cancel := context.WithTimeout(ctx, maxWarmUp)
 	defer cancel()
-	err := s.buildLargeFilters(limited)
-	if err != nil && err == limited.Err() {
-		return ctx.Err() // Running out of time is no error.
+	extended, cancelExtended := context.WithTimeout(ctx, maxWarmUpWithFiles)
+	defer cancelExtended()
+	replicas, err := s.countKeysToWarmUp(ctx)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// buildLargeFilters counts the keys of all the replicas before it builds any filter, so that each gets its share of
-// the memory. To build a filter takes as long as to count its keys, so the counting stops when half the time has passed.
-func (s *Store) buildLargeFilters(ctx context.Context) error {
-	counting, cancel := context.WithTimeout(ctx, maxWarmUp/2)
-	defer cancel()
-	var large []keyspace.Bounds
-	var counts []int
-	for _, bounds := range s.boundsToWarmUp() {
-		size, err := s.Size(bounds)
-		if err != nil {
-			return err
-		}
-		if size >= minWarmUpSize {
-			s.warmingUp.Store(true)
-		}
-		count, err := s.countKeys(counting, bounds)
-		if err != nil && err == counting.Err() {
-			break
-		}
-		if err != nil {
-			return err
-		}
-		s.noteKeys(bounds, count)
-		if size < minWarmUpSize && count < minWarmUpKeys {
-			continue
-		}
+	if s.keysOutgrowMemory() {
+		limited = extended
 		s.warmingUp.Store(true)
-		large = append(large, bounds)
-		counts = append(counts, count)
+	} else {
+		replicas = slices.DeleteFunc(replicas, func(r coldReplica) bool { return !r.large() })
 	}
-	for i, bounds := range large {
-		if err := s.buildFilterAt(ctx, bounds.Table, bounds.First, counts[i]); err != nil {
+	for _, r := range replicas {
+		err := s.buildFilterAt(limited, r.bounds.Table, r.bounds.First, r.keys)
+		if err != nil && err == limited.Err() {
+			return ctx.Err() // Running out of time is no error.
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// A coldReplica is one that is in use and has no filter.
+type coldReplica struct {
+	bounds keyspace.Bounds
+	size   uint64
+	keys   int // Zero unless it has been counted.
+}
+
+func (r coldReplica) large() bool { return r.size >= minWarmUpSize || r.keys >= minWarmUpKeys }
+
+// countKeysToWarmUp counts the keys of the replicas before any filter is built, so that each gets its share of the
+// memory. To build a filter takes as long as to count its keys, so the counting stops when half the time has passed. It
+// also stops once the keys are known to need filter files, and the rest are then estimated from the replicas' sizes.
+func (s *Store) countKeysToWarmUp(ctx context.Context) (replicas []coldReplica, err error) {
+	counting, cancel := context.WithTimeout(ctx, maxWarmUp/2)
+	defer cancel()
+	var countedKeys, countedBytes float64
+	for _, bounds := range s.boundsToWarmUp() {
+		r := coldReplica{bounds: bounds}
+		if r.size, err = s.Size(bounds); err != nil {
+			return nil, err
+		}
+		if r.large() {
+			s.warmingUp.Store(true)
+		}
+		if !s.keysOutgrowMemory() {
+			keys, err := s.countKeys(counting, bounds)
+			if err != nil && err == counting.Err() {
+				break
+			}
+			if err != nil {
+				return nil, err
+			}
+			r.keys = keys
+			countedKeys += float64(keys)
+			countedBytes += float64(r.size)
+			s.noteKeys(bounds, keys)
+		} else if countedBytes > 0 {
+			s.noteKeys(bounds, int(float64(r.size)*countedKeys/countedBytes))
+		}
+		if r.large() {
+			s.warmingUp.Store(true)
+		}
+		replicas = append(replicas, r)
+	}
+	return replicas, nil
+}
+
+func (s *Store) keysOutgrowMemory() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.needsFilterFiles()
 }
 
 func (s *Store) noteKeys(bounds keyspace.Bounds, count int) {

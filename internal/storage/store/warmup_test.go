@@ -95,6 +95,7 @@ func TestWarmingUpGivesTheMemoryForFiltersToTheBusiestReplicas(t *testing.T) {
 			r = open(t, fs)
 			defer r.close()
 			r.filterRoom = c.room
+			r.maxFilterFiles = 0 // With files, both replicas would get a filter.
 			r.addOrders(&quiet, orders, c.quietOrders)
 			r.follow(t, &busy, orders, 100)
 			if r.holdings.at(1, 0).filter != nil || r.holdings.at(2, 0).filter == nil {

@@ -54,6 +54,8 @@ func (n *node) open() {
 		FS: n.disk, Dir: "store", CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler),
 		Failed:      func(err error) { panic(err) },
 		Interleaver: n.runner,
+
+		AlwaysFilterFiles: r.filterFiles,
 	})
 	r.must(err)
 	states, _, err := n.store.Replicas()

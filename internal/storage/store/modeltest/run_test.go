@@ -68,6 +68,23 @@ func TestTheStoreAndEvaluatorAgreeWithAMap(t *testing.T) {
 	}
 }
 
+func TestTheStoreAgreesWithAMapWhenItsFiltersAreOnTheDisk(t *testing.T) {
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+(*seedCount+1)/2; seed++ {
+		runs.Go(func() error {
+			r := newRun(seed)
+			r.filterFiles = true
+			if failure := r.play(); failure != "" {
+				t.Errorf("seed %d failed: %s\nreplay it with: go test ./internal/storage/store/modeltest -run OnTheDisk -seed %d -seeds 1",
+					seed, failure, seed)
+			}
+			return nil
+		})
+	}
+	runs.Wait()
+}
+
 // A run is the state of one seed.
 type run struct {
 	*rand.Rand
@@ -77,6 +94,8 @@ type run struct {
 	model  model
 	ranges []*rangeLog // In the order of their IDs, from 1.
 	nodes  [2]*node
+
+	filterFiles bool // The stores keep their Bloom filters on the disk.
 
 	steps []string
 	held  map[store.Point]int
