@@ -51,7 +51,7 @@ They gave each node 512 MiB of memory, because in two earlier runs the range had
 A follower that missed a split does not catch up from a snapshot while no running node has the other part. Its range has one replica fewer meanwhile, and does not serve if it needs that one.
 If the other part has moved away from the follower, it waits for the controller, which usually takes a report or two. In a rolling upgrade it waits until the controller has been upgraded. Reports and orders have new JSON fields, which older nodes ignore.
 
-A revival gives up a later copy that only a learner has, as a repeated split does.
+A revival gave up a later copy that only a learner had, as a repeated split did, until [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md).
 
 ## Review
 

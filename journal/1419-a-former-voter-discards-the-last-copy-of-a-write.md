@@ -41,7 +41,7 @@ They do excuse one that shows only in the replay of a replica which had been era
 The copy usually stays for one more round trip. While no voter answers, it keeps its disk space, and no range with those keys can move to that node. A report has one more optional field, which older nodes ignore.
 
 An operator who trusts the other nodes first may let the range go on from an earlier copy, and the former voter's is then given up. That is the loss which `--accept-loss` accepts, and status and the runbook give the order that avoids it.
-The metadata range was left out at first; see [1960](1960-a-former-voter-erased-the-last-copy-of-the-metadata-range.md). A replica that had become a learner is still erased at once; see [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md).
+The metadata range was left out at first; see [1960](1960-a-former-voter-erased-the-last-copy-of-the-metadata-range.md). A replica that had become a learner was still erased at once; see [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md).
 
 With real processes, two scenes of the check of the promises that had lost writes pass, and so did a trial in which the metadata range lost its majority too.
 

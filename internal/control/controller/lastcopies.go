@@ -27,7 +27,7 @@ type laggard struct {
 	exposed []keyspace.Bounds // The other keys that it is to lose, in order, and divided as the map divides them.
 
 	// doubtful are later copies that nothing can rest on. Their ranges have dropped them, or their nodes have not reported
-	// since the laggard first did, and may have been lost just before.
+	// since the laggard first did, and may have been lost just before. Or they are learners, which need a trust.
 	doubtful []keyspace.Bounds
 }
 
@@ -182,6 +182,10 @@ func (c *Core) findLaterCopies(now time.Time, l *laggard, keys keyspace.Bounds) 
 		}
 		for i := range report.Survey.Replicas {
 			other := &report.Survey.Replicas[i]
+			if other.Range.Bounds.Overlaps(keys) && c.isElectableLearner(n.ID, &other.Range) &&
+				l.precedes(n.ID, other) && c.hasAnswered(now, l, n.ID) {
+				l.doubtful = append(l.doubtful, other.Range.Bounds)
+			}
 			if !other.Range.Bounds.Overlaps(keys) || !l.precedes(n.ID, other) || !votesIn(&other.Range, n.ID) || !c.hasAnswered(now, l, n.ID) {
 				continue
 			}

@@ -19,6 +19,9 @@ func (c *Core) takeBackLostMoves(now time.Time) {
 			continue
 		}
 		survivor := c.latestCopy(now, &w.newest)
+		if learner := c.latestLearner(now, &w.newest); learner != nil && learner.hasLaterLog(survivor) {
+			survivor = learner
+		}
 		if survivor == nil || survivor.stopped || cell.TrustEpochOf(survivor.Term) <= w.newest.TrustEpoch+1 {
 			continue
 		}
@@ -90,19 +93,19 @@ type survivingCopy struct {
 	stopped bool // See cell.Survey.FormerVoters.
 }
 
-// latestCopy returns the latest replica of a range, or nil unless all the voters have said what they
-// hold. A former voter counts too, since it may have stopped later than any voter whose disk is left. See journal/1418.
+// latestCopy returns the latest replica of a range that takes itself for a voter, or nil unless all the voters have said
+// what they hold. A former voter counts too, since it may have stopped later than any voter whose disk is left. See journal/1418.
 func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) {
-	voters := nodesOf(r.Voters())
-	if slices.ContainsFunc(voters, func(node cell.NodeID) bool { return !c.isPresent(now, node) }) {
+	if !c.votersArePresent(now, r) {
 		return nil
 	}
+	voters := nodesOf(r.Voters())
 	consider := func(node cell.NodeID, replicas []cell.ReplicaSurvey, stopped bool) {
 		i := slices.IndexFunc(replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID })
 		if i < 0 || latest != nil && compareCopies(&replicas[i], latest.ReplicaSurvey) <= 0 {
 			return
 		}
-		if slices.Contains(voters, node) || votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
+		if votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
 			latest = &survivingCopy{ReplicaSurvey: &replicas[i], node: node, stopped: stopped}
 		}
 	}
@@ -116,6 +119,10 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 		}
 	}
 	return latest
+}
+
+func (c *Core) votersArePresent(now time.Time, r *cell.Range) bool {
+	return !slices.ContainsFunc(nodesOf(r.Voters()), func(node cell.NodeID) bool { return !c.isPresent(now, node) })
 }
 
 // compareCopies orders two replicas of one range. Trust epochs come first, because a history that was given up may be the

@@ -73,8 +73,8 @@ func (c *Core) lastPartOf(trusted *cell.Range) (part cell.Range, ok bool) {
 	return part, part.Bounds.Last == trusted.Bounds.Last && trusted.Bounds.CanSplitAt(part.Bounds.First)
 }
 
-// findLaterCopy looks for a voter that holds the last part of a trusted range. A range between the two may hold it too,
-// if that has missed only the later splits. If there is none, it returns the voters that could not be asked.
+// findLaterCopy looks for a voter or a learner that holds the last part of a trusted range. A range between the
+// two may hold it too, if that has missed only the later splits. If there is none, it returns the voters that could not be asked.
 func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bool, unasked []cell.NodeID) {
 	for _, p := range c.m.Ranges {
 		if p.ID == w.trusted.ID || !p.Bounds.Overlaps(w.trusted.Bounds) {
@@ -83,6 +83,9 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 		source := c.ranges.byID[p.ID]
 		if p.ID != part.ID && source.trusted == nil && c.ranges.leaderOf(now, source) != 0 {
 			continue // Its leader has the later splits, and will pass them on.
+		}
+		if learner := c.latestLearner(now, &source.newest); learner != nil && learner.Range.Bounds.Overlaps(part.Bounds) {
+			return true, nil
 		}
 		for _, node := range nodesOf(cmp.Or(source.trusted, &source.newest).Voters()) {
 			holdsPart := func(s cell.ReplicaSurvey) bool {

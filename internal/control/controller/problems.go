@@ -209,6 +209,13 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.votesIn(r)):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
+	case s.learnerToTrust(r) != 0:
+		s.problems.add(codeNoQuorum, r.ID, nil, "range %d has lost writes from its voters' disks, and the latest copy is on %s, which was a learner, "+
+			"so it may lack writes too; put a disk back, or accept that with `cellstone node trust %[2]s`, before you trust any other node",
+			r.ID, s.name(s.learnerToTrust(r)))
+		if s.problems.count[codeNoQuorum] <= mostOfAKind {
+			s.problems.found[len(s.problems.found)-1].DisksLost = true
+		}
 	case s.formerVoterToTrust(r) != 0:
 		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
 		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the latest copy is on %s, which the range has left, "+

@@ -34,6 +34,8 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 			add(codeDistrusted, id, peers, "waits for "+strings.Join(peers, " and ")+" to show that its disk is not old")
 		case replica.Recovering:
 			add(codeDistrusted, id, nil, "may lack writes that it once had, and waits for a leader to send them")
+		case replica.Leader == 0 && !replica.Stands && isLearnerIn(&replica.Range, node):
+			add(codeDistrusted, id, nil, "is a learner with no leader, and would offer its copy, though that may lack writes")
 		case replica.Stranded:
 			add(codeDistrusted, id, nil, "would go on from a copy that may be from before a split or a move, and lack writes")
 		}

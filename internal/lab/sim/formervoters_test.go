@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
@@ -231,9 +230,6 @@ func TestStoryATrustedFormerVoterDoesNotDisplaceVotersThatAreOutOfReach(t *testi
 
 // A node stops in the last step of a move, as a learner. The range then loses all three of its disks.
 func TestStoryAFormerLearnerKeepsTheLastCopyOfARange(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1961", Symptom: `erased the last copy`}) {
-		return
-	}
 	tell(t, plainSettings(9, 3), func(st *stage) {
 		h, s := st.watched(), &saga{stage: st}
 		st.vacate(st.holders(h), h)

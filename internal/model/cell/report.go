@@ -46,7 +46,7 @@ type Survey struct {
 	Left []RangeID `json:"left,omitempty"`
 
 	// FormerVoters lists the replicas that their ranges have left, and whose data the node keeps, because no voter has yet shown it a later copy.
-	// They neither vote nor serve, unless an operator trusts the node.
+	// Some may have been learners. They neither vote nor serve, unless an operator trusts the node.
 	FormerVoters []ReplicaSurvey `json:"former_voters,omitempty"`
 
 	// Shrinking lists the replicas that have missed a split, and have lately been offered a snapshot from after it.
@@ -121,6 +121,9 @@ type ReplicaSurvey struct {
 	// Stranded says that a voter follows no leader, and may need an operator's trust although it waits for no witness. It
 	// has missed a split or a move that the map has, or the peers that it needs have no replica and are asking it for one.
 	Stranded bool `json:"stranded,omitempty"`
+
+	// Stands says that a learner stands for election, because an operator has trusted it.
+	Stands bool `json:"stands,omitempty"`
 
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.

@@ -63,6 +63,16 @@ type Notice struct {
 	// Dropped answers a Raft message from a replica that has been removed, with
 	// the generation that shows it.
 	Dropped *cell.Range `json:"dropped,omitempty"`
+
+	// Candidacy is repeated to a range's voters by a learner that an operator has trusted, until the range has a leader.
+	Candidacy *Candidacy `json:"candidacy,omitempty"`
+}
+
+// A Candidacy describes the copy of a learner that stands for election.
+type Candidacy struct {
+	Range   cell.Range       `json:"range"`
+	Applied raftlog.Position `json:"applied"`
+	Last    raftlog.Position `json:"last"` // Of its log.
 }
 
 // The first byte of a message.

@@ -15,6 +15,8 @@ import (
 // since. So at first it only stops, and the node answers for it as for any replica that has left, but its data and
 // its log stay. They are erased once a voter shows a later copy, which usually takes one round trip. Until then an
 // operator's trust starts it again. Nothing of this is on disk, so after a restart it learns anew that it has left. See journal/1419.
+//
+// A learner that was away is kept in the same way, and counts as a former voter here. See journal/1961.
 
 // askForLaterCopyEvery is the time between a former voter's questions.
 const askForLaterCopyEvery = 250 * time.Millisecond
@@ -26,10 +28,11 @@ type formerVoter struct {
 	nextAsk time.Duration
 }
 
-// drop ends a replica that its range has left. A learner is erased at once, because no trust could make it lead. See journal/1961.
+// drop ends a replica that its range has left. In an ordinary move the replica applies its own removal, and is erased at
+// once, because the voters have just committed all that it has.
 func (h *Host) drop(r *replica.Replica, by cell.Range) {
 	own := r.Range()
-	if !slices.Contains(own.Voters(), r.ID()) {
+	if r.AppliedRemoval() {
 		h.erase(r, &by)
 		return
 	}

@@ -130,6 +130,8 @@ type Host struct {
 	trusts     map[cell.NodeID]uint64 // See TrustOf.
 	adopted    []keyspace.Bounds
 
+	standing map[cell.RangeID]replica.StandingLearner // See noteCandidacy.
+
 	nextBacklogReview time.Duration
 }
 
@@ -141,6 +143,7 @@ func New(config Config, now celltime.Reading) (*Host, error) {
 	}
 	h := &Host{config: config, wake: now.Mono, replaying: true, gate: cmp.Or(config.Gate, admission.NewGate())}
 	h.trusts = map[cell.NodeID]uint64{}
+	h.standing = map[cell.RangeID]replica.StandingLearner{}
 	h.fitness.room = SnapshotRoom{Usual: math.MaxUint64, Needed: math.MaxUint64}
 	h.roster = newRoster(tombstones)
 	if h.roster.whole, err = config.Store.Whole(); err != nil {
@@ -200,7 +203,7 @@ func (h *Host) Begin(now celltime.Reading) {
 // Submit takes a valid request.
 func (h *Host) Submit(req *replica.Request) {
 	s := h.roster.at(req.Command.Table, req.Position)
-	if s == nil || h.missedSplit(s) || h.awaitsMap(s) || s.Leads() && h.missedMove(s) {
+	if s == nil || h.missedSplit(s) || h.awaitsMap(s) || s.Leads() && (s.Stands() || h.missedMove(s)) {
 		req.End(kv.Moved)
 		return
 	}
@@ -226,6 +229,7 @@ func (h *Host) End() time.Duration {
 		h.dropAbandoned()
 		h.forgetMovesThatWereGivenUp()
 		h.remindTrustedLearners()
+		h.forgetOldCandidacies()
 		h.each((*replica.Replica).Chores)
 	}
 	h.roster.work(h.now.Mono)

@@ -23,6 +23,9 @@ func (h *Host) start(state store.State, inquiry *rejoin.Inquiry) *replica.Replic
 		delete(h.roster.givenUp, state.Range.ID)
 		r.SkipLostTerms()
 	}
+	if learner, ok := h.standing[state.Range.ID]; ok {
+		r.DeferTo(learner)
+	}
 	delete(h.disk.erased, state.Range.ID)
 	h.takeStock()
 	h.changed = true

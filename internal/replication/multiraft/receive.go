@@ -30,6 +30,8 @@ func (h *Host) Receive(from cell.NodeID, messages []message.Message) {
 			h.detector.Receive(from, *m.Delays, h.now.Mono)
 		case m.Snapshot != nil:
 			h.receiveSnapshot(from, m.Snapshot)
+		case m.Notice != nil && m.Notice.Candidacy != nil:
+			h.noteCandidacy(from, m.Range, *m.Notice.Candidacy)
 		case reserved || h.replaying:
 			// This node cannot yet say what it has, and the sender will try again.
 		case m.Raft != nil && !timeKnown && h.needsPeersTime(m.Range):

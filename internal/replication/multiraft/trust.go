@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
 
@@ -143,6 +145,23 @@ func (h *Host) remindTrustedLearners() {
 			s.Learn(*latest)
 		}
 	}
+}
+
+// noteCandidacy takes the announcement of a learner that stands for election. The node keeps it, because a replica that
+// is yet to be installed must hold back from its first moment. Of two learners, the one with the later log counts.
+func (h *Host) noteCandidacy(from cell.NodeID, id cell.RangeID, candidacy message.Candidacy) {
+	if other := h.standing[id]; h.now.Mono >= other.Until || other.Node == from || other.Last.Compare(candidacy.Last) < 0 {
+		h.standing[id] = replica.NewStandingLearner(h.env, from, candidacy)
+	}
+	if s := h.roster.byID[id]; s != nil && !h.replaying {
+		s.DeferTo(h.standing[id])
+		s.AnswerCandidacy(from, candidacy)
+		s.wake = 0
+	}
+}
+
+func (h *Host) forgetOldCandidacies() {
+	maps.DeleteFunc(h.standing, func(_ cell.RangeID, learner replica.StandingLearner) bool { return h.now.Mono >= learner.Until })
 }
 
 // leftRanges is for cell.Survey.Left.

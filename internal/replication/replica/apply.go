@@ -177,9 +177,11 @@ func (r *Replica) Carve(parts []cell.Range) store.Update {
 
 func (r *Replica) applyConfChange(entry *pb.Entry, update *store.Update) {
 	change, next := r.parseConfChange(entry)
+	r.removed = next.Dropped(r.id)
 	if r.leaveIfDropped(next); r.stopped {
 		return
 	}
+	r.standDown()
 	r.raft.ApplyConfChange(change)
 	r.logger.Info("members changed", "generation", next.Generation, "replicas", next.Replicas)
 	r.reshape(next, update)

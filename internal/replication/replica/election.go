@@ -142,6 +142,9 @@ func (r *Replica) watchLeader() {
 	e, now := &r.election, r.now()
 	if !r.mayCampaign() {
 		e.scheduled, e.tries = false, 0
+		if r.holdsBack() {
+			r.wakeBy(r.learner.Until)
+		}
 		return // News of a peer will wake the replica.
 	}
 	if !e.scheduled {
@@ -193,10 +196,11 @@ func (r *Replica) second() {
 	}
 }
 
-// mayCampaign reports whether the replica is a voter that could win an election.
+// mayCampaign reports whether the replica is a voter, or a standing learner, that could win an election.
 func (r *Replica) mayCampaign() bool {
 	isVoter := slices.Contains(r.state.Range.Voters(), r.id)
-	return isVoter && r.inquiry.Sound() && !r.unmarking && r.state.Range.HasQuorum(r.env.Peers.Up)
+	isReady := r.inquiry.Sound() && !r.unmarking && !r.holdsBack()
+	return (isVoter || r.stands) && isReady && r.state.Range.HasQuorum(r.env.Peers.Up)
 }
 
 func (r *Replica) isFit(id cell.ReplicaID) bool { return !r.env.Peers.Peer(id.Node()).Unfit }
@@ -218,7 +222,7 @@ func (r *Replica) firstCampaignDelay() time.Duration {
 	})
 	var delay time.Duration
 	if len(contenders) > 2 {
-		delay = time.Duration(slices.Index(contenders, r.id)) * r.span(stagger)
+		delay = time.Duration(max(0, slices.Index(contenders, r.id))) * r.span(stagger)
 	}
 	if !r.isFit(r.id) {
 		delay += r.span(reluctance)

@@ -29,7 +29,9 @@ func (r *Replica) Step(m *pb.Message) {
 	case r.inquiry.Mute() || r.unmarking:
 		r.inquiry.Hint(from.Node())
 	case r.contradicts(m):
-		r.discardLostHistory()
+		if !r.mayOutlastLeader(m.GetTerm()) {
+			r.discardLostHistory()
+		}
 	case r.admit(m):
 		r.raft.Step(m)
 	}
@@ -124,7 +126,7 @@ func (r *Replica) admitCandidate(m *pb.Message) bool {
 	if m.GetType() == pb.MsgPreVote && m.GetTerm() <= r.term {
 		return true // It promises nothing, and the answer is how its sender learns the term.
 	}
-	return r.inquiry.MayVote(m.GetTerm(), candidate)
+	return r.inquiry.MayVote(m.GetTerm(), candidate) && !r.holdsBackFrom(cell.ReplicaID(m.GetFrom()), candidate)
 }
 
 // enlighten tells a candidate that takes this learner for a voter how far the log
@@ -163,6 +165,7 @@ func (r *Replica) Notice(from cell.NodeID, n *message.Notice) {
 		}
 		if n.Testimony.Range != nil {
 			r.Learn(*n.Testimony.Range)
+			r.leaveIfNotNeeded(n.Testimony)
 		}
 	case n.Dropped != nil:
 		r.Learn(*n.Dropped)
@@ -255,6 +258,7 @@ func (r *Replica) leaveIfDropped(latest cell.Range) {
 // PeerChanged says that the verdict on a node, or its claims, have changed.
 func (r *Replica) PeerChanged(node cell.NodeID) {
 	r.nextAsk = 0
+	r.nextAnnouncement = 0
 	if r.tenure == nil {
 		return
 	}
@@ -269,10 +273,14 @@ func (r *Replica) PeerChanged(node cell.NodeID) {
 func (r *Replica) ReplayEnded() {
 	r.nextAsk = 0
 	r.inquiry.RestartGrace(r.now(), r.env.Peers.Distance())
+	r.standAgain()
 }
 
-// Trust ends the replica's wait for witnesses, on an operator's word.
+// Trust ends the replica's wait for witnesses, on an operator's word. A learner with no leader stands for election.
 func (r *Replica) Trust() {
+	if r.stand() && r.inquiry.Sound() {
+		r.SkipLostTerms()
+	}
 	if !r.inquiry.Sound() {
 		r.logger.Warn("trusting the disk on an operator's word")
 		r.inquiry.Trust(r.testimony(), r.env.Peers.Up)
@@ -286,6 +294,7 @@ var hearPeersFor = liveness.Wait{InRoom: 400 * time.Millisecond, RoundTrips: 4}
 // TrustOnceHeard is Trust for a replica that has only just started. Its peers first get time to answer, so that it can
 // defer to one with a longer log. See journal/1720.
 func (r *Replica) TrustOnceHeard() {
+	r.stand()
 	r.SkipLostTerms()
 	r.trustAt = r.now() + r.span(hearPeersFor)
 }

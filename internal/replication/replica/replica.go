@@ -137,6 +137,13 @@ type Replica struct {
 	audited   time.Duration
 
 	dropClaims dropClaims // See undoesTrust.
+	removed    bool       // See AppliedRemoval.
+
+	// See trustedlearner.go. While stands is set, Raft takes this learner for a voter.
+	stands           bool
+	nextAnnouncement time.Duration
+	rejoinBy         time.Duration // Until then it announces its candidacy even if it may not campaign yet.
+	learner          StandingLearner
 
 	wake    time.Duration
 	stopped bool
@@ -185,6 +192,10 @@ func (r *Replica) Range() cell.Range { return r.state.Range }
 
 // State returns what the replica has applied.
 func (r *Replica) State() store.State { return r.state }
+
+// AppliedRemoval reports whether the replica has come to the committed entry that removes it from its range. Its state
+// is then of no further use.
+func (r *Replica) AppliedRemoval() bool { return r.removed }
 
 // Leader returns the node that the replica follows, or zero, and its term.
 func (r *Replica) Leader() (cell.NodeID, uint64) { return r.lead.Node(), r.term }
@@ -239,6 +250,9 @@ func (r *Replica) Work() time.Duration {
 	}
 	if r.refilled && !r.inquiry.Mute() {
 		r.unmark()
+	}
+	if r.stands {
+		r.pursueCandidacy()
 	}
 	if r.tenure != nil {
 		r.tenure.work()
@@ -343,6 +357,7 @@ func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey.Logged, survey.LoggedTerm = r.log.Last().Index, r.log.Last().Term
 	survey.LoggedEpoch = cell.TrustEpochOf(r.log.Last().Term)
 	survey.Recovering = !r.inquiry.Sound() || r.unmarking
+	survey.Stands = r.stands
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())
 	}
