@@ -54,7 +54,7 @@ var layers = []layer{
 	{name: "operations", packages: "platform/adminapi", imports: "cell protocol"},
 	{name: "cell", packages: "model/cell model/fleet model/job", imports: "values", pure: true},
 	{name: "protocol", packages: "platform/fairshare platform/pacing platform/routecache platform/wire", imports: "values"},
-	{name: "values", packages: "model/bytesize model/codec model/jsonyaml model/keyspace model/kv model/stats", pure: true},
+	{name: "values", packages: "model/bytesize model/codec model/jsonyaml model/keyspace model/kv model/stats platform/pathdelay", pure: true},
 }
 
 // impure lists the packages and functions that a pure package may not use.

@@ -1,7 +1,7 @@
 # A busy stream lags by seconds on a long link, and a drain waits for it
 
 - Bug: review-2061
-- Status: open
+- Status: fixed
 - What happened: With a round trip of 0.8 s and a few hundred KB/s of writes, a stream stayed 3 to 10 s behind on a wide link. The drain of the old standby's cell did not end, and the drill failed with `no_progress`.
 - Test: `TestStoryABusyStandbyIsReplacedAcrossALongLink` in `internal/lab/sim`
 - Found by a random generator: no
@@ -25,3 +25,27 @@ With `congested` at one second for all streams, which also lengthens the window'
 But every stream then keeps a longer queue on a saturated link, where leases must be renewed, and `TestSlowCellsAreNotTakenForANarrowLink` fails. It was not kept.
 
 A stream cannot tell a long link from a full queue by its round trip alone. It would have to ask for nothing now and then, and measure the empty link, as BBR does.
+
+## The fix
+
+That is what a stream now does (`internal/platform/pathdelay`). When its round trips have been between 0.375 and 1.25 s and within 0.1 s of each other for 1.5 s, it keeps to its smallest window for one round trip.
+If the round trip gets no shorter, that is the path's delay. The window then looks back 0.375 s further than that delay, and only an answer that takes 0.375 s longer than the delay counts as queued.
+A shorter round trip lowers the estimate at once, and the estimate expires when every round trip has been longer for 4 s. Large entries are still announced first, as in 2060.
+
+A connection's window (`platform/pacing`) had the same limit. Neither the simulation nor the drill shows that, because their delay is not one that TCP sees. It now uses the same estimate.
+
+**A second attempt that failed.** The first version took any steady round trip for the path's delay, without draining the link. One connection alone keeps the queue of a narrow link perfectly steady,
+so the queue grew from 0.9 to 1.6 s, and `TestALargeMessageUsesALinkWithoutFillingItsQueue` failed.
+
+## The tests
+
+The story above has lost its mark. `TestStoryABusyStreamKeepsUpAcrossALongLink` has no drain, and is busy in both directions. `TestALongLinkIsUsedAtItsRate` covers a connection.
+All three fail without the fix. `TestConnectionsThatShareANarrowLinkKeepItsQueueShort` and the tests of `pathdelay` cover the cases in which the estimate must not be made.
+
+## The cost
+
+- A sender on a saturated link whose queue is steady slows down for one round trip, at most once in 10 s.
+- A sender that has only a small part of a steady queue takes it for a long path. It can then lengthen the queue by up to 0.9 s, until the estimate expires (derived). In the tests of `pacing`, with up to six connections on 2 Mbit/s, the queue stays under 2 s.
+- A long link that is saturated for over 4 s loses its estimate, and is underused until it has been measured again.
+
+A round trip of over 1.25 s is still taken for a queue. A drain would not end there in any case, because of the rule of 740.

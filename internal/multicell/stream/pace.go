@@ -1,6 +1,10 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"github.com/cellstone/cellstone/internal/platform/pathdelay"
+)
 
 const (
 	minLimit  = 4 << 10
@@ -12,7 +16,7 @@ const (
 	// patientPages take a minute or two between regions. By then adopted traffic has had its turn.
 	patientPages = 600
 
-	// An answer that takes this long has been queueing on the link.
+	// An answer that takes this much longer than the path's delay has been queueing on the link.
 	congested = flightTime / 2
 
 	// longTrip takes the place of congested while a complete copy waits to replace a standby. The link may only be long, and
@@ -33,6 +37,7 @@ type pace struct {
 	window window
 	stride stride
 	burden burden
+	path   pathdelay.Estimator
 
 	limit     int // The most bytes in one answer.
 	changedAt time.Duration
@@ -81,9 +86,11 @@ func (p *pace) latelySlow(now time.Duration) bool {
 	return p.slowAt.known && now-p.slowAt.at < strideTime
 }
 
-// period returns how far back the window looks. Only cells that are very slow lengthen it, because of two streams on
-// a link, the one with the longer period takes more than its share.
-func (p *pace) period() time.Duration { return max(flightTime, congested+p.excuse()) }
+// period returns how far back the window looks. Only a long link or cells that are very slow lengthen it, because of two
+// streams on a link, the one with the longer period takes more than its share.
+func (p *pace) period() time.Duration {
+	return max(flightTime, congested+p.path.Estimate()+p.excuse())
+}
 
 // excuse returns how much of an answer's time is no fault of the link's. Cells that are
 // short of time need large answers more than ever, or the stream falls behind for good.
@@ -95,12 +102,14 @@ func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRou
 // standby that came back with much to catch up on could take every batch.
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 	p.heardAt = now
+	p.path.Note(now-askedAt, now)
 	trip := now - askedAt - p.excuse()
 	p.late = trip > congested
-	p.slow = p.late && (!p.replacing || trip > longTrip)
+	queued := trip-p.path.Estimate() > congested
+	p.slow = queued && (!p.replacing || trip > longTrip)
 	if p.slow {
 		p.slowAt = moment{at: now, known: true}
-	} else if !p.late {
+	} else if !queued {
 		p.clearAt = max(p.clearAt, askedAt)
 	}
 	switch {

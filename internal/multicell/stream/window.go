@@ -16,6 +16,7 @@ import (
 // for as many bytes as it has received in the last flightTime, and baseWindow more. That is its window.
 //
 //   - Where a round trip is shorter than flightTime, the window grows exponentially, and is soon no limit.
+//     On a link that is longer, the window looks further back; see package pathdelay.
 //   - All the streams on a saturated link together have in flight what the link carries in flightTime, and a baseWindow
 //     each. That bounds the queue, without a measurement of its delay.
 //   - Streams that see the same round trip converge to the same rate, as in TCP Vegas, because of the constant term.
@@ -114,6 +115,9 @@ func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
 	horizon := r.horizon(feeds, now)
 	if horizon != noHorizon {
 		window += backlogWindow
+	}
+	if r.pace.path.Draining(now) {
+		window = baseWindow
 	}
 	plan := linkPlan{window: window, free: window, horizon: horizon, feeds: len(feeds), early: map[*feed]bool{}, bounded: map[*feed]bool{}}
 	contended := false

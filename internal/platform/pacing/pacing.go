@@ -4,7 +4,8 @@
 // connection on the link then waits that long. That includes the renewals of leases. A paced connection has in flight
 // only what its peer has acknowledged in the last flightTime, and baseWindow more. All the paced connections on a link
 // together then queue about flightTime, whatever they send and whichever congestion control the kernel uses. On a link
-// with room the window doubles in about every round trip, as TCP's own does, and is soon no limit.
+// with room the window doubles in about every round trip, as TCP's own does, and is soon no limit. On a
+// link that is too long for that, the window looks further back; see package pathdelay.
 //
 // Streams follow the same rule for what they ask for, so this matters for what cannot be asked for in small parts: a
 // large entry, a page of a backup, or the answers that were owed when a link became narrow.
@@ -20,6 +21,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/cellstone/cellstone/internal/platform/pathdelay"
 )
 
 // These two equal those of package stream, so that neither kind of window crowds out the other.
@@ -89,8 +92,10 @@ type pacedConn struct {
 	sent     []batch // Not known to be acknowledged, oldest first.
 	inFlight int     // The sum of their sizes.
 
-	delivered []batch // Acknowledged in the last flightTime, oldest first.
+	delivered []batch // Acknowledged in the last period, oldest first.
 	credited  int     // The sum of their sizes.
+
+	path pathdelay.Estimator
 }
 
 // A batch is some bytes that were sent, or acknowledged, at about the same time.
@@ -152,6 +157,7 @@ func (c *pacedConn) room() (int, error) {
 	for c.inFlight > unacknowledged {
 		first := &c.sent[0]
 		size := min(first.size, c.inFlight-unacknowledged)
+		c.path.Note(now-first.at, now)
 		c.credit(size, now-first.at, now)
 		c.inFlight -= size
 		first.size -= size
@@ -159,18 +165,25 @@ func (c *pacedConn) room() (int, error) {
 			c.sent = c.sent[1:]
 		}
 	}
-	for len(c.delivered) > 0 && now-c.delivered[0].at > flightTime {
+	for len(c.delivered) > 0 && now-c.delivered[0].at > c.period() {
 		c.credited -= c.delivered[0].size
 		c.delivered = c.delivered[1:]
 	}
-	return max(baseWindow, minSegments*segment) + c.credited - unacknowledged, nil
+	window := max(baseWindow, minSegments*segment)
+	if !c.path.Draining(now) {
+		window += c.credited
+	}
+	return window - unacknowledged, nil
 }
 
-// credit widens the window for bytes that have been acknowledged. Those that took longer than flightTime count for less
+// period returns how far back the window looks. On a long link it is the path's delay and half of flightTime.
+func (c *pacedConn) period() time.Duration { return max(flightTime, c.path.Estimate()+flightTime/2) }
+
+// credit widens the window for bytes that have been acknowledged. Those that took longer than the period count for less
 // in proportion. Otherwise connections that take turns in a long queue would each see the link's whole rate, in bursts.
 func (c *pacedConn) credit(size int, took, now time.Duration) {
-	if took > flightTime {
-		size = int(float64(size) * float64(flightTime) / float64(took))
+	if period := c.period(); took > period {
+		size = int(float64(size) * float64(period) / float64(took))
 	}
 	c.credited += size
 	c.delivered = add(c.delivered, size, now)

@@ -80,6 +80,44 @@ func TestALargeMessageUsesALinkWithoutFillingItsQueue(t *testing.T) {
 	}
 }
 
+func TestALongLinkIsUsedAtItsRate(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const size = 100 << 20
+		l := &link{rate: 2_500_000, roundTrip: time.Second}
+		conn := &pacedConn{Conn: l, socket: l, opened: time.Now()}
+		conn.Write(make([]byte, size))
+		took := l.busyUntil.Sub(conn.opened)
+		least := size * time.Second / time.Duration(l.rate)
+		if l.longestQueue > time.Second || took > 2*least {
+			t.Errorf("the queue reached %v, and the message took %v where the link needs %v", l.longestQueue, took, least)
+		}
+	})
+}
+
+// The connections keep the queue steady, so each of them may take it for the delay of a long path.
+func TestConnectionsThatShareANarrowLinkKeepItsQueueShort(t *testing.T) {
+	for _, connections := range []int{1, 2, 3, 6} {
+		bubble.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			var writers sync.WaitGroup
+			shared := new(link)
+			var sharers []*sharer
+			for range connections {
+				s := &sharer{link: link{rate: 250_000, roundTrip: 80 * time.Millisecond}, shared: shared, mu: &mu}
+				sharers = append(sharers, s)
+				conn := &pacedConn{Conn: s, socket: s, opened: time.Now()}
+				writers.Go(func() { conn.Write(make([]byte, 30<<20/connections)) })
+			}
+			writers.Wait()
+			for _, s := range sharers {
+				if s.longestQueue > 2*time.Second {
+					t.Errorf("with %d connections, the queue reached %v", connections, s.longestQueue)
+				}
+			}
+		})
+	}
+}
+
 // A node gives up on a peer that has stopped taking its answers, and so gets back the memory that they hold.
 func TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
