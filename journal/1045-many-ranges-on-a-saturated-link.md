@@ -53,9 +53,39 @@ The cost is 16 KiB more in the link's queue for each stream with a backlog.
 **What remains.** With 120 ranges, the empty pulls that are on their way when the link narrows take about 3 s of it, and probes then take an eighth or more.
 The watermark advances at about half of what the link allows, and the stated lag is 1 to 2 s more than its age.
 
-**Left to try.** One pull could cover all the ranges that a node leads. A binary encoding would make a pull and its answer about a third of their size.
-
 **Review.** An independent review read how a half of a split range leaves the other half's rows out of an entry, and found no way for a
 standby to miss a row. A receiver divides its feed before it takes any entry from an answer, and the new feed starts where the old one stood.
 
 A later review found that the horizon kept a stream from catching up where a round trip takes 2 s or more ([1446](1446-the-horizon-held-back-a-stream-with-long-round-trips.md)).
+
+## The cost of empty pulls is fixed
+
+- A pull and its answer are now mostly binary (`eval/pullencoding.go`), and take 150 bytes where they took 700. That changes the wire format.
+- A range that is written to is probed even while other pulls are on their way to it. That took about half a second off the overstated lag.
+- The smaller pulls showed a relative. A receiver's first pulls counted for next to nothing in its window, and each could fetch 32 KiB or more. After a receiver had moved, a round trip reached 4.5 s.
+  The first pulls now share the window (`TestTheFirstPullsOfManyRangesTogetherFitInTheWindow`).
+
+These figures are from cells with quick disks, in which no node turns sick. They give both streams of each seed, as shares of what the link allows.
+
+| Ranges of a stream | Seeds | Before | After |
+| --- | --- | --- | --- |
+| 45 | 6 | 45% to 65%, and three of twelve under half | 58% to 70% |
+| 120 | 2 | 49% to 59% | 53% to 69% |
+
+`TestStoryTheEmptyPullsOfManyRangesLeaveRoomOnASaturatedLink` tells the first row in one seed, and fails without the change. Not every seed does, so `TestAPullThatFindsNothingIsSmall` guards the size too.
+
+**Cost.** A range with a backlog that is larger than its share of the first window is fetched one round trip later, when a receiver starts or the range splits. A range can have up to eight probes on their way besides its pulls.
+
+## Why the marked test still fails
+
+Traces of its two scenes showed causes that no window can mend, which is why the earlier attempts changed so little.
+
+1. **The receiver moves.** With 160 ranges for each node, the simulated node that has a write buffer of 512 bytes turns sick, and hands over its leaderships. A receiver that moves loses what it had fetched, and about 2 s of the link.
+   It also loses its samples, so the stated lag grows as fast as time passes until the watermark reaches the moment of the move. In one trace, the stated lag was 21 s and the watermark 15.5 s old. That is the safe direction.
+2. **The ranges never stop splitting.** A range's size includes its outbox, and both halves of a split get a copy of it. So the scene's 128 KB of rows became over 300 ranges in 20 s. Each new range holds the watermark for a round trip.
+   A real node would report most such ranges as lopsided, and they would not split, but the simulation leaves that out (derived from the code). These streams advanced at 26% to 54% in the trials below.
+
+**Tried without enough gain.** A horizon that is widened until the entries before it fill four windows only made more wait in memory. Leaving out the entries that have nothing of a range's own after a split
+saved up to 40% of the bytes late in the second scene, but the scene still failed, so a change to what a home sends was not worth its risk.
+
+**Left to try.** The head could store a few samples for the next receiver, which changes how a failover's loss is stated. A range's size could leave out its outbox. One pull could cover all the ranges that a node leads.

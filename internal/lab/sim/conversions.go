@@ -40,14 +40,23 @@ type conversion struct {
 // conversions has every conversion of a run.
 type conversions map[rowVersion][]conversion
 
+// pullIn returns the pull that a command carries, or nil.
+func pullIn(cmd *kv.Command) *eval.Pull {
+	if len(cmd.Ops) != 1 || cmd.Ops[0].Kind != kv.Control {
+		return nil
+	}
+	// A Control is encoded as its answer is. One that is malformed is no pull.
+	var control eval.Control
+	if _, err := eval.ParseAnswer(kv.Result{Code: kv.OK, Items: []kv.Item{{Value: cmd.Ops[0].Value}}}, &control); err != nil {
+		return nil
+	}
+	return control.Pull
+}
+
 // watchPull is called as a command reaches a process. It returns the function to call with the answer.
 func (c conversions) watchPull(p *process, cmd *kv.Command) func(kv.Result) {
-	var control eval.Control
-	if len(cmd.Ops) == 1 && cmd.Ops[0].Kind == kv.Control {
-		// A Control is encoded as its answer is. One that is malformed is no pull.
-		_, _ = eval.ParseAnswer(kv.Result{Code: kv.OK, Items: []kv.Item{{Value: cmd.Ops[0].Value}}}, &control)
-	}
-	if control.Pull == nil {
+	pull := pullIn(cmd)
+	if pull == nil {
 		return func(kv.Result) {}
 	}
 	arrived := p.cellTime.Now(p.time())
@@ -59,8 +68,8 @@ func (c conversions) watchPull(p *process, cmd *kv.Command) func(kv.Result) {
 		}
 		// The range read its cell time at some moment in between, and a correction may have moved it meanwhile.
 		answered := p.cellTime.Now(p.time())
-		earliest := max(control.Pull.Now, min(arrived, answered).Add(-clockError))
-		latest := max(control.Pull.Now, max(arrived, answered).Add(clockError))
+		earliest := max(pull.Now, min(arrived, answered).Add(-clockError))
+		latest := max(pull.Now, max(arrived, answered).Add(clockError))
 		if mostLead := answer.Time.Sub(earliest); mostLead > largestUnconvertedLead {
 			err = c.addShipments(shipments, max(answer.Time.Sub(latest), largestUnconvertedLead), mostLead)
 			p.site.must(err == nil, "%v answered a pull with malformed entries: %v", p.machine, err)

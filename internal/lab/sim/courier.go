@@ -203,7 +203,15 @@ func (p *parcel) hear(result kv.Result) {
 func (p *parcel) witness(at *machine, arrived time.Duration, result kv.Result) {
 	g, op := p.site.globe, &p.cmd.Ops[0]
 	if p.site.trace != nil && p.cmd.IsInternal() {
-		p.site.tracef(at, "answers %s in table %d: %s -> %v %s", p.site.name, p.cmd.Table, excerpt(op.Kind, op.Value), result.Code, excerpt(op.Kind, append(result.Items, kv.Item{})[0].Value))
+		request := excerpt(op.Kind, op.Value)
+		answer := excerpt(op.Kind, append(result.Items, kv.Item{})[0].Value)
+		if pull := pullIn(&p.cmd); pull != nil { // These two are binary.
+			var pulled eval.Pulled
+			_, _ = eval.ParseAnswer(result, &pulled) // A refusal shows in the code.
+			request, _ = json.Marshal(eval.Control{Pull: pull})
+			answer, _ = json.Marshal(pulled)
+		}
+		p.site.tracef(at, "answers %s in table %d: %s -> %v %s", p.site.name, p.cmd.Table, request, result.Code, answer)
 	}
 	var applied eval.Applied
 	switch {

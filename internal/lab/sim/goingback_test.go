@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -460,7 +459,7 @@ func TestStoryACellThatGoesBackToBeforeAMoveIsNoticed(t *testing.T) {
 				goBack := l.victim.prepareRestore()
 				l.placeAndWait("1")
 				l.routes.detained = func(p *parcel) bool {
-					return p.cmd.Table == heir && bytes.Contains(p.cmd.Ops[0].Value, []byte(`{"Pull"`))
+					return p.cmd.Table == heir && pullIn(&p.cmd) != nil
 				}
 				l.drain(home)
 				l.wait(time.Second)

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -15,7 +14,6 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -23,7 +21,6 @@ import (
 	"github.com/cellstone/cellstone/internal/multicell/stream"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // These stories are about what the directory and the span managers do after a cell has gone back to older data.
@@ -405,7 +402,7 @@ func TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed(t *testing.T) {
 		before := l.spanOf([]byte(watchedOrder))
 		detainPulls := func(c fleet.Copy) {
 			l.routes.detained = func(p *parcel) bool {
-				return p.cmd.Table == c.Table && bytes.Contains(p.cmd.Ops[0].Value, []byte(`{"Pull"`))
+				return p.cmd.Table == c.Table && pullIn(&p.cmd) != nil
 			}
 		}
 		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
@@ -763,12 +760,12 @@ func TestStoryADrainLosesNoWriteThatAStandbySkippedInOneAnswerOfARestoredHome(t 
 func reportsProgress(home fleet.Copy) func(*parcel) bool {
 	var first kv.Timestamp
 	return func(p *parcel) bool {
-		var c eval.Control
-		if p.cmd.Table != home.Table || json.Unmarshal(codec.NewReader(p.cmd.Ops[0].Value).Bytes(), &c) != nil || c.Pull == nil {
+		pull := pullIn(&p.cmd)
+		if p.cmd.Table != home.Table || pull == nil {
 			return false
 		}
-		first = cmp.Or(first, c.Pull.Copied)
-		return c.Pull.Copied > first
+		first = cmp.Or(first, pull.Copied)
+		return pull.Copied > first
 	}
 }
 

@@ -134,7 +134,7 @@ func TestStoryAFrozenHomeThatReturnsAfterItsSpanWasGivenUpKeepsItsKeys(t *testin
 		l.victim = home
 		l.placeAndWait("1")
 		l.routes.detained = func(p *parcel) bool {
-			return l.spanOf([]byte(watchedOrder)).Phase == fleet.Frozen && bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Follower":`))
+			return l.spanOf([]byte(watchedOrder)).Phase == fleet.Frozen && pullIn(&p.cmd) != nil
 		}
 		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
 		frozen := func() bool { return l.spanOf([]byte(watchedOrder)).Phase == fleet.Frozen }

@@ -107,7 +107,29 @@ func TestStoryStreamsShareASaturatedLinkAndThenDrain(t *testing.T) {
 	})
 }
 
-// Every range needs pulls of its own, and the stated lag is only as fresh as the rarest of them.
+// Every range needs pulls of its own, and the stated lag is only as fresh as the rarest of them. A stream has 45 here.
+// The disks are quick, so that no node turns sick and no receiver moves.
+func TestStoryTheEmptyPullsOfManyRangesLeaveRoomOnASaturatedLink(t *testing.T) {
+	leaveToFullRun(t)
+	t.Parallel()
+	settings := withManyRanges()
+	settings.cell.policy.RangesPerNode = 60
+	settings.cell.bufferSize = 1 << 20
+	settings.cell.diskDelay = 200 * us
+	tellSeedsOfFleet(t, 2, 1, settings, func(sc *scene) {
+		const multiple, lasts = 2, 20 * time.Second
+		sc.shoppers.running = false
+		spans, stop := sc.saturateBothWays(multiple, 8000)
+		sc.wait(lasts)
+		stop()
+		for _, span := range spans {
+			advanced := lasts - sc.lagOf(span)
+			sc.must(advanced >= lasts/multiple/2, "in %v the stream from %s advanced by %v", lasts, span.Home.Cell, advanced)
+		}
+	})
+}
+
+// In the first scene the ranges never stop splitting. In the second, nodes turn sick and the receivers move.
 func TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink(t *testing.T) {
 	leaveToFullRun(t)
 	manyRanges := withManyRanges()

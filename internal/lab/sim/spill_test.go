@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
@@ -9,11 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // In these stories every range of a span has a large entry with the same timestamp, so the stream needs them all for
@@ -72,9 +69,7 @@ func (sc *scene) withholdLastTiedEntry() {
 		if p.cmd.Ops[0].Kind != kv.Control || p.cmd.Table != sc.span().Home.Table {
 			return false
 		}
-		var control eval.Control
-		err := json.Unmarshal(codec.NewReader(p.cmd.Ops[0].Value).Bytes(), &control)
-		if err != nil || control.Pull == nil || control.Pull.Room < tiedEntrySize {
+		if pull := pullIn(&p.cmd); pull == nil || pull.Room < tiedEntrySize {
 			return false
 		}
 		if len(served) < ranges-1 {

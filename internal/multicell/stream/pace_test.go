@@ -187,3 +187,19 @@ func TestALargeEntryIsAnnouncedOnALateLinkThoughACopyWaitsToReplaceAStandby(t *t
 		t.Errorf("an announced entry of %d bytes has room for %d", large, room)
 	}
 }
+
+// A receiver that has just started knows nothing of its ranges' backlogs, nor of its link.
+func TestTheFirstPullsOfManyRangesTogetherFitInTheWindow(t *testing.T) {
+	const ranges, memory = 120, 1 << 20
+	p := newPace()
+	link := linkPlan{window: baseWindow, free: baseWindow, feeds: ranges}
+	fetched := 0
+	for f := new(feed); link.hasRoomFor(f); {
+		room := link.room(f, memory)
+		link.free -= f.expectedSize(room, link.limit(f, &p, false))
+		fetched += room
+	}
+	if fetched > baseWindow {
+		t.Errorf("the first pulls have room for %d bytes", fetched)
+	}
+}

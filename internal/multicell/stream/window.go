@@ -52,8 +52,8 @@ const (
 	// never catch up. The horizon is then at least two round trips ahead.
 	maxStrideTrip = 2 * flightTime
 
-	// pullOverhead is about what a pull and an answer without entries take on the wire.
-	pullOverhead = 800
+	// pullOverhead is about what a pull and an answer without entries take on the wire. They have 150 bytes themselves.
+	pullOverhead = 250
 
 	// A range that gets none of the window still gets a probe, which is a pull with no room for entries. Probes tell the
 	// home what has been copied, and keep the stated lag close to the true one. Together they take no more than one
@@ -250,12 +250,26 @@ func (l *linkPlan) limit(f *feed, p *pace, withPage bool) int {
 	return min(p.limit, max(minLimit, share))
 }
 
+// room bounds the entries that a feed may be sent before its range has answered at all. Nothing is known of that range's
+// backlog, and such a pull cannot expire. So when a receiver starts behind a narrow link, its first pulls together could
+// fetch many times the window.
+func (l *linkPlan) room(f *feed, free int) int {
+	if f.answered() {
+		return free
+	}
+	return min(free, max(1, l.window/l.feeds))
+}
+
+func (f *feed) answered() bool { return f.time != 0 }
+
 // hasRoomFor reports whether a feed may ask for entries.
 func (l *linkPlan) hasRoomFor(f *feed) bool { return l.free > 0 && !l.early[f] }
 
-// probeIsDue reports whether a feed that gets none of the window should be probed.
+// probeIsDue reports whether a feed that may not ask for entries should be probed. A range that is written to is probed
+// even while other pulls are on their way to it, or the stated lag would be too high by a whole round trip more.
 func (l *linkPlan) probeIsDue(f *feed, now time.Duration) bool {
-	return f.asking == 0 && now-f.askedAt >= max(minProbeInterval, l.probeInterval(f))
+	mayOverlap := f.written() && len(f.inFlight) < maxAsking
+	return (len(f.inFlight) == 0 || mayOverlap) && now-f.askedAt >= max(minProbeInterval, l.probeInterval(f))
 }
 
 // isOverdue reports whether a feed should have another pull, although it has as many on their way as a slow link allows.
@@ -281,6 +295,8 @@ func (f *feed) expectedSize(room, limit int) int {
 	entries := min(limit, f.lastSize)
 	if f.behind() {
 		entries = max(limit-f.nextSize/2, f.nextSize)
+	} else if !f.answered() {
+		entries = limit
 	}
 	return pullOverhead + min(room, entries)
 }
@@ -291,7 +307,7 @@ func (f *feed) expectedSize(room, limit int) int {
 // narrow and they wait in its queue, each finds a backlog, and their answers together are many times the window. So a
 // late pull only learns that the feed is behind. The next ones count in full against the window, and never expire.
 func (f *feed) expiry(p *pace, now time.Duration) kv.Timestamp {
-	if f.behind() || f.time == 0 {
+	if f.behind() || !f.answered() {
 		return 0
 	}
 	arrival := f.time.Add(now - f.heardAt + f.took) // If it travels as the last pull and its answer did.

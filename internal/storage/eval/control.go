@@ -1,7 +1,6 @@
 package eval
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -42,13 +41,13 @@ func ParseAnswer(result kv.Result, answer any) (shipments []byte, err error) {
 }
 
 func appendControl(header any, shipments []byte) []byte {
-	text, _ := json.Marshal(header) // It is plain data.
+	text := encodeHeader(header)
 	return append(codec.AppendBytes(make([]byte, 0, len(text)+len(shipments)+4), text), shipments...)
 }
 
 func parseControl(b []byte, header any) (shipments []byte, err error) {
 	r := codec.NewReader(b)
-	return readRest(r, json.Unmarshal(r.Bytes(), header))
+	return readRest(r, decodeHeader(r.Bytes(), header))
 }
 
 func readRest(r *codec.Reader, err error) ([]byte, error) { return r.Rest(), errors.Join(err, r.Err()) }

@@ -15,12 +15,12 @@ import (
 // follower has come. Like any command it is answered only by a confirmed
 // leader, so the answer also shows all that was acknowledged before it was sent.
 type Pull struct {
-	Bounds   keyspace.Bounds
-	Epoch    fleet.Epoch
-	Follower keyspace.TableID
+	Bounds   keyspace.Bounds  `json:",omitzero"`
+	Epoch    fleet.Epoch      `json:",omitempty"`
+	Follower keyspace.TableID `json:",omitempty"`
 
-	After kv.Timestamp
-	Limit int // The bytes of entries to aim for. The first entry may pass it.
+	After kv.Timestamp `json:",omitempty"`
+	Limit int          `json:",omitempty"` // The bytes of entries to aim for. The first entry may pass it.
 
 	Landmarks Landmarks `json:",omitzero"`
 
@@ -72,11 +72,11 @@ type Pull struct {
 // Pulled answers a Pull. The deflated effects of the entries come with it, each
 // after its length, and last of all those of the page.
 type Pulled struct {
-	Bounds  keyspace.Bounds // The range's.
+	Bounds  keyspace.Bounds `json:",omitzero"` // The range's.
 	Lost    bool            `json:",omitempty"`
 	Crowded bool            `json:",omitempty"`
 	Round   time.Duration   `json:",omitempty"` // See SetRound.
-	Ready   bool            // The range is a home that knows the follower.
+	Ready   bool            `json:",omitempty"` // The range is a home that knows the follower.
 	Census  fleet.Census    `json:",omitempty"`
 
 	// Ahead and Sent are the Follower's, and Copied is too if it was Reported. Inherited is what Sent was when this
@@ -102,14 +102,14 @@ type Pulled struct {
 
 	// It has no other entry or version in (From, To], nor ever will. From is zero
 	// if the follower needs nothing earlier.
-	From, To kv.Timestamp
+	From, To kv.Timestamp `json:",omitempty"`
 
 	// NextSize is the size of the first entry after To, if that was left out for its size.
 	NextSize int `json:",omitempty"`
 
-	Last   kv.Timestamp // The newest entry that it has.
-	Time   kv.Timestamp
-	Tenure time.Duration
+	Last   kv.Timestamp  `json:",omitempty"` // The newest entry that it has.
+	Time   kv.Timestamp  `json:",omitempty"`
+	Tenure time.Duration `json:",omitempty"`
 
 	// A page is no older than To. It is part of a consistent state only once the
 	// follower has passed its Meta.Clock.
