@@ -29,10 +29,13 @@ A stream cannot tell a long link from a full queue by its round trip alone. It w
 ## The fix
 
 That is what a stream now does (`internal/platform/pathdelay`). When its round trips have been between 0.375 and 1.25 s and within 0.1 s of each other for 1.5 s, it keeps to its smallest window for one round trip.
-If the round trip gets no shorter, that is the path's delay. The window then looks back 0.375 s further than that delay, and only an answer that takes 0.375 s longer than the delay counts as queued.
+If the round trip gets no shorter, that is the path's delay. The window then looks back further by that delay, and only an answer that takes 0.375 s longer than the delay counts as queued.
 A shorter round trip lowers the estimate at once, and the estimate expires when every round trip has been longer for 4 s. Large entries are still announced first, as in 2060.
 
-A connection's window (`platform/pacing`) had the same limit. Neither the simulation nor the drill shows that, because their delay is not one that TCP sees. It now uses the same estimate.
+That was not enough in every seed. Ranges with a few small entries each took an equal share of the window and returned almost nothing, so the window stood still for up to 12 s.
+On a long link, a range that is behind now asks only for what its recent entries suggest that it has.
+
+A connection's window (`platform/pacing`) had the same limit. Neither the simulation nor the drill shows that, because their delay is not one that TCP sees. It now uses the same estimate, and looks back 0.375 s more than that.
 
 **A second attempt that failed.** The first version took any steady round trip for the path's delay, without draining the link. One connection alone keeps the queue of a narrow link perfectly steady,
 so the queue grew from 0.9 to 1.6 s, and `TestALargeMessageUsesALinkWithoutFillingItsQueue` failed.
@@ -45,7 +48,7 @@ All three fail without the fix. `TestConnectionsThatShareANarrowLinkKeepItsQueue
 ## The cost
 
 - A sender on a saturated link whose queue is steady slows down for one round trip, at most once in 10 s.
-- A sender that has only a small part of a steady queue takes it for a long path. It can then lengthen the queue by up to 0.9 s, until the estimate expires (derived). In the tests of `pacing`, with up to six connections on 2 Mbit/s, the queue stays under 2 s.
+- A sender that has only a small part of a steady queue takes it for a long path. It can then lengthen the queue by up to 1.25 s, until the estimate expires (derived). In the tests of `pacing`, with up to six connections on 2 Mbit/s, the queue stays under 2 s.
 - A long link that is saturated for over 4 s loses its estimate, and is underused until it has been measured again.
 
 A round trip of over 1.25 s is still taken for a queue. A drain would not end there in any case, because of the rule of 740.

@@ -89,7 +89,7 @@ func (p *pace) latelySlow(now time.Duration) bool {
 // period returns how far back the window looks. Only a long link or cells that are very slow lengthen it, because of two
 // streams on a link, the one with the longer period takes more than its share.
 func (p *pace) period() time.Duration {
-	return max(flightTime, congested+p.path.Estimate()+p.excuse())
+	return p.path.Estimate() + max(flightTime, congested+p.excuse())
 }
 
 // excuse returns how much of an answer's time is no fault of the link's. Cells that are
@@ -102,7 +102,11 @@ func (p *pace) noteSegment(took time.Duration) { p.ownRound = max(took, p.ownRou
 // standby that came back with much to catch up on could take every batch.
 func (p *pace) note(askedAt, now time.Duration, full, overloaded bool) {
 	p.heardAt = now
+	before := p.path.Estimate()
 	p.path.Note(now-askedAt, now)
+	if p.path.Estimate() > before {
+		p.slowAt = moment{} // The answers that seemed to have queued had only come a long way.
+	}
 	trip := now - askedAt - p.excuse()
 	p.late = trip > congested
 	queued := trip-p.path.Estimate() > congested

@@ -96,7 +96,7 @@ type linkPlan struct {
 	window int
 	free   int // The last pull of a round may take more than is free.
 
-	// The bounded feeds fetch only up to the horizon. Backfills are not among them.
+	// The bounded feeds fetch only up to the horizon. Backfills are among them only on a long link.
 	horizon kv.Timestamp
 	bounded map[*feed]bool
 
@@ -120,9 +120,16 @@ func (r *receiver) planLink(feeds []memberFeed, now time.Duration) linkPlan {
 		window = baseWindow
 	}
 	plan := linkPlan{window: window, free: window, horizon: horizon, feeds: len(feeds), early: map[*feed]bool{}, bounded: map[*feed]bool{}}
+
+	// On a long link, most ranges are behind by a few small entries. If each took an equal share of the window, little of
+	// it would be used, and it could not grow. So they ask only for what they probably have, up to the home's present.
+	longAndClear := horizon == noHorizon && r.pace.path.Estimate() != 0
+	if longAndClear {
+		plan.horizon = r.need.Add(2 * r.pace.path.Estimate())
+	}
 	contended := false
 	for _, f := range feeds {
-		if plan.horizon != noHorizon && f.member.active() && f.member.nextPage == nil {
+		if longAndClear && f.behind() || horizon != noHorizon && f.member.active() && f.member.nextPage == nil {
 			plan.bounded[f.feed] = true
 		}
 		switch {
@@ -237,7 +244,7 @@ func (f *feed) written() bool { return len(f.samples) > 0 }
 func (l *linkPlan) limit(f *feed, p *pace, withPage bool) int {
 	share := l.window / l.feeds
 	switch {
-	case f.behind() && l.bounded[f]:
+	case f.behind() && l.bounded[f] && !withPage:
 		// An answer holds whole entries, so it falls short of its limit by about half of one.
 		share = min(l.window/slowDepth, f.wantsUpTo(l.horizon)) + f.nextSize/2
 	case f.behind():
