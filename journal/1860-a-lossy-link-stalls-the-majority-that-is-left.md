@@ -1,15 +1,15 @@
 # A lossy link stalls the majority that is left
 
 - Bug: review-1860
-- Status: open
+- Status: fixed
 - What happened: One of three nodes lost 10% of its packets, and another was killed. Ranges then took no write for up to 2.7 s, and P17 allows 300 ms. No write was lost.
-- Test: `majority-with-a-lossy-link.sh` in `internal/lab/knownbug/reproduce/testdata`. It needs root and rests on timing, so it runs only with `CELLSTONE_SOAK`.
+- Test: `TestALossyLinkHoldsUpNoFrameForLong` in `internal/replication/transport`
 - Found by a random generator: no
 
 ## How it showed
 
 [681](681-a-majority-with-a-lossy-link.md) found this, and kept it as "a known miss". It is a broken promise, so it now has an id and a test.
-That investigation used injected loss that imitates TCP. The test has the kernel drop real packets, on the connections between the lossy node and its peers.
+That investigation used injected loss that imitates TCP. The script `majority-with-a-lossy-link.sh` has the kernel drop real packets, on the connections between the lossy node and its peers.
 
 ## The cause
 
@@ -18,7 +18,7 @@ Every write depends on the lossy link once the other node is dead. TCP waits at 
 ## An attempt that failed
 
 We shortened those waits, first with the settings of a network namespace, and then with socket options on both ends of each connection between peers.
-Each figure is the longest stall in one run of the test's scene (*measured*, on Linux 7.3 with a 250 Hz timer, on a busy machine).
+Each figure is the longest stall in one run of the script (*measured*, on Linux 7.3 with a 250 Hz timer, on a busy machine).
 
 | Least retransmission timeout | Linear timeouts for thin streams | Set by | Longest stalls, ms |
 | --- | --- | --- | --- |
@@ -33,10 +33,50 @@ Only 4 ms kept the promise, and a program cannot ask for it: the kernel refuses 
 So the socket options shorten the stalls, but missed the limit in three runs of four. We did not keep them. They would apply to every cell at all times, and a timeout that fires
 although nothing was lost cuts a connection's congestion window to one segment. We could not measure on loopback how often a real network would cause that.
 
-## What to try next
+## The fix
 
-Measure the socket options on a real network under a full load. To keep the promise on any kernel, the transport would have to send a late frame again on a second connection,
-and drop the duplicates.
+The stall belongs to one connection, and not to the link. So the transport now hedges. A sender puts pings among its frames, and the receiver sends them back. When none returns in time, the sender
+sends the unacknowledged frames again on a spare connection, and carries on there. The receiver drops duplicates, so frames still arrive once and in order, and a gap still shows as the end of a *conversation*, which
+is the set of such connections. `internal/replication/transport/outbound.go` describes the protocol, and [sick-nodes.md](../docs/sick-nodes.md#a-link-that-loses-packets) gives its limits. It needs nothing from the kernel.
 
-Until then, mend or drain a node that status calls sick. The last row is `net.ipv4.tcp_rto_min_us=4000` with `net.ipv4.tcp_thin_linear_timeouts=1`. It applies to every connection
-of the machine, and we have tried it only in this scene.
+Heartbeats now go around the stalls too, so a lossy node would have looked well, and led ranges whose clients still suffer its loss. The transport therefore reports each stall that it has hidden to the detector of sickness.
+
+Two first versions were wrong, and a test of links that lose nothing showed it.
+
+- Only newly acknowledged frames counted as progress. On a saturated link the copies themselves then looked like a stall, and caused more copies: 11 MB were carried for 3 MB of frames, and fewer than half arrived. Now any ping that returns in its turn is progress.
+- Frames were allowed the time that they take at 4 Mbit/s. On a slower link, each large frame was sent twice. Now the rate is measured.
+
+We also considered hedging only once a node has failed. But by then the lossy replica is far behind, and would have to catch up over that link within the 300 ms.
+
+These are the longest stalls of single runs at a loss of 10% (*measured*, on three cores of a busy machine). The runs after the fix were spread over its last revisions, and the last figure of each of the first three rows is from the final one.
+
+| Scene | Before, ms | After, ms |
+| --- | --- | --- |
+| The script | 3,147 | 88; 213; 120; 165; 73 |
+| The same, with packets of 1,500 bytes | | 67; 79; 67; 140; 142 |
+| Loss from `cellstone dev slow` | 800 to 1,600, in [681](681-a-majority-with-a-lossy-link.md) | 76; 65; 73 |
+| The other node is paused, and not killed | | 74; 94 |
+| The kill comes 0.3 s after the loss begins | | 164; 100; 215; 92; 110; 96 |
+
+Earlier revisions had 302 ms with small packets, and 904 ms in the last scene. They were slower to find that the link was lossy, and dialed one spare at a time.
+
+## What it does not cover
+
+Loss is random, so no bound is certain. The first second of a loss is the weakest, because spares must be dialed across the lossy link. The fix does not widen the link, so a heavy load, or a snapshot on the same link, can still outrun it. It was
+measured only on loopback, at 1,000 writes a second. Clients' own connections to a lossy node are not hedged.
+
+## The tests
+
+`TestALossyLinkHoldsUpNoFrameForLong` and `TestFramesGoAroundAStalledConnection` fail if the sender never hedges. `TestEveryGapShowsAmongLossesAndResets` checks the order of frames, and three more tests check that a spare connection
+keeps the rules on which rejoining relies. `TestALinkThatLosesNothingCarriesFewCopies` has narrow links, a distant peer and one that pauses.
+
+The script stays, as `TestAMajorityWithALossyLinkTakesWrites` in the soak test. It used to drop packets only on the connections that were open at its start, so any second connection would have passed it. It now also drops them on
+every connection that a node opens later. Its load, timing and limit are the same.
+
+## The cost
+
+- The protocol's version is 10.
+- Every link between peers carries a ping and its echo for every four frames, or every 25 ms if that is less often. Each frame takes a few more locks, and up to 1 MiB of sent frames is kept for each peer. The speed of a healthy cell was not measured with care.
+- A peer that is silent for 80 ms is dialed up to four more times at once, and is sent up to two copies of 128 KiB. In the test, links that lose nothing but are saturated, or pause often, carried up to 40% more bytes.
+- A lossy link has up to about 32 connections in each direction. They count toward `--max-connections`.
+- Fewer elections take a lossy node's leaderships before it is found sick. In four rounds of `sick-node/network` it led nothing after 191 to 790 ms, and before the fix after 275 to 1,040 ms. The median rose from 357 to 472 ms.

@@ -1,6 +1,6 @@
 # A majority that includes a lossy link
 
-2027-01-01. Status: current. This is an investigation, and changes no code. The miss is now the open bug [review-1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md).
+2027-01-01. Status: current. This is an investigation, and changes no code. The miss became the bug [review-1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md), which has since been fixed.
 
 ```sh
 cellstone dev up --detach --cells 1 --nodes 3 --batch 0

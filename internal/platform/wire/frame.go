@@ -48,8 +48,10 @@ const (
 	KindLocate                    // Locate, as JSON.
 	KindRoutes                    // Routes, as JSON.
 	KindPeer                      // Messages between two nodes' replicas.
-	KindPing                      // Empty. A node sends a client's back.
-	KindProcesses                 // The latest process of each node, as JSON. It opens a connection between peers.
+	KindPing                      // Empty. A node sends a client's or a peer's back.
+	KindProcesses                 // The latest process of each node, as JSON. It opens a conversation between peers.
+	KindSkip                      // The number, in its conversation, of the next frame on this connection between peers. It has 8 bytes.
+	KindGoodbye                   // Empty. It ends one connection between peers, and not their conversation.
 )
 
 // StartFrame appends the header of a frame to b. The caller appends the body,

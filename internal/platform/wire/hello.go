@@ -87,6 +87,10 @@ type Hello struct {
 	Addr  string `json:"addr,omitempty"` // Where the dialer listens.
 	Boot  int64  `json:"boot,omitempty"` // Which run of the dialer's process this is: a cell.Boot.
 
+	// Conversation is a random number that the connections of one conversation between peers share. All but the first are Spare.
+	Conversation uint64 `json:"conversation,omitempty"`
+	Spare        bool   `json:"spare,omitempty"`
+
 	// RelayTo, if set, asks the node to pass the connection on to the node at this address, which the dialer cannot
 	// reach directly. Cell and CellID then describe that node. It goes only with ForAgent.
 	RelayTo string `json:"relay_to,omitempty"`

@@ -47,6 +47,11 @@ func (f *fitness) impaired() bool { return f.space != Roomy || f.leaving }
 // NoteCPU tells the host how long its process has had to wait for a processor.
 func (h *Host) NoteCPU(sample sickness.CPUSample) { h.detector.NoteCPU(sample) }
 
+// NoteRoundTrip takes a slow round trip to a peer, which the transport has kept the heartbeats from suffering.
+func (h *Host) NoteRoundTrip(peer cell.NodeID, roundTrip time.Duration) {
+	h.detector.NoteRoundTrip(peer, roundTrip)
+}
+
 // reviewSickness brings the verdict on this node up to date. The heartbeats of a sick node say that it is unfit. Its
 // leaders then transfer their leaderships, no leader transfers one to it, and it campaigns only if no other node does.
 func (h *Host) reviewSickness() {

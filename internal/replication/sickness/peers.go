@@ -93,15 +93,26 @@ func (d *Detector) Receive(from cell.NodeID, m Message, now time.Duration) {
 	}
 	if m.Echo != 0 {
 		// The two clocks may run at different rates, so the difference can be negative.
-		roundTrip := max(time.Microsecond, now-m.Echo-m.Held)
-		isLongest := roundTrip > p.roundTrips.value()
-		p.roundTrips.add(roundTrip)
-		if isLongest {
-			d.updateNetworkDelay() // Peers must learn of it before they judge their own stalls.
-		}
-		d.window.longestRoundTrip = max(d.window.longestRoundTrip, roundTrip)
+		d.addRoundTrip(p, max(time.Microsecond, now-m.Echo-m.Held))
 	}
 	d.judgeOnset(now)
+}
+
+// NoteRoundTrip takes a round trip that was not a heartbeat's. Heartbeats go around a connection that packet loss has
+// stalled, but clients cannot, so the node should still not lead.
+func (d *Detector) NoteRoundTrip(node cell.NodeID, roundTrip time.Duration) {
+	if p := d.findPeer(node); p != nil {
+		d.addRoundTrip(p, roundTrip)
+	}
+}
+
+func (d *Detector) addRoundTrip(p *peer, roundTrip time.Duration) {
+	isLongest := roundTrip > p.roundTrips.value()
+	p.roundTrips.add(roundTrip)
+	if isLongest {
+		d.updateNetworkDelay() // Peers must learn of it before they judge their own stalls.
+	}
+	d.window.longestRoundTrip = max(d.window.longestRoundTrip, roundTrip)
 }
 
 // Forget drops what is known of a node whose connection has ended. Its next process will have another clock.

@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
+	"math"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -53,7 +55,7 @@ type link struct {
 	mu     sync.Mutex
 	queue  net.Buffers
 	queued int
-	hangUp context.CancelFunc // Of the present connection.
+	hangUp context.CancelFunc // Of the present conversation.
 	target cell.Process       // That it goes to. Its Boot is only what was expected until the peer has said.
 	open   bool               // The peer has accepted it.
 
@@ -101,25 +103,22 @@ func (l *link) idleFor() time.Duration {
 }
 
 // take empties the queue. Its bytes count toward the node's bound until the caller subtracts them.
-func (l *link) take() (frames net.Buffers, size int64) {
+func (l *link) take() (frames net.Buffers, size int64) { return l.takeUpTo(math.MaxInt) }
+
+// takeUpTo is take, but stops once it has limit bytes.
+func (l *link) takeUpTo(limit int) (net.Buffers, int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	frames = l.queue
-	size = int64(l.queued)
-	l.queue = nil
-	l.queued = 0
-	return frames, size
-}
-
-// writeQueue writes all that is waiting to conn.
-func (l *link) writeQueue(ctx context.Context, conn net.Conn) error {
-	frames, size := l.take()
-	defer l.mesh.queued.Add(-size)
-	if ctx.Err() != nil {
-		return ctx.Err() // Frames may have been dropped, and none may follow the gap.
+	frames, size := prefix(l.queue, limit)
+	l.queued -= size
+	if len(frames) == len(l.queue) {
+		l.queue = nil
+		return frames, int64(size)
 	}
-	_, err := wire.WriteFrames(conn, frames)
-	return err
+	taken := slices.Clone(frames)
+	clear(frames)
+	l.queue = l.queue[len(frames):]
+	return taken, int64(size)
 }
 
 // run dials whenever there is something to send.
@@ -142,53 +141,48 @@ func (l *link) run() {
 	}
 }
 
-// converse sends over one connection until it fails.
+// converse sends in one conversation until it fails.
 func (l *link) converse() error {
-	ctx, hangUp := context.WithCancel(l.mesh.ctx)
-	defer hangUp()
+	ctx, end := context.WithCancelCause(l.mesh.ctx)
+	defer end(nil)
 	target := l.mesh.processOf(l.to)
 	l.mu.Lock()
-	l.hangUp = hangUp
+	l.hangUp = func() { end(nil) }
 	l.target = target
 	l.open = false
 	l.mu.Unlock()
 
-	conn, reached, err := l.connect(ctx, target.Addr)
+	hello := l.mesh.config.Hello
+	hello.Purpose = wire.ForPeer
+	hello.To = uint32(l.to)
+	hello.Conversation = rand.Uint64()
+	began := time.Now()
+	conn, reached, err := l.connect(ctx, target.Addr, hello)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
 	l.mu.Lock()
 	l.target.Boot = reached
 	l.open = true
 	l.mu.Unlock()
 	known := l.mesh.processes() // From here on, follow sees to any later process.
 	if known.Superseded(l.to, reached) {
+		conn.Close()
 		return errSuperseded
 	}
-	if _, err := conn.Write(wire.JSONFrame(wire.KindProcesses, known)); err != nil {
-		return err
+
+	hello.Spare = true
+	dialSpare := func(ctx context.Context) (net.Conn, error) {
+		spare, _, err := l.connect(ctx, target.Addr, hello) // Only the process that has the conversation accepts it.
+		return spare, err
 	}
-	l.mesh.links.Go(func() {
-		io.Copy(io.Discard, conn) // The peer says nothing, so this returns when it goes.
-		hangUp()
-	})
-	for {
-		if err := l.writeQueue(ctx, conn); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-		case <-l.filled:
-		}
-	}
+	conversation := &outbound{link: l, ctx: ctx, end: end, dial: dialSpare, changed: make(chan struct{}, 1)}
+	return conversation.run(conn, time.Since(began), wire.JSONFrame(wire.KindProcesses, known))
 }
 
-func (l *link) connect(ctx context.Context, addr string) (_ net.Conn, reached cell.Boot, _ error) {
+func (l *link) connect(ctx context.Context, addr string, hello wire.Hello) (_ net.Conn, reached cell.Boot, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	hello := l.mesh.config.Hello
-	hello.Purpose, hello.To = wire.ForPeer, uint32(l.to)
 	conn, boot, err := wire.ConnectPeer(ctx, l.mesh.config.Dial, addr, hello)
 	if r, ok := errors.AsType[*wire.Rejection](err); ok && r.Code == wire.RejectSuperseded {
 		l.mesh.note(cell.Processes{cell.NodeID(hello.From): {Boot: cell.Boot(r.Boot), Addr: r.Addr}})

@@ -1,21 +1,18 @@
 // Package transport carries frames between the nodes of a cell.
 //
 // Each node dials the peers that it sends to, and reads the connections that
-// they dial. Sending never blocks. Frames from one node are delivered in order;
-// if any are lost, that shows as the end of a connection, and nothing from an
-// older connection is delivered after a newer one has begun. Nothing is
-// delivered from a process once a later one of its node is known; see cell.Processes.
+// they dial. Sending never blocks. Frames go in a conversation, which is usually one
+// connection, and has more while the link loses packets; see outbound.go. Frames from
+// one node are delivered in order, and once; if any are lost, that shows as the end of
+// a conversation, and nothing from an older conversation is delivered after a newer one has begun.
+// Nothing is delivered from a process once a later one of its node is known; see cell.Processes.
 package transport
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"maps"
-	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,11 +48,15 @@ type Config struct {
 	// released; see wire.FrameMemory.
 	MaxArriving int64
 
-	// Both are called on the goroutine that reads the peer, and may block it. Deliver must see to it that the
+	// Both are called on a goroutine that reads the peer, and may block it. Deliver must see to it that the
 	// reservation is released once the messages have been handled. While a large frame is arriving, it is also called
 	// with no messages.
 	Deliver func(from cell.NodeID, messages []message.Message, reservation wire.Reservation)
 	Lost    func(from cell.NodeID)
+
+	// Stalled, if set, is told of each long round trip that one connection has had while another carried its frames.
+	// Heartbeats do not show such a stall. It may block.
+	Stalled func(to cell.NodeID, roundTrip time.Duration)
 }
 
 // A Mesh is one node's connections to its peers. It is safe for concurrent use.
@@ -64,6 +65,7 @@ type Mesh struct {
 	ctx    context.Context
 	links  sync.WaitGroup
 	queued atomic.Int64 // The sum of its links' queued and writing bytes.
+	spares atomic.Int64 // The spare connections that it is reading.
 	frames *wire.FrameMemory
 
 	mu       sync.Mutex
@@ -71,15 +73,6 @@ type Mesh struct {
 	outbound map[cell.NodeID]*link
 	inbound  map[cell.NodeID]*inbound
 	boots    map[cell.NodeID]cell.Boot // Of the process that last connected from each node.
-}
-
-type inbound struct {
-	conn    net.Conn
-	process cell.Process // As its hello gave it.
-	done    chan struct{}
-	unsaved <-chan struct{} // From Config.Saved. Nil once it has been seen closed.
-
-	superseded atomic.Bool // Frames that have arrived already must be dropped too.
 }
 
 var errSuperseded = errors.New("a later process has replaced this one")
@@ -123,8 +116,7 @@ func (m *Mesh) noteLocked(node cell.NodeID, p cell.Process) {
 		return
 	}
 	if in := m.inbound[node]; in != nil && in.process.Boot < p.Boot {
-		in.superseded.Store(true)
-		in.conn.SetReadDeadline(time.Now()) // Closing can block under TLS.
+		in.supersede()
 	}
 	if l := m.outbound[node]; l != nil {
 		l.follow(p)
@@ -182,37 +174,6 @@ func (m *Mesh) KeepAlive(idle time.Duration) {
 	}
 }
 
-// Serve reads a peer's connection, whose hello has been checked, until it ends.
-func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
-	from := cell.NodeID(hello.From)
-	in := &inbound{conn: conn, process: cell.Process{Boot: cell.Boot(hello.Boot), Addr: hello.Addr}, done: make(chan struct{})}
-	if !m.succeed(from, in) {
-		later := m.processOf(from)
-		wire.Rejection{Code: wire.RejectSuperseded, Message: errSuperseded.Error(), Boot: int64(later.Boot), Addr: later.Addr}.Send(conn)
-		return
-	}
-	err := wire.WelcomePeer(conn, m.config.Hello.Boot)
-	m.awaitSaved(from, in)
-	arrivals := &progressReader{reader: reader, progress: func() {
-		if !in.superseded.Load() {
-			m.config.Deliver(from, nil, wire.Reservation{})
-		}
-	}}
-	for err == nil {
-		err = m.deliver(from, in, arrivals)
-	}
-	conn.Close()
-	m.config.Logger.Debug("a peer's connection ended", "node", from, "error", err)
-	m.config.Lost(from)
-	close(in.done)
-
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.inbound[from] == in {
-		delete(m.inbound, from)
-	}
-}
-
 // saveWait is how long a connection's frames wait for the disk. It covers an ordinary sync, so that no question has to
 // be repeated, and it is short so that a slow or hung disk does not make a node deaf.
 const saveWait = 50 * time.Millisecond
@@ -240,7 +201,7 @@ func (in *inbound) isSaved() bool {
 
 func isQuestion(m message.Message) bool { return m.Notice != nil && m.Notice.Question != nil }
 
-// succeed makes in a node's connection, once the last has been read to its end. It refuses a process that has
+// succeed makes in a node's conversation, once the last has been read to its end. It refuses a process that has
 // been superseded.
 func (m *Mesh) succeed(from cell.NodeID, in *inbound) bool {
 	m.mu.Lock()
@@ -253,7 +214,7 @@ func (m *Mesh) succeed(from cell.NodeID, in *inbound) bool {
 	m.inbound[from] = in
 	m.mu.Unlock()
 	if previous != nil {
-		previous.conn.Close()
+		previous.close()
 		<-previous.done
 	}
 	m.mu.Lock()
@@ -263,37 +224,6 @@ func (m *Mesh) succeed(from cell.NodeID, in *inbound) bool {
 		signal(back.reachable)
 	}
 	return true
-}
-
-func (m *Mesh) deliver(from cell.NodeID, in *inbound, reader *progressReader) error {
-	reader.startFrame()
-	kind, body, reservation, err := m.frames.ReadFrame(m.ctx, in.conn, reader)
-	if err != nil {
-		return err
-	}
-	if in.superseded.Load() {
-		reservation.Release()
-		return errSuperseded
-	}
-	if kind == wire.KindProcesses {
-		defer reservation.Release()
-		var theirs cell.Processes
-		if json.Unmarshal(body, &theirs) != nil {
-			return wire.ErrMalformed
-		}
-		m.note(theirs)
-		return nil
-	}
-	messages, err := message.Parse(body)
-	if kind != wire.KindPeer || err != nil {
-		reservation.Release()
-		return wire.ErrMalformed
-	}
-	if !in.isSaved() {
-		messages = slices.DeleteFunc(messages, isQuestion) // They are repeated until they are answered.
-	}
-	m.config.Deliver(from, messages, reservation)
-	return nil
 }
 
 func signal(c chan struct{}) {

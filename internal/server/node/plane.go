@@ -89,6 +89,9 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 		Dial: p.dial, Logger: p.cfg.Logger, MaxQueued: int64(p.cfg.peerQueueMemory()),
 		MaxArriving: int64(p.cfg.nodeFrameMemory()), Deliver: p.deliver,
 		Lost: func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },
+		Stalled: func(to cell.NodeID, roundTrip time.Duration) {
+			p.post(func() { p.host.NoteRoundTrip(to, roundTrip) })
+		},
 	})
 	p.Learn(m)
 	if founder {

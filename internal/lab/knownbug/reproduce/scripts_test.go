@@ -10,9 +10,4 @@ var scripts = []script{
 		command: "directory-dies-during-a-move.sh",
 		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
 	},
-	{
-		command: "majority-with-a-lossy-link.sh",
-		needs:   "nft ss",
-		bug:     knownbug.Bug{ID: "review-1860", Symptom: `a range took no write for \d+ ms`, ByChance: true, Soak: true},
-	},
 }

@@ -1,0 +1,18 @@
+//go:build e2e
+
+package reproduce
+
+import (
+	"os"
+	"testing"
+)
+
+// This script showed a bug that is now fixed. It stays because it has the kernel's own TCP lose packets, which the Go tests
+// of the fix only imitate. It asserts speed, so it runs only in the soak test.
+func TestAMajorityWithALossyLinkTakesWrites(t *testing.T) {
+	if os.Getenv("CELLSTONE_SOAK") == "" {
+		t.Skip("it needs a quiet machine: set CELLSTONE_SOAK=1")
+	}
+	buildProgram(t)
+	script{command: "majority-with-a-lossy-link.sh", needs: "nft ss setpriv", fixed: true}.run(t)
+}

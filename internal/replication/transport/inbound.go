@@ -1,0 +1,243 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/replication/message"
+)
+
+// These bound the connections of one conversation, and the spare ones of all. The first is above what a sender uses, because
+// a connection that the sender's kernel has given up stays open at this end for a while. The second keeps spare
+// connections from taking the places of clients, or of other peers' first connections.
+const (
+	maxInboundConns  = 64
+	maxInboundSpares = 256
+)
+
+// An inbound is the receiving end of a conversation. Each of its connections is read by a goroutine of its own. See
+// outbound.go for the protocol.
+type inbound struct {
+	from         cell.NodeID
+	process      cell.Process // As its hello gave it.
+	conversation uint64
+	done         chan struct{} // Closed once nothing more can be delivered, and Config.Lost has been called.
+
+	superseded atomic.Bool // Frames that have arrived already must be dropped too.
+
+	// Turn holds a token while a goroutine delivers a frame, which may take long. It guards the two fields below.
+	turn    chan struct{}
+	next    uint64          // The number of the next frame to deliver.
+	unsaved <-chan struct{} // From Config.Saved. Nil once it has been seen closed.
+
+	mu    sync.Mutex
+	conns []net.Conn // Those that are being read.
+	ended bool       // No more may join.
+}
+
+// An inConn is one connection of an inbound.
+type inConn struct {
+	conn     net.Conn
+	arrivals *progressReader
+	next     uint64 // The number of its next frame. It is never above the inbound's.
+	used     bool   // A frame has arrived on it.
+}
+
+var errGoodbye = errors.New("the sender no longer needs this connection")
+
+// Serve reads a peer's connection, whose hello has been checked, until it ends.
+func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
+	from := cell.NodeID(hello.From)
+	process := cell.Process{Boot: cell.Boot(hello.Boot), Addr: hello.Addr}
+	if hello.Spare {
+		m.mu.Lock()
+		in := m.inbound[from]
+		m.mu.Unlock()
+		tooMany := m.spares.Add(1) > maxInboundSpares
+		defer m.spares.Add(-1)
+		current := in != nil && in.process == process && in.conversation == hello.Conversation
+		if tooMany || !current || !in.join(conn) {
+			wire.Reject(conn, wire.RejectNotReady, "the conversation has ended, or there are too many spare connections")
+			return
+		}
+		m.read(in, conn, reader, wire.WelcomePeer(conn, m.config.Hello.Boot))
+		return
+	}
+
+	in := &inbound{
+		from: from, process: process, conversation: hello.Conversation, conns: []net.Conn{conn},
+		done: make(chan struct{}), turn: make(chan struct{}, 1),
+	}
+	in.turn <- struct{}{} // No spare connection may deliver before the wait for the disk.
+	if !m.succeed(from, in) {
+		later := m.processOf(from)
+		wire.Rejection{Code: wire.RejectSuperseded, Message: errSuperseded.Error(), Boot: int64(later.Boot), Addr: later.Addr}.Send(conn)
+		return
+	}
+	err := wire.WelcomePeer(conn, m.config.Hello.Boot)
+	m.awaitSaved(from, in)
+	<-in.turn
+	m.read(in, conn, reader, err)
+}
+
+// read delivers a connection's frames, unless its welcome has failed with err. The last of a conversation's connections to
+// end reports the end of the conversation.
+func (m *Mesh) read(in *inbound, conn net.Conn, reader io.Reader, err error) {
+	c := &inConn{conn: conn, arrivals: &progressReader{reader: reader, progress: func() {
+		if !in.superseded.Load() {
+			m.config.Deliver(in.from, nil, wire.Reservation{})
+		}
+	}}}
+	for err == nil {
+		err = m.readFrame(in, c)
+	}
+	conn.Close()
+	m.config.Logger.Debug("a peer's connection ended", "node", in.from, "error", err)
+	if c.used && endsConversation(err) {
+		in.close()
+	}
+	if !in.leave(conn) {
+		return
+	}
+	m.config.Lost(in.from)
+	close(in.done)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.inbound[in.from] == in {
+		delete(m.inbound, in.from)
+	}
+}
+
+// endsConversation reports whether the error of one connection ends the others. A process that dies closes them all, and on a
+// lossy link the last of those closes can be late. But packet loss alone can reset a connection, or make it slow.
+func endsConversation(err error) bool {
+	for _, local := range []error{errGoodbye, wire.ErrSlowFrame, syscall.ECONNRESET, syscall.ETIMEDOUT, syscall.EPIPE} {
+		if errors.Is(err, local) {
+			return false
+		}
+	}
+	return true
+}
+
+func (in *inbound) join(conn net.Conn) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.ended || len(in.conns) >= maxInboundConns {
+		return false
+	}
+	in.conns = append(in.conns, conn)
+	return true
+}
+
+// leave reports whether conn was the conversation's last.
+func (in *inbound) leave(conn net.Conn) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.conns = slices.DeleteFunc(in.conns, func(other net.Conn) bool { return other == conn })
+	in.ended = in.ended || len(in.conns) == 0
+	return len(in.conns) == 0
+}
+
+// refuseJoins returns the connections that the conversation has.
+func (in *inbound) refuseJoins() []net.Conn {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.ended = true
+	return slices.Clone(in.conns)
+}
+
+func (in *inbound) close() {
+	for _, conn := range in.refuseJoins() {
+		conn.Close()
+	}
+}
+
+// supersede ends the conversation without blocking, as closing a connection can under TLS.
+func (in *inbound) supersede() {
+	in.superseded.Store(true)
+	for _, conn := range in.refuseJoins() {
+		conn.SetReadDeadline(time.Now())
+	}
+}
+
+func (m *Mesh) readFrame(in *inbound, c *inConn) error {
+	c.arrivals.startFrame()
+	kind, body, reservation, err := m.frames.ReadFrame(m.ctx, c.conn, c.arrivals)
+	if err != nil {
+		return err
+	}
+	c.used = true
+	if kind == wire.KindPeer || kind == wire.KindProcesses {
+		return m.deliverOnce(in, c, kind, body, reservation)
+	}
+	reservation.Release()
+	switch {
+	case kind == wire.KindPing:
+		_, err = c.conn.Write(pingFrame)
+		return err
+	case kind == wire.KindSkip && len(body) == 8:
+		c.next = binary.BigEndian.Uint64(body)
+		return nil
+	case kind == wire.KindGoodbye:
+		return errGoodbye
+	}
+	return wire.ErrMalformed
+}
+
+// deliverOnce delivers c's next frame, unless another connection has.
+func (m *Mesh) deliverOnce(in *inbound, c *inConn, kind wire.Kind, body []byte, reservation wire.Reservation) error {
+	in.turn <- struct{}{}
+	defer func() { <-in.turn }()
+	number := c.next
+	c.next++
+	if number != in.next {
+		reservation.Release()
+		if number > in.next {
+			return wire.ErrMalformed
+		}
+		return nil
+	}
+	err := m.deliver(in, kind, body, reservation)
+	if err == nil {
+		in.next++
+	}
+	return err
+}
+
+func (m *Mesh) deliver(in *inbound, kind wire.Kind, body []byte, reservation wire.Reservation) error {
+	if in.superseded.Load() {
+		reservation.Release()
+		return errSuperseded
+	}
+	if kind == wire.KindProcesses {
+		defer reservation.Release()
+		var theirs cell.Processes
+		if json.Unmarshal(body, &theirs) != nil {
+			return wire.ErrMalformed
+		}
+		m.note(theirs)
+		return nil
+	}
+	messages, err := message.Parse(body)
+	if err != nil {
+		reservation.Release()
+		return wire.ErrMalformed
+	}
+	if !in.isSaved() {
+		messages = slices.DeleteFunc(messages, isQuestion) // They are repeated until they are answered.
+	}
+	m.config.Deliver(in.from, messages, reservation)
+	return nil
+}
