@@ -41,3 +41,38 @@ func TestStoryAMoveStandsOnceItsRestoredTargetHasServed(t *testing.T) {
 		l.wait(20 * time.Second)
 	})
 }
+
+// This is the mirror image of the story above. The two cells see the same, but the directory has called the move off, and it
+// is the home that is restored. No choice that the cells could make without the directory is right in both stories.
+func TestStoryAMoveStaysCalledOffOnceItsRestoredHomeHasServed(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, target *site) {
+		l.victim = target // So nothing that the home acknowledges is excused.
+		l.placeAndWait("1")
+		id := l.spanOf([]byte(watchedOrder)).ID
+		storedBy := func(s *site) fleet.Span {
+			span, _ := s.stored.Span(id)
+			return span
+		}
+		frozen := func() bool { return storedBy(home).Phase == fleet.Frozen && storedBy(target).Phase == fleet.Frozen }
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+		l.must(l.until(fleetPatience, frozen), "the span was not frozen")
+		cut := l.routes.cut(l.routes.bothWays(l.directory, home))
+		l.routes.cut(l.routes.bothWays(l.directory, target))
+		l.wait(time.Second)
+		l.must(frozen(), "the scene is not set: a cell has heard of a decision")
+		goBack := home.prepareRestore()
+		l.wait(15 * time.Second)
+		decided := storedBy(l.directory)
+		l.must(decided.Epoch == 1 && decided.Phase == fleet.Serving, "the scene is not set: the move was not called off")
+
+		l.routes.cut(l.routes.bothWays(home, target))
+		goBack()
+		l.routes.mend(cut)
+		before := len(l.placed)
+		for deadline := l.now + fleetPatience; len(l.placed) == before; l.wait(time.Second) {
+			l.must(l.now < deadline, "the home does not serve")
+			l.placeAt(decided.Home, watchedOrder+"2", false)
+		}
+		l.wait(20 * time.Second)
+	})
+}
