@@ -2,6 +2,7 @@ package disk
 
 import (
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ type inode struct {
 	cached  []byte
 	durable []byte
 	dirty   []extent
+	flipped map[int]byte // The bits that were flipped since the last sync, by offset.
 }
 
 type extent struct{ start, end int }
@@ -38,10 +40,28 @@ func (n *inode) survivor(lucky func() bool) *inode {
 }
 
 func (n *inode) flip(at int, bit byte) {
+	if n.flipped == nil {
+		n.flipped = map[int]byte{}
+	}
+	n.flipped[at] ^= bit
 	n.cached[at] ^= bit
 	if at < len(n.durable) {
 		n.durable[at] ^= bit
 	}
+}
+
+// asWritten returns an extent without the bits that were flipped while it waited for its sync.
+func (n *inode) asWritten(e extent) []byte {
+	data := n.cached[e.start:e.end]
+	if len(n.flipped) > 0 {
+		data = slices.Clone(data)
+	}
+	for at, bits := range n.flipped {
+		if e.start <= at && at < e.end {
+			data[at-e.start] ^= bits
+		}
+	}
+	return data
 }
 
 type file struct {
@@ -57,6 +77,7 @@ func (f *file) Write(data []byte) (int, error) {
 		data = data[:f.folder.rand.IntN(len(data)+1)]
 	}
 	f.inode.cached = writeAt(f.inode.cached, f.at, data)
+	maps.DeleteFunc(f.inode.flipped, func(at int, _ byte) bool { return f.at <= at && at < f.at+len(data) })
 	f.inode.dirty = append(f.inode.dirty, extent{f.at, f.at + len(data)})
 	f.at += len(data)
 	return len(data), err
@@ -73,10 +94,11 @@ func (f *file) Sync() error {
 	for _, e := range n.dirty {
 		if err == nil {
 			n.durable = writeAt(n.durable, e.start, n.cached[e.start:e.end])
-			f.folder.Synced(n.cached[e.start:e.end])
+			f.folder.Synced(n.asWritten(e))
 		}
 	}
 	n.dirty = nil
+	n.flipped = nil
 	return err
 }
 

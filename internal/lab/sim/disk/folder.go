@@ -25,7 +25,7 @@ var ErrStopped = errors.New("the process stopped")
 type Folder struct {
 	vfs.FS // Nil, so that any other call panics.
 
-	// Synced is shown all bytes as they become durable.
+	// Synced is shown all bytes as they become durable. A bit that was flipped before that is shown as it was written.
 	Synced func(data []byte)
 
 	// BeforeSync is called before each sync of a file. The simulation lets time pass in it.

@@ -57,6 +57,19 @@ func TestAPowerCutKeepsWhatWasSyncedAndTearsTheRest(t *testing.T) {
 	}
 }
 
+// The simulation looks for a write's bytes in what is synced. Damage to them does not mean that the sync was left out.
+func TestABitThatFlipsBeforeASyncDamagesTheFileButNotTheRecordOfTheSync(t *testing.T) {
+	f, shown := newFolder(), ""
+	f.Synced = func(data []byte) { shown += string(data) }
+	file := create(f, "a", "written")
+	f.FlipBit("a")
+	file.Sync()
+	syncListing(f)
+	if stored := contents(f.AfterPowerLoss(), "a"); shown != "written" || stored == "written" {
+		t.Errorf("the sync showed %q and stored %q", shown, stored)
+	}
+}
+
 func TestAFailedSyncIsNotMadeGoodByAnother(t *testing.T) {
 	f := newFolder()
 	file := create(f, "a", "data")
