@@ -423,6 +423,63 @@ func TestStoryANewHomeThatGoesBackToTheMiddleOfItsMoveIsNoticed(t *testing.T) {
 	})
 }
 
+// The old home becomes the standby, and is replaced before any of its pulls is answered. So it has copied nothing in the
+// new epoch, and yet it has the only copy of an order from the old one.
+func TestStoryAnOldHomeThatNeverPulledKeepsWhatTheNewHomeHasLost(t *testing.T) {
+	for _, leaves := range []string{"drained", "failed over"} {
+		t.Run(leaves, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.victim = standby
+				before := l.spanOf([]byte(watchedOrder))
+				goBack := standby.prepareRestore()
+				l.placeAndWait("1")
+				l.routes.detained = func(p *parcel) bool { return p.cmd.Table == before.Standby.Table && pullIn(&p.cmd) != nil }
+				l.drain(home)
+				l.must(l.spanOf([]byte(watchedOrder)).Home == before.Standby.Copy, "the span did not move to its standby")
+				l.routes.cut(l.routes.bothWays(home, standby))
+				l.routes.detained = func(p *parcel) bool {
+					pull := pullIn(&p.cmd)
+					return pull != nil && pull.Follower == before.Home.Table
+				}
+				goBack()
+				if leaves == "failed over" {
+					home.each((*machine).cutPower)
+					req := adminapi.FailoverRequest{Cell: home.name, MaxLoss: anyLoss, AcceptUnknown: true}
+					_, err := l.operator.awaitFailover(req)
+					l.must(err == nil, "the failover ended in %v", err)
+				}
+				l.wait(30 * time.Second)
+				now := l.spanOf([]byte(watchedOrder)).Standby
+				l.must(now == nil || now.Copy != before.Home, "the old home was not replaced")
+				l.routes.detained = nil
+			})
+		})
+	}
+}
+
+// The same for jobs, which no salvage lists. So the span must go back to the old home.
+func TestStoryAJobOutlivesARestoreOfANewHomeThatTheOldOneNeverPulledFrom(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		before := sc.docket(service)
+		goBack := sc.standby.prepareRestore()
+		sc.acceptJob(service)
+		sc.routes.detained = func(p *parcel) bool { return p.cmd.Table == before.Standby.Table && pullIn(&p.cmd) != nil }
+		sc.drain(sc.home)
+		sc.expect("the span had moved to its standby", func() bool { return sc.docket(service).Home == before.Standby.Copy })
+		sc.routes.detained = func(p *parcel) bool {
+			pull := pullIn(&p.cmd)
+			return pull != nil && pull.Follower == before.Home.Table
+		}
+		goBack()
+		sc.wait(30 * time.Second)
+		sc.routes.detained = nil
+		sc.wait(10 * time.Second)
+		sc.settle()
+		sc.mustHaveJob(service)
+	})
+}
+
 func TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0

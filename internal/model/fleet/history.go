@@ -23,6 +23,10 @@ type Tail struct {
 	Copied kv.Timestamp // The follower has acknowledged every entry up to this, so the two agree that far.
 	Sent   kv.Timestamp // No answer has reached beyond this.
 
+	// LostEpoch says that the range has lost writes that the follower had before it was sent anything in this epoch. The
+	// follower need not have a single entry of the epoch, so its own position cannot show that. See journal/2362.
+	LostEpoch bool `json:",omitempty"`
+
 	// Reporter names the leader that gave a provisional figure. See eval.Reporters.
 	Reporter uint32 `json:",omitempty"`
 
@@ -70,7 +74,7 @@ func AppendTail(b []byte, t *Tail) []byte {
 	}
 	b = codec.AppendInt(codec.AppendInt(b, t.Sent), t.Sent-t.Copied)
 	b = codec.AppendUint(b, t.Reporter)
-	b = codec.AppendUint(codec.AppendInt(b, t.Runs[0].LastEntry-t.Copied), named)
+	b = codec.AppendUint(codec.AppendInt(b, t.Runs[0].LastEntry-t.Copied), uint64(named)<<1|codec.Flag(t.LostEpoch, 1))
 	for _, run := range t.Runs[1 : named+1] {
 		b = codec.AppendInt(codec.AppendInt(b, run.FirstWrite-t.Copied), run.LastEntry-t.Copied)
 	}
@@ -83,7 +87,9 @@ func ReadTail(r *codec.Reader) (t Tail) {
 	t.Copied = t.Sent - kv.Timestamp(r.Int())
 	t.Reporter = uint32(r.UintUpTo(math.MaxUint32))
 	t.Runs[0].LastEntry = t.Copied + kv.Timestamp(r.Int())
-	for i := range min(r.UintUpTo(MaxRuns-1), MaxRuns-1) {
+	namedAndFlag := r.UintUpTo(2*MaxRuns - 1)
+	t.LostEpoch = namedAndFlag&1 != 0
+	for i := range min(namedAndFlag>>1, MaxRuns-1) {
 		run := Run{FirstWrite: t.Copied + kv.Version(r.Int()), LastEntry: t.Copied + kv.Timestamp(r.Int())}
 		if run.FirstWrite == 0 {
 			break
@@ -125,10 +131,15 @@ func (h History) Agreed() kv.Timestamp {
 	return agreed
 }
 
+// LostEpoch reports whether any range's tail says so.
+func (h History) LostEpoch() bool {
+	return slices.ContainsFunc(h.Tails(), func(t RangeTail) bool { return t.LostEpoch })
+}
+
 // Coarse returns a short history that vouches for nothing beyond Agreed.
 func (h History) Coarse() History {
 	agreed := h.Agreed()
-	coarse := Tail{Copied: agreed, Sent: kv.MaxTimestamp}
+	coarse := Tail{Copied: agreed, Sent: kv.MaxTimestamp, LostEpoch: h.LostEpoch()}
 	coarse.Runs[0].LastEntry = agreed
 	whole := keyspace.Whole(0)
 	return NewHistory(whole.First, whole.Last, &coarse)

@@ -68,10 +68,13 @@ func (d *draft) exceedsSent(s fleet.Span) (suspect, certain bool) {
 func (d *draft) aheadOfHome(s fleet.Span, f fleet.Follower) []fleet.Straddle {
 	last := d.cells[f.Cell].standing(s, f)
 	compared := last.stream.Broken && !last.stream.Comparing
-	if len(last.Ahead) > 0 || compared || s.Standby == nil || f != *s.Standby {
+	if len(last.Ahead) > 0 || s.Standby == nil || f != *s.Standby {
 		return last.Ahead
 	}
-	if _, certain := d.exceedsSent(s); certain {
+	if s.Epoch > 1 && d.account(s, s.Home.Cell).History.LostEpoch() {
+		return d.unsent(s) // The standby cannot find this out without a pull, and may never have joined its stream.
+	}
+	if _, certain := d.exceedsSent(s); certain && !compared {
 		return d.unsent(s)
 	}
 	return nil

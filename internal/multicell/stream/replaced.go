@@ -36,6 +36,7 @@ func (r *receiver) checkHistory(req request) Finding {
 		if bounds.First > bounds.Last {
 			continue // The span has split since.
 		}
+		found.Differs = found.Differs || tail.LostEpoch
 		for _, known := range r.landmarks.byRange.within(req.Epoch, bounds) {
 			found.Differs = found.Differs || !tail.Has(kv.Timestamp(known.number), known.newest)
 		}

@@ -88,7 +88,7 @@ func (e *Evaluator) dropCopiedFirstWrites() {
 
 // tail describes the entries that a follower has not acknowledged.
 func (o *Outbox) tail(f Follower) fleet.Tail {
-	t := fleet.Tail{Copied: f.agreed(), Sent: f.Sent}
+	t := fleet.Tail{Copied: f.agreed(), Sent: f.Sent, LostEpoch: f.Ahead && f.Sent == 0}
 	current := 0
 	for i, write := range o.FirstWrites[:o.FirstWrites.count()] {
 		unnamed := i == MaxFirstWrites-1
