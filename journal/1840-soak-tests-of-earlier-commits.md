@@ -25,3 +25,22 @@ An earlier soak test ran 24,300 new seeds at commit `839b54a`, on twelve machine
 
 The run before it had four failures in 20,712 seeds. [Their two causes](599-what-the-last-soak-found.md) are fixed in that commit.
 At the earlier commit `d711d9c`, `scripts/soak --only drills` played 102 scenarios on new seeds, and all passed. There was no time for the other 49.
+
+## 11,436 seeds at `73966f1`
+
+This run came after all those above. `scripts/soak --only simulations` ran for 52 minutes from seed 559988767388, on a busy machine. Five seeds failed.
+
+| Simulation | Seed | What it was |
+| --- | --- | --- |
+| A cell with jobs | 559988768754 | A bug: [2360](2360-a-refilled-replica-caught-up-only-in-memory.md). |
+| A cell | 559988773545 | A bug: [2361](2361-a-learner-was-dropped-while-its-snapshot-was-installed.md). |
+| A cell | 559988777746 | A false alarm, described below. |
+| A cell | 559988778358 | The search for a linearization ran out of its minute. |
+| A cell with slow machines | 559988776971 | The same. |
+
+The last two were run once more with a limit of 12 minutes, to get a verdict, and both histories are linearizable. The limit in the test is unchanged, so those seeds can still fail on a busy machine.
+
+The false alarm said that a write was answered when only its leader had synced it. The checker looks for a write's bytes in what each node syncs. A follower did sync them, but the simulation had just flipped a bit in them.
+The simulated disk now shows the checker the bytes as they were written, and still stores the damaged ones. With only that change, the seed passes at `73966f1`. A write that is not synced is shown to nobody, as before.
+
+The soak test lacked the generators of restored, old and empty disks. A seed of one of those showed [2362](2362-an-old-home-that-never-pulled-was-freed.md), and it now runs all five.

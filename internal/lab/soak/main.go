@@ -148,7 +148,7 @@ func (r *report) summarize(commit string) (failures int) {
 		kinds = append(kinds, s.kind)
 	}
 	for _, kind := range kinds {
-		fmt.Fprintf(r.stdout, "  %-22s %7d passed %4d failed\n", kind, r.passed[kind], r.failed[kind])
+		fmt.Fprintf(r.stdout, "  %-26s %7d passed %4d failed\n", kind, r.passed[kind], r.failed[kind])
 	}
 	if len(r.replays) > 0 {
 		fmt.Fprintln(r.stdout, "Replay the failures on the same commit with:")

@@ -31,6 +31,11 @@ var simulations = []simulation{
 	{"fleet-simulation", "TestFleetSeeds", 4},
 	{"job-simulation", "TestJobSeeds", 8},
 	{"fleet-job-simulation", "TestFleetJobSeeds", 2},
+	{"going-back-simulation", "TestGoingBackSeeds", 5},
+	{"recovery-simulation", "TestRecoverySeeds", 4},
+	{"reunion-simulation", "TestReunionSeeds", 10},
+	{"former-voter-simulation", "TestOldFormerVoterSeeds", 10},
+	{"wiped-majority-simulation", "TestWipedMajoritySeeds", 10},
 }
 
 // batchTimeout turns a simulation that never ends into a failure.
