@@ -1,7 +1,7 @@
 # Fresh counters are refused on a Redis connection that always has megabytes waiting
 
 - Bug: review-1185
-- Status: open
+- Status: partly fixed
 - What happened: With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s.
 - Test: `TestACounterThatIsNotLateRunsBesideLargeValues` in `internal/server/redis`
 - Found by a random generator: no
@@ -17,10 +17,16 @@ A long load of counters through `redis-cli --pipe` keeps the buffer full too, an
 
 ## The fix
 
-None. On the wire, such a connection is the same as one huge pipeline whose client is about to time out. To run its counters would bring back
-[1180](1180-a-long-pipeline-of-counters.md), and a larger buffer only moves the limit. The refusal changes nothing, so no answer is wrong.
+While the node only watches, such a connection is the same as one huge pipeline whose client is about to time out. To run that one's counters would bring back
+[1180](1180-a-long-pipeline-of-counters.md), and a larger buffer only moves the limit. But the two differ once the replies stop: a client that sends a request for each reply stops too, and a pipeline goes on.
 
-An attempt was made, and undone. The node took each long queue from the kernel whole, up to 8 MiB. It assumed that flow control cuts a pipeline anywhere, so when three of the last
+So when a connection's commands cannot be dated, and their date is a quarter of the timeout old, the node holds its replies back and goes on reading. It sends them when the socket has run empty at the end of a command, which
+gives a new date, or when half of the timeout has gone, or when the connection is short of memory. The rule for dates has not changed, and that is the difference from the attempt below.
+
+**What is still open.** A client that goes on sending without replies, or has more waiting than the node can work through in a quarter of the timeout, can still have fresh counters refused. It then looks like a pipeline
+for as long as the node dares to wait. The refusal changes nothing, so no answer is wrong.
+
+An earlier attempt was made, and undone. The node took each long queue from the kernel whole, up to 8 MiB. It assumed that flow control cuts a pipeline anywhere, so when three of the last
 eight queues had ended with a whole command, it dated later bytes from when the last of them was taken. That made the test pass, but let late counters run; see below.
 
 For the load through `redis-cli --pipe`, no fix is possible while 1180 stays fixed. That tool sends the file's bytes and nothing before them, and an old library or a proxy sends the same bytes
@@ -29,11 +35,14 @@ A way for a client to say that it has no timeout would settle it, but that would
 
 ## The tests
 
-The test above and `TestALongLoadOfCountersIsNotRefused` are marked as expected to fail. `TestALongQueueThatEndsWithACommandDoesNotDateLaterBytes` fails with the attempt that was undone.
+The test above fails without the fix. `TestALongLoadOfCountersIsNotRefused` is marked as expected to fail. `TestALongQueueThatEndsWithACommandDoesNotDateLaterBytes` fails with the attempt that was undone.
 
 ## The cost
 
-Nothing was changed.
+On such a connection, replies pause for up to a quarter of the timeout, and that can happen every quarter of the timeout. A bulk load has one such pause.
+
+A pipeline whose writer falls behind can have late counters with or without the fix, as the reviews below explain. We checked that holding replies does not make that much more common. A pipeline of 14 MiB, written one request at a time on a busy
+machine, had a counter answered after its timeout in 17 of 400 runs without the fix, and in 21 of 400 with it (*measured*).
 
 ## Review
 

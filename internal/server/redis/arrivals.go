@@ -3,6 +3,7 @@ package redis
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,6 +36,9 @@ type Arrivals struct {
 	socket net.Conn
 	dating bool
 	pauses *pauseWatch
+
+	// undated says that the last look at the queue could take no sample, because the client may be held back.
+	undated atomic.Bool
 
 	mu        sync.Mutex // It is held during a read.
 	longQueue int        // So many unread bytes show that flow control may be holding the client back.
@@ -121,12 +125,14 @@ func (a *Arrivals) sampleQueue() (caughtUp bool) {
 	switch {
 	case queued >= a.longQueue:
 		a.heldUntil = now.Add(refillTime)
+		a.undated.Store(true)
 		return false
 	case queued == 0 && a.atCommandEnd:
 		a.heldUntil = time.Time{}
 	case now.Before(a.heldUntil):
 		return false
 	}
+	a.undated.Store(false)
 	if len(a.samples) < maxSamples && a.isSampleDue(now) {
 		a.samples = append(a.samples, queueSample{a.offset + int64(queued), now})
 	}

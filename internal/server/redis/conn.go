@@ -73,7 +73,7 @@ func (c *conn) serve() {
 	}
 
 	var sender sync.WaitGroup
-	sender.Go(func() { c.out.send(c.socket, c.arrivals, max(writeTimeout, c.door.cfg.Timeout)) })
+	sender.Go(func() { c.out.send(c.socket, c.arrivals, c.door.cfg.Timeout) })
 	for read := time.Now(); !c.leaving; {
 		unread := c.out.awaitRoom()
 		if unread > 0 {
@@ -274,7 +274,7 @@ func (c *conn) run(p plan) *call {
 
 // newSlot hands what the command was charged over to its reply.
 func (c *conn) newSlot(weight int) *slot {
-	s := &slot{version: c.version, weight: weight, held: c.held}
+	s := &slot{version: c.version, weight: weight, held: c.held, sentAfter: c.sentAfter}
 	c.held = 0
 	c.out.add(s)
 	return s

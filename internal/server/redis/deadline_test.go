@@ -215,9 +215,6 @@ func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
 }
 
 func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `refused as late after only`, ByChance: true}) {
-		return
-	}
 	keepBusyAndExpectNoRefusal(t, 6, 600<<10)
 }
 

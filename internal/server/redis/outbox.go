@@ -39,6 +39,8 @@ type slot struct {
 	weight  int
 	held    int // Bytes of the account, given back once the reply has gone.
 
+	sentAfter time.Time // The date of its command. The dates of later slots are no earlier.
+
 	filled bool
 	reply  resp.Reply
 	next   *slot
@@ -109,10 +111,11 @@ func (o *outbox) close() {
 	o.ready.Signal()
 }
 
-func (o *outbox) send(socket net.Conn, arrivals *Arrivals, patience time.Duration) {
-	w := bufio.NewWriterSize(impatientWriter{socket, patience}, 16<<10)
+func (o *outbox) send(socket net.Conn, arrivals *Arrivals, timeout time.Duration) {
+	w := bufio.NewWriterSize(impatientWriter{socket, max(writeTimeout, timeout)}, 16<<10)
 	for s, count := o.next(0); count > 0; s, count = o.next(count) {
 		arrivals.beforeReplying()
+		o.holdWhileUndated(s.sentAfter, arrivals, timeout)
 		held := 0
 		for range count {
 			s.reply.Write(w, s.version)
@@ -124,6 +127,29 @@ func (o *outbox) send(socket net.Conn, arrivals *Arrivals, patience time.Duratio
 		o.lastSent = time.Now()
 		o.account.charge(-held)
 	}
+}
+
+// holdWhileUndated keeps replies back, so that a socket which is always full can run empty.
+//
+// A client that sends a new request for each reply may keep its socket so full that no byte can be dated. All its commands
+// then have one date, and would be refused once that is old. Such a client stops sending when the replies stop, and the
+// empty socket gives a new date by the usual rule. One long pipeline does not stop, so it keeps its old date.
+//
+// Replies are held only in the second quarter of their timeout, so none is late for it. They are not held if that would keep
+// the connection from being read. See journal/1185-fresh-counters-beside-large-values.md.
+func (o *outbox) holdWhileUndated(sentAfter time.Time, arrivals *Arrivals, timeout time.Duration) {
+	for arrivals.undated.Load() && !o.account.tight() && !o.isClosed() {
+		if age := time.Since(sentAfter); age < timeout/4 || age >= timeout/2 {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (o *outbox) isClosed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.closed
 }
 
 // next notes that some slots were sent, and waits for a run of filled ones.
