@@ -94,3 +94,18 @@ These things were still looser. The next section closes all three.
 `TestAStampedePasses` lowers no peak and enforces no target, so only the first change can fail it. It passed on two busy cores, and its whole scene `cell` took 81 s, where the patience is 5 minutes.
 The scene `region` passed with four cells on three cores, `--capacity 12000` and a peak that was lowered once. The generator sent only 22% of that load on time, so the run shows no more than that the new steps work.
 The drill has still not been run at full size.
+
+## Review of the three gaps
+
+A third independent review read the drill beside the one at 9fe74d7. **The first three repairs and the three closed gaps all do what is said above.** Every figure and check of the old drill is still there, with the same limits.
+The seeds and the settling share one patience. Both scenes end with a wait to settle under the planned peak. Each heir's part is taken from the traffic before the fault, and scaled to the planned peak.
+The two new figures among the known misses take the place of one that was already there, and that list excuses no check. Only `TestAStampedePasses` sets `NoOverload`.
+
+It found two more differences.
+
+- **Lost tasks had longer to run again.** The wait for them had moved behind the wait for the seeds, so the drill failed for a missing rerun up to one patience later than the old one, and only once the flood had ended.
+  The figure and its target of 30 s were not affected. The wait is now back in its old place, before the seeds, and so is under the flood.
+- **A single heir can be offered less than before.** With the peak lowered twice or three times, it gets 1.38 or 1.28 of its capacity in all, where the old drill gave 1.42. Two heirs or more always get more than they did.
+  It is still overloaded, and the lowered peak is a missed target, so we left this. It corrects "at least as much in all" above.
+
+This review ran only `TestAStampedePasses`. Its first run failed, through an older fault of the drill: see [2260](2260-the-stampede-took-a-dropped-write-for-a-lost-one.md).

@@ -64,13 +64,13 @@ func loseTheBusiestCell(s *stage) {
 
 	rack := s.darkenARack(heir, others)
 	s.expectAnswers(s.surge.Groups(), adopted.from)
+	s.expectReruns(tasks)
 	seeding := timeOf(func() { s.awaitStandbysAmong(others) })
 	s.measureIn("seconds from the promotion until every span was seen with a standby, under the flood", time.Since(adopted.from).Seconds(), nil)
 	s.measureNeighbors("until every span had a standby", usual, phase{from: adopted.from, to: time.Now()}, others)
 
 	s.offerPeakTimes(1, busiest)
 	ebb := phase{from: time.Now()}
-	s.expectReruns(tasks)
 	if waited := seeding + timeOf(s.settle); waited > s.Patience { // The two waits share one patience.
 		s.fail(history.NoProgress, "the fleet took %v to seed its standbys and settle, and may take %v", waited.Round(time.Second), s.Patience)
 	}
@@ -258,6 +258,7 @@ func (s *stage) adopt(struck time.Time, usual phase, others []string, lost ...st
 	s.measureIn("seconds from the fault until the promotion", adopted.from.Sub(struck).Seconds(), nil)
 	s.measureNeighbors("from the fault on", usual, whole, others)
 	s.measureMemory(usual, adopted)
+	s.surge.notePromoted(s.spans())
 	return adopted
 }
 

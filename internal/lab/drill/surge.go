@@ -67,6 +67,7 @@ type surge struct {
 	polite, rude map[string]*overload.Group
 	spans        []adminapi.RangeStatus // As they were when the drill began.
 	lost         []string               // Cells that were failed over.
+	promoted     []adminapi.RangeStatus // The spans that those failovers took from them.
 
 	capacityGiven bool    // It was not searched for.
 	peakScale     float64 // What a stampede's shares of the capacity had to be multiplied by, for its peak to fit.
@@ -198,9 +199,26 @@ func (u *surge) audit(ctx context.Context, place client.Config, found *history.F
 	}
 	defer c.Close()
 	for _, g := range u.Groups() {
-		if err := g.Audit(ctx, c, slices.Contains(u.lost, g.Name), found); err != nil {
+		mayDrop := func(key string) bool { return u.mayHaveDropped(g.Name, key) }
+		if err := g.Audit(ctx, c, mayDrop, found); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// notePromoted remembers the spans that have left a remnant in a lost cell.
+func (u *surge) notePromoted(spans []adminapi.SpanStatus) {
+	for _, span := range spans {
+		if len(among(span.Remnants, u.lost)) > 0 {
+			u.promoted = append(u.promoted, adminapi.RangeStatus{First: span.First, Last: span.Last})
+		}
+	}
+}
+
+// mayHaveDropped reports whether a failover excuses a missing write. The key's first home does not settle that, because
+// the directory may have moved its span to a cell that was lost later.
+func (u *surge) mayHaveDropped(firstHome, key string) bool {
+	holdsKey := func(r adminapi.RangeStatus) bool { return contains(r, key) }
+	return slices.Contains(u.lost, firstHome) || slices.ContainsFunc(u.promoted, holdsKey)
 }

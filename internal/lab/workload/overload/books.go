@@ -69,16 +69,16 @@ func (g *Group) orderKey(order int) string {
 type audit struct {
 	*Group
 	table   *client.Table
-	mayDrop bool
+	mayDrop func(key string) bool
 
 	mu    sync.Mutex
 	found *history.Findings
 }
 
-// Audit checks a closed crowd's books, and adds what is wrong to found. Where
-// mayDrop is set, a failover excuses a missing write; nothing excuses a refused one
+// Audit checks a closed crowd's books, and adds what is wrong to found. For the keys
+// that mayDrop picks, a failover excuses a missing write; nothing excuses a refused one
 // that is there.
-func (g *Group) Audit(ctx context.Context, c *client.Client, mayDrop bool, found *history.Findings) error {
+func (g *Group) Audit(ctx context.Context, c *client.Client, mayDrop func(key string) bool, found *history.Findings) error {
 	a := &audit{Group: g, table: c.Table(g.Table), mayDrop: mayDrop, found: found}
 	checks, ctx := errgroup.WithContext(ctx)
 	for first := range auditors {
@@ -106,7 +106,7 @@ func (a *audit) checkItem(ctx context.Context, item int) error {
 	case err != nil:
 	case told[kv.Invalid] > 0:
 		a.add(history.RequestRejected, "%d decrements of %s", told[kv.Invalid], key)
-	case -left > ok+told[kv.Unknown] || -left < ok && !a.mayDrop:
+	case -left > ok+told[kv.Unknown] || -left < ok && !a.mayDrop(key):
 		a.add(history.StockNotConserved, "%s is %d, after %d decrements that were ok, %d unknown and %d refused", key, left, ok, told[kv.Unknown], told[kv.Refused])
 	}
 	return err
@@ -123,7 +123,7 @@ func (a *audit) checkOrder(ctx context.Context, order int) error {
 		a.add(history.RefusalApplied, "the order %s was refused, and exists", key)
 	case got.Found && !bytes.Equal(got.Value, orderValue(order)):
 		a.add(history.ValueInvented, "the order %s reads back changed", key)
-	case !got.Found && told == kv.Answered && !a.mayDrop:
+	case !got.Found && told == kv.Answered && !a.mayDrop(key):
 		a.add(history.WriteLost, "the order %s was acknowledged, and is missing", key)
 	}
 	return err

@@ -67,7 +67,7 @@ func balanceTheBooks(t *testing.T, blocking bool) {
 	expect := func(g *Group, mayDrop bool, want ...history.Check) {
 		t.Helper()
 		var found history.Findings
-		err := g.Audit(ctx, auditor, mayDrop, &found)
+		err := g.Audit(ctx, auditor, func(string) bool { return mayDrop }, &found)
 		if err != nil || len(found) != len(want) || slices.ContainsFunc(want, func(c history.Check) bool { return !found.Has(c) }) {
 			t.Errorf("%s: got %v, %v; want %v", g.Name, found, err, want)
 		}
