@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ type model struct {
 	now    time.Duration
 	busy   time.Duration // Until when the batches that have begun keep it.
 	sync   time.Duration
+	jitter func() time.Duration // If it is set, each batch takes this much longer than sync.
 	strain Strain
 	ranges []*modelRange
 }
@@ -73,6 +75,9 @@ func (m *model) run(d time.Duration) {
 		}
 	}
 	for end := m.now + d; m.now < end; m.now += step {
+		if m.now >= m.busy {
+			m.gate.NoteIdle(step)
+		}
 		m.gate.Advance(m.now)
 		for _, r := range m.ranges {
 			m.arrive(r)
@@ -122,6 +127,9 @@ func (m *model) begin(r *modelRange) {
 		r.queue.Spend(len(b.requests), written, m.strain)
 		m.busy = max(m.busy, m.now) + time.Duration(len(b.requests))*time.Second/capacity
 		b.until = m.busy + m.sync
+		if m.jitter != nil {
+			b.until += m.jitter()
+		}
 		r.begun = append(r.begun, b)
 	}
 }
@@ -158,6 +166,55 @@ func TestOverloadIsRefusedAndTheRestIsQuick(t *testing.T) {
 		if wantAllServed(t, f, 3*time.Millisecond); m.gate.Pressed() || m.gate.queued+len(m.gate.Doors()) != 0 {
 			t.Errorf("the node is still pressed, with %d queued", m.gate.queued)
 		}
+	}
+}
+
+// sharedCores returns a node on which a round of replication usually waits 20 to 40 ms for cores, whatever its size. It
+// took a millisecond while the node was at ease.
+func sharedCores(flows ...*flow) *model {
+	m, dice := newModel(), rand.New(rand.NewPCG(1, 1))
+	m.add(Own, &flow{due: 1})
+	m.run(reviewEvery)
+	m.jitter = func() time.Duration { return time.Duration(20+dice.IntN(21)) * time.Millisecond }
+	for _, f := range flows {
+		m.add(Own, f)
+	}
+	return m
+}
+
+// The capacity is found as the drill finds it: the most that is completed for 3 s, with p99 within 100 ms.
+func TestAFloodedNodeCompletesWhatItCouldBeforeAlthoughEveryRoundIsLate(t *testing.T) {
+	f := &flow{rate: capacity / 5}
+	m, found := sharedCores(f), 0
+	for ; f.rate < capacity; f.rate *= 1.2 {
+		m.run(3 * time.Second)
+		if f.p99() <= 100*time.Millisecond {
+			found = max(found, len(f.delays)/3)
+		}
+	}
+	if found < capacity/2 {
+		t.Fatalf("the capacity was only %d requests a second, so this shows nothing", found)
+	}
+	f.rate = 0.4 * float64(found)
+	m.run(3 * time.Second)
+	f.rate = 5 * float64(found)
+	m.run(10 * time.Second)
+	if completed := len(f.delays) / 10; completed < found*85/100 {
+		t.Errorf("it completed %d requests a second, and its capacity was %d", completed, found)
+	}
+	if m.run(5 * time.Second); f.p99() > 100*time.Millisecond {
+		t.Errorf("what it admitted had a p99 of %v", f.p99())
+	}
+}
+
+// Larger batches would only wait longer for a disk that is the limit.
+func TestAFloodedNodeKeepsItsBatchesSmallIfTheyAreVeryLate(t *testing.T) {
+	f := &flow{rate: 5 * capacity}
+	m := sharedCores(f)
+	m.sync = 2 * patience
+	m.run(5 * time.Second)
+	if w := m.gate.window; !w.patient || w.size != minBatch {
+		t.Errorf("the window is %d, and patient is %v", w.size, w.patient)
 	}
 }
 

@@ -80,6 +80,10 @@ func (q *Queue[T]) leastRoom() int {
 	if q.Class == Adopted {
 		return min(minBatch, 3*q.Allowance())
 	}
+	if w := &q.gate.window; w.patient {
+		// Requests then come in bursts, and a door that let in less than the range can begin would keep its batches small.
+		return max(2*min(w.size, patientBatch), q.sureBatch())
+	}
 	return max(minBatch, q.sureBatch())
 }
 

@@ -67,6 +67,9 @@ type Gate struct {
 	served     [Adopted + 1]int // Requests in about the last half second.
 	doors      atomic.Pointer[Doors]
 
+	idle      time.Duration // That the event loop has waited since the last review.
+	idleShare float64       // Of about the last second.
+
 	mood, heard Mood
 	suffered    bool // At the last review.
 
@@ -93,6 +96,9 @@ const (
 	// leastYielded, in the unit of Gate.served, is about 1,000 requests a second. A node yields no further, however little
 	// traffic it has of its own.
 	leastYielded = 500
+
+	// An event loop that waits for less than this share of its time is itself what keeps batches waiting.
+	leastIdleShare = 0.25
 
 	// crowd is how many requests must be waiting at a node, or newly refused, before it refuses any
 	// for delay. Fewer than that are slow for some reason that refusing would not cure.
@@ -129,6 +135,9 @@ func (g *Gate) review(elapsed time.Duration) {
 	if g.refused[Own] > 0 {
 		g.overloadedUntil = g.now + linger
 	}
+	g.idleShare += (min(float64(g.idle)/float64(elapsed), 1) - g.idleShare) / 8
+	g.idle = 0
+	g.window.patient = g.Overloaded() && g.idleShare > leastIdleShare
 	many := g.own.requests > crowd // A few may be slow for any reason.
 	suffers := g.own.review(g.refused[Adopted] > 0) || g.refused[Own] > 0
 	if g.mood = Easy; refusing || many && suffers {
@@ -152,6 +161,9 @@ func (g *Gate) review(elapsed time.Duration) {
 		g.served[class] = n * 4 / 5
 	}
 }
+
+// NoteIdle says how long the node's event loop waited between two turns.
+func (g *Gate) NoteIdle(d time.Duration) { g.idle += d }
 
 // Mood returns what the node tells its peers of its clients.
 func (g *Gate) Mood() Mood { return g.mood }

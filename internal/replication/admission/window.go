@@ -19,6 +19,11 @@ const (
 	// slack is how much longer than on an idle node a batch may take.
 	slack = 20 * time.Millisecond
 
+	// A patient window allows a batch this much longer again, until it has grown to patientBatch. From there on, a round
+	// of replication is a small part of a batch's cost. Journal 1893 has the measurements.
+	patience     = 30 * time.Millisecond
+	patientBatch = 256
+
 	resizeEvery = 20 * time.Millisecond
 
 	// memory is how long the quickest batch stands for an idle node's. Disks and
@@ -31,9 +36,15 @@ const (
 // A window sizes batches: smaller while most are late, and larger while they are
 // full and on time. It counts batches and not their delays, so that one range with
 // a paused replica cannot outvote the rest.
+//
+// Batches are also late for reasons that their size has little to do with. Where cores are shared and full, each step of a
+// round of replication waits for one, and the round takes longer than slack however small it is. The window would then
+// stay at minBatch, and a node would complete far less once it was overloaded than just before, when its ranges still had
+// their habits. So the window is patient while the node refuses its own clients although its event loop has time to spare.
 type window struct {
-	size int
-	next time.Duration
+	size    int
+	next    time.Duration
+	patient bool
 
 	late, timely int
 	largest      int
@@ -49,7 +60,11 @@ func (w *window) note(b Batch) {
 	if b.Wrote {
 		w.quickest[0] = min(w.quickest[0], b.Took)
 	}
-	if b.Took > w.limit() {
+	limit := w.limit()
+	if w.patient && w.size < patientBatch {
+		limit += patience
+	}
+	if b.Took > limit {
 		w.late++
 	} else {
 		w.timely++

@@ -46,6 +46,7 @@ type loop struct {
 	host       *multiraft.Host
 	afterTurn  []func()
 	nextIntake time.Duration
+	idleSince  time.Duration // The end of the last turn.
 }
 
 func newLoop(ctx context.Context, fail func(error)) *loop {
@@ -105,6 +106,7 @@ func (l *loop) run() {
 		case requests = <-intake:
 		}
 		wake, now := l.turn(event, requests), l.uptime.read()
+		l.idleSince = now
 		suspended := time.Duration(l.uptime.suspended.Load()) // The keep-alive goes by Go's clock.
 		l.keepAlive.expect(max(wake, now)-suspended, l.host.PromisesFrames())
 		if intake = l.requests; now < l.nextIntake {
@@ -119,6 +121,7 @@ func (l *loop) turn(event func(), requests requestBatch) (wake time.Duration) {
 	began := l.readClocks()
 	defer func() { l.iterations.Note(l.uptime.read() - began.Mono) }()
 	defer trace.StartRegion(l.ctx, "iteration").End() // An execution trace then shows what a long one waited for.
+	l.gate.NoteIdle(began.Mono - l.idleSince)
 	l.host.Begin(began)
 	if event != nil {
 		event()
