@@ -137,3 +137,30 @@ the mark names only that. The marked test was not run again. `floodPlan.lingers`
 
 A second independent review found no fault in it. Each of its two conditions has a test that fails without it. The changed test keeps its bounds, and still fails if the node never yields. Its old load is one that the node must now serve in full.
 The test of a node with only adopted ranges asserts only a floor, so it would pass with the failed attempt in the table above. `TestAFloodYieldsToItsStandbyOnANodeWithOnlyAdoptedRanges` now bounds such a node from both sides, and fails with a rule of that kind. No drill was run.
+
+## A third attempt, which was not kept
+
+**The first seconds, traced.** In one run a neighbor was served 42%, 58% and 73% of its traffic in three seconds running. The new follower had been admitted at the promotion, but the entries of the adopted range began to arrive only 5 s later.
+Their first segments had 226, 1,381 and 845 KiB, and took 0.3, 1.6 and 1.0 s. Two things went wrong.
+
+1. The first pulls brought what looks like about 2 s of the flood at once, and nothing cuts a segment below 4 MiB.
+2. The standby asked the heir to yield after the first of those segments, and the heir did not. Its valve had by then opened so far that it served its part of the flood in full, and a node yields only while it is refusing adopted traffic.
+   That is the rule which the review above added, so that a busy standby cannot throttle ordinary traffic.
+
+**The attempt** cut segments at 128 KiB for the first 15 s of a seed into a burdened cell, and dropped that rule. These are all its runs, with disks of 2 MiB/s, on three cores of a busy machine. The figures are what the worse neighbor kept.
+
+| Version | Data, MiB | Files | Over 10 s, % | Over 20 s, % |
+| --- | --- | --- | --- | --- |
+| As it is | 192 | On a disk | 100; 99.9 | 100; 100 |
+| As it is | 256 | In memory | **87.9** (the run that was traced); 100 | 93.7; 100 |
+| As it is | 24 | In memory | 99.2; 99.6; 100; 99.8 | 100; 99.9; 100; 100 |
+| The attempt | 256 | In memory | 100 | 99.8 |
+| The attempt | 24 | In memory | 99.8; 100; 100; 99.7 | 100; 100; 99.9; 99.9 |
+
+The bug showed in only one run of eight without the attempt, so five good runs with it prove nothing. Its costs are certain: it throttles adopted traffic that fits, which `TestABusyStandbyDoesNotThrottleAdoptedTrafficThatFits` forbids,
+and small segments add to the lag of the stream's other spans, and so to what a second failover would lose. We therefore left the product as it is.
+
+Two ideas remain untried. A seed that has read no page yet does not need the entries from before its first page, and could skip them. And a pull could say that the stream is falling behind, which would let a node yield although it refuses nothing.
+
+**The marked test** was run again, on six cores, without the attempt. Both neighbors kept 99.8% or more from the first 20 s on, and 8.5% of the flood was served. It failed because a span still had no standby 210 s after the promotion,
+when its five minutes ended. Those include the time that it takes to store its data.
