@@ -45,6 +45,10 @@ so the queue grew from 0.9 to 1.6 s, and `TestALargeMessageUsesALinkWithoutFilli
 The story above has lost its mark. `TestStoryABusyStreamKeepsUpAcrossALongLink` has no drain, and is busy in both directions. `TestALongLinkIsUsedAtItsRate` covers a connection.
 All three fail without the fix. `TestConnectionsThatShareANarrowLinkKeepItsQueueShort` and the tests of `pathdelay` cover the cases in which the estimate must not be made.
 
+In nine seeds the standby was replaced after 11 to 14 s. The drill with the seed above passed on three cores at `--rate 600 --record-rate 300`, and a trace showed an estimate of 0.81 s and up to 4 MB/s.
+At its default load it failed there with `no_progress`, but three cores could not carry that load: the median write took 2.5 s. It has yet to be repeated on more cores.
+The two tests behind `tc tbf` of [1040](1040-a-saturated-link.md) pass, with streams at 53% and 71%. No test has a real TCP connection with a long round trip.
+
 ## The cost
 
 - A sender on a saturated link whose queue is steady slows down for one round trip, at most once in 10 s.
