@@ -92,7 +92,10 @@ func (c *clerk) keepStored(t *actor.Task, f *file) error {
 
 // await reports whether a seal's changes would survive the loss of the cell.
 func (s *Scheduler) await(t *actor.Task, f *file, pending *seal) bool {
-	sealed := f.await(t, pending, func() bool { return s.atlas.stale() || len(s.atlas.spans[f.ID].Followers()) > 0 })
+	mayBeFollowed := func() bool {
+		return s.atlas.stale() || len(s.atlas.spans[f.ID].Followers()) > 0 || s.mayHaveUnknownStandby(f.ID)
+	}
+	sealed := f.await(t, pending, mayBeFollowed)
 	s.board(t)
 	return sealed && !f.lost
 }

@@ -38,12 +38,12 @@ const (
 	MethodLend     = "lend"     // Lend, []dispatch.NodeStatus.
 
 	// These are between schedulers.
-	methodAccount = "account" // admin.JobRequest, dispatch.Account.
-	methodRooms   = "rooms"   // []dispatch.Want, []dispatch.Room.
-	methodDeliver = "deliver" // dispatch.Parcel, and nothing.
-	methodRelease = "release" // dispatch.Release, and nothing.
-	methodReserve = "reserve" // reserveRequest, []engine.Reservation.
-	methodRelay   = "relay"   // engine.Relay, job.Orders.
+	methodAccount = "account"       // admin.JobRequest, dispatch.Account.
+	methodRooms   = "rooms"         // []dispatch.Want, []dispatch.Room.
+	methodDeliver = "deliver"       // dispatch.Parcel, and nothing.
+	methodRelease = "release"       // dispatch.Release, and nothing.
+	methodReserve = "reserve"       // reserveRequest, []engine.Reservation.
+	methodRelay   = "checkin-relay" // engine.Relay, job.Orders.
 )
 
 const (
@@ -71,6 +71,9 @@ type Config struct {
 	Fleet  func() *fleet.Map // The map that the cell has stored. Nil if it stands alone.
 	Rand   *rand.Rand
 	Logger *slog.Logger
+
+	// Verification says how well it is known that Fleet's map does not come from old disks. It is set if Fleet is.
+	Verification func() fleet.Verification
 }
 
 // state is what a leader leaves its successor, beside the dockets.

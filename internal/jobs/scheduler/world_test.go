@@ -239,6 +239,7 @@ func (s *site) elect() {
 	config := Config{Name: s.name, Region: s.name, Cell: s, Rand: s.rand, Logger: slog.New(slog.DiscardHandler)}
 	if s.known != nil {
 		config.Fleet = func() *fleet.Map { return s.known }
+		config.Verification = func() fleet.Verification { return fleet.VerifiedByDirectory }
 	}
 	s.leader, s.root = p, p.tasks.Go(func(t *actor.Task) { t.Sleep(actor.Forever) })
 	s.post = actor.Keep(s.root, config.Logger, func(t *actor.Task) (*Scheduler, error) {

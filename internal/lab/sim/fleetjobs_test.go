@@ -323,3 +323,16 @@ func TestStoryTasksThatStartAndEndDoNotUseUpTheReserve(t *testing.T) {
 		sc.owners.command(sc.home, scheduler.MethodStop, adminapi.JobRequest{Name: spec.Name})
 	})
 }
+
+// See journal/2383-two-methods-had-one-name.md.
+func TestStoryAHomeWithASchedulerRenewsItsLeasesByWayOfAThirdCell(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.acceptJob(service)
+		away := sc.part(sc.home, sc.directory, sc.standby)
+		sc.wait(2 * fleet.LeaseTerm)
+		_, err := ask[adminapi.JobStatus](sc.home, scheduler.MethodStatus, adminapi.JobRequest{Name: service.Spec.Name})
+		sc.must(err == nil, "the home has stopped: %v", err)
+		sc.routes.mend(away)
+	})
+}

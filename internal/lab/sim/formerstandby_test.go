@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -9,8 +8,8 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
-	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -157,14 +156,22 @@ func TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills(t 
 func (sc *scene) writeAndRestartAlone(service *jobcheck.Order) {
 	away := sc.isolate(sc.home)
 	sc.wait(3 * time.Second)
-	other := sc.owners.plainService(cell.PoolBatch, 0)
-	for i := 0; i == 0 || sc.docket(other).ID != sc.docket(service).ID; i++ {
-		other.Spec.Name = fmt.Sprint("other", i)
-	}
-	sc.submitToHome(other) // This moves the range's clock past all that the standby has.
+	sc.must(!sc.offerJobToHome(sc.jobBeside(service, "other")), "the restored home accepted a job alone")
+	// The scheduler has claimed its job shards anew, which moves the range's clock past all that the standby has.
+	s := sc.docket(service)
+	sc.must(sc.newestVersion(s, s.Home) > sc.newestVersion(s, s.Standby.Copy), "the scene is not set: the home has written nothing")
 	sc.home.each(restart)
 	sc.wait(3 * time.Second)
 	sc.routes.mend(away)
+}
+
+func (sc *scene) newestVersion(s fleet.Span, c fleet.Copy) (newest kv.Version) {
+	for key, encoded := range sc.rows(s, c) {
+		row, err := eval.ParseRow([]byte(encoded))
+		sc.must(err == nil, "the row of %q cannot be read: %v", key, err)
+		newest = max(newest, row.Version)
+	}
+	return newest
 }
 
 // tellOfHomeInForgottenHistory restores a home to a record that counts more revisions than the one with its present standby.

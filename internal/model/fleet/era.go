@@ -71,13 +71,29 @@ func mergeEras(a, b *Map) (era Era, heard []string) {
 }
 
 // Strands reports whether a span's record overrules an older one, from a history
-// that the directory has forgotten or given up, and has no place for what that one's home wrote.
+// that the directory has forgotten or given up or that a restore has brought back, and has no place for what that
+// one's home wrote.
 func (s Span) Strands(old Span) bool {
 	givenUp := s.Emptied > old.Epoch // Whatever the old home may have handed over is gone too.
 	handedOver := old.Phase == Frozen && s.Epoch > old.Epoch && !givenUp
-	failedOver := slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Copy == old.Home && r.Epoch >= old.Epoch })
-	overruled := s.Revision.Era() > old.Revision.Era() || givenUp
-	return s.overlaps(old) && overruled && s.Home != old.Home && !handedOver && !failedOver
+	overruled := s.Revision.Era() > old.Revision.Era() || givenUp || s.revealsRestore(old)
+	i := s.remnantOf(old)
+	listed := i >= 0 && (s.Remnants[i].Stray || !s.revealsRestore(old))
+	return s.overlaps(old) && overruled && s.Home != old.Home && !handedOver && !listed
+}
+
+// revealsRestore reports whether a span's record shows that the home which has an older one is on old disks.
+//
+// A span leaves its home only by way of a follower, which the home stores first, or by being given up. So a home that
+// knows of no follower has gone back. It needs no lease, and may have acknowledged writes since, which are in no outbox.
+// A span of jobs has acknowledged none. See journal/2382-a-restored-home-wrote-to-a-span-that-had-left.md.
+func (s Span) revealsRestore(old Span) bool {
+	return !s.System() && len(old.Followers()) == 0 && s.Epoch > old.Epoch && s.Emptied <= old.Epoch
+}
+
+// remnantOf returns the index of the remnant that the home of an older record has become, or -1.
+func (s Span) remnantOf(old Span) int {
+	return slices.IndexFunc(s.Remnants, func(r Remnant) bool { return r.Copy == old.Home && r.Epoch >= old.Epoch })
 }
 
 // SetAside returns the span with a remnant for each home that it strands.
@@ -86,9 +102,16 @@ func (s Span) SetAside(strays []Span) (_ Span, changed bool) {
 		if !s.Strands(stray) {
 			continue
 		}
+		if i := s.remnantOf(stray); i >= 0 { // A failover made it, and its heir may still need it.
+			s.Remnants = slices.Clone(s.Remnants)
+			s.Remnants[i].Stray = true
+			changed = true
+			continue
+		}
 		s.Standby, s.Incoming = s.Standby.unless(stray.Home), s.Incoming.unless(stray.Home)
 		s.Remnants = slices.DeleteFunc(slices.Clone(s.Remnants), func(r Remnant) bool { return r.Copy == stray.Home })
 		kept := Remnant{Copy: stray.Home, Epoch: stray.Epoch, CutKnown: true, Stray: true, Whole: s.Emptied > stray.Epoch}
+		kept.Uncertain = s.revealsRestore(stray) // What it wrote before its disks were copied was kept.
 		s.Remnants, changed = append(s.Remnants, kept), true
 	}
 	return s, changed

@@ -89,7 +89,7 @@ type Report struct {
 	// Relayed says that the report came by way of another cell, and so has no Streams.
 	Relayed bool `json:"relayed,omitempty"`
 
-	// Strays are records that made this cell a home, and that a later era strands.
+	// Strays are records that made this cell a home, and that a later record strands. See Span.Strands.
 	Strays []Span `json:"strays,omitempty"`
 
 	// Slow names the grantors that have lately taken longer than SlowRoundTrip to answer. Such a cell is up, and
@@ -219,6 +219,27 @@ type BriefRequest struct {
 
 	// StreamRanges are the ranges of StreamTable that have a replica on the node.
 	StreamRanges []keyspace.Bounds `json:"stream_ranges,omitempty"`
+
+	// Verified is the last Brief.Verified that the node's process has received. It is never stored on a disk.
+	Verified MapStamp `json:"verified,omitzero"`
+}
+
+// A Verification says with whom a cell has compared its map since its nodes were last all restarted, and so may have
+// been given old disks. Greater values are stronger.
+type Verification uint8
+
+// The values are part of the protocol.
+const (
+	Unverified          Verification = iota
+	VerifiedByCells                  // By every other cell in the map that has not been failed over.
+	VerifiedByDirectory              // It knows of every cell, including any that the map lacks.
+)
+
+// A MapStamp says how a map that a cell has stored was verified, in one history of the cell's metadata range.
+type MapStamp struct {
+	Serial     uint64          `json:"serial"`
+	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"`
+	Level      Verification    `json:"level"`
 }
 
 // A Brief is what a node needs from its envoy.
@@ -229,6 +250,9 @@ type Brief struct {
 
 	// Stalled says that the span manager cannot read the metadata range, and so renews no lease.
 	Stalled bool `json:"stalled,omitempty"`
+
+	// Verified is zero if the map is Unverified.
+	Verified MapStamp `json:"verified,omitzero"`
 }
 
 // A Holding is a part of a copy that a cell must keep, in ranges that reach no

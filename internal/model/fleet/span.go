@@ -125,7 +125,7 @@ type Remnant struct {
 	Epoch Epoch    `json:"epoch"`
 	Heir  Follower `json:"heir"` // The standby that was promoted.
 
-	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero for a Stray.
+	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero if none did.
 
 	// The writes after Cut were dropped. Until the heir has reported it, any
 	// write that the remnant never saw copied may have been.
@@ -138,7 +138,8 @@ type Remnant struct {
 	Uncertain bool `json:"uncertain,omitempty"`
 
 	// A Stray was the home in a history that the directory forgot or gave up, and has no heir.
-	// All that it wrote was dropped.
+	// All that it wrote was dropped. A copy that a failover replaced becomes one too, and keeps its heir and its Cut,
+	// if it is restored to when it had no follower. In either case a salvage reads its rows, and not its outbox.
 	Stray bool `json:"stray,omitempty"`
 
 	// Ahead says that the copy was a follower, and had writes that its home lost. It has no heir and no Cut. Those

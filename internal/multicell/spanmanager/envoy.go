@@ -77,6 +77,8 @@ type Envoy struct {
 	digest fleet.Digest
 	spans  []fleet.Span // Those with a copy here.
 
+	verified verification
+
 	leases   leases
 	renewed  map[string]time.Duration // When each home was last given a grant.
 	grantors map[string]*actor.Task
@@ -126,6 +128,7 @@ func (e *Envoy) Run(t *actor.Task) error {
 	t.Go(e.keepWatchingStreams)
 	t.Go(e.keepGranting)
 	t.Go(e.keepSweeping)
+	t.Go(e.keepVerifying)
 	for !e.record.Lost() {
 		serial := e.serial
 		e.reviewGrantors(t)

@@ -46,7 +46,7 @@ func (l *Liaison) keepBriefed(t *actor.Task) {
 
 func (l *Liaison) brief(t *actor.Task) (ok bool) {
 	askedAt := t.LeaseNow()
-	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall()}
+	req := fleet.BriefRequest{Serial: l.serial, CellTime: t.Wall(), Verified: l.verified}
 	req.StreamRanges = l.config.Node.StreamRanges()
 	if len(req.StreamRanges) > 0 {
 		req.Uptime = t.Now() - l.started
@@ -61,6 +61,9 @@ func (l *Liaison) brief(t *actor.Task) (ok bool) {
 		return false
 	}
 	l.learn(brief.Serial, brief.Map)
+	if brief.Verified.Level != fleet.Unverified {
+		l.verified = brief.Verified
+	}
 	l.leases.add(brief.Leases, askedAt, t.LeaseNow())
 	l.leases.setManagerWorks(!brief.Stalled)
 	return l.serial > 0

@@ -1,7 +1,7 @@
 package actorhost
 
 import (
-	"maps"
+	"fmt"
 
 	"github.com/cellstone/cellstone/internal/jobs/loan"
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
@@ -26,11 +26,17 @@ type servant interface {
 }
 
 func (c *chief) add(a servant, err error) error {
-	if err == nil {
-		c.agents = append(c.agents, a)
-		maps.Copy(c.methods, a.Methods())
+	if err != nil {
+		return err
 	}
-	return err
+	c.agents = append(c.agents, a)
+	for name, method := range a.Methods() {
+		if c.methods[name] != nil { // The agents share one address. See journal/2383-two-methods-had-one-name.md.
+			panic(fmt.Sprintf("two agents serve the method %q", name))
+		}
+		c.methods[name] = method
+	}
+	return nil
 }
 
 // Run returns when any of the agents does.
@@ -48,11 +54,13 @@ func (l *Liaison) openChief(t *actor.Task) (_ *chief, err error) {
 	if l.config.Cell == fleet.DirectoryCell {
 		return c, l.staffDirectory(t, c)
 	}
+	var envoy *spanmanager.Envoy // Nil if the cell stands alone.
 	if !l.config.Alone {
-		err = c.add(l.openEnvoy(t))
+		envoy, err = l.openEnvoy(t)
+		err = c.add(envoy, err)
 	}
 	if err == nil && l.config.Jobs != nil {
-		err = l.staffJobs(t, c)
+		err = l.staffJobs(t, c, envoy)
 	}
 	return c, err
 }
@@ -65,9 +73,9 @@ func (l *Liaison) staffDirectory(t *actor.Task, c *chief) error {
 	return c.add(l.openBroker(t, func() []fleet.Cell { return d.Map().Cells }))
 }
 
-func (l *Liaison) staffJobs(t *actor.Task, c *chief) error {
+func (l *Liaison) staffJobs(t *actor.Task, c *chief, envoy *spanmanager.Envoy) error {
 	cfg := l.config
-	s, err := l.openScheduler(t)
+	s, err := l.openScheduler(t, envoy)
 	if err = c.add(s, err); err == nil {
 		err = c.add(loan.OpenLender(t, loan.LenderConfig{Cell: cfg.Cell, Map: cfg.Jobs.Cell.Members, Scheduler: s, Rand: cfg.Rand, Logger: cfg.Logger}))
 	}
@@ -97,10 +105,11 @@ func (l *Liaison) openEnvoy(t *actor.Task) (*spanmanager.Envoy, error) {
 	return spanmanager.Open(t, spanmanager.Config{Name: c.Cell, Region: c.Region, CellID: c.CellID, Cell: c.Node, Rand: c.Rand, Logger: c.Logger, Stored: l.learn})
 }
 
-func (l *Liaison) openScheduler(t *actor.Task) (*scheduler.Scheduler, error) {
+func (l *Liaison) openScheduler(t *actor.Task, envoy *spanmanager.Envoy) (*scheduler.Scheduler, error) {
 	c := l.config
 	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger}
 	if !c.Alone {
+		config.Verification = envoy.Verification
 		none := new(fleet.Map)
 		config.Fleet = func() *fleet.Map {
 			if l.serial == 0 {

@@ -108,6 +108,8 @@ type Liaison struct {
 	leases  *leaseKeeper
 	hurried bool
 	waiting []func() // For the next brief to begin and end.
+
+	verified fleet.MapStamp // From the last brief that had one, for the next span manager.
 }
 
 // New returns a Liaison that leads nothing.

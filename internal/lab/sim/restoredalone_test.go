@@ -1,0 +1,246 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these, a home is restored to disks from a time when a span of jobs had no standby, or another one.
+// See journal/2380-a-restored-home-accepted-jobs-alone.md.
+
+// jobBeside returns a service with no tasks, in the same span as another job.
+func (sc *scene) jobBeside(o *jobcheck.Order, prefix string) *jobcheck.Order {
+	other := sc.owners.plainService(cell.PoolBatch, 0)
+	for i := 0; i == 0 || sc.docket(other).ID != sc.docket(o).ID; i++ {
+		other.Spec.Name = fmt.Sprint(prefix, i)
+	}
+	return other
+}
+
+// offerToHome reports whether the home acknowledges a change to a job. If it does not, it must refuse the change plainly.
+func (sc *scene) offerToHome(method string, req any) (accepted bool) {
+	sc.await("the answer to "+method, func() error {
+		_, err := ask[adminapi.Acceptance](sc.home, method, req)
+		accepted = err == nil
+		if refusal, ok := errors.AsType[*adminapi.Error](err); ok && refusal.Code == adminapi.CodeUnprotected {
+			return nil
+		}
+		return err
+	})
+	return accepted
+}
+
+func (sc *scene) offerJobToHome(o *jobcheck.Order) (accepted bool) {
+	return sc.offerToHome(scheduler.MethodSubmit, adminapi.SubmitRequest{Spec: o.Spec, RequestID: o.Spec.Name})
+}
+
+func (sc *scene) statusOf(o *jobcheck.Order) (status adminapi.JobStatus) {
+	sc.await("finding the job", func() (err error) {
+		req := adminapi.JobRequest{Name: o.Spec.Name}
+		status, err = ask[adminapi.JobStatus](sc.owners.home(o.Spec.Name), scheduler.MethodStatus, req)
+		return err
+	})
+	return status
+}
+
+func (sc *scene) reconnectAll() {
+	sc.routes.drop(sc.routes.all)
+	sc.routes.heal()
+}
+
+func TestStoryAHomeRestoredToWhenItHadNoStandbyLosesNoChangeToJobs(t *testing.T) {
+	// Each case makes a change at the restored home, and returns the check that the change was kept, if it was accepted.
+	cases := map[string]func(sc *scene, old *jobcheck.Order) (check func()){
+		"a new job": func(sc *scene, old *jobcheck.Order) func() {
+			alone := sc.jobBeside(old, "alone")
+			if sc.offerJobToHome(alone) {
+				return func() { sc.mustHaveJob(alone) }
+			}
+			return func() { sc.acceptJob(alone) }
+		},
+		"a stop": func(sc *scene, old *jobcheck.Order) func() {
+			accepted := sc.offerToHome(scheduler.MethodStop, adminapi.JobRequest{Name: old.Spec.Name})
+			return func() {
+				state := sc.statusOf(old).State
+				sc.must(accepted == (state == adminapi.Stopped), "the job is %v, and its stop was accepted: %v", state, accepted)
+			}
+		},
+		"a scaling": func(sc *scene, old *jobcheck.Order) func() {
+			accepted := sc.offerToHome(scheduler.MethodScale, adminapi.ScaleRequest{Name: old.Spec.Name, Count: 0})
+			return func() {
+				count := sc.statusOf(old).Count
+				sc.must(accepted == (count == 0), "the job has %d tasks, and its scaling was accepted: %v", count, accepted)
+			}
+		},
+	}
+	for name, change := range cases {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetJobs(t, func(sc *scene, old *jobcheck.Order) {
+				old.Spec.Count = 1
+				sc.dropStandbyOf(old)
+				sc.submitToHome(old)
+				sc.wait(3 * time.Second)
+				goBack := sc.home.prepareRestore()
+				sc.reconnectAll()
+				sc.failBack(sc.standby)
+				later := sc.jobBeside(old, "later")
+				sc.acceptJob(later)
+				sc.isolate(sc.home)
+				goBack()
+				sc.wait(3 * time.Second)
+				check := change(sc, old)
+				sc.reconnectAll()
+				sc.wait(20 * time.Second)
+				sc.mustHaveJob(later)
+				check()
+				sc.await("stopping the job", func() error {
+					_, err := ask[struct{}](sc.owners.home(old.Spec.Name), scheduler.MethodStop, adminapi.JobRequest{Name: old.Spec.Name})
+					return err
+				})
+			})
+		})
+	}
+}
+
+// Only a restart of the whole cell makes a home with no standby wait for the directory.
+func TestStoryAHomeWithNoStandbyAcceptsJobsThroughElectionsWithoutTheDirectory(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		sc.dropStandbyOf(service)
+		sc.wait(3 * time.Second)
+		away := sc.isolate(sc.home)
+		for i := range 3 {
+			leader := sc.home.chief()
+			leader.kill()
+			sc.wait(3 * time.Second)
+			leader.start()
+			sc.wait(3 * time.Second)
+			sc.must(sc.offerJobToHome(sc.jobBeside(service, fmt.Sprint("election", i))), "a job was refused after an election")
+		}
+		powerCycle(sc.home)
+		last := sc.jobBeside(service, "last")
+		sc.must(!sc.offerJobToHome(last), "a job was accepted, though the disks may be old")
+		sc.routes.mend(away)
+		sc.submitToHome(last)
+		sc.reconnectAll()
+	})
+}
+
+func TestStoryACellThatRestartsWithoutTheDirectoryAcceptsJobs(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		away := sc.isolate(sc.directory)
+		powerCycle(sc.home)
+		sc.acceptJob(service)
+		sc.routes.mend(away)
+	})
+}
+
+func TestStoryAHomeRestoredBesideAFormerStandbyLosesNoJob(t *testing.T) {
+	tellOfFleetJobs(t, (*scene).restoreBesideFormerStandby)
+}
+
+// The restored map calls the third cell failed, so the home does not ask it.
+func TestStoryAHomeRestoredBesideAllTheCellsThatItKnowsLosesNoJob(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2381", Symptom: `there is no job named "alone`}) {
+		return
+	}
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		sc.failOver(sc.third, anyLoss)
+		sc.wait(10 * time.Second) // Its spans get new standbys.
+		sc.restoreBesideFormerStandby(service)
+	})
+}
+
+// restoreBesideFormerStandby cuts a job's standby off, and has the third cell replace it. The home is then restored to
+// before that, reaches only its first standby, and is offered a job.
+func (sc *scene) restoreBesideFormerStandby(service *jobcheck.Order) {
+	service.Spec.Count = 0
+	sc.isolate(sc.standby)
+	sc.wait(2 * time.Second)
+	goBack := sc.home.prepareRestore()
+	sc.failBack(sc.third)
+	_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.standby))
+	sc.must(err == nil, "the failover of the standby ended in %v", err)
+	sc.expectStandbyToLeave(func() fleet.Span { return sc.docket(service) }, sc.standby)
+	sc.acceptJob(service)
+	sc.part(sc.home, sc.third, sc.directory)
+	goBack()
+	between := sc.routes.bothWays(sc.home, sc.standby)
+	sc.routes.drop(between)
+	sc.routes.mend(between)
+	sc.wait(5 * time.Second)
+	alone := sc.jobBeside(service, "alone")
+	accepted := sc.offerJobToHome(alone)
+	sc.reconnectAll()
+	sc.wait(20 * time.Second)
+	sc.mustHaveJob(service)
+	if accepted {
+		sc.mustHaveJob(alone)
+	}
+}
+
+// placeAlone places an order at a copy that takes itself for the home.
+func (l *orderLog) placeAlone(home fleet.Copy, name string) {
+	before := len(l.placed)
+	l.await("placing an order", func() error {
+		l.placeAt(home, watchedOrder+name, false)
+		if !l.until(time.Second, func() bool { return len(l.placed) > before }) {
+			return errors.New("it was not acknowledged")
+		}
+		return nil
+	})
+}
+
+func TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsTheWritesOfBothHistories(t *testing.T) {
+	for _, meanwhile := range []string{"the span stays", "the span is failed over", "the span moves"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+				away := l.routes.cut(l.routes.bothWays(standby, l.sites()...))
+				l.wait(5 * time.Second)
+				_, err := l.operator.awaitFailover(failoverAtAnyCost(standby))
+				l.must(err == nil, "the failover of the standby ended in %v", err)
+				l.wait(20 * time.Second)
+				l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: standby.name, All: true})
+				l.must(l.until(fleetPatience, func() bool { return span().Standby == nil }), "the standby was not dropped")
+				l.wait(3 * time.Second)
+				first := span().Home
+				goBack := home.prepareRestore()
+				l.routes.mend(away)
+				l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+				l.must(l.until(fleetPatience, func() bool { return span().Standby != nil }), "the span got no standby")
+				l.placeAndWait("before")
+				if meanwhile == "the span moves" {
+					l.drain(home)
+					l.wait(3 * time.Second)
+				}
+				away = l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				if meanwhile == "the span is failed over" {
+					_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+					l.must(err == nil, "the failover of the home ended in %v", err)
+				}
+				goBack()
+				l.placeAlone(first, "after")
+				l.routes.drop(away)
+				l.routes.mend(away)
+				l.wait(20 * time.Second)
+				listed, kept := l.salvageable(), l.rows(span(), span().Home)
+				for _, o := range l.placed {
+					_, found := kept[string(o.key)]
+					l.must(found || listed[string(o.key)], "%s is neither kept nor listed", o.key)
+				}
+			})
+		})
+	}
+}
