@@ -28,3 +28,27 @@ func TestNoWatermarkPassesAVersionThatIsStillToCome(t *testing.T) {
 		t.Errorf("the stream is complete to %d, and its ranges show %v; want 27 and %v", upTo, shown, want)
 	}
 }
+
+// A segment ends between an entry's first write and its stamp. The receiver is then replaced, so that entry is no longer
+// waiting, and the next segment is cut before it has been pulled again.
+func TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting(t *testing.T) {
+	first := &member{
+		progress: progress{Standby: true},
+		feeds:    []*feed{{closed: 35, waiting: []shipment{*entry(28, 35).shipment}}, {closed: 30}},
+	}
+	var next head
+	(&receiver{members: []*member{first}}).cut(&next)
+
+	second := &member{progress: first.progress, feeds: []*feed{{closed: 30}, {closed: 40}}}
+	successor := &receiver{members: []*member{second}}
+	successor.cut(&next)
+	if next.Complete != 27 {
+		t.Errorf("the stream is complete to %d without the write of version 28", next.Complete)
+	}
+
+	second.feeds[0] = &feed{closed: 40, waiting: []shipment{*entry(28, 35).shipment}}
+	successor.cut(&next)
+	if next.Complete != 40 {
+		t.Errorf("the stream is complete only to %d, though it has every write up to 40", next.Complete)
+	}
+}

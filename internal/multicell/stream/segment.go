@@ -80,9 +80,13 @@ func (r *receiver) cut(next *head) (shipments []shipment) {
 
 // complete returns the version up to which every write has been taken. An entry
 // is stamped after its writes, so one that is still waiting may hold a version
-// from below the watermark.
+// from below the watermark. So may one that was waiting at an earlier receiver, and
+// has not been pulled again. Only the member's Straddles tell of that one.
 func complete(members []*member, through kv.Timestamp) kv.Timestamp {
 	for _, m := range members {
+		for _, s := range m.Straddles {
+			through = min(through, s.From-1)
+		}
 		for _, f := range m.feeds {
 			if s, ok := f.nextEntry(); ok {
 				through = min(through, s.From-1)

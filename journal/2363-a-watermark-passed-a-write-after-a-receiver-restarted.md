@@ -1,0 +1,24 @@
+# A watermark passed a write after its receiver restarted
+
+- Bug: review-2363
+- Status: fixed
+- What happened: Just after a stream's receiver had restarted, remote reads stated a watermark, and lacked acknowledged writes up to it. The stream's cut-off in status was too late by the same few microseconds.
+- Test: `TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting` in `internal/multicell/stream`
+- Found by a random generator: no
+
+## How it showed
+
+[The check from outside](2340-CHECK) found 60 such reads in the scene *backlog* (seed 401343639), and one in *clocks* (seed 905296485), at `a84b4993`. No write was lost: the missing ones came with a later segment.
+
+## The cause
+
+An entry is stamped after its writes, so a segment can end between its first write and its stamp. The receiver keeps the stated watermark below the first write of every entry that is waiting in its memory.
+A new receiver has none waiting. If it cut a segment before it had pulled that entry again, it stated the whole of the last segment's time. The code is old, but the smaller first pulls of review-1045 may have made it show.
+
+## The fix
+
+The stream's head already lists such entries, for a salvage. The watermark now stays below those too. The test fails without this.
+
+## The cost
+
+None.
