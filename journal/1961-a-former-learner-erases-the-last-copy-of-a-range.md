@@ -60,3 +60,24 @@ A learner's later writes are still given up in these cases, as a former voter's 
 - The operator trusts other nodes first, or while the learner is out of reach, and the range goes on from an earlier copy.
 - Most voters go back to old disks of the learner's own generation, or the range is the metadata range. They then elect a leader that serves without a trust.
 - The learner stops for over a second between sending its snapshot and being elected. Only the writes that it had not applied are then lost.
+
+## Review
+
+An independent review found no fork and no lost write within the promised number of bad disks. It found two bugs that this fix brought, and fixed both: [2400](2400-a-learner-from-before-a-restore-erases-later-writes.md)
+and [2401](2401-healthy-voters-wait-for-a-learner-that-cannot-win.md).
+
+It ran these checks.
+
+- The marked test fails if a learner is erased at once again.
+- With real processes, the scenes of a new learner and of a former learner pass, both before and after those two fixes.
+- The stories in `internal/lab/sim/mistakentrusts_test.go` pass with 30 or more seeds each. They trust every learner throughout moves, partitions and power cuts, set an earlier learner against the one voter that is left, and wipe a voter as the copy is passed on.
+  The first of them at first sent so many unanswered writes that the linearizability search did not end for one seed. That seed's answers were checked by a script, and the story now sends fewer writes.
+- The stories of this fix pass with 36 new seeds each, and four generators with 24 or 30.
+
+It only read `mayOutlastLeader`, `standAgain` and `findLaterCopy`, beyond what those stories reach. It did not try five voters with a needless trust, or two learners that stand at once.
+
+This fix had taken away the premise of `TestReplicasAgreeAfterATrustThatALearnerOutlives`. That test trusted every node, so its learner could win and give up nothing, and its last check then failed with seed 1001 while the learner was one message behind.
+The test now leaves the learner untrusted, and has the same checks and seeds.
+
+The three cases under "The cost" are not open bugs. In the first and the third, a trust gives up a copy that is out of reach, which is its purpose: nothing can tell a stopped learner from a lost one.
+The runbook now says to keep that node running. The second needs more old disks than a range is promised to survive, and the voters would have to wait for a node whose vote never counted to rule it out.

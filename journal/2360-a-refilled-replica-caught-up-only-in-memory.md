@@ -22,3 +22,7 @@ The story fails without the fix. The seed passes with it, but that proves little
 ## The cost
 
 A replica on a new disk rejoins one sync of the log later, and may miss a message that its leader then repeats.
+
+## Review
+
+An independent review saw the story fail without the fix, and ran 24 to 30 new seeds of each of four generators with it. It only read what happens when a snapshot, a trust or a question arrives before the sync, and found no fault.

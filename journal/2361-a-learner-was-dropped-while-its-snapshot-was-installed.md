@@ -20,3 +20,8 @@ The node compares the new replica with its confirmed map once more when the inst
 ## The cost
 
 None.
+
+## Review
+
+An independent review saw the story fail without the fix, and ran 24 to 30 new seeds of each of four generators with it. It only read the other ways in which a replica starts, and found none with the same gap.
+Since [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md), the dropped learner keeps its copy until a voter shows a later one, so this check cannot erase a last copy.

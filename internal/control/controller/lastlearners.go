@@ -41,7 +41,17 @@ func (c *Core) latestLearner(now time.Time, r *cell.Range) (latest *survivingCop
 
 // hasLaterLog reports whether a copy would win an election against another, which may be nil.
 func (s *survivingCopy) hasLaterLog(other *survivingCopy) bool {
-	return other == nil || cmp.Or(cmp.Compare(s.LoggedTerm, other.LoggedTerm), cmp.Compare(s.Logged, other.Logged)) > 0
+	if other == nil {
+		return true
+	}
+	return !other.hasServedSince(s) && cmp.Or(cmp.Compare(s.LoggedTerm, other.LoggedTerm), cmp.Compare(s.Logged, other.Logged)) > 0
+}
+
+// hasServedSince reports whether a voter went back to before a learner's copy, and has taken writes since. Such a voter
+// refuses that copy. See journal/2400.
+func (s *survivingCopy) hasServedSince(learner *survivingCopy) bool {
+	isShorter := s.Range.Generation < learner.Range.Generation || s.Applied <= learner.Applied
+	return isShorter && s.Clock > learner.Clock && s.AppliedEpoch >= learner.AppliedEpoch
 }
 
 // isElectableLearner reports whether a node's replica is a learner, and most of its voters have room for its copy.
@@ -60,8 +70,9 @@ func (s *inspection) learnerToTrust(r *placement.Range) cell.NodeID {
 	}
 	voter := s.latestCopy(s.now, &r.Range)
 	var isNeeded bool
-	if r.Leader != 0 { // That leader's entries hold no write, so the logs prove nothing.
-		isNeeded = learner.Range.Generation > voter.Range.Generation && learner.AppliedEpoch >= voter.AppliedEpoch
+	if r.Leader != 0 { // That leader's entries may hold no write, so the logs prove nothing.
+		isNeeded = learner.Range.Generation > voter.Range.Generation && learner.AppliedEpoch >= voter.AppliedEpoch &&
+			!voter.hasServedSince(learner)
 	} else if learner.hasLaterLog(voter) {
 		hasMajority := r.HasQuorum(func(id cell.NodeID) bool { return !s.lost(id, r.Range) })
 		isNeeded = !hasMajority || voter == nil || voter.Range.Generation < r.Generation

@@ -39,7 +39,8 @@ func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
 		learner := home.besides(voters...)[0]
 		st.lead(h, voters[0])
 		st.command(h, moveTo(voters[0], voters[1], learner), func() bool { return len(h.With(cell.Learner)) > 0 })
-		goBack := home.prepareTrust(h) // It stops the leader, and so the move.
+		// This stops the leader, and so the move. A trusted learner would win the election, and lose no entry.
+		goBack := home.prepareTrust(h, learner)
 		l.placeAndWait("1")
 		goBack()
 		home.ranges.compareReplicas()
@@ -111,8 +112,8 @@ func (s *site) prepareRestore() (goBack func()) {
 }
 
 // prepareTrust stops one of a range's three machines, so that it falls behind. It returns the function that takes the
-// disks of the other two, and has an operator trust what is left. In a larger cell, only some ranges go back.
-func (s *site) prepareTrust(h *history) (goBack func()) {
+// disks of the other two, and has an operator trust every node but the untrusted. In a larger cell, only some ranges go back.
+func (s *site) prepareTrust(h *history, untrusted ...*machine) (goBack func()) {
 	var holders []*machine
 	for _, id := range h.Members() {
 		holders = append(holders, s.machine(id.Node()))
@@ -130,7 +131,9 @@ func (s *site) prepareTrust(h *history) (goBack func()) {
 		for _, delay := range []time.Duration{3 * time.Second, 6 * time.Second} {
 			s.after(delay, func() {
 				for _, m := range s.those((*machine).up) {
-					m.process.post(m.process.host.Trust)
+					if !slices.Contains(untrusted, m) {
+						m.process.post(m.process.host.Trust)
+					}
 				}
 				s.unguided = false
 			})

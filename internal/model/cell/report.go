@@ -111,6 +111,9 @@ type ReplicaSurvey struct {
 	// AppliedEpoch is the trust epoch of the last entry that the replica has applied.
 	AppliedEpoch TrustEpoch `json:"applied_epoch,omitempty"`
 
+	// Clock is the range's hybrid logical clock as of that entry. It shows which of two histories has the later write.
+	Clock int64 `json:"clock,omitempty"`
+
 	// Logged and LoggedTerm are the index and the term of the last entry in its log.
 	Logged     uint64 `json:"logged,omitempty"`
 	LoggedTerm uint64 `json:"logged_term,omitempty"`

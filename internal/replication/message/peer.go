@@ -72,7 +72,8 @@ type Notice struct {
 type Candidacy struct {
 	Range   cell.Range       `json:"range"`
 	Applied raftlog.Position `json:"applied"`
-	Last    raftlog.Position `json:"last"` // Of its log.
+	Last    raftlog.Position `json:"last"`  // Of its log.
+	Clock   int64            `json:"clock"` // See cell.ReplicaSurvey.Clock.
 }
 
 // The first byte of a message.

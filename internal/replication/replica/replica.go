@@ -144,6 +144,7 @@ type Replica struct {
 	nextAnnouncement time.Duration
 	rejoinBy         time.Duration // Until then it announces its candidacy even if it may not campaign yet.
 	learner          StandingLearner
+	followedTerm     uint64 // The latest in which it was sound and a voter led. It is zero after a restart or a snapshot.
 
 	wake    time.Duration
 	stopped bool
@@ -251,6 +252,7 @@ func (r *Replica) Work() time.Duration {
 	if r.refilled && !r.inquiry.Mute() {
 		r.unmark()
 	}
+	r.noteFollowedTerm()
 	if r.stands {
 		r.pursueCandidacy()
 	}
@@ -358,6 +360,7 @@ func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey.LoggedEpoch = cell.TrustEpochOf(r.log.Last().Term)
 	survey.Recovering = !r.inquiry.Sound() || r.unmarking
 	survey.Stands = r.stands
+	survey.Clock = int64(r.state.Meta.Clock)
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())
 	}

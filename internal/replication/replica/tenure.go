@@ -156,7 +156,7 @@ func (t *tenure) tick() {
 	t.releaseHeld()
 	t.watchDisk()
 	t.watchCommits()
-	t.sweep = t.eval != nil && t.eval.SweepDue() && !t.exhausted()
+	t.sweep = t.eval != nil && t.eval.SweepDue() && !t.exhausted() && !r.lacksMappedGeneration()
 	t.move()
 	t.committed = r.raft.BasicStatus().GetCommit()
 }

@@ -97,7 +97,7 @@ func (r *Replica) announceCandidacy() {
 		return // It cannot win for now, and must not hold up the voters that it reaches.
 	}
 	applied := raftlog.Position{Term: r.state.Term, Index: r.state.Index}
-	candidacy := &message.Candidacy{Range: r.state.Range, Applied: applied, Last: r.log.Last()}
+	candidacy := &message.Candidacy{Range: r.state.Range, Applied: applied, Last: r.log.Last(), Clock: int64(r.state.Meta.Clock)}
 	voters := r.state.Range.Voters()
 	if mapped, _ := r.env.Host.Mapped(r.state.Range); mapped != nil {
 		voters = append(voters, mapped.Voters()...) // They may show that the learner is not needed.
@@ -157,7 +157,7 @@ func (r *Replica) DeferTo(learner StandingLearner) {
 	// The map may have missed the same moves, and records them only once the trusted voters have them. See journal/1411.
 	missedMoves := r.state.Range.Generation < learner.Range.Generation && r.log.Last().Compare(learner.Applied) < 0
 	switch {
-	case !r.holdsBack():
+	case !r.lacksLearnersEntries():
 	case r.Leads():
 		r.raiseTerm(r.term + 1)
 	case r.lead == 0 && (missedMoves || r.needsLearnersSnapshot()):
@@ -166,17 +166,53 @@ func (r *Replica) DeferTo(learner StandingLearner) {
 }
 
 // holdsBack reports whether the replica must not campaign, and must vote for no log that is behind a standing learner's.
+//
+// A voter that has run ever since it followed the learner's last leader has lost nothing. A majority of such voters has
+// every committed entry, and must not wait for a learner that may be unable to win. See journal/2401.
 func (r *Replica) holdsBack() bool {
-	if r.now() >= r.learner.Until || !slices.Contains(r.learner.Range.Voters(), r.id) {
+	return r.lacksLearnersEntries() && (r.followedTerm < r.learner.Last.Term || r.needsLearnersSnapshot())
+}
+
+// noteFollowedTerm maintains followedTerm.
+func (r *Replica) noteFollowedTerm() {
+	if r.followedTerm < r.term && r.lead != 0 && r.inquiry.Sound() && slices.Contains(r.state.Range.Voters(), r.lead) {
+		r.followedTerm = r.term
+	}
+}
+
+// lacksLearnersEntries reports whether a learner is standing with a copy that this voter should take.
+func (r *Replica) lacksLearnersEntries() bool {
+	if r.now() >= r.learner.Until || !slices.Contains(r.learner.Range.Voters(), r.id) || r.hasServedSinceLearner() {
 		return false
 	}
 	return r.log.Last().Compare(r.learner.Last) < 0 || r.needsLearnersSnapshot()
 }
 
+// hasServedSinceLearner reports whether the range went back to before the learner's copy, and has taken writes since.
+// That needs no trust if the map went back too. The learner's copy would erase those writes, whichever log is the later.
+//
+// The range's clock rises with every write. So a copy that is merely earlier than the learner's has no later clock. See journal/2400.
+func (r *Replica) hasServedSinceLearner() bool {
+	applied := r.learner.Applied
+	if int64(r.state.Meta.Clock) <= r.learner.Clock || cell.TrustEpochOf(r.state.Term) < cell.TrustEpochOf(applied.Term) {
+		return false
+	}
+	isShorter := r.state.Range.Generation < r.learner.Range.Generation || r.state.Index <= applied.Index
+	return isShorter || r.committedAnother(applied.Index, applied.Term)
+}
+
+// lacksMappedGeneration reports whether the map has a move or a split that the replica lacks. Such a leader does not
+// sweep, because that would advance the range's clock as if it had served.
+func (r *Replica) lacksMappedGeneration() bool {
+	own := r.state.Range
+	mapped, _ := r.env.Host.Mapped(own)
+	return mapped != nil && own.Generation < mapped.Generation && own.ID != cell.GroupRange
+}
+
 // needsLearnersSnapshot reports whether the replica lacks a move that both the standing learner and the map have.
 //
 // Old disks may have elected a leader since, whose term makes their logs look the later. Such a leader serves nothing
-// while the map has a later generation and no trust has been recorded, so the learner's copy erases no write.
+// while the map has a later generation and no trust has been recorded. If it served before, see hasServedSinceLearner.
 func (r *Replica) needsLearnersSnapshot() bool {
 	own, theirs := r.state.Range, r.learner.Range
 	mapped, unconfirmed := r.env.Host.Mapped(own)
@@ -192,8 +228,9 @@ func (r *Replica) needsLearnersSnapshot() bool {
 // holdsBackFrom reports whether a standing learner is the reason to ignore a candidate. The learner itself gets no vote
 // until its snapshot has come, because the logs may have other entries at the same indexes.
 func (r *Replica) holdsBackFrom(candidate cell.ReplicaID, last raftlog.Position) bool {
-	if !r.holdsBack() {
-		return false
+	isLearner := r.now() < r.learner.Until && candidate.Node() == r.learner.Node
+	if isLearner && r.hasServedSinceLearner() {
+		return true
 	}
-	return last.Compare(r.learner.Last) < 0 || candidate.Node() == r.learner.Node && r.needsLearnersSnapshot()
+	return r.holdsBack() && (last.Compare(r.learner.Last) < 0 || isLearner && r.needsLearnersSnapshot())
 }

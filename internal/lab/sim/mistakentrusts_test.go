@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// In these stories an operator trusts a learner whose copy is not needed, or something fails during such a trust.
+// The usual ending fails if any write is lost.
+
+// learnersOf returns the running nodes that take themselves for learners of a range, whether or not it has left them.
+func (st *stage) learnersOf(h *history) []*machine {
+	return st.those(func(node *machine) bool {
+		if !node.up() {
+			return false
+		}
+		survey := node.process.host.Survey()
+		return slices.ContainsFunc(slices.Concat(survey.Replicas, survey.FormerVoters), func(own cell.ReplicaSurvey) bool {
+			member, _ := own.Range.ReplicaOn(node.id)
+			return own.Range.ID == h.ID && member.Role == cell.Learner
+		})
+	})
+}
+
+// No disk is lost. The range keeps moving while nodes stop and links break, and every learner is trusted again and again.
+func TestStoryLearnersAreTrustedThroughoutMovesAndFaults(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		h, m := st.watched(), &mishap{stage: st}
+		var nodes []*machine
+		for _, voter := range st.holders(h) {
+			nodes = append(nodes, voter, st.neighbor(voter))
+		}
+		for _, other := range st.ranges.all {
+			if other != h {
+				st.move(other, st.besides(nodes...)...)
+			}
+		}
+		var goal []*machine
+		for round := range 300 {
+			if round%20 == 0 {
+				goal = []*machine{pick(st.dice, nodes[:2]...), pick(st.dice, nodes[2:4]...), pick(st.dice, nodes[4:]...)}
+			}
+			st.meddler.order(h, moveTo(goal...))
+			st.ask(pick(st.dice, nodes...), scan(st.family))
+			if h.leader != 0 && round%4 == 0 { // Each write with no answer doubles the search of the history.
+				st.ask(st.leader(), count(st.family))
+			}
+			learners := st.learnersOf(h)
+			victim := pick(st.dice, nodes...)
+			switch {
+			case len(learners) > 0 && st.chance(0.1):
+				st.network.isolate(pick(st.dice, learners...), victim)
+			case len(learners) > 0 && h.leader != 0 && st.chance(0.2):
+				st.leader().cutPower()
+			case st.chance(0.03):
+				victim.cutPower()
+			case st.chance(0.05):
+				st.network.block([]*machine{victim}, []*machine{pick(st.dice, nodes...)})
+			case st.chance(0.1):
+				st.network.reconnect(st.network.all)
+			case st.chance(0.25):
+				for _, node := range nodes {
+					node.start()
+				}
+			}
+			for _, node := range st.learnersOf(h) {
+				node.process.guard(node.process.host.Trust)
+			}
+			st.wait(st.around(ms, 300*ms))
+		}
+		st.meetBehindACut(st.machines...)
+		st.write()
+		st.unguided = false
+		st.must(st.until(3*time.Minute, m.isSettled), "the cell did not settle: %v; %v", m.mapTrouble(), m.replicaTrouble())
+	})
+}
+
+// The range goes on without the learner, and may split or move. It then loses two disks, and every node is trusted.
+func TestStoryAnEarlierLearnerDoesNotOutvoteTheVoterThatIsLeft(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(6), plainSettings(9, 3), func(st *stage) {
+		s := st.anyStranding(st.watched())
+		families := []cellcheck.Family{st.family}
+		if s.h.Settled() && st.telling/3%2 == 0 {
+			st.splitOff()
+			families = append(families, st.clients.workload.within(s.h.Bounds))
+		}
+		st.insist(families, count)
+		st.wait(2 * time.Second)
+		left := pick(st.dice, s.voters...)
+		if st.chance(0.5) {
+			left.kill()
+		}
+		if st.chance(0.5) {
+			s.learner.kill()
+		}
+		for _, m := range s.voters {
+			if m != left {
+				m.wipe()
+			}
+		}
+		st.forgetHistory()
+		st.meetBehindACut(st.machines...)
+		st.wait(pick(st.dice, 300*ms, 3*time.Second))
+		(&saga{stage: st}).recover()
+	})
+}
+
+// The leader stops with an entry that only the learner has. The learner cannot win, because its disk hangs, or because one
+// of the two other voters does not hear it.
+func TestStoryVotersDoNotWaitForALearnerThatCannotWin(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		h, m := st.watched(), &mishap{stage: st}
+		st.vacate(st.holders(h), h)
+		leader, b, c := st.cast()
+		learner := st.neighbor(c)
+		st.command(h, moveTo(leader, b, learner), func() bool { return len(h.With(cell.Learner)) > 0 })
+		st.lead(h, b)
+		leader, b = b, leader
+		st.follows(learner)
+		st.wait(time.Second)
+		st.must(!h.Joint() && len(h.With(cell.Learner)) == 1, "the move went on")
+		st.network.block([]*machine{leader}, []*machine{b, c})
+		st.network.part([]*machine{b}, []*machine{c})
+		st.ask(leader, count(st.family))
+		st.wait(5 * ms)
+		leader.kill()
+		st.wait(time.Second)
+		if st.telling%2 == 0 {
+			learner.sickness = sickness{share: 1}
+		} else {
+			st.network.block([]*machine{learner}, []*machine{c})
+		}
+		m.trust(learner)
+		st.wait(50 * ms)
+		st.network.reconnect([]*link{st.network.link(b, c), st.network.link(c, b)})
+		st.write()
+	})
+}
+
+// A voter loses its disk again, just as the range has elected the learner or a voter with its copy.
+func TestStoryAVoterIsWipedAsALearnerPassesOnItsCopy(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(3), plainSettings(9, 3), func(st *stage) {
+		s := st.anyStranding(st.watched())
+		s.loseVoters(0)
+		follows := func(m *machine) bool { return m.replicas()[s.h.ID].Leader != 0 }
+		s.trustUntil("a voter had a leader", func() bool { return slices.ContainsFunc(s.voters, follows) }, st.machines...)
+		st.wait(st.around(10*us, 100*ms))
+		pick(st.dice, s.voters...).wipe()
+		if st.chance(0.5) {
+			s.learner.cutPower()
+		}
+		st.meetBehindACut(st.machines...)
+		st.wait(2 * time.Second)
+		(&saga{stage: st}).recover()
+	})
+}
+
+// Every disk but the learner's goes back, so nothing shows the loss, and the range takes writes before the learner returns.
+// The seed chooses whether the learner's log has the later term, and whether its node is trusted although status does not ask.
+func TestStoryALearnerFromBeforeARestoreErasesNoLaterWrite(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(9, 3), func(st *stage) {
+		h, m := st.watched(), &mishap{stage: st}
+		voters := st.holders(h)
+		learner := st.neighbor(voters[0])
+		var elsewhere []*machine
+		for _, voter := range voters {
+			elsewhere = append(elsewhere, st.those(func(n *machine) bool { return n.domain == voter.domain && n != voter && n != learner })[0])
+		}
+		for _, other := range st.ranges.all {
+			if other != h {
+				st.move(other, elsewhere...)
+			}
+		}
+		st.wait(2 * time.Second)
+		old, oldMap := map[*machine]*drive{}, st.latest
+		for _, node := range st.machines {
+			old[node] = node.drive.image()
+		}
+		for i := range st.telling % 2 * 30 {
+			st.lead(h, voters[i%3])
+		}
+		st.command(h, moveTo(learner, voters[1], voters[2]), func() bool { return learner.replicas()[h.ID].Applied > 0 })
+		learner.process.guard(func() { learner.process.chores.finishWrite() })
+		st.network.isolate(learner)
+		st.wait(2 * time.Second)
+
+		for _, node := range st.besides(learner) {
+			node.restore(old[node])
+		}
+		st.killAllWithMap(oldMap)
+		st.latest = oldMap
+		st.forgetHistory()
+		st.meetBehindACut(st.besides(learner)...)
+		for range 5 {
+			st.write()
+		}
+		st.wait(time.Second)
+		st.forgetHistory() // The learner has other entries at the same indexes.
+		st.meetBehindACut(st.machines...)
+		st.wait(5 * time.Second)
+		advice := strings.Join((&saga{stage: st}).followAdvice(), "\n")
+		if st.telling/2%2 == 1 {
+			m.trust(learner)
+			st.wait(2 * time.Second)
+		}
+		m.trustUntil("the range went on", func() bool { return voters[0].replicas()[h.ID].AppliedEpoch > 0 }, voters...)
+		st.wait(5 * time.Second)
+		st.forgetHistory() // The learner's generation has been given up.
+		m.doAsStatusSays()
+		st.read()
+		st.must(!strings.Contains(advice, "which was a learner"), "status says %q", advice)
+	})
+}
+
+// The old disks have a key that has expired. If their leader swept it, they would seem to have served since the learner stopped.
+func TestStoryALeaderFromOldDisksDoesNotSweepAheadOfALearner(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		h := st.watched()
+		st.vacate(st.holders(h), h)
+		st.insist([]cellcheck.Family{st.family}, func(f cellcheck.Family) kv.Op {
+			return kv.Op{Kind: kv.Put, Key: f.Key(cellcheck.Fleeting), Value: []byte("cart"), TTL: 4 * time.Second}
+		})
+		s := st.strandALearner(h, true, st.telling%2 == 0)
+		s.loseVoters(3)
+		st.wait(15 * time.Second)
+		s.statusMustNameTheLearner()
+		s.doAsStatusSays()
+	})
+}
