@@ -59,8 +59,8 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 	}
 	s, err := store.Open(store.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
-		CompactionFloor: cfg.storeFloor(),
-		CacheSize:       int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
+		CompactionFloor: cfg.storeFloor(), FilterFileFloor: cfg.filterFileFloor(),
+		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
 		FetchMemory: int(cfg.fetchMemory()),
 	})
 	if err != nil {

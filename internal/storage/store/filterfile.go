@@ -136,13 +136,13 @@ func (w *filterWriter) endSegment() {
 	}
 }
 
-// hasSpaceForFilters reports whether the disk has well over the space that compactions must leave.
+// hasSpaceForFilters reports whether the disk has space to spare. A disk that cannot tell has room for anything.
 func (s *Store) hasSpaceForFilters() bool {
-	if s.guard == nil {
+	if s.filterFileFloor == 0 {
 		return true
 	}
-	usage, err := s.guard.fs.GetDiskUsage(s.guard.dir)
-	return err != nil || usage.AvailBytes >= 2*s.guard.floor+s.CompactionRoom()
+	usage, err := s.options.FS.GetDiskUsage(s.staging)
+	return err != nil || usage.AvailBytes >= s.filterFileFloor+s.CompactionRoom()
 }
 
 // needsFilterFiles reports whether the keys are too many for filters in memory. The caller has s.mu.
@@ -160,7 +160,13 @@ func (s *Store) totalKeys() (total int) {
 
 // mayWriteFile reports whether the limits on files allow a replica a new one. The caller has s.mu.
 func (s *Store) mayWriteFile(h *holding) bool {
-	return s.tended >= s.noFilesUntil && (h.file != nil || len(s.filterFiles) < s.maxFilterFiles)
+	return s.tended >= s.noFilesUntil && (len(s.filterFiles) < s.maxFilterFiles || s.hasOwnFile(h))
+}
+
+// hasOwnFile reports whether a replica has a file that it shares with no other, so that a new one would replace it. The
+// caller has s.mu.
+func (s *Store) hasOwnFile(h *holding) bool {
+	return h.file != nil && !slices.ContainsFunc(s.holdings, func(other *holding) bool { return other != h && other.file == h.file })
 }
 
 // wordsBesideFile returns the size of the filter in memory that is to go with a replica's new file, or zero if the

@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
@@ -136,4 +138,51 @@ func TestARunningStoreMovesItsFiltersToTheDiskAsItGrows(t *testing.T) {
 	if words := len(r.holdings.at(1, 0).filter) + len(r.holdings.at(2, 0).filter); words > r.filterRoom {
 		t.Errorf("the filters have %d words, and there is room for %d", words, r.filterRoom)
 	}
+}
+
+// The disk has far more space than compactions must leave, but the node is about to refuse its clients' writes.
+func TestAFilterFileLeavesTheSpaceThatClientsNeed(t *testing.T) {
+	const orders, minimum = 2000, 64 << 20
+	disk := &smallDisk{FS: vfs.NewMem()}
+	disk.capacity.Store(minimum)
+	o := options(disk)
+	o.AlwaysFilterFiles = true
+	o.CompactionFloor = minimum / 8
+	o.FilterFileFloor = minimum * 5 / 4
+	o.Sleep = time.Sleep
+	r := openWith(t, o)
+	defer r.close()
+	r.follow(t, new(stateOf(1, keyspace.Whole(1))), 0, orders)
+	if names := r.filterFileNames(); len(names) > 0 {
+		t.Errorf("a disk that is low was given the files %v", names)
+	}
+	r.expectOrders(1, orders)
+
+	disk.capacity.Store(2 * minimum)
+	for range pauseAfterFailedFile + 1 {
+		r.must(r.Tend(t.Context()))
+	}
+	if names := r.filterFileNames(); len(names) != 1 {
+		t.Errorf("there is space again, and the files are %v", names)
+	}
+	r.expectOrders(1, orders)
+}
+
+// The two sides of a split share a file, so to replace it for one of them takes one more.
+func TestSplitsDoNotTakeFilterFilesPastTheirLimit(t *testing.T) {
+	const orders, limit = 2000, 2
+	r, left := openWithFilterFile(t, vfs.NewMem(), orders)
+	r.maxFilterFiles = limit
+	for id := cell.RangeID(2); id < 10; id++ {
+		right := *left
+		left.Range, right.Range = left.Range.SplitBy(cell.Split{At: left.Range.Bounds.Middle() + 1, Right: id})
+		r.must(r.Apply([]Update{{State: *left, Right: &right, Reshaped: true}}))
+		r.must(r.BuildFilter(t.Context(), 1, right.Range.Bounds.First))
+		r.must(r.BuildFilter(t.Context(), 1, 0))
+	}
+	r.must(r.Tend(t.Context()))
+	if names := r.filterFileNames(); len(names) > limit {
+		t.Errorf("the limit is %d, and the files are %v", limit, names)
+	}
+	r.expectOrders(1, orders)
 }

@@ -63,6 +63,9 @@ type Options struct {
 	// cancelled. Otherwise Sleep must be set. See space.go.
 	CompactionFloor uint64
 
+	// FilterFileFloor is the free space that Bloom filters on the disk must leave, beyond what compactions may need.
+	FilterFileFloor uint64
+
 	// AlwaysFilterFiles has the store keep its Bloom filters on the disk however few its keys are. It is for tests.
 	AlwaysFilterFiles bool
 
@@ -96,6 +99,7 @@ type Store struct {
 	noFilesUntil    int // The count of calls of Tend, after a file could not be written.
 
 	alwaysFilterFiles bool
+	filterFileFloor   uint64
 
 	warmingUp atomic.Bool
 
@@ -147,6 +151,7 @@ func Open(o Options) (*Store, error) {
 	s.filterRoom = int(o.CacheSize / 8 / 8)
 	s.maxFilterFiles = cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles) / 4
 	s.alwaysFilterFiles = o.AlwaysFilterFiles
+	s.filterFileFloor = o.FilterFileFloor
 	names, err := o.FS.List(o.Dir)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return nil, err

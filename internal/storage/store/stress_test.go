@@ -6,11 +6,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -35,7 +37,23 @@ const spots = 4 * overlaySize
 func spot(i int) keyspace.Position { return math.MaxUint64 / spots * keyspace.Position(i) }
 
 func TestEveryAnswerIsRightWhileEverythingRunsAtOnce(t *testing.T) {
-	o := options(vfs.NewMem())
+	runEverythingAtOnce(t, options(vfs.NewMem()))
+}
+
+// One read of a filter file in ten fails, and so does one write in two hundred.
+func TestEveryAnswerIsRightWhileEverythingRunsAtOnceWithUnreliableFilterFiles(t *testing.T) {
+	o := options(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		fails := op.Kind == errorfs.OpFileReadAt && rand.N(10) == 0 || op.Kind == errorfs.OpFileWrite && rand.N(200) == 0
+		if fails && strings.Contains(op.Path, "filter-") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	o.AlwaysFilterFiles = true
+	runEverythingAtOnce(t, o)
+}
+
+func runEverythingAtOnce(t *testing.T, o Options) {
 	o.CacheSize, o.MemTableSize = 256<<10, 1<<20
 	b := &bustle{
 		rig: openWith(t, o), twin: open(t, vfs.NewMem()), dice: rand.New(rand.NewPCG(1, 2)),
