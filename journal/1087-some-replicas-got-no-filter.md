@@ -1,9 +1,9 @@
 # After a restart, some replicas got no Bloom filter
 
 - Bug: load-5
-- Status: fixed
+- Status: partly fixed
 - What happened: A restarted node with more than one key for every 48 bytes of `--memory` gave full-size filters to its first replicas and none to the rest, and a busy cell then refused calls.
-- Test: `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` and `TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters` in `internal/storage/store`
+- Test: `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` and `TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters` in `internal/storage/store`, and `restart-on-a-large-store.py` in `internal/lab/knownbug/reproduce`, which is marked as expected to fail
 - Found by a random generator: no
 
 ## How it showed
@@ -90,3 +90,21 @@ The two tests that need room for only one filter now turn files off, as a node t
 - A node may warm up for 15 minutes and not three, during which the store's other chores wait. Filters that are not built by then follow as they are needed.
 - A replica's keys are read again whenever its filter in memory fills. At 360 million keys and the default memory, that is about six keys read for each new one (*derived*).
 - The event loop waits for the disk if the kernel has not cached a block for a request ID, as it did for Pebble's.
+
+## Review of filters on the disk
+
+An independent review found no way to make a filter hide a key. `TestEveryAnswerIsRightWhileEverythingRunsAtOnceWithUnreliableFilterFiles` plays splits, snapshots, erases and prefetches on real
+goroutines, while reads and writes of the files fail. Crashes are left to the model test. The files' own memory, and the 15 minutes of warming up, were considered only by reading the code.
+The review found two lesser bugs, and mended both: see [2441](2441-filter-files-could-use-the-space-for-writes.md).
+
+The two tests that turn files off are as strict as before. They check who gets memory when there is too little, which still matters on a disk that is low, and no check or limit in them has changed.
+
+**The bug is open again,** because its symptom is refused calls, and those remain. The fix had moved that symptom from the known issues into P17, and the review moved it back. The first review's case is now a script.
+Each row is *measured* in one run, in which the three nodes and the client shared three cores. Where there are five cores, the script gives each node its own, and that was not run.
+
+| Keys to a word | Filters | Writes/s | Errors through three restarts |
+| --- | --- | --- | --- |
+| 6, as in the first review | In memory | 9,807 | None |
+| 32 | On the disk | 4,305 | 5,670, in 8 of 84 s, all after the second restart |
+
+These errors were not traced either. The second row is the marked test.

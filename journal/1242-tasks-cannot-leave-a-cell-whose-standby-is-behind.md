@@ -128,3 +128,15 @@ random histories in which messages overtake each other. It passed 60 seeds. This
 - Across a round trip of over 1.3 s, the host's nodes get no permits for the task, and so refuse its requests. That holds for any task that is so far from a node.
 
 A cell that takes over 3 s to answer still gets no task, whatever the standby does. That is [review-2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md).
+
+## Review of slow hosts
+
+An independent review found no way to run a task twice. `TestATaskOnASlowHostNeverRunsTwiceWhateverBefallsTheHost` gives the host's node the slowest clock that is allowed, kills and pauses the schedulers
+of both cells, pauses and restarts the node, and then cuts the link after the latest possible answers. It passed 120 seeds. If late answers are not shortened, it finds two instances of the task.
+
+`TestALostTaskRunsInASlowCellWithin30SecondsWhateverItsStandbyDoes` fails if late answers are dropped, and the two tests of late answers fail without the checks that they cover.
+
+One case was considered only by reading the code. A deposed scheduler of the host may not have seen a run's reports, and so may pass on a late order to start it. The runner refuses that order, because it has had the lease.
+Nothing was run on real processes.
+
+The review also found that a new scheduler at the home does not always begin the 7 s again. It may be unable to take the task back at all, which is [review-2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md).

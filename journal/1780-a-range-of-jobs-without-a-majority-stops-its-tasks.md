@@ -1,9 +1,9 @@
 # A range of jobs without a majority stops its tasks
 
 - Bug: review-1780
-- Status: fixed
+- Status: partly fixed
 - What happened: In a simulated cell of ten storage nodes, three died that held most of a job's range of `(jobs)`. The metadata range kept its majority, yet the job's tasks were killed on healthy machines, and ran nowhere.
-- Test: `TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority` in `internal/lab/sim`
+- Test: `TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority` in `internal/lab/sim`, and `TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow` in `internal/control/controller`, which is marked as expected to fail
 - Found by a random generator: no
 
 This breaks P13. The promise had made an exception of it, which [1147](1147-tasks-outlive-low-disks-and-two-machines.md) does not justify. The exception has been taken out.
@@ -51,3 +51,18 @@ or runs low on disk before it has its copy. Any two machines may still fail mean
 
 Five nodes store all of a cell's jobs, and its standby copies of other cells' jobs, however large the cell is. [Their size is bounded](1142-the-tasks-of-a-cell-are-bounded.md).
 Their copies can exceed `--moves-per-cell` and `--moves-per-node` for a moment. A sick node keeps or gets such a replica if it is a voter of the metadata range.
+
+## Review
+
+**The bug is open again, though it is much narrower.** The fix had written what it cannot do into P13, and an independent review took that out. The ranges can differ without limit of time, and without any voter being replaced:
+in the marked test, they are laid out while a voter of the metadata range is down, and that voter returns with a low disk. Nor has the short difference been shown to be unavoidable. When a dead voter is replaced,
+for example, the ranges of jobs could go first, and would then survive whatever the metadata range does.
+
+The review found nothing that the fix has made worse, other than the costs above and one more: three failures that take the metadata range's majority now take that of every range of jobs too.
+
+- A trial test played random deaths, cuts, full disks, drains and maintenance, and mended none. No range of jobs went on moving in 200 histories.
+- In the simulation, three voters were drained at once, and no task was disturbed. In another story three voters lost their disks, and the tasks ran again after `node trust`. Each passed three seeds, with the ranges together at the end.
+  These trials are not kept. A first version of the second did not settle, because the three disks were all that a range of data had.
+- The drill `task-failover` had once missed its target for a sick leader. The fix cannot cause that, because the drill's cell stands alone and has no ranges of `(jobs)`.
+
+Loans were not tested.

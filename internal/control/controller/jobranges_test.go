@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -113,5 +114,22 @@ func TestANewRangeOfJobsUsesAMetadataVoterWhoseDiskIsLow(t *testing.T) {
 	w.model.Node(w.metadataVoters()[1]).DiskFull = true
 	w.run(3 * time.Second)
 	w.holdJobs(2)
+	w.checkJobsAreWithTheMetadata()
+}
+
+// The ranges of jobs are laid out while a voter of the metadata range is down, and that voter returns with a low disk.
+func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `the metadata range is on .*, and ranges of jobs are on`}) {
+		return
+	}
+	w := settledWorld(t, 10, 5, placement.Policy{})
+	voters := slices.DeleteFunc(w.metadataVoters(), func(id cell.NodeID) bool { return id == w.steward })
+	absent := w.model.Node(voters[0])
+	absent.Up = false
+	w.run(10 * time.Second)
+	w.holdJobs(2)
+	absent.DiskFull = true
+	w.restart(w.nodes[voters[0]-1])
+	w.run(10 * time.Minute)
 	w.checkJobsAreWithTheMetadata()
 }

@@ -2,10 +2,12 @@ package scheduler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 // setDelays has each message between cells take a random time up to longest.
@@ -64,4 +66,56 @@ func TestALostTaskRunsInACellThatTakesFourSecondsToAnswer(t *testing.T) {
 	s := newSlowHostStory(t, 4*time.Second)
 	s.spans[0].lag = 0
 	s.expect(t, "web/0 starts on n1", "pass 10s", "kill e1", "pass 30s")
+}
+
+// The host's clocks are as slow as is allowed. Room returns at home, so the task runs there as soon as its home has given
+// the remote lease up. The machines check that it never runs twice at once.
+func TestATaskOnASlowHostNeverRunsTwiceWhateverBefallsTheHost(t *testing.T) {
+	for seed := range 4 * *seeds {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSlowHostStory(t, 2*time.Second)
+			s.rand = rand.New(rand.NewPCG(seed, 1))
+			between := func(least, most time.Duration) time.Duration {
+				return least + time.Duration(s.rand.Int64N(int64(most-least)))
+			}
+			guest := s.machineNamed("n1")
+			guest.rate = 1 / 1.1
+			guest.boot()
+			s.play("pass 5s", "kill e1")
+			s.pass(between(20*time.Second, 32*time.Second)) // The order to start may still be on its way.
+			s.play("restart e1")
+			for range s.rand.IntN(5) {
+				s.play(pick(s.world, []string{
+					"kill-leader north", "pause-leader north", "kill-leader east", "pause-leader east", "pause n1", "restart n1", "write n1",
+				}))
+				s.pass(between(step, 3*time.Second))
+			}
+			// The last answers are as late as can be, and no more follow.
+			guest.site.delay = func(*site) time.Duration { return between(0, 3900*time.Millisecond) }
+			s.pass(between(step, 6*time.Second))
+			guest.process.stopped = s.now + between(step, 11*time.Second)
+			s.pass(between(step, 4*time.Second))
+			s.play("cut north", "pass 45s")
+			s.spans[0].lag = 0
+			guest.site.delay = nil
+			s.play("heal north", "pass 30s")
+			if runs := s.runs[job.TaskID{Job: "web"}]; len(runs) < 2 || runs[len(runs)-1].State != job.Running {
+				t.Errorf("the task should be running again:\n%s", s.play("status web"))
+			}
+		})
+	}
+}
+
+// The scheduler of the task's own cell dies after it has chosen another cell for the task, and before it gives up
+// waiting for the standby. Both cells then have room.
+func TestALostTaskRunsAgainThoughItsSchedulerChangesWhileItsStandbyIsBehind(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2440", Symptom: `has not run again(?s:.*)on its way to another cell`}) {
+		return
+	}
+	s := newSlowHostStory(t, 0)
+	s.play("pass 5s", "kill e1", "pass 18s", "kill-leader east", "restart e1", "pass 12s")
+	if len(s.runs[job.TaskID{Job: "web"}]) < 2 {
+		t.Errorf("after 30 s the task has not run again. A minute later:\n%s", s.play("pass 60s", "status web"))
+	}
 }
