@@ -18,13 +18,9 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/message"
 )
 
-// These bound the connections of one conversation, and the spare ones of all. The first is above what a sender uses, because
-// a connection that the sender's kernel has given up stays open at this end for a while. The second keeps spare
-// connections from taking the places of clients, or of other peers' first connections.
-const (
-	maxInboundConns  = 64
-	maxInboundSpares = 256
-)
+// maxInboundConns bounds the connections of one conversation. It is above what a sender uses, because a connection that the
+// sender's kernel has given up stays open at this end for a while.
+const maxInboundConns = 64
 
 // An inbound is the receiving end of a conversation. Each of its connections is read by a goroutine of its own. See
 // outbound.go for the protocol.
@@ -64,10 +60,12 @@ func (m *Mesh) Serve(conn net.Conn, reader *bufio.Reader, hello wire.Hello) {
 		m.mu.Lock()
 		in := m.inbound[from]
 		m.mu.Unlock()
-		tooMany := m.spares.Add(1) > maxInboundSpares
-		defer m.spares.Add(-1)
+		hasPlace := m.inboundSpares.TryAcquire(1)
+		if hasPlace {
+			defer m.inboundSpares.Release(1)
+		}
 		current := in != nil && in.process == process && in.conversation == hello.Conversation
-		if tooMany || !current || !in.join(conn) {
+		if !hasPlace || !current || !in.join(conn) {
 			wire.Reject(conn, wire.RejectNotReady, "the conversation has ended, or there are too many spare connections")
 			return
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -346,6 +347,70 @@ func TestALinkThatLosesNothingCarriesFewCopies(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// A node whose own link loses packets would want about 32 connections to each of its peers.
+func TestSpareConnectionsToAllPeersTogetherAreBounded(t *testing.T) {
+	const peers, maxSpares = 29, 64
+	onNetwork(t, func(t *testing.T, n *network) {
+		ctx, stop := context.WithCancel(n.ctx)
+		var open, most int
+		dial := func(ctx context.Context, _ string) (net.Conn, error) {
+			dialer, nearEnd := net.Pipe()
+			farEnd, listener := net.Pipe()
+			go n.carry(0, nearEnd, farEnd)
+			go n.carry(1, farEnd, nearEnd)
+			go echoPings(listener)
+			n.locked(func() {
+				open++
+				most = max(most, open)
+			})
+			return &watchedConn{dialer, sync.OnceFunc(func() { n.locked(func() { open-- }) })}, nil
+		}
+		m := New(ctx, Config{Hello: wire.Hello{From: 1}, Dial: dial, Logger: slog.New(slog.DiscardHandler), MaxSpares: maxSpares})
+		n.setDelay(losing(0.2, 0))
+		for range 300 {
+			for peer := range cell.NodeID(peers) {
+				m.Send(2+peer, frame(1, 100))
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		n.locked(func() {
+			if most <= peers || most > peers+maxSpares {
+				t.Errorf("%d connections to %d peers were open at once, with room for %d spare ones", most, peers, maxSpares)
+			}
+		})
+		stop()
+		m.Wait()
+		if !m.outboundSpares.TryAcquire(maxSpares) {
+			t.Error("the conversations have ended, and some of their places are still taken")
+		}
+	})
+}
+
+type watchedConn struct {
+	net.Conn
+	onClose func()
+}
+
+func (c *watchedConn) Close() error {
+	c.onClose()
+	return c.Conn.Close()
+}
+
+// echoPings is a peer that accepts any connection, and drops its frames.
+func echoPings(conn net.Conn) {
+	defer conn.Close()
+	reader := bufio.NewReader(conn)
+	_, err := wire.ReadHello(reader)
+	if err == nil {
+		err = wire.WelcomePeer(conn, 0)
+	}
+	for kind := wire.Kind(0); err == nil; kind, _, err = wire.ReadFrame(reader) {
+		if kind == wire.KindPing {
+			conn.Write(pingFrame)
+		}
 	}
 }
 

@@ -99,6 +99,7 @@ type outbound struct {
 	active  *outConn // Nil if it has failed, and none has taken over yet.
 	dialing int
 	dialAt  time.Time // No spare is dialed before then.
+	places  int       // That it has taken from the Mesh's outboundSpares.
 
 	// Kept are the latest frames that were taken from the link's queue, and first is the number of the oldest. The frames
 	// before acked have been delivered. Always acked <= first, and they differ only if maxKept was passed.
@@ -185,6 +186,7 @@ func (o *outbound) remove(c *outConn, cause error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.conns = slices.DeleteFunc(o.conns, func(other *outConn) bool { return other == c })
+	o.releasePlaces()
 	if o.active == c {
 		o.active = nil
 	}
@@ -444,6 +446,10 @@ func (o *outbound) supervise(now time.Time) time.Duration {
 	if len(free) <= policy.reserve && len(o.conns) < policy.maxConns && !now.Before(o.dialAt) {
 		o.dialAt = now.Add(delay)
 		for range min(dialsAtOnce, policy.maxDials-o.dialing) {
+			if !o.link.mesh.outboundSpares.TryAcquire(1) {
+				break
+			}
+			o.places++
 			o.dialing++
 			o.running.Go(o.dialSpare)
 		}
@@ -485,4 +491,13 @@ func (o *outbound) dialSpare() {
 	case !errors.Is(err, context.DeadlineExceeded):
 		o.dialAt = time.Now().Add(redialAfter) // The peer has refused, and would refuse the next one too.
 	}
+	o.releasePlaces()
+}
+
+// releasePlaces keeps a place for each connection and dial but one, since it does not matter which connection came first.
+// The caller holds mu.
+func (o *outbound) releasePlaces() {
+	needed := max(0, len(o.conns)+o.dialing-1)
+	o.link.mesh.outboundSpares.Release(int64(o.places - needed))
+	o.places = needed
 }

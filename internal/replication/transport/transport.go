@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -25,6 +28,9 @@ import (
 // framePartTime is how long a peer may take over a sixteenth of a large frame while other peers' frames wait for memory.
 // Their heartbeats and votes wait behind those frames, so it is shorter than any default heartbeat timeout.
 const framePartTime = 50 * time.Millisecond
+
+// maxInboundSpares keeps spare connections from taking the places of many clients, however large Config.MaxSpares is.
+const maxInboundSpares = 256
 
 // Config is what a Mesh is made from.
 type Config struct {
@@ -48,6 +54,10 @@ type Config struct {
 	// released; see wire.FrameMemory.
 	MaxArriving int64
 
+	// MaxSpares bounds the spare connections to all peers together, and likewise those from them. Each takes a file
+	// descriptor, and a node that has none left for its log must stop. Zero means maxInboundSpares.
+	MaxSpares int
+
 	// Both are called on a goroutine that reads the peer, and may block it. Deliver must see to it that the
 	// reservation is released once the messages have been handled. While a large frame is arriving, it is also called
 	// with no messages.
@@ -65,8 +75,10 @@ type Mesh struct {
 	ctx    context.Context
 	links  sync.WaitGroup
 	queued atomic.Int64 // The sum of its links' queued and writing bytes.
-	spares atomic.Int64 // The spare connections that it is reading.
 	frames *wire.FrameMemory
+
+	// The places for spare connections; see Config.MaxSpares. A dial that is under way takes one too.
+	inboundSpares, outboundSpares *semaphore.Weighted
 
 	mu       sync.Mutex
 	latest   cell.Processes
@@ -79,10 +91,13 @@ var errSuperseded = errors.New("a later process has replaced this one")
 
 // New returns a Mesh that sends until ctx ends.
 func New(ctx context.Context, config Config) *Mesh {
+	spares := int64(cmp.Or(config.MaxSpares, maxInboundSpares))
 	m := &Mesh{
 		config: config, ctx: ctx, frames: wire.NewFrameMemory(config.MaxArriving, framePartTime),
 		latest: cell.Processes{}, outbound: map[cell.NodeID]*link{}, inbound: map[cell.NodeID]*inbound{},
 		boots: map[cell.NodeID]cell.Boot{},
+
+		inboundSpares: semaphore.NewWeighted(min(spares, maxInboundSpares)), outboundSpares: semaphore.NewWeighted(spares),
 	}
 	maps.Copy(m.latest, config.Processes)
 	return m

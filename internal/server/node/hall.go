@@ -102,6 +102,12 @@ func newHall(cfg Config) *hall {
 	}
 }
 
+// maxSpares bounds the spare connections from peers, and those to them. The first can take only half of the reserved seats.
+// The second share with the node's own files the quarter of its descriptors that the hall leaves.
+func (c Config) maxSpares() int {
+	return min(fileLimit()/16, int(c.connectionMemory()/connectionCost/4))
+}
+
 // fileLimit returns how many files the process may have open.
 func fileLimit() int {
 	limit := syscall.Rlimit{Cur: 1024} // The usual one, should the call fail.

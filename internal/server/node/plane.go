@@ -87,7 +87,7 @@ func (p *plane) Start(self cell.NodeID, m *cell.Map, founder bool) (err error) {
 		},
 		Processes: p.member.Processes(), Learned: p.member.NoteProcess, Saved: p.member.ProcessSaved,
 		Dial: p.dial, Logger: p.cfg.Logger, MaxQueued: int64(p.cfg.peerQueueMemory()),
-		MaxArriving: int64(p.cfg.nodeFrameMemory()), Deliver: p.deliver,
+		MaxArriving: int64(p.cfg.nodeFrameMemory()), MaxSpares: p.cfg.maxSpares(), Deliver: p.deliver,
 		Lost: func(from cell.NodeID) { p.post(func() { p.host.Lost(from) }) },
 		Stalled: func(to cell.NodeID, roundTrip time.Duration) {
 			p.post(func() { p.host.NoteRoundTrip(to, roundTrip) })
