@@ -80,3 +80,21 @@ every connection that a node opens later. Its load, timing and limit are the sam
 - A peer that is silent for 80 ms is dialed up to four more times at once, and is sent up to two copies of 128 KiB. In the test, links that lose nothing but are saturated, or pause often, carried up to 40% more bytes.
 - A lossy link has up to about 32 connections in each direction. They count toward `--max-connections`.
 - Fewer elections take a lossy node's leaderships before it is found sick. In four rounds of `sick-node/network` it led nothing after 191 to 790 ms, and before the fix after 275 to 1,040 ms. The median rose from 357 to 472 ms.
+
+## Review
+
+An independent review found no fault in the order of frames, or in the rules for replaced processes. It found two other faults, and fixed both.
+
+- Nothing bounded the sum of the spare connections that a node dials; see [2460](2460-spare-connections-could-take-every-descriptor.md).
+- The script began to note new connections 3 s after it had listed the old ones. A spare that was dialed in between lost no packets, and could have passed the test by itself. The script now notes them first.
+  Its load, timing and limit are the same. It then measured 126, 75, 145 and 71 ms, and 1,767 ms with a sender that never hedges.
+
+It ran these as well (*measured*, on three cores of a busy machine).
+
+- Three of the transport's tests fail if the sender never changes its connection.
+- The transport alone, over the kernel's TCP and with the race detector. There were three runs with losses of 10 and 20%, a cut of 3.5 s, ten resets or closes a second, frames of up to 1.4 MiB, receivers that stall, and four replacements of
+  a sender whose old processes went on sending. No frame came twice, out of order, after a gap that was not reported, or after one from a later process. No goroutine or connection was left, and the transport had no data race.
+- A cell of 30 nodes at 300 writes a second, in which one node was paused for 5 s, another was paused five times, and then all links lost 5% of their packets. It ran once with hedging and once without. Both lost no order, and both stalled for about 700 ms at most.
+  The busiest node had 240 descriptors open, against 192, and the machine had about twice as many connections during the loss. While all links lost packets, two nodes called their own network sick, against one.
+
+It only read that a spare connection passes the same checks of identity as any other, and it did not repeat the measurements of narrow links.
