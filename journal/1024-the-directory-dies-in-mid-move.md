@@ -107,3 +107,6 @@ There is none.
 ## Review
 
 An independent review read the change to status, and found no fault. A second one attacked the revocation, and found the lost writes.
+
+A third read the proof, ran nothing, and found it sound, given one reading. Since time alone can change what a party does, "favors" must mean that the cell would serve after an outage of any sufficient length, and D must be down, and not only cut off,
+while the cells decide. The requirements cover both. The proof shows that some promise must give way, and not that the present choice gives the rarest outage, as the table's last row says.

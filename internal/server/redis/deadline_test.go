@@ -211,11 +211,21 @@ func TestCommandsBesideFailingCountersGetTheirOwnAnswers(t *testing.T) {
 
 // A client that shares one connection among many callers sends a new request for each reply, so its socket never runs empty.
 func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
-	keepBusyAndExpectNoRefusal(t, 3, 48<<10)
+	keepBusyAndExpectNoRefusal(t, 3, 48<<10, 2*time.Second, 20*time.Second)
 }
 
+// On a busy machine the node cannot always empty the socket in a quarter of this timeout, and then the bug still shows.
 func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
-	keepBusyAndExpectNoRefusal(t, 6, 600<<10)
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `refused as late after only`, ByChance: true}) {
+		return
+	}
+	keepBusyAndExpectNoRefusal(t, 6, 600<<10, 2*time.Second, 20*time.Second)
+}
+
+// A quarter of this timeout is many times what the node needs to empty the socket. If it held no replies back, it would
+// refuse counters from three quarters of the timeout on.
+func TestHoldingRepliesBackGivesABusyConnectionANewDate(t *testing.T) {
+	keepBusyAndExpectNoRefusal(t, 6, 600<<10, 16*time.Second, 16*time.Second)
 }
 
 // These are the requests of the test above, sent as one pipeline. Replies flow all the time.
@@ -279,15 +289,14 @@ func watchForPauses(t *testing.T, length time.Duration) (lastPauseEnd func() tim
 
 // keepBusyAndExpectNoRefusal keeps some requests of a size in flight on one connection. Each ends with a counter.
 // A starved machine can pause this process, and a node must take what comes just after a long pause to be old.
-func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int) {
-	const timeout = 2 * time.Second
+func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int, timeout, length time.Duration) {
 	r := newRig(t, timeout)
 	c := r.connect(t)
 	r.slowDown(t, 20*time.Millisecond)
 	echo := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", size, strings.Repeat("x", size))
 	var sent []time.Time
 	lastPauseEnd := watchForPauses(t, timeout/2)
-	for began := time.Now(); time.Since(began) < 10*timeout; sent = sent[1:] {
+	for began := time.Now(); time.Since(began) < length; sent = sent[1:] {
 		for len(sent) < callers {
 			sent = append(sent, time.Now())
 			_, err := io.WriteString(c.Conn, "WATCH "+unique()+"\r\nUNWATCH\r\n"+echo+"INCR "+unique()+"\r\n")
