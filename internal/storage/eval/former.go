@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -100,14 +101,17 @@ func (e *Evaluator) hasChecked(f Follower) bool {
 
 // returningFollowers returns those of a new role's followers that the range may have dropped, each in its place. They
 // lack entries that are gone, so they are Lost. A later epoch than the last role's has none, because it begins with a
-// standby that is equal to its home.
+// standby that is equal to its home. The exception is an epoch that a restored directory had overruled, and that another
+// has brought back. Its followers are from an earlier era than the last role.
 func (e *Evaluator) returningFollowers(last Role, a Assign) (returning [2]Follower) {
 	span := &e.batch.Meta.Span
-	if a.Role.Epoch > last.Epoch || a.Role.Mode != Home && a.Role.Mode != Frozen {
+	if a.Role.Mode != Home && a.Role.Mode != Frozen {
 		return returning
 	}
 	for i, id := range a.Followers {
-		if id == 0 || span.Outbox.follower(id) != nil {
+		joined := cmp.Or(a.Added[i], a.Handover)
+		overruled := joined != 0 && joined.Era() < last.Revision.Era()
+		if id == 0 || span.Outbox.follower(id) != nil || a.Role.Epoch > last.Epoch && !overruled {
 			continue
 		}
 		place := slices.IndexFunc(span.Former[:], func(f FormerFollower) bool { return f.Copy == id })

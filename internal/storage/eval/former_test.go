@@ -191,3 +191,29 @@ func TestAFormerFollowerIsRememberedAcrossEpochs(t *testing.T) {
 		t.Errorf("the standby of an earlier epoch was answered with %+v", answer)
 	}
 }
+
+// One restored directory takes the span back an epoch, and another takes it forward again.
+func TestAFormerFollowerIsRememberedWhenItsEpochReturns(t *testing.T) {
+	for name, a := range map[string]eval.Assign{"backfilled": {Added: [2]fleet.Revision{5}}, "left by a move": {Handover: 3}} {
+		t.Run(name, func(t *testing.T) {
+			r := newHome(t, standbyCopy)
+			pullAfter := func(after kv.Timestamp) eval.Pulled {
+				p := eval.Pull{Bounds: wholeCopy, Epoch: 2, Follower: standbyCopy, After: after, Limit: 1 << 20, Close: true}
+				answer, _ := control[eval.Pulled](r, eval.Control{Pull: &p})
+				return answer
+			}
+			r.assign(eval.Role{Epoch: 2, Revision: 6, Mode: eval.Home}, standbyCopy)
+			r.write("k", "v")
+			sent := pullAfter(0)
+			r.assign(eval.Role{Epoch: 1, Revision: fleet.Revision(2).In(1), Mode: eval.Home}, incomingCopy)
+
+			a.Bounds = r.state.Range.Bounds
+			a.Role = eval.Role{Epoch: 2, Revision: fleet.Revision(7).In(2), Mode: eval.Home}
+			a.Followers[0] = standbyCopy
+			r.batch(eval.Control{Assign: &a}.Command(a.Bounds, nil))
+			if answer := pullAfter(sent.To); sent.To == 0 || !answer.Lost || answer.Ahead {
+				t.Errorf("a standby at %d was answered with %+v", sent.To, answer)
+			}
+		})
+	}
+}
