@@ -75,3 +75,12 @@ None of this was measured.
 - This is part of format 5 of the data folder and of the directory's row, and of version 10 of the wire protocol.
 - Once a table's range has dropped nine followers that their leaders had not checked, a stale standby that a restored directory brings back may be reported as ahead, and kept for a salvage that it does not need.
   The summary cannot tell it from one that has the only copy of a write.
+
+## Review of the fix
+
+An independent review switched `returningFollowers` off, and every story in `formerstandby_test.go` failed. It added two for the soak test, which pass with the fix and fail without it.
+One has a table with a full list. The other has a full list, a single fence and no change of the home's leader, which is how a check with real processes had lost jobs.
+A story with a full list, two restores of the directory, one of the home, and every clock set back by 200 s passed, and was not kept. Each story ran at one seed.
+
+The review found [2420](2420-an-abandoned-failover-undid-a-move.md), [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) and [2422](2422-an-overruled-epoch-returned-with-a-former-standby.md). None came with this fix. The first changed how the stories here set their scene.
+It only read `takeBack`, the summary's mark in `Follower.agreed`, and the return to an earlier epoch with a standby that is not stale, and found no fault in them.

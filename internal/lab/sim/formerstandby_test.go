@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -73,13 +74,30 @@ func (sc *scene) restoreDirectoryAwayFromHome(before backup) {
 	sc.directory.calm()
 }
 
-// abandonFailoverOfHome has the directory fence a job's span, and then forget the failover in a restart.
+// abandonFailoverOfHome has the directory fence a job's span, and then forget the failover in a restart. The operator
+// vouches for the home, so that the fence overrules the home's later records.
 func (sc *scene) abandonFailoverOfHome(o *jobcheck.Order) {
 	sc.abandonFailoverOf(func() fleet.Span { return sc.docket(o) })
 }
 
 func (sc *scene) abandonFailoverOf(span func() fleet.Span) {
 	sc.wait(8 * time.Second)
+	sc.insist(directory.MethodVouch, adminapi.CellRequest{Cell: sc.home.name})
+	sc.fenceAndRestartDirectory(span)
+}
+
+// countPastHome abandons failovers, with nobody vouching for the home, until a fence outranks the home's record.
+func (sc *scene) countPastHome(span func() fleet.Span) {
+	for span().Phase != fleet.Fenced {
+		sc.wait(8 * time.Second)
+		sc.fenceAndRestartDirectory(func() fleet.Span {
+			known, _ := sc.standby.stored.Span(span().ID)
+			return known
+		})
+	}
+}
+
+func (sc *scene) fenceAndRestartDirectory(span func() fleet.Span) {
 	before := span().Revision
 	sc.operator.failOver(failoverAtAnyCost(sc.home), func(adminapi.Failover, error) {})
 	sc.expect("the span was fenced", func() bool { return span().Phase == fleet.Fenced && span().Revision != before })
@@ -359,10 +377,41 @@ func TestStoryAnIncomingCopyThatWasGivenUpReturnsWithARestoredDirectory(t *testi
 		sc.wait(2 * time.Second)
 		sc.splitHomeRange(span())
 		sc.restoreDirectoryAwayFromHome(before)
-		sc.abandonFailoverOfHome(service)
+		sc.countPastHome(span) // If anyone vouched for the home, the directory would give the backfill up itself.
+		sc.must(span().Incoming != nil, "the scene is not set: %v", span())
 		sc.routes.drop(sc.routes.all)
 		sc.routes.heal()
 		sc.wait(20 * time.Second)
 		sc.failBack(sc.standby)
+	})
+}
+
+// No standby of the table may be taken for one that is ahead, and the simulation's checks of keys are all at work.
+func TestStoryATableThatHasReplacedManyStandbysReportsNoLossWhenAFormerOneReturns(t *testing.T) {
+	leaveToSoak(t)
+	tellOfFleet(t, fourCells(), func(sc *scene) {
+		before := sc.replaceStandbyOften(sc.span)
+		sc.shoppers.running = false // Six minutes of their requests would count as a storm of messages.
+		sc.restoreDirectoryAwayFromHome(before)
+		for _, spare := range sc.spareCells() {
+			sc.isolate(spare)
+		}
+		sc.countPastHome(sc.span)
+		sc.reconnect()
+		sc.serve(sc.write())
+	})
+}
+
+// The directory does not count past the home's revisions, and the home keeps its leader.
+func TestStoryAHomeThatHasReplacedManyStandbysLosesNoJobToASingleFence(t *testing.T) {
+	leaveToSoak(t)
+	tellOfFleetJobsWith(t, fourCells(), func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		span := func() fleet.Span { return sc.docket(service) }
+		before := sc.replaceStandbyOften(span)
+		sc.acceptJob(service)
+		sc.overrule(before, span, 0)
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
 	})
 }

@@ -89,7 +89,7 @@ func TestStoryARestoredDirectoryDoesNotPromoteAStandbyThatWasReplaced(t *testing
 	})
 }
 
-// The restored directory begins a failover of the home before it has heard from it, so its record of the span outranks the
+// The operator vouches for the home and begins a failover of it, so the restored directory's record of the span outranks the
 // one that replaced the standby. When the failover is called off, the home is given its former standby again.
 func TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
@@ -119,6 +119,7 @@ func TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced(t *testing.T
 		sc.routes.mend(links)
 		sc.directory.calm()
 		sc.wait(8 * time.Second)
+		sc.insist(directory.MethodVouch, adminapi.CellRequest{Cell: sc.home.name})
 		sc.operator.failOver(anyway(sc.home), func(adminapi.Failover, error) {})
 		sc.expect("the span was fenced", func() bool { return sc.docket(service).Phase == fleet.Fenced })
 		sc.directory.each(restart)
