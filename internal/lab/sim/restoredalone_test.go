@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -201,31 +202,40 @@ func (l *orderLog) placeAlone(home fleet.Copy, name string) {
 	})
 }
 
+// dropStandby leaves the watched span with no standby, and returns the function that gives it one again.
+func (l *orderLog) dropStandby(standby *site) (bringBack func()) {
+	span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+	away := l.routes.cut(l.routes.bothWays(standby, l.sites()...))
+	l.wait(5 * time.Second)
+	_, err := l.operator.awaitFailover(failoverAtAnyCost(standby))
+	l.must(err == nil, "the failover of the standby ended in %v", err)
+	l.wait(20 * time.Second)
+	l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: standby.name, All: true})
+	l.must(l.until(fleetPatience, func() bool { return span().Standby == nil }), "the standby was not dropped")
+	l.wait(3 * time.Second)
+	return func() {
+		l.routes.mend(away)
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
+		l.must(l.until(fleetPatience, func() bool { return span().Standby != nil }), "the span got no standby")
+	}
+}
+
 func TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsTheWritesOfBothHistories(t *testing.T) {
 	for _, meanwhile := range []string{"the span stays", "the span is failed over", "the span moves"} {
 		t.Run(meanwhile, func(t *testing.T) {
 			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 				l.victim = home
 				span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
-				away := l.routes.cut(l.routes.bothWays(standby, l.sites()...))
-				l.wait(5 * time.Second)
-				_, err := l.operator.awaitFailover(failoverAtAnyCost(standby))
-				l.must(err == nil, "the failover of the standby ended in %v", err)
-				l.wait(20 * time.Second)
-				l.insist(directory.MethodForget, adminapi.ForgetRequest{Cell: standby.name, All: true})
-				l.must(l.until(fleetPatience, func() bool { return span().Standby == nil }), "the standby was not dropped")
-				l.wait(3 * time.Second)
+				bringBack := l.dropStandby(standby)
 				first := span().Home
 				goBack := home.prepareRestore()
-				l.routes.mend(away)
-				l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: standby.name})
-				l.must(l.until(fleetPatience, func() bool { return span().Standby != nil }), "the span got no standby")
+				bringBack()
 				l.placeAndWait("before")
 				if meanwhile == "the span moves" {
 					l.drain(home)
 					l.wait(3 * time.Second)
 				}
-				away = l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
 				if meanwhile == "the span is failed over" {
 					_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
 					l.must(err == nil, "the failover of the home ended in %v", err)
@@ -243,4 +253,144 @@ func TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsTheWritesOfBothHistor
 			})
 		})
 	}
+}
+
+// restoreAfterFailover fails a home over, and then restores it, still cut off, to a time when the watched span had no
+// standby. The span had the order "early" by then. It returns the restored copy, and the routes that are cut.
+func (l *orderLog) restoreAfterFailover(home, standby *site) (restored fleet.Copy, away []*route) {
+	l.victim = home
+	l.placeAndWait("early")
+	bringBack := l.dropStandby(standby)
+	restored = l.spanOf([]byte(watchedOrder)).Home
+	goBack := home.prepareRestore()
+	bringBack()
+	away = l.routes.cut(l.routes.bothWays(home, l.sites()...))
+	_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+	l.must(err == nil, "the failover of the home ended in %v", err)
+	goBack()
+	return restored, away
+}
+
+// answersWithin reports whether a copy answers an operation with OK before a time is up.
+func (l *orderLog) answersWithin(limit time.Duration, c fleet.Copy, op kv.Op) (answered bool) {
+	for giveUp := l.now + limit; !answered && l.now < giveUp; l.wait(time.Second) {
+		l.send(c, kv.Command{Ops: []kv.Op{op}}, func(result kv.Result) { answered = answered || result.Code == kv.OK })
+	}
+	return answered
+}
+
+// See journal/2520-a-restored-home-with-no-standby-is-not-fenced.md.
+func TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2520", Symptom: `the old home answered a read after the failover`}) {
+		return
+	}
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		restored, _ := l.restoreAfterFailover(home, standby)
+		read := kv.Op{Kind: kv.Get, Key: []byte(watchedOrder + "early")}
+		l.must(!l.answersWithin(10*time.Second, restored, read), "the old home answered a read after the failover")
+	})
+}
+
+func TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2520", Symptom: `the delete of \S+ is neither kept nor listed`}) {
+		return
+	}
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		restored, away := l.restoreAfterFailover(home, standby)
+		key := watchedOrder + "early"
+		deleted := l.answersWithin(10*time.Second, restored, kv.Op{Kind: kv.Delete, Key: []byte(key)})
+		l.routes.drop(away)
+		l.routes.mend(away)
+		l.wait(20 * time.Second)
+		span := l.spanOf([]byte(key))
+		_, undone := l.rows(span, span.Home)[key]
+		l.must(!deleted || !undone || l.salvageable()[key], "the delete of %s is neither kept nor listed", key)
+	})
+}
+
+// Its tasks die with it, and must run again although it takes no change to their job.
+func TestStoryAHomeWithAnUnverifiedMapRerunsAndKeepsItsTasks(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 1
+		j := sc.owners.place(service)
+		sc.owners.expectReruns(j, sc.now)
+		sc.dropStandbyOf(service)
+		sc.wait(3 * time.Second)
+		sc.isolate(sc.home)
+		powerCycle(sc.home)
+		sc.owners.expectReruns(j, sc.now)
+		before := j.Running()
+		sc.must(!sc.offerJobToHome(sc.jobBeside(service, "alone")), "the scene is not set: the map is verified")
+		sc.mustKeepItsTasks(j, before)
+		sc.reconnectAll()
+	})
+}
+
+func TestStoryAHomeWithNoStandbyAcceptsJobsThroughARollingRestartWithoutTheDirectory(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		sc.dropStandbyOf(service)
+		sc.wait(3 * time.Second)
+		sc.isolate(sc.home)
+		for i, m := range sc.home.machines {
+			restart(m)
+			sc.wait(2 * time.Second)
+			sc.must(sc.offerJobToHome(sc.jobBeside(service, fmt.Sprint("rolling", i))), "a job was refused after %v restarted", m)
+		}
+		sc.reconnectAll()
+	})
+}
+
+// The cell's batch nodes run on, and remember a map that was verified.
+func TestStoryAHomeTrustedBackToWhenItHadNoStandbyLosesNoJob(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.dropStandbyOf(service)
+		sc.wait(3 * time.Second)
+		goBack := sc.home.prepareTrust(sc.home.rangeAt(cell.GroupTable, 0))
+		sc.reconnectAll()
+		sc.failBack(sc.standby)
+		sc.acceptJob(service)
+		sc.isolate(sc.home)
+		goBack()
+		sc.wait(10 * time.Second)
+		alone := sc.jobBeside(service, "alone")
+		sc.must(!sc.offerJobToHome(alone), "a job was accepted on a map from before the trust")
+		sc.reconnectAll()
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+		sc.acceptJob(alone)
+	})
+}
+
+// Only the standby's metadata range goes back, to when that cell was the home and had no follower. Its copy is whole.
+// See journal/2521-a-good-standby-is-taken-for-a-restored-home.md.
+func TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2521", Symptom: `the failover left the span behind`}) {
+		return
+	}
+	tellOfGoingBack(t, 9, func(l *orderLog, first, second *site) {
+		l.victim = first
+		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		l.placeAndWait("early")
+		bringBack := l.dropStandby(second)
+		metadata := first.rangeAt(cell.GroupTable, 0)
+		voters := metadata.Members()
+		trust := first.prepareTrust(metadata)
+		bringBack()
+		l.drain(first)
+		l.wait(3 * time.Second)
+		l.placeAndWait("moved")
+		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+		for _, id := range voters[3:] { // The trust takes the disks of only two of the five.
+			m := first.machine(id.Node())
+			m.wipe()
+			m.boots += 2
+		}
+		trust()
+		l.wait(15 * time.Second)
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
+		l.must(err == nil, "the failover ended in %v", err)
+		l.must(span().Home.Cell == first.name, "the failover left the span behind")
+		l.routes.mend(away)
+	})
 }
