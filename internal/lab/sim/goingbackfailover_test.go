@@ -1059,3 +1059,52 @@ func TestStoryASilentStandbyIsReplacedThoughItsHomeWasTrustedWithItsClocksAhead(
 		l.replaceSilentStandby(standby)
 	})
 }
+
+// The span moves, and its old home, which is now the standby, is restored to before the move and then promoted.
+// See journal/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
+func TestStoryASalvageListsTheWritesOfAnEarlierEpochThatARestoredHeirLacks(t *testing.T) {
+	for _, pause := range []time.Duration{0, 15 * time.Second} {
+		t.Run("the failover begins after "+pause.String(), func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, first, second *site) {
+				l.victim = first
+				l.placeAndWait("early")
+				goBack := first.prepareRestore()
+				l.placeAndWait("before")
+				l.drain(first)
+				l.wait(3 * time.Second)
+				l.placeAndWait("moved")
+				away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+				goBack()
+				l.wait(pause)
+				_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
+				l.must(err == nil, "the failover ended in %v", err)
+				l.routes.drop(away)
+				l.routes.mend(away)
+				l.wait(20 * time.Second)
+			})
+		})
+	}
+}
+
+func TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToBeforeItsBackfill(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, first, second *site) {
+		l.victim = first
+		l.placeAndWait("early")
+		l.drain(first)
+		l.wait(3 * time.Second)
+		bringBack := l.dropStandby(first)
+		goBack := first.prepareRestore()
+		bringBack()
+		l.drain(first) // The span must not move back.
+		l.wait(5 * time.Second)
+		l.placeAndWait("late")
+		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+		goBack()
+		l.wait(15 * time.Second)
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
+		l.must(err == nil, "the failover ended in %v", err)
+		l.routes.drop(away)
+		l.routes.mend(away)
+		l.wait(20 * time.Second)
+	})
+}

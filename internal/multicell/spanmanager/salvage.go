@@ -22,6 +22,14 @@ type wreck struct {
 	followed string // For an old standby, the cell that was its home.
 }
 
+// heirMayLackEarlierEpochs reports whether a failover promoted a copy that may lack writes from before the remnant was
+// the home. Such a copy has a gap, or has gone back to before its backfill.
+// See journal/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
+func (w wreck) heirMayLackEarlierEpochs() bool {
+	lostItsBackfill := w.Heir.Seed && w.CutKnown && w.Cut == 0
+	return w.Failover != 0 && w.Epoch > 1 && (w.Uncertain || lostItsBackfill)
+}
+
 // wrecksFrom returns, in order, those that end at or after a cursor.
 func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 	for _, s := range fleet.OfUsers(e.spans) {
@@ -98,13 +106,13 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	}
 	var answer eval.Salvaged
 	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Place: cursor.Place}
-	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole
+	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.heirMayLackEarlierEpochs()
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 	}
 	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial}
-	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead || w.Whole
+	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead || req.Whole
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}
