@@ -44,3 +44,24 @@ The false alarm said that a write was answered when only its leader had synced i
 The simulated disk now shows the checker the bytes as they were written, and still stores the damaged ones. With only that change, the seed passes at `73966f1`. A write that is not synced is shown to nobody, as before.
 
 The soak test lacked the generators of restored, old and empty disks. A seed of one of those showed [2362](2362-an-old-home-that-never-pulled-was-freed.md), and it now runs all five.
+
+### Review of that change
+
+An independent review read it. The checker is shown the same extents at the same moments as before, and only if their sync succeeded. Only the simulation's own flips are undone, so bytes that a node has damaged or never written are still missed.
+A reader of the file still gets the damage. The planted bug `early-ack` is still caught, by seed 2.
+
+## A late answer of a frozen node, at `55bf2f7`
+
+`TestRecoverySeeds` failed with seed 7109000057: "loss understated". A leader ran a write at 7.92 s under a valid lease, and was frozen with both its clocks before its followers' acknowledgments arrived.
+The next leader answered a retry of that write at 11.98 s. The frozen node woke at 25.43 s, read the acknowledgments, which were queued ahead of any news of the time, and answered too. The checker took that for the end of the run of lost writes.
+
+An independent review found that the checker was wrong. The write was committed and acknowledged within the stated loss. A freeze can also begin between a node's last check and its sending, so no node can prevent such an answer, and a client cannot tell it from one that the network delayed.
+P7 speaks only of calls that are sent later, and the check with real processes measures a loss up to when the last lost write was sent.
+
+The checker now dates an answer by an earlier one only if all of these hold:
+
+- The node was frozen with both its clocks between the request's arrival and its answer.
+- The same home, in the same epoch, had answered a retry with the same version.
+
+Every other answer is dated as before. That includes those of a paused node, of one whose wall clock ran on, and of a request that a node takes after it has woken. A frozen node's answer that no retry preceded could still raise this false alarm.
+`TestALateAnswerLengthensALossUnlessItWasFrozenAndARetryWasAnswered` covers the rule. The seed passes with it at `6787e86`.

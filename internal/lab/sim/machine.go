@@ -36,14 +36,15 @@ type machine struct {
 
 	ownVotes map[slot]uint64 // For whom it has voted, if it is replaced. The wiretap has those of other machines.
 
-	skew      time.Duration // Of its wall clock.
-	drift     float64       // The share by which its monotonic clock runs fast.
-	frozenFor time.Duration // How long its monotonic clock has stood still in all.
-	space     multiraft.Space
-	sickness  sickness
-	slowdown  slowdown
-	detained  bool  // It neither starts nor resumes.
-	forgetful *debt // Set from a loss of synced data until the node has caught up.
+	skew        time.Duration // Of its wall clock.
+	drift       float64       // The share by which its monotonic clock runs fast.
+	frozenFor   time.Duration // How long its monotonic clock has stood still in all.
+	fullFreezes int           // How often it has been frozen with its wall clock too.
+	space       multiraft.Space
+	sickness    sickness
+	slowdown    slowdown
+	detained    bool  // It neither starts nor resumes.
+	forgetful   *debt // Set from a loss of synced data until the node has caught up.
 
 	voteWrongUntil time.Duration // Until then, peers may count a measurement from before its clock last stepped.
 }

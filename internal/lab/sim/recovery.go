@@ -185,6 +185,7 @@ func (m *machine) freezeClocks(wallToo bool) {
 	}
 	if wallToo {
 		m.site.note(bothClocksFrozen, nil)
+		m.fullFreezes++
 	} else {
 		m.site.note(monotonicClockFrozen, nil)
 	}

@@ -253,7 +253,9 @@ func (p *purchase) present(to fleet.Copy, m *machine, then func(kv.Result)) {
 	m.process.desk.submit(cmd, func() func(kv.Result) {
 		attempt := fleetcheck.Attempt{List: p.list, Write: p.write, Copy: to, Remote: cmd.Remote, Arrived: p.now}
 		p.chronicle.Arrive(attempt)
+		freezes := m.fullFreezes
 		return func(result kv.Result) {
+			attempt.Frozen = m.fullFreezes != freezes
 			p.absorb(kv.AppendResult(nil, &result))
 			p.tracef(m, "answers %s %v remote=%v in table %d -> %v epoch %d clock %d lag %v again=%v", p.list.Prefix, p.write, cmd.Remote, to.Table, result.Code, result.Epoch, result.Clock, result.Lag, result.Duplicate)
 			if err := p.chronicle.Answer(attempt, p.now, &result); err != nil {

@@ -87,6 +87,9 @@ type Attempt struct {
 	Copy    fleet.Copy // That it is for.
 	Remote  bool
 	Arrived time.Duration
+
+	// Frozen says that the node's machine was frozen with both its clocks after the request arrived, and before its answer.
+	Frozen bool
 }
 
 // An answer shows a run of a list's items.
@@ -151,6 +154,9 @@ func (c *Chronicle) Answer(at Attempt, now time.Duration, result *kv.Result) (er
 		c.checkLagLimit(a)
 		at.Write.runs = append(at.Write.runs, a)
 		c.acked[reignOf(a.span)] = append(c.acked[reignOf(a.span)], a)
+	}
+	if at.Write != nil && result.Duplicate {
+		at.Write.repeats = append(at.Write.repeats, a)
 	}
 	if at.Remote {
 		return c.checkRemoteLag(a)

@@ -164,6 +164,41 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+// The run of lost writes begins at 2 s. The last write is answered at 10 s, and its retry may have been at 3 s.
+func TestALateAnswerLengthensALossUnlessItWasFrozenAndARetryWasAnswered(t *testing.T) {
+	for name, c := range map[string]struct {
+		frozen, retried bool
+		stated          adminapi.Millis
+		passes          bool
+	}{
+		"frozen and retried":          {frozen: true, retried: true, stated: 1000, passes: true},
+		"the retry was too late, too": {frozen: true, retried: true, stated: 999},
+		"not frozen":                  {retried: true, stated: 7999},
+		"not retried":                 {frozen: true, stated: 7999},
+	} {
+		tale := newTale()
+		x, y := tale.write(tale.a, east, 1), tale.write(tale.b, east, 1)
+		z := tale.NewWrite(tale.a, 1, false)
+		attempt := Attempt{List: tale.a, Write: z, Copy: east, Arrived: tale.now, Frozen: c.frozen}
+		result := kv.Result{Items: []kv.Item{{Value: []byte("2")}, {Version: versionOf(z)}}, Clock: versionOf(z), Epoch: 1}
+		tale.Arrive(attempt)
+		if c.retried {
+			repeated := result
+			repeated.Duplicate = true
+			tale.answer(Attempt{List: tale.a, Write: z, Copy: east}, repeated)
+		}
+		tale.now = 10 * time.Second
+		tale.note(tale.Answer(attempt, tale.now, &result))
+		tale.failOver(10, 10, c.stated, y, z)
+		tale.end(x)
+		_, err := tale.Check()
+		tale.note(err)
+		if got := tale.first; (got == nil) != c.passes || got != nil && !strings.Contains(got.Error(), "loss understated") {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
 // lose ends a tale with a proper failover that keeps only x.
 func (t *tale) lose(x, y, z *Write) {
 	t.failOver(10, 10, 1000, y, z)

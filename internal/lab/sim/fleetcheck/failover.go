@@ -190,8 +190,21 @@ func (c *Chronicle) checkLength(r fleet.Remnant, first, last *answer) error {
 	if stated := c.failovers.statementOf(r); stated.Loss != nil {
 		limit, bounded = min(limit, stated.Loss.Duration()), true
 	}
-	if last.at-first.at > limit && bounded {
+	if last.acknowledgedAt()-first.at > limit && bounded {
 		return fmt.Errorf("loss understated: %v was stated or allowed, and all from %v to %v is lost", limit, first, last)
 	}
 	return nil
+}
+
+// acknowledgedAt returns the time of a write's answer. No node can prevent an answer from being held up by a freeze of all
+// its clocks, since that may begin after its last check. So such an answer dates from when the same home had given it to a
+// retry, if it had. See journal/1840.
+func (a *answer) acknowledgedAt() time.Duration {
+	at := a.at
+	for _, repeat := range a.Write.repeats {
+		if a.Frozen && reignOf(repeat.span) == reignOf(a.span) && repeat.items[0] == a.items[0] {
+			at = min(at, repeat.at)
+		}
+	}
+	return at
 }

@@ -64,6 +64,7 @@ type Write struct {
 	undecided int       // Attempts that were not refused.
 	runs      []*answer // To the attempts that said that they were the one.
 	heard     *answer   // One of those, if it reached the writer.
+	repeats   []*answer // To the retries that were given the first answer again.
 	copies    []keyspace.TableID
 }
 
