@@ -105,3 +105,9 @@ None of this was measured.
 - After an ordinary restore, a salvage also lists the writes that were on their way when the disks were copied. The home still has them, and the list says `uncertain`, as before.
 - A standby that is known to be ahead from its reports alone now always waits for its receiver's check before it can be salvaged.
 - A stream of more than 2,000 ranges makes one more write for each segment.
+
+## Review of the fix for a silent standby
+
+An independent review looked for false alarms in the simulation. A standby was failed over under a load of writes, and in half of the runs lost power. The home's range was split, or its leader restarted, four times around the replacement.
+In ten seeds the standby was kept for the check six times, and always freed. `TestAHistoryThatDoesNotFitInTheMapVouchesOnlyForWhatWasAcknowledged` now covers the bound on the map.
+The review only read `Outbox.tail`, and `firstSkipped` of [2220](2220-a-false-delete-after-a-restore-was-undone.md), and found no fault in them. It did not rerun the stories without the fix.

@@ -28,3 +28,11 @@ None of this was measured.
 
 - While a span has an incoming copy beside its standby, each leader of its ranges makes one more entry, and each entry is about 5 bytes longer for each such leader, up to 8. The bound on an entry's header is now 960 bytes.
 - A range that has 8 more leaders before it hears of the replacement gives no final figure. If the standby had gone on copying, it is then kept for a salvage with nothing lost, and that list says `uncertain`.
+
+## Review
+
+An independent review found that the successor need not have copied anything when the provisional figure is taken, so the argument above had a gap. [2480](2480-a-report-from-before-a-trust-freed-a-standby.md) closes it.
+
+It judged the write that did not wait by reading, and wrote no story for it. The home had that write when it dropped the standby, and goes back afterwards, when its standby is a copy that never had it.
+docs/cells.md says that a replacement may be a second behind, so the review took its promise to be about the standby that a home has when it goes back. Read as being about any former standby, that promise is not kept.
+To keep it, every replaced standby would have to stay until its successor had passed its last entry.

@@ -23,3 +23,15 @@ All three cases of the stories fail without the fix. The seed already passed aft
 ## The cost
 
 One bit in a tail, within format 5 of the data folder and version 10 of the protocol.
+
+## Review
+
+An independent review ran these in the simulation, with four seeds each, and lost nothing:
+
+- The new home is restored after it has reported on the replacement, for a table and for jobs. Its next reports arrive, or are lost for 5 s.
+- The old home of a span of jobs loses power after the move, and returns 30 s after the restore. It is not replaced meanwhile.
+
+The first of those lost a write when a single range went back by a trust. That is [2480](2480-a-report-from-before-a-trust-freed-a-standby.md).
+
+It only read that a stale flag cannot move a span of jobs: a report counts only for the revision that it names, and a follower that returns does not get the flag back.
+It also only read that the jobs are still given up if an operator fails the silent old home over, as for any standby of jobs that cannot be rescued. It did not rerun the two stories without the fix.

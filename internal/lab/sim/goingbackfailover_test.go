@@ -480,6 +480,43 @@ func TestStoryAJobOutlivesARestoreOfANewHomeThatTheOldOneNeverPulledFrom(t *test
 	})
 }
 
+// Only one range goes back, so the cell goes on reporting what it knew of that range before. Its next reports are lost, and
+// the incoming copy is backfilled from the trusted replica meanwhile.
+func TestStoryAStandbyIsNotReplacedByAReportFromBeforeItsHomeWentBack(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 9, func(l *orderLog, home, standby *site) {
+		l.victim = standby
+		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		before := span()
+		goBack := standby.prepareTrust(l.rangeOf(before.Standby.Copy))
+		l.placeAndWait("1")
+		l.routes.detained = func(p *parcel) bool { return p.cmd.Table == before.Standby.Table && pullIn(&p.cmd) != nil }
+		l.drain(home)
+		l.must(span().Home == before.Standby.Copy, "the span did not move to its standby")
+		l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
+		l.wait(2500 * ms)
+		trustedAt := l.now + 3*time.Second
+		l.routes.detained = func(p *parcel) bool {
+			pull, muted := pullIn(&p.cmd), trustedAt < l.now && l.now < trustedAt+4*time.Second
+			return pull != nil && pull.Follower == before.Home.Table || muted && carriesReportOf(p, standby)
+		}
+		goBack()
+		l.awaitReplacement(home)
+		l.wait(20 * time.Second)
+		l.routes.detained = nil
+	})
+}
+
+// carriesReportOf reports whether a command, or its answer, would bring a cell's report to the directory.
+func carriesReportOf(p *parcel, s *site) bool {
+	calls := func(method string) bool {
+		return p.cmd.Ops[0].Kind == kv.Call && bytes.Contains(p.cmd.Ops[0].Value, []byte(`"method":"`+method+`"`))
+	}
+	if p.site == s {
+		return calls(fleet.MethodReport) && p.to.name == fleet.DirectoryCell || calls(fleet.MethodRelay)
+	}
+	return p.to == s && (calls(fleet.MethodTell) || calls(fleet.MethodSurvey))
+}
+
 func TestStoryANewDirectoryLeaderKnowsThatARestoredStandbyMayLackJobs(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
@@ -579,6 +616,7 @@ func TestStoryASilentStandbyIsFreedIfItWasCopyingWhenItWasReplaced(t *testing.T)
 		l.backfillBesideSilentStandby(home, standby)
 		l.awaitReplacement(standby)
 		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		l.must(len(span().Remnants) == 1, "the scene is not set: %v", span().Remnants)
 		l.heal()
 		l.wait(10 * time.Second)
 		l.must(len(span().Remnants) == 0, "the old standby is kept: %v", span().Remnants)
@@ -599,9 +637,15 @@ func (l *orderLog) backfillBesideSilentStandby(home, standby *site) {
 	l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
 	l.wait(500 * ms)
 
-	l.routes.heal()
-	l.routes.cut(l.routes.bothWays(standby, l.directory))
+	// The home gives its figures once the incoming copy follows it. The standby must still be out of reach then.
+	unheard := l.routes.cut(l.routes.bothWays(l.site(span().Incoming.Cell), l.directory))
+	l.routes.detained = nil
+	l.wait(2 * time.Second)
+	l.routes.mend(l.routes.bothWays(standby, l.cells...))
 	l.place(watchedOrder+"2", false)
+	copied := func() bool { _, has := l.rows(span(), span().Standby.Copy)[watchedOrder+"2"]; return has }
+	l.must(l.until(2*time.Second, copied), "the standby has copied nothing")
+	l.routes.mend(unheard)
 }
 
 // The home loses a write, and is failed over before it hears that its standby was replaced. The disks from before that

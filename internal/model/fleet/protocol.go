@@ -117,6 +117,10 @@ type SpanReport struct {
 	Resumed  kv.Timestamp `json:"resumed,omitempty"`
 	Compared bool         `json:"compared,omitempty"`
 
+	// AwaitsIncoming comes with Unsent. It says that these figures are from before the incoming copy had begun to follow
+	// every range. A range may go back meanwhile, and the copy is then made from a history that they do not describe.
+	AwaitsIncoming bool `json:"awaits_incoming,omitempty"`
+
 	// FirstWrites comes with Unsent. It has the version of the first write of each leader that the standby may not have seen.
 	FirstWrites []kv.Version `json:"first_writes,omitempty"`
 

@@ -29,6 +29,8 @@ func (d *draft) awaitsComparison(s fleet.Span) bool {
 	switch {
 	case d.needsRescue(s):
 		return true
+	case d.account(s, s.Home.Cell).AwaitsIncoming:
+		return true // The home's figures may be from before it went back, and the incoming copy from after. See journal/2480.
 	case reseeding(s):
 		return old.stream.Comparing || !old.heard
 	case old.stream.Comparing && !d.Notes[s.ID].Condemned:

@@ -100,9 +100,17 @@ const reassignEvery = 5 * time.Second
 // keepAssigned gives a span's ranges their roles again and again. A range loses its role if an operator trusts a disk from
 // before the assignment, and the span manager need not restart for that.
 func (e *Envoy) keepAssigned(t *actor.Task, s fleet.Span, d *duty) {
-	for {
-		t.Sleep(reassignEvery)
+	for soon := 5 * retryAfter; ; soon = min(soon+soon/2, reassignEvery) {
+		awaited := d.report.AwaitsIncoming
+		if awaited {
+			t.Sleep(soon) // The directory is waiting for newer figures.
+		} else {
+			t.Sleep(reassignEvery)
+		}
 		e.assignCopies(t, s, d)
+		if awaited && !d.report.AwaitsIncoming {
+			e.news++
+		}
 	}
 }
 
@@ -115,6 +123,7 @@ func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 			d.report.FirstWrites = slices.Compact(slices.Sorted(slices.Values(sum.firstWrites)))
 			d.report.Compared = sum.compared
 			d.report.History = sum.history
+			d.report.AwaitsIncoming = sum.awaitsIncoming
 		}
 		provisional := func(r fleet.Remnant) bool {
 			return r.Provisional && r.Table == sum.replaced.Copy && sum.replaced.Successor.Covers(r.Successor)
@@ -203,6 +212,8 @@ type standbySummary struct {
 	replaced      eval.Replaced // Its Copy is zero unless all the ranges name the same one, and the same successor.
 	answered      bool
 
+	awaitsIncoming bool
+
 	history, replacedHistory fleet.History
 }
 
@@ -218,6 +229,7 @@ func (s *standbySummary) add(answer eval.Assigned) {
 	replaced := fleet.NewHistory(answer.Bounds.First, answer.Bounds.Last, &answer.Replaced.Tail)
 	s.replacedHistory = append(s.replacedHistory, replaced...)
 	s.compared = s.compared && answer.Compared
+	s.awaitsIncoming = s.awaitsIncoming || answer.AwaitsIncoming
 	switch {
 	case !s.answered:
 		s.replaced = answer.Replaced

@@ -240,6 +240,9 @@ type confirmation struct {
 func (e *Evaluator) acknowledge(f *Follower, p Pull) error {
 	meta := &e.batch.Meta
 	o := &meta.Span.Outbox
+	if f == &o.Followers[1] && p.Tenure == e.opened && p.Copied != 0 {
+		e.joined = f.Copy
+	}
 	if covered := cmp.Or(p.Covers, &p.Bounds); covered.First <= e.bounds.First && e.bounds.Last <= covered.Last {
 		f.Reported = f.Reported || p.Copied > f.Copied
 		f.Copied, f.Confirmed = max(f.Copied, p.Copied), max(f.Confirmed, min(p.Confirmed, meta.Time))

@@ -194,6 +194,9 @@ type Assigned struct {
 	// Compared says that the standby has compared itself with the range under this leader, and has found no loss.
 	Compared bool `json:",omitempty"`
 
+	// AwaitsIncoming says that the range has an incoming copy, which is not yet known to have copied anything from it.
+	AwaitsIncoming bool `json:",omitempty"`
+
 	Replaced Replaced `json:",omitzero"`
 }
 
@@ -278,6 +281,9 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		answer.FirstWrites = span.Outbox.FirstWrites.list()
 		answer.History = e.history(standby, reporter)
 		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
+	}
+	if incoming := span.Outbox.Followers[1]; incoming.Copy != 0 {
+		answer.AwaitsIncoming = !incoming.Reported && e.joined != incoming.Copy // A range at rest may never see progress.
 	}
 	return answer
 }
