@@ -136,7 +136,7 @@ func (p *pace) leastLimit(now time.Duration) int {
 // notePage makes a seed wait its turn. It starts slowly, and goes back toward that
 // pace whenever the clients of either cell feel the load. But the more pages it has had, the
 // nearer it keeps to four times the pace of its span's entries, or it might never catch up with them.
-// And where slow cells make pages rarer, they are larger. A slow standby alone may not: it would
+// And where slow cells or a long link make pages rarer, they are larger. A slow standby alone may not: it would
 // then be sent the most when it has the least time.
 func (p *pace) notePage(pages int) {
 	if p.crowded {
@@ -144,12 +144,16 @@ func (p *pace) notePage(pages int) {
 	} else {
 		p.page = p.page * 9 / 8
 	}
-	least := minPage * min(1+int(min(p.excuse(), p.heardAt-p.pagedAt)/pageEvery), 8)
+	least := minPage * min(1+int(min(p.excuse()+p.path.Estimate(), p.heardAt-p.pagedAt)/pageEvery), 8)
 	p.pagedAt = p.heardAt
 	p.owed = min(maxLimit, p.lead()*p.live*min(pages, patientPages)/patientPages)
 	p.page = min(maxLimit, max(p.page, least, p.owed))
 	p.live = 0
 }
+
+// pageWeight returns how many pages one counts for, against patientPages. A seed gets at most one in each round trip, so on
+// a long link it would otherwise be patient for ten minutes or more.
+func (p *pace) pageWeight() int { return 1 + int(p.path.Estimate()/pageEvery) }
 
 // lead returns how many times as fast as its span's entries a seed must go. A page that slows the standby lets more
 // entries gather, so at four times each page could be larger than the last. A seed that only keeps pace still ends,
