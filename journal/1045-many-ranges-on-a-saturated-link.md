@@ -89,3 +89,12 @@ Traces of its two scenes showed causes that no window can mend, which is why the
 saved up to 40% of the bytes late in the second scene, but the scene still failed, so a change to what a home sends was not worth its risk.
 
 **Left to try.** The head could store a few samples for the next receiver, which changes how a failover's loss is stated. A range's size could leave out its outbox. One pull could cover all the ranges that a node leads.
+
+## Review of the smaller pulls
+
+An independent review found no fault in the new encoding or in the overlapping probes.
+
+- The test of the encoding fills every field by reflection, and passes with the fields that have been added since. The new `FuzzPullEncoding` ran 220,000 inputs without a failure.
+- `TestStoryAStreamWithLittleMemoryCatchesUpThoughItsAnswersAreReordered` is new. It loses and delays pulls and answers on a narrow link, with 32 KiB of memory for streams, and passed in seeds 1 to 6.
+- The five filters in stories that were converted to `pullIn` select the same commands as before. No other request had a field named `Follower`. No filter on a pull's old JSON remains,
+  except six that look for `"Page":`. That field is among the rare ones, which are still JSON, so those still match. This part was read, and not run.

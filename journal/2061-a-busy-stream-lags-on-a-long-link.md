@@ -46,7 +46,7 @@ The story above has lost its mark. `TestStoryABusyStreamKeepsUpAcrossALongLink` 
 All three fail without the fix. `TestConnectionsThatShareANarrowLinkKeepItsQueueShort` and the tests of `pathdelay` cover the cases in which the estimate must not be made.
 
 In nine seeds the standby was replaced after 11 to 14 s. The drill with the seed above passed on three cores at `--rate 600 --record-rate 300`, and a trace showed an estimate of 0.81 s and up to 4 MB/s.
-At its default load it failed there with `no_progress`, but three cores could not carry that load: the median write took 2.5 s. It has yet to be repeated on more cores.
+At its default load it failed there with `no_progress`, but three cores could not carry that load: the median write took 2.5 s. See the review below.
 The two tests behind `tc tbf` of [1040](1040-a-saturated-link.md) pass, with streams at 53% and 71%. No test has a real TCP connection with a long round trip.
 
 ## The cost
@@ -56,3 +56,13 @@ The two tests behind `tc tbf` of [1040](1040-a-saturated-link.md) pass, with str
 - A long link that is saturated for over 4 s loses its estimate, and is underused until it has been measured again.
 
 A round trip of over 1.25 s is still taken for a queue. A drain would not end there in any case, because of the rule of 740.
+
+## Review
+
+An independent review found two bugs.
+
+- **The drill that first showed this bug still failed**, on six cores. A trace showed that the window now works, and that the backfill was too slow for another reason. That is fixed in [2500](2500-a-backfill-was-too-patient-on-a-long-link.md).
+- **A busy long link that suddenly narrows can now cost a home its lease.** That is [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md), which is open, and less bad than this bug was.
+
+It also let 2 to 24 paced connections share a steady queue, in the model of the tests of `pacing`. At 2 Mbit/s the estimate lengthened the queue by under 0.1 s, and at 20 Mbit/s by under 0.2 s.
+It did not put more than two streams on one link in the simulation, and used no real TCP connection with a long round trip.

@@ -212,6 +212,67 @@ func TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow(t *testing.T) {
 	})
 }
 
+// A stream that keeps up on a long link always has pulls on their way for a whole round trip of writes. Every write
+// must still be answered.
+func TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2501", Symptom: `got no_lease`, ByChance: true, Soak: true}) {
+		return
+	}
+	settings := withManyRanges()
+	settings.cell.policy.RangesPerNode = 8
+	tellSeedsOfFleet(t, 59, 1, settings, func(sc *scene) {
+		const roundTrip = 1200 * ms
+		sc.shoppers.running = false
+		_, stop := sc.saturateBothWays(8, 100_000)
+		defer stop()
+		routes := sc.routes.bothWays(sc.home, sc.standby)
+		for _, r := range routes {
+			r.rate = 0
+			r.delay = roundTrip/2 - sc.routes.farDelay
+		}
+		sc.wait(20 * time.Second)
+		for _, r := range routes {
+			r.rate = linkRate
+		}
+		cut := sc.isolate(sc.directory) // Or the third cell would relay the renewals.
+		sc.wait(2 * fleet.LeaseTerm)
+		sc.routes.mend(cut)
+		for _, r := range routes {
+			r.rate = 0
+			r.delay = 0
+		}
+	})
+}
+
+// Probes overlap other pulls, so a probe's answer can overtake the entries that it follows.
+func TestStoryAStreamWithLittleMemoryCatchesUpThoughItsAnswersAreReordered(t *testing.T) {
+	settings := withManyRanges()
+	settings.cell.limits.streamMemory = 32 << 10
+	tellOfFleet(t, settings, func(sc *scene) {
+		span, c := sc.span(), newCourier(sc.home, nil)
+		for _, r := range sc.routes.bothWays(sc.home, sc.standby) {
+			r.rate = linkRate
+			r.delay = 250 * ms
+		}
+		sc.routes.unruliness = 0.03
+		for i, end := 0, sc.now+6*time.Second; sc.now < end; i++ {
+			put := kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "{flood-%d}", i%100)}
+			if p := keyspace.PositionOf(put.Key); p < span.First || p > span.Last {
+				continue
+			}
+			for size := pick(sc.dice, 100, 5000, 50_000); len(put.Value) < size; { // It must not compress.
+				put.Value = codec.AppendWord(put.Value, sc.Uint64())
+			}
+			c.Exec(span.Home.Cell, kv.Command{Table: span.Home.Table, Ops: []kv.Op{put}}, time.Second, func(kv.Result) {})
+			sc.wait(60 * ms)
+		}
+		sc.routes.heal()
+		for deadline := sc.now + 30*time.Second; sc.lagOf(span) > 2*time.Second; sc.wait(time.Second) {
+			sc.must(sc.now < deadline, "the backlog did not drain")
+		}
+	})
+}
+
 // Somebody else's traffic can fill the queue too.
 func TestStoryLeasesOutlastARoundTripOfFiveSeconds(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {

@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -74,4 +76,40 @@ func TestAPullThatFindsNothingIsSmall(t *testing.T) {
 			t.Errorf("the first %d bytes of a pull were taken for a whole one", size)
 		}
 	}
+}
+
+// Whatever is taken for a pull or an answer must mean the same when it is sent again.
+func FuzzPullEncoding(f *testing.F) {
+	dice := rand.New(rand.NewPCG(3, 4))
+	for range 4 {
+		var pull Pull
+		var answer Pulled
+		fill(reflect.ValueOf(&pull).Elem(), dice)
+		fill(reflect.ValueOf(&answer).Elem(), dice)
+		f.Add(encodePull(pull))
+		f.Add(encodePulled(answer))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var control, sameControl Control
+		if decodeHeader(b, &control) == nil && control.Pull != nil {
+			err := decodeHeader(encodeHeader(control), &sameControl)
+			if err != nil || !sameInJSON(control.Pull, sameControl.Pull) {
+				t.Errorf("%+v arrived as %+v, %v", control.Pull, sameControl.Pull, err)
+			}
+		}
+		var answer, sameAnswer Pulled
+		if decodeHeader(b, &answer) == nil {
+			err := decodeHeader(encodeHeader(answer), &sameAnswer)
+			if err != nil || !sameInJSON(answer, sameAnswer) {
+				t.Errorf("%+v arrived as %+v, %v", answer, sameAnswer, err)
+			}
+		}
+	})
+}
+
+// sameInJSON takes an empty slice for a nil one.
+func sameInJSON(a, b any) bool {
+	first, _ := json.Marshal(a) // They are plain data.
+	second, _ := json.Marshal(b)
+	return bytes.Equal(first, second)
 }
