@@ -29,3 +29,16 @@ Both histories may hold acknowledged writes, and only one can be kept. It is the
 
 Each replica's report and each candidacy notice has one more number, `clock`.
 The comparison misses the later writes if the cell's time went back with the restore, or if the learner's clock had been pushed past them. The trust then acts as it did before this fix.
+
+## Review
+
+A second independent review showed that the case under "The cost" loses acknowledged writes. It is open as [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md).
+
+It read how the range's clock advances, and found no way for a voter that is merely behind to refuse a learner. If the map lacks the learner's move too, old disks serve with no trust.
+A sweep or a stream's pull then counts as serving, though no client has written, and the learner's copy is given up. That was only read, and needs more old disks than are promised.
+
+It added `TestStoryTheLaterOfTwoLearnersWins` and `TestStoryANeedlessTrustOfALearnerLosesNoWriteAmongFiveVoters`, which passed with over 40 seeds each.
+`TestStoryLearnersAreTrustedThroughoutMovesAndFaults` passed with 100 new seeds, the slowest in 2.6 s. Its usual seeds took 2.7 s together with the race detector, so its search is far from the limit of a minute.
+
+`TestReplicasAgreeAfterATrustThatALearnerOutlives` is as strict as it was. It has the same checks and seeds, still fails without the allowance of [948](948-a-learner-that-outlives-a-trust.md), and passes with seeds 1001 to 1010.
+The review only read `mayOutlastLeader` and `standAgain`, beyond what these stories reach.

@@ -271,3 +271,37 @@ func TestStoryALearnerOfAPartWinsOverAReplicaThatMissedTheSplit(t *testing.T) {
 		(&saga{stage: st}).recover()
 	})
 }
+
+// Two moves have each left a learner behind, and the second has more writes. The seed chooses whether the operator trusts
+// every node at once, or only those that status names.
+func TestStoryTheLaterOfTwoLearnersWins(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(12, 3), func(st *stage) {
+		h := st.watched()
+		earlier := st.strandALearner(h, true, true).learner
+		for range 5 {
+			st.write()
+		}
+		s := &stranding{mishap: &mishap{stage: st, parts: []*history{h}}, h: h, voters: st.holders(h)}
+		goal := slices.Clone(s.voters)
+		i := slices.IndexFunc(goal, func(voter *machine) bool { return voter.domain != earlier.domain })
+		goal[i] = st.neighbor(goal[i])
+		s.learner = goal[i]
+		st.command(h, moveTo(goal...), func() bool { return s.learner.replicas()[h.ID].Applied > 0 })
+		s.learner.process.guard(func() { s.learner.process.chores.finishWrite() })
+		st.network.isolate(s.learner)
+		if st.telling/2%2 == 0 {
+			st.move(h, s.voters...)
+		}
+		st.vacate(s.voters, h)
+		st.wait(2 * time.Second)
+		s.loseVoters(0)
+		st.must(len(st.learnersOf(h)) == 2, "the learners are %v", st.learnersOf(h))
+		if st.telling%2 == 0 {
+			st.unguided = false
+			s.trustUntil("the cell settled", s.isSettled, st.machines...)
+		} else {
+			s.statusMustNameTheLearner()
+			(&saga{stage: st}).recover()
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -143,6 +144,35 @@ func TestStoryVotersDoNotWaitForALearnerThatCannotWin(t *testing.T) {
 	})
 }
 
+// The learner's disk hangs again, but one of the two voters was cut off throughout the last leader's term.
+func TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2541", Symptom: `no node served .* for 40s`}) {
+		return
+	}
+	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
+		h, m := st.watched(), &mishap{stage: st}
+		st.vacate(st.holders(h), h)
+		b, leader, c := st.cast()
+		learner := st.neighbor(c)
+		st.command(h, moveTo(leader, b, learner), func() bool { return len(h.With(cell.Learner)) > 0 })
+		st.network.part([]*machine{c}, []*machine{leader, b})
+		st.lead(h, leader)
+		st.follows(learner)
+		st.wait(time.Second)
+		st.must(!h.Joint() && len(h.With(cell.Learner)) == 1, "the move went on")
+		st.network.block([]*machine{leader}, []*machine{b})
+		st.ask(leader, count(st.family))
+		st.wait(5 * ms)
+		leader.kill()
+		st.wait(time.Second)
+		learner.sickness = sickness{share: 1}
+		m.trust(learner)
+		st.wait(50 * ms)
+		st.network.reconnect(st.network.all)
+		st.write()
+	})
+}
+
 // A voter loses its disk again, just as the range has elected the learner or a voter with its copy.
 func TestStoryAVoterIsWipedAsALearnerPassesOnItsCopy(t *testing.T) {
 	tellSeeds(t, *firstSeed, seedsToRun(3), plainSettings(9, 3), func(st *stage) {
@@ -165,57 +195,84 @@ func TestStoryAVoterIsWipedAsALearnerPassesOnItsCopy(t *testing.T) {
 // The seed chooses whether the learner's log has the later term, and whether its node is trusted although status does not ask.
 func TestStoryALearnerFromBeforeARestoreErasesNoLaterWrite(t *testing.T) {
 	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(9, 3), func(st *stage) {
-		h, m := st.watched(), &mishap{stage: st}
-		voters := st.holders(h)
-		learner := st.neighbor(voters[0])
-		var elsewhere []*machine
-		for _, voter := range voters {
-			elsewhere = append(elsewhere, st.those(func(n *machine) bool { return n.domain == voter.domain && n != voter && n != learner })[0])
-		}
-		for _, other := range st.ranges.all {
-			if other != h {
-				st.move(other, elsewhere...)
-			}
-		}
-		st.wait(2 * time.Second)
-		old, oldMap := map[*machine]*drive{}, st.latest
-		for _, node := range st.machines {
-			old[node] = node.drive.image()
-		}
-		for i := range st.telling % 2 * 30 {
-			st.lead(h, voters[i%3])
-		}
-		st.command(h, moveTo(learner, voters[1], voters[2]), func() bool { return learner.replicas()[h.ID].Applied > 0 })
-		learner.process.guard(func() { learner.process.chores.finishWrite() })
-		st.network.isolate(learner)
-		st.wait(2 * time.Second)
-
-		for _, node := range st.besides(learner) {
-			node.restore(old[node])
-		}
-		st.killAllWithMap(oldMap)
-		st.latest = oldMap
-		st.forgetHistory()
-		st.meetBehindACut(st.besides(learner)...)
-		for range 5 {
-			st.write()
-		}
-		st.wait(time.Second)
-		st.forgetHistory() // The learner has other entries at the same indexes.
-		st.meetBehindACut(st.machines...)
-		st.wait(5 * time.Second)
-		advice := strings.Join((&saga{stage: st}).followAdvice(), "\n")
-		if st.telling/2%2 == 1 {
-			m.trust(learner)
-			st.wait(2 * time.Second)
-		}
-		m.trustUntil("the range went on", func() bool { return voters[0].replicas()[h.ID].AppliedEpoch > 0 }, voters...)
-		st.wait(5 * time.Second)
-		st.forgetHistory() // The learner's generation has been given up.
-		m.doAsStatusSays()
-		st.read()
+		advice := st.restoreAllButALearner(0)
 		st.must(!strings.Contains(advice, "which was a learner"), "status says %q", advice)
 	})
+}
+
+// The clocks go back with the disks. The sweep of an expired key has moved the learner's clock past the later writes.
+func TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBack(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2540", Symptom: `is not linearizable \(Illegal\)`}) {
+		return
+	}
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		st.telling = 3 // The learner's log has the later term, and its node is trusted.
+		st.insist([]cellcheck.Family{st.family}, func(f cellcheck.Family) kv.Op {
+			return kv.Op{Kind: kv.Put, Key: f.Key(cellcheck.Fleeting), Value: []byte("cart"), TTL: 40 * time.Second}
+		})
+		st.restoreAllButALearner(time.Minute)
+	})
+}
+
+// restoreAllButALearner tells those two stories, and returns what status advised when the learner came back.
+// If clocksBack is set, the disks are that much older, and the clocks go back as far.
+func (st *stage) restoreAllButALearner(clocksBack time.Duration) (advice string) {
+	h, m := st.watched(), &mishap{stage: st}
+	voters := st.holders(h)
+	learner := st.neighbor(voters[0])
+	var elsewhere []*machine
+	for _, voter := range voters {
+		elsewhere = append(elsewhere, st.those(func(n *machine) bool { return n.domain == voter.domain && n != voter && n != learner })[0])
+	}
+	for _, other := range st.ranges.all {
+		if other != h {
+			st.move(other, elsewhere...)
+		}
+	}
+	st.wait(2 * time.Second)
+	old, oldMap := map[*machine]*drive{}, st.latest
+	for _, node := range st.machines {
+		old[node] = node.drive.image()
+	}
+	if clocksBack > 0 {
+		st.wait(clocksBack)
+	}
+	for i := range st.telling % 2 * 30 {
+		st.lead(h, voters[i%3])
+	}
+	st.command(h, moveTo(learner, voters[1], voters[2]), func() bool { return learner.replicas()[h.ID].Applied > 0 })
+	learner.process.guard(func() { learner.process.chores.finishWrite() })
+	st.network.isolate(learner)
+	st.wait(2 * time.Second)
+
+	for _, node := range st.besides(learner) {
+		node.restore(old[node])
+	}
+	st.killAllWithMap(oldMap)
+	st.latest = oldMap
+	if clocksBack > 0 {
+		st.each(func(node *machine) { node.stepClock(-clocksBack) })
+	}
+	st.forgetHistory()
+	st.meetBehindACut(st.besides(learner)...)
+	for range 5 {
+		st.write()
+	}
+	st.wait(time.Second)
+	st.forgetHistory() // The learner has other entries at the same indexes.
+	st.meetBehindACut(st.machines...)
+	st.wait(5 * time.Second)
+	advice = strings.Join((&saga{stage: st}).followAdvice(), "\n")
+	if st.telling/2%2 == 1 {
+		m.trust(learner)
+		st.wait(2 * time.Second)
+	}
+	m.trustUntil("the range went on", func() bool { return voters[0].replicas()[h.ID].AppliedEpoch > 0 }, voters...)
+	st.wait(5 * time.Second)
+	st.forgetHistory() // The learner's generation has been given up.
+	m.doAsStatusSays()
+	st.read()
+	return advice
 }
 
 // The old disks have a key that has expired. If their leader swept it, they would seem to have served since the learner stopped.
@@ -231,5 +288,46 @@ func TestStoryALeaderFromOldDisksDoesNotSweepAheadOfALearner(t *testing.T) {
 		st.wait(15 * time.Second)
 		s.statusMustNameTheLearner()
 		s.doAsStatusSays()
+	})
+}
+
+// No disk is lost. The leader stops at some step of a move, often with another voter, and the learner is trusted meanwhile.
+func TestStoryANeedlessTrustOfALearnerLosesNoWriteAmongFiveVoters(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(10, 5), func(st *stage) {
+		st.watchARangeOfFive()
+		h, m := st.watched(), &mishap{stage: st}
+		for range 4 {
+			voters := st.holders(h)
+			st.must(len(voters) == 5, "the voters are %v", voters)
+			goal := slices.Clone(voters)
+			i := pick(st.dice, 0, 1, 2, 3, 4)
+			goal[i] = st.neighbor(goal[i])
+			st.beginMove(pick(st.dice, 0, 1, 2, 3), goal...)
+			st.wait(st.around(10*us, 100*ms))
+			st.expect("the range had a leader", func() bool { return h.leader != 0 })
+			stopped := st.leader()
+			st.network.block([]*machine{stopped}, voters[:pick(st.dice, 0, 1, 2, 3, 5)])
+			st.ask(stopped, count(st.family))
+			st.wait(st.around(10*us, 5*ms))
+			stopped.cutPower()
+			other := pick(st.dice, voters...)
+			if other.up() && st.chance(0.7) {
+				other.cutPower()
+			}
+			for round := range 30 {
+				m.trust(st.learnersOf(h)...)
+				if round%6 == 0 {
+					st.ask(pick(st.dice, goal...), count(st.family))
+				}
+				st.wait(st.around(ms, 100*ms))
+			}
+			st.network.reconnect(st.network.all)
+			stopped.start()
+			other.start()
+			st.write()
+			st.move(h, goal...)
+		}
+		st.unguided = false
+		st.must(st.until(2*time.Minute, m.isSettled), "the cell did not settle: %v; %v", m.mapTrouble(), m.replicaTrouble())
 	})
 }
