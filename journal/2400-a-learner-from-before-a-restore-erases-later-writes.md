@@ -41,4 +41,6 @@ It added `TestStoryTheLaterOfTwoLearnersWins` and `TestStoryANeedlessTrustOfALea
 `TestStoryLearnersAreTrustedThroughoutMovesAndFaults` passed with 100 new seeds, the slowest in 2.6 s. Its usual seeds took 2.7 s together with the race detector, so its search is far from the limit of a minute.
 
 `TestReplicasAgreeAfterATrustThatALearnerOutlives` is as strict as it was. It has the same checks and seeds, still fails without the allowance of [948](948-a-learner-that-outlives-a-trust.md), and passes with seeds 1001 to 1010.
-The review only read `mayOutlastLeader` and `standAgain`, beyond what these stories reach.
+
+Two trial stories, which were not kept, aimed at `standAgain` and `mayOutlastLeader`. In one, a trusted learner lost power four times while it stood, and no write was lost in 24 seeds.
+In the other, two old disks were trusted instead, while a leaving learner kept restarting. The cell settled in all 18 seeds. Most of them then failed the check of the history, as expected of a trust that gives up the learner's writes. Those histories were not examined.
