@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[The check from outside](2340-CHECK) found 60 such reads in the scene *backlog* (seed 401343639), and one in *clocks* (seed 905296485), at `a84b4993`. No write was lost: the missing ones came with a later segment.
+[The check from outside](2340-a-check-of-the-promises-after-the-fifth-fixes.md) found 60 such reads in the scene *backlog* (seed 401343639), and one in *clocks* (seed 905296485), at `a84b4993`. No write was lost: the missing ones came with a later segment.
 
 ## The cause
 
@@ -22,3 +22,9 @@ The stream's head already lists such entries, for a salvage. The watermark now s
 ## The cost
 
 None.
+
+## Review
+
+The independent review that found the bug read the fix against spilled entries, splits, a second restart, and members that join or leave, and found no fault. An entry leaves the list once the stream has passed its stamp, so it cannot hold the watermark for good.
+It saw the test fail without the fix. It played *backlog* and *clocks* again on the same seeds at `1346c3a4`, and none of 10,914 checks of a watermark failed.
+A seed does not fix the timing, so those runs may not have restarted a receiver at such a moment. Both scenes failed checks of time on a starved machine, as [2340](2340-a-check-of-the-promises-after-the-fifth-fixes.md) tells.
