@@ -40,3 +40,15 @@ An operator can still overrule a move, by vouching for the old home or by a fail
 ## The cost
 
 After a restore of the directory, a failover is called off if a later record of one of its spans turns up during the wait. The command must then be run again. No format changes.
+
+## Review
+
+An independent review found that a cell which was heard can still bring the standby a later record, if its own restore is undone. That gave a span two homes; see [2560](2560-a-cell-lifted-a-fence.md).
+
+It confirmed that the three stories fail without the fix. These passed, at two seeds each, and the first was kept as `TestStoryAFailoverThatNewsHasCalledOffCanBeRepeated`:
+
+- The home is gone for good, a later record calls the failover off, and the command is run again.
+- The fence has the same revision as a freeze that only the home knows of, with and without a restart of the directory.
+- The fence is abandoned twice, and a third failover ends.
+
+It read the changes to the existing stories. They alter only how the home's record is overruled, and no check. It did not rerun them with `returningFollowers` switched off.

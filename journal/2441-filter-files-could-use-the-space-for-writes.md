@@ -22,3 +22,7 @@ Filter files must leave one and a quarter times `--min-free-space`, beyond what 
 ## The cost
 
 A node with very many keys and little free space has no filter files, and is slower. At the limit on files, the two sides of a split keep their shared filter, which gets fuller.
+
+## Review
+
+A second independent review only read this fix, and found no fault in it. Once the limit on files is reached, `Tend` looks through all the replicas for each one that has a file. That cost was not measured.

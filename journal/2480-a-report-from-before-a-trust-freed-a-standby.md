@@ -40,3 +40,10 @@ The three that test the final figure all fail if the directory ignores that figu
 
 - The span manager asks a span's ranges again while it awaits the incoming copy, first after 0.1 s and then at growing intervals of up to 5 s. A replacement can wait that long, and for the copy's next pull. In one simulated drain, each took about half a second longer. Real processes were not measured.
 - A report and a range's answer each have one more optional field, within version 10 of the protocol.
+
+## Review
+
+An independent review confirmed that the story fails without the fix, and looked for a replacement that never ends. In the simulation, at two seeds each, a standby was drained from a span at rest, after a split, over a link of 0.4 s, and while the home's leader was restarted every 4 s. One was also failed over.
+Every replacement ended, within 2.4 s but for one that took 12 s under the restarts. These stories were not kept. Sixty new seeds each of `TestGoingBackSeeds` and `TestRecoverySeeds` passed with this fix and that of 2420.
+
+It only read the change to `backfillBesideSilentStandby`, which loosens no check, and did not try a saturated link.

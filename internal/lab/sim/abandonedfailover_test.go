@@ -96,3 +96,63 @@ func TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy(t *testi
 		sc.mustHaveJob(service)
 	})
 }
+
+// The home is gone for good, and a cell that returns during the wait knows a later record.
+func TestStoryAFailoverThatNewsHasCalledOffCanBeRepeated(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		before := sc.replaceStandby(sc.span)
+		sc.fenceFormerHome(before, sc.span().ID)
+		sc.routes.mend(sc.routes.bothWays(sc.third, sc.directory, sc.standby))
+		sc.wait(15 * time.Second)
+		sc.must(sc.decided().Epoch == 1, "the former standby was promoted")
+		_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.home))
+		sc.must(err == nil && sc.decided().Home.Cell == sc.third.name, "the second failover ended in %v, with %v", err, sc.decided())
+		sc.serve(sc.write())
+	})
+}
+
+// A third cell is restored with the directory, and is heard. Its restore is then undone, and it tells the standby of a
+// record that is later than the fence, while neither can reach the directory.
+func TestStoryAFenceHoldsThoughACellThatWasHeardRegainsALaterRecord(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.shoppers.running = false // The checker cannot follow their writes through the third cell's restores.
+		sc.wait(3 * time.Second)
+		id, old := sc.span().ID, sc.span().Home
+		knownIn := func(s *site) fleet.Span { known, _ := s.stored.Span(id); return known }
+		directoryBefore, thirdBefore := sc.directory.backUp(), sc.third.backUp()
+		sc.drain(sc.home)
+		sc.expect("the directory had frozen the span", func() bool { return sc.decided().Phase == fleet.Frozen })
+		sc.isolate(sc.standby)
+		sc.expect("the move was put off", func() bool { return sc.decided().Phase == fleet.Serving })
+		sc.wait(time.Second)
+		thirdAfter := sc.third.backUp()
+		sc.isolate(sc.home)
+		sc.third.restore(thirdBefore)
+		sc.restoreDirectoryAwayFromHome(directoryBefore)
+		sc.third.calm()
+		sc.wait(8 * time.Second)
+
+		gossip := sc.part(sc.third, sc.standby)
+		sc.routes.cut([]*route{sc.routes.between(sc.third, sc.directory)})
+		sc.third.restore(thirdAfter)
+		sc.third.calm()
+		sc.operator.failOver(failoverAtAnyCost(sc.home), func(adminapi.Failover, error) {})
+		sc.expect("the standby knew of the fence", func() bool { return knownIn(sc.standby).Phase == fleet.Fenced })
+		sc.wait(500 * ms)
+		sc.expect("the third cell had stored the new era", func() bool { return sc.third.stored.Era == sc.standby.stored.Era })
+		sc.must(sc.third.stored.Hears(sc.third.name), "the scene is not set")
+		sc.routes.cut([]*route{sc.routes.between(sc.directory, sc.third)})
+		news := sc.part(sc.standby, sc.directory)
+		sc.routes.mend(gossip)
+		renewals := sc.routes.bothWays(sc.home, sc.standby)
+		sc.routes.mend(renewals)
+		sc.expect("the directory had promoted the span", func() bool { return sc.decided().Epoch == 2 })
+		sc.wait(5 * time.Second)
+		sc.routes.cut(renewals)
+		sc.routes.mend(news)
+		sc.expect("the standby knew of its promotion", func() bool { return knownIn(sc.standby).Epoch == 2 })
+		sc.mustNotServe(old)
+		sc.serve(sc.write())
+		sc.reconnect()
+	})
+}

@@ -50,7 +50,19 @@ func (m *Map) Believes(other *Map, from string) bool {
 	if from == DirectoryCell {
 		return other.Era >= m.Era
 	}
-	return other.Era == m.Era && other.Hears(from)
+	return other.Era == m.Era && other.Hears(from) && !m.losesFenceTo(other)
+}
+
+// losesFenceTo reports whether another map would replace a fence with a record from before the present era. Only the
+// directory may bring such a record, since it promotes the standby unless it knows of it. That a cell was heard is not
+// enough, because it may have been given other disks since. See journal/2560-a-cell-lifted-a-fence.md.
+func (m *Map) losesFenceTo(other *Map) bool {
+	return slices.ContainsFunc(m.Spans, func(fence Span) bool {
+		return fence.Phase == Fenced && slices.ContainsFunc(other.Spans, func(s Span) bool {
+			order := s.compareAge(fence)
+			return s.overlaps(fence) && s.Revision.Era() < m.Era && (order > 0 || order == 0 && s.Phase != Fenced)
+		})
+	})
 }
 
 // Supersedes reports whether a map that came with a directory's answer is from an earlier era than this one. That

@@ -35,6 +35,27 @@ func TestOnlyTheDirectoryAndThoseItHasHeardAreBelieved(t *testing.T) {
 	}
 }
 
+func TestOnlyTheDirectoryLiftsAFenceWithARecordOfAnEarlierEra(t *testing.T) {
+	mapWith := func(revision Revision, phase Phase) *Map {
+		return &Map{Era: 2, Heard: []string{"heard"}, Spans: []Span{{Table: "orders", Epoch: 1, Revision: revision, Phase: phase}}}
+	}
+	own := mapWith(Revision(5).In(1), Fenced)
+	for name, c := range map[string]struct {
+		other *Map
+		want  bool
+	}{
+		"the record before the fence": {mapWith(Revision(4).In(1), Serving), true},
+		"the fence":                   {own, true},
+		"a record that ties with it":  {mapWith(Revision(5).In(1), Serving), false},
+		"a forgotten record":          {mapWith(Revision(6).In(1), Serving), false},
+		"the end of the failover":     {mapWith(Revision(6).In(2), Serving), true},
+	} {
+		if own.Believes(c.other, "heard") != c.want || !own.Believes(c.other, DirectoryCell) {
+			t.Errorf("%s: a cell should be believed: %v, and the directory always", name, c.want)
+		}
+	}
+}
+
 func TestReadingsKeepTheLatestOfAFewClocks(t *testing.T) {
 	var readings Readings
 	for clock := range Clock(2 * maxReadings) {
