@@ -76,3 +76,15 @@ The drill still missed the target in one run of five, so the bug stays open. The
 What the cores can do is not steady. Writing out buffers, flushing and compacting took from 2% to 29% of them, in stretches of 2 s. A fixed piece of work took up to a third longer at some times than at others, because of the rest of the machine.
 About a third of the cell's time goes on system calls and scheduling that do not shrink with its throughput, so each of these costs more than its share. The drill compares the best 3 s of its search with the mean of a later 10 s, on an older store.
 We did not change that, since a lower capacity would be a weaker test. The fix has not been measured on a quiet machine, where the miss of 54% was seen.
+
+## Review
+
+An independent review ran `greedy-table` in turn with and without the fix, on a busy machine, with two cores for the cell and `--capacity 20000`. It shared the load's cores with other tests in some runs.
+
+| Version | The others' traffic that was served, % | Median | Mean share of the capacity that was completed, % |
+| --- | --- | --- | --- |
+| As it was | 99.6, 99.4, **94.9**, 99.7, **92.4**, 97.0, 99.6, 99.8, 98.7 | 99.4 | 124 |
+| The fix | 98.1, 99.5, 97.8, 97.8, **84.2**, 99.3, 99.7, 99.4, 96.0, 96.3 | 98.0 | 136 |
+
+Both versions missed the target of 95% now and then, in runs in which the cell as a whole completed little. So the fix was kept. These runs cannot rule out that it costs the others a point or two,
+and the two worst runs so far both had it. With one core for the cell, and so far too high a capacity, one run of each gave 34% with the fix and 37% without.
