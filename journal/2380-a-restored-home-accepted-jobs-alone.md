@@ -46,3 +46,16 @@ It was not measured. After a restart of all its nodes, a cell that cannot reach 
 
 The same holds if the metadata range's leader dies just after it has stored a new map, before any node has asked for that map. Tables, running tasks, status, and a cell that stands alone are not affected.
 A brief and its request have one more field, which is part of version 10 of the wire protocol.
+
+## Review
+
+An independent review saw both stories fail without the refusal. It ran 30 new seeds each of `TestFleetJobSeeds`, `TestRecoverySeeds` and `TestGoingBackSeeds`, and the command's three tests of jobs and tasks on real nodes. All passed.
+The drills `cell-jobs` and `task-failover` were stopped unfinished after six minutes on a busy machine, so they have no verdict.
+
+It added three stories, which pass. A home with an unverified map runs its tasks again and keeps them. A rolling restart without the directory refuses no job. A trust of the metadata range does not inherit a verification from the nodes that ran on.
+
+It confirmed the cost of an election. A cut-off home with no standby refused jobs if its leader died 50 or 300 ms after a change of the map, and accepted them if it died after 1.2 s. The documents now say so.
+The exception to P20 is a real loss of availability. It is justified, because such a cell cannot tell a restart from a restore, and it refuses plainly where it used to lose jobs.
+
+The changed stories of 2101 are as strict. With the count of revisions put back into `returningFollowers`, all three that use `writeAndRestartAlone` lose the job.
+The review of [2382](2382-a-restored-home-wrote-to-a-span-that-had-left.md) found more.
