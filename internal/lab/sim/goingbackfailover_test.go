@@ -1152,3 +1152,39 @@ func TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToBefor
 		l.wait(20 * time.Second)
 	})
 }
+
+// The heir's disks are from when it followed its stream, and had yet to get the pages with the older rows.
+func TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToTheMiddleOfItsBackfill(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, first, second *site) {
+		l.victim = first
+		l.placeAndWait("early")
+		l.drain(first)
+		l.wait(3 * time.Second)
+		bringBack := l.dropStandby(first)
+		watched := l.rangeOf(l.spanOf([]byte(watchedOrder)).Home)
+		l.routes.detained = func(p *parcel) bool {
+			pull := pullIn(&p.cmd)
+			return pull != nil && pull.Page != nil && p.within == watched
+		}
+		var goBack func()
+		l.after(15*time.Second, func() {
+			incoming := l.spanOf([]byte(watchedOrder)).Incoming
+			l.must(incoming != nil, "the scene is not set: no backfill is under way")
+			goBack = first.prepareRestore()
+			l.routes.detained = nil
+		})
+		bringBack()
+		l.must(goBack != nil, "the scene is not set: the backfill ended too soon")
+		l.drain(first) // The span must not move back.
+		l.wait(5 * time.Second)
+		l.placeAndWait("late")
+		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+		goBack()
+		l.wait(15 * time.Second)
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
+		l.must(err == nil, "the failover ended in %v", err)
+		l.routes.drop(away)
+		l.routes.mend(away)
+		l.wait(20 * time.Second)
+	})
+}
