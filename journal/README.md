@@ -256,7 +256,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1084](1084-overloaded-disks-answered-nothing.md) | load-1 | fixed | Offered three times the reads that its disks could do, a cell refused none of them, and answered none in time. | `TestAConnectionThatIsOfferedMoreThanTheDiskCanReadRefusesTheExcess` in `internal/server/node` | no |
 | [1085](1085-readers-used-up-threads-and-files.md) | load-2 | fixed | Sixty clients that read from a slow disk took a node to its limit of 1,000 threads, and 400 took one to its limit of 1,024 files. Each time the node exited. | `TestAllOfANodesConnectionsShareABoundedNumberOfReaders` in `internal/server/node` | no |
 | [1086](1086-a-node-outgrew-its-memory.md) | load-4 | fixed | A node that was built with cgo, as a plain `go build` does, passed `--memory` as its data grew, and was killed where it was held to that. | `TestABlockCacheThatManyThreadsFillTakesItsMemoryOnlyOnce` in `internal/server/node` | no |
-| [1087](1087-some-replicas-got-no-filter.md) | load-5 | partly fixed | A restarted node with more than one key for every 48 bytes of `--memory` gave full-size filters to its first replicas and none to the rest, and a busy cell then refused calls. | `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` in `internal/storage/store` | no |
+| [1087](1087-some-replicas-got-no-filter.md) | load-5 | partly fixed | A restarted node with more than one key for every 48 bytes of `--memory` gave full-size filters to its first replicas and none to the rest, and a busy cell then refused calls. | `TestEveryReplicaKeepsAFilterWhenKeysOutgrowTheirMemory` and `TestNewKeysStayCheapWhenKeysFarOutgrowTheMemoryForFilters` in `internal/storage/store`, and `restart-on-a-large-store.py` in `internal/lab/knownbug/reproduce`, which is marked as expected to fail | no |
 | [1100](1100-one-full-disk-and-one-other-fault-stopped-reads.md) | replication-7, records-K3 | fixed | A follower with an exhausted disk dropped an entry that the range could not commit without it, because the other follower was cut off or hung, and every read waited behind that entry. | `TestStoryAnExhaustedDiskStillCommitsWhenItsOtherPeerCannot` in `internal/lab/sim` | no |
 | [1101](1101-status-counted-a-replica-on-a-full-disk.md) | suspects-8 | fixed | Status said that the cell could lose one more node while a replica was far behind on a full disk, and still said "serving" after that loss had stopped ranges. | `TestAReplicaThatIsBehindOnAFullDiskIsNoSpare` in `internal/control/controller` | no |
 | [1102](1102-a-change-of-the-metadata-range-waited-for-disk-space.md) | storage-2 | fixed | On full disks, a drain made every member of the metadata range stop applying entries, and reads failed after the next election. | `TestAChangeOfTheCellGroupDoesNotWaitForDiskSpace` in `internal/replication/multiraft` | no |
@@ -294,7 +294,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1182](1182-strangers-close-other-connections.md) | review-1182 | fixed | While strangers held 2,400 unfinished requests, every JSON get of a 200 KB value lost its connection. | `TestAFloodOverManyConnectionsClosesOnlyItsOwn` in `internal/server/node` | no |
 | [1183](1183-hand-offs-have-no-limit-in-bytes.md) | review-1183 | fixed | While a node's event loop was busy, its queue could take 256 hand-offs of up to 8 MiB each. | `TestRequestsThatWaitForABusyLoopAreBoundedInBytes` in `internal/server/node` | no |
 | [1184](1184-a-restore-is-refused-as-overloaded.md) | review-1184 | fixed | A restore of 16 tables into an idle cell with `--memory 512MiB` ended as interrupted, because a step was refused as `overloaded`. | `TestASmallNodeHasRoomForAllTheStepsOfARestore` in `internal/server/node` | no |
-| [1185](1185-fresh-counters-beside-large-values.md) | review-1185 | open | With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s. | `TestACounterThatIsNotLateRunsBesideLargeValues` in `internal/server/redis` | no |
+| [1185](1185-fresh-counters-beside-large-values.md) | review-1185 | partly fixed | With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s. | `TestHoldingRepliesBackGivesABusyConnectionANewDate` in `internal/server/redis` | no |
 | [1190](1190-a-batch-node-stopped-a-restored-cell.md) | review-1190 | fixed | The controller of a restored cell stopped, and told the operator to empty its folder, because a batch node still had a map from after a `node trust`. | `TestABatchNodesMapDoesNotStopACellThatWasRestoredToBeforeATrust` in `internal/control/membership` | no |
 | [1191](1191-a-trusted-replica-that-left-kept-its-range-in-doubt.md) | review-1191 | fixed | The controller never again recorded a move or a split of a range, after one report from a trusted replica that the range then dropped. | `TestMovesAreRecordedAgainOnceATrustedReplicaHasLeft` in `internal/control/controller` | no |
 | [1192](1192-a-new-controller-forgot-a-split-that-was-given-up.md) | review-1192 | fixed | A new controller let nodes that `node trust` had given up serve their range again, if the map had kept their split and no trusted node had reported to it. | `TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt` in `internal/control/controller` | no |
@@ -313,7 +313,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1231](1231-wide-transactions-took-the-disk.md) | review-1231 | fixed | While one table overloaded a node's disk with transactions of 100 rows, another that asked for a fifth of the disk had 95% of its requests refused. | `TestATableOfWideTransactionsDoesNotTakeTheDiskFromOthers` in `internal/server/node` | no |
 | [1240](1240-a-deposed-scheduler-and-an-earlier-seal.md) | review-1240 | fixed | In a test, a scheduler that had lost its job shard still confirmed a request that changed nothing in its own stale state. | `TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal` in `internal/jobs/scheduler` | no |
 | [1241](1241-a-paced-write-ignored-its-deadline.md) | review-1241 | fixed | In a test, a write with a deadline of 1 s waited a minute for a peer that acknowledged nothing. | `TestADeadlineEndsTheWaitForAPeerThatAcknowledgesNothing` in `internal/platform/pacing` | no |
-| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | partly fixed | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`, and for what is open `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` in `internal/lab/sim` | no |
+| [1242](1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md) | review-1242 | fixed | In the simulation, with the stream of jobs 5 s behind, the tasks of failed machines had not run again after 30 s, although a third cell had room. | `TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsFarBehind` in `internal/lab/sim`, `TestALostTaskRunsInAnotherCellWithin30SecondsWhateverTheLag` in `internal/jobs/scheduler`, and `TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach` in `internal/lab/sim` | no |
 | [1243](1243-status-across-a-saturated-link.md) | review-1243 | fixed | In a test with a round trip of 2 s to the directory and to a standby, status gave that stream's state and lag as unknown. | `TestStatusHearsTheDirectoryAcrossASaturatedLink` in `internal/server/adminserver`, and `TestStoryTheDirectoryGivesTheLagOfAStandbyBehindAFullQueue` in `internal/lab/sim` | no |
 | [1251](1251-a-drain-in-doubt-was-repeated-for-a-day.md) | review-1251 | fixed | After one attempt had an unknown outcome, `cell drain --detach` on a cell that was cut off printed nothing, and repeated its refused request for up to 24 hours. | `TestADrainThatIsInDoubtAndThenRefusedEndsLongBeforeItsTimeout` in `cmd/cellstone/internal/cli` | no |
 | [1252](1252-a-salvage-just-after-a-restore-is-empty.md) | review-1252 | fixed | One second after a home was restored from old disks, a salvage of its standby gave no error and no `uncertain` notice, and did not list a lost write that had waited for that standby. | `TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes` in `internal/server/adminserver` | no |
@@ -383,27 +383,58 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [1741](1741-a-late-report-freed-a-standby.md) | review-1741 | fixed | In the simulation, a standby's report arrived 25 s late, after its home had been restored. The directory dropped that standby without keeping it, and a write that had waited for it was lost. | `TestStoryAStandbyIsKeptThoughALateReportSaysThatItFollowsItsRestoredHome` in `internal/lab/sim` | yes |
 | [1742](1742-a-table-got-old-range-ids-before-a-trust-was-recorded.md) | review-1742 | fixed | A table, or a span's copy, that was laid out between a trust of the metadata range and the record of that trust got the range IDs of a table that the trust had lost. | `TestATableThatIsCreatedBeforeATrustIsRecordedGetsNoOldID` in `internal/control/controller` | no |
 | [1760](1760-closed-http2-connections-keep-their-memory.md) | review-1760 | fixed | A caller with no token could make a node hold 22 to 36 KiB for each HTTP/2 connection that it had opened and closed, for up to two minutes and with no limit on the sum. | `TestAnHTTP2ConnectionThatIsClosedDuringARequestLeavesNothingBehind` and `TestHTTP2RequestsThatAreResetAtOnceLeaveNothingBehind` in `internal/server/node` | no |
-| [1780](1780-a-range-of-jobs-without-a-majority-stops-its-tasks.md) | review-1780 | open | In a simulated cell of ten storage nodes, three died that held most of a job's range of `(jobs)`. The metadata range kept its majority, yet the job's tasks were killed on healthy machines, and ran nowhere. | `TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority` in `internal/lab/sim` | no |
+| [1780](1780-a-range-of-jobs-without-a-majority-stops-its-tasks.md) | review-1780 | partly fixed | In a simulated cell of ten storage nodes, three died that held most of a job's range of `(jobs)`. The metadata range kept its majority, yet the job's tasks were killed on healthy machines, and ran nowhere. | `TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority` in `internal/lab/sim`, and `TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow` in `internal/control/controller`, which is marked as expected to fail | no |
 | [1821](1821-a-healthy-node-was-stopped-for-a-learner.md) | review-1821 | fixed | A node had just become a learner of a range when that range lost all its current disks. After `node trust` on other nodes, the healthy node exited, and said to empty its whole data folder. | `TestANodeIsNotStoppedForALearnerThatATrustGaveUp` and `TestLearnersThatWereGivenUpAreKeptUntilAVoterHasGoneOn` in `internal/control/controller`, and `TestStoryALearnerThatATrustGaveUpIsDiscardedAndItsNodeRunsOn` | no |
-| [1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md) | review-1860 | open | One of three nodes lost 10% of its packets, and another was killed. Ranges then took no write for up to 2.7 s, and P17 allows 300 ms. No write was lost. | `majority-with-a-lossy-link.sh` in `internal/lab/knownbug/reproduce/testdata`. It needs root and rests on timing, so it runs only with `CELLSTONE_SOAK`. | no |
+| [1860](1860-a-lossy-link-stalls-the-majority-that-is-left.md) | review-1860 | fixed | One of three nodes lost 10% of its packets, and another was killed. Ranges then took no write for up to 2.7 s, and P17 allows 300 ms. No write was lost. | `TestALossyLinkHoldsUpNoFrameForLong` in `internal/replication/transport` | no |
 | [1861](1861-a-trusted-learner-was-never-erased.md) | review-1861 | fixed | A node had a learner that its range had left, and was trusted before it heard so. It kept that copy for good. | `TestStoryATrustedLearnerThatItsRangeHasLeftIsErased` | no |
 | [1892](1892-a-restart-lost-what-a-replaced-standby-was-sent.md) | review-1892 | fixed | A silent standby was replaced, and its home elected a new leader just afterwards. The directory then said that the home had lost writes, which it had not, and a salvage listed them in a list marked `uncertain`. | `TestStoryAReplacedStandbyIsFreedThoughItsHomeRestartsBeforeItReports` in `internal/lab/sim` | yes |
-| [1893](1893-an-overloaded-cell-completes-too-little.md) | review-1893 | open | A cell that was offered five times its capacity completed as little as 54% of that capacity, where the target is 85%. | `TestACellOfferedFiveTimesItsCapacityCompletesMostOfThatCapacity` in `internal/lab/drill` | no |
+| [1893](1893-an-overloaded-cell-completes-too-little.md) | review-1893 | partly fixed | A cell that was offered five times its capacity completed as little as 54% of that capacity, where the target is 85%. | `TestAFloodedNodeCompletesWhatItCouldBeforeAlthoughEveryRoundIsLate` in `internal/replication/admission` shows what is fixed; `TestACellOfferedFiveTimesItsCapacityCompletesMostOfThatCapacity` in `internal/lab/drill` is still marked as expected to fail, and runs with `CELLSTONE_SOAK` | no |
 | [1900](1900-a-late-report-freed-the-standby-of-a-silent-home.md) | review-1900 | fixed | In the simulation, a standby's late report arrived while the directory had no word from its restored home. The standby was dropped without being kept, and a write that had waited for it was lost. | `TestStoryAStandbyIsKeptThoughALateReportComesWhileItsHomeIsSilent` in `internal/lab/sim` | no |
-| [1901](1901-a-standby-missed-a-restore-that-was-undone.md) | review-1901 | partly fixed | In the simulation, a home was restored with its clocks set back, and the restore was later undone. Its standby noticed nothing, and a write that had waited for it was in no salvage and was lost. | `TestStoryASilentStandbyIsKeptThoughARestoreIsUndoneAndTheClocksWentBack` in `internal/lab/sim` | no |
+| [1901](1901-a-standby-missed-a-restore-that-was-undone.md) | review-1901 | fixed | In the simulation, a home was restored with its clocks set back, and the restore was later undone. Its standby noticed nothing, and a write that had waited for it was in no salvage and was lost. | `TestStoryASilentStandbyIsKeptThoughARestoreIsUndoneAndTheClocksWentBack` in `internal/lab/sim` | no |
 | [1902](1902-a-silent-standby-was-never-replaced-after-a-trust.md) | review-1902 | fixed | In the simulation, a home was trusted while its clocks were an hour ahead, and they were then put right. When its standby failed, that was not replaced in two minutes, though its successor was complete. | `TestStoryASilentStandbyIsReplacedThoughItsHomeWasTrustedWithItsClocksAhead` in `internal/lab/sim` | no |
 | [1920](1920-a-call-on-an-idle-connection-failed.md) | review-1920 | fixed | A call that reached an idle HTTP/2 connection over 5 s after its `GOAWAY` failed with an unknown outcome, though the node never saw it. Clients used to send such a call again by themselves. | `TestAnIdleHTTP2CallerIsToldWhichOfItsCallsWasTheLastToBeServed` and `TestTheLastStreamIsKnownHoweverTheFramesAreCut` in `internal/server/node` | no |
 | [1921](1921-a-json-call-was-applied-and-not-answered.md) | review-1921 | fixed | The node could close an idle HTTP/1 connection just after reading a request from it, and then apply that request. Clients such as curl send a request again when a reused connection closes without a reply. | `TestAnHTTP1RequestThatIsReadAsItsConnectionIsDismissedIsAnswered` in `internal/server/node` | no |
 | [1940](1940-a-lost-task-kept-returning-to-a-node-that-could-not-start-it.md) | review-1940 | fixed | In the scheduler's test world, a lost task got a remote lease on a node that starts nothing. It had not run after three minutes, although the node next to that one was idle. | `TestALostTaskLeavesAHostsNodeThatStartsNothing` in `internal/jobs/scheduler`, and `TestARemoteLeaseThatNeverReachesItsNodeRunsOutThoughItsTaskHasFiles` in `internal/jobs/scheduler/engine` | no |
 | [1960](1960-a-former-voter-erased-the-last-copy-of-the-metadata-range.md) | review-1960 | fixed | The metadata range left a stopped node and then lost all its current disks. That node started, heard from another former member that it had left, and erased the only copy of the cell's map before anybody could trust it. | `TestStoryAFormerVoterKeepsTheLastCopyOfTheMetadataRange` in `internal/lab/sim` | no |
-| [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md) | review-1961 | open | A node was cut off in the last step of a move, when it had gone from voter to learner. The range then lost all three of its disks. The node heard that it had left, and erased the only copy. | `TestStoryAFormerLearnerKeepsTheLastCopyOfARange` in `internal/lab/sim` | no |
+| [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md) | review-1961 | fixed | A node was cut off in the last step of a move, when it had gone from voter to learner. The range then lost all three of its disks. The node heard that it had left, and erased the only copy. | `TestStoryAFormerLearnerKeepsTheLastCopyOfARange` in `internal/lab/sim` | no |
 | [1980](1980-a-range-went-back-before-a-move-without-an-epoch.md) | review-1980 | fixed | After a trust, a range elected a leader among the voters that it had before a move, and started no trust epoch. It served, but was never repaired, and status gave no remedy. | `TestStoryALeaderThatMissedAMoveServesOnlyInANewEpoch` in `internal/lab/sim` | yes |
 | [2040](2040-status-was-silent-about-a-range-restored-to-before-a-move.md) | review-2040 | fixed | All the disks of a range went back to before a move that had only added a learner, or had been called off, and the map did not. The range refused every request for good, and status showed no problem, or only a move. | `TestStoryStatusNamesTheLeaderOfARangeThatIsRestoredToBeforeAMove` in `internal/lab/sim`, and `TestStatusAdvisesNoTrustOfALeaderThatMayHaveTheMoveInItsLog` in `internal/control/controller` | no |
 | [2060](2060-a-drain-waits-across-a-long-link.md) | review-2060 | fixed | With a round trip of 0.8 s between a home and its next standby, and little load, the drain of the old standby's cell ended only by chance. | `TestStoryAStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
-| [2061](2061-a-busy-stream-lags-on-a-long-link.md) | review-2061 | open | With a round trip of 0.8 s and a few hundred KB/s of writes, a stream stayed 3 to 10 s behind on a wide link. The drain of the old standby's cell did not end, and the drill failed with `no_progress`. | `TestStoryABusyStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
+| [2061](2061-a-busy-stream-lags-on-a-long-link.md) | review-2061 | fixed | With a round trip of 0.8 s and a few hundred KB/s of writes, a stream stayed 3 to 10 s behind on a wide link. The drain of the old standby's cell did not end, and the drill failed with `no_progress`. | `TestStoryABusyStandbyIsReplacedAcrossALongLink` in `internal/lab/sim` | no |
 | [2080](2080-a-restored-directory-brought-back-a-former-standby.md) | review-2080 | fixed | A directory was restored to before it had dropped a standby of jobs, and began a failover of the home, which was then called off. The stream reported that the home had lost data. The span moved to the stale standby, and accepted jobs were lost. | `TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced` in `internal/lab/sim` | yes |
-| [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md) | review-2100 | partly fixed | A restored directory named a standby that the home had dropped, and revised the span three times before the home heard of it. The span of jobs moved to the stale standby, and an accepted job was lost. | `TestStoryAHomeThatMissesRevisionsLosesNoJobToAFormerStandby`, `TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby` and the marked `TestStoryAHomeThatHasDroppedManyFollowersLosesNoJobToAFormerStandby` in `internal/lab/sim` | no |
-| [2101](2101-a-restored-home-took-its-standby-for-a-former-one.md) | review-2101 | partly fixed | A restored directory overruled a span's history, and the home was later restored to disks from that history. Nobody noticed that the home had gone back. Its standby was backfilled again, and an accepted job was lost. | `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart` and the marked `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills` in `internal/lab/sim` | no |
+| [2100](2100-a-home-that-missed-revisions-took-a-former-standby-to-be-ahead.md) | review-2100 | fixed | A restored directory named a standby that the home had dropped, and revised the span three times before the home heard of it. The span of jobs moved to the stale standby, and an accepted job was lost. | `TestStoryAHomeThatMissesRevisionsLosesNoJobToAFormerStandby`, `TestStoryARestartedHomeThatMissesRevisionsLosesNoJobToAFormerStandby`, `TestStoryAHomeThatHasDroppedManyFollowersLosesNoJobToAFormerStandby` and `TestStoryAHomeThatHasReplacedManyStandbysLosesNoJobToAFormerOne` in `internal/lab/sim`, and `TestAFormerFollowerThatReturnsIsStaleAndNotAhead` in `internal/storage/eval` | no |
+| [2101](2101-a-restored-home-took-its-standby-for-a-former-one.md) | review-2101 | fixed | A restored directory overruled a span's history, and the home was later restored to disks from that history. Nobody noticed that the home had gone back. Its standby was backfilled again, and an accepted job was lost. | `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistory`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryAndARestart`, `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyBackfills` and `TestStoryAJobOutlivesARestoreOfItsHomeToAForgottenHistoryOfManyStandbys` in `internal/lab/sim`, and `TestAFollowerFromAfterTheHomesRoleIsNeverTakenForAFormerOne` in `internal/storage/eval` | no |
+| [2200](2200-a-restored-directory-brought-back-other-former-followers.md) | review-2200 | fixed | A span of jobs replaced its standby and then moved, and a restored directory made its old home the home again. The span then moved to the stale standby, and an accepted job was lost. An incoming copy that returned in the same way was reported as having writes that its home had lost. | `TestStoryAHomeOfAnEarlierEpochLosesNoJobToAFormerStandby` and `TestStoryAnIncomingCopyThatWasGivenUpReturnsWithARestoredDirectory` in `internal/lab/sim` | no |
+| [2220](2220-a-false-delete-after-a-restore-was-undone.md) | review-2220 | fixed | In the simulation, a home was restored, its standby followed it, and the restore was undone. The salvage listed a key as deleted that only the returning disks had ever had. | `TestStoryASalvageListsNoDeleteOfAKeyThatTheStandbySkippedDuringARestore` in `internal/lab/sim` | no |
+| [2221](2221-a-final-figure-from-another-history.md) | review-2221 | fixed | In the simulation, a home was restored with its clocks set back, its silent standby was replaced, the home was failed over, and the restore was undone. A write that the old standby had was then at no home and in no salvage. | `TestStoryAReplacedStandbyIsKeptThoughTheReturningDisksHadAnsweredItsSuccessor` in `internal/lab/sim` | no |
+| [2260](2260-the-stampede-took-a-dropped-write-for-a-lost-one.md) | review-2260 | fixed | `TestAStampedePasses` failed with `crowd_stock_not_conserved`, for a write that a failover was allowed to drop. The fault was the drill's. | `TestOnlyAFailoverOfItsSpanExcusesANeighborsMissingWrite` in `internal/lab/drill` | no |
+| [2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md) | review-2320 | open | In the scheduler's test world, a lost task did not run again although a cell had room for it, because a round trip to that cell took 4 s. | `TestALostTaskRunsInACellThatTakesFourSecondsToAnswer` in `internal/jobs/scheduler` | no |
+| [2360](2360-a-refilled-replica-caught-up-only-in-memory.md) | review-2360 | fixed | A replica on a new, hung disk reported that it had rejoined. It then crashed, a second disk of the range was lost, and the range waited for `node trust`, though its third replica had every write. | `TestStoryARefilledReplicaThatHasCaughtUpStaysSoAfterAPowerCut` in `internal/lab/sim` | yes, by `TestJobSeeds` with seed 559988768754 at `73966f1` |
+| [2361](2361-a-learner-was-dropped-while-its-snapshot-was-installed.md) | review-2361 | fixed | A move was called off while the learner's node installed its snapshot. In a quiet cell, the node then kept that replica and its data for good. | `TestStoryAMoveIsCalledOffWhileItsSnapshotIsInstalled` in `internal/lab/sim` | yes, by `TestSeeds` with seed 559988773545 at `73966f1` |
+| [2362](2362-an-old-home-that-never-pulled-was-freed.md) | review-2362 | fixed | A span moved, and its new home at once went back to older disks. The old home, now the standby, was replaced before any of its pulls was answered, and was freed. Orders and jobs from before the move were lost, and no salvage listed them. | `TestStoryAnOldHomeThatNeverPulledKeepsWhatTheNewHomeHasLost` and `TestStoryAJobOutlivesARestoreOfANewHomeThatTheOldOneNeverPulledFrom` in `internal/lab/sim` | yes, by `TestGoingBackSeeds` with seed 2241039 at `73966f1` |
+| [2363](2363-a-watermark-passed-a-write-after-a-receiver-restarted.md) | review-2363 | fixed | Just after a stream's receiver had restarted, remote reads stated a watermark, and lacked acknowledged writes up to it. The stream's cut-off in status was too late by the same few microseconds. | `TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting` in `internal/multicell/stream` | no |
+| [2364](2364-an-heir-went-back-to-the-middle-of-its-backfill.md) | review-2364 | fixed | A standby was restored to disks from the middle of its backfill, and was then promoted. An old order that it had not yet copied was neither at the new home nor listed by a salvage. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToTheMiddleOfItsBackfill` in `internal/lab/sim` | no |
+| [2380](2380-a-restored-home-accepted-jobs-alone.md) | review-2380 | fixed | A home was restored to disks from a time when its spans of jobs had no standby, and was cut off. It accepted jobs. When it was reconnected, the spans moved to their later standbys, and those jobs were silently lost. | `TestStoryAHomeRestoredToWhenItHadNoStandbyLosesNoChangeToJobs` and `TestStoryAHomeRestoredBesideAFormerStandbyLosesNoJob` in `internal/lab/sim`, and `verified_test.go` in `internal/multicell/spanmanager` | no |
+| [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md) | review-2381 | open | A restored home reached only its former standby, which had been cut off and replaced. The replacement was in a cell that the restored map called failed. The home accepted a job, which was dropped when the span moved to the replacement. | `TestStoryAHomeRestoredBesideAllTheCellsThatItKnowsLosesNoJob` in `internal/lab/sim` | no |
+| [2382](2382-a-restored-home-wrote-to-a-span-that-had-left.md) | review-2382 | fixed | A home was restored to a time when a table's span had no standby. The span had since moved, or been failed over. The home acknowledged writes while it was cut off, and they were neither kept nor listed. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsTheWritesOfBothHistories` in `internal/lab/sim` | no |
+| [2383](2383-two-methods-had-one-name.md) | review-2383 | fixed | A home that was cut off from the directory and from a span's standby stopped serving that span, although it could reach the directory by way of a third cell. | `TestStoryAHomeWithASchedulerRenewsItsLeasesByWayOfAThirdCell` in `internal/lab/sim` | no |
+| [2400](2400-a-learner-from-before-a-restore-erases-later-writes.md) | review-2400 | fixed | Every disk of a cell but a learner's was restored, and a range took five writes. When the learner returned, status advised trusting it, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWrite` in `internal/lab/sim` | no |
+| [2401](2401-healthy-voters-wait-for-a-learner-that-cannot-win.md) | review-2401 | fixed | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. The two other voters had lost nothing, but elected no leader in 40 s. | `TestStoryVotersDoNotWaitForALearnerThatCannotWin` in `internal/lab/sim` | no |
+| [2420](2420-an-abandoned-failover-undid-a-move.md) | review-2420 | fixed | A restored directory fenced a span that had moved since the backup, and the failover was never finished. The span went back to its old home all the same. If that had freed its copy, the span never served again, and an accepted job was out of reach. | `TestStoryAnAbandonedFailoverDoesNotGiveASpanBackToAFreedCopy`, `TestStoryAnAbandonedFailoverDoesNotUndoAMove` and `TestStoryAFailoverIsCalledOffByNewsOfAMoveThatComesAfterItsFence` in `internal/lab/sim` | no |
+| [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) | review-2421 | open | An operator vouched for a live cell, and a restored directory overruled a span's move away from it. That cell had freed its copy, so the span did not serve again. | `TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy` in `internal/lab/sim` | no |
+| [2422](2422-an-overruled-epoch-returned-with-a-former-standby.md) | review-2422 | fixed | In a test of one range, a restored directory took a span back an epoch, and a second one took it forward again. The range took that epoch's stale standby to be ahead. A span of jobs moves to such a standby. | `TestAFormerFollowerIsRememberedWhenItsEpochReturns` in `internal/storage/eval` | no |
+| [2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md) | review-2440 | open | In the scheduler's test world, with the standby ten minutes behind, the home's scheduler died 18 s after a task's machine. The task had not run again 90 s after the fault, although two cells had room. | `TestALostTaskRunsAgainThoughItsSchedulerChangesWhileItsStandbyIsBehind` in `internal/jobs/scheduler` | yes |
+| [2441](2441-filter-files-could-use-the-space-for-writes.md) | review-2441 | fixed | A store wrote Bloom filters to a disk that was too low for clients' writes, and after splits it had more such files open than its limit. | `TestAFilterFileLeavesTheSpaceThatClientsNeed` and `TestSplitsDoNotTakeFilterFilesPastTheirLimit` in `internal/storage/store` | no |
+| [2460](2460-spare-connections-could-take-every-descriptor.md) | review-2460 | fixed | A sender with 29 peers and a lossy link held 357 connections to them at once. Nothing but the number of peers bounded that. | `TestSpareConnectionsToAllPeersTogetherAreBounded` in `internal/replication/transport` | no |
+| [2480](2480-a-report-from-before-a-trust-freed-a-standby.md) | review-2480 | fixed | In the simulation, one range of a home went back just as its standby was being replaced. The directory went by the home's report from before that, and freed the standby with the only copy of a write that had waited for it. | `TestStoryAStandbyIsNotReplacedByAReportFromBeforeItsHomeWentBack` in `internal/lab/sim` | no |
+| [2500](2500-a-backfill-was-too-patient-on-a-long-link.md) | review-2500 | fixed | With a round trip of 0.8 s and busy cells, a backfill had not ended after two minutes, so the drill of [2061](2061-a-busy-stream-lags-on-a-long-link.md) still failed with `no_progress`. | `TestABackfillAcrossALongLinkOvertakesItsSpansWritesAsSoonAsOnAShortOne` in `internal/multicell/stream` | no |
+| [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md) | review-2501 | open | A link with a round trip of 0.9 to 1.2 s carried 1.5 to 2 MB/s each way, and then narrowed to 2 Mbit/s. A home that was also cut off from the directory refused writes with `no_lease`. | `TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow` in `internal/lab/sim` is marked as expected to fail, and runs with `CELLSTONE_SOAK` | no |
+| [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) | review-2520 | open | A home was failed over, and then restored, while still cut off, to a time when a table's span had no standby. It answered reads and acknowledged a delete. After it was reconnected, the key was still at the new home, and no salvage listed the delete. | `TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover` and `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes` in `internal/lab/sim` | no |
+| [2521](2521-a-good-standby-is-taken-for-a-restored-home.md) | review-2521 | open | An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed. | `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim` | no |
+| [2522](2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md) | review-2522 | fixed | A span moved, and its old home, now the standby, was restored to before the move and then promoted. An order from before the move, which had waited for its standby, was neither at the new home nor listed by a salvage, although the failed-over cell had it. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThatARestoredHeirLacks` and `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToBeforeItsBackfill` in `internal/lab/sim` | no |
+| [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) | review-2540 | open | Every disk of a cell but a learner's was restored, the clocks went back a minute, and a range took five writes. Status advised trusting the learner, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBack` in `internal/lab/sim` | no |
+| [2541](2541-a-voter-that-missed-the-last-leader-waits-for-a-hung-learner.md) | review-2541 | open | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. One of the two other voters had been cut off for that leader's term, and they elected no leader in 40 s. | `TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner` in `internal/lab/sim` | no |
+| [2560](2560-a-cell-lifted-a-fence.md) | review-2560 | fixed | In the simulation, a third cell told a fenced standby of a record that a restored directory had forgotten. The standby renewed its home's lease again, and was promoted all the same. The span had two homes until that lease ended. | `TestStoryAFenceHoldsThoughACellThatWasHeardRegainsALaterRecord` in `internal/lab/sim`, and `TestOnlyTheDirectoryLiftsAFenceWithARecordOfAnEarlierEra` in `internal/model/fleet` | no |
 
 These entries are about the tests and the costs.
 
@@ -421,3 +452,5 @@ These entries are about the tests and the costs.
 | [1840](1840-soak-tests-of-earlier-commits.md) | Soak tests of earlier commits |
 | [1890](1890-large-fleets-and-a-large-store.md) | Large fleets, and a store of ten times the memory |
 | [1891](1891-what-the-fixes-cost-over-a-minute.md) | What the fixes cost, at a rate that is held for a minute |
+| [2340](2340-a-check-of-the-promises-after-the-fifth-fixes.md) | A check of the promises during the fifth set of fixes |
+| [2365](2365-what-the-fifth-fixes-cost.md) | What the fifth set of fixes cost |
