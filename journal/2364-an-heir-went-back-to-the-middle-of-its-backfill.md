@@ -17,3 +17,7 @@ A copy that leaves its stream with an unfinished backfill has an uncertain end, 
 ## The cost
 
 Such a salvage is longer, and lists keys that the heir has.
+
+## A later reading
+
+An independent review ran the story and read the fix. An ordinary run ends a copy in mid-backfill only when the backfill is given up, and nobody reads that end, or when its span splits, and the later end of each half wins. It found the older bug [2366](2366-a-split-hid-a-gap-from-a-failover.md).

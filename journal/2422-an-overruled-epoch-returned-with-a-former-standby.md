@@ -18,3 +18,7 @@ After an ordinary move or failover, neither is earlier than that role. The test 
 ## The cost
 
 None is known.
+
+## A later reading
+
+An independent review read the fix, ran nothing, and found no fault.

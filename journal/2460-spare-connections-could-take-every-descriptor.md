@@ -27,3 +27,7 @@ Without the fix, it had 404 connections open where 93 are allowed.
 ## The cost
 
 A link that finds no place left waits for TCP, as all did before 1860. The places go to the links that ask first. With the limit on open files in [deploy.md](../docs/deploy.md) and 2 GiB of memory, a cell of 30 nodes cannot reach the new bound.
+
+## A later reading
+
+An independent review read the count of places and ran its test, and found no fault. It also read the change to the script of review-1860, and found it stricter.

@@ -29,3 +29,7 @@ The test above fails with either half of the fix taken out. The drill above fail
 ## The cost
 
 On a long link, a crowded cell is sent pages of 160 KiB or more instead of 32 KiB. Their rate is about what it is sent on a short link.
+
+## A later reading
+
+An independent review read the fix, and found no fault. It did not try a link that is both long and narrow.

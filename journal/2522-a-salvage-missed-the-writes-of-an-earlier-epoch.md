@@ -25,3 +25,7 @@ if its heir had a gap, or had been backfilled and yet has a cut-off of zero. Bot
 Such a salvage is longer, and lists keys that the heir still has. It sets `uncertain` and `partial`. No format changes.
 
 Deletes of the earlier epochs are not listed, because the rows do not show them. A standby that goes back to the middle of its backfill still lost rows; that is [2364](2364-an-heir-went-back-to-the-middle-of-its-backfill.md).
+
+## A later reading
+
+An independent review ran the stories and read the fix. It found no fault in it, but [2366](2366-a-split-hid-a-gap-from-a-failover.md) could hide the gap.

@@ -24,3 +24,7 @@ The story fails without the fix in each of three seeds.
 ## The cost
 
 After a restore of the directory, a cell that holds such a fence ignores the whole map of a cell that has the later record, until either has heard how the failover ended, or the directory has passed that record on. It renews no lease on the fenced span meanwhile, as before 2420. No format changes.
+
+## A later reading
+
+An independent review read the three callers of `Believes`, and found no fault of safety. But the new check compared every fence with every span in an ordinary failover too, which took up to 289 ms with 6,000 spans. It now skips the fences of the present era, which cannot match. That was not timed again.

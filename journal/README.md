@@ -414,6 +414,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [2362](2362-an-old-home-that-never-pulled-was-freed.md) | review-2362 | fixed | A span moved, and its new home at once went back to older disks. The old home, now the standby, was replaced before any of its pulls was answered, and was freed. Orders and jobs from before the move were lost, and no salvage listed them. | `TestStoryAnOldHomeThatNeverPulledKeepsWhatTheNewHomeHasLost` and `TestStoryAJobOutlivesARestoreOfANewHomeThatTheOldOneNeverPulledFrom` in `internal/lab/sim` | yes, by `TestGoingBackSeeds` with seed 2241039 at `73966f1` |
 | [2363](2363-a-watermark-passed-a-write-after-a-receiver-restarted.md) | review-2363 | fixed | Just after a stream's receiver had restarted, remote reads stated a watermark, and lacked acknowledged writes up to it. The stream's cut-off in status was too late by the same few microseconds. | `TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting` in `internal/multicell/stream` | no |
 | [2364](2364-an-heir-went-back-to-the-middle-of-its-backfill.md) | review-2364 | fixed | A standby was restored to disks from the middle of its backfill, and was then promoted. An old order that it had not yet copied was neither at the new home nor listed by a salvage. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToTheMiddleOfItsBackfill` in `internal/lab/sim` | no |
+| [2366](2366-a-split-hid-a-gap-from-a-failover.md) | review-2366 | fixed | A span split, a range of its standby then went back, and the home was failed over. A write that had waited for the standby was neither at the new home nor listed by a salvage. | `TestStoryASalvageListsWhatAGapLacksFromBeforeItsSpanSplit` in `internal/lab/sim` | no |
 | [2380](2380-a-restored-home-accepted-jobs-alone.md) | review-2380 | fixed | A home was restored to disks from a time when its spans of jobs had no standby, and was cut off. It accepted jobs. When it was reconnected, the spans moved to their later standbys, and those jobs were silently lost. | `TestStoryAHomeRestoredToWhenItHadNoStandbyLosesNoChangeToJobs` and `TestStoryAHomeRestoredBesideAFormerStandbyLosesNoJob` in `internal/lab/sim`, and `verified_test.go` in `internal/multicell/spanmanager` | no |
 | [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md) | review-2381 | open | A restored home reached only its former standby, which had been cut off and replaced. The replacement was in a cell that the restored map called failed. The home accepted a job, which was dropped when the span moved to the replacement. | `TestStoryAHomeRestoredBesideAllTheCellsThatItKnowsLosesNoJob` in `internal/lab/sim` | no |
 | [2382](2382-a-restored-home-wrote-to-a-span-that-had-left.md) | review-2382 | fixed | A home was restored to a time when a table's span had no standby. The span had since moved, or been failed over. The home acknowledged writes while it was cut off, and they were neither kept nor listed. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsTheWritesOfBothHistories` in `internal/lab/sim` | no |

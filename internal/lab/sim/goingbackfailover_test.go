@@ -1188,3 +1188,36 @@ func TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToTheMi
 		l.wait(20 * time.Second)
 	})
 }
+
+// The span splits after the write that the standby then loses. The receiver keeps the end of the span that has split.
+func TestStoryASalvageListsWhatAGapLacksFromBeforeItsSpanSplit(t *testing.T) {
+	tellOfGoingBack(t, 6, func(l *orderLog, standby, home *site) { // A new cell splits the span that is not watched.
+		l.victim = standby
+		key := []byte("order")
+		for l.spanOf(key).Home.Cell != home.name {
+			key = append(key, '1')
+		}
+		parent := l.spanOf(key)
+		goBack := standby.prepareTrust(standby.rangeAt(parent.Standby.Table, keyspace.PositionOf(key)))
+		l.wait(3 * time.Second)
+		l.place(string(key), true)
+		l.wait(3 * time.Second)
+		l.must(len(l.placed) == 1, "the scene is not set: the order was not acknowledged")
+		newcomer := l.addCell()
+		split := l.until(fleetPatience, func() bool { return l.spanOf(key).ID != parent.ID })
+		l.must(split, "the scene is not set: the span did not split")
+		apart := l.routes.cut(l.routes.bothWays(newcomer, home, standby, l.directory))
+		l.wait(5 * time.Second)
+		half := l.spanOf(key)
+		l.must(half.Epoch == parent.Epoch && half.Standby.Copy == parent.Standby.Copy, "the scene is not set: %v", half)
+		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		goBack()
+		l.wait(15 * time.Second)
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+		l.must(err == nil, "the failover ended in %v", err)
+		l.wait(5 * time.Second)
+		l.routes.mend(away)
+		l.routes.mend(apart)
+		l.wait(20 * time.Second)
+	})
+}

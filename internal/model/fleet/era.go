@@ -58,7 +58,7 @@ func (m *Map) Believes(other *Map, from string) bool {
 // enough, because it may have been given other disks since. See journal/2560-a-cell-lifted-a-fence.md.
 func (m *Map) losesFenceTo(other *Map) bool {
 	return slices.ContainsFunc(m.Spans, func(fence Span) bool {
-		return fence.Phase == Fenced && slices.ContainsFunc(other.Spans, func(s Span) bool {
+		return fence.Phase == Fenced && fence.Revision.Era() < m.Era && slices.ContainsFunc(other.Spans, func(s Span) bool {
 			order := s.compareAge(fence)
 			return s.overlaps(fence) && s.Revision.Era() < m.Era && (order > 0 || order == 0 && s.Phase != Fenced)
 		})

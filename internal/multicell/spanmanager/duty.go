@@ -145,10 +145,11 @@ func (e *Envoy) verifyFollowers(t *actor.Task, s fleet.Span) {
 	}
 }
 
-// cutOf finds where a copy left its stream. One that never joined has no end.
+// cutOf finds where a copy left its stream. One that never joined has no end. The ends are in the order in which
+// they were made, and include those of the spans that it split from. An uncertain one has no time, and overrules those before it.
 func cutOf(ends []stream.End, bounds keyspace.Bounds, epoch fleet.Epoch) (cut fleet.Cut) {
 	for _, end := range ends {
-		if end.Epoch == epoch && end.Bounds.Contains(bounds.Table, bounds.First) && end.Cut.At >= cut.At {
+		if end.Epoch == epoch && end.Bounds.Contains(bounds.Table, bounds.First) && (end.Cut.At >= cut.At || end.Cut.Uncertain) {
 			cut = end.Cut
 		}
 	}
