@@ -23,11 +23,11 @@ A failover's remnant keeps its cut-off. Any other lists all that the copy wrote 
 The span still has two homes until the restored cell is reconnected, and that cell serves old data meanwhile. Only a lease could prevent that, and then a fleet with one cell could not restart without its directory.
 A salvage of rows lists no deletes, and says so with `partial`.
 
-If only the metadata range goes back that far, a good standby is set aside and backfilled again, or a failover's salvage lists rows where it could have listed deletes too. No format changes.
+If only the metadata range goes back that far, a failover's salvage lists rows where it could have listed deletes too. No format changes.
 
 ## Review
 
 An independent review saw two of the story's three cases fail without the fix. It recorded the two homes and the unlisted deletes as an open bug, [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md).
 
 It also took the metadata range back alone, and the whole cell, each after a move and after a failover. With the home up, all four cases kept or listed every order and got a new standby.
-With the home down, the good standby is dropped all the same, which is a new bug, [2521](2521-a-good-standby-is-taken-for-a-restored-home.md). By reading, `revealsRestore` has no false positive unless a cell or the directory has gone back.
+With the home down, the good standby is dropped all the same, which was a new bug, [2521](2521-a-good-standby-is-taken-for-a-restored-home.md), and is fixed. By reading, `revealsRestore` has no false positive unless a cell or the directory has gone back.

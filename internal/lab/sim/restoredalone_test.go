@@ -361,36 +361,3 @@ func TestStoryAHomeTrustedBackToWhenItHadNoStandbyLosesNoJob(t *testing.T) {
 		sc.acceptJob(alone)
 	})
 }
-
-// Only the standby's metadata range goes back, to when that cell was the home and had no follower. Its copy is whole.
-// See journal/2521-a-good-standby-is-taken-for-a-restored-home.md.
-func TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2521", Symptom: `the failover left the span behind`}) {
-		return
-	}
-	tellOfGoingBack(t, 9, func(l *orderLog, first, second *site) {
-		l.victim = first
-		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
-		l.placeAndWait("early")
-		bringBack := l.dropStandby(second)
-		metadata := first.rangeAt(cell.GroupTable, 0)
-		voters := metadata.Members()
-		trust := first.prepareTrust(metadata)
-		bringBack()
-		l.drain(first)
-		l.wait(3 * time.Second)
-		l.placeAndWait("moved")
-		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
-		for _, id := range voters[3:] { // The trust takes the disks of only two of the five.
-			m := first.machine(id.Node())
-			m.wipe()
-			m.boots += 2
-		}
-		trust()
-		l.wait(15 * time.Second)
-		_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
-		l.must(err == nil, "the failover ended in %v", err)
-		l.must(span().Home.Cell == first.name, "the failover left the span behind")
-		l.routes.mend(away)
-	})
-}

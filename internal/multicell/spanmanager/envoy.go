@@ -151,7 +151,8 @@ func (e *Envoy) learn(t *actor.Task, m *fleet.Map, from string) error {
 	if merged.Digest() == e.digest {
 		return nil
 	}
-	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes()), func(old fleet.Span) bool {
+	suspects := e.suspectHomes(t, merged)
+	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, suspects), func(old fleet.Span) bool {
 		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool { return s.Strands(old) })
 	})
 	// The cell's nodes and receivers ignore a map whose serial is not above the last that they had. The record may have

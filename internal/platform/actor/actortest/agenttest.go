@@ -14,6 +14,7 @@ import (
 // A Cell is what a World has under one name.
 type Cell struct {
 	Methods actor.Methods
+	Control func(kv.Command) kv.Result // It answers for the ranges of the cell's copies, if it is set.
 
 	Down  bool          // It hears nothing.
 	Aloof bool          // It hears no calls, but its own agents reach its rows.
@@ -85,6 +86,8 @@ func (c *Cell) run(t *actor.Task, cmd kv.Command) kv.Result {
 	switch {
 	case op.Kind == kv.Call:
 		return c.Methods.Serve(t, &cmd)
+	case op.Kind == kv.Control && c.Control != nil:
+		return c.Control(cmd)
 	case op.Kind != kv.Get && op.If.Version != row.Version:
 		return kv.Result{Code: kv.ConditionFailed}
 	case op.Kind == kv.Put:
