@@ -35,7 +35,7 @@ Their checks are unchanged. With `returningFollowers` switched off, every one of
 
 ## What is left
 
-An operator can still overrule a move, by vouching for the old home or by a failover that ends before any cell that knows better is heard. See [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md).
+An operator can still overrule a move, by vouching for the old home or by a failover that ends before any cell that knows better is heard. [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) reopens such a span if its old home has freed its copy.
 
 ## The cost
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -82,9 +81,6 @@ func TestStoryAFailoverIsCalledOffByNewsOfAMoveThatComesAfterItsFence(t *testing
 
 // Here the operator also vouches for the old home, which is alive.
 func TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2421", Symptom: `cannot reach the record of its jobs`, Soak: true}) {
-		return
-	}
 	tellOfFleetJobsWith(t, fourCells(), func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		span := func() fleet.Span { return sc.docket(service) }
@@ -92,8 +88,27 @@ func TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy(t *testi
 		sc.acceptJob(service)
 		before := sc.moveWithoutStandby(span)
 		sc.expect("the old home had freed its copy", func() bool { return sc.home.latest.Abandons(first.Bounds(first.Home)) })
+		later := sc.jobBeside(service, "later")
+		sc.acceptJob(later)
 		sc.overrule(before, span, 0)
 		sc.mustHaveJob(service)
+		sc.mustHaveJob(later)
+	})
+}
+
+func TestStoryATableKeepsItsWritesThoughAnOperatorOverrulesItsMoveFromAFreedCopy(t *testing.T) {
+	settings := plainFleet()
+	settings.cells = 4
+	tellOfFleet(t, settings, func(sc *scene) {
+		sc.shoppers.running = false // The operator gives other spans two homes, as docs/cells.md warns.
+		first := sc.span()
+		before := sc.moveWithoutStandby(sc.span)
+		sc.expect("the old home had freed its copy", func() bool { return sc.home.latest.Abandons(first.Bounds(first.Home)) })
+		later := sc.span().Home
+		sc.serve(sc.write())
+		sc.overrule(before, sc.span, 0)
+		sc.expect("the later home had the span again", func() bool { return sc.span().Home == later && sc.span().Epoch == 3 })
+		sc.serve(sc.write())
 	})
 }
 

@@ -141,6 +141,8 @@ func (d *desk) Roster() (addrs []string, nodes int) {
 	return addrs, len(m.Nodes)
 }
 
+func (d *desk) CellMap() *cell.Map { return d.process.member.known }
+
 func (d *desk) StreamsTrustEpoch() cell.TrustEpoch {
 	return d.process.member.known.TrustEpochOfTable(fleet.StreamTable)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -412,6 +413,36 @@ func TestStoryAHomeThatHasReplacedManyStandbysLosesNoJobToASingleFence(t *testin
 		sc.acceptJob(service)
 		sc.overrule(before, span, 0)
 		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+	})
+}
+
+// An operator overrules a span's move from a freed copy. The later home stays away, so only a failover to the stale standby
+// can reopen the span. See journal/2421-a-span-that-is-given-back-to-a-freed-copy.md.
+func TestStoryASpanWhoseHomeHasFreedItsCopyIsReportedAndCanBeFailedOver(t *testing.T) {
+	leaveToSoak(t)
+	tellOfFleetJobsWith(t, fourCells(), func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		span := func() fleet.Span { return sc.docket(service) }
+		first := span()
+		sc.acceptJob(service)
+		before := sc.moveWithoutStandby(span)
+		sc.expect("the old home had freed its copy", func() bool { return sc.home.latest.Abandons(first.Bounds(first.Home)) })
+		later := sc.site(span().Home.Cell)
+		sc.overrule(before, span, 0)
+		away := sc.isolate(later)
+		sc.await("the report of the freed copy", func() error {
+			o, err := ask[directory.Overview](sc.directory, directory.MethodOverview, struct{}{})
+			if !slices.ContainsFunc(o.Problems, func(p adminapi.Problem) bool { return p.Code == directory.CodeCopyFreed }) {
+				return fmt.Errorf("the problems are %v, and the error is %v", o.Problems, err)
+			}
+			return nil
+		})
+		sc.wait(10 * time.Second)
+		sc.must(span().Home == first.Home, "the span went to %v, although its later home was silent", span().Home)
+		_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.home))
+		sc.must(err == nil && span().Home == first.Standby.Copy, "the failover ended in %v, with %v", err, span())
+		sc.routes.mend(away)
 		sc.mustHaveJob(service)
 	})
 }

@@ -69,7 +69,7 @@ func (d *Directory) overview(t *actor.Task, _ struct{}) (Overview, error) {
 
 func (d *draft) overview(sightings map[string]sighting) Overview {
 	o := Overview{Map: d.Map, Streams: d.describeStreams(d.Map.Spans, sightings), Unsettled: d.unsettled()}
-	o.Problems = slices.Concat(d.cellProblems(), streamProblems(o.Streams), d.unprotected())
+	o.Problems = slices.Concat(d.cellProblems(), d.freedHomes(), streamProblems(o.Streams), d.unprotected())
 	return o
 }
 
@@ -184,6 +184,8 @@ func (d *draft) holdUp(s fleet.Span) string {
 		return fmt.Sprintf("waits for %s to confirm it to the restarted directory", cmp.Or(d.unconfirmed(s), d.unheard()))
 	case s.Phase != fleet.Serving:
 		return "is " + string(s.Phase)
+	case d.homeIsFreed(s):
+		return fmt.Sprintf("is closed, because %s has freed its copy", s.Home.Cell)
 	case d.laggard(s) != "":
 		return d.waitsOn(d.laggard(s), "to take it up")
 	case s.Incoming != nil && !d.standing(s, *s.Incoming).Ready:

@@ -89,10 +89,14 @@ func (d *draft) advance(s fleet.Span) {
 		d.resume(s, "failover called off")
 	case s.HomeBehind:
 		d.finishRescue(s)
+	case reinstating(s):
+		d.finishReinstatement(s)
 	case s.Phase == fleet.Frozen:
 		d.finishMove(s)
 	case awaitsCut(s):
 		d.recordCuts(s)
+	case d.laterHome(s) >= 0:
+		d.beginReinstatement(s)
 	case d.needsRescue(s):
 		d.beginRescue(s)
 	case s.Incoming != nil && d.hopeless(s):

@@ -116,6 +116,9 @@ func (e *Envoy) keepAssigned(t *actor.Task, s fleet.Span, d *duty) {
 
 func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 	actor.Each(t, e.copiesHere(s), func(t *actor.Task, c fleet.Copy) {
+		if e.isFreedRemnant(s, c) {
+			return
+		}
 		sum := e.assignAll(t, e.assignment(s, c), &herald{span: s})
 		if c == s.Home && s.Standby != nil && s.Incoming != nil {
 			d.report.Unsent = sum.sent + 1

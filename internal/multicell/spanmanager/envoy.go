@@ -16,6 +16,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
@@ -29,6 +30,9 @@ type Cell interface {
 
 	// StreamsTrustEpoch returns the latest of any range of fleet.StreamTable.
 	StreamsTrustEpoch() cell.TrustEpoch
+
+	// CellMap returns the cell's own map, as the node knows it.
+	CellMap() *cell.Map
 
 	// Hold asks the steward to keep these copies and no others, unless it has been
 	// asked with a higher serial. Done is called as an agent.World would call it.
@@ -55,6 +59,8 @@ type state struct {
 	Strays []fleet.Span `json:"strays,omitempty"`
 
 	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
+
+	Freed []keyspace.Bounds `json:"freed,omitempty"` // Copies that the map names again. See freedIn.
 }
 
 // An Envoy lasts for as long as its record is its own.
@@ -159,7 +165,7 @@ func (e *Envoy) learn(t *actor.Task, m *fleet.Map, from string) error {
 	// gone back without them, if an operator has trusted an old replica of the metadata range. So a serial is never less
 	// than the cell time. See journal/883-a-span-manager-that-went-back.md.
 	serial := max(e.serial+1, uint64(max(0, t.Wall())))
-	next := state{Serial: serial, Map: *merged, Strays: strays, Ended: e.endedBy(merged)}
+	next := state{Serial: serial, Map: *merged, Strays: strays, Ended: e.endedBy(merged), Freed: e.freedIn(merged)}
 	if err := e.record.Save(t, next); err != nil {
 		return err
 	}

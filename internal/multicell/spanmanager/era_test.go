@@ -37,6 +37,8 @@ type untrustedCell struct{ Cell }
 
 func (untrustedCell) TrustEpoch() cell.TrustEpoch { return 0 }
 
+func (untrustedCell) CellMap() *cell.Map { return new(cell.Map) }
+
 func mapInEra(era fleet.Era) *fleet.Map {
 	return &fleet.Map{Era: era, Cells: []fleet.Cell{{Name: "home", CellID: "id"}}, Spans: []fleet.Span{followed("west")}}
 }

@@ -34,6 +34,9 @@ func (w wreck) heirMayLackEarlierEpochs() bool {
 func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 	for _, s := range fleet.OfUsers(e.spans) {
 		for _, r := range s.Remnants {
+			if e.isFreedRemnant(s, r.Copy) {
+				continue
+			}
 			if d := e.duties[s.ID]; r.Unchecked != 0 && d.isFor(s) {
 				ahead, checked := d.report.Ahead[r.Table]
 				if checked && !ahead {

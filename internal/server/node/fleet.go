@@ -215,6 +215,9 @@ func (d *fleetDesk) Roster() (addrs []string, nodes int) {
 	return m.Contacts(), nodes
 }
 
+// CellMap implements actorhost.Node.
+func (d *fleetDesk) CellMap() *cell.Map { return d.member.Map() }
+
 // StreamsTrustEpoch implements actorhost.Node.
 func (d *fleetDesk) StreamsTrustEpoch() cell.TrustEpoch {
 	return d.member.Map().TrustEpochOfTable(fleet.StreamTable)

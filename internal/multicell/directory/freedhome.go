@@ -1,0 +1,86 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// This file reopens a span whose record names a home that has freed its copy.
+//
+// That happens if an operator has a restored directory overrule a move that it had forgotten. The span's later home is
+// then set aside as a stray, and the earlier one has nothing to serve. An empty copy would deny that the keys exist, so
+// the stray becomes the home again. Nothing is lost by that, because a copy with no ranges has acknowledged nothing.
+//
+// It takes two records, like a move. The first freezes the span. Once the home has stored that and still has no ranges,
+// none that a late node brings back can serve. See journal/2421-a-span-that-is-given-back-to-a-freed-copy.md.
+
+// CodeCopyFreed is the problem of a span whose home has no copy of it.
+const CodeCopyFreed = "copy_freed"
+
+func (d *draft) homeIsFreed(s fleet.Span) bool { return d.account(s, s.Home.Cell).Freed }
+
+// laterHome returns the index of the remnant that should replace a span's freed home, or -1.
+//
+// The choice must be beyond doubt, and is otherwise left to an operator. So every cell must have had its chance to
+// report a stray, there must be only one, and it must have ranges for the whole span.
+func (d *draft) laterHome(s fleet.Span) int {
+	unheard := func(c fleet.Cell) bool { return !d.live(c.Name) || !d.Map.Hears(c.Name) }
+	if !d.homeIsFreed(s) || slices.ContainsFunc(d.Map.Cells, unheard) {
+		return -1
+	}
+	isStray := func(r fleet.Remnant) bool { return r.Stray }
+	i := slices.IndexFunc(s.Remnants, isStray)
+	if i < 0 || slices.ContainsFunc(s.Remnants[i+1:], isStray) {
+		return -1
+	}
+	r := s.Remnants[i]
+	if r.Epoch <= s.Epoch || r.Failover != 0 || r.Whole || !d.account(s, r.Cell).Enacted {
+		return -1
+	}
+	return i
+}
+
+// reinstating reports whether a span is between the two records. Any other frozen span has a follower.
+func reinstating(s fleet.Span) bool { return s.Phase == fleet.Frozen && len(s.Followers()) == 0 }
+
+// beginReinstatement drops the followers too. They follow the freed copy, so the later home has gone on from them.
+func (d *draft) beginReinstatement(s fleet.Span) {
+	d.amend(s, func(n *note) { n.To, n.Condemned = "", false })
+	s.Phase = fleet.Frozen
+	s.Standby, s.Incoming = nil, nil
+	d.put(s, "frozen, because its home has freed its copy")
+}
+
+func (d *draft) finishReinstatement(s fleet.Span) {
+	i := d.laterHome(s)
+	if i < 0 {
+		if d.age(s) >= d.pace.Silence {
+			d.resume(s, "move put off")
+		}
+		return
+	}
+	later := s.Remnants[i]
+	d.Notes[s.ID] = note{Origin: d.originAfter(s, later.Cell), Began: d.reading()}
+	s.Remnants = slices.Delete(slices.Clone(s.Remnants), i, i+1)
+	s.Epoch = later.Epoch + 1
+	s.Began = d.wall
+	s.Phase = fleet.Serving
+	s.Handover = 0
+	s.Home = later.Copy
+	s.AwaitsStandby = d.tableOf(s).LagLimit > 0
+	d.put(s, "given back to its later home")
+}
+
+// freedHomes returns a problem for each cell that has freed the copy of a span whose home it is.
+func (d *draft) freedHomes() (problems []adminapi.Problem) {
+	const format = "%s has freed its copy of table %s, so spans are closed (%d); they reopen if a later home reports and " +
+		"every cell is up, or else see `cellstone cell failover %[1]s --dry-run`"
+	for _, c := range d.Map.Cells {
+		if closed := d.spans(func(s fleet.Span) bool { return s.Home.Cell == c.Name && d.homeIsFreed(s) }); len(closed) > 0 {
+			problems = append(problems, problem(CodeCopyFreed, format, c.Name, closed[0].Table, len(closed)))
+		}
+	}
+	return problems
+}
