@@ -26,7 +26,7 @@ A cell cannot tell a restore from a restart. So its scheduler refuses to submit,
 Until then, a span with no standby also acknowledges no tasks that another cell passes to it.
 
 Two options were not built. To merge the two histories would cost no availability, but both may have a job of the same name, and tasks that they have passed to other cells.
-To wait for the directory in every case would stop a cell's jobs whenever it restarts while the directory is down. [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md) is what that choice leaves open.
+To wait for the directory in every case would stop a cell's jobs whenever it restarts while the directory is down. [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md) is what that choice left open.
 The same restore also lost writes to tables; see [2382](2382-a-restored-home-wrote-to-a-span-that-had-left.md).
 
 ## The tests

@@ -121,6 +121,8 @@ func (c *clerk) keepPosting(t *actor.Task, f *file) {
 // handOver stops the tasks of a docket that has left, and then tells its new home,
 // which would otherwise wait their leases out.
 func (c *clerk) handOver(t *actor.Task, f *file) {
+	c.handOvers[c.id]++
+	defer func() { c.handOvers[c.id]-- }()
 	defer f.Close()
 	c.board(t)
 	f.lost = true

@@ -96,13 +96,29 @@ func (s *Scheduler) submit(t *actor.Task, submission Submission) (a adminapi.Acc
 	if standby := s.atlas.spans[f.ID].Standby; standby != nil {
 		a.Standby = standby.Cell
 	}
-	return a, s.commit(t, f, a.Name, MethodSubmit, changed)
+	return a, s.commit(t, f, engine.Request{Name: a.Name, Submit: &req, Caller: submission.Caller}, MethodSubmit, changed)
 }
 
 // commit returns nil once a change would survive the loss of the cell.
-func (s *Scheduler) commit(t *actor.Task, f *file, name, method string, changed bool) error {
+func (s *Scheduler) commit(t *actor.Task, f *file, r engine.Request, method string, changed bool) error {
+	name, provisional := r.Name, !s.mapIsConfirmed()
+	if last := f.pendingSeals[name]; last != nil && last.provisional != provisional {
+		changed = true // That seal may have been answered by a former standby.
+	}
 	pending := f.sealFor(name, method, changed, t.Now())
-	if s.await(t, f, pending) {
+	if pending.request == nil {
+		f.Stamp(&r)
+		if provisional {
+			s.makeProvisional(f, &r)
+		}
+		pending.request, pending.provisional = &r, provisional
+		pending.through = f.lastChange()
+	}
+	if provisional {
+		s.provisionalCommits++
+		defer func() { s.provisionalCommits-- }()
+	}
+	if s.await(t, f, pending) && (!provisional || s.storeProvisional(t, *pending.request)) {
 		if f.pendingSeals[name] == pending {
 			delete(f.pendingSeals, name)
 		}
@@ -121,7 +137,7 @@ func (s *Scheduler) stop(t *actor.Task, req adminapi.JobRequest) (none struct{},
 	if err := f.Stop(req.Name); err != nil {
 		return none, err
 	}
-	return none, s.commit(t, f, req.Name, MethodStop, f.lastChange() != before)
+	return none, s.commit(t, f, engine.Request{Name: req.Name}, MethodStop, f.lastChange() != before)
 }
 
 func (s *Scheduler) scale(t *actor.Task, req Scaling) (none struct{}, err error) {
@@ -144,7 +160,7 @@ func (s *Scheduler) scale(t *actor.Task, req Scaling) (none struct{}, err error)
 	}
 	changed := f.lastChange() != before
 	f.Deal(req.Name, cells, s.atlas)
-	return none, s.commit(t, f, req.Name, MethodScale, changed)
+	return none, s.commit(t, f, engine.Request{Name: req.Name, Count: &req.Count, Caller: req.Caller}, MethodScale, changed)
 }
 
 func (s *Scheduler) cellsToSpreadOver(t *actor.Task, name string) (cells []string) {

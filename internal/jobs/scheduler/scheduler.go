@@ -44,6 +44,7 @@ const (
 	methodRelease = "release"       // dispatch.Release, and nothing.
 	methodReserve = "reserve"       // reserveRequest, []engine.Reservation.
 	methodRelay   = "checkin-relay" // engine.Relay, job.Orders.
+	methodReplay  = "replay"        // replay, replayResult.
 )
 
 const (
@@ -74,6 +75,9 @@ type Config struct {
 
 	// Verification says how well it is known that Fleet's map does not come from old disks. It is set if Fleet is.
 	Verification func() fleet.Verification
+
+	// Confirmed reports whether the directory itself has verified the map, and the ranges of jobs follow it. It is set if Fleet is.
+	Confirmed func() bool
 }
 
 // state is what a leader leaves its successor, beside the dockets.
@@ -99,6 +103,11 @@ type Scheduler struct {
 	atlas   *atlas
 	clerks  [engine.Dockets + 1]*clerk // By docket. Nil for those that are not at home here.
 	tended  map[string]bool            // Cells that have a task to share with them.
+
+	// See provisional.go.
+	mayHaveProvisional bool                    // The metadata range may hold requests to replay.
+	provisionalCommits int                     // Requests that may yet be stored there.
+	handOvers          [engine.Dockets + 1]int // By job shard, those that are under way.
 }
 
 // Open takes the cell's scheduling over from whoever had it.
@@ -113,6 +122,7 @@ func Open(t *actor.Task, config Config) (*Scheduler, error) {
 	s := &Scheduler{
 		config: config, record: record, storing: record.Value, started: t.Now(), root: t, tended: map[string]bool{},
 		core: engine.New(config.Name, config.Region, record.Value.Silent, t.Now()), atlas: newAtlas(config),
+		mayHaveProvisional: true,
 	}
 	s.core.InheritAbandoned(record.Value.Abandoned)
 	s.learnMembers(t)
@@ -142,6 +152,7 @@ func (s *Scheduler) Methods() actor.Methods {
 		methodRelease:     actor.Typed(s.release),
 		methodReserve:     actor.Typed(s.reserve),
 		methodRelay:       actor.Typed(s.relayed),
+		methodReplay:      actor.Typed(s.replay),
 	}
 }
 
@@ -152,6 +163,9 @@ func (s *Scheduler) Run(t *actor.Task) error {
 	t.Go(s.keepPlacing)
 	t.Go(s.keepNudging)
 	t.Go(s.keepRolling)
+	if !s.atlas.alone() {
+		t.Go(s.keepReplaying)
+	}
 	for !s.record.Lost() {
 		s.atlas.update()
 		s.reviewClerks(t)

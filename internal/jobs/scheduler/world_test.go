@@ -240,6 +240,7 @@ func (s *site) elect() {
 	if s.known != nil {
 		config.Fleet = func() *fleet.Map { return s.known }
 		config.Verification = func() fleet.Verification { return fleet.VerifiedByDirectory }
+		config.Confirmed = func() bool { return true }
 	}
 	s.leader, s.root = p, p.tasks.Go(func(t *actor.Task) { t.Sleep(actor.Forever) })
 	s.post = actor.Keep(s.root, config.Logger, func(t *actor.Task) (*Scheduler, error) {

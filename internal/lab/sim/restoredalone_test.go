@@ -152,9 +152,6 @@ func TestStoryAHomeRestoredBesideAFormerStandbyLosesNoJob(t *testing.T) {
 
 // The restored map calls the third cell failed, so the home does not ask it.
 func TestStoryAHomeRestoredBesideAllTheCellsThatItKnowsLosesNoJob(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2381", Symptom: `there is no job named "alone`}) {
-		return
-	}
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		sc.failOver(sc.third, anyLoss)
 		sc.wait(10 * time.Second) // Its spans get new standbys.
@@ -188,6 +185,194 @@ func (sc *scene) restoreBesideFormerStandby(service *jobcheck.Order) {
 	if accepted {
 		sc.mustHaveJob(alone)
 	}
+}
+
+// A staleHome has been restored beside all the cells that it knows, and accepts changes to jobs.
+type staleHome struct {
+	*scene
+	old *jobcheck.Order // A service from before the disks were copied.
+}
+
+// tellOfAStaleHome replaces the standby of a service with the third cell, which the home's old disks call failed. Meanwhile
+// is called between that and the restore. Prepare copies whatever is to be restored.
+func tellOfAStaleHome(t *testing.T, prepare func(*scene) (goBack func()), meanwhile, story func(staleHome)) {
+	tellOfFleetJobs(t, func(sc *scene, old *jobcheck.Order) {
+		h := staleHome{sc, old}
+		old.Spec.Count = 0
+		sc.failOver(sc.third, anyLoss)
+		sc.wait(10 * time.Second)
+		sc.acceptJob(old)
+		sc.isolate(sc.standby)
+		sc.wait(2 * time.Second)
+		goBack := prepare(sc)
+		sc.failBack(sc.third)
+		_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.standby))
+		sc.must(err == nil, "the failover of the standby ended in %v", err)
+		sc.expectStandbyToLeave(func() fleet.Span { return sc.docket(old) }, sc.standby)
+		sc.acceptJob(sc.jobBeside(old, "later"))
+		meanwhile(h)
+		sc.part(sc.home, sc.third, sc.directory)
+		goBack()
+		between := sc.routes.bothWays(sc.home, sc.standby)
+		sc.routes.drop(between)
+		sc.routes.mend(between)
+		sc.wait(5 * time.Second)
+		story(h)
+		sc.mustHaveJob(sc.jobBeside(old, "later"))
+		h.stop(old)
+	})
+}
+
+func restoreHome(sc *scene) (goBack func()) { return sc.home.prepareRestore() }
+
+func (h staleHome) accept(method string, req any) {
+	h.must(h.offerToHome(method, req), "the scene is not set: the restored home refused to %s", method)
+}
+
+func (h staleHome) submit(o *jobcheck.Order) {
+	h.accept(scheduler.MethodSubmit, adminapi.SubmitRequest{Spec: o.Spec, RequestID: "stale " + o.Spec.Name})
+}
+
+// stop goes to the real home.
+func (h staleHome) stop(o *jobcheck.Order) {
+	h.await("stopping the job", func() error {
+		_, err := ask[struct{}](h.owners.home(o.Spec.Name), scheduler.MethodStop, adminapi.JobRequest{Name: o.Spec.Name})
+		return err
+	})
+}
+
+func (h staleHome) reconnect() {
+	h.reconnectAll()
+	h.wait(40 * time.Second)
+}
+
+func (h staleHome) mustBeStopped(o *jobcheck.Order, want bool) {
+	state := h.statusOf(o).State
+	h.must(want == (state == adminapi.Stopped), "%s is %v", o.Spec.Name, state)
+}
+
+// See journal/2381-a-restored-home-beside-cells-that-are-as-stale.md.
+func TestStoryTheRequestsThatAStaleHomeAcceptedAreReplayed(t *testing.T) {
+	tellOfAStaleHome(t, restoreHome, func(staleHome) {}, func(h staleHome) {
+		kept, canceled := h.jobBeside(h.old, "alone"), h.jobBeside(h.old, "canceled")
+		kept.Spec.Count = 1
+		h.submit(kept)
+		h.submit(canceled)
+		h.accept(scheduler.MethodStop, adminapi.JobRequest{Name: canceled.Spec.Name})
+		h.accept(scheduler.MethodStop, adminapi.JobRequest{Name: h.old.Spec.Name})
+		powerCycle(h.home)
+		h.reconnect()
+		h.mustBeStopped(canceled, true)
+		h.mustBeStopped(h.old, true)
+		running := h.statusOf(kept).Counts.Running
+		h.must(running == 1, "the replayed job runs %d tasks", running)
+		h.stop(kept)
+	})
+}
+
+func TestStoryAReplayUndoesNoLaterRequestAtTheRealHome(t *testing.T) {
+	failOver := func(h staleHome) {
+		h.part(h.home, h.third, h.directory)
+		_, err := h.operator.awaitFailover(failoverAtAnyCost(h.home))
+		h.must(err == nil, "the failover of the home ended in %v", err)
+	}
+	tellOfAStaleHome(t, restoreHome, failOver, func(h staleHome) {
+		kept, canceled := h.jobBeside(h.old, "alone"), h.jobBeside(h.old, "canceled")
+		h.submit(kept)
+		h.submit(canceled)
+		h.accept(scheduler.MethodStop, adminapi.JobRequest{Name: h.old.Spec.Name})
+		h.wait(time.Second)
+		for _, o := range []*jobcheck.Order{canceled, h.old} {
+			h.await("submitting to the real home", func() error {
+				_, err := ask[adminapi.Acceptance](h.third, scheduler.MethodSubmit, adminapi.SubmitRequest{Spec: o.Spec})
+				return err
+			})
+		}
+		h.stop(canceled)
+		h.reconnect()
+		h.mustBeStopped(kept, false)
+		h.mustBeStopped(canceled, true)
+		h.mustBeStopped(h.old, false)
+	})
+}
+
+// One batch node runs on, cut off, and tells the restored span manager that its map was verified.
+func TestStoryAHomeRestoredBesideANodeThatRanOnLosesNoJob(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.dropStandbyOf(service)
+		sc.wait(3 * time.Second)
+		all := sc.home.machines
+		away := sc.home.network.isolate(all[len(all)-1])
+		disks := sc.home.backUp()
+		sc.reconnectAll()
+		sc.failBack(sc.standby)
+		sc.acceptJob(service)
+		sc.isolate(sc.home)
+		sc.home.machines = all[:len(all)-1]
+		sc.home.restore(disks)
+		sc.home.machines = all
+		sc.home.network.reconnect(away)
+		sc.home.calm()
+		sc.wait(10 * time.Second)
+		alone := sc.jobBeside(service, "alone")
+		staleHome{scene: sc}.submit(alone)
+		sc.reconnectAll()
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+		sc.mustHaveJob(alone)
+	})
+}
+
+// See journal/2600-jobs-of-a-restored-home-that-are-not-replayed.md.
+func TestStoryAJobOutlivesTheStaleHomeThatAcceptedIt(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2600", Symptom: `there is no job named "alone`}) {
+		return
+	}
+	tellOfAStaleHome(t, restoreHome, func(staleHome) {}, func(h staleHome) {
+		alone := h.jobBeside(h.old, "alone")
+		h.submit(alone)
+		h.home.destroy()
+		h.reconnectAll()
+		_, err := h.operator.awaitFailover(failoverAtAnyCost(h.home))
+		h.must(err == nil, "the failover of the home ended in %v", err)
+		h.mustHaveJob(alone)
+	})
+}
+
+func TestStoryAHomeRestoredWithTheDirectoryLosesNoJob(t *testing.T) {
+	restoreHomeAndDirectory(t, 20*time.Second)
+}
+
+func TestStoryAHomeRestoredWithTheDirectoryLosesNoJobToAStandbyThatReturnsLate(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2600", Symptom: `there is no job named "alone`}) {
+		return
+	}
+	restoreHomeAndDirectory(t, 5*time.Minute+20*time.Second)
+}
+
+// restoreHomeAndDirectory keeps the real standby away for a time after the restored home has accepted a job.
+func restoreHomeAndDirectory(t *testing.T, away time.Duration) {
+	restoreBoth := func(sc *scene) func() {
+		home, directory := sc.home.prepareRestore(), sc.directory.prepareRestore()
+		return func() {
+			sc.isolate(sc.third)
+			home()
+			directory()
+			between := sc.routes.bothWays(sc.home, sc.directory)
+			sc.routes.drop(between)
+			sc.routes.mend(between)
+		}
+	}
+	tellOfAStaleHome(t, restoreBoth, func(staleHome) {}, func(h staleHome) {
+		alone := h.jobBeside(h.old, "alone")
+		h.submit(alone)
+		h.third.each((*machine).cutPower) // Minutes of its polling would count as a storm of messages.
+		h.wait(away)
+		h.third.each((*machine).start)
+		h.reconnect()
+		h.mustHaveJob(alone)
+	})
 }
 
 // placeAlone places an order at a copy that takes itself for the home.

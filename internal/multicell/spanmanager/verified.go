@@ -2,6 +2,7 @@ package spanmanager
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -28,7 +29,15 @@ type verification struct {
 	trustEpoch cell.TrustEpoch
 	level      fleet.Verification
 	compared   map[string]bool // The other cells whose maps it has merged.
+
+	answered  bool          // The directory has answered this very span manager.
+	waited    time.Duration // Since then, without a confirmation.
+	confirmed bool          // See Envoy.Confirmed.
 }
+
+// unheardPatience bounds the wait for a cell that the directory has not heard in its era. That cell may be gone for good,
+// and requests pile up in the metadata range meanwhile. See journal/2600-jobs-of-a-restored-home-that-are-not-replayed.md.
+const unheardPatience = 5 * time.Minute
 
 // currentVerification starts afresh if the trust epoch has changed.
 func (e *Envoy) currentVerification() *verification {
@@ -41,6 +50,22 @@ func (e *Envoy) currentVerification() *verification {
 // Verification returns how well it is known that the stored map does not come from old disks.
 func (e *Envoy) Verification() fleet.Verification { return e.currentVerification().level }
 
+// Confirmed reports whether the directory has answered this span manager, and the ranges of jobs have since been seen to have
+// the roles that the map gives them. Other cells and running nodes can be as stale as the map, and until then a range may
+// still go by a former standby. See journal/2381-a-restored-home-beside-cells-that-are-as-stale.md.
+func (e *Envoy) Confirmed() bool {
+	v := e.currentVerification()
+	// The directory may have been restored too, and then only such a cell knows better.
+	unheard := func(c fleet.Cell) bool { return !e.fleet.Hears(c.Name) }
+	if v.answered && !v.confirmed && (v.waited >= unheardPatience || !slices.ContainsFunc(e.fleet.Cells, unheard)) {
+		v.confirmed = !slices.ContainsFunc(e.homes(), func(s fleet.Span) bool {
+			d := e.duties[s.ID]
+			return s.System() && !(d.isFor(s) && d.report.Enacted)
+		})
+	}
+	return v.confirmed
+}
+
 // noteComparison takes the answer to a petition, after learn has. Its map is nil if it was the same as this cell's.
 func (e *Envoy) noteComparison(from string, theirs *fleet.Map) {
 	v := e.currentVerification()
@@ -49,6 +74,7 @@ func (e *Envoy) noteComparison(from string, theirs *fleet.Map) {
 	case from == fleet.DirectoryCell:
 		if merged {
 			v.level = fleet.VerifiedByDirectory
+			v.answered = true
 		}
 	case merged || e.fleet.Supersedes(theirs):
 		v.compared[from] = true
@@ -72,6 +98,9 @@ func (e *Envoy) uncomparedCells() (names []string) {
 func (e *Envoy) keepVerifying(t *actor.Task) {
 	for {
 		t.Sleep(fleet.RenewEvery)
+		if v := e.currentVerification(); v.answered && !e.Confirmed() {
+			v.waited += fleet.RenewEvery
+		}
 		if e.Verification() != fleet.Unverified || !slices.ContainsFunc(e.homes(), fleet.Span.System) {
 			continue
 		}

@@ -110,6 +110,7 @@ func (l *Liaison) openScheduler(t *actor.Task, envoy *spanmanager.Envoy) (*sched
 	config := scheduler.Config{Name: c.Cell, Region: c.Region, Cell: c.Jobs.Cell, Rand: c.Rand, Logger: c.Logger}
 	if !c.Alone {
 		config.Verification = envoy.Verification
+		config.Confirmed = envoy.Confirmed
 		none := new(fleet.Map)
 		config.Fleet = func() *fleet.Map {
 			if l.serial == 0 {
