@@ -32,7 +32,7 @@ The comparison misses the later writes if the cell's time went back with the res
 
 ## Review
 
-A second independent review showed that the case under "The cost" loses acknowledged writes. It is open as [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md).
+A second independent review showed that the case under "The cost" loses acknowledged writes. It became [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md).
 
 It read how the range's clock advances, and found no way for a voter that is merely behind to refuse a learner. If the map lacks the learner's move too, old disks serve with no trust.
 A sweep or a stream's pull then counts as serving, though no client has written, and the learner's copy is given up. That was only read, and needs more old disks than are promised.

@@ -48,10 +48,13 @@ func (s *survivingCopy) hasLaterLog(other *survivingCopy) bool {
 }
 
 // hasServedSince reports whether a voter went back to before a learner's copy, and has taken writes since. Such a voter
-// refuses that copy. See journal/2400.
+// refuses that copy. See journal/2400 and 2540.
 func (s *survivingCopy) hasServedSince(learner *survivingCopy) bool {
+	if s.Clock <= learner.Clock {
+		return s.AppliedEpoch == learner.AppliedEpoch && learner.Writers.Excludes(s.Writers)
+	}
 	isShorter := s.Range.Generation < learner.Range.Generation || s.Applied <= learner.Applied
-	return isShorter && s.Clock > learner.Clock && s.AppliedEpoch >= learner.AppliedEpoch
+	return isShorter && s.AppliedEpoch >= learner.AppliedEpoch
 }
 
 // isElectableLearner reports whether a node's replica is a learner, and most of its voters have room for its copy.

@@ -18,8 +18,9 @@ import (
 const (
 	// folderFormat stands for the whole folder. Version 1 kept every retry record under a key of its own,
 	// version 2 did not say which of its node's disks it was, or whether its cell was in a fleet, version 3 did not
-	// keep what a range had sent to a standby that it had replaced, and version 4 did not keep which leaders had sent it.
-	folderFormat = 5
+	// keep what a range had sent to a standby that it had replaced, version 4 did not keep which leaders had sent it,
+	// and version 5 did not name the leaders that had written in a range.
+	folderFormat = 6
 
 	identityFile = "identity.json"
 	mapFile      = "map.json"

@@ -138,7 +138,7 @@ func (f *fleet) putMap(n *node, m *cell.Map) {
 	f.must(err)
 	file, err := n.disk.Create("/map.json", vfs.WriteCategoryUnspecified)
 	f.must(err)
-	_, err = fmt.Fprintf(file, `{"format":5,"crc32c":%d,"content":%s}`, codec.Checksum(0, content), content)
+	_, err = fmt.Fprintf(file, `{"format":6,"crc32c":%d,"content":%s}`, codec.Checksum(0, content), content)
 	f.must(err)
 	f.must(file.Close())
 }

@@ -202,9 +202,6 @@ func TestStoryALearnerFromBeforeARestoreErasesNoLaterWrite(t *testing.T) {
 
 // The clocks go back with the disks. The sweep of an expired key has moved the learner's clock past the later writes.
 func TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBack(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2540", Symptom: `is not linearizable \(Illegal\)`}) {
-		return
-	}
 	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
 		st.telling = 3 // The learner's log has the later term, and its node is trusted.
 		st.insist([]cellcheck.Family{st.family}, func(f cellcheck.Family) kv.Op {
@@ -214,9 +211,41 @@ func TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBac
 	})
 }
 
-// restoreAllButALearner tells those two stories, and returns what status advised when the learner came back.
-// If clocksBack is set, the disks are that much older, and the clocks go back as far.
+// The clocks go back, and several leaders write in each history. The voters may all restart before the learner returns.
+func TestStoryVotersKnowThatALearnerLacksTheirWritesWithoutClocks(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(9, 3), func(st *stage) {
+		fork := fork{clocksBack: time.Minute, lostWriters: pick(st.dice, 1, 2, 12), laterWriters: pick(st.dice, 0, 3)}
+		fork.restartsVoters = st.chance(0.5)
+		advice := st.forkAtALearner(fork)
+		st.must(!strings.Contains(advice, "which was a learner"), "status says %q", advice)
+	})
+}
+
+// So many leaders have written in the learner's history that it no longer names those from the time of the old disks.
+func TestStoryALearnerErasesNoLaterWriteThoughTheClocksWentBackPastHundredsOfLeaders(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2640", Symptom: `is not linearizable \(Illegal\)`}) {
+		return
+	}
+	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
+		st.telling = 3 // The learner's log has the later term, and its node is trusted.
+		st.forkAtALearner(fork{clocksBack: time.Minute, lostWriters: cell.MaxWriters + 2})
+	})
+}
+
+// A fork describes the two histories of a range whose learner was left out of a restore.
+type fork struct {
+	clocksBack     time.Duration // The disks are at least that much older, and the clocks go back as far.
+	lostWriters    int           // So many leaders write just before the learner is added.
+	laterWriters   int           // And so many more after the first writes that follow the restore.
+	restartsVoters bool          // They restart after those writes.
+}
+
 func (st *stage) restoreAllButALearner(clocksBack time.Duration) (advice string) {
+	return st.forkAtALearner(fork{clocksBack: clocksBack})
+}
+
+// forkAtALearner tells those stories, and returns what status advised when the learner came back.
+func (st *stage) forkAtALearner(f fork) (advice string) {
 	h, m := st.watched(), &mishap{stage: st}
 	voters := st.holders(h)
 	learner := st.neighbor(voters[0])
@@ -234,8 +263,15 @@ func (st *stage) restoreAllButALearner(clocksBack time.Duration) (advice string)
 	for _, node := range st.machines {
 		old[node] = node.drive.image()
 	}
-	if clocksBack > 0 {
-		st.wait(clocksBack)
+	if f.clocksBack > 0 {
+		st.wait(f.clocksBack)
+	}
+	for i := range f.lostWriters {
+		st.lead(h, voters[i%3])
+		// Whether or not the restore undoes this write, the keys are the same.
+		st.insist([]cellcheck.Family{st.family}, func(f cellcheck.Family) kv.Op {
+			return kv.Op{Kind: kv.Delete, Key: f.Key(cellcheck.Fleeting)}
+		})
 	}
 	for i := range st.telling % 2 * 30 {
 		st.lead(h, voters[i%3])
@@ -250,15 +286,30 @@ func (st *stage) restoreAllButALearner(clocksBack time.Duration) (advice string)
 	}
 	st.killAllWithMap(oldMap)
 	st.latest = oldMap
-	if clocksBack > 0 {
-		st.each(func(node *machine) { node.stepClock(-clocksBack) })
+	if f.clocksBack > 0 {
+		st.each(func(node *machine) { node.stepClock(-f.clocksBack) })
 	}
 	st.forgetHistory()
 	st.meetBehindACut(st.besides(learner)...)
 	for range 5 {
 		st.write()
 	}
+	for range f.laterWriters {
+		leads := func(voter *machine) bool { return voter.replicas()[h.ID].Leader == voter.id }
+		leader := voters[slices.IndexFunc(voters, leads)]
+		leader.kill()
+		st.write()
+		leader.start()
+		st.wait(2 * time.Second)
+	}
 	st.wait(time.Second)
+	if f.restartsVoters {
+		for _, voter := range voters {
+			voter.cutPower()
+		}
+		st.meetBehindACut(st.besides(learner)...)
+		st.read()
+	}
 	st.forgetHistory() // The learner has other entries at the same indexes.
 	st.meetBehindACut(st.machines...)
 	st.wait(5 * time.Second)

@@ -114,6 +114,9 @@ type ReplicaSurvey struct {
 	// Clock is the range's hybrid logical clock as of that entry. It shows which of two histories has the later write.
 	Clock int64 `json:"clock,omitempty"`
 
+	// Writers shows whether a voter's last write is in a learner's history. Only a learner gives more than the latest name.
+	Writers Writers `json:"writers,omitzero"`
+
 	// Logged and LoggedTerm are the index and the term of the last entry in its log.
 	Logged     uint64 `json:"logged,omitempty"`
 	LoggedTerm uint64 `json:"logged_term,omitempty"`

@@ -16,7 +16,7 @@ import (
 const Magic = "\xceLLS"
 
 // Version is the protocol that this build speaks.
-const Version = 10
+const Version = 11
 
 const maxHelloSize = 16 << 10
 

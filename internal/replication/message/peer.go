@@ -74,6 +74,7 @@ type Candidacy struct {
 	Applied raftlog.Position `json:"applied"`
 	Last    raftlog.Position `json:"last"`  // Of its log.
 	Clock   int64            `json:"clock"` // See cell.ReplicaSurvey.Clock.
+	Writers cell.Writers     `json:"writers,omitzero"`
 }
 
 // The first byte of a message.

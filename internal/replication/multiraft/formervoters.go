@@ -40,7 +40,7 @@ func (h *Host) drop(r *replica.Replica, by cell.Range) {
 	survey := r.Survey()
 	survey = cell.ReplicaSurvey{
 		Range: own, Term: survey.Term, Applied: survey.Applied, AppliedEpoch: survey.AppliedEpoch, LoggedEpoch: survey.LoggedEpoch,
-		Logged: survey.Logged, LoggedTerm: survey.LoggedTerm, Clock: survey.Clock,
+		Logged: survey.Logged, LoggedTerm: survey.LoggedTerm, Clock: survey.Clock, Writers: survey.Writers,
 	}
 	h.roster.former[own.ID] = &formerVoter{seat: h.roster.byID[own.ID], survey: survey}
 	h.stop(r)

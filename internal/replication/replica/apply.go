@@ -102,6 +102,7 @@ func (r *Replica) applyEntry(entry *pb.Entry, update *store.Update) (audited boo
 	switch entry.Data[0] {
 	case entryEffects:
 		r.state.Meta = eval.ReadMeta(fields)
+		r.state.Writers.Note(entry.GetTerm(), entry.GetIndex(), entry.Data)
 		update.Effects = append(update.Effects, entry.Data[1:])
 	case entrySplit:
 		r.applySplit(cell.Split{At: keyspace.Position(fields.Word()), Right: cell.RangeID(fields.Uint())}, update)
@@ -137,14 +138,15 @@ func (r *Replica) applySplit(split cell.Split, update *store.Update) {
 		update.Discarded = &right.Bounds
 		return
 	}
-	update.Right = new(initialPart(right, r.state.Meta))
+	update.Right = new(initialPart(right, &r.state))
 	r.env.Host.Split(*update.Right, r.inquiry.Postdates(r.state.Index), r.Leads())
 }
 
 // initialPart returns the first state of a range that takes some of another's keys. A split in writes that were given up
 // may have had the same ID, and the new range must outrank that one too.
-func initialPart(part cell.Range, meta eval.Meta) store.State {
-	state := Initial(part, meta)
+func initialPart(part cell.Range, whole *store.State) store.State {
+	state := Initial(part, whole.Meta)
+	state.Writers = cell.Writers{Count: whole.Writers.Count, Names: whole.Writers.Names}
 	state.Term += uint64(part.TrustEpoch) * cell.TermsPerTrust
 	return state
 }
@@ -166,11 +168,12 @@ func (r *Replica) Carve(parts []cell.Range) store.Update {
 		}
 		fields := codec.NewReader(entry.Data[1:])
 		update.State.Index, update.State.Meta = entry.GetIndex(), eval.ReadMeta(fields)
+		update.State.Writers.Note(entry.GetTerm(), entry.GetIndex(), entry.Data)
 		update.Effects = append(update.Effects, entry.Data[1:])
 		r.mustParse(entry, fields.Err())
 	}
 	for _, part := range parts {
-		update.Revived = append(update.Revived, initialPart(part, update.State.Meta))
+		update.Revived = append(update.Revived, initialPart(part, &update.State))
 	}
 	return update
 }

@@ -361,6 +361,10 @@ func (r *Replica) Survey() cell.ReplicaSurvey {
 	survey.Recovering = !r.inquiry.Sound() || r.unmarking
 	survey.Stands = r.stands
 	survey.Clock = int64(r.state.Meta.Clock)
+	survey.Writers = r.state.Writers.Latest()
+	if r.isLearner() {
+		survey.Writers = r.state.Writers
+	}
 	if r.inquiry.Mute() {
 		survey.WaitsFor = r.inquiry.WaitsFor(r.testimony())
 	}

@@ -38,10 +38,14 @@ var (
 // Stands reports whether the replica is a learner that stands for election.
 func (r *Replica) Stands() bool { return r.stands }
 
+func (r *Replica) isLearner() bool {
+	member, _ := r.state.Range.ReplicaOn(r.env.Self)
+	return member.ID == r.id && member.Role == cell.Learner
+}
+
 // stand does nothing unless the replica is a learner with no leader. It reports whether the replica has begun to stand.
 func (r *Replica) stand() bool {
-	isLearner := slices.Contains(r.state.Range.With(cell.Learner), r.id)
-	if r.stands || !isLearner || r.lead != 0 || r.state.Range.Joint() {
+	if r.stands || !r.isLearner() || r.lead != 0 || r.state.Range.Joint() {
 		return false
 	}
 	r.logger.Warn("this learner stands for election, on an operator's word")
@@ -98,6 +102,7 @@ func (r *Replica) announceCandidacy() {
 	}
 	applied := raftlog.Position{Term: r.state.Term, Index: r.state.Index}
 	candidacy := &message.Candidacy{Range: r.state.Range, Applied: applied, Last: r.log.Last(), Clock: int64(r.state.Meta.Clock)}
+	candidacy.Writers = r.state.Writers
 	voters := r.state.Range.Voters()
 	if mapped, _ := r.env.Host.Mapped(r.state.Range); mapped != nil {
 		voters = append(voters, mapped.Voters()...) // They may show that the learner is not needed.
@@ -134,9 +139,8 @@ func (r *Replica) leaveIfNotNeeded(t *rejoin.Testimony) {
 // a trust, and the operator may choose the learner's copy instead. The metadata range does not wait in that way.
 func (r *Replica) mayOutlastLeader(term uint64) bool {
 	own := r.state.Range
-	isLearner := slices.Contains(own.With(cell.Learner), r.id)
 	leaderMayLackMove := own.Generation > r.id.Added() && own.ID != cell.GroupRange
-	return isLearner && leaderMayLackMove && cell.TrustEpochOf(term) <= cell.TrustEpochOf(r.log.Last().Term)
+	return r.isLearner() && leaderMayLackMove && cell.TrustEpochOf(term) <= cell.TrustEpochOf(r.log.Last().Term)
 }
 
 // A StandingLearner is the last announcement of such a learner, as a voter's node has received it.
@@ -192,9 +196,15 @@ func (r *Replica) lacksLearnersEntries() bool {
 // That needs no trust if the map went back too. The learner's copy would erase those writes, whichever log is the later.
 //
 // The range's clock rises with every write. So a copy that is merely earlier than the learner's has no later clock. See journal/2400.
+// If the clocks went back too, the voter's clock may not be the later, but its last writer is not among the learner's.
+// See journal/2540.
 func (r *Replica) hasServedSinceLearner() bool {
 	applied := r.learner.Applied
-	if int64(r.state.Meta.Clock) <= r.learner.Clock || cell.TrustEpochOf(r.state.Term) < cell.TrustEpochOf(applied.Term) {
+	ownEpoch := cell.TrustEpochOf(r.state.Term)
+	if int64(r.state.Meta.Clock) <= r.learner.Clock {
+		return ownEpoch == cell.TrustEpochOf(applied.Term) && r.learner.Writers.Excludes(r.state.Writers)
+	}
+	if ownEpoch < cell.TrustEpochOf(applied.Term) {
 		return false
 	}
 	isShorter := r.state.Range.Generation < r.learner.Range.Generation || r.state.Index <= applied.Index

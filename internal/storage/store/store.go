@@ -135,6 +135,8 @@ type State struct {
 	Index uint64
 	Term  uint64
 	Meta  eval.Meta
+
+	Writers cell.Writers `json:",omitzero"`
 }
 
 // Open opens the store in a folder, or creates it.
@@ -377,11 +379,21 @@ func readState(r pebble.Reader, id cell.RangeID) (state State, held bool, err er
 	}
 	fields := codec.NewReader(applied)
 	state.Index, state.Term, state.Meta = fields.Uint(), fields.Uint(), eval.ReadMeta(fields)
+	state.Writers.Count = fields.Uint()
+	if state.Writers.Count > 0 {
+		state.Writers.Term = fields.Uint()
+		state.Writers.Names = fields.Bytes()
+	}
 	return state, true, corrupt(fields.Finish())
 }
 
 func encodeApplied(state *State) []byte {
-	return eval.AppendMeta(codec.AppendUint(codec.AppendUint(nil, state.Index), state.Term), state.Meta)
+	b := eval.AppendMeta(codec.AppendUint(codec.AppendUint(nil, state.Index), state.Term), state.Meta)
+	b = codec.AppendUint(b, state.Writers.Count)
+	if state.Writers.Count > 0 {
+		b = codec.AppendBytes(codec.AppendUint(b, state.Writers.Term), state.Writers.Names)
+	}
+	return b
 }
 
 func encodeRange(r cell.Range) []byte {

@@ -25,10 +25,11 @@ func TestFormatIsStable(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
 	state := State{Range: cell.NewRange(2, keyspace.Whole(3), []cell.NodeID{1}), Term: 1}
+	state.Writers = cell.Writers{Count: 2, Names: []byte("abcdefgh"), Term: 1}
 	e := filling("v", 0xff)
 	e.Retries = append(e.Retries, eval.Retry{Position: 0xff, ID: kv.RequestID{Session: 2, Seq: 3}, Record: []byte("v")})
 	r.apply(&state, e)
-	const want = `010000000000000002="\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	const want = `010000000000000002="\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x01\babcdefgh"
 020000000000000002="{\"id\":2,\"bounds\":{\"table\":3,\"first\":0,\"last\":18446744073709551615},\"generation\":1,\"replicas\":[{\"id\":4294967297,\"role\":\"voter\"}]}"
 100000000300000000000000ffff="\b\nv"
 110000000300000000000000ffff="\n"
