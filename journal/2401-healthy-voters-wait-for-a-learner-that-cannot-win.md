@@ -24,5 +24,5 @@ None. A voter that has restarted, or that missed the last leader, cannot rule ou
 
 ## Review
 
-A second independent review showed that the wait under "The cost" breaks P2. It is open as [2541](2541-a-voter-that-missed-the-last-leader-waits-for-a-hung-learner.md).
+A second independent review showed that the wait under "The cost" breaks P2. It became [2541](2541-a-voter-that-missed-the-last-leader-waits-for-a-hung-learner.md).
 It read `followedTerm` against laggards, empty disks and old disks, and found no write that it gives up within the promised number of bad disks. The stories that it ran are listed in [2400](2400-a-learner-from-before-a-restore-erases-later-writes.md#review).

@@ -1,7 +1,7 @@
 # A voter that missed the last leader waits for a hung learner
 
 - Bug: review-2541
-- Status: open
+- Status: fixed
 - What happened: A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. One of the two other voters had been cut off for that leader's term, and they elected no leader in 40 s.
 - Test: `TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner` in `internal/lab/sim`
 - Found by a random generator: no
@@ -16,9 +16,41 @@ Only one voter of three is down and no disk has lost data, so [P2](../docs/promi
 A voter holds back for a standing learner unless it has run ever since it followed that learner's last leader. One that was cut off, or has restarted, cannot show that.
 The learner cannot store its own vote, and goes on announcing its candidacy until its node is stopped.
 
-## Why it is still open
+[1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md) brought this bug.
 
-No fix has been built. Voters could ignore a learner whose node is unfit, or stop waiting after some time. Either would give up the writes of a learner whose disk only stalls, where the voters have lost them.
-Ignoring an unfit learner only in a voter that has followed some leader since it started would be safer, but would not help a voter that has restarted.
+## The fix
 
-[1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md) brought this bug, and stays, because the bug that it fixed lost data.
+A voter that waits for a learner may now help to elect a shorter log, if all three of these hold (`passesOverLearnerFor`).
+
+- **The learner announces that its disk hangs,** which it does once a write has waited for a second. With a working disk, voters behave as before.
+- **The voter is *intact*.** Since its start it has followed a leader while it was sound and lacked no generation of a confirmed map. Or it has rejoined by the word of intact witnesses that meet every majority. A trust that ends its wait does not make it intact.
+- **The log has all that the learner has applied.** Every majority has such a log unless it has lost data.
+
+So the learner is passed over only by a majority in which each voter is intact or followed the last leader. Empty disks, and old disks that have just restarted, are neither.
+A voter that lacks the learner's move still does not campaign, and only votes.
+
+## Attempts that failed
+
+The first version never passed over a learner in a voter that lacked its move. The marked story still failed, because its voter had been cut off before it applied that move.
+
+Passing over any learner whose disk hangs was also run, with and without the condition on the log. Both versions gave up an acknowledged write of a learner whose disk only stalled, in the two stories that are named last below.
+
+## The tests
+
+The marked test passes unchanged. `TestStoryAVoterThatRestartedDoesNotWaitForAHungLearner` has a voter that is intact only by its witnesses. Both fail without the fix, and pass with 24 seeds.
+
+Three stories stall a learner's disk for seconds while the voters have lost writes, and check that its copy is still saved. They pass with 24 seeds, both before and after the fix.
+
+- `TestStoryVotersThatLostWritesWaitForALearnerWhoseDiskStalls`
+- `TestStoryAnIntactMinorityWaitsForALearnerWhoseDiskStalls`
+- `TestStoryVotersThatRestartedTogetherWaitForALearnerWhoseDiskStalls`
+
+## The cost
+
+A candidacy notice and a witness's answer each have one more optional field. The range waits for about a second, until the learner's disk counts as hung.
+
+One more case gives up a learner's writes. It was found by reading, and was not run. Most voters go back to old disks and elect a leader that can serve with no trust, which 1961 already lists as giving up the learner's writes.
+Until now, a trust could still save them if it came before that leader had reached the learner or taken a write, and the leader's term was below that of the learner's last entry.
+It no longer does if the learner's disk hangs, and the old disks' log is not behind the learner's applied entry, in term and then index. That needs a learner which has applied no entry of its last term.
+
+Voters that have restarted together still wait; see [2641](2641-voters-that-restarted-together-wait-for-a-hung-learner.md).

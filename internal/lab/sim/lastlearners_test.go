@@ -305,3 +305,84 @@ func TestStoryTheLaterOfTwoLearnersWins(t *testing.T) {
 		}
 	})
 }
+
+// stallLearner trusts a learner while each sync of its disk takes five seconds, and then mends the disk.
+// It calls meanwhile once the learner has had time to announce that its disk hangs.
+func (s *stranding) stallLearner(meanwhile func()) {
+	s.learner.sickness = sickness{share: 1, delay: 5 * time.Second}
+	s.learner.process.guard(s.learner.process.host.Trust)
+	s.wait(2 * time.Second)
+	meanwhile()
+	s.wait(6 * time.Second)
+	s.learner.sickness = sickness{}
+	s.wait(6 * time.Second)
+}
+
+// The voters have old or empty disks, and the old ones may have elected a leader. None of them may stop waiting.
+func TestStoryVotersThatLostWritesWaitForALearnerWhoseDiskStalls(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(9, 3), func(st *stage) {
+		s := st.strandALearner(st.watched(), true, false)
+		s.loseVoters(st.telling % 4)
+		s.stallLearner(func() {})
+		s.doAsStatusSays()
+	})
+}
+
+// One voter has run throughout, but missed the last leader and its write. The other two have lost their disks.
+func TestStoryAnIntactMinorityWaitsForALearnerWhoseDiskStalls(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		h := st.watched()
+		s := &stranding{mishap: &mishap{stage: st}, h: h, voters: st.holders(h)}
+		st.vacate(s.voters, h)
+		a, b, laggard := st.cast()
+		s.learner = st.neighbor(laggard)
+		st.command(h, moveTo(a, b, s.learner), func() bool { return len(h.With(cell.Learner)) > 0 })
+		st.lead(h, b)
+		st.follows(s.learner)
+		st.follows(laggard)
+		st.wait(time.Second)
+		st.network.part([]*machine{laggard}, []*machine{a, b})
+		st.lead(h, a)
+		st.write()
+		st.wait(time.Second)
+		s.learner.kill()
+		s.voters = []*machine{a, b}
+		s.loseVoters(0)
+		s.stallLearner(func() { s.trust(a, b, laggard) })
+		(&saga{stage: st}).recover()
+	})
+}
+
+// Every voter goes back to just before a write that is only in the learner's log. That looks like a power cut in which
+// they had not yet stored the write, so they must wait although they have all that the learner has applied.
+func TestStoryVotersThatRestartedTogetherWaitForALearnerWhoseDiskStalls(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		h := st.watched()
+		s := &stranding{mishap: &mishap{stage: st}, h: h, voters: st.holders(h), old: map[*machine]*drive{}}
+		st.vacate(s.voters, h)
+		a, b, c := st.cast()
+		s.learner = st.neighbor(c)
+		st.command(h, moveTo(a, b, s.learner), func() bool { return len(h.With(cell.Learner)) > 0 })
+		st.lead(h, b)
+		st.follows(s.learner)
+		st.wait(time.Second)
+		for _, voter := range s.voters {
+			s.old[voter] = voter.drive.image()
+		}
+		st.write()
+		st.wait(time.Second)
+		s.learner.kill()
+		for _, voter := range s.voters {
+			voter.restore(s.old[voter])
+		}
+		st.forgetHistory()
+		st.network.part([]*machine{a}, []*machine{b, c})
+		st.network.part([]*machine{b}, []*machine{c})
+		st.each((*machine).start)
+		st.wait(2 * time.Second)
+		own := s.learner.replicas()[h.ID]
+		st.must(own.Applied == a.replicas()[h.ID].Logged && own.Applied < own.Logged, "the learner has %+v", own)
+		s.stallLearner(func() { st.network.reconnect(st.network.all) })
+		st.read()
+	})
+}

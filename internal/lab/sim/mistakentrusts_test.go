@@ -146,9 +146,6 @@ func TestStoryVotersDoNotWaitForALearnerThatCannotWin(t *testing.T) {
 
 // The learner's disk hangs again, but one of the two voters was cut off throughout the last leader's term.
 func TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2541", Symptom: `no node served .* for 40s`}) {
-		return
-	}
 	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
 		h, m := st.watched(), &mishap{stage: st}
 		st.vacate(st.holders(h), h)
@@ -171,6 +168,73 @@ func TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner(t *testing
 		st.network.reconnect(st.network.all)
 		st.write()
 	})
+}
+
+// The leader loses power before it has stored the entry that the learner has. It restarts and rejoins while the other two
+// voters cannot reach each other, and one of those then stops.
+func TestStoryAVoterThatRestartedDoesNotWaitForAHungLearner(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		h := st.watched()
+		leader, b, c := st.hangTheOnlyHolderOfAnEntry()
+		st.network.reconnect([]*link{st.network.link(leader, b), st.network.link(leader, c)})
+		leader.start()
+		st.expectRejoined(leader, h)
+		b.kill()
+		st.write()
+	})
+}
+
+// All three voters restart and rejoin. One, which the learner cannot reach, stops again before they have elected a leader.
+func TestStoryVotersThatRestartedTogetherDoNotWaitForAHungLearner(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2641", Symptom: `no node served .* for 40s`}) {
+		return
+	}
+	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
+		h := st.watched()
+		a, b, c := st.hangTheOnlyHolderOfAnEntry()
+		b.cutPower()
+		c.cutPower()
+		st.meetBehindACut(st.machines...)
+		st.network.part([]*machine{a}, st.learnersOf(h))
+		for _, voter := range []*machine{a, b, c} {
+			st.expectRejoined(voter, h)
+		}
+		a.kill()
+		st.write()
+	})
+}
+
+func (st *stage) expectRejoined(m *machine, h *history) {
+	st.expect(m.String()+" rejoined", func() bool {
+		own, held := m.replicas()[h.ID]
+		return held && !own.Recovering
+	})
+}
+
+// hangTheOnlyHolderOfAnEntry cuts the leader's power when only a learner has stored its last entry, and trusts that learner
+// once its disk hangs. It returns the voters, which cannot reach each other.
+func (st *stage) hangTheOnlyHolderOfAnEntry() (leader, b, c *machine) {
+	h, m := st.watched(), &mishap{stage: st}
+	st.vacate(st.holders(h), h)
+	b, leader, c = st.cast()
+	learner := st.neighbor(c)
+	st.command(h, moveTo(leader, b, learner), func() bool { return len(h.With(cell.Learner)) > 0 })
+	st.lead(h, leader)
+	st.follows(learner)
+	st.wait(time.Second)
+	st.must(!h.Joint() && len(h.With(cell.Learner)) == 1, "the move went on")
+	st.network.block([]*machine{leader}, []*machine{b, c})
+	st.network.part([]*machine{b}, []*machine{c})
+	leader.sickness = sickness{share: 1}
+	st.ask(leader, count(st.family))
+	st.wait(5 * ms)
+	leader.cutPower()
+	leader.sickness = sickness{}
+	st.wait(time.Second)
+	learner.sickness = sickness{share: 1}
+	m.trust(learner)
+	st.wait(50 * ms)
+	return leader, b, c
 }
 
 // A voter loses its disk again, just as the range has elected the learner or a voter with its copy.

@@ -75,6 +75,9 @@ type Candidacy struct {
 	Last    raftlog.Position `json:"last"`  // Of its log.
 	Clock   int64            `json:"clock"` // See cell.ReplicaSurvey.Clock.
 	Writers cell.Writers     `json:"writers,omitzero"`
+
+	// DiskHung says that the learner cannot store its own vote for now.
+	DiskHung bool `json:"disk_hung,omitempty"`
 }
 
 // The first byte of a message.

@@ -48,6 +48,8 @@ func (s services) SyncTime(node cell.NodeID) time.Duration {
 	return s.h.detector.SyncTime(node)
 }
 
+func (s services) DiskHangs() bool { return s.h.diskWaits().Hung(s.h.diskLeeway()) }
+
 func (s services) HangsBeside(node cell.NodeID) bool {
 	return s.h.detector.HangsBeside(node, s.h.diskWaits(), s.h.diskLeeway())
 }

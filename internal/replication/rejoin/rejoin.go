@@ -56,6 +56,8 @@ type Testimony struct {
 	Last  raftlog.Position `json:"last"`
 	Sound bool             `json:"sound"` // It has itself rejoined and caught up.
 
+	Intact bool `json:"intact,omitempty"` // See Inquiry.Intact.
+
 	// Awaits is the replica that a node with no trace of the range should hold,
 	// according to the cell's map, and can show that it never has.
 	Awaits cell.ReplicaID `json:"awaits,omitempty"`
@@ -104,6 +106,7 @@ type Inquiry struct {
 	behind bool
 	term   uint64
 	floor  raftlog.Position
+	intact bool
 }
 
 // Start begins an inquiry. The nonce must be random.
@@ -121,6 +124,14 @@ func (q *Inquiry) Mute() bool { return q.mute }
 
 // Sound reports whether the replica has caught up, and may lead.
 func (q *Inquiry) Sound() bool { return !q.behind }
+
+// Intact reports whether the replica has more to go by than disks that may all have gone back together. Since its start
+// it has followed a leader while it was sound, or its floor comes from enough witnesses that are intact themselves.
+// The inquiry decides nothing by this. A voter uses it to pass over a trusted learner that hangs; see journal/2541.
+func (q *Inquiry) Intact() bool { return q.intact }
+
+// NoteLeader says that the replica is sound, has every generation that a confirmed map has, and follows a voter or leads.
+func (q *Inquiry) NoteLeader() { q.intact = true }
 
 // Term is the term that the replica must move up to when it stops being mute.
 func (q *Inquiry) Term() uint64 { return q.term }
@@ -181,6 +192,7 @@ func (q *Inquiry) Trust(own Testimony, isUp func(cell.NodeID) bool) {
 		return
 	}
 	q.mute, q.term, q.floor = false, max(q.term, own.Term), own.Last
+	q.intact = false
 	for node, t := range q.answers {
 		couldLead := t.Sound && t.electable(node) && q.continues(t.Range, own) && isUp(node)
 		if couldLead && t.Last.Compare(q.floor) > 0 {
@@ -211,6 +223,7 @@ func (q *Inquiry) Judge(own Testimony, now time.Duration) {
 	case !q.convinced(own, term, now):
 	case q.mute:
 		q.mute, q.term, q.floor = false, term, floor
+		q.intact = q.enoughOf(q.electorates(own), func(t Testimony) bool { return t.Sound && t.Intact })
 	case floor.Compare(q.floor) < 0:
 		q.floor = floor // Later answers are as good, and a witness may have lost its tail.
 	}
@@ -257,6 +270,11 @@ func (q *Inquiry) convinced(own Testimony, term uint64, now time.Duration) bool 
 
 // enough reports whether sound witnesses meet every majority of each electorate.
 func (q *Inquiry) enough(electorates [][]cell.ReplicaID) bool {
+	return q.enoughOf(electorates, func(t Testimony) bool { return t.Sound })
+}
+
+// enoughOf is enough for the witnesses that pass a test.
+func (q *Inquiry) enoughOf(electorates [][]cell.ReplicaID, counts func(Testimony) bool) bool {
 	for _, voters := range electorates {
 		sound, others := 0, 0
 		for _, id := range voters {
@@ -264,7 +282,7 @@ func (q *Inquiry) enough(electorates [][]cell.ReplicaID) bool {
 				continue
 			}
 			others++
-			if t := q.answers[id.Node()]; t.Sound && t.Term >= q.fence && holds(t, id) {
+			if t := q.answers[id.Node()]; counts(t) && t.Term >= q.fence && holds(t, id) {
 				sound++
 			}
 		}

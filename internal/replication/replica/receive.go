@@ -361,6 +361,7 @@ func (r *Replica) testimony() rejoin.Testimony {
 		t.Mapped = nil
 	}
 	t.Refilled = r.refilled
+	t.Intact = r.inquiry.Intact()
 	changes, err := r.log.ConfChanges(r.state.Index)
 	if err != nil {
 		r.env.Host.Halt(err)

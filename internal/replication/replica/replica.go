@@ -57,6 +57,9 @@ type Host interface {
 	// SyncTime returns the longest that the syncs of a node, which may be this one, have lately taken.
 	SyncTime(cell.NodeID) time.Duration
 
+	// DiskHangs reports whether this node's disk has kept a write waiting for about a second.
+	DiskHangs() bool
+
 	// HangsBeside reports whether this node's disk hangs, while another node's works.
 	HangsBeside(cell.NodeID) bool
 

@@ -98,6 +98,7 @@ func (r *rig) HasCellTime() bool { return true }
 func (r *rig) Changed()          {}
 
 func (r *rig) SyncTime(cell.NodeID) time.Duration { return 0 }
+func (r *rig) DiskHangs() bool                    { return false }
 func (r *rig) HangsBeside(cell.NodeID) bool       { return false }
 func (r *rig) IsNoWorseThan(cell.NodeID) bool     { return false }
 

@@ -103,6 +103,7 @@ func (r *Replica) announceCandidacy() {
 	applied := raftlog.Position{Term: r.state.Term, Index: r.state.Index}
 	candidacy := &message.Candidacy{Range: r.state.Range, Applied: applied, Last: r.log.Last(), Clock: int64(r.state.Meta.Clock)}
 	candidacy.Writers = r.state.Writers
+	candidacy.DiskHung = r.env.Host.DiskHangs()
 	voters := r.state.Range.Voters()
 	if mapped, _ := r.env.Host.Mapped(r.state.Range); mapped != nil {
 		voters = append(voters, mapped.Voters()...) // They may show that the learner is not needed.
@@ -169,18 +170,39 @@ func (r *Replica) DeferTo(learner StandingLearner) {
 	}
 }
 
-// holdsBack reports whether the replica must not campaign, and must vote for no log that is behind a standing learner's.
+// holdsBack reports whether a standing learner is the reason not to campaign.
+func (r *Replica) holdsBack() bool {
+	return r.waitsForLearner() && (r.needsLearnersSnapshot() || !r.passesOverLearnerFor(r.log.Last()))
+}
+
+// waitsForLearner reports whether the replica must help to elect no log that is behind a standing learner's.
+// The one exception is passesOverLearnerFor.
 //
 // A voter that has run ever since it followed the learner's last leader has lost nothing. A majority of such voters has
 // every committed entry, and must not wait for a learner that may be unable to win. See journal/2401.
-func (r *Replica) holdsBack() bool {
+func (r *Replica) waitsForLearner() bool {
 	return r.lacksLearnersEntries() && (r.followedTerm < r.learner.Last.Term || r.needsLearnersSnapshot())
 }
 
-// noteFollowedTerm maintains followedTerm.
+// passesOverLearnerFor reports whether a voter that waits for a learner may help to elect a shorter log after all.
+//
+// A voter that missed the learner's last leader has lost nothing either, if it is intact. That is weaker evidence, since
+// old disks may have elected the leader that it followed. So it counts only while the learner's disk hangs, and only for
+// a log with all that the learner has applied. Every majority has such a log unless it has lost data. See journal/2541.
+func (r *Replica) passesOverLearnerFor(last raftlog.Position) bool {
+	return r.learner.DiskHung && r.inquiry.Intact() && last.Compare(r.learner.Applied) >= 0
+}
+
+// noteFollowedTerm maintains followedTerm, and tells the inquiry of a leader that need not wait for a trust.
 func (r *Replica) noteFollowedTerm() {
 	if r.followedTerm < r.term && r.lead != 0 && r.inquiry.Sound() && slices.Contains(r.state.Range.Voters(), r.lead) {
 		r.followedTerm = r.term
+	}
+	if !r.inquiry.Intact() && r.lead != 0 && r.followedTerm == r.term {
+		_, unconfirmed := r.env.Host.Mapped(r.state.Range)
+		if !unconfirmed && !r.lacksMappedGeneration() {
+			r.inquiry.NoteLeader()
+		}
 	}
 }
 
@@ -242,5 +264,9 @@ func (r *Replica) holdsBackFrom(candidate cell.ReplicaID, last raftlog.Position)
 	if isLearner && r.hasServedSinceLearner() {
 		return true
 	}
-	return r.holdsBack() && (last.Compare(r.learner.Last) < 0 || isLearner && r.needsLearnersSnapshot())
+	if !r.waitsForLearner() {
+		return false
+	}
+	isTooShort := last.Compare(r.learner.Last) < 0 && !r.passesOverLearnerFor(last)
+	return isTooShort || isLearner && r.needsLearnersSnapshot()
 }
