@@ -36,3 +36,5 @@ An independent review found that the successor need not have copied anything whe
 It judged the write that did not wait by reading, and wrote no story for it. The home had that write when it dropped the standby, and goes back afterwards, when its standby is a copy that never had it.
 docs/cells.md says that a replacement may be a second behind, so the review took its promise to be about the standby that a home has when it goes back. Read as being about any former standby, that promise is not kept.
 To keep it, every replaced standby would have to stay until its successor had passed its last entry.
+
+A later review wrote the story, and held the promise to be broken. That is [2660](2660-a-standby-was-freed-before-its-successor-had-caught-up.md), which is fixed in that way.

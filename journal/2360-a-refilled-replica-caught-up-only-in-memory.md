@@ -26,3 +26,6 @@ A replica on a new disk rejoins one sync of the log later, and may miss a messag
 ## Review
 
 An independent review saw the story fail without the fix, and ran 24 to 30 new seeds of each of four generators with it. It only read what happens when a snapshot, a trust or a question arrives before the sync, and found no fault.
+
+A later independent review ran those cases, and a split and an election too, while the replica's disk hung before that sync (`TestStoryARefilledReplicaRejoinsWhateverComesBeforeItsSync`).
+In 24 seeds of each, the replica rejoined once its disk was mended, and the range then outlived that node's power cut and the loss of a second disk.

@@ -25,3 +25,6 @@ None.
 
 An independent review saw the story fail without the fix, and ran 24 to 30 new seeds of each of four generators with it. It only read the other ways in which a replica starts, and found none with the same gap.
 Since [1961](1961-a-former-learner-erases-the-last-copy-of-a-range.md), the dropped learner keeps its copy until a voter shows a later one, so this check cannot erase a last copy.
+
+A later independent review called the move off at twelve moments around the installation. It then began the move again, or cut the learner's power, or split the range. In 24 seeds of each, the learner
+followed its leader in the first case, and erased its copy in the others. These stories were not kept.

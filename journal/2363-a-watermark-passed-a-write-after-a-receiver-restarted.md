@@ -28,3 +28,6 @@ None.
 The independent review that found the bug read the fix against spilled entries, splits, a second restart, and members that join or leave, and found no fault. An entry leaves the list once the stream has passed its stamp, so it cannot hold the watermark for good.
 It saw the test fail without the fix. It played *backlog* and *clocks* again on the same seeds at `1346c3a4`, and none of 10,914 checks of a watermark failed.
 A seed does not fix the timing, so those runs may not have restarted a receiver at such a moment. Both scenes failed checks of time on a starved machine, as [2340](2340-a-check-of-the-promises-after-the-fifth-fixes.md) tells.
+
+A later independent review wrote `TestNoWatermarkPassesAWriteWheneverItsReceiverIsReplaced`. In 300 random schedules, three ranges answer in any order, and the receiver is replaced before a quarter of the answers.
+No watermark passes a missing write, and each reaches the end. The test fails without the fix. It has no splits and no spilled entries.

@@ -6,7 +6,7 @@
 - Test: `TestStoryASalvageListsWhatAGapLacksFromBeforeItsSpanSplit` in `internal/lab/sim`
 - Found by a random generator: no
 
-An independent review of [2364](2364-an-heir-went-back-to-the-middle-of-its-backfill.md) found it, and wrote the story and the fix. The fix has had a second reading, but nobody has yet tried to break it.
+An independent review of [2364](2364-an-heir-went-back-to-the-middle-of-its-backfill.md) found it, and wrote the story and the fix.
 
 ## The cause
 
@@ -19,3 +19,10 @@ An uncertain end overrules the ends before it. The story fails without this.
 ## The cost
 
 None.
+
+## Review
+
+An independent review saw the story fail without the fix. It then put the gap in each half of the span, with and without a restart of the standby's cell between the split and the failover
+(`TestStoryASalvageListsWhatAGapLacksWhereverItLiesInASplitSpan`). All four cases lose the write without the fix, and list it with the fix. A write from after the split is listed either way.
+
+It only read the opposite order, in which a half's certain end follows its parent's uncertain one. The later end rightly wins, because a half inherits its parent's gaps and begins an unfinished backfill again. It did not try two splits in a row.

@@ -1221,3 +1221,47 @@ func TestStoryASalvageListsWhatAGapLacksFromBeforeItsSpanSplit(t *testing.T) {
 		l.wait(20 * time.Second)
 	})
 }
+
+// The gap is in one half of a span or in the other, and the receiver may restart between the two ends that it keeps.
+func TestStoryASalvageListsWhatAGapLacksWhereverItLiesInASplitSpan(t *testing.T) {
+	for _, half := range []string{"left", "right"} {
+		for _, when := range []string{"with no restart", "with a restart"} {
+			t.Run(half+" "+when, func(t *testing.T) {
+				tellOfGoingBack(t, 6, func(l *orderLog, standby, home *site) {
+					l.victim = standby
+					key := []byte("order")
+					inHalf := func(s fleet.Span) bool {
+						return keyspace.PositionOf(key) < s.Bounds(s.Home).Middle() == (half == "left")
+					}
+					for l.spanOf(key).Home.Cell != home.name || !inHalf(l.spanOf(key)) {
+						key = append(key, '1')
+					}
+					parent := l.spanOf(key)
+					goBack := standby.prepareTrust(standby.rangeAt(parent.Standby.Table, keyspace.PositionOf(key)))
+					l.wait(3 * time.Second)
+					l.place(string(key), true)
+					l.wait(3 * time.Second)
+					newcomer := l.addCell()
+					l.must(l.until(fleetPatience, func() bool { return l.spanOf(key).ID != parent.ID }), "the span did not split")
+					apart := l.routes.cut(l.routes.bothWays(newcomer, home, standby, l.directory))
+					l.wait(5 * time.Second)
+					l.must(len(l.placed) == 1, "the scene is not set: the order was not acknowledged")
+					l.must(l.spanOf(key).Epoch == parent.Epoch, "the scene is not set: %v", l.spanOf(key))
+					away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+					goBack()
+					l.wait(15 * time.Second)
+					if when == "with a restart" {
+						standby.each(restart)
+						l.wait(10 * time.Second)
+					}
+					_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+					l.must(err == nil, "the failover ended in %v", err)
+					l.wait(5 * time.Second)
+					l.routes.mend(away)
+					l.routes.mend(apart)
+					l.wait(20 * time.Second)
+				})
+			})
+		}
+	}
+}

@@ -367,3 +367,45 @@ func TestStoryBothSidesOfASplitDoNotServeBeforeTheMapHasTheirTrust(t *testing.T)
 		st.mustNotTakeAWrite(st.trustBothSidesOfASplit()...)
 	})
 }
+
+// The disk of a refilled replica hangs before it has stored that the replica has rejoined.
+func TestStoryARefilledReplicaRejoinsWhateverComesBeforeItsSync(t *testing.T) {
+	events := map[string]func(st *stage, a, b *machine){
+		"a snapshot":  func(st *stage, _, _ *machine) { st.outrunLog() },
+		"a split":     func(st *stage, _, _ *machine) { st.splitOff() },
+		"a question":  func(st *stage, _, b *machine) { restart(b) },
+		"an election": func(st *stage, _, _ *machine) { restart(st.leader()) },
+		"a trust":     func(st *stage, a, _ *machine) { a.process.post(a.process.host.Trust) },
+	}
+	for name, event := range events {
+		t.Run(name, func(t *testing.T) {
+			tell(t, withShortLog(plainSettings(6, 3)), func(st *stage) {
+				st.vacate(st.holders(st.watched()), st.watched())
+				st.write()
+				st.wait(2 * time.Second)
+				_, a, b := st.cast()
+				a.wipe()
+				a.start()
+				st.expect("a had a snapshot", func() bool { return a.replicas()[st.watched().ID].Applied > 0 })
+				a.sickness = sickness{share: 1}
+				st.wait(time.Second)
+				r := a.replicas()[st.watched().ID]
+				st.must(r.Recovering && len(r.WaitsFor) == 0, "the scene is not set: %+v", r)
+				event(st, a, b)
+				st.wait(2 * time.Second)
+				a.mendDisk()
+				st.expect("a had caught up", func() bool {
+					replica := a.replicas()[st.watched().ID]
+					return replica.Leader != 0 && !replica.Recovering
+				})
+				st.write()
+				st.wait(3 * time.Second)
+				a.cutPower()
+				b.wipe()
+				a.start()
+				b.start()
+				st.write()
+			})
+		})
+	}
+}

@@ -115,7 +115,7 @@ type SpanReport struct {
 
 	// These are from a home with a standby and an incoming copy, as of a few seconds ago. One of its ranges has sent the
 	// standby nothing from Unsent on. Resumed is the latest clock with which a range's present leader began. Compared says
-	// that the standby has found nothing lost in any range since then.
+	// that the standby has found nothing lost in any range since then. A home with a Provisional remnant gives Resumed too.
 	Unsent   kv.Timestamp `json:"unsent,omitempty"`
 	Resumed  kv.Timestamp `json:"resumed,omitempty"`
 	Compared bool         `json:"compared,omitempty"`
@@ -136,6 +136,12 @@ type SpanReport struct {
 
 	// FinalHistory comes with FinalUnsent, and is of the same copy and moment.
 	FinalHistory History `json:"final_history,omitempty"`
+
+	// AwaitsSuccessor comes with FinalUnsent. It says that the standby has yet to acknowledge all that the dropped copy was sent.
+	AwaitsSuccessor bool `json:"awaits_successor,omitempty"`
+
+	// FinalCompared comes with FinalUnsent. It is Compared as of when that copy was dropped.
+	FinalCompared bool `json:"final_compared,omitempty"`
 
 	// Ahead says, for each Unchecked remnant here that has now been checked, whether it has anything that its home had not sent.
 	Ahead map[keyspace.TableID]bool `json:"ahead,omitempty"`

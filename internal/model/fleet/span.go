@@ -164,6 +164,10 @@ type Remnant struct {
 	// been sent more since, so it is not checked until the home has given its final figure.
 	Provisional bool `json:"provisional,omitempty"`
 
+	// Compared says that a Provisional copy was not suspected of being Ahead when it was replaced. It is kept only in
+	// case its home goes back before its successor has caught up with it.
+	Compared bool `json:"compared,omitempty"`
+
 	// Successor is how far the copy that replaced a Provisional one had come by then. A home that has not sent it that
 	// much is on disks from another history, which may have writes that the successor lacks. Its figure does not count.
 	Successor Extent `json:"successor,omitzero"`
@@ -184,6 +188,14 @@ func (e Extent) Covers(other Extent) bool {
 	return e.Table == other.Table && e.Through >= other.Through
 }
 
+// Final returns a Provisional remnant as it is once nothing more is awaited from its home.
+func (r Remnant) Final() Remnant {
+	r.Provisional = false
+	r.Compared = false
+	r.Successor = Extent{}
+	return r
+}
+
 // Checked returns an Unchecked remnant as it is once it has been found to be ahead. Unseen is from SpanReport.Unseen.
 // Its Straddles then begin where the copy is last known to have agreed with its home.
 func (r Remnant) Checked(unseen kv.Version) Remnant {
@@ -194,7 +206,7 @@ func (r Remnant) Checked(unseen kv.Version) Remnant {
 	r.Certain = false
 	r.Straddles = slices.Clone(r.Straddles)
 	for i, s := range r.Straddles {
-		r.Straddles[i].Unseen = cmp.Or(s.Unseen, unseen)
+		r.Straddles[i].Unseen = min(cmp.Or(s.Unseen, unseen), cmp.Or(unseen, s.Unseen))
 		if agreed < s.From {
 			r.Straddles[i].From = agreed + 1
 		}
@@ -268,6 +280,15 @@ func (s Span) FormerHome(standby Remnant) string {
 		}
 	}
 	return s.Home.Cell
+}
+
+// Outgoing reports whether a remnant is a standby that the present home will release once the successor has caught up.
+// Like a standby, it has nothing for a salvage unless that home goes back.
+func (s Span) Outgoing(r Remnant) bool { return r.Compared && r.Epoch == s.Epoch }
+
+// HasOutgoingIn reports whether a cell has an Outgoing copy of the span.
+func (s Span) HasOutgoingIn(cell string) bool {
+	return slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Cell == cell && s.Outgoing(r) })
 }
 
 // Copies returns every copy that must be kept.

@@ -87,10 +87,7 @@ func (d *draft) restart(s fleet.Span, home string) {
 	for i, r := range s.Remnants {
 		// An older copy is now the last one. It has nothing more to wait for, and no check may free it.
 		r.Whole, r.CutKnown = true, true
-		r = r.Checked(0)
-		r.Provisional = false
-		r.Successor = fleet.Extent{}
-		s.Remnants[i] = r
+		s.Remnants[i] = r.Checked(0).Final()
 	}
 	s.Epoch++
 	s.Emptied = s.Epoch

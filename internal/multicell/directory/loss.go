@@ -213,7 +213,9 @@ func describeSpan(s fleet.Span) adminapi.SpanStatus {
 		status.Incoming = s.Incoming.Cell
 	}
 	for _, r := range s.Remnants {
-		status.Remnants = append(status.Remnants, r.Cell)
+		if !r.Compared { // Nothing says that such a copy holds dropped writes.
+			status.Remnants = append(status.Remnants, r.Cell)
+		}
 	}
 	return status
 }

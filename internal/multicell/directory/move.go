@@ -110,7 +110,7 @@ func (d *draft) approach(s fleet.Span) {
 		d.giveUp(s)
 	case !wanted:
 		d.amend(s, func(n *note) { n.To = "" })
-	case d.laggard(s) == "" && d.straggler(s, d.allowance(s)) == nil && d.rested(s) && !d.stalled(s, heir):
+	case d.laggard(s) == "" && d.straggler(s, d.allowance(s)) == nil && d.rested(s) && !d.stalled(s, heir) && !awaitsSuccessor(s):
 		if d.straggler(s, d.pace.Freeze) != nil { // The freeze will need the time that the wait has earned.
 			d.amend(s, func(n *note) { n.Setbacks = d.tries(s) })
 		}

@@ -150,7 +150,7 @@ func (d *draft) drain(req adminapi.CellRequest) (adminapi.Progress, error) {
 	}
 	return d.progress(req.Cell, func(s fleet.Span) bool {
 		return s.Home.Cell == req.Cell || s.Incoming != nil && s.Incoming.Cell == req.Cell || standingByIn(req.Cell)(s) && d.misplaced(s) ||
-			d.Notes[s.ID].Origin == req.Cell && !d.account(s, s.Home.Cell).Enacted
+			d.Notes[s.ID].Origin == req.Cell && !d.account(s, s.Home.Cell).Enacted || s.HasOutgoingIn(req.Cell)
 	}), nil
 }
 

@@ -96,6 +96,12 @@ func (d *draft) cannotBeCompared(s fleet.Span) bool {
 	return home.Unsent != 0 && !home.Compared && !d.standing(s, *s.Standby).stream.Broken
 }
 
+// mayLeadSuccessor reports whether a span's standby may have writes that its incoming copy has yet to get. No report can
+// rule that out while the standby goes on copying. A copy that replaces a broken stream's began after that had stopped.
+func (d *draft) mayLeadSuccessor(s fleet.Span) bool {
+	return !reseeding(s) && d.account(s, s.Home.Cell).Unsent != 0 && !d.standing(s, *s.Standby).Damaged
+}
+
 // recordChecks settles the standbys that were replaced unchecked, once their cells have checked them.
 func (d *draft) recordChecks(s fleet.Span) {
 	for i, r := range s.Remnants {
@@ -103,16 +109,10 @@ func (d *draft) recordChecks(s fleet.Span) {
 			continue
 		}
 		if home := d.account(s, s.FormerHome(r)); r.Provisional && home.Enacted {
-			final := r.Straddles[0]
-			final.From = max(final.From, home.FinalUnsent[r.Table])
-			s.Remnants = slices.Clone(s.Remnants)
-			s.Remnants[i].Straddles = []fleet.Straddle{final}
-			if home.FinalUnsent[r.Table] != 0 {
-				s.Remnants[i].History = d.fitHistory(home.FinalHistory, len(r.History))
+			if d.successorLags(s, r, home) {
+				continue
 			}
-			s.Remnants[i].Provisional = false
-			s.Remnants[i].Successor = fleet.Extent{}
-			d.put(s, "noted what its old standby was sent")
+			d.recordFinalFigure(s, i, home)
 			return
 		}
 		ahead, checked := d.account(s, r.Cell).Ahead[r.Table]
@@ -131,6 +131,45 @@ func (d *draft) recordChecks(s fleet.Span) {
 	}
 }
 
+// awaitsSuccessor reports whether a span keeps a standby that was replaced in this epoch, and has yet to hear from its
+// home that the successor has caught up with it. The span does not move meanwhile, because no other home could say so.
+func awaitsSuccessor(s fleet.Span) bool {
+	return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Provisional && r.Epoch == s.Epoch })
+}
+
+// successorLags reports whether a replaced standby may have writes that no follower has yet. If the home went back, they
+// would be nowhere else. See journal/2660-a-standby-was-freed-before-its-successor-had-caught-up.md.
+func (d *draft) successorLags(s fleet.Span, r fleet.Remnant, home fleet.SpanReport) bool {
+	// The successor may never catch up. A copy whose backfill began after the replacement does as well.
+	overtaken := s.Incoming != nil && d.standing(s, *s.Incoming).ready()
+	return home.FinalUnsent[r.Table] != 0 && home.AwaitsSuccessor && !overtaken
+}
+
+// recordFinalFigure frees a span's Provisional remnant, if its home can vouch for it. Otherwise its own cell must check it.
+func (d *draft) recordFinalFigure(s fleet.Span, i int, home fleet.SpanReport) {
+	r := s.Remnants[i]
+	s.Remnants = slices.Clone(s.Remnants)
+	given := home.FinalUnsent[r.Table] != 0
+	if given && r.Compared && home.FinalCompared {
+		s.Remnants = slices.Delete(s.Remnants, i, i+1)
+		d.put(s, "freed its old standby in "+r.Cell)
+		return
+	}
+	final := r.Straddles[0]
+	final.From = max(final.From, home.FinalUnsent[r.Table])
+	if r.Epoch == s.Epoch && home.Resumed > final.At {
+		// The home may have gone back since the provisional figure. If the copy lacks a key that the home wrote in
+		// between, it has either deleted that key or never been sent it.
+		final.Unseen, final.At = final.At+1, home.Resumed
+	}
+	r.Straddles = []fleet.Straddle{final}
+	if given {
+		r.History = d.fitHistory(home.FinalHistory, len(r.History))
+	}
+	s.Remnants[i] = r.Final()
+	d.put(s, "noted what its old standby was sent")
+}
+
 // keepIfAhead is for a follower that is about to be dropped. If that may have the only copy of some acknowledged writes,
 // it returns the span with the follower as a retired copy, which stays until an operator has salvaged it, or until a
 // check shows that it has none.
@@ -140,15 +179,20 @@ func (d *draft) keepIfAhead(s fleet.Span, f *fleet.Follower) fleet.Span {
 	}
 	ahead := d.aheadOfHome(s, *f)
 	switch {
-	case len(ahead) == 0 && !s.System() && f == s.Standby && d.cannotBeCompared(s):
+	case len(ahead) == 0 && !s.System() && f == s.Standby && (d.cannotBeCompared(s) || d.mayLeadSuccessor(s)):
 		kept := fleet.Remnant{Copy: f.Copy, Epoch: s.Epoch, CutKnown: true, Straddles: d.unsent(s), Ahead: true}
 		kept.Unchecked = f.Stream
 		kept.Provisional = true
+		kept.Compared = !d.cannotBeCompared(s)
 		kept.Successor = fleet.Extent{Table: s.Incoming.Table, Through: d.standing(s, *s.Incoming).stream.Watermark}
+		// Without a final figure, nothing shows that the home still has what the successor lacked.
+		kept.Straddles[0].From = min(kept.Straddles[0].From, kept.Successor.Through+1)
 		kept.FirstWrites = d.account(s, s.Home.Cell).FirstWrites
 		kept.History = d.fitHistory(d.account(s, s.Home.Cell).History, 0)
 		s.Remnants = append(slices.Clone(s.Remnants), kept)
-		d.tell("keeps its old standby until "+f.Cell+" has checked it", s)
+		if !kept.Compared {
+			d.tell("keeps its old standby until "+f.Cell+" has checked it", s)
+		}
 	case len(ahead) == 0:
 	case s.System(): // It could not be rescued. A salvage lists no jobs, so there would be no way to read the copy.
 		d.tell("its home has lost changes to jobs, which are given up", s)

@@ -25,6 +25,9 @@ func (d *duty) isFor(s fleet.Span) bool {
 	return d != nil && d.epoch == s.Epoch && d.report.Revision == s.Revision
 }
 
+// awaitsFollower reports whether the directory can do nothing with the home's figures until a follower has come further.
+func (d *duty) awaitsFollower() bool { return d.report.AwaitsIncoming || d.report.AwaitsSuccessor }
+
 func (e *Envoy) reviewDuties(t *actor.Task) {
 	before := e.duties
 	e.duties = map[fleet.SpanID]*duty{}
@@ -101,20 +104,21 @@ const reassignEvery = 5 * time.Second
 // before the assignment, and the span manager need not restart for that.
 func (e *Envoy) keepAssigned(t *actor.Task, s fleet.Span, d *duty) {
 	for soon := 5 * retryAfter; ; soon = min(soon+soon/2, reassignEvery) {
-		awaited := d.report.AwaitsIncoming
+		awaited := d.awaitsFollower()
 		if awaited {
 			t.Sleep(soon) // The directory is waiting for newer figures.
 		} else {
 			t.Sleep(reassignEvery)
 		}
 		e.assignCopies(t, s, d)
-		if awaited && !d.report.AwaitsIncoming {
+		if awaited && !d.awaitsFollower() {
 			e.news++
 		}
 	}
 }
 
 func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
+	var final *standbySummary
 	actor.Each(t, e.copiesHere(s), func(t *actor.Task, c fleet.Copy) {
 		if e.isFreedRemnant(s, c) {
 			return
@@ -132,10 +136,25 @@ func (e *Envoy) assignCopies(t *actor.Task, s fleet.Span, d *duty) {
 			return r.Provisional && r.Table == sum.replaced.Copy && sum.replaced.Successor.Covers(r.Successor)
 		}
 		if slices.ContainsFunc(s.Remnants, provisional) { // This copy was its home, though it may have been failed over since.
-			d.report.FinalUnsent = map[keyspace.TableID]kv.Timestamp{sum.replaced.Copy: sum.replaced.Sent + 1}
-			d.report.FinalHistory = sum.replacedHistory
+			final = sum
+		}
+		if c == s.Home && slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Provisional }) {
+			d.report.Resumed = sum.resumed
 		}
 	})
+	d.noteFinalFigure(final)
+}
+
+// noteFinalFigure reports what a home's ranges say of a replaced standby. If that is nil, it withdraws what they said
+// before, since one of them may have gone back.
+func (d *duty) noteFinalFigure(sum *standbySummary) {
+	d.report.AwaitsSuccessor = sum != nil && sum.awaitsSuccessor
+	d.report.FinalCompared = sum != nil && sum.replacedCompared
+	d.report.FinalUnsent, d.report.FinalHistory = nil, nil
+	if sum != nil {
+		d.report.FinalUnsent = map[keyspace.TableID]kv.Timestamp{sum.replaced.Copy: sum.replaced.Sent + 1}
+		d.report.FinalHistory = sum.replacedHistory
+	}
 }
 
 // verifyFollowers returns once neither the span's followers in this cell nor its home have lost anything that the other
@@ -216,13 +235,15 @@ type standbySummary struct {
 	replaced      eval.Replaced // Its Copy is zero unless all the ranges name the same one, and the same successor.
 	answered      bool
 
-	awaitsIncoming bool
+	awaitsIncoming   bool
+	awaitsSuccessor  bool
+	replacedCompared bool
 
 	history, replacedHistory fleet.History
 }
 
 func newStandbySummary() *standbySummary {
-	return &standbySummary{sent: kv.MaxTimestamp, compared: true}
+	return &standbySummary{sent: kv.MaxTimestamp, compared: true, replacedCompared: true}
 }
 
 func (s *standbySummary) add(answer eval.Assigned) {
@@ -234,6 +255,8 @@ func (s *standbySummary) add(answer eval.Assigned) {
 	s.replacedHistory = append(s.replacedHistory, replaced...)
 	s.compared = s.compared && answer.Compared
 	s.awaitsIncoming = s.awaitsIncoming || answer.AwaitsIncoming
+	s.awaitsSuccessor = s.awaitsSuccessor || answer.AwaitsSuccessor
+	s.replacedCompared = s.replacedCompared && answer.ReplacedCompared
 	switch {
 	case !s.answered:
 		s.replaced = answer.Replaced

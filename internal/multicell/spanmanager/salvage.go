@@ -34,7 +34,7 @@ func (w wreck) heirMayLackEarlierEpochs() bool {
 func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 	for _, s := range fleet.OfUsers(e.spans) {
 		for _, r := range s.Remnants {
-			if e.isFreedRemnant(s, r.Copy) {
+			if s.Outgoing(r) || e.isFreedRemnant(s, r.Copy) {
 				continue
 			}
 			if d := e.duties[s.ID]; r.Unchecked != 0 && d.isFor(s) {

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -50,5 +51,52 @@ func TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting(t *testing.T) 
 	successor.cut(&next)
 	if next.Complete != 40 {
 		t.Errorf("the stream is complete only to %d, though it has every write up to 40", next.Complete)
+	}
+}
+
+// Three ranges write at once. Their answers come in any order, and the receiver is replaced at any moment.
+func TestNoWatermarkPassesAWriteWheneverItsReceiverIsReplaced(t *testing.T) {
+	const ranges, end = 3, 400
+	for seed := range uint64(300) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		var logs [ranges][]*parsed
+		lacking := map[kv.Timestamp]int{} // The first versions of the entries that are in no segment yet.
+		for i := range logs {
+			for first := kv.Timestamp(1 + dice.IntN(20)); first < end-50; {
+				at := first + kv.Timestamp(dice.IntN(30))
+				logs[i] = append(logs[i], entry(first, at))
+				lacking[first]++
+				first = at + 1 + kv.Timestamp(dice.IntN(10))
+			}
+		}
+		m := &member{progress: progress{Standby: true}}
+		for next := (head{}); next.Watermark < end; {
+			if m.feeds == nil || dice.IntN(4) == 0 {
+				m = &member{progress: m.progress}
+				for range logs {
+					m.feeds = append(m.feeds, &feed{closed: m.Through})
+				}
+			}
+			i := dice.IntN(ranges)
+			f := m.feeds[i]
+			if j := slices.IndexFunc(logs[i], func(e *parsed) bool { return e.shipment.at > f.closed }); j < 0 {
+				f.closed = end
+			} else {
+				f.closed = logs[i][j].shipment.at
+				f.waiting = append(f.waiting, *logs[i][j].shipment)
+			}
+			for _, s := range (&receiver{members: []*member{m}}).cut(&next) {
+				taken, _ := (&feed{waiting: []shipment{s}}).nextEntry()
+				lacking[taken.From]--
+			}
+			for version, count := range lacking {
+				if count != 0 && version <= next.Complete {
+					t.Fatalf("seed %d: the stream is complete to %d without version %d", seed, next.Complete, version)
+				}
+			}
+			if next.Watermark == end && next.Complete != end {
+				t.Fatalf("seed %d: the stream has every write, and is complete only to %d", seed, next.Complete)
+			}
+		}
 	}
 }

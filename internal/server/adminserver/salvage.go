@@ -19,6 +19,9 @@ func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page a
 	if req.Cursor == nil {
 		// Without the directory, this node may not have heard of a failover, and cannot say that a list is complete.
 		noDirectory := d.refresh(ctx, actor.Timeout)
+		if noDirectory == nil {
+			noDirectory = d.awaitOutgoing(ctx, req.Cell)
+		}
 		m := d.knownMap()
 		if noDirectory != nil && !(req.AllowUncertain && hasRemnantIn(m, req.Cell)) {
 			return page, noDirectory
@@ -62,6 +65,22 @@ func describeDropped(writes []fleet.DroppedWrite) (described []adminapi.DroppedW
 	return described
 }
 
+// outgoingPatience is how long a salvage waits for a replaced standby to be freed, which usually takes a second at most.
+const outgoingPatience = 3 * time.Second
+
+// awaitOutgoing refreshes the map until a cell has no outgoing standby, or patience runs out. It fails only as refresh does.
+func (d *Door) awaitOutgoing(ctx context.Context, cellName string) error {
+	const pause = 100 * time.Millisecond
+	outgoing := func(s fleet.Span) bool { return s.HasOutgoingIn(cellName) }
+	for deadline := time.Now().Add(outgoingPatience); slices.ContainsFunc(d.knownMap().Spans, outgoing) && time.Now().Before(deadline); {
+		time.Sleep(pause)
+		if err := d.refresh(ctx, actor.Timeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // retiredRemnants lists a cell's remnants, once it knows of them all. A cell that
 // has only just returned would otherwise list too little, and think it complete.
 func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName string) (remnants []adminapi.Remnant, err error) {
@@ -75,7 +94,7 @@ func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName strin
 				"a failover of %s is under way, so what it drops is not known yet", cellName)
 		}
 		for _, r := range s.Remnants {
-			if r.Cell == cellName {
+			if r.Cell == cellName && !s.Outgoing(r) {
 				spans, remnants = append(spans, s), append(remnants, adminapi.NameRemnant(s, r))
 			}
 		}
@@ -92,6 +111,14 @@ func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName strin
 // compareFollowers fails if a cell's standbys may have writes that their homes have lost. Such a copy cannot be listed
 // until the directory has replaced it, and nobody may have noticed the loss yet.
 func (d *Door) compareFollowers(ctx context.Context, m *fleet.Map, cellName string) error {
+	for _, s := range m.Spans {
+		if s.HasOutgoingIn(cellName) {
+			return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady,
+				"%s has yet to say that the standby which replaced %s for table %s has caught up", s.Home.Cell, cellName, s.Table).
+				Advise("Try again once status shows that the streams from %s flow. If it is gone for good, fail it over. "+
+					"--allow-uncertain lists the rest now.", s.Home.Cell)
+		}
+	}
 	followed := slices.DeleteFunc(fleet.OfUsers(m.Spans), func(s fleet.Span) bool {
 		return !slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Cell == cellName })
 	})

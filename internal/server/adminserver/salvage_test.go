@@ -130,6 +130,7 @@ func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
 		"an incoming copy does not":     {fleet.Span{Home: elsewhere, Incoming: &here}, false, false},
 		"there are dropped writes too":  {fleet.Span{Home: elsewhere, Standby: &here, Remnants: retired}, false, false},
 		"the standby has been promoted": {fleet.Span{Home: here.Copy, Remnants: []fleet.Remnant{{Copy: elsewhere}}}, false, true},
+		"a standby is outgoing":         {fleet.Span{Home: elsewhere, Remnants: []fleet.Remnant{{Copy: here.Copy, Compared: true}}}, true, false},
 		"the standby is one of jobs":    {fleet.Span{Table: fleet.JobsTable, Home: elsewhere, Standby: &here}, false, true},
 	} {
 		m := &fleet.Map{Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}}, Spans: []fleet.Span{c.span}}

@@ -104,6 +104,8 @@ type Evaluator struct {
 	yield    time.Duration // The longest Pull.Yield since TakeYield.
 	round    time.Duration
 
+	droppedCompared keyspace.TableID // See Assigned.ReplacedCompared.
+
 	inherited      [2]Follower  // The outbox's, as this tenure began.
 	inheritedClock kv.Timestamp // The range's clock then. Every version of this tenure is later.
 	hasWritten     bool         // This tenure has written as the home in this epoch; see FirstWrites.

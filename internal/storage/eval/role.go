@@ -198,6 +198,12 @@ type Assigned struct {
 	AwaitsIncoming bool `json:",omitempty"`
 
 	Replaced Replaced `json:",omitzero"`
+
+	// AwaitsSuccessor says that the standby has yet to acknowledge some entry that the Replaced one was sent.
+	AwaitsSuccessor bool `json:",omitempty"`
+
+	// ReplacedCompared says that this leader dropped the Replaced standby, which was Compared at that moment.
+	ReplacedCompared bool `json:",omitempty"`
 }
 
 // Replaced is what a range had sent to a standby when it dropped it for another.
@@ -255,6 +261,9 @@ func (e *Evaluator) assign(a Assign) Assigned {
 			if !span.mayGiveFinalFigure(old.Copy, a) {
 				span.Replaced = Replaced{}
 			}
+			if e.compared(old) {
+				e.droppedCompared = old.Copy
+			}
 		}
 		returning := e.returningFollowers(last, a)
 		if span.Role = a.Role; a.Role.Mode != Retired {
@@ -280,12 +289,19 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		answer.InheritedClock = e.inheritedClock
 		answer.FirstWrites = span.Outbox.FirstWrites.list()
 		answer.History = e.history(standby, reporter)
-		answer.Compared = e.vouched.copy == standby.Copy && !standby.Ahead
+		answer.Compared = e.compared(standby)
+		answer.AwaitsSuccessor = span.Role.Mode != Retired && standby.Copied < min(span.Replaced.Sent, span.Outbox.Last)
 	}
+	answer.ReplacedCompared = span.Replaced.Copy != 0 && span.Replaced.Copy == e.droppedCompared
 	if incoming := span.Outbox.Followers[1]; incoming.Copy != 0 {
 		answer.AwaitsIncoming = !incoming.Reported && e.joined != incoming.Copy // A range at rest may never see progress.
 	}
 	return answer
+}
+
+// compared reports whether a standby has compared itself with the range under this leader, and has found no loss.
+func (e *Evaluator) compared(standby Follower) bool {
+	return e.vouched.copy == standby.Copy && !standby.Ahead
 }
 
 func (r Role) mustRelease(a Assign) bool {

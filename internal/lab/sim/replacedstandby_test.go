@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these stories a standby is replaced by a successor that is behind it.
+// See journal/2660-a-standby-was-freed-before-its-successor-had-caught-up.md.
+
+const (
+	lateOrder     = watchedOrder + "late"
+	canceledOrder = watchedOrder + "canceled"
+)
+
+func (l *orderLog) watched() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+
+// replaceByLaggard drains a standby's cell. Before any cell has heard that the standby was replaced, its successor stops
+// copying, and the home takes a write and a delete that do not wait. Only the old standby gets them. The successor's pulls
+// stay detained. Prepare is called before those writes.
+func (l *orderLog) replaceByLaggard(home, standby *site, prepare func()) (old fleet.Copy) {
+	l.victim = home
+	old = l.watched().Standby.Copy
+	l.placeAndWait("canceled")
+	l.placed = nil // It will be deleted.
+
+	l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+	var successor fleet.Copy
+	replaced := l.until(fleetPatience, func() bool {
+		s, _ := l.directory.stored.Span(l.watched().ID)
+		successor = s.Standby.Copy
+		return successor != old
+	})
+	l.must(replaced, "the standby was not replaced")
+	untold := l.routes.cut(l.routes.bothWays(l.directory, l.cells...))
+	l.routes.detained = func(p *parcel) bool { return pullIn(&p.cmd) != nil && pullIn(&p.cmd).Follower == successor.Table }
+	l.wait(500 * ms)
+	prepare()
+	l.send(l.watched().Home, kv.Command{Ops: []kv.Op{{Kind: kv.Delete, Key: []byte(canceledOrder)}}}, func(kv.Result) {})
+	l.place(lateOrder, false)
+	l.wait(1500 * ms)
+	rows := l.rows(l.watched(), old)
+	l.must(len(l.placed) == 1 && rows[lateOrder] != "" && rows[canceledOrder] == "", "the old standby has not copied the writes")
+	l.must(l.rows(l.watched(), successor)[lateOrder] == "", "the successor has copied the write")
+	l.routes.mend(untold)
+	l.awaitReplacement(standby)
+	return old
+}
+
+func (l *orderLog) keeps(c fleet.Copy) bool { return slices.Contains(l.watched().Copies(), c) }
+
+func (l *orderLog) drained(s *site) bool {
+	progress, err := ask[adminapi.Progress](l.directory, directory.MethodDrain, adminapi.CellRequest{Cell: s.name, Watch: true})
+	l.must(err == nil, "the drain cannot be watched: %v", err)
+	return progress.Done()
+}
+
+// The successor has nothing that the home loses, so no pull shows the loss.
+func TestStoryAReplacedStandbyKeepsWhatItsSuccessorLacksIfTheHomeGoesBack(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"at once": 0, "after it has dropped the standby": 8 * time.Second} {
+		for _, how := range []string{"restore", "restore and failover", "trust"} {
+			t.Run(how+" "+name, func(t *testing.T) {
+				tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+					var goBack func()
+					l.replaceByLaggard(home, standby, func() {
+						if goBack = home.prepareRestore(); how == "trust" {
+							goBack = home.prepareTrust(l.rangeOf(l.watched().Home))
+							l.wait(2 * time.Second)
+						}
+					})
+					l.wait(delay)
+					if how == "restore and failover" {
+						l.routes.cut(l.routes.bothWays(home, l.sites()...))
+						goBack()
+						l.failOverAtAnyLoss(home)
+					} else {
+						goBack()
+					}
+					l.wait(10 * time.Second)
+					l.heal()
+					l.wait(10 * time.Second)
+					l.must(l.rows(l.watched(), l.watched().Home)[lateOrder] == "", "the home has not lost the write")
+					l.must(l.salvageable()[lateOrder], "no salvage lists the write")
+					if how != "restore and failover" { // A failover states the loss of such a delete.
+						l.mustListDelete(standby, canceledOrder)
+					}
+				})
+			})
+		}
+	}
+}
+
+// mustListDelete fails unless a cell's salvage lists a key as deleted, or as perhaps deleted.
+func (l *orderLog) mustListDelete(s *site, key string) {
+	isDelete := func(w fleet.DroppedWrite) bool { return w.Deleted && string(w.Key) == key }
+	for cursor := new(fleet.SalvageCursor); cursor != nil; {
+		page, err := ask[fleet.SalvagePage](s, fleet.MethodSalvage, cursor)
+		l.must(err == nil, "the salvage failed: %v", err)
+		if slices.ContainsFunc(slices.Concat(page.Writes, page.MaybeDeleted), isDelete) {
+			return
+		}
+		cursor = page.Next
+	}
+	l.must(false, "the salvage does not list the delete of %s", key)
+}
+
+// The home loses nothing, so the old standby must go in the end, and no salvage may be asked for.
+func TestStoryAReplacedStandbyIsFreedOnceAnotherCopyHasItsWrites(t *testing.T) {
+	stories := map[string]func(l *orderLog, home, standby *site){
+		"the successor catches up": func(l *orderLog, _, _ *site) { l.routes.detained = nil },
+		"the old standby is switched off": func(l *orderLog, _, standby *site) {
+			standby.each((*machine).cutPower)
+			l.routes.detained = nil
+		},
+		"the home restarts": func(l *orderLog, home, _ *site) {
+			home.each(restart)
+			l.wait(5 * time.Second)
+			l.routes.detained = nil
+		},
+		"the home is drained": func(l *orderLog, home, _ *site) {
+			l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+			l.wait(2 * time.Second)
+			l.routes.detained = nil
+		},
+		"a cell is added": func(l *orderLog, _, _ *site) {
+			l.addCell()
+			l.wait(20 * time.Second)
+			l.routes.detained = nil
+		},
+		"the successor is replaced too": func(l *orderLog, _, standby *site) {
+			successor := l.site(l.watched().Standby.Cell)
+			successor.each((*machine).cutPower)
+			l.failOverAtAnyLoss(successor)
+			l.awaitReplacement(successor)
+		},
+		"the home is failed over": func(l *orderLog, home, _ *site) {
+			l.routes.cut(l.routes.bothWays(home, l.sites()...))
+			l.failOverAtAnyLoss(home)
+			l.heal()
+		},
+	}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				old := l.replaceByLaggard(home, standby, func() {})
+				l.wait(5 * time.Second)
+				l.must(l.keeps(old), "the old standby was freed before its successor had caught up")
+				l.must(!l.drained(standby), "the drain has ended")
+				story(l, home, standby)
+				l.must(l.until(fleetPatience, func() bool { return !l.keeps(old) }), "the old standby is kept: %v", l.watched().Remnants)
+				if name == "the successor catches up" {
+					l.wait(10 * time.Second)
+					l.must(l.drained(standby), "the drain has not ended")
+				}
+			})
+		})
+	}
+}
