@@ -194,6 +194,10 @@ func (d *desk) SaveMap(m *fleet.Map) {
 	p.later(s.settings.policy.ReportInterval, func() { p.machine.drive.fleetMap = m })
 }
 
+func (d *desk) SetSoleCopies(copies fleet.SoleCopies) {
+	d.process.post(func() { d.process.host.SetSoleCopies(copies) })
+}
+
 func (d *desk) LeasedRanges(done func([]fleet.LeasedRange)) {
 	d.post(func() { done(d.process.host.LeasedRanges()) })
 }

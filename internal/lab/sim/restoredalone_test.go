@@ -477,9 +477,6 @@ func TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover(t *t
 }
 
 func TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2520", Symptom: `the delete of \S+ is neither kept nor listed`}) {
-		return
-	}
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		restored, away := l.restoreAfterFailover(home, standby)
 		key := watchedOrder + "early"

@@ -24,6 +24,9 @@ const (
 // in their salt, so the cells never mistake one for the other.
 func (e Era) Next(salt uint64) Era { return (e>>saltBits+1)<<saltBits | Era(salt%(1<<saltBits)) }
 
+// IsFirst reports whether no era came before this one.
+func (e Era) IsFirst() bool { return e>>saltBits <= 1 }
+
 // A Revision counts the changes to a record. Both halves of a span that splits
 // go on from their parent's. A span's also holds the era of its last change.
 type Revision uint64

@@ -303,7 +303,8 @@ type SalvagePage struct {
 	Next   *SalvageCursor `json:"next,omitempty"`
 
 	// MaybeDeleted are keys that a home which went back has, and that its old standby lacks. Either the home has lost
-	// their deletes, or it has written them since with clocks that went back too.
+	// their deletes, or it has written them since with clocks that went back too. After a directory may have been restored,
+	// they are also the keys that a new home has, and that a restored old home lacks.
 	MaybeDeleted []DroppedWrite `json:"maybe_deleted,omitempty"`
 
 	// Partial says that the backlog had overflowed, so that from that time only

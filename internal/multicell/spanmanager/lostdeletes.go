@@ -4,16 +4,35 @@ import (
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
+// mayLackTombstones reports whether a remnant is a home that was restored to when it had no follower, and that a restored
+// directory may then have confirmed. Such a home has deleted keys without a trace. A directory that is restored begins an
+// era, so there is no such risk if the span left the remnant in the present one.
+// See journal/2622-a-restored-directory-confirmed-a-restored-home.md.
+func mayLackTombstones(s fleet.Span, r fleet.Remnant, present fleet.Era) bool {
+	restored := r.Stray && (r.Failover != 0 || r.Uncertain)
+	beforeItLeft := r.Heir.Added
+	if s.Epoch == r.Epoch+1 {
+		beforeItLeft = max(beforeItLeft, s.Handover)
+	}
+	return restored && !present.IsFirst() && beforeItLeft.Era() != present
+}
+
 // salvageDeletes lists a page of the deletes that a home has lost, and that a retired standby had applied. The page has
 // no Next at the end of the span. See eval.ListKeys.
+//
+// For a copy with unrecordedDeletes, it lists every key that the home has and the copy lacks, as possibly deleted.
 func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCursor) (fleet.SalvagePage, error) {
 	page := fleet.SalvagePage{Partial: true, Uncertain: true}
 	list := &eval.ListKeys{Bounds: w.bounds, Straddles: w.Straddles}
+	if w.unrecordedDeletes {
+		list.Straddles = []fleet.Straddle{{First: w.bounds.First, Last: w.bounds.Last, At: kv.MaxTimestamp}}
+	}
 	list.Bounds.Table = w.home.Table
 	if cursor.Home == w.home.Table { // A place means nothing in another copy.
 		list.Place = cursor.Place
@@ -32,7 +51,7 @@ func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCurso
 		at := w.bounds
 		at.First = rest[0].Position
 		var absent eval.KeyList
-		cmd := eval.Control{FindKeys: &eval.FindKeys{Keys: rest}}.Command(at, nil)
+		cmd := eval.Control{FindKeys: &eval.FindKeys{Keys: rest, AnyVersion: w.unrecordedDeletes}}.Command(at, nil)
 		if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &absent); err != nil || !absent.Ready {
 			return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 		}
@@ -41,7 +60,7 @@ func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCurso
 			deleted := fleet.DroppedWrite{Table: w.name, Key: k.Key, Deleted: true, Version: earliest, Epoch: w.Epoch}
 			showsDelete := func(s fleet.Straddle) bool { return s.ShowsDelete(k.Position, k.Version) }
 			// Until a copy has been checked, its straddles do not say which leaders it has seen.
-			if w.Unchecked == 0 && slices.ContainsFunc(w.Straddles, showsDelete) {
+			if w.Ahead && w.Unchecked == 0 && slices.ContainsFunc(w.Straddles, showsDelete) {
 				page.Writes = append(page.Writes, deleted)
 			} else {
 				page.MaybeDeleted = append(page.MaybeDeleted, deleted)

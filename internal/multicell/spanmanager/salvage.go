@@ -20,6 +20,8 @@ type wreck struct {
 	home   fleet.Copy // The span's present one.
 
 	followed string // For an old standby, the cell that was its home.
+
+	unrecordedDeletes bool // See mayLackTombstones.
 }
 
 // heirMayLackEarlierEpochs reports whether a failover promoted a copy that may lack writes from before the remnant was
@@ -47,7 +49,7 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 				}
 			}
 			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {
-				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy), s.Home, s.FormerHome(r)})
+				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy), s.Home, s.FormerHome(r), mayLackTombstones(s, r, e.fleet.Era)})
 			}
 		}
 	}
@@ -97,7 +99,8 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	if w.Table == cursor.Table {
 		w.bounds.First = max(w.bounds.First, cursor.From)
 	}
-	if w.Ahead && w.Table == cursor.Table && cursor.Home != 0 {
+	compares := w.Ahead || w.unrecordedDeletes
+	if compares && w.Table == cursor.Table && cursor.Home != 0 {
 		page, err = e.salvageDeletes(t, w, cursor)
 		if page.Next == nil && len(wrecks) > 1 {
 			page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}
@@ -108,14 +111,14 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		w.Remnant = w.Checked(0) // It may turn out to be ahead.
 	}
 	var answer eval.Salvaged
-	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Place: cursor.Place}
+	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Place: cursor.Place, Heir: w.Heir.Table}
 	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.heirMayLackEarlierEpochs()
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
 	}
 	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial}
-	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead || req.Whole
+	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead || req.Whole || answer.Uncertain
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}
@@ -124,7 +127,7 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place}
 	case answer.Bounds.Last < w.bounds.Last:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1}
-	case w.Ahead && !w.Whole:
+	case compares && !w.Whole:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: wrecks[0].bounds.First, Home: w.home.Table}
 	case len(wrecks) > 1:
 		page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}

@@ -129,6 +129,7 @@ type Host struct {
 	freezes    actor.Freezes
 	trusts     map[cell.NodeID]uint64 // See TrustOf.
 	adopted    []keyspace.Bounds
+	soleCopies fleet.SoleCopies
 
 	standing map[cell.RangeID]replica.StandingLearner // See noteCandidacy.
 

@@ -66,6 +66,8 @@ func (s services) Stopwatch() time.Duration { return s.h.config.Stopwatch() }
 func (s services) Leases() fleet.Leases { return s.h.leases }
 func (s services) LeaseWanted()         { s.h.config.LeaseWanted() }
 
+func (s services) SoleCopies() fleet.SoleCopies { return s.h.soleCopies }
+
 func (s services) Adopted(b keyspace.Bounds) bool {
 	return slices.ContainsFunc(s.h.adopted, b.Overlaps)
 }

@@ -47,6 +47,13 @@ func (t *tenure) admit(req *Request) bool {
 	return false
 }
 
+// reviewConfirmation tells a home that needs no lease whether it may be on old disks.
+func (t *tenure) reviewConfirmation() {
+	r := t.replica
+	epoch, sole := t.eval.IsSoleCopy()
+	t.eval.SetUnconfirmed(sole && !r.env.Host.SoleCopies().Confirm(r.state.Range.Bounds, epoch))
+}
+
 // Leased reports whether the replica would need a lease to serve as the leader, and what that
 // lease must be.
 func (r *Replica) Leased() (fleet.LeaseNeed, bool) { return r.state.Meta.Span.Leased() }

@@ -81,6 +81,9 @@ type Host interface {
 	Leases() fleet.Leases
 	LeaseWanted()
 
+	// SoleCopies returns the spans that the node knows to have their home in its cell, and no follower.
+	SoleCopies() fleet.SoleCopies
+
 	// Mapped returns a range as the node's copy of the cell's map has it, or nil. See rejoin.Testimony.
 	Mapped(cell.Range) (_ *cell.Range, unconfirmed bool)
 

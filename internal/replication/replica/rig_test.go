@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/admission"
@@ -139,6 +140,8 @@ func (r *rig) Apply(_ *replica.Replica, u store.Update, audited bool, then func(
 }
 
 func (r *rig) TakesEntries(*replica.Replica) bool { return true }
+
+func (r *rig) SoleCopies() fleet.SoleCopies { return nil }
 
 func (r *rig) Adopted(keyspace.Bounds) bool { return false }
 

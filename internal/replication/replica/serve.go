@@ -107,6 +107,7 @@ func (t *tenure) serve() {
 		t.eval.SetRound(t.round)
 		t.reviewThrift()
 		t.eval.SetBacklogShare(t.backlogShare())
+		t.reviewConfirmation()
 		t.commit(t.evaluate())
 	}
 	if t.queue.Len() > 0 {

@@ -64,6 +64,10 @@ func (l *Liaison) brief(t *actor.Task) (ok bool) {
 	if brief.Verified.Level != fleet.Unverified {
 		l.verified = brief.Verified
 	}
+	if brief.Verified.Level == fleet.VerifiedByDirectory && l.confirmedSerial != l.serial {
+		l.confirmedSerial = l.serial
+		l.config.Node.SetSoleCopies(l.fleet.SoleCopiesIn(l.config.Cell))
+	}
 	l.leases.add(brief.Leases, askedAt, t.LeaseNow())
 	l.leases.setManagerWorks(!brief.Stalled)
 	return l.serial > 0

@@ -46,6 +46,9 @@ type Node interface {
 	// background, to be the SavedMap of its next run.
 	SaveMap(*fleet.Map)
 
+	// SetSoleCopies gives the cell's homes that have no follower, from a map that does not come from old disks.
+	SetSoleCopies(fleet.SoleCopies)
+
 	LeaseHolder
 }
 
@@ -110,6 +113,8 @@ type Liaison struct {
 	waiting []func() // For the next brief to begin and end.
 
 	verified fleet.MapStamp // From the last brief that had one, for the next span manager.
+
+	confirmedSerial uint64 // Of the map from which the node has its fleet.SoleCopies.
 }
 
 // New returns a Liaison that leads nothing.

@@ -270,6 +270,11 @@ func (d *fleetDesk) SetMap(m *fleet.Map) {
 // SaveMap implements liaison.Node.
 func (d *fleetDesk) SaveMap(m *fleet.Map) { d.member.SaveFleetMap(m) }
 
+// SetSoleCopies implements liaison.Node.
+func (d *fleetDesk) SetSoleCopies(copies fleet.SoleCopies) {
+	d.plane.post(func() { d.plane.host.SetSoleCopies(copies) })
+}
+
 // LeasedRanges implements liaison.Node.
 func (d *fleetDesk) LeasedRanges(done func([]fleet.LeasedRange)) {
 	d.plane.post(func() { later(d, done)(d.plane.host.LeasedRanges()) })

@@ -21,8 +21,9 @@ func (e *Evaluator) leadOver(clock kv.Timestamp) kv.Timestamp {
 func (e *Evaluator) lead() kv.Timestamp { return e.leadOver(e.now.Wall) }
 
 // shiftExpiry moves an expiry. Zero means never, so it is neither moved nor ever the result of a move.
+// A tombstone stays one.
 func shiftExpiry(expires, by kv.Timestamp) kv.Timestamp {
-	if expires == 0 || by == 0 {
+	if expires == 0 || expires == tombstoneExpiry || by == 0 {
 		return expires
 	}
 	return max(expires+by, 1)

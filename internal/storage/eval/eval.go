@@ -116,6 +116,8 @@ type Evaluator struct {
 	backlogShare uint64 // See SetBacklogShare.
 	largeEntries largeEntries
 
+	unconfirmed bool // See SetUnconfirmed.
+
 	batch Effects // Its Meta is always current.
 	size  int     // Never less than the encoding of the batch's changes, kept rows and dedup records; see size.go.
 

@@ -26,6 +26,9 @@ type ListKeys struct {
 // FindKeys asks a retired range which of some keys it has deleted.
 type FindKeys struct {
 	Keys []ListedKey
+
+	// AnyVersion asks for all the keys that the range has no row for, including those that it may never have had.
+	AnyVersion bool `json:",omitempty"`
 }
 
 // A ListedKey is a key that the home has had since before it lost the writes from a version on.
@@ -75,7 +78,7 @@ func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
 	answer := KeyList{Bounds: e.bounds, Ready: span.Role.Mode == Retired}
 	for _, k := range f.Keys {
 		// A range that has gone back takes no more shipments, so it has had every version up to its own Through.
-		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > span.Through {
+		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > span.Through && !f.AnyVersion {
 			continue
 		}
 		_, found, err := e.view.row(k.Position, k.Key)

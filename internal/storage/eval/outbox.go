@@ -72,7 +72,7 @@ func (o *Outbox) follower(copy keyspace.TableID) *Follower {
 }
 
 // follow sets the followers. A new one needs only what comes after now: it is
-// either equal to the home, or will be seeded. It reports whether the floor rose.
+// either equal to the home, or will be seeded. It reports whether entries were dropped.
 func (o *Outbox) follow(copies [2]keyspace.TableID, now kv.Timestamp) bool {
 	var next [2]Follower
 	for i, copy := range copies {
@@ -81,6 +81,9 @@ func (o *Outbox) follow(copies [2]keyspace.TableID, now kv.Timestamp) bool {
 		} else if copy != 0 {
 			next[i] = Follower{Copy: copy, Copied: now - 1}
 		}
+	}
+	if !o.followed() && next != [2]Follower{} {
+		o.Floor = max(o.Floor, now-1) // What it wrote with no follower is in no entry.
 	}
 	o.Followers = next
 	return !o.followed() && o.trim(now)

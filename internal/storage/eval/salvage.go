@@ -18,6 +18,8 @@ type Salvage struct {
 	Ahead     bool   // It was a follower, and only its rows within the Straddles are wanted.
 	Whole     bool   // The rows from before the cut are wanted too.
 	Place     []byte // From the last page.
+
+	Heir keyspace.TableID `json:",omitempty"` // The follower that reported the cut, if a failover promoted one.
 }
 
 // Salvaged answers a Salvage. Its writes lack their table's name and epoch.
@@ -27,6 +29,8 @@ type Salvaged struct {
 	Writes  []fleet.DroppedWrite
 	Place   []byte // Empty after the range's last page.
 	Partial bool   // The outbox has lost entries, so rows stand in for them.
+
+	Uncertain bool `json:",omitempty"` // The range has gone back, and also lists writes from before the cut.
 }
 
 // A place starts with what is being read.
@@ -51,6 +55,10 @@ func outboxPlace(after kv.Timestamp, listed int) []byte {
 func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	span := &e.batch.Meta.Span
 	cut, floor := max(s.Cut, span.Outbox.Start), span.Outbox.Floor
+	unsent, wentBack := span.Outbox.unsentWithin(s.Heir, cut)
+	if wentBack {
+		cut = unsent - 1
+	}
 	if s.Stray {
 		floor = e.batch.Meta.Clock
 	}
@@ -61,6 +69,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 		cut, floor = 0, max(cut, floor)
 	}
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut || s.Ahead}
+	answer.Uncertain = wentBack
 	place := codec.NewReader(s.Place)
 	switch {
 	case !answer.Retired:
@@ -68,12 +77,41 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 		after := kv.Timestamp(place.Int())
 		listed := int(place.UintUpTo(math.MaxInt32))
 		err = e.salvageOutbox(&answer, s.Bounds, after, listed)
+		if s.Stray && err == nil {
+			answer.Writes, err = e.lastingDeletes(answer.Writes)
+		}
 	case answer.Partial:
 		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, Straddles: s.Straddles}, floor, place.Rest())
+		if s.Stray && answer.Place[0] == inOutbox {
+			answer.Place = outboxPlace(max(cut, span.Outbox.Floor), 0) // Its rows do not show the deletes that are there.
+		}
 	default:
 		err = e.salvageOutbox(&answer, s.Bounds, cut, 0)
 	}
 	return answer, err
+}
+
+// unsentWithin returns the earliest first write of a leader that lies within the heir's cut, although the heir was never
+// sent it. There is one only if the range has gone back, so that the cut is from a history that it has lost. That leader
+// may be from after the restore, with clocks that went back too, and the heir then lacks all that it wrote.
+// See journal/2621-a-cut-off-from-a-lost-history.md.
+func (o *Outbox) unsentWithin(heir keyspace.TableID, cut kv.Timestamp) (_ kv.Version, found bool) {
+	if heir == 0 {
+		return 0, false
+	}
+	var sent kv.Timestamp
+	if f := o.follower(heir); f != nil {
+		sent = f.Sent
+	}
+	for _, first := range o.FirstWrites[:o.FirstWrites.count()] {
+		if sent < first.Version && first.Version <= cut {
+			return first.Version, true
+		}
+	}
+	if full := o.FirstWrites.count() == MaxFirstWrites; full && sent < min(cut, o.Last) {
+		return sent + 1, true // That leader may have been left out.
+	}
+	return 0, false
 }
 
 func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte) (err error) {
@@ -125,12 +163,30 @@ func (e *Evaluator) salvageOutbox(answer *Salvaged, wanted keyspace.Bounds, afte
 	return nil
 }
 
+// lastingDeletes returns those of some writes that deleted a key which still has no row.
+func (e *Evaluator) lastingDeletes(writes []fleet.DroppedWrite) (deletes []fleet.DroppedWrite, _ error) {
+	for _, w := range writes {
+		if !w.Deleted {
+			continue
+		}
+		_, found, err := e.view.row(keyspace.PositionOf(w.Key), w.Key)
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			deletes = append(deletes, w)
+		}
+	}
+	return deletes, nil
+}
+
 // add lists a change that a client made, unless it is in an entry from before a split, and belongs to the other side.
 func (s *Salvaged) add(wanted keyspace.Bounds, c Change) {
 	if c.Swept {
 		return
 	}
 	if wanted.Contains(s.Bounds.Table, c.Position) && s.Bounds.Contains(s.Bounds.Table, c.Position) {
-		s.Writes = append(s.Writes, fleet.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted, Version: c.Row.Version})
+		deleted := c.Deleted || c.Row.isTombstone()
+		s.Writes = append(s.Writes, fleet.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: deleted, Version: c.Row.Version})
 	}
 }

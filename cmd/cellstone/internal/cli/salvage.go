@@ -102,8 +102,9 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 			"so from that time only each key's last value is listed.")
 	}
 	if len(all.MaybeDeleted) > 0 {
-		a.progress("The home has lost the deletes of the keys that are listed as maybe deleted, unless its clocks went " +
-			"back with its disks, or had once run ahead. It may then have written those keys since, so check each one.")
+		a.progress("The home may have lost the deletes of the keys that are listed as maybe deleted. But those keys can " +
+			"be new, if its clocks went back with its disks or had once run ahead, or if the directory has restarted. " +
+			"So check each one.")
 	}
 	result := fields{"writes": droppedFields(all.Writes), "partial": all.Partial, "uncertain": all.Uncertain}
 	if len(all.MaybeDeleted) > 0 {

@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+// In these, a home with no standby takes deletes before it knows whether its disks are old.
+// See journal/2520-a-restored-home-with-no-standby-is-not-fenced.md.
+
+// mustRun has a copy acknowledge an operation on a watched order.
+func (l *orderLog) mustRun(c fleet.Copy, name string, op kv.Op) {
+	op.Key = []byte(watchedOrder + name)
+	l.must(l.answersWithin(20*time.Second, c, op), "%s did not acknowledge an operation on %s", c.Cell, op.Key)
+}
+
+// watchedOrders returns the keys of some watched orders.
+func watchedOrders(names ...string) (keys []string) {
+	for _, name := range names {
+		keys = append(keys, watchedOrder+name)
+	}
+	return keys
+}
+
+// No comparison of the two copies could give this list. "rewritten" and "new" are both missing at the restored home, and
+// were both last written at the new one.
+func TestStoryASalvageListsJustTheDeletesOfAHomeRestoredToWhenItHadNoStandby(t *testing.T) {
+	for _, meanwhile := range []string{"the span is failed over", "the span moves", "the clocks go back too"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+				bringBack := l.dropStandby(standby)
+				restored := span().Home
+				for _, name := range []string{"deleted", "expiring", "gone", "kept", "recreated", "rewritten"} {
+					l.placeAlone(restored, name)
+				}
+				l.mustRun(restored, "gone", kv.Op{Kind: kv.Delete})
+				goBack := home.prepareRestore()
+				bringBack()
+				l.placeAndWait("later")
+				if meanwhile == "the span moves" {
+					l.drain(home)
+					l.wait(3 * time.Second)
+				}
+				l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				if meanwhile != "the span moves" {
+					_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+					l.must(err == nil, "the failover of the home ended in %v", err)
+				}
+				for _, name := range []string{"gone", "new", "rewritten"} {
+					l.placeAlone(span().Home, name)
+				}
+
+				goBack()
+				if meanwhile == "the clocks go back too" {
+					home.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
+				}
+				for _, name := range []string{"deleted", "recreated", "rewritten"} {
+					l.mustRun(restored, name, kv.Op{Kind: kv.Delete})
+				}
+				l.placeAlone(restored, "recreated")
+				l.mustRun(restored, "expiring", kv.Op{Kind: kv.Expire, TTL: time.Second})
+				home.each(restart)
+				l.wait(30 * time.Second) // Long enough for a sweep.
+				l.reconnect()
+
+				deletes, listed := l.possibleDeletes(), l.salvageable()
+				slices.Sort(deletes)
+				l.must(slices.Equal(deletes, watchedOrders("deleted", "rewritten")), "the salvage lists as deleted %v", deletes)
+				for _, key := range watchedOrders("deleted", "expiring", "recreated", "rewritten") {
+					l.must(listed[key], "the last write of %s is not among the salvaged writes", key)
+				}
+			})
+		})
+	}
+}
+
+func TestStoryAHomeWithNoStandbyKeepsTombstonesOnlyUntilItReachesTheDirectory(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		bringBack := l.dropStandby(standby)
+		span := l.spanOf([]byte(watchedOrder))
+		rowOf := func(name string) (eval.Row, bool) {
+			encoded, found := l.rows(span, span.Home)[watchedOrder+name]
+			row, _ := eval.ParseRow([]byte(encoded))
+			return row, found
+		}
+		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		restart(home.chief())
+		l.wait(10 * time.Second)
+		l.placeAlone(span.Home, "1")
+		l.mustRun(span.Home, "1", kv.Op{Kind: kv.Delete})
+		_, found := rowOf("1")
+		l.must(!found, "a delete left a row, although some nodes have run since they heard from the directory")
+
+		powerCycle(home)
+		l.placeAlone(span.Home, "2")
+		l.mustRun(span.Home, "2", kv.Op{Kind: kv.Delete})
+		l.mustRun(span.Home, "2", kv.Op{Kind: kv.Check, If: kv.Condition{Test: kv.IfAbsent}})
+		l.wait(30 * time.Second)
+		row, found := rowOf("2")
+		l.must(found && len(row.Value) == 0, "the delete left no tombstone")
+
+		l.routes.mend(away)
+		l.wait(20 * time.Second)
+		_, found = rowOf("2")
+		l.must(!found, "the tombstone was not freed")
+		bringBack()
+	})
+}
+
+// failOverAfterRestore restores a home to a time with or without a standby, has it acknowledge a put and a delete, and
+// fails it over 30 s later. The salvage must list both. The home does not reach its standby, and if it knows of none, it
+// reaches the directory only reachesAfter those writes.
+func (l *orderLog) failOverAfterRestore(home, standby *site, hadStandby bool, clocksBack, reachesAfter time.Duration) {
+	l.victim = home
+	l.placeAndWait("deleted")
+	bringBack := func() {}
+	if !hadStandby {
+		bringBack = l.dropStandby(standby)
+	}
+	restored := l.spanOf([]byte(watchedOrder)).Home
+	goBack := home.prepareRestore()
+	bringBack()
+	l.wait(time.Minute)
+	l.placeAndWait("later")
+	l.routes.cut(l.routes.bothWays(home, standby))
+	reachDirectory := func() {}
+	if !hadStandby { // A home that knows of a standby would take no write without a lease.
+		away := l.routes.cut(l.routes.bothWays(home, l.directory))
+		reachDirectory = func() {
+			l.routes.drop(away)
+			l.routes.mend(away)
+		}
+	}
+	goBack()
+	home.each(func(m *machine) { m.stepClock(-clocksBack) })
+	l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
+	l.placeAlone(restored, "put")
+	l.after(reachesAfter, reachDirectory)
+	l.wait(30 * time.Second) // Long enough for a sweep.
+	_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+	l.must(err == nil, "the failover of the home ended in %v", err)
+	l.reconnect()
+
+	deletes, listed := l.possibleDeletes(), l.salvageable()
+	l.must(listed[watchedOrder+"put"], "the put is not listed")
+	l.must(slices.Equal(deletes, watchedOrders("deleted")), "the salvage lists as deleted %v", deletes)
+	page, err := listDropped(home, false)
+	l.must(err == nil && (page.Uncertain || clocksBack == 0), "the salvage does not say that it is uncertain: %v", err)
+	l.must(len(listed) == 2, "the salvage also lists writes that were kept: %v", listed)
+}
+
+func (l *orderLog) reconnect() {
+	l.routes.drop(l.routes.all)
+	l.routes.heal()
+	l.wait(20 * time.Second)
+}
+
+// See journal/2620-a-failover-after-a-restored-home-learned-of-its-standby.md.
+func TestStoryASalvageListsWhatARestoredHomeWroteBeforeItLearnedOfItsStandby(t *testing.T) {
+	for name, reachesAfter := range map[string]time.Duration{"before the failover": 0, "during it": 33 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.failOverAfterRestore(home, standby, false, 0, reachesAfter)
+			})
+		})
+	}
+}
+
+// See journal/2621-a-cut-off-from-a-lost-history.md.
+func TestStoryASalvageListsWhatARestoredHomeWroteWithItsClocksBehindTheCutoff(t *testing.T) {
+	for name, hadStandby := range map[string]bool{"it had a standby": true, "it had none": false} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.failOverAfterRestore(home, standby, hadStandby, 10*time.Minute, 0)
+			})
+		})
+	}
+}
+
+// See journal/2622-a-restored-directory-confirmed-a-restored-home.md.
+func TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory(t *testing.T) {
+	for _, meanwhile := range []string{"the span is failed over", "the span moves"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				l.placeAndWait("deleted")
+				l.placeAndWait("kept")
+				bringBack := l.dropStandby(standby)
+				restored := l.spanOf([]byte(watchedOrder)).Home
+				goBack, directoryGoesBack := home.prepareRestore(), l.directory.prepareRestore()
+				bringBack()
+				l.placeAndWait("new")
+				if meanwhile == "the span moves" {
+					l.drain(home)
+					l.wait(3 * time.Second)
+				}
+				away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				if meanwhile != "the span moves" {
+					_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+					l.must(err == nil, "the failover of the home ended in %v", err)
+				}
+				l.routes.cut(l.routes.bothWays(standby, l.sites()...))
+				goBack()
+				directoryGoesBack()
+				l.routes.drop(away)
+				l.routes.mend(away)
+				l.wait(20 * time.Second)
+				l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
+				l.reconnect()
+				l.wait(20 * time.Second)
+
+				deletes := l.possibleDeletes()
+				l.must(slices.Contains(deletes, watchedOrder+"deleted"), "the delete is not listed")
+				l.must(!slices.Contains(deletes, watchedOrder+"kept"), "a key that both copies have is listed as deleted")
+				l.must(!l.salvageable()[watchedOrder+"new"], "a new order is among the dropped writes")
+			})
+		})
+	}
+}
