@@ -62,7 +62,7 @@ A round trip of over 1.25 s is still taken for a queue. A drain would not end th
 An independent review found two bugs.
 
 - **The drill that first showed this bug still failed**, on six cores. A trace showed that the window now works, and that the backfill was too slow for another reason. That is fixed in [2500](2500-a-backfill-was-too-patient-on-a-long-link.md).
-- **A busy long link that suddenly narrows can now cost a home its lease.** That is [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md), which is open, and less bad than this bug was.
+- **A busy long link that suddenly narrows can now cost a home its lease.** That is [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md), which is partly fixed, and less bad than this bug was.
 
 It also let 2 to 24 paced connections share a steady queue, in the model of the tests of `pacing`. At 2 Mbit/s the estimate lengthened the queue by under 0.1 s, and at 20 Mbit/s by under 0.2 s.
 It did not put more than two streams on one link in the simulation, and used no real TCP connection with a long round trip.

@@ -1,9 +1,9 @@
 # A busy long link that suddenly narrows can cost a home its lease
 
 - Bug: review-2501
-- Status: open
+- Status: partly fixed
 - What happened: A link with a round trip of 0.9 to 1.2 s carried 1.5 to 2 MB/s each way, and then narrowed to 2 Mbit/s. A home that was also cut off from the directory refused writes with `no_lease`.
-- Test: `TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow` in `internal/lab/sim` is marked as expected to fail, and runs with `CELLSTONE_SOAK`
+- Test: `TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow` in `internal/lab/sim`. `TestStoryAHomeKeepsItsLeaseWhileItsOnlyRouteBecomesNarrow` is marked as expected to fail, and runs with `CELLSTONE_SOAK`
 - Found by a random generator: no
 
 ## How it showed
@@ -31,4 +31,50 @@ A pull for a range that is behind never expires. We let those expire too while t
 A limit on the window would bound the queue, but it would also bound the stream's rate, which is 2061 again. That bug was worse. A standby fell behind without limit on a healthy link, so a failover would have lost that much.
 This one needs two faults at once, because a home that can reach the directory by another route has its lease renewed there.
 
-**Left to try.** A stream could limit its window only while its standby is the home's only source of leases.
+## A second attempt that failed
+
+We limited the streams' windows only while the standby was the home's only source of leases. The trial was the best case for that idea, because the story itself set the limit, at the instant at which it cut the directory off.
+Each row is one run of the story's seed, with a round trip of 1.2 s and writes of 2 MB/s each way.
+
+| The directory is cut off | Limit on the window | The lease | Lag when the link narrows |
+| --- | --- | --- | --- |
+| As the link narrows | 500 KB | Lapses | 3.8 s |
+| As the link narrows | 32 KiB | Lapses at the same moment | 3.8 s |
+| 20 s earlier | None | Lapses | 1.3 s |
+| 20 s earlier | 500 KB | Is kept | 18 s |
+
+If both faults come together, the limit is too late: the bytes that fill the queue have already been asked for. If the directory fails first, the limit works, but it is 2061 again for as long as the directory is away.
+That would put writes at risk on a healthy link, to prevent a few seconds of refusals that may never come. It was not kept.
+
+## The fix
+
+A renewal now goes around the queue. A home could already reach the directory through another cell, and it now reaches its standby that way too (`spanmanager/relay.go`).
+Once neither the directory nor a follower has renewed its leases for 4 s, the span manager also sends its petition to that follower through every other cell. No window has changed, and nothing new is sent while the directory renews the leases.
+
+A relay grants nothing. The follower answers as it would any petition, and the lease counts from when the home asked, so a failover's fence, its wait and its stated loss cover such a lease as they do any other.
+The petition names the follower's cell ID, because a relay with a stale map could reach an earlier cell of the same name, which no failover would fence.
+
+## The tests
+
+- The story that showed the bug has lost its mark, and is otherwise unchanged. It fails without the fix, and passed with it in seeds 1 to 6 as well as its own.
+- `TestStoryAFailoverFencesAHomeWhoseRenewalsAreRelayed` cuts the direct link instead, and then fails the home over. It fails without the fix.
+- `TestStoryNoPetitionIsRelayedWhileTheDirectoryAnswers` and `TestACellGrantsNoRelayedPetitionThatIsMeantForItsNamesake` cover the cases in which the new route must not be used.
+- Two older stories cut the directory off to show that renewals get through a saturated link. They now hold relayed petitions back, so that they still show it.
+
+With real processes, a trial scene killed the directory, and cut a home from its standby for 25 s. No call was refused for lack of a lease, where 271 recorded calls were without the fix (one run each).
+That scene is not kept. The narrowing itself has been run only in the simulation.
+
+## The cost
+
+- A home that has lost both the directory and its direct link to its standby used to stop after 8 s. If a third cell reaches both, the home now goes on serving while its stream stands still, as it does when the directory can be reached.
+  A failover can then lose more, and states that. A table's lag limit still bounds it.
+- While the directory and a follower are both silent, a home sends one small call a second to every other cell for that follower.
+- Span managers have a new method, `renew-via`. No version was raised, because a node that lacks the method only refuses the call.
+
+## What is still open
+
+The lease still lapses if every route to the standby and the directory shares the narrow link, as in a fleet of two cells whose directory is down, or in a region with one uplink. The marked test shows that.
+The nodes of a cell whose metadata range is down ask for their own leases, and do not use relays.
+
+We have nothing left to try for a single route. A stream that keeps up must have a round trip of writes on their way, and those are in the queue before its receiver can know that the link has narrowed.
+A smaller window on a healthy link is 2061, and a longer lease would lengthen every failover.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -341,4 +342,49 @@ func TestStoryOneCutLinkEndsNoLease(t *testing.T) {
 			})
 		})
 	}
+}
+
+// callsMethod reports whether a command is a call of an actor's method.
+func (p *parcel) callsMethod(method string) bool {
+	op := p.cmd.Ops[0]
+	return op.Kind == kv.Call && bytes.Contains(op.Value, []byte(`"method":"`+method+`"`))
+}
+
+func isRelayedPetition(p *parcel) bool { return p.callsMethod(fleet.MethodRenewVia) }
+
+// The home's span manager works, but it reaches its standby only through the third cell, and the directory not at all.
+func TestStoryAFailoverFencesAHomeWhoseRenewalsAreRelayed(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		old := sc.span().Home
+		sc.part(sc.home, sc.standby, sc.directory)
+		sc.routes.detained = func(p *parcel) bool { return p.site == sc.home && p.callsMethod(fleet.MethodRelay) }
+		refusals := sc.home.leaseRefusals
+		for end := sc.now + 2*pastEveryLease; sc.now < end; sc.wait(500 * ms) {
+			sc.write().present(old, sc.home.leaderOf(sc.watchedRange(old)), func(kv.Result) {})
+		}
+		sc.must(sc.home.leaseRefusals == refusals, "the home refused a request for want of a lease")
+
+		// The checker compares the stated loss with these writes, which go on up to the fence.
+		sc.beginFailover(sc.home)
+		for sc.span().Home == old {
+			sc.must(sc.operator.failing > 0, "the failover did not promote the span")
+			sc.write().present(old, sc.home.leaderOf(sc.watchedRange(old)), func(kv.Result) {})
+			sc.wait(200 * ms)
+		}
+		sc.mustNotServe(old)
+		sc.must(sc.serve(sc.write()).Epoch == 2, "the new home does not serve")
+	})
+}
+
+// The directory answers only through the third cell, and the standby would too.
+func TestStoryNoPetitionIsRelayedWhileTheDirectoryAnswers(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.part(sc.home, sc.standby, sc.directory)
+		sc.routes.detained = func(p *parcel) bool {
+			sc.must(!isRelayedPetition(p), "%s sent a petition by way of %s", p.site.name, p.to.name)
+			return false
+		}
+		sc.wait(pastEveryLease)
+		sc.routes.detained = nil
+	})
 }

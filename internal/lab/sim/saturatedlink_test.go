@@ -163,9 +163,11 @@ func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
 		sc.home.leaseRefusals = 0 // A new fleet has a few.
 		_, stop := sc.saturateBothWays(4, 100_000)
 		cut := sc.isolate(sc.directory) // Or the third cell would relay the home's renewals.
+		sc.routes.detained = isRelayedPetition
 		sc.wait(20 * time.Second)
 		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
 		sc.routes.mend(cut)
+		sc.routes.detained = nil
 		stop()
 		sc.home.destroy()
 		sc.failOver(sc.home, 30*time.Second)
@@ -203,21 +205,34 @@ func TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow(t *testing.T) {
 		_, stop := sc.saturateBothWays(4, 100_000)
 		defer stop()
 		cut := sc.isolate(sc.directory)
+		sc.routes.detained = isRelayedPetition
 		for end := sc.now + 10*time.Second; sc.now < end; sc.wait(100 * ms) {
 			queued := sc.routes.between(sc.home, sc.standby).queueingDelay() + sc.routes.between(sc.standby, sc.home).queueingDelay()
 			sc.must(queued < fleet.LeaseTerm/2, "a renewal would wait for %v in the link's queues", queued)
 		}
 		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
 		sc.routes.mend(cut)
+		sc.routes.detained = nil
 	})
 }
 
 // A stream that keeps up on a long link always has pulls on their way for a whole round trip of writes. Every write
 // must still be answered.
 func TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow(t *testing.T) {
+	leaveToFullRun(t)
+	t.Parallel()
+	narrowABusyLongLink(t, nil)
+}
+
+// No other cell can pass a renewal on, so the narrow link is the home's only route to a lease.
+func TestStoryAHomeKeepsItsLeaseWhileItsOnlyRouteBecomesNarrow(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-2501", Symptom: `got no_lease`, ByChance: true, Soak: true}) {
 		return
 	}
+	narrowABusyLongLink(t, isRelayedPetition)
+}
+
+func narrowABusyLongLink(t *testing.T, detained func(*parcel) bool) {
 	settings := withManyRanges()
 	settings.cell.policy.RangesPerNode = 8
 	tellSeedsOfFleet(t, 59, 1, settings, func(sc *scene) {
@@ -234,9 +249,11 @@ func TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow(t *testing.T) {
 		for _, r := range routes {
 			r.rate = linkRate
 		}
-		cut := sc.isolate(sc.directory) // Or the third cell would relay the renewals.
+		cut := sc.isolate(sc.directory) // Or the third cell would relay the directory's renewals.
+		sc.routes.detained = detained
 		sc.wait(2 * fleet.LeaseTerm)
 		sc.routes.mend(cut)
+		sc.routes.detained = nil
 		for _, r := range routes {
 			r.rate = 0
 			r.delay = 0

@@ -22,6 +22,9 @@ const (
 	// working span manager: a DirectRenewRequest, and a DirectRenewal.
 	MethodRenewDirect = "renew-direct"
 
+	// To any envoy, which passes it on to the follower that it names: a RelayedPetition, and a Renewal.
+	MethodRenewVia = "renew-via"
+
 	MethodSalvage = "salvage" // To an envoy: a SalvageCursor, and a SalvagePage.
 
 	// To an envoy: some Spans, and nothing. It compares their followers in its cell with their homes, and fails unless
@@ -44,6 +47,18 @@ type Petition struct {
 	Map    *Map   `json:"map,omitempty"` // That map, if the last Renewal showed that it is news.
 
 	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"` // Of the metadata range.
+}
+
+// A RelayedPetition reaches a follower by way of a third cell.
+type RelayedPetition struct {
+	Petition Petition `json:"petition"`
+
+	// The relay finds the follower by its name, and its map may be stale. The ID keeps an earlier cell of that name,
+	// which no failover would fence, from granting the lease.
+	Grantor   string `json:"grantor"`
+	GrantorID string `json:"grantor_id"`
+
+	PassedOn bool `json:"passed_on,omitempty"` // The relay has set it.
 }
 
 // A Renewal answers a Petition.

@@ -123,6 +123,7 @@ func (e *Envoy) Methods() actor.Methods {
 		fleet.MethodCompare: actor.Typed(e.compare),
 
 		fleet.MethodRenewDirect: actor.Typed(e.renewDirect),
+		fleet.MethodRenewVia:    actor.Typed(e.renewVia),
 	}
 }
 

@@ -97,3 +97,21 @@ func TestAStandbyGrantsNoLeaseToNodesThatMissedTheirCellsTrust(t *testing.T) {
 		}
 	})
 }
+
+// A relay with a stale map can reach an earlier cell of the follower's name.
+func TestACellGrantsNoRelayedPetitionThatIsMeantForItsNamesake(t *testing.T) {
+	m := mapInEra(1)
+	m.Spans[0] = followed("home")
+	m.Spans[0].Home.Cell = "east"
+	m.Cells = append(m.Cells, fleet.Cell{Name: "east", CellID: "east-id"})
+	withManager(t, m, func(task *actor.Task, e *Envoy) {
+		for id, want := range map[string]int{e.config.CellID: 1, "another": 0} {
+			renewal, err := e.renewVia(task, fleet.RelayedPetition{
+				Petition: fleet.Petition{Cell: "east", CellID: "east-id"}, Grantor: "home", GrantorID: id, PassedOn: true,
+			})
+			if len(renewal.Grants) != want || (err == nil) != (want == 1) {
+				t.Errorf("a petition for the cell %q got %+v, %v", id, renewal.Grants, err)
+			}
+		}
+	})
+}

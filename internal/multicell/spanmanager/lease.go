@@ -179,6 +179,9 @@ func (e *Envoy) keepPetitioning(t *actor.Task, name string) {
 				return actor.Call[fleet.Renewal](t, actor.Chief(name), fleet.MethodRenew, petition, fleet.LeaseTerm)
 			})
 		})
+		if e.needsRelay(name, t.LeaseNow()) {
+			e.petitionViaNeighbors(t, name)
+		}
 		wait := fleet.RenewEvery
 		if wasBehind {
 			wait = actor.Timeout // The request carries the whole map.

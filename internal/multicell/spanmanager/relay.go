@@ -3,9 +3,11 @@ package spanmanager
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // overdue is how old the directory's last renewal may be before a detour is tried.
@@ -52,4 +54,53 @@ func (e *Envoy) neighbors() (names []string) {
 // asked, so the detour only shortens it.
 func (e *Envoy) relay(t *actor.Task, report fleet.Report) (fleet.Renewal, error) {
 	return actor.Call[fleet.Renewal](t, actor.Chief(fleet.DirectoryCell), fleet.MethodReport, report, overdue)
+}
+
+// relayAfter is how old the last renewals of both the directory and a follower must be before the follower is asked
+// through other cells. It is well above their age while the directory answers, even through a relay, and it leaves
+// about 3 s for the answer.
+const relayAfter = fleet.LeaseTerm / 2
+
+// needsRelay reports whether the leases that depend on a follower are running out.
+func (e *Envoy) needsRelay(follower string, now time.Duration) bool {
+	l := &e.leases
+	return now-max(l.started, l.renewals[fleet.DirectoryCell].askedAt, l.renewals[follower].askedAt) >= relayAfter
+}
+
+// petitionViaNeighbors asks a follower through every other cell at once, because there is no time to try them in turn.
+//
+// When a busy long link narrows, a round trip of the streams' bytes goes into its queue before either end can know.
+// A petition on that link can then take longer than a lease lasts, and no window prevents that without holding back the
+// streams of a healthy link. See journal/2501-a-long-link-that-narrows-can-cost-a-lease.md.
+//
+// A relay grants nothing itself. The follower answers as it would any petition, and the lease counts from when this
+// cell asked, so a failover's fence and its wait cover these leases too.
+func (e *Envoy) petitionViaNeighbors(t *actor.Task, follower string) {
+	grantor, known := e.fleet.Cell(follower)
+	if !known {
+		return
+	}
+	for _, via := range e.neighbors() {
+		if via == follower {
+			continue
+		}
+		t.Go(func(t *actor.Task) {
+			e.ask(t, &petitioner{grantor: follower}, func(petition fleet.Petition) (fleet.Renewal, error) {
+				req := fleet.RelayedPetition{Petition: petition, Grantor: follower, GrantorID: grantor.CellID}
+				return actor.Call[fleet.Renewal](t, actor.Chief(via), fleet.MethodRenewVia, req, fleet.LeaseTerm)
+			})
+		})
+	}
+}
+
+// renewVia answers a relayed petition that is meant for this cell, and passes any other on, once.
+func (e *Envoy) renewVia(t *actor.Task, req fleet.RelayedPetition) (fleet.Renewal, error) {
+	switch {
+	case req.Grantor == e.config.Name && req.GrantorID == e.config.CellID:
+		return e.renew(t, req.Petition)
+	case req.PassedOn:
+		return fleet.Renewal{}, adminapi.Errorf(adminapi.Refused, "wrong_cell", "the petition is for another cell")
+	}
+	req.PassedOn = true
+	return actor.Call[fleet.Renewal](t, actor.Chief(req.Grantor), fleet.MethodRenewVia, req, fleet.LeaseTerm)
 }
