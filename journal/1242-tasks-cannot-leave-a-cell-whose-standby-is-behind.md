@@ -127,7 +127,7 @@ random histories in which messages overtake each other. It passed 60 seeds. This
 - A task may now get a remote lease across a slow link where it would have been passed on a few seconds later.
 - Across a round trip of over 1.3 s, the host's nodes get no permits for the task, and so refuse its requests. That holds for any task that is so far from a node.
 
-A cell that takes over 3 s to answer still gets no task, whatever the standby does. That is [review-2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md).
+A cell that took over 3 s to answer still got no task, whatever the standby did. That is [review-2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md).
 
 ## Review of slow hosts
 
@@ -139,4 +139,4 @@ of both cells, pauses and restarts the node, and then cuts the link after the la
 One case was considered only by reading the code. A deposed scheduler of the host may not have seen a run's reports, and so may pass on a late order to start it. The runner refuses that order, because it has had the lease.
 Nothing was run on real processes.
 
-The review also found that a new scheduler at the home does not always begin the 7 s again. It may be unable to take the task back at all, which is [review-2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md).
+The review also found that a new scheduler at the home does not always begin the 7 s again. It could be unable to take the task back at all, which was [review-2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md).

@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
 // Home returns the cell that answers for the jobs of a name, if the fleet has made
@@ -98,6 +99,11 @@ func (a *atlas) Reachable(id engine.DocketID) bool {
 
 // RoundTrip returns how long a cell took over its last answer about room.
 func (a *atlas) RoundTrip(cellName string) time.Duration { return a.roundTrips[cellName] }
+
+// timeout returns how long a call to a cell should wait for its answer.
+func (a *atlas) timeout(cellName string) time.Duration {
+	return max(actor.Timeout, a.RoundTrip(cellName)+actor.Timeout/2)
+}
 
 // isGone reports whether a cell has answered no question for longer than a saturated link explains.
 func (a *atlas) isGone(cellName string, now time.Duration) bool {

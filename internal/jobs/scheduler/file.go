@@ -139,6 +139,10 @@ func (f *file) dirty() bool {
 
 // stored waits until the changes so far are.
 func (f *file) stored(t *actor.Task, timeout time.Duration) bool {
-	last, _ := f.Changed()
+	return f.storedThrough(t, f.lastChange(), timeout)
+}
+
+// storedThrough waits until the changes up to one are stored.
+func (f *file) storedThrough(t *actor.Task, last engine.Change, timeout time.Duration) bool {
 	return t.Until(timeout, func() bool { _, saved := f.Changed(); return saved >= last || f.lost }) && !f.lost
 }

@@ -46,6 +46,9 @@ func (s *Scheduler) keepSharing(t *actor.Task, with string) {
 		if offered {
 			offering = t.Go(func(t *actor.Task) {
 				wants := s.board(t).Wants()
+				if roundTrip := s.atlas.RoundTrip(with); roundTrip > quickAnswer {
+					wants = s.core.WithExpected(wants, roundTrip+shareEvery)
+				}
 				if rooms, err := s.askRooms(t, with, wants, sharingPatience); err == nil {
 					answered = t
 					s.share(t, with, wants, rooms)

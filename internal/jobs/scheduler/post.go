@@ -21,6 +21,9 @@ const (
 	// firstPostPatience is how long a parcel waits before its tasks are queued here again, although there is no free room
 	// for them. Later tasks may have been taking all that came free. It doubles each time, and so outlasts any lag.
 	firstPostPatience = 30 * time.Second
+
+	// Across a longer round trip, a lost task that waited sealPatience for the standby would be too late for a remote lease.
+	farRoundTrip = 3500 * time.Millisecond
 )
 
 // A posting is a parcel with its seal.
@@ -29,7 +32,8 @@ type posting struct {
 	digest  [sha256.Size]byte
 	began   time.Duration
 	sealing *actor.Task
-	sealed  bool
+	copied  bool // The standby has what it says.
+	sealed  bool // It may leave: it is copied, and the receiver is prepared if need be.
 }
 
 // A carrier takes what one docket owes to another.
@@ -63,6 +67,9 @@ func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
 		}
 		if t.Until(repackEvery, func() bool { return k.newestSealed() >= 0 }) {
 			k.sent = *k.drop(k.newestSealed() + 1)
+			if k.sent.digest == digest {
+				k.sent.Items = owed.Items // They differ only in the waits, which have grown shorter.
+			}
 			k.send(t, k.sent.Parcel)
 		} else {
 			k.considerRecall(t, owed)
@@ -84,6 +91,7 @@ func (k *carrier) beginSeal(t *actor.Task, p *posting) {
 		for !k.await(t, k.from, pending) {
 			t.Sleep(retryAfter)
 		}
+		p.copied = true
 		if !ready {
 			t.Until(actor.Forever, func() bool { return ready })
 		}
@@ -99,10 +107,7 @@ func (k *carrier) beginSeal(t *actor.Task, p *posting) {
 // (see engine.Docket.Reserve), and a task that had been sent could then no longer get a remote lease.
 func (k *carrier) prepareReceiver(t *actor.Task, parcel engine.Parcel) {
 	parcel.Items = nil
-	for {
-		if _, err := actor.Call[struct{}](t, actor.Chief(k.atlas.home(parcel.To)), methodDeliver, parcel, actor.Timeout); err == nil {
-			return
-		}
+	for k.callDeliver(t, parcel) != nil {
 		t.Sleep(job.CheckInEvery / 4)
 	}
 }
@@ -126,10 +131,30 @@ func (k *carrier) drop(n int) (last *posting) {
 	return last
 }
 
+// nextReview returns when a recall should next be considered.
+func (k *carrier) nextReview(owed engine.Parcel) time.Duration {
+	oldest := k.waiting[0]
+	if k.reviewedAt > oldest.began {
+		// Tasks become overdue at many different moments, and a review asks every cell for room.
+		if at, found := k.from.NextOverdue(owed, k.reviewedAt); found {
+			return min(max(at, k.reviewedAt+shareEvery), k.reviewedAt+sealPatience)
+		}
+		return k.reviewedAt + sealPatience
+	}
+	roundTrip := k.atlas.RoundTrip(k.atlas.home(owed.To))
+	switch {
+	case oldest.copied: // Only the receiver's answer is missing.
+		return oldest.began + max(sealPatience, roundTrip+time.Second)
+	case roundTrip > farRoundTrip && k.from.HasLostTasks(owed):
+		return oldest.began + engine.ShortPassPatience
+	}
+	return oldest.began + sealPatience
+}
+
 // considerRecall takes queued tasks back if they are better off here or on remote leases, so that a dead link cannot keep them from running.
 func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 	began := k.waiting[0].began
-	if t.Now()-max(began, k.reviewedAt) < sealPatience {
+	if t.Now() < k.nextReview(owed) {
 		return
 	}
 	k.reviewedAt = t.Now()
@@ -142,6 +167,11 @@ func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 		if host, reserved = k.findHost(t, k.atlas.home(owed.To), k.from.OverdueIn(owed)); len(reserved) == 0 {
 			return
 		}
+		// A new scheduler first waits out the permits of the last. Until then, a task is not in line and takes no offer.
+		k.board(t)
+		if wait := k.from.WaitForPermits(owed); wait > 0 {
+			t.Sleep(wait)
+		}
 	}
 	k.drop(len(k.waiting)) // No parcel may leave that has a recalled task.
 	k.board(t)
@@ -150,14 +180,20 @@ func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 }
 
 func (k *carrier) send(t *actor.Task, parcel engine.Parcel) {
-	if k.from.lost {
+	// No successor may find a task marked as unsent once it has left.
+	if k.from.lost || !k.from.storedThrough(t, k.from.Sending(parcel), actor.Forever) {
 		t.Sleep(retryAfter)
 		return
 	}
-	k.from.Sending(parcel)
-	if _, err := actor.Call[struct{}](t, actor.Chief(k.atlas.home(parcel.To)), methodDeliver, parcel, actor.Timeout); err != nil {
+	if err := k.callDeliver(t, parcel); err != nil {
 		t.Sleep(job.CheckInEvery / 4)
 	} else {
 		k.from.Delivered(parcel)
 	}
+}
+
+func (k *carrier) callDeliver(t *actor.Task, parcel engine.Parcel) error {
+	receiver := k.atlas.home(parcel.To)
+	_, err := actor.Call[struct{}](t, actor.Chief(receiver), methodDeliver, parcel, k.atlas.timeout(receiver))
+	return err
 }

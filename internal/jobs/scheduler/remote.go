@@ -16,8 +16,9 @@ const (
 	// A cell that answers within quickAnswer is preferred as a host. Its relays are answered within the node's check-in.
 	quickAnswer = 700 * time.Millisecond
 
-	// hostPatience is how soon a cell must answer to be given a remote lease. A slower one can be passed no task either.
-	hostPatience = actor.Timeout
+	// hostPatience is how soon a cell must answer to be given a remote lease. The first renewal reaches the node two
+	// round trips and up to one check-in after the lease began, and that must be within job.LeaseTerm.
+	hostPatience = 5250 * time.Millisecond
 
 	// relayPatience leaves the grantor a second to store what it grants.
 	relayPatience = hostPatience + job.CheckInEvery
@@ -90,7 +91,7 @@ func (s *Scheduler) askHost(t *actor.Task, host string, requests []engine.Reserv
 		return nil
 	}
 	req := reserveRequest{Grantor: s.config.Name, Reservations: requests, Shunned: s.board(t).Shunned(host)}
-	timeout := min(quickAnswer+2*s.atlas.RoundTrip(host), hostPatience)
+	timeout := min(quickAnswer+2*s.atlas.RoundTrip(host), s.atlas.timeout(host))
 	reserved, _ := actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, req, timeout)
 	return reserved
 }
@@ -108,7 +109,7 @@ func (s *Scheduler) keepReserving(t *actor.Task, host string) {
 }
 
 func (s *Scheduler) reserve(t *actor.Task, req reserveRequest) ([]engine.Reservation, error) {
-	return s.board(t).Reserve(req.Grantor, req.Reservations, req.Shunned), nil
+	return s.board(t).Reserve(req.Grantor, req.Reservations, req.Shunned, s.atlas.RoundTrip(req.Grantor)), nil
 }
 
 // relay passes a node's check-in on to a cell that has room reserved on the node.

@@ -144,6 +144,10 @@ func TestFaultsAndCommandsAmongRemoteLeasesAcrossSlowLinks(t *testing.T) {
 	playAmongRemoteLeases(t, 1800*time.Millisecond)
 }
 
+func TestFaultsAndCommandsAmongRemoteLeasesAcrossVerySlowLinks(t *testing.T) {
+	playAmongRemoteLeases(t, 4*time.Second)
+}
+
 func playAmongRemoteLeases(t *testing.T, longestDelay time.Duration) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

@@ -8,6 +8,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -78,6 +79,9 @@ type Config struct {
 
 	// Confirmed reports whether the directory itself has verified the map, and the ranges of jobs follow it. It is set if Fleet is.
 	Confirmed func() bool
+
+	// UpSince is a time, by actor.Task.Now, since which this node's process has been running. It is set if Fleet is.
+	UpSince time.Duration
 }
 
 // state is what a leader leaves its successor, beside the dockets.
@@ -87,6 +91,9 @@ type state struct {
 	Loans  map[string]engine.Loan   `json:"loans,omitempty"`     // By node.
 
 	Abandoned map[string]time.Duration `json:"abandoned_ns,omitempty"` // See engine.Board.Abandoned.
+
+	// Lineage is for engine.Board.SetLineage. An older version drops this field when it claims the record, which ends the line.
+	Lineage uint64 `json:"lineage,omitempty"`
 }
 
 // A Scheduler lasts for as long as its record is its own.
@@ -94,7 +101,8 @@ type Scheduler struct {
 	config  Config
 	record  *actor.Record[state]
 	saving  actor.Turnstile
-	storing state // The last that was sent to be stored.
+	storing state  // The last that was sent to be stored.
+	lineage uint64 // Zero in a cell that stands alone.
 	started time.Duration
 	root    *actor.Task // That opened the scheduler, and runs it.
 	core    *engine.Board
@@ -112,7 +120,8 @@ type Scheduler struct {
 
 // Open takes the cell's scheduling over from whoever had it.
 func Open(t *actor.Task, config Config) (*Scheduler, error) {
-	record, err := actor.Claim[state](t, config.Name, cell.GroupTable, recordKey, config.Rand.Uint64())
+	nonce := config.Rand.Uint64()
+	record, err := actor.Claim[state](t, config.Name, cell.GroupTable, recordKey, nonce)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +132,10 @@ func Open(t *actor.Task, config Config) (*Scheduler, error) {
 		config: config, record: record, storing: record.Value, started: t.Now(), root: t, tended: map[string]bool{},
 		core: engine.New(config.Name, config.Region, record.Value.Silent, t.Now()), atlas: newAtlas(config),
 		mayHaveProvisional: true,
+	}
+	if !s.atlas.alone() {
+		s.lineage = cmp.Or(record.Value.Lineage, nonce)
+		s.core.SetLineage(s.lineage, config.UpSince)
 	}
 	s.core.InheritAbandoned(record.Value.Abandoned)
 	s.learnMembers(t)

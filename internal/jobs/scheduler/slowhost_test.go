@@ -60,21 +60,82 @@ func TestALostTaskRunsInASlowCellWithin30SecondsWhateverItsStandbyDoes(t *testin
 }
 
 func TestALostTaskRunsInACellThatTakesFourSecondsToAnswer(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2320", Symptom: `"web/0 starts on n1" has not happened`}) {
-		return
-	}
 	s := newSlowHostStory(t, 4*time.Second)
 	s.spans[0].lag = 0
 	s.expect(t, "web/0 starts on n1", "pass 10s", "kill e1", "pass 30s")
 }
 
+func TestALostTaskRunsInACellThatTakesUpToFiveSecondsToAnswerWhateverItsStandbyDoes(t *testing.T) {
+	for _, roundTrip := range []time.Duration{3400 * time.Millisecond, 5 * time.Second} {
+		for _, standby := range []string{"prompt", "behind", "out of reach"} {
+			t.Run(fmt.Sprint(roundTrip, " ", standby), func(t *testing.T) {
+				t.Parallel()
+				for phase := range time.Duration(4) {
+					s := newSlowHostStory(t, roundTrip)
+					s.setStandby(standby)
+					s.pass(10*time.Second + phase*roundTrip/4)
+					s.expect(t, "web/0 starts on n1", "kill e1", "pass 30s")
+					if got := s.play("pass 15s"); got != "" {
+						t.Errorf("the task should have run on undisturbed:\n%s", got)
+					}
+					// On a remote lease, n1 would refuse the task's requests, because its home is too far to give permits.
+					if runs := s.runs[job.TaskID{Job: "web"}]; standby == "prompt" && runs[1].holder.Cell != "north" {
+						t.Error("the task got a remote lease although it could be passed on")
+					}
+				}
+			})
+		}
+	}
+}
+
+// setStandby changes a slow host's story, whose standby is behind, to one whose standby is "prompt" or "out of reach".
+func (s *story) setStandby(condition string) {
+	switch condition {
+	case "prompt":
+		s.spans[0].lag = 0
+	case "out of reach":
+		s.play("cut west")
+	}
+}
+
+// In each case one message to the cell with room would arrive in time, so some design could start the task.
+func TestALostTaskRunsInAnyCellThatAMessageReachesInTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		standby   string
+		steps     []string
+	}{
+		"the standby is prompt": {9 * time.Second, "prompt", []string{"pass 30s"}},
+		"the standby is behind": {6 * time.Second, "behind", []string{"pass 30s"}},
+		"the scheduler changes": {5 * time.Second, "behind", []string{"pass 20s", "kill-leader east", "pass 10s"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Expect(t, knownbug.Bug{ID: "review-2320", Symptom: `"web/0 starts on n1" has not happened`}) {
+				return
+			}
+			s := newSlowHostStory(t, c.roundTrip)
+			s.setStandby(c.standby)
+			s.play("pass 20s", "kill e1")
+			s.expect(t, "web/0 starts on n1", c.steps...)
+		})
+	}
+}
+
 // The host's clocks are as slow as is allowed. Room returns at home, so the task runs there as soon as its home has given
 // the remote lease up. The machines check that it never runs twice at once.
 func TestATaskOnASlowHostNeverRunsTwiceWhateverBefallsTheHost(t *testing.T) {
+	playOnASlowHost(t, 2*time.Second, 3900*time.Millisecond)
+}
+
+func TestATaskOnTheSlowestHostNeverRunsTwiceWhateverBefallsTheHost(t *testing.T) {
+	playOnASlowHost(t, 5*time.Second, relayPatience-100*time.Millisecond)
+}
+
+func playOnASlowHost(t *testing.T, roundTrip, longestDelay time.Duration) {
 	for seed := range 4 * *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSlowHostStory(t, 2*time.Second)
+			s := newSlowHostStory(t, roundTrip)
 			s.rand = rand.New(rand.NewPCG(seed, 1))
 			between := func(least, most time.Duration) time.Duration {
 				return least + time.Duration(s.rand.Int64N(int64(most-least)))
@@ -92,7 +153,7 @@ func TestATaskOnASlowHostNeverRunsTwiceWhateverBefallsTheHost(t *testing.T) {
 				s.pass(between(step, 3*time.Second))
 			}
 			// The last answers are as late as can be, and no more follow.
-			guest.site.delay = func(*site) time.Duration { return between(0, 3900*time.Millisecond) }
+			guest.site.delay = func(*site) time.Duration { return between(0, longestDelay) }
 			s.pass(between(step, 6*time.Second))
 			guest.process.stopped = s.now + between(step, 11*time.Second)
 			s.pass(between(step, 4*time.Second))
@@ -104,18 +165,5 @@ func TestATaskOnASlowHostNeverRunsTwiceWhateverBefallsTheHost(t *testing.T) {
 				t.Errorf("the task should be running again:\n%s", s.play("status web"))
 			}
 		})
-	}
-}
-
-// The scheduler of the task's own cell dies after it has chosen another cell for the task, and before it gives up
-// waiting for the standby. Both cells then have room.
-func TestALostTaskRunsAgainThoughItsSchedulerChangesWhileItsStandbyIsBehind(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2440", Symptom: `has not run again(?s:.*)on its way to another cell`}) {
-		return
-	}
-	s := newSlowHostStory(t, 0)
-	s.play("pass 5s", "kill e1", "pass 18s", "kill-leader east", "restart e1", "pass 12s")
-	if len(s.runs[job.TaskID{Job: "web"}]) < 2 {
-		t.Errorf("after 30 s the task has not run again. A minute later:\n%s", s.play("pass 60s", "status web"))
 	}
 }

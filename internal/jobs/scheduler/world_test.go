@@ -176,6 +176,8 @@ type site struct {
 	group    rows
 	cut      bool // From every other cell.
 
+	upSince time.Duration // When the processes of its leaders began.
+
 	delay func(to *site) time.Duration // Of each message of a call to another cell. Nil for none.
 
 	leader *process
@@ -238,6 +240,7 @@ func (s *site) elect() {
 	p := s.spawn(s)
 	config := Config{Name: s.name, Region: s.name, Cell: s, Rand: s.rand, Logger: slog.New(slog.DiscardHandler)}
 	if s.known != nil {
+		config.UpSince = s.upSince
 		config.Fleet = func() *fleet.Map { return s.known }
 		config.Verification = func() fleet.Verification { return fleet.VerifiedByDirectory }
 		config.Confirmed = func() bool { return true }

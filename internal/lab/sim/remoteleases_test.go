@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
@@ -47,6 +48,51 @@ func TestStoryTasksOnRemoteLeasesEndBeforeAnHeirStartsThem(t *testing.T) {
 	})
 }
 
+func TestStoryLostTasksRunInACellThatTakesFourSecondsToAnswer(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) { sc.loseTasksWithoutTheStandby(service, 4*time.Second) })
+}
+
 func TestStoryLostTasksRunInACellThatIsSlowToAnswerWhileTheStandbyIsOutOfReach(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) { sc.loseTasksWithoutTheStandby(service, time.Second) })
+}
+
+// loseTasksBehindASlowStandby takes the power from the home's machines that run tasks. It returns 17 s later, when the
+// home has decided to pass the tasks on, and waits for its standby to know of that.
+func (sc *scene) loseTasksBehindASlowStandby(service *jobcheck.Order, delay time.Duration) (j *order, lost []*machine) {
+	j = sc.owners.place(service)
+	sc.owners.expectReruns(j, sc.now)
+	sc.routes.between(sc.home, sc.standby).delay = delay
+	lost = sc.home.machines[3:]
+	for _, m := range lost {
+		m.cutPower()
+	}
+	sc.wait(17 * time.Second)
+	return j, lost
+}
+
+// The restored records say that the tasks have not been sent, and the standby is not there to show that they are old.
+func TestStoryARestoredHomeTakesBackNoTaskThatHasSinceRunElsewhere(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		j, lost := sc.loseTasksBehindASlowStandby(service, 2*time.Second)
+		fault := sc.now - 17*time.Second
+		goBack := sc.home.prepareRestore()
+		sc.routes.between(sc.home, sc.standby).delay = 0
+		sc.owners.expectReruns(j, fault, lost...)
+		sc.part(sc.home, sc.standby)
+		goBack()
+		sc.wait(20 * time.Second)
+		sc.reconnectAll()
+	})
+}
+
+func TestStoryLostTasksRunAgainThoughTheirSchedulerDiesWhileItWaitsForTheStandby(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		j, lost := sc.loseTasksBehindASlowStandby(service, 5*time.Second)
+		fault := sc.now - 17*time.Second
+		sc.part(sc.home, sc.standby)
+		leader := sc.home.leaderOf(sc.home.rangeAt(cell.GroupTable, 0))
+		leader.kill()
+		leader.start()
+		sc.owners.expectReruns(j, fault, lost...)
+	})
 }

@@ -111,6 +111,7 @@ func (l *Liaison) openScheduler(t *actor.Task, envoy *spanmanager.Envoy) (*sched
 	if !c.Alone {
 		config.Verification = envoy.Verification
 		config.Confirmed = envoy.Confirmed
+		config.UpSince = l.firstRan
 		none := new(fleet.Map)
 		config.Fleet = func() *fleet.Map {
 			if l.serial == 0 {

@@ -30,6 +30,9 @@ const TickEvery = 100 * time.Millisecond
 type Board struct {
 	cell, region string
 
+	lineage uint64        // See SetLineage.
+	upSince time.Duration // Likewise.
+
 	now       time.Duration
 	wall      kv.Timestamp
 	started   time.Duration // No earlier leader has confirmed itself since.

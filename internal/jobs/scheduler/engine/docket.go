@@ -101,6 +101,7 @@ func (b *Board) Open(id DocketID, spanEpoch fleet.Epoch, rows []kv.Item) (*Docke
 		b.parts[p.name()] = append(b.parts[p.name()], p)
 		for _, t := range p.tasks {
 			t.resume()
+			t.resumeLost()
 		}
 		p.reconcile()
 	}

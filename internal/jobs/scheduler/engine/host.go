@@ -10,13 +10,10 @@ import (
 // This is the host's side of a remote lease (see remote.go). The host stores nothing and grants nothing. It keeps room
 // for as long as the granting cell keeps asking, and a run that has no reservation is a stranger like any other.
 
-const (
-	// reservationTerm is how long a reservation lasts. The granting cell repeats it every second.
-	reservationTerm = 3 * time.Second
-
-	// A new reservation lasts longer, because its first repeat comes a round trip later still.
-	firstReservationTerm = 5 * time.Second
-)
+// reservationTerm is how long a reservation lasts. The granting cell repeats it every second. The first repeat comes a
+// round trip later still, so a new reservation lasts that much longer. It must last no longer than it needs to: if the
+// grantor's scheduler dies before it has used the room, the next one finds the host full until then.
+const reservationTerm = 3 * time.Second
 
 // A Reservation is room on a node for a task that another cell holds. Without a Node, it is a request for some.
 type Reservation struct {
@@ -35,8 +32,8 @@ type reservation struct {
 }
 
 // Reserve keeps the reservations that name a node, and finds room for the others, on any node but the shunned ones.
-// It returns those that it has added a node to.
-func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []string) (placed []Reservation) {
+// It returns those that it has added a node to. The round trip is to the grantor.
+func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []string, roundTrip time.Duration) (placed []Reservation) {
 	var pools map[string][]candidate
 	for _, r := range reservations {
 		if r.Needs.CPU <= 0 || r.Needs.Memory <= 0 {
@@ -55,7 +52,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 			}
 		}
 		if c := best(pools[r.Pool], new(part), r.Needs); c != nil {
-			b.reserve(c.node, grantor, r, firstReservationTerm)
+			b.reserve(c.node, grantor, r, reservationTerm+roundTrip)
 			b.nudge(c.node)
 			c.free, r.Node = c.node.free(), c.node.name
 			placed = append(placed, r)

@@ -89,6 +89,7 @@ func (l *lease) count(by int) {
 func (b *Board) grant(l *lease) {
 	t, n := l.task, l.node
 	l.offered, l.since, l.renewed, t.adopted = false, b.now, b.now, false
+	t.inherited = false
 	if !n.remote() { // Otherwise the task stays overdue until it is seen to start.
 		t.passBy = 0
 	}

@@ -99,7 +99,10 @@ func (d *Docket) ParcelFor(to DocketID) Parcel {
 		item := Item{Job: p.Job}
 		for _, t := range p.tasks {
 			if t.owedTo() == to && room > 0 {
-				item.Tasks, room = append(item.Tasks, Passed{t.Task, t.index, min(t.mustWait(), fence.Wait)}), room-1
+				passed := Passed{t.Task, t.index, min(t.mustWait(), fence.Wait)}
+				passed.Unsent = UnsentMark{}
+				item.Tasks = append(item.Tasks, passed)
+				room--
 			}
 		}
 		if len(item.Tasks) > 0 || slices.ContainsFunc(p.Guests, func(g guest) bool { return g.Docket == to && g.Told != p.Revision }) {
@@ -129,11 +132,18 @@ func (d *Docket) passed(parcel Parcel) iter.Seq[*task] {
 	}
 }
 
-// Sending must be called before a parcel is sent.
-func (d *Docket) Sending(parcel Parcel) {
+// Sending must be called before a parcel is sent. The parcel may leave once the change that it returns is stored.
+func (d *Docket) Sending(parcel Parcel) (through Change) {
 	for t := range d.passed(parcel) {
-		t.unsent, t.passBy = false, 0
+		t.unsent = false
+		t.inherited = false
+		t.passBy = 0
+		if t.Unsent != (UnsentMark{}) {
+			t.set(t.Task)
+		}
+		through = max(through, t.changed)
 	}
+	return through
 }
 
 // Recall takes back the queued tasks of a parcel that cannot be sent, unless their
@@ -149,7 +159,7 @@ func (d *Docket) Recall(parcel Parcel) {
 	}
 }
 
-func (t *task) recallable() bool { return t.unsent && t.State == queued }
+func (t *task) recallable() bool { return t.neverSent() && t.State == queued }
 
 // WorthRecalling reports whether Recall would take back a task that could start in this cell, or is no longer wanted.
 func (d *Docket) WorthRecalling(parcel Parcel) bool {

@@ -26,7 +26,7 @@ func newHostRig() *hostRig {
 	needs := job.Resources{CPU: job.Core, Memory: 1 << 30}
 	r := &hostRig{Board: New("north", "north", nil, 0), fitness: job.Fitness{Boot: 1, Capacity: needs}}
 	r.SetNodes(&cell.Map{Nodes: []cell.Node{{Name: "n1", Domain: "a", Pool: cell.PoolBatch}}})
-	r.Reserve("east", []Reservation{{Task: guestTask, Demand: Demand{Pool: cell.PoolBatch, Needs: needs}, Node: "n1"}}, nil)
+	r.Reserve("east", []Reservation{{Task: guestTask, Demand: Demand{Pool: cell.PoolBatch, Needs: needs}, Node: "n1"}}, nil, 0)
 	return r
 }
 

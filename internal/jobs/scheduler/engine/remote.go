@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/fence"
 )
 
 // A task can be passed to another cell only once its docket's standby knows of that. A lost task cannot wait so long, so
@@ -15,6 +17,9 @@ const (
 	// passPatience is how long a lost task may take to be passed on, once another cell has room for it. A remote lease
 	// comes second because it depends on both cells, and on the link between them.
 	passPatience = 7 * time.Second
+
+	// ShortPassPatience is for a lost task that has little of its 30 s left. It is enough for a standby that keeps up.
+	ShortPassPatience = 1500 * time.Millisecond
 
 	// maxRemoteLeases keeps a cell's reservations within one request.
 	maxRemoteLeases = 2000
@@ -51,9 +56,14 @@ func (t Task) lastNode() (name string, remote bool) {
 // noteRoomElsewhere starts a task's passPatience, unless that has begun. It takes about three more round trips to the
 // cell with room to start a remote lease there, so the patience is shorter by as much.
 func (t *task) noteRoomElsewhere(roundTrip time.Duration) {
-	if t.passBy == 0 {
-		t.passBy = t.board().now + max(0, passPatience-3*roundTrip)
+	if t.passBy != 0 {
+		return
 	}
+	patience := passPatience
+	if t.inherited { // It may have waited that long already.
+		patience = ShortPassPatience
+	}
+	t.passBy = t.board().now + max(0, patience-3*roundTrip)
 }
 
 // lost reports whether a task is queued because its node, or its cell, lost it.
@@ -69,6 +79,26 @@ func (d *Docket) HasLostTasks(parcel Parcel) bool {
 		}
 	}
 	return false
+}
+
+// NextOverdue returns the first moment after another at which a task of a parcel becomes overdue, if there is one.
+func (d *Docket) NextOverdue(parcel Parcel, after time.Duration) (at time.Duration, found bool) {
+	for t := range d.passed(parcel) {
+		if t.recallable() && t.lost() && t.passBy > after && (!found || t.passBy < at) {
+			at, found = t.passBy, true
+		}
+	}
+	return at, found
+}
+
+// WaitForPermits returns how long it is until every overdue task of a parcel may have another lease.
+func (d *Docket) WaitForPermits(parcel Parcel) (wait time.Duration) {
+	for t := range d.passed(parcel) {
+		if t.recallable() && t.overdue() {
+			wait = max(wait, min(t.mustWait(), fence.Wait))
+		}
+	}
+	return wait
 }
 
 // Overdue returns requests for the stuck tasks that should have a remote lease.

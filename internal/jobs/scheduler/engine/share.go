@@ -65,6 +65,27 @@ func (b *Board) Wants() []Want {
 	return slices.Concat(all[:maxWants], small)
 }
 
+// WithExpected adds wants for the tasks whose leases will run out within some time, unless their nodes check in. A slow
+// cell's answer is then of use if it arrives after that. They come last, so that they take no room from stuck tasks.
+func (b *Board) WithExpected(wants []Want, within time.Duration) []Want {
+	stuck := len(wants)
+	for _, n := range b.nodes {
+		for _, l := range n.leases {
+			if l.offered || b.now+within < l.renewed+job.LeaseWait {
+				continue
+			}
+			demand := l.task.demand()
+			i := slices.IndexFunc(wants, func(w Want) bool { return w.Demand == demand })
+			if i >= stuck {
+				wants[i].Count++
+			} else if i < 0 && len(wants) < stuck+maxWants {
+				wants = append(wants, Want{Demand: demand, Count: 1})
+			}
+		}
+	}
+	return wants
+}
+
 // smallestOf returns each want that exceeds no other of its pool and region, which is their Pareto front. It adds the
 // front of those that are left, and so on, until it has maxWants, so that tasks of many sizes need not leave one by one.
 func smallestOf(wants []Want) (smallest []Want) {
@@ -205,6 +226,6 @@ func (t *task) pass(to DocketID) {
 	next := t.Task
 	next.In, next.Hops, next.Owed = to, t.Hops+1, true
 	t.set(next)
-	t.unsent = true
+	t.markUnsent()
 	t.noteRoomElsewhere(0)
 }

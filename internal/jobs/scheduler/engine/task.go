@@ -20,6 +20,9 @@ type Task struct {
 	Hops int      `json:"hops,omitempty"`
 	Owed bool     `json:"owed,omitempty"` // In has yet to say that it has this record.
 
+	// Unsent is set only on a lost task that is Owed, and is never sent to another docket. See unsent.go.
+	Unsent UnsentMark `json:"unsent,omitzero"`
+
 	// These are of the last lease.
 	Epoch   job.LeaseEpoch `json:"epoch,omitempty"`
 	Granted job.GrantTime  `json:"granted,omitempty"`
@@ -60,8 +63,11 @@ type task struct {
 	slot      int // In line.
 	notBefore time.Duration
 	resting   bool
-	unsent    bool // This leader passed it on, and has told nobody.
+	unsent    bool // It has been passed on, and no leader has told anybody.
+	inherited bool // An earlier leader lost it, and it has been neither sent nor granted since.
 	adopted   bool // It came with its docket from another cell, and has not run here.
+
+	unsentUnlessRestored bool // An earlier leader's UnsentMark is true, unless the cell has been restored. See neverSent.
 
 	passBy time.Duration // The end of its passPatience, or zero. See remote.go.
 }
@@ -74,10 +80,12 @@ func (t *task) saved() bool    { return t.changed <= t.part.docket.saved }
 
 func (t Task) over() bool { return t.State.ended() && t.In == 0 }
 
-// set is the only way to change a Task.
+// set is the only way to change a Task, apart from markUnsent.
 func (t *task) set(next Task) {
+	next.Unsent = UnsentMark{}
 	t.load(next)
 	t.unsent = false
+	t.unsentUnlessRestored = false
 	t.changed = t.part.docket.touch(row{t.part.name(), t.index / pageSize})
 }
 
