@@ -43,7 +43,8 @@ Each of these takes a further loss, or a further fault within a moment. None has
 
 ## The cost
 
-Real processes were not measured. The path of a write or a read is unchanged.
+The path of a write or a read is unchanged. In the simulation, at four seeds each, a drain or a failback of three cells settled 0.2 to 0.6 s later, and usually within 2.5 s.
+With real processes on a crowded machine, one run of `cell-drain/drain` at each commit passed. The drain took 14 s in both, and the failback 18 s against 10 s before. One run cannot tell that from noise.
 
 - Each replacement takes one more revision of the span, or two if a leader of the home changes meanwhile. The old copy's disk space is freed that much later.
 - A drain waits for the successor to catch up. So does a move of the span, and `settled` in status. If the link to the successor dies just then, they wait until it is mended, or until the successor's cell is drained or failed over.
