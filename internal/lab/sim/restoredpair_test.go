@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
@@ -46,5 +47,39 @@ func TestStoryAHomeRestoredBesideAFormerStandbyKeepsOrListsItsWritesToASpanThatH
 		l.wait(20 * time.Second)
 		_, kept := l.rows(span(), span().Home)[key]
 		l.must(!acknowledged || kept || l.salvageable()[key], "%s is neither kept nor listed", key)
+	})
+}
+
+// A home is cut off and failed over, and never restarts. Its heir is then restored to when it was still the standby, and
+// reaches only that home. See journal/2743-a-failed-home-beside-its-restored-heir-loses-jobs.md.
+func TestStoryAFailedHomeBesideItsRestoredHeirLosesNoJob(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2743", Symptom: `there is no job named "alone`}) {
+		return
+	}
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.isolate(sc.home)
+		sc.wait(2 * time.Second)
+		goBack := sc.standby.prepareRestore()
+		_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.home))
+		sc.must(err == nil, "the failover of the home ended in %v", err)
+		sc.expect("the heir has a standby", func() bool { return sc.docket(service).Standby != nil })
+		sc.acceptJob(service)
+
+		sc.part(sc.standby, sc.third, sc.directory)
+		goBack()
+		between := sc.routes.bothWays(sc.home, sc.standby)
+		sc.routes.drop(between)
+		sc.routes.mend(between)
+		sc.wait(5 * time.Second)
+		alone := sc.jobBeside(service, "alone")
+		accepted := sc.offerJobToHome(alone)
+
+		sc.reconnectAll()
+		sc.wait(20 * time.Second)
+		sc.mustHaveJob(service)
+		if accepted {
+			sc.mustHaveJob(alone)
+		}
 	})
 }
