@@ -20,6 +20,8 @@ The script shows it without load. These are its first three runs, all at fa08224
 | 64 MiB | 1 MiB | 0 of 20 |
 | The default | 150 MiB | 20 of 20 |
 
+Of two later runs at 46a5e0c6, on busy cores, one showed the bug and one did not. So its mark says that it shows by chance.
+
 ## The cause
 
 This is from the logs, the status and the code. No trial patch has confirmed it.
