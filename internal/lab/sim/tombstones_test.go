@@ -225,3 +225,39 @@ func TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory(t *t
 		})
 	}
 }
+
+// The restored home streams its writes to a former standby, and so forgets which leader made them.
+// See journal/2621-a-cut-off-from-a-lost-history.md.
+func TestStoryASalvageListsWhatARestoredHomeSentOnlyToAFormerStandby(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, former *site) {
+		l.victim = home
+		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		restored := span().Home
+		l.placeAndWait("deleted")
+		l.routes.cut(l.routes.bothWays(former, l.sites()...))
+		l.wait(5 * time.Second)
+		goBack := home.prepareRestore()
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(former))
+		l.must(err == nil, "the failover of the standby ended in %v", err)
+		replaced := func() bool { return span().Standby != nil && span().Standby.Cell != former.name }
+		l.must(l.until(fleetPatience, replaced), "the standby was not replaced")
+		l.wait(time.Minute)
+		l.placeAndWait("later")
+		l.routes.cut(l.routes.bothWays(home, l.directory, l.site(span().Standby.Cell)))
+		goBack()
+		home.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
+		between := l.routes.bothWays(home, former)
+		l.routes.drop(between)
+		l.routes.mend(between)
+		l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
+		l.placeAlone(restored, "put")
+		l.wait(10 * time.Second)
+		l.routes.cut(between)
+		_, err = l.operator.awaitFailover(failoverAtAnyCost(home))
+		l.must(err == nil, "the failover of the home ended in %v", err)
+		l.reconnect()
+		listed := l.salvageable()
+		l.must(listed[watchedOrder+"put"], "the put is not listed")
+		l.must(slices.Contains(l.possibleDeletes(), watchedOrder+"deleted"), "the delete is not listed")
+	})
+}

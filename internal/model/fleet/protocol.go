@@ -302,6 +302,9 @@ type SalvageCursor struct {
 	// listing then looks for lost deletes.
 	Home keyspace.TableID `json:"home,omitempty"`
 
+	// LacksDeletes says that a range of this copy may have unrecorded deletes, so the copy must be compared with the home too.
+	LacksDeletes bool `json:"lacks_deletes,omitempty"`
+
 	// AllowUncertain lists a retired copy even if its cut-off is not known. Without it, that is refused.
 	AllowUncertain bool `json:"allow_uncertain,omitempty"`
 }

@@ -75,5 +75,8 @@ func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCurso
 	case listed.Bounds.Last < w.bounds.Last:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: listed.Bounds.Last + 1, Home: w.home.Table}
 	}
+	if page.Next != nil {
+		page.Next.LacksDeletes = w.unrecordedDeletes
+	}
 	return page, nil
 }

@@ -98,9 +98,9 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	w := wrecks[0]
 	if w.Table == cursor.Table {
 		w.bounds.First = max(w.bounds.First, cursor.From)
+		w.unrecordedDeletes = w.unrecordedDeletes || cursor.LacksDeletes
 	}
-	compares := w.Ahead || w.unrecordedDeletes
-	if compares && w.Table == cursor.Table && cursor.Home != 0 {
+	if (w.Ahead || w.unrecordedDeletes) && w.Table == cursor.Table && cursor.Home != 0 {
 		page, err = e.salvageDeletes(t, w, cursor)
 		if page.Next == nil && len(wrecks) > 1 {
 			page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}
@@ -122,13 +122,14 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}
+	lacks := w.unrecordedDeletes || answer.LacksDeletes
 	switch {
 	case len(answer.Place) > 0:
-		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place}
+		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place, LacksDeletes: lacks}
 	case answer.Bounds.Last < w.bounds.Last:
-		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1}
-	case compares && !w.Whole:
-		page.Next = &fleet.SalvageCursor{Table: w.Table, From: wrecks[0].bounds.First, Home: w.home.Table}
+		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1, LacksDeletes: lacks}
+	case (w.Ahead || lacks) && !w.Whole:
+		page.Next = &fleet.SalvageCursor{Table: w.Table, From: wrecks[0].bounds.First, Home: w.home.Table, LacksDeletes: lacks}
 	case len(wrecks) > 1:
 		page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}
 	}

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"math"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -31,6 +32,8 @@ type Salvaged struct {
 	Partial bool   // The outbox has lost entries, so rows stand in for them.
 
 	Uncertain bool `json:",omitempty"` // The range has gone back, and also lists writes from before the cut.
+
+	LacksDeletes bool `json:",omitempty"` // It may also have deleted keys that the heir has, and kept no record of that.
 }
 
 // A place starts with what is being read.
@@ -59,6 +62,10 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if wentBack {
 		cut = unsent - 1
 	}
+	misdirected := s.Heir != 0 && span.mayHaveTrimmedWithout(s.Heir)
+	if misdirected {
+		cut = span.Outbox.Start
+	}
 	if s.Stray {
 		floor = e.batch.Meta.Clock
 	}
@@ -69,7 +76,8 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 		cut, floor = 0, max(cut, floor)
 	}
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut || s.Ahead}
-	answer.Uncertain = wentBack
+	answer.Uncertain = wentBack || misdirected
+	answer.LacksDeletes = misdirected
 	place := codec.NewReader(s.Place)
 	switch {
 	case !answer.Retired:
@@ -112,6 +120,15 @@ func (o *Outbox) unsentWithin(heir keyspace.TableID, cut kv.Timestamp) (_ kv.Ver
 		return sent + 1, true // That leader may have been left out.
 	}
 	return 0, false
+}
+
+// mayHaveTrimmedWithout reports whether a home has trimmed its outbox for other followers, and has never heard of the
+// heir. It has then gone back, and may since have sent writes to a former standby, and forgotten their entries and leaders.
+func (s *Span) mayHaveTrimmedWithout(heir keyspace.TableID) bool {
+	o := &s.Outbox
+	isHeir := func(f FormerFollower) bool { return f.Copy == heir }
+	hasTrimmed := slices.ContainsFunc(o.Followers[:], func(f Follower) bool { return f.Reported }) && o.Last > o.Start
+	return hasTrimmed && o.follower(heir) == nil && !slices.ContainsFunc(s.Former.list(), isHeir)
 }
 
 func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte) (err error) {

@@ -103,8 +103,8 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 	}
 	if len(all.MaybeDeleted) > 0 {
 		a.progress("The home may have lost the deletes of the keys that are listed as maybe deleted. But those keys can " +
-			"be new, if its clocks went back with its disks or had once run ahead, or if the directory has restarted. " +
-			"So check each one.")
+			"be new, if its clocks went back with its disks or had once run ahead, or if this cell is an old home that " +
+			"was restored. So check each one.")
 	}
 	result := fields{"writes": droppedFields(all.Writes), "partial": all.Partial, "uncertain": all.Uncertain}
 	if len(all.MaybeDeleted) > 0 {
