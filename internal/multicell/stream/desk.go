@@ -157,11 +157,12 @@ func (d *Desk) abandoned(bounds keyspace.Bounds, serial uint64) (last keyspace.P
 	return last, d.serial > serial
 }
 
-// keeps reports whether the map still has a position of a copy here. If not, a
-// segment may have been called applied without it.
+// keeps reports whether the map still has a position of a copy here as a follower. If not, a segment may have been called
+// applied without it, and the stream's lag may no longer count it. See journal/2623-the-lag-left-out-a-replaced-standby.md.
 func (d *Desk) keeps(table keyspace.TableID, p keyspace.Position) bool {
-	_, kept := d.fleet.SpanOf(fleet.Copy{Cell: d.config.Cell, Table: table}, p)
-	return kept
+	c := fleet.Copy{Cell: d.config.Cell, Table: table}
+	s, kept := d.fleet.SpanOf(c, p)
+	return kept && slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return f.Copy == c })
 }
 
 // visit runs f on a stream's receiver.
