@@ -51,3 +51,19 @@ The rows of jobs gain optional fields, and schedulers gain the method `replay`.
 Until the replay, the real home does not know the job. A task that had finished at the restored cell runs again, which P12 allows. The order of two histories rests on the cell time.
 A shard keeps 32 receipts. A submission that is older than a dropped one, and whose job is unknown, is logged as an error and is not replayed.
 [2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) has the losses that remain.
+
+## Review
+
+An independent review found three bugs that this fix brought. A replayed job ran beside its first tasks in the former standby ([2800](2800-a-replayed-job-ran-beside-its-first-tasks.md), fixed), and still does in a cell that was not
+failed over ([2802](2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md)). The stored requests have no limit ([2801](2801-provisional-requests-pile-up.md)). The lost job was worse than any of them.
+
+With no restore, no replay took effect. The review ran these, all without real processes:
+
+- 60 random histories of elections, moves, failovers and clock steps of a minute, while maps lost and regained their confirmation (`TestAReplayChangesNothingThroughFaultsAndClockSteps`).
+- 40 elections with a request after each, clocks that went back, and a job that was then forgotten. Nothing was revived. But all 40 requests were logged as too old, though 32 had receipts, because each replay's receipt pushes out the next one.
+- A job file of nearly 64 KiB, and its repeat, scaling and stop on exhausted disks, with the directory down. All were accepted.
+
+It only read the reuse of seals in `commit`, the standalone cell, which stores no request, and the rights in a stored request, which has a token's hash and never the token. It found nothing there.
+
+One story powers the third cell off to avoid a "storm of messages". A trace shows no runaway. A leader that is asked to serve without a lease hands over every 2 s, in case only its own node lacks one, and its node asks for a brief
+at most every 20 ms. The briefs of the isolated cell stayed at about 73 a second. The simulation's limit counts all of a process's turns, so a few minutes of that reach it.

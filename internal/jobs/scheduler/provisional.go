@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/actor"
@@ -25,6 +26,14 @@ const (
 	provisionalPrefix = "{scheduler}provisional/"
 
 	replayEvery = time.Second
+
+	// replayDelay follows the confirmation of the map. Until then this cell may have renewed the span leases of a former
+	// standby, which ran some of a job's tasks. Those leases must run out, and then the tasks' own, before the job is
+	// created again. So must the leases of earlier schedulers. See journal/2800-a-replayed-job-ran-beside-its-first-tasks.md.
+	replayDelay = fleet.LeaseWait + job.LeaseWait
+
+	// maxReplayBytes bounds the stored requests that are in memory at once. A long outage of the directory can leave any number.
+	maxReplayBytes = 32 << 20
 )
 
 // provisionalKey orders the requests of a job shard as they were accepted.
@@ -79,16 +88,19 @@ func (s *Scheduler) storeProvisional(t *actor.Task, r engine.Request) bool {
 	return err == nil && s.record.Confirm(t) == nil
 }
 
-// keepReplaying first waits out the leases of earlier schedulers, whose tasks may belong to a job that a replay creates again.
+// keepReplaying replays the stored requests, once the map has been confirmed for replayDelay.
 func (s *Scheduler) keepReplaying(t *actor.Task) {
-	t.Sleep(job.LeaseWait)
 	conflicts := map[string]string{}
-	for ; ; t.Sleep(replayEvery) {
-		if !s.mayHaveProvisional || s.provisionalCommits > 0 || !s.mapIsConfirmed() {
+	for notBefore := t.Now() + replayDelay; ; t.Sleep(replayEvery) {
+		if !s.mapIsConfirmed() {
+			notBefore = t.Now() + replayEvery + replayDelay
+		}
+		if t.Now() < notBefore || !s.mayHaveProvisional || s.provisionalCommits > 0 {
 			continue
 		}
 		s.mayHaveProvisional = false
-		requests, err := s.readProvisional(t)
+		requests, more, err := s.readProvisional(t)
+		s.mayHaveProvisional = s.mayHaveProvisional || more
 		if err != nil {
 			s.config.Logger.Debug("cannot read the provisional requests", "error", err)
 			s.mayHaveProvisional = true
@@ -102,9 +114,11 @@ func (s *Scheduler) keepReplaying(t *actor.Task) {
 	}
 }
 
-// readProvisional returns each job shard's requests, in order.
-func (s *Scheduler) readProvisional(t *actor.Task) (map[engine.DocketID][]engine.Request, error) {
-	requests := map[engine.DocketID][]engine.Request{}
+// readProvisional returns each job shard's requests, in order. If there are more than maxReplayBytes, it returns the
+// earliest, and reads the others only to find the stops.
+func (s *Scheduler) readProvisional(t *actor.Task) (requests map[engine.DocketID][]*replay, more bool, err error) {
+	requests = map[engine.DocketID][]*replay{}
+	unstopped, size := map[string][]*replay{}, 0 // By job.
 	for scan := (kv.Op{Kind: kv.Scan, Key: []byte(provisionalPrefix), Limit: kv.MaxScanLimit}); ; {
 		page, err := s.execOwn(t, scan)
 		for _, item := range page.Items {
@@ -114,36 +128,41 @@ func (s *Scheduler) readProvisional(t *actor.Task) (map[engine.DocketID][]engine
 			}
 			var r engine.Request
 			if err := json.Unmarshal(item.Value, &r); err != nil {
-				return nil, fmt.Errorf("reading %s: %w", item.Key, err)
+				return nil, false, fmt.Errorf("reading %s: %w", item.Key, err)
 			}
-			id := s.atlas.headOf(r.Name)
-			requests[id] = append(requests[id], r)
+			if r.IsStop() {
+				for _, earlier := range unstopped[r.Name] {
+					earlier.Stopped = true
+				}
+				delete(unstopped, r.Name)
+			}
+			size += len(item.Value)
+			if size <= maxReplayBytes {
+				id, req := s.atlas.headOf(r.Name), &replay{Request: r}
+				requests[id] = append(requests[id], req)
+				unstopped[r.Name] = append(unstopped[r.Name], req)
+			}
 		}
 		if err != nil || !page.More {
-			return requests, err
+			return requests, size > maxReplayBytes, err
 		}
 	}
 }
 
 // replayAll reports whether it has settled all of a job shard's requests. Conflicts has those that were logged, by key.
-func (s *Scheduler) replayAll(t *actor.Task, id engine.DocketID, requests []engine.Request, conflicts map[string]string) bool {
+func (s *Scheduler) replayAll(t *actor.Task, id engine.DocketID, requests []*replay, conflicts map[string]string) bool {
 	if s.handOvers[id] > 0 {
 		return false // Its tasks may still be running here.
 	}
-	lastStop := map[string]int{}
-	for i, r := range requests {
-		if r.IsStop() {
-			lastStop[r.Name] = i
-		}
-	}
 	settled := true
 	waiting := map[string]bool{} // The jobs that have a request in conflict.
-	for i, r := range requests {
+	for _, req := range requests {
+		r := req.Request
 		if waiting[r.Name] && r.Count != nil {
 			continue // It may be meant for a job that is yet to be created.
 		}
 		home, key := s.atlas.home(id), provisionalKey(r)
-		req := replay{Request: r, Stopped: i < lastStop[r.Name], InOrder: settled}
+		req.InOrder = settled
 		result, err := actor.Call[replayResult](t, actor.Chief(home), methodReplay, req, 3*sealPatience)
 		if err != nil {
 			return false

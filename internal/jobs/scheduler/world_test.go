@@ -25,6 +25,8 @@ type world struct {
 	failf func(string, ...any)
 	tell  func(string, ...any)
 
+	logger *slog.Logger // For the schedulers.
+
 	events    []event
 	processes []*process
 	cells     []*site
@@ -46,7 +48,7 @@ type event struct {
 func newWorld(seed uint64, failf, tell func(string, ...any)) *world {
 	w := &world{
 		wall: kv.TimestampOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)), rand: rand.New(rand.NewPCG(seed, 0)), failf: failf, tell: tell,
-		runs: map[job.TaskID][]*run{}, fenced: map[job.TaskID]time.Duration{},
+		runs: map[job.TaskID][]*run{}, fenced: map[job.TaskID]time.Duration{}, logger: slog.New(slog.DiscardHandler),
 	}
 	w.operator = w.spawn(nil)
 	return w
@@ -178,6 +180,8 @@ type site struct {
 
 	upSince time.Duration // When the processes of its leaders began.
 
+	unconfirmed bool // The directory has not confirmed its map, so the requests that it accepts are provisional.
+
 	delay func(to *site) time.Duration // Of each message of a call to another cell. Nil for none.
 
 	leader *process
@@ -238,12 +242,12 @@ func (w *world) publish() {
 // elect starts a new leader, and leaves any old one to find out for itself.
 func (s *site) elect() {
 	p := s.spawn(s)
-	config := Config{Name: s.name, Region: s.name, Cell: s, Rand: s.rand, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{Name: s.name, Region: s.name, Cell: s, Rand: s.rand, Logger: s.logger}
 	if s.known != nil {
 		config.UpSince = s.upSince
 		config.Fleet = func() *fleet.Map { return s.known }
 		config.Verification = func() fleet.Verification { return fleet.VerifiedByDirectory }
-		config.Confirmed = func() bool { return true }
+		config.Confirmed = func() bool { return !s.unconfirmed }
 	}
 	s.leader, s.root = p, p.tasks.Go(func(t *actor.Task) { t.Sleep(actor.Forever) })
 	s.post = actor.Keep(s.root, config.Logger, func(t *actor.Task) (*Scheduler, error) {
