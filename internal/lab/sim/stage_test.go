@@ -15,6 +15,9 @@ import (
 // tellings is how many seeds each story is told with. They vary its timing.
 const tellings = 8
 
+// quickTellings is how many of those seeds `scripts/test quick` has time for.
+const quickTellings = 2
+
 // A stage is a settled cell with no load and no orders but a story's own, and
 // one family of keys to watch. Every check of a seeded run is at work in it,
 // and it ends the same way: healed, converged and read back.
@@ -27,7 +30,11 @@ type stage struct {
 }
 
 func tell(t *testing.T, settings settings, story func(*stage)) {
-	tellSeeds(t, *firstSeed, seedsToRun(tellings), settings, story)
+	usual := uint64(tellings)
+	if testing.Short() {
+		usual = quickTellings
+	}
+	tellSeeds(t, *firstSeed, seedsToRun(usual), settings, story)
 }
 
 func tellSeeds(t *testing.T, first, count uint64, settings settings, story func(*stage)) {
