@@ -1,9 +1,9 @@
 # A restored home beside a former standby writes to a span that has moved, and no salvage lists that
 
 - Bug: review-2742
-- Status: open
+- Status: fixed
 - What happened: A span's standby was cut off and replaced, and the span then moved. Its old home was restored to before all that, and got leases from the former standby. The writes that it acknowledged were deleted when it was reconnected, and no salvage listed them.
-- Test: `TestStoryAHomeRestoredBesideAFormerStandbyKeepsOrListsItsWritesToASpanThatHasMoved` in `internal/lab/sim`
+- Test: `TestStoryAHomeRestoredBesideAFormerStandbyKeepsOrListsItsWritesToASpanThatHasMoved` and `TestStoryAHomeRestoredBesideAFormerStandbyListsItsWritesToASpanThatWasFailedOver` in `internal/lab/sim`
 - Found by a random generator: no
 
 ## How it showed
@@ -17,12 +17,38 @@ So each of the two cells answered for spans that had a new home, as in [2520](25
 
 ## The cause
 
-This is from the logs and the code. No trial patch has confirmed it.
-
 It is a relative of [2382](2382-a-restored-home-wrote-to-a-span-that-had-left.md). That fix keeps a restored home's copy only if its record of the span has no follower (`Span.revealsRestore`).
 This record has a standby. So the copy is taken for a standby that has gone back, and is replaced.
 
-## Why it is open
+A failover had the same gap for deletes. The copy was kept, but the former standby had copied the deletes, so they had left the outbox and no row showed them.
+The second part of the fix of [2621](2621-a-cut-off-from-a-lost-history.md) closes that gap too, from the state of the ranges.
 
-It was found in the last session, by a review that wrote no fixes. No attempt has been made.
-A home freezes a span before it hands it over. So a home whose record is not frozen, and which learns of a later epoch that no failover of it explains, has gone back too, and its copy could be kept in the same way.
+## The fix
+
+A home stores a freeze before a move, and stores a follower before a failover can promote it. So a home has gone back if it learns of a later epoch, its own record is not frozen, and none of the followers that it knows has gone on into a later epoch.
+A follower has done so if it is now the home or the standby, or the heir of a retired copy. Such a follower has stored the freeze or the fence, so it would have refused the lease.
+
+The copy is then kept as a stray, as in 2382, and a salvage lists its rows. It is marked `streamed`, because it kept no tombstones and its outbox has been trimmed. For such a copy the salvage makes the comparison of
+[2622](2622-a-restored-directory-confirmed-a-restored-home.md), which lists as `maybe_deleted` every key that the present home has and the copy lacks.
+
+The old home may have become a standby, and been replaced before it was checked. That record is now replaced by the stray's. It used to be only marked, and by reading, its check could then have freed the copy.
+
+## The tests
+
+Without the fix, the first story fails for the put. The second failed for the delete, before that part of 2621 was added. The first now also requires that the restored home acknowledges both, and that the delete is listed.
+`TestAHomeIsAStrayUnlessAFollowerThatItKnowsWentOn` in `internal/model/fleet` has the records that must not make a stray: a move, a failover, a forgotten failover and a failback.
+
+## The cost
+
+The directory's row is now format 6, for the one optional field. Nothing changes on the path of a read or a write.
+
+Such a copy is kept even if it wrote nothing, and its span needs a new standby meanwhile. Its salvage sets `uncertain`, lists kept writes too, and needs the present home to answer. Most keys under `maybe_deleted` are simply new.
+
+A cell that returns after `cell forget --accept-loss` has the same record as a restored one, if the span has also left the standby that took over. Its copy is then kept, and must be forgotten again.
+
+## What it leaves
+
+The restored home still gives stale answers until it is reconnected, like that of [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md). The README lists the two together.
+
+By reading, two cases are left, which we have not reproduced. If the span's present home is restored together with its old one, it can renew the lease too, and what it has not copied by the reconnection is not listed.
+And a restored home may first hear of the freeze from a third cell that has not heard of the move. It then takes the move for an ordinary one.

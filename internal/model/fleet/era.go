@@ -102,8 +102,24 @@ func (s Span) Strands(old Span) bool {
 // A span leaves its home only by way of a follower, which the home stores first, or by being given up. So a home that
 // knows of no follower has gone back. It needs no lease, and may have acknowledged writes since, which are in no outbox.
 // A span of jobs has acknowledged none. See journal/2382-a-restored-home-wrote-to-a-span-that-had-left.md.
+//
+// Likewise a home stores a freeze before a move, and knows the heir of a failover. If it has done neither, its followers
+// are former ones, which may never have heard that they were replaced, and may have renewed its lease.
+// See journal/2742-a-restored-home-beside-a-former-standby-loses-writes.md.
 func (s Span) revealsRestore(old Span) bool {
-	return !s.System() && len(old.Followers()) == 0 && s.Epoch > old.Epoch && s.Emptied <= old.Epoch
+	if s.System() || s.Epoch <= old.Epoch || s.Emptied > old.Epoch {
+		return false
+	}
+	followers := old.Followers()
+	tookPart := func(f Follower) bool { return s.outlasted(f.Copy, old.Epoch) }
+	return len(followers) == 0 || old.Phase != Frozen && !slices.ContainsFunc(followers, tookPart)
+}
+
+// outlasted reports whether a follower's copy is known to have gone on from an earlier epoch into a later one. Its cell
+// then stored the freeze or the fence, and a home needs every follower for its lease.
+func (s Span) outlasted(c Copy, epoch Epoch) bool {
+	promoted := func(r Remnant) bool { return r.Heir.Copy == c && r.Epoch >= epoch }
+	return s.Home == c || s.Standby != nil && s.Standby.Copy == c || slices.ContainsFunc(s.Remnants, promoted)
 }
 
 // remnantOf returns the index of the remnant that the home of an older record has become, or -1.
@@ -117,9 +133,12 @@ func (s Span) SetAside(strays []Span) (_ Span, changed bool) {
 		if !s.Strands(stray) {
 			continue
 		}
-		if i := s.remnantOf(stray); i >= 0 { // A failover made it, and its heir may still need it.
+		streamed := s.revealsRestore(stray) && len(stray.Followers()) > 0
+		// A failover's heir may still need its remnant. An Unchecked one is replaced, because a check could free it.
+		if i := s.remnantOf(stray); i >= 0 && s.Remnants[i].Unchecked == 0 {
 			s.Remnants = slices.Clone(s.Remnants)
 			s.Remnants[i].Stray = true
+			s.Remnants[i].Streamed = streamed
 			changed = true
 			continue
 		}
@@ -127,6 +146,7 @@ func (s Span) SetAside(strays []Span) (_ Span, changed bool) {
 		s.Remnants = slices.DeleteFunc(slices.Clone(s.Remnants), func(r Remnant) bool { return r.Copy == stray.Home })
 		kept := Remnant{Copy: stray.Home, Epoch: stray.Epoch, CutKnown: true, Stray: true, Whole: s.Emptied > stray.Epoch}
 		kept.Uncertain = s.revealsRestore(stray) // What it wrote before its disks were copied was kept.
+		kept.Streamed = streamed
 		s.Remnants, changed = append(s.Remnants, kept), true
 	}
 	return s, changed

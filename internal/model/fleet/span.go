@@ -139,8 +139,12 @@ type Remnant struct {
 
 	// A Stray was the home in a history that the directory forgot or gave up, and has no heir.
 	// All that it wrote was dropped. A copy that a failover replaced becomes one too, and keeps its heir and its Cut,
-	// if it is restored to when it had no follower. In either case a salvage reads its rows, and not its outbox.
+	// if it is restored to before it had that heir. In either case a salvage reads its rows, and not its outbox.
 	Stray bool `json:"stray,omitempty"`
+
+	// Streamed says that a Stray was restored to when it had a follower that has since been replaced. It kept no
+	// tombstones, and its outbox lacks whatever deletes that follower has copied.
+	Streamed bool `json:"streamed,omitempty"`
 
 	// Ahead says that the copy was a follower, and had writes that its home lost. It has no heir and no Cut. Those
 	// writes are among its rows within the Straddles. There, From is the first version that the home may have lost, and

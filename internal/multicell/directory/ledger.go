@@ -11,7 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-const ledgerFormat = 5
+const ledgerFormat = 6
 
 // A ledger is all that the directory stores. Cells can give it the map again if
 // it is lost; the rest is intent, which only makes for less work.

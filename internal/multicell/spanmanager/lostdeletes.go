@@ -13,14 +13,14 @@ import (
 // mayLackTombstones reports whether a remnant is a home that was restored to when it had no follower, and that a restored
 // directory may then have confirmed. Such a home has deleted keys without a trace. A directory that is restored begins an
 // era, so there is no such risk if the span left the remnant in the present one.
-// See journal/2622-a-restored-directory-confirmed-a-restored-home.md.
+// See journal/2622-a-restored-directory-confirmed-a-restored-home.md. A Streamed remnant never kept any.
 func mayLackTombstones(s fleet.Span, r fleet.Remnant, present fleet.Era) bool {
 	restored := r.Stray && (r.Failover != 0 || r.Uncertain)
 	beforeItLeft := r.Heir.Added
 	if s.Epoch == r.Epoch+1 {
 		beforeItLeft = max(beforeItLeft, s.Handover)
 	}
-	return restored && !present.IsFirst() && beforeItLeft.Era() != present
+	return r.Streamed || restored && !present.IsFirst() && beforeItLeft.Era() != present
 }
 
 // salvageDeletes lists a page of the deletes that a home has lost, and that a retired standby had applied. The page has
