@@ -71,3 +71,19 @@ An independent review read this correction, and accepted it.
 ## 2,430 seeds at `55bf2f7`
 
 Nine of the generators, with those five, ran for 25 minutes from seed 7101000000. Only one batch of ten failed, at the seed 7109000057 of `TestRecoverySeeds`. That was the false alarm about a late answer which this entry describes.
+
+## 11,010 seeds at `fa08224a`
+
+`scripts/soak --only simulations` ran all eleven generators for 48 minutes from seed 291191269764, on a busy machine. Two seeds failed, and both still fail at that commit. Their traces were read, and neither the tests nor the system were changed.
+
+| Simulation | Seed | What it was |
+| --- | --- | --- |
+| `TestRecoverySeeds` | 291191271800 | "Loss understated". It is the false alarm that the correction above leaves: a frozen node's answer that no retry preceded. |
+| `TestReplacementSeeds` | 291191277377 | A range did not finish a move. The generator had given it more empty disks than the promises assume. |
+
+In the first, a leader ran a write at 6.376 s under a valid lease, and was frozen with both its clocks 1.4 ms later. Its cell was failed over. It woke at 16.569 s and answered. The write was sent well within the stated loss, but the checker dates it by the answer.
+
+In the second, n2 had lost its store when n4's machine was replaced. The generator allowed that, because the two nodes shared no range. But the old machine of n4 ran on, and became an incoming voter of a range of n2's before its peers heard of its replacement.
+So two of that range's three new voters were empty at once. The range then waits for `node trust`, as it must, and this generator trusts nobody. No check of the data had failed by then.
+
+A soak test can therefore raise either alarm again. Each came once in these seeds.

@@ -75,7 +75,7 @@ The drill still missed the target in one run of five, so the bug stays open. The
 
 What the cores can do is not steady. Writing out buffers, flushing and compacting took from 2% to 29% of them, in stretches of 2 s. A fixed piece of work took up to a third longer at some times than at others, because of the rest of the machine.
 About a third of the cell's time goes on system calls and scheduling that do not shrink with its throughput, so each of these costs more than its share. The drill compares the best 3 s of its search with the mean of a later 10 s, on an older store.
-We did not change that, since a lower capacity would be a weaker test. The fix has not been measured on a quiet machine, where the miss of 54% was seen.
+We did not change that, since a lower capacity would be a weaker test.
 
 ## Review
 
@@ -88,3 +88,17 @@ An independent review ran `greedy-table` in turn with and without the fix, on a 
 
 Both versions missed the target of 95% now and then, in runs in which the cell as a whole completed little. So the fix was kept. These runs cannot rule out that it costs the others a point or two,
 and the two worst runs so far both had it. With one core for the cell, and so far too high a capacity, one run of each gave 34% with the fix and 37% without.
+
+## On a quiet machine
+
+We later ran `cellstone drill overload --only five-times,greedy-table --cores 2` at `73966f1`, before the fix, and at `fa08224a`, after it. Each ran three times, in turn, on a 32-core machine that ran nothing else.
+
+| Figure | Before, in each run | After, in each run |
+| --- | --- | --- |
+| The capacity that the drill found, writes/s | 33,692; 73,852; 65,180 | 49,235; 59,409; 44,365 |
+| Five times that: % of it completed (target 85) | 110; **79**; **56** | 117; 91; 134 |
+| A greedy table: % of it completed (85) | 96; **29**; **43** | **67**; **82**; 127 |
+| A greedy table: % of the others' traffic that was served (95) | **90**; **38**; **67** | **83**; met; met |
+
+Every run passed its checks of safety and recovery. We kept only the missed figures of the last row. These runs show no cost to the other tables. They do not show how much the fix gains, because the misses come with a high capacity,
+and the search happened to find higher ones before the fix. A greedy table still makes the cell miss both targets in some runs, so the bug stays open.

@@ -22,3 +22,5 @@ A replay comes up to 25 s later than it did. The real home does not know the job
 Without a restore, only the deletion of the stored requests is delayed.
 
 The wait does not help if the tasks went to a job shard that has not moved. That is [2802](2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md).
+
+A second reader went through this change and the bound of [2801](2801-provisional-requests-pile-up.md), ran nothing, and found no fault.
