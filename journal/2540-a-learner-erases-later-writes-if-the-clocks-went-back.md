@@ -46,5 +46,5 @@ None of this was measured.
 - **The wire's format is now 11, and the data folder's 6.**
 - A range's stored state grows by 4 bytes for each leader that writes, up to 1 KiB. It is written when the range's write buffer is flushed. Applying an entry makes one more comparison, and the first write of a term is hashed.
 - Each replica's report grows by about 40 bytes. A learner's report, its candidacy notice and the offer of a snapshot grow by up to 1.4 KB.
-- If a restore is undone on the voters but not on a learner, the voters now keep the writes that they came back with, and the learner's are given up. They cannot tell this from clocks that went back.
+- If a restore is undone on the voters but not on a learner, the voters now keep the writes that they came back with, and the learner's are given up. They cannot tell this from clocks that went back. That is open as [2842](2842-old-disks-with-a-dropped-write-refuse-a-learner.md).
 - A restore to before the learner's oldest name is still judged by the clock alone. That is open as [2640](2640-a-restore-to-before-the-oldest-name-that-a-learner-has.md).

@@ -49,8 +49,6 @@ Three stories stall a learner's disk for seconds while the voters have lost writ
 
 A candidacy notice and a witness's answer each have one more optional field. The range waits for about a second, until the learner's disk counts as hung.
 
-One more case gives up a learner's writes. It was found by reading, and was not run. Most voters go back to old disks and elect a leader that can serve with no trust, which 1961 already lists as giving up the learner's writes.
-Until now, a trust could still save them if it came before that leader had reached the learner or taken a write, and the leader's term was below that of the learner's last entry.
-It no longer does if the learner's disk hangs, and the old disks' log is not behind the learner's applied entry, in term and then index. That needs a learner which has applied no entry of its last term.
+As first committed, the fix gave up a learner's writes in one more case, which its author found by reading. A review showed it, and added a fourth condition: see [2840](2840-old-disks-with-a-leader-pass-over-a-stalled-learner.md).
 
 Voters that have restarted together still wait; see [2641](2641-voters-that-restarted-together-wait-for-a-hung-learner.md).

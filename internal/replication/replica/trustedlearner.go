@@ -189,8 +189,12 @@ func (r *Replica) waitsForLearner() bool {
 // A voter that missed the learner's last leader has lost nothing either, if it is intact. That is weaker evidence, since
 // old disks may have elected the leader that it followed. So it counts only while the learner's disk hangs, and only for
 // a log with all that the learner has applied. Every majority has such a log unless it has lost data. See journal/2541.
+//
+// The learner must have applied an entry of its last term. Otherwise a leader from old disks could have a term between the
+// two, and its log would seem to have all that the learner has applied. See journal/2840.
 func (r *Replica) passesOverLearnerFor(last raftlog.Position) bool {
-	return r.learner.DiskHung && r.inquiry.Intact() && last.Compare(r.learner.Applied) >= 0
+	applied := r.learner.Applied
+	return r.learner.DiskHung && r.inquiry.Intact() && applied.Term == r.learner.Last.Term && last.Compare(applied) >= 0
 }
 
 // noteFollowedTerm maintains followedTerm, and tells the inquiry of a leader that need not wait for a trust.
