@@ -26,8 +26,8 @@ A mark that is wrongly believed runs a task twice. There are four ways to read a
 | --- | --- |
 | The standby has the mark but not its removal, and becomes the home. | The mark has the span's epoch. |
 | During an upgrade, an older scheduler sends the task and leaves the mark. | The mark has a random number from the scheduler's record, its lineage. An older version drops that number when it claims the record. |
-| The cell is restored from disks that have the mark. | A restore restarts every process. So the successor's own process must be older than the mark, or one of three that the mark names must check in. |
-| `node trust` accepts a replica that has the mark but not its removal. | A mark is believed for only a minute. This is not a proof. But such a replica could as well lack the whole decision to pass the task on, which is why P11 assumes that no range goes back. |
+| The cell is restored from disks that have the mark. | A restore restarts every process. So the successor's own process must be older than the mark, or one of three voters of the metadata range that the mark names must check in. |
+| `node trust` accepts a replica that has the mark but not its removal. | The mark has its range's trust epoch. At first only its age of under a minute guarded this, which was [review-2860](2860-a-home-that-went-back-believed-an-unsent-mark.md). |
 
 Four smaller changes keep the 30 s. A new scheduler gives a task that it finds lost 1.5 s to be passed on, and not another 7 s. It takes a task back only once the permits of its predecessor have run out, because the task
 can take no offer before then. A sender looks for a host when the 7 s are over, where it used to do so at the next multiple of 4 s. And a new reservation lasts 3 s and a round trip, and not 5 s,
@@ -63,6 +63,6 @@ Nothing was run on real processes.
 A task that has been sent cannot be taken back, and a new scheduler sends it again only after a new wait for the standby. That is [review-2700](2700-a-new-scheduler-waits-to-repeat-a-delivery.md).
 A mark is not believed after a failover, a move, or a restart of the whole cell, since none of those can be told from a case in the table. The task then waits for the standby, as before.
 
-The trials with restores also showed two ways in which a home that is restored from old disks runs a task twice, both with and without this fix. Both are beyond [what is assumed](../docs/promises.md#what-is-assumed).
+The trials with restores also showed two ways in which a home that is restored from old disks runs a task twice, both with and without this fix. They are [review-2861](2861-a-restored-home-runs-a-task-that-it-had-passed-on.md) and [review-2862](2862-a-restored-home-forgets-a-remote-lease.md).
 If the disks are from before a task was passed on, and the standby is out of reach, the home runs the task again. And if the restore takes less than the 12 s of a remote lease that the disks lack, the home
 hands the span over with its word that no task still runs.

@@ -73,6 +73,7 @@ func (c *clerk) open(t *actor.Task) (*file, error) {
 		t.Sleep(time.Minute)
 		return nil, err
 	}
+	f.Table = c.home.Table
 	f.Confirm(askedAt)
 	return f, nil
 }

@@ -38,7 +38,7 @@ type run struct {
 
 func (s *site) addMachine(name, domain string) {
 	m := &machine{site: s, name: name, rate: 1, fitness: job.Fitness{Capacity: job.Resources{CPU: job.Core, Memory: 1 << 30}}}
-	s.members.Nodes = append(s.members.Nodes, cell.Node{Name: name, Addr: name + ":1", Domain: domain, Pool: cell.PoolBatch})
+	s.members.Nodes = append(s.members.Nodes, cell.Node{ID: cell.NodeID(len(s.machines) + 1), Name: name, Addr: name + ":1", Domain: domain, Pool: cell.PoolBatch})
 	s.machines = append(s.machines, m)
 	m.boot()
 }

@@ -130,6 +130,27 @@ func TestASchedulerDoesNotTakeBackATaskThatWasSentAfterItsRecordWasCopied(t *tes
 	}
 }
 
+// Only the metadata range's voters are restored. The node e4 has no disk of the store, so it runs on, and checks in.
+// See journal/2860-a-home-that-went-back-believed-an-unsent-mark.md.
+func TestANodeThatOutlivesARestoreDoesNotVouchForAnUnsentMark(t *testing.T) {
+	s := new(story)
+	s.world = newWorld(1, t.Errorf, s.event)
+	defer s.close()
+	s.play("found 4 east west north", "fill e2 e3 e4", "kill w1 w2 w3 w4 n2 n3 n4", "pass 10s")
+	s.expect(t, "web/0 starts on e1", "run name: web, kind: service, count: 1, cpu: 1, command: [serve]", "pass 5s")
+	s.spans[0].lag = 2 * time.Second
+	s.play("kill e1", "pass 15s")
+	copied := s.spans[0].rows.clone()
+	s.expect(t, "web/0 starts on n1", "pass 3s")
+	s.spans[0].lag = 10 * time.Minute
+	s.cells[0].upSince = s.now
+	s.play("kill-leader east", "restart e1 e2 e3")
+	s.spans[0].rows = copied
+	if s.pass(40 * time.Second); len(s.runsOfWeb()) != 2 {
+		t.Errorf("the task should have run on undisturbed:\n%s", &s.out)
+	}
+}
+
 // The scheduler dies or pauses at each step around the moment at which it sends the task. Its successor has room at home,
 // and a standby that is far behind. The machines check that the task never runs twice at once.
 func TestASchedulerDoesNotTakeBackATaskThatItsPredecessorWasSending(t *testing.T) {

@@ -201,6 +201,7 @@ func (w *world) siteNamed(name string) *site {
 func (w *world) found(regions []string, nodes int) {
 	for i, region := range regions {
 		s := &site{world: w, name: region, members: new(cell.Map), group: rows{}}
+		s.members.Ranges = []cell.Placement{{Range: cell.NewRange(cell.GroupRange, keyspace.Bounds{}, []cell.NodeID{1, 2, 3})}}
 		for n := range nodes {
 			s.addMachine(fmt.Sprintf("%c%d", region[0], n+1), fmt.Sprint("rack-", n%3))
 		}

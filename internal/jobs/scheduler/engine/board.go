@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -30,6 +31,7 @@ const TickEvery = 100 * time.Millisecond
 type Board struct {
 	cell, region string
 
+	members *cell.Map     // See SetNodes.
 	lineage uint64        // See SetLineage.
 	upSince time.Duration // Likewise.
 

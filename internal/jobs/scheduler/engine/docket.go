@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -14,6 +15,7 @@ import (
 // copied and moved as one. The cell that is home to the tag runs its tasks.
 type Docket struct {
 	ID    DocketID
+	Table keyspace.TableID // Of the copy that it was read from. Its opener sets this.
 	board *Board
 
 	header   header

@@ -67,7 +67,7 @@ type task struct {
 	inherited bool // An earlier leader lost it, and it has been neither sent nor granted since.
 	adopted   bool // It came with its docket from another cell, and has not run here.
 
-	unsentUnlessRestored bool // An earlier leader's UnsentMark is true, unless the cell has been restored. See neverSent.
+	unsentUnlessRestored bool // An earlier leader's UnsentMark is true, unless the docket has gone back. See neverSent.
 
 	passBy time.Duration // The end of its passPatience, or zero. See remote.go.
 }

@@ -25,9 +25,12 @@ type UnsentMark struct {
 	// Lineage is the Board's. A scheduler of an older version sends a task without removing its mark.
 	Lineage uint64 `json:"lineage"`
 
+	// TrustEpoch is that of the docket's range. A replica that an operator trusts may have the mark but not its removal.
+	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"`
+
 	// At is when the mark was made, and Running are some processes of that time, in different domains. Old disks may have
-	// a mark that was removed since. A restore restarts every process, so it is ruled out by one that is older than the
-	// mark. A node trust need not restart them all, but it takes an operator some time.
+	// a mark that was removed since. A restore restarts every voter of the metadata range, which also hold the dockets, so
+	// it is ruled out by a voter that is older than the mark. Other nodes may run on through a restore.
 	At      kv.Timestamp `json:"at"`
 	Running [3]Process   `json:"running"`
 }
@@ -58,18 +61,30 @@ func (b *Board) SetLineage(lineage uint64, upSince time.Duration) {
 func (t *task) markUnsent() {
 	t.unsent = true
 	if b := t.board(); t.lost() && b.lineage != 0 {
-		t.Unsent = UnsentMark{SpanEpoch: t.part.docket.header.SpanEpoch, Lineage: b.lineage, At: b.wall, Running: b.someProcesses()}
+		d := t.part.docket
+		t.Unsent = UnsentMark{
+			SpanEpoch: d.header.SpanEpoch, Lineage: b.lineage, TrustEpoch: d.trustEpoch(), At: b.wall, Running: b.someProcesses(),
+		}
 	}
 }
 
-// someProcesses returns those of a few live nodes in different domains.
+// trustEpoch returns that of the docket's range. A trusted range serves only once the cell's map has its new epoch.
+func (d *Docket) trustEpoch() cell.TrustEpoch {
+	if d.board.members == nil {
+		return 0
+	}
+	p, _ := d.board.members.RangeHolding(d.Table, d.ID.Position())
+	return p.TrustEpoch
+}
+
+// someProcesses returns those of a few live voters of the metadata range, in different domains.
 func (b *Board) someProcesses() (processes [3]Process) {
 	var domains []domainID
 	for _, n := range b.nodes {
 		if len(domains) == len(processes) {
 			break
 		}
-		if n.live && !n.remote() && !slices.Contains(domains, n.domainID) {
+		if n.live && n.voter && !slices.Contains(domains, n.domainID) {
 			processes[len(domains)] = Process{n.name, n.fitness.Boot}
 			domains = append(domains, n.domainID)
 		}
@@ -95,7 +110,13 @@ func (t *task) resumeLost() {
 
 // neverSent reports whether it is certain that the docket that a task is owed to has not heard of it.
 func (t *task) neverSent() bool {
-	return t.unsent || t.unsentUnlessRestored && slices.ContainsFunc(t.Unsent.Running[:], t.board().hasCheckedIn)
+	if !t.unsentUnlessRestored {
+		return t.unsent
+	}
+	if t.Unsent.TrustEpoch != t.part.docket.trustEpoch() {
+		return false
+	}
+	return t.unsent || slices.ContainsFunc(t.Unsent.Running[:], t.board().hasCheckedIn)
 }
 
 // hasCheckedIn reports whether a process was the last of its node to check in with this leader.
