@@ -50,7 +50,7 @@ The rows of jobs gain optional fields, and schedulers gain the method `replay`.
 
 Until the replay, the real home does not know the job. A task that had finished at the restored cell runs again, which P12 allows. The order of two histories rests on the cell time.
 A shard keeps 32 receipts. A submission that is older than a dropped one, and whose job is unknown, is logged as an error and is not replayed.
-[2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) has the losses that remain.
+[2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) has the losses that remain. Since [2743](2743-a-failed-home-beside-its-restored-heir-loses-jobs.md), a lapsed lease can withdraw a confirmation.
 
 ## Review
 

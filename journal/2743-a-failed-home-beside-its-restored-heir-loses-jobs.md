@@ -1,7 +1,7 @@
 # A failed-over home beside its restored heir accepts jobs, and they are lost
 
 - Bug: review-2743
-- Status: open
+- Status: fixed
 - What happened: A home was cut off and failed over. Its heir was restored to when it was still the standby, and reached only that home. The home accepted jobs, which were lost when the two were reconnected to the fleet.
 - Test: `TestStoryAFailedHomeBesideItsRestoredHeirLosesNoJob` in `internal/lab/sim`
 - Found by a random generator: no
@@ -14,12 +14,25 @@ So the bug is older than that fix.
 
 ## The cause
 
-This is from the logs and the code. No trial patch has confirmed it.
-
 The restored heir has forgotten the failover, so it renews the old home's leases and stores its jobs as a standby. The old home has not restarted, and the directory once answered its span manager.
 Its map therefore still counts as confirmed (`Envoy.Confirmed`), and it keeps no request for a replay. Both copies are dropped when the cells learn of the failover.
 
-## Why it is open
+## The fix
 
-It was found late in the last session, by a review that wrote no fixes. No attempt has been made.
-A map could stop counting as confirmed when a lease on a span of jobs lapses, until the directory answers again. The requests would then be provisional, and would be replayed as in 2381.
+A failover waits out the home's leases. So a home that was failed over without knowing it has a lapsed lease, and has not heard the directory for a lease's term.
+The span manager looks for that before it takes any answer to a petition (`noteLapse` in `spanmanager/verified.go`), and withdraws the confirmation until the directory has confirmed the map again.
+Requests are provisional meanwhile, and are replayed as in 2381.
+
+The directory's silence alone would have been a simpler rule. But every long outage of the directory would then fill the metadata range of every cell with requests, although their standbys show that nothing was failed over.
+
+## The tests
+
+The story lost its mark and is otherwise unchanged. `TestAMapStaysConfirmedUntilALeaseLapsesWhileTheDirectoryIsSilent` in `internal/multicell/spanmanager` shows that neither condition is enough alone.
+The schedule was not played again with real processes.
+
+## The cost
+
+It was not measured. If any lease of a cell lapses while the directory is out of reach, each run, scale and stop there has the cost of a provisional request until the directory is back.
+Nothing bounds the room that those take in the metadata range, as after an election in such an outage ([2801](2801-provisional-requests-pile-up.md)). Replays from and to that cell wait too. No format changes.
+
+The limits in [2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) apply here too: only the old home keeps the requests, and a directory that was restored as well can confirm its map.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -71,9 +70,6 @@ func TestStoryAHomeRestoredBesideAFormerStandbyListsItsWritesToASpanThatWasFaile
 // A home is cut off and failed over, and never restarts. Its heir is then restored to when it was still the standby, and
 // reaches only that home. See journal/2743-a-failed-home-beside-its-restored-heir-loses-jobs.md.
 func TestStoryAFailedHomeBesideItsRestoredHeirLosesNoJob(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2743", Symptom: `there is no job named "alone`}) {
-		return
-	}
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		sc.isolate(sc.home)

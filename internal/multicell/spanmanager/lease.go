@@ -130,6 +130,7 @@ func (e *Envoy) ask(t *actor.Task, p *petitioner, call func(fleet.Petition) (fle
 	calledAt := t.LeaseNow()
 	answer, err := call(petition)
 	if err == nil {
+		e.noteLapse(t.LeaseNow())
 		if took := t.LeaseNow() - calledAt; took > fleet.SlowRoundTrip {
 			e.leases.slow[p.grantor] = slowAnswer{at: t.LeaseNow(), took: took}
 		}

@@ -30,7 +30,7 @@ type verification struct {
 	level      fleet.Verification
 	compared   map[string]bool // The other cells whose maps it has merged.
 
-	answered  bool          // The directory has answered this very span manager.
+	answered  bool          // The directory has answered this very span manager, and since any lapse. See noteLapse.
 	waited    time.Duration // Since then, without a confirmation.
 	confirmed bool          // See Envoy.Confirmed.
 }
@@ -64,6 +64,17 @@ func (e *Envoy) Confirmed() bool {
 		})
 	}
 	return v.confirmed
+}
+
+// noteLapse withdraws the confirmation if the cell may have been failed over without knowing it: a lease has lapsed, and the
+// directory has been silent for as long. An heir that was restored would renew that lease, so this comes before any grant is
+// taken. See journal/2743-a-failed-home-beside-its-restored-heir-loses-jobs.md.
+func (e *Envoy) noteLapse(now time.Duration) {
+	silent := now-e.leases.renewals[fleet.DirectoryCell].askedAt >= fleet.LeaseTerm
+	if silent && slices.ContainsFunc(e.leases.held, func(l fleet.Lease) bool { return l.Until <= now }) {
+		v := e.currentVerification()
+		v.answered, v.waited, v.confirmed = false, 0, false
+	}
 }
 
 // noteComparison takes the answer to a petition, after learn has. Its map is nil if it was the same as this cell's.

@@ -2,6 +2,7 @@ package spanmanager
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -55,6 +56,34 @@ func TestANodeVerifiesOnlyTheSameMapInTheSameTrustEpoch(t *testing.T) {
 		e.config.Cell = trustedCell{}
 		if verifies(same) {
 			t.Error("a verification outlasted a trust")
+		}
+	})
+}
+
+func TestAMapStaysConfirmedUntilALeaseLapsesWhileTheDirectoryIsSilent(t *testing.T) {
+	withManager(t, &fleet.Map{Cells: []fleet.Cell{{Name: "home", CellID: "id"}}, Heard: []string{"home"}}, func(task *actor.Task, e *Envoy) {
+		for _, step := range []struct {
+			after  time.Duration
+			lapsed bool
+			from   string
+			want   bool
+		}{
+			{0, false, fleet.DirectoryCell, true},
+			{fleet.RenewEvery, true, "west", true},
+			{fleet.LeaseTerm, false, "west", true}, // The directory is down, and the standbys renew.
+			{0, true, "west", false},
+			{0, false, "west", false},
+			{0, true, fleet.DirectoryCell, true},
+		} {
+			task.Sleep(step.after)
+			e.leases.held = fleet.Leases{{Until: task.LeaseNow() + fleet.LeaseTerm}}
+			if step.lapsed {
+				e.leases.held[0].Until = task.LeaseNow()
+			}
+			e.ask(task, &petitioner{grantor: step.from}, func(fleet.Petition) (fleet.Renewal, error) { return fleet.Renewal{}, nil })
+			if got := e.Confirmed(); got != step.want {
+				t.Errorf("after %+v, confirmed is %v", step, got)
+			}
 		}
 	})
 }
