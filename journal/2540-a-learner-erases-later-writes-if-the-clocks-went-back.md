@@ -48,3 +48,16 @@ None of this was measured.
 - Each replica's report grows by about 40 bytes. A learner's report, its candidacy notice and the offer of a snapshot grow by up to 1.4 KB.
 - If a restore is undone on the voters but not on a learner, the voters now keep the writes that they came back with, and the learner's are given up. They cannot tell this from clocks that went back. That is open as [2842](2842-old-disks-with-a-dropped-write-refuse-a-learner.md).
 - A restore to before the learner's oldest name is still judged by the clock alone. That is open as [2640](2640-a-restore-to-before-the-oldest-name-that-a-learner-has.md).
+
+## Review
+
+An independent review found no difference between replicas. It found that the fix gives up a learner's writes in two cases, which are open as [2842](2842-old-disks-with-a-dropped-write-refuse-a-learner.md).
+
+It ran these checks.
+
+- Six generators passed with 180 new seeds in all. The simulation compares the whole applied state of replicas, so these runs compared the names across snapshots, splits and restarts.
+- A trial check, which was not kept, required that `Writers.Excludes` never parts two copies of one history in one trust epoch. It held in 46 more random seeds, and in 46 stories that include those of splits and revivals.
+- `TestStoryALearnerOfAPartWinsOverOldDisksFromJustAfterTheSplit` is new, and passed with 22 seeds.
+- The two stories of this fix that are not marked fail if `Writers.Excludes` always says no.
+
+It only read the limits on sizes. A report may have 64 MiB and a message nearly 8 MiB, so the names come near neither. It ran no real processes, and measured no cost.

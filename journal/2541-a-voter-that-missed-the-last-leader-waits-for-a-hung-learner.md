@@ -52,3 +52,13 @@ A candidacy notice and a witness's answer each have one more optional field. The
 As first committed, the fix gave up a learner's writes in one more case, which its author found by reading. A review showed it, and added a fourth condition: see [2840](2840-old-disks-with-a-leader-pass-over-a-stalled-learner.md).
 
 Voters that have restarted together still wait; see [2641](2641-voters-that-restarted-together-wait-for-a-hung-learner.md).
+
+## Review
+
+An independent review found no lost write within the promised number of bad disks. Beyond that number it found [2840](2840-old-disks-with-a-leader-pass-over-a-stalled-learner.md), and fixed it at the cost of
+[2841](2841-voters-wait-for-a-hung-learner-that-applied-nothing-of-its-last-term.md). The five stories above then passed with 16 new seeds each. The two that are about the outage fail if no voter passes over a learner.
+
+A trial story stopped the leader of five voters at each step of a move, including the joint configuration. It cut one voter off, put back the old disks of at most two, and trusted the learner while its disk stalled.
+No write was lost in 62 seeds. Few of those reached the new rule, so the story was not kept.
+
+It only read one case. A range's sole voter needs no witness, so it counts as intact as soon as it has rejoined, even on an old disk. Such a range is promised to survive no old disk.
