@@ -1,9 +1,9 @@
 # A restart beside a node that lags on a full disk stops reads
 
 - Bug: review-2741
-- Status: open
+- Status: fixed
 - What happened: One disk of three filled, and its node fell behind. The other two filled, and one of their nodes restarted. The cell then answered no read until space was freed.
-- Test: `restart-beside-a-lagging-full-disk.sh`, in `TestScripts` of `internal/lab/knownbug/reproduce`
+- Test: `TestStoryADepletedDiskTakesNoLongBacklogWhileAPeerRestarts` in `internal/lab/sim`
 - Found by a random generator: no
 
 ## How it showed
@@ -12,7 +12,7 @@
 A restart of another node then stopped all reads for 15 s, until the scene freed the disks. The machine was not starved at the time. No acknowledged write was lost, and the cell recovered unaided once it had space.
 P22 says that reads are answered when all disks are full and nodes restart on them.
 
-The script shows it without load. These are its first three runs, all at fa08224a:
+The script `restart-beside-a-lagging-full-disk.sh`, in `internal/lab/knownbug/reproduce`, shows it without load. These are its first three runs, all at fa08224a:
 
 | `--log-size` | Written while the first disk was full | Keys that could not be read 20 s after the restart |
 | --- | --- | --- |
@@ -24,19 +24,39 @@ Of two later runs at 46a5e0c6, on busy cores, one showed the bug and one did not
 
 ## The cause
 
-This is from the logs, the status and the code. No trial patch has confirmed it.
-
 1. A follower with an exhausted disk drops entries while its range can do without it ([1100](1100-one-full-disk-and-one-other-fault-stopped-reads.md)).
-2. When another voter goes down, even for a moment, `markIfNeeded` in `replica/space.go` makes that follower store its whole backlog. Nothing checks that the backlog fits in its reserve.
-3. The reserve runs out, and the node's log waits for space. Status shows the node as `node_stuck`.
-4. The restarted node waits for the stuck node to show that its disk is not old, and gets no answer. So one node of three is left, although two are up to date and have their reserves.
+2. When another voter went down, even for a moment, `markIfNeeded` in `replica/space.go` made that follower store its whole backlog. Nothing checked that the backlog fitted in its reserve.
+3. The follower's log then waited for space, in one of two ways. It used up the files of its reserve. Or the backlogs of several ranges arrived together, and made one write that outgrew the open file while the reserve still had files.
+4. The restarted node waited for the stuck node to show that its disk was not old, and got no answer. So one node of three was left, although two were up to date and had their reserves.
 
-`docs/operations.md` already warned of step 3 for a range "whose other node has died". It did not say that the range stays closed after that node is back.
-In the scene, the lagging node had also used two thirds of its reserve 4 s before the restart. That is not explained, and did not happen in the script.
+It is a race, and reads went on if the restarted node heard from the lagging one before that stuck. So the script now also fails if status shows `node_stuck`.
 
-## Why it is open
+In the scene, the lagging node had also used two thirds of its reserve 4 s before the restart. That is not explained.
 
-It was found in the last session, by a review that wrote no fixes. No attempt was made.
+## The fix
 
-A depleted follower could stop taking a backlog while it still has the space to vote and to answer a restarted peer. Its ranges would then wait only until that peer is back.
-The risk is that a range whose other node is really dead would then answer no reads in cases where it does now.
+A follower with an exhausted disk now drops a backlog that would make its log wait (`multiraft/reserve.go`). A backlog is entries that were committed without it. To Raft that is a lost message, so no data is at risk.
+
+- The leader's mark says whether more than 1 MiB of committed entries must follow the message. A follower that has only its file for a restart left drops such messages. It still takes short backlogs, so a range whose disks are all depleted outlives the death of a node.
+- A write holds either one message of a backlog, or several that fit in a quarter of a segment.
+- A follower whose log is in the last file of the reserve lets no backlog into the last quarter of that file.
+
+Nothing changes on a disk that is not exhausted.
+
+## Attempts that were not enough
+
+With the first rule alone, the script still failed in 2 of 5 runs in which the node stayed down for 4 s. One of those never logged `reserve_nearly_gone`, which showed the write that outgrows its file.
+
+With a limit on writes added, it passed 12 of 12 such runs. But the lagging node still stuck in the scene, whose log has segments of only 512 KiB, which short backlogs can fill. That led to the third rule, and to a lower limit for small segments.
+
+## The tests
+
+Each of these stories in `internal/lab/sim` fails without its rule: `TestStoryADepletedDiskTakesNoLongBacklogWhileAPeerRestarts`, `TestStoryAnExhaustedDiskTakesABacklogInSmallWrites` and
+`TestStoryABacklogDoesNotFillTheLastFileOfTheReserve`. Two more check that a backlog is still taken if it is short, or once there is some space. The simulated disk has no reserve, so these check only what the node stores.
+The script shows the outage with real processes, and stays in the soak test. The scene passed with its first seed, and no node stuck.
+
+## The cost
+
+- If a range's other node is really dead, a lagging follower now stops short of the end of its reserve. With the default log, a backlog that needs the last 32 MiB of it used to fit, and no longer does. Those ranges answer no reads until a little space is freed, or the other node is back. A backlog that is longer still no longer stops the follower's other ranges.
+- The context of an append can now be the byte 2 as well as 1.
+- New entries are not limited, so several very large requests that are under way as the disk fills can still outgrow the log's open file.

@@ -15,12 +15,14 @@ type Space int
 // With Low space a node stops leading and counts against new writes. Once it
 // is Exhausted it counts against deletes too, and takes only the entries that
 // cannot be committed without it. Once it is Depleted, most of its reserve is
-// gone too, and its ranges ration those entries.
+// gone too: its ranges ration those entries, and it takes no long backlog.
+// Once it is Spent, its log is in the last file of the reserve.
 const (
 	Roomy Space = iota
 	Low
 	Exhausted
 	Depleted
+	Spent
 )
 
 // SnapshotRoom is how many more bytes of snapshots a disk can take.
@@ -100,7 +102,7 @@ func (f *fitness) advertised() liveness.Fitness {
 		Unfit:        f.impaired() || f.wrongClock || f.sickness != "",
 		Full:         f.space != Roomy,
 		Exhausted:    f.space >= Exhausted,
-		Depleted:     f.space == Depleted,
+		Depleted:     f.space >= Depleted,
 		Strain:       f.strain,
 		BacklogShare: f.backlogShare,
 	}

@@ -123,6 +123,7 @@ type Host struct {
 	nextChores time.Duration
 	elections  uint64
 	unstored   uint64        // See takesEntries.
+	admitted   int64         // See admitToReserve.
 	leases     fleet.Leases  // Their ends are on the monotonic clock.
 	skipped    time.Duration // How far the lease clock is ahead of that.
 	missed     time.Duration // The sum of freezes.
@@ -237,6 +238,7 @@ func (h *Host) End() time.Duration {
 	if h.disk.applyQuickly(h.applyLimit()) {
 		h.roster.work(h.now.Mono)
 	}
+	h.admitted = 0 // The replicas have passed those entries to the log.
 	h.measureUnstored()
 	h.receiver.Work()
 	h.wake = h.roster.nextWake(h.auditor.Work(h.sender.Work(replica.Never)))

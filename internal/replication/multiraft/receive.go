@@ -8,7 +8,6 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
-	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/replication/snapshot"
 )
 
@@ -73,7 +72,7 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 	tombstone, buried := h.roster.tombstones[id]
 	switch {
 	case s != nil && s.ID() == to:
-		if h.fitness.space >= Exhausted && len(m.Entries) > 0 && id != cell.GroupRange && !replica.Needed(m) {
+		if len(m.Entries) > 0 && id != cell.GroupRange && h.fitness.space >= Exhausted && !h.admitToReserve(m) {
 			return // Falling behind is better than using up the reserve.
 		}
 		if len(m.Entries) > 0 && id != cell.GroupRange && !h.takesEntries(s.Replica) {

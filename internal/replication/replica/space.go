@@ -32,11 +32,22 @@ const (
 	stalledAfter = 3 * overdueAfter
 )
 
-// neededContext marks a MsgApp. Raft gives the context of that message no meaning.
-var neededContext = []byte{1}
+// A follower is far behind if it will still lack more than farBehind bytes of committed entries once it has stored a message.
+// That is several rations, so followers that fall behind while all disks are depleted can still catch up.
+const farBehind = 1 << 20
+
+// These mark a MsgApp. Raft gives the context of that message no meaning.
+var (
+	neededContext    = []byte{1}
+	farBehindContext = []byte{2} // The entries are needed, but many more must follow before the follower is of use.
+)
 
 // Needed reports whether the leader that sent some entries needs them stored even on an exhausted disk.
 func Needed(m *pb.Message) bool { return len(m.GetContext()) > 0 }
+
+// FarBehind reports whether needed entries leave their follower far behind. A depleted follower drops those. If it used up
+// its reserve on them, it could neither vote nor answer a restarted peer, which may be all that the range lacks. See journal/2741.
+func FarBehind(m *pb.Message) bool { return bytes.Equal(m.GetContext(), farBehindContext) }
 
 // A commitWatch times the commits of a range.
 type commitWatch struct {
@@ -102,10 +113,15 @@ func (t *tenure) markIfNeeded(m *pb.Message) {
 	}
 	// Entries that are already committed are on a majority without this follower. That majority can go on alone,
 	// unless one of its nodes has failed.
-	committed := m.Entries[len(m.Entries)-1].GetIndex() <= m.GetCommit()
+	last := m.Entries[len(m.Entries)-1].GetIndex()
+	committed := last <= m.GetCommit()
 	hasFailed := func(id cell.ReplicaID) bool { return id != to && !t.responsive(id.Node()) }
-	if !committed || slices.ContainsFunc(r.state.Range.Voters(), hasFailed) {
-		m.Context = neededContext
+	if committed && !slices.ContainsFunc(r.state.Range.Voters(), hasFailed) {
+		return
+	}
+	m.Context = neededContext
+	if r.log.Weight(last) > r.log.Weight(m.GetCommit())+farBehind {
+		m.Context = farBehindContext
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 //	below 1/8   compactions and snapshots are given up, and their files deleted
 //	none        the log and the store live on their reserve (see package reserve)
 //	            host.Depleted, once only the file for a restart is left of it: entries are rationed
+//	            host.Spent, once the log has taken that file too: no backlog may fill it
 //
 // The space between two lines is the time in which to react to the first. The first three lines are raised by the space that
 // the store's compactions may need, so that deletes still free space after writes have stopped.
@@ -111,10 +112,13 @@ func (p *plane) checkSpace(was multiraft.Space) multiraft.Space {
 	}
 	if (starved || free < p.cfg.storeFloor()) && p.reserve.NearlyUsedUp(logPool) {
 		now = multiraft.Depleted
+		if p.reserve.UsedUp(logPool) {
+			now = multiraft.Spent
+		}
 	}
 	if now != was {
 		p.cfg.Logger.Warn("free space has crossed a limit", "free", usage.AvailBytes, "low", now != multiraft.Roomy,
-			"reserve_nearly_gone", now == multiraft.Depleted)
+			"reserve_nearly_gone", now >= multiraft.Depleted)
 		p.post(func() { p.host.SetSpace(now) })
 	}
 	return now

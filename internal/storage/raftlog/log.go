@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
@@ -90,6 +91,24 @@ func (l *Log) Close() error {
 
 // Dirty reports whether anything has been appended since the last Take.
 func (l *Log) Dirty() bool { return len(l.buffer) > 0 }
+
+// Untaken returns the bytes that have been appended since the last Take.
+func (l *Log) Untaken() int64 { return int64(len(l.buffer)) }
+
+// Room returns the Weight that can still be appended before the Log starts a new file.
+func (l *Log) Room() int64 { return l.SegmentSize() - l.weight - l.Untaken() }
+
+// Weight estimates how much of a segment some entries take.
+func Weight(entries []*pb.Entry) (weight int64) {
+	const recordHeader = 32
+	for _, entry := range entries {
+		weight += int64(len(entry.Data)) + recordHeader + entryWeight
+	}
+	return weight
+}
+
+// SegmentSize returns the size at which the Log starts a new file.
+func (l *Log) SegmentSize() int64 { return SegmentSize(l.options.Size) }
 
 // A Write is a batch on its way to the disk. It is read back whole or not at all.
 type Write struct {

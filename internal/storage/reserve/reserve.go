@@ -145,7 +145,12 @@ func (fs *FS) Refill() error {
 }
 
 // NearlyUsedUp reports whether a pool has at most one file left. It is false if there is no pool of that name.
-func (fs *FS) NearlyUsedUp(name string) bool {
+func (fs *FS) NearlyUsedUp(name string) bool { return fs.hasAtMost(name, 1) }
+
+// UsedUp reports whether a pool has no file left. It is false if there is no pool of that name.
+func (fs *FS) UsedUp(name string) bool { return fs.hasAtMost(name, 0) }
+
+func (fs *FS) hasAtMost(name string, files int) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	i := slices.IndexFunc(fs.config.Pools, func(pool Pool) bool { return pool.Name == name })
@@ -158,7 +163,7 @@ func (fs *FS) NearlyUsedUp(name string) bool {
 			left++
 		}
 	}
-	return left <= 1
+	return left <= files
 }
 
 func (fs *FS) pathIn(pool Pool, i int) string {
@@ -190,9 +195,9 @@ func allocate(f vfs.File, size int64) error {
 
 // take renames a file of the reserve to name, and opens it. It returns nil if the pool has none left.
 func (fs *FS) take(pool Pool, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fs.config.OnShortage()
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
+	fs.config.OnShortage() // The lock is held, so whoever then counts the pool's files finds this one gone.
 	fs.complete = false
 	for i := range pool.Files {
 		path := fs.pathIn(pool, i)

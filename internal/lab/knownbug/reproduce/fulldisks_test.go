@@ -18,6 +18,7 @@ func TestACellOutlivesWhatFillsItsDisks(t *testing.T) {
 		{command: "snapshot-fills-the-disk.sh", fixed: true},
 		{command: "compaction-takes-the-last-space.py", realDisk: true, fixed: true},
 		{command: "deleted-file-keeps-the-disk-full.sh", needs: "/usr/bin/python3", fixed: true},
+		{command: "restart-beside-a-lagging-full-disk.sh", fixed: true},
 		{command: "task-fills-the-disk-through-tmp.sh", fixed: true},
 	} {
 		t.Run(s.command, s.run)

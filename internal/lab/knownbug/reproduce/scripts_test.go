@@ -11,10 +11,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
 	},
 	{
-		command: "restart-beside-a-lagging-full-disk.sh",
-		bug:     knownbug.Bug{ID: "review-2741", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
-	},
-	{
 		command: "slow-redis-reader-at-a-planned-stop.py",
 		bug:     knownbug.Bug{ID: "review-2744", Symptom: `[1-9]\d* of \d+ INCRs took effect with no reply`, ByChance: true, Soak: true},
 	},

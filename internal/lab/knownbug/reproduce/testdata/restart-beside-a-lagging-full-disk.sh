@@ -2,7 +2,8 @@
 # One disk of three fills, and its node falls behind by more than the space that it has set aside for its log. The other
 # two disks fill too, and one of their nodes restarts.
 #
-# Two nodes are up to date and have their reserves, so reads must be answered. It exits 1 if they are not.
+# Two nodes are up to date and have their reserves, so reads must be answered. It exits 1 if they are not, or if
+# the lagging node is stuck, which stops reads unless the restarted node happens to have heard from it first.
 . "$(dirname "$0")/lib.sh"
 
 for n in 1 2 3; do
@@ -33,5 +34,6 @@ must dev restart east-1-n2
 sleep 20
 failed=$(unanswered)
 echo "20 s after the restart, $failed of 20 keys cannot be read."
-cellstone status | head -20
-[ "$failed" = 0 ]
+cellstone status >"$work/status"
+head -20 "$work/status"
+[ "$failed" = 0 ] && ! grep node_stuck "$work/status"
