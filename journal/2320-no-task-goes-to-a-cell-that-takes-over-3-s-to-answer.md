@@ -50,3 +50,8 @@ As long as a home gives a task up only when its lease has run out, as ours does,
 - From reading the code, a receiver that must first wait for its own slow standby costs one more round trip, which is too much from about 4 s.
 
 To come closer, the home would have to reserve room and prepare the receiver before the lease has run out, and store that it has. A remote lease would need a longer first term, and so every failover a longer wait. Neither has been built.
+
+## Review
+
+An independent review gave each message between the home and the host a random delay, so that round trips varied between 3.6 and 7.2 s. The host's clock was as slow as is allowed, and schedulers died and paused among failovers, moves and cuts.
+In 150 seeds no task ran twice, and each ran again once the faults had ended. That trial did not check the 30 s, and is not kept.

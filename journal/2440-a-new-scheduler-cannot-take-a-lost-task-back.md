@@ -66,3 +66,11 @@ A mark is not believed after a failover, a move, or a restart of the whole cell,
 The trials with restores also showed two ways in which a home that is restored from old disks runs a task twice, both with and without this fix. They are [review-2861](2861-a-restored-home-runs-a-task-that-it-had-passed-on.md) and [review-2862](2862-a-restored-home-forgets-a-remote-lease.md).
 If the disks are from before a task was passed on, and the standby is out of reach, the home runs the task again. And if the restore takes less than the 12 s of a remote lease that the disks lack, the home
 hands the span over with its word that no task still runs.
+
+## Review
+
+An independent review found that the mark could run a task twice after `node trust`, and after a restore of only the storage nodes. Both are fixed: see [2860](2860-a-home-that-went-back-believed-an-unsent-mark.md).
+It also gave the two older double runs their marked tests. With the mark taken out, `TestALostTaskRunsAgainThoughItsSchedulerChangesWhileItsStandbyIsBehind` and the story of the simulation fail, as they should.
+
+A trial in the scheduler's test world mixed changes of scheduler, failovers, moves, cuts and lags while a lost task waited, and no task ran twice in 150 seeds. It is not kept.
+The guard against an older version was only read, and nothing was run on real processes.

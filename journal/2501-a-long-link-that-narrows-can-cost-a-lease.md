@@ -78,3 +78,13 @@ The nodes of a cell whose metadata range is down ask for their own leases, and d
 
 We have nothing left to try for a single route. A stream that keeps up must have a round trip of writes on their way, and those are in the queue before its receiver can know that the link has narrowed.
 A smaller window on a healthy link is 2061, and a longer lease would lengthen every failover.
+
+## Review
+
+An independent review found that a relay passed on a restored heir's grant to a home that it knew to have been failed over. That is fixed: see [2863](2863-a-relay-brought-a-lease-to-a-failed-home.md).
+
+A trial story failed a home over while relays were its only source of leases, with random delays on each leg, restarts of nodes in all three cells, and in about half of the seeds a relay that was cut off from the directory.
+The fence and the stated loss held in 24 seeds. It is not kept. `TestStoryAFailoverFencesAHomeWhoseRenewalsAreRelayed` fails if no petition is relayed. Nothing was run on real processes.
+
+The two older stories that now hold relayed petitions back are as strict as before. Their limits, workloads and seeds are unchanged, and the direct link is still the only route for a renewal.
+Both fail when the streams' window and the expiry of late pulls are taken out.
