@@ -31,9 +31,21 @@ The first version took a copy for freed if the cell's map had no range of it. Th
 
 ## What is left
 
-These follow from reading, and none was run. The span stays closed until an operator fails its home over, and status does not say `copy_freed`, in two cases:
-the cell had freed only a part of the span's copy, or it freed the copy just after it stored the record. A record that names a freed *standby* is not detected either.
+Some freed copies are not detected. That is an open bug, [2821](2821-freed-copies-that-are-not-detected.md).
 
 ## The cost
 
 The span has no standby for one backfill. A span manager's stored row and its report each gain a field, `freed`, which is absent except in this case. No format's version changes.
+
+## Review
+
+An independent review found no false `freed` report, by reading and in these stories, which pass and run with `CELLSTONE_SOAK`:
+
+- `TestStoryAReinstatementOutlastsAFaultAfterItsFreeze` restarts the directory, the old home or the later home between the two records, or cuts either home off for 30 s.
+- `TestStoryAReplicaThatMissedTheFreeingOfItsCopyDoesNotStopAReinstatement` brings back a node that still has replicas of the freed copy.
+
+It reproduced the three cases that had been left by reading, and found a fourth: see [2821](2821-freed-copies-that-are-not-detected.md).
+If an operator also trusts the node that returns, its old replicas can serve as the home again. The simulation then reported a home that had lost data, which follows from that trust.
+
+By reading, the first record drops the old standby before the later home has a new one. If the later home is destroyed before that backfill ends, the span is lost, with the writes that the old standby had.
+The review did not run the fix's own stories without the fix.

@@ -1,9 +1,9 @@
 # A good standby is taken for a restored home if only its metadata range goes back
 
 - Bug: review-2521
-- Status: fixed
+- Status: partly fixed
 - What happened: An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed.
-- Test: `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim`
+- Test: `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim`, and for what is left, `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver`, which is expected to fail
 - Found by a random generator: no
 
 ## The cause
@@ -33,3 +33,13 @@ The story now first moves the other ranges to nodes that hold no metadata replic
 
 Such a span manager stores the new map one round trip to its ranges later, or 2 s later if one is silent. No other change of the map waits, and no format changes.
 A copy with a range that went back, or that is silent just then, is still no standby until it has been backfilled again.
+
+## Review
+
+An independent review found that the replacement is not as strict as the first story. It has one more check, but an easier schedule, and the first schedule still leaves the span closed.
+That breaks a promise: [cells.md](../docs/cells.md#when-a-cell-goes-back) says that a standby some of whose ranges went back can be failed over with `--accept-unknown-loss`.
+Only the first story's comment was wrong. So that story is back, with its schedule and its checks unchanged, as `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver`, and the bug is open again.
+The review did not try to fix it. The one attempt, under "The cause", lost an order.
+
+The review also took the copy's ranges back after the span manager had found that they follow. They acknowledged writes that no salvage listed.
+That also happens if the metadata range never goes back, so this fix did not cause it. It is [2820](2820-a-standbys-range-goes-back-to-being-a-home.md).

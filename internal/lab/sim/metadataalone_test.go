@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
 // In these, a standby's metadata range goes back to when that cell was the span's home and had no follower.
@@ -101,4 +104,142 @@ func TestStoryAStandbyIsSetAsideIfOneOfItsRangesWentBackWithItsMetadataRange(t *
 		l.must(l.salvageable()[watchedOrder+"after"], "the order of the restored range is not listed")
 		l.routes.mend(away)
 	})
+}
+
+// Three of the copy's five ranges are on the nodes that the trust takes back with the metadata range.
+func TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2521", Symptom: `the failover left the span behind`}) {
+		return
+	}
+	tellOfGoingBack(t, 9, func(l *orderLog, first, second *site) {
+		l.victim = first
+		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+		l.placeAndWait("early")
+		bringBack := l.dropStandby(second)
+		metadata := first.rangeAt(cell.GroupTable, 0)
+		voters := metadata.Members()
+		trust := first.prepareTrust(metadata)
+		bringBack()
+		l.drain(first)
+		l.wait(3 * time.Second)
+		l.placeAndWait("moved")
+		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+		for _, id := range voters[3:] { // The trust takes the disks of only two of the five.
+			m := first.machine(id.Node())
+			m.wipe()
+			m.boots += 2
+		}
+		trust()
+		l.wait(15 * time.Second)
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
+		l.must(err == nil, "the failover ended in %v", err)
+		l.must(span().Home.Cell == first.name, "the failover left the span behind")
+		l.routes.mend(away)
+	})
+}
+
+// prepareLoneHome moves the watched span to the second cell. It returns the first cell's copy, and two functions. One
+// takes that cell's metadata range back to when it was the home and had no follower. The other restores only the three
+// nodes that have the copy to that time, and offers them orders.
+func (l *orderLog) prepareLoneHome(first, second *site) (c fleet.Copy, trustMetadata, restoreCopy func()) {
+	l.victim = first
+	c = l.spanOf([]byte(watchedOrder)).Home
+	l.placeAndWait("early")
+	bringBack := l.dropStandby(second)
+	l.moveOffMetadataNodes(first, nil)
+	var holders []*machine
+	var disks []*drive
+	for _, id := range l.rangeOf(c).Members() {
+		m := first.machine(id.Node())
+		holders = append(holders, m)
+		disks = append(disks, m.drive.image())
+	}
+	metadata := first.rangeAt(cell.GroupTable, 0)
+	voters := metadata.Members()
+	trust := first.prepareTrust(metadata)
+	bringBack()
+	l.drain(first)
+	l.wait(3 * time.Second)
+	l.placeAndWait("moved")
+	trustMetadata = func() {
+		for _, id := range voters[3:] {
+			m := first.machine(id.Node())
+			m.wipe()
+			m.boots += 2
+		}
+		trust()
+	}
+	return c, trustMetadata, func() {
+		for i, m := range holders {
+			m.cutPower()
+			m.drive, m.forgetful = disks[i], nil
+			m.boots += 2 // No frame of the lost future gets through.
+		}
+		l.cellWentBack = true
+		first.forgetHistory()
+		first.calm()
+		for i := range 20 { // The span manager gives the ranges their roles again within 5 s.
+			l.placeAt(c, fmt.Sprint(watchedOrder, "after", i), false)
+			l.wait(50 * ms)
+		}
+	}
+}
+
+// See journal/2820-a-standbys-range-goes-back-to-being-a-home.md.
+func TestStoryAStandbysRangeThatGoesBackToBeingAHomeLosesNoOrder(t *testing.T) {
+	for _, name := range []string{"alone", "after the metadata range"} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 9, func(l *orderLog, first, second *site) {
+				restored, trustMetadata, restoreCopy := l.prepareLoneHome(first, second)
+				if name != "alone" {
+					trustMetadata()
+					l.wait(7 * time.Second) // The span manager has stored the new map, and has kept the standby.
+					l.must(l.spanOf([]byte(watchedOrder)).Standby.Copy == restored, "the copy is no longer the standby")
+				}
+				restoreCopy()
+				deleted := l.answersWithin(time.Second, restored, kv.Op{Kind: kv.Delete, Key: []byte(watchedOrder + "early")})
+				l.mustKeepOrListEveryOrder()
+				if deleted {
+					l.mustListDelete(first, watchedOrder+"early")
+				}
+			})
+		})
+	}
+}
+
+// The home is cut off, so the copy is not replaced.
+func TestStoryAStandbyWhoseRangeWentBackToBeingAHomeCanStillTakeOver(t *testing.T) {
+	tellOfGoingBack(t, 9, func(l *orderLog, first, second *site) {
+		restored, _, restoreCopy := l.prepareLoneHome(first, second)
+		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+		restoreCopy()
+		l.wait(15 * time.Second)
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
+		l.must(err == nil, "the failover ended in %v", err)
+		l.must(l.spanOf([]byte(watchedOrder)).Home == restored, "the failover left the span behind")
+		l.routes.mend(away)
+		l.mustKeepOrListEveryOrder()
+	})
+}
+
+func TestStoryAStandbyWhoseRangeWentBackToBeingAHomeIsKeptThoughItsCellRestarts(t *testing.T) {
+	tellOfGoingBack(t, 9, func(l *orderLog, first, second *site) {
+		_, _, restoreCopy := l.prepareLoneHome(first, second)
+		away := l.routes.cut(l.routes.bothWays(first, l.sites()...))
+		restoreCopy()
+		l.wait(10 * time.Second)
+		powerCycle(first)
+		l.routes.mend(away)
+		l.mustKeepOrListEveryOrder()
+	})
+}
+
+func (l *orderLog) mustKeepOrListEveryOrder() {
+	l.wait(30 * time.Second)
+	span := l.spanOf([]byte(watchedOrder))
+	listed, kept := l.salvageable(), l.rows(span, span.Home)
+	for _, o := range l.placed {
+		_, found := kept[string(o.key)]
+		l.must(found || listed[string(o.key)], "%s is neither kept nor listed", o.key)
+	}
 }

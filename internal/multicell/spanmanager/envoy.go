@@ -58,6 +58,9 @@ type state struct {
 	// Strays are kept until the map has remnants for them. See fleet.Span.Strands.
 	Strays []fleet.Span `json:"strays,omitempty"`
 
+	// LoneHomes become Strays once their copies are no longer standbys. See noteLoneHome.
+	LoneHomes []fleet.Span `json:"lone_homes,omitempty"`
+
 	Ended []fleet.StreamID `json:"ended,omitempty"` // Streams whose rows have yet to be deleted.
 
 	Freed []keyspace.Bounds `json:"freed,omitempty"` // Copies that the map names again. See freedIn.
@@ -159,14 +162,18 @@ func (e *Envoy) learn(t *actor.Task, m *fleet.Map, from string) error {
 		return nil
 	}
 	suspects := e.suspectHomes(t, merged)
-	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, suspects), func(old fleet.Span) bool {
+	standbys, replaced := e.reviewLoneHomes(merged)
+	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, suspects, replaced), func(old fleet.Span) bool {
 		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool { return s.Strands(old) })
 	})
 	// The cell's nodes and receivers ignore a map whose serial is not above the last that they had. The record may have
 	// gone back without them, if an operator has trusted an old replica of the metadata range. So a serial is never less
 	// than the cell time. See journal/883-a-span-manager-that-went-back.md.
 	serial := max(e.serial+1, uint64(max(0, t.Wall())))
-	next := state{Serial: serial, Map: *merged, Strays: strays, Ended: e.endedBy(merged), Freed: e.freedIn(merged)}
+	next := state{
+		Serial: serial, Map: *merged, Strays: strays, LoneHomes: standbys,
+		Ended: e.endedBy(merged), Freed: e.freedIn(merged),
+	}
 	if err := e.record.Save(t, next); err != nil {
 		return err
 	}

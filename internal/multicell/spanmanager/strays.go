@@ -84,3 +84,37 @@ func (e *Envoy) askRole(t *actor.Task, bounds keyspace.Bounds) (answer eval.Assi
 		}
 	}
 }
+
+// noteLoneHome stores that a range of a span's standby was found in an old role, as a home with no follower. That range
+// may have acknowledged writes, so the copy must be kept for a salvage when it is replaced. Until then it remains the
+// standby, with a gap, and can be promoted. See journal/2820-a-standbys-range-goes-back-to-being-a-home.md.
+func (e *Envoy) noteLoneHome(t *actor.Task, s fleet.Span, found eval.Role) {
+	defer e.learning.Enter(t)()
+	old := fleet.Span{
+		ID: s.ID, Table: s.Table, First: s.First, Last: s.Last,
+		Epoch: found.Epoch, Revision: found.Revision, Phase: fleet.Serving, Home: s.Standby.Copy,
+	}
+	// The new role also discards the range's record of its deletes. A follower that no span has makes the remnant
+	// Streamed, so that a salvage finds them by comparing the copy with the home.
+	old.Standby = &fleet.Follower{Copy: fleet.Copy{Cell: e.config.Name}}
+	next := e.record.Value
+	next.LoneHomes = append(slices.Clone(next.LoneHomes), old)
+	for e.record.Save(t, next) != nil {
+		t.Sleep(retryAfter) // The envoy is deposed, and its successor finds the range as it is.
+	}
+}
+
+// reviewLoneHomes divides the noted copies into those that a new map still has as standbys, and those that it has
+// replaced. It leaves out one that has been promoted, and so keeps its writes.
+func (e *Envoy) reviewLoneHomes(m *fleet.Map) (standbys, replaced []fleet.Span) {
+	for _, old := range e.record.Value.LoneHomes {
+		successors := stranding(m, old)
+		dropsIt := func(s fleet.Span) bool { return s.Standby == nil || s.Standby.Copy != old.Home }
+		if slices.ContainsFunc(successors, dropsIt) {
+			replaced = append(replaced, old)
+		} else if len(successors) > 0 {
+			standbys = append(standbys, old)
+		}
+	}
+	return standbys, replaced
+}

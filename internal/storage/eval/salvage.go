@@ -72,7 +72,8 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if s.Ahead {
 		cut, floor = kv.MaxTimestamp, kv.MaxTimestamp
 	}
-	if s.Whole {
+	// A stray that has since begun an epoch as a follower no longer knows where its epoch as a home began.
+	if s.Whole || s.Stray && span.Incomplete {
 		cut, floor = 0, max(cut, floor)
 	}
 	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut || s.Ahead}

@@ -1,0 +1,26 @@
+# A restored directory names a freed copy, and that is not detected
+
+- Bug: review-2821
+- Status: open
+- What happened: An operator vouched for a live cell, and a restored directory overruled a history in which a copy had been freed. The cell did not report the copy as freed, so the span waited for it for ever.
+- Test: the four marked stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK`
+- Found by a random generator: no
+
+This is what the fix of [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) left. It takes an operator who breaks the assumption in [cells.md](../docs/cells.md#what-it-cannot-know).
+
+## The cause
+
+A span manager reports only a home, only if the cell's map showed the whole copy as freed when the record was stored, and only while that map has no range of it. An independent review reproduced four cases outside those conditions.
+
+| Case | Result |
+| --- | --- |
+| The span had split, and the home had freed one part. | The home never takes the record up. After a failover of that cell the span served, but the fleet still did not settle. |
+| The home freed its copy a few milliseconds after it stored the record. | The home neither takes the record up nor reports the copy as freed. |
+| A node that missed the freeing returned together with the record. | The cell maps that node's replica again, beside two empty ones, and never takes the record up. |
+| The record names a freed standby. | The home serves, but the standby is not replaced. A failover of the standby's cell did not end the wait. |
+
+No story showed a lost write or a wrong answer. The span with a freed standby has only one copy, though.
+
+## Why it is open
+
+No fix was tried, for lack of time. To judge by the ranges that the cell's map lacks would cover the first two cases, but 2421 gave that up, because a false report could drop a copy that has writes.
