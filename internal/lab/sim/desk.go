@@ -198,6 +198,8 @@ func (d *desk) SetSoleCopies(copies fleet.SoleCopies) {
 	d.process.post(func() { d.process.host.SetSoleCopies(copies) })
 }
 
+func (d *desk) TimesTrusted() uint64 { return d.process.host.TimesTrusted() }
+
 func (d *desk) LeasedRanges(done func([]fleet.LeasedRange)) {
 	d.post(func() { done(d.process.host.LeasedRanges()) })
 }

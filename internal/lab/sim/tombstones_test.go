@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -260,4 +262,138 @@ func TestStoryASalvageListsWhatARestoredHomeSentOnlyToAFormerStandby(t *testing.
 		l.must(listed[watchedOrder+"put"], "the put is not listed")
 		l.must(slices.Contains(l.possibleDeletes(), watchedOrder+"deleted"), "the delete is not listed")
 	})
+}
+
+// One node is cut off, and never restarts. So it still remembers that the directory confirmed that the span had no standby.
+// See journal/2900-a-trusted-node-kept-a-stale-confirmation.md.
+func TestStoryASalvageListsTheDeletesOfAHomeTrustedBackToWhenItHadNoStandby(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("deleted")
+		bringBack := l.dropStandby(standby)
+		restored := l.watched().Home
+		survivor := home.besides(home.chief())[0]
+		home.unguided = true
+		apart := home.network.isolate(survivor)
+		bringBack()
+		l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		l.failOverAtAnyLoss(home)
+
+		for _, m := range home.besides(survivor) {
+			m.wipe()
+			m.boots += 2 // No frame of the lost future gets through.
+		}
+		home.network.reconnect(apart)
+		l.cellWentBack = true
+		home.forgetHistory()
+		home.calm()
+		for range 2 {
+			l.wait(3 * time.Second)
+			home.each(func(m *machine) { m.process.post(m.process.host.Trust) })
+		}
+		st := &stage{site: home, meddler: newMeddler(home)}
+		st.lead(l.rangeOf(restored), survivor)
+		l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
+		home.unguided = false
+		l.reconnect()
+		l.mustListDelete(home, watchedOrder+"deleted")
+	})
+}
+
+// The map does not change, so the node must be told again of the one that it has.
+func TestStoryANeedlessTrustLeavesNoTombstones(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		bringBack := l.dropStandby(standby)
+		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		home.each(func(m *machine) { m.process.post(m.process.host.Trust) })
+		l.wait(5 * time.Second)
+		l.mustRun(l.watched().Home, "deleted", kv.Op{Kind: kv.Put})
+		l.mustRun(l.watched().Home, "deleted", kv.Op{Kind: kv.Delete})
+		_, found := l.rows(l.watched(), l.watched().Home)[watchedOrder+"deleted"]
+		l.must(!found, "the delete left a row")
+		l.routes.mend(away)
+		bringBack()
+	})
+}
+
+// A backfill copies the tombstones too, and the sweep must then free them at both ends.
+func TestStoryTombstonesThatABackfillHasCopiedAreFreed(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		bringBack := l.dropStandby(standby)
+		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		powerCycle(home)
+		for _, name := range []string{"deleted", "recreated"} {
+			l.mustRun(l.watched().Home, name, kv.Op{Kind: kv.Put, Value: []byte("first")})
+			l.mustRun(l.watched().Home, name, kv.Op{Kind: kv.Delete})
+		}
+		l.after(5*time.Second, func() { l.routes.mend(away) }) // The first map that it gets already has the follower.
+		bringBack()
+		l.mustRun(l.watched().Home, "recreated", kv.Op{Kind: kv.Add, By: 1})
+		l.wait(30 * time.Second)
+		for _, c := range []fleet.Copy{l.watched().Home, l.watched().Standby.Copy} {
+			rows := l.rows(l.watched(), c)
+			_, found := rows[watchedOrder+"deleted"]
+			l.must(!found, "%s still has the tombstone", c.Cell)
+			row, _ := eval.ParseRow([]byte(rows[watchedOrder+"recreated"]))
+			l.must(string(row.Value) == "1" && row.Expires == 0, "%s has %+v for the counter", c.Cell, row)
+		}
+	})
+}
+
+// No cell goes back in these, so a salvage has no reason for doubt.
+func TestStoryASalvageOfAHealthyHomeListsJustWhatWasDropped(t *testing.T) {
+	pasts := map[string]func(l *orderLog, home, standby *site){
+		"nothing": func(*orderLog, *site, *site) {},
+		"tombstones": func(l *orderLog, home, standby *site) {
+			bringBack := l.dropStandby(standby)
+			away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+			powerCycle(home)
+			l.mustRun(l.watched().Home, "old", kv.Op{Kind: kv.Put})
+			l.mustRun(l.watched().Home, "old", kv.Op{Kind: kv.Delete})
+			l.routes.mend(away)
+			bringBack()
+		},
+		"a drain and a failback": func(l *orderLog, home, _ *site) {
+			l.drain(home)
+			l.failBackEveryCell()
+			l.settle()
+		},
+		"a restart of the directory": func(l *orderLog, _, _ *site) {
+			powerCycle(l.directory)
+			l.wait(10 * time.Second)
+		},
+	}
+	for name, past := range pasts {
+		t.Run("after "+name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				past(l, home, standby)
+				home, standby = l.site(l.watched().Home.Cell), l.site(l.watched().Standby.Cell)
+				l.victim = home
+				l.mustRun(l.watched().Home, "deleted", kv.Op{Kind: kv.Put})
+				l.placeAndWait("kept")
+				l.routes.cut(l.routes.bothWays(home, standby))
+				want := watchedOrders("deleted")
+				l.mustRun(l.watched().Home, "deleted", kv.Op{Kind: kv.Delete})
+				for i := range eval.MaxFirstWrites + 1 {
+					restart(home.leaderOf(l.rangeOf(l.watched().Home)))
+					l.wait(3 * time.Second)
+					l.placeAlone(l.watched().Home, fmt.Sprint("dropped", i))
+					want = append(want, fmt.Sprint(watchedOrder, "dropped", i))
+				}
+				l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				l.failOverAtAnyLoss(home)
+				l.placeAlone(l.watched().Home, "new")
+				l.reconnect()
+
+				listed := slices.Sorted(maps.Keys(l.salvageable()))
+				l.must(slices.Equal(listed, want), "the salvage lists %v", listed)
+				deletes := l.possibleDeletes()
+				l.must(slices.Equal(deletes, want[:1]), "the salvage lists as deleted %v", deletes)
+				page, err := listDropped(home, false)
+				l.must(err == nil && !page.Uncertain, "the salvage is uncertain, or failed: %v", err)
+			})
+		})
+	}
 }

@@ -132,6 +132,8 @@ type Host struct {
 	adopted    []keyspace.Bounds
 	soleCopies fleet.SoleCopies
 
+	timesTrusted uint64
+
 	standing map[cell.RangeID]replica.StandingLearner // See noteCandidacy.
 
 	nextBacklogReview time.Duration

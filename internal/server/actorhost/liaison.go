@@ -49,6 +49,9 @@ type Node interface {
 	// SetSoleCopies gives the cell's homes that have no follower, from a map that does not come from old disks.
 	SetSoleCopies(fleet.SoleCopies)
 
+	// TimesTrusted counts the operator's trusts of the node in this run. Each makes it forget those homes.
+	TimesTrusted() uint64
+
 	LeaseHolder
 }
 
@@ -115,7 +118,7 @@ type Liaison struct {
 
 	verified fleet.MapStamp // From the last brief that had one, for the next span manager.
 
-	confirmedSerial uint64 // Of the map from which the node has its fleet.SoleCopies.
+	confirmed confirmation
 }
 
 // New returns a Liaison that leads nothing.

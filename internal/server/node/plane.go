@@ -59,6 +59,8 @@ type plane struct {
 	traffic stats.Meter
 	replies clientconn.ReplyMemory
 	frames  *clientconn.FrameMemory
+
+	timesTrusted atomic.Uint64 // The host's count, for the liaison's goroutine.
 }
 
 var _ membership.Plane = (*plane)(nil)
@@ -195,7 +197,12 @@ func (p *plane) Order(order cell.Order) {
 	}
 }
 
-func (p *plane) Trust() { p.post(func() { p.host.Trust() }) }
+func (p *plane) Trust() {
+	p.post(func() {
+		p.host.Trust()
+		p.timesTrusted.Store(p.host.TimesTrusted())
+	})
+}
 
 func (p *plane) Vouch() { p.post(func() { p.host.Vouch() }) }
 
