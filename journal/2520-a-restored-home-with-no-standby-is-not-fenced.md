@@ -80,3 +80,16 @@ If A's old map names other active cells, A could wait until it had asked them al
 It would also leave the two runs above as they are.
 
 So [the assumptions](../docs/promises.md#what-is-assumed) now state the limit, and the README keeps the known issue.
+
+## Review
+
+An independent review found one lost delete, [2900](2900-a-trusted-node-kept-a-stale-confirmation.md). Its other stories passed, and are in `tombstones_test.go`:
+
+- An unconfirmed home takes a delete on nearly full disks, and frees the value. The tombstone goes once the directory answers. The disks are simulated.
+- Tombstones are freed at both ends after a backfill, and a counter starts afresh over one.
+- The salvage of a home that has not gone back lists exactly the dropped writes, and is not `uncertain`. That holds after tombstones, a failback, a restart of the directory, and more elections than a range remembers.
+
+It only read the rest. A cell that stands alone has no range with the role of a home, so it keeps no tombstones. Backups and watches treat a tombstone as an expired row.
+A read of one makes a log entry, as a read of any expired row does. Deleting a key that has expired does nothing, so an unconfirmed span cannot free a disk that is full of such keys until the directory answers.
+
+The review checked the proof that no fence is possible, and found no gap in it.

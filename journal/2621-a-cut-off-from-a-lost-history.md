@@ -37,3 +37,7 @@ A range remembers 8 first writes. If that list is full, any entry that was never
 A home that has never heard of the new home lists all the rows of its epoch, even if it has written nothing since the restore. That salvage needs the new home to answer, and has a `maybe_deleted` with all the keys that are new.
 
 The internal request, its answer and the cursor have optional new fields.
+
+## Review
+
+An independent review ran healthy failovers against both parts, and neither began a salvage too early or set `uncertain`. See the review of [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md#review).

@@ -22,3 +22,7 @@ Reports and remote reads leave a copy out as soon as the map no longer has it as
 ## The cost
 
 Such a copy stops answering remote reads up to one segment sooner.
+
+## Review
+
+An independent review read both callers of the narrowed check, and found no answer that needs a retired or promoted copy. It wrote no new test.

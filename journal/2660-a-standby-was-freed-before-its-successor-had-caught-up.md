@@ -35,9 +35,10 @@ A span of jobs needs none of this, because each change to a job waits for both f
 
 ## What it does not cover
 
-Each of these takes a further loss, or a further fault within a moment. None has a story.
+Each of these takes a further loss, or a further fault within a moment. The first two have since been fixed as [2901](2901-two-more-copies-that-were-freed-too-soon.md).
+The third is open, as [2902](2902-a-failed-over-home-vouches-for-a-replaced-standby.md).
 
-- The old standby had a gap of its own. It is freed at once, as before.
+- The old standby had a gap of its own. It was freed at once.
 - The successor has stalled, a third copy frees the old standby, and the home goes back just before that copy becomes the standby.
 - The home is failed over, returns, and vouches for the old standby. If it is restored after that, its salvage lacks writes that the failover had stated as a possible loss.
 
@@ -51,3 +52,8 @@ With real processes on a crowded machine, one run of `cell-drain/drain` at each 
 - A salvage of the old standby's cell waits for up to 3 s, and is then refused as `not_ready`.
 - If the home is lost for good in that moment, the old standby is kept until it has been salvaged. Its list says `uncertain`, and may have writes that the heir has.
 - A retired copy has the optional field `compared`, and a report and a range's answer each have two more. No format's number changes.
+
+## Review
+
+An independent review reproduced all three cases that are not covered. It also restored the directory, to before the drain and to just after the replacement, while the old standby was kept.
+The copy stayed until its successor had caught up, and listed the write if the home went back: `TestStoryAReplacedStandbyIsKeptThoughTheDirectoryIsRestored`. It used no real processes.

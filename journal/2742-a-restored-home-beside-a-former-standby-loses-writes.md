@@ -52,3 +52,8 @@ The restored home still gives stale answers until it is reconnected, like that o
 
 By reading, two cases are left, which we have not reproduced. If the span's present home is restored together with its old one, it can renew the lease too, and what it has not copied by the reconnection is not listed.
 And a restored home may first hear of the freeze from a third cell that has not heard of the move. It then takes the move for an ordinary one.
+
+## Review
+
+An independent review read the rule against a move, a failover, a second failover and a replacement of the standby, and found no healthy home that it takes for a restored one.
+`TestStoryASalvageOfAHealthyHomeListsJustWhatWasDropped` shows no false `uncertain` or `maybe_deleted` after a failover or a failback. It did not try the two cases that are left.

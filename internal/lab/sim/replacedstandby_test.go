@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -161,4 +163,129 @@ func TestStoryAReplacedStandbyIsFreedOnceAnotherCopyHasItsWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The directory goes back to before the replacement, or to just after it, while the old standby is kept.
+func TestStoryAReplacedStandbyIsKeptThoughTheDirectoryIsRestored(t *testing.T) {
+	for _, to := range []string{"before the drain", "after the replacement"} {
+		for _, then := range []string{"the home goes back", "the successor catches up"} {
+			t.Run(to+" and "+then, func(t *testing.T) {
+				tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+					var homeGoesBack func()
+					directoryGoesBack := l.directory.prepareRestore()
+					old := l.replaceByLaggard(home, standby, func() {
+						if homeGoesBack = home.prepareRestore(); to == "after the replacement" {
+							directoryGoesBack = l.directory.prepareRestore()
+						}
+					})
+					l.wait(5 * time.Second)
+					directoryGoesBack()
+					l.wait(20 * time.Second)
+					l.must(l.keeps(old), "the old standby was freed before its successor had caught up")
+					if then == "the successor catches up" {
+						l.routes.detained = nil
+						l.must(l.until(fleetPatience, func() bool { return !l.keeps(old) }), "the old standby is kept: %v", l.watched().Remnants)
+						return
+					}
+					homeGoesBack()
+					l.wait(10 * time.Second)
+					l.heal()
+					l.wait(10 * time.Second)
+					l.must(l.salvageable()[lateOrder], "no salvage lists the write")
+				})
+			})
+		}
+	}
+}
+
+// mustKeepOrListLateOrder heals the fleet first.
+func (l *orderLog) mustKeepOrListLateOrder() {
+	l.wait(10 * time.Second)
+	l.heal()
+	l.wait(20 * time.Second)
+	kept := l.rows(l.watched(), l.watched().Home)[lateOrder] != ""
+	l.must(kept || l.salvageable()[lateOrder], "%s is neither kept nor listed", lateOrder)
+}
+
+// See journal/2902-a-failed-over-home-vouches-for-a-replaced-standby.md.
+func TestStoryAWriteThatReachedAReplacedStandbySurvivesARestoreOfItsFailedOverHome(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2902", Symptom: `\S+late is neither kept nor listed`}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		var goBack func()
+		old := l.replaceByLaggard(home, standby, func() { goBack = home.prepareRestore() })
+		l.wait(5 * time.Second)
+		l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		l.failOverAtAnyLoss(home)
+		l.heal()
+		l.until(30*time.Second, func() bool { return !l.keeps(old) })
+		l.wait(5 * time.Second)
+		goBack()
+		l.mustKeepOrListLateOrder()
+	})
+}
+
+// The home goes back as soon as a third copy has freed the old standby, and before that copy becomes the standby.
+// See journal/2901-two-more-copies-that-were-freed-too-soon.md.
+func TestStoryAWriteThatReachedAReplacedStandbyIsKeptByTheCopyThatOvertookItsSuccessor(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		var goBack func()
+		old := l.replaceByLaggard(home, standby, func() { goBack = home.prepareRestore() })
+		l.wait(5 * time.Second)
+		successor := l.site(l.watched().Standby.Cell)
+		successor.each((*machine).cutPower)
+		l.failOverAtAnyLoss(successor)
+		freed := l.until(fleetPatience, func() bool {
+			s, _ := l.directory.stored.Span(l.watched().ID)
+			return !slices.Contains(s.Copies(), old)
+		})
+		l.must(freed, "the old standby is kept")
+		goBack()
+		l.mustKeepOrListLateOrder()
+	})
+}
+
+// One range of the standby goes back during its drain. Another has the only copy of the order once the home goes back too.
+// See journal/2901-two-more-copies-that-were-freed-too-soon.md.
+func TestStoryAWriteThatReachedAStandbyWithAGapSurvivesItsReplacement(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 9, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		old := l.watched().Standby.Copy
+		whole := l.rangeOf(old)
+		newMeddler(standby).split(whole, whole.Bounds.Middle())
+		l.wait(3 * time.Second)
+		rangeAt := func(key []byte) *history { return standby.rangeAt(old.Table, keyspace.PositionOf(key)) }
+		key := []byte("order")
+		for l.spanOf(key).ID != l.watched().ID || rangeAt(key) == l.rangeOf(old) {
+			key = append(key, '1')
+		}
+		l.moveOffMetadataNodes(standby, rangeAt(key))
+		openGap := standby.prepareTrust(rangeAt(key))
+		l.wait(3 * time.Second)
+
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming != nil }), "no backfill began")
+		successor := l.watched().Incoming.Copy
+		l.wait(300 * ms)
+		l.directory.each((*machine).kill) // So that it hears of the gap before it replaces the standby.
+		l.wait(2 * time.Second)
+		l.place(string(key), false)
+		l.wait(500 * ms)
+		l.routes.detained = func(p *parcel) bool { return pullIn(&p.cmd) != nil && pullIn(&p.cmd).Follower == successor.Table }
+		l.wait(200 * ms)
+		homeGoesBack := home.prepareRestore()
+		l.place(lateOrder, false)
+		l.wait(400 * ms)
+		l.must(l.watched().Standby.Copy == old && l.rows(l.watched(), old)[lateOrder] != "", "the old standby has not copied the write")
+		l.must(l.rows(l.watched(), successor)[lateOrder] == "", "the successor has copied the write")
+		openGap()
+		l.wait(10 * time.Second)
+		l.directory.each((*machine).start)
+		l.awaitReplacement(standby)
+		l.wait(3 * time.Second)
+		homeGoesBack()
+		l.mustKeepOrListLateOrder()
+		l.must(!l.salvageable()[string(key)], "the order in the gap is listed as deleted")
+	})
 }

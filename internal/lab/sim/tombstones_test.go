@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -313,6 +314,31 @@ func TestStoryANeedlessTrustLeavesNoTombstones(t *testing.T) {
 		_, found := l.rows(l.watched(), l.watched().Home)[watchedOrder+"deleted"]
 		l.must(!found, "the delete left a row")
 		l.routes.mend(away)
+		bringBack()
+	})
+}
+
+func TestStoryAnUnconfirmedHomeTakesDeletesOnNearlyFullDisks(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		bringBack := l.dropStandby(standby)
+		span := l.watched()
+		l.mustRun(span.Home, "large", kv.Op{Kind: kv.Put, Value: make([]byte, 4096)})
+		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		powerCycle(home)
+		l.wait(5 * time.Second)
+		home.each(func(m *machine) { m.setSpace(multiraft.Low) })
+		l.wait(2 * time.Second)
+		put := kv.Op{Kind: kv.Put, Key: []byte(watchedOrder + "refused")}
+		l.must(!l.answersWithin(2*time.Second, span.Home, put), "the scene is not set: a put was accepted")
+		l.mustRun(span.Home, "large", kv.Op{Kind: kv.Delete})
+		l.must(len(l.rows(span, span.Home)[watchedOrder+"large"]) < 32, "the value was not freed")
+
+		l.routes.mend(away)
+		l.wait(20 * time.Second)
+		_, found := l.rows(span, span.Home)[watchedOrder+"large"]
+		l.must(!found, "the tombstone was not freed")
+		home.each(func(m *machine) { m.setSpace(multiraft.Roomy) })
 		bringBack()
 	})
 }

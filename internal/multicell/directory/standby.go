@@ -178,7 +178,7 @@ func (d *draft) hopeless(s fleet.Span) bool {
 
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
-	if s.Standby == nil {
+	if s.Standby == nil || d.mayStandInForStandby(s) {
 		s = d.keepIfAhead(s, s.Incoming)
 	}
 	s.Incoming = nil

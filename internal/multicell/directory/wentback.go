@@ -99,7 +99,7 @@ func (d *draft) cannotBeCompared(s fleet.Span) bool {
 // mayLeadSuccessor reports whether a span's standby may have writes that its incoming copy has yet to get. No report can
 // rule that out while the standby goes on copying. A copy that replaces a broken stream's began after that had stopped.
 func (d *draft) mayLeadSuccessor(s fleet.Span) bool {
-	return !reseeding(s) && d.account(s, s.Home.Cell).Unsent != 0 && !d.standing(s, *s.Standby).Damaged
+	return !reseeding(s) && d.account(s, s.Home.Cell).Unsent != 0
 }
 
 // recordChecks settles the standbys that were replaced unchecked, once their cells have checked them.
@@ -143,6 +143,12 @@ func (d *draft) successorLags(s fleet.Span, r fleet.Remnant, home fleet.SpanRepo
 	// The successor may never catch up. A copy whose backfill began after the replacement does as well.
 	overtaken := s.Incoming != nil && d.standing(s, *s.Incoming).ready()
 	return home.FinalUnsent[r.Table] != 0 && home.AwaitsSuccessor && !overtaken
+}
+
+// mayStandInForStandby reports whether a span's incoming copy may have overtaken a standby that has stalled, and so have
+// the only copy of writes that an earlier standby had. See successorLags.
+func (d *draft) mayStandInForStandby(s fleet.Span) bool {
+	return !s.System() && s.Standby.Replaces && d.standing(s, *s.Incoming).Seeded == 1
 }
 
 // recordFinalFigure frees a span's Provisional remnant, if its home can vouch for it. Otherwise its own cell must check it.
