@@ -1,9 +1,9 @@
 # A slow Redis reader still loses replies at a planned stop
 
 - Bug: review-2744
-- Status: open
+- Status: fixed
 - What happened: A node was stopped on purpose while a client with a deep pipeline was still sending. The node exited after 2 s, where `docs/redis.md` promises 10 s, and the client lost the replies to commands that had taken effect.
-- Test: `slow-redis-reader-at-a-planned-stop.py`, in `TestScripts` of `internal/lab/knownbug/reproduce`
+- Test: `TestAPlannedStopWaitsBeyondItsTimeoutForARedisClientToTakeItsReplies` in `internal/server/node`
 - Found by a random generator: no
 
 ## How it showed
@@ -15,9 +15,18 @@ In those runs the node logged "stopping with Redis commands unanswered" 2 s afte
 ## The cause
 
 This is what is left of [826](826-replies-lost-at-a-planned-stop.md). That fix lets a connection linger for up to 10 s. But `closeRedis` in `internal/server/node` waits for the connections only
-for `--stop-timeout`, and the process then exits, which resets them. The test of that fix does not go through the node. No trial patch has confirmed this.
+for `--stop-timeout`, and the process then exits, which resets them. The test of that fix does not go through the node.
 
-## Why it is open
+## The fix
 
-It was found late in the last session, by a review that wrote no fixes. No attempt has been made.
-The node could wait for lingering connections beyond `--stop-timeout`. Whatever stops a node would then have to allow for those 10 s.
+When `--stop-timeout` has passed, the node gives up only on the connections whose next reply is still at the store. It waits up to 10 s more for the others, which have only to deliver their replies (`Door.Drain`).
+
+## The tests
+
+The test above stops a real node beside a client that keeps sending and reads nothing for 2 s. `TestDrainingWaitsForTheStoreOnlyForItsPatience` in `internal/server/redis` shows that an unanswered command does not lengthen the stop.
+The script that showed the bug lost no reply in two runs with the fix, of about 1,600 INCRs each, and has been removed.
+
+## The cost
+
+A planned stop takes up to 10 s longer if a Redis client keeps sending after the node has closed its side, or leaves more replies unread than the kernel holds.
+It takes up to a second longer if a client was answered just before the timeout and does not close. The node has handed its leaders over by then. A stop with no such client takes as long as before.

@@ -28,9 +28,7 @@ func (d *doors) serveRedis(conn net.Conn, reader *bufio.Reader, arrivals *redis.
 }
 
 func (d *doors) closeRedis(life context.Context) {
-	ctx, cancel := context.WithTimeout(life, d.cfg.StopTimeout)
-	defer cancel()
-	if d.redis.Close(ctx) != nil {
+	if d.redis.Drain(life, d.cfg.StopTimeout) != nil {
 		d.cfg.Logger.Warn("stopping with Redis commands unanswered")
 	}
 }

@@ -2,7 +2,10 @@ package node_test
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -51,4 +54,44 @@ func walkRedis(t *testing.T, c *secureCell, callers map[string]caller) {
 	settled(t, map[string]string{"+PONG": ""}, func() (word string) { word, conn = askRedis(t, secure, addr, token, "PING"); return word })
 	c.revoke("till")
 	awaitHangUp(t, conn)
+}
+
+// See journal/2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md.
+func TestAPlannedStopWaitsBeyondItsTimeoutForARedisClientToTakeItsReplies(t *testing.T) {
+	const gets = 100
+	first, table := startCell(t)
+	eventually(t, func(ctx context.Context) error {
+		_, err := table.Put(ctx, "{a}page", bytes.Repeat([]byte("x"), 4<<10))
+		return err
+	})
+	cfg := configOf("d", t.TempDir(), first.addr)
+	cfg.RedisTimeout = patience
+	n := start(t, cfg)
+	await := func(command, want string) (conn net.Conn) {
+		eventually(t, func(context.Context) error {
+			var got string
+			if got, conn = askRedis(t, wire.DialTCP, n.addr, token, command); got != want {
+				return fmt.Errorf("got %s, want %s", got, want)
+			}
+			return nil
+		})
+		return conn
+	}
+	conn := await("EXISTS {a}page", ":1")
+	must(t, conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	_, err := io.WriteString(conn, strings.Repeat("GET {a}page\r\n", gets)+"SET {a}last 1\r\n")
+	must(t, err)
+	await("EXISTS {a}last", ":1")
+
+	go n.stop()
+	for range 200 {
+		if _, err := io.WriteString(conn, "PING\r\n"); err != nil {
+			t.Fatalf("the node hung up on a client that had yet to take its replies: %v", err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if replies, err := io.ReadAll(conn); err != nil || !bytes.Contains(replies, []byte("+OK\r\n")) {
+		t.Errorf("the SET took effect, but the connection ended after %d bytes with %v", len(replies), err)
+	}
+	conn.Close()
 }

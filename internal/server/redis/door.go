@@ -16,10 +16,12 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +69,10 @@ type Door struct {
 	open  context.Context
 	shut  func()
 	seats *semaphore.Weighted // One for each connection, so that Close can wait by taking all.
+
+	patient    context.Context // It ends when Drain waits for the store no longer.
+	giveUp     func()
+	unanswered atomic.Bool // A connection was still waiting for the store then.
 }
 
 // New returns a Door. It has goroutines only while it has connections.
@@ -80,6 +86,7 @@ func New(cfg Config) *Door {
 	d := &Door{cfg: cfg, lanes: newLanes(), budget: fairshare.NewBudget(cmp.Or(cfg.Memory, MaxMemory)), seats: semaphore.NewWeighted(math.MaxInt32)}
 	d.deadlines.timeout = cfg.Timeout
 	d.open, d.shut = context.WithCancel(context.Background())
+	d.patient, d.giveUp = context.WithCancel(context.Background())
 	return d
 }
 
@@ -99,10 +106,18 @@ func Opens(in *bufio.Reader) bool {
 // The memory that it holds for the connection is charged to meter.
 func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, meter fairshare.Meter, admit func(access.Grant) bool) {
 	if d.seats.TryAcquire(1) {
-		defer d.seats.Release(1)
+		release := sync.OnceFunc(func() { d.seats.Release(1) })
+		defer release()
 		d.pauses.join()
 		defer d.pauses.leave()
-		newConn(d, socket, in, arrivals, meter, admit).serve()
+		c := newConn(d, socket, in, arrivals, meter, admit)
+		defer context.AfterFunc(d.patient, func() {
+			if c.out.waitsForStore() {
+				d.unanswered.Store(true)
+				release()
+			}
+		})()
+		c.serve()
 	}
 }
 
@@ -111,4 +126,15 @@ func (d *Door) Serve(socket net.Conn, in *bufio.Reader, arrivals *Arrivals, mete
 func (d *Door) Close(ctx context.Context) error {
 	d.shut()
 	return d.seats.Acquire(ctx, math.MaxInt32)
+}
+
+// Drain is Close, but waits for the store only for patience. A client that has only to take its replies gets maxLinger more.
+func (d *Door) Drain(ctx context.Context, patience time.Duration) error {
+	defer time.AfterFunc(patience, d.giveUp).Stop()
+	ctx, cancel := context.WithTimeout(ctx, patience+maxLinger)
+	defer cancel()
+	if err := d.Close(ctx); err != nil || !d.unanswered.Load() {
+		return err
+	}
+	return errors.New("the store has not answered every command")
 }

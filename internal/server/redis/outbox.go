@@ -103,6 +103,13 @@ func (o *outbox) awaitIdle() {
 	}
 }
 
+// waitsForStore reports whether the next reply to be sent is that of a command which is still at the store.
+func (o *outbox) waitsForStore() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.running > 0 && o.head != nil && !o.head.filled
+}
+
 // close makes send return, once every slot has been filled and sent.
 func (o *outbox) close() {
 	o.mu.Lock()

@@ -1,6 +1,8 @@
 package redis_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -72,6 +74,18 @@ func TestClosingDeliversTheRepliesOfAClientThatIsStillSending(t *testing.T) {
 	time.Sleep(500 * time.Millisecond) // The replies fill the kernel's buffers meanwhile.
 	if replies, err := c.receiveAll(2 * pairs); err != nil || replies[2*pairs-1] != fmt.Sprint(":", pairs) {
 		t.Fatalf("the last INCR got %q, and the connection %v", replies[2*pairs-1], err)
+	}
+}
+
+func TestDrainingWaitsForTheStoreOnlyForItsPatience(t *testing.T) {
+	r, tag := newRig(t, patience), "{"+unique()+"}"
+	c := r.connect(t)
+	hear := r.deafen(t)
+	defer hear()
+	must(t, c.send("INCR "+tag, "INCR "+tag))
+	eventually(t, "the door has read them", func() bool { return r.Waiting() == 1 })
+	if err := r.Drain(t.Context(), time.Millisecond); err == nil || errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("draining ended in %v", err)
 	}
 }
 

@@ -11,10 +11,6 @@ var scripts = []script{
 		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},
 	},
 	{
-		command: "slow-redis-reader-at-a-planned-stop.py",
-		bug:     knownbug.Bug{ID: "review-2744", Symptom: `[1-9]\d* of \d+ INCRs took effect with no reply`, ByChance: true, Soak: true},
-	},
-	{
 		command: "restart-on-a-large-store.py 8MiB",
 		bug:     knownbug.Bug{ID: "load-5", Symptom: `callers saw \d{4,} errors through three restarts`, ByChance: true, Soak: true},
 	},
