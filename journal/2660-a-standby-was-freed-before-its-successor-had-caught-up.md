@@ -57,3 +57,4 @@ With real processes on a crowded machine, one run of `cell-drain/drain` at each 
 
 An independent review reproduced all three cases that are not covered. It also restored the directory, to before the drain and to just after the replacement, while the old standby was kept.
 The copy stayed until its successor had caught up, and listed the write if the home went back: `TestStoryAReplacedStandbyIsKeptThoughTheDirectoryIsRestored`. It used no real processes.
+One of about a hundred new seeds of `TestFleetSeeds` had a false alarm that this fix had made more likely: [2903](2903-a-failover-erased-a-final-figure.md).

@@ -57,3 +57,4 @@ And a restored home may first hear of the freeze from a third cell that has not 
 
 An independent review read the rule against a move, a failover, a second failover and a replacement of the standby, and found no healthy home that it takes for a restored one.
 `TestStoryASalvageOfAHealthyHomeListsJustWhatWasDropped` shows no false `uncertain` or `maybe_deleted` after a failover or a failback. It did not try the two cases that are left.
+In about a hundred new seeds of `TestFleetSeeds`, a trial probe saw no home taken for a restored one, and no salvage that began before its cut-off.

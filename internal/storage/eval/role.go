@@ -263,7 +263,8 @@ func (e *Evaluator) assign(a Assign) Assigned {
 			e.hasWritten = false
 			e.batch.Trim = true
 		}
-		if old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]; old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 {
+		old, next := span.Outbox.Followers[0], span.Outbox.Followers[1]
+		if old.Copy != 0 && old.Copy != a.Followers[0] && next.Copy != 0 && !span.owesEarlierFigure(a) {
 			span.Replaced = Replaced{Copy: old.Copy, Tail: span.Outbox.tail(old)}
 			span.Replaced.Successor = fleet.Extent{Table: next.Copy, Through: next.Sent}
 			if !span.mayGiveFinalFigure(old.Copy, a) {
@@ -305,6 +306,14 @@ func (e *Evaluator) assign(a Assign) Assigned {
 		answer.AwaitsIncoming = !incoming.Reported && e.joined != incoming.Copy // A range at rest may never see progress.
 	}
 	return answer
+}
+
+// owesEarlierFigure reports whether a home is being retired while the directory still awaits its figure for the standby
+// that it last replaced, and none for its present one. See journal/2903-a-failover-erased-a-final-figure.md.
+func (s *Span) owesEarlierFigure(a Assign) bool {
+	_, earlier := a.Reporters[s.Replaced.Copy]
+	_, present := a.Reporters[s.Outbox.Followers[0].Copy]
+	return a.Role.Mode == Retired && earlier && !present
 }
 
 // compared reports whether a standby has compared itself with the range under this leader, and has found no loss.
