@@ -50,7 +50,7 @@ A cell that returns after `cell forget --accept-loss` has the same record as a r
 
 The restored home still gives stale answers until it is reconnected, like that of [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md). The README lists the two together.
 
-By reading, two cases are left, which we have not reproduced. If the span's present home is restored together with its old one, it can renew the lease too, and what it has not copied by the reconnection is not listed.
+Two more cases were left by reading, and the second review below reproduced both. If the span's present home is restored together with its old one, it can renew the lease too, and what it has not copied by the reconnection is not listed.
 And a restored home may first hear of the freeze from a third cell that has not heard of the move. It then takes the move for an ordinary one.
 
 ## Review
@@ -58,3 +58,6 @@ And a restored home may first hear of the freeze from a third cell that has not 
 An independent review read the rule against a move, a failover, a second failover and a replacement of the standby, and found no healthy home that it takes for a restored one.
 `TestStoryASalvageOfAHealthyHomeListsJustWhatWasDropped` shows no false `uncertain` or `maybe_deleted` after a failover or a failback. It did not try the two cases that are left.
 In about a hundred new seeds of `TestFleetSeeds`, a trial probe saw no home taken for a restored one, and no salvage that began before its cut-off.
+
+A second review wrote stories for those two cases, and both lost writes that no salvage listed. They are [2920](2920-both-ends-of-a-move-are-restored.md) and [2921](2921-a-stale-cell-hides-a-restore.md).
+It also found that this fix had brought a new loss, [2922](2922-a-copy-that-was-set-aside-is-promoted.md), which is fixed. It read the changes to the existing story, which are stricter. It did not run this fix's own stories without the fix.

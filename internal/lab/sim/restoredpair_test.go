@@ -5,16 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // restoreBesideFormerStandby cuts off the first standby and has it replaced. Then leave takes the span from its home, which
 // is restored to before all that. It reaches only the first standby, which renews its lease. It acknowledges a put and a
-// delete, and neither may be lost without a word.
+// delete, and neither may be lost without a word. If leave returns a cell, the home reaches that one next.
 // See journal/2742-a-restored-home-beside-a-former-standby-loses-writes.md.
-func (l *orderLog) restoreBesideFormerStandby(home, standby *site, leave func()) {
+func (l *orderLog) restoreBesideFormerStandby(home, standby *site, leave func() (first *site)) {
 	l.victim = home
 	span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
 	l.placeAndWait("early")
@@ -26,7 +29,7 @@ func (l *orderLog) restoreBesideFormerStandby(home, standby *site, leave func())
 	l.must(err == nil, "the failover of the standby ended in %v", err)
 	replaced := func() bool { return span().Standby != nil && span().Standby.Cell != standby.name }
 	l.must(l.until(fleetPatience, replaced), "the standby was not replaced")
-	leave()
+	first := leave()
 
 	goBack()
 	between := l.routes.bothWays(home, standby)
@@ -37,6 +40,13 @@ func (l *orderLog) restoreBesideFormerStandby(home, standby *site, leave func())
 	l.mustRun(restored, "alone", kv.Op{Kind: kv.Put, Value: []byte(key)})
 	l.mustRun(restored, "early", kv.Op{Kind: kv.Delete})
 	l.wait(10 * time.Second) // The former standby copies both, so they leave the outbox.
+	if first != nil {
+		between := l.routes.bothWays(home, first)
+		l.routes.drop(between)
+		l.routes.mend(between)
+		l.routes.mend(between)
+		l.wait(15 * time.Second)
+	}
 
 	l.routes.drop(l.routes.all)
 	l.routes.heal()
@@ -48,23 +58,124 @@ func (l *orderLog) restoreBesideFormerStandby(home, standby *site, leave func())
 
 func TestStoryAHomeRestoredBesideAFormerStandbyKeepsOrListsItsWritesToASpanThatHasMoved(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
-		l.restoreBesideFormerStandby(home, standby, func() {
+		l.restoreBesideFormerStandby(home, standby, func() *site {
 			l.drain(home)
 			l.wait(3 * time.Second)
 			l.routes.cut(l.routes.bothWays(home, l.sites()...))
+			return nil
 		})
 	})
 }
 
 func TestStoryAHomeRestoredBesideAFormerStandbyListsItsWritesToASpanThatWasFailedOver(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
-		l.restoreBesideFormerStandby(home, standby, func() {
+		l.restoreBesideFormerStandby(home, standby, func() *site {
 			l.wait(3 * time.Second)
 			l.routes.cut(l.routes.bothWays(home, l.sites()...))
 			_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
 			l.must(err == nil, "the failover of the home ended in %v", err)
+			return nil
 		})
 	})
+}
+
+// The restored home first hears from a cell that was cut off before the span moved. That cell's record names the right
+// standby, so the move then looks like an ordinary one. See journal/2921-a-stale-cell-hides-a-restore.md.
+func TestStoryARestoredHomeThatFirstHearsFromAStaleCellListsItsWrites(t *testing.T) {
+	for _, phase := range []fleet.Phase{fleet.Serving, fleet.Frozen} {
+		t.Run("which has the span as "+string(phase), func(t *testing.T) {
+			tellOfFleetGoingBack(t, 4, 3, func(l *orderLog, home, standby *site) {
+				l.restoreBesideFormerStandby(home, standby, func() *site {
+					span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+					l.wait(5 * time.Second)
+					heir := l.site(span().Standby.Cell)
+					stale := slices.DeleteFunc(slices.Clone(l.cells), func(s *site) bool { return s == home || s == standby || s == heir })[0]
+					if phase == fleet.Serving {
+						l.routes.cut(l.routes.bothWays(stale, l.sites()...))
+					}
+					l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: home.name})
+					if phase == fleet.Frozen {
+						l.must(l.until(fleetPatience, func() bool { return span().Phase == fleet.Frozen }), "the span was not frozen")
+						heir = l.site(span().Standby.Cell)
+						held := l.routes.cut(l.routes.bothWays(heir, l.directory))
+						l.wait(1500 * time.Millisecond) // Every cell hears of the freeze.
+						l.must(span().Phase == fleet.Frozen && heir != stale, "the freeze did not last")
+						l.routes.cut(l.routes.bothWays(stale, l.sites()...))
+						l.routes.mend(held)
+					}
+					l.must(l.until(fleetPatience, func() bool { return span().Home.Cell != home.name }), "the span did not move")
+					l.wait(3 * time.Second)
+					l.routes.cut(l.routes.bothWays(home, l.sites()...))
+					return stale
+				})
+			})
+		})
+	}
+}
+
+// restoreBothEnds has leave take the span to its standby, and then restores both cells to before that. The one renews the
+// other's lease. The old home acknowledges a put and a delete, and each must be kept or listed.
+// See journal/2920-both-ends-of-a-move-are-restored.md.
+func (l *orderLog) restoreBothEnds(home, standby *site, copied bool, leave func(), restarted ...*site) {
+	l.victim = home
+	span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
+	l.placeAndWait("early")
+	restored := span().Home
+	homeGoesBack, standbyGoesBack := home.prepareRestore(), standby.prepareRestore()
+	l.wait(5 * time.Second)
+	leave()
+	l.must(span().Home.Cell == standby.name, "the span did not go to its standby")
+	l.wait(3 * time.Second)
+
+	others := slices.DeleteFunc(l.sites(), func(s *site) bool { return s == home || s == standby })
+	l.routes.drop(l.routes.all)
+	l.routes.heal()
+	l.routes.cut(l.routes.bothWays(home, others...))
+	l.routes.cut(l.routes.bothWays(standby, others...))
+	homeGoesBack()
+	standbyGoesBack()
+	l.mustRun(restored, "early", kv.Op{Kind: kv.Get})
+	if !copied {
+		l.routes.cut(l.routes.bothWays(home, standby))
+	}
+	put, deleted := watchedOrder+"alone", watchedOrder+"early"
+	l.mustRun(restored, "alone", kv.Op{Kind: kv.Put, Value: []byte(put)})
+	l.mustRun(restored, "early", kv.Op{Kind: kv.Delete})
+	for _, s := range restarted {
+		powerCycle(s)
+	}
+	l.wait(10 * time.Second)
+	l.routes.drop(l.routes.all)
+	l.routes.mend(l.routes.bothWays(standby, others...)) // It learns that it is the home before it can copy any more.
+	l.wait(10 * time.Second)
+
+	l.routes.drop(l.routes.all)
+	l.routes.heal()
+	l.wait(20 * time.Second)
+	rows := l.rows(span(), span().Home)
+	_, kept := rows[put]
+	l.must(kept || l.salvageable()[put], "%s is neither kept nor listed", put)
+	_, undone := rows[deleted]
+	l.must(!undone || slices.Contains(l.possibleDeletes(), deleted), "the delete is neither kept nor listed")
+}
+
+func TestStoryAHomeRestoredTogetherWithItsSuccessorKeepsOrListsItsWrites(t *testing.T) {
+	for name, copied := range map[string]bool{"are copied": true, "are not copied": false} {
+		t.Run("after a move, if they "+name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.restoreBothEnds(home, standby, copied, func() { l.drain(home) })
+			})
+		})
+		t.Run("after a failover, if they "+name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.restoreBothEnds(home, standby, copied, func() {
+					l.routes.cut(l.routes.bothWays(home, l.sites()...))
+					_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
+					l.must(err == nil, "the failover of the home ended in %v", err)
+				})
+			})
+		})
+	}
 }
 
 // A home is cut off and failed over, and never restarts. Its heir is then restored to when it was still the standby, and
@@ -95,5 +206,41 @@ func TestStoryAFailedHomeBesideItsRestoredHeirLosesNoJob(t *testing.T) {
 		if accepted {
 			sc.mustHaveJob(alone)
 		}
+	})
+}
+
+// Only the span manager's memory shows that it had a lease. See journal/2920-both-ends-of-a-move-are-restored.md.
+func TestStoryAHomeRestoredTogetherWithItsSuccessorListsItsWritesThoughItRestarts(t *testing.T) {
+	if knownbug.Expect(t, knownbug.Bug{ID: "review-2920", Symptom: `\S+alone is neither kept nor listed`}) {
+		return
+	}
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.restoreBothEnds(home, standby, false, func() { l.drain(home) }, home)
+	})
+}
+
+// The span moves, and its old home becomes the standby. That cell is restored to when it had another standby, so it sets
+// its copy aside. A failover that is already under way promotes it all the same, and it lacks writes of the first epoch.
+// See journal/2922-a-copy-that-was-set-aside-is-promoted.md.
+func TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirHadSetItsCopyAside(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, first, second *site) {
+		l.victim = first
+		l.placeAndWait("early")
+		goBack := first.prepareRestore()
+		bringBack := l.dropStandby(second)
+		bringBack()
+		l.placeAndWait("before")
+		l.drain(first)
+		l.wait(3 * time.Second)
+		away := l.routes.cut(l.routes.bothWays(second, l.sites()...))
+		l.operator.failOver(failoverAtAnyCost(second), func(adminapi.Failover, error) {})
+		fenced := func() bool { return l.spanOf([]byte(watchedOrder)).Phase == fleet.Fenced }
+		l.must(l.until(fleetPatience, fenced), "the span was not fenced")
+		goBack()
+		_, err := l.operator.awaitFailover(failoverAtAnyCost(second))
+		l.must(err == nil, "the failover ended in %v", err)
+		l.routes.drop(away)
+		l.routes.mend(away)
+		l.wait(20 * time.Second)
 	})
 }

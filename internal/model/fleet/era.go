@@ -122,6 +122,25 @@ func (s Span) outlasted(c Copy, epoch Epoch) bool {
 	return s.Home == c || s.Standby != nil && s.Standby.Copy == c || slices.ContainsFunc(s.Remnants, promoted)
 }
 
+// MayStrand reports whether a span's record names a standby that the home of an older one has never known. That home has
+// gone back. If the record is stale too, the span may have left, and only the older record would then show the restore.
+// See journal/2921-a-stale-cell-hides-a-restore.md.
+func (s Span) MayStrand(old Span) bool {
+	if s.System() || s.Standby == nil || !s.overlaps(old) || s.Home != old.Home || s.Epoch != old.Epoch {
+		return false
+	}
+	return !slices.ContainsFunc(old.Followers(), func(f Follower) bool { return f.Copy == s.Standby.Copy })
+}
+
+// AwaitsCutFrom reports whether a span awaits the cut-off of a failover that promoted the home of an older record, from
+// before the epoch that failed. If that was the heir's stored record, the heir has gone back to it.
+// See journal/2922-a-copy-that-was-set-aside-is-promoted.md.
+func (s Span) AwaitsCutFrom(old Span) bool {
+	return !s.System() && s.overlaps(old) && slices.ContainsFunc(s.Remnants, func(r Remnant) bool {
+		return !r.CutKnown && r.Heir.Copy == old.Home && r.Epoch > old.Epoch
+	})
+}
+
 // remnantOf returns the index of the remnant that the home of an older record has become, or -1.
 func (s Span) remnantOf(old Span) int {
 	return slices.IndexFunc(s.Remnants, func(r Remnant) bool { return r.Copy == old.Home && r.Epoch >= old.Epoch })

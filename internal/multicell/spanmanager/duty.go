@@ -66,7 +66,11 @@ func (e *Envoy) carryOut(t *actor.Task, s fleet.Span, d *duty) {
 
 	for _, r := range s.Remnants {
 		if !r.CutKnown && r.Heir.Cell == e.config.Name {
-			cuts := map[fleet.Epoch]fleet.Cut{r.Epoch: cutOf(e.release(t, r.Heir.Stream), s.Bounds(r.Heir.Copy), r.Epoch)}
+			cut := cutOf(e.release(t, r.Heir.Stream), s.Bounds(r.Heir.Copy), r.Epoch)
+			if cut.At == 0 && slices.ContainsFunc(e.record.Value.Strays, s.AwaitsCutFrom) {
+				cut.Uncertain = true // It never followed, so no receiver could find its gap.
+			}
+			cuts := map[fleet.Epoch]fleet.Cut{r.Epoch: cut}
 			maps.Copy(cuts, d.report.Cuts)
 			d.report.Cuts, e.news = cuts, e.news+1
 		}

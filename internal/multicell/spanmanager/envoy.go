@@ -55,7 +55,7 @@ type state struct {
 	Serial uint64    `json:"serial"`
 	Map    fleet.Map `json:"map"`
 
-	// Strays are kept until the map has remnants for them. See fleet.Span.Strands.
+	// Strays are kept until the map has remnants for them. See fleet.Span.Strands. MayStrand and AwaitsCutFrom keep others for a while.
 	Strays []fleet.Span `json:"strays,omitempty"`
 
 	// LoneHomes become Strays once their copies are no longer standbys. See noteLoneHome.
@@ -162,9 +162,12 @@ func (e *Envoy) learn(t *actor.Task, m *fleet.Map, from string) error {
 		return nil
 	}
 	suspects := e.suspectHomes(t, merged)
+	mayBeStale := from != fleet.DirectoryCell && !e.currentVerification().answered
 	standbys, replaced := e.reviewLoneHomes(merged)
 	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, suspects, replaced), func(old fleet.Span) bool {
-		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool { return s.Strands(old) })
+		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
+			return s.Strands(old) || mayBeStale && s.MayStrand(old) || s.AwaitsCutFrom(old)
+		})
 	})
 	// The cell's nodes and receivers ignore a map whose serial is not above the last that they had. The record may have
 	// gone back without them, if an operator has trusted an old replica of the metadata range. So a serial is never less

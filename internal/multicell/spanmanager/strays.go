@@ -104,10 +104,35 @@ func (e *Envoy) noteLoneHome(t *actor.Task, s fleet.Span, found eval.Role) {
 	}
 }
 
+// servedPastMove returns records for the homes on which this span manager has held a lease, although a new map shows
+// that they had frozen and moved. Their followers went back with them, and granted it. They are kept like lone homes.
+// See journal/2920-both-ends-of-a-move-are-restored.md.
+func (e *Envoy) servedPastMove(m *fleet.Map) (served []fleet.Span) {
+	for _, old := range fleet.OfUsers(e.homes()) {
+		leased := func(l fleet.Lease) bool {
+			return l.Until > 0 && l.Epoch == old.Epoch && l.Bounds == old.Bounds(old.Home)
+		}
+		if old.Phase != fleet.Serving || !slices.ContainsFunc(e.leases.held, leased) {
+			continue
+		}
+		for _, s := range m.Spans {
+			part := old
+			part.First, part.Last = max(old.First, s.First), min(old.Last, s.Last)
+			// As in noteLoneHome, a follower that no span has makes the record a restored home's.
+			part.Standby, part.Incoming = &fleet.Follower{Copy: fleet.Copy{Cell: e.config.Name}}, nil
+			overlaps := s.Table == old.Table && part.First <= part.Last
+			if overlaps && s.Epoch == old.Epoch+1 && s.Handover != 0 && !s.Strands(old) {
+				served = append(served, part)
+			}
+		}
+	}
+	return served
+}
+
 // reviewLoneHomes divides the noted copies into those that a new map still has as standbys, and those that it has
 // replaced. It leaves out one that has been promoted, and so keeps its writes.
 func (e *Envoy) reviewLoneHomes(m *fleet.Map) (standbys, replaced []fleet.Span) {
-	for _, old := range e.record.Value.LoneHomes {
+	for _, old := range slices.Concat(e.record.Value.LoneHomes, e.servedPastMove(m)) {
 		successors := stranding(m, old)
 		dropsIt := func(s fleet.Span) bool { return s.Standby == nil || s.Standby.Copy != old.Home }
 		if slices.ContainsFunc(successors, dropsIt) {
