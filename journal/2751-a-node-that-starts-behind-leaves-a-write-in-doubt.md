@@ -20,7 +20,7 @@ This is from the code and the test. No trial patch has confirmed it, and the rec
 3. If one is in doubt, the client rightly keeps the ID, and gives up with an unknown outcome.
 
 The test gives a Redis door and its client one clock, and loses the first attempt at an `INCR`. With that clock a year behind, it failed in 96 runs of 96. With a right clock, it passed in all of them.
-The JSON and gRPC doors use the same clients, and were not tried. The package `client` has not changed since fa08224a, so the last fixes are unlikely to have brought this.
+The JSON and gRPC doors use the same clients, and were not tried. The test also fails at fa08224a, so the last fixes did not bring this.
 
 ## Why it is open
 
