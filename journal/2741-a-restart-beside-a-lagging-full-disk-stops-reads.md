@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[A check of the promises](2740-a-check-of-the-promises-in-the-last-session.md) played its scene *full-disks* at fa08224a, with seed 834081925. The first disk filled 10 s before the others, under load.
+[A check of the promises](2740-a-check-of-the-promises-before-the-sixth-fixes.md) played its scene *full-disks* at fa08224a, with seed 834081925. The first disk filled 10 s before the others, under load.
 A restart of another node then stopped all reads for 15 s, until the scene freed the disks. The machine was not starved at the time. No acknowledged write was lost, and the cell recovered unaided once it had space.
 P22 says that reads are answered when all disks are full and nodes restart on them.
 
@@ -60,3 +60,6 @@ The script shows the outage with real processes, and stays in the soak test. The
 - If a range's other node is really dead, a lagging follower now stops short of the end of its reserve. With the default log, a backlog that needs the last 32 MiB of it used to fit, and no longer does. Those ranges answer no reads until a little space is freed, or the other node is back. A backlog that is longer still no longer stops the follower's other ranges.
 - The context of an append can now be the byte 2 as well as 1.
 - New entries are not limited, so several very large requests that are under way as the disk fills can still outgrow the log's open file.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.
+That reader also found the changed script stricter than before, since it keeps its check and adds one.

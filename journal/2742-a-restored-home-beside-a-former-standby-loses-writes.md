@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[A check of the promises](2740-a-check-of-the-promises-in-the-last-session.md) played the schedule of review-2381 with real processes at fa08224a, and placed orders as well as jobs.
+[A check of the promises](2740-a-check-of-the-promises-before-the-sixth-fixes.md) played the schedule of review-2381 with real processes at fa08224a, and placed orders as well as jobs.
 Two spans of a table had moved from the home before it was restored. The restored home acknowledged 180 puts to those spans, none of which waited for the standby.
 All 180 were missing afterwards. The salvage of that cell listed nothing, and set neither `partial` nor `uncertain`.
 

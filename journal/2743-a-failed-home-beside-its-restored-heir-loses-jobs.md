@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[A check of the promises](2740-a-check-of-the-promises-in-the-last-session.md) played the schedule of review-2381 with real processes. At fa08224a, all 18 jobs that the two stale cells accepted were lost.
+[A check of the promises](2740-a-check-of-the-promises-before-the-sixth-fixes.md) played the schedule of review-2381 with real processes. At fa08224a, all 18 jobs that the two stale cells accepted were lost.
 With the fix of [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md), at 46a5e0c6, the 10 jobs in the restored cell's spans were replayed. The 8 in the failed-over cell's spans were still lost, and nothing reported that.
 So the bug is older than that fix.
 
@@ -36,3 +36,5 @@ It was not measured. If any lease of a cell lapses while the directory is out of
 Nothing bounds the room that those take in the metadata range, as after an election in such an outage ([2801](2801-provisional-requests-pile-up.md)). Replays from and to that cell wait too. No format changes.
 
 The limits in [2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) apply here too: only the old home keeps the requests, and a directory that was restored as well can confirm its map.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

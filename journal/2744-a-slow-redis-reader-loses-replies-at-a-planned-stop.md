@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[A check of the promises](2740-a-check-of-the-promises-in-the-last-session.md) ran the script that first showed clients-5 on a busy core, at fa08224a. 1,910 INCRs took effect, and 997 were answered.
+[A check of the promises](2740-a-check-of-the-promises-before-the-sixth-fixes.md) ran the script that first showed clients-5 on a busy core, at fa08224a. 1,910 INCRs took effect, and 997 were answered.
 It passed in four more runs, three of them on a busy core, in which the client read its replies just in time. A copy that reads at a fifth of the rate lost about 500 replies in each of two runs.
 In those runs the node logged "stopping with Redis commands unanswered" 2 s after it began to stop.
 
@@ -30,3 +30,5 @@ The script that showed the bug lost no reply in two runs with the fix, of about 
 
 A planned stop takes up to 10 s longer if a Redis client keeps sending after the node has closed its side, or leaves more replies unread than the kernel holds.
 It takes up to a second longer if a client was answered just before the timeout and does not close. The node has handed its leaders over by then. A stop with no such client takes as long as before.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

@@ -34,3 +34,5 @@ By reading, its writes are not listed if the copy stops being the standby within
 
 Such a copy is kept even if it wrote nothing, and its salvage lists kept writes too. An ordinary move sends no more messages than before, and the path of a read or a write is unchanged.
 An assignment, its answer and the span manager's stored row each gain an optional field.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

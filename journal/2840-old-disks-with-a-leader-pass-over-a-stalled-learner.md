@@ -26,3 +26,5 @@ The story fails without this condition, because the voters commit other entries 
 ## The cost
 
 The outage of 2541 is back where the learner has applied nothing of its last term. That is open as [2841](2841-voters-wait-for-a-hung-learner-that-applied-nothing-of-its-last-term.md).
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

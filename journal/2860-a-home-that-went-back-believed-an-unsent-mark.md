@@ -32,3 +32,5 @@ The mark has the new field `trust_epoch`. After a trust, a lost task that was wa
 
 From reading the code, a false mark can still be believed within its minute if a restore leaves out a voter that keeps running and was itself behind, or if the clocks go back with the disks to just before the mark was made.
 Neither was run. Disks from a few seconds earlier run the task twice with no mark at all, which is [review-2861](2861-a-restored-home-runs-a-task-that-it-had-passed-on.md).
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

@@ -19,3 +19,5 @@ In a fleet of three, the old home soon hears of the failover from the third cell
 A relay drops each grant for an epoch that its own map knows to have ended. The story fails without that in three seeds of three.
 
 It costs nothing: a relay only withholds a lease that the home would not have had without it. A relay that has not heard of the failover still passes the grant on, which is 2743.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

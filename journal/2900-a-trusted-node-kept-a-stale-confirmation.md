@@ -26,3 +26,5 @@ The story in the header fails without the fix. `TestStoryANeedlessTrustLeavesNoT
 
 After a trust of its metadata range, a cell's spans that have no standby keep tombstones and expired rows until it reaches the directory. So they do if that range's leader dies just after storing a new map.
 The path of a read or a write is unchanged, and so are the formats.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

@@ -30,3 +30,5 @@ Each story fails without its part of the fix. The first also requires that the k
 
 A drain of a standby with a gap waits for the successor, as other drains do. A home that goes back just as its standby is being replaced can leave one more copy to salvage, so a lost write may be listed by two cells.
 No format changes.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

@@ -26,3 +26,5 @@ The test in the header fails without the fix. The seed passes with the fix appli
 ## The cost
 
 None. If two replaced standbys of one span await their figures, the earlier still gets none, and its salvage may list kept writes.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

@@ -34,3 +34,5 @@ To store that a lease was held without the directory would cover the first, but 
 ## The cost
 
 Such a copy is kept even if it wrote nothing. No format changes, and nothing changes on the path of a read or a write.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

@@ -26,3 +26,5 @@ No format changes, and nothing changes on the path of a read or a write.
 
 By reading, the restore is still hidden if the stale record comes from a directory that was restored too, or has the span frozen with the very standby that the home knows.
 The second takes a restore of that standby as well, as in [2920](2920-both-ends-of-a-move-are-restored.md). Neither was run.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

@@ -28,3 +28,5 @@ The salvage then lists all the old home's rows, as in 2522. The story fails with
 ## The cost
 
 Such a salvage also lists kept writes, and sets `uncertain` and `partial`. No format changes, and no other failover is affected.
+
+A second reader went through the change and found no fault, but wrote no test to attack it.

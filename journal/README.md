@@ -408,7 +408,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [2220](2220-a-false-delete-after-a-restore-was-undone.md) | review-2220 | fixed | In the simulation, a home was restored, its standby followed it, and the restore was undone. The salvage listed a key as deleted that only the returning disks had ever had. | `TestStoryASalvageListsNoDeleteOfAKeyThatTheStandbySkippedDuringARestore` in `internal/lab/sim` | no |
 | [2221](2221-a-final-figure-from-another-history.md) | review-2221 | fixed | In the simulation, a home was restored with its clocks set back, its silent standby was replaced, the home was failed over, and the restore was undone. A write that the old standby had was then at no home and in no salvage. | `TestStoryAReplacedStandbyIsKeptThoughTheReturningDisksHadAnsweredItsSuccessor` in `internal/lab/sim` | no |
 | [2260](2260-the-stampede-took-a-dropped-write-for-a-lost-one.md) | review-2260 | fixed | `TestAStampedePasses` failed with `crowd_stock_not_conserved`, for a write that a failover was allowed to drop. The fault was the drill's. | `TestOnlyAFailoverOfItsSpanExcusesANeighborsMissingWrite` in `internal/lab/drill` | no |
-| [2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md) | review-2320 | open | In the scheduler's test world, a lost task did not run again although a cell had room for it, because a round trip to that cell took 4 s. | `TestALostTaskRunsInACellThatTakesFourSecondsToAnswer` in `internal/jobs/scheduler` | no |
+| [2320](2320-no-task-goes-to-a-cell-that-takes-over-3-s-to-answer.md) | review-2320 | open | In the scheduler's test world, a lost task did not run again although a cell had room for it, because a round trip to that cell took 4 s. That is fixed up to a round trip of 5 s, and remains beyond it. | `TestALostTaskRunsInAnyCellThatAMessageReachesInTime` in `internal/jobs/scheduler` shows what remains. `TestALostTaskRunsInACellThatTakesUpToFiveSecondsToAnswerWhateverItsStandbyDoes` there, and `TestStoryLostTasksRunInACellThatTakesFourSecondsToAnswer` in `internal/lab/sim`, cover the fix. | no |
 | [2360](2360-a-refilled-replica-caught-up-only-in-memory.md) | review-2360 | fixed | A replica on a new, hung disk reported that it had rejoined. It then crashed, a second disk of the range was lost, and the range waited for `node trust`, though its third replica had every write. | `TestStoryARefilledReplicaThatHasCaughtUpStaysSoAfterAPowerCut` in `internal/lab/sim` | yes, by `TestJobSeeds` with seed 559988768754 at `73966f1` |
 | [2361](2361-a-learner-was-dropped-while-its-snapshot-was-installed.md) | review-2361 | fixed | A move was called off while the learner's node installed its snapshot. In a quiet cell, the node then kept that replica and its data for good. | `TestStoryAMoveIsCalledOffWhileItsSnapshotIsInstalled` in `internal/lab/sim` | yes, by `TestSeeds` with seed 559988773545 at `73966f1` |
 | [2362](2362-an-old-home-that-never-pulled-was-freed.md) | review-2362 | fixed | A span moved, and its new home at once went back to older disks. The old home, now the standby, was replaced before any of its pulls was answered, and was freed. Orders and jobs from before the move were lost, and no salvage listed them. | `TestStoryAnOldHomeThatNeverPulledKeepsWhatTheNewHomeHasLost` and `TestStoryAJobOutlivesARestoreOfANewHomeThatTheOldOneNeverPulledFrom` in `internal/lab/sim` | yes, by `TestGoingBackSeeds` with seed 2241039 at `73966f1` |
@@ -416,26 +416,58 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [2364](2364-an-heir-went-back-to-the-middle-of-its-backfill.md) | review-2364 | fixed | A standby was restored to disks from the middle of its backfill, and was then promoted. An old order that it had not yet copied was neither at the new home nor listed by a salvage. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToTheMiddleOfItsBackfill` in `internal/lab/sim` | no |
 | [2366](2366-a-split-hid-a-gap-from-a-failover.md) | review-2366 | fixed | A span split, a range of its standby then went back, and the home was failed over. A write that had waited for the standby was neither at the new home nor listed by a salvage. | `TestStoryASalvageListsWhatAGapLacksFromBeforeItsSpanSplit` in `internal/lab/sim` | no |
 | [2380](2380-a-restored-home-accepted-jobs-alone.md) | review-2380 | fixed | A home was restored to disks from a time when its spans of jobs had no standby, and was cut off. It accepted jobs. When it was reconnected, the spans moved to their later standbys, and those jobs were silently lost. | `TestStoryAHomeRestoredToWhenItHadNoStandbyLosesNoChangeToJobs` and `TestStoryAHomeRestoredBesideAFormerStandbyLosesNoJob` in `internal/lab/sim`, and `verified_test.go` in `internal/multicell/spanmanager` | no |
-| [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md) | review-2381 | open | A restored home reached only its former standby, which had been cut off and replaced. The replacement was in a cell that the restored map called failed. The home accepted a job, which was dropped when the span moved to the replacement. | `TestStoryAHomeRestoredBesideAllTheCellsThatItKnowsLosesNoJob` in `internal/lab/sim` | no |
+| [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md) | review-2381 | fixed | A restored home reached only its former standby, which had been cut off and replaced. The replacement was in a cell that the restored map called failed. The home accepted a job, which was dropped when the span moved to the replacement. | `TestStoryAHomeRestoredBesideAllTheCellsThatItKnowsLosesNoJob` and the later stories of `restoredalone_test.go` in `internal/lab/sim`, and `replay_test.go` in `internal/jobs/scheduler/engine` | no |
 | [2382](2382-a-restored-home-wrote-to-a-span-that-had-left.md) | review-2382 | fixed | A home was restored to a time when a table's span had no standby. The span had since moved, or been failed over. The home acknowledged writes while it was cut off, and they were neither kept nor listed. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsTheWritesOfBothHistories` in `internal/lab/sim` | no |
 | [2383](2383-two-methods-had-one-name.md) | review-2383 | fixed | A home that was cut off from the directory and from a span's standby stopped serving that span, although it could reach the directory by way of a third cell. | `TestStoryAHomeWithASchedulerRenewsItsLeasesByWayOfAThirdCell` in `internal/lab/sim` | no |
 | [2400](2400-a-learner-from-before-a-restore-erases-later-writes.md) | review-2400 | fixed | Every disk of a cell but a learner's was restored, and a range took five writes. When the learner returned, status advised trusting it, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWrite` in `internal/lab/sim` | no |
 | [2401](2401-healthy-voters-wait-for-a-learner-that-cannot-win.md) | review-2401 | fixed | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. The two other voters had lost nothing, but elected no leader in 40 s. | `TestStoryVotersDoNotWaitForALearnerThatCannotWin` in `internal/lab/sim` | no |
 | [2420](2420-an-abandoned-failover-undid-a-move.md) | review-2420 | fixed | A restored directory fenced a span that had moved since the backup, and the failover was never finished. The span went back to its old home all the same. If that had freed its copy, the span never served again, and an accepted job was out of reach. | `TestStoryAnAbandonedFailoverDoesNotGiveASpanBackToAFreedCopy`, `TestStoryAnAbandonedFailoverDoesNotUndoAMove` and `TestStoryAFailoverIsCalledOffByNewsOfAMoveThatComesAfterItsFence` in `internal/lab/sim` | no |
-| [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) | review-2421 | open | An operator vouched for a live cell, and a restored directory overruled a span's move away from it. That cell had freed its copy, so the span did not serve again. | `TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy` in `internal/lab/sim` | no |
+| [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) | review-2421 | fixed | An operator vouched for a live cell, and a restored directory overruled a span's move away from it. That cell had freed its copy, so the span did not serve again. | `TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy` and `TestStoryATableKeepsItsWritesThoughAnOperatorOverrulesItsMoveFromAFreedCopy` in `internal/lab/sim` | no |
 | [2422](2422-an-overruled-epoch-returned-with-a-former-standby.md) | review-2422 | fixed | In a test of one range, a restored directory took a span back an epoch, and a second one took it forward again. The range took that epoch's stale standby to be ahead. A span of jobs moves to such a standby. | `TestAFormerFollowerIsRememberedWhenItsEpochReturns` in `internal/storage/eval` | no |
-| [2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md) | review-2440 | open | In the scheduler's test world, with the standby ten minutes behind, the home's scheduler died 18 s after a task's machine. The task had not run again 90 s after the fault, although two cells had room. | `TestALostTaskRunsAgainThoughItsSchedulerChangesWhileItsStandbyIsBehind` in `internal/jobs/scheduler` | yes |
+| [2440](2440-a-new-scheduler-cannot-take-a-lost-task-back.md) | review-2440 | fixed | In the scheduler's test world, with the standby ten minutes behind, the home's scheduler died 18 s after a task's machine. The task had not run again 90 s after the fault, although two cells had room. | `TestALostTaskRunsAgainThoughItsSchedulerChangesWhileItsStandbyIsBehind` and the others of `unsent_test.go` in `internal/jobs/scheduler`, and `TestStoryLostTasksRunAgainThoughTheirSchedulerDiesWhileItWaitsForTheStandby` in `internal/lab/sim` | yes |
 | [2441](2441-filter-files-could-use-the-space-for-writes.md) | review-2441 | fixed | A store wrote Bloom filters to a disk that was too low for clients' writes, and after splits it had more such files open than its limit. | `TestAFilterFileLeavesTheSpaceThatClientsNeed` and `TestSplitsDoNotTakeFilterFilesPastTheirLimit` in `internal/storage/store` | no |
 | [2460](2460-spare-connections-could-take-every-descriptor.md) | review-2460 | fixed | A sender with 29 peers and a lossy link held 357 connections to them at once. Nothing but the number of peers bounded that. | `TestSpareConnectionsToAllPeersTogetherAreBounded` in `internal/replication/transport` | no |
 | [2480](2480-a-report-from-before-a-trust-freed-a-standby.md) | review-2480 | fixed | In the simulation, one range of a home went back just as its standby was being replaced. The directory went by the home's report from before that, and freed the standby with the only copy of a write that had waited for it. | `TestStoryAStandbyIsNotReplacedByAReportFromBeforeItsHomeWentBack` in `internal/lab/sim` | no |
 | [2500](2500-a-backfill-was-too-patient-on-a-long-link.md) | review-2500 | fixed | With a round trip of 0.8 s and busy cells, a backfill had not ended after two minutes, so the drill of [2061](2061-a-busy-stream-lags-on-a-long-link.md) still failed with `no_progress`. | `TestABackfillAcrossALongLinkOvertakesItsSpansWritesAsSoonAsOnAShortOne` in `internal/multicell/stream` | no |
-| [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md) | review-2501 | open | A link with a round trip of 0.9 to 1.2 s carried 1.5 to 2 MB/s each way, and then narrowed to 2 Mbit/s. A home that was also cut off from the directory refused writes with `no_lease`. | `TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow` in `internal/lab/sim` is marked as expected to fail, and runs with `CELLSTONE_SOAK` | no |
-| [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) | review-2520 | open | A home was failed over, and then restored, while still cut off, to a time when a table's span had no standby. It answered reads and acknowledged a delete. After it was reconnected, the key was still at the new home, and no salvage listed the delete. | `TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover` and `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes` in `internal/lab/sim` | no |
-| [2521](2521-a-good-standby-is-taken-for-a-restored-home.md) | review-2521 | open | An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed. | `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim` | no |
+| [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md) | review-2501 | partly fixed | A link with a round trip of 0.9 to 1.2 s carried 1.5 to 2 MB/s each way, and then narrowed to 2 Mbit/s. A home that was also cut off from the directory refused writes with `no_lease`. | `TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow` in `internal/lab/sim`. `TestStoryAHomeKeepsItsLeaseWhileItsOnlyRouteBecomesNarrow` is marked as expected to fail, and runs with `CELLSTONE_SOAK` | no |
+| [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) | review-2520 | partly fixed | A home was failed over, and then restored, while still cut off, to a time when a table's span had no standby. It answered reads and acknowledged a delete. After it was reconnected, the key was still at the new home, and no salvage listed the delete. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes` and `TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover` in `internal/lab/sim` | no |
+| [2521](2521-a-good-standby-is-taken-for-a-restored-home.md) | review-2521 | partly fixed | An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed. | `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim`, and for what is left, `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver`, which is expected to fail | no |
 | [2522](2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md) | review-2522 | fixed | A span moved, and its old home, now the standby, was restored to before the move and then promoted. An order from before the move, which had waited for its standby, was neither at the new home nor listed by a salvage, although the failed-over cell had it. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThatARestoredHeirLacks` and `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToBeforeItsBackfill` in `internal/lab/sim` | no |
-| [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) | review-2540 | open | Every disk of a cell but a learner's was restored, the clocks went back a minute, and a range took five writes. Status advised trusting the learner, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBack` in `internal/lab/sim` | no |
-| [2541](2541-a-voter-that-missed-the-last-leader-waits-for-a-hung-learner.md) | review-2541 | open | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. One of the two other voters had been cut off for that leader's term, and they elected no leader in 40 s. | `TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner` in `internal/lab/sim` | no |
+| [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) | review-2540 | fixed | Every disk of a cell but a learner's was restored, the clocks went back a minute, and a range took five writes. Status advised trusting the learner, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBack` in `internal/lab/sim` | no |
+| [2541](2541-a-voter-that-missed-the-last-leader-waits-for-a-hung-learner.md) | review-2541 | fixed | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. One of the two other voters had been cut off for that leader's term, and they elected no leader in 40 s. | `TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner` in `internal/lab/sim` | no |
 | [2560](2560-a-cell-lifted-a-fence.md) | review-2560 | fixed | In the simulation, a third cell told a fenced standby of a record that a restored directory had forgotten. The standby renewed its home's lease again, and was promoted all the same. The span had two homes until that lease ended. | `TestStoryAFenceHoldsThoughACellThatWasHeardRegainsALaterRecord` in `internal/lab/sim`, and `TestOnlyTheDirectoryLiftsAFenceWithARecordOfAnEarlierEra` in `internal/model/fleet` | no |
+| [2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) | review-2600 | open | A restored home accepted a job beside a former standby. The job was lost when that home was destroyed before it reached the directory. It was also lost when the directory had been restored too, and the real standby returned after more than 5 minutes. | `TestStoryAJobOutlivesTheStaleHomeThatAcceptedIt` and `TestStoryAHomeRestoredWithTheDirectoryLosesNoJobToAStandbyThatReturnsLate` in `internal/lab/sim` | no |
+| [2620](2620-a-failover-after-a-restored-home-learned-of-its-standby.md) | review-2620 | fixed | A home was restored to a time when a span had no standby, and acknowledged a put and a delete. It then learned of the standby that the span had gained since, and was failed over to it. Both writes were lost, and the salvage listed nothing. | `TestStoryASalvageListsWhatARestoredHomeWroteBeforeItLearnedOfItsStandby` in `internal/lab/sim` | no |
+| [2621](2621-a-cut-off-from-a-lost-history.md) | review-2621 | fixed | A home was restored, and its clocks went back with its disks. It acknowledged a put and a delete, and was failed over. Both writes were lost, and the salvage listed neither. | `TestStoryASalvageListsWhatARestoredHomeWroteWithItsClocksBehindTheCutoff` in `internal/lab/sim` | no |
+| [2622](2622-a-restored-directory-confirmed-a-restored-home.md) | review-2622 | fixed | A home and the directory were both restored to a time when a span had no standby, while its new home was cut off. The restored home acknowledged a delete, which was neither kept nor listed. | `TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory` in `internal/lab/sim` | no |
+| [2623](2623-the-lag-left-out-a-replaced-standby.md) | review-2623 | fixed | In the simulation, a standby that had just been replaced was reported as ready, with a lag that was too short by some milliseconds. | `TestStoryACopyThatIsGivenUpIsNotReportedAsUpToDate` in `internal/lab/sim`, and `TestADeskSpeaksForNoCopyThatHasStoppedFollowing` in `internal/multicell/stream` | no |
+| [2640](2640-a-restore-to-before-the-oldest-name-that-a-learner-has.md) | review-2640 | open | 258 leaders wrote in a range. Every disk of the cell but a learner's was then restored to before them, the clocks went back too, and the range took five writes. A trust of the learner erased those writes. | `TestStoryALearnerErasesNoLaterWriteThoughTheClocksWentBackPastHundredsOfLeaders` in `internal/lab/sim` | no |
+| [2641](2641-voters-that-restarted-together-wait-for-a-hung-learner.md) | review-2641 | open | All three voters of a range lost power when only a learner had stored the last entry. The learner's disk hung, and its node was trusted needlessly. The voters restarted, one stopped again, and the other two elected no leader in 40 s. | `TestStoryVotersThatRestartedTogetherDoNotWaitForAHungLearner` in `internal/lab/sim` | no |
+| [2660](2660-a-standby-was-freed-before-its-successor-had-caught-up.md) | review-2660 | fixed | In the simulation, a drain replaced a standby by a copy that was a little behind it, and the home then went back. A write and a delete that had not waited, and that the old standby had copied, were lost, and no salvage listed them. | `TestStoryAReplacedStandbyKeepsWhatItsSuccessorLacksIfTheHomeGoesBack` in `internal/lab/sim` | no |
+| [2700](2700-a-new-scheduler-waits-to-repeat-a-delivery.md) | review-2700 | open | In the scheduler's test world, a lost task was sent to a cell that had just been cut off. The home's standby then fell ten minutes behind, the home's scheduler died, and the cut healed. The task had not run again 30 s after the fault. | `TestALostTaskWhoseDeliveryFailedIsSentAgainByTheNextScheduler` in `internal/jobs/scheduler` | no |
+| [2741](2741-a-restart-beside-a-lagging-full-disk-stops-reads.md) | review-2741 | fixed | One disk of three filled, and its node fell behind. The other two filled, and one of their nodes restarted. The cell then answered no read until space was freed. | `TestStoryADepletedDiskTakesNoLongBacklogWhileAPeerRestarts` in `internal/lab/sim` | no |
+| [2742](2742-a-restored-home-beside-a-former-standby-loses-writes.md) | review-2742 | fixed | A span's standby was cut off and replaced, and the span then moved. Its old home was restored to before all that, and got leases from the former standby. The writes that it acknowledged were deleted when it was reconnected, and no salvage listed them. | `TestStoryAHomeRestoredBesideAFormerStandbyKeepsOrListsItsWritesToASpanThatHasMoved` and `TestStoryAHomeRestoredBesideAFormerStandbyListsItsWritesToASpanThatWasFailedOver` in `internal/lab/sim` | no |
+| [2743](2743-a-failed-home-beside-its-restored-heir-loses-jobs.md) | review-2743 | fixed | A home was cut off and failed over. Its heir was restored to when it was still the standby, and reached only that home. The home accepted jobs, which were lost when the two were reconnected to the fleet. | `TestStoryAFailedHomeBesideItsRestoredHeirLosesNoJob` in `internal/lab/sim` | no |
+| [2744](2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md) | review-2744 | fixed | A node was stopped on purpose while a client with a deep pipeline was still sending. The node exited after 2 s, where `docs/redis.md` promises 10 s, and the client lost the replies to commands that had taken effect. | `TestAPlannedStopWaitsBeyondItsTimeoutForARedisClientToTakeItsReplies` in `internal/server/node` | no |
+| [2800](2800-a-replayed-job-ran-beside-its-first-tasks.md) | review-2800 | fixed | A restored home accepted a job, and passed some of its tasks to its former standby. About 6 s after both were reconnected, the replay started one of those tasks at the real home, while its first instance was still stopping. That breaks P11. | `TestStoryAReplayedJobTakesOverTheTasksThatWerePassedOn` in `internal/lab/sim` | no |
+| [2801](2801-provisional-requests-pile-up.md) | review-2801 | open | A cell whose map was not confirmed was sent the same job 200 times, and kept 200 copies of it in its metadata range. Nothing limits their number. | `TestProvisionalRequestsForOneJobDoNotPileUp` in `internal/jobs/scheduler`, and `TestAPileOfProvisionalRequestsIsReadInParts` for the part that is fixed | no |
+| [2802](2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md) | review-2802 | open | A provisional job's tasks were spread over three cells, and its own job shard then went to a copy that had never had it. The replay started a task that was still running in another cell. That breaks P11. | `TestAReplayedJobWaitsForItsFirstTasksInShardsThatHaveNotMoved` in `internal/jobs/scheduler` | no |
+| [2820](2820-a-standbys-range-goes-back-to-being-a-home.md) | review-2820 | fixed | A span moved, and its old home became its standby. The three nodes that had that copy were restored to a time when the span had no standby. Its ranges acknowledged writes for 5 s. The copy was then replaced, and no salvage listed them. | `TestStoryAStandbysRangeThatGoesBackToBeingAHomeLosesNoOrder` and `TestStoryAStandbyWhoseRangeWentBackToBeingAHomeIsKeptThoughItsCellRestarts` in `internal/lab/sim` | no |
+| [2821](2821-freed-copies-that-are-not-detected.md) | review-2821 | open | An operator vouched for a live cell, and a restored directory overruled a history in which a copy had been freed. The cell did not report the copy as freed, so the span waited for it for ever. | the four marked stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK` | no |
+| [2840](2840-old-disks-with-a-leader-pass-over-a-stalled-learner.md) | review-2840 | fixed | All three voters of a range went back to old disks and elected a leader. A learner that had five later writes was trusted while its disk stalled for seconds. The voters went on without it, and those writes were lost. | `TestStoryOldDisksThatHaveALeaderWaitForALearnerWhoseDiskStalls` in `internal/lab/sim` | no |
+| [2841](2841-voters-wait-for-a-hung-learner-that-applied-nothing-of-its-last-term.md) | review-2841 | open | A leader stopped just after its election, while one voter was cut off. A learner had that leader's first entry. Its disk hung, and its node was trusted needlessly. The two voters that were left elected no leader in 40 s. | `TestStoryVotersDoNotWaitForAHungLearnerThatAppliedNothingOfItsLastTerm` in `internal/lab/sim` | no |
+| [2842](2842-old-disks-with-a-dropped-write-refuse-a-learner.md) | review-2842 | open | All three voters of a range went back to old disks, which had a write that the range had since dropped. A learner had five later writes. Status did not name it, and the trust that it advised gave those writes up. | `TestStoryAWriteThatWasNeverAcknowledgedDoesNotOutweighALearner` and `TestStoryALearnerKeepsItsWritesThoughARestoreOfTheVotersIsUndone` in `internal/lab/sim` | no |
+| [2860](2860-a-home-that-went-back-believed-an-unsent-mark.md) | review-2860 | fixed | In the simulation, an operator trusted a replica that had been cut off while some lost tasks waited to be passed on. They had since started in another cell. The home took them back, and ran them a second time. | `TestStoryATrustedReplicaTakesBackNoTaskThatHasSinceRunElsewhere` in `internal/lab/sim`, and `TestANodeThatOutlivesARestoreDoesNotVouchForAnUnsentMark` in `internal/jobs/scheduler` | no |
+| [2861](2861-a-restored-home-runs-a-task-that-it-had-passed-on.md) | review-2861 | open | In the simulation, a cell passed three lost tasks to other cells. It was then restored from earlier disks, with its standby out of reach, and started the tasks again while they still ran there. | `TestStoryAHomeRestoredToBeforeItPassedTasksOnDoesNotRunThemToo` in `internal/lab/sim` | no |
+| [2862](2862-a-restored-home-forgets-a-remote-lease.md) | review-2862 | open | In the simulation, a cell ran three lost tasks on remote leases, and was restored from disks that lacked those leases. A task started again 5 s after the restore, while its remote lease still ran. | `TestStoryARestoredHomeStartsNoTaskThatStillRunsOnARemoteLease` in `internal/lab/sim` | no |
+| [2863](2863-a-relay-brought-a-lease-to-a-failed-home.md) | review-2863 | fixed | In the simulation, a home was cut off and failed over, and its heir was restored to before that. The two reached only a third cell, which knew of the failover and still relayed a lease. The old home answered a read. | `TestStoryNoRelayBringsAFailedHomeALeaseFromItsRestoredHeir` in `internal/lab/sim` | no |
+| [2900](2900-a-trusted-node-kept-a-stale-confirmation.md) | review-2900 | fixed | A node was cut off from its cell while a span had no standby. The span gained one and was failed over, and the cell's other disks were lost. An operator trusted that node, and it acknowledged a delete that was neither kept nor listed. | `TestStoryASalvageListsTheDeletesOfAHomeTrustedBackToWhenItHadNoStandby` in `internal/lab/sim` | no |
+| [2901](2901-two-more-copies-that-were-freed-too-soon.md) | review-2901 | fixed | In the simulation, a write that had not waited reached a standby, which was then replaced. The home went back, and no salvage listed the write. Either that standby had a gap elsewhere, or its successor had stalled. | `TestStoryAWriteThatReachedAStandbyWithAGapSurvivesItsReplacement` and `TestStoryAWriteThatReachedAReplacedStandbyIsKeptByTheCopyThatOvertookItsSuccessor` in `internal/lab/sim` | no |
+| [2902](2902-a-failed-over-home-vouches-for-a-replaced-standby.md) | review-2902 | open | In the simulation, a home was failed over while its new standby lacked a write that the replaced one had. The home returned, and the replaced standby was freed. The home was then restored before it had been salvaged, and no salvage listed the write. | `TestStoryAWriteThatReachedAReplacedStandbySurvivesARestoreOfItsFailedOverHome` in `internal/lab/sim` | no |
+| [2903](2903-a-failover-erased-a-final-figure.md) | review-2903 | fixed | In the simulation, a standby was replaced, another backfill began, and the home was failed over. No cell went back. But the directory said that the home had lost writes, and the old standby's salvage listed writes that the new home had. | `TestARetiredHomeKeepsTheFinalFigureThatIsStillAwaited` in `internal/storage/eval` | yes |
+| [2920](2920-both-ends-of-a-move-are-restored.md) | review-2920 | partly fixed | A span moved to its standby, and both cells were then restored to before the move. The old home got leases from the other, and acknowledged writes. Those that had not been copied when the cells learned of the move were lost, and no salvage listed them. | `TestStoryAHomeRestoredTogetherWithItsSuccessorKeepsOrListsItsWrites` in `internal/lab/sim`, and for what is left, `TestStoryAHomeRestoredTogetherWithItsSuccessorListsItsWritesThoughItRestarts`, which is expected to fail | no |
+| [2921](2921-a-stale-cell-hides-a-restore.md) | review-2921 | fixed | A restored home acknowledged writes beside a former standby. It then heard from a cell that had been cut off before the span moved, and only later of the move. The writes were deleted, and no salvage listed them. | `TestStoryARestoredHomeThatFirstHearsFromAStaleCellListsItsWrites` in `internal/lab/sim` | no |
+| [2922](2922-a-copy-that-was-set-aside-is-promoted.md) | review-2922 | fixed | A span moved, and its old home became the standby. During a failover of the new home, that standby was restored to when it was the home and had another standby. It was promoted. An order from before the move was neither at the new home nor listed, although the failed-over cell had it. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirHadSetItsCopyAside` in `internal/lab/sim` | no |
 
 These entries are about the tests and the costs.
 
@@ -455,3 +487,6 @@ These entries are about the tests and the costs.
 | [1891](1891-what-the-fixes-cost-over-a-minute.md) | What the fixes cost, at a rate that is held for a minute |
 | [2340](2340-a-check-of-the-promises-after-the-fifth-fixes.md) | A check of the promises during the fifth set of fixes |
 | [2365](2365-what-the-fifth-fixes-cost.md) | What the fifth set of fixes cost |
+| [2740](2740-a-check-of-the-promises-before-the-sixth-fixes.md) | A check of the promises before the sixth set of fixes |
+| [2750](2750-a-check-of-the-promises-after-the-last-fixes.md) | A check of the promises after the last fixes |
+| [2940](2940-what-all-the-fixes-cost-in-the-end.md) | What all the fixes cost in the end |
