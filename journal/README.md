@@ -449,6 +449,7 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [2742](2742-a-restored-home-beside-a-former-standby-loses-writes.md) | review-2742 | fixed | A span's standby was cut off and replaced, and the span then moved. Its old home was restored to before all that, and got leases from the former standby. The writes that it acknowledged were deleted when it was reconnected, and no salvage listed them. | `TestStoryAHomeRestoredBesideAFormerStandbyKeepsOrListsItsWritesToASpanThatHasMoved` and `TestStoryAHomeRestoredBesideAFormerStandbyListsItsWritesToASpanThatWasFailedOver` in `internal/lab/sim` | no |
 | [2743](2743-a-failed-home-beside-its-restored-heir-loses-jobs.md) | review-2743 | fixed | A home was cut off and failed over. Its heir was restored to when it was still the standby, and reached only that home. The home accepted jobs, which were lost when the two were reconnected to the fleet. | `TestStoryAFailedHomeBesideItsRestoredHeirLosesNoJob` in `internal/lab/sim` | no |
 | [2744](2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md) | review-2744 | fixed | A node was stopped on purpose while a client with a deep pipeline was still sending. The node exited after 2 s, where `docs/redis.md` promises 10 s, and the client lost the replies to commands that had taken effect. | `TestAPlannedStopWaitsBeyondItsTimeoutForARedisClientToTakeItsReplies` in `internal/server/node` | no |
+| [2751](2751-a-node-that-starts-behind-leaves-a-write-in-doubt.md) | review-2751 | open | A node restarted with its clock a year behind. A Redis write that it took in its first second ended as unknown, with `request_id_too_old`. No data was lost, and no answer was wrong. | `TestANodeWithoutTheCellTimeLeavesNoWriteInDoubtForItsDate`, in `internal/server/redis` | no |
 | [2800](2800-a-replayed-job-ran-beside-its-first-tasks.md) | review-2800 | fixed | A restored home accepted a job, and passed some of its tasks to its former standby. About 6 s after both were reconnected, the replay started one of those tasks at the real home, while its first instance was still stopping. That breaks P11. | `TestStoryAReplayedJobTakesOverTheTasksThatWerePassedOn` in `internal/lab/sim` | no |
 | [2801](2801-provisional-requests-pile-up.md) | review-2801 | open | A cell whose map was not confirmed was sent the same job 200 times, and kept 200 copies of it in its metadata range. Nothing limits their number. | `TestProvisionalRequestsForOneJobDoNotPileUp` in `internal/jobs/scheduler`, and `TestAPileOfProvisionalRequestsIsReadInParts` for the part that is fixed | no |
 | [2802](2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md) | review-2802 | open | A provisional job's tasks were spread over three cells, and its own job shard then went to a copy that had never had it. The replay started a task that was still running in another cell. That breaks P11. | `TestAReplayedJobWaitsForItsFirstTasksInShardsThatHaveNotMoved` in `internal/jobs/scheduler` | no |
