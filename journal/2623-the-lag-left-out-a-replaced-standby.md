@@ -27,6 +27,6 @@ Such a copy stops answering remote reads up to one segment sooner.
 
 An independent review read both callers of the narrowed check, and found no answer that needs a retired or promoted copy. It wrote no new test.
 
-A second review traced another failure to this cause. At 46a5e0c6, the first seed of `TestStoryAMachineThatWasSuspendedDoesNotServeAfterAFailover` failed for a range's leader whose monotonic clock was stopped.
+A second review traced another failure to this cause. At c95c0a19, the first seed of `TestStoryAMachineThatWasSuspendedDoesNotServeAfterAFailover` failed for a range's leader whose monotonic clock was stopped.
 The lag was too short by at least 50 ms, and the report listed a standby that had just been replaced. The suspension played no part. With only this fix added to that commit, the seed passes.
 Seeds 1 to 30 of that case pass both at fa08224a, which lacks the fix, and with the fix.

@@ -93,7 +93,7 @@ Two are new. Both use a simple load of orders, and start the recorder only after
 - *restored-jobs* lost all 18 jobs that were accepted after the restore, and the 180 orders of review-2742.
 - *forgotten-home* now vouches for the home before its abandoned failover, as the stories do since [2420](2420-an-abandoned-failover-undid-a-move.md). It proved its premises, and lost no job and no order that had waited. Its last seconds shared the cores with the scripts below.
 
-### After the first of those fixes, at 46a5e0c6
+### After the first of those fixes, at c95c0a19
 
 The two new scenes were played again on the seeds that had failed. The others are described in [the last check](2340-a-check-of-the-promises-after-the-fifth-fixes.md#eleven-new-scenes), and had fresh seeds.
 

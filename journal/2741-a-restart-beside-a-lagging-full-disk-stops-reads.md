@@ -20,7 +20,7 @@ The script `restart-beside-a-lagging-full-disk.sh`, in `internal/lab/knownbug/re
 | 64 MiB | 1 MiB | 0 of 20 |
 | The default | 150 MiB | 20 of 20 |
 
-Of two later runs at 46a5e0c6, on busy cores, one showed the bug and one did not. So its mark says that it shows by chance.
+Of two later runs at c95c0a19, on busy cores, one showed the bug and one did not. So its mark says that it shows by chance.
 
 ## The cause
 

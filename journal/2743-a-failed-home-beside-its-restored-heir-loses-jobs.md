@@ -9,7 +9,7 @@
 ## How it showed
 
 [A check of the promises](2740-a-check-of-the-promises-before-the-sixth-fixes.md) played the schedule of review-2381 with real processes. At fa08224a, all 18 jobs that the two stale cells accepted were lost.
-With the fix of [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md), at 46a5e0c6, the 10 jobs in the restored cell's spans were replayed. The 8 in the failed-over cell's spans were still lost, and nothing reported that.
+With the fix of [2381](2381-a-restored-home-beside-cells-that-are-as-stale.md), at c95c0a19, the 10 jobs in the restored cell's spans were replayed. The 8 in the failed-over cell's spans were still lost, and nothing reported that.
 So the bug is older than that fix.
 
 ## The cause

@@ -1,18 +1,18 @@
 # A check of the promises after the last fixes
 
-An independent review repeated the check of journal 2740 twice: at 2c84b8a0, which had the first of the last fixes, and at 0bd64fd6, which has them all.
+An independent review repeated the check of journal 2740 twice: at 8258793d, which had the first of the last fixes, and at 887db0b1, which has them all.
 It recorded what clients sent and got back while real node processes failed under load, and checked each record against the promises as they stood at 9fe74d7. The scenes and their checks were unchanged. An odd seed has TLS.
 
 ## What it found
 
 - **No check of the data failed** at either commit.
 - **[review-2751](2751-a-node-that-starts-behind-leaves-a-write-in-doubt.md) is new, and open.** A node that started a year behind left one Redis write in doubt, for the date of its request ID.
-- **The cases that first showed review-2520, 2741, 2742 and 2743 are ok** at 0bd64fd6.
+- **The cases that first showed review-2520, 2741, 2742 and 2743 are ok** at 887db0b1.
 - **The second run is weak evidence for the promises that rest on time.** Most of its scenes were unsure.
 
 A scene is unsure if only checks that rest on time failed, and only while the recorder itself waited for a core or a disk. The review had 8 of the machine's 32 cores, and other tests kept the rest busy.
 
-## At 2c84b8a0
+## At 8258793d
 
 All 33 saved scenes were played on fresh seeds, three at a time. These 33 runs hold 5.6 million calls, 235 faults, 13 failovers and 5 restored backups. 27 were ok, 5 were unsure, and 1 was broken.
 
@@ -56,7 +56,7 @@ All 33 saved scenes were played on fresh seeds, three at a time. These 33 runs h
 - In *backlog*, the fleet did not settle within 150 s, during which the recorder waited 89 s for a core. A new standby's backfill advanced slowly, and ended after 233 s. The fleet then settled unaided.
 - Replays of *backlog* and *chaos* were stopped without a verdict, to make room for the second run. The other unsure scenes were not played again.
 
-## At 0bd64fd6
+## At 887db0b1
 
 The seeds were fresh again. Four scenes ran at a time for most of this run, and then three beside the checker's self-test and some compiling. That was too much for the cores. The machine's load average reached 330.
 These 34 runs hold 4.7 million calls, 224 faults, 15 failovers and 4 restored backups. 10 were ok, 23 were unsure, and 1 was broken. The self-test noticed all of its 54 planted faults.
@@ -115,4 +115,4 @@ These seeds had failed before the fixes. A seed chooses the faults but not their
 
 ## What was not played
 
-The 11 other added scenes and the first reproductions were played at neither commit, so the case that first showed review-2744 was not run here. The self-test was not run at 2c84b8a0.
+The 11 other added scenes and the first reproductions were played at neither commit, so the case that first showed review-2744 was not run here. The self-test was not run at 8258793d.

@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[A check of the promises](2750-a-check-of-the-promises-after-the-last-fixes.md) played its scene *clocks* at 0bd64fd6, with seed 671020464, on a starved machine. One call of 196,487 broke the check `clock`.
+[A check of the promises](2750-a-check-of-the-promises-after-the-last-fixes.md) played its scene *clocks* at 887db0b1, with seed 671020464, on a starved machine. One call of 196,487 broke the check `clock`.
 It began 0.65 s after its node had started to listen, and 0.2 s before that node had joined its cell. P24 says that one wrong clock makes nobody else's writes fail.
 
 ## The cause

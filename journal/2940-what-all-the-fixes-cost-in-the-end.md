@@ -1,6 +1,6 @@
 # What all the fixes cost in the end
 
-We compared `9fe74d7`, which has none of the fixes from entry 700 on, with `4a51bb39`. That has every fix that touches an ordinary read or write, [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) and
+We compared `9fe74d7`, which has none of the fixes from entry 700 on, with `a661ca9f`. That has every fix that touches an ordinary read or write, [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) and
 [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) included. The later fixes concern restores, trusts, failovers, full disks and planned stops, and were not measured.
 Each commit ran three times, in turn, on a 32-core machine that ran nothing else. Three nodes shared 12 cores, and one blocking client had the other 20.
 
