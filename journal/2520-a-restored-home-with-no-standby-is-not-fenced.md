@@ -79,7 +79,7 @@ What would separate them is state that a restore does not touch, such as a count
 If A's old map names other active cells, A could wait until it had asked them all, as it does before it changes a job. That would stop its tables whenever the directory and any one other cell were down, which P20 does not allow.
 It would also leave the two runs above as they are.
 
-So [the assumptions](../docs/promises.md#what-is-assumed) now state the limit, and the README keeps the known issue.
+So [the assumptions](../docs/promises/assumptions.md) now state the limit, and the README keeps the known issue.
 
 ## Review
 

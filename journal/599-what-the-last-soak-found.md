@@ -34,4 +34,4 @@ the command waits for one more lease. Refusing to join a failover at all would b
 
 ## Afterwards
 
-At `839b54a`, 24,300 new seeds passed. [The promises](../docs/promises.md#the-last-soak-test) have the counts.
+At `839b54a`, 24,300 new seeds passed. [The promises](../docs/promises/checks.md#the-last-soak-test) have the counts.

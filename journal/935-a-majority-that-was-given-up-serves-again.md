@@ -26,7 +26,7 @@ in both: they acknowledge a write. To prevent that, they would need the consent 
 the three cannot be reached, so it cannot wait for them either.
 
 A fleet has such an outside party already, because a cell serves only under a lease. There the gap is the time until the directory and the standbys have heard of the trust, and then the rest of one lease.
-A span with no standby needs no grantor, and is served until the fleet's map reaches those nodes. [The assumptions](../docs/promises.md#what-is-assumed) state the limit.
+A span with no standby needs no grantor, and is served until the fleet's map reaches those nodes. [The assumptions](../docs/promises/assumptions.md) state the limit.
 
 ## The fix
 

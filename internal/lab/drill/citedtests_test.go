@@ -20,16 +20,13 @@ type goTest struct {
 	skipsItself bool
 }
 
-// Each Go test that docs/promises.md cites must exist, must be built by scripts/test, and must not skip itself. A
+// Each Go test that docs/promises cites must exist, must be built by scripts/test, and must not skip itself. A
 // citation such as TestStories/failure names a file in the test's folder of testdata.
 func TestThePromisesCiteTestsThatRun(t *testing.T) {
 	tests := findGoTests(t, "../../..")
 	citation := regexp.MustCompile("`(Test\\w+)(?:/([^`]+))?`")
-	for _, cited := range citation.FindAllStringSubmatch(read(t, "../../../docs/promises.md"), -1) {
+	for _, cited := range citation.FindAllStringSubmatch(readPromises(t), -1) {
 		name, subtest := cited[1], cited[2]
-		if name == "TestStory" { // The introduction uses this as a prefix.
-			continue
-		}
 		runs := slices.ContainsFunc(tests[name], func(test goTest) bool {
 			if subtest == "" {
 				return !test.skipsItself
@@ -38,9 +35,22 @@ func TestThePromisesCiteTestsThatRun(t *testing.T) {
 			return !test.skipsItself && err == nil
 		})
 		if !runs {
-			t.Errorf("docs/promises.md cites %s, which does not exist, or which scripts/test may not run", cited[0])
+			t.Errorf("docs/promises cites %s, which does not exist, or which scripts/test may not run", cited[0])
 		}
 	}
+}
+
+// readPromises returns the text of all the promises' pages.
+func readPromises(t *testing.T) string {
+	pages, err := filepath.Glob("../../../docs/promises/*.md")
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("found no pages in docs/promises: %v", err)
+	}
+	var text strings.Builder
+	for _, page := range pages {
+		text.WriteString(read(t, page))
+	}
+	return text.String()
 }
 
 // findGoTests returns the tests under a folder by name. Several packages may have a test of the same name.

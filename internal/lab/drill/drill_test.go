@@ -115,9 +115,9 @@ func TestTheDocsNameTheScenes(t *testing.T) {
 			}
 		}
 	}
-	for _, cited := range regexp.MustCompile("`([a-z-]+/[a-z0-9-]+)`").FindAllStringSubmatch(read(t, "../../../docs/promises.md"), -1) {
+	for _, cited := range regexp.MustCompile("`([a-z-]+/[a-z0-9-]+)`").FindAllStringSubmatch(readPromises(t), -1) {
 		if !slices.Contains(scenes, cited[1]) {
-			t.Errorf("docs/promises.md cites %s, which is no scene", cited[1])
+			t.Errorf("docs/promises cites %s, which is no scene", cited[1])
 		}
 	}
 }

@@ -12,7 +12,7 @@
 // symptom. It fails if the test passed, so that the mark comes off with the fix, or if it failed for another reason.
 // A test that cannot set its scene, for example because it is not run as root, calls t.Skip.
 //
-// Every marked bug has a line under "Known issues" in the README, and a test of this package checks that.
+// Every marked bug has a section in docs/known-issues.md, and a test of this package checks that.
 package knownbug
 
 import (
@@ -30,7 +30,7 @@ import (
 
 // A Bug says which open bug a test shows, and how.
 type Bug struct {
-	// ID is the bug's id in the README, written as a string literal and as the first field. Bugs that share a cause may
+	// ID is the bug's id among the known issues, written as a string literal and as the first field. Bugs that share a cause may
 	// share a mark, as in "jobs-4, aging-3".
 	ID string
 
@@ -87,7 +87,7 @@ func Expect(t *testing.T, bug Bug) (judged bool) {
 	case bug.ByChance:
 		t.Logf("known bug %s %s, which may be chance:\n%s", bug.ID, got, quote(output))
 	case got == passed:
-		t.Errorf("known bug %s %s. If it is fixed, remove this mark and its line under \"Known issues\" in README.md.",
+		t.Errorf("known bug %s %s. If it is fixed, remove this mark and its section in docs/known-issues.md.",
 			bug.ID, got)
 	default:
 		t.Errorf("known bug %s %s (%v). Its symptom is `%s`, and the output was:\n%s",

@@ -9,22 +9,22 @@ import (
 )
 
 var (
-	markPattern  = regexp.MustCompile(`knownbug\.Bug\{\s*(?:ID:\s*"([^"]+)")?`)
-	entryPattern = regexp.MustCompile(`^- \*\*([^*]+)\.\*\* \S`)
+	markPattern    = regexp.MustCompile(`knownbug\.Bug\{\s*(?:ID:\s*"([^"]+)")?`)
+	headingPattern = regexp.MustCompile(`(?m)^### (.+)$`)
 )
 
-func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
+func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
 	root := os.DirFS("../../..")
 	marked := markedBugs(t, root)
 	listed := listedBugs(t, root)
 	for id, file := range marked {
 		if !listed[id] {
-			t.Errorf("%s marks bug %s, which has no line under \"Known issues\" in README.md", file, id)
+			t.Errorf("%s marks bug %s, which has no section in docs/known-issues.md", file, id)
 		}
 	}
 	for id := range listed {
 		if marked[id] == "" {
-			t.Errorf("README.md lists bug %s under \"Known issues\", but no test is marked with it", id)
+			t.Errorf("docs/known-issues.md lists bug %s, but no test is marked with it", id)
 		}
 	}
 }
@@ -57,34 +57,18 @@ func markedBugs(t *testing.T, root fs.FS) map[string]string {
 	return marked
 }
 
-// listedBugs returns the ids in the README's section "Known issues".
+// listedBugs returns the ids that have a section in docs/known-issues.md.
 func listedBugs(t *testing.T, root fs.FS) map[string]bool {
-	readme, err := fs.ReadFile(root, "README.md")
+	page, err := fs.ReadFile(root, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	if !found {
-		t.Fatal("README.md has no section \"Known issues\"")
-	}
-	section, _, _ = strings.Cut(section, "\n## ")
-
 	listed := map[string]bool{}
-	for line := range strings.Lines(section) {
-		if !strings.HasPrefix(line, "- ") {
-			continue
+	for _, heading := range headingPattern.FindAllStringSubmatch(string(page), -1) {
+		if listed[heading[1]] {
+			t.Errorf("docs/known-issues.md lists bug %s twice", heading[1])
 		}
-		entry := entryPattern.FindStringSubmatch(line)
-		if entry == nil {
-			t.Errorf("a known issue must begin with its ids, as in \"- **jobs-4, aging-3.** Text\": %s", line)
-			continue
-		}
-		for id := range strings.SplitSeq(entry[1], ", ") {
-			if listed[id] {
-				t.Errorf("README.md lists bug %s twice", id)
-			}
-			listed[id] = true
-		}
+		listed[heading[1]] = true
 	}
 	return listed
 }
