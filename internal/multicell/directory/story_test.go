@@ -139,6 +139,7 @@ func (s *story) command(verb string, args []string) {
 		s.printError(err)
 	case "begin-failover", "failover":
 		req := adminapi.FailoverRequest{Cell: args[0], MaxLoss: duration(args[1]), DryRun: slices.Contains(args, "dry-run"), Partial: slices.Contains(args, "partial")}
+		req.OthersStopped = slices.Contains(args, "others-stopped")
 		if s.failovers = append(s.failovers, begin[adminapi.Failover](s.world, MethodFailover, req)); verb == "failover" {
 			s.awaitFailovers()
 		}
