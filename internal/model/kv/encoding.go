@@ -190,6 +190,8 @@ const (
 	resultHasClock // Without an epoch.
 	resultHasSignature
 	resultDisksExhausted
+	resultCold
+	resultHasReopenings
 	resultFlags = 1<<iota - 1
 )
 
@@ -199,7 +201,8 @@ func AppendResult(b []byte, res *Result) []byte {
 		codec.Flag(res.FailedOp != 0, resultHasFailedOp) | codec.Flag(res.Now != 0, resultHasNow) |
 		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch) |
 		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter) | codec.Flag(res.Epoch == 0 && res.Clock != 0, resultHasClock) |
-		codec.Flag(res.ClockSignature != 0, resultHasSignature) | codec.Flag(res.DisksExhausted, resultDisksExhausted)
+		codec.Flag(res.ClockSignature != 0, resultHasSignature) | codec.Flag(res.DisksExhausted, resultDisksExhausted) |
+		codec.Flag(res.Cold, resultCold) | codec.Flag(res.Reopenings != 0, resultHasReopenings)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -222,6 +225,9 @@ func AppendResult(b []byte, res *Result) []byte {
 	if flags&resultHasSignature != 0 {
 		b = codec.AppendWord(b, res.ClockSignature)
 	}
+	if flags&resultHasReopenings != 0 {
+		b = codec.AppendUint(b, res.Reopenings)
+	}
 	b = codec.AppendUint(b, len(res.Items))
 	for i := range res.Items {
 		b = appendItem(b, &res.Items[i])
@@ -238,6 +244,7 @@ func ReadResult(r *codec.Reader) Result {
 		Duplicate: flags&resultDuplicate != 0,
 
 		DisksExhausted: flags&resultDisksExhausted != 0,
+		Cold:           flags&resultCold != 0,
 	}
 	if flags&resultHasFailedOp != 0 {
 		res.FailedOp = int(r.UintUpTo(MaxOps))
@@ -261,6 +268,9 @@ func ReadResult(r *codec.Reader) Result {
 	}
 	if flags&resultHasSignature != 0 {
 		res.ClockSignature = ClockSignature(r.Word())
+	}
+	if flags&resultHasReopenings != 0 {
+		res.Reopenings = uint32(r.UintUpTo(math.MaxUint32))
 	}
 	if n := r.UintUpTo(MaxScanLimit); n > 0 {
 		res.Items = make([]Item, n)

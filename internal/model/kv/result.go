@@ -127,6 +127,12 @@ type Result struct {
 	// table says so after a write too.
 	DisksExhausted bool
 
+	// Cold says that the range may be on old disks, and has not been confirmed. Only the metadata range says so.
+	Cold bool
+
+	// Reopenings counts the times that the range has gone from cold to warm. Only the ranges of the table of jobs give it.
+	Reopenings uint32
+
 	// The rest are zero in a retry record, and in a cell that stands alone, but for
 	// its Clock during a backup.
 	Epoch uint64

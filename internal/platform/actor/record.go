@@ -35,6 +35,8 @@ type Record[T any] struct {
 	version kv.Version
 	lost    bool
 
+	needsWarmth bool // See RequireWarmth.
+
 	disksExhausted bool
 }
 
@@ -88,7 +90,7 @@ func (r *Record[T]) Confirm(t *Task) error {
 	if r.lost {
 		return ErrDeposed
 	}
-	result := t.Exec(r.cell, kv.Command{Table: r.table, Ops: []kv.Op{{Kind: kv.Get, Key: r.key}}}, Timeout)
+	result := r.send(t, kv.Op{Kind: kv.Get, Key: r.key})
 	if result.Code != kv.OK {
 		return fmt.Errorf("%w: %v %s", ErrUnconfirmed, result.Code, result.Detail)
 	}
@@ -97,6 +99,17 @@ func (r *Record[T]) Confirm(t *Task) error {
 		return ErrDeposed
 	}
 	return nil
+}
+
+// RequireWarmth makes any later call lose the record if it finds the range cold. Old disks may name this owner, although
+// it has been deposed since they were copied.
+func (r *Record[T]) RequireWarmth() { r.needsWarmth = true }
+
+func (r *Record[T]) send(t *Task, ops ...kv.Op) kv.Result {
+	needsWarmth := r.needsWarmth // An earlier call may yet return what it found before the range was warm.
+	result := t.Exec(r.cell, kv.Command{Table: r.table, Ops: ops}, Timeout)
+	r.lost = r.lost || needsWarmth && result.Cold
+	return result
 }
 
 // Lost reports whether any call has ended in ErrDeposed.
@@ -116,7 +129,7 @@ func (r *Record[T]) exec(t *Task, ops ...kv.Op) (kv.Item, error) {
 	if r.lost {
 		return kv.Item{}, ErrDeposed
 	}
-	result := t.Exec(r.cell, kv.Command{Table: r.table, Ops: ops}, Timeout)
+	result := r.send(t, ops...)
 	if result.Code == kv.DiskFull {
 		r.lost = true
 		return kv.Item{}, fmt.Errorf("%w: %w", ErrDeposed, ErrDiskFull)
@@ -124,6 +137,9 @@ func (r *Record[T]) exec(t *Task, ops ...kv.Op) (kv.Item, error) {
 	if result.Code != kv.OK {
 		r.lost = true
 		return kv.Item{}, fmt.Errorf("%w: %v %s", ErrDeposed, result.Code, result.Detail)
+	}
+	if r.lost && result.Cold {
+		return kv.Item{}, ErrDeposed
 	}
 	r.disksExhausted = result.DisksExhausted
 	return result.Items[0], nil

@@ -134,7 +134,7 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 				Epoch: math.MaxUint64, Revision: math.MaxUint64, Mode: eval.Home, Source: math.MaxUint32,
 				LagLimit: wide,
 			},
-			Census: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
+			Reopenings: math.MaxUint32, Census: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
 			KeptLead: wide,
 			Replaced: eval.Replaced{Copy: math.MaxUint32, Successor: fleet.Extent{Table: math.MaxUint32, Through: wide}},
 			Outbox: eval.Outbox{
