@@ -13,6 +13,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A Grant is what the holder of a checked credential may do. The zero Grant may do nothing.
@@ -55,35 +56,21 @@ type Identity struct {
 	Generation int
 }
 
-// A Need is what a door asks of a grant.
-type Need string
-
-// The needs that concern no table in particular.
-const (
-	Anyone Need = "anyone" // Not even a token.
-	Known  Need = "known"  // Any client or task. The door asks about each table.
-	Look   Need = "look"   // Any client, for what holds no user's data: status, metrics, events.
-	Jobs   Need = "jobs"
-	Admin  Need = "admin"
-	Join   Need = "join" // A join token, or a node that renews its certificate.
-	Node   Need = "node" // Another node.
-)
-
 // May reports whether the grant meets a need.
-func (g Grant) May(need Need) bool {
+func (g Grant) May(need adminapi.Need) bool {
 	switch {
-	case need == Anyone || g.Node:
+	case need == adminapi.NeedAnyone || g.Node:
 		return true
-	case need == Known:
-		return g.Task != nil || g.May(Look)
-	case need == Look:
+	case need == adminapi.NeedKnown:
+		return g.Task != nil || g.May(adminapi.NeedLook)
+	case need == adminapi.NeedLook:
 		return slices.ContainsFunc(g.Roles, func(r Role) bool { return r != RoleJoin })
-	case need == Jobs:
+	case need == adminapi.NeedJobs:
 		return g.has(RoleJobs) || g.has(RoleAdmin)
-	case need == Admin:
+	case need == adminapi.NeedAdmin:
 		return g.has(RoleAdmin)
 	}
-	return need == Join && g.has(RoleJoin)
+	return need == adminapi.NeedJoin && g.has(RoleJoin)
 }
 
 // Tables returns the tables that the grant may use.
@@ -91,7 +78,7 @@ func (g Grant) Tables() job.TableAccess {
 	if g.Task != nil {
 		return g.Task.Tables
 	}
-	if g.May(Admin) {
+	if g.May(adminapi.NeedAdmin) {
 		return job.TableAccess{Write: []string{AllTables}}
 	}
 	var tables job.TableAccess

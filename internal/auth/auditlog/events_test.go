@@ -46,7 +46,7 @@ func TestWhatACallLeavesInTheLog(t *testing.T) {
 		Roles []string       `json:"roles"`
 		Spec  map[string]any `json:"spec"`
 	}
-	action := Action{Name: "act", Harmless: Unless(func(r request) bool { return r.DryRun })}
+	action := adminapi.Rule{Action: "act", Harmless: adminapi.Harmless(func(r request) bool { return r.DryRun })}
 	for body, want := range map[string]string{
 		`{"cell": "east-1", "max_loss_ns": 5000000000}`:              "alice: act east-1 [max_loss=5s] done\n",
 		`{"cell": "west-1"}`:                                         "alice: act west-1 [] lag_unknown\n",

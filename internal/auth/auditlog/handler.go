@@ -23,38 +23,18 @@ const (
 // noise lists the fields of requests that would tell a reader nothing.
 var noise = []string{"hash", "key", "request_id"}
 
-// An Action is a method of the admin protocol that is recorded.
-type Action struct {
-	Name string
-
-	// Begins says that the method only begins the action, so that its success is not adminapi.OutcomeDone.
-	Begins bool
-
-	// Harmless, if set, reports whether a request only asks: a dry run, say.
-	Harmless func(body []byte) bool
-}
-
-// Unless returns a test for Action.Harmless. It reads the request just as admin.Serve
-// does, so no spelling can make it harmless here and the real thing there.
-func Unless[Request any](harmless func(Request) bool) func([]byte) bool {
-	return func(body []byte) bool {
-		var request Request
-		return adminapi.DecodeRequest(body, &request) == nil && harmless(request)
-	}
-}
-
 // Serve passes a call to h, and records it.
-func (l *Log) Serve(action Action, h http.Handler, w http.ResponseWriter, r *http.Request) {
+func (l *Log) Serve(rule adminapi.Rule, h http.Handler, w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(io.LimitReader(r.Body, adminapi.MaxRequestSize)) // If this fails, so will h.
 	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), r.Body))
-	if action.Harmless != nil && action.Harmless(body) {
+	if rule.Harmless != nil && rule.Harmless(body) {
 		h.ServeHTTP(w, r)
 		return
 	}
 	subject, detail := describe(body)
-	reply := &witness{ResponseWriter: w, end: l.Begin(r.Context(), adminapi.Event{Action: action.Name, Subject: subject, Detail: detail, From: r.RemoteAddr})}
+	reply := &witness{ResponseWriter: w, end: l.Begin(r.Context(), adminapi.Event{Action: rule.Action, Subject: subject, Detail: detail, From: r.RemoteAddr})}
 	reply.success = adminapi.OutcomeDone
-	if action.Begins {
+	if rule.Begins {
 		reply.success = adminapi.OutcomeAccepted
 	}
 	h.ServeHTTP(reply, r)

@@ -31,9 +31,9 @@ type trade struct {
 
 // Handle adds the log's methods to mux. The caller checks who may call them.
 func (l *Log) Handle(mux *http.ServeMux) {
+	adminapi.Handle(mux, adminapi.MethodEvents.Serve(l.List))
 	for method, h := range map[string]http.Handler{
-		adminapi.MethodEvents: adminapi.Serve(l.List),
-		methodTrade:           adminapi.ServeUpTo(gossip.MaxMessageSize, l.trade),
+		methodTrade: adminapi.ServeUpTo(gossip.MaxMessageSize, l.trade),
 		methodNewest: adminapi.Serve(func(_ context.Context, req adminapi.EventsRequest) ([]adminapi.Event, error) {
 			return newest(l.book.all(), req), nil
 		}),

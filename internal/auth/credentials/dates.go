@@ -36,7 +36,7 @@ func (w *Warden) hasExpired(ctx context.Context, papers *ca.Papers) (bool, error
 		var refused atomic.Bool
 		accepted, _ := gossip.Each(others, func(addr string) error {
 			var answer hearing
-			err := caller.Call(ctx, gossip.Patience, addr, MethodTell, telling{}, &answer)
+			err := caller.Call(ctx, gossip.Patience, addr, MethodTell.Name, telling{}, &answer)
 			w.reportedTime.add(answer.Now)
 			if isRefusal(err) {
 				refused.Store(true)

@@ -21,7 +21,7 @@ import (
 
 // MethodCertify is how a node gets a certificate: its first with a join token, and
 // each later one with the last.
-const MethodCertify = "certify"
+var MethodCertify = adminapi.Declare[ca.Request, certification]("certify", adminapi.NeedJoin).Logged("node join")
 
 // signingPatience leaves a signer that has just started the time to catch up.
 const signingPatience = 3 * gossip.Patience
@@ -136,7 +136,7 @@ func (w *Warden) enrol(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, signingPatience)
 			defer cancel()
 			web := adminapi.WithinFleet(adminapi.HTTPFor(w.cfg.JoinToken), w.cfg.Member)
-			return adminapi.Client{Addr: addr, Token: w.cfg.JoinToken, HTTP: web}.Call(ctx, MethodCertify, req, reply)
+			return adminapi.Client{Addr: addr, Token: w.cfg.JoinToken, HTTP: web}.Call(ctx, MethodCertify.Name, req, reply)
 		})
 		if err == nil || errors.Is(err, errTurnedDown) {
 			return err
@@ -218,7 +218,7 @@ func (w *Warden) renew(ctx context.Context) error {
 		err = w.signOwn(papers.Identity().Generation)
 	default:
 		err = w.askSigners(func(addr string, req ca.Request, reply *certification) error {
-			return w.caller.Call(ctx, signingPatience, addr, MethodCertify, req, reply)
+			return w.caller.Call(ctx, signingPatience, addr, MethodCertify.Name, req, reply)
 		})
 	}
 	if now := w.cfg.Now(); err != nil && ctx.Err() == nil && now.Sub(w.warned) >= time.Hour {

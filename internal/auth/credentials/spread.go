@@ -15,7 +15,7 @@ import (
 )
 
 // MethodTell is how nodes pass the keyring on.
-const MethodTell = "keyring"
+var MethodTell = adminapi.Declare[telling, hearing]("keyring", adminapi.NeedNode)
 
 // firstPartners is how many of its cell a node asks as it starts.
 const firstPartners = 5
@@ -62,7 +62,7 @@ func (w *Warden) tell(ctx context.Context, addr string, t telling) (h hearing, e
 		patience *= 2
 	}
 	papers := w.papers.Load()
-	err = w.caller.Call(ctx, patience, addr, MethodTell, t, &h)
+	err = w.caller.Call(ctx, patience, addr, MethodTell.Name, t, &h)
 	w.reportedTime.add(h.Now)
 	if e, ok := errors.AsType[*adminapi.Error](err); ok && e.Code == adminapi.CodeRemoved {
 		w.rebuffed.Store(papers)

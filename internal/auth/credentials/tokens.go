@@ -18,17 +18,15 @@ var errTooMany = adminapi.Errorf(adminapi.Refused, "too_many_tokens", "the fleet
 
 // Handle adds the warden's methods to mux. The caller checks who may call them.
 func (w *Warden) Handle(mux *http.ServeMux) {
-	for method, h := range map[string]http.Handler{
-		adminapi.MethodCreateToken: adminapi.Serve(w.createToken),
-		adminapi.MethodRevokeToken: adminapi.Serve(w.revokeToken),
-		adminapi.MethodRevokeTasks: adminapi.Serve(w.revokeTasks),
-		adminapi.MethodRevokeNode:  adminapi.Serve(w.revokeNode),
-		adminapi.MethodTokens:      adminapi.Serve(w.listTokens),
-		MethodCertify:              adminapi.Serve(w.certify),
-		MethodTell:                 adminapi.ServeUpTo(gossip.MaxMessageSize, w.hear),
-	} {
-		mux.Handle("POST "+adminapi.PathPrefix+method, h)
-	}
+	adminapi.Handle(mux,
+		adminapi.MethodCreateToken.Serve(w.createToken),
+		adminapi.MethodRevokeToken.Serve(w.revokeToken),
+		adminapi.MethodRevokeTasks.Serve(w.revokeTasks),
+		adminapi.MethodRevokeNode.Serve(w.revokeNode),
+		adminapi.MethodTokens.Serve(w.listTokens),
+		MethodCertify.Serve(w.certify),
+		MethodTell.ServeUpTo(gossip.MaxMessageSize, w.hear),
+	)
 }
 
 func (w *Warden) createToken(ctx context.Context, req adminapi.TokenRequest) (adminapi.TokenChange, error) {
@@ -134,7 +132,7 @@ func (w *Warden) revokeNode(ctx context.Context, req adminapi.TokenName) (change
 
 var errNodeName = adminapi.Errorf(adminapi.Invalid, "bad_request", "a node is named as CELL/NODE, in at most 128 bytes and with no spaces")
 
-func (w *Warden) listTokens(context.Context, struct{}) ([]adminapi.Token, error) {
+func (w *Warden) listTokens(context.Context, adminapi.None) ([]adminapi.Token, error) {
 	tokens := []adminapi.Token{}
 	for _, r := range w.byAge() {
 		tokens = append(tokens, w.describe(r))

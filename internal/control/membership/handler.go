@@ -9,33 +9,42 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-type none = *struct{}
+type none = adminapi.None
 
 // Handler serves everything under admin.PathPrefix: what operators call, and
 // what members call on each other. The caller checks the token.
 func (m *Member) Handler() http.Handler {
 	mux := http.NewServeMux()
-	anyNode := func(method string, h http.Handler) { mux.Handle("POST "+adminapi.PathPrefix+method, h) }
-	member := func(method string, h http.Handler) { anyNode(method, m.onceJoined(h)) }
-	peer := func(method string, h http.Handler) { member(inCell("{cell}", method), h) }
+	member := func(routes ...adminapi.Route) {
+		for _, route := range routes {
+			route.Handler = m.onceJoined(route.Handler)
+			adminapi.Handle(mux, route)
+		}
+	}
+	peer := func(method string, h http.Handler) {
+		member(adminapi.Route{Name: inCell("{cell}", method), Handler: h})
+	}
 
-	anyNode("init", adminapi.Serve(func(ctx context.Context, _ none) (none, error) { return nil, m.found(ctx) }))
-	anyNode("usage", adminapi.Serve(m.usage))
-	anyNode("greet", adminapi.Serve(m.answerGreeting))
-	anyNode("latest-process", adminapi.Serve(m.answerAboutProcess))
-	anyNode("probe", adminapi.Serve(m.answerProbe))
-
-	member("status", adminapi.Serve(func(ctx context.Context, _ adminapi.StatusRequest) (adminapi.Status, error) { return m.Status(ctx) }))
-	member("ranges", adminapi.Serve(m.ranges))
-	member("readiness", adminapi.Serve(m.readiness))
-	member("tables", adminapi.Serve(m.tables))
-	member("create-table", adminapi.Serve(m.createTable))
-	member(adminapi.MethodCheckTables, forward[adminapi.CheckTablesRequest](m, adminapi.MethodCheckTables))
-	member("drain", forward[adminapi.DrainRequest](m, "drain"))
-	member("remove", adminapi.Serve(m.remove))
-	member("maintain", forward[adminapi.MaintenanceRequest](m, "maintain"))
-	member("waits", adminapi.Serve(m.waits))
-	member("trust", adminapi.Serve(m.trust))
+	adminapi.Handle(mux,
+		adminapi.MethodInit.Serve(func(ctx context.Context, _ none) (none, error) { return nil, m.found(ctx) }),
+		adminapi.MethodUsage.Serve(m.usage),
+		adminapi.Route{Name: "greet", Handler: adminapi.Serve(m.answerGreeting)},
+		adminapi.Route{Name: "latest-process", Handler: adminapi.Serve(m.answerAboutProcess)},
+		adminapi.Route{Name: "probe", Handler: adminapi.Serve(m.answerProbe)},
+	)
+	member(
+		adminapi.MethodStatus.Serve(func(ctx context.Context, _ adminapi.StatusRequest) (adminapi.Status, error) { return m.Status(ctx) }),
+		adminapi.MethodRanges.Serve(m.ranges),
+		adminapi.MethodReadiness.Serve(m.readiness),
+		adminapi.MethodTables.Serve(m.tables),
+		adminapi.MethodCreateTable.Serve(m.createTable),
+		forward(m, adminapi.MethodCheckTables),
+		forward(m, adminapi.MethodDrain),
+		adminapi.MethodRemove.Serve(m.remove),
+		forward(m, adminapi.MethodMaintain),
+		adminapi.MethodWaits.Serve(m.waits),
+		adminapi.MethodTrust.Serve(m.trust),
+	)
 
 	peer("join", adminapi.Serve(m.answerJoin))
 	peer("cached-map", adminapi.Serve(func(_ context.Context, since uint64) (*cell.Delta, error) { return m.Map().Since(since), nil }))
@@ -71,8 +80,9 @@ func (m *Member) errNotJoined() error {
 	return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotJoined, "%s has not joined cell %s yet; if the cell is new, run `cellstone cell init`", m.cfg.Name, m.cfg.Cell)
 }
 
-func forward[Request any](m *Member, method string) http.Handler {
-	return adminapi.Serve(func(ctx context.Context, request Request) (none, error) {
-		return nil, m.askSteward(ctx, patiently, method, request, nil)
+// forward serves a method by passing it to the cell controller under the same name.
+func forward[Request any](m *Member, method adminapi.Method[Request, none]) adminapi.Route {
+	return method.Serve(func(ctx context.Context, request Request) (none, error) {
+		return nil, m.askSteward(ctx, patiently, method.Name, request, nil)
 	})
 }

@@ -39,7 +39,7 @@ func (m *Member) stewardMethods() map[string]http.Handler {
 		"status": look(m, func(c core, now time.Time, _ none) adminapi.Status { return c.Status(now, true) }),
 		"ranges": look(m, func(c core, now time.Time, _ none) []adminapi.RangeStatus { return c.Ranges(now) }),
 
-		adminapi.MethodCheckTables: change(m, func(c core, now time.Time, req adminapi.CheckTablesRequest) (*cell.Delta, error) {
+		adminapi.MethodCheckTables.Name: change(m, func(c core, now time.Time, req adminapi.CheckTablesRequest) (*cell.Delta, error) {
 			for _, spec := range req.Tables {
 				if _, err := c.CreateTable(now, spec); err != nil {
 					return nil, err
@@ -48,10 +48,10 @@ func (m *Member) stewardMethods() map[string]http.Handler {
 			return nil, nil // The changes that CreateTable proposes are discarded.
 		}),
 
-		"create-table": change(m, core.CreateTable),
-		"maintain":     change(m, core.Maintain),
-		"drain":        change(m, func(c core, _ time.Time, req adminapi.DrainRequest) (*cell.Delta, error) { return c.Drain(req) }),
-		"remove":       change(m, func(c core, _ time.Time, req adminapi.RemoveRequest) (*cell.Delta, error) { return c.Remove(req) }),
+		"create-table":               change(m, core.CreateTable),
+		adminapi.MethodMaintain.Name: change(m, core.Maintain),
+		adminapi.MethodDrain.Name:    change(m, func(c core, _ time.Time, req adminapi.DrainRequest) (*cell.Delta, error) { return c.Drain(req) }),
+		"remove":                     change(m, func(c core, _ time.Time, req adminapi.RemoveRequest) (*cell.Delta, error) { return c.Remove(req) }),
 	}
 }
 

@@ -99,10 +99,10 @@ func TestALaterFormatIsNotCalledDamage(t *testing.T) {
 type layoutOnly Layout
 
 func (l layoutOnly) Call(_ context.Context, method string, _, reply any) error {
-	if method == adminapi.MethodCheckTables {
+	if method == adminapi.MethodCheckTables.Name {
 		return nil
 	}
-	if method != MethodLayout {
+	if method != MethodLayout.Name {
 		return adminapi.Errorf(adminapi.Invalid, "unexpected", "%s", method)
 	}
 	text, _ := json.Marshal(l)

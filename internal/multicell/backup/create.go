@@ -34,7 +34,7 @@ func Create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if _, err := call[struct{}](ctx, f, MethodEnd, Named{m.ID}); err != nil {
+	if _, err := call(ctx, f, MethodEnd, Named{m.ID}); err != nil {
 		o.Notice("The backup is whole, but the event log may show only that it began.")
 	}
 	return m, nil
@@ -43,7 +43,7 @@ func Create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, error) {
 	c := &cut{fleet: f, backup: rand.Uint64()}
 	m := &Manifest{ID: fmt.Sprintf("%016x", c.backup)}
-	layout, err := call[Layout](ctx, f, MethodLayout, nil)
+	layout, err := call(ctx, f, MethodLayout, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 	if layout.Restoring != "" {
 		o.Notice(fmt.Sprintf("The restore of backup %s has not finished, so its tables may lack keys.", layout.Restoring))
 	}
-	if _, err := call[struct{}](ctx, f, MethodBegin, Named{m.ID}); err != nil {
+	if _, err := call(ctx, f, MethodBegin, Named{m.ID}); err != nil {
 		return nil, err
 	}
 	defer c.release(ctx)
@@ -70,7 +70,7 @@ func create(ctx context.Context, f Fleet, dir string, o Options) (*Manifest, err
 		}
 		// Nothing has been read yet.
 		o.Notice("A table has just been created, so the backup is taking a later cut.")
-		layout, err = call[Layout](ctx, f, MethodLayout, nil)
+		layout, err = call(ctx, f, MethodLayout, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -67,7 +67,7 @@ func (c *cut) checkTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	layout, err := call[Layout](ctx, c.fleet, MethodLayout, nil)
+	layout, err := call(ctx, c.fleet, MethodLayout, nil)
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ const suspectMoveAfter = 3 * time.Second
 
 func hasMoved(ctx context.Context, f Fleet, p Part) bool {
 	var layout Layout
-	if f.Call(ctx, MethodLayout, nil, &layout) != nil {
+	if f.Call(ctx, MethodLayout.Name, nil, &layout) != nil {
 		return false
 	}
 	now, ok := layout.partAt(p.Table, p.Bounds.First)

@@ -58,13 +58,13 @@ func (f *failingFleet) Call(_ context.Context, method string, request, reply any
 	req, _ := request.(StepRequest)
 	f.before(method, req.Step.Verb)
 	switch method {
-	case MethodLayout:
+	case MethodLayout.Name:
 		*reply.(*Layout) = Layout{Tables: []adminapi.TableSpec{{Name: "t"}}, Parts: []Part{f.part()}, Restoring: f.restoring}
-	case MethodBeginRestore:
+	case MethodBeginRestore.Name:
 		f.restoring = request.(Named).Backup
-	case MethodEndRestore:
+	case MethodEndRestore.Name:
 		f.restoring = ""
-	case MethodStep:
+	case MethodStep.Name:
 		if req.Cell != f.part().Cell {
 			return errors.New("the cell does not answer")
 		}
@@ -258,7 +258,7 @@ func (f *growingFleet) Call(_ context.Context, method string, request, reply any
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.calls = append(f.calls, method)
-	if method == MethodLayout {
+	if method == MethodLayout.Name {
 		layout := reply.(*Layout)
 		for i, name := range f.tables {
 			layout.Tables = append(layout.Tables, adminapi.TableSpec{Name: name})
@@ -305,7 +305,7 @@ func TestOnlyAWholeBackupIsReportedAsCreated(t *testing.T) {
 	for _, fails := range []bool{false, true} {
 		f := &growingFleet{tables: []string{"old"}, losesCut: fails}
 		_, err := Create(t.Context(), f, t.TempDir(), quiet)
-		if reported := slices.Contains(f.calls, MethodEnd); (err != nil) != fails || reported == fails {
+		if reported := slices.Contains(f.calls, MethodEnd.Name); (err != nil) != fails || reported == fails {
 			t.Errorf("the backup gave %v, and made the calls %q", err, f.calls)
 		}
 	}

@@ -20,18 +20,18 @@ import (
 )
 
 // A Fleet takes calls of the admin protocol, many at once.
-type Fleet interface {
-	Call(ctx context.Context, method string, request, reply any) error
-}
+type Fleet = adminapi.Caller
 
 // The methods of the admin protocol that are for this package.
-const (
-	MethodLayout       = "backup-layout"
-	MethodStep         = "backup-step"
-	MethodBegin        = "backup-begin" // It only tells the event log.
-	MethodEnd          = "backup-end"   // So does this one, once the backup is whole.
-	MethodBeginRestore = "restore-begin"
-	MethodEndRestore   = "restore-end"
+var (
+	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin)
+	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin)
+	MethodBeginRestore = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Begins("backup restore")
+	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Logged("backup restored")
+
+	// These two only tell the event log. The second is called once the backup is whole.
+	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedAdmin).Begins("backup create")
+	MethodEnd   = adminapi.Declare[Named, adminapi.None]("backup-end", adminapi.NeedAdmin).Logged("backup created")
 )
 
 // A Layout says where a fleet's keys are served.
@@ -145,15 +145,15 @@ func isFinal(err error) bool {
 	return true
 }
 
-func call[Reply any](ctx context.Context, f Fleet, method string, request any) (reply Reply, err error) {
-	err = persist(ctx, f, method, func(ctx context.Context) error { return f.Call(ctx, method, request, &reply) })
+func call[Request, Reply any](ctx context.Context, f Fleet, method adminapi.Method[Request, Reply], request Request) (reply Reply, err error) {
+	err = persist(ctx, f, method.Name, func(ctx context.Context) error { return f.Call(ctx, method.Name, request, &reply) })
 	return reply, err
 }
 
 // step makes one attempt at the range that holds the start of a part.
 func step(ctx context.Context, f Fleet, p Part, s eval.Step, rows []byte) (reply StepReply, err error) {
 	s.Bounds = p.Bounds
-	if err := f.Call(ctx, MethodStep, StepRequest{Cell: p.Cell, Step: s, Rows: rows}, &reply); err != nil {
+	if err := f.Call(ctx, MethodStep.Name, StepRequest{Cell: p.Cell, Step: s, Rows: rows}, &reply); err != nil {
 		return reply, err
 	}
 	switch reply.Verdict {

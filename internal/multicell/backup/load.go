@@ -68,7 +68,7 @@ func (r *Restore) loadAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		layout, err := call[Layout](ctx, r.fleet, MethodLayout, nil)
+		layout, err := call(ctx, r.fleet, MethodLayout, nil)
 		if err != nil {
 			return err
 		}
@@ -259,7 +259,7 @@ func (r *Restore) locate(ctx context.Context, table string, at keyspace.Position
 	defer r.mu.Unlock()
 	if doubted && time.Since(r.learned) > layoutLasts {
 		var layout Layout
-		if r.fleet.Call(ctx, MethodLayout, nil, &layout) == nil { // If not, the old one may still do.
+		if r.fleet.Call(ctx, MethodLayout.Name, nil, &layout) == nil { // If not, the old one may still do.
 			r.layout = layout
 		}
 		r.learned = time.Now()

@@ -36,7 +36,7 @@ func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err 
 	if r.Manifest, err = Verify(ctx, dir, o); err != nil {
 		return nil, err
 	}
-	if r.layout, err = call[Layout](ctx, f, MethodLayout, nil); err != nil {
+	if r.layout, err = call(ctx, f, MethodLayout, nil); err != nil {
 		return nil, err
 	}
 	switch r.layout.Restoring {
@@ -52,7 +52,7 @@ func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err 
 	}
 	if err == nil && len(r.Creates) > 0 {
 		// Only those who would create the tables know whether there are nodes for them.
-		_, err = call[struct{}](ctx, f, adminapi.MethodCheckTables, adminapi.CheckTablesRequest{Tables: r.Creates})
+		_, err = call(ctx, f, adminapi.MethodCheckTables, adminapi.CheckTablesRequest{Tables: r.Creates})
 	}
 	return r, err
 }
@@ -147,7 +147,7 @@ func (r *Restore) Run(ctx context.Context) error {
 		}
 	}
 	// From here on, the fleet knows that the keys in those tables are this backup's.
-	refused, err := change(ctx, r.fleet, MethodBeginRestore, Named{r.Manifest.ID})
+	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, Named{r.Manifest.ID})
 	if len(r.Creates) == 0 && refused {
 		return err
 	}
@@ -157,7 +157,7 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
-	if _, err := call[struct{}](ctx, r.fleet, MethodEndRestore, Named{r.Manifest.ID}); err != nil {
+	if _, err := call(ctx, r.fleet, MethodEndRestore, Named{r.Manifest.ID}); err != nil {
 		return fmt.Errorf("%w: %w: %w", ErrInterrupted, ErrEndUnconfirmed, err)
 	}
 	return nil

@@ -2,7 +2,9 @@
 // asks it. The protocol is JSON over HTTP, and any node answers.
 package adminapi
 
-import "github.com/cellstone/cellstone/internal/model/cell"
+import (
+	"github.com/cellstone/cellstone/internal/model/cell"
+)
 
 // A NodeState is the cell's judgment of a node.
 type NodeState string
@@ -154,8 +156,8 @@ type TableSpec struct {
 	LagLimit  Millis   `json:"lag_limit_ms,omitempty"` // Zero for none.
 }
 
-// MethodCheckTables takes a CheckTablesRequest. It fails as creating those tables would, and changes nothing.
-const MethodCheckTables = "check-tables"
+// MethodCheckTables fails as creating the tables would, and changes nothing.
+var MethodCheckTables = Declare[CheckTablesRequest, None]("check-tables", NeedAdmin)
 
 // A CheckTablesRequest lists tables that the caller means to create.
 type CheckTablesRequest struct {

@@ -70,8 +70,24 @@ type Client struct {
 	HTTP  *http.Client // Nil for the default.
 }
 
+// The methods about one cell, its nodes and its tables.
+var (
+	MethodInit        = Declare[None, None]("init", NeedAdmin).Logged("cell init")
+	MethodStatus      = Declare[StatusRequest, Status]("status", NeedLook)
+	MethodRanges      = Declare[None, []RangeStatus]("ranges", NeedLook)
+	MethodTables      = Declare[None, []TableSpec]("tables", NeedLook)
+	MethodCreateTable = Declare[TableSpec, None]("create-table", NeedAdmin).Logged("table create")
+	MethodUsage       = Declare[None, Usage]("usage", NeedLook)
+	MethodReadiness   = Declare[None, Readiness]("readiness", NeedLook)
+	MethodDrain       = Declare[DrainRequest, None]("drain", NeedAdmin).Begins("node drain")
+	MethodRemove      = Declare[RemoveRequest, None]("remove", NeedAdmin).Logged("node remove")
+	MethodMaintain    = Declare[MaintenanceRequest, None]("maintain", NeedAdmin).Logged("maintenance")
+	MethodTrust       = Declare[TrustRequest, None]("trust", NeedAdmin).Logged("node trust")
+	MethodWaits       = Declare[TrustRequest, []Problem]("waits", NeedLook)
+)
+
 // Init founds a cell on this node, unless the node is already in one.
-func (c Client) Init(ctx context.Context) error { return c.Call(ctx, "init", nil, nil) }
+func (c Client) Init(ctx context.Context) error { return MethodInit.Do(ctx, c, nil) }
 
 // A Scope says how much of a fleet a status covers. They are all the same to a
 // cell that stands alone.
@@ -96,38 +112,33 @@ type StatusRequest struct {
 func (c Client) Status(ctx context.Context) (Status, error) { return c.statusOf(ctx, WholeFleet) }
 
 // StatusWithSpans is Status, and also lists the spans that its streams carry.
-func (c Client) StatusWithSpans(ctx context.Context) (status Status, err error) {
-	err = c.Call(ctx, "status", StatusRequest{Spans: true}, &status)
-	return status, err
+func (c Client) StatusWithSpans(ctx context.Context) (Status, error) {
+	return MethodStatus.Call(ctx, c, StatusRequest{Spans: true})
 }
 
-func (c Client) statusOf(ctx context.Context, scope Scope) (status Status, err error) {
-	err = c.Call(ctx, "status", StatusRequest{Scope: scope}, &status)
-	return status, err
+func (c Client) statusOf(ctx context.Context, scope Scope) (Status, error) {
+	return MethodStatus.Call(ctx, c, StatusRequest{Scope: scope})
 }
 
 // Ranges lists every range of the node's own cell.
-func (c Client) Ranges(ctx context.Context) (ranges []RangeStatus, err error) {
-	err = c.Call(ctx, "ranges", nil, &ranges)
-	return ranges, err
+func (c Client) Ranges(ctx context.Context) ([]RangeStatus, error) {
+	return MethodRanges.Call(ctx, c, nil)
 }
 
 // Tables lists every table.
-func (c Client) Tables(ctx context.Context) (tables []TableSpec, err error) {
-	err = c.Call(ctx, "tables", nil, &tables)
-	return tables, err
+func (c Client) Tables(ctx context.Context) ([]TableSpec, error) {
+	return MethodTables.Call(ctx, c, nil)
 }
 
 // CreateTable returns once the table serves. It succeeds if the same table
 // exists already.
 func (c Client) CreateTable(ctx context.Context, spec TableSpec) error {
-	return c.Call(ctx, "create-table", spec, nil)
+	return MethodCreateTable.Do(ctx, c, spec)
 }
 
 // Usage describes the process that answers.
-func (c Client) Usage(ctx context.Context) (usage Usage, err error) {
-	err = c.Call(ctx, "usage", nil, &usage)
-	return usage, err
+func (c Client) Usage(ctx context.Context) (Usage, error) {
+	return MethodUsage.Call(ctx, c, nil)
 }
 
 // Readiness says whether a node, and those that share a range with it, could each be stopped.
@@ -138,8 +149,7 @@ type Readiness struct {
 
 // Ready fails unless the node that answers has this name, and its Readiness waits for nothing.
 func (c Client) Ready(ctx context.Context, name string) error {
-	var r Readiness
-	switch err := c.Call(ctx, "readiness", nil, &r); {
+	switch r, err := MethodReadiness.Call(ctx, c, nil); {
 	case err != nil:
 		return err
 	case r.Node != name:
@@ -158,7 +168,7 @@ type DrainRequest struct {
 
 // Drain starts to move every replica off a node. Status shows the progress.
 func (c Client) Drain(ctx context.Context, req DrainRequest) error {
-	return c.Call(ctx, "drain", req, nil)
+	return MethodDrain.Do(ctx, c, req)
 }
 
 // RemoveRequest names a node to forget.
@@ -168,7 +178,7 @@ type RemoveRequest struct {
 
 // Remove forgets a node for good. It is refused while the node has replicas.
 func (c Client) Remove(ctx context.Context, req RemoveRequest) error {
-	return c.Call(ctx, "remove", req, nil)
+	return MethodRemove.Do(ctx, c, req)
 }
 
 // MaintenanceRequest announces that a domain will be away.
@@ -179,13 +189,13 @@ type MaintenanceRequest struct {
 
 // Maintain moves leaders off a domain, and holds back the repair of its nodes.
 func (c Client) Maintain(ctx context.Context, req MaintenanceRequest) error {
-	return c.Call(ctx, "maintain", req, nil)
+	return MethodMaintain.Do(ctx, c, req)
 }
 
 // Trust tells this node's waiting replicas to trust their disk without the
 // word of the peers that they wait for. If the disk is old, writes are lost.
 func (c Client) Trust(ctx context.Context, req TrustRequest) error {
-	return c.Call(ctx, "trust", req, nil)
+	return MethodTrust.Do(ctx, c, req)
 }
 
 // TrustRequest names the node that is meant, because another may have taken over its address. A field that is empty
@@ -196,9 +206,8 @@ type TrustRequest struct {
 }
 
 // Waits lists what Trust would end on this node.
-func (c Client) Waits(ctx context.Context, req TrustRequest) (waits []Problem, _ error) {
-	err := c.Call(ctx, "waits", req, &waits)
-	return waits, err
+func (c Client) Waits(ctx context.Context, req TrustRequest) ([]Problem, error) {
+	return MethodWaits.Call(ctx, c, req)
 }
 
 // Call posts request to a method, and decodes the reply unless it is nil.

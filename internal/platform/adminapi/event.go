@@ -47,10 +47,9 @@ type EventList struct {
 }
 
 // MethodEvents lists events.
-const MethodEvents = "events"
+var MethodEvents = Declare[EventsRequest, EventList]("events", NeedLook)
 
 // Events lists the events of the whole fleet.
-func (c Client) Events(ctx context.Context, req EventsRequest) (list EventList, err error) {
-	err = c.Call(ctx, MethodEvents, req, &list)
-	return list, err
+func (c Client) Events(ctx context.Context, req EventsRequest) (EventList, error) {
+	return MethodEvents.Call(ctx, c, req)
 }

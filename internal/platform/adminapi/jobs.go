@@ -9,6 +9,16 @@ import (
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
+// The methods about jobs.
+var (
+	MethodSubmitJob = Declare[SubmitRequest, Acceptance]("submit-job", NeedJobs).Begins("job run")
+	MethodJobStatus = Declare[JobRequest, JobStatus]("job-status", NeedJobs) // A spec may hold secrets.
+	MethodJobs      = Declare[JobsRequest, JobList]("jobs", NeedLook)
+	MethodStopJob   = Declare[JobRequest, None]("stop-job", NeedJobs).Begins("job stop")
+	MethodScaleJob  = Declare[ScaleRequest, None]("scale-job", NeedJobs).Begins("job scale")
+	MethodLookup    = Declare[LookupRequest, Lookup]("lookup", NeedKnown) // The one method that a task's own token may call.
+)
+
 // The codes of refusals about jobs.
 const (
 	CodeUnknownJob  = "unknown_job"
@@ -60,9 +70,8 @@ const (
 )
 
 // SubmitJob returns once the job is accepted.
-func (c Client) SubmitJob(ctx context.Context, req SubmitRequest) (accepted Acceptance, err error) {
-	err = c.Call(ctx, "submit-job", req, &accepted)
-	return accepted, err
+func (c Client) SubmitJob(ctx context.Context, req SubmitRequest) (Acceptance, error) {
+	return MethodSubmitJob.Call(ctx, c, req)
 }
 
 // JobSummary is a job without its tasks.
@@ -169,9 +178,8 @@ type JobRequest struct {
 }
 
 // JobPage describes a job and the tasks from an index on, a thousand at most.
-func (c Client) JobPage(ctx context.Context, req JobRequest) (status JobStatus, err error) {
-	err = c.Call(ctx, "job-status", req, &status)
-	return status, err
+func (c Client) JobPage(ctx context.Context, req JobRequest) (JobStatus, error) {
+	return MethodJobStatus.Call(ctx, c, req)
 }
 
 // JobStatus describes a job and all its tasks.
@@ -200,8 +208,8 @@ type JobList struct {
 // Jobs lists every job.
 func (c Client) Jobs(ctx context.Context) (all JobList, err error) {
 	for req := (JobsRequest{}); ; {
-		var page JobList
-		if err := c.Call(ctx, "jobs", req, &page); err != nil {
+		page, err := MethodJobs.Call(ctx, c, req)
+		if err != nil {
 			return all, err
 		}
 		all.Jobs, all.Silent = append(all.Jobs, page.Jobs...), page.Silent
@@ -213,7 +221,7 @@ func (c Client) Jobs(ctx context.Context) (all JobList, err error) {
 
 // StopJob returns once the stop is on record. The tasks then get notice.
 func (c Client) StopJob(ctx context.Context, name string) error {
-	return c.Call(ctx, "stop-job", JobRequest{Name: name}, nil)
+	return MethodStopJob.Do(ctx, c, JobRequest{Name: name})
 }
 
 // ScaleRequest sets the number of a service's tasks.
@@ -224,11 +232,8 @@ type ScaleRequest struct {
 
 // ScaleJob returns once the new count is on record.
 func (c Client) ScaleJob(ctx context.Context, req ScaleRequest) error {
-	return c.Call(ctx, "scale-job", req, nil)
+	return MethodScaleJob.Do(ctx, c, req)
 }
-
-// MethodLookup is the one method that a task's own token may call.
-const MethodLookup = "lookup"
 
 // LookupRequest asks where a job's healthy tasks listen.
 type LookupRequest struct {
@@ -251,7 +256,6 @@ type Endpoint struct {
 }
 
 // Lookup asks every cell, so it needs neither the directory nor the job's home.
-func (c Client) Lookup(ctx context.Context, req LookupRequest) (found Lookup, err error) {
-	err = c.Call(ctx, MethodLookup, req, &found)
-	return found, err
+func (c Client) Lookup(ctx context.Context, req LookupRequest) (Lookup, error) {
+	return MethodLookup.Call(ctx, c, req)
 }

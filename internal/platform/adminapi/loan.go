@@ -5,6 +5,14 @@ import (
 	"time"
 )
 
+// The methods about loans.
+var (
+	MethodCreateLoan = Declare[LoanRequest, Loan]("create-loan", NeedAdmin).Begins("loan create")
+	MethodReturnLoan = Declare[LoanName, Loan]("return-loan", NeedAdmin).Begins("loan return")
+	MethodLoan       = Declare[LoanName, Loan]("loan", NeedLook)
+	MethodLoans      = Declare[None, []Loan]("loans", NeedLook)
+)
+
 // LoanRequest asks that nodes of one pool work for another for a time.
 type LoanRequest struct {
 	Name  string `json:"name"`
@@ -67,25 +75,21 @@ type LoanName struct {
 
 // CreateLoan returns once the loan is recorded; the fleet does the rest. It
 // succeeds if the same loan is open already.
-func (c Client) CreateLoan(ctx context.Context, req LoanRequest) (loan Loan, err error) {
-	err = c.Call(ctx, "create-loan", req, &loan)
-	return loan, err
+func (c Client) CreateLoan(ctx context.Context, req LoanRequest) (Loan, error) {
+	return MethodCreateLoan.Call(ctx, c, req)
 }
 
 // ReturnLoan starts to give a loan's nodes back.
-func (c Client) ReturnLoan(ctx context.Context, name string) (loan Loan, err error) {
-	err = c.Call(ctx, "return-loan", LoanName{name}, &loan)
-	return loan, err
+func (c Client) ReturnLoan(ctx context.Context, name string) (Loan, error) {
+	return MethodReturnLoan.Call(ctx, c, LoanName{name})
 }
 
 // Loan describes one loan.
-func (c Client) Loan(ctx context.Context, name string) (loan Loan, err error) {
-	err = c.Call(ctx, "loan", LoanName{name}, &loan)
-	return loan, err
+func (c Client) Loan(ctx context.Context, name string) (Loan, error) {
+	return MethodLoan.Call(ctx, c, LoanName{name})
 }
 
 // Loans lists the open loans and the latest that have ended, oldest first.
-func (c Client) Loans(ctx context.Context) (loans []Loan, err error) {
-	err = c.Call(ctx, "loans", nil, &loans)
-	return loans, err
+func (c Client) Loans(ctx context.Context) ([]Loan, error) {
+	return MethodLoans.Call(ctx, c, nil)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // MethodOutput is answered by each node for the tasks that it has run.
-const MethodOutput = "task-output"
+var MethodOutput = Declare[OutputRequest, OutputPage]("task-output", NeedJobs)
 
 // OutputRequest asks a node for what a job's tasks have printed there.
 type OutputRequest struct {
@@ -48,7 +48,6 @@ type OutputLine struct {
 }
 
 // Output returns the next page of what a job's tasks have printed on this node.
-func (c Client) Output(ctx context.Context, req OutputRequest) (page OutputPage, err error) {
-	err = c.Call(ctx, MethodOutput, req, &page)
-	return page, err
+func (c Client) Output(ctx context.Context, req OutputRequest) (OutputPage, error) {
+	return MethodOutput.Call(ctx, c, req)
 }

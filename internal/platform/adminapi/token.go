@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// The methods for tokens.
-const (
-	MethodCreateToken = "create-token"
-	MethodRevokeToken = "revoke-token"
-	MethodRevokeTasks = "revoke-tasks"
-	MethodRevokeNode  = "revoke-node"
-	MethodTokens      = "tokens"
+// The methods about tokens.
+var (
+	MethodCreateToken = Declare[TokenRequest, TokenChange]("create-token", NeedAdmin).Logged("token create")
+	MethodRevokeToken = Declare[TokenName, TokenChange]("revoke-token", NeedAdmin).Logged("token revoke")
+	MethodRevokeTasks = Declare[TokenName, TokenChange]("revoke-tasks", NeedAdmin).Logged("token revoke --job")
+	MethodRevokeNode  = Declare[TokenName, TokenChange]("revoke-node", NeedAdmin).Logged("token revoke --node")
+	MethodTokens      = Declare[None, []Token]("tokens", NeedAdmin)
 )
 
 // CodeRemoved is the answer to a node that was removed from the fleet.
@@ -52,32 +52,27 @@ type TokenChange struct {
 }
 
 // CreateToken returns once every node that answers accepts the token.
-func (c Client) CreateToken(ctx context.Context, req TokenRequest) (change TokenChange, err error) {
-	err = c.Call(ctx, MethodCreateToken, req, &change)
-	return change, err
+func (c Client) CreateToken(ctx context.Context, req TokenRequest) (TokenChange, error) {
+	return MethodCreateToken.Call(ctx, c, req)
 }
 
 // RevokeToken returns once every node that answers has hung up on the token's holders.
-func (c Client) RevokeToken(ctx context.Context, name string) (change TokenChange, err error) {
-	err = c.Call(ctx, MethodRevokeToken, TokenName{name}, &change)
-	return change, err
+func (c Client) RevokeToken(ctx context.Context, name string) (TokenChange, error) {
+	return MethodRevokeToken.Call(ctx, c, TokenName{name})
 }
 
 // RevokeTasks is RevokeToken, for all the tokens that a job's tasks have been given so far.
-func (c Client) RevokeTasks(ctx context.Context, job string) (change TokenChange, err error) {
-	err = c.Call(ctx, MethodRevokeTasks, TokenName{job}, &change)
-	return change, err
+func (c Client) RevokeTasks(ctx context.Context, job string) (TokenChange, error) {
+	return MethodRevokeTasks.Call(ctx, c, TokenName{job})
 }
 
 // RevokeNode is RevokeToken, for all the certificates that have been given so far to a
 // node, which is named as CELL/NODE. It does not need that cell.
-func (c Client) RevokeNode(ctx context.Context, node string) (change TokenChange, err error) {
-	err = c.Call(ctx, MethodRevokeNode, TokenName{node}, &change)
-	return change, err
+func (c Client) RevokeNode(ctx context.Context, node string) (TokenChange, error) {
+	return MethodRevokeNode.Call(ctx, c, TokenName{node})
 }
 
 // Tokens lists the tokens, oldest first.
-func (c Client) Tokens(ctx context.Context) (tokens []Token, err error) {
-	err = c.Call(ctx, MethodTokens, nil, &tokens)
-	return tokens, err
+func (c Client) Tokens(ctx context.Context) ([]Token, error) {
+	return MethodTokens.Call(ctx, c, nil)
 }

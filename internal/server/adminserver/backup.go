@@ -2,7 +2,6 @@ package adminserver
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -21,19 +20,19 @@ import (
 // extended while a page is crossing a narrow link.
 const stepTimeout = 5 * time.Second
 
-func (d *Door) backupHandlers() map[string]http.Handler {
-	return map[string]http.Handler{
-		backup.MethodLayout:       adminapi.Serve(d.layout),
-		backup.MethodStep:         adminapi.ServeUpTo(backup.MaxStepSize, d.step),
-		backup.MethodBegin:        adminapi.Serve(func(context.Context, backup.Named) (none struct{}, _ error) { return }),
-		backup.MethodEnd:          adminapi.Serve(func(context.Context, backup.Named) (none struct{}, _ error) { return }),
-		backup.MethodBeginRestore: adminapi.Serve(d.beginRestore),
-		backup.MethodEndRestore:   adminapi.Serve(d.endRestore),
+func (d *Door) backupRoutes() []adminapi.Route {
+	return []adminapi.Route{
+		backup.MethodLayout.Serve(d.layout),
+		backup.MethodStep.ServeUpTo(backup.MaxStepSize, d.step),
+		backup.MethodBegin.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
+		backup.MethodEnd.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
+		backup.MethodBeginRestore.Serve(d.beginRestore),
+		backup.MethodEndRestore.Serve(d.endRestore),
 	}
 }
 
 // layout never makes do with a cached map, which could lack a table.
-func (d *Door) layout(ctx context.Context, _ struct{}) (l backup.Layout, err error) {
+func (d *Door) layout(ctx context.Context, _ adminapi.None) (l backup.Layout, err error) {
 	if d.alone() {
 		l, err = d.cellLayout(ctx)
 	} else {
@@ -146,7 +145,7 @@ func (d *Door) onRestoreRow(ctx context.Context, op kv.Op) (kv.Result, error) {
 	return result, failureOf(result)
 }
 
-func (d *Door) beginRestore(ctx context.Context, req backup.Named) (none struct{}, _ error) {
+func (d *Door) beginRestore(ctx context.Context, req backup.Named) (none adminapi.None, _ error) {
 	if req.Backup == "" {
 		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "the request names no backup")
 	}
@@ -160,7 +159,7 @@ func (d *Door) beginRestore(ctx context.Context, req backup.Named) (none struct{
 	return none, err
 }
 
-func (d *Door) endRestore(ctx context.Context, req backup.Named) (none struct{}, err error) {
+func (d *Door) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
 	_, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Delete, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}})
 	return none, err
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -25,18 +24,18 @@ const (
 	homePatience  = 4 * time.Second
 )
 
-func (d *Door) jobHandlers() map[string]http.Handler {
-	return map[string]http.Handler{
-		"submit-job":          adminapi.Serve(d.submitJob),
-		"job-status":          adminapi.Serve(d.jobStatus),
-		"jobs":                adminapi.Serve(d.jobs),
-		adminapi.MethodLookup: adminapi.Serve(d.lookup),
-		"stop-job": adminapi.Serve(func(ctx context.Context, req adminapi.JobRequest) (struct{}, error) {
-			return askHome[struct{}](ctx, d, changeTimeout, req.Name, scheduler.MethodStop, req)
+func (d *Door) jobRoutes() []adminapi.Route {
+	return []adminapi.Route{
+		{Name: adminapi.MethodSubmitJob.Name, Handler: adminapi.Serve(d.submitJob)},
+		adminapi.MethodJobStatus.Serve(d.jobStatus),
+		adminapi.MethodJobs.Serve(d.jobs),
+		adminapi.MethodLookup.Serve(d.lookup),
+		adminapi.MethodStopJob.Serve(func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
+			return askHome[adminapi.None](ctx, d, changeTimeout, req.Name, scheduler.MethodStop, req)
 		}),
-		"scale-job": adminapi.Serve(func(ctx context.Context, req adminapi.ScaleRequest) (struct{}, error) {
+		adminapi.MethodScaleJob.Serve(func(ctx context.Context, req adminapi.ScaleRequest) (adminapi.None, error) {
 			scaling := scheduler.Scaling{ScaleRequest: req, Caller: access.From(ctx).Tables()}
-			return askHome[struct{}](ctx, d, changeTimeout, req.Name, scheduler.MethodScale, scaling)
+			return askHome[adminapi.None](ctx, d, changeTimeout, req.Name, scheduler.MethodScale, scaling)
 		}),
 	}
 }

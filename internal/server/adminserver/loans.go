@@ -2,7 +2,6 @@ package adminserver
 
 import (
 	"context"
-	"net/http"
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/jobs/loan"
@@ -11,17 +10,17 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-func (d *Door) loanHandlers() map[string]http.Handler {
-	return map[string]http.Handler{
-		loan.MethodCreate: toBroker[adminapi.LoanRequest, adminapi.Loan](d, loan.MethodCreate),
-		loan.MethodReturn: toBroker[adminapi.LoanName, adminapi.Loan](d, loan.MethodReturn),
-		loan.MethodShow:   toBroker[adminapi.LoanName, adminapi.Loan](d, loan.MethodShow),
-		loan.MethodList:   toBroker[struct{}, []adminapi.Loan](d, loan.MethodList),
+func (d *Door) loanRoutes() []adminapi.Route {
+	return []adminapi.Route{
+		toBroker(d, adminapi.MethodCreateLoan, loan.MethodCreate),
+		toBroker(d, adminapi.MethodReturnLoan, loan.MethodReturn),
+		toBroker(d, adminapi.MethodLoan, loan.MethodShow),
+		toBroker(d, adminapi.MethodLoans, loan.MethodList),
 	}
 }
 
-func toBroker[Request, Reply any](d *Door, method string) http.Handler {
-	return adminapi.Serve(func(ctx context.Context, req Request) (Reply, error) {
+func toBroker[Request, Reply any](d *Door, from adminapi.Method[Request, Reply], method string) adminapi.Route {
+	return from.Serve(func(ctx context.Context, req Request) (Reply, error) {
 		if d.alone() {
 			return call[Reply](ctx, d, loan.Patience, d.cfg.Name, method, req)
 		}

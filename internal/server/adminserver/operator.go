@@ -11,6 +11,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -99,38 +100,36 @@ func (d *Door) alone() bool { return len(d.cfg.Directory) == 0 }
 func (d *Door) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(adminapi.PathPrefix, d.cfg.Cell.Handler())
-	handle := func(method string, h http.Handler) { mux.Handle("POST "+adminapi.PathPrefix+method, h) }
-	for method, h := range map[string]http.Handler{
-		"ping-directory": adminapi.Serve(d.ping),
-		"spans":          adminapi.Serve(d.spans),
-		"failover":       adminapi.Serve(d.failover),
-		"salvage":        adminapi.Serve(d.salvage),
-		"drain-cell":     relay[adminapi.CellRequest, adminapi.Progress](d, directory.MethodDrain),
-		"failback":       relay[adminapi.CellRequest, adminapi.Progress](d, directory.MethodFailback),
-		"forget":         relay[adminapi.ForgetRequest, adminapi.Forgotten](d, directory.MethodForget),
-		"vouch":          relay[adminapi.CellRequest, struct{}](d, directory.MethodVouch),
-	} {
+	for _, route := range d.fleetRoutes() {
 		if d.alone() {
-			h = http.HandlerFunc(d.refuseAlone)
+			route.Handler = http.HandlerFunc(d.refuseAlone)
 		}
-		handle(method, h)
+		adminapi.Handle(mux, route)
 	}
-	for method, h := range d.jobHandlers() {
-		handle(method, h)
-	}
-	for method, h := range d.loanHandlers() {
-		handle(method, h)
-	}
-	for method, h := range d.backupHandlers() {
-		handle(method, h)
-	}
-	handle("status", adminapi.Serve(d.status))
+	adminapi.Handle(mux, slices.Concat(d.jobRoutes(), d.loanRoutes(), d.backupRoutes())...)
+	adminapi.Handle(mux, adminapi.MethodStatus.Serve(d.status))
 	if !d.alone() {
-		handle("tables", adminapi.Serve(d.tables))
-		handle("create-table", adminapi.Serve(d.createTable))
-		handle(adminapi.MethodCheckTables, relay[adminapi.CheckTablesRequest, struct{}](d, directory.MethodCheckTables))
+		adminapi.Handle(mux,
+			adminapi.MethodTables.Serve(d.tables),
+			adminapi.MethodCreateTable.Serve(d.createTable),
+			relay(d, adminapi.MethodCheckTables, directory.MethodCheckTables),
+		)
 	}
 	return mux
+}
+
+// fleetRoutes are the methods that need a directory.
+func (d *Door) fleetRoutes() []adminapi.Route {
+	return []adminapi.Route{
+		adminapi.MethodPingDirectory.Serve(d.ping),
+		adminapi.MethodSpans.Serve(d.spans),
+		adminapi.MethodFailover.Serve(d.failover),
+		adminapi.MethodSalvage.Serve(d.salvage),
+		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
+		relay(d, adminapi.MethodFailback, directory.MethodFailback),
+		relay(d, adminapi.MethodForget, directory.MethodForget),
+		relay(d, adminapi.MethodVouch, directory.MethodVouch),
+	}
 }
 
 func (d *Door) refuseAlone(w http.ResponseWriter, _ *http.Request) {
@@ -193,8 +192,8 @@ func (d *Door) refresh(ctx context.Context, timeout time.Duration) error {
 	return nil
 }
 
-func (d *Door) ping(ctx context.Context, _ struct{}) (struct{}, error) {
-	return struct{}{}, d.refresh(ctx, actor.Timeout)
+func (d *Door) ping(ctx context.Context, _ adminapi.None) (adminapi.None, error) {
+	return nil, d.refresh(ctx, actor.Timeout)
 }
 
 func (d *Door) hear(m *fleet.Map) {
@@ -213,8 +212,9 @@ func direct[Reply any](ctx context.Context, d *Door, timeout time.Duration, meth
 	return call[Reply](ctx, d, timeout, fleet.DirectoryCell, method, body)
 }
 
-func relay[Request, Reply any](d *Door, method string) http.Handler {
-	return adminapi.Serve(func(ctx context.Context, req Request) (Reply, error) {
+// relay serves an admin method by calling a method of the directory.
+func relay[Request, Reply any](d *Door, from adminapi.Method[Request, Reply], method string) adminapi.Route {
+	return from.Serve(func(ctx context.Context, req Request) (Reply, error) {
 		return direct[Reply](ctx, d, actor.Timeout, method, req)
 	})
 }

@@ -26,7 +26,7 @@ func (d *Door) bestMap(ctx context.Context) (*fleet.Map, error) {
 	return nil, err
 }
 
-func (d *Door) spans(ctx context.Context, _ struct{}) ([]adminapi.SpanStatus, error) {
+func (d *Door) spans(ctx context.Context, _ adminapi.None) ([]adminapi.SpanStatus, error) {
 	m, err := d.bestMap(ctx)
 	if err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (d *Door) spans(ctx context.Context, _ struct{}) ([]adminapi.SpanStatus, er
 	return directory.DescribeSpans(fleet.OfUsers(m.Spans)), nil
 }
 
-func (d *Door) tables(ctx context.Context, _ struct{}) ([]adminapi.TableSpec, error) {
+func (d *Door) tables(ctx context.Context, _ adminapi.None) ([]adminapi.TableSpec, error) {
 	m, err := d.bestMap(ctx)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func tablesOf(m *fleet.Map) []adminapi.TableSpec {
 }
 
 // createTable returns once every live cell has made its part of the table.
-func (d *Door) createTable(ctx context.Context, spec adminapi.TableSpec) (struct{}, error) {
+func (d *Door) createTable(ctx context.Context, spec adminapi.TableSpec) (adminapi.None, error) {
 	ctx, cancel := context.WithTimeout(ctx, createTimeout)
 	defer cancel()
 	waitsFor := ""
@@ -62,7 +62,7 @@ func (d *Door) createTable(ctx context.Context, spec adminapi.TableSpec) (struct
 		exists = exists || err == nil
 		waitsFor = cmp.Or(progress.WaitsFor, waitsFor)
 		if err == nil && progress.Done() || !exists && !hasCode(err, adminapi.CodeNotReady) {
-			return struct{}{}, err
+			return nil, err
 		}
 		select {
 		case <-time.After(pollInterval):
@@ -71,7 +71,7 @@ func (d *Door) createTable(ctx context.Context, spec adminapi.TableSpec) (struct
 				err = adminapi.Errorf(adminapi.Unknown, "not_started", "table %s exists, but is not ready: %s", spec.Name, waitsFor).
 					Advise("`cellstone status` says what it waits for. Run this again to go on waiting.")
 			}
-			return struct{}{}, err
+			return nil, err
 		}
 	}
 }

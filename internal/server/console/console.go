@@ -64,7 +64,7 @@ func Handle(ctx context.Context, mux *http.ServeMux, node adminapi.Client) {
 
 // serveJobs gives reasons only to those who may read a job, since one can quote its spec.
 func (c *console) serveJobs(w http.ResponseWriter, r *http.Request) {
-	if access.From(r.Context()).May(access.Jobs) {
+	if access.From(r.Context()).May(adminapi.NeedJobs) {
 		c.explained.ServeHTTP(w, r)
 	} else {
 		c.jobs.ServeHTTP(w, r)

@@ -32,12 +32,12 @@ func newStage(t *testing.T) *stage {
 	s := &stage{console: http.NewServeMux(), methods: http.NewServeMux(), calls: map[string]int{}}
 	answer(s, "status", func(string, struct{}) (adminapi.Status, error) { return s.status, nil })
 	answer(s, "loans", func(string, struct{}) ([]adminapi.Loan, error) { return s.loans, nil })
-	answer(s, adminapi.MethodEvents, func(string, adminapi.EventsRequest) (adminapi.EventList, error) {
+	answer(s, adminapi.MethodEvents.Name, func(string, adminapi.EventsRequest) (adminapi.EventList, error) {
 		return adminapi.EventList{Events: s.events}, nil
 	})
 	answer(s, "jobs", s.listJobs)
 	answer(s, "job-status", s.findJob)
-	answer(s, adminapi.MethodOutput, func(addr string, _ adminapi.OutputRequest) (adminapi.OutputPage, error) {
+	answer(s, adminapi.MethodOutput.Name, func(addr string, _ adminapi.OutputRequest) (adminapi.OutputPage, error) {
 		if s.output[addr] == nil {
 			return adminapi.OutputPage{}, context.DeadlineExceeded
 		}

@@ -98,11 +98,11 @@ func codeOf(err error) string {
 	return wire.RejectToken
 }
 
-func tooWeak(need access.Need) string {
+func tooWeak(need adminapi.Need) string {
 	switch need {
-	case access.Node:
+	case adminapi.NeedNode:
 		return "there is no such thing, or it is only for nodes"
-	case access.Known, access.Look:
+	case adminapi.NeedKnown, adminapi.NeedLook:
 		return "this token is not good for that"
 	}
 	return "that takes a token with the role " + string(need)

@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/auditlog"
 	"github.com/cellstone/cellstone/internal/auth/credentials"
 	"github.com/cellstone/cellstone/internal/control/membership"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/pacing"
 	"github.com/cellstone/cellstone/internal/platform/wire"
@@ -154,12 +155,12 @@ func (d *doors) check(hello wire.Hello, grant access.Grant, unproven error) (cod
 		return wire.RejectVersion, fmt.Sprintf("this node speaks version %d of the protocol, not %d", wire.Version, hello.Version)
 	case unproven != nil:
 		return codeOf(unproven), unproven.Error()
-	case !grant.May(access.Known):
-		return wire.RejectForbidden, tooWeak(access.Known)
+	case !grant.May(adminapi.NeedKnown):
+		return wire.RejectForbidden, tooWeak(adminapi.NeedKnown)
 	case !isPeer && hello.Purpose != wire.ForClient && hello.Purpose != wire.ForAgent:
 		return wire.RejectMalformed, fmt.Sprintf("unknown purpose %q", hello.Purpose)
 	case !grant.Node && hello.Purpose != wire.ForClient:
-		return wire.RejectForbidden, tooWeak(access.Node)
+		return wire.RejectForbidden, tooWeak(adminapi.NeedNode)
 	case hello.RelayTo != "" && hello.Purpose != wire.ForAgent:
 		return wire.RejectForbidden, "only the internal commands of another node can be relayed"
 	case d.isForeign(hello.Fleet):

@@ -149,7 +149,8 @@ func startSmallNode(t *testing.T, maxConnections int) *testNode {
 }
 
 func TestConnectionsBeyondTheLimitAreTurnedAway(t *testing.T) {
-	const limit, path, signed = 2, adminapi.PathPrefix + adminapi.MethodLookup, "Authorization: Bearer " + token + "\r\n"
+	const limit, signed = 2, "Authorization: Bearer " + token + "\r\n"
+	path := adminapi.PathPrefix + adminapi.MethodLookup.Name
 	n := startSmallNode(t, limit)
 	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token})
 	var held []net.Conn
@@ -160,7 +161,7 @@ func TestConnectionsBeyondTheLimitAreTurnedAway(t *testing.T) {
 	if code := n.knock(t, hello); code != "" {
 		t.Errorf("one too many was answered with %q", code)
 	}
-	must(t, n.admin().Call(deadline(t), adminapi.MethodTokens, nil, new([]adminapi.Token))) // An operator has a reserved seat.
+	must(t, n.admin().Call(deadline(t), adminapi.MethodTokens.Name, nil, new([]adminapi.Token))) // An operator has a reserved seat.
 	if _, status := n.hold(t, path, signed); !strings.Contains(status, "409") {
 		t.Errorf("one too many was answered with %q", status)
 	}

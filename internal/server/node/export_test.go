@@ -3,13 +3,13 @@ package node
 import (
 	"net/http"
 
-	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // NeedOf returns what the rules ask of a request, and whether any rule names its path.
-func NeedOf(r *http.Request) (need access.Need, named bool) {
-	_, pattern := ruleFinder.Handler(r)
-	return ruleFor(r).need, pattern != ""
+func NeedOf(r *http.Request) (need adminapi.Need, named bool) {
+	rule, named := ruleFor(r)
+	return rule.Need, named
 }
 
 // MuxOf returns what is behind the guard of a node's HTTP server.

@@ -135,7 +135,7 @@ func TestANodeRefusesTheCallsOfAnotherFleet(t *testing.T) {
 	if r, ok := errors.AsType[*wire.Rejection](err); !ok || r.Code != wire.RejectWrongNode {
 		t.Errorf("a hello of another fleet got %v", err)
 	}
-	req, err := adminapi.Client{Addr: n.addr, Token: nodeSecret}.NewRequest(deadline(t), credentials.MethodTell, struct{}{})
+	req, err := adminapi.Client{Addr: n.addr, Token: nodeSecret}.NewRequest(deadline(t), credentials.MethodTell.Name, struct{}{})
 	must(t, err)
 	req.Header.Set(adminapi.FleetHeader, "other")
 	resp, err := http.DefaultClient.Do(req)

@@ -139,7 +139,7 @@ func TestOneTokensUnfinishedCallsLeaveRoomForAnothers(t *testing.T) {
 		return strings.Contains(string(body), "all the calls that it can")
 	}
 	eventually(t, func(ctx context.Context) error {
-		return (&adminapi.Client{Addr: n.addr, Token: dashboard}).Call(ctx, adminapi.MethodEvents, nil, new(adminapi.EventList))
+		return (&adminapi.Client{Addr: n.addr, Token: dashboard}).Call(ctx, adminapi.MethodEvents.Name, nil, new(adminapi.EventList))
 	})
 	eventually(t, func(context.Context) error {
 		n.flood(t, h2EndHeaders, ":method", "POST", ":path", get, "content-type", "application/json", "authorization", "Bearer "+dashboard)
@@ -154,7 +154,7 @@ func TestOneTokensUnfinishedCallsLeaveRoomForAnothers(t *testing.T) {
 }
 
 func TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens(t *testing.T) {
-	const path = adminapi.PathPrefix + adminapi.MethodEvents
+	path := adminapi.PathPrefix + adminapi.MethodEvents.Name
 	n := startNodeWithLeastMemory(t)
 	eventually(t, n.admin().Init)
 	other := adminapi.Client{Addr: n.addr, Token: n.createDashboardToken(t)}
@@ -181,7 +181,7 @@ func TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens(t *testin
 	// Small requests still fit in what those leave over, so a flood of the smallest takes that too.
 	<-n.flood(t, h2EndHeaders, append(fields, "content-length", "2")...)
 	expectOverloaded(func() io.Reader { return strings.NewReader("{}") })
-	must(t, other.Call(deadline(t), adminapi.MethodEvents, nil, new(adminapi.EventList)))
+	must(t, other.Call(deadline(t), adminapi.MethodEvents.Name, nil, new(adminapi.EventList)))
 }
 
 // A restore loads 16 files at once. On a narrow link, each of its steps keeps its room for a long time.
@@ -193,7 +193,7 @@ func TestASmallNodeHasRoomForAllTheStepsOfARestore(t *testing.T) {
 		must(t, err)
 		defer conn.Close()
 		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n",
-			adminapi.PathPrefix+backup.MethodStep, token, backup.MaxStepSize)
+			adminapi.PathPrefix+backup.MethodStep.Name, token, backup.MaxStepSize)
 		if status, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(status, " 100 ") {
 			t.Fatalf("step %d got %q, %v", i+1, status, err)
 		}

@@ -35,7 +35,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	from := r.Context().Value(originKey{}).(origin)
 	requests := &from.visitor.hall.requests
 	requests.Add(1)
-	rule := ruleFor(r)
+	rule, _ := ruleFor(r)
 	grant, err := g.identify(from, bearer(r))
 	if err == nil && grant.Node {
 		requests.Add(-1)
@@ -45,8 +45,8 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer requests.Add(-1)
 	reply := &boundedReply{ResponseWriter: w, request: r, visitor: from.visitor}
 	defer reply.release()
-	limitBodyTime(reply, r, rule.need)
-	if rule.need == access.Anyone { // No budget covers these.
+	limitBodyTime(reply, r, rule.Need)
+	if rule.Need == adminapi.NeedAnyone { // No budget covers these.
 		reply.chargeRequest()
 	}
 	g.serve(reply, r, rule, from, grant, err)
@@ -54,17 +54,17 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // serve is given what identify returned.
-func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from origin, grant access.Grant, err error) {
+func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule, from origin, grant access.Grant, err error) {
 	callersFleet := r.Header.Get(adminapi.FleetHeader)
 	switch {
 	case err == access.ErrToken && r.URL.Path == console.Path:
 		console.SignIn(w)
 		return
-	case err == errNeedsTLS, err != nil && rule.need != access.Anyone:
+	case err == errNeedsTLS, err != nil && rule.Need != adminapi.NeedAnyone:
 		deny(w, r, codeOf(err), err.Error())
 		return
-	case !grant.May(rule.need):
-		deny(w, r, wire.RejectForbidden, tooWeak(rule.need))
+	case !grant.May(rule.Need):
+		deny(w, r, wire.RejectForbidden, tooWeak(rule.Need))
 		return
 	case g.isForeign(callersFleet):
 		deny(w, r, wire.RejectWrongNode, inAnotherFleet)
@@ -72,13 +72,13 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from ori
 	case callersFleet != "" && g.member.FleetID() == "" && g.member.Map() == nil: // The caller may only have this address by mistake.
 		deny(w, r, wire.RejectNotReady, "this node does not know its fleet yet")
 		return
-	case rule.need != access.Anyone && !from.visitor.sit(grant, rule.need != access.Known): // A node that is full of clients must still be seen.
+	case rule.Need != adminapi.NeedAnyone && !from.visitor.sit(grant, rule.Need != adminapi.NeedKnown): // A node that is full of clients must still be seen.
 		w.Header().Set("Connection", "close")
 		deny(w, r, wire.RejectNotReady, "this node has all the connections that it can take; nothing was changed")
 		return
 	}
-	if !grant.Node && rule.need != access.Anyone && !strings.HasPrefix(r.URL.Path, gatewayPath) {
-		share, cost := g.openShare(grant, rule.need, from), adminCost(r, rule.need)
+	if !grant.Node && rule.Need != adminapi.NeedAnyone && !strings.HasPrefix(r.URL.Path, gatewayPath) {
+		share, cost := g.openShare(grant, rule.Need, from), adminCost(r, rule.Need)
 		defer share.Close()
 		if !share.Take(cost) {
 			deny(w, r, adminapi.CodeOverloaded, "this node is answering all the requests that it can; nothing was changed")
@@ -93,14 +93,14 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from ori
 			return
 		}
 	}
-	if id := g.member.FleetID(); id != "" && (grant.Node || rule.need == access.Join) {
+	if id := g.member.FleetID(); id != "" && (grant.Node || rule.Need == adminapi.NeedJoin) {
 		w.Header().Set(adminapi.FleetHeader, id)
 	}
 	ctx, cancel := context.WithCancel(access.With(r.Context(), grant))
 	defer cancel()
 	defer g.warden.Watch(grant, cancel)()
-	if r = r.WithContext(ctx); rule.action.Name != "" && !(grant.Node && rule.need == access.Join) { // A renewal is routine.
-		g.events.Serve(rule.action, g.mux, w, r)
+	if r = r.WithContext(ctx); rule.Action != "" && !(grant.Node && rule.Need == adminapi.NeedJoin) { // A renewal is routine.
+		g.events.Serve(rule, g.mux, w, r)
 	} else {
 		g.mux.ServeHTTP(w, r)
 	}
@@ -108,8 +108,8 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule rule, from ori
 
 // openShare is for a request that is not the gateway's. Those that only an admin may make are outside the ledger, so
 // that a restore and a node's clients cannot crowd each other out.
-func (g guard) openShare(grant access.Grant, need access.Need, from origin) *fairshare.Share {
-	if need == access.Admin {
+func (g guard) openShare(grant access.Grant, need adminapi.Need, from origin) *fairshare.Share {
+	if need == adminapi.NeedAdmin {
 		return g.operatorMemory.Open(grant.Caller())
 	}
 	return g.adminMemory.OpenMetered(grant.Caller(), from.visitor)

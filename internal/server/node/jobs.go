@@ -14,7 +14,7 @@ import (
 )
 
 // methodNudge is how a scheduler wakes a node, which then need not hold a call open.
-const methodNudge = "nudge"
+var methodNudge = adminapi.Declare[adminapi.None, adminapi.None]("nudge", adminapi.NeedNode)
 
 func newNudger(dial wire.DialFunc) *http.Client {
 	return &http.Client{Timeout: job.CheckInEvery, Transport: &http.Transport{
@@ -28,12 +28,12 @@ func (d *fleetDesk) Members() *cell.Map { return d.member.Map() }
 
 // Nudge implements scheduler.Cell.
 func (d *fleetDesk) Nudge(n cell.Node) {
-	go adminapi.Client{Addr: n.Addr, Token: d.plane.cfg.Access.NodeSecret, HTTP: d.nudger}.Call(d.plane.ctx, methodNudge, nil, new(struct{}))
+	go adminapi.Client{Addr: n.Addr, Token: d.plane.cfg.Access.NodeSecret, HTTP: d.nudger}.Call(d.plane.ctx, methodNudge.Name, nil, new(struct{}))
 }
 
-func (d *fleetDesk) nudged(context.Context, struct{}) (struct{}, error) {
+func (d *fleetDesk) nudged(context.Context, adminapi.None) (adminapi.None, error) {
 	d.checkIn()
-	return struct{}{}, nil
+	return nil, nil
 }
 
 func (d *fleetDesk) checkIn() {

@@ -43,8 +43,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	d.operator = door
 
 	mux.Handle(adminapi.PathPrefix, door.Handler())
-	mux.Handle(adminapi.PathPrefix+adminapi.MethodOutput, adminapi.Serve(d.taskOutput))
-	mux.Handle(adminapi.PathPrefix+methodNudge, adminapi.Serve(d.plane.fleet.nudged))
+	adminapi.Handle(mux, adminapi.MethodOutput.Serve(d.taskOutput), methodNudge.Serve(d.plane.fleet.nudged))
 	d.events.Handle(mux)
 	d.warden.Handle(mux)
 	d.handleWatchers(ctx, mux, door.Self())

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
@@ -37,7 +37,7 @@ func walkRedis(t *testing.T, c *secureCell, callers map[string]caller) {
 	for name, who := range callers {
 		for command, writes := range map[string]bool{"EXISTS absent": false, "DEL absent": true} {
 			want := who.verdictOnKeys(writes)
-			if who.verdict(access.Known) != "" {
+			if who.verdict(adminapi.NeedKnown) != "" {
 				want = wire.RejectToken // Its AUTH fails.
 			}
 			if got := settled(t, verdicts, func() string { word, _ := askRedis(t, secure, addr, who.token, command); return word }); got != want {

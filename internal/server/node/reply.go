@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 )
@@ -105,13 +104,13 @@ func (r *boundedReply) release() {
 }
 
 // adminCost estimates the memory of a request to anything but the gateway, which keeps its own account.
-func adminCost(r *http.Request, need access.Need) int64 {
+func adminCost(r *http.Request, need adminapi.Need) int64 {
 	const decodingCost = 32 // For each byte of JSON, which may be a list of empty objects.
 	cost := int64(requestCost + gateway.HeaderSize(r))
 	switch {
 	case strings.HasPrefix(r.URL.Path, reflectionPrefix):
 		return cost + surveyCost
-	case need != access.Known:
+	case need != adminapi.NeedKnown:
 		cost += surveyCost
 	}
 	if r.ContentLength < 0 || r.ContentLength > adminapi.MaxRequestSize {
@@ -122,8 +121,8 @@ func adminCost(r *http.Request, need access.Need) int64 {
 
 // limitBodyTime keeps a request whose body never comes from holding its memory for ever. An admin is exempt, since a
 // restore sends large bodies over links of any speed.
-func limitBodyTime(w http.ResponseWriter, r *http.Request, need access.Need) {
-	if r.ContentLength != 0 && need != access.Admin {
+func limitBodyTime(w http.ResponseWriter, r *http.Request, need adminapi.Need) {
+	if r.ContentLength != 0 && need != adminapi.NeedAdmin {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout)) // A node's server always can.
 	}
 }

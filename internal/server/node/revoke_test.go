@@ -122,7 +122,7 @@ func TestACertificateThatIsInNoCellCanBeRevoked(t *testing.T) {
 	public, _ := x509.MarshalPKIXPublicKey(key.Public())
 	var signed struct{ Chain ca.Chain }
 	certify := func(ctx context.Context, name string) error {
-		return adminapi.Client{Addr: c.nodes["a"].addr, Token: c.join}.Call(ctx, credentials.MethodCertify, ca.Request{Node: name, Key: public}, &signed)
+		return adminapi.Client{Addr: c.nodes["a"].addr, Token: c.join}.Call(ctx, credentials.MethodCertify.Name, ca.Request{Node: name, Key: public}, &signed)
 	}
 	eventually(t, func(ctx context.Context) error { return certify(ctx, "nowhere/ghost") })
 	if certify(deadline(t), "nowhere/un\x01seen") == nil {

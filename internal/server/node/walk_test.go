@@ -38,8 +38,8 @@ import (
 // A caller is somebody at the door. What it may do is stated here, and not asked of package access.
 type caller struct {
 	token string
-	meets []access.Need // Nil if its token should not even be recognised.
-	reads bool          // The table default.
+	meets []adminapi.Need // Nil if its token should not even be recognised.
+	reads bool            // The table default.
 	write bool
 }
 
@@ -66,8 +66,8 @@ func (c *secureCell) callers() map[string]caller {
 	c.revoke("revoked")
 	stranger := strangersPapers(c.t)
 	task := func(name, fields string) string { return startTask(c.t, c.at("a"), name, fields).token }
-	known := []access.Need{access.Known}
-	looks := []access.Need{access.Known, access.Look}
+	known := []adminapi.Need{adminapi.NeedKnown}
+	looks := []adminapi.Need{adminapi.NeedKnown, adminapi.NeedLook}
 	return map[string]caller{
 		"no token":          {},
 		"a wrong token":     {token: access.Mint("guess", c.pin)},
@@ -77,7 +77,7 @@ func (c *secureCell) callers() map[string]caller {
 		"an unsigned task":  {token: c.pin.Seal(aTask.Token(""))},
 		"a stranger's task": {token: c.pin.Seal(strings.TrimSuffix(stranger.Endorse(aClaim), stranger.Pin().Seal("")))},
 
-		"join":            {token: c.join, meets: []access.Need{access.Join}},
+		"join":            {token: c.join, meets: []adminapi.Need{adminapi.NeedJoin}},
 		"a task":          {token: task("writer", ""), meets: known, reads: true, write: true},
 		"task that reads": {token: task("reader", "tables: {read: default}"), meets: known, reads: true},
 		"task of others":  {token: task("other", "tables: {write: orders}"), meets: known},
@@ -86,14 +86,14 @@ func (c *secureCell) callers() map[string]caller {
 		"read":            {token: c.token("read", 0, "read:default"), meets: looks, reads: true},
 		"read all":        {token: c.token("read-all", 0, "read:*"), meets: looks, reads: true},
 		"write":           {token: c.token("write", 0, "write:default"), meets: looks, reads: true, write: true},
-		"jobs":            {token: c.token("jobs", 0, "jobs"), meets: append(looks, access.Jobs)},
-		"admin":           {token: c.admin, meets: append(looks, access.Jobs, access.Admin), reads: true, write: true},
+		"jobs":            {token: c.token("jobs", 0, "jobs"), meets: append(looks, adminapi.NeedJobs)},
+		"admin":           {token: c.admin, meets: append(looks, adminapi.NeedJobs, adminapi.NeedAdmin), reads: true, write: true},
 	}
 }
 
-func (who caller) verdict(need access.Need) string {
+func (who caller) verdict(need adminapi.Need) string {
 	switch {
-	case need == access.Anyone || slices.Contains(who.meets, need):
+	case need == adminapi.NeedAnyone || slices.Contains(who.meets, need):
 		return ""
 	case who.meets == nil:
 		return wire.RejectToken
@@ -105,7 +105,7 @@ func (who caller) verdictOnKeys(writes bool) string {
 	if who.meets != nil && (!who.reads || writes && !who.write) {
 		return wire.RejectForbidden
 	}
-	return who.verdict(access.Known)
+	return who.verdict(adminapi.NeedKnown)
 }
 
 func TestEveryDoorChecks(t *testing.T) {
@@ -148,13 +148,13 @@ func patternsIn(v reflect.Value, seen map[uintptr]bool, found map[string]bool) {
 }
 
 // sensitive pins down some of the rules, and shows that the walk finds every mux.
-var sensitive = map[string]access.Need{
-	"/admin/v1/submit-job": access.Jobs, "/admin/v1/task-output": access.Jobs, "/admin/v1/job-status": access.Jobs,
-	"/admin/v1/failover": access.Admin, "/admin/v1/salvage": access.Admin, "/admin/v1/trust": access.Admin,
-	"/admin/v1/create-token": access.Admin, "/debug/pprof/profile": access.Admin, "/metrics": access.Look,
-	"/admin/v1/certify": access.Join, "/admin/v1/keyring": access.Node, "/admin/v1/keeper/trade": access.Node,
-	"/console": access.Look, "/console/v1/fleet": access.Look, "/console/v1/job": access.Jobs,
-	"/admin/v1/cell/x/steward/remove": access.Node, "/admin/v1/greet": access.Node, "/admin/v1/revoke-node": access.Admin,
+var sensitive = map[string]adminapi.Need{
+	"/admin/v1/submit-job": adminapi.NeedJobs, "/admin/v1/task-output": adminapi.NeedJobs, "/admin/v1/job-status": adminapi.NeedJobs,
+	"/admin/v1/failover": adminapi.NeedAdmin, "/admin/v1/salvage": adminapi.NeedAdmin, "/admin/v1/trust": adminapi.NeedAdmin,
+	"/admin/v1/create-token": adminapi.NeedAdmin, "/debug/pprof/profile": adminapi.NeedAdmin, "/metrics": adminapi.NeedLook,
+	"/admin/v1/certify": adminapi.NeedJoin, "/admin/v1/keyring": adminapi.NeedNode, "/admin/v1/keeper/trade": adminapi.NeedNode,
+	"/console": adminapi.NeedLook, "/console/v1/fleet": adminapi.NeedLook, "/console/v1/job": adminapi.NeedJobs,
+	"/admin/v1/cell/x/steward/remove": adminapi.NeedNode, "/admin/v1/greet": adminapi.NeedNode, "/admin/v1/revoke-node": adminapi.NeedAdmin,
 }
 
 func walkPaths(t *testing.T, c *secureCell, callers map[string]caller) {
@@ -166,7 +166,7 @@ func walkPaths(t *testing.T, c *secureCell, callers map[string]caller) {
 		if want, pinned := sensitive[req.URL.Path]; pinned && need != want || !named && pattern != adminapi.PathPrefix {
 			t.Errorf("%s needs %s; see rules.go", pattern, need)
 		}
-		if need == access.Anyone && (req.Method != http.MethodGet || strings.HasPrefix(req.URL.Path, adminapi.PathPrefix)) {
+		if need == adminapi.NeedAnyone && (req.Method != http.MethodGet || strings.HasPrefix(req.URL.Path, adminapi.PathPrefix)) {
 			t.Errorf("%s is open to anyone, and may do more than serve a page", pattern)
 		}
 		delete(unseen, req.URL.Path)
@@ -300,7 +300,7 @@ func hello(t *testing.T, dial wire.DialFunc, addr string, h wire.Hello) (string,
 
 func walkPurposes(t *testing.T, c *secureCell, callers map[string]caller) {
 	addr, secure := c.nodes["a"].addr, wire.Secured(wire.DialTCP, c.pin.Config())
-	for purpose, need := range map[wire.Purpose]access.Need{wire.ForClient: access.Known, wire.ForAgent: access.Node, wire.ForPeer: access.Node} {
+	for purpose, need := range map[wire.Purpose]adminapi.Need{wire.ForClient: adminapi.NeedKnown, wire.ForAgent: adminapi.NeedNode, wire.ForPeer: adminapi.NeedNode} {
 		for name, who := range callers {
 			if got, _ := hello(t, secure, addr, wire.Hello{Purpose: purpose, Token: who.token}); got != who.verdict(need) {
 				t.Errorf("as %s with %s: got %q, want %q", purpose, name, got, who.verdict(need))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/server/redis/resp"
 )
 
@@ -53,7 +54,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		return resp.Errorf("LOADING %v", err)
 	case err != nil:
 		return resp.Errorf("WRONGPASS %v", err)
-	case !grant.May(access.Known):
+	case !grant.May(adminapi.NeedKnown):
 		return resp.Errorf("WRONGPASS this is not a client's token")
 	case !c.admit(grant):
 		c.leaving = true

@@ -28,7 +28,7 @@ func besideASilentCellOf(t *testing.T, remembered []adminapi.NodeStatus, duty fl
 			}, nil)
 		case "job-status":
 			adminapi.Respond(w, adminapi.JobStatus{Nodes: []string{"e1"}, Silent: []string{"west-1"}}, nil)
-		case adminapi.MethodOutput:
+		case adminapi.MethodOutput.Name:
 			adminapi.Respond(w, adminapi.OutputPage{Lines: []adminapi.OutputLine{{Node: "e1", Text: "hello"}}}, nil)
 		case "remove", "drain":
 			adminapi.Respond(w, nil, adminapi.Errorf(adminapi.NotFound, "unknown_node", "cell east-1 has no such node"))
