@@ -55,26 +55,6 @@ func (t Timestamp) Sub(earlier Timestamp) time.Duration {
 // only rise, even across a delete.
 type Version = Timestamp
 
-// An OpKind says what an operation does.
-type OpKind uint8
-
-// The values are part of the wire format.
-const (
-	Get    OpKind = iota + 1 // Read Key.
-	Check                    // Only test the condition.
-	Put                      // Set Key to Value.
-	Delete                   // Remove Key, if it is there.
-	Add                      // Add By to the decimal number in Key; a missing key is 0.
-	Scan                     // Read up to Limit keys that start with Key and sort after After.
-
-	// These two are for Cellstone's own use; see Internal.
-	Control // Value is for the range's evaluator.
-	Call    // Value is for the agent that runs where the range is led.
-
-	Expire // Give Key, if it is there, a new TTL, or with zero, none.
-	Watch  // As Check, but a missing key has a version too, for IfAbsentSince.
-)
-
 // A Test is a question about a key's present state.
 type Test uint8
 
@@ -122,9 +102,7 @@ type Op struct {
 }
 
 // Writes reports whether the operation can change its key.
-func (op *Op) Writes() bool {
-	return op.Kind == Put || op.Kind == Delete || op.Kind == Add || op.Kind == Expire
-}
+func (op *Op) Writes() bool { return op.Kind.Properties().Writes }
 
 // A Command is one request.
 type Command struct {
@@ -155,7 +133,7 @@ func Internal(kind OpKind, table keyspace.TableID, p keyspace.Position, body []b
 // IsInternal reports whether Internal made the command. Only Cellstone's own
 // connections may carry one, and Validate rejects it.
 func (c *Command) IsInternal() bool {
-	return len(c.Ops) == 1 && (c.Ops[0].Kind == Control || c.Ops[0].Kind == Call) && len(c.Ops[0].Key) == 8
+	return len(c.Ops) == 1 && c.Ops[0].Kind.Properties().Internal && len(c.Ops[0].Key) == 8
 }
 
 // Position returns where a valid command runs.
@@ -217,7 +195,7 @@ func (c *Command) Validate() error {
 
 func (op *Op) validate() error {
 	switch {
-	case op.Kind < Get || op.Kind > Watch || op.Kind == Control || op.Kind == Call || op.If.Test > IfAbsentSince:
+	case !op.Kind.isForUsers() || op.If.Test > IfAbsentSince:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0:
 		return errors.New("the key is empty")
@@ -229,7 +207,7 @@ func (op *Op) validate() error {
 		return fmt.Errorf("a ttl is between 0 and 100 years, not %v", op.TTL)
 	case op.Until < 0 || op.Until > maxExpiry || op.Until != 0 && op.TTL != 0:
 		return errors.New("a time of expiry is between 1970 and 2255, and takes the place of a ttl")
-	case (op.TTL != 0 || op.Until != 0) && op.Kind != Put && op.Kind != Add && op.Kind != Expire:
+	case (op.TTL != 0 || op.Until != 0) && !op.Kind.Properties().TakesTTL:
 		return errors.New("only put, add and expire take a ttl")
 	case op.Guard != Guard{} && op.Kind != Add:
 		return errors.New("only add takes a min or a max")

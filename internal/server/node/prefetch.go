@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -106,7 +105,7 @@ func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
 			for j := range req.Command.Ops {
 				op := &req.Command.Ops[j]
 				key := store.Key{Table: req.Command.Table, Position: req.Position, Key: op.Key, Request: i}
-				if op.Kind < kv.Scan && !yield(key) {
+				if op.Kind.Properties().ReadsRow && !yield(key) {
 					return
 				}
 			}

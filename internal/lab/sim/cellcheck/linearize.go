@@ -82,16 +82,13 @@ func (e *entry) String() string {
 	return fmt.Sprintf("[%v, %v] %s -> %s", e.arrived, e.answered, DescribeCommand(e.command), Describe(e.result))
 }
 
-var (
-	kindNames = map[kv.OpKind]string{kv.Get: "get", kv.Check: "check", kv.Put: "put", kv.Delete: "delete", kv.Add: "add", kv.Scan: "scan", kv.Expire: "expire"}
-	testNames = map[kv.Test]string{kv.IfAbsent: " if absent", kv.IfPresent: " if present", kv.IfVersion: " if version", kv.IfValue: " if value"}
-)
+var testNames = map[kv.Test]string{kv.IfAbsent: " if absent", kv.IfPresent: " if present", kv.IfVersion: " if version", kv.IfValue: " if value"}
 
 // DescribeCommand puts a command in a few words.
 func DescribeCommand(c *kv.Command) string {
 	var ops []string
 	for _, op := range c.Ops {
-		text := fmt.Sprintf("%s %s", kindNames[op.Kind], op.Key)
+		text := fmt.Sprintf("%s %s", op.Kind, op.Key)
 		switch op.Kind {
 		case kv.Put:
 			text += fmt.Sprintf("=%.12s", op.Value)

@@ -96,11 +96,10 @@ func describeItem(found bool, value string, expires kv.Timestamp) string {
 }
 
 func describeOps(ops []kv.Op) string {
-	kinds := map[kv.OpKind]string{kv.Get: "get", kv.Put: "put", kv.Delete: "delete", kv.Add: "add", kv.Expire: "expire"}
 	tests := map[kv.Test]string{kv.IfAbsent: " if absent", kv.IfPresent: " if present"}
 	var texts []string
 	for _, op := range ops {
-		text := fmt.Sprintf("%s %s %.12q ttl %v", kinds[op.Kind], op.Key, op.Value, op.TTL)
+		text := fmt.Sprintf("%s %s %.12q ttl %v", op.Kind, op.Key, op.Value, op.TTL)
 		texts = append(texts, text+tests[op.If.Test])
 	}
 	return strings.Join(texts, ", ")
