@@ -44,6 +44,10 @@ func (req *Request) End(code kv.Code) {
 	req.reply()
 }
 
+// needsHome reports whether a home may answer only while it is open and has its lease. A backup's rows count as a client's
+// do, or they could be a replaced home's.
+func (req *Request) needsHome() bool { return !req.Command.IsInternal() || req.Command.Batch }
+
 // urgent leaves out the remote reads that agents pass on for clients, and the
 // rows of a backup.
 func (req *Request) urgent() bool {

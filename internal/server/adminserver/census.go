@@ -48,7 +48,7 @@ func (c *census) status() adminapi.Status {
 		status.Problems = append(status.Problems, c.directoryProblems()...)
 		status.Settled = status.Settled && c.cells[fleet.DirectoryCell].Settled
 	}
-	status.Verdict = c.verdict(status, append(c.unleasedHomes(), c.closedHomes()...))
+	status.Verdict = c.verdict(status, slices.Concat(c.unleasedHomes(), c.closedHomes(), c.waitingHomes()))
 	status.Headroom = capacity.Forecast(c.Map, status)
 	return status
 }
@@ -157,7 +157,9 @@ func (c *census) problemsIn(name string) []adminapi.Problem {
 	}
 	problems := slices.Clone(c.cells[name].Problems)
 	for i := range problems {
-		problems[i].Cell, problems[i].Message = name, name+": "+problems[i].Message
+		if problems[i].Cell = name; !isWait(problems[i]) { // That names its cell.
+			problems[i].Message = name + ": " + problems[i].Message
+		}
 	}
 	return problems
 }

@@ -38,6 +38,10 @@ func (d *Door) ownStatus(ctx context.Context) (adminapi.Status, error) {
 	var taskNodes []engine.NodeStatus
 	asking.Go(func() { d.refreshPostings(ctx) })
 	asking.Go(func() { taskNodes = d.taskNodes(ctx) })
+	var waits []fleet.Wait
+	if d.cfg.Waits != nil {
+		asking.Go(func() { waits = d.cfg.Waits(ctx) })
+	}
 	status, err := d.cfg.Cell.Status(ctx)
 	if !status.HasQuorum() {
 		cancel() // The last answer will have to do.
@@ -46,6 +50,7 @@ func (d *Door) ownStatus(ctx context.Context) (adminapi.Status, error) {
 		status.Cells[0].Load.Pools = poolLoads(taskNodes)
 	}
 	noteTasks(status.Nodes, taskNodes)
+	noteWaits(&status, waits)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, n := range status.Nodes {

@@ -44,6 +44,9 @@ type Config struct {
 	Directory []string
 	Map       func() *fleet.Map
 
+	// Waits returns why the cell's homes are closed. It may be nil.
+	Waits func(context.Context) []fleet.Wait
+
 	// Do runs a command in any cell. It can find cells through Door.Resolve.
 	Do func(ctx context.Context, cell string, cmd kv.Command) kv.Result
 

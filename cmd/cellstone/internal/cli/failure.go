@@ -108,7 +108,7 @@ var usualAdvice = map[string]string{
 	"unknown_cell":      "`cellstone status` shows the cells.",
 	"not_home":          "`cellstone locate KEY` shows the key's home and standby.",
 	"no_standby":        "`cellstone locate KEY` shows the key's home and standby.",
-	"no_lease":          "Its cell can reach neither the standby nor the directory, or has been failed over. See `cellstone status`.",
+	"no_lease":          "`cellstone status` shows what the key's cell cannot reach or waits for, and whether it has been failed over.",
 	"lag_exceeds_limit": "`cellstone status` shows each stream's lag.",
 	"lease_superseded":  "This token belongs to a task that should have stopped. It will never be accepted again.",
 	"no_permit":         "The cell that runs this task does not answer. See `cellstone status`.",

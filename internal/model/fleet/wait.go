@@ -1,0 +1,29 @@
+package fleet
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// The codes of a Wait, which are also those of its problem in a status.
+const (
+	CodeCold     = "cold"      // The disks may be old, and somebody has yet to confirm that they are not.
+	CodeWentBack = "went_back" // A standby has writes that its home has lost.
+)
+
+// A Wait says why some of a cell's homes are closed.
+type Wait struct {
+	Code string `json:"code"`
+
+	// Message names whom they wait for, and the command that ends the wait. Clients are given it too.
+	Message string `json:"message"`
+
+	// Homes are the copies that wait. If there are none, the whole cell does.
+	Homes []keyspace.Bounds `json:"homes,omitempty"`
+}
+
+// Covers reports whether a range of the cell is among those that wait.
+func (w Wait) Covers(b keyspace.Bounds) bool {
+	return len(w.Homes) == 0 || slices.ContainsFunc(w.Homes, b.Overlaps)
+}

@@ -1,0 +1,93 @@
+package spanmanager
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+// This file says why a cell's homes are closed. Each node gets that with its brief, and passes it on to clients and to status.
+
+// waits returns one Wait for each reason.
+func (e *Envoy) waits(t *actor.Task) (waits []fleet.Wait) {
+	if !e.Warm() {
+		directoryAnswers := e.warmth.directoryAnswered != 0 && t.Now()-e.warmth.directoryAnswered < fleet.LeaseTerm
+		var standIns []string
+		if len(e.possibleWitnesses()) >= minWitnesses {
+			standIns = e.missingWitnesses()
+		}
+		if directoryAnswers && len(e.warmth.directoryAwaits) > 0 {
+			return []fleet.Wait{waitBehindDirectory(e.fleet, e.config.Name, e.warmth.directoryAwaits)}
+		}
+		return []fleet.Wait{waitForDirectory(e.config.Name, standIns)}
+	}
+	for _, s := range e.spans {
+		d := e.duties[s.ID]
+		if !d.isFor(s) {
+			continue
+		}
+		wait, closed := waitOfHome(s, d.closure)
+		if !closed {
+			continue
+		}
+		i := slices.IndexFunc(waits, func(w fleet.Wait) bool { return w.Message == wait.Message })
+		if i < 0 {
+			i, waits = len(waits), append(waits, wait)
+		}
+		waits[i].Homes = append(waits[i].Homes, s.Bounds(s.Home))
+	}
+	return waits
+}
+
+// waitForDirectory is for a cold cell that has no word from the directory. StandIns are the cells whose word it still
+// needs in order to do without the directory.
+func waitForDirectory(cellName string, standIns []string) fleet.Wait {
+	whom := "the directory"
+	if len(standIns) > 0 {
+		whom += ", or else " + strings.Join(slices.Sorted(slices.Values(standIns)), " and ") + ","
+	}
+	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+		"%s has restarted, and waits for %s to confirm that its disks are not old; start the directory's nodes with "+
+			"`cellstone node run`, or a new directory at their addresses if their disks are lost", cellName, whom)}
+}
+
+// waitBehindDirectory is for a cold cell whose directory is cold too, and has yet to hear from some cells.
+func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.Wait {
+	var advice []string
+	for _, name := range awaited {
+		command := "failover " + name
+		if c, _ := m.Cell(name); c.Duty == fleet.Failed {
+			command = "vouch " + name + " --accept-loss"
+		}
+		advice = append(advice, fmt.Sprintf("if %s is lost, run `cellstone cell %s`", name, command))
+	}
+	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+		"%s and the directory have restarted, and wait for %s to confirm that their disks are not old; %s",
+		cellName, strings.Join(awaited, " and "), strings.Join(advice, "; "))}
+}
+
+// waitOfHome returns the Wait for what a home's ranges have answered, if they wait for another cell or an operator.
+func waitOfHome(s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) {
+	followers := s.Followers()
+	i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Table == closure.Follower })
+	if i < 0 {
+		return fleet.Wait{}, false
+	}
+	home, follower := s.Home.Cell, followers[i].Cell
+	switch {
+	case closure.Behind && s.System():
+		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+			"%s has gone back to older data, and its jobs are moving to %s, which needs no command", home, follower)}, true
+	case closure.Behind:
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to older data, and its standby in %s has writes that it lacks; run `cellstone cell failover %[1]s` "+
+				"to go on from the standby's copy, or `cellstone cell adopt %[1]s` to go on from the older one", home, follower)}, true
+	}
+	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+		"ranges of %s have restarted or are new, and wait for their standby in %s to confirm that they lack nothing; "+
+			"if %[2]s is lost, run `cellstone cell failover %[2]s`", home, follower)}, true
+}

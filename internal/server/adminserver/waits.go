@@ -1,0 +1,29 @@
+package adminserver
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// noteWaits adds a problem to a cell's own status for each reason that its homes are closed. It comes from the cell, and
+// not from the directory, which may be what they wait for.
+func noteWaits(status *adminapi.Status, waits []fleet.Wait) {
+	for _, w := range waits {
+		status.Problems = append(status.Problems, adminapi.Problem{Code: w.Code, Message: w.Message})
+		status.Settled = false
+	}
+}
+
+func isWait(p adminapi.Problem) bool { return p.Code == fleet.CodeCold || p.Code == fleet.CodeWentBack }
+
+// waitingHomes returns the cells that answer, and have users' keys that they may not serve yet.
+func (c *census) waitingHomes() (names []string) {
+	for _, s := range fleet.OfUsers(c.Map.Spans) {
+		if answer := c.cells[s.Home.Cell]; !answer.silent && slices.ContainsFunc(answer.Problems, isWait) {
+			names = append(names, s.Home.Cell)
+		}
+	}
+	return names
+}
