@@ -19,10 +19,12 @@ type modelCell struct {
 	w                *world
 	name, id, region string
 	nodes            int
+	run              uint64
 	refusal          error // The directory's last.
 
 	down, cutFromDirectory, cutFromCells bool
 	neverDrains                          bool
+	restless                             bool          // It has a new span manager between any two requests.
 	rangesCutOff                         bool          // The span manager reports, but can give its ranges no role.
 	behind                               time.Duration // Added to the lag of every stream that ends here.
 
@@ -178,6 +180,9 @@ func (c *modelCell) methods() actor.Methods {
 		fleet.MethodProbe:  actor.Typed(func(*actor.Task, []keyspace.Bounds) (struct{}, error) { return struct{}{}, nil }),
 		fleet.MethodSurvey: actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
 		fleet.MethodTell: actor.Typed(func(_ *actor.Task, m *fleet.Map) (fleet.Report, error) {
+			if c.restless {
+				c.run++
+			}
 			c.learn(m, fleet.DirectoryCell)
 			return c.report(), nil
 		}),
@@ -185,7 +190,7 @@ func (c *modelCell) methods() actor.Methods {
 }
 
 func (c *modelCell) report() fleet.Report {
-	r := fleet.Report{Petition: fleet.Petition{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes}
+	r := fleet.Report{Petition: fleet.Petition{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes, Run: c.run}
 	r.Uptime = c.w.now // Its disks are never put back.
 	for _, s := range c.known.Spans {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {

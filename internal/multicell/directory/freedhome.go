@@ -27,7 +27,7 @@ func (d *draft) homeIsFreed(s fleet.Span) bool { return d.account(s, s.Home.Cell
 // report a stray, there must be only one, and it must have ranges for the whole span.
 func (d *draft) laterHome(s fleet.Span) int {
 	unheard := func(c fleet.Cell) bool { return !d.live(c.Name) || !d.Map.Hears(c.Name) }
-	if !d.homeIsFreed(s) || slices.ContainsFunc(d.Map.Cells, unheard) {
+	if !d.homeIsFreed(s) || slices.ContainsFunc(d.Map.Members(), unheard) {
 		return -1
 	}
 	isStray := func(r fleet.Remnant) bool { return r.Stray }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -112,6 +113,12 @@ type assessment struct {
 // assess checks a failover against its terms, given fresh word from the standbys.
 func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings map[string]sighting) (a assessment, err error) {
 	a.Cell = cellName
+	// Any other cell may know that a standby was replaced, or may be the home by now. A mere repeat changes nothing.
+	if c, _ := d.Map.Cell(cellName); len(spans) > 0 || c.Duty != fleet.Failed {
+		if err := d.checkHeard(cellName); err != nil {
+			return a, err
+		}
+	}
 	for _, s := range spans {
 		obstacle := d.obstacle(s, sightings)
 		switch {
@@ -120,7 +127,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		case t.Partial:
 			a.LeftBehind = append(a.LeftBehind, describeSpan(s))
 		default:
-			return a, obstacle.Advise("Add --partial to fail over the other spans, and leave such ones behind.")
+			return a, obstacle.Advise("%s", strings.TrimSpace(obstacle.Advice+" Add --partial to fail over the other spans, and leave such ones behind."))
 		}
 	}
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
@@ -158,13 +165,10 @@ func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *adminapi.
 	case !sightings[s.Standby.Cell].standing(s, *s.Standby).heard:
 		return adminapi.Errorf(adminapi.Refused, "standby_unreachable", "%s, the standby for span %d of table %s, does not answer", s.Standby.Cell, s.ID, s.Table)
 	case !d.trusts(s):
-		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which follows span %d of table %s", d.unconfirmed(s), s.ID, s.Table)
-	case !d.Confirmed[s.Home.Cell] && d.unheard(s.Home.Cell) != "": // The standby may never have heard that it was replaced.
-		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which may follow span %d of table %s; "+
-			"if it is gone too, see `cellstone cell vouch`", d.unheard(s.Home.Cell), s.ID, s.Table)
+		return errUnconfirmed(d.unconfirmed(s))
 	case d.mayHaveRival(s.Home.Cell):
-		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "this directory took the place of another, which may still be "+
-			"renewing leases in %s; if that directory or the cell is gone for good, see `cellstone cell vouch`", s.Home.Cell)
+		return adminapi.Errorf(adminapi.Refused, codeUnconfirmed, "this directory took the place of another, which may still be "+
+			"renewing leases in %s; if that directory or the cell is gone for good, run `%s`", s.Home.Cell, vouchCommand(s.Home.Cell))
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (d *draft) each(rule func(fleet.Span)) {
 }
 
 func (d *draft) mayChange(s fleet.Span) bool {
-	return !d.touched[s.ID] && d.mayRevise(s) && d.Confirmed[s.Home.Cell] && !d.failingOver(s.Home.Cell)
+	return !d.touched[s.ID] && d.mayRevise(s) && d.Confirmed[s.Home.Cell] && !d.failingOver(s.Home.Cell) && !d.joining(s)
 }
 
 func (d *draft) eachIdle(rule func(fleet.Span)) {

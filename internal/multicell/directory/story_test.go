@@ -78,6 +78,7 @@ var faults = map[string]func(*modelCell){
 	"cut-from-cells":     func(c *modelCell) { c.cutFromCells = true },
 	"cut-from-directory": func(c *modelCell) { c.cutFromDirectory = true },
 	"never-drain":        func(c *modelCell) { c.neverDrains = true },
+	"keep-restarting":    func(c *modelCell) { c.restless = true },
 	"lag":                func(c *modelCell) { c.behind = 1500 * time.Millisecond },
 	"new-span-manager": func(c *modelCell) { // It assumes that its predecessor renewed every home to the last.
 		for _, home := range c.w.cells {
@@ -86,6 +87,7 @@ var faults = map[string]func(*modelCell){
 	},
 	"heal": func(c *modelCell) {
 		c.down, c.cutFromCells, c.cutFromDirectory, c.neverDrains = false, false, false, false
+		c.restless = false
 	},
 }
 
@@ -159,6 +161,9 @@ func (s *story) command(verb string, args []string) {
 func (s *story) printError(err error) {
 	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
 		s.printf("%s: %v", failure.Kind, failure)
+		if failure.Code == codeUnconfirmed || failure.Code == codeNoWitness {
+			s.printf("  %s", failure.Advice)
+		}
 	}
 }
 
@@ -190,6 +195,16 @@ func (s *story) show(what string) {
 		for _, c := range s.cells {
 			s.printf("%s serves %d spans", c.name, len(slices.DeleteFunc(slices.Clone(c.homes), func(span fleet.Span) bool { return !c.serves(span) })))
 		}
+	case "cells":
+		for _, c := range s.stored.Cells {
+			held := 0
+			for _, span := range s.stored.Spans {
+				held += len(slices.DeleteFunc(span.Copies(), func(held fleet.Copy) bool { return held.Cell != c.Name }))
+			}
+			s.printf("%s is %s, joining=%v retired=%v copies=%d", c.Name, c.Duty, c.Joining, c.Retired, held)
+		}
+	case "warmth":
+		s.printf("warm=%v, waits for %v", s.current.record.Value.warm(), s.current.record.Value.unheard())
 	case "refusals":
 		for _, c := range s.cells {
 			s.printError(c.refusal)

@@ -54,8 +54,10 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	switch {
 	case !d.informed() || len(d.Map.Cells) == 0 || d.now-d.grown < min(d.pace.Settle, 3*fleet.RenewEvery/2): // More may be on their way.
 		return errUninformed
-	case d.unheard() != "":
-		return adminapi.Errorf(adminapi.Refused, "unconfirmed", "the directory was restarted, and has not heard since from %s, which may know of table %s", d.unheard(), table.Name)
+	case !d.warm():
+		return d.checkHeard("")
+	case len(homes) == 0 && len(d.witnesses()) < len(d.Map.Members()):
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell may hold table %s yet, and one is still joining", table.Name)
 	case len(homes) == 0:
 		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
 	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:

@@ -47,7 +47,7 @@ func (e *Envoy) keepReporting(t *actor.Task) {
 }
 
 func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
-	report := fleet.Report{Petition: petition, Region: e.config.Region, Strays: e.record.Value.Strays}
+	report := fleet.Report{Petition: petition, Region: e.config.Region, Run: e.run, Strays: e.record.Value.Strays}
 	report.Uptime = t.Now() - e.upSince
 	if epoch := e.config.Cell.StreamsTrustEpoch(); epoch != 0 {
 		if epoch != e.trust {
