@@ -145,8 +145,7 @@ func (d *Directory) keepAdmitting(t *actor.Task) {
 		}
 		err := d.change(t, func(next *draft) error {
 			if now, _, found := next.nextToAdmit(); found && now.CellID == c.CellID && next.Map.Era == era {
-				now.Joining = false
-				next.putCell(now, "is admitted")
+				next.endJoining(now)
 			}
 			return nil
 		})
@@ -154,6 +153,11 @@ func (d *Directory) keepAdmitting(t *actor.Task) {
 			return // The directory is deposed.
 		}
 	}
+}
+
+func (d *draft) endJoining(c fleet.Cell) {
+	c.Joining = false
+	d.putCell(c, "is admitted")
 }
 
 // joining reports whether a span has a copy in use in a cell that has yet to be admitted again. A move would rest on that
