@@ -234,8 +234,18 @@ func TestStoryCellsServeWithoutTheDirectory(t *testing.T) {
 		sc.directory.each((*machine).cutPower)
 		sc.wait(3 * fleet.LeaseTerm)
 		sc.serveEverywhere()
+		for _, s := range []*site{sc.home, sc.standby, sc.third} {
+			powerCycle(s)
+			sc.serveEverywhere()
+		}
+
+		// Two cells cannot tell this from a restore of both, to before a failover that the third never heard of.
 		powerCycle(sc.home)
 		powerCycle(sc.standby)
+		sc.wait(3 * fleet.LeaseTerm)
+		sc.mustNotServe(sc.span().Home)
+		sc.directory.each((*machine).start)
+		sc.serve(sc.write())
 		sc.serveEverywhere()
 	})
 }

@@ -152,12 +152,6 @@ func TestStoryARangeThatRestartsWholeWaitsOnlyForTheMetadataRange(t *testing.T) 
 }
 
 func TestStoryRangesServeWithoutTheMetadataRange(t *testing.T) {
-	for name, restart := range restarts {
-		t.Run(name, func(t *testing.T) { serveWithoutTheMetadataRange(t, restart) })
-	}
-}
-
-func serveWithoutTheMetadataRange(t *testing.T, restart func(*scene, []*machine)) {
 	for name, strike := range map[string]func(*scene){
 		"both grantors":      func(*scene) {},
 		"only the standby":   func(sc *scene) { sc.directory.each((*machine).cutPower) },
@@ -178,12 +172,20 @@ func serveWithoutTheMetadataRange(t *testing.T, restart func(*scene, []*machine)
 				sc.wait(2 * time.Second)
 
 				// No node of the range now has anything in memory, or a span manager to ask.
-				restart(sc, replicas)
+				sc.restartInTurn(replicas)
 				sc.mustHoldLeases(pastEveryLease)
 				for _, m := range replicas {
 					_, routes := spanOf(m.process.desk.fleet, sc.list)
 					sc.must(routes, "%v has no route to give a new client", m)
 				}
+
+				// The range elects a leader, and its nodes get leases. But only a span manager can confirm a cold range.
+				sc.restartTogether(replicas)
+				sc.wait(pastEveryLease)
+				watched := sc.watchedRange(sc.span().Home).ID
+				leads := func(m *machine) bool { return m.replicas()[watched].Leader == m.id }
+				sc.must(slices.ContainsFunc(replicas, leads), "the range has no leader, so it would refuse even if it were warm")
+				sc.mustNotServe(sc.span().Home)
 			})
 		})
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// In these, a home with no standby takes deletes before it knows whether its disks are old.
-// See journal/2520-a-restored-home-with-no-standby-is-not-fenced.md.
+// In these, a home goes back to a time when it needed no lease, or restarts at such a time.
+// See journal/3000-what-has-lost-its-memory-waits.md.
 
 // mustRun has a copy acknowledge an operation on a watched order.
 func (l *orderLog) mustRun(c fleet.Copy, name string, op kv.Op) {
@@ -30,49 +30,107 @@ func watchedOrders(names ...string) (keys []string) {
 	return keys
 }
 
-// No comparison of the two copies could give this list. "rewritten" and "new" are both missing at the restored home, and
-// were both last written at the new one.
-func TestStoryASalvageListsJustTheDeletesOfAHomeRestoredToWhenItHadNoStandby(t *testing.T) {
+// mustListNothing fails if any cell's salvage lists a write, or a key that may have been deleted.
+func (l *orderLog) mustListNothing() {
+	listed, deletes := l.salvageable(), l.possibleDeletes()
+	l.must(len(listed)+len(deletes) == 0, "the salvage lists %v, and as deleted %v", listed, deletes)
+}
+
+// mustListNoDeletes fails if any cell's salvage lists a delete, or the put that mustStayClosed was refused.
+func (l *orderLog) mustListNoDeletes() {
+	deletes := l.possibleDeletes()
+	l.must(len(deletes) == 0, "the salvage lists as deleted %v", deletes)
+	l.must(!l.salvageable()[watchedOrder+"alone"], "the salvage lists a put that was refused")
+}
+
+// loseSpan takes the watched span from its home, and leaves that cell cut off.
+func (l *orderLog) loseSpan(home *site, moves bool) {
+	if moves {
+		l.drain(home)
+		l.wait(3 * time.Second)
+	}
+	l.routes.cut(l.routes.bothWays(home, l.sites()...))
+	if !moves {
+		l.failOverAtAnyLoss(home)
+	}
+}
+
+func TestStoryAHomeRestoredToWhenItHadNoStandbyTakesNoDeletes(t *testing.T) {
 	for _, meanwhile := range []string{"the span is failed over", "the span moves", "the clocks go back too"} {
 		t.Run(meanwhile, func(t *testing.T) {
 			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 				l.victim = home
-				span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
 				bringBack := l.dropStandby(standby)
-				restored := span().Home
-				for _, name := range []string{"deleted", "expiring", "gone", "kept", "recreated", "rewritten"} {
+				restored := l.watched().Home
+				for _, name := range []string{"early", "gone", "rewritten"} {
 					l.placeAlone(restored, name)
 				}
 				l.mustRun(restored, "gone", kv.Op{Kind: kv.Delete})
 				goBack := home.prepareRestore()
 				bringBack()
 				l.placeAndWait("later")
-				if meanwhile == "the span moves" {
-					l.drain(home)
-					l.wait(3 * time.Second)
-				}
-				l.routes.cut(l.routes.bothWays(home, l.sites()...))
-				if meanwhile != "the span moves" {
-					_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
-					l.must(err == nil, "the failover of the home ended in %v", err)
-				}
+				l.loseSpan(home, meanwhile == "the span moves")
 				for _, name := range []string{"gone", "new", "rewritten"} {
-					l.placeAlone(span().Home, name)
+					l.placeAlone(l.watched().Home, name)
 				}
+				before := l.rows(l.watched(), l.watched().Home)
 
 				goBack()
 				if meanwhile == "the clocks go back too" {
 					home.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
 				}
-				for _, name := range []string{"deleted", "recreated", "rewritten"} {
-					l.mustRun(restored, name, kv.Op{Kind: kv.Delete})
-				}
-				l.placeAlone(restored, "recreated")
-				l.mustRun(restored, "expiring", kv.Op{Kind: kv.Expire, TTL: time.Second})
+				l.mustStayClosed(restored)
 				home.each(restart)
+				l.mustStayClosed(restored)
+				l.reconnect()
+				l.mustListNoDeletes()
+				l.must(maps.Equal(before, l.rows(l.watched(), l.watched().Home)), "the new home's rows have changed")
+			})
+		})
+	}
+}
+
+// leaveTombstones has a copy store the rows that its deletes could leave in folder format 6, along with other operations on
+// watched orders. It returns before a sweep can free them.
+func (l *orderLog) leaveTombstones(c fleet.Copy, names []string, ops ...kv.Op) {
+	for _, key := range watchedOrders(names...) {
+		ops = append(ops, kv.Op{Kind: kv.Put, Key: []byte(key), Until: 1})
+	}
+	code := kv.NoQuorum
+	l.send(c, kv.Command{Ops: ops}, func(result kv.Result) { code = result.Code })
+	l.must(l.until(time.Second, func() bool { return code == kv.OK }), "storing the tombstones ended in %v", code)
+}
+
+// The disks are those of a home that had been restored under folder format 6, and had taken deletes since. No comparison of
+// the two copies could give this list: "rewritten" and "new" are both missing there, and were both last written at the new home.
+func TestStoryASalvageListsJustTheTombstonesThatARestoredHomeHadStored(t *testing.T) {
+	for _, meanwhile := range []string{"the span is failed over", "the span moves"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				bringBack := l.dropStandby(standby)
+				restored := l.watched().Home
+				for _, name := range []string{"deleted", "expiring", "gone", "kept", "rewritten"} {
+					l.placeAlone(restored, name)
+				}
+				l.mustRun(restored, "gone", kv.Op{Kind: kv.Delete})
+				undo := home.prepareRestore()
+				l.leaveTombstones(restored, []string{"deleted", "rewritten"},
+					kv.Op{Kind: kv.Put, Key: []byte(watchedOrder + "recreated"), Value: []byte("again")},
+					kv.Op{Kind: kv.Expire, Key: []byte(watchedOrder + "expiring"), TTL: time.Second})
+				goBack := home.prepareRestore()
+				undo()
+				l.mustRun(restored, "kept", kv.Op{Kind: kv.Get})
+				bringBack()
+				l.placeAndWait("later")
+				l.loseSpan(home, meanwhile == "the span moves")
+				for _, name := range []string{"gone", "new", "rewritten"} {
+					l.placeAlone(l.watched().Home, name)
+				}
+
+				goBack()
 				l.wait(30 * time.Second) // Long enough for a sweep.
 				l.reconnect()
-
 				deletes, listed := l.possibleDeletes(), l.salvageable()
 				slices.Sort(deletes)
 				l.must(slices.Equal(deletes, watchedOrders("deleted", "rewritten")), "the salvage lists as deleted %v", deletes)
@@ -84,80 +142,73 @@ func TestStoryASalvageListsJustTheDeletesOfAHomeRestoredToWhenItHadNoStandby(t *
 	}
 }
 
-func TestStoryAHomeWithNoStandbyKeepsTombstonesOnlyUntilItReachesTheDirectory(t *testing.T) {
+// hasRow reports whether a copy stores a row for a watched order, even an expired one.
+func (l *orderLog) hasRow(c fleet.Copy, name string) bool {
+	_, found := l.rows(l.watched(), c)[watchedOrder+name]
+	return found
+}
+
+func TestStoryAHomeWithNoStandbyIsClosedOnlyFromAPowerCutUntilItReachesTheDirectory(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
+		l.placeAndWait("early")
 		bringBack := l.dropStandby(standby)
-		span := l.spanOf([]byte(watchedOrder))
-		rowOf := func(name string) (eval.Row, bool) {
-			encoded, found := l.rows(span, span.Home)[watchedOrder+name]
-			row, _ := eval.ParseRow([]byte(encoded))
-			return row, found
-		}
+		sole := l.watched().Home
 		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
 		restart(home.chief())
 		l.wait(10 * time.Second)
-		l.placeAlone(span.Home, "1")
-		l.mustRun(span.Home, "1", kv.Op{Kind: kv.Delete})
-		_, found := rowOf("1")
-		l.must(!found, "a delete left a row, although some nodes have run since they heard from the directory")
+		l.placeAlone(sole, "1")
+		l.mustRun(sole, "1", kv.Op{Kind: kv.Delete})
+		l.must(!l.hasRow(sole, "1"), "a delete left a row")
 
+		l.leaveTombstones(sole, []string{"old"})
 		powerCycle(home)
-		l.placeAlone(span.Home, "2")
-		l.mustRun(span.Home, "2", kv.Op{Kind: kv.Delete})
-		l.mustRun(span.Home, "2", kv.Op{Kind: kv.Check, If: kv.Condition{Test: kv.IfAbsent}})
-		l.wait(30 * time.Second)
-		row, found := rowOf("2")
-		l.must(found && len(row.Value) == 0, "the delete left no tombstone")
+		l.mustStayClosed(sole)
+		l.must(l.hasRow(sole, "old"), "a cold home freed a tombstone")
 
 		l.routes.mend(away)
+		l.mustRun(sole, "2", kv.Op{Kind: kv.Put})
+		l.mustRun(sole, "2", kv.Op{Kind: kv.Delete})
+		l.must(!l.hasRow(sole, "2"), "a delete left a row")
 		l.wait(20 * time.Second)
-		_, found = rowOf("2")
-		l.must(!found, "the tombstone was not freed")
+		l.must(!l.hasRow(sole, "old"), "the tombstone was not freed")
+		l.mustBeUntouched()
 		bringBack()
 	})
 }
 
-// failOverAfterRestore restores a home to a time with or without a standby, has it acknowledge a put and a delete, and
-// fails it over 30 s later. The salvage must list both. The home does not reach its standby, and if it knows of none, it
-// reaches the directory only reachesAfter those writes.
+// failOverAfterRestore restores a home to a time with or without a standby, and fails it over 30 s later. The home does not
+// reach its standby, and if it knows of none, it reaches the directory only after reachesAfter. It must answer nothing.
 func (l *orderLog) failOverAfterRestore(home, standby *site, hadStandby bool, clocksBack, reachesAfter time.Duration) {
 	l.victim = home
-	l.placeAndWait("deleted")
+	l.placeAndWait("early")
 	bringBack := func() {}
 	if !hadStandby {
 		bringBack = l.dropStandby(standby)
 	}
-	restored := l.spanOf([]byte(watchedOrder)).Home
+	restored := l.watched().Home
 	goBack := home.prepareRestore()
 	bringBack()
 	l.wait(time.Minute)
 	l.placeAndWait("later")
 	l.routes.cut(l.routes.bothWays(home, standby))
-	reachDirectory := func() {}
-	if !hadStandby { // A home that knows of a standby would take no write without a lease.
+	if !hadStandby {
 		away := l.routes.cut(l.routes.bothWays(home, l.directory))
-		reachDirectory = func() {
+		l.after(reachesAfter, func() {
 			l.routes.drop(away)
 			l.routes.mend(away)
-		}
+		})
 	}
 	goBack()
 	home.each(func(m *machine) { m.stepClock(-clocksBack) })
-	l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
-	l.placeAlone(restored, "put")
-	l.after(reachesAfter, reachDirectory)
-	l.wait(30 * time.Second) // Long enough for a sweep.
-	_, err := l.operator.awaitFailover(failoverAtAnyCost(home))
-	l.must(err == nil, "the failover of the home ended in %v", err)
+	l.mustStayClosed(restored)
+	l.failOverAtAnyLoss(home)
+	l.mustStayClosed(restored)
 	l.reconnect()
 
-	deletes, listed := l.possibleDeletes(), l.salvageable()
-	l.must(listed[watchedOrder+"put"], "the put is not listed")
-	l.must(slices.Equal(deletes, watchedOrders("deleted")), "the salvage lists as deleted %v", deletes)
-	page, err := listDropped(home, false)
-	l.must(err == nil && (page.Uncertain || clocksBack == 0), "the salvage does not say that it is uncertain: %v", err)
-	l.must(len(listed) == 2, "the salvage also lists writes that were kept: %v", listed)
+	l.mustBeUntouched()
+	l.mustBeAtHome(watchedOrder + "later")
+	l.mustListNothing()
 }
 
 func (l *orderLog) reconnect() {
@@ -166,9 +217,9 @@ func (l *orderLog) reconnect() {
 	l.wait(20 * time.Second)
 }
 
-// See journal/2620-a-failover-after-a-restored-home-learned-of-its-standby.md.
-func TestStoryASalvageListsWhatARestoredHomeWroteBeforeItLearnedOfItsStandby(t *testing.T) {
-	for name, reachesAfter := range map[string]time.Duration{"before the failover": 0, "during it": 33 * time.Second} {
+// The directory's word is not enough, since only the standby knows what the home wrote.
+func TestStoryARestoredHomeWritesNothingBeforeOrAfterItLearnsOfItsStandby(t *testing.T) {
+	for name, reachesAfter := range map[string]time.Duration{"before the failover": 10 * time.Second, "during it": 33 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 				l.failOverAfterRestore(home, standby, false, 0, reachesAfter)
@@ -177,8 +228,7 @@ func TestStoryASalvageListsWhatARestoredHomeWroteBeforeItLearnedOfItsStandby(t *
 	}
 }
 
-// See journal/2621-a-cut-off-from-a-lost-history.md.
-func TestStoryASalvageListsWhatARestoredHomeWroteWithItsClocksBehindTheCutoff(t *testing.T) {
+func TestStoryARestoredHomeWritesNothingWithItsClocksBehindTheCutoff(t *testing.T) {
 	for name, hadStandby := range map[string]bool{"it had a standby": true, "it had none": false} {
 		t.Run(name, func(t *testing.T) {
 			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
@@ -229,14 +279,13 @@ func TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory(t *t
 	}
 }
 
-// The restored home streams its writes to a former standby, and so forgets which leader made them.
-// See journal/2621-a-cut-off-from-a-lost-history.md.
-func TestStoryASalvageListsWhatARestoredHomeSentOnlyToAFormerStandby(t *testing.T) {
+// The former standby has nothing that the restored home lacks, and would renew its lease. Its word is not enough.
+func TestStoryARestoredHomeSendsNothingToAFormerStandby(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, former *site) {
 		l.victim = home
 		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
 		restored := span().Home
-		l.placeAndWait("deleted")
+		l.placeAndWait("early")
 		l.routes.cut(l.routes.bothWays(former, l.sites()...))
 		l.wait(5 * time.Second)
 		goBack := home.prepareRestore()
@@ -252,25 +301,22 @@ func TestStoryASalvageListsWhatARestoredHomeSentOnlyToAFormerStandby(t *testing.
 		between := l.routes.bothWays(home, former)
 		l.routes.drop(between)
 		l.routes.mend(between)
-		l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
-		l.placeAlone(restored, "put")
-		l.wait(10 * time.Second)
+		l.mustStayClosed(restored)
 		l.routes.cut(between)
 		_, err = l.operator.awaitFailover(failoverAtAnyCost(home))
 		l.must(err == nil, "the failover of the home ended in %v", err)
 		l.reconnect()
-		listed := l.salvageable()
-		l.must(listed[watchedOrder+"put"], "the put is not listed")
-		l.must(slices.Contains(l.possibleDeletes(), watchedOrder+"deleted"), "the delete is not listed")
+		l.mustBeUntouched()
+		l.mustBeAtHome(watchedOrder + "later")
+		l.mustListNoDeletes()
 	})
 }
 
-// One node is cut off, and never restarts. So it still remembers that the directory confirmed that the span had no standby.
-// See journal/2900-a-trusted-node-kept-a-stale-confirmation.md.
-func TestStoryASalvageListsTheDeletesOfAHomeTrustedBackToWhenItHadNoStandby(t *testing.T) {
+// One node is cut off, and never restarts. So its replicas are warm until they are trusted.
+func TestStoryAHomeTrustedBackToWhenItHadNoStandbyAnswersNothing(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
-		l.placeAndWait("deleted")
+		l.placeAndWait("early")
 		bringBack := l.dropStandby(standby)
 		restored := l.watched().Home
 		survivor := home.besides(home.chief())[0]
@@ -294,14 +340,15 @@ func TestStoryASalvageListsTheDeletesOfAHomeTrustedBackToWhenItHadNoStandby(t *t
 		}
 		st := &stage{site: home, meddler: newMeddler(home)}
 		st.lead(l.rangeOf(restored), survivor)
-		l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
+		l.mustStayClosed(restored)
 		home.unguided = false
 		l.reconnect()
-		l.mustListDelete(home, watchedOrder+"deleted")
+		l.mustBeUntouched()
+		l.mustListNoDeletes()
 	})
 }
 
-// The map does not change, so the node must be told again of the one that it has.
+// No replica was waiting, so none becomes cold.
 func TestStoryANeedlessTrustLeavesNoTombstones(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
@@ -318,51 +365,54 @@ func TestStoryANeedlessTrustLeavesNoTombstones(t *testing.T) {
 	})
 }
 
-func TestStoryAnUnconfirmedHomeTakesDeletesOnNearlyFullDisks(t *testing.T) {
-	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
-		l.victim = home
-		bringBack := l.dropStandby(standby)
-		span := l.watched()
-		l.mustRun(span.Home, "large", kv.Op{Kind: kv.Put, Value: make([]byte, 4096)})
-		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
-		powerCycle(home)
-		l.wait(5 * time.Second)
-		home.each(func(m *machine) { m.setSpace(multiraft.Low) })
-		l.wait(2 * time.Second)
-		put := kv.Op{Kind: kv.Put, Key: []byte(watchedOrder + "refused")}
-		l.must(!l.answersWithin(2*time.Second, span.Home, put), "the scene is not set: a put was accepted")
-		l.mustRun(span.Home, "large", kv.Op{Kind: kv.Delete})
-		l.must(len(l.rows(span, span.Home)[watchedOrder+"large"]) < 32, "the value was not freed")
+// To reopen takes a few entries, for which full disks must leave room. Otherwise no delete could ever free any.
+func TestStoryAColdHomeReopensOnNearlyFullDisks(t *testing.T) {
+	for name, space := range map[string]multiraft.Space{"low": multiraft.Low, "exhausted": multiraft.Exhausted} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				l.placeAndWait("early")
+				bringBack := l.dropStandby(standby)
+				sole := l.watched().Home
+				l.mustRun(sole, "large", kv.Op{Kind: kv.Put, Value: make([]byte, 4096)})
+				away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				powerCycle(home)
+				l.wait(5 * time.Second)
+				home.setSpaceOfStores(space)
+				l.mustStayClosed(sole)
 
-		l.routes.mend(away)
-		l.wait(20 * time.Second)
-		_, found := l.rows(span, span.Home)[watchedOrder+"large"]
-		l.must(!found, "the tombstone was not freed")
-		home.each(func(m *machine) { m.setSpace(multiraft.Roomy) })
-		bringBack()
-	})
+				l.routes.mend(away)
+				l.mustRun(sole, "large", kv.Op{Kind: kv.Get})
+				put := kv.Op{Kind: kv.Put, Key: []byte(watchedOrder + "refused")}
+				l.must(!l.answersWithin(2*time.Second, sole, put), "the scene is not set: a put was accepted")
+				if space == multiraft.Low {
+					l.mustRun(sole, "large", kv.Op{Kind: kv.Delete})
+					l.must(!l.hasRow(sole, "large"), "the row was not freed")
+				}
+				home.setSpaceOfStores(multiraft.Roomy)
+				bringBack()
+			})
+		})
+	}
 }
 
-// A backfill copies the tombstones too, and the sweep must then free them at both ends.
-func TestStoryTombstonesThatABackfillHasCopiedAreFreed(t *testing.T) {
+// The home is still closed when its backfill begins, so that may copy the tombstones. They must be freed at both ends.
+func TestStoryStoredTombstonesAreFreedAtBothEndsOfABackfill(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		bringBack := l.dropStandby(standby)
 		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		l.leaveTombstones(l.watched().Home, []string{"deleted", "recreated"})
 		powerCycle(home)
-		for _, name := range []string{"deleted", "recreated"} {
-			l.mustRun(l.watched().Home, name, kv.Op{Kind: kv.Put, Value: []byte("first")})
-			l.mustRun(l.watched().Home, name, kv.Op{Kind: kv.Delete})
-		}
+		l.wait(5 * time.Second)
+		l.must(l.hasRow(l.watched().Home, "deleted"), "the scene is not set: there is no tombstone")
 		l.after(5*time.Second, func() { l.routes.mend(away) }) // The first map that it gets already has the follower.
 		bringBack()
 		l.mustRun(l.watched().Home, "recreated", kv.Op{Kind: kv.Add, By: 1})
 		l.wait(30 * time.Second)
 		for _, c := range []fleet.Copy{l.watched().Home, l.watched().Standby.Copy} {
-			rows := l.rows(l.watched(), c)
-			_, found := rows[watchedOrder+"deleted"]
-			l.must(!found, "%s still has the tombstone", c.Cell)
-			row, _ := eval.ParseRow([]byte(rows[watchedOrder+"recreated"]))
+			l.must(!l.hasRow(c, "deleted"), "%s still has the tombstone", c.Cell)
+			row, _ := eval.ParseRow([]byte(l.rows(l.watched(), c)[watchedOrder+"recreated"]))
 			l.must(string(row.Value) == "1" && row.Expires == 0, "%s has %+v for the counter", c.Cell, row)
 		}
 	})
@@ -375,9 +425,9 @@ func TestStoryASalvageOfAHealthyHomeListsJustWhatWasDropped(t *testing.T) {
 		"tombstones": func(l *orderLog, home, standby *site) {
 			bringBack := l.dropStandby(standby)
 			away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+			l.leaveTombstones(l.watched().Home, []string{"old"})
 			powerCycle(home)
-			l.mustRun(l.watched().Home, "old", kv.Op{Kind: kv.Put})
-			l.mustRun(l.watched().Home, "old", kv.Op{Kind: kv.Delete})
+			l.wait(5 * time.Second)
 			l.routes.mend(away)
 			bringBack()
 		},
