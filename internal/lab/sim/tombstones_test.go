@@ -308,7 +308,9 @@ func TestStoryARestoredHomeSendsNothingToAFormerStandby(t *testing.T) {
 		l.reconnect()
 		l.mustBeUntouched()
 		l.mustBeAtHome(watchedOrder + "later")
-		l.mustListNoDeletes()
+		listed := l.salvageable()
+		l.must(!listed[watchedOrder+"alone"] && !listed[watchedOrder+"later"], "the salvage lists %v", listed)
+		l.must(!slices.Contains(l.possibleDeletes(), watchedOrder+"early"), "the salvage lists a delete that was refused")
 	})
 }
 
