@@ -24,12 +24,16 @@ type file struct {
 	home  fleet.Copy
 	epoch fleet.Epoch // Of the span.
 
+	reopenings uint32 // Of the range, as of the claim. If it reopens again, it may have gone back, and the file is lost.
+
 	nonce   uint64
 	writes  uint64
 	version kv.Version // Of the owner's row, which every write renews.
 	lost    bool
 
 	disksExhausted bool // As of the last confirm. See checkSpace.
+
+	inquiry *inquiry // Nil unless the shard was waiting when it was opened.
 
 	pendingSeals map[string]*seal // By job or parcel. See sealFor.
 
@@ -49,7 +53,7 @@ func (f *file) exec(t *actor.Task, cmd kv.Command) (kv.Result, error) {
 	switch outcome := result.Code.Outcome(); {
 	case outcome == kv.Refused || outcome == kv.Unknown:
 		return result, fmt.Errorf("%v %s", result.Code, result.Detail)
-	case result.Code != kv.OK || fleet.Epoch(result.Epoch) != f.epoch:
+	case result.Code != kv.OK || fleet.Epoch(result.Epoch) != f.epoch || f.version != 0 && result.Reopenings != f.reopenings:
 		f.lost = true
 		return result, errLost
 	}
@@ -62,7 +66,7 @@ func (f *file) claim(t *actor.Task, id engine.DocketID) (rows []kv.Item, err err
 	if err != nil {
 		return nil, err
 	}
-	f.version = result.Items[0].Version
+	f.version, f.reopenings = result.Items[0].Version, result.Reopenings
 	for scan := (kv.Op{Kind: kv.Scan, Key: id.Prefix(), Limit: kv.MaxScanLimit}); ; {
 		page, err := f.exec(t, kv.Command{Ops: []kv.Op{scan}})
 		for _, item := range page.Items {

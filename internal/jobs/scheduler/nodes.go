@@ -59,7 +59,7 @@ func (s *Scheduler) strike(t *actor.Task, node string) error {
 
 // save is for whoever is in the turnstile.
 func (s *Scheduler) save(t *actor.Task, loans map[string]engine.Loan) error {
-	s.storing = state{Format: recordFormat, Silent: s.board(t).Silences(), Loans: loans, Abandoned: s.core.Abandoned(), Lineage: s.lineage}
+	s.storing = state{Format: recordFormat, Silent: s.board(t).Silences(), Loans: loans, Abandoned: s.core.Abandoned()}
 	return s.record.Save(t, s.storing)
 }
 
@@ -82,7 +82,7 @@ func (s *Scheduler) keepRecording(t *actor.Task) {
 func (s *Scheduler) note(t *actor.Task) error {
 	defer s.saving.Enter(t)()
 	stored := s.record.Value
-	if maps.Equal(s.board(t).Silences(), stored.Silent) && maps.Equal(s.core.Abandoned(), stored.Abandoned) && s.lineage == stored.Lineage {
+	if maps.Equal(s.board(t).Silences(), stored.Silent) && maps.Equal(s.core.Abandoned(), stored.Abandoned) {
 		return s.record.Confirm(t)
 	}
 	return s.save(t, s.record.Value.Loans)

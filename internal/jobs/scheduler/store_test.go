@@ -87,6 +87,8 @@ type span struct {
 	log    []write
 	copied int
 
+	reopenings uint32 // Of the home's range.
+
 	lag    time.Duration            // Takes the place of streamLag if it is longer.
 	copies map[kv.RequestID]copying // For each request's first attempt.
 }
@@ -99,7 +101,7 @@ type copying struct {
 
 func newSpan(record fleet.Span, standby string) *span {
 	record.Phase, record.Standby = fleet.Serving, &fleet.Follower{Copy: fleet.Copy{Cell: standby}}
-	return &span{Span: record, rows: rows{}, copies: map[kv.RequestID]copying{}}
+	return &span{Span: record, rows: rows{}, reopenings: 1, copies: map[kv.RequestID]copying{}}
 }
 
 const streamLag = 50 * time.Millisecond
@@ -110,7 +112,7 @@ func (sp *span) serve(s *site, cmd kv.Command, reply func(kv.Result)) {
 		return
 	}
 	result := sp.rows.run(cmd, s.now, &sp.log)
-	result.Epoch = uint64(sp.Epoch)
+	result.Epoch, result.Reopenings = uint64(sp.Epoch), sp.reopenings
 	needed, epoch := copying{length: len(sp.log), at: s.now + max(streamLag, sp.lag)}, sp.Epoch
 	if !result.Duplicate {
 		sp.copies[cmd.ID] = needed
@@ -126,6 +128,15 @@ func (sp *span) serve(s *site, cmd kv.Command, reply func(kv.Result)) {
 	})
 	if !cmd.WaitRemote {
 		reply(result)
+	}
+}
+
+// reopen is a cold start of the ranges that a cell is home to, which its scheduler may outlive.
+func (s *site) reopen() {
+	for _, sp := range s.spans {
+		if sp.Home.Cell == s.name {
+			sp.reopenings++
+		}
 	}
 }
 

@@ -114,6 +114,7 @@ var cellFaults = map[string]func(*site){
 			s.after(300*time.Millisecond, s.elect)
 		}
 	},
+	"reopen":   (*site).reopen,
 	"cut":      func(s *site) { s.cut = true },
 	"heal":     func(s *site) { s.cut = false; s.publish() },
 	"freeze":   func(s *site) { s.spans[slices.Index(s.cells, s)].Phase = fleet.Frozen },

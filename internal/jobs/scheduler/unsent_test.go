@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
-	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
-	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -50,7 +48,6 @@ func TestALostTaskRunsAgainWithin30SecondsThoughTwoSchedulersDieWhileItWaits(t *
 	s.expect(t, "web/0 starts on n1", "pass 5s", "kill e1", "pass 17s", "kill-leader east", "pass 3s", "kill-leader east", "pass 10s")
 }
 
-// The new scheduler's process is younger than the record, so only e2's check-in shows that the cell has not been restored.
 func TestALostTaskRunsAgainThoughItsSchedulersNodeRestartsAndLeadsAgain(t *testing.T) {
 	s := new(story)
 	s.world = newWorld(1, t.Errorf, s.event)
@@ -59,7 +56,6 @@ func TestALostTaskRunsAgainThoughItsSchedulersNodeRestartsAndLeadsAgain(t *testi
 	s.expect(t, "web/0 starts on e1", "run name: web, kind: service, count: 1, cpu: 1, command: [serve]", "pass 5s")
 	s.spans[0].lag = 10 * time.Minute
 	s.play("kill e1", "pass 18s")
-	s.cells[0].upSince = s.now
 	s.expect(t, "web/0 starts on n1", "kill-leader east", "pass 12s")
 }
 
@@ -88,31 +84,22 @@ func (r rows) clone() rows {
 func TestASchedulerDoesNotTakeBackATaskThatWasSentAfterItsRecordWasCopied(t *testing.T) {
 	for name, bringBack := range map[string]func(s *story, copied rows){
 		"to the standby": func(s *story, copied rows) {
-			// Give the new home the same lineage, as a span that has moved away and back has.
-			s.cells[1].group = s.cells[0].group.clone()
 			s.spans[0].promote(s.world, false)
 			s.spans[0].rows = copied
 			s.play("kill-leader west", "restart w1", "pass 20s", "kill-leader west")
 		},
 		"to disks that are restored": func(s *story, copied rows) {
-			s.cells[0].upSince = s.now
-			s.play("kill-leader east", "restart e1")
+			s.play("kill-leader east", "reopen east", "restart e1")
 			s.spans[0].rows = copied
 		},
 		"to a replica that is later trusted": func(s *story, copied rows) {
-			s.play("pass 1m", "kill-leader east", "restart e1")
+			s.play("pass 1m", "kill-leader east", "reopen east", "restart e1")
 			s.spans[0].rows = copied
 		},
-		"and left as it was by an older version": func(s *story, copied rows) {
-			s.play("kill-leader east", "restart e1")
+		"to disks that are restored, and then a second scheduler": func(s *story, copied rows) {
+			s.play("kill-leader east", "reopen east", "restart e1")
 			s.spans[0].rows = copied
-			s.operator.post(func() {})
-			s.operator.tasks.Go(func(t *actor.Task) {
-				type olderState struct {
-					Format int `json:"format"`
-				}
-				actor.Claim[olderState](t, "east", cell.GroupTable, recordKey, 1)
-			})
+			s.play("pass 20s", "kill-leader east")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -143,8 +130,7 @@ func TestANodeThatOutlivesARestoreDoesNotVouchForAnUnsentMark(t *testing.T) {
 	copied := s.spans[0].rows.clone()
 	s.expect(t, "web/0 starts on n1", "pass 3s")
 	s.spans[0].lag = 10 * time.Minute
-	s.cells[0].upSince = s.now
-	s.play("kill-leader east", "restart e1 e2 e3")
+	s.play("kill-leader east", "reopen east", "restart e1 e2 e3")
 	s.spans[0].rows = copied
 	if s.pass(40 * time.Second); len(s.runsOfWeb()) != 2 {
 		t.Errorf("the task should have run on undisturbed:\n%s", &s.out)

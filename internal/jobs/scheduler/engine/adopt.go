@@ -27,24 +27,6 @@ func (d *Docket) adopt(spanEpoch fleet.Epoch) {
 	d.touch(headerRow)
 }
 
-// waitOutLastHome notes the wait every second, so that a successor goes on from there.
-func (d *Docket) waitOutLastHome() {
-	left := max(0, d.adoptAt-d.board.now)
-	if left > 0 && d.header.Adopting-left < time.Second {
-		return
-	}
-	d.header.Adopting = left
-	if d.touch(headerRow); left > 0 {
-		return
-	}
-	for _, p := range d.inOrder() {
-		for _, t := range p.tasks {
-			t.adopted = t.here() && t.State == queued
-		}
-		p.reconcile()
-	}
-}
-
 func (b *Board) paceAdoptions() {
 	live := 0
 	for _, n := range b.nodes {
@@ -81,8 +63,7 @@ type Success struct {
 // Release is for a docket that has left and is no longer Busy. The caller must have
 // confirmed since it left that it still leads the cell.
 func (d *Docket) Release() Release {
-	b := d.board
-	r := Release{Docket: d.ID, SpanEpoch: d.header.SpanEpoch, Wait: max(0, d.adoptAt-b.now)}
+	r := Release{Docket: d.ID, SpanEpoch: d.header.SpanEpoch, Wait: d.WaitLeft()}
 	for _, p := range d.inOrder() {
 		for _, t := range p.tasks {
 			r.Wait = max(r.Wait, min(t.mustWait(), fence.Wait)) // The rest is only backoff.
@@ -109,5 +90,5 @@ func (d *Docket) TakeOver(r Release) {
 		}
 	}
 	d.adoptAt = min(d.adoptAt, d.board.now+r.Wait+r.Wait/10)
-	d.waitOutLastHome()
+	d.reviewWaits()
 }

@@ -26,7 +26,7 @@ func newRig(nodes int, capacity job.Resources) *rig {
 		r.calls = append(r.calls, job.CheckIn{Node: name, Fitness: job.Fitness{Boot: 1, Capacity: capacity}})
 	}
 	r.SetNodes(members)
-	r.docket, _ = r.Open(1, 0, nil)
+	r.docket, _ = r.Open(1, 0, 0, nil)
 	for i := range r.calls {
 		r.CheckIn(r.calls[i])
 	}

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/fence"
-	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -30,10 +29,6 @@ const TickEvery = 100 * time.Millisecond
 // A Board is one leader's view of a cell's work. It is not safe for concurrent use.
 type Board struct {
 	cell, region string
-
-	members *cell.Map     // See SetNodes.
-	lineage uint64        // See SetLineage.
-	upSince time.Duration // Likewise.
 
 	now       time.Duration
 	wall      kv.Timestamp
@@ -96,9 +91,7 @@ func (b *Board) Tick() {
 	b.wakeResting()
 	b.paceAdoptions()
 	for _, d := range b.dockets {
-		if d.header.Adopting > 0 && !d.left {
-			d.waitOutLastHome()
-		}
+		d.reviewWaits()
 	}
 	if b.ticked = b.now; b.now-b.swept >= sweepEvery {
 		b.swept = b.now

@@ -94,7 +94,7 @@ func TestAnEndedJobKeepsItsCountsWhenItsTasksAreDropped(t *testing.T) {
 			stored = append(stored, kv.Item{Key: []byte(key), Value: rows[key]})
 		}
 	}
-	successor, err := New("east-1", "east", nil, 0).Open(1, 0, stored)
+	successor, err := New("east-1", "east", nil, 0).Open(1, 0, 0, stored)
 	if err != nil || len(stored) != 1 || r.held() > maxEndedRecords {
 		t.Fatalf("the older job has %d rows, and the cell %d records: %v", len(stored), r.held(), err)
 	}

@@ -36,7 +36,7 @@ func (b *Board) CheckIn(c job.CheckIn) *Visit {
 		switch free := n.free(); {
 		case l.forgotten():
 			b.abandon(l)
-			l.report = job.Report{State: job.Preparing, Reason: n.name + " has restarted without it, so its lease must run out"}
+			l.report = job.Report{State: job.Preparing, Reason: l.whyForgotten()}
 		case !l.offered:
 			b.renew(l)
 		case rejected != accepted || free.CPU < 0 || free.Memory < 0:

@@ -74,7 +74,7 @@ func reopen(t *testing.T, rows []kv.Item, spanEpoch fleet.Epoch, wall time.Durat
 	r.docket.Close()
 	r.SetLoans(map[string]Loan{"n1": {Name: "sale", Pool: cell.PoolCheckout}})
 	var err error
-	if r.docket, err = r.At(0, countFrom.Add(wall)).Open(1, spanEpoch, rows); err != nil {
+	if r.docket, err = r.At(0, countFrom.Add(wall)).Open(1, spanEpoch, 0, rows); err != nil {
 		t.Fatal(err)
 	}
 	return r

@@ -89,7 +89,7 @@ func TestFinishedWorkDoesNotPileUpForTheNextScheduler(t *testing.T) {
 		return stats.HeapAlloc
 	}
 	before, began := heap(), time.Now()
-	docket, err := New("east-1", "east", nil, 0).Open(1, 0, stored)
+	docket, err := New("east-1", "east", nil, 0).Open(1, 0, 0, stored)
 	if err != nil {
 		t.Fatal(err)
 	}

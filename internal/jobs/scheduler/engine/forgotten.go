@@ -20,14 +20,21 @@ const maxAbandoned = 4096
 func (id leaseID) String() string { return fmt.Sprintf("%v@%d", id.task, id.epoch) }
 
 // forgotten reports whether a node has come back knowing nothing of a lease. With
-// an empty disk, it could not know that the task still runs.
+// an empty disk, it could not know that the task still runs. See also predatesReopening.
 func (l *lease) forgotten() bool {
-	return l.abandoned || !l.offered && !l.listed && l.task.Boot != l.node.fitness.Boot
+	return l.abandoned || !l.offered && !l.listed && (l.task.Boot != l.node.fitness.Boot || l.predatesReopening())
+}
+
+func (l *lease) whyForgotten() string {
+	if l.task.Boot == l.node.fitness.Boot {
+		return l.node.name + " does not report it since its cell restarted, so its lease must run out"
+	}
+	return l.node.name + " has restarted without it, so its lease must run out"
 }
 
 // abandon ends a lease's renewals for good, unless the check-in that left it out is a late one from an earlier run.
 func (b *Board) abandon(l *lease) {
-	if !l.abandoned && l.task.Boot < l.node.fitness.Boot {
+	if !l.abandoned && l.task.Boot <= l.node.fitness.Boot {
 		l.abandoned = true
 		b.abandoned[l.id.String()] = l.renewed
 	}

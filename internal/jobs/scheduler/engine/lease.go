@@ -208,6 +208,9 @@ func (b *Board) Permit(h fence.Holder) fence.Answer {
 			// An expired certificate could otherwise sign for a later lease, by stating an earlier time.
 			return fence.Answer{Superseded: true}
 		}
+		if l.predatesReopening() && !l.listed && (l.docket.Waiting() || l.abandoned) {
+			return fence.Answer{} // The shard may have forgotten a later lease.
+		}
 		if h.TokenDigest != "" && h.TokenDigest != l.report.TokenDigest {
 			// The token was signed by an expired certificate. Until the task's node has reported, it may be the true one.
 			return fence.Answer{Superseded: l.report.TokenDigest != ""}

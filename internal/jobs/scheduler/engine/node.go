@@ -25,7 +25,6 @@ type node struct {
 	domainID           domainID
 	ownPool, pool      string // As it was started, and with any loan.
 	draining, paused   bool   // Paused is for maintenance.
-	voter              bool   // Of the metadata range.
 
 	heard     time.Duration // No lease of its runs from any later moment.
 	visit     *Visit        // The last to arrive.
@@ -63,8 +62,6 @@ func (b *Board) node(name string) *node {
 
 // SetNodes gives the cell's members.
 func (b *Board) SetNodes(m *cell.Map) {
-	b.members = m
-	voters := m.Group().Voters()
 	members := make(map[*node]cell.Node, len(m.Nodes))
 	for _, member := range m.Nodes {
 		members[b.node(member.Name)] = member
@@ -74,7 +71,6 @@ func (b *Board) SetNodes(m *cell.Map) {
 			continue
 		}
 		member := members[n]
-		n.voter = slices.ContainsFunc(voters, func(id cell.ReplicaID) bool { return id.Node() == member.ID })
 		n.paused = m.Ledger.Maintenance.Covers(member, time.UnixMicro(int64(b.wall)))
 		n.host = member.Addr[:max(strings.LastIndexByte(member.Addr, ':'), 0)]
 		if n.domain != member.Domain || n.ownPool != member.Pool || n.draining != member.Draining {

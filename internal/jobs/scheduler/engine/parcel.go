@@ -159,7 +159,7 @@ func (d *Docket) Recall(parcel Parcel) {
 	}
 }
 
-func (t *task) recallable() bool { return t.neverSent() && t.State == queued }
+func (t *task) recallable() bool { return t.unsent && t.State == queued }
 
 // WorthRecalling reports whether Recall would take back a task that could start in this cell, or is no longer wanted.
 func (d *Docket) WorthRecalling(parcel Parcel) bool {
@@ -216,7 +216,7 @@ func (d *Docket) Receive(parcel Parcel) {
 		case j.Head == d.ID:
 		case p == nil:
 			p = d.add(j)
-		case cmp.Or(cmp.Compare(j.Serial, p.Serial), j.Revision-p.Revision) > 0:
+		case j.laterThan(p.Job):
 			p.follow(j)
 		}
 		if p != nil && p.Serial == j.Serial && p.Final == nil {

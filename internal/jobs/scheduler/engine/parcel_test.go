@@ -65,7 +65,7 @@ func TestAnHeirDoesNotSendWhatTheLastHomeMayHaveRecalled(t *testing.T) {
 
 func TestAFailoverDoesNotTakeBackTheEpochsThatAParcelBrought(t *testing.T) {
 	_, parcel := dealt(t)
-	guest, _ := reopen(t, nil, 1, 0).Open(2, 1, nil)
+	guest, _ := reopen(t, nil, 1, 0).Open(2, 1, 0, nil)
 	if !guest.Reserve(parcel) {
 		t.Fatal("the parcel may be received before the standby knows")
 	}
@@ -73,7 +73,7 @@ func TestAFailoverDoesNotTakeBackTheEpochsThatAParcelBrought(t *testing.T) {
 	guest.Receive(parcel)
 	lost := guest.epochAfter(guest.header.Last)
 
-	heir, err := reopen(t, nil, 1, 0).Open(2, 2, copied)
+	heir, err := reopen(t, nil, 1, 0).Open(2, 2, 0, copied)
 	if err != nil || heir.epochAfter(0) <= lost {
 		t.Errorf("epoch %d follows %d; %v", heir.epochAfter(0), lost, err)
 	}
@@ -87,14 +87,14 @@ func TestAPassedTaskWaitsForItsPermitsThoughItsDocketIsOpenedAgain(t *testing.T)
 
 	r := reopen(t, nil, 1, 0)
 	r.pass(2 * fence.Wait) // The permits of this cell's last scheduler have run out.
-	guest, err := r.Open(2, 1, nil)
+	guest, err := r.Open(2, 1, 0, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	guest.Receive(parcel)
 	rows := rowsOf(guest)
 	guest.Close()
-	if guest, err = r.Open(2, 1, rows); err != nil {
+	if guest, err = r.Open(2, 1, 0, rows); err != nil {
 		t.Fatal(err)
 	}
 	task := guest.parts["report"].tasks[0]

@@ -114,12 +114,13 @@ func (b *Board) Rooms(wants []Want) []Room {
 	rooms, pools := make([]Room, len(wants)), b.candidates(job.Resources{})
 	// A docket that is given one task of a job has records for all the tasks before that one too.
 	overfull := b.held() >= 2*maxRecords
+	closed := overfull || b.reopening()
 	for i, w := range wants {
 		if !b.inRegion(w.Demand) || w.Needs.CPU <= 0 || w.Needs.Memory <= 0 {
 			continue
 		}
 		rooms[i] = b.measure(w.Demand)
-		if overfull {
+		if closed {
 			continue
 		}
 		for j := range pools[w.Pool] {
@@ -203,11 +204,14 @@ func (d *Docket) Deal(name string, cells []string, routes Routes) {
 			places = append(places, into)
 		}
 	}
+	// A shard that is waiting has no task in line. Those of a new job can be dealt all the same, and are sent after the wait.
+	isNew := d.Waiting() && p.Serial > d.lastAtOpen
+	free := func(t *task) bool { return t.line != nil || isNew && t.here() && t.State == queued && t.wanted() }
 	for _, t := range p.tasks {
-		held[t.In] += oneIf(t.line == nil && !t.State.ended())
+		held[t.In] += oneIf(!free(t) && !t.State.ended())
 	}
 	for _, t := range p.tasks {
-		if t.line != nil && len(places) > 0 {
+		if free(t) && len(places) > 0 {
 			to := slices.MinFunc(places, func(a, b DocketID) int { return cmp.Compare(held[a], held[b]) })
 			if held[to]++; to != 0 {
 				t.pass(to)
@@ -219,9 +223,8 @@ func (d *Docket) Deal(name string, cells []string, routes Routes) {
 // pass gives a task that has no lease to another docket.
 func (t *task) pass(to DocketID) {
 	t.board().queue.remove(t)
-	if p := t.part; to != 0 && !slices.ContainsFunc(p.Guests, func(g guest) bool { return g.Docket == to }) {
-		p.Guests = append(p.Guests, guest{Docket: to})
-		p.save()
+	if to != 0 {
+		t.part.addGuest(to)
 	}
 	next := t.Task
 	next.In, next.Hops, next.Owed = to, t.Hops+1, true

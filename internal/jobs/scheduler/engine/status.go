@@ -162,8 +162,8 @@ func (t *task) waitsFor(explained map[Demand]string) string {
 	switch b, d := t.board(), t.part.docket; {
 	case !t.here():
 		return "it is on its way to another cell"
-	case d.header.Adopting > 0:
-		return fmt.Sprintf("the leases of its last home may run for another %v", (d.adoptAt - b.now).Round(time.Second))
+	case d.Waiting():
+		return d.explainWait()
 	case t.lease != nil:
 		return "it is offered to " + t.lease.node.name
 	case t.line == nil:

@@ -74,7 +74,7 @@ func TestACellThatMissedAScaleToZeroStartsOnlyTheNewVersion(t *testing.T) {
 	head.docket.Delivered(first)
 
 	west := reopen(t, nil, 1, 0)
-	guest, err := west.Open(2, 1, nil)
+	guest, err := west.Open(2, 1, 0, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

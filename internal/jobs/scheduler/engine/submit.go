@@ -129,8 +129,11 @@ func (j *Job) roll(below int) {
 	j.Older = slices.DeleteFunc(slices.Clone(j.Older), func(s Stage) bool { return s.Below <= below && s.Below < job.MaxCount })
 }
 
-// Updating returns the services whose rolling updates have not finished.
+// Updating returns the services whose rolling updates have not finished. None may go on while no task can start.
 func (d *Docket) Updating() []string {
+	if d.Waiting() {
+		return nil
+	}
 	return slices.Sorted(maps.Keys(d.updating))
 }
 

@@ -67,8 +67,6 @@ type task struct {
 	inherited bool // An earlier leader lost it, and it has been neither sent nor granted since.
 	adopted   bool // It came with its docket from another cell, and has not run here.
 
-	unsentUnlessRestored bool // An earlier leader's UnsentMark is true, unless the docket has gone back. See neverSent.
-
 	passBy time.Duration // The end of its passPatience, or zero. See remote.go.
 }
 
@@ -85,7 +83,6 @@ func (t *task) set(next Task) {
 	next.Unsent = UnsentMark{}
 	t.load(next)
 	t.unsent = false
-	t.unsentUnlessRestored = false
 	t.changed = t.part.docket.touch(row{t.part.name(), t.index / pageSize})
 }
 
