@@ -17,6 +17,14 @@ func Home(m *fleet.Map, name string) (cellName string, ok bool) {
 	return span.Home.Cell, ok
 }
 
+// ReachOf says which job shards are in some cells that have not answered.
+func ReachOf(m *fleet.Map, silent []string) engine.Reach {
+	return engine.Reach{Silent: silent, Home: func(id engine.DocketID) string {
+		span, _ := spanOf(m, id)
+		return span.Home.Cell
+	}}
+}
+
 func spanOf(m *fleet.Map, id engine.DocketID) (fleet.Span, bool) {
 	p := id.Position()
 	i := slices.IndexFunc(m.Spans, func(s fleet.Span) bool { return s.Table == fleet.JobsTable && s.First <= p && p <= s.Last })

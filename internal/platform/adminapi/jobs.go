@@ -38,6 +38,9 @@ const (
 	Succeeded JobState = "succeeded"
 	Failed    JobState = "failed"
 	Stopped   JobState = "stopped"
+
+	// StateUnknown is for a task whose cell does not answer, and for a job that has such tasks and none known to be running.
+	StateUnknown JobState = "unknown"
 )
 
 // Ended reports whether nothing more will run.
@@ -100,6 +103,18 @@ type TaskCounts struct {
 	Succeeded int `json:"succeeded"`
 	Failed    int `json:"failed"`
 	Stopped   int `json:"stopped"`
+	Unknown   int `json:"unknown"`
+}
+
+// Add counts some more tasks.
+func (c *TaskCounts) Add(more TaskCounts) {
+	c.Queued += more.Queued
+	c.Running += more.Running
+	c.Healthy += more.Healthy
+	c.Succeeded += more.Succeeded
+	c.Failed += more.Failed
+	c.Stopped += more.Stopped
+	c.Unknown += more.Unknown
 }
 
 // JobStatus describes a job, and a page of its tasks.
@@ -116,8 +131,7 @@ type JobStatus struct {
 	// Restricted is set if the caller lacks some of the rights in Tables. See RestrictTo.
 	Restricted bool `json:"restricted,omitempty"`
 
-	// Silent names cells that hold some of the tasks and did not answer. Those tasks
-	// are given as queued.
+	// Silent names cells that hold some of the tasks and did not answer. The state of those tasks is unknown.
 	Silent []string `json:"silent,omitempty"`
 
 	// Nodes have each had a lease for the job. It is empty if they are too many.
@@ -151,7 +165,7 @@ var quoting = regexp.MustCompile(`(?s)(cannot fetch|cannot run|fetching) .*`)
 func withoutQuotes(reason string) string { return quoting.ReplaceAllString(reason, "$1 (restricted)") }
 
 // TaskStatus describes one task. Node and LeaseEpoch are those of its last lease,
-// but a queued task has no Node until it has a new one.
+// but a queued task has no Node until it has a new one. If the state is unknown, only Index, Cell and Reason are current.
 type TaskStatus struct {
 	Index      int            `json:"index"`
 	State      JobState       `json:"state"`
@@ -201,7 +215,7 @@ type JobsRequest struct {
 // A JobList is in order of name.
 type JobList struct {
 	Jobs   []JobSummary `json:"jobs"`
-	Silent []string     `json:"silent,omitempty"` // Cells that did not answer, whose jobs are missing.
+	Silent []string     `json:"silent,omitempty"` // Cells that did not answer, whose jobs may be missing.
 	Next   string       `json:"next,omitempty"`   // The After of the next page, if there is one.
 }
 

@@ -162,9 +162,15 @@ func (d *Door) jobs(ctx context.Context, req adminapi.JobsRequest) (adminapi.Job
 		names = names[:engine.PageSize]
 		list.Next = names[len(names)-1]
 	}
+	reach := scheduler.ReachOf(d.knownMap(), silent)
 	for _, name := range names {
-		if a := merged[name]; a.IsHead || len(silent) > 0 {
-			list.Jobs = append(list.Jobs, a.Summary)
+		a := merged[name]
+		summary := a.Total(reach)
+		if !a.IsHead {
+			summary.Home, _ = d.homeOf(name)
+		}
+		if a.IsHead || slices.Contains(silent, summary.Home) { // Otherwise its home has swept it.
+			list.Jobs = append(list.Jobs, summary)
 		}
 	}
 	return list, err

@@ -112,7 +112,7 @@ func (c *console) viewJob(ctx context.Context, s subject, viewers job.TableAcces
 }
 
 func interest(task adminapi.TaskStatus) int {
-	return slices.Index([]adminapi.JobState{adminapi.Queued, adminapi.Running, adminapi.Failed}, task.State)
+	return slices.Index([]adminapi.JobState{adminapi.Queued, adminapi.Running, adminapi.StateUnknown, adminapi.Failed}, task.State)
 }
 
 // sourcesOf names the nodes that may have a subject's output, the likeliest first.

@@ -19,7 +19,7 @@ const (
 type jobsView struct {
 	Jobs   []jobRow            `json:"jobs"`
 	Total  int                 `json:"total"`
-	Tasks  adminapi.TaskCounts `json:"tasks"` // Only the queued and the running.
+	Tasks  adminapi.TaskCounts `json:"tasks"` // Only the queued, the running and the unknown.
 	Silent []string            `json:"silent,omitempty"`
 }
 
@@ -35,7 +35,7 @@ func (c *console) viewJobs(ctx context.Context) (jobsView, error) {
 		return cmp.Or(urgency(b)-urgency(a), b.Submitted.Compare(a.Submitted), cmp.Compare(a.Name, b.Name))
 	})
 	for _, j := range list.Jobs {
-		view.Tasks.Queued, view.Tasks.Running = view.Tasks.Queued+j.Counts.Queued, view.Tasks.Running+j.Counts.Running
+		view.Tasks.Add(adminapi.TaskCounts{Queued: j.Counts.Queued, Running: j.Counts.Running, Unknown: j.Counts.Unknown})
 		if len(view.Jobs) < maxJobs {
 			view.Jobs = append(view.Jobs, jobRow{JobSummary: j})
 		}
@@ -47,7 +47,7 @@ func urgency(j adminapi.JobSummary) int {
 	switch {
 	case j.State.Ended():
 		return 0
-	case j.Counts.Queued == 0:
+	case j.Counts.Queued+j.Counts.Unknown == 0:
 		return 1
 	}
 	return 2
@@ -59,7 +59,7 @@ func (c *console) explainJobs(ctx context.Context) (jobsView, error) {
 	list.Jobs = slices.Clone(list.Jobs)
 	var asking sync.WaitGroup
 	for i, row := range list.Jobs[:min(len(list.Jobs), maxExplained)] {
-		if row.Counts.Queued > 0 || row.State == adminapi.Failed {
+		if row.Counts.Queued+row.Counts.Unknown > 0 || row.State == adminapi.Failed {
 			asking.Go(func() {
 				status, _ := c.node.JobPage(ctx, adminapi.JobRequest{Name: row.Name})
 				status.RestrictTo(job.TableAccess{}) // Viewers with different rights share this feed.

@@ -56,7 +56,7 @@ func writeJob(w io.Writer, s adminapi.JobStatus, all bool) {
 		fmt.Fprintf(w, "It was submitted with the token %s, and its tasks have %s.\n", s.Submitter, rights)
 	}
 	if len(s.Silent) > 0 {
-		fmt.Fprintf(w, "No answer came from %s, whose tasks are shown as queued.\n", strings.Join(s.Silent, ", "))
+		fmt.Fprintf(w, "No answer came from %s, so the state of the tasks there is unknown.\n", strings.Join(s.Silent, ", "))
 	}
 	tasks := s.Tasks
 	if !all {
@@ -65,6 +65,9 @@ func writeJob(w io.Writer, s adminapi.JobStatus, all bool) {
 	if len(tasks) > 0 {
 		fmt.Fprintln(w)
 		columns(w, "TASK STATE NODE LEASE-EPOCH RUNS FAILURES NOTE", tasks, func(t adminapi.TaskStatus) []any {
+			if t.State == adminapi.StateUnknown {
+				return []any{t.Index, t.State, "-", "-", "-", "-", t.Reason}
+			}
 			return []any{t.Index, t.State, cmp.Or(t.Node, "-"), t.LeaseEpoch, t.Runs, t.Failures, taskNote(s.Spec, t)}
 		})
 	}
@@ -97,6 +100,7 @@ func describeCounts(s adminapi.JobSummary) string {
 	add(c.Succeeded, adminapi.Succeeded)
 	add(c.Failed, adminapi.Failed)
 	add(c.Stopped, adminapi.Stopped)
+	add(c.Unknown, adminapi.StateUnknown)
 	return cmp.Or(strings.Join(parts, ", "), "0 tasks")
 }
 

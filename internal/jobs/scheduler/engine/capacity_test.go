@@ -83,7 +83,7 @@ func TestAnEndedJobKeepsItsCountsWhenItsTasksAreDropped(t *testing.T) {
 		r.docket.Stop(fmt.Sprint("job-", i))
 	}
 	tickAt(5 * time.Minute)
-	if s, _ := r.docket.Status(adminapi.JobRequest{Name: "job-0"}, nil); len(s.Tasks) == 0 {
+	if s, _ := r.docket.Status(adminapi.JobRequest{Name: "job-0"}, nil, Reach{}); len(s.Tasks) == 0 {
 		t.Error("a job lost its tasks within five minutes of its end")
 	}
 	tickAt(time.Hour)
@@ -99,17 +99,17 @@ func TestAnEndedJobKeepsItsCountsWhenItsTasksAreDropped(t *testing.T) {
 		t.Fatalf("the older job has %d rows, and the cell %d records: %v", len(stored), r.held(), err)
 	}
 	for _, d := range []*Docket{r.docket, successor} {
-		s, err := d.Status(adminapi.JobRequest{Name: "job-0"}, nil)
+		s, err := d.Status(adminapi.JobRequest{Name: "job-0"}, nil, Reach{})
 		want := adminapi.TaskCounts{Stopped: counts[0]}
 		if err != nil || s.State != adminapi.Stopped || s.Counts != want || len(s.Tasks) > 0 || s.Next != 0 {
 			t.Errorf("the older job is %s with %+v, and lists %d tasks: %v", s.State, s.Counts, len(s.Tasks), err)
 		}
 		d.Submit(specOf("job-0", cell.PoolBatch, 3))
-		if s, _ := d.Status(adminapi.JobRequest{Name: "job-0"}, nil); s.Counts != (adminapi.TaskCounts{Queued: 3}) || len(s.Tasks) != 3 {
+		if s, _ := d.Status(adminapi.JobRequest{Name: "job-0"}, nil, Reach{}); s.Counts != (adminapi.TaskCounts{Queued: 3}) || len(s.Tasks) != 3 {
 			t.Errorf("a new job of its name has %+v, and lists %d tasks", s.Counts, len(s.Tasks))
 		}
 	}
-	if s, _ := r.docket.Status(adminapi.JobRequest{Name: "job-1"}, nil); len(s.Tasks) == 0 {
+	if s, _ := r.docket.Status(adminapi.JobRequest{Name: "job-1"}, nil, Reach{}); len(s.Tasks) == 0 {
 		t.Error("the later job lost its tasks too")
 	}
 }

@@ -128,7 +128,7 @@ func TestARepeatedRequestDoesNotRestartAJobThatWasStopped(t *testing.T) {
 	r.docket.Submit(req)
 	r.docket.Stop("report")
 	change, err := r.docket.Submit(req)
-	if status, _ := r.docket.Status(adminapi.JobRequest{Name: "report"}, nil); change != adminapi.JobCreated || err != nil || status.State != adminapi.Stopped {
+	if status, _ := r.docket.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{}); change != adminapi.JobCreated || err != nil || status.State != adminapi.Stopped {
 		t.Errorf("it was answered %q, %v, and is %s", change, err, status.State)
 	}
 }

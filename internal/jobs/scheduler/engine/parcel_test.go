@@ -33,7 +33,7 @@ func TestOnlyATaskThatWasNeverSentIsRecalled(t *testing.T) {
 		}
 		r.docket.Recall(parcel)
 		r.pass(2 * TickEvery)
-		if status, _ := r.docket.Status(adminapi.JobRequest{Name: "report"}, nil); status.State != want {
+		if status, _ := r.docket.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{}); status.State != want {
 			t.Errorf("sent: %v; %+v", sent, status.Tasks)
 		}
 	}
@@ -45,7 +45,7 @@ func TestAStoppedJobEndsWhenItsLastTaskIsRecalled(t *testing.T) {
 	r.docket.Stop("report")
 	r.docket.Recall(r.docket.ParcelFor(2))
 	r.pass(2 * TickEvery)
-	if status, _ := r.docket.Status(adminapi.JobRequest{Name: "report"}, nil); !status.State.Ended() {
+	if status, _ := r.docket.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{}); !status.State.Ended() {
 		t.Errorf("the job is %s, and its tasks are %+v", status.State, status.Tasks)
 	}
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -14,99 +13,9 @@ import (
 // PageSize is how many tasks a status has, and how many jobs a list.
 const PageSize = 1000
 
-// An Account is what one cell holds of a job.
-type Account struct {
-	Summary adminapi.JobSummary `json:"summary"` // Its counts are of the tasks that are there.
-	IsHead  bool                `json:"is_head,omitempty"`
-
-	Tasks []adminapi.TaskStatus `json:"tasks,omitempty"`
-	Nodes []string              `json:"nodes,omitempty"`
-}
-
-// Account describes the cell's share of a job, with a page of tasks from an index on.
-func (b *Board) Account(name string, from int) (a Account) {
-	explained := map[Demand]string{}
-	for _, p := range b.partsOf(name) {
-		a.Merge(p.account())
-		a.Nodes = append(a.Nodes, p.Nodes...)
-		for _, t := range p.page(from) {
-			if t.here() {
-				a.Tasks = append(a.Tasks, t.status(explained))
-			}
-		}
-	}
-	return a
-}
-
 func (p *part) page(from int) []*task {
 	end := min(from+PageSize, p.Spec.Count, len(p.tasks))
 	return p.tasks[min(max(from, 0), max(end, 0)):max(end, 0)]
-}
-
-// Accounts sums up the cell's share of a page of jobs, in order of name.
-func (b *Board) Accounts(after string) (accounts []Account) {
-	for _, name := range slices.Sorted(maps.Keys(b.parts)) {
-		if name > after && len(accounts) < PageSize && len(b.partsOf(name)) > 0 {
-			var a Account
-			for _, p := range b.partsOf(name) {
-				a.Merge(p.account())
-			}
-			accounts = append(accounts, a)
-		}
-	}
-	return accounts
-}
-
-func (p *part) account() Account {
-	s := adminapi.JobSummary{
-		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Count: p.Spec.Count,
-		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial,
-	}
-	if p.isHead() {
-		s.Home = p.docket.board.cell
-	}
-	if p.Ended != 0 {
-		s.State, s.Ended = p.Outcome, time.UnixMicro(int64(p.Ended)).UTC()
-	}
-	if p.Final != nil {
-		s.Counts = *p.Final
-	}
-	for _, t := range p.tasks[:min(len(p.tasks), p.Spec.Count)] {
-		if state := t.publicState(); t.here() {
-			s.Counts.Running += oneIf(state == adminapi.Running)
-			s.Counts.Healthy += oneIf(t.lease != nil && t.lease.healthy())
-			s.Counts.Succeeded += oneIf(state == adminapi.Succeeded)
-			s.Counts.Failed += oneIf(state == adminapi.Failed)
-			s.Counts.Stopped += oneIf(state == adminapi.Stopped)
-		}
-	}
-	return Account{Summary: s, IsHead: p.isHead()}
-}
-
-// Merge adds another share of the job. A share of an earlier job is left out.
-func (a *Account) Merge(other Account) {
-	switch order := cmp.Compare(other.Summary.FirstEpoch, a.Summary.FirstEpoch); {
-	case order < 0:
-		return
-	case order > 0:
-		*a = Account{Summary: other.Summary}
-		a.Summary.Counts = adminapi.TaskCounts{}
-	}
-	c, more := a.Summary.Counts, other.Summary.Counts
-	if other.IsHead {
-		a.Summary, a.IsHead = other.Summary, true
-	}
-	a.Tasks, a.Nodes = append(a.Tasks, other.Tasks...), append(a.Nodes, other.Nodes...)
-	c.Running, c.Healthy = c.Running+more.Running, c.Healthy+more.Healthy
-	c.Succeeded, c.Failed, c.Stopped = c.Succeeded+more.Succeeded, c.Failed+more.Failed, c.Stopped+more.Stopped
-	c.Queued = max(0, a.Summary.Count-c.Running-c.Succeeded-c.Failed-c.Stopped)
-	switch a.Summary.Counts = c; {
-	case a.Summary.State.Ended():
-	case c.Running == 0 && c.Queued > 0:
-		a.Summary.State = adminapi.Queued
-	default:
-		a.Summary.State = adminapi.Running
-	}
 }
 
 func (t *task) publicState() adminapi.JobState {
@@ -160,10 +69,10 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 
 func (t *task) waitsFor(explained map[Demand]string) string {
 	switch b, d := t.board(), t.part.docket; {
-	case !t.here():
-		return "it is on its way to another cell"
 	case d.Waiting():
 		return d.explainWait()
+	case !t.here():
+		return "it is on its way to another cell"
 	case t.lease != nil:
 		return "it is offered to " + t.lease.node.name
 	case t.line == nil:
@@ -185,7 +94,7 @@ func (d *Docket) Guests(name string) (dockets []DocketID) {
 }
 
 // Status describes a job at its head, given the accounts of other cells.
-func (d *Docket) Status(req adminapi.JobRequest, others []Account) (s adminapi.JobStatus, err error) {
+func (d *Docket) Status(req adminapi.JobRequest, others []Account, reach Reach) (s adminapi.JobStatus, err error) {
 	p, err := d.head(req.Name)
 	if err != nil {
 		return s, err
@@ -196,7 +105,10 @@ func (d *Docket) Status(req adminapi.JobRequest, others []Account) (s adminapi.J
 			a.Merge(other)
 		}
 	}
-	s = adminapi.JobStatus{JobSummary: a.Summary, Spec: p.Spec, Version: p.versions[0].digest, Updating: len(p.Older) > 0, Tasks: p.fillIn(req.From, a.Tasks)}
+	s = adminapi.JobStatus{
+		JobSummary: a.Total(reach), Spec: p.Spec, Version: p.versions[0].digest, Updating: len(p.Older) > 0,
+		Tasks: p.fillIn(req.From, &a, reach), Silent: reach.Silent,
+	}
 	s.Submitter = p.Spec.Delegation.Submitter
 	s.Tables = p.Spec.Delegation.Tables
 	s.Spec.Delegation = job.Delegation{} // The spec can then be submitted again as it is.
@@ -210,25 +122,50 @@ func (d *Docket) Status(req adminapi.JobRequest, others []Account) (s adminapi.J
 	return s, nil
 }
 
-// fillIn returns a whole page of tasks. Those that nobody accounts for are between cells.
-func (p *part) fillIn(from int, known []adminapi.TaskStatus) []adminapi.TaskStatus {
+// fillIn returns a whole page of tasks.
+func (p *part) fillIn(from int, a *Account, reach Reach) []adminapi.TaskStatus {
 	byIndex, page := map[int]adminapi.TaskStatus{}, []adminapi.TaskStatus{}
-	for _, t := range slices.Backward(known) { // The head's word is the last.
+	for _, t := range slices.Backward(a.Tasks) { // This cell's word is the last.
 		byIndex[t.Index] = t
 	}
 	for _, t := range p.page(from) {
 		status, ok := byIndex[t.index]
 		if !ok {
-			status = t.status(nil)
-			status.Cell = ""
+			status = t.statusElsewhere(a, reach)
 		}
 		page = append(page, status)
 	}
 	return page
 }
 
+// statusElsewhere is the head's word on a task that no shard has accounted for.
+func (t *task) statusElsewhere(a *Account, reach Reach) adminapi.TaskStatus {
+	status := t.status(nil)
+	var passed PassedCounts
+	passed.add(t)
+	if a.unknown(t.In, passed, reach) == 0 {
+		status.Cell = ""
+		return status
+	}
+	status.State, status.Cell, status.Node, status.ExitCode = adminapi.StateUnknown, reach.home(t.In), "", nil
+	status.Reason = status.Cell + " has it, and cannot read its record just now"
+	if reach.isSilent(t.In) {
+		status.Reason = status.Cell + " has it, and does not answer; if that cell is down, the task waits for it to return or be failed over"
+	}
+	return status
+}
+
 func (p *part) reason(tasks []adminapi.TaskStatus) string {
-	if p.Outcome != "" && p.Ended == 0 {
+	unknown := ""
+	if i := slices.IndexFunc(tasks, func(t adminapi.TaskStatus) bool { return t.State == adminapi.StateUnknown }); i >= 0 {
+		unknown = fmt.Sprintf("the state of task %d is unknown: %s", tasks[i].Index, tasks[i].Reason)
+	}
+	switch stopping := p.Outcome != "" && p.Ended == 0; {
+	case stopping && unknown != "":
+		return "stopping: " + p.Reason + "; " + unknown
+	case stopping && p.docket.Waiting():
+		return "stopping: " + p.Reason + "; " + p.docket.explainWait()
+	case stopping:
 		return "stopping: " + p.Reason
 	}
 	for _, t := range tasks {
@@ -242,7 +179,7 @@ func (p *part) reason(tasks []adminapi.TaskStatus) string {
 	if i := slices.IndexFunc(tasks, func(t adminapi.TaskStatus) bool { return t.State == adminapi.Queued }); i >= 0 {
 		return tasks[i].Reason // It has a node, and has yet to start there.
 	}
-	return p.Reason
+	return cmp.Or(unknown, p.Reason)
 }
 
 // Lookup returns a job's healthy tasks in this cell, and whether it knows the job.

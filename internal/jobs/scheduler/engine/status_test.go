@@ -52,7 +52,7 @@ func TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion(t *testing.T) {
 	req.Spec.Command = job.Command{"corrected"}
 	r.docket.Submit(req)
 	r.pass(2 * TickEvery)
-	status, _ := r.docket.Status(adminapi.JobRequest{Name: "shop"}, nil)
+	status, _ := r.docket.Status(adminapi.JobRequest{Name: "shop"}, nil, Reach{})
 	if status.Counts.Running != 3 {
 		t.Fatalf("the tasks are %+v", status.Tasks)
 	}

@@ -31,7 +31,7 @@ func TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting(t *testing.T) {
 		home.Share("east-2", wants, neighbor.Rooms(wants), toDocket(2))
 	}
 	if len(home.docket.ParcelFor(2).Items) == 0 {
-		status, _ := home.docket.Status(adminapi.JobRequest{Name: "report"}, nil)
+		status, _ := home.docket.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{})
 		t.Errorf("after 30 s it has not been passed to the idle cell, and is %s: %s", status.State, status.Reason)
 	}
 }

@@ -1,6 +1,6 @@
 // Jobs with their output, loans, and events.
 
-const jobTones = { queued: "warn", running: "accent", succeeded: "good", failed: "bad", stopped: "faint" };
+const jobTones = { queued: "warn", running: "accent", succeeded: "good", failed: "bad", stopped: "faint", unknown: "warn" };
 const stateBadge = (state) => badge(jobTones[state], state);
 
 function showJobs({ value, error }) {
@@ -8,8 +8,8 @@ function showJobs({ value, error }) {
   const rows = jobs.map((j) => [
     [h("b", link({ job: j.name }, j.name)), j.reason && h("div.reason", j.reason)],
     stateBadge(j.state), j.kind, j.pool, progressOf(j)]);
-  show("jobs", heading("Jobs", total > 0 && `${plural(tasks.running, "task")} running, ${whole(tasks.queued)} queued`),
-    warning(error), warning(silent && `The jobs of ${silent.join(", ")} are missing.`),
+  show("jobs", heading("Jobs", total > 0 && `${plural(tasks.running, "task")} running, ${whole(tasks.queued)} queued${tasks.unknown ? `, ${whole(tasks.unknown)} unknown` : ""}`),
+    warning(error), warning(silent && `No answer came from ${silent.join(", ")}, so some jobs may be missing, and the state of the tasks there is unknown.`),
     rows.length > 0 ? table(["Job", "State", "Kind", "Pool", ">Tasks"], rows) : !error && nothing("There are no jobs."),
     total > jobs.length && nothing(`And ${plural(total - jobs.length, "more job")}: see cellstone job list.`));
 }
@@ -21,7 +21,7 @@ function jobDetail(name, chosen, { value: job, error } = {}) {
   if (!job?.name) return [heading(name), error ? warning(error) : nothing("Asking…")];
   const rows = (job.tasks ?? []).map((t) => [
     h("span.whole", link({ job: name, task: t.index }, `task ${t.index}`)), stateBadge(t.state), h("span.whole", t.node),
-    t.runs, t.exit_code, h("span.reason", t.reason)]);
+    t.state !== "unknown" && t.runs, t.exit_code, h("span.reason", t.reason)]);
   return [
     heading(name, stateBadge(job.state)),
     factList([["Kind", job.kind], ["Pool", job.pool], ["Home", job.home], ["Submitted", clock(job.submitted)], ["Tasks", progressOf(job)]]),

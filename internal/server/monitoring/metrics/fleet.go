@@ -106,7 +106,7 @@ func (s Sources) collectJobs(ctx context.Context, out scrape) {
 	jobCounts, taskCounts := tally{}, tally{}
 	for _, j := range list.Jobs {
 		for state, n := range map[adminapi.JobState]int{
-			adminapi.Queued: j.Counts.Queued, adminapi.Running: j.Counts.Running,
+			adminapi.Queued: j.Counts.Queued, adminapi.Running: j.Counts.Running, adminapi.StateUnknown: j.Counts.Unknown,
 			adminapi.Succeeded: j.Counts.Succeeded, adminapi.Failed: j.Counts.Failed, adminapi.Stopped: j.Counts.Stopped,
 		} {
 			jobCounts[pair{j.Pool, string(state)}] += oneIf(j.State == state)
