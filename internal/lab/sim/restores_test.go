@@ -95,7 +95,7 @@ func TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced(t *testing.T
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
 		anyway := func(s *site) adminapi.FailoverRequest {
-			return adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true}
+			return adminapi.FailoverRequest{Cell: s.name, MaxLoss: anyLoss, AcceptUnknown: true, Partial: true, OthersStopped: true}
 		}
 		before := sc.directory.backUp()
 		sc.part(sc.directory, sc.standby, sc.third)
