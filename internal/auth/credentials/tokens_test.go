@@ -132,7 +132,7 @@ func TestAnExpiredCertificateSignsNoNewTokenForAnOldLease(t *testing.T) {
 func schedulerAt(t *testing.T, date time.Time) (*engine.Board, func(...job.Report) job.Orders) {
 	board := engine.New("east-1", "east", nil, 0).At(0, kv.TimestampOf(date))
 	board.SetNodes(&cell.Map{Nodes: []cell.Node{{ID: 1, Name: "b1", Domain: "a", Pool: cell.PoolBatch}}})
-	docket, err := board.Open(1, 0, nil)
+	docket, err := board.Open(1, 0, 0, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
