@@ -149,6 +149,16 @@ func TestAHeadRecoversAJobThatOnlyARemoteShardStillHas(t *testing.T) {
 	s.expect(t, "web: stopped", "stop web", "pass 2s", "status web")
 }
 
+func TestARestoredHeadHearsThatAJobHasEndedInARemoteShard(t *testing.T) {
+	s := newFleetStory(t, 1, 1)
+	s.expect(t, "web/0 starts on n1", "kill e1 w1", "pass 3s", "run name: web, command: [work, 9s]", "pass 5s")
+	restore := s.cells[0].backUp()
+	s.expect(t, "web: succeeded", "pass 9s", "status web")
+	restore()
+	s.mustBeQuiet(t, "restart e1", "pass 20s")
+	s.expect(t, "0 succeeded on n1", "status web")
+}
+
 func TestAChangeDuringTheWaitOutranksTheForgottenOnes(t *testing.T) {
 	s := newFleetStory(t, 1, 1)
 	restore := s.passWebOn(t)

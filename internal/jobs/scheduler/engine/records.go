@@ -24,8 +24,8 @@ const (
 type RecordsQuery struct {
 	Shard DocketID `json:"shard"`
 
-	// Jobs are some of those that the shard holds for another head. Without any, the query is for the jobs that it is the
-	// head of, and those whose head has passed tasks to it.
+	// Jobs are some of those that the shard shares with others, and has not seen end. Without any, the query is for the
+	// jobs that the other shards share with it, and have not seen end.
 	Jobs []string `json:"jobs,omitempty"`
 
 	From RecordsCursor `json:"from,omitzero"`
@@ -58,7 +58,7 @@ type JobRecords struct {
 func (d *Docket) Queries() []RecordsQuery {
 	var names []string
 	for _, p := range d.inOrder() {
-		if !p.isHead() && p.Ended == 0 {
+		if len(p.peers()) > 0 && p.Ended == 0 {
 			names = append(names, p.name())
 		}
 	}
@@ -112,8 +112,8 @@ func (b *Board) partsFor(q RecordsQuery) (parts []*part) {
 	}
 	if len(q.Jobs) == 0 {
 		for _, d := range b.dockets {
-			for _, p := range d.parts { // They are sorted below.
-				if p.Head == q.Shard || p.hasGuest(q.Shard) {
+			for name := range d.sharedWith[q.Shard] { // They are sorted below.
+				if p := d.parts[name]; p.Ended == 0 {
 					consider(p)
 				}
 			}
@@ -121,6 +121,28 @@ func (b *Board) partsFor(q RecordsQuery) (parts []*part) {
 	}
 	slices.SortFunc(parts, func(a, b *part) int { return compareCursors(a.cursor(), b.cursor()) })
 	return parts
+}
+
+// peers returns the shards that a part exchanges tasks with.
+func (p *part) peers() (peers []DocketID) {
+	if !p.isHead() {
+		return []DocketID{p.Head}
+	}
+	for _, g := range p.Guests {
+		peers = append(peers, g.Docket)
+	}
+	return peers
+}
+
+// notePeers keeps Docket.sharedWith up to date. A part only gains peers, until it is forgotten.
+func (p *part) notePeers() {
+	shared := p.docket.sharedWith
+	for _, id := range p.peers() {
+		if shared[id] == nil {
+			shared[id] = map[string]bool{}
+		}
+		shared[id][p.name()] = true
+	}
 }
 
 func (p *part) cursor() RecordsCursor { return RecordsCursor{Shard: p.docket.ID, Job: p.name()} }

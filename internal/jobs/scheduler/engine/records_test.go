@@ -72,7 +72,7 @@ func TestARestoredHeadGetsBackEveryJobAndTaskInPagesThatFitAMessage(t *testing.T
 	}
 	for name, count := range counts {
 		p := restored.parts[name]
-		if p == nil || !p.hasGuest(2) || p.account().Passed[2].Delivered != count {
+		if p == nil || len(p.Guests) != 1 || p.account().Passed[2].Delivered != count {
 			t.Fatalf("%s, with %d tasks in the remote shard, was not recovered whole", name, count)
 		}
 	}
