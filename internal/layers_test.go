@@ -36,6 +36,7 @@ var layers = []layer{
 	{name: "tools", packages: "lab/localfleet lab/workload/checkout lab/workload/overload lab/drill lab/check/history jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "certificates examples tasks faults backups client operations cell protocol values"},
 	{name: "soak test", packages: "lab/soak"},
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
+	{name: "model of restores", packages: "lab/restoremodel"},
 	{name: "planted bugs", packages: "lab/mutants"},
 	{name: "simulated time for tests", packages: "lab/bubble"},
 	{name: "expected failures", packages: "lab/knownbug"},
