@@ -42,7 +42,12 @@ func partsOf(holdings []fleet.Holding, table keyspace.TableID) (parts []keyspace
 func (c *Core) reviseCopies(holdings []fleet.Holding) *cell.Delta {
 	d := c.m.Next()
 	for _, t := range c.m.Tables {
-		if parts := partsOf(holdings, t.ID); t.Copy && !slices.Equal(parts, t.Parts) && d.Len() < maxRangeRows {
+		// A part that was freed is never held again. Its ranges are gone, and an empty one would deny that its keys exist.
+		var parts []keyspace.Bounds
+		for _, wanted := range partsOf(holdings, t.ID) {
+			parts = append(parts, c.m.Kept(wanted)...)
+		}
+		if t.Copy && !slices.Equal(parts, t.Parts) && d.Len() < maxRangeRows {
 			t.Parts = parts
 			d.PutTable(t)
 		}

@@ -73,6 +73,33 @@ func (m *Map) Abandons(bounds keyspace.Bounds) bool {
 	return ok && t.Copy && !slices.ContainsFunc(t.Parts, bounds.Overlaps)
 }
 
+// Kept returns, in order, the parts of bounds that have not been freed. A table that has yet to be made has freed nothing.
+func (m *Map) Kept(bounds keyspace.Bounds) (kept []keyspace.Bounds) {
+	t, ok := m.TableByID(bounds.Table)
+	if !ok || !t.Copy {
+		return []keyspace.Bounds{bounds}
+	}
+	for _, part := range t.Parts {
+		if part.Overlaps(bounds) {
+			kept = append(kept, keyspace.Bounds{Table: t.ID, First: max(part.First, bounds.First), Last: min(part.Last, bounds.Last)})
+		}
+	}
+	slices.SortFunc(kept, func(a, b keyspace.Bounds) int { return cmp.Compare(a.First, b.First) })
+	return slices.Compact(kept)
+}
+
+// KeepsAll reports whether no part of bounds has been freed.
+func (m *Map) KeepsAll(bounds keyspace.Bounds) bool {
+	next := bounds.First
+	for _, part := range m.Kept(bounds) {
+		if part.First != next || part.Last == bounds.Last {
+			return part.First == next
+		}
+		next = part.Last + 1
+	}
+	return false
+}
+
 // RangeAt finds the range that starts where bounds do.
 func (m *Map) RangeAt(bounds keyspace.Bounds) (Placement, bool) {
 	i, ok := slices.BinarySearchFunc(m.Ranges, Placement{Range: Range{Bounds: bounds}}, compareRanges)

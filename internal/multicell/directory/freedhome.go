@@ -7,19 +7,45 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// This file reopens a span whose record names a home that has freed its copy.
+// This file deals with a record that names a copy which its cell has freed. If that is the home, it reopens the span.
 //
 // That happens if an operator has a restored directory overrule a move that it had forgotten. The span's later home is
 // then set aside as a stray, and the earlier one has nothing to serve. An empty copy would deny that the keys exist, so
 // the stray becomes the home again. Nothing is lost by that, because a copy with no ranges has acknowledged nothing.
 //
-// It takes two records, like a move. The first freezes the span. Once the home has stored that and still has no ranges,
-// none that a late node brings back can serve. See journal/2421-a-span-that-is-given-back-to-a-freed-copy.md.
+// It takes two records, like a move. The first freezes the span. See journal/2421-a-span-that-is-given-back-to-a-freed-copy.md.
 
 // CodeCopyFreed is the problem of a span whose home has no copy of it.
 const CodeCopyFreed = "copy_freed"
 
-func (d *draft) homeIsFreed(s fleet.Span) bool { return d.account(s, s.Home.Cell).Freed }
+func (d *draft) freed(s fleet.Span, c fleet.Copy) bool {
+	return slices.Contains(d.account(s, c.Cell).Freed, c.Table)
+}
+
+func (d *draft) partlyFreed(s fleet.Span, c fleet.Copy) bool {
+	return slices.Contains(d.account(s, c.Cell).PartlyFreed, c.Table)
+}
+
+func (d *draft) homeIsFreed(s fleet.Span) bool { return d.freed(s, s.Home) }
+
+// giveUpFreedCopies drops a follower that its cell has freed. It splits a span of which a copy is only partly left, as the
+// forgotten history had, until each piece of that copy is wholly there or wholly gone.
+func (d *draft) giveUpFreedCopies(s fleet.Span) {
+	partly := func(c fleet.Copy) bool { return d.partlyFreed(s, c) }
+	uneven := partly(s.Home) || s.Standby != nil && partly(s.Standby.Copy) || d.homeIsFreed(s) && slices.ContainsFunc(s.Copies(), partly)
+	switch {
+	case s.Phase != fleet.Serving:
+	case s.Incoming != nil && (uneven || partly(s.Incoming.Copy) || d.freed(s, s.Incoming.Copy)):
+		d.giveUp(s)
+	case s.Standby != nil && d.freed(s, s.Standby.Copy):
+		s.AwaitsStandby = d.tableOf(s).LagLimit > 0
+		d.amend(s, func(n *note) { n.To = "" })
+		d.dropStandby(s)
+	case uneven:
+		d.amend(s, func(n *note) { n.To = "" })
+		d.split(s)
+	}
+}
 
 // laterHome returns the index of the remnant that should replace a span's freed home, or -1.
 //
@@ -30,13 +56,13 @@ func (d *draft) laterHome(s fleet.Span) int {
 	if !d.homeIsFreed(s) || slices.ContainsFunc(d.Map.Members(), unheard) {
 		return -1
 	}
-	isStray := func(r fleet.Remnant) bool { return r.Stray }
+	isStray := func(r fleet.Remnant) bool { return r.Stray && !d.freed(s, r.Copy) }
 	i := slices.IndexFunc(s.Remnants, isStray)
 	if i < 0 || slices.ContainsFunc(s.Remnants[i+1:], isStray) {
 		return -1
 	}
 	r := s.Remnants[i]
-	if r.Epoch <= s.Epoch || r.Failover != 0 || r.Whole || !d.account(s, r.Cell).Enacted {
+	if r.Epoch <= s.Epoch || r.Failover != 0 || r.Whole || !d.account(s, r.Cell).Enacted || d.partlyFreed(s, r.Copy) {
 		return -1
 	}
 	return i

@@ -167,7 +167,7 @@ func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *adminapi.
 	case !d.trusts(s):
 		return errUnconfirmed(d.unconfirmed(s))
 	case d.mayHaveRival(s.Home.Cell):
-		return adminapi.Errorf(adminapi.Refused, codeUnconfirmed, "this directory took the place of another, which may still be "+
+		return adminapi.Errorf(adminapi.Refused, CodeUnconfirmed, "this directory took the place of another, which may still be "+
 			"renewing leases in %s; if that directory or the cell is gone for good, run `%s`", s.Home.Cell, vouchCommand(s.Home.Cell))
 	}
 	return nil

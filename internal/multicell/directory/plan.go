@@ -13,6 +13,7 @@ func (d *draft) plan() {
 		return
 	}
 	d.each(d.setAside)
+	d.each(d.giveUpFreedCopies)
 	d.each(d.pardon)
 	d.each(d.recordChecks)
 	d.each(d.advance)

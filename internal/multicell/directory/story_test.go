@@ -161,7 +161,7 @@ func (s *story) command(verb string, args []string) {
 func (s *story) printError(err error) {
 	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
 		s.printf("%s: %v", failure.Kind, failure)
-		if failure.Code == codeUnconfirmed || failure.Code == codeNoWitness {
+		if failure.Code == CodeUnconfirmed || failure.Code == CodeNoWitness {
 			s.printf("  %s", failure.Advice)
 		}
 	}

@@ -17,8 +17,8 @@ import (
 // otherwise bring the excuse back after the cell had returned. To forget a cell retires it, which lasts: a retired cell that
 // returns must be admitted again, like a new one. See journal/3090-whom-a-cold-directory-waits-for.md.
 
-// codeUnconfirmed is the problem, and the refusal, of a directory that has yet to hear from some cell.
-const codeUnconfirmed = "unconfirmed"
+// CodeUnconfirmed is the problem, and the refusal, of a directory that has yet to hear from some cell.
+const CodeUnconfirmed = "unconfirmed"
 
 // warm reports whether the directory cannot have forgotten anything that took effect.
 func (l ledger) warm() bool { return len(l.Map.Cells) > 0 && len(l.unheard()) == 0 }
@@ -69,7 +69,7 @@ func (l ledger) checkHeard(except string) error {
 }
 
 func errUnconfirmed(awaited ...string) *adminapi.Error {
-	return adminapi.Errorf(adminapi.Refused, codeUnconfirmed, "the directory was restarted, and has not heard since from %s", strings.Join(awaited, ", ")).
+	return adminapi.Errorf(adminapi.Refused, CodeUnconfirmed, "the directory was restarted, and has not heard since from %s", strings.Join(awaited, ", ")).
 		Advise("Bring %s back, or if it has stopped, run `%s`.", awaited[0], vouchCommand(awaited[0]))
 }
 
@@ -110,7 +110,7 @@ func (d *draft) unconfirmedProblem(c fleet.Cell) (_ adminapi.Problem, waits bool
 	default:
 		return adminapi.Problem{}, false
 	}
-	p := problem(codeUnconfirmed, "the directory was restarted, and until it hears from %s it %s; if that cell has stopped, run `%s`",
+	p := problem(CodeUnconfirmed, "the directory was restarted, and until it hears from %s it %s; if that cell has stopped, run `%s`",
 		c.Name, what, vouchCommand(c.Name))
 	if c.Duty == fleet.Failed {
 		p.Message += fmt.Sprintf(", or if it is gone for good, `cellstone cell forget %s --accept-loss`", c.Name)

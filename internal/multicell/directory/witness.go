@@ -15,7 +15,10 @@ import (
 // involves two cells anyway. This file sees to a failover's fence, and to the entry of a new cell.
 // See journal/3091-two-cells-store-a-fence-and-a-new-cell.md.
 
-const codeNoWitness = "no_witness"
+const (
+	CodeNoWitness = "no_witness" // A failover was refused, because too few cells could store its fence.
+	CodeJoining   = "joining"    // The problem of a new cell whose entry too few cells can store.
+)
 
 // witnessPatience allows for two rounds across a saturated link, or for one after a call to a hung machine has timed out. It
 // is shorter than a lease, so a home whose failover is called off need not have stopped.
@@ -120,7 +123,7 @@ func (d *Directory) witnessFence(t *actor.Task, othersStopped bool) error {
 	if len(silent) > 0 {
 		detail += "; " + strings.Join(silent, ", ") + " did not answer"
 	}
-	return adminapi.Errorf(adminapi.Refused, codeNoWitness, "%s", detail).
+	return adminapi.Errorf(adminapi.Refused, CodeNoWitness, "%s", detail).
 		Advise("Bring another cell back. Or, if at least one silent cell has really stopped and is not only cut off, add --others-stopped.")
 }
 
@@ -176,5 +179,5 @@ func (d *draft) joiningProblem(c fleet.Cell) (_ adminapi.Problem, waits bool) {
 	}
 	const format = "%s is given no span until two earlier cells have stored that it joined, so it waits for %s; " +
 		"if %s is gone for good, fail it over and run `cellstone cell forget %[3]s --accept-loss`"
-	return problem("joining", format, c.Name, strings.Join(silent, " or "), silent[0]), true
+	return problem(CodeJoining, format, c.Name, strings.Join(silent, " or "), silent[0]), true
 }

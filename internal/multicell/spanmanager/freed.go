@@ -6,34 +6,49 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
-// A restored directory can name a copy that this cell has already freed. A copy's ranges are made only once, so it would
-// wait for them for ever. See journal/2421-a-span-that-is-given-back-to-a-freed-copy.md.
+// If an operator overrules a live cell, a restored directory can name a copy that this cell has freed, in whole or in part.
+// What is freed is never held again, so the cell's map always shows that, and the cell reports it as lost.
+// See journal/2821-freed-copies-that-are-not-detected.md.
 
-// freedIn returns the copies that a new map names here, although the cell had freed them. The cell's map shows that only
-// until the steward is told to hold them again, so the answer must be stored with the new map.
-func (e *Envoy) freedIn(m *fleet.Map) (freed []keyspace.Bounds) {
-	cellMap := e.config.Cell.CellMap()
-	for _, s := range m.Spans {
-		for _, c := range e.copiesHere(s) {
-			if bounds := s.Bounds(c); cellMap.Abandons(bounds) || slices.Contains(e.record.Value.Freed, bounds) {
-				freed = append(freed, bounds)
-			}
+// keptOf returns what the cell has not freed of its copy of a span.
+func (e *Envoy) keptOf(s fleet.Span, c fleet.Copy) []keyspace.Bounds {
+	return e.config.Cell.CellMap().Kept(s.Bounds(c))
+}
+
+func (e *Envoy) reportFreed(s fleet.Span, report *fleet.SpanReport) {
+	for _, c := range e.copiesHere(s) {
+		if cellMap := e.config.Cell.CellMap(); cellMap.Abandons(s.Bounds(c)) {
+			report.Freed = append(report.Freed, c.Table)
+		} else if !cellMap.KeepsAll(s.Bounds(c)) {
+			report.PartlyFreed = append(report.PartlyFreed, c.Table)
 		}
 	}
-	return freed
 }
 
-// hasFreed reports whether the cell had freed a copy of a span, and no node that missed that has brought a range back.
-func (e *Envoy) hasFreed(s fleet.Span, c fleet.Copy) bool {
-	bounds := s.Bounds(c)
-	within := func(p cell.Placement) bool { return p.Bounds.Overlaps(bounds) }
-	return c.Cell == e.config.Name && slices.Contains(e.record.Value.Freed, bounds) &&
-		!slices.ContainsFunc(e.config.Cell.CellMap().Ranges, within)
+// retireRest gives its role to whatever is left of a retired copy that has been freed. It reports whether this is one. A home or
+// a follower cannot do without a part, so its duty waits until the directory has changed the record.
+func (e *Envoy) retireRest(t *actor.Task, s fleet.Span, c fleet.Copy) bool {
+	retired := slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Copy == c })
+	if !retired || e.config.Cell.CellMap().KeepsAll(s.Bounds(c)) {
+		return false
+	}
+	for _, part := range e.keptOf(s, c) {
+		a := e.assignment(s, c)
+		a.Bounds = part
+		e.assignAll(t, a, &herald{span: s})
+	}
+	return true
 }
 
-// isFreedRemnant reports whether a span's retired copy has no ranges to give a role to, or to salvage.
-func (e *Envoy) isFreedRemnant(s fleet.Span, c fleet.Copy) bool {
-	return e.hasFreed(s, c) && slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Copy == c && r.Failover != 0 })
+// stillHeldEmpty returns the copies that an earlier version had freed and then held again, with no ranges. They are left out
+// of the holdings, so that the cell's map shows them as freed once more.
+func (e *Envoy) stillHeldEmpty() []keyspace.Bounds {
+	return slices.DeleteFunc(slices.Clone(e.record.Value.Freed), func(bounds keyspace.Bounds) bool {
+		cellMap := e.config.Cell.CellMap()
+		hasRange := slices.ContainsFunc(cellMap.Ranges, func(p cell.Placement) bool { return p.Bounds.Overlaps(bounds) })
+		return hasRange || cellMap.Abandons(bounds)
+	})
 }

@@ -64,7 +64,7 @@ func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 		if d := e.duties[s.ID]; d.isFor(s) {
 			progress = d.report
 		}
-		progress.Freed = !progress.Enacted && e.hasFreed(s, s.Home)
+		e.reportFreed(s, &progress)
 		report.Spans = append(report.Spans, progress)
 	}
 	for _, id := range stream.Into(e.fleet, e.config.Name) {

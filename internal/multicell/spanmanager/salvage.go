@@ -36,7 +36,7 @@ func (w wreck) heirMayLackEarlierEpochs() bool {
 func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 	for _, s := range fleet.OfUsers(e.spans) {
 		for _, r := range s.Remnants {
-			if s.Outgoing(r) || e.isFreedRemnant(s, r.Copy) {
+			if s.Outgoing(r) {
 				continue
 			}
 			if d := e.duties[s.ID]; r.Unchecked != 0 && d.isFor(s) {
@@ -48,8 +48,10 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 					r = r.Checked(d.report.Unseen[r.Table])
 				}
 			}
-			if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(s.Last, cursor.From)) >= 0 {
-				wrecks = append(wrecks, wreck{r, s.Table, s.Bounds(r.Copy), s.Home, s.FormerHome(r), mayLackTombstones(s, r, e.fleet.Era)})
+			for _, part := range e.keptOf(s, r.Copy) {
+				if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(part.Last, cursor.From)) >= 0 {
+					wrecks = append(wrecks, wreck{r, s.Table, part, s.Home, s.FormerHome(r), mayLackTombstones(s, r, e.fleet.Era)})
+				}
 			}
 		}
 	}
