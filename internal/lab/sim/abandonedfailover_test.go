@@ -25,13 +25,15 @@ func (sc *scene) moveWithoutStandby(span func() fleet.Span) (before backup) {
 	return before
 }
 
-// fenceFormerHome restores the directory where only a span's first standby hears it, and fences the span there.
+// fenceFormerHome restores the directory where only a span's first standby hears it, and fences the span there. That
+// takes a vouch for each spare cell, although they had been failed over.
 func (sc *scene) fenceFormerHome(before backup, id fleet.SpanID) {
 	sc.restoreDirectoryAwayFromHome(before)
 	for _, spare := range sc.spareCells() {
 		sc.isolate(spare)
 	}
 	sc.wait(8 * time.Second)
+	sc.waitAndVouchFor(sc.spareCells()...)
 	sc.operator.failOver(failoverAtAnyCost(sc.home), func(adminapi.Failover, error) {})
 	sc.expect("the first standby knew of the fence", func() bool {
 		known, _ := sc.standby.stored.Span(id)

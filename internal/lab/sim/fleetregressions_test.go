@@ -148,10 +148,12 @@ func TestStoryAFounderThatLosesItsLogDoesNotLeadAlone(t *testing.T) {
 func TestStoryAFailoverOfEverythingDoesNotJoinAPartialOne(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.isolate(sc.home)
-		sc.isolate(sc.third)
-		sc.operator.failOver(adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, Partial: true}, func(adminapi.Failover, error) {})
+		sc.third.each((*machine).cutPower)
+		req := adminapi.FailoverRequest{Cell: sc.home.name, MaxLoss: anyLoss, Partial: true, OthersStopped: true}
+		sc.operator.failOver(req, func(adminapi.Failover, error) {})
 		sc.expectPhase(fleet.Fenced)
-		f, err := sc.operator.failOverNow(sc.home, anyLoss)
+		req.Partial = false
+		f, err := sc.operator.awaitFailover(req)
 		sc.must(err != nil, "it succeeded, and left %d spans behind", len(f.LeftBehind))
 	})
 }

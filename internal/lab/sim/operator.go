@@ -58,6 +58,27 @@ func (g *globe) insist(method string, body any) {
 	})
 }
 
+// refusalCode returns the code of a command's error, or "".
+func refusalCode(err error) string {
+	if refusal, ok := errors.AsType[*adminapi.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// vouchFor ends a restarted directory's wait for those of some cells that it has heard of.
+func (g *globe) vouchFor(cells ...*site) {
+	for _, s := range cells {
+		g.await("vouching for "+s.name, func() error {
+			_, err := ask[struct{}](g.directory, directory.MethodVouch, adminapi.CellRequest{Cell: s.name})
+			if refusalCode(err) == "unknown_cell" {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
 func (o *operator) failOver(req adminapi.FailoverRequest, then func(adminapi.Failover, error)) {
 	o.tracef(nil, "the operator asks for a failover: %+v", req)
 	if o.failing++; o.failing > 1 {

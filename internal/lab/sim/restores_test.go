@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,23 +40,81 @@ func (sc *scene) serveInTheOldEpoch() {
 	sc.must(sc.decided().Epoch == 1, "the forgotten epoch came back")
 }
 
-func TestStoryAFailedCellDoesNotOverruleARestoredDirectory(t *testing.T) {
+// waitAndVouchFor requires a restored directory to wait for some silent cells, and then vouches for them.
+func (sc *scene) waitAndVouchFor(silent ...*site) {
+	sc.mustWaitFor(silent...)
+	sc.vouchFor(silent...)
+}
+
+// mustWaitFor requires a restored directory to name some silent cells in status, to refuse to fail the home over, and to
+// leave every span as it is.
+func (sc *scene) mustWaitFor(silent ...*site) {
+	overview := func() (o directory.Overview) {
+		sc.await("an overview", func() (err error) {
+			o, err = ask[directory.Overview](sc.directory, directory.MethodOverview, nil)
+			return err
+		})
+		return o
+	}
+	before := overview()
+	_, err := sc.operator.awaitFailover(failoverAtAnyCost(sc.home))
+	sc.must(refusalCode(err) == directory.CodeUnconfirmed, "a failover by the restored directory ended in %v", err)
+	sc.wait(10 * time.Second)
+	after := overview()
+	sc.must(reflect.DeepEqual(before.Map.Spans, after.Map.Spans), "the restored directory changed %v to %v", before.Map.Spans, after.Map.Spans)
+	for _, s := range silent {
+		names := func(p adminapi.Problem) bool {
+			return p.Code == directory.CodeUnconfirmed && strings.Contains(p.Message, "cell vouch "+s.name)
+		}
+		sc.must(slices.ContainsFunc(after.Problems, names), "status does not say that the directory waits for %s: %v", s.name, after.Problems)
+	}
+}
+
+func TestStoryAFailedCellThatIsVouchedForDoesNotOverruleARestoredDirectory(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.failOver(sc.third, anyLoss)
 		sc.settle()
 		sc.forgetMove()
+		sc.waitAndVouchFor(sc.third)
 		sc.serveInTheOldEpoch()
 	})
 }
 
-func TestStoryAFailedCellDoesNotReviveAForgottenPromotion(t *testing.T) {
+// The failed cell is a standby again, so it inherits some of the home's spans, and serves them.
+func TestStoryARestoredDirectoryWaitsForAFailedCellThatHasInheritedSpans(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.failOver(sc.third, anyLoss)
 		sc.settle()
 		before := sc.directory.backUp()
 		sc.beginFailover(sc.home)
 		sc.expect("the directory had promoted the span", func() bool { return sc.decided().Epoch == 2 })
+		old := sc.forgetEpoch(before)
+		sc.mustWaitFor(sc.third)
+		sc.mustNotServe(old)
+		sc.reconnect()
+		sc.must(sc.decided().Epoch == 2, "the promotion was undone")
+		sc.serve(sc.write())
+	})
+}
+
+// The failed cell holds nothing, and only hears of the promotion.
+func TestStoryAFailedCellThatIsVouchedForDoesNotReviveAForgottenPromotion(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.isolate(sc.third)
+		sc.failOver(sc.third, anyLoss)
+		sc.expect("its standbys were replaced", func() bool {
+			return !slices.ContainsFunc(sc.chronicle.Map.Spans, func(s fleet.Span) bool {
+				return s.Standby == nil || s.Standby.Cell == sc.third.name || s.Incoming != nil
+			})
+		})
+		sc.wait(3 * time.Second)
+		before := sc.directory.backUp()
+		sc.beginFailover(sc.home)
+		sc.expect("the directory had fenced the span", func() bool { return sc.decided().Phase == fleet.Fenced })
+		sc.routes.mend(sc.routes.bothWays(sc.third, sc.directory))
+		sc.expect("the directory had promoted the span", func() bool { return sc.decided().Epoch == 2 })
 		sc.forgetEpoch(before)
+		sc.waitAndVouchFor(sc.third)
 		sc.serveInTheOldEpoch()
 	})
 }
