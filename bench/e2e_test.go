@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellstone/cellstone/bench/internal/etcd"
 	"github.com/cellstone/cellstone/bench/internal/rig"
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
 )
 
@@ -44,6 +45,9 @@ func mustHaveTraded(t *testing.T, m *measurement, err error) {
 }
 
 func TestEverySystemTrades(t *testing.T) {
+	if err := gocmd.DependOnSource(); err != nil {
+		t.Fatal(err)
+	}
 	program := filepath.Join(t.TempDir(), "cellstone")
 	if err := compile(t.Context(), program); err != nil {
 		t.Fatal(err)

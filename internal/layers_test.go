@@ -33,10 +33,12 @@ type layer struct {
 // The layers, from the top down.
 var layers = []layer{
 	{name: "commands", packages: "/cmd", imports: "certificates tools wiring tasks faults doors backups core client operations cell protocol values"},
-	{name: "tools", packages: "lab/localfleet lab/workload/checkout lab/workload/overload lab/drill lab/check/history jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "certificates examples tasks faults backups client operations cell protocol values"},
+	{name: "tools", packages: "lab/localfleet lab/workload/checkout lab/workload/overload lab/drill lab/check/history jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "builds certificates examples tasks faults backups client operations cell protocol values"},
 	{name: "soak test", packages: "lab/soak"},
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
-	{name: "planted bugs", packages: "lab/mutants"},
+	{name: "test runner", packages: "lab/testrunner lab/testjob", imports: "builds tools tasks"},
+	{name: "planted bugs", packages: "lab/mutants", imports: "builds"},
+	{name: "builds", packages: "lab/gocmd"},
 	{name: "simulated time for tests", packages: "lab/bubble"},
 	{name: "expected failures", packages: "lab/knownbug"},
 	{name: "examples", packages: "/examples", imports: "client"},

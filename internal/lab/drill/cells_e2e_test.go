@@ -16,6 +16,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/drill"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
 
 var shortBetweenCells = map[string]time.Duration{
@@ -48,6 +49,7 @@ func TestEverySceneBetweenCellsPasses(t *testing.T) {
 		}
 		for _, scenes := range shares(d.Name, d.SceneNames()) {
 			t.Run(d.Name+"/"+strings.Join(scenes, ","), func(t *testing.T) {
+				testjob.Separate(t)
 				t.Parallel()
 				report := pass(t, d.Name, betweenCells(d.Name, binaryFor(t, d.Name), scenes...))
 				if slices.Contains(scenes, "calm") { // In the other groups, a failover may leave a part unjudged.
@@ -128,6 +130,7 @@ func TestPlantedBugsBetweenCellsAreCaught(t *testing.T) {
 		"range-watermarks": {"backlog", "stalled-range", history.NotAPrefix},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testjob.Separate(t)
 			t.Parallel()
 			if report := play(t, c.drill, betweenCells(c.drill, plant(t, name), c.scene)); report.Passed || !report.Findings.Has(c.check) {
 				t.Errorf("want the check %s to fail", c.check)

@@ -19,6 +19,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 	"github.com/cellstone/cellstone/internal/lab/mutants"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 	"github.com/cellstone/cellstone/internal/lab/workload/checkout"
 )
 
@@ -92,6 +93,7 @@ func TestEveryDrillPasses(t *testing.T) {
 			continue // TestEverySceneBetweenCellsPasses and TestEverySceneWithJobsPasses have these.
 		}
 		t.Run(d.Name, func(t *testing.T) {
+			testjob.Separate(t)
 			t.Parallel()
 			report := pass(t, d.Name, short[d.Name])
 			if report.Traffic == nil { // Drills with a crowd make no backups and no large requests.
@@ -105,6 +107,7 @@ func TestEveryDrillPasses(t *testing.T) {
 // the cell's capacity and offers five times that for 10 s, with nodes that are dead after 6 s of silence. So it fails
 // if overload starts a needless repair. It is not parallel, because it needs the cores and confines this process.
 func TestARealOverloadIsNotTakenForAFailure(t *testing.T) {
+	testjob.Alone(t)
 	o := drill.Options{Binary: fleettest.PlainBinary(t), Patience: fleettest.Patience, Only: []string{"five-times"}}
 	report := pass(t, "overload", o)
 	if !slices.ContainsFunc(report.Traffic, func(row drill.Traffic) bool { return row.RefusedPerS > 0 }) {
@@ -177,6 +180,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"forgotten-retry":  {"power-cycle", "all", history.RetryDiffered},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testjob.Separate(t)
 			t.Parallel()
 			o := drill.Options{Binary: plant(t, name), Only: []string{c.scene}, Nodes: 3, Rounds: 3, Patience: 30 * time.Second}
 			o.NodeFlags = []string{"--audit-every=1h"} // An audit is a write, and a stale read would wait behind it.

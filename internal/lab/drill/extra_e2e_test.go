@@ -9,6 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/check/history"
 	"github.com/cellstone/cellstone/internal/lab/drill"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
 
 // expectExtraLoad checks that a drill which passed had every part of the extra load to judge.
@@ -42,6 +43,7 @@ func TestTheExtraLoadCatchesPlantedBugs(t *testing.T) {
 		"redis-false-refusal":   {hasty, history.RefusalApplied},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testjob.Separate(t)
 			t.Parallel()
 			o := c.options
 			o.Binary = plant(t, name)

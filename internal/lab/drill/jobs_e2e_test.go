@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/check/jobhistory"
 	"github.com/cellstone/cellstone/internal/lab/drill"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
 
 // showedOfJobs says whether a drill that passed had something to pass.
@@ -30,6 +31,7 @@ func TestEverySceneWithJobsPasses(t *testing.T) {
 	t.Parallel()
 	for name, showed := range showedOfJobs {
 		t.Run(name, func(t *testing.T) {
+			testjob.Separate(t)
 			t.Parallel()
 			report := pass(t, name, withJobs(binaryFor(t, name)))
 			if !showed(*report.Jobs) {
@@ -58,6 +60,7 @@ func TestPlantedBugsInJobsAreCaught(t *testing.T) {
 		"two-pools":     {"loan", "lend", jobhistory.BothPools},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testjob.Separate(t)
 			t.Parallel()
 			o := withJobs(plant(t, name), c.scene)
 			o.Rounds = 2 // On a slow machine, one might be over before the bug had shown.

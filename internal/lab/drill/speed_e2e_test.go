@@ -19,6 +19,7 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 	"github.com/cellstone/cellstone/internal/lab/workload/overload"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -64,7 +65,10 @@ func skipUnlessSoaking(t *testing.T) {
 }
 
 // P16. It is not parallel, because other fleets on its cores would be a second limit.
-func TestANeighborKeepsItsTrafficUnderALostCellsFlood(t *testing.T) { oneHeir.expectKept(t) }
+func TestANeighborKeepsItsTrafficUnderALostCellsFlood(t *testing.T) {
+	testjob.Alone(t)
+	oneHeir.expectKept(t)
+}
 
 func TestNeighborsKeepTheirTrafficWhileTheySeedNewStandbys(t *testing.T) {
 	skipUnlessSoaking(t)
@@ -280,6 +284,7 @@ const stallRounds = 3
 
 // P17. It holds only while there are cores to spare, so this test is not parallel.
 func TestAFailureStallsNoRangeForLongerThanPromised(t *testing.T) {
+	testjob.Alone(t)
 	for scene := range promisedStallMs {
 		t.Run(scene, func(t *testing.T) {
 			if late, broken := judgeStalls(t, fleettest.PlainBinary(t), scene); broken {

@@ -11,10 +11,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 )
 
 // A Bug is one mistake that the checks must catch.
@@ -55,16 +56,16 @@ func (b Bug) BuildTest(ctx context.Context, dir, pkg string) (string, error) {
 }
 
 func (b Bug) compile(ctx context.Context, dir, pkg string, verb ...string) (string, error) {
-	root, err := moduleRoot(ctx)
+	root, err := gocmd.Root()
 	if err != nil {
 		return "", err
 	}
-	overlay, err := b.Overlay(ctx, dir)
+	overlay, err := b.Overlay(dir)
 	if err != nil {
 		return "", err
 	}
 	program := filepath.Join(filepath.Dir(overlay), filepath.Base(pkg)+"-"+b.Name)
-	cmd := exec.CommandContext(ctx, "go", append(verb, "-overlay", overlay, "-o", program, pkg)...)
+	cmd := gocmd.Command(ctx, append(verb, gocmd.NoDebugInfo, "-overlay", overlay, "-o", program, pkg)...)
 	cmd.Dir = root
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building with the planted bug %s: %w\n%s", b.Name, err, output)
@@ -73,8 +74,8 @@ func (b Bug) compile(ctx context.Context, dir, pkg string, verb ...string) (stri
 }
 
 // Overlay writes the changed files in dir, and returns the argument for -overlay.
-func (b Bug) Overlay(ctx context.Context, dir string) (string, error) {
-	root, err := moduleRoot(ctx)
+func (b Bug) Overlay(dir string) (string, error) {
+	root, err := gocmd.Root()
 	if err != nil {
 		return "", err
 	}
@@ -115,12 +116,4 @@ func (b Bug) apply(root string) (map[string]string, error) {
 		sources[e.file] = strings.Replace(sources[e.file], e.old, e.new, 1)
 	}
 	return sources, nil
-}
-
-func moduleRoot(ctx context.Context) (string, error) {
-	output, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Module.Dir}}", "github.com/cellstone/cellstone/internal/lab/mutants").Output()
-	if err != nil {
-		return "", fmt.Errorf("planting a bug needs the go command, run within Cellstone's source: %w", err)
-	}
-	return strings.TrimSpace(string(output)), nil
 }

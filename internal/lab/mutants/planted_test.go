@@ -1,15 +1,25 @@
 package mutants
 
 import (
-	"os/exec"
 	"path"
 	"strings"
 	"testing"
+
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 )
+
+// This is the quick part of the next test, for `scripts/test changed`.
+func TestEveryBugStillFitsTheSource(t *testing.T) {
+	for _, bug := range All() {
+		if _, err := bug.Overlay(t.TempDir()); err != nil {
+			t.Error(err)
+		}
+	}
+}
 
 func TestEveryBugStillCompiles(t *testing.T) {
 	for _, bug := range All() {
-		overlay, err := bug.Overlay(t.Context(), t.TempDir())
+		overlay, err := bug.Overlay(t.TempDir())
 		if err != nil {
 			t.Error(err)
 			continue
@@ -18,7 +28,7 @@ func TestEveryBugStillCompiles(t *testing.T) {
 		for _, e := range bug.edits {
 			args = append(args, "../../../"+path.Dir(e.file))
 		}
-		if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+		if output, err := gocmd.Command(t.Context(), args...).CombinedOutput(); err != nil {
 			t.Errorf("%s: %v\n%s", bug.Name, err, output)
 		}
 	}
@@ -30,7 +40,7 @@ func TestAnEditMustMatchExactlyOnce(t *testing.T) {
 		{file: "internal/lab/mutants/planted.go", old: "func "},
 		{file: "internal/lab/mutants/gone.go", old: "func "},
 	} {
-		_, err := Bug{Name: "stale", edits: []edit{e}}.Overlay(t.Context(), t.TempDir())
+		_, err := Bug{Name: "stale", edits: []edit{e}}.Overlay(t.TempDir())
 		if err == nil || !strings.Contains(err.Error(), "no longer fits") {
 			t.Errorf("%+v: got %v", e, err)
 		}
@@ -38,7 +48,7 @@ func TestAnEditMustMatchExactlyOnce(t *testing.T) {
 }
 
 func TestTheShippedBinaryPlantsNothing(t *testing.T) {
-	deps, err := exec.Command("go", "list", "-deps", "../../../cmd/cellstone").Output()
+	deps, err := gocmd.Command(t.Context(), "list", "-deps", "../../../cmd/cellstone").Output()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,18 +12,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 	"github.com/cellstone/cellstone/internal/lab/mutants"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
 
 func TestHundredsOfSeeds(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-timeout=50m", "-run=TestSeeds", "-seed=1001", "-seeds=300").CombinedOutput()
+	output, err := gocmd.Command(t.Context(), "test", "-count=1", "-timeout=50m", "-run=TestSeeds", "-seed=1001", "-seeds=300").CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
 }
 
 func TestHundredsOfFleetSeeds(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-timeout=50m", "-run=TestFleetSeeds", "-seed=1001", "-seeds=200").CombinedOutput()
+	output, err := gocmd.Command(t.Context(), "test", "-count=1", "-timeout=50m", "-run=TestFleetSeeds", "-seed=1001", "-seeds=200").CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
@@ -32,7 +34,7 @@ func TestHundredsOfFleetSeeds(t *testing.T) {
 // With this many seeds, TestJobSeeds also fails if any kind of event in jobs.go never happens.
 func TestAHundredJobSeeds(t *testing.T) {
 	args := []string{"test", "-count=1", "-timeout=50m", "-run=TestJobSeeds", fmt.Sprint("-seeds=", enoughJobSeeds)}
-	output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+	output, err := gocmd.Command(t.Context(), args...).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
@@ -41,7 +43,7 @@ func TestAHundredJobSeeds(t *testing.T) {
 // With this many seeds, TestRecoverySeeds also fails if any of its faults never happens.
 func TestDozensOfRecoverySeeds(t *testing.T) {
 	args := []string{"test", "-count=1", "-timeout=50m", "-run=TestRecoverySeeds", fmt.Sprint("-seeds=", enoughRecoverySeeds)}
-	output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+	output, err := gocmd.Command(t.Context(), args...).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
@@ -85,6 +87,7 @@ func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 			continue
 		}
 		t.Run(bug.Name, func(t *testing.T) {
+			testjob.Separate(t)
 			program, err := bug.BuildTest(t.Context(), t.TempDir(), "./internal/lab/sim")
 			if err != nil {
 				t.Fatal(err)

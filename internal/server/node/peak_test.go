@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -22,7 +23,7 @@ import (
 // startProcess runs the first node of a cell as a process of its own, and returns it with its process ID.
 func startProcess(t *testing.T, memoryMiB int) (*testNode, int) {
 	program := filepath.Join(t.TempDir(), "cellstone")
-	if output, err := exec.Command("go", "build", "-o", program, "github.com/cellstone/cellstone/cmd/cellstone").CombinedOutput(); err != nil {
+	if output, err := gocmd.Command(t.Context(), "build", "-o", program, "github.com/cellstone/cellstone/cmd/cellstone").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

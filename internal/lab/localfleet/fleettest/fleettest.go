@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
 )
 
@@ -58,25 +58,45 @@ func must(t testing.TB, build func() (string, error)) string {
 	return path
 }
 
+// ProgramsVariable names a folder that Build has filled, so that the many processes of scripts/test need not each link
+// the program again.
+const ProgramsVariable = "CELLSTONE_TEST_PROGRAMS"
+
 var (
-	plain       = sync.OnceValues(func() (string, error) { return build(filepath.Join("plain", "cellstone"), false) })
+	plain       = sync.OnceValues(func() (string, error) { return program(false) })
 	likeTheTest = sync.OnceValues(func() (string, error) {
 		info, _ := debug.ReadBuildInfo()
-		race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-		return build("cellstone", race || os.Getenv("CELLSTONE_RACE_NODES") != "")
+		if slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) || os.Getenv("CELLSTONE_RACE_NODES") != "" {
+			return program(true)
+		}
+		return plain()
 	})
 )
 
-func build(name string, race bool) (string, error) {
+func program(race bool) (string, error) {
 	if binDir == "" {
 		return "", fmt.Errorf("TestMain must call fleettest.Main")
 	}
-	path := filepath.Join(binDir, name)
-	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "github.com/cellstone/cellstone/cmd/cellstone")
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w\n%s", err, out)
+	if built := os.Getenv(ProgramsVariable); built != "" {
+		return programPath(built, race), nil
 	}
-	return path, nil
+	return programPath(binDir, race), Build(context.Background(), binDir, race)
+}
+
+func programPath(dir string, race bool) string {
+	if race {
+		return filepath.Join(dir, "race", "cellstone")
+	}
+	return filepath.Join(dir, "plain", "cellstone")
+}
+
+// Build compiles the program into a subfolder of dir, with or without the race detector.
+func Build(ctx context.Context, dir string, race bool) error {
+	cmd := gocmd.Command(ctx, "build", fmt.Sprint("-race=", race), gocmd.NoDebugInfo, "-o", programPath(dir, race), "github.com/cellstone/cellstone/cmd/cellstone")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w\n%s", err, out)
+	}
+	return nil
 }
 
 // Up starts a fleet that lasts until the end of the test.

@@ -4,7 +4,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
 
@@ -37,5 +36,5 @@ func overlay(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return bug.Overlay(context.Background(), dir)
+	return bug.Overlay(dir)
 }

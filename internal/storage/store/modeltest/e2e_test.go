@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/lab/mutants"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
 
 // symptoms say how each mutant should show. Any other failure would only mean that it had broken something else.
@@ -24,6 +25,7 @@ func TestRandomSeedsCatchEveryMutantOfTheStore(t *testing.T) {
 			continue
 		}
 		t.Run(bug.Name, func(t *testing.T) {
+			testjob.Separate(t)
 			program, err := bug.BuildTest(t.Context(), t.TempDir(), "./internal/storage/store/modeltest")
 			if err != nil {
 				t.Fatal(err)
