@@ -54,8 +54,8 @@ const (
 	// If soakVariable is set, the tests that are left to the soak test run too.
 	soakVariable = "CELLSTONE_SOAK"
 
-	// reportVariable names a file that gets one line for each result, because `go test` hides the log of a test that passes.
-	reportVariable = "CELLSTONE_KNOWN_BUGS_REPORT"
+	// ReportVariable names a file that gets one line for each result, because `go test` hides the log of a test that passes.
+	ReportVariable = "CELLSTONE_KNOWN_BUGS_REPORT"
 )
 
 // timeLimit ends a marked test that hangs, well before it could use up the time of its whole package.
@@ -154,7 +154,7 @@ func classify(name string, output []byte, exit error, symptom *regexp.Regexp) re
 
 // report appends one line to the report, if there is one. Many test programs may append to it at once.
 func report(t *testing.T, bug Bug, got result) {
-	name := os.Getenv(reportVariable)
+	name := os.Getenv(ReportVariable)
 	if name == "" {
 		return
 	}

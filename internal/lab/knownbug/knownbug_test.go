@@ -70,7 +70,7 @@ func TestAMarkJudgesItsTest(t *testing.T) {
 			reportFile := filepath.Join(t.TempDir(), "report")
 			suite := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSample$", "-test.v")
 			suite.Env = append(os.Environ(),
-				sampleVariable+"="+c.sample, reportVariable+"="+reportFile, soakVariable+"=", unmarkedVariable+"=")
+				sampleVariable+"="+c.sample, ReportVariable+"="+reportFile, soakVariable+"=", unmarkedVariable+"=")
 			if c.variable != "" {
 				suite.Env = append(suite.Env, c.variable+"=1")
 			}
