@@ -34,6 +34,7 @@ type layer struct {
 var layers = []layer{
 	{name: "commands", packages: "/cmd", imports: "certificates tools wiring tasks faults doors backups core client operations cell protocol values"},
 	{name: "tools", packages: "lab/localfleet lab/workload/checkout lab/workload/overload lab/drill lab/check/history jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "builds certificates examples tasks faults backups client operations cell protocol values"},
+	{name: "released data", packages: "lab/released", imports: "tools faults core client cell protocol values"},
 	{name: "soak test", packages: "lab/soak"},
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
 	{name: "test runner", packages: "lab/testrunner lab/testjob", imports: "builds tools tasks expectations"},

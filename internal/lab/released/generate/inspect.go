@@ -1,0 +1,133 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/golang/snappy"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+	"github.com/cellstone/cellstone/internal/storage/raftlog"
+	"github.com/cellstone/cellstone/internal/storage/store"
+)
+
+// A state is something that a fixture's disks can hold. Each replica's are counted.
+type state string
+
+const (
+	storedRows          state = "rows of the first round of writes in a store's files"
+	unappliedEntries    state = "rows of the second round that only a log has"
+	backlogEntries      state = "entries of a backlog that hold an uncopied write"
+	tombstones          state = "tombstones"
+	provisionalRequests state = "provisional job requests"
+	copiesSetAside      state = "copies that the directory lists as set aside"
+	droppedCopies       state = "copies that the directory keeps after a failover"
+	unreportedCopies    state = "copies that a span manager has set aside"
+)
+
+// inspect counts the states in a fleet's folder. It works on a copy, since to open a store changes it.
+func inspect(dir string) map[state]int {
+	found, scratch := map[state]int{}, dir+"-inspected"
+	check(os.CopyFS(scratch, os.DirFS(dir)))
+	for _, path := range must(filepath.Glob(filepath.Join(scratch, "data/*/store"))) {
+		inspectNode(found, filepath.Dir(path))
+	}
+	return found
+}
+
+func inspectNode(found map[state]int, folder string) {
+	quiet := slog.New(slog.DiscardHandler)
+	s := must(store.Open(store.Options{
+		FS: vfs.Default, Dir: filepath.Join(folder, "store"), CacheSize: 8 << 20, MemTableSize: 4 << 20, Logger: quiet, Failed: check,
+	}))
+	defer s.Close()
+	logs := must(raftlog.Open(raftlog.Options{FS: vfs.Default, Dir: filepath.Join(folder, "log"), Size: 512 << 20, Logger: quiet}))
+	defer logs.Close()
+	replicas, _, err := s.Replicas()
+	check(err)
+	for _, replica := range replicas {
+		rows := map[string]eval.Row{}
+		for row, err := range s.Within(replica.Range.Bounds, nil) {
+			if check(err); !row.Gap {
+				rows[string(row.Key)] = eval.Row{Value: bytes.Clone(row.Value), Expires: row.Expires}
+			}
+			if bytes.HasSuffix(row.Key, []byte(":text-1")) {
+				found[storedRows]++
+			}
+		}
+		own, _ := replica.Range.ReplicaOn(nodeID(folder))
+		log := logs.Attach(replica.Range.ID, own.ID, raftlog.Position{Term: replica.Term, Index: replica.Index})
+		for index := replica.Index + 1; index <= log.Last().Index; index++ {
+			const kindEffects = 1
+			if entry := must(log.Entries(index, index+1, math.MaxUint64))[0]; entry.GetType() == raftpb.EntryNormal && bytes.HasPrefix(entry.Data, []byte{kindEffects}) {
+				apply(found, rows, entry.Data[1:])
+			}
+		}
+		for key, row := range rows {
+			countRow(found, key, row)
+		}
+	}
+}
+
+func apply(found map[state]int, rows map[string]eval.Row, entry []byte) {
+	var effects eval.Effects
+	check(effects.Parse(entry))
+	for _, change := range effects.Changes {
+		if rows[string(change.Key)] = change.Row; change.Deleted {
+			delete(rows, string(change.Key))
+		}
+		if bytes.HasSuffix(change.Key, []byte(":text-2")) {
+			found[unappliedEntries]++
+		}
+		if effects.Ship && string(change.Row.Value) == "uncopied" {
+			found[backlogEntries]++
+		}
+	}
+}
+
+// countRow goes by the released formats, and so uses none of today's types for them.
+func countRow(found map[state]int, key string, row eval.Row) {
+	var record struct {
+		Strays []json.RawMessage
+		Map    struct {
+			Spans []struct {
+				Remnants []struct{ Stray bool }
+			}
+		}
+	}
+	decode := func() { check(json.Unmarshal(must(snappy.Decode(nil, row.Value[8:])), &record)) }
+	switch {
+	case row.Expires == 1 && len(row.Value) == 0:
+		found[tombstones]++
+	case strings.HasPrefix(key, "{scheduler}provisional/"):
+		found[provisionalRequests]++
+	case key == "{fleet}map":
+		decode()
+		found[unreportedCopies] += len(record.Strays)
+	case key == "{directory}ledger":
+		decode()
+		for _, span := range record.Map.Spans {
+			for _, kept := range span.Remnants {
+				if kept.Stray {
+					found[copiesSetAside]++
+				} else {
+					found[droppedCopies]++
+				}
+			}
+		}
+	}
+}
+
+func nodeID(folder string) cell.NodeID {
+	var identity struct{ Content struct{ Node cell.NodeID } }
+	check(json.Unmarshal(must(os.ReadFile(filepath.Join(folder, "identity.json"))), &identity))
+	return identity.Content.Node
+}

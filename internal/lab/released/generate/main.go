@@ -1,0 +1,94 @@
+// Generate makes the fixtures of package released. It builds the old programs from this repository's history, and has
+// them do all the writing. It stops unless each state that a fixture is meant to hold is on its disks, and unless the old
+// program itself passes the fixture's checks. It takes about ten minutes. From the repository's root:
+//
+//	go run ./internal/lab/released/generate [SCENARIO...]
+package main
+
+import (
+	"log"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+)
+
+const (
+	release    = "4cc6361b"
+	preRelease = "9fe74d7"
+	testdata   = "internal/lab/released/testdata"
+)
+
+var scenarios = map[string]struct {
+	commit string
+	subnet int // Its nodes listen in 127.46.SUBNET.0/24.
+	run    func(*recorder)
+}{
+	"cell":        {release, 1, loneCell},
+	"fleet":       {release, 2, busyFleet},
+	"restored":    {release, 3, restoredCell},
+	"pre-release": {preRelease, 4, preReleaseCell},
+}
+
+func main() {
+	names := os.Args[1:]
+	if len(names) == 0 {
+		names = slices.Sorted(maps.Keys(scenarios))
+	}
+	for _, name := range names {
+		if scenarios[name].run == nil {
+			log.Fatalf("the scenarios are %v, and not %q", slices.Sorted(maps.Keys(scenarios)), name)
+		}
+		generate(name)
+	}
+}
+
+// generate leaves its folder, with the nodes' logs, if it fails.
+func generate(name string) {
+	scenario, work := scenarios[name], must(os.MkdirTemp("", "released-"))
+	log.Printf("%s: working in %s", name, work)
+	r := &recorder{commit: scenario.commit, work: work, out: filepath.Join(testdata, scenario.commit), subnet: scenario.subnet}
+	r.Program, r.Dir = filepath.Join(work, "cellstone"), filepath.Join(work, "fleet")
+	check(os.Symlink(build(scenario.commit, "./cmd/cellstone"), r.Program)) // The fleet's folder records this path.
+	check(os.MkdirAll(r.out, 0o755))
+	defer r.takeDown()
+	scenario.run(r)
+	r.takeDown()
+	check(os.RemoveAll(work))
+}
+
+// build compiles a package with the source of a commit. If that has no such package, it is given today's. The program is
+// kept in bin for the next run.
+func build(commit, pkg string) string {
+	program := must(filepath.Abs(filepath.Join("bin", filepath.Base(pkg)+"-"+commit)))
+	if _, err := os.Stat(program); err == nil {
+		return program
+	}
+	source := must(os.MkdirTemp("", "released-source-"))
+	defer os.RemoveAll(source)
+	run("sh", "-c", `git archive "$1" | tar -x -C "$2"`, "sh", commit, source)
+	if _, err := os.Stat(filepath.Join(source, pkg)); err != nil {
+		check(os.CopyFS(filepath.Join(source, pkg), os.DirFS(pkg)))
+	}
+	run("go", "-C", source, "build", "-o", program, pkg)
+	return program
+}
+
+func run(program string, args ...string) (stdout []byte) {
+	cmd := exec.Command(program, args...)
+	cmd.Stderr = os.Stderr
+	return must(cmd.Output())
+}
+
+// check panics, so that deferred calls take the fleets down.
+func check(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}

@@ -1,0 +1,91 @@
+//go:build e2e
+
+package released
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/cellstone/cellstone/internal/lab/localfleet"
+	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
+)
+
+func TestMain(m *testing.M) { fleettest.Main(m) }
+
+func load(t *testing.T, name, dir string) Fixture {
+	t.Helper()
+	fixture, err := Load(filepath.Join("testdata", name), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(fixture.Checks) == 0 {
+		t.Fatalf("%s has no checks", name)
+	}
+	return fixture
+}
+
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), fleettest.Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// The nodes have no race detector, because there are 21 in each fleet and other tests run the same code with it.
+func TestReleasedFoldersOpenWhole(t *testing.T) {
+	for _, name := range []string{"cell", "fleet", "restored", "set-aside"} {
+		t.Run(name, func(t *testing.T) {
+			testjob.Separate(t)
+			t.Parallel()
+			program, dir := fleettest.PlainBinary(t), fleettest.Dir(t)
+			fixture := load(t, "4cc6361b/"+name, dir)
+			running, err := fixture.Start(patient(t), program, dir)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if name == "fleet" {
+				t.Run("the released client", func(t *testing.T) { replay(t, running.Fleet, fixture.Frames) })
+			}
+			if err := running.Finish(patient(t)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestOldBackupsAreRestored(t *testing.T) {
+	for _, commit := range []string{"4cc6361b", "9fe74d7"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			program, backup := fleettest.PlainBinary(t), filepath.Join(t.TempDir(), "backup")
+			fleet := fleettest.Up(t, localfleet.Spec{Binary: program, Shape: localfleet.Shape{Cells: 1, Nodes: 3, Domains: 3}})
+			restore := Check{What: "the restore", Args: []string{"backup", "restore", backup}, Want: []byte("{}")}
+			checks := append([]Check{restore}, load(t, commit+"/backup", backup).Checks...)
+			if err := (Shell{Program: program, Dir: fleet.Dir()}).Check(patient(t), checks); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAFolderFromBeforeTheReleaseIsRefusedWithTheWayAcross(t *testing.T) {
+	t.Parallel()
+	dir, untouched := t.TempDir(), t.TempDir()
+	for _, to := range []string{dir, untouched} {
+		if _, err := Load("testdata/9fe74d7/folder", to); err != nil {
+			t.Fatal(err)
+		}
+	}
+	node := exec.CommandContext(patient(t), fleettest.PlainBinary(t), "node", "run", "--insecure",
+		"--name", "east-1-n1", "--domain", "rack-1", "--listen", "127.0.0.1:0", "--data-dir", dir)
+	out, _ := node.CombinedOutput()
+	if node.ProcessState.ExitCode() != 2 || !regexp.MustCompile(`(?s)backup\s+create.*backup\s+restore`).Match(out) {
+		t.Errorf("the node ended with %v, and said: %s", node.ProcessState, out)
+	}
+	if changes, err := exec.Command("diff", "-r", untouched, dir).CombinedOutput(); err != nil {
+		t.Errorf("the node changed the folder: %v\n%s", err, changes)
+	}
+}
