@@ -106,7 +106,7 @@ func (b *Broker) change(t *actor.Task, decide func(view, list) (list, error)) er
 	if err != nil || next.equal(before) {
 		return err
 	}
-	if err := b.record.Save(t, ledger{Format: format, Loans: next}); err != nil {
+	if err := b.record.Save(t, ledger{Loans: next}); err != nil {
 		return err
 	}
 	b.digest = next.digest()

@@ -97,7 +97,7 @@ func (l *Lender) settle(t *actor.Task, news list) (machines, error) {
 	defer l.working.Enter(t)()
 	if merged := l.loans().join(news); !merged.equal(l.loans()) {
 		l.idle = false
-		if err := l.record.Save(t, ledger{Format: format, Loans: merged}); err != nil {
+		if err := l.record.Save(t, ledger{Loans: merged}); err != nil {
 			return nil, err
 		}
 	}

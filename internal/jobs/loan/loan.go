@@ -180,14 +180,9 @@ func (ls list) digest() uint64 {
 
 // A ledger is what the broker stores, and each lender.
 type ledger struct {
-	Format int  `json:"format"`
-	Loans  list `json:"loans"`
+	Loans list `json:"loans"`
 }
 
 func claim(t *actor.Task, cellName, key string, random *rand.Rand) (*actor.Record[ledger], error) {
-	record, err := actor.Claim[ledger](t, cellName, cell.GroupTable, key, random.Uint64())
-	if err == nil && record.Value.Format > format {
-		err = fmt.Errorf("the list of loans has format %d, and this version reads up to %d", record.Value.Format, format)
-	}
-	return record, err
+	return actor.Claim[ledger](t, cellName, cell.GroupTable, key, format, random.Uint64())
 }

@@ -108,10 +108,7 @@ func TestASchedulerDoesNotTakeBackATaskThatWasSentAfterItsRecordWasCopied(t *tes
 			s.spans[0].rows = copied
 			s.operator.post(func() {})
 			s.operator.tasks.Go(func(t *actor.Task) {
-				type olderState struct {
-					Format int `json:"format"`
-				}
-				actor.Claim[olderState](t, "east", cell.GroupTable, recordKey, 1)
+				actor.Claim[struct{}](t, "east", cell.GroupTable, recordKey, recordFormat, 1)
 			})
 		},
 	} {

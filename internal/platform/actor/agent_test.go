@@ -138,19 +138,37 @@ func TestATurnstileIsFreedByATaskThatIsStoppedInside(t *testing.T) {
 	b.expect(t, "0s in", "1s in", "1m1s in")
 }
 
+type box[T any] struct{ V T }
+
+func TestAClaimLeavesARecordOfALaterFormatAlone(t *testing.T) {
+	type later struct{ V, Added int }
+	b := newBench(t)
+	b.Go(func(t *Task) {
+		first, _ := Claim[box[int]](t, "c", 1, "k", 1, 1)
+		first.Save(t, box[int]{7})
+		upgraded, _ := Claim[later](t, "c", 1, "k", 2, 2)
+		upgraded.Save(t, later{V: upgraded.Value.V, Added: 8})
+		_, err := Claim[box[int]](t, "c", 1, "k", 1, 3)
+		stillOwned := upgraded.Confirm(t) == nil
+		next, _ := Claim[later](t, "c", 1, "k", 2, 4)
+		b.note("%v; %v %v", err, stillOwned, next.Value)
+	})
+	b.expect(t, "10ms reading k: it has format 2, and this version reads up to 1; nothing was changed; true {7 8}")
+}
+
 func TestAClaimDeposesTheLastOwner(t *testing.T) {
 	b := newBench(t)
 	b.Go(func(t *Task) {
-		for _, use := range []func(*Record[int]) error{
-			func(r *Record[int]) error { return r.Confirm(t) },
-			func(r *Record[int]) error { return r.Beside(t) },
-			func(r *Record[int]) error { return r.Save(t, -1) },
+		for _, use := range []func(*Record[box[int]]) error{
+			func(r *Record[box[int]]) error { return r.Confirm(t) },
+			func(r *Record[box[int]]) error { return r.Beside(t) },
+			func(r *Record[box[int]]) error { return r.Save(t, box[int]{-1}) },
 		} {
-			old, _ := Claim[int](t, "c", 1, "k", 1)
-			before := errors.Join(old.Save(t, old.Value+1), old.Confirm(t), old.Beside(t))
-			heir, _ := Claim[int](t, "c", 1, "k", 2)
+			old, _ := Claim[box[int]](t, "c", 1, "k", 1, 1)
+			before := errors.Join(old.Save(t, box[int]{old.Value.V + 1}), old.Confirm(t), old.Beside(t))
+			heir, _ := Claim[box[int]](t, "c", 1, "k", 1, 2)
 			deposed := errors.Is(use(old), ErrDeposed) && old.Lost()
-			b.note("%v, deposed: %v, heir has %d: %v", before, deposed, heir.Value, heir.Confirm(t))
+			b.note("%v, deposed: %v, heir has %d: %v", before, deposed, heir.Value.V, heir.Confirm(t))
 		}
 	})
 	b.expect(t, "9ms <nil>, deposed: true, heir has 1: <nil>", "18ms <nil>, deposed: true, heir has 2: <nil>", "27ms <nil>, deposed: true, heir has 3: <nil>")
@@ -159,11 +177,11 @@ func TestAClaimDeposesTheLastOwner(t *testing.T) {
 func TestASaveWhoseOutcomeIsUnknownEndsTheOwner(t *testing.T) {
 	b := newBench(t)
 	b.Go(func(t *Task) {
-		r, _ := Claim[string](t, "c", 1, "k", 1)
+		r, _ := Claim[box[string]](t, "c", 1, "k", 1, 1)
 		b.lose = true
-		saved, confirmed := r.Save(t, "new"), r.Confirm(t) // The row is still its own, but not what it thinks.
-		heir, _ := Claim[string](t, "c", 1, "k", 2)
-		b.note("%v %v %q %q", errors.Is(saved, ErrDeposed), errors.Is(confirmed, ErrDeposed), r.Value, heir.Value)
+		saved, confirmed := r.Save(t, box[string]{"new"}), r.Confirm(t) // The row is still its own, but not what it thinks.
+		heir, _ := Claim[box[string]](t, "c", 1, "k", 1, 2)
+		b.note("%v %v %q %q", errors.Is(saved, ErrDeposed), errors.Is(confirmed, ErrDeposed), r.Value.V, heir.Value.V)
 	})
 	b.expect(t, `5ms true true "" "new"`)
 }
@@ -171,9 +189,9 @@ func TestASaveWhoseOutcomeIsUnknownEndsTheOwner(t *testing.T) {
 func TestAConfirmationThatGetsNoAnswerEndsNobody(t *testing.T) {
 	b := newBench(t)
 	b.Go(func(t *Task) {
-		r, _ := Claim[string](t, "c", 1, "k", 1)
+		r, _ := Claim[box[string]](t, "c", 1, "k", 1, 1)
 		b.lose = true
-		b.note("%v %v %v", errors.Is(r.Confirm(t), ErrUnconfirmed), r.Confirm(t), r.Save(t, "new"))
+		b.note("%v %v %v", errors.Is(r.Confirm(t), ErrUnconfirmed), r.Confirm(t), r.Save(t, box[string]{"new"}))
 	})
 	b.expect(t, "5ms true <nil> <nil>")
 }

@@ -31,6 +31,7 @@ type Record[T any] struct {
 	cell    string
 	table   keyspace.TableID
 	key     []byte
+	format  int
 	owner   []byte // Random, and the start of the row.
 	version kv.Version
 	lost    bool
@@ -40,25 +41,56 @@ type Record[T any] struct {
 
 // Claim reads a record, or starts from T's zero, and writes it back, which
 // fails every later write of its last owner. Nonce must be random.
-func Claim[T any](t *Task, cell string, table keyspace.TableID, key string, nonce uint64) (*Record[T], error) {
-	r := &Record[T]{cell: cell, table: table, key: []byte(key), owner: codec.AppendWord(nil, nonce)}
+//
+// T must be a struct. The row has its fields, and "format". Claim fails, and writes nothing, if the stored format is later than
+// the one given, because T may lack some of those fields. So raise the format when T gains a field that must not be dropped.
+func Claim[T any](t *Task, cell string, table keyspace.TableID, key string, format int, nonce uint64) (*Record[T], error) {
+	r := &Record[T]{cell: cell, table: table, key: []byte(key), format: format, owner: codec.AppendWord(nil, nonce)}
 	item, err := r.exec(t, kv.Op{Kind: kv.Get, Key: r.key})
 	if err != nil {
 		return nil, err
 	}
 	if r.version = item.Version; item.Found {
-		text, err := snappy.Decode(nil, item.Value[min(len(r.owner), len(item.Value)):])
-		if err = errors.Join(err, json.Unmarshal(text, &r.Value)); err != nil {
+		if err := r.decode(item.Value); err != nil {
 			return nil, fmt.Errorf("reading %s: %w", key, err)
 		}
 	}
 	return r, r.Save(t, r.Value)
 }
 
+func (r *Record[T]) decode(row []byte) error {
+	text, err := snappy.Decode(nil, row[min(len(r.owner), len(row)):])
+	if err != nil {
+		return err
+	}
+	var stored struct {
+		Format int `json:"format"` // Zero if the row is from before its record had a number.
+	}
+	if err := json.Unmarshal(text, &stored); err != nil {
+		return err
+	}
+	if stored.Format > r.format {
+		return fmt.Errorf("it has format %d, and this version reads up to %d; nothing was changed", stored.Format, r.format)
+	}
+	return json.Unmarshal(text, &r.Value)
+}
+
+func (r *Record[T]) encode(value T) (row []byte) {
+	fields, isObject := bytes.CutPrefix(encode(value), []byte("{"))
+	if !isObject {
+		panic(fmt.Sprintf("actor: a record of %T is no JSON object", value))
+	}
+	text := fmt.Appendf(nil, `{"format":%d`, r.format)
+	if string(fields) != "}" {
+		text = append(text, ',')
+	}
+	return append(bytes.Clone(r.owner), snappy.Encode(nil, append(text, fields...))...)
+}
+
 // Save stores a new value, together with any other writes on the record's tag.
 // Saves must not overlap.
 func (r *Record[T]) Save(t *Task, value T, with ...kv.Op) error {
-	put := kv.Op{Kind: kv.Put, Key: r.key, If: r.unchanged(), Value: append(bytes.Clone(r.owner), snappy.Encode(nil, encode(value))...)}
+	put := kv.Op{Kind: kv.Put, Key: r.key, If: r.unchanged(), Value: r.encode(value)}
 	item, err := r.exec(t, append([]kv.Op{put}, with...)...)
 	if err == nil {
 		r.Value, r.version = value, item.Version
