@@ -54,7 +54,7 @@ nodes it took 0.8 s, and the old client 0.5 s, in one run each. In a large fleet
 | `TestAStandingQueueIsCutShortThoughNoNodeRefusesAnything` | Its draft was never committed, so we judged it by mutants. It fails with no limit, and with a limit of 16. |
 | `TestLostReplyIsUnknownAndItsIDSettlesIt` | As strict. The time is still exact, and a new test keeps the old expectation for `Start`. |
 | `TestIdleClientSetsNoTimerAndKeepsNoRequest` | **Slightly weaker.** It had stopped counting pending calls, and passed with no table. Both are restored. |
-| The test of `version` | It compares with `wire.Version` where it had a number. It still shows that the command prints the protocol, and no longer notices a change of version. We left it. |
+| The test of `version` | It compares with `wire.ClientVersion` where it had a number. It still shows that the command prints the protocol, and no longer notices a change of version. We left it. |
 | Every other changed test since `main` | As strict, by reading. The client's renamed constants kept their values, except that suspicion begins after 25 ms and not 60, which has a test of its own. |
 
 **The wrong clock.** The requirement is that a node with a wrong clock "stops leading". With that one fault, it does. The exception needs further

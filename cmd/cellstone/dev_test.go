@@ -55,7 +55,7 @@ func TestACellThatStandsAlone(t *testing.T) {
 	if r := remote.ok("status"); strings.Contains(r.stdout, `"pid"`) {
 		t.Errorf("want no pid from %v", r)
 	}
-	sh.ok("version").has(`{"protocol": %d}`, wire.Version)
+	sh.ok("version").has(`{"protocol": %d, "client_protocol": %d}`, wire.NodeVersion, wire.ClientVersion)
 }
 
 func TestDownLeavesOnlyTheData(t *testing.T) {

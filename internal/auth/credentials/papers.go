@@ -175,7 +175,7 @@ func (w *Warden) askSigners(call certifyCall) error {
 					return reply.Chain, nil
 				}
 			}
-			if e, ok := errors.AsType[*adminapi.Error](err); ok && (e.Kind == adminapi.Invalid || e.Code == wire.RejectForbidden) {
+			if e, ok := errors.AsType[*adminapi.Error](err); ok && (e.Kind == adminapi.Invalid && e.Code != wire.RejectVersion || e.Code == wire.RejectForbidden) {
 				refusal = fmt.Errorf("%w (%s: %s)", errTurnedDown, addr, e.Message)
 			} else if err != nil {
 				silence = err

@@ -16,12 +16,6 @@ import (
 )
 
 const (
-	// folderFormat stands for the whole folder. Version 1 kept every retry record under a key of its own,
-	// version 2 did not say which of its node's disks it was, or whether its cell was in a fleet, version 3 did not
-	// keep what a range had sent to a standby that it had replaced, version 4 did not keep which leaders had sent it,
-	// and version 5 did not name the leaders that had written in a range.
-	folderFormat = 6
-
 	identityFile = "identity.json"
 	mapFile      = "map.json"
 	fleetMapFile = "fleet-map.json"
@@ -104,11 +98,12 @@ type envelope struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-func (f folder) identity() (id identity, err error) {
-	if err = f.read(identityFile, &id); errors.Is(err, fs.ErrNotExist) {
-		return identity{}, nil
+// identity also returns the folder's format.
+func (f folder) identity() (id identity, format int, err error) {
+	if format, err = f.readWithFormat(identityFile, &id); errors.Is(err, fs.ErrNotExist) {
+		return identity{}, folderFormat, nil
 	}
-	return id, err
+	return id, format, err
 }
 
 func (f folder) saveIdentity(id identity) error { return f.write(identityFile, id) }
@@ -121,25 +116,30 @@ func (f folder) cachedMap() (*cell.Map, error) {
 func (f folder) saveMap(m *cell.Map) error { return f.write(mapFile, m) }
 
 func (f folder) read(name string, content any) error {
+	_, err := f.readWithFormat(name, content)
+	return err
+}
+
+func (f folder) readWithFormat(name string, content any) (format int, _ error) {
 	path := f.fs.PathJoin(f.dir, name)
 	file, err := f.fs.Open(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
 	data, err := io.ReadAll(file)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var e envelope
 	err = json.Unmarshal(data, &e)
-	if e.Format != 0 && e.Format != folderFormat { // Another format may have another checksum, and is no reason to empty the folder.
-		return fmt.Errorf("%w: %s has format %d, and this build reads %d; run the version that wrote it", ErrMisconfigured, path, e.Format, folderFormat)
+	if err := checkFormat(path, e.Format); e.Format != 0 && err != nil { // Another format may have another checksum, and is no reason to empty the folder.
+		return 0, err
 	}
 	if err != nil || e.Format == 0 || codec.Checksum(0, e.Content) != e.Checksum || len(e.Content) == 0 {
-		return fmt.Errorf("%w: %s is damaged; empty the data folder, and the node will be rebuilt from its peers", ErrMisconfigured, path)
+		return 0, fmt.Errorf("%w: %s is damaged; empty the data folder, and the node will be rebuilt from its peers", ErrMisconfigured, path)
 	}
-	return json.Unmarshal(e.Content, content)
+	return e.Format, json.Unmarshal(e.Content, content)
 }
 
 func encodeEnvelope(content any) ([]byte, error) {

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // enter returns once the plane has started: as the node that the folder names,
@@ -98,7 +100,11 @@ func (m *Member) start(n cell.Node, found *cell.Map) error {
 // join makes one attempt to get a map that has this node in it.
 func (m *Member) join(ctx context.Context, waited time.Duration) error {
 	var reason error = notYet("no join address is in cell " + m.cfg.Cell + "; if the cell is new, run `cellstone cell init`")
-	for _, g := range m.findMembers(ctx) {
+	members, otherVersion := m.findMembers(ctx)
+	if otherVersion {
+		reason = notYet("a node at a join address runs another version. " + adminapi.UpgradeAdvice)
+	}
+	for _, g := range members {
 		if err := g.Settings.check(m.cfg); err != nil {
 			return err
 		}
@@ -124,9 +130,18 @@ func (m *Member) ownNode() cell.Node {
 	return cell.Node{Name: m.cfg.Name, Addr: m.cfg.Addr, Domain: m.cfg.Domain, Pool: m.cfg.Pool, Boot: m.Boot()}
 }
 
-// findMembers returns the contacts that are in this node's cell, the best informed first.
-func (m *Member) findMembers(ctx context.Context) (members []greeting) {
-	for g := range gather(ctx, m.peers.contacts(), m.greet) {
+// findMembers returns the contacts that are in this node's cell, the best informed first. It also reports whether
+// any contact runs another version.
+func (m *Member) findMembers(ctx context.Context) (members []greeting, otherVersion bool) {
+	var mismatch atomic.Bool
+	greet := func(ctx context.Context, addr string) (greeting, error) {
+		g, err := m.greet(ctx, addr)
+		if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Code == wire.RejectVersion {
+			mismatch.Store(true)
+		}
+		return g, err
+	}
+	for g := range gather(ctx, m.peers.contacts(), greet) {
 		if g.CellID != "" && g.Cell == m.cfg.Cell && g.CellID == cmp.Or(m.identity.CellID, g.CellID) {
 			if members = append(members, g); g.Steward != 0 {
 				break
@@ -134,7 +149,7 @@ func (m *Member) findMembers(ctx context.Context) (members []greeting) {
 		}
 	}
 	slices.SortStableFunc(members, func(a, b greeting) int { return cmp.Compare(b.Version, a.Version) })
-	return members
+	return members, mismatch.Load()
 }
 
 // accept takes on the identity that a map gives this node's name.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // A line carries one node's reports to the steward and the replies back, as
@@ -27,7 +29,7 @@ type line struct {
 
 const (
 	maxLineSize = 64 << 20 // A reply may hold the whole map.
-	switched    = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: cellstone-reports\r\n\r\n"
+	switched    = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
 )
 
 // newLine returns a line that closes when ctx ends.
@@ -61,6 +63,9 @@ func (l *line) exchange(report controller.Report, deadline time.Time) (reply con
 	return reply, err
 }
 
+// lineProtocol has the version, because a controller of protocol 11 would switch to its own without asking for ours.
+var lineProtocol = fmt.Sprintf("cellstone-reports/%d", wire.NodeVersion)
+
 // openLine connects to the node that is thought to be the steward.
 func (m *Member) openLine(ctx context.Context, to cell.NodeID, deadline time.Time) (*line, error) {
 	dialing, cancel := context.WithDeadline(ctx, deadline)
@@ -78,7 +83,7 @@ func (m *Member) openLine(ctx context.Context, to cell.NodeID, deadline time.Tim
 	reader := bufio.NewReader(conn)
 	l := newLine(ctx, conn, reader)
 	if err = req.Write(conn); err == nil {
-		if resp, err := http.ReadResponse(reader, req); err == nil && resp.StatusCode == http.StatusSwitchingProtocols {
+		if resp, err := http.ReadResponse(reader, req); err == nil && resp.StatusCode == http.StatusSwitchingProtocols && resp.Header.Get("Upgrade") == lineProtocol {
 			l.to = to
 			return l, nil
 		}
@@ -100,7 +105,7 @@ func (m *Member) serveLine(w http.ResponseWriter, r *http.Request) {
 	}
 	l := newLine(r.Context(), conn, buffered)
 	defer l.close()
-	for _, err = io.WriteString(conn, switched); err == nil; {
+	for _, err = fmt.Fprintf(conn, switched, lineProtocol); err == nil; {
 		conn.SetDeadline(time.Now().Add(m.cfg.Policy.DeadAfter))
 		var report controller.Report
 		err = l.receive(&report)

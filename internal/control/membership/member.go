@@ -154,7 +154,7 @@ type Member struct {
 	recheck  signal // Asks whether the steward should run here.
 }
 
-// Open reads the data folder. It calls nobody, and not the plane either.
+// Open reads the data folder, and upgrades it if need be. It calls nobody, and not the plane either.
 func Open(cfg Config, plane Plane) (*Member, error) {
 	if err := cfg.Policy.Validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMisconfigured, err)
@@ -176,14 +176,18 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 		trusts:          trustWatch{doubt: newSignal(), verdict: make(chan error, 1)},
 	}
 	m.processes.init()
-	var err error
-	if m.identity, err = m.folder.identity(); err != nil {
+	id, format, err := m.folder.identity()
+	if err != nil {
 		return nil, err
 	}
+	m.identity = id
 	if err := m.identity.check(cfg); err != nil {
 		return nil, err
 	}
 	if err := m.folder.checkNotGivenUp(); err != nil {
+		return nil, err
+	}
+	if err := m.upgradeFolder(format); err != nil {
 		return nil, err
 	}
 	m.returned = m.identity.Node != 0

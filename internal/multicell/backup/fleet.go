@@ -24,14 +24,14 @@ type Fleet = adminapi.Caller
 
 // The methods of the admin protocol that are for this package.
 var (
-	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin)
-	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin)
-	MethodBeginRestore = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Begins("backup restore")
-	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Logged("backup restored")
+	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
+	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
+	MethodBeginRestore = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
+	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
 
 	// These two only tell the event log. The second is called once the backup is whole.
-	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedAdmin).Begins("backup create")
-	MethodEnd   = adminapi.Declare[Named, adminapi.None]("backup-end", adminapi.NeedAdmin).Logged("backup created")
+	MethodBegin = adminapi.Declare[Named, adminapi.None]("backup-begin", adminapi.NeedAdmin).Internal().Begins("backup create")
+	MethodEnd   = adminapi.Declare[Named, adminapi.None]("backup-end", adminapi.NeedAdmin).Internal().Logged("backup created")
 )
 
 // A Layout says where a fleet's keys are served.

@@ -236,7 +236,7 @@ func (c Client) NewRequest(ctx context.Context, method string, request any) (*ht
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(c.Addr, c.Token)+PathPrefix+method, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(c.Addr, c.Token)+PathPrefix+method+"?"+versionQuery, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -257,7 +257,7 @@ func decodeReply(resp *http.Response, reply any) error {
 			}
 			return err
 		}
-		return failure
+		return explainVersion(failure, resp.Request.URL.Host)
 	}
 	if reply == nil {
 		return nil

@@ -38,6 +38,9 @@ type Rule struct {
 
 	// Harmless, if set, reports whether a request only asks, as a dry run does. Such a call is not recorded.
 	Harmless func(body []byte) bool
+
+	// Internal says that the method is of the nodes' protocol, although its caller is no node. See NeedsVersion.
+	Internal bool
 }
 
 // A Method is the one declaration of a call: its name, its types and its Rule. Callers use Call, and nodes use Serve.
@@ -71,6 +74,12 @@ func (m Method[Request, Reply]) Logged(action string) Method[Request, Reply] {
 func (m Method[Request, Reply]) Begins(action string) Method[Request, Reply] {
 	m.rule.Begins = true
 	return m.Logged(action)
+}
+
+// Internal keeps the method to callers of this build's version.
+func (m Method[Request, Reply]) Internal() Method[Request, Reply] {
+	m.rule.Internal = true
+	return m
 }
 
 // Unless leaves harmless requests out of the event log.

@@ -26,8 +26,8 @@ func ServeUpTo[Request, Reply any](limit int64, f func(context.Context, Request)
 		if err == nil {
 			err = DecodeRequest(body, &request)
 		}
-		if err == nil && r.URL.RawQuery != "" {
-			err = errors.New("its URL has a query, and every parameter belongs in the JSON body")
+		if err == nil && r.URL.RawQuery != "" && r.URL.RawQuery != versionQuery {
+			err = errors.New(queryRefusal + ", and every parameter belongs in the JSON body")
 		}
 		if err != nil {
 			Respond(w, nil, Errorf(Invalid, "bad_request", "cannot read the request: %v; nothing was changed", err))

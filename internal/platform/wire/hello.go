@@ -15,8 +15,16 @@ import (
 // first byte.
 const Magic = "\xceLLS"
 
-// Version is the protocol that this build speaks.
-const Version = 11
+// The two protocols that this build speaks.
+const (
+	// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
+	// a client nothing that the first client of this version cannot read. Package released tests that.
+	ClientVersion = 11
+
+	// NodeVersion covers all that nodes say to each other, over HTTP too, and what the cellstone command asks of them
+	// beyond keys. Nodes of different versions refuse each other.
+	NodeVersion = 12
+)
 
 const maxHelloSize = 16 << 10
 
@@ -68,6 +76,14 @@ const (
 	ForAgent  Purpose = "agent" // As ForClient, but with internal commands and system tables.
 	ForPeer   Purpose = "peer"
 )
+
+// Version returns the version that a hello of this purpose must have.
+func (p Purpose) Version() int {
+	if p == ForAgent || p == ForPeer {
+		return NodeVersion
+	}
+	return ClientVersion
+}
 
 // Hello is the dialer's first frame.
 type Hello struct {
@@ -161,7 +177,7 @@ func ConnectPeer(ctx context.Context, dial DialFunc, addr string, hello Hello) (
 }
 
 func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
-	hello.Version = Version
+	hello.Version = hello.Purpose.Version()
 	if _, err := conn.Write(append([]byte(Magic), JSONFrame(KindHello, hello)...)); err != nil {
 		return 0, err
 	}
@@ -197,7 +213,7 @@ func ReadHello(r io.Reader) (Hello, error) {
 		return Hello{}, fmt.Errorf("%w: expected a hello", ErrMalformed)
 	}
 	// A hello of another version may have other fields. The caller rejects it, and names the version.
-	if err := DecodeStrictJSON(body, new(Hello)); err != nil && hello.Version == Version {
+	if err := DecodeStrictJSON(body, new(Hello)); err != nil && hello.Version == hello.Purpose.Version() {
 		return Hello{}, fmt.Errorf("%w: cannot read the hello: %v", ErrMalformed, err)
 	}
 	return hello, nil

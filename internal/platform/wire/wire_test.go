@@ -73,7 +73,7 @@ func TestConnect(t *testing.T) {
 			dial := func(context.Context, string) (net.Conn, error) {
 				ours, theirs := net.Pipe()
 				go func() {
-					if hello, err := ReadHello(ours); err != nil || hello != (Hello{Version: Version, Token: "t"}) {
+					if hello, err := ReadHello(ours); err != nil || hello != (Hello{Version: ClientVersion, Token: "t"}) {
 						t.Errorf("%s: got hello %+v, %v", name, hello, err)
 					}
 					tc.reply(ours)

@@ -48,7 +48,7 @@ func TestATasksTokenOpensOnlyKeys(t *testing.T) {
 		}
 	}
 	for _, purpose := range []wire.Purpose{wire.ForAgent, wire.ForPeer} {
-		if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: purpose, Token: signed})); code != wire.RejectForbidden {
+		if code := n.knock(t, opening(wire.Hello{Version: purpose.Version(), Purpose: purpose, Token: signed})); code != wire.RejectForbidden {
 			t.Errorf("as %s: %q", purpose, code)
 		}
 	}

@@ -31,7 +31,7 @@ type floodKind struct {
 // floodKinds fill every listener's limit, with a token that may only read. The key "large" must hold 1 MiB.
 func (n *testNode) floodKinds(t *testing.T, reader string) []floodKind {
 	const get = "/cellstone.v1.StoreService/Get"
-	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: reader})
+	hello := opening(wire.Hello{Version: wire.ClientVersion, Purpose: wire.ForClient, Token: reader})
 	getLarge := wire.Frame(wire.KindCommands, wire.AppendCall(nil, 1, &kv.Command{
 		Table: n.routes(t).Ranges[0].Bounds.Table, Ops: []kv.Op{{Kind: kv.Get, Key: []byte("large")}},
 	}))
@@ -186,7 +186,7 @@ func TestQuestionsFromClientsInNearlyEverySeatCloseNoConnection(t *testing.T) {
 	readFromEach() // The questions are now waiting, unless they have been answered.
 	put := &kv.Command{Table: route.Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("large"), Value: make([]byte, kv.MaxValueSize)}}}
 	twoPuts := wire.Frame(wire.KindCommands, wire.AppendCall(wire.AppendCall(nil, 1, put), 2, put))
-	n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token}), twoPuts)
+	n.knock(t, opening(wire.Hello{Version: wire.ClientVersion, Purpose: wire.ForClient, Token: token}), twoPuts)
 	for range questions {
 		readFromEach()
 	}

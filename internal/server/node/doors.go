@@ -42,6 +42,8 @@ type doors struct {
 	events *auditlog.Log
 	redis  *redis.Door
 
+	versionWarned atomic.Int64 // See warnOfVersion.
+
 	bareDial   wire.DialFunc // Without the node's certificate.
 	forwarders *forwarders
 	operator   *adminserver.Door
@@ -151,8 +153,8 @@ func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 func (d *doors) check(hello wire.Hello, grant access.Grant, unproven error) (code, why string) {
 	isPeer := hello.Purpose == wire.ForPeer
 	switch {
-	case hello.Version != wire.Version:
-		return wire.RejectVersion, fmt.Sprintf("this node speaks version %d of the protocol, not %d", wire.Version, hello.Version)
+	case hello.Version != hello.Purpose.Version():
+		return wire.RejectVersion, d.refuseHello(hello, grant)
 	case unproven != nil:
 		return codeOf(unproven), unproven.Error()
 	case !grant.May(adminapi.NeedKnown):

@@ -59,8 +59,8 @@ func TestNothingAtTheDoorStopsANodeOrChangesAKey(t *testing.T) {
 	overwrite := wire.Frame(wire.KindCommands, wire.AppendCall(nil, 1, &kv.Command{
 		Table: routes.Ranges[0].Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("key"), Value: []byte("touched")}},
 	}))
-	asClient := wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token}
-	asPeer := wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: nodeSecret, CellID: routes.CellID, From: 99, To: 1}
+	asClient := wire.Hello{Version: wire.ClientVersion, Purpose: wire.ForClient, Token: token}
+	asPeer := wire.Hello{Version: wire.NodeVersion, Purpose: wire.ForPeer, Token: nodeSecret, CellID: routes.CellID, From: 99, To: 1}
 
 	t.Run("hellos", func(t *testing.T) {
 		for name, tc := range map[string]struct {
@@ -125,7 +125,7 @@ func TestNothingAtTheDoorStopsANodeOrChangesAKey(t *testing.T) {
 func TestANodeOutsideAnyCellServesNobody(t *testing.T) {
 	n := start(t, configOf("a", t.TempDir()))
 	for _, purpose := range []wire.Purpose{wire.ForClient, wire.ForPeer} {
-		if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: purpose, Token: nodeSecret})); code != wire.RejectNotReady {
+		if code := n.knock(t, opening(wire.Hello{Version: purpose.Version(), Purpose: purpose, Token: nodeSecret})); code != wire.RejectNotReady {
 			t.Errorf("a %s got %q", purpose, code)
 		}
 	}
@@ -152,7 +152,7 @@ func TestConnectionsBeyondTheLimitAreTurnedAway(t *testing.T) {
 	const limit, signed = 2, "Authorization: Bearer " + token + "\r\n"
 	path := adminapi.PathPrefix + adminapi.MethodLookup.Name
 	n := startSmallNode(t, limit)
-	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token})
+	hello := opening(wire.Hello{Version: wire.ClientVersion, Purpose: wire.ForClient, Token: token})
 	var held []net.Conn
 	for range limit {
 		conn, _ := n.hold(t, path, signed)
@@ -199,7 +199,7 @@ func TestAFloodOfConnectionsLeavesRoomForPeers(t *testing.T) {
 		must(t, err)
 		defer conn.Close()
 	}
-	if code := n.knock(t, opening(wire.Hello{Version: wire.Version, Purpose: wire.ForPeer, Token: nodeSecret})); code != wire.RejectNotReady {
+	if code := n.knock(t, opening(wire.Hello{Version: wire.NodeVersion, Purpose: wire.ForPeer, Token: nodeSecret})); code != wire.RejectNotReady {
 		t.Errorf("a peer was answered with %q", code)
 	}
 	must(t, adminapi.Client{Addr: n.addr, Token: token}.Init(deadline(t)))

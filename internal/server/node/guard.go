@@ -66,6 +66,9 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 	case !grant.May(rule.Need):
 		deny(w, r, wire.RejectForbidden, tooWeak(rule.Need))
 		return
+	case !speaksOurVersion(r):
+		deny(w, r, wire.RejectVersion, g.refuseCall(r, grant))
+		return
 	case g.isForeign(callersFleet):
 		deny(w, r, wire.RejectWrongNode, inAnotherFleet)
 		return
@@ -127,6 +130,7 @@ var denials = map[string]struct {
 }{
 	wire.RejectToken:       {connect.CodeUnauthenticated, http.StatusUnauthorized, adminapi.Invalid},
 	wire.RejectForbidden:   {connect.CodePermissionDenied, http.StatusForbidden, adminapi.Refused},
+	wire.RejectVersion:     {connect.CodeFailedPrecondition, http.StatusBadRequest, adminapi.Invalid},
 	wire.RejectWrongNode:   {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	wire.RejectNotReady:    {connect.CodeAborted, http.StatusConflict, adminapi.Refused},
 	kv.Superseded.String(): {connect.CodeAborted, http.StatusConflict, adminapi.Refused},

@@ -87,7 +87,7 @@ func fillCache(t *testing.T, table *client.Table, miB int) {
 // writeFloods send values of the largest size, as Go clients and as Redis clients.
 func (n *testNode) writeFloods(t *testing.T) []floodKind {
 	value := randomBytes(kv.MaxValueSize)
-	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token})
+	hello := opening(wire.Hello{Version: wire.ClientVersion, Purpose: wire.ForClient, Token: token})
 	put := wire.Frame(wire.KindCommands, wire.AppendCall(nil, 1, &kv.Command{
 		Table: n.routes(t).Ranges[0].Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("w"), Value: value}},
 	}))

@@ -83,7 +83,7 @@ func TestTheNativeProtocolRefusesAnUnknownField(t *testing.T) {
 			t.Errorf("%q was answered by a frame of kind %d", opening, kind)
 		}
 	}
-	hello := map[string]any{"version": wire.Version, "purpose": wire.ForClient, "token": token}
+	hello := map[string]any{"version": wire.ClientVersion, "purpose": wire.ForClient, "token": token}
 	locate := wire.JSONFrame(wire.KindLocate, map[string]any{"table": "default", "positon": 7})
 	expectRejection(append(wire.JSONFrame(wire.KindHello, hello), locate...), 2)
 	hello["cell_name"] = "west-1"

@@ -283,7 +283,7 @@ func settled[Code comparable](t *testing.T, verdicts map[Code]string, call func(
 
 // hello returns the code with which a node declines, or "" and the connection.
 func hello(t *testing.T, dial wire.DialFunc, addr string, h wire.Hello) (string, net.Conn) {
-	h.Version = wire.Version
+	h.Version = h.Purpose.Version()
 	conn, err := dial(deadline(t), addr)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })

@@ -15,8 +15,8 @@ func (a *app) versionCommand() *cobra.Command {
 		Use: "version", Short: "Show which build this is", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			version, commit := build()
-			object := fields{"version": version, "commit": commit, "protocol": wire.Version, "go": runtime.Version()}
-			return a.say(object, "cellstone %s, protocol %d, built with %s", version, wire.Version, runtime.Version())
+			object := fields{"version": version, "commit": commit, "protocol": wire.NodeVersion, "client_protocol": wire.ClientVersion, "go": runtime.Version()}
+			return a.say(object, "cellstone %s, protocol %d between nodes and %d for clients, built with %s", version, wire.NodeVersion, wire.ClientVersion, runtime.Version())
 		},
 	}
 }

@@ -137,6 +137,6 @@ func environment(work string) []string {
 		"PYTHONUNBUFFERED=1",
 		"CELLSTONE_WORK=" + work,
 		"CELLSTONE_DIR=" + filepath.Join(work, "fleet"),
-		fmt.Sprint("CELLSTONE_WIRE_VERSION=", wire.Version),
+		fmt.Sprint("CELLSTONE_WIRE_VERSION=", wire.ClientVersion),
 	}
 }
