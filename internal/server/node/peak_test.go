@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/lab/gocmd"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -22,7 +23,7 @@ import (
 // startProcess runs the first node of a cell as a process of its own, and returns it with its process ID.
 func startProcess(t *testing.T, memoryMiB int) (*testNode, int) {
 	program := filepath.Join(t.TempDir(), "cellstone")
-	if output, err := exec.Command("go", "build", "-o", program, "github.com/cellstone/cellstone/cmd/cellstone").CombinedOutput(); err != nil {
+	if output, err := gocmd.Command(t.Context(), "build", "-o", program, "github.com/cellstone/cellstone/cmd/cellstone").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -86,7 +87,7 @@ func fillCache(t *testing.T, table *client.Table, miB int) {
 // writeFloods send values of the largest size, as Go clients and as Redis clients.
 func (n *testNode) writeFloods(t *testing.T) []floodKind {
 	value := randomBytes(kv.MaxValueSize)
-	hello := opening(wire.Hello{Version: wire.Version, Purpose: wire.ForClient, Token: token})
+	hello := opening(wire.Hello{Version: wire.ClientVersion, Purpose: wire.ForClient, Token: token})
 	put := wire.Frame(wire.KindCommands, wire.AppendCall(nil, 1, &kv.Command{
 		Table: n.routes(t).Ranges[0].Bounds.Table, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("w"), Value: value}},
 	}))
