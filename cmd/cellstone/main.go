@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/cellstone/cellstone/cmd/cellstone/internal/cli"
@@ -13,6 +14,7 @@ import (
 )
 
 func main() {
+	abortOnCrash()
 	for _, secret := range []string{"--token", "--join-token", "--node-secret"} {
 		proc.HideFlag(secret) // Tasks can read command lines.
 	}
@@ -21,4 +23,17 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	os.Exit(cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}
+
+// abortOnCrash makes a panic or a fatal error end the process with SIGABRT. Go's usual exit code for them is 2, which
+// here tells a script that nothing was changed, and tells systemd not to restart a node.
+//
+// It asks for no core file, which would hold tokens and keys, and would keep a node's sockets open while it is written.
+func abortOnCrash() {
+	debug.SetTraceback("crash")
+	var core syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_CORE, &core) == nil {
+		core.Cur = 0
+		_ = syscall.Setrlimit(syscall.RLIMIT_CORE, &core) // A process may always lower its limit.
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -37,6 +39,7 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 	cmd.Flags().AddFlagSet(settings)
 	file := cmd.Flags().String("config", "", "a YAML or JSON `file` of settings [CELLSTONE_CONFIG]")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		outliveTheTerminalAndLog()
 		settings.AddFlag(cmd.Flag("token"))
 		config := cmp.Or(*file, os.Getenv("CELLSTONE_CONFIG"))
 		err := a.fillSettings(settings, config)
@@ -59,7 +62,7 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 		if errors.Is(err, node.ErrDisk) {
 			err = startAfresh(cmd.Context(), err)
 		}
-		if errors.Is(err, node.ErrBadConfig) {
+		if needsAPerson(err) {
 			err = fail(exitInvalid, "bad_config", "%v", err)
 		}
 		if err != nil {
@@ -68,6 +71,25 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 		return a.say(fields{"node": cfg.Name, "stopped": true}, "%s has stopped.", cfg.Name)
 	}
 	return cmd
+}
+
+// outliveTheTerminalAndLog keeps the node running when its terminal hangs up or the reader of its log goes away. The
+// signals are caught and dropped, because a signal that is ignored would be ignored by the node's tasks too.
+func outliveTheTerminalAndLog() {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+}
+
+// passingErrors say that the machine is short of something, or that a disk is failing or not yet writable.
+var passingErrors = []syscall.Errno{
+	syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.ESTALE,
+	syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EAGAIN, syscall.ETIMEDOUT,
+}
+
+// needsAPerson reports whether a restart cannot cure an error. It decides on exit code 2, after which systemd leaves the
+// node down. A file of the node's that cannot be read or made counts as bad configuration, unless the cause may pass.
+func needsAPerson(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errors.Is(err, node.ErrBadConfig) && !slices.Contains(passingErrors, errno)
 }
 
 // startAfresh replaces this process by a new one with the same pid, so that a
