@@ -29,7 +29,8 @@ def call(method, request, attempts=10):
 
 
 def main():
-    with grpc.insecure_channel(os.environ["CELLSTONE_ADDR"]) as channel:
+    # By default gRPC obeys http_proxy, and would send the token to a web proxy.
+    with grpc.insecure_channel(os.environ["CELLSTONE_ADDR"], options=[("grpc.enable_http_proxy", 0)]) as channel:
         store = store_pb2_grpc.StoreServiceStub(channel)
         shelf = "{lamp-%s}stock" % uuid.uuid4()
         call(store.Put, store_pb2.PutRequest(key=shelf, value="3", request_id="delivery-1"))

@@ -28,33 +28,32 @@ func dialWithKeepAlive(ctx context.Context, addr string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", addr)
 }
 
-// plainClient is for fleets without TLS.
-var plainClient = &http.Client{Transport: plainTransport()}
-
-func plainTransport() *http.Transport {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
-		return dialWithKeepAlive(ctx, addr)
-	}
-	return transport
-}
-
 // clients has an *http.Client for each wire.Pin. A process meets few.
 var clients sync.Map
 
-// HTTPFor returns a shared client that trusts the authority which a token names.
+// HTTPFor returns a shared client that trusts the authority which a token names. Like the Go client, it goes straight to
+// a node whatever http_proxy says, and it follows no redirect, so that the token reaches nobody else.
 func HTTPFor(token string) *http.Client {
 	pin := wire.PinIn(token)
-	if pin == "" {
-		return plainClient
-	}
 	client, known := clients.Load(pin)
 	if !known {
-		dial := wire.Secured(dialWithKeepAlive, pin.Config())
-		client, _ = clients.LoadOrStore(pin, &http.Client{Transport: &http.Transport{
-			DialTLSContext:  func(ctx context.Context, _, addr string) (net.Conn, error) { return dial(ctx, addr) },
-			IdleConnTimeout: 90 * time.Second, MaxIdleConnsPerHost: 64, // A backup makes many calls at once.
-		}})
+		client, _ = clients.LoadOrStore(pin, &http.Client{
+			Transport:     newTransport(pin),
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		})
 	}
 	return client.(*http.Client)
+}
+
+// newTransport takes the empty pin for a fleet without TLS.
+func newTransport(pin wire.Pin) *http.Transport {
+	transport := &http.Transport{
+		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return dialWithKeepAlive(ctx, addr) },
+		IdleConnTimeout: 90 * time.Second, MaxIdleConnsPerHost: 64, // A backup makes many calls at once.
+	}
+	if pin != "" {
+		dial := wire.Secured(dialWithKeepAlive, pin.Config())
+		transport.DialTLSContext = func(ctx context.Context, _, addr string) (net.Conn, error) { return dial(ctx, addr) }
+	}
+	return transport
 }

@@ -72,6 +72,9 @@ func guard(next connect.UnaryFunc) connect.UnaryFunc {
 		if req.HTTPMethod() == http.MethodPost && len(req.Peer().Query) > 0 {
 			return nil, toStatus(invalid("the URL has a query, and every parameter belongs in the body"))
 		}
+		if req.Header().Get(requestIDHeader) != "" { // To ignore it would apply a retry a second time.
+			return nil, toStatus(invalid("a request id belongs in the field request_id, and not in the header " + requestIDHeader))
+		}
 		switch class := req.Header().Get(classHeader); class {
 		case "":
 		case "batch":
@@ -136,6 +139,14 @@ func toStatus(err error) error {
 		status.Meta().Set(retryAfterMsHeader, roundedUp(after, time.Millisecond))
 	}
 	return status
+}
+
+// Refuse answers a call that was turned away before it reached the API, with the same metadata as the API's own errors.
+func Refuse(w http.ResponseWriter, r *http.Request, status connect.Code, code, why string) {
+	refusal := connect.NewError(status, errors.New(why))
+	refusal.Meta().Set(outcomeHeader, "refused")
+	refusal.Meta().Set(codeHeader, code)
+	_ = connect.NewErrorWriter().Write(w, r, refusal) // The caller may have gone.
 }
 
 func roundedUp(d, unit time.Duration) string { return strconv.FormatInt(int64((d+unit-1)/unit), 10) }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 )
@@ -57,7 +58,7 @@ func newForwarders(config client.Config, memory int64) *forwarders {
 func (g *forwarders) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	f, err := g.acquire(bearer(r))
 	if err != nil {
-		connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeAborted, err))
+		gateway.Refuse(w, r, connect.CodeAborted, kv.Overloaded.String(), err.Error())
 		return
 	}
 	defer g.release(f)

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net"
 	"net/http"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/console"
+	"github.com/cellstone/cellstone/internal/server/gateway"
 )
 
 type originKey struct{}
@@ -58,7 +58,11 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 	callersFleet := r.Header.Get(adminapi.FleetHeader)
 	switch {
 	case err == access.ErrToken && r.URL.Path == console.Path:
+		w.Header().Set("WWW-Authenticate", "Bearer")
 		console.SignIn(w)
+		return
+	case err != errNeedsTLS && g.servesNothingAt(r):
+		http.NotFound(w, r) // gRPC's clients read this as UNIMPLEMENTED, which is how they learn that a service is absent.
 		return
 	case err == errNeedsTLS, err != nil && rule.Need != adminapi.NeedAnyone:
 		deny(w, r, codeOf(err), err.Error())
@@ -118,8 +122,23 @@ func (g guard) openShare(grant access.Grant, need adminapi.Need, from origin) *f
 	return g.adminMemory.OpenMetered(grant.Caller(), from.visitor)
 }
 
+// servesNothingAt reports whether neither a rule nor a handler has a request's path.
+func (g guard) servesNothingAt(r *http.Request) bool {
+	ruleFinder, _ := rules()
+	if _, ruled := ruleFinder.Handler(r); ruled != "" {
+		return false
+	}
+	_, handled := g.mux.Handler(r)
+	return handled == ""
+}
+
+// bearer returns a request's token. HTTP allows the scheme in any case, and any number of spaces after it.
 func bearer(r *http.Request) string {
-	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	header := r.Header.Get("Authorization")
+	if scheme, token, _ := strings.Cut(header, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimLeft(token, " ")
+	}
+	return header
 }
 
 // denials says how each protocol puts a refusal. None has changed anything.
@@ -147,10 +166,14 @@ func deny(w http.ResponseWriter, r *http.Request, code, why string) {
 	case code == wire.RejectToken && bearer(r) == "":
 		why += `; send one as "Authorization: Bearer TOKEN"`
 	}
+	if code == wire.RejectToken {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
 	if !strings.HasPrefix(r.URL.Path, adminapi.PathPrefix) {
-		connect.NewErrorWriter().Write(w, r, connect.NewError(denials[code].grpc, errors.New(why)))
+		gateway.Refuse(w, r, denials[code].grpc, code, why)
 		return
 	}
+	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(denials[code].http)
 	json.NewEncoder(w).Encode(adminapi.Error{Kind: denials[code].kind, Code: code, Message: why})
 }

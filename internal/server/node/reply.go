@@ -20,7 +20,9 @@ const (
 	transferTimeout = 30 * time.Second
 	replyPart       = 256 << 10
 
-	reflectionPrefix = "/grpc.reflection."
+	// gRPC's reflection and health services read their bodies after they have been charged for.
+	standardServices = "/grpc."
+	reflectionPrefix = standardServices + "reflection."
 )
 
 // A boundedReply is the reply to a caller that is no node. It has a deadline, and is charged to its connection until it
@@ -45,7 +47,7 @@ func (r *boundedReply) chargeRequest() {
 		return
 	}
 	r.charge(requestCost + gateway.HeaderSize(r.request))
-	if r.request.ProtoMajor == 2 && !strings.HasPrefix(r.request.URL.Path, reflectionPrefix) {
+	if r.request.ProtoMajor == 2 && !strings.HasPrefix(r.request.URL.Path, standardServices) {
 		r.request.Body.Close() // This frees what has arrived and will never be read.
 	}
 }

@@ -22,6 +22,7 @@ var needs = map[string]adminapi.Need{
 
 	health.LivePath:  adminapi.NeedAnyone,
 	health.ReadyPath: adminapi.NeedAnyone,
+	health.GRPCPath:  adminapi.NeedAnyone,
 
 	metrics.Path:      adminapi.NeedLook,
 	metrics.NodePath:  adminapi.NeedLook,

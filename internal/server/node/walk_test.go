@@ -32,6 +32,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/server/monitoring/health"
 	"github.com/cellstone/cellstone/internal/server/node"
 )
 
@@ -166,7 +167,8 @@ func walkPaths(t *testing.T, c *secureCell, callers map[string]caller) {
 		if want, pinned := sensitive[req.URL.Path]; pinned && need != want || !named && pattern != adminapi.PathPrefix {
 			t.Errorf("%s needs %s; see rules.go", pattern, need)
 		}
-		if need == adminapi.NeedAnyone && (req.Method != http.MethodGet || strings.HasPrefix(req.URL.Path, adminapi.PathPrefix)) {
+		onlyAsks := req.Method == http.MethodGet || req.Method == http.MethodOptions || pattern == health.GRPCPath
+		if need == adminapi.NeedAnyone && (!onlyAsks || strings.HasPrefix(req.URL.Path, adminapi.PathPrefix)) {
 			t.Errorf("%s is open to anyone, and may do more than serve a page", pattern)
 		}
 		delete(unseen, req.URL.Path)

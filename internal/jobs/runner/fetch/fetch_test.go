@@ -114,3 +114,20 @@ func TestBlame(t *testing.T) {
 		t.Errorf("%q are left", halves)
 	}
 }
+
+func TestARedirectIsNotToldTheSignedURL(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if req.URL.Path == "/signed" {
+			http.Redirect(w, req, "/file", http.StatusFound)
+			return
+		}
+		fmt.Fprint(w, "content"+req.Referer())
+	}))
+	defer server.Close()
+	r := newRig(t)
+	file := r.file("content")
+	file.Source = server.URL + "/signed?signature=secret"
+	if got, err := r.place(file); got != "content" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

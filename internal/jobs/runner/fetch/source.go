@@ -21,6 +21,16 @@ const (
 	stallPatience = 30 * time.Second
 )
 
+// downloader obeys the node's http_proxy, because a job's files are on the web and not on nodes.
+var downloader = &http.Client{CheckRedirect: func(next *http.Request, before []*http.Request) error {
+	const maxRedirects = 10
+	if len(before) > maxRedirects {
+		return finalError{fmt.Errorf("it redirects over %d times", maxRedirects)}
+	}
+	next.Header.Del("Referer") // The query of a signed URL is a credential.
+	return nil
+}}
+
 // A finalError is an answer that asking again would not change.
 type finalError struct{ error }
 
@@ -76,7 +86,7 @@ func (c *Cache) open(ctx context.Context, file job.File) (io.ReadCloser, error) 
 		return nil, finalError{err}
 	}
 	req.Header.Set("Accept-Encoding", "identity") // Or a .gz might be unpacked on the way.
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := downloader.Do(req)
 	if err != nil {
 		return nil, errors.Unwrap(err)
 	}
@@ -84,7 +94,8 @@ func (c *Cache) open(ctx context.Context, file job.File) (io.ReadCloser, error) 
 		return resp.Body, nil
 	}
 	resp.Body.Close()
-	if err = fmt.Errorf("the server answered %s", resp.Status); resp.StatusCode < 500 && resp.StatusCode != http.StatusTooManyRequests {
+	mayPass := resp.StatusCode >= 500 || resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusRequestTimeout
+	if err = fmt.Errorf("the server answered %s", resp.Status); !mayPass {
 		err = finalError{err}
 	}
 	return nil, err

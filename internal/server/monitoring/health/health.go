@@ -68,11 +68,14 @@ func knowsNoLeader(v Vitals) bool {
 	})
 }
 
-// Handle adds LivePath and ReadyPath to mux. Examine must return when its context ends.
+// Handle adds LivePath, ReadyPath and GRPCPath to mux. Examine must return when its context ends.
 func Handle(mux *http.ServeMux, examine func(context.Context) Vitals) {
 	p := &patient{examine: examine}
-	mux.Handle("GET "+LivePath, p.probe(live))
-	mux.Handle("GET "+ReadyPath, p.probe(ready))
+	for _, method := range []string{http.MethodGet, http.MethodOptions} { // GET covers HEAD. HAProxy asks with OPTIONS.
+		mux.Handle(method+" "+LivePath, p.probe(live))
+		mux.Handle(method+" "+ReadyPath, p.probe(ready))
+	}
+	mux.Handle(GRPCPath, p.grpcHandler())
 }
 
 type patient struct {
@@ -110,6 +113,8 @@ func (p *patient) probe(checks []check) http.Handler {
 			}
 		}
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Allow", "GET, HEAD, OPTIONS")
 		w.WriteHeader(status)
 		fmt.Fprint(w, lines.String())
 	})
