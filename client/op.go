@@ -36,6 +36,9 @@ func Get(key string, opts ...Option) Op { return newOp(kv.Op{Kind: kv.Get}, key,
 
 // Check only tests a condition, such as [IfAbsent], on a key.
 func Check(key string, condition Option) Op {
+	if condition.kind != optionCondition {
+		return Op{err: errors.New("a check needs a condition")}
+	}
 	return newOp(kv.Op{Kind: kv.Check}, key, []Option{condition})
 }
 
@@ -143,8 +146,8 @@ func IfUnchanged(watched Item) Option {
 	return Option{kind: optionCondition, test: kv.IfAbsentSince, number: int64(watched.Version)}
 }
 
-// TTL makes the key expire after d. Without it, a put never expires and an add
-// keeps the expiry that the key had.
+// TTL makes the key expire after d, which must be above zero. Without it, a put
+// never expires and an add keeps the expiry that the key had.
 func TTL(d time.Duration) Option { return Option{kind: optionTTL, number: int64(d)} }
 
 // Until is [TTL] with a time, by the cell's clock, such as an [Item]'s Expires. The zero time does nothing.
@@ -215,6 +218,8 @@ func (o Option) applyTo(op *kv.Op) error {
 		return errors.New("a request id, a cell, a class, and reading from or waiting for a standby belong to a whole request, not to one of its operations")
 	case o.kind == optionCondition && op.If.Test != kv.Always:
 		return errors.New("an operation takes one condition; add a check for another")
+	case o.kind == optionTTL && o.number == 0:
+		return errors.New("a ttl must be above zero; leave it out for no expiry")
 	case (o.kind == optionAfter || o.kind == optionLimit) && op.Kind != kv.Scan:
 		return errors.New("only a scan takes a limit or a key to start after")
 	}

@@ -44,7 +44,7 @@ type Result struct {
 
 	// Items has one Item for each operation, or a scan's page. With
 	// ErrConditionFailed it has only the key of the operation that failed, as
-	// found, with its value if that operation was an add.
+	// found, with its value.
 	Items []Item
 
 	// FailedOp is the index of that operation.

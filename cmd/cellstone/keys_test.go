@@ -37,10 +37,14 @@ func getPutAndDelete(sh shell) {
 	if r := sh.text("get", "k", "--timeout=5m").exits(0); r.stdout != "héllo <b>\n" {
 		sh.t.Fatalf("want the bare value from %v", r)
 	}
-	sh.run("put", "k", "no", "--if-absent").exits(1).has(`{"applied": false, "version": %s}`, first).says("Nothing was changed")
+	sh.run("put", "k", "no", "--if-absent").exits(1).has(`{"applied": false, "value": "héllo <b>", "version": %s}`, first).says("Nothing was changed")
 	sh.ok("put", "k", "two", "--if-version", first, "--cell", "east-1")
 	sh.run("put", "k", "no", "--if-version", first).exits(1).has(`{"applied": false}`)
-	sh.run("delete", "k", "--if-version", first).exits(1).has(`{"applied": false}`)
+	sh.run("delete", "k", "--if-version", first).exits(1).has(`{"applied": false, "value": "two"}`)
+	for range 2 { // The second is answered from the retry record.
+		sh.withStdin(`ops: [{op: put, key: k, value: v, if_absent: true}]`).run("txn", "-", "--request-id=failing").exits(1).
+			has(`{"applied": false, "results": [{"found": true, "value": "two"}]}`)
+	}
 	sh.ok("get", "k", "--cell", "east-1").has(`{"value": "two"}`)
 	sh.ok("delete", "k").has(`{"applied": true, "found": true}`)
 	sh.ok("delete", "k").has(`{"applied": true, "found": false}`)

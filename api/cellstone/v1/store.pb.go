@@ -146,8 +146,9 @@ type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
 	// Set only by a scan.
-	Key        *string `protobuf:"bytes,2,opt,name=key,proto3,oneof" json:"key,omitempty"`
-	KeyBytes   []byte  `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3,oneof" json:"key_bytes,omitempty"`
+	Key      *string `protobuf:"bytes,2,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	KeyBytes []byte  `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3,oneof" json:"key_bytes,omitempty"`
+	// Set by a get, an add, a scan and an op that failed, if the key was found.
 	Value      *string `protobuf:"bytes,4,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	ValueBytes []byte  `protobuf:"bytes,5,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	// A key's versions only rise, even across a delete.
@@ -502,7 +503,7 @@ type PutRequest struct {
 	Condition  *Condition `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
 	Value      string     `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
 	ValueBytes []byte     `protobuf:"bytes,7,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
-	// Unset for a key that never expires.
+	// Above zero, or unset for a key that never expires.
 	Ttl *durationpb.Duration `protobuf:"bytes,8,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Answer only once the standby has the write, so that it survives the loss of its cell.
 	WaitRemote    bool   `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
@@ -616,6 +617,9 @@ type PutResponse struct {
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The new version; if not applied, the present one, or 0 for a missing key.
 	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// If not applied, what the key holds. Unset for a missing key.
+	Value      *string `protobuf:"bytes,3,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	ValueBytes []byte  `protobuf:"bytes,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	// The request_id had been used, and this is the first answer again.
 	Duplicate     bool     `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -667,6 +671,20 @@ func (x *PutResponse) GetVersion() int64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *PutResponse) GetValue() string {
+	if x != nil && x.Value != nil {
+		return *x.Value
+	}
+	return ""
+}
+
+func (x *PutResponse) GetValueBytes() []byte {
+	if x != nil {
+		return x.ValueBytes
+	}
+	return nil
 }
 
 func (x *PutResponse) GetDuplicate() bool {
@@ -793,7 +811,11 @@ type DeleteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The key was there.
-	Found         bool     `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Found bool `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	// If not applied, what the key holds, and its version, which is 0 for a missing key.
+	Value         *string  `protobuf:"bytes,3,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	ValueBytes    []byte   `protobuf:"bytes,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
+	Version       *int64   `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	Duplicate     bool     `protobuf:"varint,13,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	Cell          string   `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch         uint64   `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -846,6 +868,27 @@ func (x *DeleteResponse) GetFound() bool {
 	return false
 }
 
+func (x *DeleteResponse) GetValue() string {
+	if x != nil && x.Value != nil {
+		return *x.Value
+	}
+	return ""
+}
+
+func (x *DeleteResponse) GetValueBytes() []byte {
+	if x != nil {
+		return x.ValueBytes
+	}
+	return nil
+}
+
+func (x *DeleteResponse) GetVersion() int64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
 func (x *DeleteResponse) GetDuplicate() bool {
 	if x != nil {
 		return x.Duplicate
@@ -881,11 +924,12 @@ type AddRequest struct {
 	KeyBytes  []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	RequestId string                 `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Condition *Condition             `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
-	By        int64                  `protobuf:"zigzag64,6,opt,name=by,proto3" json:"by,omitempty"`
+	// JSON must give it. gRPC cannot tell 0 from unset, and so refuses 0 with a min or a max.
+	By int64 `protobuf:"zigzag64,6,opt,name=by,proto3" json:"by,omitempty"`
 	// The add is not applied if the sum would be outside these.
 	Min *int64 `protobuf:"zigzag64,7,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max *int64 `protobuf:"zigzag64,8,opt,name=max,proto3,oneof" json:"max,omitempty"`
-	// Unset to keep the key's expiry.
+	// Above zero, or unset to keep the key's expiry.
 	Ttl           *durationpb.Duration `protobuf:"bytes,9,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	WaitRemote    bool                 `protobuf:"varint,14,opt,name=wait_remote,json=waitRemote,proto3" json:"wait_remote,omitempty"`
 	Cell          string               `protobuf:"bytes,15,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -1744,14 +1788,19 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\x03ttl\x18\b \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1f\n" +
 	"\vwait_remote\x18\x0e \x01(\bR\n" +
 	"waitRemote\x12\x12\n" +
-	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xba\x01\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\x95\x02\n" +
 	"\vPutResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x19\n" +
+	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x88\x01\x01\x12$\n" +
+	"\vvalue_bytes\x18\x04 \x01(\fH\x01R\n" +
+	"valueBytes\x88\x01\x01\x12\x1c\n" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
-	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\xdf\x01\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandbyB\b\n" +
+	"\x06_valueB\x0e\n" +
+	"\f_value_bytes\"\xdf\x01\n" +
 	"\rDeleteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -1761,14 +1810,22 @@ const file_cellstone_v1_store_proto_rawDesc = "" +
 	"\tcondition\x18\x05 \x01(\v2\x17.cellstone.v1.ConditionR\tcondition\x12\x1f\n" +
 	"\vwait_remote\x18\x0e \x01(\bR\n" +
 	"waitRemote\x12\x12\n" +
-	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xb9\x01\n" +
+	"\x04cell\x18\x0f \x01(\tR\x04cell\"\xbf\x02\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
-	"\x05found\x18\x02 \x01(\bR\x05found\x12\x1c\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x19\n" +
+	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x88\x01\x01\x12$\n" +
+	"\vvalue_bytes\x18\x04 \x01(\fH\x01R\n" +
+	"valueBytes\x88\x01\x01\x12\x1d\n" +
+	"\aversion\x18\x05 \x01(\x03H\x02R\aversion\x88\x01\x01\x12\x1c\n" +
 	"\tduplicate\x18\r \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12/\n" +
-	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandby\"\xd7\x02\n" +
+	"\astandby\x18\f \x01(\v2\x15.cellstone.v1.StandbyR\astandbyB\b\n" +
+	"\x06_valueB\x0e\n" +
+	"\f_value_bytesB\n" +
+	"\n" +
+	"\b_version\"\xd7\x02\n" +
 	"\n" +
 	"AddRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -1946,6 +2003,8 @@ func file_cellstone_v1_store_proto_init() {
 	file_cellstone_v1_store_proto_msgTypes[1].OneofWrappers = []any{}
 	file_cellstone_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_cellstone_v1_store_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_msgTypes[6].OneofWrappers = []any{}
+	file_cellstone_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cellstone_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
 	file_cellstone_v1_store_proto_msgTypes[14].OneofWrappers = []any{
 		(*Op_Get)(nil),

@@ -111,7 +111,7 @@ type Result struct {
 
 	// Items has one Item for each operation, or a scan's page. After
 	// ConditionFailed it has only the key of the operation that failed, as
-	// found, with its value if that operation was an Add.
+	// found, with its value.
 	Items []Item
 
 	FailedOp  int       // The index of the operation that failed.

@@ -184,7 +184,7 @@ func (c Client) Remove(ctx context.Context, req RemoveRequest) error {
 // MaintenanceRequest announces that a domain will be away.
 type MaintenanceRequest struct {
 	Domain string        `json:"domain"`
-	For    time.Duration `json:"for_ns"` // Zero ends the maintenance.
+	For    time.Duration `json:"for_ns" request:"required"` // Zero ends the maintenance.
 }
 
 // Maintain moves leaders off a domain, and holds back the repair of its nodes.

@@ -241,7 +241,7 @@ func (c Client) StopJob(ctx context.Context, name string) error {
 // ScaleRequest sets the number of a service's tasks.
 type ScaleRequest struct {
 	Name  string `json:"name"`
-	Count int    `json:"count"`
+	Count int    `json:"count" request:"required"`
 }
 
 // ScaleJob returns once the new count is on record.

@@ -20,7 +20,7 @@ type LoanRequest struct {
 	To    string `json:"to"`
 	Nodes int    `json:"nodes"`
 	For   Millis `json:"for_ms"`
-	Grace Millis `json:"grace_ms"` // From notice to SIGKILL, for the tasks of either pool.
+	Grace Millis `json:"grace_ms" request:"required"` // From notice to SIGKILL, for the tasks of either pool.
 
 	// ID, if set, makes the request safe to repeat even after its loan has ended.
 	ID string `json:"id,omitempty"`

@@ -42,6 +42,7 @@ func ServeUpTo[Request, Reply any](limit int64, f func(context.Context, Request)
 //
 // It refuses a field that is unknown, repeated or spelt in another case, where encoding/json would skip or guess. The field
 // could be the one that makes the request harmless: without its "dry_run", a rehearsal of a failover is a real one.
+// For the same reason it refuses a null, and the lack of a field that is tagged `request:"required"`.
 func DecodeRequest(body []byte, request any) error {
 	if len(body) == 0 {
 		return nil
@@ -49,6 +50,9 @@ func DecodeRequest(body []byte, request any) error {
 	fieldErrors, err := strictjson.UnmarshalStrict(body, request)
 	if err == nil && len(fieldErrors) > 0 {
 		err = fieldErrors[0]
+	}
+	if err == nil {
+		err = rejectGaps(body, request)
 	}
 	return err
 }

@@ -202,7 +202,7 @@ func TestStandbyTermsAndLag(t *testing.T) {
 		standby         string
 	}{
 		{"Put", `{"key":"k","value":"v","wait_remote":true,"cell":"east-1"}`, kv.Command{WaitRemote: true}, lag, `{"lag_ms":81}`},
-		{"Add", `{"key":"k"}`, kv.Command{}, kv.LagUnknown, `{}`},
+		{"Add", `{"key":"k","by":1}`, kv.Command{}, kv.LagUnknown, `{}`},
 		{"Delete", `{"key":"k"}`, kv.Command{}, 0, `null`},
 		{"Get", `{"key":"k"}`, kv.Command{}, lag, `null`},
 		{"Get", `{"key":"k","remote":true}`, kv.Command{Remote: true}, kv.LagUnknown, `{"watermark":"9"}`},
@@ -237,14 +237,14 @@ func TestBadInputReachesNoNode(t *testing.T) {
 		{"Get", `{"table":"nope","key":"k"}`, `there is no table "nope"`},
 		{"Get", `{"key":"k","cell":"nope"}`, `no cell "nope"`},
 		{"Get", `{"key":"k","max_lag":"-1s"}`, "out of range"},
-		{"Txn", `{"ops":[{"add":{"key":"a"}}],"remote":true}`, "takes no writes"},
+		{"Txn", `{"ops":[{"add":{"key":"a","by":1}}],"remote":true}`, "takes no writes"},
 		{"Txn", `{"ops":[{"get":{"key":"a","remote":true}}]}`, "belong to the transaction"},
 		{"Scan", `{"prefix":"k"}`, "{tag}"},
 		{"Txn", `{}`, "1 to 128"},
 		{"Txn", `{"ops":[{}]}`, "an op needs"},
 		{"Txn", `{"ops":[{"check":{"key":"k"}}]}`, "needs a condition"},
 		{"Txn", `{"ops":[{"get":{"key":"a"}},{"get":{"key":"b"}}]}`, "different tags"},
-		{"Txn", `{"ops":[{"add":{"key":"a","request_id":"r"}}]}`, "belong to the transaction"},
+		{"Txn", `{"ops":[{"add":{"key":"a","by":1,"request_id":"r"}}]}`, "belong to the transaction"},
 	} {
 		resp, got := d.post(t, tc.method, tc.request)
 		if message, _ := got["message"].(string); resp.StatusCode/100 != 4 || !strings.Contains(message, tc.says) {

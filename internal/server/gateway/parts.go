@@ -15,7 +15,7 @@ const maxParts = 8 * client.MaxOps
 
 var errTooManyParts = fmt.Errorf("a request takes 1 to %d operations", client.MaxOps)
 
-// boundedProto is the usual binary codec, but checks maxParts. Only a message's outer fields can be lists.
+// boundedProto is the usual binary codec, but is strict, and checks maxParts. Only a message's outer fields can be lists.
 type boundedProto struct{}
 
 func (boundedProto) Name() string { return "proto" }
@@ -35,7 +35,10 @@ func (boundedProto) Unmarshal(data []byte, message any) error {
 		}
 		rest = rest[size:]
 	}
-	return proto.Unmarshal(data, message.(proto.Message))
+	if err := proto.Unmarshal(data, message.(proto.Message)); err != nil {
+		return err
+	}
+	return rejectGuardedAddOfNothing(message)
 }
 
 // countObjects counts the opening braces of JSON that are not in strings.

@@ -32,18 +32,10 @@ func (s service) run(ctx context.Context, t *translator, req request, ops ...cli
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 		return res, false, err
 	}
-	if repliesWithItems(req) && !memory.takeForReply(res.Items) {
+	if !memory.takeForReply(res.Items) {
 		return client.Result{}, false, noRoomForReply(req, applied)
 	}
 	return res, applied, nil
-}
-
-func repliesWithItems(req request) bool {
-	switch req.(type) {
-	case *pb.GetRequest, *pb.ScanRequest, *pb.TxnRequest:
-		return true
-	}
-	return false
 }
 
 // noRoomForReply refuses a call whose reply does not fit, unless it has written something.
@@ -66,7 +58,7 @@ func (s service) Get(ctx context.Context, req *pb.GetRequest) (*pb.GetResponse, 
 	if err != nil {
 		return nil, err
 	}
-	item := itemOf(res.Item)
+	item := itemOf(res.Item, true)
 	return &pb.GetResponse{
 		Found: item.Found, Value: item.Value, ValueBytes: item.ValueBytes, Version: item.Version, Expires: item.Expires,
 		Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res),
@@ -79,8 +71,9 @@ func (s service) Put(ctx context.Context, req *pb.PutRequest) (*pb.PutResponse, 
 	if err != nil {
 		return nil, err
 	}
+	item := itemOf(res.Item, !applied)
 	return &pb.PutResponse{
-		Applied: applied, Version: int64(res.Version),
+		Applied: applied, Version: item.Version, Value: item.Value, ValueBytes: item.ValueBytes,
 		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOf(res),
 	}, nil
 }
@@ -91,10 +84,15 @@ func (s service) Delete(ctx context.Context, req *pb.DeleteRequest) (*pb.DeleteR
 	if err != nil {
 		return nil, err
 	}
-	return &pb.DeleteResponse{
-		Applied: applied, Found: res.Found,
+	item := itemOf(res.Item, !applied)
+	resp := &pb.DeleteResponse{
+		Applied: applied, Found: item.Found, Value: item.Value, ValueBytes: item.ValueBytes,
 		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOf(res),
-	}, nil
+	}
+	if !applied {
+		resp.Version = &item.Version
+	}
+	return resp, nil
 }
 
 func (s service) Add(ctx context.Context, req *pb.AddRequest) (*pb.AddResponse, error) {
@@ -124,7 +122,8 @@ func (s service) Scan(ctx context.Context, req *pb.ScanRequest) (*pb.ScanRespons
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ScanResponse{Items: itemsOf(res), More: res.More, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res)}, nil
+	items := itemsOf(res, func(int) bool { return true })
+	return &pb.ScanResponse{Items: items, More: res.More, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res)}, nil
 }
 
 func (s service) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -133,8 +132,9 @@ func (s service) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, 
 	if err != nil {
 		return nil, err
 	}
+	hasValue := func(i int) bool { return !applied || req.Ops[i].GetGet() != nil || req.Ops[i].GetAdd() != nil }
 	resp := &pb.TxnResponse{
-		Applied: applied, Items: itemsOf(res),
+		Applied: applied, Items: itemsOf(res, hasValue),
 		Duplicate: res.Duplicate, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOf(res),
 	}
 	if !applied {

@@ -3,13 +3,18 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "github.com/cellstone/cellstone/api/cellstone/v1"
 )
 
 // Protobuf's habit is to skip a field that it does not know. Here that field
@@ -34,26 +39,68 @@ func (strictJSON) Unmarshal(data []byte, message any) error {
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return err
 	}
-	return rejectNullGuards(data)
-}
-
-// rejectNullGuards looks for a guard that is null in valid JSON. Protobuf takes that for no guard, but it is also what
-// a missing variable, or JavaScript's NaN, is encoded as.
-func rejectNullGuards(data []byte) error {
-	if !bytes.Contains(data, []byte("null")) {
+	addsZero := hasAdd(message, func(add *pb.AddRequest) bool { return add.By == 0 })
+	if !addsZero && !bytes.Contains(data, []byte("null")) {
 		return nil
 	}
+	var written any
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	var previous json.Token
-	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
-		// No request has a list of strings, so a string that comes just before a null is a field's name.
-		if token == nil && (previous == "min" || previous == "max" || previous == "condition") {
-			return fmt.Errorf("%s is null; give it a value, or leave it out", previous)
+	if err := decoder.Decode(&written); err != nil {
+		return err
+	}
+	_, isAdd := message.(*pb.AddRequest)
+	return rejectGaps(written, isAdd)
+}
+
+// mayBeNull lists the fields whose absence can change no key and weaken no read. A loop over the pages of a scan
+// naturally begins with a null. Both of JSON's spellings of a name are here.
+var mayBeNull = []string{"after", "after_bytes", "afterBytes", "limit", "remote"}
+
+// rejectGaps looks in a valid message, as JSON spelt it, for what a missing variable leaves: a null, which is also how
+// JavaScript sends NaN, or an add without an amount. Protobuf would read those as no guard, no expiry, or an amount of 0.
+func rejectGaps(written any, isAdd bool) error {
+	switch written := written.(type) {
+	case []any:
+		for _, item := range written {
+			if err := rejectGaps(item, false); err != nil {
+				return err
+			}
 		}
-		previous = token
+	case map[string]any:
+		for _, name := range slices.Sorted(maps.Keys(written)) {
+			if written[name] == nil && !slices.Contains(mayBeNull, name) {
+				return fmt.Errorf("%s is null; give it a value, or leave it out", name)
+			}
+			if err := rejectGaps(written[name], name == "add"); err != nil {
+				return err
+			}
+		}
+		if isAdd && written["by"] == nil {
+			return errors.New("an add needs by")
+		}
 	}
 	return nil
+}
+
+// rejectGuardedAddOfNothing is for the binary encoding, in which an amount of 0 cannot be told from none. A plain add of 0
+// has its uses, but with a guard it would answer that stock was taken when none was.
+func rejectGuardedAddOfNothing(message any) error {
+	if hasAdd(message, func(add *pb.AddRequest) bool { return add.By == 0 && (add.Min != nil || add.Max != nil) }) {
+		return errors.New("an add with a min or a max needs a by that is not 0, because gRPC cannot tell 0 from none")
+	}
+	return nil
+}
+
+// hasAdd reports whether a message is, or holds, an add that matches.
+func hasAdd(message any, matches func(*pb.AddRequest) bool) bool {
+	switch message := message.(type) {
+	case *pb.AddRequest:
+		return message != nil && matches(message)
+	case *pb.TxnRequest:
+		return slices.ContainsFunc(message.Ops, func(op *pb.Op) bool { return hasAdd(op.GetAdd(), matches) })
+	}
+	return false
 }
 
 func rejectUnknownFields(request any) error {

@@ -160,6 +160,9 @@ func (t *translator) condition(c *pb.Condition) client.Option {
 }
 
 func (t *translator) ttl(ttl *durationpb.Duration) client.Option {
+	if ttl == nil {
+		return client.Option{}
+	}
 	return client.TTL(t.duration("ttl", ttl))
 }
 
@@ -204,17 +207,23 @@ func standbyOfRead(res client.Result) *pb.Standby {
 	return standbyOf(res)
 }
 
-func itemsOf(res client.Result) (items []*pb.Item) {
-	for _, it := range res.Items {
-		items = append(items, itemOf(it))
+// itemsOf is told, by its index, whether an item reports its key's value.
+func itemsOf(res client.Result, hasValue func(int) bool) (items []*pb.Item) {
+	for i, it := range res.Items {
+		items = append(items, itemOf(it, hasValue(i)))
 	}
 	return items
 }
 
-func itemOf(it client.Item) *pb.Item {
+// itemOf sets a value, even an empty one, only if the item reports one and its key was found.
+func itemOf(it client.Item, hasValue bool) *pb.Item {
 	item := &pb.Item{Found: it.Found, Version: int64(it.Version)}
-	item.Key, item.KeyBytes = textOrBytes([]byte(it.Key))
-	item.Value, item.ValueBytes = textOrBytes(it.Value)
+	if it.Key != "" {
+		item.Key, item.KeyBytes = textOrBytes([]byte(it.Key))
+	}
+	if hasValue && it.Found {
+		item.Value, item.ValueBytes = textOrBytes(it.Value)
+	}
 	if !it.Expires.IsZero() {
 		item.Expires = timestamppb.New(it.Expires)
 	}
@@ -222,10 +231,7 @@ func itemOf(it client.Item) *pb.Item {
 }
 
 func textOrBytes(b []byte) (*string, []byte) {
-	switch {
-	case len(b) == 0:
-		return nil, nil
-	case utf8.Valid(b):
+	if utf8.Valid(b) {
 		return new(string(b)), nil
 	}
 	return nil, bytes.Clone(b) // It is part of a frame, which a reply that is waiting must not keep.

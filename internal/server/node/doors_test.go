@@ -110,7 +110,7 @@ func TestNothingAtTheDoorStopsANodeOrChangesAKey(t *testing.T) {
 		}
 	})
 	t.Run("http", func(t *testing.T) {
-		for _, path := range []string{adminapi.PathPrefix + "trust", "/cellstone.v1.Store/Put", "/debug/pprof/"} {
+		for _, path := range []string{adminapi.PathPrefix + "trust", "/cellstone.v1.StoreService/Put", "/debug/pprof/"} {
 			resp, err := http.Post("http://"+n.addr+path, "application/json", strings.NewReader("{}"))
 			must(t, err)
 			body, _ := io.ReadAll(resp.Body)

@@ -95,6 +95,9 @@ func (e expiry) date(now time.Time) time.Time {
 }
 
 func (e expiry) option() client.Option {
+	if e.never() {
+		return client.Option{}
+	}
 	if e.until != 0 {
 		return client.Until(time.UnixMicro(e.until))
 	}

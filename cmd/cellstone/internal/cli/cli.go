@@ -94,6 +94,7 @@ not be written, though the command may have taken effect.`,
 	section(root, "Measuring a fleet", a.benchCommand(), a.drillCommand())
 	root.AddCommand(a.versionCommand())
 	a.addCompletions(root)
+	readNumbersAsDecimal(root)
 	return root
 }
 
@@ -126,7 +127,7 @@ func noun(name, short string, verbs ...*cobra.Command) *cobra.Command {
 
 // configure ends the parsing, and lets the environment fill in for flags.
 func (a *app) configure(cmd *cobra.Command, _ []string) error {
-	if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+	if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkNoFlagIsEmpty(cmd.Flags())); err != nil {
 		return err
 	}
 	if a.timeout < 0 {

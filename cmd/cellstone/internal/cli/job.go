@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -90,7 +91,17 @@ func addSpecFlags(flags *pflag.FlagSet, spec *job.Spec) (complete func()) {
 	flags.IntVar(&spec.Priority, "priority", spec.Priority, "from 0 to 100; the higher starts first")
 	flags.IntVar(&spec.Retries, "retries", spec.Retries, "how often each task may fail and be run again")
 	flags.StringVar(&spec.Region, "region", "", "run only in this region")
-	flags.StringToStringVar(&spec.Env, "env", nil, "variables, as `NAME=value`")
+	flags.Func("env", "set one variable, as `NAME=value`; repeat the flag for more", func(text string) error {
+		name, value, ok := strings.Cut(text, "=")
+		if !ok {
+			return errors.New("write it as NAME=value")
+		}
+		if spec.Env == nil {
+			spec.Env = map[string]string{}
+		}
+		spec.Env[name] = value
+		return nil
+	})
 	flags.StringSliceVar((*[]string)(&spec.Ports), "port", nil, "assign each task a port with this `name`")
 	flags.DurationVar((*time.Duration)(&spec.Grace), "grace", time.Duration(spec.Grace), "from SIGTERM to SIGKILL")
 	service := flags.Bool("service", false, "keep --count copies running until the job is stopped")

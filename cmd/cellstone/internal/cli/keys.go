@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -69,7 +71,7 @@ func (a *app) putCommand() *cobra.Command {
 			}
 		}
 		res, err := table.Put(ctx, args[0], value, options()...)
-		return a.printWrite(res, err, fields{"version": res.Version}, fmt.Sprintf("ok, version %d", res.Version))
+		return a.printWrite(res, err, withFound(fields{"version": res.Version}, res, err), fmt.Sprintf("ok, version %d", res.Version))
 	})
 }
 
@@ -98,8 +100,16 @@ func (a *app) deleteCommand() *cobra.Command {
 		if !res.Found {
 			text = "there was no such key"
 		}
-		return a.printWrite(res, err, fields{"found": res.Found}, text)
+		return a.printWrite(res, err, withFound(fields{"found": res.Found}, res, err), text)
 	})
+}
+
+// withFound adds what the key holds, if a write's condition failed.
+func withFound(object fields, res client.Result, err error) fields {
+	if errors.Is(err, client.ErrConditionFailed) {
+		maps.Copy(object, itemFields(res.Item))
+	}
+	return object
 }
 
 // printWrite prints the store's answer to a write, if it gave one.
@@ -126,13 +136,14 @@ func (a *app) printWrite(res client.Result, err error, object fields, text strin
 }
 
 func describe(item client.Item) string {
-	switch {
-	case !item.Found:
+	if !item.Found {
 		return "the key does not exist"
-	case len(item.Value) > 0:
-		return fmt.Sprintf("the key holds %s at version %d", item.Value, item.Version)
 	}
-	return fmt.Sprintf("the key is at version %d", item.Version)
+	shown := brief(string(item.Value))
+	if _, err := strconv.ParseInt(string(item.Value), 10, 64); err == nil {
+		shown = string(item.Value)
+	}
+	return fmt.Sprintf("the key holds %s at version %d", shown, item.Version)
 }
 
 func (a *app) locateCommand() *cobra.Command {

@@ -62,7 +62,11 @@ func (a *app) printTxn(steps []txnStep, res client.Result, err error) error {
 	var results []fields
 	text := []string{"applied"}
 	for i, item := range res.Items {
-		results = append(results, keyedFields(steps[i].Key, item))
+		result := keyedFields(steps[i].Key, item)
+		if op := steps[i].Op; op != "get" && op != "add" {
+			delete(result, "value") // The store does not send it, and an empty one would be false.
+		}
+		results = append(results, result)
 		if len(item.Value) > 0 {
 			text = append(text, fmt.Sprintf("%s\t%s", steps[i].Key, item.Value))
 		}

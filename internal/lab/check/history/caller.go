@@ -81,7 +81,10 @@ func OutcomeOf(err error) Outcome {
 }
 
 func (op Op) forClient() client.Op {
-	var guard client.Option
+	var guard, ttl client.Option
+	if op.TTL != 0 {
+		ttl = client.TTL(op.TTL)
+	}
 	if op.Guarded {
 		guard = client.Min(0)
 	}
@@ -89,13 +92,13 @@ func (op Op) forClient() client.Op {
 	case Test:
 		return client.Check(op.Key, op.condition())
 	case Put:
-		return client.Put(op.Key, []byte(op.Value), op.condition(), client.TTL(op.TTL))
+		return client.Put(op.Key, []byte(op.Value), op.condition(), ttl)
 	case Delete:
 		return client.Delete(op.Key, op.condition())
 	case Add:
-		return client.Add(op.Key, op.By, op.condition(), guard, client.TTL(op.TTL))
+		return client.Add(op.Key, op.By, op.condition(), guard, ttl)
 	case Expire:
-		return client.Expire(op.Key, client.TTL(op.TTL))
+		return client.Expire(op.Key, ttl)
 	case Scan:
 		return client.Scan(op.Key, client.After(op.After), client.Limit(op.Limit))
 	}

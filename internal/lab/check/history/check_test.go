@@ -113,7 +113,7 @@ var stories = map[string]struct {
 	}, []Check{NotLinearizable}},
 	"a condition fails although it holds": {func(s *story) {
 		s.put("k", "a", 1)
-		s.call(Failed, []Item{{Found: true, Version: 1}}, Op{Kind: Put, Key: "k", Value: "b", IfValue: "a"})
+		s.call(Failed, []Item{{Found: true, Value: "a", Version: 1}}, Op{Kind: Put, Key: "k", Value: "b", IfValue: "a"})
 	}, []Check{NotLinearizable}},
 	"half of a transaction": {func(s *story) {
 		s.call(Unknown, nil, Op{Kind: Put, Key: "{t}a", Value: "x"}, Op{Kind: Put, Key: "{t}b", Value: "x"})

@@ -129,12 +129,11 @@ type object = map[string]any
 
 var jsonMethods = map[Kind]string{Get: "Get", Put: "Put", Delete: "Delete", Add: "Add", Scan: "Scan"}
 
-// jsonMessage uses an operation's own method where it can. A delete with a condition goes in a transaction, because
-// the answer to Delete does not say what a failed condition found.
+// jsonMessage uses an operation's own method where it can.
 func jsonMessage(call *Call) (method string, message object) {
 	first := call.Ops[0]
 	method = jsonMethods[first.Kind]
-	if len(call.Ops) == 1 && method != "" && (first.Kind != Delete || first.jsonCondition() == nil) {
+	if len(call.Ops) == 1 && method != "" {
 		message = first.forJSON()
 	} else {
 		var ops []object

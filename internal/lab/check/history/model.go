@@ -109,8 +109,9 @@ func (s tagState) fail(ops []Op, a Answer, when interval) (tagState, bool) {
 	}
 	op := ops[a.FailedOp]
 	staged, reached := s.run(ops[:a.FailedOp], when)
-	r, shown := staged.row(op.Key).shows(a.Items[0], op.Kind == Add)
-	if op.Kind == Add && a.Items[0].Version == noVersion {
+	throughRedis := a.Items[0].Version == noVersion // There, a SET that fails does not tell the value.
+	r, shown := staged.row(op.Key).shows(a.Items[0], op.Kind == Add || !throughRedis)
+	if op.Kind == Add && throughRedis {
 		shown = number(a.Items[0].Value) == number(r.value) // Through Redis, a missing counter looks like 0.
 	}
 	_, passes := r.after(op, when)

@@ -99,9 +99,6 @@ func (f *fakeStore) transact(ops []Op, staged map[string]Item) Answer {
 		sum, written := number(item.Value)+op.By, Item{Found: true, Version: f.clock}
 		if op.IfAbsent && item.Found || op.IfPresent && !item.Found || op.IfValue != "" && op.IfValue != item.Value ||
 			op.IfVersion != 0 && op.IfVersion != item.Version || op.Guarded && sum < 0 && !f.strikes("oversells") {
-			if op.Kind != Add {
-				item.Value = ""
-			}
 			return Answer{Outcome: Failed, FailedOp: i, Items: []Item{item}}
 		}
 		switch op.Kind {

@@ -78,7 +78,7 @@ func (s state) run(e *entry) (bool, state) {
 	}
 	if i := slices.IndexFunc(ops, func(op kv.Op) bool { return !s.row(op.Key).allows(&op) }); i >= 0 {
 		ok := result == nil || result.Code == kv.ConditionFailed && result.FailedOp == i &&
-			len(result.Items) == 1 && s.row(ops[i].Key).shows(&result.Items[0], ops[i].Kind == kv.Add)
+			len(result.Items) == 1 && s.row(ops[i].Key).shows(&result.Items[0], true)
 		return ok, s
 	}
 	if result != nil && (result.Code != kv.OK || len(result.Items) != len(ops)) {
