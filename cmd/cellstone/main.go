@@ -15,8 +15,8 @@ import (
 
 func main() {
 	abortOnCrash()
-	for _, secret := range []string{"--token", "--join-token", "--node-secret"} {
-		proc.HideFlag(secret) // Tasks can read command lines.
+	for _, secret := range cli.SecretFlags {
+		proc.HideFlag("--" + secret) // Tasks can read command lines.
 	}
 
 	// The first signal asks the command to finish. A second ends it at once.

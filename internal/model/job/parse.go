@@ -1,11 +1,10 @@
 package job
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
+	"path"
 	"reflect"
 	"regexp"
 	"slices"
@@ -21,11 +20,12 @@ import (
 func Parse(text []byte) (Spec, error) {
 	root, err := oneDocument(text)
 	if err != nil {
-		return Spec{}, &FieldError{Problem: strings.TrimPrefix(err.Error(), "yaml: ")}
+		return Spec{}, &FieldError{Problem: err.Error()}
 	}
 	spec, lines := Defaults(), lines{}
 	err = lines.decode(root, "", reflect.ValueOf(&spec).Elem())
 	if err == nil {
+		spec.completeDestinations()
 		err = spec.Validate()
 	}
 	if bad, ok := errors.AsType[*FieldError](err); ok {
@@ -39,21 +39,11 @@ func oneDocument(text []byte) (*yaml.Node, error) {
 	if len(text) > MaxSize {
 		return nil, fmt.Errorf("a job's file is at most %v; fetch large inputs as files", Bytes(MaxSize))
 	}
-	text, err := jsonyaml.Normalize(text)
-	if err != nil {
-		return nil, err
-	}
-	var first, second yaml.Node
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	switch err := decoder.Decode(&first); {
-	case err == io.EOF:
+	root, err := jsonyaml.Document(text)
+	if root == nil && err == nil {
 		return nil, errors.New("the file is empty")
-	case err != nil:
-		return nil, err
-	case decoder.Decode(&second) != io.EOF:
-		return nil, errors.New("a file holds one job, and this one has more than one document")
 	}
-	return first.Content[0], nil
+	return root, err
 }
 
 // lines remembers where each field was given. It walks the document itself,
@@ -74,26 +64,54 @@ var wholeNumber = regexp.MustCompile(`^(0|-?[1-9][0-9]{0,15})$`)
 func (l lines) decode(node *yaml.Node, field string, into reflect.Value) error {
 	node = cmp.Or(node.Alias, node)
 	switch t := into.Type(); {
-	case node.ShortTag() == "!!null" && t == reflect.TypeFor[*TableAccess]():
+	case jsonyaml.IsNull(node) && t == reflect.TypeFor[*TableAccess]():
 		// Treating it as absent would give all the submitter's rights to a job whose last table was commented out.
 		return require(false, field, "it is empty; write {} for no tables, or leave it out for the submitter's")
-	case node.ShortTag() == "!!null":
-		return nil
+	case jsonyaml.IsNull(node) && slices.Contains([]reflect.Kind{reflect.Slice, reflect.Map, reflect.Pointer}, t.Kind()),
+		jsonyaml.IsNull(node) && t == reflect.TypeFor[Update]():
+		return nil // A heading with nothing under it.
+	case jsonyaml.IsNull(node):
+		return require(false, field, "it is blank, null or a comment; give it a value or leave it out, and put text such as null or #1 in quotes")
 	case t.Kind() == reflect.Pointer:
 		into.Set(reflect.New(t.Elem()))
 		return l.decode(node, field, into.Elem())
 	case t.Kind() == reflect.Struct || t.Kind() == reflect.Map:
 		return l.decodeFields(node, field, into)
-	case t == reflect.TypeFor[[]File]():
+	case t == reflect.TypeFor[Command]() && node.Kind == yaml.ScalarNode:
+		into.Set(reflect.ValueOf(Command{"/bin/sh", "-c", node.Value}))
+		return require(strings.TrimSpace(node.Value) != "", field, "it is empty")
+	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.String && node.Kind == yaml.ScalarNode:
+		return l.decodeItems(&yaml.Node{Kind: yaml.SequenceNode, Content: []*yaml.Node{node}}, field, into)
+	case t.Kind() == reflect.Slice:
 		return l.decodeItems(node, field, into)
-	case t == reflect.TypeFor[int]() && !wholeNumber.MatchString(node.Value):
+	}
+	return decodeValue(node, field, into)
+}
+
+func decodeValue(node *yaml.Node, field string, into reflect.Value) error {
+	if into.Type() == reflect.TypeFor[int]() && !wholeNumber.MatchString(node.Value) {
 		return require(false, field, "%q is not a whole number", node.Value)
 	}
 	err := node.Decode(into.Addr().Interface())
-	if _, wrongShape := errors.AsType[*yaml.TypeError](err); wrongShape {
+	if _, wrongShape := errors.AsType[*yaml.TypeError](err); wrongShape || node.Kind != yaml.ScalarNode {
 		return require(false, field, "this is not the kind of value that it takes")
 	}
+	if mode, isMode := into.Interface().(Mode); isMode && err == nil {
+		// A converter to JSON turns 0644 into 420, which is also octal.
+		owner, others := mode>>6, (mode>>3|mode)&7
+		return require(others&^owner == 0, field, "%s gives others a right that the owner lacks; write it in octal, as in \"0644\"", node.Value)
+	}
 	return require(err == nil, field, "%v", err)
+}
+
+// completeDestinations puts each file whose destination is written as a folder into that folder, under its own name.
+// It is not a rule of Destination, so that a job which is already stored keeps its files where they are.
+func (t *Template) completeDestinations() {
+	for i, f := range t.Files {
+		if strings.HasSuffix(f.To, "/") || path.Base(f.To) == "." && f.To != "" {
+			t.Files[i].To = path.Join(f.To, File{Source: f.Source}.Destination())
+		}
+	}
 }
 
 func (l lines) decodeItems(node *yaml.Node, field string, into reflect.Value) error {
@@ -135,9 +153,22 @@ func (l lines) decodeField(node *yaml.Node, field, key string, into reflect.Valu
 	for _, f := range fields {
 		name, _, _ := strings.Cut(f.Tag.Get("json"), ",")
 		if name == key {
-			return l.decode(node, field, into.FieldByIndex(f.Index))
+			value := into.FieldByIndex(f.Index)
+			if err := l.decode(node, field, value); err != nil {
+				return err
+			}
+			return require(!zeroStandsForDefault(f) || !value.IsZero(), field, "it cannot be zero or empty; leave it out for its default")
 		}
 		names = append(names, name)
 	}
 	return require(false, field, "unknown field; the fields here are %s", strings.Join(names, ", "))
+}
+
+// zeroStandsForDefault reports whether a field that is zero would be taken for one that was left out. A cpu or a memory
+// of zero does mean no limit, as it does elsewhere.
+func zeroStandsForDefault(f reflect.StructField) bool {
+	plain := slices.Contains([]reflect.Type{
+		reflect.TypeFor[string](), reflect.TypeFor[int](), reflect.TypeFor[Duration](), reflect.TypeFor[Mode](),
+	}, f.Type)
+	return plain && strings.HasSuffix(f.Tag.Get("json"), ",omitempty")
 }

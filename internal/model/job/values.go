@@ -2,14 +2,14 @@ package job
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"go.yaml.in/yaml/v3"
+
+	"github.com/cellstone/cellstone/internal/model/bytesize"
 )
 
 // CPU counts thousandths of a core. It is written in cores, as in 0.5.
@@ -52,16 +52,22 @@ func (b *Bytes) Type() string { return "size" }
 
 // Set implements pflag.Value.
 func (b *Bytes) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n > 1<<53 {
-		return fmt.Errorf("%q is not a size, such as 512MiB", text)
+	var n bytesize.Size
+	if err := n.Set(text); err != nil {
+		return err
 	}
 	*b = Bytes(n)
 	return nil
 }
 
-// UnmarshalJSON implements json.Unmarshaler.
-func (b *Bytes) UnmarshalJSON(data []byte) error { return b.Set(unquote(data)) }
+// UnmarshalJSON implements json.Unmarshaler. A whole number is a program's, and is bytes however small it is.
+func (b *Bytes) UnmarshalJSON(data []byte) error {
+	if n, err := strconv.ParseUint(string(data), 10, 63); err == nil {
+		*b = Bytes(n)
+		return nil
+	}
+	return b.Set(unquote(data))
+}
 
 // UnmarshalText lets YAML hold one.
 func (b *Bytes) UnmarshalText(text []byte) error { return b.Set(string(text)) }
@@ -112,26 +118,5 @@ func (m *Mode) UnmarshalText(text []byte) error {
 // line of shell.
 type Command []string
 
-// UnmarshalYAML implements yaml.Unmarshaler.
-func (c *Command) UnmarshalYAML(node *yaml.Node) error {
-	if node.Kind != yaml.ScalarNode {
-		return node.Decode((*[]string)(c))
-	}
-	if node.Value == "" {
-		return errors.New("it is empty")
-	}
-	*c = Command{"/bin/sh", "-c", node.Value}
-	return nil
-}
-
 // A List of one item needs no brackets in YAML.
 type List[T ~string] []T
-
-// UnmarshalYAML implements yaml.Unmarshaler.
-func (l *List[T]) UnmarshalYAML(node *yaml.Node) error {
-	if node.Kind != yaml.ScalarNode {
-		return node.Decode((*[]T)(l))
-	}
-	*l = List[T]{T(node.Value)}
-	return nil
-}

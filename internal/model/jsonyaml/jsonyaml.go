@@ -1,4 +1,4 @@
-// Package jsonyaml lets a YAML parser read a JSON document exactly.
+// Package jsonyaml reads the YAML and JSON files that people write, and lets a YAML parser read JSON exactly.
 //
 // JSON is nearly a subset of YAML. But the YAML library lacks the escape \/ and surrogate pairs, refuses some control
 // characters, and takes U+0085, U+2028 and U+2029 for line breaks, which it folds into spaces.

@@ -202,16 +202,17 @@ var yamlNoise = regexp.MustCompile(`^yaml: (unmarshal errors:\s*)?| in type \S+`
 
 // decodeYAML reads exactly one YAML or JSON document, with no unknown field.
 func decodeYAML(data []byte, into any) error {
-	data, err := jsonyaml.Normalize(data)
+	_, err := jsonyaml.Document(data)
+	if err == nil {
+		data, err = jsonyaml.Normalize(data)
+	}
 	if err != nil {
 		return fail(exitInvalid, "bad_file", "%v", err)
 	}
+	// Only a decoder of text, and not a node, can refuse unknown fields.
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	err = decoder.Decode(into)
-	if err == nil && decoder.Decode(new(any)) != io.EOF {
-		err = errors.New("the file goes on after its first document")
-	}
 	if err != nil && err != io.EOF {
 		return fail(exitInvalid, "bad_file", "%s", strings.ReplaceAll(yamlNoise.ReplaceAllString(err.Error(), ""), " not found", " is unknown"))
 	}

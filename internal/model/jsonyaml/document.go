@@ -1,0 +1,75 @@
+package jsonyaml
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Document returns the one YAML or JSON document of a file that a person wrote, or nil if the file has none.
+//
+// It refuses a tag, because YAML would drop the first word of a value such as "! grep x" or "!secret x" in silence.
+func Document(text []byte) (*yaml.Node, error) {
+	text, err := Normalize(text)
+	if err != nil {
+		return nil, err
+	}
+	var root *yaml.Node
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case err == io.EOF && root == nil:
+			return nil, nil
+		case err == io.EOF:
+			return root, rejectTags(root, exclamationsIn(text))
+		case err != nil:
+			return nil, errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
+		case IsNull(document.Content[0]): // As after a last "---".
+		case root != nil:
+			return nil, fmt.Errorf("line %d: the file goes on after its first document", document.Line)
+		default:
+			root = document.Content[0]
+		}
+	}
+}
+
+// IsNull reports whether a value is blank, null, ~ or only a comment. A template leaves those for a variable that is not set.
+func IsNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
+
+// A position is a line and a column, which count characters from 1.
+type position struct{ line, column int }
+
+// exclamationsIn finds each "!". The library keeps no trace in a node of a tag that is only that.
+func exclamationsIn(text []byte) map[position]bool {
+	found := map[position]bool{}
+	for line, characters := range bytes.Split(text, []byte("\n")) {
+		column := 0
+		for _, r := range strings.TrimPrefix(string(characters), "\ufeff") {
+			if column++; r == '!' {
+				found[position{line + 1, column}] = true
+			}
+		}
+	}
+	return found
+}
+
+// rejectTags allows only !!str, which some writers of YAML put out, and which changes no text.
+func rejectTags(node *yaml.Node, exclamations map[position]bool) error {
+	tagged := node.Kind == yaml.ScalarNode && exclamations[position{node.Line, node.Column}]
+	if node.Style&yaml.TaggedStyle != 0 {
+		tagged = node.Tag != "!!str"
+	}
+	if tagged {
+		return fmt.Errorf("line %d: YAML takes a ! at the start of a value for a tag; put the value in quotes", node.Line)
+	}
+	for _, child := range node.Content {
+		if err := rejectTags(child, exclamations); err != nil {
+			return err
+		}
+	}
+	return nil
+}
