@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -89,8 +90,10 @@ func (l lines) decode(node *yaml.Node, field string, into reflect.Value) error {
 }
 
 func decodeValue(node *yaml.Node, field string, into reflect.Value) error {
-	if into.Type() == reflect.TypeFor[int]() && !wholeNumber.MatchString(node.Value) {
-		return require(false, field, "%q is not a whole number", node.Value)
+	if into.Kind() == reflect.Int {
+		n, _ := strconv.ParseInt(node.Value, 10, 64) // Whatever wholeNumber matches fits.
+		into.SetInt(n)
+		return require(wholeNumber.MatchString(node.Value), field, "%q is not a whole number", node.Value)
 	}
 	err := node.Decode(into.Addr().Interface())
 	if _, wrongShape := errors.AsType[*yaml.TypeError](err); wrongShape || node.Kind != yaml.ScalarNode {

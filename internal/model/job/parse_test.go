@@ -84,6 +84,7 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		"files:\n- source: ftp://a/b":     "line 4: files[0].source:",
 		"files: a":                        "line 3: files: it takes a list",
 		"count: 1.5":                      "line 3: count: \"1.5\" is not a whole number",
+		`count: "0"`:                      "line 3: count: a batch job",
 		"count: 0":                        "line 3: count: a batch job",
 		"count: 1\ncount: 2":              "line 4: count: it was already given, on line 3",
 		"pool: gpu":                       "line 3: pool: it is batch or checkout",

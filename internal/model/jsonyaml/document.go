@@ -27,7 +27,7 @@ func Document(text []byte) (*yaml.Node, error) {
 		case err == io.EOF:
 			return root, rejectTags(root, exclamationsIn(text))
 		case err != nil:
-			return nil, errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
+			return nil, errors.New(hints.Replace(strings.TrimPrefix(err.Error(), "yaml: ")))
 		case IsNull(document.Content[0]): // As after a last "---".
 		case root != nil:
 			return nil, fmt.Errorf("line %d: the file goes on after its first document", document.Line)
@@ -37,20 +37,26 @@ func Document(text []byte) (*yaml.Node, error) {
 	}
 }
 
+// hints adds the usual causes to the library's least helpful messages.
+var hints = strings.NewReplacer(
+	"cannot start any token", "cannot start any token; indent with spaces and not tabs, and quote a value that begins with `, @ or %",
+	"not allowed in this context", "not allowed in this context; quote a value that has a colon, and check the spaces on this line and the one before",
+)
+
 // IsNull reports whether a value is blank, null, ~ or only a comment. A template leaves those for a variable that is not set.
 func IsNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
 
 // A position is a line and a column, which count characters from 1.
 type position struct{ line, column int }
 
-// exclamationsIn finds each "!". The library keeps no trace in a node of a tag that is only that.
+// exclamationsIn finds each "!" that has a space after it. The library keeps no trace in a node of a tag that is only that.
 func exclamationsIn(text []byte) map[position]bool {
 	found := map[position]bool{}
-	for line, characters := range bytes.Split(text, []byte("\n")) {
+	for number, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
 		column := 0
-		for _, r := range strings.TrimPrefix(string(characters), "\ufeff") {
-			if column++; r == '!' {
-				found[position{line + 1, column}] = true
+		for i := range line {
+			if column++; strings.HasPrefix(line[i:], "! ") {
+				found[position{number + 1, column}] = true
 			}
 		}
 	}

@@ -139,6 +139,8 @@ func checkNoneIsEmpty(given map[string]any) error {
 func (s txnStep) op() (client.Op, error) {
 	options := s.options()
 	switch {
+	case !slices.Contains([]string{"get", "check", "put", "add", "delete"}, s.Op):
+		return client.Op{}, fmt.Errorf("op is get, check, put, add or delete, not %q", s.Op)
 	case s.IfAbsent != nil && !*s.IfAbsent, s.IfPresent != nil && !*s.IfPresent:
 		return client.Op{}, errors.New("if_absent and if_present can only be true; use the other one, or leave it out")
 	case s.TTL != nil && *s.TTL <= 0:
@@ -159,10 +161,8 @@ func (s txnStep) op() (client.Op, error) {
 		return client.Put(s.Key, []byte(*s.Value), options...), nil
 	case "add":
 		return client.Add(s.Key, int64(*s.By), options...), nil
-	case "delete":
-		return client.Delete(s.Key, options...), nil
 	}
-	return client.Op{}, fmt.Errorf("op is get, check, put, add or delete, not %q", s.Op)
+	return client.Delete(s.Key, options...), nil
 }
 
 func (s txnStep) options() (options []client.Option) {
