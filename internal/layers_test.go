@@ -48,7 +48,7 @@ var layers = []layer{
 	{name: "wiring", packages: "server/node", imports: "certificates files tasks faults doors backups core client operations cell protocol values"},
 	{name: "tasks", packages: "platform/proc jobs/runner", imports: "operations cell"},
 	{name: "faults", packages: "lab/fault", imports: "protocol"},
-	{name: "doors", packages: "server/console platform/rangeclient auth/auditlog server/gateway platform/gossip server/monitoring/health control/membership server/monitoring/metrics server/adminserver server/redis server/clientconn replication/transport auth/credentials", imports: "backups certificates files core client operations cell protocol values"},
+	{name: "doors", packages: "server/console platform/rangeclient auth/auditlog server/gateway server/forwarded platform/gossip server/monitoring/health control/membership server/monitoring/metrics server/adminserver server/redis server/clientconn replication/transport auth/credentials", imports: "backups certificates files core client operations cell protocol values"},
 	{name: "certificates", packages: "auth/ca", imports: "files core protocol"},
 	{name: "files", packages: "platform/atomicfile storage/reserve"},
 	{name: "backups", packages: "multicell/backup", imports: "core operations values"},

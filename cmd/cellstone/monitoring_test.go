@@ -107,3 +107,36 @@ func TestWatchingAFleet(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsForADeadCellAreCounted(t *testing.T) {
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=1")
+	key, token := sh.keysIn("west-1", 1)[0], sh.ok("endpoints").object()["token"].(string)
+	addr := sh.node("east-1-b1")["addr"].(string)
+	sh.ok("dev", "kill", "west-1")
+
+	addThroughJSON := func() {
+		req, _ := http.NewRequest(http.MethodPost, "http://"+addr+"/cellstone.v1.StoreService/Add", strings.NewReader(`{"key": "`+key+`", "by": 1}`))
+		req.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}, "Connect-Timeout-Ms": {"500"}}
+		resp, err := http.DefaultClient.Do(req)
+		sh.must(err)
+		if resp.Body.Close(); resp.StatusCode != http.StatusConflict {
+			t.Fatalf("an add for a dead cell got %s", resp.Status)
+		}
+	}
+	addThroughJSON()
+	host, port, _ := strings.Cut(addr, ":")
+	if out, _ := exec.Command("redis-cli", "-h", host, "-p", port, "--no-auth-warning", "-a", token, "GET", key).Output(); !strings.HasPrefix(string(out), "REFUSED") {
+		t.Fatalf("a GET for a dead cell got %q", out)
+	}
+	_, page := fetch("http://"+addr+"/metrics/node", token)
+	for _, want := range []string{`requests_total{kind="write",outcome="refused"} 1\n`, `requests_total{kind="read",outcome="refused"} 1\n`, `failed_requests_total\S+ [12]\n`} {
+		if !regexp.MustCompile(want).MatchString(page) {
+			t.Errorf("the metrics lack %s", want)
+		}
+	}
+	sh.eventually("the console shows refusals", func() bool {
+		addThroughJSON()
+		_, feed := fetch("http://"+addr+"/console/v1/fleet", token)
+		return regexp.MustCompile(`"refused":[1-9]`).MatchString(feed)
+	})
+}

@@ -39,6 +39,9 @@ func testLogs(sh shell) {
 	if len(lines) < 2 || slices.ContainsFunc(lines, func(line object) bool { return line["text"] != fmt.Sprintf("epoch %.0f", line["lease_epoch"]) }) {
 		sh.t.Errorf("got %v", lines)
 	}
+	sh.run("job", "logs", "twice", "--task=1").fails(2, "bad_usage")
+	sh.ok("job", "run", "--name=latin", "--wait", "--", "printf", `caf\351`)
+	sh.text("--timeout=5m", "job", "logs", "latin").says("caf\xe9\n")
 	sh.run("job", "logs", "none").fails(1, "unknown_job")
 }
 

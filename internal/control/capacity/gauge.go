@@ -24,6 +24,7 @@ type Gauge struct {
 	opened   time.Duration
 	commands map[tenure]uint64
 	refused  uint64
+	failed   uint64
 	last     cell.Use
 	timed    stats.Histogram
 }
@@ -41,7 +42,7 @@ func (g *Gauge) Last() cell.Use { return g.last }
 
 // Read closes a window, in which the node was some share busy. An idle node reads
 // the same each time, so that it has nothing to report.
-func (g *Gauge) Read(now time.Duration, survey *cell.Survey, timed stats.Histogram, busy float64, freeBytes uint64) {
+func (g *Gauge) Read(now time.Duration, survey *cell.Survey, timed stats.Histogram, failed uint64, busy float64, freeBytes uint64) {
 	use, commands, served := cell.Use{FreeBytes: roughly(freeBytes)}, map[tenure]uint64{}, uint64(0)
 	byTable := map[keyspace.TableID]uint64{}
 	for _, r := range survey.Replicas {
@@ -61,7 +62,10 @@ func (g *Gauge) Read(now time.Duration, survey *cell.Survey, timed stats.Histogr
 	use.Refusing = survey.Counters.Refused-g.refused > served/100
 	use.Latency = timed.Since(g.timed)
 	use.AnsweredPerS, use.RefusedPerS = perSecond(use.Latency.Count()), perSecond(survey.Counters.Refused-g.refused)
-	*g = Gauge{now, commands, survey.Counters.Refused, use, timed}
+	if failed > g.failed {
+		use.FailedPerS = max(perSecond(failed-g.failed), 1)
+	}
+	*g = Gauge{now, commands, survey.Counters.Refused, failed, use, timed}
 }
 
 // roughly rounds down, by at most a sixteenth.

@@ -20,7 +20,7 @@ func TestAGaugeFollowsLeadersAndIsStillWhenIdle(t *testing.T) {
 	var g Gauge
 	read := func(at time.Duration, term, commands, refused, free uint64) cell.Use {
 		led := cell.ReplicaSurvey{Range: cell.Range{ID: 2, Bounds: keyspace.Whole(7)}, Term: term, Commands: commands}
-		g.Read(at*Window, &cell.Survey{Replicas: []cell.ReplicaSurvey{led}, Counters: cell.Counters{Refused: refused}}, stats.Histogram{}, 0.01*float64(at), free)
+		g.Read(at*Window, &cell.Survey{Replicas: []cell.ReplicaSurvey{led}, Counters: cell.Counters{Refused: refused}}, stats.Histogram{}, 0, 0.01*float64(at), free)
 		return g.Last()
 	}
 	read(1, 1, 1000, 0, 0)
@@ -37,9 +37,9 @@ func TestAGaugeFollowsLeadersAndIsStillWhenIdle(t *testing.T) {
 
 func TestACellsLatencyIsThatOfAllItsNodesInTheLastWindow(t *testing.T) {
 	var quick, slow Gauge
-	quick.Read(Window, new(cell.Survey), stats.Histogram{19: 1000}, 0, 0)
-	quick.Read(2*Window, &cell.Survey{Counters: cell.Counters{Refused: 60}}, stats.Histogram{3: 98, 19: 1000}, 0, 0)
-	slow.Read(Window, new(cell.Survey), stats.Histogram{12: 2}, 0, 0)
+	quick.Read(Window, new(cell.Survey), stats.Histogram{19: 1000}, 0, 0, 0)
+	quick.Read(2*Window, &cell.Survey{Counters: cell.Counters{Refused: 60}}, stats.Histogram{3: 98, 19: 1000}, 0, 0, 0)
+	slow.Read(Window, new(cell.Survey), stats.Histogram{12: 2}, 0, 0, 0)
 	load := new(Estimate).Load([]cell.Use{quick.Last(), slow.Last()})
 	if load.P50Ms < 1 || load.P50Ms > 2 || load.P99Ms != 75 || load.RefusedPerS != 30 || load.AnsweredPerS != 50 {
 		t.Errorf("got %+v", load)

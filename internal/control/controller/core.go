@@ -179,6 +179,16 @@ func (c *Core) uses(now time.Time) (uses []cell.Use) {
 	return uses
 }
 
+// failedPerS covers the nodes without replicas too, because they forward calls.
+func (c *Core) failedPerS(now time.Time) (failed int) {
+	for _, n := range c.m.Nodes {
+		if r := c.reports[n.ID]; r != nil && c.health.of(now, n.ID).Live() {
+			failed += r.Survey.Use.FailedPerS
+		}
+	}
+	return failed
+}
+
 // adopt addresses a plan's orders to the ranges' leaders.
 func (c *Core) adopt(now time.Time, view placement.View, plan placement.Plan) {
 	earlier := make(map[cell.RangeID]cell.Order, len(c.plan.Orders))

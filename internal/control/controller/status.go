@@ -48,6 +48,7 @@ func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 	if quorum {
 		status.Cells[0].Load = c.capacity.Load(c.uses(now))
 		status.Cells[0].Load.Hottest = s.hottest()
+		status.Cells[0].Load.FailedPerS = c.failedPerS(now)
 	}
 	status.Verdict = s.verdict(status)
 	return status

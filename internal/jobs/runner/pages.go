@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/output"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
@@ -25,7 +26,22 @@ type source struct {
 	line   output.Line
 }
 
-func cursorKey(id runID) string { return fmt.Sprintf("%d.%d", id.Task.Index, id.Epoch) }
+// cursorKeys returns where a cursor has the two numbers of a run's position.
+func cursorKeys(id runID) (offset, printed string) {
+	offset = fmt.Sprintf("%d.%d", id.Task.Index, id.Epoch)
+	return offset, offset + "p"
+}
+
+func positionIn(cursor adminapi.Cursor, id runID) output.Position {
+	offset, printed := cursorKeys(id)
+	return output.Position{Offset: max(cursor[offset], 0), Printed: max(cursor[printed], 0)}
+}
+
+func setPosition(cursor adminapi.Cursor, id runID, at output.Position) {
+	if offset, printed := cursorKeys(id); at.Offset > 0 {
+		cursor[offset], cursor[printed] = at.Offset, at.Printed
+	}
+}
 
 // Output merges what a job's runs have printed on this node, ended runs too.
 func (r *Runner) Output(_ context.Context, req adminapi.OutputRequest) (adminapi.OutputPage, error) {
@@ -42,10 +58,9 @@ func (r *Runner) Output(_ context.Context, req adminapi.OutputRequest) (adminapi
 		}
 	}
 	for _, id := range r.runsAskedFor(req) {
-		if offset := req.Cursor[cursorKey(id)]; offset > 0 {
-			page.Cursor[cursorKey(id)] = offset
-		}
-		reader := output.NewReader(r.site.folders.path(id), page.Cursor[cursorKey(id)])
+		from := positionIn(req.Cursor, id)
+		setPosition(page.Cursor, id, from)
+		reader := output.NewReader(r.site.folders.path(id), from)
 		defer reader.Close()
 		advance(source{id: id, reader: reader})
 	}
@@ -53,7 +68,7 @@ func (r *Runner) Output(_ context.Context, req adminapi.OutputRequest) (adminapi
 		next := sources[len(sources)-1]
 		sources = sources[:len(sources)-1]
 		page.Lines = append(page.Lines, r.lineOf(next))
-		page.Cursor[cursorKey(next.id)] = next.line.Next
+		setPosition(page.Cursor, next.id, next.line.Next)
 		size += len(next.line.Text) + lineOverhead
 		advance(next)
 	}
@@ -86,8 +101,12 @@ func (r *Runner) tail(req adminapi.OutputRequest) adminapi.OutputPage {
 }
 
 func (r *Runner) lineOf(s source) adminapi.OutputLine {
-	return adminapi.OutputLine{
+	line := adminapi.OutputLine{
 		Time: s.line.Time, Task: s.id.Task.Index, LeaseEpoch: s.id.Epoch, Node: r.site.Node,
 		Stream: s.line.Stream.String(), Text: s.line.Text, Missed: s.line.Missed,
 	}
+	if !utf8.ValidString(line.Text) {
+		line.Bytes = []byte(line.Text)
+	}
+	return line
 }

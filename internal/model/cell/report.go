@@ -83,6 +83,7 @@ type Use struct {
 	FreeBytes    uint64                   `json:"free_bytes,omitempty"`
 	AnsweredPerS int                      `json:"answered_per_s,omitempty"` // Unlike Requests, only clients' own.
 	RefusedPerS  int                      `json:"refused_per_s,omitempty"`
+	FailedPerS   int                      `json:"failed_per_s,omitempty"`
 	Latency      stats.Histogram          `json:"latency,omitzero"`
 
 	// CompactionBytes is the part of FreeBytes that is kept for the store's compactions.

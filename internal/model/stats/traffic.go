@@ -40,6 +40,7 @@ type Meter struct {
 		codes   [kv.Codes]atomic.Uint64
 		latency Timer
 	}
+	givenUp givenUp
 }
 
 // Note counts one answer. Only those that the store gave are timed: refusals are

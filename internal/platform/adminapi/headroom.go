@@ -11,7 +11,8 @@ type Load struct {
 	Refusing     bool    `json:"refusing"`       // For load.
 
 	AnsweredPerS int `json:"answered_per_s"` // Leaves out the fleet's own work, such as standbys' pulls.
-	RefusedPerS  int `json:"refused_per_s"`
+	RefusedPerS  int `json:"refused_per_s"`  // For load.
+	FailedPerS   int `json:"failed_per_s"`   // Refused or unknown for any other reason, such as a cell that is down.
 
 	// From a request's arrival at a node to its answer. Both are zero if there was none.
 	P50Ms float64 `json:"p50_ms"`

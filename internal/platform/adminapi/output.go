@@ -44,7 +44,10 @@ type OutputLine struct {
 	Node       string         `json:"node"`
 	Stream     string         `json:"stream"` // Stdout or stderr.
 	Text       string         `json:"text"`
-	Missed     int64          `json:"missed_bytes,omitempty"` // Rotated away, just before this line.
+	Missed     int64          `json:"missed_bytes,omitempty"` // Printed just before this line, and not kept.
+
+	// Bytes is set only if the line is not UTF-8. JSON then puts replacement characters in Text.
+	Bytes []byte `json:"text_base64,omitempty"`
 }
 
 // Output returns the next page of what a job's tasks have printed on this node.

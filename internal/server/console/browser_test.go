@@ -144,6 +144,7 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 	b.await(`all("#cells")[0].offsetHeight < 700 && all("#cells [data-node]").every((n) => n.offsetWidth >= 7)`)
 	b.await(`all("html, #streams .scroll").every((e) => e.scrollWidth <= e.clientWidth)`)
 	b.awaitText(`[data-cell="west-7"]`, "no answer")
+	b.awaitText("#figures", `at least [\d,]+/s refused`)
 	b.awaitText(`[data-cell="north-5"]`, "refusing 5.2K/s")
 	b.awaitText(`[data-home="west-7"] .loss`, "^103 s of writes$")
 	b.awaitText("#streams .loss", "^unknown$")

@@ -69,7 +69,7 @@ func sampleOf(now time.Time, status adminapi.Status) sample {
 	s := sample{At: now}
 	for _, c := range status.Cells {
 		if load := c.Load; load != nil {
-			s.Requests, s.Refused = s.Requests+load.AnsweredPerS, s.Refused+load.RefusedPerS
+			s.Requests, s.Refused = s.Requests+load.AnsweredPerS, s.Refused+load.RefusedPerS+load.FailedPerS
 			s.P50Ms, s.P99Ms = max(s.P50Ms, load.P50Ms), max(s.P99Ms, load.P99Ms)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
@@ -41,8 +42,9 @@ const classHeader = "Cellstone-Class"
 type batchKey struct{}
 
 // New returns the API's handler, and the path under which to mount it. Several may share a budget for their calls.
-func New(c *client.Client, budget *fairshare.Budget) (path string, h http.Handler) {
-	path, h = cellstonev1connect.NewStoreServiceHandler(service{c},
+// The calls that fail are counted in traffic.
+func New(c *client.Client, budget *fairshare.Budget, traffic *stats.Meter) (path string, h http.Handler) {
+	path, h = cellstonev1connect.NewStoreServiceHandler(service{c, traffic},
 		connect.WithReadMaxBytes(maxMessageSize),
 		connect.WithCompressMinBytes(4<<10),
 		connect.WithCodec(boundedProto{}),
@@ -50,7 +52,7 @@ func New(c *client.Client, budget *fairshare.Budget) (path string, h http.Handle
 		connect.WithCodec(strictJSON{"json; charset=utf-8"}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(guard)),
 	)
-	return path, admit(budget, h)
+	return path, admit(budget, traffic, h)
 }
 
 // Reflection returns, by path, the handlers with which tools such as grpcurl

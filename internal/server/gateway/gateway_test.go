@@ -28,6 +28,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/gateway"
@@ -35,10 +36,11 @@ import (
 
 // A door is a gateway in front of a node that gives every command one answer.
 type door struct {
-	url    string
-	grpc   *grpc.ClientConn
-	answer kv.Result
-	budget *fairshare.Budget
+	url     string
+	grpc    *grpc.ClientConn
+	answer  kv.Result
+	budget  *fairshare.Budget
+	traffic stats.Meter
 
 	mu       sync.Mutex
 	commands []kv.Command
@@ -52,7 +54,7 @@ func openDoor(t *testing.T, answer kv.Result) *door {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle(gateway.New(c, d.budget))
+	mux.Handle(gateway.New(c, d.budget, &d.traffic))
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}
@@ -277,6 +279,10 @@ func TestOutcomesOverGRPC(t *testing.T) {
 			value := func(key string) string { return strings.Join(trailer.Get(key), "") }
 			if status.Code(err) != tc.code || value("cellstone-outcome") != tc.outcome || value("cellstone-code") != tc.answer.String() {
 				t.Errorf("got %v with %v", err, trailer)
+			}
+			// An invalid call is no failure, and a range that is out of disk has counted its own refusal.
+			if got, want := d.traffic.Failed(), map[kv.Code]uint64{kv.NoQuorum: 1, kv.Interrupted: 1}[tc.answer]; got != want {
+				t.Errorf("%d calls were counted as failed, want %d", got, want)
 			}
 			if id := kv.ParseRequestID(value("cellstone-request-id")); (tc.outcome == "unknown") != (id == d.received()[0].ID) {
 				t.Errorf("got request ID %v, and the node saw %v", id, d.received()[0].ID)

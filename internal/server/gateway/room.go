@@ -4,15 +4,19 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
 
+	"github.com/cellstone/cellstone/api/cellstone/v1/cellstonev1connect"
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
+	"github.com/cellstone/cellstone/internal/server/forwarded"
 )
 
 const (
@@ -47,13 +51,20 @@ func HeaderSize(r *http.Request) int {
 	return size
 }
 
+var readProcedures = []string{cellstonev1connect.StoreServiceGetProcedure, cellstonev1connect.StoreServiceScanProcedure}
+
 // admit refuses a call before reading it, or as soon as its message does not fit.
-func admit(budget *fairshare.Budget, next http.Handler) http.Handler {
+func admit(budget *fairshare.Budget, traffic *stats.Meter, next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		share := budget.OpenMetered(access.From(r.Context()).Caller(), fairshare.MeterOf(r.Context()))
 		call := &callMemory{ReadCloser: r.Body, share: share, compressed: isCompressed(r)}
 		defer call.release()
+		defer func() {
+			if call.lackedRoom { // The message may be unread, so a transaction counts as a write.
+				forwarded.Note(traffic, !slices.Contains(readProcedures, r.URL.Path), errNoRoom, true)
+			}
+		}()
 		if !call.take(CallCost + max(0, HeaderSize(r)-CallCost/8)) {
 			_ = refusals.Write(w, r, toStatus(errNoRoom)) // The caller may have gone.
 			return
@@ -83,6 +94,7 @@ type callMemory struct {
 	io.ReadCloser
 	share      *fairshare.Share
 	compressed bool
+	lackedRoom bool
 
 	held       int // In all.
 	forMessage int
@@ -91,6 +103,7 @@ type callMemory struct {
 
 func (m *callMemory) take(bytes int) bool {
 	if !m.share.Take(int64(bytes)) {
+		m.lackedRoom = true
 		return false
 	}
 	m.held += bytes

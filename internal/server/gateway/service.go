@@ -10,11 +10,16 @@ import (
 
 	pb "github.com/cellstone/cellstone/api/cellstone/v1"
 	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/stats"
+	"github.com/cellstone/cellstone/internal/server/forwarded"
 )
 
 const defaultTable = "default"
 
-type service struct{ client *client.Client }
+type service struct {
+	client  *client.Client
+	traffic *stats.Meter
+}
 
 // run sends the ops that t has translated. A failed condition is no error.
 func (s service) run(ctx context.Context, t *translator, req request, ops ...client.Op) (res client.Result, applied bool, err error) {
@@ -30,6 +35,7 @@ func (s service) run(ctx context.Context, t *translator, req request, ops ...cli
 	res, err = s.client.Table(cmp.Or(req.GetTable(), defaultTable)).Txn(ctx, ops, opts...)
 	applied = err == nil
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
+		forwarded.Note(s.traffic, writes(req), err, false)
 		return res, false, err
 	}
 	if !memory.takeForReply(res.Items) {
@@ -38,11 +44,18 @@ func (s service) run(ctx context.Context, t *translator, req request, ops ...cli
 	return res, applied, nil
 }
 
+func writes(req request) bool {
+	if txn, ok := req.(*pb.TxnRequest); ok {
+		return slices.ContainsFunc(txn.Ops, func(op *pb.Op) bool { return op.GetGet() == nil && op.GetCheck() == nil })
+	}
+	_, ok := req.(writeRequest)
+	return ok
+}
+
 // noRoomForReply refuses a call whose reply does not fit, unless it has written something.
 func noRoomForReply(req request, applied bool) error {
 	txn, ok := req.(*pb.TxnRequest)
-	writes := func(op *pb.Op) bool { return op.GetGet() == nil && op.GetCheck() == nil }
-	if !ok || !applied || !slices.ContainsFunc(txn.Ops, writes) {
+	if !ok || !applied || !writes(req) {
 		return errNoRoom
 	}
 	failure := *errNoRoom

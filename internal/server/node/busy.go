@@ -38,7 +38,7 @@ func (p *plane) measure(survey *cell.Survey) {
 	if now := p.now().Mono; m.gauge.Due(now) {
 		next := reading{now, p.iterations.Total(), processTime(), coreTime()}
 		disk, _ := p.fs.GetDiskUsage(p.cfg.DataDir) // A disk that cannot tell has no room.
-		m.gauge.Read(now, survey, p.traffic.Latency(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
+		m.gauge.Read(now, survey, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
 		m.compactionRoom = p.compactionRoom.Load()
 		m.last = next
 	}

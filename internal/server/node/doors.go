@@ -54,7 +54,7 @@ type doors struct {
 
 // serve accepts connections until ctx ends, and returns once all are closed.
 func serve(ctx context.Context, listener net.Listener, d *doors) error {
-	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.newDetourDialer().dial, Now: d.plane.date}, int64(d.cfg.callMemory()))
+	d.forwarders = newForwarders(client.Config{Addrs: []string{d.cfg.Advertise}, Dial: d.newDetourDialer().dial, Now: d.plane.date}, int64(d.cfg.callMemory()), &d.plane.traffic)
 	d.adminMemory = fairshare.NewBudget(int64(d.cfg.callMemory()))
 	d.operatorMemory = fairshare.NewBudget(operatorMemory)
 	defer d.forwarders.close()

@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/jobs/fence"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 )
@@ -28,7 +29,8 @@ const (
 // has its caller's own token, so every request for a key meets the same roles and
 // the same fence, and a task without a permit holds up nobody else.
 type forwarders struct {
-	config client.Config
+	config  client.Config
+	traffic *stats.Meter
 
 	room, taskRoom *fairshare.Budget // Apart, so that tasks cannot keep the others out.
 
@@ -46,11 +48,11 @@ type forwarder struct {
 	expiry *time.Timer
 }
 
-func newForwarders(config client.Config, memory int64) *forwarders {
+func newForwarders(config client.Config, memory int64, traffic *stats.Meter) *forwarders {
 	// Through one node, remote reads never go backward and writes keep their order, whatever their tokens.
 	config.Watermarks = new(client.Watermarks)
 	return &forwarders{
-		config: config, room: fairshare.NewBudget(memory), taskRoom: fairshare.NewBudget(memory), byToken: map[string]*forwarder{},
+		config: config, traffic: traffic, room: fairshare.NewBudget(memory), taskRoom: fairshare.NewBudget(memory), byToken: map[string]*forwarder{},
 	}
 }
 
@@ -108,7 +110,7 @@ func (g *forwarders) open(token string) (*forwarder, error) {
 		return nil, err
 	}
 	f := &forwarder{client: c}
-	_, f.handler = gateway.New(c, room)
+	_, f.handler = gateway.New(c, room, g.traffic)
 	f.expiry = time.AfterFunc(forwarderIdle, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()

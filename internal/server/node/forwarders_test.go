@@ -9,11 +9,12 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/lab/bubble"
+	"github.com/cellstone/cellstone/internal/model/stats"
 )
 
 func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}}, 1<<20)
+		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}}, 1<<20, new(stats.Meter))
 		defer g.close()
 		kept := func(token string) bool {
 			g.mu.Lock()
@@ -45,7 +46,7 @@ func TestForwardersAreBoundedAndOnlyIdleOnesAreClosed(t *testing.T) {
 // Package client tests what the sharing does. A client does not export its watermarks, so this test uses reflection.
 func TestForwardersShareTheirWatermarks(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}}, 1<<20)
+		g := newForwarders(client.Config{Addrs: []string{"127.0.0.1:1"}}, 1<<20, new(stats.Meter))
 		defer g.close()
 		watermarksOf := func(token string) uintptr {
 			c, release, err := g.clientFor(token)

@@ -143,6 +143,9 @@ func (u *unit) end(err error) {
 		for i := range k.units {
 			k.held += k.units[i].held
 		}
+		if err := k.err(); err != nil {
+			k.conn.door.noteFailure(k.writes(), err)
+		}
 		k.done()
 	}
 }

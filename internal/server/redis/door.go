@@ -29,6 +29,7 @@ import (
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 )
 
@@ -48,6 +49,9 @@ type Config struct {
 
 	// Memory bounds the commands and replies of all connections, as a fairshare.Budget. Zero means MaxMemory.
 	Memory int64
+
+	// Traffic counts the commands that fail. Nil for no count.
+	Traffic *stats.Meter
 
 	// Now returns the cell time, which expiries are compared with. Nil for the machine's clock.
 	Now func() time.Time
@@ -77,6 +81,7 @@ type Door struct {
 
 // New returns a Door. It has goroutines only while it has connections.
 func New(cfg Config) *Door {
+	cfg.Traffic = cmp.Or(cfg.Traffic, new(stats.Meter))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/server/forwarded"
 	"github.com/cellstone/cellstone/internal/server/redis/resp"
 )
 
@@ -54,6 +55,10 @@ func reasonOf(err error) *client.Error {
 		return reason
 	}
 	return &client.Error{Outcome: client.ErrUnknown, Code: kv.Interrupted.String(), Message: err.Error()}
+}
+
+func (d *Door) noteFailure(writes bool, err error) {
+	forwarded.Note(d.cfg.Traffic, writes, err, err == errNoRoom || err == errNoReply || err == errWaitedTooLong)
 }
 
 // as gives a reason another outcome.

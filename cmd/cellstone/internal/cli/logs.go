@@ -69,6 +69,9 @@ func (v *logView) run(ctx context.Context) error {
 		return fail(exitRefused, "forbidden", "its tasks have %s, and only a token that has the same may read their output",
 			strings.Join(seen.job.Tables.Roles(), ", "))
 	}
+	if v.task != nil && (*v.task < 0 || seen.job.Kind == job.Batch && *v.task >= seen.job.Count) {
+		return badUsage("it has %s, numbered from 0, and no task %d", count(seen.job.Count, "task"), *v.task)
+	}
 	v.reader = logs.NewReader(logs.Config{
 		Request: adminapi.OutputRequest{Job: v.name, FirstEpoch: seen.job.FirstEpoch, Task: v.task},
 		Token:   seen.token, Timeout: cmp.Or(v.timeout, defaultTimeout),
@@ -165,10 +168,13 @@ func (v *logView) show(line adminapi.OutputLine) (err error) {
 	if line.Missed > 0 {
 		v.note("Task %d printed %s here that its node has not kept.", line.Task, size(uint64(line.Missed)))
 	}
+	if line.Bytes != nil {
+		line.Text = string(line.Bytes)
+	}
 	switch {
 	case v.verbose:
 		_, err = fmt.Fprintln(v.out, line.Time.Format("2006-01-02T15:04:05.000Z"), line.Task, line.LeaseEpoch, line.Node, line.Stream, line.Text)
-	case v.several:
+	case v.several || v.task == nil && line.Task > 0: // A service may have had more tasks than it has now.
 		_, err = fmt.Fprintf(v.out, "[%d] %s\n", line.Task, line.Text)
 	default:
 		_, err = fmt.Fprintln(v.out, line.Text)

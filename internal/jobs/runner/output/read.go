@@ -2,6 +2,7 @@ package output
 
 import (
 	"bufio"
+	"fmt"
 	"math"
 	"os"
 	"strconv"
@@ -15,32 +16,31 @@ type Line struct {
 	Stream Stream
 	Text   string
 
-	Missed int64 // Bytes before it that were rotated away or never stored.
-	Next   int64 // The offset from which to read on.
+	Missed int64    // Bytes that the task printed just before it, and that were rotated away or never stored.
+	Next   Position // From where to read on.
 }
 
 // A Reader reads the lines that one run has stored so far.
 type Reader struct {
 	dir    string
-	offset int64
-	starts []int64 // Of the files yet to be opened.
+	at     Position
+	starts []Position // Of the files yet to be opened.
 	missed int64
 
 	file   *os.File
 	buffer *bufio.Reader
 }
 
-// NewReader returns a Reader that starts at zero, or at some Line's Next.
-func NewReader(dir string, offset int64) *Reader {
-	r := &Reader{dir: dir, offset: offset}
+// NewReader returns a Reader that starts at the zero Position, or at some Line's Next.
+func NewReader(dir string, from Position) *Reader {
+	r := &Reader{dir: dir, at: from}
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		digits, ours := strings.CutPrefix(entry.Name(), prefix)
-		start, err := strconv.ParseInt(digits, 10, 64)
-		if !ours || err != nil {
+		var start Position
+		if numbers, _ := fmt.Sscanf(entry.Name(), prefix+"%d.%d", &start.Offset, &start.Printed); numbers == 0 {
 			continue
 		}
-		if start <= offset {
+		if start.Offset <= from.Offset {
 			r.starts = nil
 		}
 		r.starts = append(r.starts, start)
@@ -52,13 +52,13 @@ func NewReader(dir string, offset int64) *Reader {
 func Tail(dir string, size int64) (lines []Line) {
 	end := endOf(dir)
 	from := max(end-size-1, 0) // With the newline before, if a line starts just there.
-	r := NewReader(dir, from)
+	r := NewReader(dir, Position{Offset: from})
 	defer r.Close()
-	if from > 0 && r.open() && r.offset == from {
+	if from > 0 && r.open() && r.at.Offset == from {
 		torn, _ := r.buffer.ReadString('\n')
-		r.offset += int64(len(torn))
+		r.at = Position{Offset: from + int64(len(torn))}
 	}
-	for line, ok := r.Next(); ok && line.Next <= end; line, ok = r.Next() {
+	for line, ok := r.Next(); ok && line.Next.Offset <= end; line, ok = r.Next() {
 		lines = append(lines, line)
 	}
 	return lines
@@ -66,9 +66,9 @@ func Tail(dir string, size int64) (lines []Line) {
 
 // endOf returns the offset after all that a run has stored.
 func endOf(dir string) int64 {
-	for _, start := range NewReader(dir, math.MaxInt64).starts {
+	for _, start := range NewReader(dir, Position{Offset: math.MaxInt64}).starts {
 		if info, err := os.Stat(segmentPath(dir, start)); err == nil {
-			return start + info.Size()
+			return start.Offset + info.Size()
 		}
 	}
 	return 0
@@ -82,12 +82,19 @@ func (r *Reader) Next() (Line, bool) {
 			r.Close()
 			continue
 		}
-		r.offset += int64(len(record))
-		if line, ok := parse(record); ok {
-			line.Missed, line.Next, r.missed = r.missed, r.offset, 0
-			return line, true
+		known := r.at.knowsPrinted()
+		r.at.Offset += int64(len(record))
+		line, ok := parse(record)
+		if !ok { // A power cut has damaged it, so only its size as stored is known.
+			r.missed += int64(len(record))
+			r.at.Printed = 0
+			continue
 		}
-		r.missed += int64(len(record))
+		if known {
+			r.at.Printed += int64(len(line.Text) + 1)
+		}
+		line.Missed, line.Next, r.missed = r.missed, r.at, 0
+		return line, true
 	}
 	return Line{}, false
 }
@@ -97,13 +104,25 @@ func (r *Reader) open() bool {
 		start := r.starts[0]
 		r.starts = r.starts[1:]
 		if file, err := os.Open(segmentPath(r.dir, start)); err == nil {
-			r.missed += max(start-r.offset, 0)
-			r.offset = max(start, r.offset)
-			file.Seek(r.offset-start, 0)
+			r.skipTo(start)
+			file.Seek(r.at.Offset-start.Offset, 0)
 			r.file, r.buffer = file, bufio.NewReader(file)
 		}
 	}
 	return r.file != nil
+}
+
+// skipTo moves on to the start of a file, unless the reader is past it.
+func (r *Reader) skipTo(start Position) {
+	switch {
+	case start.Offset < r.at.Offset:
+		return
+	case start.knowsPrinted() && r.at.knowsPrinted():
+		r.missed += max(start.Printed-r.at.Printed, 0)
+	default:
+		r.missed += start.Offset - r.at.Offset
+	}
+	r.at = start
 }
 
 // Close releases the open file.

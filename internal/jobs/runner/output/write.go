@@ -5,8 +5,8 @@
 //	MICROSECONDS STREAM TEXT\n
 //
 // where the time is Unix time and the stream is 1 or 2. The series is cut into
-// files, each named for its offset in the whole, and the oldest are deleted. So
-// a reader's place survives rotation, and it can tell how much it missed.
+// files, each named for the Position at which it starts, and the oldest are deleted.
+// So a reader's place survives rotation, and it can tell how much it missed.
 package output
 
 import (
@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -43,8 +44,23 @@ func (s Stream) String() string {
 	return "stdout"
 }
 
-func segmentPath(dir string, offset int64) string {
-	return filepath.Join(dir, fmt.Sprintf("%s%016d", prefix, offset))
+// A Position is a place between two lines of a run's output.
+type Position struct {
+	Offset int64 // In the series of records.
+
+	// Printed counts the text of the lines before it, with a newline for each. If it is zero though Offset is not, it is
+	// unknown, as in the files of a version that did not count it.
+	Printed int64
+}
+
+func (p Position) knowsPrinted() bool { return p.Printed > 0 || p.Offset == 0 }
+
+func segmentPath(dir string, start Position) string {
+	name := fmt.Sprintf("%s%016d", prefix, start.Offset)
+	if start.Printed > 0 {
+		name += fmt.Sprintf(".%d", start.Printed)
+	}
+	return filepath.Join(dir, name)
 }
 
 // A Writer is safe for concurrent use. What the disk refuses is dropped, so a
@@ -55,8 +71,8 @@ type Writer struct {
 
 	mu     sync.Mutex
 	file   *os.File
-	starts []int64 // Of the files that exist.
-	end    int64
+	starts []Position // Of the files that exist.
+	end    Position
 }
 
 // NewWriter returns a Writer that keeps about size bytes in dir.
@@ -64,42 +80,62 @@ func NewWriter(dir string, size int64) *Writer { return &Writer{dir: dir, segmen
 
 // Copy records a stream until it ends.
 func (w *Writer) Copy(stream Stream, from io.Reader) {
-	reader := bufio.NewReaderSize(from, maxLine)
+	lines := bufio.NewScanner(from)
+	lines.Buffer(make([]byte, 2*maxLine), 2*maxLine)
 	var batch []byte
-	for {
-		line, err := reader.ReadSlice('\n')
-		if len(line) > 0 {
-			batch = fmt.Appendf(batch, "%d %d %s\n", time.Now().UnixMicro(), stream, bytes.TrimSuffix(line, []byte("\n")))
-		}
-		// The next read waits unless a whole line is at hand.
-		if rest, _ := reader.Peek(reader.Buffered()); len(batch) >= maxLine || bytes.IndexByte(rest, '\n') < 0 {
-			w.append(batch)
-			batch = batch[:0]
-		}
-		if err != nil && err != bufio.ErrBufferFull {
-			return
+	var printed int
+	more := false // Another whole line is at hand, so the next scan will not wait.
+	lines.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
+		advance, line = cutLine(data, atEOF)
+		more = bytes.IndexByte(data[advance:], '\n') >= 0
+		return advance, line, nil
+	})
+	for lines.Scan() {
+		batch = fmt.Appendf(batch, "%d %d %s\n", time.Now().UnixMicro(), stream, lines.Bytes())
+		if printed += len(lines.Bytes()) + 1; len(batch) >= maxLine || !more {
+			w.append(batch, printed)
+			batch, printed = batch[:0], 0
 		}
 	}
 }
 
-func (w *Writer) append(lines []byte) {
+// cutLine returns the first line of data, or nil if that has yet to end. It breaks a long one between two characters.
+func cutLine(data []byte, atEOF bool) (advance int, line []byte) {
+	if end := bytes.IndexByte(data, '\n'); end >= 0 && end <= maxLine {
+		return end + 1, data[:end]
+	}
+	if len(data) > maxLine {
+		end := maxLine
+		for end > maxLine-(utf8.UTFMax-1) && !utf8.RuneStart(data[end]) {
+			end--
+		}
+		return end, data[:end]
+	}
+	if atEOF && len(data) > 0 {
+		return len(data), data
+	}
+	return 0, nil
+}
+
+func (w *Writer) append(lines []byte, printed int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(lines) == 0 || !w.makeRoom() {
-		return
+	if w.makeRoom() {
+		if _, err := w.file.WriteAt(lines, w.lastSize()); err != nil {
+			// A reader may have seen some whole lines, so their offsets are not used again.
+			w.file.Close()
+			w.file = nil
+		}
 	}
-	size := w.end - w.starts[len(w.starts)-1]
-	if _, err := w.file.WriteAt(lines, size); err != nil {
-		// A reader may have seen some whole lines, so their offsets are not used again.
-		w.file.Close()
-		w.file = nil
-	}
-	w.end += int64(len(lines))
+	w.end.Offset += int64(len(lines))
+	w.end.Printed += int64(printed)
 }
+
+func (w *Writer) lastSize() int64 { return w.end.Offset - w.starts[len(w.starts)-1].Offset }
 
 // makeRoom reports whether there is a file to write to.
 func (w *Writer) makeRoom() bool {
-	if w.file != nil && w.end-w.starts[len(w.starts)-1] < w.segment {
+	if w.file != nil && w.lastSize() < w.segment {
 		return true
 	}
 	if len(w.starts) == segments {

@@ -1,8 +1,10 @@
 // The verdict, the problems, and the row of figures with their charts.
 
+// cellsDown names the cells that cannot serve some of the keys that they are home to.
+const cellsDown = (fleet) => fleet.cells.filter((c) => c.can_lose < 0 && (c.homes || !fleet.directory)).map((c) => c.name);
+
 function showVerdict(fleet) {
-  const down = fleet.cells.some((c) => c.can_lose < 0 && (c.homes || !fleet.directory));
-  const tone = down ? "bad" : fleet.settled && !fleet.problems?.length ? "good" : "warn";
+  const tone = cellsDown(fleet).length ? "bad" : fleet.settled && !fleet.problems?.length ? "good" : "warn";
   show("verdict", h("span.lamp", { class: tone }), fleet.verdict);
 }
 
@@ -24,13 +26,19 @@ function showFigures(fleet) {
   const { samples } = fleet, now = samples.at(-1), many = fleet.cells.length > 1;
   show("figures",
     figure("Throughput", [whole(now.requests), h("small", " requests/s")],
-      now.refused ? h("span.bad", `${whole(now.refused)}/s refused`) : "none refused",
+      refusals(now, cellsDown(fleet)),
       chart(samples, { requests: "accent", refused: "bad" }, compact)),
     figure(many ? "Latency in the slowest cell" : "Latency", now.p99 ? [duration(now.p99), h("small", " p99")] : "idle",
-      now.p50 && `${duration(now.p50)} p50`,
+      now.p50 && `${duration(now.p50)} p50, of those answered`,
       chart(samples, { p99: "accent", p50: "good" }, duration)),
     lagFigure(fleet.streams, now, samples),
     nodesFigure(allNodes(fleet)));
+}
+
+// A request that a Go client sends to a dead node is counted nowhere, so the count is then only a lower bound.
+function refusals(now, down) {
+  if (down.length === 0) return now.refused ? h("span.bad", `${whole(now.refused)}/s refused`) : "none refused";
+  return h("span.bad", now.refused ? `at least ${whole(now.refused)}/s refused` : `requests for ${down.join(", ")} fail`);
 }
 
 const figure = (title, value, note, picture) =>

@@ -73,13 +73,24 @@ func (s Sources) collectCertificate(_ context.Context, out scrape) {
 }
 
 func (s Sources) collectTraffic(_ context.Context, out scrape) {
-	var byCode [kv.Codes]uint64
+	byCode, givenUp := map[string]uint64{}, s.Traffic.GivenUp()
+	for _, code := range codesOfForwarding {
+		byCode[code] = 0
+	}
 	for _, kind := range stats.Kinds {
 		totals := s.Traffic.Totals(kind)
 		var byOutcome [len(outcomes)]uint64
 		for code, n := range totals.Codes {
-			byCode[code] += n
-			byOutcome[kv.Code(code).Outcome()] += n
+			code := kv.Code(code)
+			if byOutcome[code.Outcome()] += n; code.Outcome() != kv.Answered {
+				byCode[code.String()] += n
+			}
+		}
+		for failure, n := range givenUp {
+			if failure.Kind == kind {
+				byCode[failure.Code] += n
+				byOutcome[failure.Outcome] += n
+			}
 		}
 		for outcome, n := range byOutcome {
 			out.add(requests, float64(n), kind.String(), outcomes[outcome])
@@ -87,11 +98,12 @@ func (s Sources) collectTraffic(_ context.Context, out scrape) {
 		out <- histogramOf(duration, totals.Latency, totals.Time, kind.String())
 	}
 	for code, n := range byCode {
-		if code := kv.Code(code); code.Outcome() != kv.Answered {
-			out.add(failures, float64(n), code.String())
-		}
+		out.add(failures, float64(n), code)
 	}
 }
+
+// codesOfForwarding are shown from the start, because Prometheus sees no rise in a series that begins above zero.
+var codesOfForwarding = []string{"unreachable", "timeout", "canceled", stats.ListenerOverloaded}
 
 func (s Sources) collectIterations(_ context.Context, out scrape) {
 	out <- histogramOf(iteration, s.Iterations.Histogram(), s.Iterations.Total())
