@@ -1,7 +1,7 @@
 # Provisional requests pile up while the directory is down
 
 - Bug: review-2801
-- Status: open
+- Status: fixed, by [3110](3110-a-job-shard-waits-after-a-cold-start.md). [3111](3111-the-tests-of-jobs-that-were-replaced.md) names its tests now.
 - What happened: A cell whose map was not confirmed was sent the same job 200 times, and kept 200 copies of it in its metadata range. Nothing limits their number.
 - Test: `TestProvisionalRequestsForOneJobDoNotPileUp` in `internal/jobs/scheduler`, and `TestAPileOfProvisionalRequestsIsReadInParts` for the part that is fixed
 - Found by a random generator: no

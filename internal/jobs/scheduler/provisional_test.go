@@ -99,3 +99,19 @@ func TestAProvisionalRequestIsKeptUntilItsHomesStandbyHasIt(t *testing.T) {
 		t.Errorf("%d requests are left, and the job ran %d times", north.provisionalRows(), len(s.runsOfWeb()))
 	}
 }
+
+// The job's head has gone to a copy that never had the job, but some of its tasks still run in other cells.
+// See journal/2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md.
+func TestAReplayedJobKeepsItsFirstTasksInShardsThatHaveNotMoved(t *testing.T) {
+	const service = "kind: service, count: 3, cpu: 1, spread: cells, command: [serve]"
+	s := newFleetStory(t, 1, 3)
+	east := s.cells[0]
+	restore := east.backUp()
+	s.expect(t, "starts on n1", "run name: web, "+service, "pass 5s")
+	restore()
+	east.leaveProvisional("web", service)
+	got := s.play("pass 1m", "status web")
+	if strings.Count(got, " starts on ") != 1 || strings.Count(got, " running on ") != 3 || east.provisionalRows() > 0 {
+		t.Errorf("only the head's own task should have started again, and %d requests are left:\n%s", east.provisionalRows(), got)
+	}
+}

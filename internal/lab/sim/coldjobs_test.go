@@ -7,7 +7,9 @@ import (
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler"
 	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
@@ -186,5 +188,23 @@ func TestStoryACellThatRestartedWithoutTheDirectoryChangesJobsOnExhaustedDisks(t
 		sc.wait(30 * time.Second)
 		h.mustBeStopped(service, true)
 		sc.home.setSpaceOfStores(multiraft.Roomy)
+	})
+}
+
+// See journal/2801-provisional-requests-pile-up.md.
+func TestStoryRequestsDoNotPileUpInTheMetadataRangeWhileTheDirectoryIsDown(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		away := sc.isolate(sc.directory)
+		powerCycle(sc.home)
+		for range 200 {
+			sc.acceptJob(service)
+		}
+		rows := kv.Result{Code: kv.Interrupted}
+		scan := kv.Command{Table: cell.GroupTable, Ops: []kv.Op{{Kind: kv.Scan, Key: []byte("{scheduler}"), Limit: kv.MaxScanLimit}}}
+		newCourier(sc.home, nil).Exec(sc.home.name, scan, time.Second, func(r kv.Result) { rows = r })
+		sc.expect("the metadata range was read", func() bool { return rows.Code == kv.OK })
+		sc.must(len(rows.Items) == 1, "the scheduler keeps %d rows in the metadata range", len(rows.Items))
+		sc.routes.mend(away)
 	})
 }
