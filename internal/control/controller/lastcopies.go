@@ -27,7 +27,7 @@ type laggard struct {
 	exposed []keyspace.Bounds // The other keys that it is to lose, in order, and divided as the map divides them.
 
 	// doubtful are later copies that nothing can rest on. Their ranges have dropped them, or their nodes have not reported
-	// since the laggard first did, and may have been lost just before. Or they are learners, which need a trust.
+	// since the laggard first did, and may have been lost just before. Or they are learners, which need an adoption.
 	doubtful []keyspace.Bounds
 }
 

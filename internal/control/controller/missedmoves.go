@@ -19,7 +19,7 @@ func (c *Core) takeBackLostMoves(now time.Time) {
 			continue
 		}
 		survivor := c.latestCopy(now, &w.newest)
-		if learner := c.latestLearner(now, &w.newest); learner != nil && learner.hasLaterLog(survivor) {
+		if learner := c.adoptedLearner(now, w.newest.ID); learner != nil && c.votersArePresent(now, &w.newest) {
 			survivor = learner
 		}
 		if survivor == nil || survivor.stopped || cell.TrustEpochOf(survivor.Term) <= w.newest.TrustEpoch+1 {

@@ -35,6 +35,9 @@ const (
 	codeMoving      = "moving"
 	codeCatchingUp  = "catching_up"
 	codeMaintenance = "maintenance"
+
+	codeCheckpointKept = "checkpoint_kept"
+	codeNoRoomToKeep   = "no_room_for_checkpoint"
 )
 
 // problems collects a status's problems, and only so many of each kind.
@@ -92,10 +95,15 @@ func (s *inspection) findProblems(quorum bool) {
 				"unless most of their nodes restart together, but the cell runs no jobs, and repairs, splits and moves wait")
 	}
 	s.adviseOnWaitingMetadata(quorum)
+	// These come first, because a trust that another range's problem advises would make the choice too.
+	hasRivals := make([]bool, len(s.View.Ranges))
+	for i := range s.View.Ranges {
+		hasRivals[i] = s.checkRivals(&s.View.Ranges[i])
+	}
 	s.checkLastCopies()
 	for i := range s.View.Ranges {
 		s.checkMissedSplit(&s.View.Ranges[i])
-		s.checkService(&s.View.Ranges[i])
+		s.checkService(&s.View.Ranges[i], hasRivals[i])
 	}
 	s.checkTables()
 	for _, n := range s.nodes() {
@@ -195,7 +203,7 @@ func (s *inspection) refusesWrites(r *placement.Range) bool {
 	return !exempt && !r.HasQuorum(s.roomy) || someFull && s.ranges.byID[r.ID].refusesWrites
 }
 
-func (s *inspection) checkService(r *placement.Range) {
+func (s *inspection) checkService(r *placement.Range, hasRivals bool) {
 	absent := s.names(s.absent(r.Range))
 	switch {
 	case !s.ranges.byID[r.ID].started:
@@ -209,15 +217,9 @@ func (s *inspection) checkService(r *placement.Range) {
 	case !r.HasQuorum(s.votesIn(r)):
 		s.problems.add(codeNoQuorum, r.ID, absent, "range %d has lost its majority, and waits for %d of %s",
 			r.ID, max(1, len(absent)-(len(r.Voters())-1)/2), strings.Join(absent, ", "))
-	case s.learnerToTrust(r) != 0:
-		s.problems.add(codeNoQuorum, r.ID, nil, "range %d has lost writes from its voters' disks, and the latest copy is on %s, which was a learner, "+
-			"so it may lack writes too; put a disk back, or accept that with `cellstone node trust %[2]s`, before you trust any other node",
-			r.ID, s.name(s.learnerToTrust(r)))
-		if s.problems.count[codeNoQuorum] <= mostOfAKind {
-			s.problems.found[len(s.problems.found)-1].DisksLost = true
-		}
+	case hasRivals:
 	case s.formerVoterToTrust(r) != 0:
-		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
+		lost := s.names(s.lostVoters(r))
 		s.problems.add(codeNoQuorum, r.ID, lost, "range %d is gone from the disks of %s, and the latest copy is on %s, which the range has left, "+
 			"so it may lack writes; put a disk back, or accept that with `cellstone node trust %[3]s`, before you trust any other node",
 			r.ID, strings.Join(lost, " and "), s.name(s.formerVoterToTrust(r)))
@@ -236,7 +238,7 @@ func (s *inspection) checkService(r *placement.Range) {
 			s.problems.found[len(s.problems.found)-1].NoCopy = true
 		}
 	case r.Leader == 0 && !r.HasQuorum(func(id cell.NodeID) bool { return !s.lost(id, r.Range) }):
-		lost := s.names(slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.lost(id, r.Range) }))
+		lost := s.names(s.lostVoters(r))
 		var also string
 		if latest := s.latestCopy(s.now, &r.Range); latest != nil && latest.Stranded {
 			also = ", and trust " + s.name(latest.node) + " too, whose copy may be from before a split or a move"
@@ -303,6 +305,7 @@ func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
 	if !s.roomy(n.ID) && status.State == adminapi.Live {
 		s.problems.note(codeDiskFull, 0, self, "the disk of %s is nearly full; free some space, or drain it", n.Name)
 	}
+	s.checkCheckpoints(n)
 	if status.ClockOffset != 0 {
 		s.problems.note(codeClock, 0, self, "%s", describeClockOffset(n.Name, status.ClockOffset.Duration()))
 	}

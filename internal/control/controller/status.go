@@ -175,6 +175,9 @@ func (s *inspection) nodes() []adminapi.NodeStatus {
 			nodes[i].ClockOffset = adminapi.Millis(r.Survey.ClockOffset.Milliseconds())
 			nodes[i].Sick = r.Survey.Sick
 		}
+		if r := s.reports[n.ID]; r != nil {
+			nodes[i].Checkpoints = DescribeCheckpoints(s.m, r.Survey.Checkpoints...)
+		}
 		byID[n.ID] = &nodes[i]
 	}
 	for _, r := range s.View.Ranges {

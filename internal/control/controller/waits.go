@@ -19,6 +19,11 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 		waits = append(waits, adminapi.Problem{Code: code, Message: message, Range: uint64(id), WaitsFor: peers})
 	}
 
+	addLearner := func(id cell.RangeID) {
+		add(codeDistrusted, id, nil, "is a learner with no leader; only with --adopt would its copy, which may lack writes, replace the voters'")
+		waits[len(waits)-1].Adoptable = true
+	}
+
 	held := map[cell.RangeID]bool{}
 	for _, replica := range survey.Replicas {
 		id := replica.Range.ID
@@ -28,21 +33,25 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 			add(codeMissedSplit, id, nil, "has missed a split, and would bring back any part that is lost, which may then lack writes")
 		}
 		switch {
+		case isAdoptable(&replica, node):
+			addLearner(id)
 		case slices.Contains(replica.WaitsFor, node):
 			add(codeDistrusted, id, peers, waitsForMetadata)
 		case len(peers) > 0:
 			add(codeDistrusted, id, peers, "waits for "+strings.Join(peers, " and ")+" to show that its disk is not old")
 		case replica.Recovering:
 			add(codeDistrusted, id, nil, "may lack writes that it once had, and waits for a leader to send them")
-		case replica.Leader == 0 && !replica.Stands && isLearnerIn(&replica.Range, node):
-			add(codeDistrusted, id, nil, "is a learner with no leader, and would offer its copy, though that may lack writes")
 		case replica.Stranded:
 			add(codeDistrusted, id, nil, "would go on from a copy that may be from before a split or a move, and lack writes")
 		}
 	}
 	for _, replica := range survey.FormerVoters {
 		held[replica.Range.ID] = true
-		add(codeDistrusted, replica.Range.ID, nil, "has a copy from before the range left it, and would offer that, though it may lack writes")
+		if isAdoptable(&replica, node) {
+			addLearner(replica.Range.ID)
+		} else {
+			add(codeDistrusted, replica.Range.ID, nil, "has a copy from before the range left it, and would offer that, though it may lack writes")
+		}
 	}
 	for _, p := range m.Ranges {
 		if !held[p.ID] && slices.Contains(nodesOf(p.Voters()), node) {

@@ -44,6 +44,9 @@ func (m *Member) Handler() http.Handler {
 		forward(m, adminapi.MethodMaintain),
 		adminapi.MethodWaits.Serve(m.waits),
 		adminapi.MethodTrust.Serve(m.trust),
+		adminapi.MethodCheckpoints.Serve(m.listCheckpoints),
+		adminapi.MethodReadCheckpoint.Serve(m.readCheckpoint),
+		adminapi.MethodForgetCheckpoint.Serve(m.forgetCheckpoint),
 	)
 
 	peer("join", adminapi.Serve(m.answerJoin))

@@ -434,7 +434,8 @@ func (p *process) Exec(_ context.Context, cmd kv.Command) (res kv.Result) {
 }
 
 func (p *process) Changed() <-chan struct{}               { return nil }
-func (p *process) Trust()                                 {}
+func (p *process) ForgetCheckpoint(string)                {}
+func (p *process) Trust([]cell.RangeID)                   {}
 func (p *process) CellTime() (time.Time, bool)            { return time.Now(), true }
 func (p *process) FollowCellTime(kv.Timestamp, time.Time) {}
 func (p *process) Vouch()                                 { p.model(func(*celltest.Cell) { p.vouched = true }) }

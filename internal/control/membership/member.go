@@ -26,6 +26,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 )
 
 // A Plane is a node's replicas. No other method is called before Start returns.
@@ -61,8 +62,11 @@ type Plane interface {
 	// Exec runs a command on a range that this node leads, or answers kv.Moved.
 	Exec(ctx context.Context, cmd kv.Command) kv.Result
 
-	// Trust tells waiting replicas to trust their disk.
-	Trust()
+	// Trust tells waiting replicas to trust their disk, and the learners of some ranges to offer their copies.
+	Trust(adopt []cell.RangeID)
+
+	// ForgetCheckpoint says that the file of a checkpoint has been deleted.
+	ForgetCheckpoint(id string)
 
 	// Vouch lets this node lead a cell group of which it is the only voter.
 	Vouch()
@@ -82,6 +86,8 @@ type Config struct {
 	Join      []string // Addresses of nodes that are, or will be, in the cell.
 	Directory []string // Addresses of the directory's nodes, if the cell is in a fleet.
 	Token     string   // The nodes' secret, if they have no certificates.
+
+	Checkpoints checkpoint.Folder // The plane saves them there.
 
 	// Removed, if set, is called once the map shows a removal that an operator has asked this node for.
 	Removed func(context.Context)

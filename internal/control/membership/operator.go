@@ -109,7 +109,7 @@ func hasCode(err error, code string) bool {
 
 // waits lists what trust would end.
 func (m *Member) waits(ctx context.Context, req adminapi.TrustRequest) ([]adminapi.Problem, error) {
-	if err := m.checkAddressee(req); err != nil {
+	if err := m.checkAddressee(req.Node, req.CellID); err != nil {
 		return nil, err
 	}
 	survey, err := m.surveyor.survey(ctx)
@@ -119,20 +119,24 @@ func (m *Member) waits(ctx context.Context, req adminapi.TrustRequest) ([]admina
 	return controller.WaitsOf(m.Map(), m.self, survey), nil
 }
 
-func (m *Member) checkAddressee(req adminapi.TrustRequest) error {
-	if req.Node != "" && req.Node != m.cfg.Name || req.CellID != "" && req.CellID != m.Map().CellID {
+func (m *Member) checkAddressee(node, cellID string) error {
+	if node != "" && node != m.cfg.Name || cellID != "" && cellID != m.Map().CellID {
 		return adminapi.Errorf(adminapi.Refused, wire.RejectWrongNode,
-			"%s of cell %s answers at the address of %s; nothing was changed", m.cfg.Name, m.cfg.Cell, req.Node)
+			"%s of cell %s answers at the address of %s; nothing was changed", m.cfg.Name, m.cfg.Cell, node)
 	}
 	return nil
 }
 
 func (m *Member) trust(_ context.Context, req adminapi.TrustRequest) (none, error) {
-	if err := m.checkAddressee(req); err != nil {
+	if err := m.checkAddressee(req.Node, req.CellID); err != nil {
 		return nil, err
 	}
-	m.log.Warn("an operator has told this node to trust its disk")
-	m.plane.Trust()
+	m.log.Warn("an operator has told this node to trust its disk", "adopt", req.Adopt)
+	var adopt []cell.RangeID
+	for _, id := range req.Adopt {
+		adopt = append(adopt, cell.RangeID(id))
+	}
+	m.plane.Trust(adopt)
 	return nil, nil
 }
 

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
@@ -90,12 +88,10 @@ func (s *stranding) strandALearnerAfterWrites() {
 	s.wait(2 * time.Second)
 }
 
-// trustAsAdvised is doAsStatusSays for a story in which the learner's generation may be given up.
+// trustAsAdvised adopts the learner with the command that status gives, and then does as status says.
 func (s *stranding) trustAsAdvised() {
-	advice := strings.Join((&saga{stage: s.stage}).followAdvice(), "\n")
-	named := s.those(func(node *machine) bool { return strings.Contains(advice, "node trust "+node.String()+"`") })
-	s.must(len(named) > 0, "status says %q", advice)
-	s.trust(named...)
+	s.statusMustNameTheLearner()
+	s.trust(s.learner)
 	s.wait(8 * time.Second)
 	s.forgetHistory()
 	s.doAsStatusSays()
@@ -105,9 +101,6 @@ func (s *stranding) trustAsAdvised() {
 // The voters go back to old disks, take writes, and gain a learner. They then get back the disks from before that restore,
 // whose last write is older than the learner's and is not in its history.
 func TestStoryALearnerKeepsItsWritesThoughARestoreOfTheVotersIsUndone(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2842", Symptom: `is not linearizable \(Illegal\)`}) {
-		return
-	}
 	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
 		h := st.watched()
 		s := &stranding{mishap: &mishap{stage: st, parts: []*history{h}}, h: h, voters: st.holders(h), old: map[*machine]*drive{}}
@@ -134,9 +127,6 @@ func TestStoryALearnerKeepsItsWritesThoughARestoreOfTheVotersIsUndone(t *testing
 
 // The disks are copied while a leader's first write is only in its own log. The range drops that write, and the old disks commit it.
 func TestStoryAWriteThatWasNeverAcknowledgedDoesNotOutweighALearner(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2842", Symptom: `is not linearizable \(Illegal\)`}) {
-		return
-	}
 	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
 		h := st.watched()
 		s := &stranding{mishap: &mishap{stage: st, parts: []*history{h}}, h: h, voters: st.holders(h), old: map[*machine]*drive{}}
@@ -161,9 +151,6 @@ func TestStoryAWriteThatWasNeverAcknowledgedDoesNotOutweighALearner(t *testing.T
 
 // The learner's disk hangs with the first entry of a leader that has stopped. One of the two other voters was cut off meanwhile.
 func TestStoryVotersDoNotWaitForAHungLearnerThatAppliedNothingOfItsLastTerm(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2841", Symptom: `no node served .* for 40s`}) {
-		return
-	}
 	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
 		s := st.keepALearner()
 		b, leader, c := st.cast()

@@ -255,6 +255,7 @@ func TestStoryAFormerLearnerKeepsTheLastCopyOfARange(t *testing.T) {
 		st.network.reconnect(cut)
 		s.loseDisks(nil)
 		st.must(former.stores(h.ID), "%v erased the last copy", former)
+		st.chooseCopyOf(h, former)
 		s.recover()
 	})
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // In these stories a learner has the only copy of a range, or the latest. They write only what the learner will have, so
@@ -76,9 +78,25 @@ func (s *stranding) loseVoters(restored int) {
 	s.must(s.learner.stores(s.h.ID), "%v erased the last copy", s.learner)
 }
 
+// statusMustNameTheLearner requires the command that adopts the learner's copy, which the operator then chooses.
 func (s *stranding) statusMustNameTheLearner() {
 	advice := strings.Join((&saga{stage: s.stage}).followAdvice(), "\n")
-	s.must(strings.Contains(advice, "node trust "+s.learner.String()+"`"), "status says %q", advice)
+	s.must(strings.Contains(advice, fmt.Sprintf("node trust %v --adopt --range %d`", s.learner, s.h.ID)), "status says %q", advice)
+	s.chooseCopyOf(s.h, s.learner)
+}
+
+// statusMustListBothChoices requires the true facts of the learner's copy and of each voter's, with a command for each.
+func (s *stranding) statusMustListBothChoices() {
+	rivals := s.rivals(s.h)
+	for _, node := range append([]*machine{s.learner}, s.voters...) {
+		own := node.replicas()[s.h.ID]
+		isListed := func(c adminapi.RivalCopy) bool {
+			adopts := len(c.Commands) == 1 && strings.Contains(c.Commands[0], node.String()+" --adopt")
+			return c.Node == node.String() && c.Learner == (node == s.learner) && adopts == c.Learner && len(c.Commands) > 0 &&
+				c.Generation == uint64(own.Range.Generation) && c.Index == own.Logged && c.LastWrite.UnixMicro() == own.Clock
+		}
+		s.must(slices.ContainsFunc(rivals, isListed), "%v has %+v, and status lists %+v", node, own, rivals)
+	}
 }
 
 // anyStranding gives each seed in turn a learner that has left, one that is arriving, and one whose move was called off.
@@ -102,6 +120,7 @@ func TestStoryALearnersLaterCopyWinsWhenEveryNodeIsTrustedAtOnce(t *testing.T) {
 	tellSeeds(t, *firstSeed, seedsToRun(6), plainSettings(9, 3), func(st *stage) {
 		s := st.anyStranding(st.watched())
 		s.loseVoters(st.telling / 3 % 2)
+		st.chooseCopyOf(s.h, s.learner)
 		st.unguided = false
 		s.trustUntil("the cell settled", s.isSettled, st.machines...)
 	})
@@ -116,6 +135,7 @@ func TestStoryATrustBringsBackTheMetadataRangeFromALearner(t *testing.T) {
 			m.drive.known = saved // Unlike a real node, a simulated one never gives up a map for an earlier version.
 		}
 		s.loseVoters(0)
+		st.chooseCopyOf(s.h, s.learner)
 		(&saga{stage: st}).recover()
 	})
 }
@@ -154,6 +174,7 @@ func TestStoryATrustKeepsAWriteThatIsOnlyInALearnersLog(t *testing.T) {
 		s.loseVoters(0)
 		own := s.learner.replicas()[h.ID]
 		st.must(own.Applied < own.Logged && !h.Joint(), "the learner has %+v", own)
+		st.chooseCopyOf(s.h, s.learner)
 		(&saga{stage: st}).recover()
 	})
 }
@@ -268,12 +289,13 @@ func TestStoryALearnerOfAPartWinsOverAReplicaThatMissedTheSplit(t *testing.T) {
 		st.command(part, moveTo(m.a, m.b, learner), func() bool { return learner.replicas()[part.ID].Applied > 0 })
 		m.loseBothDisks()
 		st.must(len(learner.replicas()[part.ID].Range.With(cell.Learner)) == 1, "%v is not a learner", learner)
+		st.chooseCopyOf(part, learner)
 		(&saga{stage: st}).recover()
 	})
 }
 
-// Two moves have each left a learner behind, and the second has more writes. The seed chooses whether the operator trusts
-// every node at once, or only those that status names.
+// Two moves have each left a learner behind, and the second has more writes. The seed chooses whether the operator adopts
+// both in the same second, or only the later one.
 func TestStoryTheLaterOfTwoLearnersWins(t *testing.T) {
 	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(12, 3), func(st *stage) {
 		h := st.watched()
@@ -297,6 +319,7 @@ func TestStoryTheLaterOfTwoLearnersWins(t *testing.T) {
 		s.loseVoters(0)
 		st.must(len(st.learnersOf(h)) == 2, "the learners are %v", st.learnersOf(h))
 		if st.telling%2 == 0 {
+			st.chooseCopyOf(h, earlier, s.learner)
 			st.unguided = false
 			s.trustUntil("the cell settled", s.isSettled, st.machines...)
 		} else {
@@ -306,11 +329,11 @@ func TestStoryTheLaterOfTwoLearnersWins(t *testing.T) {
 	})
 }
 
-// stallLearner trusts a learner while each sync of its disk takes five seconds, and then mends the disk.
-// It calls meanwhile once the learner has had time to announce that its disk hangs.
+// stallLearner adopts a learner while each sync of its disk takes five seconds, and then mends the disk.
+// It calls meanwhile two seconds after the adoption.
 func (s *stranding) stallLearner(meanwhile func()) {
 	s.learner.sickness = sickness{share: 1, delay: 5 * time.Second}
-	s.learner.process.guard(s.learner.process.host.Trust)
+	s.learner.adopt(s.h.ID)
 	s.wait(2 * time.Second)
 	meanwhile()
 	s.wait(6 * time.Second)

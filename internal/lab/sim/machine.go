@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
+	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 )
 
@@ -70,6 +71,10 @@ type drive struct {
 
 func newDrive(d dice, known *cell.Map) *drive {
 	return &drive{log: disk.New(d.Rand), store: vfs.NewCrashableMem(), known: known}
+}
+
+func (d *drive) checkpoints() checkpoint.Folder {
+	return checkpoint.Folder{FS: d.store, Dir: "checkpoints"}
 }
 
 // image returns what a power cut would leave. Pebble syncs whatever it flushes,

@@ -1,17 +1,16 @@
 package sim
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // In these stories the seed chooses which nodes stop, which splits and moves they miss, which disks are then emptied, and
@@ -322,10 +321,10 @@ func (m *mishap) doAsStatusSays() {
 		if m.wait(3 * time.Second); m.isSettled() {
 			return
 		}
-		advice = (&saga{stage: m.stage}).followAdvice()
-		for _, message := range advice {
-			_, named, _ := strings.Cut(message, "node trust")
-			m.trust(m.those(func(node *machine) bool { return strings.Contains(named, fmt.Sprint("n", node.id)) })...)
+		problems := m.problems()
+		advice = (&saga{stage: m.stage}).drainAsAdvised(problems)
+		for _, p := range problems {
+			m.trust(m.namedBy(p)...)
 		}
 	}
 	m.failf("the cell did not settle: %v; %v; status says %q", m.mapTrouble(), m.replicaTrouble(), advice)
@@ -488,9 +487,7 @@ func (s *saga) recover() {
 	faults := pick(s.dice, 0, 3, 8)
 	var advice []string
 	for range 20 {
-		for _, m := range s.those((*machine).up) {
-			m.process.post(m.process.host.Trust)
-		}
+		s.trustAsChosen(s.machines...)
 		for ; faults > 0 && s.chance(0.8); faults-- {
 			s.wait(s.between(ms, 500*ms))
 			victim := s.anyMachine()
@@ -506,14 +503,12 @@ func (s *saga) recover() {
 }
 
 // followAdvice drains the nodes that status names, and no others. It returns what status said.
-func (s *saga) followAdvice() (advice []string) {
-	s.operate(func(core *controller.Core, now time.Time) (*cell.Delta, error) {
-		for _, p := range core.Status(now, true).Problems {
-			advice = append(advice, p.Message)
-		}
-		return nil, nil
-	})
-	s.wait(500 * ms)
+func (s *saga) followAdvice() (advice []string) { return s.drainAsAdvised(s.problems()) }
+
+func (s *saga) drainAsAdvised(problems []adminapi.Problem) (advice []string) {
+	for _, p := range problems {
+		advice = append(advice, p.Message)
+	}
 	for _, n := range s.latest.Nodes {
 		if named := strings.Contains(strings.Join(advice, "\n"), "node drain "+n.Name+"`"); named != n.Draining {
 			s.drain(s.machine(n.ID), !named)

@@ -74,13 +74,7 @@ func (m *mishap) loseBothDisks() {
 	m.wait(3 * time.Second)
 }
 
-func (m *mishap) trust(machines ...*machine) {
-	for _, node := range machines {
-		if p := node.process; p != nil {
-			p.post(p.host.Trust)
-		}
-	}
-}
+func (m *mishap) trust(machines ...*machine) { m.trustAsChosen(machines...) }
 
 // trustUntil trusts some nodes every few seconds, as an operator would while status shows that they wait.
 func (m *mishap) trustUntil(what string, done func() bool, machines ...*machine) {
@@ -94,9 +88,7 @@ func (m *mishap) trustUntil(what string, done func() bool, machines ...*machine)
 
 // wentOn returns a test of whether a range has applied an entry since a trust.
 func (m *mishap) wentOn(part int) func() bool {
-	return func() bool {
-		return slices.ContainsFunc(m.those((*machine).up), func(node *machine) bool { return node.replicas()[m.parts[part].ID].AppliedEpoch > 0 })
-	}
+	return func() bool { return m.hasGoneOn(m.parts[part].ID) }
 }
 
 func (m *mishap) isSettled() bool { return m.mapTrouble() == nil && m.replicaTrouble() == nil }

@@ -2,14 +2,13 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/sim/cellcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // In these stories an operator trusts a learner whose copy is not needed, or something fails during such a trust.
@@ -186,9 +185,6 @@ func TestStoryAVoterThatRestartedDoesNotWaitForAHungLearner(t *testing.T) {
 
 // All three voters restart and rejoin. One, which the learner cannot reach, stops again before they have elected a leader.
 func TestStoryVotersThatRestartedTogetherDoNotWaitForAHungLearner(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2641", Symptom: `no node served .* for 40s`}) {
-		return
-	}
 	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
 		h := st.watched()
 		a, b, c := st.hangTheOnlyHolderOfAnEntry()
@@ -242,6 +238,7 @@ func TestStoryAVoterIsWipedAsALearnerPassesOnItsCopy(t *testing.T) {
 	tellSeeds(t, *firstSeed, seedsToRun(3), plainSettings(9, 3), func(st *stage) {
 		s := st.anyStranding(st.watched())
 		s.loseVoters(0)
+		st.chooseCopyOf(s.h, s.learner)
 		follows := func(m *machine) bool { return m.replicas()[s.h.ID].Leader != 0 }
 		s.trustUntil("a voter had a leader", func() bool { return slices.ContainsFunc(s.voters, follows) }, st.machines...)
 		st.wait(st.around(10*us, 100*ms))
@@ -259,8 +256,7 @@ func TestStoryAVoterIsWipedAsALearnerPassesOnItsCopy(t *testing.T) {
 // The seed chooses whether the learner's log has the later term, and whether its node is trusted although status does not ask.
 func TestStoryALearnerFromBeforeARestoreErasesNoLaterWrite(t *testing.T) {
 	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(9, 3), func(st *stage) {
-		advice := st.restoreAllButALearner(0)
-		st.must(!strings.Contains(advice, "which was a learner"), "status says %q", advice)
+		st.restoreAllButALearner(0)
 	})
 }
 
@@ -280,19 +276,15 @@ func TestStoryVotersKnowThatALearnerLacksTheirWritesWithoutClocks(t *testing.T) 
 	tellSeeds(t, *firstSeed, seedsToRun(4), plainSettings(9, 3), func(st *stage) {
 		fork := fork{clocksBack: time.Minute, lostWriters: pick(st.dice, 1, 2, 12), laterWriters: pick(st.dice, 0, 3)}
 		fork.restartsVoters = st.chance(0.5)
-		advice := st.forkAtALearner(fork)
-		st.must(!strings.Contains(advice, "which was a learner"), "status says %q", advice)
+		st.forkAtALearner(fork)
 	})
 }
 
-// So many leaders have written in the learner's history that it no longer names those from the time of the old disks.
+// So many leaders have written in the learner's history that no bounded record of them could reach back to the old disks.
 func TestStoryALearnerErasesNoLaterWriteThoughTheClocksWentBackPastHundredsOfLeaders(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2640", Symptom: `is not linearizable \(Illegal\)`}) {
-		return
-	}
 	tellSeeds(t, *firstSeed, seedsToRun(1), plainSettings(9, 3), func(st *stage) {
 		st.telling = 3 // The learner's log has the later term, and its node is trusted.
-		st.forkAtALearner(fork{clocksBack: time.Minute, lostWriters: cell.MaxWriters + 2})
+		st.forkAtALearner(fork{clocksBack: time.Minute, lostWriters: 258})
 	})
 }
 
@@ -300,17 +292,33 @@ func TestStoryALearnerErasesNoLaterWriteThoughTheClocksWentBackPastHundredsOfLea
 type fork struct {
 	clocksBack     time.Duration // The disks are at least that much older, and the clocks go back as far.
 	lostWriters    int           // So many leaders write just before the learner is added.
+	lostWrites     int           // So many add to the counter then.
 	laterWriters   int           // And so many more after the first writes that follow the restore.
 	restartsVoters bool          // They restart after those writes.
 }
 
-func (st *stage) restoreAllButALearner(clocksBack time.Duration) (advice string) {
-	return st.forkAtALearner(fork{clocksBack: clocksBack})
+func (st *stage) restoreAllButALearner(clocksBack time.Duration) {
+	st.forkAtALearner(fork{clocksBack: clocksBack})
 }
 
-// forkAtALearner tells those stories, and returns what status advised when the learner came back.
-func (st *stage) forkAtALearner(f fork) (advice string) {
-	h, m := st.watched(), &mishap{stage: st}
+// forkAtALearner tells those stories. Status must offer both copies, and the operator chooses the voters'.
+func (st *stage) forkAtALearner(f fork) {
+	s := st.makeRivals(f)
+	s.statusMustListBothChoices()
+	if st.telling/2%2 == 1 {
+		s.trust(s.learner)
+		st.wait(2 * time.Second)
+	}
+	s.trustUntil("the range went on", func() bool { return s.voters[0].replicas()[s.h.ID].AppliedEpoch > 0 }, s.voters...)
+	st.wait(5 * time.Second)
+	st.forgetHistory() // The learner's generation has been given up.
+	s.doAsStatusSays()
+	st.read()
+}
+
+// makeRivals has every disk but a learner's go back and take writes. It ends once the learner has come back.
+func (st *stage) makeRivals(f fork) *rivalry {
+	h := st.watched()
 	voters := st.holders(h)
 	learner := st.neighbor(voters[0])
 	var elsewhere []*machine
@@ -327,6 +335,7 @@ func (st *stage) forkAtALearner(f fork) (advice string) {
 	for _, node := range st.machines {
 		old[node] = node.drive.image()
 	}
+	parted := st.clients.ledger.Len()
 	if f.clocksBack > 0 {
 		st.wait(f.clocksBack)
 	}
@@ -336,6 +345,9 @@ func (st *stage) forkAtALearner(f fork) (advice string) {
 		st.insist([]cellcheck.Family{st.family}, func(f cellcheck.Family) kv.Op {
 			return kv.Op{Kind: kv.Delete, Key: f.Key(cellcheck.Fleeting)}
 		})
+	}
+	for range f.lostWrites {
+		st.write()
 	}
 	for i := range st.telling % 2 * 30 {
 		st.lead(h, voters[i%3])
@@ -348,6 +360,7 @@ func (st *stage) forkAtALearner(f fork) (advice string) {
 	for _, node := range st.besides(learner) {
 		node.restore(old[node])
 	}
+	restored := st.clients.ledger.Len()
 	st.killAllWithMap(oldMap)
 	st.latest = oldMap
 	if f.clocksBack > 0 {
@@ -377,20 +390,14 @@ func (st *stage) forkAtALearner(f fork) (advice string) {
 	st.forgetHistory() // The learner has other entries at the same indexes.
 	st.meetBehindACut(st.machines...)
 	st.wait(5 * time.Second)
-	advice = strings.Join((&saga{stage: st}).followAdvice(), "\n")
-	if st.telling/2%2 == 1 {
-		m.trust(learner)
-		st.wait(2 * time.Second)
+	return &rivalry{
+		stranding:     &stranding{mishap: &mishap{stage: st}, h: h, learner: learner, voters: voters},
+		learnersCount: st.storedCount(learner), votersCount: st.storedCount(voters[0]),
+		parted: parted, restored: restored, reunited: st.clients.ledger.Len(),
 	}
-	m.trustUntil("the range went on", func() bool { return voters[0].replicas()[h.ID].AppliedEpoch > 0 }, voters...)
-	st.wait(5 * time.Second)
-	st.forgetHistory() // The learner's generation has been given up.
-	m.doAsStatusSays()
-	st.read()
-	return advice
 }
 
-// The old disks have a key that has expired. If their leader swept it, they would seem to have served since the learner stopped.
+// The old disks have a key that has expired. If their leader swept it, status would show them with a later write than the learner.
 func TestStoryALeaderFromOldDisksDoesNotSweepAheadOfALearner(t *testing.T) {
 	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
 		h := st.watched()
@@ -401,6 +408,9 @@ func TestStoryALeaderFromOldDisksDoesNotSweepAheadOfALearner(t *testing.T) {
 		s := st.strandALearner(h, true, st.telling%2 == 0)
 		s.loseVoters(3)
 		st.wait(15 * time.Second)
+		rivals := st.rivals(h)
+		byLastWrite := func(a, b adminapi.RivalCopy) int { return a.LastWrite.Compare(b.LastWrite) }
+		st.must(len(rivals) == 4 && slices.MaxFunc(rivals, byLastWrite).Learner, "status lists %+v", rivals)
 		s.statusMustNameTheLearner()
 		s.doAsStatusSays()
 	})

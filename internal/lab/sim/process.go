@@ -79,7 +79,7 @@ func (p *process) open() {
 	config := multiraft.Config{
 		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
 		Silence: silence, RetryWindow: retryWindow, AuditEvery: s.settings.auditEvery, SnapshotRate: 4 << 20,
-		CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
+		Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
 	}
 	config.SweepPause = s.settings.background.sweepPause
 	s.settings.limits.configure(&config)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +28,7 @@ type stage struct {
 	meddler *meddler
 	family  cellcheck.Family
 	telling int // From zero. Stories use it to choose among their variants.
+	choice  operatorsChoice
 }
 
 func tell(t *testing.T, settings settings, story func(*stage)) {
@@ -40,21 +42,25 @@ func tell(t *testing.T, settings settings, story func(*stage)) {
 func tellSeeds(t *testing.T, first, count uint64, settings settings, story func(*stage)) {
 	t.Parallel()
 	for seed := first; seed < first+count; seed++ {
-		outcome := play(newWorld(seed, openTrace(t)), settings, func(s *site) {
-			st := &stage{site: s, client: s.clients.newClient(), meddler: newMeddler(s), telling: int(seed - 1)}
-			st.family = s.clients.workload.family("story")
-			s.converge()
-			s.wait(2 * time.Second) // The cell group grows.
-			s.converge()
-			s.unguided = true
-			st.write()
-			story(st)
-			s.heal()
-		})
+		outcome := playStory(seed, openTrace(t), settings, story)
 		if outcome.Failure != nil {
 			t.Fatalf("seed %d failed %v\n%s", seed, outcome.Failure, replay(t, seed))
 		}
 	}
+}
+
+func playStory(seed uint64, trace io.Writer, settings settings, story func(*stage)) Outcome {
+	return play(newWorld(seed, trace), settings, func(s *site) {
+		st := &stage{site: s, client: s.clients.newClient(), meddler: newMeddler(s), telling: int(seed - 1)}
+		st.family = s.clients.workload.family("story")
+		s.converge()
+		s.wait(2 * time.Second) // The cell group grows.
+		s.converge()
+		s.unguided = true
+		st.write()
+		story(st)
+		s.heal()
+	})
 }
 
 func threeNodes() settings { return plainSettings(3, 3) }

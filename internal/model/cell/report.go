@@ -51,6 +51,11 @@ type Survey struct {
 
 	// Shrinking lists the replicas that have missed a split, and have lately been offered a snapshot from after it.
 	Shrinking []Shrinking `json:"shrinking,omitempty"`
+
+	Checkpoints []Checkpoint `json:"checkpoints,omitempty"`
+
+	// NoRoomToCheckpoint lists the ranges whose replicas a trust has given up, and that stay because no checkpoint fits.
+	NoRoomToCheckpoint []RangeID `json:"no_room_to_checkpoint,omitempty"`
 }
 
 // Shrinking says that a snapshot would erase some of a replica's keys. The node takes it only once those are safe; see Shed.
@@ -112,11 +117,8 @@ type ReplicaSurvey struct {
 	// AppliedEpoch is the trust epoch of the last entry that the replica has applied.
 	AppliedEpoch TrustEpoch `json:"applied_epoch,omitempty"`
 
-	// Clock is the range's hybrid logical clock as of that entry. It shows which of two histories has the later write.
+	// Clock is the range's hybrid logical clock as of that entry. Status shows it, and nothing is decided by it.
 	Clock int64 `json:"clock,omitempty"`
-
-	// Writers shows whether a voter's last write is in a learner's history. Only a learner gives more than the latest name.
-	Writers Writers `json:"writers,omitzero"`
 
 	// Logged and LoggedTerm are the index and the term of the last entry in its log.
 	Logged     uint64 `json:"logged,omitempty"`
@@ -129,8 +131,8 @@ type ReplicaSurvey struct {
 	// has missed a split or a move that the map has, or the peers that it needs have no replica and are asking it for one.
 	Stranded bool `json:"stranded,omitempty"`
 
-	// Stands says that a learner stands for election, because an operator has trusted it.
-	Stands bool `json:"stands,omitempty"`
+	// Adopted is set while a learner stands for election. It is the epoch that began when an operator adopted its copy.
+	Adopted TrustEpoch `json:"adopted,omitempty"`
 
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.

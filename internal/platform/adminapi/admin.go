@@ -112,6 +112,9 @@ type NodeStatus struct {
 	Tasks      int  `json:"tasks,omitempty"`
 	TakesTasks bool `json:"takes_tasks,omitempty"`
 
+	// Checkpoints are those that it had when it last reported.
+	Checkpoints []Checkpoint `json:"checkpoints,omitempty"`
+
 	// The command line fills these in for a local fleet.
 	PID     int    `json:"pid,omitempty"`
 	DataDir string `json:"data_dir,omitempty"`
@@ -130,6 +133,12 @@ type Problem struct {
 
 	// NoCopy says that no running node has the range at all, so no trust would help.
 	NoCopy bool `json:"no_copy,omitempty"`
+
+	// Copies are set if an operator must choose between a learner's copy of the range and others.
+	Copies []RivalCopy `json:"copies,omitempty"`
+
+	// Adoptable marks, among a node's waits, a learner's copy. Only an adoption ends that wait.
+	Adoptable bool `json:"adoptable,omitempty"`
 }
 
 // RangeStatus describes one range.

@@ -203,6 +203,9 @@ func (c Client) Trust(ctx context.Context, req TrustRequest) error {
 type TrustRequest struct {
 	Node   string `json:"node,omitempty"`
 	CellID string `json:"cell_id,omitempty"`
+
+	// Adopt lists ranges of which the node is a learner with no leader. Its copies then replace those of the voters.
+	Adopt []uint64 `json:"adopt,omitempty"`
 }
 
 // Waits lists what Trust would end on this node.

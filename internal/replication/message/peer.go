@@ -64,20 +64,16 @@ type Notice struct {
 	// the generation that shows it.
 	Dropped *cell.Range `json:"dropped,omitempty"`
 
-	// Candidacy is repeated to a range's voters by a learner that an operator has trusted, until the range has a leader.
+	// Candidacy is repeated to a range's voters by a learner whose copy an operator has adopted, until they have that copy.
 	Candidacy *Candidacy `json:"candidacy,omitempty"`
 }
 
 // A Candidacy describes the copy of a learner that stands for election.
 type Candidacy struct {
 	Range   cell.Range       `json:"range"`
-	Applied raftlog.Position `json:"applied"`
-	Last    raftlog.Position `json:"last"`  // Of its log.
-	Clock   int64            `json:"clock"` // See cell.ReplicaSurvey.Clock.
-	Writers cell.Writers     `json:"writers,omitzero"`
-
-	// DiskHung says that the learner cannot store its own vote for now.
-	DiskHung bool `json:"disk_hung,omitempty"`
+	Epoch   cell.TrustEpoch  `json:"epoch"`   // That the adoption began.
+	Applied raftlog.Position `json:"applied"` // A snapshot of the adopted copy has at least this entry.
+	Last    raftlog.Position `json:"last"`    // Of its log.
 }
 
 // The first byte of a message.

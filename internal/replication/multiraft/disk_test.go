@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
+	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -36,8 +37,9 @@ func newScriptedNode(t *testing.T) *scriptedNode {
 
 	n.host, err = multiraft.New(multiraft.Config{
 		Self: 1, Log: log, Store: rows, Shell: n, Logger: logger, Rand: rand.New(rand.NewPCG(1, 2)),
-		Stopwatch: func() time.Duration { return n.now },
-		Silence:   150 * time.Millisecond,
+		Checkpoints: checkpoint.Folder{FS: fs, Dir: "checkpoints"},
+		Stopwatch:   func() time.Duration { return n.now },
+		Silence:     150 * time.Millisecond,
 	}, celltime.Reading{})
 	n.Halt(err)
 	return n

@@ -17,6 +17,7 @@ import (
 // operator's trust starts it again. Nothing of this is on disk, so after a restart it learns anew that it has left. See journal/1419.
 //
 // A learner that was away is kept in the same way, and counts as a former voter here. See journal/1961.
+// Only an adoption starts it again.
 
 // askForLaterCopyEvery is the time between a former voter's questions.
 const askForLaterCopyEvery = 250 * time.Millisecond
@@ -40,7 +41,7 @@ func (h *Host) drop(r *replica.Replica, by cell.Range) {
 	survey := r.Survey()
 	survey = cell.ReplicaSurvey{
 		Range: own, Term: survey.Term, Applied: survey.Applied, AppliedEpoch: survey.AppliedEpoch, LoggedEpoch: survey.LoggedEpoch,
-		Logged: survey.Logged, LoggedTerm: survey.LoggedTerm, Clock: survey.Clock, Writers: survey.Writers,
+		Logged: survey.Logged, LoggedTerm: survey.LoggedTerm, Clock: survey.Clock,
 	}
 	h.roster.former[own.ID] = &formerVoter{seat: h.roster.byID[own.ID], survey: survey}
 	h.stop(r)
@@ -106,7 +107,7 @@ func (h *Host) noteCopy(holder cell.NodeID, other *cell.Range, term uint64) {
 	}
 	hasMove := other.Generation > old.Range().Generation && other.Dropped(old.ID())
 	isLater := hasMove || cell.TrustEpochOf(term) > old.survey.LoggedEpoch
-	if !isLater || !h.mayShrink(old.seat, other.Bounds) {
+	if !isLater || !h.mayShrink(old.seat, other.Bounds) || wouldGiveUp(old.seat, term) && !h.hasCheckpoint(old.seat) {
 		return
 	}
 	if parts := h.partsToRevive(old.seat, other.Bounds); len(parts) > 0 {

@@ -30,6 +30,8 @@ type seat struct {
 	start keyspace.Bounds // Its table and first position never change.
 	wake  time.Duration
 	shed  shedding
+
+	checkpoint checkpointName // See hasCheckpoint.
 }
 
 // A forebear is a range whose replica this process has ended.

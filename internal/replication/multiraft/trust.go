@@ -1,11 +1,9 @@
 package multiraft
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
 
@@ -15,6 +13,10 @@ func (h *Host) noteTrust() {
 	if s := h.roster.byID[cell.GroupRange]; s != nil && s.Sound() {
 		return // The metadata range was waiting for nothing here.
 	}
+	h.announceTrust()
+}
+
+func (h *Host) announceTrust() {
 	mark := h.config.Rand.Uint64() | 1
 	h.trusts[h.config.Self] = mark
 	h.outbox.announceTrust(mark)
@@ -122,7 +124,7 @@ func (h *Host) isNamedAgain(id cell.RangeID) bool {
 func (h *Host) discardLostLearner(s *seat, order cell.Order) {
 	own := s.Range()
 	isLost := own.Generation == order.Generation && s.Survey().LoggedEpoch < order.DiscardBefore
-	if h.replaying || !isLost || slices.Contains(own.Voters(), s.ID()) {
+	if h.replaying || !isLost || slices.Contains(own.Voters(), s.ID()) || !h.hasCheckpoint(s) {
 		return
 	}
 	h.config.Logger.Warn("discarding a learner from writes that `node trust` gave up", "range", own.ID)
@@ -145,23 +147,6 @@ func (h *Host) remindTrustedLearners() {
 			s.Learn(*latest)
 		}
 	}
-}
-
-// noteCandidacy takes the announcement of a learner that stands for election. The node keeps it, because a replica that
-// is yet to be installed must hold back from its first moment. Of two learners, the one with the later log counts.
-func (h *Host) noteCandidacy(from cell.NodeID, id cell.RangeID, candidacy message.Candidacy) {
-	if other := h.standing[id]; h.now.Mono >= other.Until || other.Node == from || other.Last.Compare(candidacy.Last) < 0 {
-		h.standing[id] = replica.NewStandingLearner(h.env, from, candidacy)
-	}
-	if s := h.roster.byID[id]; s != nil && !h.replaying {
-		s.DeferTo(h.standing[id])
-		s.AnswerCandidacy(from, candidacy)
-		s.wake = 0
-	}
-}
-
-func (h *Host) forgetOldCandidacies() {
-	maps.DeleteFunc(h.standing, func(_ cell.RangeID, learner replica.StandingLearner) bool { return h.now.Mono >= learner.Until })
 }
 
 // leftRanges is for cell.Survey.Left.

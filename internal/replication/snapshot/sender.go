@@ -79,6 +79,11 @@ func (s *Sender) Receive(m *Message) {
 // its snapshot. Under load, trimming those would start it over for ever.
 func (s *Sender) NeedsLog() bool { return s.node.Now() < s.catchingUpTo }
 
+// IsSending reports whether a receiver has accepted a snapshot of a range, and has yet to install it.
+func (s *Sender) IsSending(id cell.RangeID) bool {
+	return slices.ContainsFunc(s.transfers, func(t *outgoing) bool { return t.Range == id && t.seq > 0 && !t.failed })
+}
+
 // Lost gives up the transfers to a node whose connection has ended.
 func (s *Sender) Lost(node cell.NodeID) {
 	for _, t := range s.transfers {

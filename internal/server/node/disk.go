@@ -12,18 +12,24 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
 // What the data folder holds, beside package membership's files.
 const (
-	lockFile   = "LOCK"
-	logDir     = "log"
-	storeDir   = "store"
-	reserveDir = "reserve"
-	damagedDir = "store.damaged"
+	lockFile      = "LOCK"
+	logDir        = "log"
+	storeDir      = "store"
+	reserveDir    = "reserve"
+	damagedDir    = "store.damaged"
+	checkpointDir = "checkpoints"
 )
+
+func checkpointsIn(fs vfs.FS, cfg Config) checkpoint.Folder {
+	return checkpoint.Folder{FS: fs, Dir: fs.PathJoin(cfg.DataDir, checkpointDir)}
+}
 
 func lockFolder(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {

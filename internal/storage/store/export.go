@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // An Export reads one replica as it was at an instant, a chunk at a time.
@@ -63,6 +65,22 @@ func (e *Export) add(chunk, key, value []byte) []byte {
 		e.contents += xxhash.Sum64(chunk[start:])
 	}
 	return chunk
+}
+
+// Rows yields the replica's rows in order of position and key, whatever Next has returned. Each is lent until the next.
+func (e *Export) Rows() iter.Seq2[eval.Change, error] {
+	return func(yield func(eval.Change, error) bool) {
+		wanted := true
+		err := walk(e.snapshot, extentOf(sectionRows, e.State.Range.Bounds), func(key, value []byte) bool {
+			row, err := eval.ParseRow(value)
+			p, name := splitDataKey(key)
+			wanted = yield(eval.Change{Position: p, Key: name, Row: row}, corrupt(err))
+			return wanted
+		})
+		if err != nil && wanted {
+			yield(eval.Change{}, err)
+		}
+	}
 }
 
 // Done reports whether Next has returned everything.

@@ -23,12 +23,15 @@ import (
 const (
 	stagingCategory    vfs.DiskWriteCategory = "snapshot-staging"
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
+	// CheckpointCategory is that of the files of package checkpoint.
+	CheckpointCategory vfs.DiskWriteCategory = "checkpoint"
 )
 
 // Expendable reports whether the store can give a new file up if the disk has no space for it. The output of a blob file's
 // rewrite is not expendable, and is given its space in advance instead.
 func Expendable(_ string, category vfs.DiskWriteCategory) bool {
-	return category == stagingCategory || category == compactionCategory
+	return category == stagingCategory || category == compactionCategory || category == CheckpointCategory
 }
 
 // IsNoSpace reports whether an expendable file has failed for lack of blocks, inodes or quota.

@@ -135,8 +135,6 @@ type State struct {
 	Index uint64
 	Term  uint64
 	Meta  eval.Meta
-
-	Writers cell.Writers `json:",omitzero"`
 }
 
 // Open opens the store in a folder, or creates it.
@@ -379,21 +377,16 @@ func readState(r pebble.Reader, id cell.RangeID) (state State, held bool, err er
 	}
 	fields := codec.NewReader(applied)
 	state.Index, state.Term, state.Meta = fields.Uint(), fields.Uint(), eval.ReadMeta(fields)
-	state.Writers.Count = fields.Uint()
-	if state.Writers.Count > 0 {
-		state.Writers.Term = fields.Uint()
-		state.Writers.Names = fields.Bytes()
+	if writers := fields.Uint(); writers > 0 { // Earlier versions named the leaders that had written.
+		fields.Uint()
+		fields.Bytes()
 	}
 	return state, true, corrupt(fields.Finish())
 }
 
 func encodeApplied(state *State) []byte {
 	b := eval.AppendMeta(codec.AppendUint(codec.AppendUint(nil, state.Index), state.Term), state.Meta)
-	b = codec.AppendUint(b, state.Writers.Count)
-	if state.Writers.Count > 0 {
-		b = codec.AppendBytes(codec.AppendUint(b, state.Writers.Term), state.Writers.Names)
-	}
-	return b
+	return codec.AppendUint(b, 0) // See readState.
 }
 
 func encodeRange(r cell.Range) []byte {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
@@ -25,11 +26,10 @@ func TestFormatIsStable(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	defer r.close()
 	state := State{Range: cell.NewRange(2, keyspace.Whole(3), []cell.NodeID{1}), Term: 1}
-	state.Writers = cell.Writers{Count: 2, Names: []byte("abcdefgh"), Term: 1}
 	e := filling("v", 0xff)
 	e.Retries = append(e.Retries, eval.Retry{Position: 0xff, ID: kv.RequestID{Session: 2, Seq: 3}, Record: []byte("v")})
 	r.apply(&state, e)
-	const want = `010000000000000002="\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x01\babcdefgh"
+	const want = `010000000000000002="\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 020000000000000002="{\"id\":2,\"bounds\":{\"table\":3,\"first\":0,\"last\":18446744073709551615},\"generation\":1,\"replicas\":[{\"id\":4294967297,\"role\":\"voter\"}]}"
 100000000300000000000000ffff="\b\nv"
 110000000300000000000000ffff="\n"
@@ -38,6 +38,20 @@ func TestFormatIsStable(t *testing.T) {
 `
 	if got := r.dump(); got != want {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+}
+
+func TestAnAppliedStateThatNamesPastLeadersIsRead(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	defer r.close()
+	state := State{Range: cell.NewRange(2, keyspace.Whole(3), []cell.NodeID{1}), Term: 1}
+	r.apply(&state, filling("v", 0xff))
+	const stored = "\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x01\babcdefgh"
+	if err := errors.Join(r.Flush(), r.db.Set(rangeKey(sectionApplied, 2), []byte(stored), pebble.NoSync)); err != nil {
+		t.Fatal(err)
+	}
+	if got, held, err := readState(r.db, 2); err != nil || !held || got.Index != 1 || got.Term != 1 {
+		t.Errorf("read %+v, %v", got, err)
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +16,8 @@ import (
 const drainTimeout = 24 * time.Hour
 
 func (a *app) nodeCommand() *cobra.Command {
-	return noun("node", "Run, restart, drain and remove nodes", a.runCommand(), a.nodeWaitCommand(), a.drainCommand(), a.removeCommand(), a.trustCommand())
+	return noun("node", "Run, restart, drain and remove nodes", a.runCommand(), a.nodeWaitCommand(), a.drainCommand(), a.removeCommand(), a.trustCommand(),
+		a.nodeSalvageCommand())
 }
 
 func (a *app) drainCommand() *cobra.Command {
@@ -149,66 +148,4 @@ func (a *app) retire(name string) error {
 		return err
 	}
 	return fleet.Retire(name)
-}
-
-func (a *app) trustCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "trust NODE --accept-loss", Short: "DANGEROUS: let a restarted node vote without proof that its disk is current",
-		Long: `A restarted node waits for its peers to show that its disk is not an old copy.
-If those peers are gone for good, its ranges wait for ever. This command ends
-the wait. If the disk is old after all, acknowledged writes are lost.`,
-		Args: cobra.ExactArgs(1),
-	}
-	accept := cmd.Flags().Bool("accept-loss", false, "accept that acknowledged writes may be lost")
-	dryRun := cmd.Flags().Bool("dry-run", false, "only show which waits this would end")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return cannot("trust the disk of "+args[0], a.askAbout(cmd.Context(), args[0], func(ctx context.Context, node contact) error {
-			return a.trust(ctx, node, args[0], *accept, *dryRun)
-		}))
-	}
-	return cmd
-}
-
-func (a *app) trust(ctx context.Context, via contact, name string, accept, dryRun bool) error {
-	node, ok := findNode(via.status, name)
-	if !ok {
-		return fail(exitFailed, "unknown_node", "the cell has no node %q", name)
-	}
-	target := adminapi.Client{Addr: node.Addr, Token: via.Token}
-	req := adminapi.TrustRequest{Node: name, CellID: via.status.Cells[0].ID}
-	waiting, err := target.Waits(ctx, req)
-	if err != nil {
-		return err
-	}
-	object := fields{"node": name, "trusted": accept && !dryRun, "waiting": list(waiting)}
-	if dryRun {
-		lines := []string{"Nothing was changed. " + name + " has " + count(len(waiting), "waiting replica") + "."}
-		for _, problem := range waiting {
-			lines = append(lines, "  "+problem.Message)
-		}
-		return a.say(object, "%s", strings.Join(lines, "\n"))
-	}
-	if !accept {
-		return fail(exitRefused, "loss_not_accepted", "if the disk of %s is an old copy, trusting it loses acknowledged writes", name).
-			advise("Bring back the nodes that --dry-run names, or if they are gone for good, add --accept-loss.")
-	}
-	if err := target.Trust(ctx, req); err != nil {
-		return err
-	}
-	if lost := withNoCopy(waiting, via.status); len(lost) > 0 {
-		return fail(exitFailed, "no_copy", "%s now trusts its disk, but no running node has a copy of range %s", name, strings.Join(lost, ", ")).
-			advise("No trust can bring those back. Put a disk back, or fail the cell over, or restore a backup into a new cell.")
-	}
-	return a.say(object, "%s now trusts its disk. If that disk was old, acknowledged writes have been lost.", name)
-}
-
-// withNoCopy returns the ranges that a node waits for in vain, going by the status of its cell.
-func withNoCopy(waiting []adminapi.Problem, status adminapi.Status) (ranges []string) {
-	for _, p := range status.Problems {
-		inCell := p.Cell == "" || p.Cell == status.Cells[0].Name
-		if p.NoCopy && inCell && slices.ContainsFunc(waiting, func(wait adminapi.Problem) bool { return wait.Range == p.Range }) {
-			ranges = append(ranges, strconv.FormatUint(p.Range, 10))
-		}
-	}
-	return ranges
 }

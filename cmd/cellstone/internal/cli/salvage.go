@@ -106,7 +106,12 @@ func (a *app) printSalvage(all adminapi.SalvagePage) error {
 			"be new, if its clocks went back with its disks or had once run ahead, or if this cell is an old home that " +
 			"was restored. So check each one.")
 	}
-	result := fields{"writes": droppedFields(all.Writes), "partial": all.Partial, "uncertain": all.Uncertain}
+	return a.printDropped(all, fields{})
+}
+
+// printDropped prints a salvage. As JSON, that is added to the fields of result.
+func (a *app) printDropped(all adminapi.SalvagePage, result fields) error {
+	result["writes"], result["partial"], result["uncertain"] = droppedFields(all.Writes), all.Partial, all.Uncertain
 	if len(all.MaybeDeleted) > 0 {
 		result["maybe_deleted"] = droppedFields(all.MaybeDeleted)
 	}

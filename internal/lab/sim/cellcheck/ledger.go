@@ -53,6 +53,13 @@ type Request struct {
 // must be of one Family.
 func (l *Ledger) Open(command kv.Command) *Request { return &Request{Command: command, ledger: l} }
 
+// Len returns how many entries the record has so far.
+func (l *Ledger) Len() int { return len(l.entries) }
+
+// GiveUp removes the entries between two values of Len, because an operator has chosen a history without them.
+// The history that is left must still be linearizable.
+func (l *Ledger) GiveUp(from, to int) { l.entries = slices.Delete(l.entries, from, to) }
+
 // An Attempt is one arrival of a request at a node.
 type Attempt struct {
 	ledger *Ledger

@@ -1,0 +1,153 @@
+//go:build e2e
+
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A rivalry is a range whose only copies are on a learner and on one voter's old disk.
+type rivalry struct {
+	shell
+	id, tag        string
+	learner, voter string
+	copies         []object // As status lists them.
+}
+
+// pickRangeBesideMetadata returns a range that has a voter outside the metadata range, and a tag in it. The metadata
+// range then keeps its majority if all three disks are lost.
+func (sh shell) pickRangeBesideMetadata() (id, tag string) {
+	var metadata []any
+	sh.eventually("the metadata range has five voters", func() bool {
+		sh.awaitSettled()
+		metadata = sh.ok("ranges").list("ranges")[0]["replicas"].([]any)
+		return len(metadata) == 5
+	})
+	table := sh.table("default")
+	for i := 0; ; i++ {
+		tag = fmt.Sprintf("{%d}", i)
+		r, err := table.Locate(sh.t.Context(), tag)
+		sh.must(err)
+		if slices.ContainsFunc(r.Replicas, func(node string) bool { return !slices.Contains(metadata, any(node)) }) {
+			return fmt.Sprint(r.ID), tag
+		}
+	}
+}
+
+func (r *rivalry) described() object {
+	ranges := r.ok("ranges").list("ranges")
+	return ranges[slices.IndexFunc(ranges, func(o object) bool { return fmt.Sprint(o["id"]) == r.id })]
+}
+
+// newRivalry stops a move while its snapshot is on its way, which the ballast makes take several seconds.
+func newRivalry(t *testing.T) *rivalry {
+	r := &rivalry{shell: newFleet(t, "--nodes=6", "--batch=0",
+		"--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1", "--node-flag=--snapshot-rate=1MiB")}
+	r.id, r.tag = r.pickRangeBesideMetadata()
+	table, ballast := r.table("default"), make([]byte, 32<<10)
+	for i := range 256 {
+		rand.Read(ballast)
+		_, err := table.Put(t.Context(), fmt.Sprint(r.tag, "/ballast/", i), ballast)
+		r.must(err)
+	}
+	r.ok("put", r.tag+"/changed", "old")
+	r.awaitSettled()
+	before := r.described()
+	r.voter = before["leader"].(string)
+	var others []string
+	for _, node := range before["replicas"].([]any) {
+		if node != r.voter {
+			others = append(others, node.(string))
+		}
+	}
+	r.ok("dev", "save-disk", r.voter)
+	r.ok("put", r.tag+"/changed", "new")
+	r.ok("put", r.tag+"/added", "new")
+
+	r.ok("node", "drain", others[0], "--detach")
+	r.eventually("the range has a learner", func() bool {
+		learners, _ := r.described()["learners"].([]any)
+		if len(learners) > 0 {
+			r.learner = learners[0].(string)
+		}
+		return len(learners) > 0
+	})
+	r.dev("kill " + strings.Join(others, " "))
+	r.eventually("the learner has its copy", func() bool {
+		return r.run("node", "trust", r.learner, "--adopt", "--range="+r.id, "--dry-run").exit == 0
+	})
+	r.dev("kill "+r.voter, "restore-disk "+r.voter, "wipe "+strings.Join(others, " "), "restart "+r.voter+" "+strings.Join(others, " "))
+	r.insist("node", "drain", others[0], "--cancel")
+	r.eventually("status lists both copies", func() bool {
+		r.copies = nil
+		for _, p := range r.run("status").list("problems") {
+			copies, _ := p["copies"].([]any)
+			for _, c := range copies {
+				if fmt.Sprint(p["range"]) == r.id {
+					r.copies = append(r.copies, c.(map[string]any))
+				}
+			}
+		}
+		return len(r.copies) == 2
+	})
+	return r
+}
+
+// choose runs the commands that status gives for a node's copy.
+func (r *rivalry) choose(node string) {
+	chosen := r.copies[slices.IndexFunc(r.copies, func(c object) bool { return c["node"] == node })]
+	for _, command := range chosen["commands"].([]any) {
+		args := strings.Fields(command.(string))[1:]
+		r.run(args...).fails(3, "loss_not_accepted")
+		r.ok(append(args, "--accept-loss")...)
+	}
+}
+
+// expectSalvage requires that a node keeps just some writes, across a restart, until they are forgotten.
+func (r *rivalry) expectSalvage(node string, want ...string) {
+	advice := "cellstone node salvage " + node
+	r.eventually("status lists the checkpoint", func() bool { return strings.Contains(r.text("status").stdout, advice) })
+	r.dev("kill "+node, "restart "+node)
+	for _, flags := range [][]string{nil, {"--forget"}} {
+		var listed []string
+		for _, w := range r.insist(append([]string{"node", "salvage", node}, flags...)...).list("writes") {
+			if w["table"] == "default" {
+				listed = append(listed, fmt.Sprint(strings.TrimPrefix(w["key"].(string), r.tag), "=", w["value"]))
+			}
+		}
+		if !slices.Equal(listed, want) {
+			r.t.Fatalf("the salvage of %s lists %.200q, and should list %q", node, listed, want)
+		}
+	}
+	r.ok("node", "salvage", node).has(`{"writes": [], "checkpoints": [], "uncertain": false}`)
+	r.eventually("status lists it no more", func() bool { return !strings.Contains(r.text("status").stdout, advice) })
+}
+
+func TestAnAdoptedLearnerReplacesAVoterWhoseRowsCanBeSalvaged(t *testing.T) {
+	t.Parallel()
+	r := newRivalry(t)
+	r.run("node", "trust", r.voter, "--adopt", "--range="+r.id, "--accept-loss").fails(3, "nothing_to_adopt")
+	r.run("node", "trust", r.learner, "--range="+r.id, "--accept-loss").fails(2, "bad_usage")
+	r.choose(r.learner)
+	r.insist("get", r.tag+"/changed").has(`{"value": "new"}`)
+	r.ok("get", r.tag+"/added").has(`{"value": "new"}`)
+
+	if all := r.insist("node", "salvage", r.voter, "--all").list("writes"); len(all) != 257 {
+		t.Errorf("--all lists %d rows", len(all))
+	}
+	r.run("node", "salvage", r.voter, "--checkpoint=../store/000001", "--forget", "--accept-loss").fails(1, "unknown_checkpoint")
+	r.expectSalvage(r.voter, "/changed=old")
+}
+
+func TestTheWritesOfALearnerThatIsNotAdoptedCanBeSalvaged(t *testing.T) {
+	t.Parallel()
+	r := newRivalry(t)
+	r.ok("node", "trust", r.learner, "--accept-loss") // Without --adopt, that chooses nothing.
+	r.choose(r.voter)
+	r.insist("get", r.tag+"/changed").has(`{"value": "old"}`)
+	r.expectSalvage(r.learner, "/added=new", "/changed=new")
+}
