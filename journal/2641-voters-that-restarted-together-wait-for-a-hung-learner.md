@@ -1,7 +1,7 @@
 # Voters that restarted together wait for a hung learner
 
 - Bug: review-2641
-- Status: open
+- Status: fixed
 - What happened: All three voters of a range lost power when only a learner had stored the last entry. The learner's disk hung, and its node was trusted needlessly. The voters restarted, one stopped again, and the other two elected no leader in 40 s.
 - Test: `TestStoryVotersThatRestartedTogetherDoNotWaitForAHungLearner` in `internal/lab/sim`
 - Found by a random generator: no
@@ -20,3 +20,7 @@ Suppose instead that the last entry was acknowledged, and that the voters then w
 The operator has then trusted the learner to save that write, and voters that went on would give it up. `TestStoryVotersThatRestartedTogetherWaitForALearnerWhoseDiskStalls` tells that story.
 
 A trial let voters that are not intact pass over a hung learner too. It lost the write in that story, and was not kept. Only the operator knows which of the two has happened.
+
+## The fix
+
+The guess is gone. A plain trust never makes a learner stand, and voters always yield to one that the operator has adopted; see [3020](3020-only-an-operator-chooses-a-learners-copy.md).

@@ -1,7 +1,7 @@
 # Old disks that have a dropped write refuse a learner
 
 - Bug: review-2842
-- Status: open
+- Status: fixed
 - What happened: All three voters of a range went back to old disks, which had a write that the range had since dropped. A learner had five later writes. Status did not name it, and the trust that it advised gave those writes up.
 - Test: `TestStoryAWriteThatWasNeverAcknowledgedDoesNotOutweighALearner` and `TestStoryALearnerKeepsItsWritesThoughARestoreOfTheVotersIsUndone` in `internal/lab/sim`
 - Found by a random generator: no
@@ -27,3 +27,7 @@ In the second story no rule can do better. The voters and the learner each have 
 The first story could be told apart if a leader's name came from a random number in the entry that opens its term, since both histories have that entry. That changes the log's format and every election, and was not built.
 
 The fix of 2540 was kept, because its bug was the worse. That erased writes which every voter had, and which clients had seen after the restore. This one gives up writes that the restore of every voter had already taken away, unless a learner happened to have them.
+
+## The fix
+
+The guess is gone. A plain trust never makes a learner stand, and voters always yield to one that the operator has adopted; see [3020](3020-only-an-operator-chooses-a-learners-copy.md).

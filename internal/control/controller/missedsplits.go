@@ -84,7 +84,9 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 		if p.ID != part.ID && source.trusted == nil && c.ranges.leaderOf(now, source) != 0 {
 			continue // Its leader has the later splits, and will pass them on.
 		}
-		learnerHoldsPart := func(s survivingCopy) bool { return isLearnerIn(&s.Range, s.node) && s.Range.Bounds.Overlaps(part.Bounds) }
+		learnerHoldsPart := func(s survivingCopy) bool {
+			return isLearnerIn(&s.Range, s.node) && s.Range.Bounds.Overlaps(part.Bounds)
+		}
 		if c.votersArePresent(now, &source.newest) && slices.ContainsFunc(c.copiesOf(now, p.ID), learnerHoldsPart) {
 			return true, nil
 		}

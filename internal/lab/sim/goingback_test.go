@@ -60,11 +60,22 @@ func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
 	})
 }
 
-func runGoingBack(seed uint64, trace io.Writer) Outcome {
+func TestAdoptionInFleetSeeds(t *testing.T) {
+	leaveToFullRun(t)
+	run := func(seed uint64, trace io.Writer) Outcome { return playGoingBack(seed, trace, true) }
+	sweep(t, run, seedsToRun(quickGoingBackSeeds/2), 0, nil)
+}
+
+func runGoingBack(seed uint64, trace io.Writer) Outcome { return playGoingBack(seed, trace, false) }
+
+func playGoingBack(seed uint64, trace io.Writer, adopts bool) Outcome {
 	w := newWorld(seed, trace)
 	settings := plainFleet()
 	settings.cells = pick(w.dice, 2, 3)
 	settings.cell.nodes = pick(w.dice, 3, 6)
+	if adopts {
+		settings.cell.nodes = 6 // A learner needs a spare node.
+	}
 	settings.farDelay = pick(w.dice, 2*ms, 40*ms, 100*ms)
 	settings.unruliness = pick(w.dice, 0, 0, 0.02)
 	return playFleet(w, settings, func(g *globe) {
@@ -82,7 +93,9 @@ func runGoingBack(seed uint64, trace io.Writer) Outcome {
 
 		meddle()
 		var goBack func()
-		if victim.buryRanges(); g.chance(0.5) {
+		if victim.buryRanges(); adopts {
+			goBack = victim.prepareAdoption()
+		} else if g.chance(0.5) {
 			goBack = victim.prepareRestore()
 		} else {
 			goBack = victim.prepareTrust(pick(g.dice, victim.ranges.all[1:]...))
@@ -135,6 +148,36 @@ func (s *site) prepareTrust(h *history, untrusted ...*machine) (goBack func()) {
 						m.process.post(m.process.host.Trust)
 					}
 				}
+				s.unguided = false
+			})
+		}
+	}
+}
+
+// prepareAdoption stops a learner of some range once it has its snapshot. It returns the function that takes two of the
+// voters' disks, and has an operator adopt the learner's copy, although the third voter's is later.
+func (s *site) prepareAdoption() (goBack func()) {
+	s.unguided = true
+	st := &stage{site: s, meddler: newMeddler(s)}
+	h := pick(s.dice, s.ranges.all[1:]...)
+	voters := st.holders(h)[:3]
+	learner := pick(s.dice, s.besides(st.holders(h)...)...)
+	isFreed := func() bool { return s.latest.Abandons(h.Bounds) } // By a drain. The adoption then finds no learner.
+	st.command(h, moveTo(voters[0], voters[1], learner), func() bool { return isFreed() || learner.replicas()[h.ID].Applied > 0 })
+	learner.process.guard(func() { learner.process.chores.finishWrite() })
+	learner.kill()
+	return func() {
+		s.globe.cellWentBack = true
+		for _, m := range voters[1:] {
+			m.wipe()
+			m.boots += 2 // No frame of the lost future gets through.
+		}
+		s.forgetHistory()
+		s.calm()
+		s.after(3*time.Second, func() { learner.adopt(h.ID) })
+		for _, delay := range []time.Duration{5 * time.Second, 8 * time.Second} {
+			s.after(delay, func() {
+				st.trustAsChosen(s.machines...)
 				s.unguided = false
 			})
 		}

@@ -32,6 +32,8 @@ var simulations = []simulation{
 	{"job-simulation", "TestJobSeeds", 8},
 	{"fleet-job-simulation", "TestFleetJobSeeds", 2},
 	{"going-back-simulation", "TestGoingBackSeeds", 5},
+	{"adoption-simulation", "TestAdoptionInFleetSeeds", 3},
+	{"rival-simulation", "TestRivalSeeds", 5},
 	{"recovery-simulation", "TestRecoverySeeds", 4},
 	{"reunion-simulation", "TestReunionSeeds", 10},
 	{"former-voter-simulation", "TestOldFormerVoterSeeds", 10},
