@@ -36,7 +36,7 @@ func patient(t *testing.T) context.Context {
 
 // The nodes have no race detector, because there are 21 in each fleet and other tests run the same code with it.
 func TestReleasedFoldersOpenWhole(t *testing.T) {
-	for _, name := range []string{"cell", "fleet", "restored", "set-aside"} {
+	for _, name := range []string{"cell", "fleet", "restored", "set-aside", "lost-cell"} {
 		t.Run(name, func(t *testing.T) {
 			testjob.Separate(t)
 			t.Parallel()

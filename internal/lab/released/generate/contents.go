@@ -147,6 +147,39 @@ func (r *recorder) addJobs() {
 	r.expect(eventually("a service", 0, service, command("job status service")))
 }
 
+// everyField has no tasks, so nothing is fetched. A later version may refuse its odd mode in a new job, but must still
+// read it in a stored one.
+const everyField = `
+name: every-field
+kind: service
+count: 0
+command: ./shop --quiet
+env: {EMPTY: "", COLOR: blue}
+files:
+  - {source: "http://127.46.0.1:4600/shop", sha256: 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08, mode: "0457", to: bin/}
+cpu: 0.5
+memory: 20000000
+tables: {read: [default], write: []}
+priority: 0
+pool: checkout
+region: east
+spread: [domains, cells]
+ports: [http, admin]
+health: {http: /health, port: admin}
+update: {parallel: 2, settle: 1500ms}
+grace: 0s
+`
+
+func (r *recorder) addJobSpecs() {
+	file := filepath.Join(r.work, "job.yaml")
+	check(os.WriteFile(file, []byte(everyField), 0o600))
+	r.do("job run %s", file)
+	r.record("a job with every field", jobFields+" tables", "job status every-field")
+	const submit = "job run --name repeated --service --count 0 --cpu 0.1 --memory 64MiB --port web -- sleep 1000000"
+	r.do(submit)
+	r.record("a job that is submitted again is not updated", "change", submit)
+}
+
 func (r *recorder) addLoans() {
 	const fields = "name id state from to grace_ms began ends nodes lent"
 	r.do("loan create past --nodes 1 --for 1h --grace 1s --wait")

@@ -28,6 +28,7 @@ var scenarios = map[string]struct {
 	"cell":        {release, 1, loneCell},
 	"fleet":       {release, 2, busyFleet},
 	"restored":    {release, 3, restoredCell},
+	"lost-cell":   {release, 5, lostCell},
 	"pre-release": {preRelease, 4, preReleaseCell},
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/lab/localfleet"
 	"github.com/cellstone/cellstone/internal/lab/released"
 )
 
@@ -198,6 +199,34 @@ func sameShard(other, prefix string) string {
 			return name
 		}
 	}
+}
+
+// lostCell is a fleet that has failed a cell over and forgotten it. That cell's disks are not in the fixture.
+func lostCell(r *recorder) {
+	r.up(fleetFlags)
+	r.fill("default", 1)
+	r.addJobs()
+	r.do("put %s kept --wait-remote", r.keyIn("north-1", "default", "last"))
+	r.do("dev kill --machine north-1")
+	r.do("cell failover north-1 --max-loss 5m")
+	r.do("cell forget north-1 --accept-loss")
+	fleet := must(localfleet.Open(r.Dir))
+	for _, node := range must(fleet.Nodes("north-1")) {
+		check(os.RemoveAll(node.DataDir))
+	}
+	check(fleet.Retire("north-1"))
+	settled := eventually("the fleet settles", 0, object{"settled": true}, command("status"))
+	r.await(settled)
+	r.fill("default", 2)
+
+	// The released version did not record that a cell was forgotten, so docs/upgrade.md has the operator say it again.
+	r.fixture.Checks = nil
+	r.expect(now("the step of the upgrade", 0, object{}, command("cell forget north-1 --accept-loss")))
+	r.recordKeys(keyFields, "default")
+	r.addJobSpecs()
+	r.record("a job that has succeeded, and must not run again", jobFields, "job status succeeded")
+	r.expect(eventually("a service", 0, r.do("job wait service").only(jobFields+" counts"), command("job status service")), settled)
+	r.save("lost-cell", storedRows)
 }
 
 // preReleaseCell leaves a backup, which must be restored, and one node's folder, which must be refused.
