@@ -36,18 +36,12 @@ const (
 // That is several rations, so followers that fall behind while all disks are depleted can still catch up.
 const farBehind = 1 << 20
 
-// These mark a MsgApp. Raft gives the context of that message no meaning.
-var (
-	neededContext    = []byte{1}
-	farBehindContext = []byte{2} // The entries are needed, but many more must follow before the follower is of use.
-)
-
 // Needed reports whether the leader that sent some entries needs them stored even on an exhausted disk.
-func Needed(m *pb.Message) bool { return len(m.GetContext()) > 0 }
+func Needed(m *pb.Message) bool { return markNeeded.isOn(m) }
 
 // FarBehind reports whether needed entries leave their follower far behind. A depleted follower drops those. If it used up
 // its reserve on them, it could neither vote nor answer a restarted peer, which may be all that the range lacks. See journal/2741.
-func FarBehind(m *pb.Message) bool { return bytes.Equal(m.GetContext(), farBehindContext) }
+func FarBehind(m *pb.Message) bool { return markFarBehind.isOn(m) }
 
 // A commitWatch times the commits of a range.
 type commitWatch struct {
@@ -119,9 +113,9 @@ func (t *tenure) markIfNeeded(m *pb.Message) {
 	if committed && !slices.ContainsFunc(r.state.Range.Voters(), hasFailed) {
 		return
 	}
-	m.Context = neededContext
+	markNeeded.putOn(m)
 	if r.log.Weight(last) > r.log.Weight(m.GetCommit())+farBehind {
-		m.Context = farBehindContext
+		markFarBehind.putOn(m)
 	}
 }
 
