@@ -42,7 +42,7 @@ Each of these has a test that fails without its fix.
 | --- | --- | --- |
 | Renewing every lease on record | A batch machine that outlived the restore had finished a lease, and was ordered to start it again under the same epoch. | A lease from before the reopening is renewed only while its node reports it. Until then it gets no permit either. |
 | Leaving owed tasks out of an answer | The remote shard may take such a task back, while the head runs it too. | It counts as still in that shard, one hop earlier. |
-| Taking any record with more hops | With no restore at all, a shard can take hops that a failover then undoes, and ignore the task's real return. | A record is taken only if the task is not where it was thought to be, or is here. |
+| Taking any record with more hops | With no restore at all, a shard can take hops that a failover then undoes, and ignore the task's real return. | A task counts the hops that its holder added by taking it back, and an answer leaves those out. We first only skipped a record that named the same shard, which still lost the task after a restore and such a failover. |
 | Asking only about the jobs that the shard has | A job that was submitted after the copy ran on with no head, and could not be stopped. | A shard asks what the others share with it, and also by name. |
 | Numbering a change as the next revision | A forgotten revision with a higher number overruled a stop that had just been accepted. | A revision made during the wait is at least the time. |
 | Believing the stored silences | If only the metadata range went back, a live node's lease was taken to have run out. | A cold scheduler discards them, before its range can become warm. |
@@ -53,5 +53,3 @@ Two more were found on the way. A job with `spread: cells` that arrived during a
 
 After a cold start, no task starts for 14.2 s, even of a new job: a restore can forget a job whose acceptance was never answered, and whose tasks still run. A rolling update and the end of a job wait too, and the cell offers others no room.
 A cell that stands alone does not wait, since it has no witness.
-
-A remote shard can add hops that its standby lacks. If the head takes those after a restore of both its copies, and that remote shard is then failed over within its lag, the task's return is ignored, and it does not run. We did not close that, since it would make every answer wait for a standby.

@@ -81,6 +81,14 @@ func TestAColdStartDelaysNewStartsByOneLeaseWhateverBefallsTheSchedulers(t *test
 	}
 }
 
+func TestASchedulerThatOutlivesAColdStartOfItsJobsWaitsToo(t *testing.T) {
+	s := newFleetStory(t, 1, 1)
+	s.expect(t, "no_scheduler", "reopen east", webService)
+	s.play("pass 1s", webService)
+	s.mustBeQuiet(t, "pass 12s")
+	s.expect(t, "web/0 starts on e1", "pass 3s")
+}
+
 func TestAJobThatIsSubmittedDuringTheWaitIsSpreadOverCells(t *testing.T) {
 	s := newFleetStory(t, 1, 3)
 	s.play("reopen east", "kill-leader east", "pass 2s")

@@ -152,6 +152,7 @@ func (d *Docket) Recall(parcel Parcel) {
 	for t := range d.passed(parcel) {
 		if next := t.Task; t.recallable() {
 			next.In, next.Hops, next.Owed = t.part.place(), t.Hops+1, false
+			next.Recalled += 2
 			t.set(next)
 			t.reconcile()
 			t.part.conclude() // A job that is stopping may have been waiting for this task alone.
@@ -229,6 +230,7 @@ func (p *part) receive(tasks []Passed) {
 	for _, passed := range tasks {
 		p.grow(passed.Index + 1)
 		if t := p.tasks[passed.Index]; passed.Hops > t.Hops {
+			passed.Recalled = 0
 			passed.Owed, t.notBefore = false, p.docket.board.now+passed.Wait+passed.Wait/10
 			// The wait is not stored, and the ledger outlasts a docket that is closed and opened again.
 			t.board().permits.Note(t.id(), passed.Wait, t.board().now)

@@ -158,6 +158,9 @@ func (t *task) recordFor(asker DocketID) Passed {
 	if t.Owed { // It may yet be taken back, so it counts as here. Its delivery has more hops, and so overrules this.
 		passed.In, passed.Hops, passed.Owed, passed.Unsent = t.part.place(), t.Hops-1, false, UnsentMark{}
 	}
+	if passed.In == t.part.place() { // A failover may undo its recalls, and the asker would then ignore its next delivery.
+		passed.Hops -= t.Recalled
+	}
 	if passed.State == leased { // Only its own shard has the lease.
 		passed.State = queued
 	}
@@ -206,8 +209,7 @@ func (p *part) mergeTasks(tasks []Passed) {
 	var later []Passed
 	for _, passed := range tasks {
 		p.grow(passed.Index + 1)
-		// A shard adds hops to a task that it holds whenever it takes it back, and a failover may undo that. The task's
-		// return would then be ignored here. So those hops are taken only if the task is not where it was thought to be.
+		// Its hops do not matter while it is in the same other place.
 		t := p.tasks[passed.Index]
 		if passed.Hops > t.Hops && (passed.In != t.In || t.here()) {
 			t.dropLease()

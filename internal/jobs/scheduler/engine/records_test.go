@@ -78,7 +78,6 @@ func TestARestoredHeadGetsBackEveryJobAndTaskInPagesThatFitAMessage(t *testing.T
 	}
 }
 
-// A failover of the remote shard could undo the hops that it added, and the head would then ignore the task's return.
 func TestAMergeTakesNothingIfNothingHasGoneBack(t *testing.T) {
 	head, remote := reopen(t, nil, 1, 0), newRemoteShard(t)
 	head.docket.Submit(specOf("shop", cell.PoolBatch, 4))
@@ -120,5 +119,25 @@ func TestARestoredHeadLeavesATaskToARemoteShardThatMayYetTakeItBack(t *testing.T
 	}
 	if deliverAll(remote, restored); !task.here() {
 		t.Error("the head has ignored the delivery")
+	}
+}
+
+func TestARestoredHeadTakesATaskBackFromARemoteShardWhoseFailoverUndidARecall(t *testing.T) {
+	head, remote := reopen(t, nil, 1, 0), newRemoteShard(t)
+	head.docket.Submit(specOf("shop", cell.PoolBatch, 1))
+	backup := rowsOf(head.docket)
+	head.docket.Deal("shop", []string{"west-1"}, toDocket(2))
+	deliverAll(head.docket, remote)
+	copied := rowsOf(remote)
+	remote.parts["shop"].tasks[0].pass(0)
+	remote.Recall(remote.ParcelFor(1))
+
+	restored, _ := New("east-1", "east", nil, 0).Open(1, 1, 2, backup)
+	restored.mergeFrom(t, remote.board)
+	promoted, _ := New("north-1", "north", nil, 0).Open(2, 2, 1, copied)
+	promoted.TakeOver(Release{SpanEpoch: 1})
+	promoted.parts["shop"].tasks[0].pass(0)
+	if deliverAll(promoted, restored); !restored.parts["shop"].tasks[0].here() {
+		t.Error("the head has ignored the delivery, so no shard has the task")
 	}
 }

@@ -20,6 +20,9 @@ type Task struct {
 	Hops int      `json:"hops,omitempty"`
 	Owed bool     `json:"owed,omitempty"` // In has yet to say that it has this record.
 
+	// Recalled is how many of the Hops its holder has added, since it arrived, by passing it on and taking it back.
+	Recalled int `json:"recalled,omitempty"`
+
 	// Unsent is set only on a lost task that is Owed, and is never sent to another docket. See unsent.go.
 	Unsent UnsentMark `json:"unsent,omitzero"`
 
