@@ -1,7 +1,7 @@
 # Fresh counters are refused on a Redis connection that always has megabytes waiting
 
 - Bug: review-1185
-- Status: partly fixed
+- Status: fixed; the rest is in [3133](3133-dating-commands-on-a-full-socket.md)
 - What happened: With six requests of 600 KiB always in flight on one connection, an INCR was refused as late 145 ms after it was sent, though the timeout was 2 s.
 - Test: `TestHoldingRepliesBackGivesABusyConnectionANewDate` in `internal/server/redis`
 - Found by a random generator: no

@@ -25,7 +25,8 @@ import (
 	"github.com/cellstone/cellstone/internal/server/redis"
 )
 
-// helloTimeout is how long a new connection has to say what it is.
+// helloTimeout is how long a new connection has to say what it is, once it has begun to. It may be silent for
+// redis.LoginTimeout before that, as one is that a pool has opened ahead of need.
 const helloTimeout = 10 * time.Second
 
 // maxHeaderSize bounds what an HTTP connection can make a node hold before its token is checked.
@@ -102,13 +103,18 @@ func (d *doors) accept(ctx context.Context, listener net.Listener, conns *sync.W
 // Redis's by the first bytes.
 func (d *doors) admit(ctx context.Context, v *visitor, web *handoff) {
 	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
-	v.conn.SetReadDeadline(time.Now().Add(helloTimeout))
+	v.conn.SetReadDeadline(time.Now().Add(redis.LoginTimeout))
 	arrivals := redis.NewArrivals(v.conn)
 	conn, reader, from, err := d.unwrap(ctx, v.conn, meteredInput{arrivals, v})
 	if from.visitor = v; err != nil {
 		return
 	}
-	if first, err := reader.Peek(1); err == nil && first[0] != wire.Magic[0] {
+	first, err := reader.Peek(1)
+	if err != nil {
+		return
+	}
+	conn.SetReadDeadline(time.Now().Add(helloTimeout))
+	if first[0] != wire.Magic[0] {
 		if redis.Opens(reader) {
 			d.serveRedis(conn, reader, arrivals, from)
 		} else {

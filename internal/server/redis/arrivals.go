@@ -139,6 +139,13 @@ func (a *Arrivals) sampleQueue() (caughtUp bool) {
 	return queued == 0
 }
 
+// hasLongQueue reports whether flow control may be holding the client back.
+func (a *Arrivals) hasLongQueue() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return queuedBytes(a.socket) >= a.longQueue
+}
+
 func (a *Arrivals) isSampleDue(now time.Time) bool {
 	return now.Sub(a.samples[len(a.samples)-1].at) >= sampleSpacing
 }

@@ -41,6 +41,10 @@ type conn struct {
 	// overdrawn says that the command's name was kept, though there was no room for it. See afford.
 	overdrawn bool
 
+	// shedding says that the present command is read only to be refused. See deadlock.go.
+	shedding bool
+	deadlock deadlockWatch
+
 	// arrival is when the end of the present command was read from the socket. The commands of a pipeline are read
 	// together, so a wait for the earlier ones counts. It may have been sent as early as sentAfter.
 	arrival   time.Time
@@ -58,6 +62,7 @@ type conn struct {
 func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, meter fairshare.Meter, admit func(access.Grant) bool) *conn {
 	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
 	c.arrivals = arrivals
+	c.deadlock = deadlockWatch{arrivals: arrivals, patience: d.cfg.Timeout / 4}
 	c.pipeline.timeout = d.cfg.Timeout
 	arrivals.startDating(&d.pauses)
 	c.account.open(d.budget, meter)
@@ -66,7 +71,7 @@ func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, met
 }
 
 func (c *conn) serve() {
-	c.socket.SetReadDeadline(time.Now().Add(loginTimeout))
+	c.socket.SetReadDeadline(time.Now().Add(LoginTimeout))
 	defer context.AfterFunc(c.door.open, c.stopReading)()
 	if reply := c.logIn(defaultTable, ""); c.leaving { // A fleet may need no token.
 		c.reply(reply)
@@ -75,7 +80,8 @@ func (c *conn) serve() {
 	var sender sync.WaitGroup
 	sender.Go(func() { c.out.send(c.socket, c.arrivals, c.door.cfg.Timeout) })
 	for read := time.Now(); !c.leaving; {
-		unread := c.out.awaitRoom()
+		var unread time.Duration
+		unread, c.shedding = c.out.awaitRoom(c.isDeadlocked)
 		if unread > 0 {
 			c.arrival = c.arrival.Add(unread)
 			c.arrivals.postpone(unread)
@@ -129,10 +135,14 @@ func (c *conn) commandDeadline(p *plan) *deadline {
 	return c.deadline
 }
 
+// isDeadlocked leaves a stranger to wait, since it may send only a few commands.
+func (c *conn) isDeadlocked() bool { return c.login != nil && c.deadlock.isDeadlocked() }
+
 func (c *conn) stopReading() { c.socket.SetReadDeadline(time.Unix(1, 0)) }
 
 func (c *conn) afford(size int) bool {
 	switch {
+	case c.shedding:
 	case size > client.MaxValueSize:
 		c.skipped = errTooLong
 	case c.txn.held+c.held+size+overhead > maxCommandSize:
@@ -195,7 +205,10 @@ func (c *conn) next() time.Time {
 	if len(words) > 0 {
 		name = strings.ToUpper(words[0])
 	}
+	c.pipeline.isTyped = c.pipeline.isTyped || c.in.WasInline()
 	switch {
+	case c.shedding && (err == nil || errors.Is(err, resp.ErrSkipped)):
+		c.shed(name)
 	case err == nil && (!c.overdrawn || c.needsNoRoom(name)):
 		c.obey(name, words[1:])
 	case err == nil || errors.Is(err, resp.ErrSkipped):
@@ -259,7 +272,11 @@ func (c *conn) start(p plan) {
 	case len(k.units) > 1 && !p.writes():
 		c.answer(c.snapshot(p))
 	default:
-		s := c.newSlot(max(1, len(p.steps), c.held>>12))
+		weight := max(1, len(p.steps), c.held>>12)
+		if c.pipeline.isTypedLoad && !p.isRepeatable() {
+			weight = max(weight, typedLoadWeight)
+		}
+		s := c.newSlot(weight)
 		k.start(func() { c.out.fill(s, k.reply(), k.held) })
 	}
 }

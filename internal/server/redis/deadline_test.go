@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
@@ -214,11 +212,8 @@ func TestACounterThatIsNotLateRunsOnAConnectionThatIsAlwaysBusy(t *testing.T) {
 	keepBusyAndExpectNoRefusal(t, 3, 48<<10, 2*time.Second, 20*time.Second)
 }
 
-// On a busy machine the node cannot always empty the socket in a quarter of this timeout, and then the bug still shows.
+// These requests keep the socket so full that no byte can be dated.
 func TestACounterThatIsNotLateRunsBesideLargeValues(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `refused as late after only`, ByChance: true}) {
-		return
-	}
 	keepBusyAndExpectNoRefusal(t, 6, 600<<10, 2*time.Second, 20*time.Second)
 }
 
@@ -246,9 +241,6 @@ func TestACounterAtTheEndOfASlowPipelineOfLargeValuesIsLate(t *testing.T) {
 
 // This is what redis-cli --pipe sends. It has no timeout for the whole load, and sends nothing again.
 func TestALongLoadOfCountersIsNotRefused(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `counter \d+ of the load was refused`}) {
-		return
-	}
 	const counters = 100_000
 	r := newRig(t, time.Second)
 	c := r.connect(t)
@@ -290,9 +282,13 @@ func watchForPauses(t *testing.T, length time.Duration) (lastPauseEnd func() tim
 // keepBusyAndExpectNoRefusal keeps some requests of a size in flight on one connection. Each ends with a counter.
 // A starved machine can pause this process, and a node must take what comes just after a long pause to be old.
 func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int, timeout, length time.Duration) {
+	keepBusyAt(t, 20*time.Millisecond, callers, size, timeout, length)
+}
+
+func keepBusyAt(t *testing.T, roundTrip time.Duration, callers, size int, timeout, length time.Duration) {
 	r := newRig(t, timeout)
 	c := r.connect(t)
-	r.slowDown(t, 20*time.Millisecond)
+	r.slowDown(t, roundTrip)
 	echo := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s\r\n", size, strings.Repeat("x", size))
 	var sent []time.Time
 	lastPauseEnd := watchForPauses(t, timeout/2)
@@ -309,4 +305,9 @@ func keepBusyAndExpectNoRefusal(t *testing.T, callers, size int, timeout, length
 			t.Fatalf("an INCR was refused as late after only %v: %s", waited, replies[3])
 		}
 	}
+}
+
+// The store cannot work through this socket's commands in a quarter of the timeout. None may be refused before it is late.
+func TestACounterThatIsNotLateRunsBesideLargeValuesAndASlowStore(t *testing.T) {
+	keepBusyAt(t, 300*time.Millisecond, 6, 600<<10, 8*time.Second, 20*time.Second)
 }

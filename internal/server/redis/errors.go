@@ -58,7 +58,7 @@ func reasonOf(err error) *client.Error {
 }
 
 func (d *Door) noteFailure(writes bool, err error) {
-	forwarded.Note(d.cfg.Traffic, writes, err, err == errNoRoom || err == errNoReply || err == errWaitedTooLong)
+	forwarded.Note(d.cfg.Traffic, writes, err, err == errNoRoom || err == errNoReply || err == errWaitedTooLong || err == errUnread)
 }
 
 // as gives a reason another outcome.

@@ -16,7 +16,8 @@ const (
 	// A user's name is a table's. Clients that are given none send this one.
 	defaultTable = "default"
 
-	loginTimeout = time.Minute
+	// LoginTimeout is how long a connection may stay open without a token.
+	LoginTimeout = time.Minute
 
 	// redisVersion is the Redis whose answers the commands give. Clients go by it.
 	redisVersion = "7.0.0"

@@ -41,9 +41,10 @@ type slot struct {
 
 	sentAfter time.Time // The date of its command. The dates of later slots are no earlier.
 
-	filled bool
-	reply  resp.Reply
-	next   *slot
+	filled  bool
+	reply   resp.Reply
+	repeats int // If it is not zero, the slot answers so many commands. See addRepeated.
+	next    *slot
 }
 
 func newOutbox(account *account) *outbox {
@@ -80,18 +81,31 @@ func (o *outbox) fill(s *slot, reply resp.Reply, held int) {
 
 // awaitRoom waits until another command may be read. It returns for how long it waited only for the client to take
 // replies that were ready. That time is the client's own, and does not count toward the deadlines of its commands.
-func (o *outbox) awaitRoom() (unread time.Duration) {
+// It also returns, without room, once isDeadlocked says that the client will take none until more commands are read.
+func (o *outbox) awaitRoom(isDeadlocked func() bool) (unread time.Duration, deadlocked bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.unsent > 0 && (o.running >= window || o.account.tight()) {
-		allReady := o.running == 0
-		began := time.Now()
-		o.eased.Wait()
-		if allReady {
-			unread += time.Since(began)
+	for look := shortestLook; o.unsent > 0 && (o.running >= window || o.account.tight()); {
+		if o.running > 0 {
+			o.eased.Wait()
+			continue
 		}
+		if isDeadlocked() {
+			return unread, true
+		}
+		began, alarm := time.Now(), time.AfterFunc(look, o.ease)
+		o.eased.Wait()
+		alarm.Stop()
+		unread += time.Since(began)
+		look = min(2*look, longestLook)
 	}
-	return unread
+	return unread, false
+}
+
+func (o *outbox) ease() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.eased.Signal()
 }
 
 // awaitIdle waits until no command is at the store.
@@ -125,7 +139,9 @@ func (o *outbox) send(socket net.Conn, arrivals *Arrivals, timeout time.Duration
 		o.holdWhileUndated(s.sentAfter, arrivals, timeout)
 		held := 0
 		for range count {
-			s.reply.Write(w, s.version)
+			for range max(s.repeats, 1) {
+				s.reply.Write(w, s.version)
+			}
 			held, s = held+s.held, s.next
 		}
 		if w.Flush() != nil {
@@ -142,11 +158,12 @@ func (o *outbox) send(socket net.Conn, arrivals *Arrivals, timeout time.Duration
 // then have one date, and would be refused once that is old. Such a client stops sending when the replies stop, and the
 // empty socket gives a new date by the usual rule. One long pipeline does not stop, so it keeps its old date.
 //
-// Replies are held only in the second quarter of their timeout, so none is late for it. They are not held if that would keep
-// the connection from being read. See journal/1185-fresh-counters-beside-large-values.md.
+// Replies are held from an eighth of their timeout to seven eighths, so none is late for it. By then the commands that
+// are left have been refused, which empties the socket however slow the store is, and each of them has really waited.
+// Replies are not held if that would keep the connection from being read. See journal/3133-dating-commands-on-a-full-socket.md.
 func (o *outbox) holdWhileUndated(sentAfter time.Time, arrivals *Arrivals, timeout time.Duration) {
 	for arrivals.undated.Load() && !o.account.tight() && !o.isClosed() {
-		if age := time.Since(sentAfter); age < timeout/4 || age >= timeout/2 {
+		if age := time.Since(sentAfter); age < timeout/8 || age >= timeout-timeout/8 {
 			return
 		}
 		time.Sleep(time.Millisecond)

@@ -6,6 +6,15 @@ import "time"
 // store has answered at least half of them.
 const bulkCommands = 2 * window
 
+const (
+	// typedLoadCommands is bulkCommands for a connection that has sent a line of text.
+	typedLoadCommands = 128
+
+	// typedLoadWeight is the part of a window that such a load's counter takes. They are often all on one tag, where a
+	// whole window takes eight round trips, and the last would be refused on a slow link.
+	typedLoadWeight = 4
+)
+
 // A pipeline decides when the time of a connection's commands begins: when they were sent, or when they were read.
 //
 // A client that times out sends its whole pipeline again. The only defense is to answer all of it in time, if need be
@@ -17,7 +26,8 @@ const bulkCommands = 2 * window
 //     replies flow there is no such danger, since a client that gives up resets the connection, and nothing more is read.
 //
 // The second does not apply to a bulk load, which is a long pipeline that began well, from a client that is no library.
-// The first always does, because an old library cannot be told from a bulk load.
+// The first does, because an old library cannot be told from a bulk load. But no library sends a command as a line of
+// text, so in a bulk load that has one, every command counts from when it is begun.
 // See journal/931-a-busy-redis-connection-has-fresh-counters-refused.md and journal/1180-a-long-pipeline-of-counters.md.
 type pipeline struct {
 	timeout time.Duration
@@ -25,6 +35,9 @@ type pipeline struct {
 	// isLibrary says that the client has sent HELLO or CLIENT. The libraries that retry do so when they connect, and
 	// redis-cli --pipe does not.
 	isLibrary bool
+
+	isTyped     bool // It has sent an inline command.
+	isTypedLoad bool // It has since been taken for a bulk load.
 
 	lastUnrepeatable time.Time // When a command that is unsafe to repeat was last begun.
 	stallEnd         time.Time
@@ -60,7 +73,9 @@ func (p *pipeline) begin(sentAfter, read time.Time, unrepeatable bool, now time.
 	}
 	from := read
 	isBulkLoad := !p.isLibrary && p.timely >= bulkCommands
-	if unrepeatable || sentAfter.Before(p.lastUnrepeatable) || !isBulkLoad && sentAfter.Before(p.stallEnd) {
+	if p.isTypedLoad = p.isTypedLoad || p.isTyped && !p.isLibrary && p.timely >= typedLoadCommands; p.isTypedLoad {
+		from = now
+	} else if unrepeatable || sentAfter.Before(p.lastUnrepeatable) || !isBulkLoad && sentAfter.Before(p.stallEnd) {
 		from = earlier(read, sentAfter)
 	}
 	p.overdue = now.Sub(from) > timeToStart(p.timeout)

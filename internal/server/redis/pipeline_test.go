@@ -9,9 +9,9 @@ import (
 func TestWhichPipelinesMayOutlastTheirTimeout(t *testing.T) {
 	const timeout, long = DefaultTimeout, 100 * bulkCommands
 	for name, tc := range map[string]struct {
-		commands, counters int // The counters come first.
-		library, stalls    bool
-		cutShort           bool
+		commands, counters     int // The counters come first.
+		library, stalls, typed bool
+		cutShort               bool
 	}{
 		"plain writes":                      {commands: 100},
 		"a library's plain writes":          {commands: long, library: true},
@@ -21,10 +21,11 @@ func TestWhichPipelinesMayOutlastTheirTimeout(t *testing.T) {
 		"slow counters":                     {commands: 2 * bulkCommands, counters: 2 * bulkCommands, cutShort: true},
 		"a library's counters":              {commands: long, counters: long, library: true, cutShort: true},
 		"an old library's counters":         {commands: long, counters: long, cutShort: true},
+		"a few typed counters":              {commands: 100, counters: 100, typed: true, cutShort: true},
 		"a bulk load after one counter":     {commands: long, counters: 1, cutShort: true},
 		"a bulk load that survives a stall": {commands: long, stalls: true},
 	} {
-		p := pipeline{timeout: timeout, isLibrary: tc.library}
+		p := pipeline{timeout: timeout, isLibrary: tc.library, isTyped: tc.typed}
 		sent := time.Unix(1000, 0)
 		now := sent
 		for i := range tc.commands {

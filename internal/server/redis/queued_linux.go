@@ -37,6 +37,16 @@ func sinceLastData(socket net.Conn) (age time.Duration) {
 	return age
 }
 
+// deliveredBytes returns how many of the bytes written to a socket its peer has acknowledged, or zero if it cannot tell.
+func deliveredBytes(socket net.Conn) (delivered uint64) {
+	control(socket, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			delivered = info.Bytes_acked
+		}
+	})
+	return delivered
+}
+
 // growReceiveBuffer asks for room for so many bytes, and returns the size of the buffer, or zero if it cannot tell.
 //
 // Linux grows the buffer to hold a socket's low-water mark, and leaves it so when the mark is lowered. SO_RCVBUF would

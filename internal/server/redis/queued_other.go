@@ -13,3 +13,5 @@ func queuedBytes(net.Conn) int { return 0 }
 func growReceiveBuffer(net.Conn, int) int { return 0 }
 
 func sinceLastData(net.Conn) time.Duration { return 0 }
+
+func deliveredBytes(net.Conn) uint64 { return 0 }

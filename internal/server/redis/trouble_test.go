@@ -193,3 +193,10 @@ func TestAWebPageCannotSendCommands(t *testing.T) {
 		t.Errorf("a typed command got %s and %v", reply, err)
 	}
 }
+
+// A pool opens connections ahead of need, and a person takes a while to type.
+func TestANewConnectionMayBeSilentForLongerThanAHelloMayTake(t *testing.T) {
+	c := connect(t, "tcp", cellAddrs(t)[0])
+	time.Sleep(11 * time.Second)
+	c.expect("PING", "+PONG")
+}

@@ -30,8 +30,9 @@ type Reader struct {
 	// Afford is asked before each argument is kept.
 	Afford func(size int) bool
 
-	words []string
-	ahead int // The bytes that were in the buffer when Next was called, less those that it has consumed.
+	words     []string
+	wasInline bool
+	ahead     int // The bytes that were in the buffer when Next was called, less those that it has consumed.
 }
 
 // Next returns the words of a command, of which there is at least one. The
@@ -41,7 +42,7 @@ func (r *Reader) Next() ([]string, error) {
 	r.ahead = r.In.Buffered()
 	for r.words = r.words[:0]; len(r.words) == 0; {
 		line, err := r.line()
-		if err == nil && len(line) > 0 && line[0] == byte(array) {
+		if r.wasInline = len(line) > 0 && line[0] != byte(array); err == nil && len(line) > 0 && !r.wasInline {
 			err = r.array(line)
 		} else if err == nil {
 			err = r.inline(string(line))
@@ -55,6 +56,9 @@ func (r *Reader) Next() ([]string, error) {
 
 // WasBuffered reports whether all of the last command had already been read from the connection when Next was called.
 func (r *Reader) WasBuffered() bool { return r.ahead >= 0 }
+
+// WasInline reports whether the last command was a line of text, as a person types it, and not an array.
+func (r *Reader) WasInline() bool { return r.wasInline }
 
 func (r *Reader) line() ([]byte, error) {
 	line, err := r.In.ReadSlice('\n')
