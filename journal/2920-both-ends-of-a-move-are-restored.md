@@ -1,9 +1,9 @@
 # Both ends of a move are restored, and no salvage lists the old home's writes
 
 - Bug: review-2920
-- Status: partly fixed
+- Status: fixed, by [3000](3000-what-has-lost-its-memory-waits.md), which replaced the fix below
 - What happened: A span moved to its standby, and both cells were then restored to before the move. The old home got leases from the other, and acknowledged writes. Those that had not been copied when the cells learned of the move were lost, and no salvage listed them.
-- Test: `TestStoryAHomeRestoredTogetherWithItsSuccessorKeepsOrListsItsWrites` in `internal/lab/sim`, and for what is left, `TestStoryAHomeRestoredTogetherWithItsSuccessorListsItsWritesThoughItRestarts`, which is expected to fail
+- Test: `TestStoryAHomeRestoredTogetherWithItsSuccessorKeepsOrListsItsWrites` in `internal/lab/sim`, and for what is left, `TestStoryAHomeRestoredTogetherWithItsSuccessorListsItsWritesThoughItRestarts`
 - Found by a random generator: no
 
 [2742](2742-a-restored-home-beside-a-former-standby-loses-writes.md) had left this case by reading, and an independent review reproduced it. After a failover instead of a move, the stories lose nothing.
