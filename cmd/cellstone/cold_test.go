@@ -31,7 +31,8 @@ func (sh shell) awaitProblem(cell, code, phrase string) {
 	})
 }
 
-// expectRefusals puts a key by every protocol. Each must be told that nothing was changed, with a phrase.
+// expectRefusals reads a key by every protocol, and each must be refused with a phrase. It also tries a write, whose outcome
+// is unknown if its time runs out during an attempt.
 func (sh shell) expectRefusals(addr, key, phrase string) {
 	sh.t.Helper()
 	const patience = 3 * time.Second
@@ -41,11 +42,12 @@ func (sh shell) expectRefusals(addr, key, phrase string) {
 			sh.t.Errorf("want a refusal with %q from %s, and got %v", phrase, protocol, err)
 		}
 	}
-	sh.run("put", key, "refused", "--timeout", patience.String()).fails(3, "no_lease").says(phrase)
+	sh.run("put", key, "refused", "--timeout", patience.String()).exits(3, 4).says("no_lease").says(phrase)
+	sh.run("get", key, "--timeout", patience.String()).fails(3, "no_lease").says(phrase)
 
 	ctx, cancel := context.WithTimeout(sh.t.Context(), patience)
 	defer cancel()
-	_, err := sh.table("default").Put(ctx, key, []byte("refused"))
+	_, err := sh.table("default").Get(ctx, key)
 	check("the Go client", err, errors.Is(err, client.ErrRefused))
 
 	transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -57,13 +59,13 @@ func (sh shell) expectRefusals(addr, key, phrase string) {
 		ctx, call := connect.NewClientContext(ctx)
 		call.RequestHeader().Set("Authorization", "Bearer "+sh.fleet().Token())
 		store := cellstonev1connect.NewStoreServiceClient(&http.Client{Transport: transport}, "http://"+addr, protocol)
-		_, err = store.Delete(ctx, &pb.DeleteRequest{Key: key})
-		check(name, err, connect.CodeOf(err) == connect.CodeUnavailable)
+		_, err = store.Get(ctx, &pb.GetRequest{Key: key})
+		check(name, err, connect.CodeOf(err) == connect.CodeAborted)
 	}
 
 	redis := goredis.NewClient(&goredis.Options{Addr: addr, Password: sh.fleet().Token(), ReadTimeout: -1, MaxRetries: -1})
 	defer redis.Close()
-	err = redis.Set(sh.t.Context(), key, "refused", 0).Err()
+	err = redis.Get(sh.t.Context(), key).Err()
 	check("Redis", err, goredis.HasErrorPrefix(err, "REFUSED"))
 }
 
@@ -89,7 +91,6 @@ func TestAColdHomeTellsEveryClientWhomItWaitsFor(t *testing.T) {
 	advice = fmt.Sprintf("run `cellstone cell failover %s` to go on from the standby's copy, or `cellstone cell adopt %[1]s`", home)
 	sh.awaitProblem(home, "went_back", advice)
 	sh.expectRefusals(addr, key, advice)
-	sh.run("get", key, "--timeout=3s").fails(3, "no_lease")
 	sh.ok("cell", "failover", home, "--max-loss=1h", "--accept-unknown-loss")
 	sh.ok("get", key).has(`{"value": "new", "cell": %q}`, standby)
 }
