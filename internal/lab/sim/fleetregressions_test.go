@@ -26,7 +26,8 @@ func TestStoryANewLeaderDoesNotTrustItsRangesTimeForLag(t *testing.T) {
 		sc.home.each((*machine).kill)
 		sc.wait(10 * time.Second) // The range's Time, which is ahead, stands still.
 		sc.home.calm()
-		sc.wait(2 * time.Second)
+		sc.mustNotServe(sc.span().Home)
+		sc.letCompare(sc.home, sc.standby)
 		sc.serve(sc.write())
 	})
 }

@@ -468,7 +468,7 @@ func TestStoryASalvageAfterAFailoverToAGapIsUncertain(t *testing.T) {
 	})
 }
 
-// The home takes a new write before it hears from the standby, so its clock is past all that the standby has.
+// The home takes a new write before the salvage, so its clock is past all that the standby has.
 func TestStoryWhatARestoredHomeHasLostIsKeptForASalvage(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
@@ -477,10 +477,10 @@ func TestStoryWhatARestoredHomeHasLostIsKeptForASalvage(t *testing.T) {
 		l.placeAndWait("2")
 		cut := l.routes.cut(l.routes.bothWays(home, standby))
 		goBack()
-		l.wait(5 * time.Second)
-		l.place(watchedOrder+"3", false)
-		l.must(l.until(patience, func() bool { return len(l.placed) == 3 }), "the restored home took no write")
+		l.mustStayClosed(l.watched().Home)
 		l.routes.mend(cut)
+		l.mustNeedAdoption(home)
+		l.placeAlone(l.watched().Home, "3")
 		l.wait(5 * time.Second)
 		l.settle()
 

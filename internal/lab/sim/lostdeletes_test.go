@@ -85,7 +85,7 @@ func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbyS
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		l.routes.cut(l.routes.bothWays(home, standby))
-		home.each(restart)
+		l.restartLeader()
 		l.wait(8 * time.Second)
 		l.place(watchedOrder+"1", false)
 		l.wait(time.Second)
@@ -98,7 +98,7 @@ func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatOnlyAnEarlierStandbyS
 		l.settle()
 		l.deleteAndWait(watchedOrder + "1")
 		goBack()
-		l.wait(10 * time.Second)
+		l.mustNeedAdoption(home)
 		l.settle()
 		deletes := l.possibleDeletes()
 		l.must(slices.Equal(deletes, []string{watchedOrder + "1"}), "the salvage lacks the delete, or has others: %v", deletes)
@@ -145,8 +145,8 @@ func TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked(t *testing.
 		l.deleteAndWait(watchedOrder + "1")
 		l.routes.cut(l.routes.bothWays(home, standby))
 		standby.each((*machine).cutPower)
-		l.goBackWithClocksAndWrite(home, goBack)
-		l.replaceSilentStandby(standby)
+		l.goBackWithClocksAndWrite(home, goBack, func() { l.failOverAtAnyLoss(standby) })
+		l.awaitReplacement(standby)
 		l.heal()
 		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.command, []byte("seen-writes")) }
 		l.wait(15 * time.Second)

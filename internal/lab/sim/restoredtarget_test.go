@@ -10,8 +10,9 @@ import (
 )
 
 // The directory stores a move, and is cut off before it tells anybody. The move's target is later restored from disks of
-// that moment, and hears of the move while the old home is out of reach. Whatever the two cells did without the directory,
-// the old home's return must not undo what the target has acknowledged since. See journal/1024-the-directory-dies-in-mid-move.md.
+// that moment, and hears of the move while the old home is out of reach. It serves only once that cell is failed over.
+// Whatever the two cells did without the directory, the old home's return must not undo what the target has acknowledged
+// since. See journal/1024-the-directory-dies-in-mid-move.md.
 func TestStoryAMoveStandsOnceItsRestoredTargetHasServed(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, target *site) {
 		l.victim = home // So nothing that the target acknowledges is excused. It acknowledges nothing before its restore.
@@ -33,6 +34,8 @@ func TestStoryAMoveStandsOnceItsRestoredTargetHasServed(t *testing.T) {
 		l.routes.cut(l.routes.bothWays(home, target))
 		goBack()
 		l.routes.mend(cut)
+		l.mustStayClosed(storedBy(l.directory).Home)
+		l.failOverAtAnyLoss(home)
 		before := len(l.placed)
 		for deadline := l.now + fleetPatience; len(l.placed) == before; l.wait(time.Second) {
 			l.must(l.now < deadline, "the target does not serve")
@@ -68,6 +71,8 @@ func TestStoryAMoveStaysCalledOffOnceItsRestoredHomeHasServed(t *testing.T) {
 		l.routes.cut(l.routes.bothWays(home, target))
 		goBack()
 		l.routes.mend(cut)
+		l.mustStayClosed(decided.Home)
+		l.failOverAtAnyLoss(target)
 		before := len(l.placed)
 		for deadline := l.now + fleetPatience; len(l.placed) == before; l.wait(time.Second) {
 			l.must(l.now < deadline, "the home does not serve")

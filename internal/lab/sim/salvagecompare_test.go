@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
@@ -15,7 +17,7 @@ func (l *orderLog) compareStandbys(s *site) error {
 	return err
 }
 
-// From the moment of the restore, a salvage of the standby is refused or lists the lost order.
+// From the moment of the restore, a salvage of the standby is refused or lists the lost order. The home is adopted meanwhile.
 func TestStoryASalvageIsRefusedUntilItCanListWhatARestoredHomeHasLost(t *testing.T) {
 	for name, outage := range map[string]time.Duration{"the link is up": 0, "the link is cut": 15 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -30,6 +32,9 @@ func TestStoryASalvageIsRefusedUntilItCanListWhatARestoredHomeHasLost(t *testing
 					l.after(outage, l.routes.heal)
 				}
 				goBack()
+				l.after(30*time.Second, func() {
+					call(l.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name}, patience, func(adminapi.Adopted, error) {})
+				})
 				for deadline := l.now + fleetPatience; ; l.wait(100 * ms) {
 					l.must(l.now < deadline, "the salvage is still refused: %v", err)
 					kept := slices.ContainsFunc(l.spanOf([]byte(watchedOrder)).Remnants, func(r fleet.Remnant) bool { return r.Ahead })

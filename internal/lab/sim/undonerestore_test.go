@@ -31,6 +31,7 @@ func tellOfUndoneRestore(t *testing.T, lost, neverCopied string, story func(l *o
 					l.failBackEveryCell()
 				} else {
 					undo()
+					l.mustNeedAdoption(home)
 				}
 				l.wait(10 * time.Second)
 				l.settle()
@@ -74,8 +75,9 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAndThenRepeated(t *testing.T) 
 				undo := home.prepareRestore()
 
 				goBack()
+				l.letCompare(home, standby)
 				l.wait(30 * time.Second)
-				l.place(watchedOrder+"3", false)
+				l.placeAlone(l.watched().Home, "3")
 				l.loseAnswers(home, standby)
 				goBackAgain := home.prepareRestore()
 
@@ -102,7 +104,7 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAfterManyElections(t *testing.
 				l.victim = home
 				l.placeAndWait("1")
 				l.routes.cut(l.routes.bothWays(home, standby))
-				l.writeUnderNewLeaders(home, eval.MaxFirstWrites)
+				l.writeUnderNewLeaders(eval.MaxFirstWrites)
 				goBack := home.prepareRestore()
 				l.wait(30 * time.Second)
 				l.place(watchedOrder+"2", false)
@@ -111,9 +113,8 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAfterManyElections(t *testing.
 
 				goBack()
 				home.each(func(m *machine) { m.stepClock(-time.Minute) })
-				l.wait(5 * time.Second)
-				l.place(watchedOrder+"3", false)
-				l.wait(time.Second)
+				l.letCompare(home, standby)
+				l.placeAlone(l.watched().Home, "3")
 				l.routes.drop(l.routes.all)
 				l.routes.heal()
 				l.wait(5*time.Second + followFor)
@@ -156,7 +157,7 @@ func TestStoryASilentStandbyIsFreedThoughItHadNotAcknowledgedSeveralLeaders(t *t
 		l.routes.cut(l.routes.bothWays(home, standby))
 		l.place(watchedOrder+"2", false)
 		l.wait(time.Second)
-		l.writeUnderNewLeaders(home, 3)
+		l.writeUnderNewLeaders(3)
 		h := l.rangeOf(l.spanOf([]byte(watchedOrder)).Home)
 		newMeddler(home).split(h, h.Bounds.Middle())
 		l.wait(3 * time.Second)
@@ -174,6 +175,7 @@ func TestStoryASilentStandbyIsFreedThoughItHadNotAcknowledgedSeveralLeaders(t *t
 		l.routes.detained = nil
 		home.each(restart)
 		l.replaceSilentStandby(standby)
+		l.wait(5 * time.Second)
 		l.must(len(span().Remnants) == 1, "the standby was not kept")
 		named := func(t fleet.RangeTail) bool { return t.Runs[3].FirstWrite != 0 }
 		l.must(slices.ContainsFunc(span().Remnants[0].History.Tails(), named), "the standby had acknowledged its leaders")
@@ -191,10 +193,10 @@ func (l *orderLog) loseAnswers(home, standby *site) {
 	l.wait(3 * time.Second)
 }
 
-// writeUnderNewLeaders restarts a home several times, and has it take an order after each.
-func (l *orderLog) writeUnderNewLeaders(home *site, count int) {
+// writeUnderNewLeaders restarts the watched range's leader several times, and has the range take an order after each.
+func (l *orderLog) writeUnderNewLeaders(count int) {
 	for i := range count {
-		home.each(restart)
+		l.restartLeader()
 		before := len(l.placed)
 		l.await("placing an order", func() error {
 			l.place(fmt.Sprint(watchedOrder, "-leader-", i), false)

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"math"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -9,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// A standby that is replaced while it is silent is checked later, without its home. Timestamps alone cannot show that
+// A standby that a cold home drops without a comparison is checked later, by itself. Timestamps alone cannot show that
 // the home has all its writes. The home may be on disks whose answers never arrived, while the standby has copied other
 // disks of that home up to an earlier time. So the home describes which leaders made the entries that it sent, and the
 // standby's last entry must be among them. This is Raft's check of a term and an index, with a leader's first write as
@@ -26,9 +25,6 @@ type Tail struct {
 	// LostEpoch says that the range has lost writes that the follower had before it was sent anything in this epoch. The
 	// follower need not have a single entry of the epoch, so its own position cannot show that. See journal/2362.
 	LostEpoch bool `json:",omitempty"`
-
-	// Reporter names the leader that gave a provisional figure. See eval.Reporters.
-	Reporter uint32 `json:",omitempty"`
 
 	// The first run is that of the leaders whose first writes are no later than Copied, and has no FirstWrite. The
 	// others follow in order, and unused ones are zero. An entry whose leader has no name is in none of them.
@@ -73,7 +69,7 @@ func AppendTail(b []byte, t *Tail) []byte {
 		named++
 	}
 	b = codec.AppendInt(codec.AppendInt(b, t.Sent), t.Sent-t.Copied)
-	b = codec.AppendUint(b, t.Reporter)
+	b = append(b, 0) // The encoding has a number here that nothing uses.
 	b = codec.AppendUint(codec.AppendInt(b, t.Runs[0].LastEntry-t.Copied), uint64(named)<<1|codec.Flag(t.LostEpoch, 1))
 	for _, run := range t.Runs[1 : named+1] {
 		b = codec.AppendInt(codec.AppendInt(b, run.FirstWrite-t.Copied), run.LastEntry-t.Copied)
@@ -85,7 +81,7 @@ func AppendTail(b []byte, t *Tail) []byte {
 func ReadTail(r *codec.Reader) (t Tail) {
 	t.Sent = kv.Timestamp(r.Int())
 	t.Copied = t.Sent - kv.Timestamp(r.Int())
-	t.Reporter = uint32(r.UintUpTo(math.MaxUint32))
+	r.Uint()
 	t.Runs[0].LastEntry = t.Copied + kv.Timestamp(r.Int())
 	namedAndFlag := r.UintUpTo(2*MaxRuns - 1)
 	t.LostEpoch = namedAndFlag&1 != 0
@@ -129,6 +125,28 @@ func (h History) Agreed() kv.Timestamp {
 		agreed = min(agreed, t.Copied)
 	}
 	return agreed
+}
+
+// Sent returns how far every range has answered the follower. It is kv.MaxTimestamp for an empty history.
+func (h History) Sent() kv.Timestamp {
+	sent := kv.Timestamp(kv.MaxTimestamp)
+	for _, t := range h.Tails() {
+		sent = min(sent, t.Sent)
+	}
+	return sent
+}
+
+// FirstWrites returns the names of all the runs, in order and each once.
+func (h History) FirstWrites() (names []kv.Version) {
+	for _, t := range h.Tails() {
+		for _, run := range t.Runs {
+			if run.FirstWrite != 0 {
+				names = append(names, run.FirstWrite)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // LostEpoch reports whether any range's tail says so.

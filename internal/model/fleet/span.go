@@ -151,63 +151,35 @@ type Remnant struct {
 	// the home's versions beyond At were written after it went back.
 	Ahead bool `json:"ahead,omitempty"`
 
-	// Unchecked is set if the copy was replaced before a comparison with its home, so that nobody knows yet whether it
+	// Unchecked is set if the copy is a standby that was replaced, and nobody knows yet whether it
 	// is really Ahead. It is the stream that the copy followed, whose receiver can tell how far it had come.
 	Unchecked StreamID `json:"unchecked,omitempty"`
 
-	// FirstWrites are the home's SpanReport.FirstWrites, for an Unchecked copy. The check tells which of them it had seen.
+	// FirstWrites name the leaders in the History. The check tells which of them the copy had seen.
 	FirstWrites []kv.Version `json:"first_writes,omitempty"`
 
 	// History has the home's entries that an Unchecked copy had not acknowledged. It is Ahead if it has any others.
 	History History `json:"history,omitempty"`
 
-	// Certain says that an Unchecked copy is already known to be Ahead, and is checked only for where the two part.
+	// Certain says that an Unchecked copy will be kept whatever the check finds, which only tells what to list.
 	Certain bool `json:"certain,omitempty"`
 
-	// Provisional says that the Straddles of an Unchecked copy are from shortly before its home dropped it. It may have
-	// been sent more since, so it is not checked until the home has given its final figure.
+	// Provisional says that an Unchecked copy awaits its home's FinalFigure. Its Straddles cover all that it could have.
 	Provisional bool `json:"provisional,omitempty"`
-
-	// Compared says that a Provisional copy was not suspected of being Ahead when it was replaced. It is kept only in
-	// case its home goes back before its successor has caught up with it.
-	Compared bool `json:"compared,omitempty"`
-
-	// Successor is how far the copy that replaced a Provisional one had come by then. A home that has not sent it that
-	// much is on disks from another history, which may have writes that the successor lacks. Its figure does not count.
-	Successor Extent `json:"successor,omitzero"`
 
 	// Whole says that the span has since been given up, and has started again empty. Its home lacks every row of this
 	// copy, whatever the Cut and the Straddles say.
 	Whole bool `json:"whole,omitempty"`
 }
 
-// An Extent is how far one follower has come, or has been answered.
-type Extent struct {
-	Table   keyspace.TableID `json:"table"`
-	Through kv.Timestamp     `json:"through"`
-}
-
-// Covers reports whether e is of the same follower as other, and reaches at least as far.
-func (e Extent) Covers(other Extent) bool {
-	return e.Table == other.Table && e.Through >= other.Through
-}
-
-// Final returns a Provisional remnant as it is once nothing more is awaited from its home.
-func (r Remnant) Final() Remnant {
-	r.Provisional = false
-	r.Compared = false
-	r.Successor = Extent{}
-	return r
-}
-
-// Checked returns an Unchecked remnant as it is once it has been found to be ahead. Unseen is from SpanReport.Unseen.
+// Checked returns an Unchecked remnant as it is kept, with no proof against its being ahead. Unseen is from SpanReport.Unseen.
 // Its Straddles then begin where the copy is last known to have agreed with its home.
 func (r Remnant) Checked(unseen kv.Version) Remnant {
 	agreed := r.History.Agreed()
 	r.History = nil
 	r.Unchecked = 0
 	r.FirstWrites = nil
-	r.Certain = false
+	r.Certain, r.Provisional = false, false
 	r.Straddles = slices.Clone(r.Straddles)
 	for i, s := range r.Straddles {
 		r.Straddles[i].Unseen = min(cmp.Or(s.Unseen, unseen), cmp.Or(unseen, s.Unseen))
@@ -274,26 +246,6 @@ func (s Span) Followers() (followers []Follower) {
 // Relieved reports whether the standby's copy must serve no more reads. All that is said of a
 // standby is said of its cell, so the old copy stops before anybody speaks for the new one.
 func (s Span) Relieved() bool { return s.Incoming != nil && s.Incoming.Due }
-
-// FormerHome returns the cell that a replaced standby followed, which alone knows how much it was sent. If a failover has
-// replaced that home and its copy has been forgotten, it returns the present home.
-func (s Span) FormerHome(standby Remnant) string {
-	for _, r := range s.Remnants {
-		if r.Epoch == standby.Epoch && r.Failover != 0 {
-			return r.Cell
-		}
-	}
-	return s.Home.Cell
-}
-
-// Outgoing reports whether a remnant is a standby that the present home will release once the successor has caught up.
-// Like a standby, it has nothing for a salvage unless that home goes back.
-func (s Span) Outgoing(r Remnant) bool { return r.Compared && r.Epoch == s.Epoch }
-
-// HasOutgoingIn reports whether a cell has an Outgoing copy of the span.
-func (s Span) HasOutgoingIn(cell string) bool {
-	return slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Cell == cell && s.Outgoing(r) })
-}
 
 // Copies returns every copy that must be kept.
 func (s Span) Copies() []Copy {

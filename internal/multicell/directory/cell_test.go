@@ -28,6 +28,8 @@ type modelCell struct {
 	rangesCutOff                         bool          // The span manager reports, but can give its ranges no role.
 	behind                               time.Duration // Added to the lag of every stream that ends here.
 
+	closed *closure // Set once it has restarted, and some standbys keep its homes closed.
+
 	known  *fleet.Map
 	digest fleet.Digest
 	homes  []fleet.Span
@@ -201,6 +203,12 @@ func (c *modelCell) report() fleet.Report {
 			if remnant.Heir.Cell == c.name {
 				account.Cuts[remnant.Epoch] = fleet.Cut{At: wallStart.Add(c.flowed[remnant.Heir.Stream])}
 			}
+			if home, successor := s.FormerHome(remnant); remnant.Provisional && home.Cell == c.name {
+				account.Figures = append(account.Figures, fleet.FinalFigure{Copy: remnant.Table, AwaitsSuccessor: successor == 0})
+			}
+		}
+		if c.closed != nil && s.Home.Cell == c.name && s.Standby != nil && c.closed.standbys[s.Standby.Table] {
+			account.WaitsFor, account.Behind, account.Waited = s.Standby.Table, c.closed.behind, c.w.now-c.closed.since
 		}
 		r.Spans = append(r.Spans, account)
 		for _, f := range s.Followers() {
@@ -223,11 +231,16 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 	if i < 0 {
 		i, streams = len(streams), append(streams, fleet.StreamReport{
 			Stream: f.Stream, Home: s.Home.Cell, Broken: c.broken[f.Stream], RenewedAgo: c.w.now - c.renewed[s.Home.Cell],
-			Lag: c.w.now - c.flowed[f.Stream] + c.behind, Watermark: wallStart.Add(c.flowed[f.Stream]),
+			WentBack: c.w.cell(s.Home.Cell).closed.hasLost(f),
+			Lag:      c.w.now - c.flowed[f.Stream] + c.behind, Watermark: wallStart.Add(c.flowed[f.Stream]),
 		})
 	}
 	ready := c.flowed[f.Stream] > 0 && (!f.Seed || c.seeded(f.Table))
-	streams[i].Members = append(streams[i].Members, fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready})
+	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
+	if c.w.cell(s.Home.Cell).closed.hasLost(f) {
+		member.Ahead = []fleet.Straddle{{First: s.First, Last: s.Last, From: wallStart}}
+	}
+	streams[i].Members = append(streams[i].Members, member)
 	return streams
 }
 

@@ -217,7 +217,7 @@ func describeSpan(s fleet.Span) adminapi.SpanStatus {
 		status.Incoming = s.Incoming.Cell
 	}
 	for _, r := range s.Remnants {
-		if !r.Compared { // Nothing says that such a copy holds dropped writes.
+		if !s.Outgoing(r) { // Nothing says that such a copy holds dropped writes.
 			status.Remnants = append(status.Remnants, r.Cell)
 		}
 	}

@@ -19,7 +19,7 @@ func (d *draft) evacuate(s fleet.Span) {
 // sendBack goes ahead of new standbys. A cell that has come back is idle while its heirs may
 // be refusing its clients, and the move leaves the span with a standby anyway.
 func (d *draft) sendBack(s fleet.Span) {
-	if origin := d.Notes[s.ID].Origin; d.homeward(s, origin) {
+	if origin := d.Notes[s.ID].Origin; d.homeward(s, origin) && !needsSuccessor(s) {
 		d.move(s, origin)
 	}
 }
@@ -35,7 +35,7 @@ func (d *draft) homeward(s fleet.Span, to string) bool {
 // start for home now. Spans turn back one at a time, so that no two count on the same room.
 func (d *draft) detoured(s fleet.Span) bool {
 	origin := d.Notes[s.ID].Origin
-	if s.Standby != nil || s.Incoming == nil || s.Incoming.Cell == origin || !d.homeward(s, origin) {
+	if s.Standby != nil || s.Incoming == nil || s.Incoming.Cell == origin || needsSuccessor(s) || !d.homeward(s, origin) {
 		return false
 	}
 	return d.room(s, origin) && !d.broken(s, origin) && !d.standing(s, *s.Incoming).ready() && !slices.ContainsFunc(d.Map.Spans, func(other fleet.Span) bool {

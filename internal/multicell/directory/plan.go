@@ -15,7 +15,7 @@ func (d *draft) plan() {
 	d.each(d.setAside)
 	d.each(d.giveUpFreedCopies)
 	d.each(d.pardon)
-	d.each(d.recordChecks)
+	d.each(d.settleReplaced)
 	d.each(d.advance)
 	d.outrankPredecessor()
 	d.eachIdle(d.sendBack)
@@ -59,7 +59,7 @@ func (d *draft) eachIdle(rule func(fleet.Span)) {
 
 // idle reports whether something new may begin.
 func (d *draft) idle(s fleet.Span) bool {
-	return d.mayChange(s) && !d.busy(s) && d.laggard(s) == "" && d.rested(s)
+	return d.mayChange(s) && !d.busy(s) && d.laggard(s) == "" && d.rested(s) && !d.closed(s)
 }
 
 func (d *draft) busy(s fleet.Span) bool {
@@ -100,6 +100,8 @@ func (d *draft) advance(s fleet.Span) {
 		d.beginReinstatement(s)
 	case d.needsRescue(s):
 		d.beginRescue(s)
+	case d.outlivedStandby(s):
+		d.adoptHome(s, "adopted as it is, because its standby was failed over")
 	case s.Incoming != nil && d.hopeless(s):
 		d.giveUp(s)
 	case d.Notes[s.ID].To != "":

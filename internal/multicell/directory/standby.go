@@ -178,7 +178,7 @@ func (d *draft) hopeless(s fleet.Span) bool {
 
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
-	if s.Standby == nil || d.mayStandInForStandby(s) {
+	if d.exposed(s) || d.standing(s, *s.Incoming).Seeded == 1 { // It may have overtaken the standby.
 		s = d.keepIfAhead(s, s.Incoming)
 	}
 	s.Incoming = nil
@@ -207,7 +207,7 @@ func (d *draft) upgrade(s fleet.Span) {
 		return
 	}
 	for _, member := range group {
-		member = d.keepIfAhead(member, member.Standby)
+		member = d.keepReplaced(member)
 		member.Standby, member.Incoming = due(member.Incoming, false), nil
 		if d.tableOf(member).NoStandby { // It was for a move that a restored directory knows nothing of.
 			member.Standby = nil

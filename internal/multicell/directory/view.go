@@ -36,7 +36,6 @@ type view struct {
 // A peak is the highest watermark that a stream has reported.
 type peak struct {
 	watermark kv.Timestamp
-	since     time.Duration
 	first     time.Duration // When the stream first reported any.
 }
 
@@ -132,7 +131,7 @@ func (v *view) observe(r fleet.Report) {
 			last.first = v.now
 		}
 		if stream.Watermark > last.watermark {
-			v.reached[stream.Stream] = peak{watermark: stream.Watermark, since: v.now, first: last.first}
+			v.reached[stream.Stream] = peak{watermark: stream.Watermark, first: last.first}
 		}
 	}
 }

@@ -11,17 +11,17 @@ func TestAHistoryThatDoesNotFitInTheMapVouchesOnlyForWhatWasAcknowledged(t *test
 	sound := fleet.Tail{Copied: 200, Sent: 300, Runs: [fleet.MaxRuns]fleet.Run{{LastEntry: 250}}}
 	behind := fleet.Tail{Copied: 100, LostEpoch: true}
 	history := append(fleet.NewHistory(0, 9, &sound), fleet.NewHistory(10, 19, &behind)...)
-	fit := func(room, replaces int) fleet.History {
+	fit := func(room int) fleet.History {
 		others := fleet.Remnant{History: make(fleet.History, maxHistories-room)}
 		var d draft
 		d.Map = &fleet.Map{Spans: []fleet.Span{{Remnants: []fleet.Remnant{others}}}}
-		return d.fitHistory(history, replaces)
+		return d.fitHistory(history)
 	}
 
-	if !bytes.Equal(fit(len(history), 0), history) || !bytes.Equal(fit(1, len(history)-1), history) {
+	if !bytes.Equal(fit(len(history)), history) {
 		t.Error("a history that just fits was made coarse")
 	}
-	tails := fit(len(history)-1, 0).Tails()
+	tails := fit(len(history) - 1).Tails()
 	if len(tails) != 1 || !tails[0].IsCoarse() || tails[0].First != 0 || tails[0].Last < 19 {
 		t.Fatalf("a history that does not fit became %+v", tails)
 	}

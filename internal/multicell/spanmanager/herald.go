@@ -44,8 +44,8 @@ func (e *Envoy) spreadCensus(t *actor.Task, newcomer fleet.Span) {
 }
 
 // assignAll is assign for every range within a's bounds.
-func (e *Envoy) assignAll(t *actor.Task, a eval.Assign, h *herald) *standbySummary {
-	sum := newStandbySummary()
+func (e *Envoy) assignAll(t *actor.Task, a eval.Assign, h *herald) *copySummary {
+	sum := new(copySummary)
 	actor.Each(t, t.Pieces(e.config.Name, a.Bounds), func(t *actor.Task, piece keyspace.Bounds) {
 		e.assign(t, a, piece, h, sum)
 	})

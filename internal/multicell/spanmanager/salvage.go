@@ -41,16 +41,17 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 			}
 			if d := e.duties[s.ID]; r.Unchecked != 0 && d.isFor(s) {
 				ahead, checked := d.report.Ahead[r.Table]
-				if checked && !ahead {
+				if checked && !ahead && !r.Certain {
 					continue
 				}
-				if checked {
+				if ahead {
 					r = r.Checked(d.report.Unseen[r.Table])
 				}
 			}
+			followed, _ := s.FormerHome(r)
 			for _, part := range e.keptOf(s, r.Copy) {
 				if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(part.Last, cursor.From)) >= 0 {
-					wrecks = append(wrecks, wreck{r, s.Table, part, s.Home, s.FormerHome(r), mayLackTombstones(s, r, e.fleet.Era)})
+					wrecks = append(wrecks, wreck{r, s.Table, part, s.Home, followed.Cell, mayLackTombstones(s, r, e.fleet.Era)})
 				}
 			}
 		}
@@ -85,7 +86,8 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 			return page, adminapi.Errorf(adminapi.Refused, fleet.CodeUnchecked,
 				"%s has yet to say how much of table %s it sent to its old standby in %s, so what that copy alone has is not known yet",
 				w.followed, w.name, w.Cell).
-				Advise("Try again once %[1]s is up. If it is gone for good, fail it over if you have not, and run `cellstone cell forget %[1]s --accept-loss`. "+
+				Advise("Try again once %[1]s is up, and the table has a standby. "+
+					"If %[1]s is gone for good, fail it over if you have not, and run `cellstone cell forget %[1]s --accept-loss`. "+
 					"--allow-uncertain lists now all that %[1]s may have lost.", w.followed)
 		}
 		if w.Unchecked != 0 && !cursor.AllowUncertain {

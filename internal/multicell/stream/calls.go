@@ -20,6 +20,7 @@ const (
 	methodWake    = "wake"
 	methodVerify  = "verify"
 	methodCompare = "compare"
+	methodReopen  = "reopen"
 
 	methodCheckHistory = "check-seen-writes"
 )
@@ -34,6 +35,7 @@ func (d *Desk) Methods() actor.Methods {
 		methodFresh:   actor.Typed(d.fresh),
 		methodVerify:  actor.Typed(d.verify),
 		methodCompare: actor.Typed(d.compare),
+		methodReopen:  actor.Typed(d.reopen),
 
 		methodCheckHistory: actor.Typed(d.checkHistory),
 	}

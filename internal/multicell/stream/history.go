@@ -30,7 +30,7 @@ import (
 // receiver starts, at intervals, before it is read, and before a move. Across a move, eval.Assign.Handover takes over.
 //
 // Any loss breaks the stream, and the directory has the standbys backfilled again. A copy with a gap serves no reads and
-// has no cut-off meanwhile. A copy with writes that its home has lost is kept for a salvage when it is replaced.
+// has no cut-off meanwhile. A home that has lost writes stays closed, until an operator fails it over or adopts its copy.
 
 // auditEvery is how long a range that nobody reads, writes or moves may have a gap unnoticed. It is twice the interval
 // of a stream at rest, to add little to the work of an idle cell.
@@ -92,6 +92,9 @@ func (r *receiver) noteLoss(found loss) {
 		merged.Bounds.First = min(merged.Bounds.First, l.Bounds.First)
 		merged.Bounds.Last = max(merged.Bounds.Last, l.Bounds.Last)
 		merged.Kept = min(merged.Kept, l.Kept)
+		if merged.Resumed != l.Resumed { // A version between the two may be a new write.
+			merged.Unseen = earlier(merged.Unseen, min(merged.Resumed, l.Resumed)+1)
+		}
 		merged.Resumed = max(merged.Resumed, l.Resumed)
 		merged.Unseen = earlier(merged.Unseen, l.Unseen)
 	}
@@ -177,7 +180,10 @@ func (r *receiver) memberAt(epoch fleet.Epoch, table keyspace.TableID, p keyspac
 }
 
 // compare checks a home's answer for a loss at either end. It reports whether the answer may be used.
-func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulled, askedAt time.Duration) bool {
+func (r *receiver) compare(t *actor.Task, m *member, f *feed, p *eval.Pull, answer *eval.Pulled, askedAt time.Duration) bool {
+	if answer.Tenure != f.tenure && p.After < f.closed {
+		return false // This leader has not checked the landmarks of what has come since the pull was sent.
+	}
 	newTenure := f.tenureSince.known && answer.Tenure != f.tenure
 	if newTenure && askedAt < f.tenureSince.at {
 		return false // It may be a late answer from an earlier leader, whose marks say nothing of the present one's.
@@ -188,6 +194,7 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, answer *eval.Pulle
 		f.tenureSince = moment{at: t.Now(), known: true}
 	}
 	f.compared = moment{at: max(f.compared.at, askedAt), known: true}
+	f.ahead = answer.Ahead
 	if answer.Frozen > f.frozenIn {
 		f.frozenIn = answer.Frozen
 		f.frozenLast = answer.Last
@@ -235,39 +242,6 @@ func (m *member) comparedSince(since time.Duration) bool {
 func (m *member) hasAllOf(frozen fleet.Revision) bool {
 	lacking := func(f *feed) bool { return f.frozenIn != frozen || f.frozenLast > m.applied.Through }
 	return len(m.feeds) > 0 && !slices.ContainsFunc(m.feeds, lacking)
-}
-
-// keepComparing takes over from the pulls once the stream is broken. The standbys are about to be replaced, and the
-// directory must first know every part of them that their home has lost.
-func (r *receiver) keepComparing(t *actor.Task) {
-	r.brokeAt = moment{at: t.Now(), known: true}
-	for ; ; t.Sleep(restInterval) {
-		for _, f := range r.feedsOldestFirst() {
-			if f.member.Standby && !f.comparing {
-				f.comparing = true
-				t.Go(func(t *actor.Task) { r.compareOnce(t, f.member, f.feed) })
-			}
-		}
-	}
-}
-
-func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) {
-	askedAt := t.Now()
-	p := &eval.Pull{Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true}
-	p.Landmarks = r.landmarks.of(m, f.bounds.First)
-	var answer eval.Pulled
-	_, err := eval.ParseAnswer(t.Exec(r.home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout), &answer)
-	f.comparing = false
-	if err == nil && answer.Ready && slices.Contains(m.feeds, f) {
-		r.compare(t, m, f, &answer, askedAt)
-	}
-}
-
-// comparing reports whether the stream is broken, and some range of its home has not been compared since.
-func (r *receiver) comparing() bool {
-	return r.broken && slices.ContainsFunc(r.members, func(m *member) bool {
-		return m.Standby && (!r.brokeAt.known || !m.comparedSince(r.brokeAt.at))
-	})
 }
 
 func (r *receiver) keepAuditing(t *actor.Task, m *member) {

@@ -130,6 +130,7 @@ func (d *Door) fleetRoutes() []adminapi.Route {
 		adminapi.MethodSalvage.Serve(d.salvage),
 		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
 		relay(d, adminapi.MethodFailback, directory.MethodFailback),
+		relay(d, adminapi.MethodAdopt, directory.MethodAdopt),
 		relay(d, adminapi.MethodForget, directory.MethodForget),
 		relay(d, adminapi.MethodVouch, directory.MethodVouch),
 	}

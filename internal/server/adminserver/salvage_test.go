@@ -92,7 +92,7 @@ func TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome(t *testi
 		Spans: []fleet.Span{{Home: fleet.Copy{Cell: "east-1"}, Phase: fleet.Serving, Standby: &standby}},
 	}
 	reports := map[string]fleet.Report{
-		"east-1": {Spans: []fleet.SpanReport{{Enacted: true, Compared: false}}},
+		"east-1": {Spans: []fleet.SpanReport{{Enacted: true, Behind: true}}},
 		"west-1": {
 			Spans:   []fleet.SpanReport{{Enacted: true}},
 			Streams: []fleet.StreamReport{{Home: "east-1", Broken: true, WentBack: true, Comparing: true, Members: make([]fleet.MemberReport, 1)}},
@@ -130,7 +130,7 @@ func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
 		"an incoming copy does not":     {fleet.Span{Home: elsewhere, Incoming: &here}, false, false},
 		"there are dropped writes too":  {fleet.Span{Home: elsewhere, Standby: &here, Remnants: retired}, false, false},
 		"the standby has been promoted": {fleet.Span{Home: here.Copy, Remnants: []fleet.Remnant{{Copy: elsewhere}}}, false, true},
-		"a standby is outgoing":         {fleet.Span{Home: elsewhere, Remnants: []fleet.Remnant{{Copy: here.Copy, Compared: true}}}, true, false},
+		"a standby is outgoing":         {fleet.Span{Home: elsewhere, Remnants: []fleet.Remnant{{Copy: here.Copy, Provisional: true}}}, true, false},
 		"the standby is one of jobs":    {fleet.Span{Table: fleet.JobsTable, Home: elsewhere, Standby: &here}, false, true},
 	} {
 		m := &fleet.Map{Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}}, Spans: []fleet.Span{c.span}}

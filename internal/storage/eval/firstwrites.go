@@ -106,9 +106,8 @@ func (o *Outbox) tail(f Follower) fleet.Tail {
 	return t
 }
 
-func (e *Evaluator) history(f Follower, reporter uint32) fleet.History {
+func (e *Evaluator) history(f Follower) fleet.History {
 	tail := e.batch.Meta.Span.Outbox.tail(f)
-	tail.Reporter = reporter
 	return fleet.NewHistory(e.bounds.First, e.bounds.Last, &tail)
 }
 

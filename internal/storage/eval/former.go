@@ -31,8 +31,7 @@ type FormerFollower struct {
 	Copy keyspace.TableID
 	Sent kv.Timestamp
 
-	// Unchecked says that the leader that dropped it had not found it to be within Sent. The range may have gone back
-	// before that leader took over, so the follower may have writes that the range has lost.
+	// Unchecked says that it had not been compared with the range, and so may have writes that the range has lost.
 	Unchecked bool
 }
 
@@ -88,15 +87,9 @@ func (e *Evaluator) noteDropped(next [2]keyspace.TableID) {
 	span := &e.batch.Meta.Span
 	for _, f := range span.Outbox.Followers {
 		if f.Copy != 0 && !slices.Contains(next[:], f.Copy) {
-			span.addFormer(FormerFollower{Copy: f.Copy, Sent: f.Sent, Unchecked: f.Ahead || !e.hasChecked(f)})
+			span.addFormer(FormerFollower{Copy: f.Copy, Sent: f.Sent, Unchecked: !e.hasAllOf(f) || f.returned()})
 		}
 	}
-}
-
-// hasChecked reports whether this leader has added a follower, or has answered it.
-func (e *Evaluator) hasChecked(f Follower) bool {
-	asInherited := func(old Follower) bool { return old.Copy == f.Copy && old.Sent >= f.Sent }
-	return e.vouched.copy == f.Copy || !slices.ContainsFunc(e.inherited[:], asInherited)
 }
 
 // returningFollowers returns those of a new role's followers that the range may have dropped, each in its place. They

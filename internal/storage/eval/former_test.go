@@ -130,7 +130,7 @@ func TestAFollowerFromAfterTheHomesRoleIsNeverTakenForAFormerOne(t *testing.T) {
 	})
 }
 
-// The range may have gone back before the election, so its standby may have more than the range remembers sending.
+// The range may have gone back before it restarted, so its standby may have more than the range remembers sending.
 func TestAStandbyThatWasDroppedUncheckedIsStillFoundToBeAhead(t *testing.T) {
 	for name, c := range map[string]struct {
 		own             keyspace.TableID
@@ -146,11 +146,16 @@ func TestAStandbyThatWasDroppedUncheckedIsStillFoundToBeAhead(t *testing.T) {
 			r := newFormerRig(t, c.own)
 			r.follow([2]keyspace.TableID{standbyCopy})
 			sent := r.feed(standbyCopy)
-			r.elect()
+			restart := func() {
+				r.elect()
+				r.leader.SetCold(true)
+			}
+			restart()
 			r.dropMore(3*len(eval.Former{}), func(follower keyspace.TableID) {
+				r.leader.SetCold(false)
 				r.feed(follower)
 				if c.othersUnchecked {
-					r.elect()
+					restart()
 				}
 			})
 			r.give(r.revision.In(1), 1, [2]keyspace.TableID{standbyCopy})

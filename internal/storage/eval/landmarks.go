@@ -36,8 +36,8 @@ func (l Landmarks) With(answer *Pulled, lastEntry kv.Timestamp) Landmarks {
 // checkLandmarks notices a follower that differs from this range even before Sent. If the range has merely gone back, the
 // two agree as far as Sent, and that is left to compare.
 func (e *Evaluator) checkLandmarks(f *Follower, p Pull) (err error) {
-	if f.Lost && f.Copied == 0 {
-		return nil // Nothing is known of what it has; see returningFollowers.
+	if f.returned() {
+		return nil // Nothing is known of what it has.
 	}
 	write := p.Landmarks.FirstWrite
 	differs := f.Copied < write && write <= f.Sent && !slices.Contains(e.batch.Meta.Span.Outbox.FirstWrites.list(), write)

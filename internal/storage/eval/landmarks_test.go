@@ -3,7 +3,6 @@ package eval_test
 import (
 	"testing"
 
-	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
@@ -56,10 +55,10 @@ func TestAReplacedStandbysHistoryHasEveryEntryThatItWasSentAndNoOther(t *testing
 			received = append(received, latest)
 		}
 	}
-	withoutStandby := eval.Role{Epoch: 1, Revision: 2, Mode: eval.Home}
-	r.assign(withoutStandby, incomingCopy)
+	r.leader.SetCold(true)
+	r.figures(homeIn(1, 2), incomingCopy, standbyCopy)
 	r.elect()
-	history := fleet.NewHistory(0, 0, new(r.assign(withoutStandby, incomingCopy).Replaced.Tail))
+	history := r.figures(homeIn(1, 2), incomingCopy, standbyCopy)[0].History
 	tail, coarse := history.Tails()[0], history.Coarse().Tails()[0]
 	for i, l := range received {
 		named := i/2 < eval.MaxFirstWrites-1

@@ -37,12 +37,19 @@ type Follower struct {
 	Sent     kv.Timestamp // No answer to its pulls has reached beyond this. It is stored before the answer leaves.
 	Reported bool         // Copied is what the follower has reported, and not merely where it started.
 	Ahead    bool         // It has been given more than Sent, so this range has lost part of its log. See also Landmarks.
+	Harmless bool         // It is Ahead, but has found that the lost part had no writes. See Pull.Harmless.
 }
+
+// behind reports whether the range may lack writes that the follower has.
+func (f *Follower) behind() bool { return f.Ahead && !f.Harmless }
+
+// returned reports whether the follower is a former one that has come back. See returningFollowers.
+func (f *Follower) returned() bool { return f.Lost && f.Copied == 0 }
 
 // agreed returns how far the follower is known to have this range's history and no other. Sent does not show that,
 // because the answers may never have arrived. But it is all that is known of a former standby that has come back.
 func (f *Follower) agreed() kv.Timestamp {
-	if f.Lost && f.Copied == 0 {
+	if f.returned() {
 		return f.Sent
 	}
 	return f.Copied
@@ -53,6 +60,7 @@ const (
 	followerLost = 1 << iota
 	followerReported
 	followerAhead
+	followerHarmless
 	followerFlags = 1<<iota - 1
 )
 
@@ -207,8 +215,8 @@ func (e *Evaluator) Brake() time.Duration {
 func appendOutbox(b []byte, o *Outbox) []byte {
 	for _, f := range o.Followers {
 		b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, f.Copy), f.Copied), f.Confirmed)
-		b = codec.AppendUint(b,
-			codec.Flag(f.Lost, followerLost)|codec.Flag(f.Reported, followerReported)|codec.Flag(f.Ahead, followerAhead))
+		b = codec.AppendUint(b, codec.Flag(f.Lost, followerLost)|codec.Flag(f.Reported, followerReported)|
+			codec.Flag(f.Ahead, followerAhead)|codec.Flag(f.Harmless, followerHarmless))
 		b = codec.AppendInt(b, f.Sent-f.Copied) // The two are close, so the difference is short.
 	}
 	for _, t := range [...]kv.Timestamp{o.Start, o.Floor, o.Last, o.Since} {
@@ -227,6 +235,7 @@ func readOutbox(r *codec.Reader) (o Outbox) {
 		f.Lost = flags&followerLost != 0
 		f.Reported = flags&followerReported != 0
 		f.Ahead = flags&followerAhead != 0
+		f.Harmless = flags&followerHarmless != 0
 		f.Sent = f.Copied + kv.Timestamp(r.Int())
 	}
 	for _, t := range [...]*kv.Timestamp{&o.Start, &o.Floor, &o.Last, &o.Since} {

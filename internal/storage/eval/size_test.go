@@ -136,7 +136,7 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 			},
 			Reopenings: math.MaxUint32, Census: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
 			KeptLead: wide,
-			Replaced: eval.Replaced{Copy: math.MaxUint32, Successor: fleet.Extent{Table: math.MaxUint32, Through: wide}},
+			Replaced: eval.Replaced{Copy: math.MaxUint32, Earlier: math.MaxUint32, Clock: wide},
 			Outbox: eval.Outbox{
 				Followers: [2]eval.Follower{follower, follower},
 				Start:     wide, Floor: wide, Last: wide, Since: wide, Written: math.MaxUint64, Trimmed: math.MaxUint64,
@@ -148,9 +148,6 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 		meta.Span.Replaced.Runs[i] = fleet.Run{FirstWrite: wide, LastEntry: wide}
 	}
 	meta.Span.Replaced.Sent = wide
-	for i := range meta.Span.Reporters {
-		meta.Span.Reporters[i] = math.MaxUint32
-	}
 	for i := range meta.Span.Former {
 		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide, Unchecked: true}
 	}

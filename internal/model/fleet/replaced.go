@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A FinalFigure is what a home's ranges say of a standby that they have dropped. With nothing but Copy and
+// SentToSuccessor set, it proves that the successor has all that standby's writes.
+type FinalFigure struct {
+	Copy keyspace.TableID `json:"copy"`
+
+	// Unknown says that some range has no record of dropping the standby, so there will be no proof.
+	Unknown bool `json:"unknown,omitempty"`
+
+	// AwaitsSuccessor says that the successor has yet to acknowledge some entry that the standby was sent.
+	AwaitsSuccessor bool         `json:"awaits_successor,omitempty"`
+	SentToSuccessor kv.Timestamp `json:"sent_to_successor,omitempty"` // By every range.
+
+	// History has the ranges that dropped the standby without a comparison. They may have gone back, so the standby's own
+	// cell must check it. Versions up to Named are from leaders that the History names, and those beyond Clock are from
+	// after the standby was dropped.
+	History History      `json:"history,omitempty"`
+	Named   kv.Timestamp `json:"named,omitempty"`
+	Clock   kv.Timestamp `json:"clock,omitempty"`
+}
+
+// Join returns the figure of the ranges of f and other together.
+func (f FinalFigure) Join(other FinalFigure) FinalFigure {
+	f.Unknown = f.Unknown || other.Unknown
+	f.AwaitsSuccessor = f.AwaitsSuccessor || other.AwaitsSuccessor
+	f.SentToSuccessor = min(f.SentToSuccessor, other.SentToSuccessor)
+	f.History = slices.Concat(f.History, other.History)
+	f.Named = min(cmp.Or(f.Named, other.Named), cmp.Or(other.Named, f.Named))
+	f.Clock = max(f.Clock, other.Clock)
+	return f
+}
+
+// FailoverSince returns what a failover has left of the home that a replaced standby followed, if there has been one.
+func (s Span) FailoverSince(standby Remnant) (home Remnant, found bool) {
+	i := slices.IndexFunc(s.Remnants, func(r Remnant) bool { return r.Failover != 0 && r.Epoch >= standby.Epoch })
+	if i < 0 {
+		return Remnant{}, false
+	}
+	return s.Remnants[i], true
+}
+
+// FormerHome returns the copy that a replaced standby followed, which alone knows how much it was sent, and the follower
+// that has taken its place, or zero. If a failover has replaced that home and its copy has been forgotten, it returns the
+// present home.
+func (s Span) FormerHome(standby Remnant) (home Copy, successor keyspace.TableID) {
+	if r, found := s.FailoverSince(standby); found {
+		return r.Copy, r.Heir.Table
+	}
+	if s.Standby != nil {
+		successor = s.Standby.Table
+	}
+	return s.Home, successor
+}
+
+// Outgoing reports whether a remnant is a standby that the present home will release once the successor has caught up.
+// Like a standby, it has nothing for a salvage unless that home goes back.
+func (s Span) Outgoing(r Remnant) bool { return r.Provisional && r.Epoch == s.Epoch }
+
+// HasOutgoingIn reports whether a cell has an Outgoing copy of the span.
+func (s Span) HasOutgoingIn(cell string) bool {
+	return slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Cell == cell && s.Outgoing(r) })
+}

@@ -1,0 +1,115 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A closure is the state of a model cell whose homes wait for their standbys.
+type closure struct {
+	standbys map[keyspace.TableID]bool
+	behind   bool
+	since    time.Duration
+}
+
+func (c *closure) hasLost(f fleet.Follower) bool { return c != nil && c.behind && c.standbys[f.Table] }
+
+// close has a cell's homes wait for their present standbys, which either have more, or never compare.
+func (c *modelCell) close(behind bool) {
+	c.closed = &closure{standbys: map[keyspace.TableID]bool{}, behind: behind, since: c.w.now}
+	for _, s := range c.homes {
+		c.closed.standbys[s.Standby.Table] = true
+		c.w.cell(s.Standby.Cell).broken[s.Standby.Stream] = behind
+	}
+}
+
+func newPair(t *testing.T) (w *world, home, standby *modelCell) {
+	w = newWorld(1, t.Fatalf)
+	t.Cleanup(w.scheduler.Close)
+	home, standby = w.addCell("east-1", 6), w.addCell("west-1", 6)
+	if w.run(2 * time.Second); !w.until(10*time.Minute, w.settled) {
+		t.Fatal("the fleet did not settle")
+	}
+	return w, home, standby
+}
+
+func (w *world) adopt(cellName string) (adminapi.Adopted, error) {
+	return perform[adminapi.Adopted](w, MethodAdopt, adminapi.AdoptRequest{Cell: cellName})
+}
+
+func (w *world) span(id fleet.SpanID) fleet.Span {
+	s, _ := w.stored.Span(id)
+	return s
+}
+
+func TestAHomeThatWentBackIsLeftAloneUntilItIsAdopted(t *testing.T) {
+	w, home, standby := newPair(t)
+	before := home.homes[0]
+	home.close(true)
+	w.run(time.Minute)
+	if s := w.span(before.ID); s.Revision != before.Revision || w.settled() {
+		t.Fatalf("with no command, the span became %+v", s)
+	}
+	for _, repeat := range []bool{false, true} {
+		reply, err := w.adopt(home.name)
+		if err != nil || reply.Repeat != repeat || !reply.Serving || len(reply.Spans) != len(home.homes) || !slices.Equal(reply.KeptIn, []string{standby.name}) {
+			t.Fatalf("the reply is %+v: %v", reply, err)
+		}
+		w.until(10*time.Minute, w.settled)
+	}
+	s := w.span(before.ID)
+	kept := len(s.Remnants) == 1 && s.Remnants[0].Copy == before.Standby.Copy && s.Remnants[0].Ahead && s.Remnants[0].Unchecked == 0
+	if s.Epoch != before.Epoch+1 || s.Home != before.Home || s.Standby == nil || !kept {
+		t.Errorf("the span is now %+v", s)
+	}
+}
+
+func TestAnAdoptionIsRefusedUnlessTheCellIsKnownToBeBehind(t *testing.T) {
+	for code, scene := range map[string]func(home, standby *modelCell){
+		"unknown_cell":               func(home, _ *modelCell) { home.name, home.down = "nowhere", true },
+		adminapi.CodeNotBehind:       func(_, _ *modelCell) {},
+		adminapi.CodeNotReady:        func(home, standby *modelCell) { home.close(false); standby.down = true },
+		adminapi.CodeCellUnreachable: func(home, _ *modelCell) { home.close(true); home.down = true },
+	} {
+		w, home, standby := newPair(t)
+		scene(home, standby)
+		w.run(5 * time.Second)
+		before := w.stored.Digest()
+		_, err := w.adopt(home.name)
+		if refusal, _ := errors.AsType[*adminapi.Error](err); refusal == nil || refusal.Code != code || w.stored.Digest() != before {
+			t.Errorf("in place of %s, it ended in %v", code, err)
+		}
+	}
+}
+
+func TestAColdHomeIsAdoptedOnceItsStandbyIsFailedOver(t *testing.T) {
+	for name, coldFirst := range map[string]bool{"it is cold first": true, "it is cold afterwards": false} {
+		w, home, standby := newPair(t)
+		w.addCell("north-1", 6).nodes = 0 // It witnesses the fence, and has no room for a standby.
+		w.run(3 * time.Second)
+		before := home.homes[0]
+		standby.down = true
+		if coldFirst {
+			home.close(false)
+		}
+		w.run(5 * time.Second)
+		if _, err := perform[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: standby.name, MaxLoss: time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+		if !coldFirst {
+			w.run(5 * time.Second)
+			home.closed = &closure{standbys: map[keyspace.TableID]bool{before.Standby.Table: true}, since: w.now}
+		}
+		w.run(2 * time.Second)
+		s := w.span(before.ID)
+		if s.Epoch != before.Epoch+1 || s.Home != before.Home || s.Standby != nil || !slices.Contains(s.Copies(), before.Standby.Copy) {
+			t.Errorf("%s: the span is %+v", name, s)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package stream
+
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+// A cold home answers no client until its followers have compared themselves with it. So a comparison must need nothing
+// that the receiver can run out of: it takes no memory, no disk space and no share of the link's window.
+
+// keepComparing compares the ranges that are cold, and those that no pull does, because the stream is broken or has no
+// room for entries.
+func (r *receiver) keepComparing(t *actor.Task) {
+	justBroke := func() bool { return r.broken && !r.brokeAt.known }
+	for {
+		if justBroke() {
+			r.brokeAt = moment{at: t.Now(), known: true}
+		}
+		for _, f := range r.feedsOldestFirst() {
+			pulled := len(f.inFlight) > 0 || t.Now()-f.askedAt < 2*restInterval
+			if f.comparing == 0 && (f.uncompared || r.broken || !pulled && !f.member.Lost) {
+				r.startComparison(t, f.member, f.feed)
+			}
+		}
+		r.homeWaits = false
+		t.Until(restInterval, func() bool { return r.homeWaits || justBroke() })
+	}
+}
+
+func (r *receiver) hurryComparison(feeds ...*feed) {
+	for _, f := range feeds {
+		f.uncompared, r.homeWaits = true, true
+	}
+}
+
+// AskToCompare tells a follower's stream that its home is cold, and waits for it.
+func AskToCompare(t *actor.Task, s fleet.Span, f fleet.Follower) {
+	req := request{Stream: f.Stream, Copy: f.Table, Epoch: s.Epoch, Position: s.First}
+	actor.Call[struct{}](t, Address(f.Cell, f.Stream), methodReopen, req, restInterval)
+}
+
+// reopen does not wait for a comparison that is under way, since that may be pausing between two attempts to reach a
+// home that was down.
+func (d *Desk) reopen(t *actor.Task, req request) (struct{}, error) {
+	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
+		if m := r.memberAt(req.Epoch, req.Copy, req.Position); m != nil {
+			for _, f := range m.feeds {
+				if f.comparing < maxComparing {
+					r.startComparison(m.task, m, f)
+				}
+			}
+		}
+		return none, nil
+	})
+}
+
+// maxComparing bounds the comparisons with one range that are under way.
+const maxComparing = 2
+
+// startComparison sends a second pull if the range is cold, since that must name the leader that answered the first.
+func (r *receiver) startComparison(t *actor.Task, m *member, f *feed) {
+	f.comparing++
+	t.Go(func(t *actor.Task) {
+		if uncompared := r.compareOnce(t, m, f); uncompared {
+			r.compareOnce(t, m, f)
+		}
+		f.comparing--
+		f.uncompared = false
+	})
+}
+
+// compareOnce reports whether the range still awaits a comparison.
+func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) (uncompared bool) {
+	// A receiver that has been replaced does not know how far the copy has come, and must open no range.
+	tenure := f.tenure
+	if r.record.Confirm(t) != nil {
+		return false
+	}
+	askedAt := t.Now()
+	p := &eval.Pull{Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true, Tenure: tenure}
+	p.Landmarks = r.landmarks.of(m, f.bounds.First)
+	p.Harmless = m.Standby && f.ahead && r.homeHasEveryWrite()
+	var answer eval.Pulled
+	_, err := eval.ParseAnswer(t.Exec(r.home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout), &answer)
+	if err != nil || !answer.Ready || !slices.Contains(m.feeds, f) {
+		return false
+	}
+	r.compare(t, m, f, p, &answer, askedAt)
+	return answer.Uncompared
+}
+
+// comparing reports whether the stream is broken, and some range of its home has not been compared since.
+func (r *receiver) comparing() bool {
+	return r.broken && slices.ContainsFunc(r.members, func(m *member) bool {
+		return m.Standby && (!r.brokeAt.known || !m.comparedSince(r.brokeAt.at))
+	})
+}
+
+// homeHasEveryWrite reports whether a broken stream has found that its home has lost only entries without writes. It goes
+// by the whole stream, so that an operator who chooses a failover finds no span that has moved on meanwhile.
+func (r *receiver) homeHasEveryWrite() bool {
+	hasMore := func(m *member) bool { return m.Standby && len(r.ahead(m.progress)) > 0 }
+	return r.applied.Broken && !r.comparing() && !slices.ContainsFunc(r.members, hasMore)
+}
