@@ -18,7 +18,7 @@ const (
 
 func (a *app) cellCommand() *cobra.Command {
 	return noun("cell", "Found, drain and fail over cells", a.cellInitCommand(), a.failoverCommand(), a.salvageCommand(), a.forgetCommand(),
-		a.cellDrainCommand(), a.failbackCommand(), a.vouchCommand())
+		a.cellDrainCommand(), a.failbackCommand(), a.adoptCommand(), a.vouchCommand())
 }
 
 func (a *app) cellInitCommand() *cobra.Command {

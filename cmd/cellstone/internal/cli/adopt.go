@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+func (a *app) adoptCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "adopt CELL", Short: "Let a cell that went back to older data serve from that data", Args: cobra.ExactArgs(1),
+		Long: `A cell that was restored from old disks may lack writes that its standbys have.
+It then answers no client for those spans, and status reports "went_back".
+
+This command begins a new epoch from the cell's own, older copy. The writes that
+it lacks disappear for clients. The standbys' copies are kept, and "cell salvage"
+of their cells lists those writes. The spans have no standby until new ones are
+backfilled.
+
+To keep those writes, use "cell failover", which goes on from the standbys' copies.
+Adopt a cell if you restored it on purpose, for example to undo bad writes.
+
+This is safe to repeat, and exits 0 only once the cell serves the spans.`,
+		Example: "  cellstone cell adopt east-1\n  cellstone cell salvage west-1",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx, cancel := a.within(cmd.Context(), failoverTimeout)
+			defer cancel()
+			var outcome adminapi.Adopted
+			err := a.insist(ctx, true, func(ctx context.Context, node contact) (err error) {
+				outcome, err = adminapi.MethodAdopt.Call(ctx, node, adminapi.AdoptRequest{Cell: args[0]})
+				return err
+			})
+			if err != nil {
+				return cannot("adopt "+args[0], err)
+			}
+			if !outcome.Serving {
+				err = fail(exitUnknown, "not_serving", "the spans are adopted, but not yet served by %s", args[0]).
+					advise("They open by themselves once that cell can; `cellstone status` shows what they wait for.")
+			}
+			return errors.Join(err, a.print(outcome, func(w io.Writer) { writeAdoption(w, outcome) }))
+		},
+	}
+}
+
+func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
+	if outcome.Repeat {
+		fmt.Fprintf(w, "%s had been adopted already, so nothing was changed.\n", outcome.Cell)
+	}
+	fmt.Fprintf(w, "%s goes on from its own copy of %s, in a new epoch.\n", outcome.Cell, count(len(outcome.Spans), "span"))
+	for _, name := range outcome.KeptIn {
+		fmt.Fprintf(w, "%s keeps the writes that it lacks. List them with `cellstone cell salvage %[1]s`.\n", name)
+	}
+}
