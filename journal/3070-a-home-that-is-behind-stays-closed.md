@@ -78,4 +78,5 @@ Each demanded that a restarted or restored home serve without its standby's word
 | `AWriteThatReachedAReplacedStandbyIsKeptByTheCopyThatOvertookItsSuccessor` | Refusal and adoption follow the restore. The third copy now frees the old standby only once it is the standby itself. | The restore still comes the moment that the old copy is freed. |
 
 `TestStoryAReplacedStandbyIsKeptThoughARestoreOfItsHomeIsUndone` is unchanged but for allowing a span with no standby, since its failovers now adopt the home.
+`TestStoryAnUncheckedStandbyOfASpanThatWasGivenUpIsKept` checks its scene by the epoch in which the span was emptied, and not by its number, for the same reason.
 In `eval`, `TestAStandbyThatWasDroppedUncheckedIsStillFoundToBeAhead` makes its range cold where it only held an election, because a warm range cannot have gone back.
