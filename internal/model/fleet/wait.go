@@ -27,3 +27,8 @@ type Wait struct {
 func (w Wait) Covers(b keyspace.Bounds) bool {
 	return len(w.Homes) == 0 || slices.ContainsFunc(w.Homes, b.Overlaps)
 }
+
+// CoversJobs reports whether any of the cell's jobs are among those that wait.
+func (w Wait) CoversJobs() bool {
+	return len(w.Homes) == 0 || slices.ContainsFunc(w.Homes, func(b keyspace.Bounds) bool { return IsSystem(b.Table) })
+}
