@@ -17,6 +17,7 @@ type Cell struct {
 	Control func(kv.Command) kv.Result // It answers for the ranges of the cell's copies, if it is set.
 
 	Down  bool          // It hears nothing.
+	Cold  bool          // Its rows are read from a cold range.
 	Aloof bool          // It hears no calls, but its own agents reach its rows.
 	Delay time.Duration // Each way. The default is a millisecond.
 
@@ -96,7 +97,7 @@ func (c *Cell) run(t *actor.Task, cmd kv.Command) kv.Result {
 		}
 		c.rows[string(op.Key)] = row
 	}
-	return kv.Result{Items: []kv.Item{row}}
+	return kv.Result{Items: []kv.Item{row}, Cold: c.Cold}
 }
 
 // Wipe forgets the cell's rows.
