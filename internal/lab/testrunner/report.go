@@ -40,8 +40,10 @@ func newReport(out io.Writer, dir string, verbose bool) (*report, error) {
 	}
 	r := &report{out: out, dir: dir, verbose: verbose, results: map[jobKey]result{}, costs: times{}, leftOut: map[string]int{}}
 	r.jobs.WriteString("package\tbuild\ttest\tstart\tseconds\tcpu_seconds\tmemory_mib\treserved_cores\tclass\n")
-	err = errors.Join(os.RemoveAll(r.failuresDir()), os.MkdirAll(r.failuresDir(), 0o755))
-	return r, errors.Join(err, os.WriteFile(r.knownBugsFile(), nil, 0o644))
+	for _, old := range []string{"results.tsv", "jobs.tsv", "times.txt", "failures"} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, old)))
+	}
+	return r, errors.Join(err, os.MkdirAll(r.failuresDir(), 0o755), os.WriteFile(r.knownBugsFile(), nil, 0o644))
 }
 
 func (r *report) knownBugsFile() string { return filepath.Join(r.dir, "known-bugs.txt") }
