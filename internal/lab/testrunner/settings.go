@@ -52,11 +52,19 @@ var (
 // unknownThreads is for such a test if it is a simulation.
 const unknownThreads = 8
 
-// simulated lists the packages in which no test depends on real time.
+// simulated lists the packages that compute much, and in which no test depends on real time.
 var simulated = []string{
+	"internal/control/controller",
+	"internal/jobs/loan",
+	"internal/jobs/scheduler",
 	"internal/lab/mutants",
 	"internal/lab/sim",
+	"internal/multicell/directory",
+	"internal/replication/admission",
 	"internal/replication/rejoin",
+	"internal/replication/sickness",
+	"internal/replication/snapshot",
+	"internal/storage/eval",
 	"internal/storage/store/modeltest",
 }
 
