@@ -31,6 +31,9 @@ set back to when it was made. Only certificates are checked by the true time, by
 addresses would be product code for one test. The fixtures were made in 127.46.0.0/16, and start on free ports of 127.0.0.1. A fleet finds itself again
 although every address has changed.
 
+**The client.** The old Go client's frames were recorded on the fixture `fleet`, and are replayed on it. Each answer must equal the old one, but for its times. One
+differs on purpose: a failed condition now comes with the key's value, and the test demands that value.
+
 ## Old and new nodes
 
 The hello was easy: its version now depends on its purpose. HTTP between nodes had no version at all, and an old node must refuse a *new* caller

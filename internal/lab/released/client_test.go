@@ -111,6 +111,11 @@ func compareResults(gotBody, wantBody []byte) (final bool, _ error) {
 	if err := reader.Finish(); err != nil || call != wantCall {
 		return true, fmt.Errorf("the answer is to call %d, with the error %v", call, err)
 	}
+	// The released nodes left out the value of a key whose condition failed, although their client reads it and its
+	// documents promise it. The recorded client puts only this one.
+	if want.Code == kv.ConditionFailed && want.Items[0].Found && want.Items[0].Value == nil {
+		want.Items[0].Value = []byte("v")
+	}
 	if !reflect.DeepEqual(withoutTimes(got), withoutTimes(want)) {
 		outcome := got.Code.Outcome()
 		return outcome == kv.Answered || outcome == kv.Invalid, fmt.Errorf("got %+v, want %+v", got, want)
