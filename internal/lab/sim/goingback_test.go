@@ -92,6 +92,7 @@ func playGoingBack(seed uint64, trace io.Writer, adopts bool) Outcome {
 		}
 
 		meddle()
+		orders.watchPresentHomes()
 		var goBack func()
 		if victim.buryRanges(); adopts {
 			goBack = victim.prepareAdoption()
@@ -221,12 +222,16 @@ type orderLog struct {
 	placed  []*placedOrder
 	quiet   bool // It places no more orders.
 	checked bool
+
+	formerHomes []fleet.Span // Their homes are asked for orders too.
 }
 
 type placedOrder struct {
 	key    []byte
 	home   string
 	waited bool // For the standby.
+	copied bool // A standby is known to have had it.
+	epoch  uint64
 	acked  time.Duration
 }
 
@@ -258,7 +263,7 @@ func (l *orderLog) placeAt(home fleet.Copy, key string, waited bool) {
 	o := &placedOrder{key: []byte(key), home: home.Cell, waited: waited}
 	l.send(home, kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: o.key, Value: o.key}}, WaitRemote: waited}, func(result kv.Result) {
 		if result.Code == kv.OK {
-			o.acked = l.now
+			o.acked, o.epoch, o.copied = l.now, result.Epoch, waited
 			l.placed = append(l.placed, o)
 		}
 	})
@@ -274,7 +279,9 @@ func (l *orderLog) keepBusy(mean time.Duration) {
 	})
 	l.every(100*ms, func() bool {
 		if len(l.placed) > 0 {
-			l.readRemotely(pick(l.dice, l.placed...))
+			o := pick(l.dice, l.placed...)
+			l.readRemotely(o)
+			l.readAtHomes(o)
 		}
 		return !l.checked
 	})
@@ -283,18 +290,50 @@ func (l *orderLog) keepBusy(mean time.Duration) {
 // readRemotely fails if a standby lacks an order, and yet states a lag that is shorter than the order's age.
 func (l *orderLog) readRemotely(o *placedOrder) {
 	s, sent := l.spanOf(o.key), l.now
-	if s.Standby == nil || s.Home.Cell == l.victim.name || o.home == l.victim.name || s.Epoch > 1 {
-		return // The home itself may have lost it.
+	if s.Standby == nil {
+		return
 	}
+	homeMayLackIt := s.Home.Cell == l.victim.name || o.home == l.victim.name || s.Epoch > 1
 	l.send(s.Standby.Copy, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: o.key}}, Remote: true}, func(result kv.Result) {
-		if result.Code == kv.OK && !result.Items[0].Found && result.Lag != kv.LagUnknown && o.acked < sent-result.Lag {
+		switch {
+		case result.Code != kv.OK:
+		case result.Items[0].Found:
+			o.copied = true
+		case !homeMayLackIt && result.Lag != kv.LagUnknown && o.acked < sent-result.Lag:
 			l.failf("%s lacks %s, which is %v old, and states a lag of %v", s.Standby.Cell, o.key, sent-o.acked, result.Lag)
 		}
 	})
 }
 
+// watchPresentHomes has each span's home asked for orders even after the span has left it, as a client with an old map would.
+func (l *orderLog) watchPresentHomes() {
+	l.formerHomes = append(l.formerHomes, l.chronicle.Map.Spans...)
+}
+
+// readAtHomes fails if a cell answers in an epoch before that of an order. It also fails if a home answers in the order's own
+// epoch, and lacks it although a standby had it.
+func (l *orderLog) readAtHomes(o *placedOrder) {
+	homes, copied := []fleet.Copy{l.spanOf(o.key).Home}, o.copied
+	for _, s := range l.formerHomes {
+		if s.Table == plainTable.Name && s.Bounds(s.Home).Contains(s.Home.Table, keyspace.PositionOf(o.key)) && !slices.Contains(homes, s.Home) {
+			homes = append(homes, s.Home)
+		}
+	}
+	for _, home := range homes {
+		l.send(home, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: o.key}}}, func(result kv.Result) {
+			switch {
+			case result.Code != kv.OK:
+			case result.Epoch < o.epoch:
+				l.failf("an old home answers: %s is in epoch %d, and %s took %s in epoch %d", home.Cell, result.Epoch, o.home, o.key, o.epoch)
+			case result.Epoch == o.epoch && copied && !result.Items[0].Found:
+				l.failf("a home is behind its standby: %s answers without %s, which it acknowledged at %v", home.Cell, o.key, o.acked)
+			}
+		})
+	}
+}
+
 // check heals the fleet. Every order must then be at its home, or be listed by a salvage. Only those that the victim
-// acknowledged by itself are excused. The end of the run compares each standby with its home.
+// acknowledged, and that no standby was seen to have, are excused. The end of the run compares each standby with its home.
 func (l *orderLog) check() {
 	l.quiet = true
 	defer func() { l.checked = true }()
@@ -312,7 +351,7 @@ func (l *orderLog) check() {
 			homes[s.ID] = l.rows(s, s.Home)
 		}
 		_, kept := homes[s.ID][string(o.key)]
-		excused := o.home == l.victim.name && !o.waited
+		excused := o.home == l.victim.name && !o.copied
 		wasInVictim := o.home == l.victim.name || s.Epoch > 1
 		l.must(kept || excused || wasInVictim && salvaged[string(o.key)],
 			"%s, which %s acknowledged at %v, is lost since %s went back", o.key, o.home, o.acked, l.victim.name)

@@ -34,6 +34,7 @@ var simulations = []simulation{
 	{"going-back-simulation", "TestGoingBackSeeds", 5},
 	{"adoption-simulation", "TestAdoptionInFleetSeeds", 3},
 	{"rival-simulation", "TestRivalSeeds", 5},
+	{"restore-simulation", "TestRestoreSeeds", 3},
 	{"recovery-simulation", "TestRecoverySeeds", 4},
 	{"reunion-simulation", "TestReunionSeeds", 10},
 	{"former-voter-simulation", "TestOldFormerVoterSeeds", 10},
