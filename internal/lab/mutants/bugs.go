@@ -210,6 +210,26 @@ var Bugs = []Bug{
 		}},
 	},
 	{
+		Name:     "one-witness",
+		Story:    "a cold cell takes the word of any one other cell, which may be as out of date as its own disks",
+		Restores: true,
+		edits: []edit{{
+			file: "internal/multicell/spanmanager/warmth.go",
+			old:  "len(e.missingWitnesses()) == 0",
+			new:  "len(e.warmth.witnesses) > 0",
+		}},
+	},
+	{
+		Name:     "unheard-failed-cell",
+		Story:    "a cold directory does not wait for a failed cell, which may have come back since its disks were copied",
+		Restores: true,
+		edits: []edit{{
+			file: "internal/multicell/directory/warmth.go",
+			old:  "!l.Excused[c.Name]",
+			new:  "c.Duty != fleet.Failed",
+		}},
+	},
+	{
 		Name:  "early-grant",
 		Story: "a scheduler grants a silent node's task again before its lease has run out",
 		Jobs:  true,

@@ -26,6 +26,9 @@ type Bug struct {
 	Jobs  bool   // It shows only where tasks run.
 	Large bool   // It shows only with requests at the size limits.
 	Store bool   // It is for the randomized test of the store and the evaluator, and not for the simulation.
+
+	Restores bool // It shows only after disks have been put back.
+
 	edits []edit
 }
 

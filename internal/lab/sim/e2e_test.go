@@ -63,6 +63,8 @@ var symptoms = map[string]string{
 	"no-fence":            `two homes`,
 	"unfenced-node":       `two homes`,
 	"range-watermarks":    `no prefix`,
+	"one-witness":         `an old home answers|a home is behind its standby`,
+	"unheard-failed-cell": `an old home answers|a home is behind its standby`,
 	"early-grant":         `two instances`,
 	"no-task-fence":       `an old lease wrote`,
 	"two-pools":           `two pools`,
@@ -95,6 +97,8 @@ func TestRandomSeedsCatchEveryPlantedBug(t *testing.T) {
 			run := "-test.run=TestSeeds"
 			if bug.Fleet {
 				run = "-test.run=TestFleetSeeds"
+			} else if bug.Restores {
+				run = "-test.run=TestRestoreSeeds"
 			} else if bug.Jobs {
 				run = "-test.run=TestJobSeeds"
 			}
