@@ -157,6 +157,9 @@ func (a *app) forgetCommand() *cobra.Command {
 		Long: `Give up the dropped writes of a cell that is gone for good. A new cell can then
 take its name. For a cell that has returned, use "cell salvage --forget".
 
+A cell that has been failed over and is silent is also retired. A restarted
+directory, a restarted cell and a new cell then no longer wait for it.
+
 This also gives up the spans that a failover left behind because they have no
 standby. ALL THEIR KEYS ARE LOST, and they start again, empty, in other cells.
 Make sure that the cell has stopped: if it is only cut off, it goes on serving

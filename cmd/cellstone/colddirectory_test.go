@@ -1,0 +1,63 @@
+//go:build e2e
+
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAFailoverThatOneCellAnswersNeedsTheOperatorsWord(t *testing.T) {
+	sh := newCells(t)
+	var key string
+	for _, key = range sh.keysIn("east-1", 20) {
+		if sh.ok("locate", key).object()["standby"] == "north-1" {
+			break
+		}
+	}
+	sh.ok("put", key, "kept", "--wait-remote")
+	sh.ok("dev", "kill", "east-1", "west-1")
+
+	before := sh.ok("spans").stdout
+	sh.run("cell", "failover", "east-1", "--max-loss=1h", "--partial").fails(3, "no_witness").says("add --others-stopped")
+	if after := sh.ok("spans").stdout; after != before {
+		t.Fatalf("the refused failover changed the spans from %s to %s", before, after)
+	}
+	sh.ok("cell", "failover", "east-1", "--max-loss=1h", "--partial", "--others-stopped").has(`{"spans": 1}`)
+	sh.ok("get", key).has(`{"value": "kept", "epoch": 2}`)
+}
+
+func TestARestartedFleetWaitsForALostCellUntilItIsForgotten(t *testing.T) {
+	sh := newCells(t)
+	key := sh.keysIn("east-1", 1)[0]
+	sh.ok("put", key, "kept", "--wait-remote")
+	sh.ok("dev", "kill", "north-1")
+	sh.ok("cell", "failover", "north-1", "--max-loss=1h")
+	sh.eventually("the standbys in north-1 are replaced", func() bool {
+		return !strings.Contains(sh.ok("spans").stdout, `"standby": "north-1"`)
+	})
+
+	restart := func() {
+		sh.ok("dev", "kill", "directory", "east-1", "west-1")
+		sh.ok("dev", "restart", "directory", "east-1", "west-1")
+	}
+	mustWait := func() {
+		sh.eventually("status names the command", func() bool {
+			return strings.Contains(sh.run("status").stdout, "cellstone cell vouch north-1 --accept-loss")
+		})
+		sh.run("get", key, "--timeout=2s").exits(3)
+	}
+	mustServe := func() {
+		sh.eventually("the key is served", func() bool { return sh.run("get", key).object()["value"] == "kept" })
+	}
+	restart()
+	mustWait()
+	sh.ok("cell", "vouch", "north-1", "--accept-loss")
+	mustServe()
+	restart()
+	mustWait()
+	sh.ok("cell", "forget", "north-1", "--accept-loss")
+	mustServe()
+	restart()
+	mustServe()
+}
