@@ -49,6 +49,20 @@ func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+func TestAPartThatWasFreedIsNeverHeldAgain(t *testing.T) {
+	whole := keyspace.Whole(fleet.FirstCopy)
+	kept, freed := whole.SplitAt(whole.Middle())
+	m := cell.Founding("id", "east-1", "east", cell.Node{})
+	m.Tables = append(m.Tables, cell.Table{ID: whole.Table, Name: "orders", Replicas: 3, Copy: true, Parts: []keyspace.Bounds{kept}})
+	now := time.Unix(1_800_000_000, 0)
+	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
+	for _, wanted := range [][]fleet.Holding{{{Bounds: whole}}, {{Bounds: kept}, {Bounds: freed}}} {
+		if d, err := core.Hold(now, 1, wanted); d != nil || err != nil {
+			t.Errorf("asked to hold %v, the controller gave %+v, %v", wanted, d, err)
+		}
+	}
+}
+
 // groupSurvey is from a node that holds nothing, unless it is node 1, which leads the metadata range.
 func groupSurvey(m *cell.Map, node cell.NodeID) (survey cell.Survey) {
 	if node == 1 {

@@ -112,6 +112,7 @@ func playGoingBack(seed uint64, trace io.Writer, adopts bool) Outcome {
 		g.wait(20 * time.Second)
 		others.over = true
 		victim.checkNoneKeepsALostHistory()
+		orders.mustServeOutsideVictim()
 		orders.check()
 	})
 }
@@ -328,6 +329,25 @@ func (l *orderLog) readAtHomes(o *placedOrder) {
 			case result.Epoch == o.epoch && copied && !result.Items[0].Found:
 				l.failf("a home is behind its standby: %s answers without %s, which it acknowledged at %v", home.Cell, o.key, o.acked)
 			}
+		})
+	}
+}
+
+// mustServeOutsideVictim heals the fleet, and requires every other cell's spans to serve with no operator. Otherwise the
+// adoptions at the end of a run could hide a home that was closed for no reason.
+func (l *orderLog) mustServeOutsideVictim() {
+	l.heal()
+	for _, s := range fleet.OfUsers(l.chronicle.Map.Spans) {
+		var key []byte
+		for i := 0; key == nil || !s.Bounds(s.Home).Contains(s.Home.Table, keyspace.PositionOf(key)); i++ {
+			key = fmt.Append(nil, "probe-", i)
+		}
+		l.await("a read of "+describeSpan(s), func() error {
+			home := l.spanOf(key).Home
+			if home.Cell == l.victim.name || l.answersWithin(time.Second, home, kv.Op{Kind: kv.Get, Key: key}) {
+				return nil
+			}
+			return errors.New("its home does not answer")
 		})
 	}
 }

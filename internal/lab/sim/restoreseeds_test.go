@@ -75,6 +75,7 @@ func runRestore(seed uint64, trace io.Writer) Outcome {
 			restore()
 		}
 		g.wait(15 * time.Second)
+		orders.mustServeOutsideVictim()
 		orders.check()
 	})
 }

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -36,6 +38,43 @@ func TestOnlyAnUndoubtedLaterHomeReplacesAFreedOne(t *testing.T) {
 		}
 		if found := d.laterHome(s) >= 0; found != (name == "") {
 			t.Errorf("case %q: a later home was found: %v", name, found)
+		}
+	}
+}
+
+func TestWhatBecomesOfASpanWithAFreedCopy(t *testing.T) {
+	const home, standby, incoming keyspace.TableID = 1, 2, 3
+	type copies = []keyspace.TableID
+	for name, c := range map[string]struct {
+		said fleet.SpanReport
+		want string
+	}{
+		"nothing is freed":            {fleet.SpanReport{}, ""},
+		"the standby is freed":        {fleet.SpanReport{Freed: copies{standby}}, "lost its standby"},
+		"the incoming copy is freed":  {fleet.SpanReport{Freed: copies{incoming}}, "seed given up"},
+		"the home is partly freed":    {fleet.SpanReport{PartlyFreed: copies{home}}, "seed given up,split"},
+		"the standby is partly freed": {fleet.SpanReport{PartlyFreed: copies{standby}}, "seed given up,split"},
+	} {
+		d := draftOfNoCells()
+		d.Map.Spans = []fleet.Span{{
+			ID: 1, Last: 100, Phase: fleet.Serving, Home: fleet.Copy{Cell: "east", Table: home},
+			Standby:  &fleet.Follower{Copy: fleet.Copy{Cell: "west", Table: standby}},
+			Incoming: &fleet.Follower{Copy: fleet.Copy{Cell: "north", Table: incoming}},
+		}}
+		for range 2 {
+			s := d.Map.Spans[0]
+			c.said.Span, c.said.Revision = s.ID, s.Revision
+			for _, held := range s.Copies() {
+				d.observe(fleet.Report{Petition: fleet.Petition{Cell: held.Cell}, Spans: []fleet.SpanReport{c.said}})
+			}
+			d.giveUpFreedCopies(s)
+		}
+		var done []string
+		for _, e := range d.events {
+			done = append(done, e.what)
+		}
+		if got := strings.Join(slices.Compact(done), ","); got != c.want {
+			t.Errorf("%s: the directory did %q, and should have done %q", name, got, c.want)
 		}
 	}
 }
