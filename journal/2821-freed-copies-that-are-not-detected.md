@@ -1,9 +1,9 @@
 # A restored directory names a freed copy, and that is not detected
 
 - Bug: review-2821
-- Status: open
+- Status: fixed
 - What happened: An operator vouched for a live cell, and a restored directory overruled a history in which a copy had been freed. The cell did not report the copy as freed, so the span waited for it for ever.
-- Test: the four marked stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK`
+- Test: four stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK`
 - Found by a random generator: no
 
 This is what the fix of [2421](2421-a-span-that-is-given-back-to-a-freed-copy.md) left. It takes an operator who breaks the assumption in [cells.md](../docs/cells.md#what-it-cannot-know).
@@ -21,6 +21,15 @@ A span manager reports only a home, only if the cell's map showed the whole copy
 
 No story showed a lost write or a wrong answer. The span with a freed standby has only one copy, though.
 
-## Why it is open
+## The fix
 
-No fix was tried, for lack of time. To judge by the ranges that the cell's map lacks would cover the first two cases, but 2421 gave that up, because a false report could drop a copy that has writes.
+The cell's map forgot a freeing, because the controller held a part again as soon as a record named it. So the span manager had to catch the moment, and each of the first three cases slipped past that.
+
+A freed part is now never held again, and the map shows it for good. A span manager reports each copy that is wholly or partly freed, whatever its role.
+The directory drops a freed follower. It splits a span of which a part is left, until each piece is wholly there or wholly gone, and a piece whose home is gone goes to its later home as before.
+Spans split only in halves, so that retraces the forgotten splits.
+
+To judge by the ranges that the map lacks was given up in 2421, because a gap after a split could drop a copy that has writes. The parts have no such gaps, and a part that is missing has been erased already.
+
+A copy that the first release had held again, empty, is left out of the holdings once, so that the map shows it as freed.
+A retired copy that is wholly freed stays in the record until it is forgotten, so status can say `unsalvaged` of a cell that has nothing to list.
