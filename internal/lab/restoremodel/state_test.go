@@ -178,12 +178,10 @@ type start struct {
 	first record
 }
 
-// A variant is the design with one rule switched off.
+// A variant is the design with one rule switched off. The empty one is the whole design.
 type variant string
 
 const (
-	allRules variant = ""
-
 	// Rule 1, for a cell.
 	soleCopyUngated     variant = "a cold home with no standby serves"
 	standbyConfirms     variant = "the standby alone confirms a cold home"
