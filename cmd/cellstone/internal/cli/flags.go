@@ -11,7 +11,8 @@ import (
 )
 
 // mayBeEmpty lists the flags for which empty text has a meaning: no token, the first page, and no tables.
-var mayBeEmpty = []string{"token", "after", "read", "write"}
+// A node that needs a join token says so itself.
+var mayBeEmpty = []string{"token", "join-token", "after", "read", "write"}
 
 // checkNoFlagIsEmpty refuses what an unset shell variable leaves. To take that for a flag that was left out would send
 // a write without its request id, or a command to the local fleet in place of the one that was meant.

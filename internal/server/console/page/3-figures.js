@@ -8,9 +8,10 @@ function showVerdict(fleet) {
   show("verdict", h("span.lamp", { class: tone }), fleet.verdict);
 }
 
-// showProblems has one line for each kind, since one dead rack is many problems.
+// showProblems has one line for each kind, since one dead rack is many problems. A dead cell comes before its effects.
 function showProblems(fleet) {
   const kinds = [...Map.groupBy(fleet.problems ?? [], (p) => p.code)];
+  kinds.sort(([a], [b]) => (b === "cell_unreachable") - (a === "cell_unreachable"));
   show("problems", kinds.map(([code, [first, ...others]]) => h("p",
     h("code", code), h("span", first.message),
     others.length > 0 && link({ problems: code }, `and ${others.length} more`))));
