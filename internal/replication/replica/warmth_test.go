@@ -78,7 +78,7 @@ func TestAFollowerIsAsWarmAsItsPresentLeader(t *testing.T) {
 	} {
 		m := &pb.Message{Type: step.kind.Enum(), From: new(uint64(leader.ID)), To: new(uint64(follower.ID())), Term: &step.term}
 		if step.sent {
-			m.Context = []byte{1}
+			m.Context = []byte{4} // The mark of warmth; see marks.go.
 		}
 		follower.Step(m)
 		if r.settle(); follower.Warm() != step.want {
