@@ -72,7 +72,7 @@ func TestStoryEverySpanTakesWritesSoonAfterAPowerCut(t *testing.T) {
 					for _, m := range machines {
 						m.start()
 					}
-					t.Logf("writes came back after %v", sc.timeToWrite(3*time.Second))
+					t.Logf("writes came back after %v", sc.timeToWrite(1500*ms))
 					sc.serveEverywhere()
 				})
 			})
