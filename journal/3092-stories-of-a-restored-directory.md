@@ -21,7 +21,7 @@ These needed another scene to reach the state that they are about. Their checks 
 | `TestStoryAFailoverOfEverythingDoesNotJoinAPartialOne` | The third cell is stopped, not cut off, and both requests have `--others-stopped`. | Only one cell answers. Both have the flag, so that `--partial` is still what keeps them apart. |
 | `TestStoryARestoredDirectoryGivesNoSpanASecondHomeByItself` | The new cell joins before the standby is cut off. It still joins after the backup. | It could not be admitted later. |
 | `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` | The failed cell is forgotten before cells are added. Writes end 5 s before its failover. | The same. A dropped write would be lost unlisted with that cell. |
-| `TestStoryACopyThatIsFreedJustAfterItsSpanIsGivenBackIsReported` | The old home is cut off after the move, and not restored to that time. | A restored cell that is cut off now frees nothing, so the race could not happen. |
+| `TestStoryACopyThatIsFreedJustAfterItsSpanIsGivenBackIsReported` | The old home is cut off after the move, and not restored to that time. | A restored cell that is cut off now frees nothing, so the race could not happen. The story now also requires that the copy was freed. Our first version failed once because it took the map from a cell that had yet to store the freeing. |
 | The golden story `obstacles` | Two failovers have `others-stopped`. | Two of its three cells are dead. |
 | The golden story `interrupted` | Two waits are 0.1 s and 0.16 s longer. | The witnesses take that long, and the directory must stop at the same step. |
 

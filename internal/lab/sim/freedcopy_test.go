@@ -176,9 +176,13 @@ func TestStoryACopyThatIsFreedJustAfterItsSpanIsGivenBackIsReported(t *testing.T
 		sc.expect("the span had moved", func() bool { return sc.span().Epoch == 2 })
 		sc.wait(500 * ms)
 		sc.isolate(sc.home)
-		sc.expect("the record had no copy in the old home", func() bool { return sc.span().Holders[sc.home.name] == "" })
+		newHome := sc.site(sc.span().Home.Cell)
+		sc.expect("the new home's record had no copy in the old one", func() bool {
+			known, _ := newHome.stored.Span(first.ID)
+			return known.Holders[sc.home.name] == ""
+		})
 		sc.must(!sc.home.latest.Abandons(first.Bounds(first.Home)), "the scene is not set: the old home has freed its copy")
-		moved := sc.site(sc.span().Home.Cell).stored
+		moved := newHome.stored
 		sc.overrule(before, sc.span, 0)
 		sc.isolate(sc.home)
 		for _, m := range []*fleet.Map{moved, sc.standby.stored} {
@@ -189,9 +193,8 @@ func TestStoryACopyThatIsFreedJustAfterItsSpanIsGivenBackIsReported(t *testing.T
 		sc.wait(10 * time.Second)
 		report, err := ask[fleet.Report](sc.home, fleet.MethodSurvey, struct{}{})
 		sc.must(err == nil, "the old home gave no report: %v", err)
-		accounted := func(r fleet.SpanReport) bool {
-			return r.Span == first.ID && (r.Enacted || slices.Contains(r.Freed, first.Home.Table))
-		}
-		sc.must(slices.ContainsFunc(report.Spans, accounted), "the old home neither serves the span nor reports its copy as freed")
+		sc.must(sc.home.latest.Abandons(first.Bounds(first.Home)), "the old home has not freed its copy, or holds it again")
+		accounted := func(r fleet.SpanReport) bool { return r.Span == first.ID && slices.Contains(r.Freed, first.Home.Table) }
+		sc.must(slices.ContainsFunc(report.Spans, accounted), "the old home does not report its copy as freed: %+v", report.Spans)
 	})
 }
