@@ -14,7 +14,7 @@ A trust chooses one history of a range, and the replicas of the others were eras
 | A former voter or learner is shown a later copy | If a trust lies between the two |
 | The controller discards a learner of a lost history | Always |
 | A replica applies its own removal, an audit outvotes it, or the directory frees its span | No. Each is a proof that others have its writes. |
-| A trusted range repeats a split, and discards the keys of a part that has a later copy | No. The part began with those keys. This is not a proof if restored disks served them meanwhile. |
+| A trusted range repeats a split, and discards the keys of a part that has a later copy | Always, but only on the leader, which has all that the followers have. Restored disks may have served those keys meanwhile. |
 
 ## The options
 

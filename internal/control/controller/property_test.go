@@ -85,7 +85,9 @@ func (w *world) misfortune(t *rapid.T, domain *rapid.Generator[string]) {
 	case "drain":
 		ask(func(c *controller.Core) (*cell.Delta, error) { return c.Drain(adminapi.DrainRequest{Node: n.Name}) })
 	case "remove":
-		ask(func(c *controller.Core) (*cell.Delta, error) { return c.Remove(adminapi.RemoveRequest{Node: n.Name}) })
+		ask(func(c *controller.Core) (*cell.Delta, error) {
+			return c.Remove(w.now, adminapi.RemoveRequest{Node: n.Name})
+		})
 	case "maintain":
 		ask(func(c *controller.Core) (*cell.Delta, error) {
 			return c.Maintain(w.now, adminapi.MaintenanceRequest{Domain: n.Domain, For: 20 * time.Second})

@@ -146,7 +146,7 @@ func (c *Core) Drain(req adminapi.DrainRequest) (*cell.Delta, error) {
 }
 
 // Remove forgets a node that holds nothing. Its name is free again; its ID is not.
-func (c *Core) Remove(req adminapi.RemoveRequest) (*cell.Delta, error) {
+func (c *Core) Remove(now time.Time, req adminapi.RemoveRequest) (*cell.Delta, error) {
 	n, err := c.nodeNamed(req.Node)
 	if err != nil {
 		return nil, err
@@ -159,6 +159,10 @@ func (c *Core) Remove(req adminapi.RemoveRequest) (*cell.Delta, error) {
 	}
 	if held > 0 || c.planner.Receiving(n.ID) {
 		return nil, adminapi.Errorf(adminapi.Refused, "node_has_replicas", "%s holds %s; run `cellstone node drain %[1]s` first", n.Name, counted(max(held, 1), "replica"))
+	}
+	if r := c.reports[n.ID]; r != nil && len(r.Survey.Checkpoints) > 0 && c.health.of(now, n.ID).Live() {
+		return nil, adminapi.Errorf(adminapi.Refused, "node_has_checkpoints", "%s keeps %s; run `cellstone node salvage %[1]s --forget` first",
+			n.Name, counted(len(r.Survey.Checkpoints), "checkpoint"))
 	}
 	d := c.m.Next()
 	d.RemoveNode(n)

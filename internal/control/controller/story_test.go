@@ -89,7 +89,7 @@ func (s *script) ask(c *controller.Core) (*cell.Delta, error) {
 	case "drain":
 		return c.Drain(adminapi.DrainRequest{Node: name, Cancel: s.d.HasArg("cancel")})
 	case "remove":
-		return c.Remove(adminapi.RemoveRequest{Node: name})
+		return c.Remove(s.now, adminapi.RemoveRequest{Node: name})
 	default:
 		return c.Maintain(s.now, adminapi.MaintenanceRequest{Domain: name, For: arg(s, "for", time.Duration(0))})
 	}

@@ -21,7 +21,7 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 
 	addLearner := func(id cell.RangeID) {
 		add(codeDistrusted, id, nil, "is a learner with no leader; only with --adopt would its copy, which may lack writes, replace the voters'")
-		waits[len(waits)-1].Adoptable = true
+		waits[len(waits)-1].Adoptable = !survey.Replaying
 	}
 
 	held := map[cell.RangeID]bool{}

@@ -51,7 +51,7 @@ func (m *Member) stewardMethods() map[string]http.Handler {
 		"create-table":               change(m, core.CreateTable),
 		adminapi.MethodMaintain.Name: change(m, core.Maintain),
 		adminapi.MethodDrain.Name:    change(m, func(c core, _ time.Time, req adminapi.DrainRequest) (*cell.Delta, error) { return c.Drain(req) }),
-		"remove":                     change(m, func(c core, _ time.Time, req adminapi.RemoveRequest) (*cell.Delta, error) { return c.Remove(req) }),
+		"remove":                     change(m, core.Remove),
 	}
 }
 

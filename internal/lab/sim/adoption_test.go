@@ -226,6 +226,22 @@ func TestStoryAnAdoptionThatCouldNotBeCarriedOutExpires(t *testing.T) {
 	})
 }
 
+// No disk is lost, and the operator is mistaken. The link is mended while the adoption lasts, and the range may have left the learner.
+func TestStoryHealthyVotersYieldToAnAdoptedLearnerAndKeepTheirLaterWrites(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(3), plainSettings(9, 3), func(st *stage) {
+		r := &rivalry{stranding: st.anyStranding(st.watched()), restored: st.clients.ledger.Len()}
+		st.write()
+		st.wait(2 * time.Second)
+		r.learnersCount, r.votersCount, r.reunited = st.storedCount(r.learner), st.storedCount(r.voters[0]), st.clients.ledger.Len()
+		r.learner.adopt(r.h.ID)
+		st.wait(time.Second)
+		st.network.reconnect(st.network.all)
+		st.forgetHistory()
+		r.settle()
+		r.mustHaveAdopted()
+	})
+}
+
 // A leader and one follower acknowledge a write, and the follower stops before it hears that this is committed. The leader
 // loses its disk, and the third voter is trusted. Raft then simply overwrites the follower's log.
 func TestStoryAWriteThatATrustDropsFromALogIsInACheckpoint(t *testing.T) {

@@ -109,6 +109,8 @@ func TestStoryAPartThatSplitOffKeepsItsWritesThoughBothEmptyNodesJoinTheReplicaT
 		st.mustNotTakeAWrite(m.trio()...)
 		st.unguided = false
 		m.trustUntil("the cell settled", m.isSettled, m.trio()...)
+		saved := func(node *machine) bool { return len(st.savedCounts(node)) > 0 }
+		st.must(slices.ContainsFunc(m.trio(), saved), "the laggard's copy of the part was discarded with no checkpoint")
 	})
 }
 

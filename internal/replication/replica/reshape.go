@@ -30,6 +30,8 @@ func (r *Replica) Order(order cell.Order) {
 	case len(order.Voters) > 0:
 		t.goal = &order
 	case !t.mayReshape():
+	case order.Split != nil && order.Split.Right == 0 && !r.env.Host.HasCheckpoint(r):
+		// The split discards keys, which restored disks may have served since the part's own copy split off.
 	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At) &&
 		(order.Split.Generation != 0 || r.state.Meta.Span.Outbox.Size() <= maxSplitBacklog):
 		// Evaluation waits for the split, so no effect lands on the wrong side.
