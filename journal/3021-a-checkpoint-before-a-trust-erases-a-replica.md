@@ -13,6 +13,8 @@ A trust chooses one history of a range, and the replicas of the others were eras
 | A leader from after a trust overwrites writes that the replica does not know to be committed | Always. They may have been acknowledged, and Raft drops them in silence. |
 | A former voter or learner is shown a later copy | If a trust lies between the two |
 | The controller discards a learner of a lost history | Always |
+| The controller stops a node whose ranges moved in a lost history, and tells the operator to empty it | Yes, of the ranges that have gone on without it. The node falls silent first, and the message says to keep `checkpoints`. |
+| A majority that was given up finds that out, and writes `given-up.json` | No. Nothing is erased, and the node cannot tell which of its ranges differ. |
 | A replica applies its own removal, an audit outvotes it, or the directory frees its span | No. Each is a proof that others have its writes. |
 | A trusted range repeats a split, and discards the keys of a part that has a later copy | Always, but only on the leader, which has all that the followers have. Restored disks may have served those keys meanwhile. |
 

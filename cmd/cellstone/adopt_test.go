@@ -5,6 +5,8 @@ package main
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -150,4 +152,39 @@ func TestTheWritesOfALearnerThatIsNotAdoptedCanBeSalvaged(t *testing.T) {
 	r.choose(r.voter)
 	r.insist("get", r.tag+"/changed").has(`{"value": "old"}`)
 	r.expectSalvage(r.learner, "/added=new", "/changed=new")
+}
+
+// The node's ranges moved in the writes that were given up, so it exits. The operator empties its folder as it says.
+func TestANodeThatATrustGaveUpSavesCheckpointsBeforeItExits(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	sh.ok("put", "k", "before")
+	sh.awaitSettled()
+	sh.dev("save-disk east-1-n2 east-1-n3", "add --nodes=1 --domain=rack-2", "add --nodes=1 --domain=rack-3")
+	sh.ok("put", "k", "given up")
+	sh.ok("node", "drain", "east-1-n2")
+	sh.ok("node", "drain", "east-1-n3")
+	folder := sh.node("east-1-n1")["data_dir"].(string)
+	sh.dev("kill east-1", "restore-disk east-1-n2 east-1-n3", "restart east-1-n2 east-1-n3")
+	sh.eventually("the trusted nodes take a write", func() bool {
+		sh.run("node", "trust", "east-1-n2", "--accept-loss")
+		sh.run("node", "trust", "east-1-n3", "--accept-loss")
+		return sh.run("put", "k", "after", "--timeout=2s").exit == 0
+	})
+
+	sh.run("dev", "restart", "east-1-n1") // It may exit before the command sees it run.
+	sh.eventually("the node has exited", func() bool { return sh.ok("dev", "list", "east-1-n1").list("nodes")[0]["process"] == "exited" })
+	entries, err := os.ReadDir(folder)
+	sh.must(err)
+	for _, entry := range entries {
+		if entry.Name() != "checkpoints" {
+			sh.must(os.RemoveAll(filepath.Join(folder, entry.Name())))
+		}
+	}
+	sh.ok("dev", "restart", "east-1-n1")
+	sh.awaitSettled()
+	isGivenUp := func(w object) bool { return w["table"] == "default" && w["key"] == "k" && w["value"] == "given up" }
+	if salvage := sh.insist("node", "salvage", "east-1-n1"); !slices.ContainsFunc(salvage.list("writes"), isGivenUp) {
+		t.Errorf("the salvage lacks the write: %v", salvage)
+	}
 }

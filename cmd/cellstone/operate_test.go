@@ -189,6 +189,7 @@ func (sh shell) giveUpAMajority(key string) (trusted, returned []string) {
 	sh.eventually("the trusted nodes take a write", func() bool {
 		sh.run("node", "trust", "east-1-n2", "--accept-loss", trusted[0], token)
 		sh.run("node", "trust", "east-1-n3", "--accept-loss", trusted[0], token)
+		sh.run(append([]string{"cell", "adopt", "east-1", "--timeout=5s"}, trusted...)...) // In a fleet, its standby is ahead of it.
 		return sh.run(append([]string{"put", key, "after", "--timeout=2s"}, trusted...)...).exit == 0
 	})
 	return trusted, returned

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -42,4 +43,22 @@ func (s *inspection) checkCheckpoints(n cell.Node) {
 			"%s keeps %s of replicas that were given up, which may have writes that the cell lacks; list those with `cellstone node salvage %[1]s`",
 			n.Name, counted(kept, "checkpoint"))
 	}
+}
+
+// givenUpReplicas returns a node's replicas whose keys have gone on after a trust that those replicas missed. One is known.
+func (c *Core) givenUpReplicas(survey *cell.Survey, known cell.RangeID) (ids []cell.RangeID) {
+	for i := range survey.Replicas {
+		own := &survey.Replicas[i]
+		wentOn := func(p cell.Placement) bool {
+			if !p.Bounds.Overlaps(own.Range.Bounds) {
+				return false
+			}
+			w := c.ranges.byID[p.ID]
+			return max(w.termEpoch, w.newest.TrustEpoch) > own.AppliedEpoch
+		}
+		if own.Range.ID == known || !c.isMapped(own.Range.ID) || slices.ContainsFunc(c.m.Ranges, wentOn) {
+			ids = append(ids, own.Range.ID)
+		}
+	}
+	return ids
 }

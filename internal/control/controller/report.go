@@ -43,6 +43,9 @@ type Reply struct {
 	// Stop says why the node must not run with its present data folder.
 	Stop string `json:"stop,omitempty"`
 
+	// Save lists the replicas of which it must first save checkpoints.
+	Save []cell.RangeID `json:"save,omitempty"`
+
 	// CellTime is the controller's, if that is agreed. It is the only source for a node that holds no replica.
 	CellTime kv.Timestamp `json:"cell_time,omitempty"`
 }
@@ -70,7 +73,8 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	givenUp, certain := c.checkHistory(&r.Survey)
 	if certain {
 		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
-			"empty its data folder, and start it again", givenUp)
+			"empty its data folder, all but `checkpoints`, and start it again", givenUp)
+		reply.Save = c.givenUpReplicas(&r.Survey, givenUp)
 		r.Stuck = reply.Stop
 	}
 	period := c.policy.ReportInterval

@@ -35,7 +35,7 @@ func (c *Core) copiesOf(now time.Time, id cell.RangeID) (copies []survivingCopy)
 	return copies
 }
 
-// adoptedLearner returns the copy that an operator has adopted, while that stands for election, or nil. Of two, it returns
+// adoptedLearner returns the copy that an operator has adopted, while that is on offer, or nil. Of two, it returns
 // the one to which the voters yield.
 func (c *Core) adoptedLearner(now time.Time, id cell.RangeID) *survivingCopy {
 	standing := slices.DeleteFunc(c.copiesOf(now, id), func(s survivingCopy) bool { return s.Adopted == 0 })
@@ -43,7 +43,7 @@ func (c *Core) adoptedLearner(now time.Time, id cell.RangeID) *survivingCopy {
 		return nil
 	}
 	return new(slices.MaxFunc(standing, func(a, b survivingCopy) int {
-		return cmp.Or(cmp.Compare(a.Adopted, b.Adopted), compareLogs(a.ReplicaSurvey, b.ReplicaSurvey), cmp.Compare(a.node, b.node))
+		return cmp.Or(cmp.Compare(a.Adopted, b.Adopted), cmp.Compare(a.Applied, b.Applied), cmp.Compare(a.node, b.node))
 	}))
 }
 

@@ -91,10 +91,11 @@ func (ws *watches) checkHistory(survey *cell.Survey, reports map[cell.NodeID]*Re
 		if s.Range.Generation <= known.Generation && s.Range.Bounds.Last >= known.Bounds.Last {
 			continue
 		}
-		if s.AppliedEpoch < known.TrustEpoch {
+		isGivenUp := s.AppliedEpoch < known.TrustEpoch
+		if isGivenUp && !s.Yields { // One that yields is about to be replaced, and its node can run on.
 			return s.Range.ID, true
 		}
-		if s.AppliedEpoch < w.termEpoch && hasMemberAfter(known, s, reports) {
+		if isGivenUp || s.AppliedEpoch < w.termEpoch && hasMemberAfter(known, s, reports) {
 			id = s.Range.ID
 		}
 	}

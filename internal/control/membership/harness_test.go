@@ -433,8 +433,10 @@ func (p *process) Exec(_ context.Context, cmd kv.Command) (res kv.Result) {
 	return res
 }
 
-func (p *process) Changed() <-chan struct{}               { return nil }
-func (p *process) ForgetCheckpoint(string)                {}
+func (p *process) Changed() <-chan struct{}                                   { return nil }
+func (p *process) ForgetCheckpoint(string)                                    {}
+func (p *process) SaveAndStop(context.Context, []cell.RangeID) []cell.RangeID { return nil }
+
 func (p *process) Trust([]cell.RangeID)                   {}
 func (p *process) CellTime() (time.Time, bool)            { return time.Now(), true }
 func (p *process) FollowCellTime(kv.Timestamp, time.Time) {}

@@ -65,6 +65,9 @@ type Plane interface {
 	// Trust tells waiting replicas to trust their disk, and the learners of some ranges to offer their copies.
 	Trust(adopt []cell.RangeID)
 
+	// SaveAndStop ends the plane's part in its ranges, and saves checkpoints of some. It returns those that it could not.
+	SaveAndStop(ctx context.Context, ranges []cell.RangeID) (unsaved []cell.RangeID)
+
 	// ForgetCheckpoint says that the file of a checkpoint has been deleted.
 	ForgetCheckpoint(id string)
 

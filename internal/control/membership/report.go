@@ -74,6 +74,9 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	if reply.Stop != "" {
+		if unsaved := r.plane.SaveAndStop(ctx, reply.Save); len(unsaved) > 0 {
+			reply.Stop += fmt.Sprintf(". But first free some space and start it as it is, because ranges %v have no checkpoint", unsaved)
+		}
 		return 0, fmt.Errorf("%w: %s", errLostHistory, reply.Stop)
 	}
 	if reply.CellTime != 0 {

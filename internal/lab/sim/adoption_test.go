@@ -173,6 +173,28 @@ func TestStoryVotersThatHaveServedSinceYieldToAnAdoptedLearnerAndKeepCheckpoints
 		r.learner.adopt(r.h.ID)
 		r.settle()
 		r.mustHaveAdopted()
+		st.must(len(st.savedCounts(r.learner)) == 0, "the learner saved a checkpoint of the copy that was chosen")
+	})
+}
+
+// The histories have used the same terms and indexes. The learner stops for good once one voter has its copy, and that
+// voter is cut off until the others have a leader. It must not take their log for the continuation of its own.
+func TestStoryAVoterWithAnAdoptedCopyDoesNotMixItWithTheOtherHistory(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), plainSettings(9, 3), func(st *stage) {
+		first := st.telling % 3
+		st.telling = 0 // Neither history has more elections.
+		r := st.makeRivals(fork{lostWriters: 2, lostWrites: 1})
+		taker := r.voters[first]
+		others := slices.DeleteFunc(slices.Clone(r.voters), func(m *machine) bool { return m == taker })
+		st.network.part([]*machine{r.learner, taker}, others)
+		r.learner.adopt(r.h.ID)
+		st.expect("a voter had the copy", func() bool { return taker.replicas()[r.h.ID].AppliedEpoch > 0 })
+		r.learner.kill()
+		r.trustUntil("the others went on", func() bool { return others[0].replicas()[r.h.ID].AppliedEpoch > 0 }, others...)
+		st.wait(5 * time.Second)
+		st.meetBehindACut(st.machines...)
+		r.settle()
+		r.mustHaveKeptTheVoters()
 	})
 }
 
@@ -227,8 +249,9 @@ func TestStoryAnAdoptionThatCouldNotBeCarriedOutExpires(t *testing.T) {
 }
 
 // No disk is lost, and the operator is mistaken. The link is mended while the adoption lasts, and the range may have left the learner.
+// A voter may be down throughout. If it has a move that the learner lacks, the controller then stops its node.
 func TestStoryHealthyVotersYieldToAnAdoptedLearnerAndKeepTheirLaterWrites(t *testing.T) {
-	tellSeeds(t, *firstSeed, seedsToRun(3), plainSettings(9, 3), func(st *stage) {
+	tellSeeds(t, *firstSeed, seedsToRun(6), plainSettings(9, 3), func(st *stage) {
 		r := &rivalry{stranding: st.anyStranding(st.watched()), restored: st.clients.ledger.Len()}
 		st.write()
 		st.wait(2 * time.Second)
@@ -236,9 +259,17 @@ func TestStoryHealthyVotersYieldToAnAdoptedLearnerAndKeepTheirLaterWrites(t *tes
 		r.learner.adopt(r.h.ID)
 		st.wait(time.Second)
 		st.network.reconnect(st.network.all)
+		away, boots := r.voters[0], r.voters[1].boots
+		if st.telling/3%2 == 1 {
+			away.kill()
+		}
+		st.forked = r.h.ID
 		st.forgetHistory()
+		st.wait(5 * time.Second)
+		away.start()
 		r.settle()
 		r.mustHaveAdopted()
+		st.must(r.voters[1].boots == boots, "%v was stopped, although it was taking the adopted copy", r.voters[1])
 	})
 }
 
@@ -288,6 +319,7 @@ func runRivals(seed uint64, trace io.Writer) Outcome {
 			st.chooseCopyOf(r.h, r.learner)
 		}
 		members := append([]*machine{r.learner}, r.voters...)
+		interrupted := false
 		for round := 0; !st.hasGoneOn(r.h.ID); round++ {
 			st.must(round < 20, "the range did not go on; status says %+v", st.problems())
 			if adopts {
@@ -299,6 +331,7 @@ func runRivals(seed uint64, trace io.Writer) Outcome {
 				st.wait(st.around(100*us, 200*ms))
 				victim := pick(st.dice, members...)
 				if st.chance(0.7) {
+					interrupted = interrupted || victim == r.learner
 					victim.cutPower()
 					victim.start()
 				} else {
@@ -310,7 +343,8 @@ func runRivals(seed uint64, trace io.Writer) Outcome {
 			st.wait(3 * time.Second)
 		}
 		r.settle()
-		if adopts {
+		// A restart of the learner ends its adoption, and the voters that have yet to take its copy may then elect one of themselves.
+		if adopts && (!interrupted || st.storedCount(r.voters[0]) == r.learnersCount) {
 			r.mustHaveAdopted()
 		} else {
 			r.mustHaveKeptTheVoters()

@@ -212,14 +212,17 @@ func (m *machine) halted(err error) {
 }
 
 // exit is the node obeying the controller's order to stop. Its operator then does as the order says, and starts it with
-// an empty data folder.
+// a data folder that has only its checkpoints.
 func (m *machine) exit(why string) {
 	m.site.tracef(m, "exits: %s", why)
 	m.kill()
 	boots := m.boots
 	m.site.after(time.Second, func() {
 		if m.boots == boots {
+			old := m.drive.checkpoints()
 			m.wipe()
+			_, err := vfs.Clone(old.FS, m.drive.store, old.Dir, old.Dir, vfs.CloneSync)
+			m.site.must(err == nil, "%v cannot keep its checkpoints: %v", m, err)
 			m.start()
 		}
 	})

@@ -131,7 +131,9 @@ func (m *member) report() {
 			reply := to.report(report)
 			s.network.call(to.process, p, func() {
 				if reply.Stop != "" {
-					p.site.after(0, func() { p.ifAlive(func() { p.machine.exit(reply.Stop) }) })
+					p.host.SaveAndStop(reply.Save, func([]cell.RangeID) {
+						p.site.after(0, func() { p.ifAlive(func() { p.machine.exit(reply.Stop) }) })
+					})
 					return
 				}
 				if reply.CellTime != 0 {

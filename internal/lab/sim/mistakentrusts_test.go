@@ -361,6 +361,9 @@ func (st *stage) makeRivals(f fork) *rivalry {
 		node.restore(old[node])
 	}
 	restored := st.clients.ledger.Len()
+	if f.lostWrites > 0 {
+		st.forked = h.ID
+	}
 	st.killAllWithMap(oldMap)
 	st.latest = oldMap
 	if f.clocksBack > 0 {

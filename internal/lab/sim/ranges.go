@@ -177,6 +177,9 @@ func (h *history) read(p *process) uint64 {
 }
 
 func (rs *ranges) compare(h *history, c contents) {
+	if h.ID == rs.site.forked && cell.TrustEpochOf(c.state.Term) == 0 {
+		return
+	}
 	other, seen := h.contents[c.state.Index]
 	if !seen || rs.wasGivenUp(h, other, c) {
 		h.contents[c.state.Index] = c

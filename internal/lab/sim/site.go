@@ -31,6 +31,9 @@ type site struct {
 	hasReplacements bool // A running machine has been replaced.
 
 	lastRange cell.RangeID // Of a meddler's. Far above any that a steward will give out.
+
+	// forked is a range to which a story has given two histories with different rows. Its replicas must agree after a trust.
+	forked cell.RangeID
 }
 
 func newSite(w *world, settings settings) *site {

@@ -131,8 +131,11 @@ type ReplicaSurvey struct {
 	// has missed a split or a move that the map has, or the peers that it needs have no replica and are asking it for one.
 	Stranded bool `json:"stranded,omitempty"`
 
-	// Adopted is set while a learner stands for election. It is the epoch that began when an operator adopted its copy.
+	// Adopted is set while a learner offers its copy to the voters. It is the epoch that began when an operator adopted its copy.
 	Adopted TrustEpoch `json:"adopted,omitempty"`
+
+	// Yields says that a voter is about to replace its copy by such a learner's.
+	Yields bool `json:"yields,omitempty"`
 
 	// Lopsided says that nearly all those bytes are in one half of its positions.
 	// Tags are hashed, so they are one tag's, and no split can share them out.

@@ -68,12 +68,10 @@ type Notice struct {
 	Candidacy *Candidacy `json:"candidacy,omitempty"`
 }
 
-// A Candidacy describes the copy of a learner that stands for election.
+// A Candidacy describes the copy that an adopted learner offers.
 type Candidacy struct {
-	Range   cell.Range       `json:"range"`
-	Epoch   cell.TrustEpoch  `json:"epoch"`   // That the adoption began.
-	Applied raftlog.Position `json:"applied"` // A snapshot of the adopted copy has at least this entry.
-	Last    raftlog.Position `json:"last"`    // Of its log.
+	Range cell.Range       `json:"range"`
+	Last  raftlog.Position `json:"last"` // The entry with which its snapshot ends, and a trust epoch begins.
 }
 
 // The first byte of a message.

@@ -7,7 +7,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/replica"
-	"github.com/cellstone/cellstone/internal/storage/store"
+	"github.com/cellstone/cellstone/internal/replication/snapshot"
+	"github.com/cellstone/cellstone/internal/storage/raftlog"
 )
 
 // This file is the node's part in `node trust --adopt`. See replica/adoption.go.
@@ -27,17 +28,17 @@ func (h *Host) Adopt(id cell.RangeID) {
 // The node keeps the announcement, because a replica that is yet to be installed must yield from its first moment.
 func (h *Host) noteCandidacy(from cell.NodeID, id cell.RangeID, candidacy message.Candidacy) {
 	learner := replica.NewStandingLearner(h.env, from, candidacy)
-	if other := h.standing[id]; h.now.Mono < other.Until && other.Node != from && other.Supersedes(learner) {
+	switch other := h.standing[id]; {
+	case h.now.Mono >= other.Until:
+	case other.Node == from:
+		learner.Until = max(learner.Until, other.Until)
+	case other.Supersedes(learner):
 		return
 	}
-	h.standing[id] = learner
+	h.setStanding(id, learner)
 	s := h.roster.byID[id]
 	if _, reserved := h.roster.reserved[id]; reserved || h.replaying {
 		return
-	}
-	if s != nil {
-		s.YieldTo(learner)
-		s.wake = 0
 	}
 	if member, _ := candidacy.Range.ReplicaOn(h.config.Self); h.awaitsAdoptedCopy(id) && (s == nil || h.hasCheckpoint(s)) {
 		h.notify(from, id, message.Notice{Missing: member.ID})
@@ -47,29 +48,36 @@ func (h *Host) noteCandidacy(from cell.NodeID, id cell.RangeID, candidacy messag
 // awaitsAdoptedCopy reports whether the only snapshot of a range that this node takes is that of a standing learner.
 func (h *Host) awaitsAdoptedCopy(id cell.RangeID) bool {
 	if s := h.roster.byID[id]; s != nil {
-		return s.AwaitsAdoptedCopy()
+		return s.Yields()
 	}
 	learner := h.standing[id]
 	member, _ := learner.Range.ReplicaOn(h.config.Self)
 	return h.now.Mono < learner.Until && slices.Contains(learner.Range.Voters(), member.ID)
 }
 
-// isAdoptedCopy reports whether an offered snapshot is a standing learner's, and has all that the learner announces.
-func (h *Host) isAdoptedCopy(from cell.NodeID, offered *store.State) bool {
-	learner := h.standing[offered.Range.ID]
-	return from == learner.Node && offered.Index >= learner.Applied.Index
+// takesAdoptedCopy reports whether a snapshot is a standing learner's copy, or one that has gone on from it. The node then
+// yields for as long as the transfer may stall, because the announcements end once the other voters have a leader.
+func (h *Host) takesAdoptedCopy(id cell.RangeID, last raftlog.Position) bool {
+	learner := h.standing[id]
+	if last.Compare(learner.Last) < 0 || last.Term == learner.Last.Term && last != learner.Last {
+		return false
+	}
+	learner.Until = h.now.Mono + snapshot.StallLimit
+	h.setStanding(id, learner)
+	return true
 }
 
-// clearLog calls then once a stopped replica's log is durably empty. A crash leaves it as an old disk would be.
-func (h *Host) clearLog(r *replica.Replica, then func()) {
-	h.config.Shell.Background(h.config.Store.Flush, func() {
-		r.ClearLog()
-		h.disk.afterSync(then)
-	})
+func (h *Host) setStanding(id cell.RangeID, learner replica.StandingLearner) {
+	h.standing[id] = learner
+	if s := h.roster.byID[id]; s != nil && !h.replaying {
+		s.YieldTo(learner)
+		s.wake = 0
+	}
 }
 
-func (h *Host) noteAdoptedCopy(r *replica.Replica, learner replica.StandingLearner) {
-	if r.NoteAdoptedCopy(learner); r.Range().ID == cell.GroupRange {
+// trustAdoptedCopy is for a replica that has just been made from a standing learner's snapshot.
+func (h *Host) trustAdoptedCopy(r *replica.Replica) {
+	if r.SkipLostTerms(); r.Range().ID == cell.GroupRange {
 		h.announceTrust()
 	}
 }

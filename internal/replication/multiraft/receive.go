@@ -13,6 +13,9 @@ import (
 
 // Receive takes the messages of one frame.
 func (h *Host) Receive(from cell.NodeID, messages []message.Message) {
+	if h.finalSave != nil {
+		return
+	}
 	h.peers.Heard(from)
 	// No client is answered until the whole frame has been read, so the time may come anywhere in it.
 	timeKnown := h.clock.HasHeard(from) || slices.ContainsFunc(messages, func(m message.Message) bool { return m.Clock != nil })

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -13,18 +12,19 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/message"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
+	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
 // A learner may have the only copy of a range, or one with writes that the voters have lost. No rule can tell which copy
 // is the better, so only an operator chooses the learner's, with `node trust --adopt`. See journal/3020.
 //
-// The learner then keeps announcing its candidacy. A voter that hears of it yields, whatever its own log holds: it ignores
-// Raft until it has saved a checkpoint and replaced its replica by the learner's snapshot.
+// The adopted copy is what the learner has applied, and then one empty entry that begins a new trust epoch. No leader has
+// that entry's term. So the copy outranks every earlier log, and Raft can match none of them against it, even if restored
+// disks have used the learner's terms and indexes again.
 //
-// The learner stands for election by counting itself as one more voter, in its own Raft node only. Every majority of those
-// voters meets every majority of the real ones, as in a change of one member, so it cannot fork the range. As a leader it
-// only passes on its log, and then hands over. It takes no request, because a voter that rejoins asks only other voters
-// what it may have acknowledged.
+// The learner keeps announcing the copy. A voter that hears of it yields, whatever its own log holds: it ignores Raft until
+// it has saved a checkpoint and installed the learner's snapshot. The voters that have done so elect one of themselves.
+// The learner's own log gets the entry only from that leader, so an adoption that reaches no voter changes no copy.
 
 var (
 	// announceEvery is the time between a standing learner's announcements.
@@ -38,16 +38,18 @@ var (
 // out must not take a range back long afterwards, when a link is mended. A restart ends it too.
 const adoptionLasts = time.Minute
 
-// An adoption is the state of a learner that stands for election. Raft takes that learner for a voter meanwhile.
+// An adoption is the state of a learner whose copy an operator has chosen. The learner stands while it offers that copy.
 type adoption struct {
-	candidacy        message.Candidacy
+	offer            message.Candidacy
+	applied          raftlog.Position // The entry before offer.Last.
+	stands           bool
 	until            time.Duration
 	nextAnnouncement time.Duration
 	graceUntil       time.Duration // Until then it announces even if it hears no majority, as one that has just started does not.
 }
 
-// Stands reports whether the replica is a learner that stands for election.
-func (r *Replica) Stands() bool { return r.adoption != nil }
+// Stands reports whether the replica is a learner that offers its copy to the voters.
+func (r *Replica) Stands() bool { return r.adoption.stands }
 
 // IsLearner reports whether the replica is a learner in the generation that it has applied.
 func (r *Replica) IsLearner() bool {
@@ -55,7 +57,7 @@ func (r *Replica) IsLearner() bool {
 	return member.ID == r.id && member.Role == cell.Learner
 }
 
-// Adopt makes a learner with no leader stand for election, on an operator's word. It does nothing to any other replica.
+// Adopt makes a learner with no leader offer its copy, on an operator's word. It does nothing to any other replica.
 func (r *Replica) Adopt() {
 	if r.drain(); r.stopped || !r.IsLearner() || r.lead != 0 || r.state.Range.Joint() {
 		return
@@ -69,21 +71,15 @@ func (r *Replica) Adopt() {
 	r.SkipLostTerms()
 	r.drain()
 
-	// Its snapshot then has the writes that were only in its log, so the voters keep them even if this node stops.
-	last := r.lastLoggedWrite()
-	r.commitTo(last.Index)
-	if r.drain(); r.stopped || !r.IsLearner() {
-		return
-	}
-	if !r.Stands() {
-		r.setOwnRole(pb.ConfChangeAddNode)
+	// Its snapshot then has the writes that were only in its log.
+	applied := r.lastLoggedWrite()
+	r.commitTo(applied.Index)
+	last := raftlog.Position{Term: uint64(cell.TrustEpochOf(r.term)) * cell.TermsPerTrust, Index: applied.Index + 1}
+	r.adoption = adoption{
+		offer: message.Candidacy{Range: r.state.Range, Last: last}, applied: applied, stands: true,
+		until: r.now() + adoptionLasts, graceUntil: r.now() + r.span(yieldFor),
 	}
 	r.env.Host.Changed()
-	r.adoption = &adoption{
-		candidacy:  message.Candidacy{Range: r.state.Range, Epoch: cell.TrustEpochOf(r.term), Applied: last, Last: r.log.Last()},
-		until:      r.now() + adoptionLasts,
-		graceUntil: r.now() + r.span(yieldFor),
-	}
 }
 
 // lastLoggedWrite returns the last entry with effects before any split or move in the log, or else the applied entry.
@@ -100,42 +96,39 @@ func (r *Replica) lastLoggedWrite() raftlog.Position {
 	return last
 }
 
-// ProlongAdoption says that a voter is taking the replica's snapshot.
-func (r *Replica) ProlongAdoption() {
-	if r.Stands() {
-		r.adoption.until = r.now() + adoptionLasts
+// AsOffered returns the state with which a snapshot of the replica is offered. That of an adopted copy has one more entry.
+func (r *Replica) AsOffered(exported store.State) store.State {
+	if a := &r.adoption; a.stands && exported.Index == a.applied.Index {
+		exported.Term, exported.Index = a.offer.Last.Term, a.offer.Last.Index
 	}
+	return exported
 }
 
-// standDown makes Raft's members those of the applied generation again. A leader steps down.
-func (r *Replica) standDown() {
-	if !r.Stands() {
+// completeAdoptedCopy adds that entry to a message from a leader whose log leads on from it. The learner would otherwise
+// need a checkpoint and a snapshot, to get the rows that it has.
+func (r *Replica) completeAdoptedCopy(m *pb.Message) {
+	a := &r.adoption
+	if m.GetType() != pb.MsgApp || a.offer.Last.Index == 0 || a.offer.Last != (raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
-	r.adoption = nil
-	r.setOwnRole(pb.ConfChangeAddLearnerNode)
-	if role := r.raft.BasicStatus().RaftState; role == raft.StatePreCandidate || role == raft.StateCandidate {
-		r.raiseTerm(r.raft.BasicStatus().GetTerm() + 1) // Votes that are on their way must not elect it.
-	}
+	m.Entries = slices.Concat([]*pb.Entry{{Term: m.LogTerm, Index: m.Index}}, m.Entries)
+	m.LogTerm, m.Index = new(a.applied.Term), new(a.applied.Index)
 }
 
-func (r *Replica) setOwnRole(kind pb.ConfChangeType) {
-	r.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(uint64(r.id))}}})
+// ProlongAdoption says that a voter is taking the replica's snapshot.
+func (r *Replica) ProlongAdoption() { r.adoption.until = r.now() + adoptionLasts }
+
+func (r *Replica) standDown() {
+	r.adoption.stands = false
 	r.env.Host.Changed()
 }
 
 // pursueCandidacy is a standing learner's part of a turn.
 func (r *Replica) pursueCandidacy() {
-	a := r.adoption
-	if r.now() >= a.until || r.lead != 0 && !r.Leads() {
+	a := &r.adoption
+	if r.now() >= a.until || r.lead != 0 {
 		r.standDown()
-		r.drain()
 		return
-	}
-	if t := r.tenure; t != nil {
-		// A voter that missed the snapshot may have other entries with the same terms and indexes, which Raft would keep.
-		lacksCopy := func(id cell.ReplicaID) bool { return r.env.Peers.Up(id.Node()) && !t.caughtUp(id) }
-		t.yielding = !slices.ContainsFunc(r.state.Range.Voters(), lacksCopy)
 	}
 	if r.now() >= a.nextAnnouncement {
 		a.nextAnnouncement = r.now() + r.span(announceEvery)
@@ -146,16 +139,16 @@ func (r *Replica) pursueCandidacy() {
 
 func (r *Replica) announceCandidacy() {
 	if r.now() >= r.adoption.graceUntil && !r.state.Range.HasQuorum(r.env.Peers.Up) {
-		return // It cannot win for now, and must not hold up the voters that it reaches.
+		return // No leader could be elected for now, so it must not hold up the voters that it reaches.
 	}
 	for _, id := range r.state.Range.Voters() {
-		r.notify(id.Node(), message.Notice{Candidacy: new(r.adoption.candidacy)})
+		r.notify(id.Node(), message.Notice{Candidacy: new(r.adoption.offer)})
 	}
 }
 
-// noteLaterTrust ends a candidacy once a voter shows that the range has had a leader since the adoption.
+// noteLaterTrust ends a candidacy once a voter shows that the range has gone on since the adoption, or has taken a later one.
 func (r *Replica) noteLaterTrust(t *rejoin.Testimony) {
-	if r.Stands() && !r.Leads() && cell.TrustEpochOf(t.Last.Term) >= r.adoption.candidacy.Epoch {
+	if r.Stands() && t.Last.Compare(r.adoption.offer.Last) > 0 {
 		r.standDown()
 	}
 }
@@ -183,60 +176,34 @@ func NewStandingLearner(env *Env, from cell.NodeID, candidacy message.Candidacy)
 }
 
 // Supersedes reports whether voters yield to this learner and not to another. The operator's last word counts. Adoptions
-// in the same second need any order on which the voters agree, and take that of a Raft election.
+// in the same second need any order on which the voters agree, and go by the longer log.
 func (l StandingLearner) Supersedes(other StandingLearner) bool {
-	return cmp.Or(cmp.Compare(l.Epoch, other.Epoch), l.Last.Compare(other.Last), cmp.Compare(l.Node, other.Node)) > 0
-}
-
-// An adoptedCopy names the snapshot that a voter has taken from a standing learner.
-type adoptedCopy struct {
-	from    cell.NodeID
-	applied raftlog.Position
+	return cmp.Or(l.Last.Compare(other.Last), cmp.Compare(l.Node, other.Node)) > 0
 }
 
 // YieldTo takes a standing learner's announcement.
 func (r *Replica) YieldTo(learner StandingLearner) {
 	r.learner = learner
 	switch {
-	case r.hasGoneOnSince(learner):
+	case r.log.Last().Compare(learner.Last) > 0:
 		r.testify(learner.Node, rejoin.Question{})
-	case r.AwaitsAdoptedCopy() && r.lead != 0 && r.lead.Node() != learner.Node:
+	case r.Yields() && r.lead != 0:
 		r.raiseTerm(r.term + 1)
 	}
 }
 
-func (r *Replica) hasGoneOnSince(learner StandingLearner) bool {
-	return cell.TrustEpochOf(r.log.Last().Term) >= learner.Epoch
+// ignoresForAdoption reports whether an adoption is the reason to ignore a Raft message. A standing learner's answer would
+// have its term, in which voters that have yet to hear of the adoption could elect a leader that outranks the copy.
+func (r *Replica) ignoresForAdoption(m *pb.Message) bool {
+	return r.Yields() || r.Stands() && m.GetTerm() < r.adoption.offer.Last.Term
 }
 
-// yields reports whether a learner is standing whose copy is to replace this voter's, or has just done so. A voter that
-// has split since that copy cannot take it, because the part that split off is in the way.
-func (r *Replica) yields() bool {
+// Yields reports whether a learner is standing whose copy is to replace this voter's. A voter that has split since that
+// copy cannot take it, because the part that split off is in the way.
+func (r *Replica) Yields() bool {
 	l := &r.learner
-	return r.now() < l.Until && slices.Contains(l.Range.Voters(), r.id) && !r.hasGoneOnSince(*l) &&
+	return r.now() < l.Until && slices.Contains(l.Range.Voters(), r.id) && r.log.Last().Compare(l.Last) < 0 &&
 		l.Range.Bounds.Last <= r.state.Range.Bounds.Last
-}
-
-// AwaitsAdoptedCopy reports whether the replica yields to a standing learner, and has yet to take its snapshot.
-func (r *Replica) AwaitsAdoptedCopy() bool {
-	return r.yields() && r.adopted != adoptedCopy{r.learner.Node, r.learner.Applied}
-}
-
-// ignoresForLearner reports whether a standing learner is the reason to ignore a Raft message.
-func (r *Replica) ignoresForLearner(from cell.ReplicaID) bool {
-	return r.yields() && (from.Node() != r.learner.Node || r.AwaitsAdoptedCopy())
-}
-
-// ClearLog empties the log of a stopped replica that an adopted copy is about to replace. The store must have all that
-// the replica has applied. The log would otherwise outlast the snapshot, if it had an entry with that term and index.
-func (r *Replica) ClearLog() {
-	r.log.Reset(raftlog.Position{Term: r.state.Term, Index: r.state.Index})
-}
-
-// NoteAdoptedCopy says that the replica has just been made from a standing learner's snapshot.
-func (r *Replica) NoteAdoptedCopy(learner StandingLearner) {
-	r.adopted = adoptedCopy{learner.Node, learner.Applied}
-	r.SkipLostTerms()
 }
 
 // lacksMappedGeneration reports whether the map has a move or a split that the replica lacks. Such a leader does not

@@ -142,7 +142,7 @@ func (r *Replica) watchLeader() {
 	e, now := &r.election, r.now()
 	if !r.mayCampaign() {
 		e.scheduled, e.tries = false, 0
-		if r.yields() {
+		if r.Yields() {
 			r.wakeBy(r.learner.Until)
 		}
 		return // News of a peer will wake the replica.
@@ -196,11 +196,11 @@ func (r *Replica) second() {
 	}
 }
 
-// mayCampaign reports whether the replica is a voter, or a standing learner, that could win an election.
+// mayCampaign reports whether the replica is a voter that could win an election.
 func (r *Replica) mayCampaign() bool {
 	isVoter := slices.Contains(r.state.Range.Voters(), r.id)
-	isReady := r.inquiry.Sound() && !r.unmarking && !r.yields()
-	return (isVoter || r.Stands()) && isReady && r.state.Range.HasQuorum(r.env.Peers.Up)
+	isReady := r.inquiry.Sound() && !r.unmarking && !r.Yields()
+	return isVoter && isReady && r.state.Range.HasQuorum(r.env.Peers.Up)
 }
 
 func (r *Replica) isFit(id cell.ReplicaID) bool { return !r.env.Peers.Peer(id.Node()).Unfit }

@@ -45,9 +45,6 @@ func (r *Replica) Order(order cell.Order) {
 // mayReshape allows one change at a time, and none until a tick after the last,
 // by when the followers have applied it and can campaign.
 func (t *tenure) mayReshape() bool {
-	if t.replica.Stands() {
-		return false // Raft's members are not the generation's; see adoption.go.
-	}
 	return t.eval != nil && t.successor == 0 && !t.needsBarrier() && t.reshaping <= min(t.committed, t.replica.stored)
 }
 
@@ -178,7 +175,7 @@ func (t *tenure) abdicate() bool {
 	candidates := slices.DeleteFunc(current.Members(), func(id cell.ReplicaID) bool { return !t.couldLead(id) })
 	if len(candidates) == 0 { // An unfit leader is better than one that can commit nothing.
 		candidates = slices.DeleteFunc(current.Members(), func(id cell.ReplicaID) bool {
-			return !t.couldWin(id) || !t.replica.Stands() && !t.replica.env.Host.HangsBeside(id.Node())
+			return !t.couldWin(id) || !t.replica.env.Host.HangsBeside(id.Node())
 		})
 	}
 	if len(candidates) == 0 {

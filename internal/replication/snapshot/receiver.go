@@ -13,8 +13,8 @@ import (
 
 // An Installer decides which snapshots a node takes.
 type Installer interface {
-	// Wants reports whether a node's snapshot would be of use, and could be installed now.
-	Wants(from cell.NodeID, state *store.State) bool
+	// Wants reports whether a snapshot would be of use, and could be installed now.
+	Wants(state *store.State) bool
 
 	// Room returns how many more bytes of snapshots the disk can take. One that its range needs may get more.
 	Room(needed bool) uint64
@@ -89,14 +89,14 @@ func (r *Receiver) NoRoomFor() (ranges []cell.RangeID) {
 func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 	i := slices.IndexFunc(r.transfers, func(t *incoming) bool { return t.id == m.Transfer })
 	switch {
-	case i < 0 && m.Step == Offer && r.accepts(from, m.State) && r.fits(m):
+	case i < 0 && m.Step == Offer && r.accepts(m.State) && r.fits(m):
 		t := &incoming{id: m.Transfer, from: from, state: m.State, size: m.Size, needed: m.Needed}
 		t.staged = r.store.Import(r.node.Random(), *m.State)
 		r.transfers = append(r.transfers, t)
 		delete(r.tooLarge, m.State.Range.ID)
 		r.answer(t, Pull)
 	case i < 0:
-		if m.Step == Offer && r.accepts(from, m.State) && r.sizeOf(m) >= r.room(m.State, m.Needed) {
+		if m.Step == Offer && r.accepts(m.State) && r.sizeOf(m) >= r.room(m.State, m.Needed) {
 			r.tooLarge[m.State.Range.ID] = refusal{size: r.sizeOf(m), until: r.node.Now() + overrunKept}
 		}
 		r.node.SendSnapshotMessage(from, &Message{Step: Declined, Transfer: m.Transfer})
@@ -105,9 +105,9 @@ func (r *Receiver) Receive(from cell.NodeID, m *Message) {
 	}
 }
 
-func (r *Receiver) accepts(from cell.NodeID, state *store.State) bool {
+func (r *Receiver) accepts(state *store.State) bool {
 	sameRange := func(t *incoming) bool { return t.state.Range.ID == state.Range.ID }
-	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange) && r.installer.Wants(from, state)
+	return len(r.transfers) < maxActive && !slices.ContainsFunc(r.transfers, sameRange) && r.installer.Wants(state)
 }
 
 // fits reports whether the disk has room for an offered snapshot, beside the rest of those that are under way.
@@ -154,7 +154,7 @@ func (r *Receiver) stage(t *incoming, m *Message) {
 			r.outgrown[t.state.Range.ID] = overrun{received: t.received, until: r.node.Now() + overrunKept}
 			r.tooLarge[t.state.Range.ID] = refusal{size: 2 * t.received, until: r.node.Now() + overrunKept}
 			r.discard(t)
-		case damaged || !r.installer.Wants(t.from, t.state):
+		case damaged || !r.installer.Wants(t.state):
 			r.discard(t)
 		case m.Step == Chunk:
 			t.busy = false

@@ -24,6 +24,9 @@ const (
 	coolDown   = 200 * time.Millisecond // Between a failure and another try.
 )
 
+// StallLimit is how long a transfer may go without a message.
+const StallLimit = stallLimit
+
 // MaxChunkSize bounds the data of one Message. A chunk ends with the first value that takes it past chunkSize, and the
 // largest value in a store is an entry in a range's backlog. The last term is for that value's key.
 const MaxChunkSize = chunkSize + eval.MaxEntrySize + 1<<10

@@ -180,7 +180,7 @@ func (n *testNode) SendSnapshotMessage(_ cell.NodeID, m *Message) {
 	})
 }
 
-func (n *testNode) Wants(cell.NodeID, *store.State) bool { return !n.unwanted }
+func (n *testNode) Wants(*store.State) bool { return !n.unwanted }
 
 func (n *testNode) Room(needed bool) uint64 {
 	if needed {

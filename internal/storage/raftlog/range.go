@@ -77,7 +77,8 @@ func (l *Log) Attach(id cell.RangeID, replica cell.ReplicaID, applied Position) 
 	case len(r.slots) > 0 && r.base.Index == applied.Index && (r.base.Term == 0 || r.base == applied):
 		r.base = applied
 	case len(r.slots) == 0 || !r.Contains(applied):
-		r.empty(applied)
+		r.base, r.slots, r.state.commit = applied, nil, applied.Index
+		r.begin(recordReset)
 	case r.base.Term == 0:
 		r.dropThrough(r.base.Index + 1)
 	}
@@ -88,17 +89,6 @@ func (l *Log) Attach(id cell.RangeID, replica cell.ReplicaID, applied Position) 
 	r.released = r.base.Index
 	r.writeState()
 	return r
-}
-
-// Reset drops every entry, so that the log leads on from the last that its replica has applied. The term and the vote stay.
-func (r *RangeLog) Reset(applied Position) {
-	r.empty(applied)
-	r.writeState()
-}
-
-func (r *RangeLog) empty(applied Position) {
-	r.base, r.slots, r.state.commit, r.released = applied, nil, applied.Index, applied.Index
-	r.begin(recordReset)
 }
 
 // HardState returns the state that Raft last saved.
