@@ -80,3 +80,13 @@ Each demanded that a restarted or restored home serve without its standby's word
 `TestStoryAReplacedStandbyIsKeptThoughARestoreOfItsHomeIsUndone` is unchanged but for allowing a span with no standby, since its failovers now adopt the home.
 `TestStoryAnUncheckedStandbyOfASpanThatWasGivenUpIsKept` checks its scene by the epoch in which the span was emptied, and not by its number, for the same reason.
 In `eval`, `TestAStandbyThatWasDroppedUncheckedIsStillFoundToBeAhead` makes its range cold where it only held an election, because a warm range cannot have gone back.
+
+## Drills that were replaced
+
+Two scenes restart a whole cell while another is cut off from it, and demanded writes to all its keys. Some of those have their standby in the cell that is cut off, which is one of the double faults in which a cold home waits.
+`split-brain/heir-restarts` failed for that reason, and `backlog/dead-link` was found by reading. Their faults, load and timing are unchanged.
+
+| Scene | All other keys | The keys that wait |
+| --- | --- | --- |
+| `split-brain/heir-restarts` | They must take writes after the restart, as before. | They are offered writes, must take none before the failover of their standby, and must take them all after it. |
+| `backlog/dead-link` | The same. | The same, until the link is mended. |

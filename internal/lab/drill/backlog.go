@@ -101,10 +101,9 @@ func deadLink(s *stage) {
 	s.hold(max(min(s.Duration, shortHold), pastEveryLease))
 	s.measureHome(began)
 	s.expectKeysOf(s.cells()...)
-	s.kill(s.nodesOf(standby)...)
-	s.restart(s.nodesOf(standby)...)
-	s.expectKeysOf(s.cells()...)
+	reopen := s.restartWithout(standby, home, s.cells()...)
 	s.hold(callsTimeOut)
+	reopen(s.liftAll)
 }
 
 // stallRanges hides one node of each home from the standbys, in turn. The ranges that

@@ -25,13 +25,16 @@ var splitBrain = Drill{
 			s.hold(s.Duration)
 		})},
 		{Name: "healthy", play: replacing(func(*stage, string) {})},
-		{Name: "heir-restarts", play: replacing(func(s *stage, home string) {
-			heir := s.nodesOf(s.standbyOf(home))
+		{Name: "heir-restarts", play: func(s *stage) {
+			home := s.anyHome()
+			heir := s.standbyOf(home)
 			s.isolate(home)
-			s.kill(heir...)
-			s.restart(heir...)
-			s.expectKeysOf(s.cellsBut(home)...)
-		})},
+			reopen := s.restartWithout(heir, home, s.cellsBut(home)...)
+			reopen(func() { s.failOver(home) })
+			s.expectKeysOf(s.cells()...)
+			s.hold(s.Duration)
+			s.bringBack(home)
+		}},
 		{Name: "sleeper", play: sleepThroughAFailover},
 		{Name: "race", play: func(s *stage) {
 			home := s.anyHome()
