@@ -78,9 +78,10 @@ func TestStoryAStandbyWithAFullBacklogOpensItsColdHome(t *testing.T) {
 			}
 			return pull != nil && !pull.CompareOnly && p.to == sc.home && p.within != watched
 		}
-		sc.fill(sc.span(), 400, 32<<10)
-		sc.wait(5 * time.Second)
-		sc.must(sc.now-pulledAt > 2*time.Second, "the scene is not set: the receiver still pulls")
+		part := sc.span()
+		part.First, part.Last = watched.Bounds.First, watched.Bounds.Last
+		sc.fill(part, 24, 256<<10)
+		sc.expect("the receiver had stopped pulling", func() bool { return sc.now-pulledAt > 2*time.Second })
 		powerCycle(sc.home)
 		sc.mustTakeWriteWithin(2 * time.Second)
 		sc.routes.detained = nil
