@@ -81,7 +81,8 @@ func waitOfHome(s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) 
 	switch {
 	case closure.Behind && s.System():
 		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
-			"%s has gone back to older data, and its jobs are moving to %s, which needs no command", home, follower)}, true
+			"%s has gone back to older data, and its jobs are moving to %s, which needs no command "+
+				"unless that copy is damaged too; then run `cellstone cell adopt %[1]s`", home, follower)}, true
 	case closure.Behind:
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to older data, and its standby in %s has writes that it lacks; run `cellstone cell failover %[1]s` "+
