@@ -60,3 +60,6 @@ No scene, seed, limit or check of the history changed. `chooseCopyOf` makes the 
 Two changes are to the observer, and only the new stories use them. `Ledger.GiveUp` drops the requests of the history that the operator did not choose. `site.forked` stops the comparison of one range's replicas from before the trust, since the story has made them differ.
 
 In `giveUpAMajority`, which two tests with real processes share, the operator also runs `cell adopt`. In a fleet the trusted home is behind its standby, and now stays closed until then. The checks are the same.
+`TestReplicasAgreeAfterATrustThatALearnerOutlives` does the same while it compares the replicas, since a closed home writes no entry.
+
+The scene of `adopt_test.go` at first killed two voters as soon as the range had a learner. On a loaded machine the learner then never got its snapshot. It now waits until the transfer is under way, and only cuts the voters off from each other.

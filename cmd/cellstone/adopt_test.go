@@ -78,11 +78,20 @@ func newRivalry(t *testing.T) *rivalry {
 		}
 		return len(learners) > 0
 	})
-	r.dev("kill " + strings.Join(others, " "))
+	staging := filepath.Join(r.node(r.learner)["data_dir"].(string), "store", "staging", "*.sst")
+	r.eventually("the snapshot is on its way", func() bool {
+		paths, _ := filepath.Glob(staging)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && info.Size() > 256<<10 // Only this range is so large.
+		})
+	})
+	// The range then has no leader to finish the move, and whichever voter sends the snapshot goes on with that.
+	r.dev("cut "+r.voter+" --from="+strings.Join(others, ","), "cut "+others[0]+" --from="+others[1])
 	r.eventually("the learner has its copy", func() bool {
 		return r.run("node", "trust", r.learner, "--adopt", "--range="+r.id, "--dry-run").exit == 0
 	})
-	r.dev("kill "+r.voter, "restore-disk "+r.voter, "wipe "+strings.Join(others, " "), "restart "+r.voter+" "+strings.Join(others, " "))
+	r.dev("kill "+r.voter+" "+strings.Join(others, " "), "heal", "restore-disk "+r.voter, "wipe "+strings.Join(others, " "), "restart "+r.voter+" "+strings.Join(others, " "))
 	r.insist("node", "drain", others[0], "--cancel")
 	r.eventually("status lists both copies", func() bool {
 		r.copies = nil

@@ -39,7 +39,7 @@ func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
 		learner := home.besides(voters...)[0]
 		st.lead(h, voters[0])
 		st.command(h, moveTo(voters[0], voters[1], learner), func() bool { return len(h.With(cell.Learner)) > 0 })
-		// This stops the leader, and so the move. A trusted learner would win the election, and lose no entry.
+		// This stops the leader, and so the move. The learner is left out of the trust.
 		goBack := home.prepareTrust(h, learner)
 		l.placeAndWait("1")
 		goBack()
@@ -50,6 +50,10 @@ func TestReplicasAgreeAfterATrustThatALearnerOutlives(t *testing.T) {
 
 		l.must(l.until(fleetPatience, func() bool { return cell.TrustEpochOf(h.term) > 0 }), "nobody leads r%d", h.ID)
 		passed := func() bool { return h.measured.Index > lost && cell.TrustEpochOf(h.measured.Term) > 0 }
+		l.every(500*ms, func() bool { // The home is behind its standby, and writes nothing until it is adopted.
+			l.operator.command(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+			return !passed()
+		})
 		for deadline := l.now + fleetPatience; !passed(); {
 			l.must(l.now < deadline, "the trusted replicas have not passed entry %d", lost)
 			l.wait(20 * ms)
@@ -176,7 +180,10 @@ func (s *site) prepareAdoption() (goBack func()) {
 		}
 		s.forgetHistory()
 		s.calm()
-		s.after(3*time.Second, func() { learner.adopt(h.ID) })
+		s.after(3*time.Second, func() {
+			s.forked = h.ID // The voters may have been refilled, and have gone on, since the observer started afresh.
+			learner.adopt(h.ID)
+		})
 		for _, delay := range []time.Duration{5 * time.Second, 8 * time.Second} {
 			s.after(delay, func() {
 				st.trustAsChosen(s.machines...)
