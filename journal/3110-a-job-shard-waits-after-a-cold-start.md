@@ -53,3 +53,15 @@ Two more were found on the way. A job with `spread: cells` that arrived during a
 
 After a cold start, no task starts for 14.2 s, even of a new job: a restore can forget a job whose acceptance was never answered, and whose tasks still run. A rolling update and the end of a job wait too, and the cell offers others no room.
 A cell that stands alone does not wait, since it has no witness.
+
+## What was run
+
+The stories about jobs passed, as did 36 new seeds each of `TestJobSeeds` and `TestFleetJobSeeds`, and 160 of the new `TestNoTaskRunsTwiceOrIsLostWhateverIsRestored`. Sixteen single faults were put into the new code by hand. Three went unnoticed at first, and tests were added for them.
+
+The drills ran on four cores of a machine whose load was 150 to 800. `zombie-task` and `loan` passed. The first runs of the other two gave no wrong answer, but failed `no_progress` after two minutes:
+
+- **`cell-jobs`, seed 2316138305.** In the last scene, a table's backfill to the new cell had reached 67%. Side by side at a third of the load, the scenes `drain` and `destroy` of that seed passed with this code and with the last release, at the same pace.
+- **`task-failover`, seed 804152365.** The scene `scheduler` kills three leaders of five voters in turn, and waits only until each is live again. After the third, most ranges had no leader until that node returned. It looks as if the first two had not yet rejoined, 7 s and 2 s after their restarts, but the logs do not show that.
+  The same schedule did not stall in the simulation, at five gaps from 0 to 600 ms, nor in about ten kills of each version on one starved core, where both versions timed out on a single range instead. **So the cause is not proven.**
+
+Both then passed under `TestEverySceneWithJobsPasses`, which draws other seeds and has five minutes of patience.
