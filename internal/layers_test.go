@@ -37,7 +37,7 @@ var layers = []layer{
 	{name: "released data", packages: "lab/released", imports: "tools faults core client cell protocol values"},
 	{name: "soak test", packages: "lab/soak"},
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
-	{name: "model of restores", packages: "lab/restoremodel"},
+	{name: "models", packages: "lab/restoremodel lab/inventorymodel lab/statesearch"},
 	{name: "test runner", packages: "lab/testrunner lab/testjob", imports: "builds tools tasks expectations"},
 	{name: "planted bugs", packages: "lab/mutants", imports: "builds"},
 	{name: "builds", packages: "lab/gocmd"},

@@ -53,17 +53,17 @@ func (sc scenario) String() string {
 func mustHold(t *testing.T, sc scenario) {
 	t.Run(sc.String(), func(t *testing.T) {
 		found := sc.search()
-		if t.Logf("%d states", found.states); found.violation != noViolation {
-			t.Errorf("%s:\n%s", found.violation, strings.Join(found.path, "\n"))
+		if t.Logf("%d states", found.States); found.Violation != noViolation {
+			t.Errorf("%s:\n%s", found.Violation, strings.Join(found.Path, "\n"))
 		}
 	})
 }
 
 func mustBreak(t *testing.T, sc scenario, want violation) {
 	found := sc.search()
-	t.Logf("%d states; %s: %s", found.states, found.violation, strings.Join(found.path, "; "))
-	if found.violation != want {
-		t.Errorf("the search found %q, and should have found %q", found.violation, want)
+	t.Logf("%d states; %s: %s", found.States, found.Violation, strings.Join(found.Path, "; "))
+	if found.Violation != want {
+		t.Errorf("the search found %q, and should have found %q", found.Violation, want)
 	}
 }
 

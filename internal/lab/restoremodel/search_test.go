@@ -2,21 +2,15 @@ package restoremodel
 
 import (
 	"fmt"
-	"hash/maphash"
-	"slices"
+
+	"github.com/cellstone/cellstone/internal/lab/statesearch"
 )
 
-// A step changes a state if it can happen there, and otherwise leaves it as it is.
-type step struct {
-	name string
-	take func(*state)
-}
-
 // steps lists all that can happen in a scenario.
-func (sc *scenario) steps() (steps []step) {
+func (sc *scenario) steps() (steps []statesearch.Step[state]) {
 	add := func(possible bool, take func(*state), format string, args ...any) {
 		if possible {
-			steps = append(steps, step{fmt.Sprintf(format, args...), take})
+			steps = append(steps, statesearch.Step[state]{Name: fmt.Sprintf(format, args...), Take: take})
 		}
 	}
 	addFor := func(p party, possible bool, take func(*state, party), format string) {
@@ -76,54 +70,12 @@ func (sc *scenario) firstState() (s state) {
 	return s
 }
 
-// A finding is the result of a search. Its path is a shortest one to the violation.
-type finding struct {
-	states    int
-	violation violation
-	path      []string
-}
-
-// search visits every state of a scenario, breadth first, until one breaks an invariant.
-//
-// It tells states apart by a hash of 64 bits. Among 100 million states, the chance that any two collide is 1 in 4,000.
-func (sc *scenario) search() finding {
-	type origin struct {
-		parent uint64
-		step   int
-	}
-	seed, steps, first := maphash.MakeSeed(), sc.steps(), sc.firstState()
-	root := maphash.Comparable(seed, first)
-	seen := map[uint64]origin{root: {}}
-	pathTo := func(hash uint64) (path []string) {
-		for ; hash != root; hash = seen[hash].parent {
-			path = append(path, steps[seen[hash].step].name)
-		}
-		slices.Reverse(path)
-		return path
-	}
-	next := new(state)
-	for level := []state{first}; len(level) > 0; {
-		var following []state
-		for i := range level {
-			parent := maphash.Comparable(seed, level[i])
-			for n, step := range steps {
-				*next = level[i]
-				if step.take(next); *next == level[i] {
-					continue
-				}
-				sc.noteAnswers(next)
-				hash := maphash.Comparable(seed, *next)
-				if _, visited := seen[hash]; visited {
-					continue
-				}
-				seen[hash] = origin{parent, n}
-				if broken := sc.check(next); broken != noViolation {
-					return finding{len(seen), broken, pathTo(hash)}
-				}
-				following = append(following, *next)
-			}
-		}
-		level = following
-	}
-	return finding{states: len(seen)}
+// search visits every state of a scenario, until one breaks an invariant.
+func (sc *scenario) search() statesearch.Finding[violation] {
+	return statesearch.Model[state, violation]{
+		First:     sc.firstState(),
+		Steps:     sc.steps(),
+		AfterStep: func(_, after *state) { sc.noteAnswers(after) },
+		Check:     sc.check,
+	}.Search()
 }
