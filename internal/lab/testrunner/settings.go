@@ -57,6 +57,7 @@ var simulated = []string{
 	"internal/control/controller",
 	"internal/jobs/loan",
 	"internal/jobs/scheduler",
+	"internal/lab/inventorymodel",
 	"internal/lab/mutants",
 	"internal/lab/sim",
 	"internal/multicell/directory",
