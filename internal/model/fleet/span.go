@@ -94,6 +94,10 @@ type Span struct {
 	// earlier home turns up after all, it is kept as a Stray.
 	Emptied Epoch `json:"emptied,omitempty"`
 
+	// LossEpoch is the latest epoch that began with anything but a move, and so may lack writes that had been acknowledged:
+	// after a failover, an adoption, or the loss of the only copy. It is zero if there has been none. See kv.IfLossEpoch.
+	LossEpoch Epoch `json:"loss_epoch,omitempty"`
+
 	// HomeBehind says that a span of jobs is Frozen because its home has lost changes that its standby has. The standby
 	// becomes the home as it is, and whatever the home has written since is dropped.
 	HomeBehind bool `json:"home_behind,omitempty"`

@@ -66,6 +66,7 @@ const (
 	IfVersion
 	IfValue
 	IfAbsentSince // It has been missing ever since a Watch gave Version. It may fail though that is so.
+	IfLossEpoch   // It holds the decimal number of its span's loss epoch; a missing key is 0. See fleet.Span.LossEpoch.
 )
 
 // A Condition must hold for the whole command to take effect.
@@ -195,7 +196,7 @@ func (c *Command) Validate() error {
 
 func (op *Op) validate() error {
 	switch {
-	case !op.Kind.isForUsers() || op.If.Test > IfAbsentSince:
+	case !op.Kind.isForUsers() || op.If.Test > IfLossEpoch:
 		return errors.New("unknown operation or condition")
 	case len(op.Key) == 0:
 		return errors.New("the key is empty")
