@@ -61,6 +61,9 @@ func (d *draft) put(s fleet.Span, what string) { d.tell(what, d.revise(s)) }
 // revise gives a span a new record, which it returns.
 func (d *draft) revise(s fleet.Span) fleet.Span {
 	i := d.indexOf(s)
+	if s.Epoch != d.Map.Spans[i].Epoch && s.Handover == 0 {
+		s.LossEpoch = s.Epoch // Only a move hands over every write.
+	}
 	s.Holders = d.Map.HoldersOf(s)
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
 	s.HomeBehind = s.HomeBehind && s.Phase == fleet.Frozen

@@ -95,6 +95,9 @@ func TestForgettingASalvageKeepsACopyThatHasSinceBecomeTheLast(t *testing.T) {
 	if span.Home.Cell == heir {
 		t.Fatal("the story needs the span to be given up")
 	}
+	if span.LossEpoch != span.Emptied {
+		t.Errorf("the span was emptied in epoch %d, and its loss epoch is %d", span.Emptied, span.LossEpoch)
+	}
 
 	forget(adminapi.ForgetRequest{Cell: oldHome, Remnants: []adminapi.Remnant{listed}})
 	if len(span.Remnants) != 1 {
