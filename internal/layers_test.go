@@ -38,6 +38,7 @@ var layers = []layer{
 	{name: "soak test", packages: "lab/soak"},
 	{name: "simulation", packages: "lab/sim", imports: "tools core operations cell protocol values"},
 	{name: "models", packages: "lab/restoremodel lab/inventorymodel lab/statesearch"},
+	{name: "simulation of inventories", packages: "lab/inventorysim"},
 	{name: "test runner", packages: "lab/testrunner lab/testjob", imports: "builds tools tasks expectations"},
 	{name: "planted bugs", packages: "lab/mutants", imports: "builds"},
 	{name: "builds", packages: "lab/gocmd"},
@@ -58,7 +59,7 @@ var layers = []layer{
 	{name: "operations", packages: "platform/adminapi", imports: "cell protocol"},
 	{name: "cell", packages: "model/cell model/fleet model/job", imports: "values", pure: true},
 	{name: "protocol", packages: "platform/fairshare platform/pacing platform/routecache platform/wire", imports: "values"},
-	{name: "values", packages: "model/bytesize model/codec model/jsonyaml model/keyspace model/kv model/stats platform/pathdelay", pure: true},
+	{name: "values", packages: "model/bytesize model/codec model/inventory model/jsonyaml model/keyspace model/kv model/stats platform/pathdelay", pure: true},
 }
 
 // impure lists the packages and functions that a pure package may not use.

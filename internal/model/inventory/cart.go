@@ -1,0 +1,164 @@
+package inventory
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A Cart answers a call about one.
+type Cart struct {
+	ID CartID
+	Record
+
+	// Duplicate says that the cart was already as asked, perhaps by an earlier attempt of the same call.
+	Duplicate bool
+
+	// ShardClosed, after a read, says that a failover may have dropped later changes, which a reopening will bring back.
+	ShardClosed bool
+}
+
+// Hold takes the units of some lines for a time. For a cart that is held already, it replaces the lines and renews the hold.
+func (inv *Inventory) Hold(d Driver, id CartID, lines []Line, holdFor time.Duration) (Cart, error) {
+	lines, err := checkLines(lines)
+	switch {
+	case err != nil:
+		return Cart{}, err
+	case len(lines) == 0:
+		return Cart{}, failf(BadRequest, "a hold needs a line; to give up the last one, cancel the cart")
+	case holdFor <= 0 || holdFor > MaxHold:
+		return Cart{}, failf(BadRequest, "a hold lasts for more than 0 and at most %v, not %v", MaxHold, holdFor)
+	}
+	hold := Record{State: Held, Lines: lines, Expires: d.Wall().Add(holdFor)}
+	return inv.begin(d).update(id, change{likelyNew: true, apply: func(old Record) (Record, error) {
+		if old.State == Placed && slices.Equal(old.Lines, lines) {
+			return old, nil
+		}
+		return hold, checkUnfinished(id, old)
+	}})
+}
+
+// Place makes a cart an order. With no lines it takes those that are held. With waitRemote it answers only once the
+// shard's standby has the order.
+func (inv *Inventory) Place(d Driver, id CartID, lines []Line, order []byte, waitRemote bool) (Cart, error) {
+	c := inv.begin(d)
+	lines, err := checkLines(lines)
+	switch {
+	case err != nil:
+		return Cart{}, err
+	case len(order) > MaxOrderSize:
+		return Cart{}, failf(BadRequest, "an order has at most %d bytes, not %d", MaxOrderSize, len(order))
+	case waitRemote && c.layout.NoStandby:
+		return Cart{}, failf(BadRequest, "the inventory has no standby to wait for")
+	}
+	return c.update(id, change{likelyNew: len(lines) > 0, waitRemote: waitRemote, apply: func(old Record) (Record, error) {
+		next := Record{State: Placed, Lines: lines, Order: order}
+		if len(lines) == 0 {
+			next.Lines = old.Lines
+		}
+		switch {
+		case old.State == Placed && slices.Equal(old.Lines, next.Lines) && bytes.Equal(old.Order, order):
+			return old, nil
+		case old.State == 0 && len(lines) == 0:
+			return old, failf(BadRequest, "cart %v holds nothing, so give its lines", id)
+		}
+		return next, checkUnfinished(id, old)
+	}})
+}
+
+func checkUnfinished(id CartID, r Record) error {
+	switch r.State {
+	case Placed:
+		return failf(CartIDReused, "cart %v was placed with other lines or another order; use a new id", id)
+	case Canceled, Expired:
+		return failf(CartEnded, "cart %v is %v; use a new id", id, r.State)
+	}
+	return nil
+}
+
+// Cancel frees the units of a hold or an order. It writes the cart even if there is none, and so stops a late attempt.
+func (inv *Inventory) Cancel(d Driver, id CartID) (Cart, error) {
+	return inv.begin(d).update(id, change{apply: func(old Record) (Record, error) {
+		switch {
+		case old.State == Canceled || old.State == Expired:
+			return old, nil
+		case old.Sealed:
+			return old, failf(CartArchived, "order %v has been archived, and cannot be canceled; add its units to the stock instead", id)
+		}
+		return Record{State: Canceled, Lines: old.Lines, Order: old.Order}, nil
+	}})
+}
+
+// Cart reads a cart, from its shard or from the archive.
+func (inv *Inventory) Cart(d Driver, id CartID) (Cart, error) {
+	c := inv.begin(d)
+	shard, err := c.layout.ShardOf(id)
+	if err != nil {
+		return Cart{}, err
+	}
+	var found storedCart
+	closed := false
+	err = c.persist(func() (err error) {
+		found, err = c.findCart(shard, id, true)
+		if closed = CodeOf(err) == ShardClosed; closed {
+			found, err = c.findCart(shard, id, false)
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return Cart{}, err
+	case found.State == 0 && closed:
+		return Cart{}, errClosed(shard)
+	case found.State == 0:
+		return Cart{}, failf(CartNotFound, "there is no cart %v", id)
+	}
+	return Cart{ID: id, Record: found.Record, ShardClosed: closed && !found.Sealed}, nil
+}
+
+// CheckOpen returns nil if a shard answers and is open. It makes one attempt, so that a caller can soon try another cell.
+func (inv *Inventory) CheckOpen(d Driver, shard Shard) error {
+	_, err := inv.begin(d).execInShard(shard, kv.Command{Ops: shard.whileOpen()})
+	return err
+}
+
+// A storedCart is a cart as it was found.
+type storedCart struct {
+	Record         // Zero if there is none.
+	row    kv.Item // In the shard.
+	tooOld bool    // The shard has no row, and will never take one with this id.
+}
+
+func decodeCart(row kv.Item) (found storedCart, err error) {
+	if found.row = row; row.Found {
+		found.Record, err = DecodeRecord(row.Value)
+	}
+	return found, err
+}
+
+// findCart looks in the archive only after the shard. A cart moves the other way, so it cannot be missed.
+func (c call) findCart(shard Shard, id CartID, mustBeOpen bool) (storedCart, error) {
+	ops := []kv.Op{get(shard.cartKey(id)), get(shard.key(rowHorizon))}
+	if mustBeOpen {
+		ops = shard.whileOpen(ops...)
+	}
+	result, err := c.execInShard(shard, kv.Command{Ops: ops})
+	if err != nil {
+		return storedCart{}, err
+	}
+	rows := result.Items[len(ops)-2:]
+	horizon, err := numberIn(rows[1])
+	if err != nil {
+		return storedCart{}, err
+	}
+	if rows[0].Found || int64(id.Born) > horizon {
+		return decodeCart(rows[0])
+	}
+	if result, err = c.exec(Archive, kv.Command{Ops: []kv.Op{get(archiveKey(id))}}); err != nil {
+		return storedCart{}, err
+	}
+	archived, err := decodeCart(result.Items[0])
+	return storedCart{Record: archived.Record, tooOld: true}, err
+}

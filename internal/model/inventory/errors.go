@@ -1,0 +1,117 @@
+package inventory
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A Code is the name of an error, which programs match.
+type Code string
+
+// Only after Unknown may the call have taken effect.
+const (
+	SoldOut      Code = "sold_out"       // See Error.Item and Error.Available.
+	CartEnded    Code = "cart_ended"     // It was canceled or has expired, or its id is too old for a new cart.
+	CartArchived Code = "cart_archived"  // The order is older than Layout.Keep, and can no longer be canceled.
+	CartNotFound Code = "cart_not_found" // Only from Inventory.Cart.
+
+	Unavailable Code = "unavailable"  // Units or rows are out of reach, or the deadline has passed.
+	ShardClosed Code = "shard_closed" // The shard was failed over, and has not been reopened.
+	Replaying   Code = "replaying"    // AcceptLoss came after Reopen had begun to write.
+
+	BadRequest      Code = "bad_request"
+	UnknownItem     Code = "unknown_item"
+	UnknownCell     Code = "unknown_cell"
+	Overflow        Code = "overflow"
+	CartIDReused    Code = "cart_id_reused"    // It was placed with other lines or another order.
+	RequestIDReused Code = "request_id_reused" // It was first used to add another number of units.
+	Rejected        Code = "rejected"          // The store will not run the command; see Error.Cause.
+	Damaged         Code = "damaged"           // The stored rows break an invariant, or cannot be decoded.
+
+	Unknown Code = "unknown"
+)
+
+// Outcome classifies a code, as the store's codes are classified.
+func (c Code) Outcome() kv.Outcome {
+	switch c {
+	case SoldOut, CartEnded, CartArchived, CartNotFound:
+		return kv.Answered
+	case Unavailable, ShardClosed, Replaying:
+		return kv.Refused
+	case Unknown:
+		return kv.Unknown
+	}
+	return kv.Invalid
+}
+
+// isPermanent reports whether the code comes from a row that also stops every late attempt of the same call.
+func (c Code) isPermanent() bool {
+	return c == CartEnded || c == CartArchived || c == CartIDReused || c == RequestIDReused
+}
+
+// An Error says why a call did not succeed.
+type Error struct {
+	Code   Code
+	Detail string  // For people.
+	Cause  kv.Code // What the store said, if that is the reason.
+
+	Item      string // For SoldOut and UnknownItem.
+	Available int64  // For SoldOut.
+
+	transient bool // Another attempt within the same call may succeed.
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
+
+// CodeOf returns the code of an error from this package, or "" for nil.
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+func failf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+var (
+	errChanged  = &Error{Code: Unavailable, Detail: "the deadline passed while units were being moved; try again", transient: true}
+	errDeadline = &Error{Code: Unavailable, Detail: "the deadline has passed; try again", transient: true}
+)
+
+func isTransient(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.transient
+}
+
+func errClosed(shard Shard) error {
+	return failf(ShardClosed, "shard %v was failed over, and is closed until its dropped carts are replayed; use another cell for new carts", shard)
+}
+
+func errUnknownItem(item string) error {
+	e := failf(UnknownItem, "no stock of %q has ever been added", item)
+	e.Item = item
+	return e
+}
+
+// errorOf returns nil if the store has run a command and answered.
+func errorOf(result *kv.Result) error {
+	e := Error{Code: Rejected, Cause: result.Code}
+	switch code := result.Code; {
+	case code.Outcome() == kv.Answered:
+		return nil
+	case code == kv.NotANumber:
+		e.Code = Damaged
+	case code == kv.Overflow:
+		e.Code = Overflow
+	case code.Outcome() != kv.Invalid && code != kv.Forbidden && code != kv.Superseded:
+		e.Code = Unavailable
+		e.transient = true
+	}
+	e.Detail = strings.TrimSuffix(result.Code.String()+": "+result.Detail, ": ")
+	return new(e)
+}

@@ -1,0 +1,120 @@
+package inventory
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A Table is one of the three that make up an inventory.
+type Table string
+
+const (
+	Items   Table = "items"   // The items' homes, hashed over the fleet.
+	Carts   Table = "carts"   // The shards, each homed in its own cell.
+	Archive Table = "archive" // Finished carts, hashed over the fleet.
+)
+
+// Name returns the table's name in an inventory. No user's table has a colon in its name.
+func (t Table) Name(inventory string) string { return inventory + ":" + string(t) }
+
+const (
+	MaxShardsPerCell = 6
+	DefaultKeep      = time.Hour
+)
+
+// A Layout is an inventory's settings.
+type Layout struct {
+	Cells         []string      // Those that have shards. A shard outlives its cell, so none is ever removed.
+	ShardsPerCell int           // It never changes, or a retry could reach another shard.
+	Keep          time.Duration // A finished cart stays in its shard for this long.
+	NoStandby     bool          // The tables have no standbys, so transfers do not wait for any.
+}
+
+// Validate finds what is wrong with a layout.
+func (l Layout) Validate() error {
+	switch {
+	case len(l.Cells) == 0:
+		return failf(BadRequest, "an inventory needs a cell")
+	case l.ShardsPerCell < 1 || l.ShardsPerCell > MaxShardsPerCell:
+		return failf(BadRequest, "a cell has 1 to %d shards, not %d", MaxShardsPerCell, l.ShardsPerCell)
+	case l.Keep <= 0 || l.Keep > kv.MaxTTL:
+		return failf(BadRequest, "finished carts are kept for more than 0 and at most 100 years, not %v", l.Keep)
+	}
+	for i, cell := range l.Cells {
+		if err := checkName("a cell's name", cell); err != nil {
+			return err
+		}
+		if slices.Contains(l.Cells[:i], cell) {
+			return failf(BadRequest, "cell %s is listed twice", cell)
+		}
+	}
+	return nil
+}
+
+// Shards lists every shard.
+func (l Layout) Shards() (all []Shard) {
+	for _, cell := range l.Cells {
+		for n := range l.ShardsPerCell {
+			all = append(all, Shard{cell, n})
+		}
+	}
+	return all
+}
+
+// ShardOf returns the only shard that can ever have a cart.
+func (l Layout) ShardOf(id CartID) (Shard, error) {
+	if id.Born <= 0 || id.Born >= kv.MaxTimestamp {
+		return Shard{}, errBadID(id.String())
+	}
+	if !slices.Contains(l.Cells, id.Cell) {
+		return Shard{}, failf(UnknownCell, "the inventory has no shard in a cell named %q, only in %s", id.Cell, strings.Join(l.Cells, ", "))
+	}
+	hash := keyspace.PositionOf([]byte(id.name()))
+	return Shard{id.Cell, int(uint64(hash) % uint64(l.ShardsPerCell))}, nil
+}
+
+// A Shard is one tag of the table Carts. It keeps its name while its span is away from its cell.
+type Shard struct {
+	Cell   string
+	Number int // From 0.
+}
+
+// String returns the shard's tag.
+func (s Shard) String() string { return fmt.Sprintf("%s/%d", s.Cell, s.Number) }
+
+// Position returns where the shard's rows are.
+func (s Shard) Position() keyspace.Position { return keyspace.PositionOf(s.key("")) }
+
+// A CartID names one cart for ever. Its text is CELL/NAME.
+type CartID struct {
+	Cell   string
+	Born   kv.Timestamp // When the id was made. By this a shard refuses an id whose cart it may have archived.
+	Random uint64
+}
+
+// nameFormat makes names sort by their dates. Thirteen digits hold any time before kv.MaxTimestamp.
+const nameFormat = "%013x-%016x"
+
+func (id CartID) name() string { return fmt.Sprintf(nameFormat, int64(id.Born), id.Random) }
+
+func (id CartID) String() string { return id.Cell + "/" + id.name() }
+
+// ParseCartID reads the text of an id.
+func ParseCartID(text string) (id CartID, err error) {
+	cell, name, _ := strings.Cut(text, "/")
+	id.Cell = cell
+	_, err = fmt.Sscanf(name, nameFormat, &id.Born, &id.Random)
+	if err != nil || id.String() != text || id.Born <= 0 || checkName("", cell) != nil {
+		return CartID{}, errBadID(text)
+	}
+	return id, nil
+}
+
+func errBadID(text string) error {
+	return failf(BadRequest, "%.100q is not a cart's id; the inventory makes those, and they look like east-1/663a1f0c2b000-5e0c41d2a97b3f68", text)
+}

@@ -1,0 +1,166 @@
+package inventory
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A change is what a caller wants done to a cart.
+type change struct {
+	// apply returns the record that follows another, which is zero if there is no cart. It may return the same one.
+	apply func(old Record) (Record, error)
+
+	likelyNew  bool // Try to write the cart without reading it first.
+	waitRemote bool
+}
+
+// maxIDLead is how far ahead of the caller's clock a new cart's id may be dated. A later one could not be archived in time.
+const maxIDLead = time.Minute
+
+// An update makes one change, in as many attempts as it takes.
+type update struct {
+	call
+	change
+	id    CartID
+	shard Shard
+
+	old     *storedCart // Nil if it must be read.
+	credits []credit    // Fetched units, which the next write receives.
+	demand  demand
+	doubt   doubt
+	answer  Cart
+}
+
+// update is the only code that writes a cart, apart from archiving and replay.
+func (c call) update(id CartID, ch change) (Cart, error) {
+	shard, err := c.layout.ShardOf(id)
+	if err != nil {
+		return Cart{}, err
+	}
+	u := update{call: c, change: ch, id: id, shard: shard, demand: demand{fetches: &c.inventory.fetches, shard: shard}}
+	defer u.demand.set(nil)
+	if ch.likelyNew && !u.isPostdated() {
+		u.old = new(storedCart)
+	}
+	if err = c.persist(u.attempt); len(u.credits) > 0 {
+		// If this fails too, the units stay in transit until somebody needs them.
+		_ = c.receive(shard, u.credits)
+	}
+	if err != nil {
+		return Cart{}, u.doubt.qualify(err)
+	}
+	return u.answer, nil
+}
+
+func (u *update) isPostdated() bool { return u.id.Born > u.Wall().Add(maxIDLead) }
+
+func (u *update) attempt() error {
+	if u.old == nil {
+		found, err := u.findCart(u.shard, u.id, true)
+		if err != nil {
+			return err
+		}
+		u.old = &found
+	}
+	old := *u.old
+	next, err := u.apply(old.Record)
+	switch {
+	case old.State == 0 && old.tooOld:
+		return failf(CartEnded, "the id %v is older than the inventory keeps carts, and has no cart; use a new id", u.id)
+	case old.State == 0 && u.isPostdated():
+		return failf(BadRequest, "the id %v is dated more than %v ahead of this machine's clock", u.id, maxIDLead)
+	case err != nil:
+		return err
+	}
+	u.answer = Cart{ID: u.id, Record: next, Duplicate: bytes.Equal(next.encode(), old.encode())}
+	switch {
+	case !u.answer.Duplicate:
+		return u.write(old, next)
+	case u.waitRemote && old.row.Found:
+		return u.awaitStandby(old)
+	}
+	return nil
+}
+
+// awaitStandby returns once the shard's standby has a cart that an earlier attempt wrote.
+func (u *update) awaitStandby(old storedCart) error {
+	u.doubt = true // The order stands, so no error may say that nothing was taken.
+	u.old = nil
+	check := kv.Op{Kind: kv.Check, Key: u.shard.cartKey(u.id), If: unchanged(old.row)}
+	return mustHold(u.execInShard(u.shard, u.protected(u.shard.whileOpen(check, add(u.shard.key(rowHorizon), 0))...)))
+}
+
+// write changes the cart and its units in one transaction, which also receives the credits.
+func (u *update) write(old storedCart, next Record) error {
+	assert(!old.Sealed && !old.tooOld, "an archived cart never changes")
+	assert(old.State == 0 || old.State == Held || old.State == Placed && next.State == Canceled, "a finished cart takes no units")
+	ops := []kv.Op{{Kind: kv.Put, Key: u.shard.cartKey(u.id), If: unchanged(old.row), Value: next.encode()}}
+	if old.State == 0 {
+		afterHorizon := kv.Guard{HasMax: true, Max: int64(u.id.Born) - 1}
+		ops = append(ops, kv.Op{Kind: kv.Add, Key: u.shard.key(rowHorizon), Guard: afterHorizon})
+	}
+	if old.State == Held {
+		ops = append(ops, kv.Op{Kind: kv.Delete, Key: u.shard.dueKey(u.id, old.Expires)})
+	}
+	if next.State == Held {
+		ops = append(ops, kv.Op{Kind: kv.Put, Key: u.shard.dueKey(u.id, next.Expires)})
+	}
+	firstLine := len(ops)
+	lines := difference(old.Record, next)
+	for _, line := range lines {
+		ops = append(ops, take(u.shard.itemKey(line.Item, rowFree), line.Quantity))
+	}
+
+	sent := u.Now()
+	result, err := u.execWithCredits(&u.shard, u.credits, kv.Command{Ops: ops, WaitRemote: u.waitRemote})
+	if u.doubt.note(err); err != nil {
+		return err
+	}
+	u.credits = nil
+	switch {
+	case result.Code == kv.OK:
+		u.afterTaking(lines, result.Items[firstLine:])
+		return nil
+	case result.FailedOp == 0:
+		found, err := decodeCart(result.Items[0])
+		if err != nil {
+			return err
+		}
+		if u.old = &found; !found.row.Found {
+			u.old = nil // It may have been archived.
+		}
+		return errChanged
+	case result.FailedOp < firstLine:
+		u.old = nil
+		return errChanged
+	}
+	return u.fetchShort(slices.DeleteFunc(lines, func(line Line) bool { return line.Quantity < 0 }), sent)
+}
+
+// fetchShort follows a write that found too few units. It gets credits for the next attempt.
+func (u *update) fetchShort(needs []Line, sent time.Duration) (err error) {
+	for _, need := range needs {
+		if err := u.knownShortage(need, sent); err != nil {
+			return err
+		}
+	}
+	u.demand.set(needs)
+	if u.credits, err = u.fetch(u.shard, needs); err != nil {
+		return err
+	}
+	return errChanged
+}
+
+// afterTaking is given the lines that a write took, and what each left in the shard.
+func (u *update) afterTaking(lines []Line, left []kv.Item) {
+	for i, line := range lines {
+		if line.Quantity < 0 {
+			u.inventory.shortages.forget(line.Item)
+		} else if free, err := numberIn(left[i]); err == nil {
+			u.topUpIfLow(u.shard, line.Item, free+line.Quantity, free)
+		}
+	}
+}
