@@ -58,6 +58,7 @@ var simulated = []string{
 	"internal/jobs/loan",
 	"internal/jobs/scheduler",
 	"internal/lab/inventorymodel",
+	"internal/lab/inventorysim",
 	"internal/lab/mutants",
 	"internal/lab/sim",
 	"internal/multicell/directory",

@@ -1,0 +1,183 @@
+package inventorysim
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/inventory"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A checker tests the four invariants against the stored rows. It spells the keys out itself, as the documents give them.
+type checker struct {
+	w     *world
+	items []string
+	carts []*cart
+
+	accepted map[inventory.Shard]fleet.Epoch // The latest loss that an operator has tried to accept.
+	unheld   map[string][]level              // The truth for each item, whenever it changed.
+}
+
+// A level is how many units were in no cart, from some time on.
+type level struct {
+	since time.Duration
+	units int64
+}
+
+// A cart is what the shoppers have done with one id.
+type cart struct {
+	id    inventory.CartID
+	shard inventory.Shard
+	lines []inventory.Line // Of the order.
+	order []byte
+
+	keyInShard, keyInArchive string
+	value                    []byte // As it was last decoded.
+	record                   inventory.Record
+
+	asked      [][]inventory.Line // All the lines that any call has given.
+	mayExist   int                // The writes that were not refused, or have not been yet.
+	cancelSent bool
+
+	acknowledged bool        // As placed.
+	waited       bool        // With wait_remote.
+	lossEpoch    fleet.Epoch // The shard's, when the latest acknowledged call began.
+}
+
+func newChecker(w *world) *checker {
+	return &checker{w: w, accepted: map[inventory.Shard]fleet.Epoch{}, unheld: map[string][]level{}}
+}
+
+func (ck *checker) newCart(cell string, lines []inventory.Line) *cart {
+	c := &cart{id: inventory.CartID{Cell: cell, Born: ck.w.wall(), Random: ck.w.dice.Uint64()}, lines: lines}
+	c.shard, _ = ck.w.layout.ShardOf(c.id)
+	c.order = []byte("order " + strconv.Itoa(len(ck.carts)))
+	c.keyInArchive = c.id.String()
+	c.keyInShard = "{" + c.shard.String() + "}/cart" + strings.TrimPrefix(c.keyInArchive, cell)
+	ck.carts = append(ck.carts, c)
+	return c
+}
+
+// noteRepeat excuses a cart whose write the network will deliver again, whatever its caller was told.
+func (ck *checker) noteRepeat(cmd kv.Command) {
+	for _, op := range cmd.Ops {
+		for _, c := range ck.carts {
+			if op.Kind == kv.Put && string(op.Key) == c.keyInShard {
+				c.mayExist++
+			}
+		}
+	}
+}
+
+func (r rows) number(key string) int64 {
+	row, found := r[key]
+	if !found {
+		return 0
+	}
+	n, err := strconv.ParseInt(string(row.Value), 10, 64)
+	must(err)
+	return n
+}
+
+// eventualRows returns a shard's rows as they will be once its dropped writes have been replayed.
+func (ck *checker) eventualRows(shard inventory.Shard) rows {
+	s := ck.w.shard(shard)
+	if old := s.firstRetiredSince(uint64(s.primary.number("{" + shard.String() + "}/settled"))); old != nil {
+		return old.rows
+	}
+	return s.primary
+}
+
+// mayBeLost reports whether an operator has given up the writes of the time when a cart was acknowledged.
+func (ck *checker) mayBeLost(c *cart) bool { return !c.waited && c.lossEpoch < ck.accepted[c.shard] }
+
+func (ck *checker) mustBePlaced(c *cart) bool {
+	return c.acknowledged && !c.cancelSent && !ck.mayBeLost(c)
+}
+
+// check follows every write and every failover.
+func (ck *checker) check() {
+	shards := map[inventory.Shard]rows{}
+	for _, shard := range ck.w.layout.Shards() {
+		shards[shard] = ck.eventualRows(shard)
+	}
+	archive := ck.w.span(inventory.Archive, "").primary
+	inCarts := make([]int64, len(ck.items))
+	for _, c := range ck.carts {
+		ck.checkCart(c, shards[c.shard], archive)
+		for _, line := range c.record.Units() {
+			inCarts[slices.Index(ck.items, line.Item)] += line.Quantity
+		}
+	}
+	for i, item := range ck.items {
+		ck.checkBalance(item, inCarts[i], shards)
+	}
+}
+
+func (ck *checker) checkCart(c *cart, shard, archive rows) {
+	row, inShard := shard[c.keyInShard]
+	archived, inArchive := archive[c.keyInArchive]
+	if inShard && inArchive && !bytes.Equal(row.Value, archived.Value) {
+		ck.w.failf("invariant 2: cart %v is in the archive, and differs in its shard", c.id)
+	}
+	if !inShard {
+		row = archived
+	}
+	if !bytes.Equal(row.Value, c.value) {
+		c.value, c.record = row.Value, inventory.Record{}
+		if row.Value != nil {
+			var err error
+			c.record, err = inventory.DecodeRecord(row.Value)
+			must(err)
+		}
+	}
+	units := c.record.Units()
+	switch {
+	case units != nil && !slices.ContainsFunc(c.asked, func(lines []inventory.Line) bool { return slices.Equal(lines, units) }):
+		ck.w.failf("invariant 2: cart %v has the lines %v, which nobody asked for", c.id, units)
+	case c.record.State != 0 && c.mayExist == 0:
+		ck.w.failf("invariant 2: cart %v is %v, though every call was refused", c.id, c.record.State)
+	case ck.mustBePlaced(c) && (c.record.State != inventory.Placed || !bytes.Equal(c.record.Order, c.order)):
+		ck.w.failf("invariant 3: order %v was acknowledged, and is %v", c.id, c.record.State)
+	}
+}
+
+func (ck *checker) checkBalance(item string, inCarts int64, shards map[inventory.Shard]rows) {
+	home, at := ck.w.span(inventory.Items, item).primary, "{"+item+"}/"
+	terms := []int64{home.number(at + "free")}
+	for _, shard := range ck.w.layout.Shards() {
+		name := shard.String()
+		own, in := shards[shard], "{"+name+"}/item/"+item+"/"
+		terms = append(terms,
+			home.number(at+"granted/"+name)-own.number(in+"received"),
+			own.number(in+"free"),
+			own.number(in+"returned")-home.number(at+"reclaimed/"+name))
+	}
+	var unheld int64
+	for _, term := range terms {
+		unheld += term
+	}
+	if stocked := home.number(at + "stocked"); slices.Min(terms) < 0 || unheld+inCarts != stocked {
+		ck.w.failf("invariant 1: %d of %s are stocked, %d are in carts, and the other terms are %v", stocked, item, inCarts, terms)
+	}
+	if levels := ck.unheld[item]; len(levels) == 0 || levels[len(levels)-1].units != unheld {
+		ck.unheld[item] = append(levels, level{ck.w.now, unheld})
+	}
+}
+
+// checkCount fails unless an item had exactly so many unheld units at some moment since a time.
+func (ck *checker) checkCount(what, item string, units int64, since time.Duration) {
+	for _, l := range slices.Backward(ck.unheld[item]) {
+		if l.units == units {
+			return
+		}
+		if l.since < since {
+			break
+		}
+	}
+	ck.w.failf("invariant 4: %s said that %d of %s were left, which was never so since %v", what, units, item, since)
+}
