@@ -2,14 +2,17 @@ package knownbug
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 var (
 	markPattern    = regexp.MustCompile(`knownbug\.Bug\{\s*(?:ID:\s*"([^"]+)")?`)
+	linkPattern    = regexp.MustCompile(`known-issues\.md#([\w-]+)`)
 	headingPattern = regexp.MustCompile(`(?m)^### (.+)$`)
 )
 
@@ -26,6 +29,21 @@ func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
 		if marked[id] == "" {
 			t.Errorf("docs/known-issues.md lists bug %s, but no test is marked with it", id)
 		}
+	}
+}
+
+func TestTheReadmeLinksToEachKnownIssue(t *testing.T) {
+	root := os.DirFS("../../..")
+	readme, err := fs.ReadFile(root, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	linked := map[string]bool{}
+	for _, link := range linkPattern.FindAllStringSubmatch(string(readme), -1) {
+		linked[link[1]] = true
+	}
+	if listed := listedBugs(t, root); !maps.Equal(linked, listed) {
+		t.Errorf("README.md links to %v, but docs/known-issues.md has %v", slices.Sorted(maps.Keys(linked)), slices.Sorted(maps.Keys(listed)))
 	}
 }
 
