@@ -141,8 +141,9 @@ func mustHoldForAnyTwoFaults(t *testing.T, scenarios ...scenario) {
 }
 
 func TestTheRulesSurviveAnyTwoFaults(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the searches take most of a minute")
+	if testing.Short() { // The full searches take most of a minute.
+		mustHoldForAnyTwoFaults(t, scenario{start: withStandby, decisions: 1})
+		return
 	}
 	mustHoldForAnyTwoFaults(t,
 		scenario{start: withStandby, decisions: 3},
