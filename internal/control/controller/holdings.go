@@ -81,7 +81,7 @@ func (c *Core) addCopy(now time.Time, holdings []fleet.Holding) (_ *cell.Delta, 
 	return nil, first
 }
 
-// shareOf returns a copy's part in all that the cell holds of the same table.
+// shareOf returns a copy's part in all that the cell holds of the same table. A share of 0 still gets one range.
 func shareOf(holdings []fleet.Holding, table cell.Table) float64 {
 	if table.ID == fleet.StreamTable {
 		return streamShare
@@ -92,7 +92,7 @@ func shareOf(holdings []fleet.Holding, table cell.Table) float64 {
 		if h.Name == table.Name {
 			all += width
 		}
-		if h.Bounds.Table == table.ID {
+		if h.Bounds.Table == table.ID && !h.OneRange {
 			own += width
 		}
 	}

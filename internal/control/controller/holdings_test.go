@@ -13,7 +13,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
+// threeNodesInAFleet returns a controller that is ready to place copies, and its time.
+func threeNodesInAFleet() (*controller.Core, time.Time) {
 	m := cell.Founding("id", "east-1", "east", cell.Node{})
 	m.Nodes = nil
 	m.Version = 2
@@ -31,7 +32,24 @@ func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
 			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, Survey: groupSurvey(m, n.ID)})
 		}
 	}
+	return core, now
+}
 
+func TestACopyWithOneTagGetsOneRange(t *testing.T) {
+	for _, oneRange := range []bool{false, true} {
+		core, now := threeNodesInAFleet()
+		d, err := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "carts", Replicas: 3, OneRange: oneRange}})
+		if d == nil {
+			t.Fatalf("no copy was placed: %v", err)
+		}
+		if ranges := len(d.Rows.Ranges); (ranges == 1) != oneRange {
+			t.Errorf("with OneRange %v, the copy has %d ranges", oneRange, ranges)
+		}
+	}
+}
+
+func TestACopyThatCannotBePlacedHoldsUpNoOther(t *testing.T) {
+	core, now := threeNodesInAFleet()
 	holdings := []fleet.Holding{
 		{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "large", Replicas: 5},
 		{Bounds: keyspace.Whole(fleet.FirstCopy + 1), Name: "orders", Replicas: 3},

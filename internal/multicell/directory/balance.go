@@ -33,6 +33,9 @@ func (d *draft) balance(table fleet.Table) {
 // nextChore returns nothing while a table is changing, or a cell that it could
 // use is down: that is no time for copying that can wait.
 func (d *draft) nextChore(table fleet.Table) (chore, bool) {
+	if table.Shards > 0 {
+		return d.separateShards(table)
+	}
 	spans, homes := d.spans(ofTable(table.Name)), d.homes(table)
 	unsteady := func(s fleet.Span) bool {
 		// With a span outside the homes, all of them could be short of their shares.

@@ -18,6 +18,7 @@ func (d *draft) plan() {
 	d.each(d.settleReplaced)
 	d.each(d.advance)
 	d.outrankPredecessor()
+	d.pinShards()
 	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)
 	d.eachIdle(d.dismissStandby)

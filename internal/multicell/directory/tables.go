@@ -63,7 +63,14 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:
 		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for another table; it holds %d, in %d spans", len(d.Map.Tables), len(d.Map.Spans))
 	}
-	d.layOut(table, homes)
+	if table.Shards > 0 {
+		d.layOutShards(table, homes)
+	} else {
+		d.layOut(table, homes)
+	}
+	// The first table gives the fleet its ID. A cell's ID will do, because it is random and the cell is in no other fleet.
+	firstHome, _ := d.Map.Cell(homes[0])
+	d.Map = d.Map.Merge(&fleet.Map{Fleet: firstHome.CellID, Tables: []fleet.Table{table}})
 	return nil
 }
 
@@ -108,7 +115,7 @@ func (d *draft) checkTable(table fleet.Table) error {
 }
 
 func samePolicy(a, b fleet.Table) bool {
-	return a.Replicas == b.Replicas && a.NoStandby == b.NoStandby && a.LagLimit == b.LagLimit && slices.Equal(a.Regions, b.Regions)
+	return a.Replicas == b.Replicas && a.NoStandby == b.NoStandby && a.LagLimit == b.LagLimit && a.Shards == b.Shards && slices.Equal(a.Regions, b.Regions)
 }
 
 // layOut gives each home a share by its size, in one span for each of its standbys.
@@ -121,29 +128,26 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 	fair, given := d.fairShares(table.Name, homes), 0.0
 	var first keyspace.Position
 	for i, home := range homes {
-		standbys := d.onlyLive(d.standbys(table, home))
-		count := min(max(len(standbys), 1), d.pace.Spread)
+		count := min(max(len(d.onlyLive(d.standbys(table, home))), 1), d.pace.Spread)
 		for j := range count {
 			last := keyspace.Position(math.MaxUint64)
 			if given += fair[home] / float64(count); i < len(homes)-1 || j < count-1 {
 				last = keyspace.Position(math.Round(given*(1<<32)))<<32 - 1
 			}
-			s := fleet.Span{Table: table.Name, First: first, Last: last}
-			s.Home = d.newCopy(s, home)
-			s.AwaitsStandby = table.LagLimit > 0 && len(d.standbys(table, home)) > 0
-			d.addSpan(s, standbys, alone)
+			d.addSpan(table, fleet.Span{First: first, Last: last}, home, alone)
 			first = last + 1
 		}
 	}
-	// The first table gives the fleet its ID. A cell's ID will do, because it is random and the cell is in no other fleet.
-	firstHome, _ := d.Map.Cell(homes[0])
-	d.Map = d.Map.Merge(&fleet.Map{Fleet: firstHome.CellID, Tables: []fleet.Table{table}})
 }
 
-func (d *draft) addSpan(s fleet.Span, standbys []string, withStandby bool) {
+// addSpan completes a span that has only its bounds, and adds it to the map.
+func (d *draft) addSpan(table fleet.Table, s fleet.Span, home string, withStandby bool) {
+	s.Table = table.Name
+	s.Home = d.newCopy(s, home)
+	s.AwaitsStandby = table.LagLimit > 0 && len(d.standbys(table, home)) > 0
 	s.ID, s.Epoch, s.Phase, s.Began = d.newSpanID(), 1, fleet.Serving, d.wall
 	d.Map.Spans, d.Notes[s.ID] = append(d.Map.Spans, s), note{Began: d.reading()}
-	if len(standbys) > 0 && withStandby {
+	if standbys := d.onlyLive(d.standbys(table, home)); len(standbys) > 0 && withStandby {
 		to := d.leastUsed(s, standbys)
 		s.Standby = &fleet.Follower{Copy: d.newCopy(s, to), Stream: d.streamBetween(s, s.Home.Cell, to)}
 	}
