@@ -48,7 +48,7 @@ type Driver interface {
 }
 
 // An Inventory is one process's handle on an inventory. It is safe for concurrent use, and its calls share their fetches.
-// Every error that its methods return is an *Error.
+// Every error that its methods return is an *Error, except for those of a Salvage.
 type Inventory struct {
 	layout    func() Layout
 	fetches   fetches
