@@ -17,6 +17,7 @@ import (
 const (
 	drills        = "internal/lab/drill"
 	simulation    = "internal/lab/sim"
+	stockModel    = "internal/lab/inventorymodel"
 	reproductions = "internal/lab/knownbug/reproduce"
 	fleetHelpers  = "github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 )
@@ -113,6 +114,8 @@ func fullSuites(p *pkg) []*suite {
 		s.race, s.raceNodes = false, true
 		return []*suite{s, {pkg: p, race: true}}
 	case simulation: // Its TestMain would only build it again without the race detector.
+		s.race = false
+	case stockModel: // Its searches share nothing, and the race detector would only slow them.
 		s.race = false
 	case reproductions: // Its tests only start scripts.
 		s.race = false
