@@ -65,6 +65,21 @@ func TestStoryAStandbyWithFullDisksOpensItsColdHome(t *testing.T) {
 	}
 }
 
+// The cell that is to hold the next standby has no room, so that copy has no ranges.
+func TestStoryABackfillThatCannotBeginOpensItsColdHome(t *testing.T) {
+	tellOfFleet(t, plainFleet(), func(sc *scene) {
+		sc.splitHomeRange(sc.span())
+		sc.third.setSpaceOfStores(multiraft.Exhausted)
+		sc.wait(2 * time.Second)
+		sc.drain(sc.standby)
+		sc.expect("a backfill began", func() bool { return sc.span().Incoming != nil })
+		sc.wait(time.Second)
+		powerCycle(sc.home)
+		sc.mustTakeWriteWithin(2 * time.Second)
+		sc.third.setSpaceOfStores(multiraft.Roomy)
+	})
+}
+
 // One range of the home sends nothing, so the others' entries pile up in the receiver until it pulls no more of them.
 func TestStoryAStandbyWithAFullBacklogOpensItsColdHome(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {

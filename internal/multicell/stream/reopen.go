@@ -52,9 +52,44 @@ func (d *Desk) reopen(t *actor.Task, req request) (struct{}, error) {
 					r.startComparison(m.task, m, f)
 				}
 			}
+			if m.isUnplaced() && m.excusing < maxComparing {
+				m.excusing++
+				m.task.Go(func(t *actor.Task) {
+					r.excuse(t, m)
+					m.excusing--
+				})
+			}
 		}
 		return none, nil
 	})
+}
+
+// isUnplaced reports whether the member is an incoming copy that has had nothing, and can take nothing yet. That lasts if
+// its cell has no room for it.
+func (m *member) isUnplaced() bool { return !m.Standby && !m.joined() && len(m.feeds) == 0 }
+
+// excuse is the comparison of an unplaced member, which has no feed to make one. It tells each range that it has nothing.
+func (r *receiver) excuse(t *actor.Task, m *member) {
+	p := eval.Pull{Bounds: m.Bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, CompareOnly: true}
+	p.Bounds.Table = m.Home
+	for r.record.Confirm(t) == nil && m.isUnplaced() {
+		answer, ready := r.sendComparison(t, &p)
+		switch {
+		case !ready:
+			return
+		case answer.Uncompared && answer.Tenure != p.Tenure:
+			p.Tenure = answer.Tenure
+		case answer.Bounds.Last < p.Bounds.Last:
+			p.Bounds.First, p.Tenure = answer.Bounds.Last+1, 0
+		default:
+			return
+		}
+	}
+}
+
+func (r *receiver) sendComparison(t *actor.Task, p *eval.Pull) (answer eval.Pulled, ready bool) {
+	_, err := eval.ParseAnswer(t.Exec(r.home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout), &answer)
+	return answer, err == nil && answer.Ready
 }
 
 // maxComparing bounds the comparisons with one range that are under way.
@@ -83,9 +118,8 @@ func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) (uncompared bo
 	p := &eval.Pull{Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true, Tenure: tenure}
 	p.Landmarks = r.landmarks.of(m, f.bounds.First)
 	p.Harmless = m.Standby && f.ahead && r.homeHasEveryWrite()
-	var answer eval.Pulled
-	_, err := eval.ParseAnswer(t.Exec(r.home, eval.Control{Pull: p}.Command(p.Bounds, nil), pullTimeout), &answer)
-	if err != nil || !answer.Ready || !slices.Contains(m.feeds, f) {
+	answer, ready := r.sendComparison(t, p)
+	if !ready || !slices.Contains(m.feeds, f) {
 		return false
 	}
 	r.compare(t, m, f, p, &answer, askedAt)
