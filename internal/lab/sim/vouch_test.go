@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -154,5 +155,38 @@ func TestStoryANewCellIsGivenNothingUntilTwoEarlierOnesKnowOfIt(t *testing.T) {
 		sc.must(!sc.until(30*time.Second, holds), "the new cell was given a copy")
 		reconnect()
 		sc.expect("the new cell had a copy", holds)
+	})
+}
+
+// No third cell need store an adoption, so a restored directory can forget one. An operator who then fails the live home over
+// gives the span two homes, as docs/cells.md warns. Each key that the adopted home has written must be listed.
+func TestStoryTheWritesOfAForgottenAdoptionAreSetAside(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		old := l.watched()
+		goBack := home.prepareRestore()
+		l.placeAndWait("late")
+		goBack()
+		l.wait(10 * time.Second)
+		restoreDirectory := l.directory.prepareRestore()
+		mend := l.cutOff(l.cellsBesides(home)...)
+		l.wait(10 * time.Second) // So no backfill begins, and the adopted home needs no lease.
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+		l.mustRun(old.Home, "adopted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+
+		l.cutOff(home)
+		mend()
+		restoreDirectory()
+		l.wait(10 * time.Second)
+		l.failOverAtAnyLoss(home)
+		l.must(l.watched().Home.Cell == standby.name, "the scene is not set: %+v", l.watched())
+		l.mustRun(old.Home, "alone", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+
+		l.heal()
+		l.wait(20 * time.Second)
+		listed := l.salvageable()
+		l.must(listed[watchedOrder+"adopted"] && listed[watchedOrder+"alone"], "the salvage lists %v", listed)
+		l.mustBeAtHome(lateOrder)
 	})
 }

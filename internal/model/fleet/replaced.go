@@ -48,6 +48,17 @@ func (s Span) FailoverSince(standby Remnant) (home Remnant, found bool) {
 	return s.Remnants[i], true
 }
 
+// Predecessor returns the index among the remnants of the copy whose failover promoted the present home, or -1 if that is
+// no longer kept or its cut is not known yet.
+func (s Span) Predecessor() int {
+	for i, r := range slices.Backward(s.Remnants) {
+		if r.Failover != 0 && r.CutKnown && r.Heir.Copy == s.Home {
+			return i
+		}
+	}
+	return -1
+}
+
 // FormerHome returns the copy that a replaced standby followed, which alone knows how much it was sent, and the follower
 // that has taken its place, or zero. If a failover has replaced that home and its copy has been forgotten, it returns the
 // present home.

@@ -23,6 +23,11 @@ type Wait struct {
 	Homes []keyspace.Bounds `json:"homes,omitempty"`
 }
 
+// VouchCommand returns the command that ends a restarted directory's wait for a cell.
+func VouchCommand(cellName string) string {
+	return "cellstone cell vouch " + cellName + " --accept-loss"
+}
+
 // Covers reports whether a range of the cell is among those that wait.
 func (w Wait) Covers(b keyspace.Bounds) bool {
 	return len(w.Homes) == 0 || slices.ContainsFunc(w.Homes, b.Overlaps)

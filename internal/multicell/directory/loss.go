@@ -168,7 +168,7 @@ func (d *draft) obstacle(s fleet.Span, sightings map[string]sighting) *adminapi.
 		return errUnconfirmed(d.unconfirmed(s))
 	case d.mayHaveRival(s.Home.Cell):
 		return adminapi.Errorf(adminapi.Refused, CodeUnconfirmed, "this directory took the place of another, which may still be "+
-			"renewing leases in %s; if that directory or the cell is gone for good, run `%s`", s.Home.Cell, vouchCommand(s.Home.Cell))
+			"renewing leases in %s; if that directory or the cell is gone for good, run `%s`", s.Home.Cell, fleet.VouchCommand(s.Home.Cell))
 	}
 	return nil
 }

@@ -97,6 +97,8 @@ func (d *draft) advance(s fleet.Span) {
 		d.finishMove(s)
 	case awaitsCut(s):
 		d.recordCuts(s)
+	case d.hasFalseCut(s):
+		d.put(withoutCut(s), "has lost writes that its old home had copied to it")
 	case d.laterHome(s) >= 0:
 		d.beginReinstatement(s)
 	case d.needsRescue(s):

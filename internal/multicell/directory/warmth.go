@@ -70,11 +70,7 @@ func (l ledger) checkHeard(except string) error {
 
 func errUnconfirmed(awaited ...string) *adminapi.Error {
 	return adminapi.Errorf(adminapi.Refused, CodeUnconfirmed, "the directory was restarted, and has not heard since from %s", strings.Join(awaited, ", ")).
-		Advise("Bring %s back, or if it has stopped, run `%s`.", awaited[0], vouchCommand(awaited[0]))
-}
-
-func vouchCommand(cellName string) string {
-	return "cellstone cell vouch " + cellName + " --accept-loss"
+		Advise("Bring %s back, or if it has stopped, run `%s`.", awaited[0], fleet.VouchCommand(awaited[0]))
 }
 
 // excuse ends the wait for a cell that is being failed over. It must be the only one that is unheard. Two cells store each
@@ -111,7 +107,7 @@ func (d *draft) unconfirmedProblem(c fleet.Cell) (_ adminapi.Problem, waits bool
 		return adminapi.Problem{}, false
 	}
 	p := problem(CodeUnconfirmed, "the directory was restarted, and until it hears from %s it %s; if that cell has stopped, run `%s`",
-		c.Name, what, vouchCommand(c.Name))
+		c.Name, what, fleet.VouchCommand(c.Name))
 	if c.Duty == fleet.Failed {
 		p.Message += fmt.Sprintf(", or if it is gone for good, `cellstone cell forget %s --accept-loss`", c.Name)
 	}

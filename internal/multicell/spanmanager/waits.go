@@ -20,8 +20,10 @@ func (e *Envoy) waits(t *actor.Task) (waits []fleet.Wait) {
 		if len(e.possibleWitnesses()) >= minWitnesses {
 			standIns = e.missingWitnesses()
 		}
-		if directoryAnswers && len(e.warmth.directoryAwaits) > 0 {
-			return []fleet.Wait{waitBehindDirectory(e.fleet, e.config.Name, e.warmth.directoryAwaits)}
+		// The directory counts this cell too until its next report, and nobody should be advised to give it up.
+		awaited := slices.DeleteFunc(slices.Clone(e.warmth.directoryAwaits), func(name string) bool { return name == e.config.Name })
+		if directoryAnswers && len(awaited) > 0 {
+			return []fleet.Wait{waitBehindDirectory(e.fleet, e.config.Name, awaited)}
 		}
 		return []fleet.Wait{waitForDirectory(e.config.Name, standIns)}
 	}
@@ -30,7 +32,7 @@ func (e *Envoy) waits(t *actor.Task) (waits []fleet.Wait) {
 		if !d.isFor(s) {
 			continue
 		}
-		wait, closed := waitOfHome(s, d.closure)
+		wait, closed := waitOfHome(e.fleet, s, d.closure)
 		if !closed {
 			continue
 		}
@@ -59,11 +61,12 @@ func waitForDirectory(cellName string, standIns []string) fleet.Wait {
 func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.Wait {
 	var advice []string
 	for _, name := range awaited {
-		command := "failover " + name
-		if c, _ := m.Cell(name); c.Duty == fleet.Failed {
-			command = "vouch " + name + " --accept-loss"
+		command := failoverCommand(name)
+		// No cell can be failed over while another is unheard.
+		if c, _ := m.Cell(name); c.Duty == fleet.Failed || len(awaited) > 1 {
+			command = fleet.VouchCommand(name)
 		}
-		advice = append(advice, fmt.Sprintf("if %s is lost, run `cellstone cell %s`", name, command))
+		advice = append(advice, fmt.Sprintf("if %s is lost, run `%s`", name, command))
 	}
 	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
 		"%s and the directory have restarted, and wait for %s to confirm that their disks are not old; %s",
@@ -71,7 +74,12 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 }
 
 // waitOfHome returns the Wait for what a home's ranges have answered, if they wait for another cell or an operator.
-func waitOfHome(s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) {
+func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) {
+	if closure.Incomplete {
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to before a failover made it the home, and may lack writes that the old home has; "+
+				"put its newer disks back, or run `cellstone cell adopt %[1]s` to go on from the older copy", s.Home.Cell)}, true
+	}
 	followers := s.Followers()
 	i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Table == closure.Follower })
 	if i < 0 {
@@ -90,5 +98,17 @@ func waitOfHome(s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) 
 	}
 	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
 		"ranges of %s have restarted or are new, and wait for their standby in %s to confirm that they lack nothing; "+
-			"if %[2]s is lost, run `cellstone cell failover %[2]s`", home, follower)}, true
+			"if %[2]s is lost, run %s", home, follower, commandsToDoWithout(m, follower))}, true
 }
+
+// commandsToDoWithout names what opens the homes that wait for a lost standby. A restarted directory changes no span that
+// has a copy in a cell which it has not heard since, until an operator vouches for that cell. The map does not show a vouch.
+func commandsToDoWithout(m *fleet.Map, standby string) string {
+	commands := "`" + failoverCommand(standby) + "`"
+	if !m.Hears(standby) {
+		commands += " and `" + fleet.VouchCommand(standby) + "`"
+	}
+	return commands
+}
+
+func failoverCommand(cellName string) string { return "cellstone cell failover " + cellName }

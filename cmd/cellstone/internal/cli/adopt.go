@@ -23,7 +23,8 @@ of their cells lists those writes. The spans have no standby until new ones are
 backfilled.
 
 To keep those writes, use "cell failover", which goes on from the standbys' copies.
-Adopt a cell if you restored it on purpose, for example to undo bad writes.
+Adopt a cell if you restored it on purpose, for example to undo bad writes, or if
+it went back to before a failover promoted it. The old home then lists the writes.
 
 This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 		Example: "  cellstone cell adopt east-1\n  cellstone cell salvage west-1",

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A failover leaves a span with no standby to compare with its new home. In these stories that home then goes back to before
+// the late order, which the old home counts as kept. See journal/3170-a-review-of-the-rules-for-restores.md.
+
+// promoteAndGoBack returns the span as the failover left it.
+func (l *orderLog) promoteAndGoBack(home, standby *site, prepare func() (goBack func())) fleet.Span {
+	l.victim = standby
+	l.placeAndWait("early")
+	goBack := prepare()
+	l.placeAndWait("late")
+	home.each((*machine).cutPower)
+	l.failOverAtAnyLoss(home)
+	promoted := l.watched()
+	l.must(promoted.Standby == nil && promoted.Predecessor() >= 0, "the scene is not set: %+v", promoted)
+	goBack()
+	l.mustStayClosed(promoted.Home)
+	return promoted
+}
+
+func TestStoryAPromotedHomeThatGoesBackToBeforeItsFailoverStaysClosed(t *testing.T) {
+	for _, cells := range []int{2, 3} {
+		for _, how := range []string{"restore", "trust"} {
+			t.Run(fmt.Sprintf("%s in a fleet of %d", how, cells), func(t *testing.T) {
+				tellOfFleetGoingBack(t, cells, 3, func(l *orderLog, home, standby *site) {
+					prepare := standby.prepareRestore
+					if how == "trust" {
+						prepare = func() func() { return standby.prepareTrust(l.rangeOf(l.watched().Standby.Copy)) }
+					}
+					promoted := l.promoteAndGoBack(home, standby, prepare)
+					l.mustWaitFor(promoted.Home, fleet.CodeWentBack, "`cellstone cell adopt "+standby.name+"`")
+
+					// The old home's copy must not be freed on the strength of a short list, so that does not wait for the adoption.
+					home.each((*machine).start)
+					l.wait(5 * time.Second)
+					l.must(l.salvageable()[lateOrder], "the old home does not list %s", lateOrder)
+
+					l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: standby.name})
+					l.must(l.watched().Epoch > promoted.Epoch, "the span is now %+v", l.watched())
+					l.mustRun(promoted.Home, "early", kv.Op{Kind: kv.Get})
+				})
+			})
+		}
+	}
+}
+
+func TestStoryAPromotedHomeReopensWhenItsNewerDisksArePutBack(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		var undo func()
+		promoted := l.promoteAndGoBack(home, standby, func() func() {
+			goBack := standby.prepareRestore()
+			return func() {
+				undo = standby.prepareRestore()
+				goBack()
+			}
+		})
+		undo()
+		l.mustReopen()
+		l.mustBeAtHome(lateOrder)
+		l.must(l.watched().Epoch == promoted.Epoch, "the span is now %+v", l.watched())
+	})
+}
