@@ -44,6 +44,12 @@ The home needs no lease afterwards. If the other cells miss the adoption, the di
 The story's first draft also expected a delete, which is not listed: a home with no follower keeps no record of one, and the page promises only last values.
 To wait for a second cell would close it in fleets of three or more. But a home is adopted unasked just when another cell is lost, so that needs its own `--others-stopped`. It was not built.
 
+## A story that passed by chance
+
+`TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver` failed after these fixes, because they shifted its random numbers. It wipes four of the metadata range's five nodes, and three of those held
+all of one range of the streams' table. No trust brings such a range back, and the runbook says to fail the cell over. The story still required the fleet to settle, which it does only if no later stream's random ID falls in that range.
+It now first moves one replica of such a range to a node that keeps its disk. The copy's ranges, the wipes, the trust, the seed and the checks are unchanged.
+
 ## What held
 
 - **Power cuts in the simulation,** on 54 seeds: two racks, a cell, a region or everything, during a drain, a failover, a failback, a new table or a new cell, in fleets of two to four. With room on the disks, every span
