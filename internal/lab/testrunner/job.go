@@ -86,7 +86,9 @@ func (j *job) pattern() string {
 		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
 	}
 	if j.below != "" {
-		levels = append(levels, j.below)
+		for level := range strings.SplitSeq(j.below, "/") {
+			levels = append(levels, "("+level+")") // A bare | would begin another pattern, for the top level.
+		}
 	}
 	return strings.Join(levels, "/")
 }

@@ -123,3 +123,10 @@ func TestTheRecordedTimesCanBeReadAndWrittenBack(t *testing.T) {
 		t.Errorf("the times changed (%v)", err)
 	}
 }
+
+func TestAPatternForSubtestsStaysWithinItsTest(t *testing.T) {
+	j := job{test: "TestA/b+", below: "c|d/e"}
+	if got, want := j.pattern(), `^TestA$/^b\+$/(c|d)/(e)`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
