@@ -22,9 +22,9 @@ each package made the run fail on two cores.
 Tests with real clocks may reserve 75% of the cores. Packages without real clocks run at idle priority beside them. Linux can share
 processors among sessions before it looks at priorities, and each node has a session. So all idle jobs stay in one session, and each other job gets its own.
 
-These kinds of waste were removed. Only the first was measured by itself.
+These kinds of waste were removed. Their gains were not measured one by one.
 
-- A planted bug's sweep started 32 seeds to find three failures, and now gets threads by its cost. With two, `early-ack` takes 24 CPU seconds, of which up to 20 build it.
+- A planted bug's sweep started 32 seeds to find three failures, and now gets threads by its cost. With two, `early-ack` takes 24 CPU seconds.
   This makes the test no weaker: fewer extra failures can supply its symptom.
 - The program is linked once with the race detector and once without, and no program gets debug information.
 - `internal/lab/sim` was built with the race detector only so that its `TestMain` could build it again without.
@@ -44,7 +44,7 @@ It had run most drills. The other figures come from runs of single packages, and
 | The rest | 1,800 |
 
 That is 16 minutes of 32 full cores. The three tests of speed add 160 s, and the build about a minute (154 s on the busy machine). Played on these costs, the queue
-takes the same time within a minute whether tests with real clocks get 65% or 85% of the cores. So the limit is the work, and not the packing. Load inflates these costs, and a quiet run may be shorter.
+takes 20.3, 18.7 and 18.7 minutes after the build if tests with real clocks get 65%, 75% and 85% of the cores. So the limit is the work, and not the packing. Load inflates these costs, and a quiet run may be shorter.
 
 A profile of one fleet seed showed no waste outside the code under test. Two savings remain, and both would change what is tested: running simulations during the tests
 of speed, and giving the drills' nodes fewer threads.
@@ -63,7 +63,7 @@ The old script ran with `-json` at 4cc6361b, and was ended during the drills. It
 
 - The runner listed 2,192 tests at a later commit, 157f1df. All of the 2,030 are among them, except 31 whose functions other changes had deleted or renamed.
 - 1,336 of the 2,030 also ran under the runner, in one run or another. They have 2,427 tests and subtests, and every one has the same name there. The others were listed, and had not yet had their turn.
-- The race detector, the tags and `-parallel` are as before for every package.
+- Every test runs with the same tags as before, and with the race detector if it had it.
 
 ## Results that were reused
 

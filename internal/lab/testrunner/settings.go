@@ -59,6 +59,7 @@ var simulated = []string{
 	"internal/jobs/scheduler",
 	"internal/lab/inventorymodel",
 	"internal/lab/inventorysim",
+	"internal/lab/inventorymodel",
 	"internal/lab/mutants",
 	"internal/lab/restoremodel",
 	"internal/lab/sim",
