@@ -60,6 +60,7 @@ var simulated = []string{
 	"internal/lab/inventorymodel",
 	"internal/lab/inventorysim",
 	"internal/lab/inventorymodel",
+	"internal/lab/inventorysim",
 	"internal/lab/mutants",
 	"internal/lab/restoremodel",
 	"internal/lab/sim",
