@@ -75,4 +75,4 @@ One case has no way out but that repair: the old cell is lost for good in the mi
 | The real protocol over the real evaluator | No violation in the 100 seeds of CI. |
 | Mistakes planted in its commands | All 17 are caught. The slowest, a return that does not wait, needs 85 seeds. |
 
-Neither has Raft, streams or a real salvage in it. No latency or share of local carts has been measured with this code.
+Neither has Raft, streams or a real salvage in it. One story in the full simulation has: it drops two orders in a failover, and gets them back. No latency or share of local carts has been measured with this code.
