@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -45,20 +46,51 @@ func (s *inspection) checkCheckpoints(n cell.Node) {
 	}
 }
 
-// givenUpReplicas returns a node's replicas whose keys have gone on after a trust that those replicas missed. One is known.
-func (c *Core) givenUpReplicas(survey *cell.Survey, known cell.RangeID) (ids []cell.RangeID) {
-	for i := range survey.Replicas {
-		own := &survey.Replicas[i]
-		wentOn := func(p cell.Placement) bool {
-			if !p.Bounds.Overlaps(own.Range.Bounds) {
-				return false
-			}
-			w := c.ranges.byID[p.ID]
-			return max(w.termEpoch, w.newest.TrustEpoch) > own.AppliedEpoch
-		}
-		if own.Range.ID == known || !c.isMapped(own.Range.ID) || slices.ContainsFunc(c.m.Ranges, wentOn) {
+// copiesToSave returns the ranges of which a node needs checkpoints before its folder is emptied. The first is the one that
+// it is stopped for. Another range may have lost its other disks, and still be waiting for an operator.
+func (c *Core) copiesToSave(now time.Time, r *Report, givenUp cell.RangeID) []cell.RangeID {
+	ids := []cell.RangeID{givenUp}
+	for own := range copiesIn(&r.Survey) {
+		if own.Range.ID != givenUp && !c.isSuperseded(now, r.Node, own) {
 			ids = append(ids, own.Range.ID)
 		}
 	}
 	return ids
+}
+
+// isSuperseded reports whether another node has the writes of a node's copy, because it leads the same keys in the same history.
+func (c *Core) isSuperseded(now time.Time, node cell.NodeID, own *cell.ReplicaSurvey) bool {
+	w := c.ranges.byID[own.Range.ID]
+	if w == nil {
+		return false
+	}
+	leader := c.reports[c.ranges.leaderOf(now, w)]
+	return leader != nil && leader.Node != node && slices.ContainsFunc(leader.Survey.Replicas, func(s cell.ReplicaSurvey) bool {
+		return s.Range.ID == own.Range.ID && s.Range.Bounds == own.Range.Bounds && s.Range.Generation >= own.Range.Generation &&
+			cell.TrustEpochOf(s.Term) == own.AppliedEpoch
+	})
+}
+
+// checkNothingIsKept refuses the removal of a running node that may have writes which no other has. Its ranges have left it.
+func (c *Core) checkNothingIsKept(now time.Time, n cell.Node) error {
+	r := c.reports[n.ID]
+	if r == nil || !c.health.of(now, n.ID).Live() {
+		return nil
+	}
+	if kept := len(r.Survey.Checkpoints); kept > 0 {
+		return adminapi.Errorf(adminapi.Refused, "node_has_checkpoints", "%s keeps %s; run `cellstone node salvage %[1]s --forget` first",
+			n.Name, counted(kept, "checkpoint"))
+	}
+	unsaved := slices.Clone(r.Survey.NoRoomToCheckpoint)
+	for i := range r.Survey.FormerVoters {
+		if own := &r.Survey.FormerVoters[i]; !c.isSuperseded(now, n.ID, own) {
+			unsaved = append(unsaved, own.Range.ID)
+		}
+	}
+	if len(unsaved) > 0 {
+		return adminapi.Errorf(adminapi.Refused, "node_has_replicas",
+			"%s has a copy of range %d that may have writes which the cell lacks, and no checkpoint of it; nothing was changed", n.Name, unsaved[0]).
+			Advise("`cellstone status` shows what that range waits for.")
+	}
+	return nil
 }

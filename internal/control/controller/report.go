@@ -74,7 +74,7 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	if certain {
 		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
 			"empty its data folder, all but `checkpoints`, and start it again", givenUp)
-		reply.Save = c.givenUpReplicas(&r.Survey, givenUp)
+		reply.Save = c.copiesToSave(now, &r, givenUp)
 		r.Stuck = reply.Stop
 	}
 	period := c.policy.ReportInterval

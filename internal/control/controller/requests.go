@@ -160,9 +160,8 @@ func (c *Core) Remove(now time.Time, req adminapi.RemoveRequest) (*cell.Delta, e
 	if held > 0 || c.planner.Receiving(n.ID) {
 		return nil, adminapi.Errorf(adminapi.Refused, "node_has_replicas", "%s holds %s; run `cellstone node drain %[1]s` first", n.Name, counted(max(held, 1), "replica"))
 	}
-	if r := c.reports[n.ID]; r != nil && len(r.Survey.Checkpoints) > 0 && c.health.of(now, n.ID).Live() {
-		return nil, adminapi.Errorf(adminapi.Refused, "node_has_checkpoints", "%s keeps %s; run `cellstone node salvage %[1]s --forget` first",
-			n.Name, counted(len(r.Survey.Checkpoints), "checkpoint"))
+	if err := c.checkNothingIsKept(now, n); err != nil {
+		return nil, err
 	}
 	d := c.m.Next()
 	d.RemoveNode(n)

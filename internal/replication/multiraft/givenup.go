@@ -7,7 +7,8 @@ import (
 )
 
 // The controller stops a node whose ranges moved or split in writes that a trust gave up, and an operator then empties
-// its folder. So the node first saves checkpoints of the replicas that were given up. It is silent meanwhile.
+// its folder. So the node first saves checkpoints of the copies that may have writes which no other node has. It is
+// silent meanwhile.
 
 // A finalSave is the last work of such a node.
 type finalSave struct {
@@ -25,7 +26,11 @@ func (h *Host) SaveAndStop(ranges []cell.RangeID, done func(unsaved []cell.Range
 func (h *Host) endFinalTurn() time.Duration {
 	var unsaved []cell.RangeID
 	for _, id := range h.finalSave.ranges {
-		if s := h.roster.byID[id]; s != nil && !h.hasCheckpoint(s) {
+		s := h.roster.byID[id]
+		if old := h.roster.former[id]; old != nil {
+			s = old.seat
+		}
+		if s != nil && !h.hasCheckpoint(s) {
 			unsaved = append(unsaved, id)
 		}
 	}
