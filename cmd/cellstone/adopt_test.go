@@ -183,6 +183,16 @@ func TestANodeThatATrustGaveUpSavesCheckpointsBeforeItExits(t *testing.T) {
 
 	sh.run("dev", "restart", "east-1-n1") // It may exit before the command sees it run.
 	sh.eventually("the node has exited", func() bool { return sh.ok("dev", "list", "east-1-n1").list("nodes")[0]["process"] == "exited" })
+	sh.emptyAllButCheckpoints(folder)
+	sh.ok("dev", "restart", "east-1-n1")
+	sh.awaitSettled()
+	isGivenUp := func(w object) bool { return w["table"] == "default" && w["key"] == "k" && w["value"] == "given up" }
+	if salvage := sh.insist("node", "salvage", "east-1-n1"); !slices.ContainsFunc(salvage.list("writes"), isGivenUp) {
+		t.Errorf("the salvage lacks the write: %v", salvage)
+	}
+}
+
+func (sh shell) emptyAllButCheckpoints(folder string) {
 	entries, err := os.ReadDir(folder)
 	sh.must(err)
 	for _, entry := range entries {
@@ -190,10 +200,30 @@ func TestANodeThatATrustGaveUpSavesCheckpointsBeforeItExits(t *testing.T) {
 			sh.must(os.RemoveAll(filepath.Join(folder, entry.Name())))
 		}
 	}
-	sh.ok("dev", "restart", "east-1-n1")
-	sh.awaitSettled()
-	isGivenUp := func(w object) bool { return w["table"] == "default" && w["key"] == "k" && w["value"] == "given up" }
-	if salvage := sh.insist("node", "salvage", "east-1-n1"); !slices.ContainsFunc(salvage.list("writes"), isGivenUp) {
-		t.Errorf("the salvage lacks the write: %v", salvage)
+}
+
+// The nodes that were given up return as a majority, and acknowledge a write before they meet a trusted one.
+func TestAMajorityThatWasGivenUpSavesCheckpointsBeforeItStops(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	folder := sh.node("east-1-n1")["data_dir"].(string)
+	trusted, returned := sh.giveUpAMajority("k")
+	sh.insist(append([]string{"node", "drain", "east-1-n2", "--cancel"}, trusted...)...)
+	sh.dev("kill east-1-n2 east-1-n3", "restart east-1-n1 east-1-n4 east-1-n5")
+	sh.insist(append([]string{"put", "k", "given up"}, returned...)...)
+	sh.insist(append([]string{"get", "k"}, returned...)...)
+
+	sh.dev("restart east-1-n2")
+	sh.awaitGivenUp()
+	names := []string{"east-1-n1", "east-1-n4", "east-1-n5"}
+	for _, name := range names {
+		sh.emptyAllButCheckpoints(filepath.Join(filepath.Dir(folder), name))
 	}
+	sh.dev("restart east-1-n3 " + strings.Join(names, " "))
+	isGivenUp := func(w object) bool { return w["table"] == "default" && w["key"] == "k" && w["value"] == "given up" }
+	lists := func(name string) bool {
+		salvage := sh.run(append([]string{"node", "salvage", name}, trusted...)...)
+		return salvage.exit == 0 && slices.ContainsFunc(salvage.list("writes"), isGivenUp)
+	}
+	sh.eventually("a salvage lists the write", func() bool { return slices.ContainsFunc(names, lists) })
 }

@@ -43,7 +43,7 @@ type Reply struct {
 	// Stop says why the node must not run with its present data folder.
 	Stop string `json:"stop,omitempty"`
 
-	// Save lists the replicas of which it must first save checkpoints.
+	// Save lists the ranges of which it must first save checkpoints.
 	Save []cell.RangeID `json:"save,omitempty"`
 
 	// CellTime is the controller's, if that is agreed. It is the only source for a node that holds no replica.

@@ -22,7 +22,7 @@ import (
 // proves that there are two histories, and that this is the earlier one. A node that merely missed the trust is never
 // stopped.
 //
-// The controller and its followers then note that in their folders, and do not start again. The other nodes that
+// The controller and its followers then note that in their folders, save checkpoints, and do not start again. The other nodes that
 // followed it only exit. When they restart, their replicas wait for the trusted controller, which checks them one by
 // one. Nothing is erased. See journal/935.
 
@@ -37,6 +37,14 @@ type rivalry struct {
 	Controller cell.NodeID     `json:"controller"`
 	Term       uint64          `json:"term"`
 	Trusted    cell.TrustEpoch `json:"trusted"`
+}
+
+// givenUp is the content of givenUpFile. It is also the error with which such a node ends.
+type givenUp struct {
+	rivalry
+	Saved bool `json:"saved,omitempty"` // Every replica has a checkpoint.
+
+	dir string
 }
 
 // trustWatch is what a process knows of trusts of the metadata range.
@@ -119,7 +127,7 @@ func (m *Member) watchForTrusts(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case err := <-m.trusts.verdict:
-			return err
+			return m.saveIfGivenUp(ctx, err)
 		case <-m.trusts.doubt:
 		case <-retry:
 		}
@@ -135,7 +143,7 @@ func (m *Member) watchForTrusts(ctx context.Context) error {
 			continue
 		case leader == m.self:
 			if proof, ok := m.proveRivalry(ctx, latest); ok {
-				return m.stopRivals(ctx, proof)
+				return m.saveIfGivenUp(ctx, m.stopRivals(ctx, proof))
 			}
 		default:
 			_ = m.askSteward(ctx, briefly, "note-trust", latest, nil) // It is repeated until this node has caught up.
@@ -192,10 +200,33 @@ func (w *trustWatch) end(err error) {
 
 // markGivenUp keeps this folder from being started again, and returns the error that says so.
 func (m *Member) markGivenUp(proof rivalry) error {
-	if err := m.folder.write(givenUpFile, proof); err != nil {
+	mark := givenUp{rivalry: proof, dir: m.folder.dir}
+	if err := m.folder.write(givenUpFile, mark); err != nil {
 		m.log.Warn("cannot note in the data folder that it was given up", "error", err)
 	}
-	return m.folder.errGivenUp()
+	return mark
+}
+
+// saveIfGivenUp takes the error with which the node ends, and returns the one to report. A node that was given up has
+// served in a history of its own, and cannot tell which of its ranges differ. So it saves a checkpoint of each.
+func (m *Member) saveIfGivenUp(ctx context.Context, verdict error) error {
+	mark, ok := errors.AsType[givenUp](verdict)
+	if !ok {
+		return verdict
+	}
+	survey, err := m.plane.Survey(ctx)
+	var ranges []cell.RangeID
+	for _, own := range slices.Concat(survey.Replicas, survey.FormerVoters) {
+		ranges = append(ranges, own.Range.ID)
+	}
+	if err != nil || len(m.plane.SaveAndStop(ctx, ranges)) > 0 {
+		return verdict
+	}
+	mark.Saved = true
+	if err := m.folder.write(givenUpFile, mark); err != nil {
+		return verdict
+	}
+	return mark
 }
 
 // checkNotGivenUp fails if an earlier process has marked the folder.
@@ -203,15 +234,22 @@ func (f folder) checkNotGivenUp() error {
 	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, givenUpFile))
 	switch {
 	case err == nil:
-		return f.errGivenUp()
+		var mark givenUp
+		readErr := f.read(givenUpFile, &mark) // A damaged mark still counts.
+		return givenUp{Saved: readErr == nil && mark.Saved, dir: f.dir}
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	}
 	return err
 }
 
-func (f folder) errGivenUp() error {
-	return fmt.Errorf("%w: %s is from a history that `cellstone node trust` gave up, and nothing in it was erased; "+
-		"empty that folder, and start the node again. If you restored it on purpose, see the runbook on restored disks",
-		errLostHistory, f.dir)
+func (g givenUp) Unwrap() error { return errLostHistory }
+
+func (g givenUp) Error() string {
+	advice := "it may have acknowledged writes that are in no checkpoint, so keep a copy. Then empty that folder"
+	if g.Saved {
+		advice = "its writes are saved for `cellstone node salvage`, so empty that folder, all but `checkpoints`"
+	}
+	return fmt.Sprintf("%v: %s is from a history that `cellstone node trust` gave up, and nothing in it was erased; "+
+		"%s, and start the node again. If you restored it on purpose, see the runbook on restored disks", errLostHistory, g.dir, advice)
 }
