@@ -76,9 +76,13 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 // waitOfHome returns the Wait for what a home's ranges have answered, if they wait for another cell or an operator.
 func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) {
 	if closure.Incomplete {
+		lacks := "writes that the old home has"
+		if s.System() {
+			lacks = "accepted jobs, which no salvage lists"
+		}
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
-			"%s has gone back to before a failover made it the home, and may lack writes that the old home has; "+
-				"put its newer disks back, or run `cellstone cell adopt %[1]s` to go on from the older copy", s.Home.Cell)}, true
+			"%s has gone back to before a failover made it the home, and may lack %s; "+
+				"put its newer disks back, or run `cellstone cell adopt %[1]s` to go on from the older copy", s.Home.Cell, lacks)}, true
 	}
 	followers := s.Followers()
 	i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Table == closure.Follower })

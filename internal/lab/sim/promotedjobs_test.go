@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/jobs/scheduler"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// A standby has an accepted job, is promoted, and goes back to before that job while it has no standby of its own.
+// See journal/3180-a-review-of-jobs-and-trusts-after-a-restore.md.
+func TestStoryAPromotedHomeThatGoesBackDropsNoJobUnasked(t *testing.T) {
+	for name, end := range map[string]func(sc *scene, accepted *jobcheck.Order, undo func()){
+		"its newer disks are put back": func(sc *scene, accepted *jobcheck.Order, undo func()) {
+			undo()
+			sc.mustHaveJob(accepted)
+		},
+		"it is adopted": func(sc *scene, accepted *jobcheck.Order, _ func()) {
+			sc.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: sc.standby.name})
+			sc.acceptJob(accepted)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+				service.Spec.Count = 0
+				goBack := sc.standby.prepareRestore()
+				sc.acceptJob(service)
+				sc.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+				sc.home.each((*machine).cutPower)
+				sc.failOver(sc.home, anyLoss)
+				sc.mustHaveJob(service)
+				sc.must(sc.docket(service).Standby == nil, "the scene is not set: %+v", sc.docket(service))
+				undo := sc.standby.prepareRestore()
+				goBack()
+				sc.routes.detained = nil
+				sc.wait(20 * time.Second)
+
+				_, err := ask[adminapi.JobStatus](sc.standby, scheduler.MethodStatus, adminapi.JobRequest{Name: service.Spec.Name})
+				closed := refusalCode(err) == adminapi.CodeNoScheduler && strings.Contains(err.Error(), "accepted jobs")
+				sc.must(closed, "the status of the accepted job is answered: %v", err)
+				end(sc, service, undo)
+			})
+		})
+	}
+}
