@@ -32,6 +32,7 @@ On real processes:
 
 - In a fleet of two cells, tasks kept their processes through a restart of all their cell's storage nodes. That cell was then restored to before a scaling.
   The scaling was kept, and the tasks ran again within 18 s. Samples every 3 s showed none running twice.
+- The existing test of an adoption passed. No adoption was tried by hand.
 - In a cell of three, a cut-off voter refused `--adopt`, and a plain trust of it lost nothing. One node was then lost and another emptied, and the stale third was trusted.
   The lost node returned, status named its checkpoints, and `node salvage` listed the dropped write. The emptied node needed a second trust once it had a replica, as status said.
 
