@@ -1,7 +1,7 @@
 # Fresh counters on a full socket, and long loads of counters
 
 - Bug: review-1185
-- Status: fixed, apart from two cases that no node can tell from a pipeline that is about to be sent again
+- Status: partly fixed. Two cases remain that no node can tell from a pipeline that is about to be sent again, so the bug keeps its mark: see [3190](3190-a-review-of-the-replaced-tests.md).
 - Tests: `TestACounterThatIsNotLateRunsBesideLargeValues`, `...AndASlowStore` and `TestALongLoadOfCountersIsNotRefused` in `internal/server/redis`
 
 ## A client that sends a request for each reply

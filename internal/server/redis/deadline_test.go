@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // slowDown makes every round trip to the cell take about as long as given, until the function that it returns is called.
@@ -241,16 +243,30 @@ func TestACounterAtTheEndOfASlowPipelineOfLargeValuesIsLate(t *testing.T) {
 
 // This is what redis-cli --pipe sends. It has no timeout for the whole load, and sends nothing again.
 func TestALongLoadOfCountersIsNotRefused(t *testing.T) {
+	key := unique()
+	encoded := fmt.Sprintf("*2\r\n$4\r\nINCR\r\n$%d\r\n%s\r\n", len(key), key)
+	t.Run("as lines of text", func(t *testing.T) { loadAndExpectNoRefusal(t, "", "INCR "+key+"\r\n") })
+	t.Run("encoded after a line of text", func(t *testing.T) { loadAndExpectNoRefusal(t, "PING\n", encoded) })
+	t.Run("encoded", func(t *testing.T) {
+		if knownbug.Expect(t, knownbug.Bug{ID: "review-1185", Symptom: `command \d+ of the load was refused`}) {
+			return
+		}
+		loadAndExpectNoRefusal(t, "", encoded)
+	})
+}
+
+// loadAndExpectNoRefusal sends a first command, if there is one, and then more counters than can run in a timeout.
+func loadAndExpectNoRefusal(t *testing.T, first, counter string) {
 	const counters = 100_000
 	r := newRig(t, time.Second)
 	c := r.connect(t)
 	r.slowDown(t, 50*time.Millisecond)
-	go io.WriteString(c.Conn, strings.Repeat("INCR "+unique()+"\r\n", counters))
-	for i := range counters {
+	go io.WriteString(c.Conn, first+strings.Repeat(counter, counters))
+	for i := range counters + strings.Count(first, "\n") {
 		reply, err := c.receive()
 		must(t, err)
 		if strings.HasPrefix(reply, "-REFUSED") {
-			t.Fatalf("counter %d of the load was refused: %s", i+1, reply)
+			t.Fatalf("command %d of the load was refused: %s", i+1, reply)
 		}
 	}
 }
