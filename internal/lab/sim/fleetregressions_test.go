@@ -156,6 +156,7 @@ func TestStoryAFailoverOfEverythingDoesNotJoinAPartialOne(t *testing.T) {
 		req.Partial = false
 		f, err := sc.operator.awaitFailover(req)
 		sc.must(err != nil, "it succeeded, and left %d spans behind", len(f.LeftBehind))
+		sc.must(refusalCode(err) == adminapi.CodeFailoverInProgress, "it was refused for another reason: %v", err)
 	})
 }
 

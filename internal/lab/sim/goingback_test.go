@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -181,7 +182,11 @@ func (s *site) prepareAdoption() (goBack func()) {
 		s.forgetHistory()
 		s.calm()
 		s.after(3*time.Second, func() {
-			s.forked = h.ID // The voters may have been refilled, and have gone on, since the observer started afresh.
+			// The voters may have been refilled, and have had new terms, since the observer started afresh. The adoption gives
+			// up those terms too. Replicas of the same trust epoch must still agree.
+			for _, m := range s.machines {
+				s.ranges.outlived[holding{m, h.ID}] = math.MaxUint64
+			}
 			learner.adopt(h.ID)
 		})
 		for _, delay := range []time.Duration{5 * time.Second, 8 * time.Second} {
@@ -197,6 +202,7 @@ func (s *site) prepareAdoption() (goBack func()) {
 func (s *site) forgetHistory() {
 	latest := *s.latest
 	latest.Version = 0
+	s.lostHistory = true
 	s.latest, s.ranges, s.wiretap = &latest, newRanges(s), newWiretap(s)
 	for _, m := range s.those((*machine).up) {
 		m.process.guard(func() {

@@ -12,6 +12,13 @@ import (
 
 // In these, no disk goes back, and no operator acts. See journal/3001-what-a-power-cut-costs.md.
 
+// After a power cut, writes may come back a second later than they would if nothing had to be confirmed. That takes 160 ms,
+// or 20 ms if most of each range's voters stay up.
+const (
+	coldStartLimit = time.Second + 160*ms
+	warmStartLimit = time.Second + 20*ms
+)
+
 // timeToWrite offers a write for every span to its home, again and again, and returns how long the last took to take one.
 func (sc *scene) timeToWrite(limit time.Duration) time.Duration {
 	began := sc.now
@@ -61,6 +68,10 @@ func TestStoryEverySpanTakesWritesSoonAfterAPowerCut(t *testing.T) {
 		},
 	}
 	for name, cut := range cuts {
+		limit := coldStartLimit
+		if name == "of a rack" {
+			limit = warmStartLimit
+		}
 		for _, outage := range []time.Duration{time.Second, 20 * time.Second} {
 			t.Run(name+" for "+outage.String(), func(t *testing.T) {
 				tellOfFleet(t, plainFleet(), func(sc *scene) {
@@ -72,7 +83,7 @@ func TestStoryEverySpanTakesWritesSoonAfterAPowerCut(t *testing.T) {
 					for _, m := range machines {
 						m.start()
 					}
-					t.Logf("writes came back after %v", sc.timeToWrite(1500*ms))
+					t.Logf("writes came back after %v", sc.timeToWrite(limit))
 					sc.serveEverywhere()
 				})
 			})

@@ -29,6 +29,7 @@ type site struct {
 	unadvised bool     // The orders that let a replica shed keys are lost. No script gives those.
 
 	hasReplacements bool // A running machine has been replaced.
+	lostHistory     bool // A story has taken most of some range's disks.
 
 	lastRange cell.RangeID // Of a meddler's. Far above any that a steward will give out.
 

@@ -40,7 +40,13 @@ func (l *orderLog) mustListNothing() {
 func (l *orderLog) mustListNoDeletes() {
 	deletes := l.possibleDeletes()
 	l.must(len(deletes) == 0, "the salvage lists as deleted %v", deletes)
+	l.mustListNothingRefused()
+}
+
+// mustListNothingRefused fails if any cell's salvage lists the put or the delete that mustStayClosed was refused.
+func (l *orderLog) mustListNothingRefused() {
 	l.must(!l.salvageable()[watchedOrder+"alone"], "the salvage lists a put that was refused")
+	l.must(!slices.Contains(l.possibleDeletes(), watchedOrder+"early"), "the salvage lists a delete that was refused")
 }
 
 // loseSpan takes the watched span from its home, and leaves that cell cut off.
@@ -238,6 +244,33 @@ func TestStoryARestoredHomeWritesNothingWithItsClocksBehindTheCutoff(t *testing.
 	}
 }
 
+// The restored home has all that its standby has, so it reopens. But its clocks are behind the time up to which the standby
+// was told that it had every write. See journal/2621-a-cut-off-from-a-lost-history.md.
+func TestStoryASalvageListsWhatAReopenedHomeWroteWithItsClocksBehindTheCutoff(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("deleted")
+		restored := l.watched().Home
+		goBack := home.prepareRestore()
+		l.wait(time.Minute)
+		l.routes.cut(l.routes.bothWays(home, standby))
+		goBack()
+		home.each(func(m *machine) { m.stepClock(-10 * time.Minute) })
+		l.letCompare(home, standby)
+		l.mustRun(restored, "deleted", kv.Op{Kind: kv.Delete})
+		l.placeAlone(restored, "put")
+		l.wait(30 * time.Second) // Long enough for a sweep.
+		l.failOverAtAnyLoss(home)
+		l.must(l.watched().Home.Cell == standby.name, "the scene is not set: the span was left behind")
+		l.reconnect()
+
+		deletes, listed := l.possibleDeletes(), l.salvageable()
+		l.must(listed[watchedOrder+"put"], "the put is not listed")
+		l.must(slices.Equal(deletes, watchedOrders("deleted")), "the salvage lists as deleted %v", deletes)
+		l.must(len(listed) == 2, "the salvage also lists writes that were kept: %v", listed)
+	})
+}
+
 // See journal/2622-a-restored-directory-confirmed-a-restored-home.md.
 func TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory(t *testing.T) {
 	for _, meanwhile := range []string{"the span is failed over", "the span moves"} {
@@ -308,9 +341,17 @@ func TestStoryARestoredHomeSendsNothingToAFormerStandby(t *testing.T) {
 		l.reconnect()
 		l.mustBeUntouched()
 		l.mustBeAtHome(watchedOrder + "later")
-		listed := l.salvageable()
-		l.must(!listed[watchedOrder+"alone"] && !listed[watchedOrder+"later"], "the salvage lists %v", listed)
-		l.must(!slices.Contains(l.possibleDeletes(), watchedOrder+"early"), "the salvage lists a delete that was refused")
+		l.mustListNothingRefused()
+
+		// The copy does not record that it answered nothing, so its salvage is that of any restored home. It must say that it
+		// is uncertain, and may only suspect that the order which it lacks was deleted.
+		page, err := listDropped(home, false)
+		isDelete := func(w fleet.DroppedWrite) bool { return w.Deleted }
+		l.must(err == nil && page.Uncertain && !slices.ContainsFunc(page.Writes, isDelete), "the salvage gave %+v, %v", page, err)
+		listed, deletes := l.salvageable(), l.possibleDeletes()
+		delete(listed, watchedOrder+"early")
+		deletes = slices.DeleteFunc(deletes, func(key string) bool { return key == watchedOrder+"later" })
+		l.must(len(listed)+len(deletes) == 0, "the salvage also lists %v, and as deleted %v", listed, deletes)
 	})
 }
 

@@ -81,6 +81,7 @@ func TestBadTransactionFiles(t *testing.T) {
 		`{"ops": [{"op": "add", "key": "a"}]}`:                    "needs by",
 		`{"ops": [{"op": "get", "key": "a", "value": "b"}]}`:      "no other op",
 		`{"ops": [{"op": "check", "key": "a"}]}`:                  "one condition",
+		`{"ops": [{"op": "swap", "key": "a"}]}`:                   `not "swap"`,
 		`{"ops": [{"op": "swap", "value": "a"}]}`:                 `not "swap"`,
 		"ops: [{op: put, key: a, value: b, ttl: 5}]":              "line 1",
 		"ops: [{op: get, key: a}]\n---\nops: [{op: get, key: b}]": "first document",
