@@ -42,5 +42,5 @@ No violation was found with all the rules on. That includes a restore of all thr
 - Ranges, learners, tasks, clocks, and a second span. There is one write. Whether a salvage lists a write is left to stories.
 - A backfill and an admission are one step each, and decisions are totally ordered, where the product has eras and revisions.
 - A forgotten cell has stopped, and reaches the directory before it does anything else.
-- The first invariant is about two different cells. An adoption is stored by the directory and one cell, so a home that is restored again can return to its own earlier
+- The first invariant excuses the epochs that adoptions began. An adoption is stored by the directory and one cell, so a home that is restored again can return to its own earlier
   epoch for a while. It loses only writes that had no other copy.

@@ -1,5 +1,7 @@
 package restoremodel
 
+import "slices"
+
 // A violation is an invariant that a state breaks.
 type violation string
 
@@ -23,7 +25,7 @@ func (sc *scenario) check(s *state) violation {
 	for c := range sc.start.cells {
 		switch r := s.known(c); {
 		case !sc.answers(s, c):
-		case r.epoch < s.answered && c != s.records[s.answered].home:
+		case r.epoch < s.answered && !s.wasOnlyAdopted(c, r.epoch):
 			return oldHome
 		case s.owed&^s.writesIn(c, r) != 0:
 			return lostWrite
@@ -33,6 +35,12 @@ func (sc *scenario) check(s *state) violation {
 		return outage
 	}
 	return noViolation
+}
+
+// wasOnlyAdopted reports whether a cell has been the home from some epoch to the latest that has answered. No third cell
+// stores an adoption before it takes effect, so a home that is restored again can return to the epoch before.
+func (s *state) wasOnlyAdopted(c party, since rank) bool {
+	return !slices.ContainsFunc(s.records[since:s.answered+1], func(r record) bool { return r.home != c })
 }
 
 // recovers reports whether the span serves once all links are up, or else waits for a command that the design calls for.
