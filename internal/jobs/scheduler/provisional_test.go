@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // leaveProvisional stores requests about a job in a cell as folder format 6 did, and starts the cell's scheduler anew.
@@ -68,6 +69,32 @@ func TestProvisionalRequestsAreReplayedInOrderAndThenRemoved(t *testing.T) {
 			got := s.play(append(c.meanwhile, "pass 30s", "status web")...)
 			if !strings.Contains(got, c.status) || strings.Count(got, " starts on ") != c.starts || s.cells[1].provisionalRows() > 0 {
 				t.Errorf("%d requests are left, and this happened:\n%s", s.cells[1].provisionalRows(), got)
+			}
+		})
+	}
+}
+
+// Schedulers die and stall, links break and clocks step, at every point of the replay. No cell is restored.
+func TestProvisionalRequestsTakeEffectOnceThroughFaultsAndClockSteps(t *testing.T) {
+	for seed := range 4 * *seeds {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newFleetStory(t, seed, 2)
+			keeper := pick(s.world, s.cells)
+			keeper.leaveProvisional("web", "command: [work, 1s]")
+			s.wall = s.wall.Add(time.Second)
+			keeper.leaveProvisional("shop", "kind: service, count: 1, command: [serve]", "4", "3", "2")
+			s.pass(job.LeaseWait)
+			for range 40 {
+				s.pass(time.Duration(s.rand.IntN(400)) * time.Millisecond)
+				cellFaults[pick(s.world, []string{"kill-leader", "pause-leader", "cut", "heal", "heal"})](pick(s.world, s.cells))
+				s.wall = s.wall.Add(pick(s.world, []time.Duration{0, 0, 0, -time.Minute, time.Minute}))
+			}
+			s.play("heal east", "heal west", "heal north", "pass 2m")
+			web, _ := s.status("web")
+			shop, _ := s.status("shop")
+			if web.State != adminapi.Succeeded || len(s.runsOfWeb()) != 1 || shop.Count != 2 || shop.Counts.Running != 2 || keeper.provisionalRows() > 0 {
+				t.Errorf("web is %s after %d runs, shop has %+v, and %d requests are left", web.State, len(s.runsOfWeb()), shop.Counts, keeper.provisionalRows())
 			}
 		})
 	}
