@@ -188,12 +188,14 @@ func TestAdminRequestsThatNeverEndAreBoundedAndLeaveRoomForOtherTokens(t *testin
 func TestASmallNodeHasRoomForAllTheStepsOfARestore(t *testing.T) {
 	n := startNodeWithLeastMemory(t)
 	eventually(t, n.admin().Init)
+	step, err := n.admin().NewRequest(t.Context(), backup.MethodStep.Name, nil)
+	must(t, err)
 	for i := range 16 {
 		conn, err := net.Dial("tcp", n.addr)
 		must(t, err)
 		defer conn.Close()
 		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n",
-			adminapi.PathPrefix+backup.MethodStep.Name, token, backup.MaxStepSize)
+			step.URL.RequestURI(), token, backup.MaxStepSize)
 		if status, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(status, " 100 ") {
 			t.Fatalf("step %d got %q, %v", i+1, status, err)
 		}
