@@ -71,8 +71,9 @@ One case has no way out but that repair: the old cell is lost for good in the mi
 | Check | Result |
 | --- | --- |
 | The model, eight scenarios in CI | 3.8 million states, no violation, 10 s of CPU. The scenario of transfers has the same 1,119,098 states as the design's own model. |
+| Its six larger scenarios, for the soak | 24.9 million states, no violation. The archive with two carts, returns, accepted loss and two failovers was stopped unfinished at 6.5 GB, so the soak gives it one failover. CI has two failovers with one cart. |
 | Its wrong variants | All 26 are caught: the design's 15, a home on old disks, 3 of reopening, 3 of the archive, and 4 of dated ids. |
-| The real protocol over the real evaluator | No violation in the 100 seeds of CI. |
+| The real protocol over the real evaluator | No violation in 10,000 seeds. CI plays 100. |
 | Mistakes planted in its commands | All 17 are caught. The slowest, a return that does not wait, needs 85 seeds. |
 
 Neither has Raft, streams or a real salvage in it. One story in the full simulation has: it drops two orders in a failover, and gets them back. No latency or share of local carts has been measured with this code.

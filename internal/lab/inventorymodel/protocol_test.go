@@ -101,9 +101,7 @@ func TestTheProtocolKeepsItsInvariantsInLargerSearches(t *testing.T) {
 		"sold_out":                      {stock: 2, grants: 2, returns: 1, carts: [shards]int{1, 1}, failovers: 1, holds: true, counts: true},
 		"the last unit":                 {stock: 1, grants: 2, returns: 2, carts: [shards]int{1, 1}, failovers: 2, holds: true, counts: true},
 		"reopening":                     {stock: 2, grants: 2, returns: 1, carts: [shards]int{2, 1}, failovers: 2, oldCells: true},
-		"the archive": {
-			stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 2, cancels: true, archives: true, acceptLoss: true,
-		},
+		"the archive":                   {stock: 1, grants: 1, returns: 1, carts: [shards]int{2, 0}, failovers: 1, cancels: true, archives: true, acceptLoss: true},
 	})
 }
 
