@@ -254,8 +254,14 @@ func (r *run) pull() {
 	if r.table != fleet.FirstCopy {
 		return
 	}
-	copied := pick(r, l.entries...).State.Meta.Clock
-	pull := eval.Pull{Bounds: l.bounds(), Epoch: 1, Follower: standbyCopy, After: copied, Copied: copied, Limit: 1 << 20}
+	wanted := pick(r, l.entries...).State.Meta.Clock
+	pull := eval.Pull{Bounds: l.bounds(), Epoch: 1, Follower: standbyCopy, Limit: 1 << 20}
+	var sent eval.Pulled
+	r.control(l, eval.Control{Pull: &pull}.Command(pull.Bounds, nil), &sent)
+
+	// A standby that claimed more than it was sent would show that the range has gone back, and so close it.
+	pull.Copied = min(wanted, sent.To)
+	pull.After = pull.Copied
 	r.control(l, eval.Control{Pull: &pull}.Command(pull.Bounds, nil), new(eval.Pulled))
 }
 
