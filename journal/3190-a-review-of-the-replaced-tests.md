@@ -35,6 +35,7 @@ This review read the whole diff of every test, checker, drill and golden story s
 | `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver` | Its scene also destroyed every copy of a range of streams, by accident. The new scene keeps one, and still fails at `4cc6361b` with the symptom of review-2521. |
 | The drills `split-brain/heir-restarts` and `backlog/dead-link` | Each restarts a cell whose link to one of its standbys is cut, which is a listed double fault. Only the spans with that standby are excused. They must take no write, and then all. The faults and the load are the same, and so are the checks of lag and loss. |
 | The checkers of histories, and the replay of the released client | They now compare a failed condition's value, which they ignored. The replay still compares whole answers. |
+| The standby in `TestTheStoreAndEvaluatorAgreeWithAMap` | It now acknowledges only what it was sent. That is stricter: 288 of its 713 pulls trim the backlog, where 3 of 726 did. |
 | `writers_test.go`, `verified_test.go`, `strays_test.go` | Their code is gone. What reads its stored data has tests. |
 
 No seed, load or limit was loosened anywhere else.
@@ -54,4 +55,4 @@ A gRPC add of 0 with a bound did follow the documents. We left it refused: it ca
 
 ## What was not done
 
-The machine was too busy to run every story with the new check of needless adoptions, or the soak's larger searches with the narrower invariant. The drills were only read.
+The check of needless adoptions has passed in over 100 stories, and in 30 seeds of the three generators that take a fleet's disks back, but not yet in every story. The soak's larger searches have not run with the narrower invariant. The drills were only read.
