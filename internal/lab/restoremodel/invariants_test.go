@@ -37,8 +37,8 @@ func (sc *scenario) check(s *state) violation {
 	return noViolation
 }
 
-// wasOnlyAdopted reports whether a cell has been the home from some epoch to the latest that has answered. No third cell
-// stores an adoption before it takes effect, so a home that is restored again can return to the epoch before.
+// wasOnlyAdopted reports whether a cell has been the home from some epoch to the latest that has answered. The model has no
+// second cell store an adoption, as in a fleet of two, so a home that is restored again can return to the epoch before.
 func (s *state) wasOnlyAdopted(c party, since rank) bool {
 	return !slices.ContainsFunc(s.records[since:s.answered+1], func(r record) bool { return r.home != c })
 }

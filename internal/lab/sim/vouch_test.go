@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,22 +159,30 @@ func TestStoryANewCellIsGivenNothingUntilTwoEarlierOnesKnowOfIt(t *testing.T) {
 	})
 }
 
-// No third cell need store an adoption, so a restored directory can forget one. An operator who then fails the live home over
-// gives the span two homes, as docs/cells.md warns. Each key that the adopted home has written must be listed.
-func TestStoryTheWritesOfAForgottenAdoptionAreSetAside(t *testing.T) {
+// goBackAlone restores the watched home, and then cuts off every other cell. No backfill can begin, so once the home is
+// adopted it needs no lease.
+func (l *orderLog) goBackAlone(home *site) (mend, restoreDirectory func()) {
+	l.victim = home
+	l.placeAndWait("early")
+	goBack := home.prepareRestore()
+	l.placeAndWait("late")
+	goBack()
+	l.wait(10 * time.Second)
+	restoreDirectory = l.directory.prepareRestore()
+	mend = l.cutOff(l.cellsBesides(home)...)
+	l.wait(10 * time.Second)
+	return mend, restoreDirectory
+}
+
+// A restored directory forgets an adoption that only the home has stored, and can then fail that home over.
+// See journal/3175-two-cells-store-an-adoption.md.
+func TestStoryAnAdoptionThatIsForgottenLeavesOneHome(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
-		l.victim = home
-		l.placeAndWait("early")
+		mend, restoreDirectory := l.goBackAlone(home)
 		old := l.watched()
-		goBack := home.prepareRestore()
-		l.placeAndWait("late")
-		goBack()
-		l.wait(10 * time.Second)
-		restoreDirectory := l.directory.prepareRestore()
-		mend := l.cutOff(l.cellsBesides(home)...)
-		l.wait(10 * time.Second) // So no backfill begins, and the adopted home needs no lease.
 		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
-		l.mustRun(old.Home, "adopted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+		l.wait(5 * time.Second)
+		l.mustHaveAdopted(old)
 
 		l.cutOff(home)
 		mend()
@@ -181,12 +190,50 @@ func TestStoryTheWritesOfAForgottenAdoptionAreSetAside(t *testing.T) {
 		l.wait(10 * time.Second)
 		l.failOverAtAnyLoss(home)
 		l.must(l.watched().Home.Cell == standby.name, "the scene is not set: %+v", l.watched())
-		l.mustRun(old.Home, "alone", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+		l.mustRun(l.watched().Home, "promoted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+		l.mustStayClosed(old.Home)
 
 		l.heal()
 		l.wait(20 * time.Second)
-		listed := l.salvageable()
-		l.must(listed[watchedOrder+"adopted"] && listed[watchedOrder+"alone"], "the salvage lists %v", listed)
+		l.mustBeUntouched()
 		l.mustBeAtHome(lateOrder)
+		l.mustBeAtHome(watchedOrder + "promoted")
+	})
+}
+
+func TestStoryAnAdoptedHomeWaitsForASecondCellOrAnOperatorsWord(t *testing.T) {
+	for name, end := range map[string]func(l *orderLog, home *site, mend func()){
+		"the cells return": func(_ *orderLog, _ *site, mend func()) { mend() },
+		"the others have stopped": func(l *orderLog, home *site, _ func()) {
+			l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name, OthersStopped: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
+				mend, _ := l.goBackAlone(home)
+				l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+				l.wait(5 * time.Second)
+				l.mustStayClosed(l.watched().Home)
+				waits := l.waitsOf(home)
+				command := "`cellstone cell adopt " + home.name + " --others-stopped`"
+				l.must(len(waits) == 1 && strings.Contains(waits[0].Message, command), "the cell reports %+v", waits)
+				end(l, home, mend)
+				l.mustReopen()
+			})
+		})
+	}
+}
+
+func TestStoryAnAdoptionGoesByWhatWasSaidInFailingItsStandbyOver(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		old := l.watched()
+		l.cutOff(l.cellsBesides(home)...)
+		powerCycle(home)
+		l.wait(10 * time.Second)
+		l.failOverAtAnyLoss(standby) // With --others-stopped.
+		l.mustRun(old.Home, "adopted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+		l.mustHaveAdopted(old)
 	})
 }

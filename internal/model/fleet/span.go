@@ -98,6 +98,9 @@ type Span struct {
 	// after a failover, an adoption, or the loss of the only copy. It is zero if there has been none. See kv.IfLossEpoch.
 	LossEpoch Epoch `json:"loss_epoch,omitempty"`
 
+	// Unwitnessed is an epoch that began with an adoption, and that two cells are not yet known to have stored. See AwaitsWitness.
+	Unwitnessed Epoch `json:"unwitnessed,omitempty"`
+
 	// HomeBehind says that a span of jobs is Frozen because its home has lost changes that its standby has. The standby
 	// becomes the home as it is, and whatever the home has written since is dropped.
 	HomeBehind bool `json:"home_behind,omitempty"`
@@ -225,6 +228,9 @@ type Cut struct {
 func (c Cut) Drops(p keyspace.Position, version kv.Version) bool {
 	return version > c.At || slices.ContainsFunc(c.Straddles, func(s Straddle) bool { return s.First <= p && p <= s.Last && version >= s.From })
 }
+
+// AwaitsWitness reports whether the home has been adopted, and must stay closed until two cells have stored that.
+func (s Span) AwaitsWitness() bool { return s.Unwitnessed != 0 && s.Unwitnessed == s.Epoch }
 
 // System reports whether the span is of the fleet's own table.
 func (s Span) System() bool { return s.Table == JobsTable }

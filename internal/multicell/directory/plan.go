@@ -64,7 +64,7 @@ func (d *draft) idle(s fleet.Span) bool {
 }
 
 func (d *draft) busy(s fleet.Span) bool {
-	return s.Phase != fleet.Serving || s.Incoming != nil || d.Notes[s.ID].To != "" || awaitsCut(s)
+	return s.Phase != fleet.Serving || s.AwaitsWitness() || s.Incoming != nil || d.Notes[s.ID].To != "" || awaitsCut(s)
 }
 
 // laggard returns a cell that has yet to enact a span's record, or "". A standby
@@ -89,6 +89,10 @@ func (d *draft) advance(s fleet.Span) {
 	switch {
 	case s.Phase == fleet.Fenced: // For a failover that a restored directory knows nothing of.
 		d.resume(s, "failover called off")
+	case s.AwaitsWitness():
+		if !d.needsWitness(d.Notes[s.ID].OthersStopped) {
+			d.openAdopted(s)
+		}
 	case s.HomeBehind:
 		d.finishRescue(s)
 	case reinstating(s):
@@ -104,7 +108,7 @@ func (d *draft) advance(s fleet.Span) {
 	case d.needsRescue(s):
 		d.beginRescue(s)
 	case d.outlivedStandby(s):
-		d.adoptHome(s, "adopted as it is, because its standby was failed over")
+		d.adoptHome(s, d.Notes[s.ID].OthersStopped, "adopted as it is, because its standby was failed over")
 	case s.Incoming != nil && d.hopeless(s):
 		d.giveUp(s)
 	case d.Notes[s.ID].To != "":

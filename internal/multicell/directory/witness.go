@@ -12,8 +12,8 @@ import (
 
 // Two cells store a decision before it takes effect. A cold cell asks all the others in place of the directory, and a cold
 // directory asks every cell, so each then hears of the decision whichever other party has gone back too. A move or a backfill
-// involves two cells anyway. This file sees to a failover's fence, and to the entry of a new cell.
-// See journal/3091-two-cells-store-a-fence-and-a-new-cell.md.
+// involves two cells anyway. This file sees to a failover's fence, to an adoption, and to the entry of a new cell.
+// See journal/3091-two-cells-store-a-fence-and-a-new-cell.md and journal/3175-two-cells-store-an-adoption.md.
 
 const (
 	CodeNoWitness = "no_witness" // A failover was refused, because too few cells could store its fence.
@@ -109,10 +109,15 @@ func (d *Directory) store(t *actor.Task, cellName string) (run uint64, stored bo
 	return r.Run, err == nil && slices.Contains(since, r.Digest)
 }
 
-// witnessFence returns nil once two cells have stored the map, unless a failover on these terms needs no witness. It needs none in
-// a fleet of two, where a cold cell always waits for the directory.
+// needsWitness reports whether a fence or an adoption must wait until two cells have stored it. It need not in a fleet of two,
+// where a cold cell always waits for the directory.
+func (l ledger) needsWitness(othersStopped bool) bool {
+	return !othersStopped && len(l.Map.Members()) > 2
+}
+
+// witnessFence returns nil once two cells have stored the map, unless a failover on these terms needs no witness.
 func (d *Directory) witnessFence(t *actor.Task, othersStopped bool) error {
-	if othersStopped || len(d.Map().Members()) <= 2 {
+	if !d.record.Value.needsWitness(othersStopped) {
 		return nil
 	}
 	silent, stored := d.storeAtWitnesses(t, 2)
@@ -125,6 +130,49 @@ func (d *Directory) witnessFence(t *actor.Task, othersStopped bool) error {
 	}
 	return adminapi.Errorf(adminapi.Refused, CodeNoWitness, "%s", detail).
 		Advise("Bring another cell back. Or, if at least one silent cell has really stopped and is not only cut off, add --others-stopped.")
+}
+
+// keepWitnessingAdoptions opens each adopted home once two cells have stored its new epoch.
+func (d *Directory) keepWitnessingAdoptions(t *actor.Task) {
+	for ; ; t.Sleep(askAgainAfter) {
+		t.Until(actor.Forever, func() bool { return slices.ContainsFunc(d.Map().Spans, fleet.Span.AwaitsWitness) })
+		adopted, era := d.record.Value.spans(fleet.Span.AwaitsWitness), d.Map().Era
+		if _, stored := d.storeAtWitnesses(t, 2); !stored {
+			continue
+		}
+		err := d.change(t, func(next *draft) error {
+			for _, stored := range adopted {
+				s, _ := next.Map.Span(stored.ID)
+				if s.AwaitsWitness() && s.Epoch == stored.Epoch && s.Home == stored.Home && next.Map.Era == era && next.mayChange(s) {
+					next.openAdopted(s)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return // The directory is deposed.
+		}
+	}
+}
+
+// lacksWitness reports whether an adoption in a cell waits for a second cell, while none answers.
+func (d *Directory) lacksWitness(t *actor.Task, cellName string) bool {
+	answers := func(name string) bool { return name != cellName && d.look(t).silence(name) < liveFor }
+	waits := func(s fleet.Span) bool { return s.Home.Cell == cellName && s.AwaitsWitness() }
+	return slices.ContainsFunc(d.Map().Spans, waits) && !slices.ContainsFunc(d.record.Value.witnesses(), answers)
+}
+
+func (d *draft) openAdopted(s fleet.Span) {
+	s.Unwitnessed = 0
+	d.amend(s, func(n *note) { n.OthersStopped = false })
+	d.put(s, "opened after its adoption")
+}
+
+// noteOthersStopped applies what an operator has said in failing a cell over to the adoptions that wait, or that may follow.
+func (d *draft) noteOthersStopped(othersStopped bool) {
+	for _, s := range d.Map.Spans {
+		d.amend(s, func(n *note) { n.OthersStopped = othersStopped && (n.Condemned || s.AwaitsWitness()) })
+	}
 }
 
 // nextToAdmit returns a cell that is joining, and how many witnesses must store its entry. Cells are admitted one at a

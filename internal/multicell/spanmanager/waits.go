@@ -75,6 +75,11 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 
 // waitOfHome returns the Wait for what a home's ranges have answered, if they wait for another cell or an operator.
 func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) {
+	if s.AwaitsWitness() {
+		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+			"%s has been adopted, and waits for the directory to store that in a second cell; bring another cell back, or if "+
+				"a silent cell has really stopped, run `cellstone cell adopt %[1]s --others-stopped`", s.Home.Cell)}, true
+	}
 	if closure.Incomplete {
 		lacks := "writes that the old home has"
 		if s.System() {

@@ -12,7 +12,8 @@ import (
 )
 
 func (a *app) adoptCommand() *cobra.Command {
-	return &cobra.Command{
+	var othersStopped bool
+	cmd := &cobra.Command{
 		Use: "adopt CELL", Short: "Let a cell that went back to older data serve from that data", Args: cobra.ExactArgs(1),
 		Long: `A cell that was restored from old disks may lack writes that its standbys have.
 It then answers no client for those spans, and status reports "went_back".
@@ -33,7 +34,7 @@ This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 			defer cancel()
 			var outcome adminapi.Adopted
 			err := a.insist(ctx, true, func(ctx context.Context, node contact) (err error) {
-				outcome, err = adminapi.MethodAdopt.Call(ctx, node, adminapi.AdoptRequest{Cell: args[0]})
+				outcome, err = adminapi.MethodAdopt.Call(ctx, node, adminapi.AdoptRequest{Cell: args[0], OthersStopped: othersStopped})
 				return err
 			})
 			if err != nil {
@@ -46,6 +47,8 @@ This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 			return errors.Join(err, a.print(outcome, func(w io.Writer) { writeAdoption(w, outcome) }))
 		},
 	}
+	cmd.Flags().BoolVar(&othersStopped, "others-stopped", false, "open the spans although no other cell answers; some silent cell must really have stopped")
+	return cmd
 }
 
 func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
