@@ -11,10 +11,10 @@ import (
 const (
 	// realTimeShare is the share of the cores that tests with real clocks may reserve. Each reserves its average use, and
 	// the rest is for their peaks. Lower it first if drills starve.
-	realTimeShare = 0.75
+	realTimeShare = 0.6
 
 	// leastFleetCores is reserved for each long test with real processes, however little it uses. It limits how many
-	// fleets share the disk: 16 on 32 cores.
+	// fleets share the disk: 12 on 32 cores.
 	leastFleetCores = 1.5
 
 	// leastCores is reserved for any other test with real clocks.
@@ -22,7 +22,7 @@ const (
 
 	// idleShare is the share of the cores that simulations may reserve beside the tests with real clocks. They run at
 	// idle priority, so the two shares may add up to more than 1.
-	idleShare = 0.5
+	idleShare = 0.65
 
 	// leastCoresToOverlap is the smallest machine on which simulations run beside the other tests. On a smaller one they
 	// would get almost no time, and so they follow.
