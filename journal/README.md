@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options and their numbers, the choice, and what we got wrong.
 Entries are history, and are not kept up to date. `docs/` says how things are now.
+Entries before 3210 use some names that the code has since dropped, which [3210](3210-standard-names.md) lists.
 
 Numbers are grouped by area: 001 the core, 010 the client, 020 the benchmark, 030 local fleets, 040 the control plane,
 050 the simulation, 060 drills, 070 reviews, 080 measurements, from 100 the work between cells, 160 the last gaps in one cell, 170 those between cells, and 180 how a stream gains a span.
@@ -110,7 +111,7 @@ Independent reviews of that work:
 ## Bugs and their fixes
 
 Independent reviews found about 120 bugs at `9fe74d7`. A bug's id names its review and its number there. Ids that begin with `review` were found later,
-by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, and are in the README's [known issues](../README.md#known-issues).
+by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, and are among the [known issues](../docs/known-issues.md).
 
 | Entry | Bug | Status | What happened | Its test | Does a random generator find it? |
 | --- | --- | --- | --- | --- | --- |
@@ -430,19 +431,19 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [2480](2480-a-report-from-before-a-trust-freed-a-standby.md) | review-2480 | fixed | In the simulation, one range of a home went back just as its standby was being replaced. The directory went by the home's report from before that, and freed the standby with the only copy of a write that had waited for it. | `TestStoryAStandbyIsNotReplacedByAReportFromBeforeItsHomeWentBack` in `internal/lab/sim` | no |
 | [2500](2500-a-backfill-was-too-patient-on-a-long-link.md) | review-2500 | fixed | With a round trip of 0.8 s and busy cells, a backfill had not ended after two minutes, so the drill of [2061](2061-a-busy-stream-lags-on-a-long-link.md) still failed with `no_progress`. | `TestABackfillAcrossALongLinkOvertakesItsSpansWritesAsSoonAsOnAShortOne` in `internal/multicell/stream` | no |
 | [2501](2501-a-long-link-that-narrows-can-cost-a-lease.md) | review-2501 | partly fixed | A link with a round trip of 0.9 to 1.2 s carried 1.5 to 2 MB/s each way, and then narrowed to 2 Mbit/s. A home that was also cut off from the directory refused writes with `no_lease`. | `TestStoryAHomeKeepsItsLeaseWhileABusyLongLinkBecomesNarrow` in `internal/lab/sim`. `TestStoryAHomeKeepsItsLeaseWhileItsOnlyRouteBecomesNarrow` is marked as expected to fail, and runs with `CELLSTONE_SOAK` | no |
-| [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) | review-2520 | partly fixed | A home was failed over, and then restored, while still cut off, to a time when a table's span had no standby. It answered reads and acknowledged a delete. After it was reconnected, the key was still at the new home, and no salvage listed the delete. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes` and `TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover` in `internal/lab/sim` | no |
-| [2521](2521-a-good-standby-is-taken-for-a-restored-home.md) | review-2521 | partly fixed | An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed. | `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim`, and for what is left, `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver`, which is expected to fail | no |
+| [2520](2520-a-restored-home-with-no-standby-is-not-fenced.md) | review-2520 | fixed by [3000](3000-what-has-lost-its-memory-waits.md) | A home was failed over, and then restored, while still cut off, to a time when a table's span had no standby. It answered reads and acknowledged a delete. After it was reconnected, the key was still at the new home, and no salvage listed the delete. | `TestStoryAHomeRestoredToWhenItHadNoStandbyKeepsOrListsItsDeletes` and `TestStoryAHomeRestoredToWhenItHadNoStandbyAnswersNothingAfterAFailover` in `internal/lab/sim` | no |
+| [2521](2521-a-good-standby-is-taken-for-a-restored-home.md) | review-2521 | fixed by [3070](3070-a-home-that-is-behind-stays-closed.md) | An operator trusted a replica of a standby's metadata range, from a time when that cell was the span's home and had no standby. The cell's whole and current copy was set aside. The home was down, so the span could not be failed over, and stayed closed. | `TestStoryAStandbyWhoseMetadataRangeWentBackCanStillTakeOver` in `internal/lab/sim`, and for what is left, `TestStoryAStandbyThatPartlyWentBackToBeingAHomeCanStillTakeOver`, which is expected to fail | no |
 | [2522](2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md) | review-2522 | fixed | A span moved, and its old home, now the standby, was restored to before the move and then promoted. An order from before the move, which had waited for its standby, was neither at the new home nor listed by a salvage, although the failed-over cell had it. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThatARestoredHeirLacks` and `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirWentBackToBeforeItsBackfill` in `internal/lab/sim` | no |
 | [2540](2540-a-learner-erases-later-writes-if-the-clocks-went-back.md) | review-2540 | fixed | Every disk of a cell but a learner's was restored, the clocks went back a minute, and a range took five writes. Status advised trusting the learner, and that trust erased the five writes. | `TestStoryALearnerFromBeforeARestoreErasesNoLaterWriteThoughTheClocksWentBack` in `internal/lab/sim` | no |
 | [2541](2541-a-voter-that-missed-the-last-leader-waits-for-a-hung-learner.md) | review-2541 | fixed | A leader stopped with an entry that only a learner had. The learner's disk hung, and its node was trusted needlessly. One of the two other voters had been cut off for that leader's term, and they elected no leader in 40 s. | `TestStoryAVoterThatMissedTheLastLeaderDoesNotWaitForAHungLearner` in `internal/lab/sim` | no |
 | [2560](2560-a-cell-lifted-a-fence.md) | review-2560 | fixed | In the simulation, a third cell told a fenced standby of a record that a restored directory had forgotten. The standby renewed its home's lease again, and was promoted all the same. The span had two homes until that lease ended. | `TestStoryAFenceHoldsThoughACellThatWasHeardRegainsALaterRecord` in `internal/lab/sim`, and `TestOnlyTheDirectoryLiftsAFenceWithARecordOfAnEarlierEra` in `internal/model/fleet` | no |
-| [2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) | review-2600 | open | A restored home accepted a job beside a former standby. The job was lost when that home was destroyed before it reached the directory. It was also lost when the directory had been restored too, and the real standby returned after more than 5 minutes. | `TestStoryAJobOutlivesTheStaleHomeThatAcceptedIt` and `TestStoryAHomeRestoredWithTheDirectoryLosesNoJobToAStandbyThatReturnsLate` in `internal/lab/sim` | no |
+| [2600](2600-jobs-of-a-restored-home-that-are-not-replayed.md) | review-2600 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A restored home accepted a job beside a former standby. The job was lost when that home was destroyed before it reached the directory. It was also lost when the directory had been restored too, and the real standby returned after more than 5 minutes. | `TestStoryAJobOutlivesTheStaleHomeThatAcceptedIt` and `TestStoryAHomeRestoredWithTheDirectoryLosesNoJobToAStandbyThatReturnsLate` in `internal/lab/sim` | no |
 | [2620](2620-a-failover-after-a-restored-home-learned-of-its-standby.md) | review-2620 | fixed | A home was restored to a time when a span had no standby, and acknowledged a put and a delete. It then learned of the standby that the span had gained since, and was failed over to it. Both writes were lost, and the salvage listed nothing. | `TestStoryASalvageListsWhatARestoredHomeWroteBeforeItLearnedOfItsStandby` in `internal/lab/sim` | no |
 | [2621](2621-a-cut-off-from-a-lost-history.md) | review-2621 | fixed | A home was restored, and its clocks went back with its disks. It acknowledged a put and a delete, and was failed over. Both writes were lost, and the salvage listed neither. | `TestStoryASalvageListsWhatARestoredHomeWroteWithItsClocksBehindTheCutoff` in `internal/lab/sim` | no |
 | [2622](2622-a-restored-directory-confirmed-a-restored-home.md) | review-2622 | fixed | A home and the directory were both restored to a time when a span had no standby, while its new home was cut off. The restored home acknowledged a delete, which was neither kept nor listed. | `TestStoryASalvageListsTheDeletesOfAHomeThatWasRestoredWithTheDirectory` in `internal/lab/sim` | no |
 | [2623](2623-the-lag-left-out-a-replaced-standby.md) | review-2623 | fixed | In the simulation, a standby that had just been replaced was reported as ready, with a lag that was too short by some milliseconds. | `TestStoryACopyThatIsGivenUpIsNotReportedAsUpToDate` in `internal/lab/sim`, and `TestADeskSpeaksForNoCopyThatHasStoppedFollowing` in `internal/multicell/stream` | no |
-| [2640](2640-a-restore-to-before-the-oldest-name-that-a-learner-has.md) | review-2640 | open | 258 leaders wrote in a range. Every disk of the cell but a learner's was then restored to before them, the clocks went back too, and the range took five writes. A trust of the learner erased those writes. | `TestStoryALearnerErasesNoLaterWriteThoughTheClocksWentBackPastHundredsOfLeaders` in `internal/lab/sim` | no |
-| [2641](2641-voters-that-restarted-together-wait-for-a-hung-learner.md) | review-2641 | open | All three voters of a range lost power when only a learner had stored the last entry. The learner's disk hung, and its node was trusted needlessly. The voters restarted, one stopped again, and the other two elected no leader in 40 s. | `TestStoryVotersThatRestartedTogetherDoNotWaitForAHungLearner` in `internal/lab/sim` | no |
+| [2640](2640-a-restore-to-before-the-oldest-name-that-a-learner-has.md) | review-2640 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | 258 leaders wrote in a range. Every disk of the cell but a learner's was then restored to before them, the clocks went back too, and the range took five writes. A trust of the learner erased those writes. | `TestStoryALearnerErasesNoLaterWriteThoughTheClocksWentBackPastHundredsOfLeaders` in `internal/lab/sim` | no |
+| [2641](2641-voters-that-restarted-together-wait-for-a-hung-learner.md) | review-2641 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | All three voters of a range lost power when only a learner had stored the last entry. The learner's disk hung, and its node was trusted needlessly. The voters restarted, one stopped again, and the other two elected no leader in 40 s. | `TestStoryVotersThatRestartedTogetherDoNotWaitForAHungLearner` in `internal/lab/sim` | no |
 | [2660](2660-a-standby-was-freed-before-its-successor-had-caught-up.md) | review-2660 | fixed | In the simulation, a drain replaced a standby by a copy that was a little behind it, and the home then went back. A write and a delete that had not waited, and that the old standby had copied, were lost, and no salvage listed them. | `TestStoryAReplacedStandbyKeepsWhatItsSuccessorLacksIfTheHomeGoesBack` in `internal/lab/sim` | no |
 | [2700](2700-a-new-scheduler-waits-to-repeat-a-delivery.md) | review-2700 | open | In the scheduler's test world, a lost task was sent to a cell that had just been cut off. The home's standby then fell ten minutes behind, the home's scheduler died, and the cut healed. The task had not run again 30 s after the fault. | `TestALostTaskWhoseDeliveryFailedIsSentAgainByTheNextScheduler` in `internal/jobs/scheduler` | no |
 | [2741](2741-a-restart-beside-a-lagging-full-disk-stops-reads.md) | review-2741 | fixed | One disk of three filled, and its node fell behind. The other two filled, and one of their nodes restarted. The cell then answered no read until space was freed. | `TestStoryADepletedDiskTakesNoLongBacklogWhileAPeerRestarts` in `internal/lab/sim` | no |
@@ -451,22 +452,22 @@ by reviews of the fixes. Open bugs that nobody has yet worked on have no entry, 
 | [2744](2744-a-slow-redis-reader-loses-replies-at-a-planned-stop.md) | review-2744 | fixed | A node was stopped on purpose while a client with a deep pipeline was still sending. The node exited after 2 s, where `docs/redis.md` promises 10 s, and the client lost the replies to commands that had taken effect. | `TestAPlannedStopWaitsBeyondItsTimeoutForARedisClientToTakeItsReplies` in `internal/server/node` | no |
 | [2751](2751-a-node-that-starts-behind-leaves-a-write-in-doubt.md) | review-2751 | open | A node restarted with its clock a year behind. A Redis write that it took in its first second ended as unknown, with `request_id_too_old`. No data was lost, and no answer was wrong. | `TestANodeWithoutTheCellTimeLeavesNoWriteInDoubtForItsDate`, in `internal/server/redis` | no |
 | [2800](2800-a-replayed-job-ran-beside-its-first-tasks.md) | review-2800 | fixed | A restored home accepted a job, and passed some of its tasks to its former standby. About 6 s after both were reconnected, the replay started one of those tasks at the real home, while its first instance was still stopping. That breaks P11. | `TestStoryAReplayedJobTakesOverTheTasksThatWerePassedOn` in `internal/lab/sim` | no |
-| [2801](2801-provisional-requests-pile-up.md) | review-2801 | open | A cell whose map was not confirmed was sent the same job 200 times, and kept 200 copies of it in its metadata range. Nothing limits their number. | `TestProvisionalRequestsForOneJobDoNotPileUp` in `internal/jobs/scheduler`, and `TestAPileOfProvisionalRequestsIsReadInParts` for the part that is fixed | no |
-| [2802](2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md) | review-2802 | open | A provisional job's tasks were spread over three cells, and its own job shard then went to a copy that had never had it. The replay started a task that was still running in another cell. That breaks P11. | `TestAReplayedJobWaitsForItsFirstTasksInShardsThatHaveNotMoved` in `internal/jobs/scheduler` | no |
+| [2801](2801-provisional-requests-pile-up.md) | review-2801 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A cell whose map was not confirmed was sent the same job 200 times, and kept 200 copies of it in its metadata range. Nothing limits their number. | `TestProvisionalRequestsForOneJobDoNotPileUp` in `internal/jobs/scheduler`, and `TestAPileOfProvisionalRequestsIsReadInParts` for the part that is fixed | no |
+| [2802](2802-a-replayed-job-runs-beside-tasks-in-a-sound-cell.md) | review-2802 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A provisional job's tasks were spread over three cells, and its own job shard then went to a copy that had never had it. The replay started a task that was still running in another cell. That breaks P11. | `TestAReplayedJobWaitsForItsFirstTasksInShardsThatHaveNotMoved` in `internal/jobs/scheduler` | no |
 | [2820](2820-a-standbys-range-goes-back-to-being-a-home.md) | review-2820 | fixed | A span moved, and its old home became its standby. The three nodes that had that copy were restored to a time when the span had no standby. Its ranges acknowledged writes for 5 s. The copy was then replaced, and no salvage listed them. | `TestStoryAStandbysRangeThatGoesBackToBeingAHomeLosesNoOrder` and `TestStoryAStandbyWhoseRangeWentBackToBeingAHomeIsKeptThoughItsCellRestarts` in `internal/lab/sim` | no |
-| [2821](2821-freed-copies-that-are-not-detected.md) | review-2821 | open | An operator vouched for a live cell, and a restored directory overruled a history in which a copy had been freed. The cell did not report the copy as freed, so the span waited for it for ever. | the four marked stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK` | no |
+| [2821](2821-freed-copies-that-are-not-detected.md) | review-2821 | fixed by [3090](3090-whom-a-cold-directory-waits-for.md) | An operator vouched for a live cell, and a restored directory overruled a history in which a copy had been freed. The cell did not report the copy as freed, so the span waited for it for ever. | the four marked stories in `internal/lab/sim/freedcopy_test.go`, of which `TestStoryASpanServesThoughItsHomeHasFreedAPartOfItsCopy` runs without `CELLSTONE_SOAK` | no |
 | [2840](2840-old-disks-with-a-leader-pass-over-a-stalled-learner.md) | review-2840 | fixed | All three voters of a range went back to old disks and elected a leader. A learner that had five later writes was trusted while its disk stalled for seconds. The voters went on without it, and those writes were lost. | `TestStoryOldDisksThatHaveALeaderWaitForALearnerWhoseDiskStalls` in `internal/lab/sim` | no |
-| [2841](2841-voters-wait-for-a-hung-learner-that-applied-nothing-of-its-last-term.md) | review-2841 | open | A leader stopped just after its election, while one voter was cut off. A learner had that leader's first entry. Its disk hung, and its node was trusted needlessly. The two voters that were left elected no leader in 40 s. | `TestStoryVotersDoNotWaitForAHungLearnerThatAppliedNothingOfItsLastTerm` in `internal/lab/sim` | no |
-| [2842](2842-old-disks-with-a-dropped-write-refuse-a-learner.md) | review-2842 | open | All three voters of a range went back to old disks, which had a write that the range had since dropped. A learner had five later writes. Status did not name it, and the trust that it advised gave those writes up. | `TestStoryAWriteThatWasNeverAcknowledgedDoesNotOutweighALearner` and `TestStoryALearnerKeepsItsWritesThoughARestoreOfTheVotersIsUndone` in `internal/lab/sim` | no |
+| [2841](2841-voters-wait-for-a-hung-learner-that-applied-nothing-of-its-last-term.md) | review-2841 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | A leader stopped just after its election, while one voter was cut off. A learner had that leader's first entry. Its disk hung, and its node was trusted needlessly. The two voters that were left elected no leader in 40 s. | `TestStoryVotersDoNotWaitForAHungLearnerThatAppliedNothingOfItsLastTerm` in `internal/lab/sim` | no |
+| [2842](2842-old-disks-with-a-dropped-write-refuse-a-learner.md) | review-2842 | fixed by [3020](3020-only-an-operator-chooses-a-learners-copy.md) | All three voters of a range went back to old disks, which had a write that the range had since dropped. A learner had five later writes. Status did not name it, and the trust that it advised gave those writes up. | `TestStoryAWriteThatWasNeverAcknowledgedDoesNotOutweighALearner` and `TestStoryALearnerKeepsItsWritesThoughARestoreOfTheVotersIsUndone` in `internal/lab/sim` | no |
 | [2860](2860-a-home-that-went-back-believed-an-unsent-mark.md) | review-2860 | fixed | In the simulation, an operator trusted a replica that had been cut off while some lost tasks waited to be passed on. They had since started in another cell. The home took them back, and ran them a second time. | `TestStoryATrustedReplicaTakesBackNoTaskThatHasSinceRunElsewhere` in `internal/lab/sim`, and `TestANodeThatOutlivesARestoreDoesNotVouchForAnUnsentMark` in `internal/jobs/scheduler` | no |
-| [2861](2861-a-restored-home-runs-a-task-that-it-had-passed-on.md) | review-2861 | open | In the simulation, a cell passed three lost tasks to other cells. It was then restored from earlier disks, with its standby out of reach, and started the tasks again while they still ran there. | `TestStoryAHomeRestoredToBeforeItPassedTasksOnDoesNotRunThemToo` in `internal/lab/sim` | no |
-| [2862](2862-a-restored-home-forgets-a-remote-lease.md) | review-2862 | open | In the simulation, a cell ran three lost tasks on remote leases, and was restored from disks that lacked those leases. A task started again 5 s after the restore, while its remote lease still ran. | `TestStoryARestoredHomeStartsNoTaskThatStillRunsOnARemoteLease` in `internal/lab/sim` | no |
+| [2861](2861-a-restored-home-runs-a-task-that-it-had-passed-on.md) | review-2861 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | In the simulation, a cell passed three lost tasks to other cells. It was then restored from earlier disks, with its standby out of reach, and started the tasks again while they still ran there. | `TestStoryAHomeRestoredToBeforeItPassedTasksOnDoesNotRunThemToo` in `internal/lab/sim` | no |
+| [2862](2862-a-restored-home-forgets-a-remote-lease.md) | review-2862 | fixed by [3110](3110-a-job-shard-waits-after-a-cold-start.md) | In the simulation, a cell ran three lost tasks on remote leases, and was restored from disks that lacked those leases. A task started again 5 s after the restore, while its remote lease still ran. | `TestStoryARestoredHomeStartsNoTaskThatStillRunsOnARemoteLease` in `internal/lab/sim` | no |
 | [2863](2863-a-relay-brought-a-lease-to-a-failed-home.md) | review-2863 | fixed | In the simulation, a home was cut off and failed over, and its heir was restored to before that. The two reached only a third cell, which knew of the failover and still relayed a lease. The old home answered a read. | `TestStoryNoRelayBringsAFailedHomeALeaseFromItsRestoredHeir` in `internal/lab/sim` | no |
 | [2900](2900-a-trusted-node-kept-a-stale-confirmation.md) | review-2900 | fixed | A node was cut off from its cell while a span had no standby. The span gained one and was failed over, and the cell's other disks were lost. An operator trusted that node, and it acknowledged a delete that was neither kept nor listed. | `TestStoryASalvageListsTheDeletesOfAHomeTrustedBackToWhenItHadNoStandby` in `internal/lab/sim` | no |
 | [2901](2901-two-more-copies-that-were-freed-too-soon.md) | review-2901 | fixed | In the simulation, a write that had not waited reached a standby, which was then replaced. The home went back, and no salvage listed the write. Either that standby had a gap elsewhere, or its successor had stalled. | `TestStoryAWriteThatReachedAStandbyWithAGapSurvivesItsReplacement` and `TestStoryAWriteThatReachedAReplacedStandbyIsKeptByTheCopyThatOvertookItsSuccessor` in `internal/lab/sim` | no |
-| [2902](2902-a-failed-over-home-vouches-for-a-replaced-standby.md) | review-2902 | open | In the simulation, a home was failed over while its new standby lacked a write that the replaced one had. The home returned, and the replaced standby was freed. The home was then restored before it had been salvaged, and no salvage listed the write. | `TestStoryAWriteThatReachedAReplacedStandbySurvivesARestoreOfItsFailedOverHome` in `internal/lab/sim` | no |
+| [2902](2902-a-failed-over-home-vouches-for-a-replaced-standby.md) | review-2902 | fixed by [3070](3070-a-home-that-is-behind-stays-closed.md) | In the simulation, a home was failed over while its new standby lacked a write that the replaced one had. The home returned, and the replaced standby was freed. The home was then restored before it had been salvaged, and no salvage listed the write. | `TestStoryAWriteThatReachedAReplacedStandbySurvivesARestoreOfItsFailedOverHome` in `internal/lab/sim` | no |
 | [2903](2903-a-failover-erased-a-final-figure.md) | review-2903 | fixed | In the simulation, a standby was replaced, another backfill began, and the home was failed over. No cell went back. But the directory said that the home had lost writes, and the old standby's salvage listed writes that the new home had. | `TestARetiredHomeKeepsTheFinalFigureThatIsStillAwaited` in `internal/storage/eval` | yes |
-| [2920](2920-both-ends-of-a-move-are-restored.md) | review-2920 | partly fixed | A span moved to its standby, and both cells were then restored to before the move. The old home got leases from the other, and acknowledged writes. Those that had not been copied when the cells learned of the move were lost, and no salvage listed them. | `TestStoryAHomeRestoredTogetherWithItsSuccessorKeepsOrListsItsWrites` in `internal/lab/sim`, and for what is left, `TestStoryAHomeRestoredTogetherWithItsSuccessorListsItsWritesThoughItRestarts`, which is expected to fail | no |
+| [2920](2920-both-ends-of-a-move-are-restored.md) | review-2920 | fixed by [3000](3000-what-has-lost-its-memory-waits.md) | A span moved to its standby, and both cells were then restored to before the move. The old home got leases from the other, and acknowledged writes. Those that had not been copied when the cells learned of the move were lost, and no salvage listed them. | `TestStoryAHomeRestoredTogetherWithItsSuccessorKeepsOrListsItsWrites` in `internal/lab/sim`, and for what is left, `TestStoryAHomeRestoredTogetherWithItsSuccessorListsItsWritesThoughItRestarts`, which is expected to fail | no |
 | [2921](2921-a-stale-cell-hides-a-restore.md) | review-2921 | fixed | A restored home acknowledged writes beside a former standby. It then heard from a cell that had been cut off before the span moved, and only later of the move. The writes were deleted, and no salvage listed them. | `TestStoryARestoredHomeThatFirstHearsFromAStaleCellListsItsWrites` in `internal/lab/sim` | no |
 | [2922](2922-a-copy-that-was-set-aside-is-promoted.md) | review-2922 | fixed | A span moved, and its old home became the standby. During a failover of the new home, that standby was restored to when it was the home and had another standby. It was promoted. An order from before the move was neither at the new home nor listed, although the failed-over cell had it. | `TestStoryASalvageListsTheWritesOfAnEarlierEpochThoughTheHeirHadSetItsCopyAside` in `internal/lab/sim` | no |
 
@@ -491,3 +492,38 @@ These entries are about the tests and the costs.
 | [2740](2740-a-check-of-the-promises-before-the-sixth-fixes.md) | A check of the promises before the sixth set of fixes |
 | [2750](2750-a-check-of-the-promises-after-the-last-fixes.md) | A check of the promises after the last fixes |
 | [2940](2940-what-all-the-fixes-cost-in-the-end.md) | What all the fixes cost in the end |
+
+## After the release of `4cc6361b`
+
+| Entry | Subject |
+| --- | --- |
+| [3000](3000-what-has-lost-its-memory-waits.md) | What has lost its memory waits |
+| [3001](3001-what-a-power-cut-costs.md) | What a power cut costs |
+| [3002](3002-stories-that-demanded-service-from-a-cold-range.md) | Stories that demanded service from a cold range |
+| [3020](3020-only-an-operator-chooses-a-learners-copy.md) | Only an operator chooses a learner's copy |
+| [3021](3021-a-checkpoint-before-a-trust-erases-a-replica.md) | A checkpoint before a trust erases a replica |
+| [3040](3040-what-a-release-stored-opens-in-every-later-version.md) | What a release stored opens in every later version |
+| [3060](3060-one-queue-for-all-tests.md) | One queue for all tests |
+| [3070](3070-a-home-that-is-behind-stays-closed.md) | A home that is behind its standby stays closed |
+| [3071](3071-the-proof-that-frees-a-replaced-standby.md) | The proof that frees a replaced standby |
+| [3090](3090-whom-a-cold-directory-waits-for.md) | Whom a cold directory waits for |
+| [3091](3091-two-cells-store-a-fence-and-a-new-cell.md) | Two cells store a fence, and a new cell |
+| [3092](3092-stories-of-a-restored-directory.md) | The stories that a waiting directory made us replace |
+| [3093](3093-a-model-of-restarts-and-restores.md) | A model of restarts and restores |
+| [3110](3110-a-job-shard-waits-after-a-cold-start.md) | A job shard waits after a cold start |
+| [3111](3111-the-tests-of-jobs-that-were-replaced.md) | The tests of jobs that were replaced |
+| [3112](3112-tasks-in-a-cell-that-is-down.md) | The tasks of a cell that is down were shown as queued |
+| [3130](3130-null-zero-and-absent-in-requests.md) | What a null, a zero or an absent field means in a request |
+| [3131](3131-the-value-of-a-failed-condition.md) | A failed condition reports the value that it found |
+| [3132](3132-a-redis-pipeline-whose-replies-do-not-fit.md) | A Redis pipeline whose replies do not fit |
+| [3133](3133-dating-commands-on-a-full-socket.md) | Fresh counters on a full socket, and long loads of counters |
+| [3134](3134-how-a-crash-ends.md) | How a crash ends, and what the unit restarts |
+| [3135](3135-files-that-were-misread.md) | Job and node files that were misread in silence |
+| [3136](3136-counting-calls-for-a-dead-cell.md) | Counting the calls that fail for a dead cell |
+| [3150](3150-a-whole-cart-in-one-cell.md) | A whole cart in the shopper's own cell |
+| [3151](3151-placing-shards.md) | Placing an inventory's shards |
+| [3170](3170-a-review-of-the-rules-for-restores.md) | A review of the rules for restores |
+| [3175](3175-two-cells-store-an-adoption.md) | Two cells store an adoption |
+| [3180](3180-a-review-of-jobs-and-trusts-after-a-restore.md) | A review of jobs and trusts after a restore |
+| [3190](3190-a-review-of-the-replaced-tests.md) | An independent review of the tests that were replaced |
+| [3210](3210-standard-names.md) | Standard names in place of private words |
