@@ -32,7 +32,7 @@ type layer struct {
 
 // The layers, from the top down.
 var layers = []layer{
-	{name: "commands", packages: "/cmd", imports: "certificates tools wiring tasks faults doors backups core client operations cell protocol values"},
+	{name: "commands", packages: "/cmd", imports: "certificates tools wiring tasks faults listeners backups core client operations cell protocol values"},
 	{name: "tools", packages: "lab/localfleet lab/workload/checkout lab/workload/overload lab/drill lab/check/history jobs/logs lab/workload/jobload/canary lab/check/jobhistory lab/workload/jobload", imports: "builds certificates examples tasks faults backups client operations cell protocol values"},
 	{name: "released data", packages: "lab/released", imports: "tools faults core client cell protocol values"},
 	{name: "soak test", packages: "lab/soak"},
@@ -45,11 +45,11 @@ var layers = []layer{
 	{name: "simulated time for tests", packages: "lab/bubble"},
 	{name: "expectations", packages: "lab/knownbug"},
 	{name: "examples", packages: "/examples", imports: "client"},
-	{name: "test cells", packages: "lab/testcell", imports: "wiring doors operations"},
-	{name: "wiring", packages: "server/node", imports: "certificates files tasks faults doors backups core client operations cell protocol values"},
+	{name: "test cells", packages: "lab/testcell", imports: "wiring listeners operations"},
+	{name: "wiring", packages: "server/node", imports: "certificates files tasks faults listeners backups core client operations cell protocol values"},
 	{name: "tasks", packages: "platform/proc jobs/runner", imports: "operations cell"},
 	{name: "faults", packages: "lab/fault", imports: "protocol"},
-	{name: "doors", packages: "server/console platform/rangeclient auth/auditlog server/gateway server/forwarded platform/gossip server/monitoring/health control/membership server/monitoring/metrics server/adminserver server/redis server/clientconn replication/transport auth/credentials", imports: "backups certificates files core client operations cell protocol values"},
+	{name: "listeners", packages: "server/console platform/rangeclient auth/auditlog server/gateway server/forwarded platform/gossip server/monitoring/health control/membership server/monitoring/metrics server/adminserver server/redis server/clientconn replication/transport auth/credentials", imports: "backups certificates files core client operations cell protocol values"},
 	{name: "certificates", packages: "auth/ca", imports: "files core protocol"},
 	{name: "files", packages: "platform/atomicfile storage/reserve"},
 	{name: "backups", packages: "multicell/backup", imports: "core operations values"},
@@ -67,7 +67,7 @@ var impure = strings.Fields(`net net/http os os/exec os/signal crypto/rand math/
 	time.Now time.Since time.Until time.Sleep time.After time.AfterFunc time.NewTimer time.NewTicker time.Tick`)
 
 // shells are the files of pure packages that give their core a real clock.
-var shells = []string{"internal/control/controller/steward.go"}
+var shells = []string{"internal/control/controller/runner.go"}
 
 func layerOf(dir string) (layer, bool) {
 	for ; dir != "."; dir = path.Dir(dir) {

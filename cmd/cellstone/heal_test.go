@@ -31,7 +31,7 @@ func (sh shell) underLoad(work func()) {
 	work()
 }
 
-// expectEven checks the live nodes' shares. The cell group is not evened out,
+// expectEven checks the live nodes' shares. The metadata range is not evened out,
 // so it may add one to any node's.
 func (sh shell) expectEven(field string, spread float64) {
 	sh.t.Helper()
@@ -47,14 +47,14 @@ func (sh shell) expectEven(field string, spread float64) {
 	}
 }
 
-func TestDeadNodeIsRebuiltThoughItWasTheSteward(t *testing.T) {
+func TestDeadNodeIsRebuiltThoughItWasTheController(t *testing.T) {
 	t.Parallel()
 	sh := newFleet(t, "--nodes=5", "--domains=5", "--batch=0", "--node-flag=--dead-after=8s", "--node-flag=--steady-after=2s")
 	sh.underLoad(func() {
-		steward := sh.ok("ranges").list("ranges")[0]["leader"].(string)
-		sh.ok("dev", "kill", steward)
-		sh.awaitState(steward, "dead")
-		sh.eventually("it holds nothing", func() bool { return sh.node(steward)["replicas"] == 0.0 })
+		cellController := sh.ok("ranges").list("ranges")[0]["leader"].(string)
+		sh.ok("dev", "kill", cellController)
+		sh.awaitState(cellController, "dead")
+		sh.eventually("it holds nothing", func() bool { return sh.node(cellController)["replicas"] == 0.0 })
 		if sh.ok("status").object()["repair_bytes"] == 0.0 {
 			t.Error("no repair was counted")
 		}

@@ -68,7 +68,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.standby }} fell too far behind {{ $labels.home }}, and must be seeded again."
+          summary: "{{ $labels.standby }} fell too far behind {{ $labels.home }}, and must be backfilled again."
       - alert: CellstoneNoRoomForFailover
         expr: max by (lost) (cellstone_failover_room{room="no"})
         for: 10m

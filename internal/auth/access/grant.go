@@ -1,6 +1,6 @@
 // Package access decides who may do what.
 //
-// A door turns a bearer token into a Grant, once for each connection or HTTP
+// A listener turns a bearer token into a Grant, once for each connection or HTTP
 // request, and then asks the Grant. Asking costs no hash and no lock. This package
 // reads no clock and does no I/O.
 package access
@@ -113,7 +113,7 @@ type Gate interface {
 	Check(token string) (Grant, error)
 
 	// Watch calls revoked, once and on any goroutine, when the grant is revoked or
-	// expires, unless stop is called first. A door then hangs up.
+	// expires, unless stop is called first. A listener then hangs up.
 	Watch(g Grant, revoked func()) (stop func())
 }
 

@@ -72,7 +72,7 @@ func (a *Authority) Sign(req Request, generation int, now time.Time, lifetime ti
 }
 
 // SignProvisional is Sign for a signer that does not know the time. The certificate is valid from before the authority
-// itself, which is also how Papers.Provisional recognizes it, until the given date.
+// itself, which is also how Credentials.Provisional recognizes it, until the given date.
 func (a *Authority) SignProvisional(req Request, generation int, until time.Time) (Chain, error) {
 	return a.sign(req, generation, a.cert.NotBefore.Add(-time.Second), until)
 }

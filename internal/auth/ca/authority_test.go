@@ -22,16 +22,16 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func papersFrom(a *Authority) *Papers {
+func credentialsFrom(a *Authority) *Credentials {
 	key := NewKey()
 	req := Request{Node: "east-1/n7", Hosts: []string{"10.0.0.7", "n7.example"}, Key: must(x509.MarshalPKIXPublicKey(key.Public()))}
-	return must(NewPapers(key, must(a.Sign(req, 2, born, 90*day))))
+	return must(NewCredentials(key, must(a.Sign(req, 2, born, 90*day))))
 }
 
-func TestPapersAreDueLongBeforeTheyExpire(t *testing.T) {
+func TestCredentialsAreDueLongBeforeTheyExpire(t *testing.T) {
 	a := must(New(born))
-	p, path := papersFrom(a), filepath.Join(t.TempDir(), "node.pem")
-	p = must(LoadPapers(must(path, p.Save(path))))
+	p, path := credentialsFrom(a), filepath.Join(t.TempDir(), "node.pem")
+	p = must(LoadCredentials(must(path, p.Save(path))))
 	hosts := []string{"n7.example", "10.0.0.7"}
 	if p.Due(born.Add(29*day), hosts) || !p.Due(born.Add(30*day), hosts) || !p.Due(born, []string{"10.0.0.8"}) {
 		t.Error("they are due after 30 days, or at a new address")
@@ -48,7 +48,7 @@ func TestPapersAreDueLongBeforeTheyExpire(t *testing.T) {
 }
 
 func TestShowingTheAuthoritysCertificateIsNotEnough(t *testing.T) {
-	ours, theirs := papersFrom(must(New(born))), papersFrom(must(New(born)))
+	ours, theirs := credentialsFrom(must(New(born))), credentialsFrom(must(New(born)))
 	for _, chain := range [][]*x509.Certificate{{ours.Root}, {theirs.TLS.Leaf, ours.Root}, {theirs.TLS.Leaf, theirs.Root, ours.Root}, nil} {
 		if ours.Pin().Verify(chain, born) == nil {
 			t.Errorf("a chain of %d passed", len(chain))
@@ -57,7 +57,7 @@ func TestShowingTheAuthoritysCertificateIsNotEnough(t *testing.T) {
 }
 
 func TestANodeCannotCertifyAnother(t *testing.T) {
-	node := papersFrom(must(New(born)))
+	node := credentialsFrom(must(New(born)))
 	key := NewKey()
 	forger := &Authority{cert: node.TLS.Leaf, key: node.TLS.PrivateKey.(crypto.Signer)}
 	chain := must(forger.Sign(Request{Node: "east-1/n8", Key: must(x509.MarshalPKIXPublicKey(key.Public()))}, 0, born, day))
@@ -68,7 +68,7 @@ func TestANodeCannotCertifyAnother(t *testing.T) {
 
 func TestNoPartOfAnEndorsementCanBeChanged(t *testing.T) {
 	a := must(New(born))
-	token, reader := papersFrom(a).Endorse("a.claim"), papersFrom(a)
+	token, reader := credentialsFrom(a).Endorse("a.claim"), credentialsFrom(a)
 	if claim, by, ok := reader.Endorser(token); claim != "a.claim" || !ok || by.Subject.CommonName != "east-1/n7" {
 		t.Fatalf("got %q, %v, %v", claim, by, ok)
 	}

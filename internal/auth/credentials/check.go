@@ -15,7 +15,7 @@ import (
 )
 
 // Check implements access.Gate.
-func (w *Warden) Check(token string) (access.Grant, error) {
+func (w *Manager) Check(token string) (access.Grant, error) {
 	switch {
 	case fence.IsToken(token): // It is fenced even in a fleet that needs no token.
 		return w.checkTask(token)
@@ -47,21 +47,21 @@ func (w *Warden) Check(token string) (access.Grant, error) {
 func same(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
 
 // Watch implements access.Gate.
-func (w *Warden) Watch(g access.Grant, revoked func()) (stop func()) {
+func (w *Manager) Watch(g access.Grant, revoked func()) (stop func()) {
 	return w.ring.watch(g.Basis, revoked)
 }
 
 // TaskToken returns the token for a task that runs on this node. With TLS the node's
 // own key signs it, so a node that is removed takes no secret with it.
-func (w *Warden) TaskToken(claims fence.Claims) string {
+func (w *Manager) TaskToken(claims fence.Claims) string {
 	if !w.SpeaksTLS() {
 		return claims.Token(w.cfg.NodeSecret)
 	}
 	generation := w.ring.get().JobNow(claims.Task.Job).Generation
-	return w.papers.Load().Endorse(fmt.Sprint(claims.Encode(), ".", generation))
+	return w.creds.Load().Endorse(fmt.Sprint(claims.Encode(), ".", generation))
 }
 
-func (w *Warden) checkTask(token string) (access.Grant, error) {
+func (w *Manager) checkTask(token string) (access.Grant, error) {
 	verified, ok := w.tasks.get(token)
 	if !ok {
 		var err error
@@ -101,7 +101,7 @@ type verifiedTask struct {
 }
 
 // verifyTask checks the signature of a task's token. It does not check for revocations.
-func (w *Warden) verifyTask(token string) (verifiedTask, error) {
+func (w *Manager) verifyTask(token string) (verifiedTask, error) {
 	if !w.SpeaksTLS() {
 		claims, ok := fence.Verify(token, w.cfg.NodeSecret)
 		if !ok {
@@ -109,7 +109,7 @@ func (w *Warden) verifyTask(token string) (verifiedTask, error) {
 		}
 		return verifiedTask{grant: taskGrant(claims)}, nil
 	}
-	signed, signer, ok := w.papers.Load().Endorser(token)
+	signed, signer, ok := w.creds.Load().Endorser(token)
 	if !ok {
 		return verifiedTask{}, access.ErrToken
 	}

@@ -26,13 +26,13 @@ import (
 // hasExpired reports whether a starting node's certificate has expired. If the node's clock says so, other nodes are
 // asked, because the clock may be what is wrong. It waits until one of them accepts or refuses the certificate, since
 // after a power cut this node may be the first that is up. The only error is that of ctx.
-func (w *Warden) hasExpired(ctx context.Context, papers *ca.Papers) (bool, error) {
+func (w *Manager) hasExpired(ctx context.Context, creds *ca.Credentials) (bool, error) {
 	caller := gossip.NewCaller(w.mutualDial(), w.cfg.NodeSecret).Within(w.cfg.Member)
 	defer caller.Close()
 	others := slices.Concat(w.ring.get().SignerAddrs(), w.cfg.Contacts)
 	others = slices.DeleteFunc(others, func(addr string) bool { return addr == w.cfg.Addr })
 	var logged time.Time
-	for !w.cfg.Now().Before(papers.Expires()) {
+	for !w.cfg.Now().Before(creds.Expires()) {
 		var refused atomic.Bool
 		accepted, _ := gossip.Each(others, func(addr string) error {
 			var answer hearing
@@ -51,7 +51,7 @@ func (w *Warden) hasExpired(ctx context.Context, papers *ca.Papers) (bool, error
 		}
 		if time.Since(logged) >= 30*time.Second {
 			logged = time.Now()
-			w.cfg.Logger.Info("waiting for another node to say whether the certificate has expired", "expires", papers.Expires())
+			w.cfg.Logger.Info("waiting for another node to say whether the certificate has expired", "expires", creds.Expires())
 		}
 		select {
 		case <-ctx.Done():
@@ -75,7 +75,7 @@ func isRefusal(err error) bool {
 // be told to try again, because it would give up on a token that was called wrong.
 //
 // Join tokens are left out. They are shown to nodes that are in no cell yet, and so have no clocks to compare.
-func (w *Warden) expiryIsInDoubt(hash string) bool {
+func (w *Manager) expiryIsInDoubt(hash string) bool {
 	if w.cfg.TimeAgreed() {
 		return false
 	}
@@ -86,7 +86,7 @@ func (w *Warden) expiryIsInDoubt(hash string) bool {
 
 // signerEntry returns this node's entry for the keyring's list of signers, or nothing if the list has it already. The
 // entry with the latest date wins, so the date is after that of the earlier entry whatever the clock says.
-func (w *Warden) signerEntry(now time.Time, generation int) []access.Signer {
+func (w *Manager) signerEntry(now time.Time, generation int) []access.Signer {
 	entry := access.Signer{Node: w.cfg.Node, Addr: w.cfg.Addr, Since: now, Generation: generation}
 	for _, earlier := range w.ring.get().Signers {
 		if earlier.Node != entry.Node {
@@ -104,28 +104,28 @@ func (w *Warden) signerEntry(now time.Time, generation int) []access.Signer {
 
 // signProvisional signs a signer's own certificate before the time is agreed. The certificate lasts at least as long
 // as the one that it replaces, so it is valid whether or not the clock is right.
-func (w *Warden) signProvisional(req ca.Request, generation int) (ca.Chain, error) {
+func (w *Manager) signProvisional(req ca.Request, generation int) (ca.Chain, error) {
 	until := w.cfg.Now().Add(w.cfg.lifetime())
-	if old := w.papers.Load(); old != nil && old.Expires().After(until) {
+	if old := w.creds.Load(); old != nil && old.Expires().After(until) {
 		until = old.Expires()
 	}
 	return w.signer.SignProvisional(req, generation, until)
 }
 
 // due reports whether the node's certificate should be replaced.
-func (w *Warden) due(papers *ca.Papers) bool {
+func (w *Manager) due(creds *ca.Credentials) bool {
 	now := w.cfg.Now()
-	if papers.Provisional() {
-		runningOut := papers.Expires().Sub(now) < w.cfg.lifetime()*2/3
-		return w.cfg.TimeAgreed() || runningOut || !papers.Covers(w.hosts())
+	if creds.Provisional() {
+		runningOut := creds.Expires().Sub(now) < w.cfg.lifetime()*2/3
+		return w.cfg.TimeAgreed() || runningOut || !creds.Covers(w.hosts())
 	}
-	signedByWrongClock := w.signer != nil && now.Before(papers.TLS.Leaf.NotBefore)
-	return signedByWrongClock || papers.Due(now, w.hosts())
+	signedByWrongClock := w.signer != nil && now.Before(creds.TLS.Leaf.NotBefore)
+	return signedByWrongClock || creds.Due(now, w.hosts())
 }
 
 // checkNewDates refuses a certificate that is not valid now, as one from a signer with a wrong clock would be. Taking
 // it would lock this node out, even from asking for another.
-func (w *Warden) checkNewDates(signer string, chain ca.Chain) error {
+func (w *Manager) checkNewDates(signer string, chain ca.Chain) error {
 	cert, err := x509.ParseCertificate(chain[0])
 	if err != nil {
 		return fmt.Errorf("the certificate from %s cannot be read: %w", signer, err)

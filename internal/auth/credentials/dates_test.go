@@ -12,14 +12,14 @@ import (
 
 const year = 365 * 24 * time.Hour
 
-// A testClock is what a warden is told of the time.
+// A testClock is what a credential manager is told of the time.
 type testClock struct {
 	offset time.Duration
 	agreed bool
 }
 
 // openSigner starts a signer that has no other node to ask.
-func openSigner(t *testing.T, authorityDir, dataDir string, clock *testClock) *Warden {
+func openSigner(t *testing.T, authorityDir, dataDir string, clock *testClock) *Manager {
 	t.Helper()
 	w, err := Open(t.Context(), Config{
 		Settings: Settings{Authority: authorityDir}, Node: "east-1/a", Addr: "127.0.0.1:1", Dir: dataDir,
@@ -42,9 +42,9 @@ func newAuthority(t *testing.T) (authority *ca.Authority, dir string) {
 	return authority, dir
 }
 
-func expectValidNow(t *testing.T, w *Warden, when string) {
+func expectValidNow(t *testing.T, w *Manager, when string) {
 	t.Helper()
-	cert := w.papers.Load().TLS.Leaf
+	cert := w.creds.Load().TLS.Leaf
 	if now := time.Now(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
 		t.Fatalf("%s, the certificate is valid from %v to %v", when, cert.NotBefore, cert.NotAfter)
 	}
@@ -80,8 +80,8 @@ func TestASignerThatRestartsWithAWrongClockKeepsAValidCertificate(t *testing.T) 
 			t.Fatal(err)
 		}
 		expectValidNow(t, w, "once the time is agreed")
-		if papers := w.papers.Load(); papers.Provisional() || time.Until(papers.Expires()) > usualLifetime {
-			t.Errorf("the provisional certificate was kept, and lasts until %v", papers.Expires())
+		if creds := w.creds.Load(); creds.Provisional() || time.Until(creds.Expires()) > usualLifetime {
+			t.Errorf("the provisional certificate was kept, and lasts until %v", creds.Expires())
 		}
 	}
 }
@@ -126,8 +126,8 @@ func TestACallerIsJudgedByTheReportedTimeOnlyIfTheClockIsInDoubt(t *testing.T) {
 			w.reportedTime.add(time.Now().Add(offset))
 		}
 		for lifetime, want := range map[time.Duration]bool{day: c.wantValid, -time.Minute: false} {
-			papers := signedPapers(t, authority, time.Now(), lifetime)
-			err := w.verifyCaller([]*x509.Certificate{papers.TLS.Leaf, papers.Root})
+			creds := signedCredentials(t, authority, time.Now(), lifetime)
+			err := w.verifyCaller([]*x509.Certificate{creds.TLS.Leaf, creds.Root})
 			if (err == nil) != want {
 				t.Errorf("%s: a certificate with %v left got the error %v", name, lifetime, err)
 			}
@@ -135,7 +135,7 @@ func TestACallerIsJudgedByTheReportedTimeOnlyIfTheClockIsInDoubt(t *testing.T) {
 	}
 }
 
-func signedPapers(t *testing.T, authority *ca.Authority, issued time.Time, lifetime time.Duration) *ca.Papers {
+func signedCredentials(t *testing.T, authority *ca.Authority, issued time.Time, lifetime time.Duration) *ca.Credentials {
 	t.Helper()
 	key := ca.NewKey()
 	public, _ := x509.MarshalPKIXPublicKey(key.Public())
@@ -143,9 +143,9 @@ func signedPapers(t *testing.T, authority *ca.Authority, issued time.Time, lifet
 	if err != nil {
 		t.Fatal(err)
 	}
-	papers, err := ca.NewPapers(key, chain)
+	creds, err := ca.NewCredentials(key, chain)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return papers
+	return creds
 }

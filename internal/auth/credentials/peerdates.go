@@ -27,10 +27,10 @@ const askTimeEvery = 250 * time.Millisecond
 var errTimeUnknown = errors.New("this node's clock is wrong, and no other node has told it the time yet")
 
 // verifyCaller checks the certificate chain of a node that has connected to this one.
-func (w *Warden) verifyCaller(chain []*x509.Certificate) error {
+func (w *Manager) verifyCaller(chain []*x509.Certificate) error {
 	now := w.cfg.Now()
 	if w.cfg.TimeAgreed() {
-		return w.papers.Load().Pin().Verify(chain, now)
+		return w.creds.Load().Pin().Verify(chain, now)
 	}
 	err := errTimeUnknown
 	if !w.clockIsBehind(now) {
@@ -53,11 +53,11 @@ func (w *Warden) verifyCaller(chain []*x509.Certificate) error {
 
 // verifyCallee checks the certificate chain of a node that this one has dialed. If the clock is in doubt, it is enough
 // that the certificate had not expired when this node's own became valid. There is no other way to learn the time.
-func (w *Warden) verifyCallee(chain []*x509.Certificate) error {
+func (w *Manager) verifyCallee(chain []*x509.Certificate) error {
 	now := w.cfg.Now()
 	switch {
 	case w.cfg.TimeAgreed():
-		return w.papers.Load().Pin().Verify(chain, now)
+		return w.creds.Load().Pin().Verify(chain, now)
 	case w.clockIsInDoubt(now):
 		return w.verifyNotExpiredAt(chain, time.Time{})
 	}
@@ -65,8 +65,8 @@ func (w *Warden) verifyCallee(chain []*x509.Certificate) error {
 }
 
 // verifyNotExpiredAt checks a chain at a time, or at the latest time that some certificate shows to have passed.
-func (w *Warden) verifyNotExpiredAt(chain []*x509.Certificate, now time.Time) error {
-	own := w.papers.Load()
+func (w *Manager) verifyNotExpiredAt(chain []*x509.Certificate, now time.Time) error {
+	own := w.creds.Load()
 	passed := []time.Time{now, own.TLS.Leaf.NotBefore, own.Root.NotBefore}
 	if len(chain) > 0 {
 		passed = append(passed, chain[0].NotBefore)
@@ -75,29 +75,29 @@ func (w *Warden) verifyNotExpiredAt(chain []*x509.Certificate, now time.Time) er
 }
 
 // clockIsBehind reports whether the clock says a time before the node got its certificate.
-func (w *Warden) clockIsBehind(now time.Time) bool {
+func (w *Manager) clockIsBehind(now time.Time) bool {
 	dated := w.dated.Load()
-	return now.Before(w.papers.Load().Root.NotBefore) || dated != nil && now.Before(dated.TLS.Leaf.NotBefore)
+	return now.Before(w.creds.Load().Root.NotBefore) || dated != nil && now.Before(dated.TLS.Leaf.NotBefore)
 }
 
 // clockIsInDoubt reports whether the clock is behind, or could be so far ahead that a valid certificate seems expired.
 // Certificates are renewed after a third of their life. So a clock by which this node's own has over a third left
 // cannot have passed the end of another running node's.
-func (w *Warden) clockIsInDoubt(now time.Time) bool {
+func (w *Manager) clockIsInDoubt(now time.Time) bool {
 	dated := w.dated.Load()
 	return dated == nil || dated.InLastThird(now) || w.clockIsBehind(now)
 }
 
-// setPapers makes a key and certificate the node's own.
-func (w *Warden) setPapers(papers *ca.Papers) {
-	w.papers.Store(papers)
-	if papers != nil && !papers.Provisional() {
-		w.dated.Store(papers)
+// setCredentials makes a key and certificate the node's own.
+func (w *Manager) setCredentials(creds *ca.Credentials) {
+	w.creds.Store(creds)
+	if creds != nil && !creds.Provisional() {
+		w.dated.Store(creds)
 	}
 }
 
 // timeToReport returns the time that other nodes are told, or zero if this node knows its clock to be behind.
-func (w *Warden) timeToReport() time.Time {
+func (w *Manager) timeToReport() time.Time {
 	now := w.cfg.Now()
 	if !w.SpeaksTLS() || !w.cfg.TimeAgreed() && w.clockIsBehind(now) {
 		return time.Time{}
@@ -107,7 +107,7 @@ func (w *Warden) timeToReport() time.Time {
 
 // askForTime asks other nodes for the time whenever verifyCaller has needed it, until ctx ends. The node that was
 // refused is let in when it dials again.
-func (w *Warden) askForTime(ctx context.Context) error {
+func (w *Manager) askForTime(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():

@@ -25,7 +25,7 @@ type ring struct {
 
 	timeAgreed func() bool // Nil for never.
 
-	saving sync.Mutex // Apart from mu, so that a hung disk holds up no door.
+	saving sync.Mutex // Apart from mu, so that a hung disk holds up no listener.
 	saved  *edition
 	closed bool
 

@@ -30,7 +30,7 @@ func TestARemovedSignerIsNamedOnlyOnceItHasJoinedAgain(t *testing.T) {
 func TestTheJoinTokenOfARepeatedInitIsEndedOnlyByALaterRemoval(t *testing.T) {
 	authority, dir := newAuthority(t)
 	dataDir := t.TempDir()
-	restart := func() *Warden { return openSigner(t, dir, dataDir, &testClock{agreed: true}) }
+	restart := func() *Manager { return openSigner(t, dir, dataDir, &testClock{agreed: true}) }
 	removal := func(id string) access.Keyring {
 		return access.Keyring{Removals: []access.Removal{{Name: "east-1/b", ID: id}}}
 	}

@@ -33,7 +33,7 @@ type hearing struct {
 }
 
 // learn returns what was news. The next round saves what this one could not.
-func (w *Warden) learn(k access.Keyring) access.Keyring {
+func (w *Manager) learn(k access.Keyring) access.Keyring {
 	news, err := w.ring.learn(k)
 	if err != nil && !news.Empty() {
 		w.cfg.Logger.Warn("cannot save the keyring", "error", err)
@@ -42,7 +42,7 @@ func (w *Warden) learn(k access.Keyring) access.Keyring {
 }
 
 // hear answers MethodTell.
-func (w *Warden) hear(ctx context.Context, t telling) (h hearing, err error) {
+func (w *Manager) hear(ctx context.Context, t telling) (h hearing, err error) {
 	if !t.News.Empty() {
 		_, err = w.ring.learn(t.News)
 	}
@@ -56,22 +56,22 @@ func (w *Warden) hear(ctx context.Context, t telling) (h hearing, err error) {
 	return h, err
 }
 
-func (w *Warden) tell(ctx context.Context, addr string, t telling) (h hearing, err error) {
+func (w *Manager) tell(ctx context.Context, addr string, t telling) (h hearing, err error) {
 	patience := gossip.Patience
 	if t.Relay {
 		patience *= 2
 	}
-	papers := w.papers.Load()
+	creds := w.creds.Load()
 	err = w.caller.Call(ctx, patience, addr, MethodTell.Name, t, &h)
 	w.reportedTime.add(h.Now)
 	if e, ok := errors.AsType[*adminapi.Error](err); ok && e.Code == adminapi.CodeRemoved {
-		w.rebuffed.Store(papers)
+		w.rebuffed.Store(creds)
 	}
 	return h, err
 }
 
 // swap leaves both nodes with all that either knew, and returns what was news here.
-func (w *Warden) swap(ctx context.Context, addr string) (news access.Keyring, err error) {
+func (w *Manager) swap(ctx context.Context, addr string) (news access.Keyring, err error) {
 	h, err := w.tell(ctx, addr, telling{Digest: w.ring.get().Sum})
 	if err != nil {
 		return news, err
@@ -89,7 +89,7 @@ func (w *Warden) swap(ctx context.Context, addr string) (news access.Keyring, er
 
 // catchUp lets tokens in once one node has said what was revoked while this one was
 // down. If none answers, the node goes by its disk.
-func (w *Warden) catchUp(ctx context.Context) {
+func (w *Manager) catchUp(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, gossip.Patience)
 	defer cancel()
 	done := sync.OnceFunc(func() { close(w.caughtUp) })
@@ -106,7 +106,7 @@ func (w *Warden) catchUp(ctx context.Context) {
 }
 
 // gossip is one round. It mends what an announcement missed, and ends expired grants.
-func (w *Warden) gossip(ctx context.Context) error {
+func (w *Manager) gossip(ctx context.Context) error {
 	w.learn(w.removals())
 	circle := w.fleet.Circle()
 	abroad := circle.Abroad()
@@ -120,7 +120,7 @@ func (w *Warden) gossip(ctx context.Context) error {
 	return nil
 }
 
-func (w *Warden) removals() access.Keyring {
+func (w *Manager) removals() access.Keyring {
 	if !w.SpeaksTLS() {
 		return access.Keyring{}
 	}
@@ -128,7 +128,7 @@ func (w *Warden) removals() access.Keyring {
 }
 
 // ShutOut tells the fleet of the nodes that this node's cell has removed.
-func (w *Warden) ShutOut(ctx context.Context) {
+func (w *Manager) ShutOut(ctx context.Context) {
 	if removals := w.removals(); !removals.Empty() {
 		w.learn(removals)
 		w.announce(ctx, removals)
@@ -136,7 +136,7 @@ func (w *Warden) ShutOut(ctx context.Context) {
 }
 
 // announce tells every node, through one of each cell, and names those that it could not.
-func (w *Warden) announce(ctx context.Context, news access.Keyring) []string {
+func (w *Manager) announce(ctx context.Context, news access.Keyring) []string {
 	ctx = context.WithoutCancel(ctx) // The caller's own token may be the news.
 	circle := w.fleet.Circle()
 	cells := map[string][]string{}
@@ -153,7 +153,7 @@ func (w *Warden) announce(ctx context.Context, news access.Keyring) []string {
 	return append([]string{}, slices.Concat(unreached...)...)
 }
 
-func (w *Warden) tellAll(ctx context.Context, addrs []string, news access.Keyring) (reached, missed []string) {
+func (w *Manager) tellAll(ctx context.Context, addrs []string, news access.Keyring) (reached, missed []string) {
 	ctx, cancel := context.WithTimeout(ctx, gossip.Patience)
 	defer cancel()
 	return gossip.Each(addrs, func(addr string) error {
@@ -162,7 +162,7 @@ func (w *Warden) tellAll(ctx context.Context, addrs []string, news access.Keyrin
 	})
 }
 
-func (w *Warden) tellCell(ctx context.Context, news access.Keyring) (unreached []string) {
+func (w *Manager) tellCell(ctx context.Context, news access.Keyring) (unreached []string) {
 	circle := w.fleet.Circle()
 	_, missed := w.tellAll(ctx, circle.Cell, news)
 	for _, addr := range missed {
@@ -172,7 +172,7 @@ func (w *Warden) tellCell(ctx context.Context, news access.Keyring) (unreached [
 }
 
 // tellAbroad first finds a node that answers, so that it waits for the dead only once.
-func (w *Warden) tellAbroad(ctx context.Context, name string, addrs []string, news access.Keyring) (unreached []string) {
+func (w *Manager) tellAbroad(ctx context.Context, name string, addrs []string, news access.Keyring) (unreached []string) {
 	if reached, _ := w.tellAll(ctx, addrs, news); len(reached) > 0 {
 		if h, err := w.tell(ctx, reached[0], telling{News: news, Relay: true}); err == nil {
 			return h.Unreached

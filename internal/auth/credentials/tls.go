@@ -20,7 +20,7 @@ const asNode = "node.cellstone.invalid"
 var ErrRemoved = errors.New("that node was removed from the fleet")
 
 // Accept shakes hands with a client or a node. It returns the caller's grant if that is a node.
-func (w *Warden) Accept(ctx context.Context, raw net.Conn) (net.Conn, *access.Grant, error) {
+func (w *Manager) Accept(ctx context.Context, raw net.Conn) (net.Conn, *access.Grant, error) {
 	conn, err := wire.Accept(ctx, raw, &tls.Config{GetConfigForClient: w.serverConfig})
 	if err != nil {
 		return nil, nil, err
@@ -35,7 +35,7 @@ func (w *Warden) Accept(ctx context.Context, raw net.Conn) (net.Conn, *access.Gr
 
 // Identify checks whoever made a request: by the token if there is one, and otherwise
 // by the grant that Accept gave. A removed node is told so, and can then stop.
-func (w *Warden) Identify(node *access.Grant, token string) (access.Grant, error) {
+func (w *Manager) Identify(node *access.Grant, token string) (access.Grant, error) {
 	switch {
 	case node == nil || token != "":
 		return w.Check(token)
@@ -45,18 +45,18 @@ func (w *Warden) Identify(node *access.Grant, token string) (access.Grant, error
 	return *node, nil
 }
 
-// Listener returns a listener for a door with a port of its own. It speaks TLS if the node does.
-func (w *Warden) Listener(l net.Listener) net.Listener {
+// Listener returns a listener for a listener with a port of its own. It speaks TLS if the node does.
+func (w *Manager) Listener(l net.Listener) net.Listener {
 	if !w.SpeaksTLS() {
 		return l
 	}
 	return tls.NewListener(l, &tls.Config{GetConfigForClient: w.serverConfig})
 }
 
-func (w *Warden) serverConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	papers := w.papers.Load()
+func (w *Manager) serverConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	creds := w.creds.Load()
 	config := &tls.Config{
-		Certificates: []tls.Certificate{papers.TLS}, Time: w.cfg.Now,
+		Certificates: []tls.Certificate{creds.TLS}, Time: w.cfg.Now,
 		MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 	if slices.Contains(hello.SupportedProtos, "h2") { // Which gRPC insists on hearing.
@@ -71,10 +71,10 @@ func (w *Warden) serverConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 // mutualDial returns a dial whose connections end if the other node is removed.
-func (w *Warden) mutualDial() wire.DialFunc {
-	config := w.papers.Load().Pin().Config()
+func (w *Manager) mutualDial() wire.DialFunc {
+	config := w.creds.Load().Pin().Config()
 	config.ServerName = asNode
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &w.papers.Load().TLS, nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &w.creds.Load().TLS, nil }
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		if err := w.verifyCallee(s.PeerCertificates); err != nil || w.ring.upholds(basisOf(s)) {
 			return err

@@ -16,8 +16,8 @@ const maxTokens = 10_000
 
 var errTooMany = adminapi.Errorf(adminapi.Refused, "too_many_tokens", "the fleet has had %d tokens, which is the limit", maxTokens)
 
-// Handle adds the warden's methods to mux. The caller checks who may call them.
-func (w *Warden) Handle(mux *http.ServeMux) {
+// Handle adds the credential manager's methods to mux. The caller checks who may call them.
+func (w *Manager) Handle(mux *http.ServeMux) {
 	adminapi.Handle(mux,
 		adminapi.MethodCreateToken.Serve(w.createToken),
 		adminapi.MethodRevokeToken.Serve(w.revokeToken),
@@ -29,7 +29,7 @@ func (w *Warden) Handle(mux *http.ServeMux) {
 	)
 }
 
-func (w *Warden) createToken(ctx context.Context, req adminapi.TokenRequest) (adminapi.TokenChange, error) {
+func (w *Manager) createToken(ctx context.Context, req adminapi.TokenRequest) (adminapi.TokenChange, error) {
 	r, err := w.register(req)
 	if err != nil {
 		return adminapi.TokenChange{}, err
@@ -41,7 +41,7 @@ func (w *Warden) createToken(ctx context.Context, req adminapi.TokenRequest) (ad
 	return change, nil
 }
 
-func (w *Warden) register(req adminapi.TokenRequest) (r access.Record, err error) {
+func (w *Manager) register(req adminapi.TokenRequest) (r access.Record, err error) {
 	w.changing.Lock()
 	defer w.changing.Unlock()
 	w.learn(w.removals())
@@ -62,7 +62,7 @@ func (w *Warden) register(req adminapi.TokenRequest) (r access.Record, err error
 	return r, nil
 }
 
-func (w *Warden) recordFor(req adminapi.TokenRequest) (r access.Record, err error) {
+func (w *Manager) recordFor(req adminapi.TokenRequest) (r access.Record, err error) {
 	r = access.Record{Hash: req.Hash, Name: req.Name, Created: w.cfg.Now().UTC(), Removals: len(w.ring.get().Removals)}
 	if req.TTL != 0 {
 		r.Expires = r.Created.Add(req.TTL)
@@ -73,13 +73,13 @@ func (w *Warden) recordFor(req adminapi.TokenRequest) (r access.Record, err erro
 	return r, r.Validate()
 }
 
-func (w *Warden) valid() []access.Record {
+func (w *Manager) valid() []access.Record {
 	ring, now := w.ring.get(), w.cfg.Now()
 	return slices.DeleteFunc(slices.Clone(ring.Tokens), func(r access.Record) bool { return ring.StateOf(r, now) != access.Valid })
 }
 
 // revokeToken revokes all that have the name: two nodes that were out of touch may each have made one.
-func (w *Warden) revokeToken(ctx context.Context, req adminapi.TokenName) (adminapi.TokenChange, error) {
+func (w *Manager) revokeToken(ctx context.Context, req adminapi.TokenName) (adminapi.TokenChange, error) {
 	named := func(r access.Record) bool { return r.Name == req.Name || r.ID() == req.Name }
 	var news access.Keyring
 	for _, r := range w.byAge() {
@@ -103,7 +103,7 @@ func (w *Warden) revokeToken(ctx context.Context, req adminapi.TokenName) (admin
 }
 
 // revokeTasks ends the tokens that a job's tasks have been given so far.
-func (w *Warden) revokeTasks(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
+func (w *Manager) revokeTasks(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
 	switch {
 	case !w.SpeaksTLS():
 		return change, adminapi.Errorf(adminapi.Invalid, "no_tls", "without TLS, the tokens of tasks end only when --node-secret is changed")
@@ -117,7 +117,7 @@ func (w *Warden) revokeTasks(ctx context.Context, req adminapi.TokenName) (chang
 }
 
 // revokeNode shuts out a node that no cell can remove: its own is lost, or it never joined one.
-func (w *Warden) revokeNode(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
+func (w *Manager) revokeNode(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
 	switch {
 	case !w.SpeaksTLS():
 		return change, errNoTLS
@@ -132,7 +132,7 @@ func (w *Warden) revokeNode(ctx context.Context, req adminapi.TokenName) (change
 
 var errNodeName = adminapi.Errorf(adminapi.Invalid, "bad_request", "a node is named as CELL/NODE, in at most 128 bytes and with no spaces")
 
-func (w *Warden) listTokens(context.Context, adminapi.None) ([]adminapi.Token, error) {
+func (w *Manager) listTokens(context.Context, adminapi.None) ([]adminapi.Token, error) {
 	tokens := []adminapi.Token{}
 	for _, r := range w.byAge() {
 		tokens = append(tokens, w.describe(r))
@@ -140,11 +140,11 @@ func (w *Warden) listTokens(context.Context, adminapi.None) ([]adminapi.Token, e
 	return tokens, nil
 }
 
-func (w *Warden) byAge() []access.Record {
+func (w *Manager) byAge() []access.Record {
 	return slices.SortedStableFunc(slices.Values(w.ring.get().Tokens), func(a, b access.Record) int { return a.Created.Compare(b.Created) })
 }
 
-func (w *Warden) describe(r access.Record) adminapi.Token {
+func (w *Manager) describe(r access.Record) adminapi.Token {
 	t := adminapi.Token{ID: r.ID(), Name: r.Name, Created: r.Created, Expires: r.Expires, State: string(w.ring.get().StateOf(r, w.cfg.Now()))}
 	for _, role := range r.Roles {
 		t.Roles = append(t.Roles, string(role))

@@ -25,7 +25,7 @@ type noPeers struct{}
 func (noPeers) Circle() gossip.Circle      { return gossip.Circle{} }
 func (noPeers) Removals() []access.Removal { return nil }
 
-func openLoneSigner(t *testing.T) (*Warden, *ca.Authority) {
+func openLoneSigner(t *testing.T) (*Manager, *ca.Authority) {
 	authority, dir := newAuthority(t)
 	w := openSigner(t, dir, t.TempDir(), &testClock{agreed: true})
 	w.fleet = noPeers{}
@@ -49,7 +49,7 @@ func TestTokensThatExpiredLongAgoDoNotKeepNodesFromJoining(t *testing.T) {
 	}
 }
 
-// claimsAt describes a lease that a scheduler granted at some time, as engine.Docket.epochAfter numbers it.
+// claimsAt describes a lease that a scheduler granted at some time, as engine.Shard.epochAfter numbers it.
 func claimsAt(granted time.Time) fence.Claims {
 	epoch := job.LeaseEpoch(1<<38 + granted.Sub(time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC))/(10*time.Millisecond))
 	return fence.Claims{
@@ -61,7 +61,7 @@ func claimsAt(granted time.Time) fence.Claims {
 func TestAnExpiredCertificateSignsNoTokenForALaterLease(t *testing.T) {
 	w, authority := openLoneSigner(t)
 	issued := time.Now().Add(-year)
-	old := signedPapers(t, authority, issued, usualLifetime)
+	old := signedCredentials(t, authority, issued, usualLifetime)
 	if _, err := w.Check(old.Endorse(claimsAt(issued.Add(time.Hour)).Encode() + ".0")); err != nil {
 		t.Errorf("a task that has run for a year has lost its token: %v", err)
 	}
@@ -74,7 +74,7 @@ func TestAnExpiredCertificateSignsNoTokenForALaterLease(t *testing.T) {
 func TestATaskKeepsItsTokenThoughItsCellsClocksWereOnceAhead(t *testing.T) {
 	w, authority := openLoneSigner(t)
 	issued := time.Now().Add(-2 * usualLifetime)
-	old := signedPapers(t, authority, issued, usualLifetime)
+	old := signedCredentials(t, authority, issued, usualLifetime)
 	claims := claimsAt(issued.Add(year))
 	claims.Granted = job.GrantTime(issued.Add(time.Hour).UnixMicro())
 	if _, err := w.Check(old.Endorse(claims.Encode() + ".0")); err != nil {
@@ -91,7 +91,7 @@ func TestATaskKeepsItsTokenThoughItsCellsClocksWereOnceAhead(t *testing.T) {
 func TestAnExpiredCertificateSignsNoNewTokenForAnOldLease(t *testing.T) {
 	w, authority := openLoneSigner(t)
 	issued := time.Now().Add(-year)
-	old := signedPapers(t, authority, issued, usualLifetime)
+	old := signedCredentials(t, authority, issued, usualLifetime)
 	board, checkIn := schedulerAt(t, issued.Add(time.Hour))
 	order := checkIn().Orders[0]
 	claims := fence.Claims{Holder: fence.Holder{Cell: "east-1", Task: order.Task, Epoch: order.Epoch}}
@@ -132,23 +132,23 @@ func TestAnExpiredCertificateSignsNoNewTokenForAnOldLease(t *testing.T) {
 func schedulerAt(t *testing.T, date time.Time) (*engine.Board, func(...job.Report) job.Orders) {
 	board := engine.New("east-1", "east", nil, 0).At(0, kv.TimestampOf(date))
 	board.SetNodes(&cell.Map{Nodes: []cell.Node{{ID: 1, Name: "b1", Domain: "a", Pool: cell.PoolBatch}}})
-	docket, err := board.Open(1, 0, 0, nil)
+	jobShard, err := board.Open(1, 0, 0, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	checkIn := func(reports ...job.Report) job.Orders {
 		fitness := job.Fitness{Capacity: job.Resources{CPU: 8 * job.Core, Memory: 8 << 30}}
 		visit := board.CheckIn(job.CheckIn{Node: "b1", Fitness: fitness, Reports: reports})
-		_, through := docket.Changes()
-		docket.Saved(through)
-		docket.Confirm(0)
+		_, through := jobShard.Changes()
+		jobShard.Saved(through)
+		jobShard.Confirm(0)
 		board.Confirm(0)
 		return board.Orders(visit)
 	}
 	spec := job.Defaults()
 	spec.Name = "shop"
 	spec.Command = job.Command{"true"}
-	if _, err := docket.Submit(adminapi.SubmitRequest{Spec: spec}); err != nil {
+	if _, err := jobShard.Submit(adminapi.SubmitRequest{Spec: spec}); err != nil {
 		t.Fatal(err)
 	}
 	checkIn()
@@ -159,7 +159,7 @@ func schedulerAt(t *testing.T, date time.Time) (*engine.Board, func(...job.Repor
 // A node keeps a forwarder for each spelling, and has 256 for all tasks together.
 func TestATasksTokenHasOneSpelling(t *testing.T) {
 	w, _ := openLoneSigner(t)
-	pin, accepted := w.papers.Load().Pin(), 0
+	pin, accepted := w.creds.Load().Pin(), 0
 	for range 20 {
 		token := strings.TrimSuffix(w.TaskToken(claimsAt(time.Now())), pin.Seal(""))
 		for i := range 50 {
@@ -211,7 +211,7 @@ func TestARemovedNodeSaysHowToReturnWithItsData(t *testing.T) {
 	w, _ := openLoneSigner(t)
 	w.informed.Store(true)
 	w.learn(access.Keyring{Removals: []access.Removal{{Name: w.cfg.Node, ID: "1"}}})
-	if err := w.renew(t.Context()); err == nil || !strings.Contains(err.Error(), "delete only "+w.papersPath()) {
+	if err := w.renew(t.Context()); err == nil || !strings.Contains(err.Error(), "delete only "+w.credentialsPath()) {
 		t.Errorf("the node says: %v", err)
 	}
 }

@@ -79,7 +79,7 @@ func (v *view) isHome(name string) bool {
 }
 
 func (v *view) lose(name string, cells ...string) adminapi.Forecast {
-	f := adminapi.Forecast{Lost: name, Heirs: []adminapi.Heir{}, Pools: map[string]adminapi.PoolLoad{}}
+	f := adminapi.Forecast{Lost: name, NewHomes: []adminapi.NewHome{}, Pools: map[string]adminapi.PoolLoad{}}
 	v.landRequests(&f, cells)
 	v.landTheRest(&f, cells)
 	f.Room, f.Why = judge(&f)
@@ -101,11 +101,11 @@ func (v *view) landRequests(f *adminapi.Forecast, lost []string) {
 	}
 	f.RequestsPerS = int(all)
 	for _, name := range slices.Sorted(maps.Keys(spans)) {
-		f.Heirs = append(f.Heirs, heir(adminapi.Heir{Cell: name, Spans: spans[name], Adopts: int(adopts[name])}, v.loads[name]))
+		f.NewHomes = append(f.NewHomes, newHome(adminapi.NewHome{Cell: name, Spans: spans[name], Adopts: int(adopts[name])}, v.loads[name]))
 	}
 }
 
-func heir(h adminapi.Heir, load *adminapi.Load) adminapi.Heir {
+func newHome(h adminapi.NewHome, load *adminapi.Load) adminapi.NewHome {
 	if h.Room = adminapi.Unproven; load == nil {
 		return h
 	}
@@ -143,7 +143,7 @@ func judge(f *adminapi.Forecast) (adminapi.Room, string) {
 	if f.Stranded > 0 {
 		return adminapi.NoRoom, fmt.Sprintf("%d of its spans would have no standby to promote", f.Stranded)
 	}
-	if h, ok := worstHeir(f, adminapi.NoRoom); ok {
+	if h, ok := worstNewHome(f, adminapi.NoRoom); ok {
 		return adminapi.NoRoom, fmt.Sprintf("%s would be asked for %d requests/s, and has had to refuse some", h.Cell, h.Own+h.Adopts)
 	}
 	for _, pool := range slices.Sorted(maps.Keys(f.Pools)) {
@@ -154,16 +154,18 @@ func judge(f *adminapi.Forecast) (adminapi.Room, string) {
 	if f.Bytes > f.FreeBytes {
 		return adminapi.NoRoom, "the disks that are left could not hold new standbys"
 	}
-	if h, ok := worstHeir(f, adminapi.Unproven); ok {
+	if h, ok := worstNewHome(f, adminapi.Unproven); ok {
 		return adminapi.Unproven, fmt.Sprintf("%s would be asked for %d requests/s, and is known to be good for %d", h.Cell, h.Own+h.Adopts, h.Capacity)
 	}
 	return adminapi.Fits, ""
 }
 
-func worstHeir(f *adminapi.Forecast, among adminapi.Room) (_ adminapi.Heir, found bool) {
-	heirs := slices.DeleteFunc(slices.Clone(f.Heirs), func(h adminapi.Heir) bool { return h.Room != among })
-	if len(heirs) == 0 {
-		return adminapi.Heir{}, false
+func worstNewHome(f *adminapi.Forecast, among adminapi.Room) (_ adminapi.NewHome, found bool) {
+	newHomes := slices.DeleteFunc(slices.Clone(f.NewHomes), func(h adminapi.NewHome) bool { return h.Room != among })
+	if len(newHomes) == 0 {
+		return adminapi.NewHome{}, false
 	}
-	return slices.MaxFunc(heirs, func(a, b adminapi.Heir) int { return cmp.Compare(a.Own+a.Adopts-a.Capacity, b.Own+b.Adopts-b.Capacity) }), true
+	return slices.MaxFunc(newHomes, func(a, b adminapi.NewHome) int {
+		return cmp.Compare(a.Own+a.Adopts-a.Capacity, b.Own+b.Adopts-b.Capacity)
+	}), true
 }

@@ -1,7 +1,7 @@
 // Package capacity says how much more a cell could take, and whether there would be
 // room for the load of a cell or a region that was lost.
 //
-// Each node has a Gauge, each cell's steward an Estimate, and whoever puts a status
+// Each node has a Gauge, each cell's controller an Estimate, and whoever puts a status
 // together calls Forecast. It is all advice: nothing is decided from it, and none
 // of it is stored.
 package capacity
@@ -22,14 +22,14 @@ const Window = 2 * time.Second
 // A Gauge measures one node. The zero value is ready.
 type Gauge struct {
 	opened   time.Duration
-	commands map[tenure]uint64
+	commands map[leadership]uint64
 	refused  uint64
 	failed   uint64
 	last     cell.Use
 	timed    stats.Histogram
 }
 
-type tenure struct {
+type leadership struct {
 	id   cell.RangeID
 	term uint64
 }
@@ -42,11 +42,11 @@ func (g *Gauge) Last() cell.Use { return g.last }
 
 // Read closes a window, in which the node was some share busy. An idle node reads
 // the same each time, so that it has nothing to report.
-func (g *Gauge) Read(now time.Duration, survey *cell.Survey, timed stats.Histogram, failed uint64, busy float64, freeBytes uint64) {
-	use, commands, served := cell.Use{FreeBytes: roughly(freeBytes)}, map[tenure]uint64{}, uint64(0)
+func (g *Gauge) Read(now time.Duration, statusReport *cell.StatusReport, timed stats.Histogram, failed uint64, busy float64, freeBytes uint64) {
+	use, commands, served := cell.Use{FreeBytes: roughly(freeBytes)}, map[leadership]uint64{}, uint64(0)
 	byTable := map[keyspace.TableID]uint64{}
-	for _, r := range survey.Replicas {
-		t := tenure{r.Range.ID, r.Term}
+	for _, r := range statusReport.Replicas {
+		t := leadership{r.Range.ID, r.Term}
 		if commands[t] = r.Commands; r.Commands > g.commands[t] && r.Range.Bounds.Table != cell.GroupTable {
 			byTable[r.Range.Bounds.Table] += r.Commands - g.commands[t]
 			served += r.Commands - g.commands[t]
@@ -59,13 +59,13 @@ func (g *Gauge) Read(now time.Duration, survey *cell.Survey, timed stats.Histogr
 			use.Requests[table] = perSecond(n)
 		}
 	}
-	use.Refusing = survey.Counters.Refused-g.refused > served/100
+	use.Refusing = statusReport.Counters.Refused-g.refused > served/100
 	use.Latency = timed.Since(g.timed)
-	use.AnsweredPerS, use.RefusedPerS = perSecond(use.Latency.Count()), perSecond(survey.Counters.Refused-g.refused)
+	use.AnsweredPerS, use.RefusedPerS = perSecond(use.Latency.Count()), perSecond(statusReport.Counters.Refused-g.refused)
 	if failed > g.failed {
 		use.FailedPerS = max(perSecond(failed-g.failed), 1)
 	}
-	*g = Gauge{now, commands, survey.Counters.Refused, failed, use, timed}
+	*g = Gauge{now, commands, statusReport.Counters.Refused, failed, use, timed}
 }
 
 // roughly rounds down, by at most a sixteenth.

@@ -19,8 +19,8 @@ import (
 func TestAGaugeFollowsLeadersAndIsStillWhenIdle(t *testing.T) {
 	var g Gauge
 	read := func(at time.Duration, term, commands, refused, free uint64) cell.Use {
-		led := cell.ReplicaSurvey{Range: cell.Range{ID: 2, Bounds: keyspace.Whole(7)}, Term: term, Commands: commands}
-		g.Read(at*Window, &cell.Survey{Replicas: []cell.ReplicaSurvey{led}, Counters: cell.Counters{Refused: refused}}, stats.Histogram{}, 0, 0.01*float64(at), free)
+		led := cell.ReplicaStatusReport{Range: cell.Range{ID: 2, Bounds: keyspace.Whole(7)}, Term: term, Commands: commands}
+		g.Read(at*Window, &cell.StatusReport{Replicas: []cell.ReplicaStatusReport{led}, Counters: cell.Counters{Refused: refused}}, stats.Histogram{}, 0, 0.01*float64(at), free)
 		return g.Last()
 	}
 	read(1, 1, 1000, 0, 0)
@@ -37,9 +37,9 @@ func TestAGaugeFollowsLeadersAndIsStillWhenIdle(t *testing.T) {
 
 func TestACellsLatencyIsThatOfAllItsNodesInTheLastWindow(t *testing.T) {
 	var quick, slow Gauge
-	quick.Read(Window, new(cell.Survey), stats.Histogram{19: 1000}, 0, 0, 0)
-	quick.Read(2*Window, &cell.Survey{Counters: cell.Counters{Refused: 60}}, stats.Histogram{3: 98, 19: 1000}, 0, 0, 0)
-	slow.Read(Window, new(cell.Survey), stats.Histogram{12: 2}, 0, 0, 0)
+	quick.Read(Window, new(cell.StatusReport), stats.Histogram{19: 1000}, 0, 0, 0)
+	quick.Read(2*Window, &cell.StatusReport{Counters: cell.Counters{Refused: 60}}, stats.Histogram{3: 98, 19: 1000}, 0, 0, 0)
+	slow.Read(Window, new(cell.StatusReport), stats.Histogram{12: 2}, 0, 0, 0)
 	load := new(Estimate).Load([]cell.Use{quick.Last(), slow.Last()})
 	if load.P50Ms < 1 || load.P50Ms > 2 || load.P99Ms != 75 || load.RefusedPerS != 30 || load.AnsweredPerS != 50 {
 		t.Errorf("got %+v", load)
@@ -105,11 +105,11 @@ func TestForecasts(t *testing.T) {
 			east1 + "yes", east + "unproven west-1 would be asked for 1200 requests/s, and is known to be good for 1000"},
 		"a limit is known": {func(_ *fleet.Map, c []adminapi.CellStatus) { c[3].Load.Reached = true },
 			east1 + "yes", east + "no west-2 would be asked for 1200 requests/s, and has had to refuse some"},
-		"an heir is refusing": {func(_ *fleet.Map, c []adminapi.CellStatus) { c[2].Load.Refusing = true },
+		"a new home is refusing": {func(_ *fleet.Map, c []adminapi.CellStatus) { c[2].Load.Refusing = true },
 			east1 + "no west-1 would be asked for 900", east + "no west-1"},
 		"the lost cell is silent": {func(_ *fleet.Map, c []adminapi.CellStatus) { c[0].Silent, c[1].Load.Copies[7] = true, 1200 },
 			"east-1 inferred 800 west-1+400 west-2+400 yes", "east inferred 2000"},
-		"an heir is silent": {func(_ *fleet.Map, c []adminapi.CellStatus) { c[2].Silent = true },
+		"a new home is silent": {func(_ *fleet.Map, c []adminapi.CellStatus) { c[2].Silent = true },
 			east1 + "unproven west-1", east + "no some tasks of the pool batch"},
 		"a standby is a neighbor": {func(m *fleet.Map, _ []adminapi.CellStatus) { m.Spans[0].Standby.Cell = "east-2" },
 			"east-1 600 east-2+300 west-2+300 yes", "east 1200 west-1+300 west-2+600 no 1 of its spans"},
@@ -131,7 +131,7 @@ func summary(f adminapi.Forecast) string {
 		text += " inferred"
 	}
 	text += fmt.Sprint(" ", f.RequestsPerS)
-	for _, h := range f.Heirs {
+	for _, h := range f.NewHomes {
 		text += fmt.Sprintf(" %s+%d", h.Cell, h.Adopts)
 	}
 	return fmt.Sprint(text, " ", f.Room, " ", f.Why)

@@ -35,11 +35,11 @@ func (s *inspection) checkCheckpoints(n cell.Node) {
 	if report == nil {
 		return
 	}
-	for _, id := range report.Survey.NoRoomToCheckpoint {
+	for _, id := range report.StatusReport.NoRoomToCheckpoint {
 		s.problems.add(codeNoRoomToKeep, id, []string{n.Name},
 			"range %d cannot replace its replica on %s, whose disk has no room for a checkpoint of it; free some space there", id, n.Name)
 	}
-	if kept := len(report.Survey.Checkpoints); kept > 0 {
+	if kept := len(report.StatusReport.Checkpoints); kept > 0 {
 		s.problems.note(codeCheckpointKept, 0, nil,
 			"%s keeps %s of replicas that were given up, which may have writes that the cell lacks; list those with `cellstone node salvage %[1]s`",
 			n.Name, counted(kept, "checkpoint"))
@@ -50,7 +50,7 @@ func (s *inspection) checkCheckpoints(n cell.Node) {
 // it is stopped for. Another range may have lost its other disks, and still be waiting for an operator.
 func (c *Core) copiesToSave(now time.Time, r *Report, givenUp cell.RangeID) []cell.RangeID {
 	ids := []cell.RangeID{givenUp}
-	for own := range copiesIn(&r.Survey) {
+	for own := range copiesIn(&r.StatusReport) {
 		if own.Range.ID != givenUp && !c.isSuperseded(now, r.Node, own) {
 			ids = append(ids, own.Range.ID)
 		}
@@ -59,13 +59,13 @@ func (c *Core) copiesToSave(now time.Time, r *Report, givenUp cell.RangeID) []ce
 }
 
 // isSuperseded reports whether another node has the writes of a node's copy, because it leads the same keys in the same history.
-func (c *Core) isSuperseded(now time.Time, node cell.NodeID, own *cell.ReplicaSurvey) bool {
+func (c *Core) isSuperseded(now time.Time, node cell.NodeID, own *cell.ReplicaStatusReport) bool {
 	w := c.ranges.byID[own.Range.ID]
 	if w == nil {
 		return false
 	}
 	leader := c.reports[c.ranges.leaderOf(now, w)]
-	return leader != nil && leader.Node != node && slices.ContainsFunc(leader.Survey.Replicas, func(s cell.ReplicaSurvey) bool {
+	return leader != nil && leader.Node != node && slices.ContainsFunc(leader.StatusReport.Replicas, func(s cell.ReplicaStatusReport) bool {
 		return s.Range.ID == own.Range.ID && s.Range.Bounds == own.Range.Bounds && s.Range.Generation >= own.Range.Generation &&
 			cell.TrustEpochOf(s.Term) == own.AppliedEpoch
 	})
@@ -77,13 +77,13 @@ func (c *Core) checkNothingIsKept(now time.Time, n cell.Node) error {
 	if r == nil || !c.health.of(now, n.ID).Live() {
 		return nil
 	}
-	if kept := len(r.Survey.Checkpoints); kept > 0 {
+	if kept := len(r.StatusReport.Checkpoints); kept > 0 {
 		return adminapi.Errorf(adminapi.Refused, "node_has_checkpoints", "%s keeps %s; run `cellstone node salvage %[1]s --forget` first",
 			n.Name, counted(kept, "checkpoint"))
 	}
-	unsaved := slices.Clone(r.Survey.NoRoomToCheckpoint)
-	for i := range r.Survey.FormerVoters {
-		if own := &r.Survey.FormerVoters[i]; !c.isSuperseded(now, n.ID, own) {
+	unsaved := slices.Clone(r.StatusReport.NoRoomToCheckpoint)
+	for i := range r.StatusReport.FormerVoters {
+		if own := &r.StatusReport.FormerVoters[i]; !c.isSuperseded(now, n.ID, own) {
 			unsaved = append(unsaved, own.Range.ID)
 		}
 	}

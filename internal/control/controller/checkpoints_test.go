@@ -16,7 +16,7 @@ func TestARunningNodeIsNotRemovedWithItsCheckpoints(t *testing.T) {
 	w.must(w.join("d1", cell.PoolBatch))
 	n := w.core.Map().Nodes[3]
 	kept := cell.Checkpoint{ID: "2-a", Range: w.core.Map().Ranges[1].Range}
-	w.core.Report(w.now, controller.Report{Node: n.ID, Boot: 1, Survey: cell.Survey{Checkpoints: []cell.Checkpoint{kept}}})
+	w.core.Report(w.now, controller.Report{Node: n.ID, Boot: 1, StatusReport: cell.StatusReport{Checkpoints: []cell.Checkpoint{kept}}})
 
 	request := adminapi.RemoveRequest{Node: n.Name}
 	if _, err := w.core.Remove(w.now, request); err == nil || !strings.Contains(err.Error(), "node salvage "+n.Name) {

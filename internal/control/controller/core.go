@@ -1,10 +1,10 @@
-// Package controller looks after a cell from whichever node leads the cell group:
+// Package controller looks after a cell from whichever node leads the metadata range:
 // it judges the nodes' health, keeps the map, and gives placement's orders.
 //
 // A Core makes every decision. It is given the time and the nodes' reports, and
-// does no I/O. A Steward is the shell that runs one against the cell group.
+// does no I/O. A Runner is the shell that runs one against the metadata range.
 // Nothing that a Core holds beyond the map needs to outlive it, and it changes
-// the map only by a write that fails if anyone else has, so two stewards at
+// the map only by a write that fails if anyone else has, so two controllers at
 // once do no harm.
 package controller
 
@@ -20,7 +20,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
-// A Core is one steward's mind. Its caller passes on every Report, calls Step at
+// A Core is one controller's mind. Its caller passes on every Report, calls Step at
 // least once in each report interval, and writes each delta that a method
 // returns before asking for another. It calls Commit if the write succeeded,
 // carries on if the write surely failed, and otherwise starts a new Core.
@@ -33,7 +33,7 @@ type Core struct {
 	planner  *placement.Planner
 	capacity capacity.Estimate
 
-	reports map[cell.NodeID]*Report // The latest that has a survey.
+	reports map[cell.NodeID]*Report // The latest that has a status report.
 	plan    placement.Plan
 	orders  map[cell.NodeID][]cell.Order
 	deltas  map[uint64]*cell.Delta // To the present version, by the version that they start from.
@@ -49,7 +49,7 @@ type Core struct {
 	lastCommit time.Time
 }
 
-// NewCore returns the Core of a steward that has just read the map.
+// NewCore returns the Core of a controller that has just read the map.
 func NewCore(now time.Time, m *cell.Map, policy placement.Policy, log *slog.Logger) *Core {
 	policy = policy.WithDefaults()
 	return &Core{
@@ -101,8 +101,8 @@ func (c *Core) Step(now time.Time) *cell.Delta {
 	return c.firstTable(now, view)
 }
 
-// A split's range ID is committed before it is ordered, or a later steward
-// could give it out again. Those that a steward leaves unused are skipped.
+// A split's range ID is committed before it is ordered, or a later controller
+// could give it out again. Those that a controller leaves unused are skipped.
 const idsPerGrant = 16
 
 // Commit tells the Core that a delta has been written.
@@ -136,12 +136,12 @@ func (c *Core) view(now time.Time) placement.View {
 		resting := c.m.Ledger.Maintenance.Covers(n, c.date(now))
 		node := placement.Node{Node: n, Health: c.health.of(now, n.ID), Resting: resting}
 		if r := c.reports[n.ID]; r != nil && node.Health.Live() {
-			node.Resting = resting || r.Leaving || r.Survey.Unfit
-			node.DiskFull = r.Survey.DiskFull
-			node.Room = r.Survey.Use.Room()
-			node.NoRoomFor = slices.Concat(r.Survey.NoRoomFor, c.partsInTheWay(&r.Survey), c.formerVotersInTheWay(&r.Survey))
-			node.WrongClock = r.Survey.WrongClock
-			node.Sick = r.Survey.Sick != ""
+			node.Resting = resting || r.Leaving || r.StatusReport.Unfit
+			node.DiskFull = r.StatusReport.DiskFull
+			node.Room = r.StatusReport.Use.Room()
+			node.NoRoomFor = slices.Concat(r.StatusReport.NoRoomFor, c.partsInTheWay(&r.StatusReport), c.formerVotersInTheWay(&r.StatusReport))
+			node.WrongClock = r.StatusReport.WrongClock
+			node.Sick = r.StatusReport.Sick != ""
 		}
 		v.Nodes[i] = node
 	}
@@ -156,7 +156,7 @@ func (c *Core) view(now time.Time) placement.View {
 func (c *Core) cutLinks(now time.Time, rng cell.Range) (cut []placement.Link) {
 	misses := func(node, peer cell.NodeID) bool {
 		r := c.reports[node]
-		return r != nil && slices.Contains(r.Survey.Silent, peer)
+		return r != nil && slices.Contains(r.StatusReport.Silent, peer)
 	}
 	for _, learner := range rng.With(cell.Learner) {
 		for _, voter := range rng.Voters() {
@@ -172,8 +172,8 @@ func (c *Core) cutLinks(now time.Time, rng cell.Range) (cut []placement.Link) {
 // uses has one for each live node that holds replicas.
 func (c *Core) uses(now time.Time) (uses []cell.Use) {
 	for _, n := range c.m.Nodes {
-		if r := c.reports[n.ID]; r != nil && len(r.Survey.Replicas) > 0 && c.health.of(now, n.ID).Live() {
-			uses = append(uses, r.Survey.Use)
+		if r := c.reports[n.ID]; r != nil && len(r.StatusReport.Replicas) > 0 && c.health.of(now, n.ID).Live() {
+			uses = append(uses, r.StatusReport.Use)
 		}
 	}
 	return uses
@@ -183,7 +183,7 @@ func (c *Core) uses(now time.Time) (uses []cell.Use) {
 func (c *Core) failedPerS(now time.Time) (failed int) {
 	for _, n := range c.m.Nodes {
 		if r := c.reports[n.ID]; r != nil && c.health.of(now, n.ID).Live() {
-			failed += r.Survey.Use.FailedPerS
+			failed += r.StatusReport.Use.FailedPerS
 		}
 	}
 	return failed

@@ -28,7 +28,7 @@ func settledWorld(tb testing.TB, nodes, domains int, policy placement.Policy) *w
 	return w
 }
 
-func TestDeposedStewardCannotWrite(t *testing.T) {
+func TestDeposedControllerCannotWrite(t *testing.T) {
 	w := settledWorld(t, 6, 3, placement.Policy{})
 	old := w.core
 	w.model.Range(cell.GroupRange).Term++ // Its node leads again, so only the condition stands in its way.
@@ -40,7 +40,7 @@ func TestDeposedStewardCannotWrite(t *testing.T) {
 	}
 }
 
-func TestPausedStewardWaitsAgain(t *testing.T) {
+func TestPausedControllerWaitsAgain(t *testing.T) {
 	w := settledWorld(t, 10, 5, placement.Policy{})
 	w.now = w.now.Add(10 * time.Minute) // Nobody was heard, because nobody was listening.
 	w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil })
@@ -61,9 +61,9 @@ func TestStatusNamesTheHottestRanges(t *testing.T) {
 
 func TestStatusNamesWhomAReplicaWaitsFor(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
-	survey := w.model.Survey(2)
-	survey.Replicas[1].WaitsFor = []cell.NodeID{3}
-	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, Survey: survey})
+	statusReport := w.model.StatusReport(2)
+	statusReport.Replicas[1].WaitsFor = []cell.NodeID{3}
+	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, StatusReport: statusReport})
 	status := w.status()
 	if len(status.Problems) != 1 || !slices.Equal(status.Problems[0].WaitsFor, []string{"n3"}) || status.Settled || status.Cells[0].CanLose != 0 {
 		t.Fatalf("status is %+v", status)
@@ -88,7 +88,7 @@ func TestLargeCell(t *testing.T) {
 	}
 }
 
-// BenchmarkSecond measures one second of a steward's decisions: a report
+// BenchmarkSecond measures one second of a controller's decisions: a report
 // from every node, and a step. The last cell is uneven, so it plans moves too.
 func BenchmarkSecond(b *testing.B) {
 	for _, size := range []struct{ nodes, ranges int }{{38, 76}, {1500, 49_500}, {1500, 50_000}} {
@@ -120,8 +120,8 @@ func syntheticCell(nodes, ranges int) (*cell.Map, []controller.Report) {
 		r := cell.NewRange(cell.RangeID(i+2), keyspace.Bounds{Table: 1, First: keyspace.Position(i), Last: keyspace.Position(i)}, on)
 		m.Ranges = append(m.Ranges, cell.Placement{Range: r, Started: true, Leader: on[0]})
 		for _, id := range on {
-			survey := &reports[id-1].Survey
-			survey.Replicas = append(survey.Replicas, cell.ReplicaSurvey{Range: r, Leader: on[0], Term: 1})
+			statusReport := &reports[id-1].StatusReport
+			statusReport.Replicas = append(statusReport.Replicas, cell.ReplicaStatusReport{Range: r, Leader: on[0], Term: 1})
 		}
 	}
 	return m, reports
@@ -133,7 +133,7 @@ func TestStatusNamesAWrongClockWithItsOffset(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
 	for i, offset := range []time.Duration{0, -24 * time.Hour, 300 * time.Millisecond} {
-		reports[i].Survey.ClockOffset = offset
+		reports[i].StatusReport.ClockOffset = offset
 		core.Report(now, reports[i])
 	}
 	var got []string
@@ -156,7 +156,7 @@ func TestACellWithAnExpiredCertificateIsNotCalledHealthy(t *testing.T) {
 	m, reports := syntheticCell(3, 3)
 	core := controller.NewCore(epoch, m, placement.Policy{}, slog.New(slog.DiscardHandler))
 	m.Nodes[1].Name = "n2"
-	reports[1].Survey.CertificateExpired = true
+	reports[1].StatusReport.CertificateExpired = true
 	for _, r := range reports {
 		core.Report(epoch, r)
 	}
@@ -187,11 +187,11 @@ func TestMaintenanceIsDatedByTheCellTime(t *testing.T) {
 func TestARangeThatACutDividesHasLostItsMajority(t *testing.T) {
 	m, reports := syntheticCell(5, 4)
 	const dead, cutOff, divided = 2, 3, 2
-	reports[0].Survey.Silent = []cell.NodeID{dead, cutOff}
-	reports[0].Survey.Replicas[0].Leader = 0
-	reports[3].Survey.Silent = []cell.NodeID{dead}
-	reports[3].Survey.Replicas[0].Leader = 4
-	reports[3].Survey.Replicas[0].Term = 2
+	reports[0].StatusReport.Silent = []cell.NodeID{dead, cutOff}
+	reports[0].StatusReport.Replicas[0].Leader = 0
+	reports[3].StatusReport.Silent = []cell.NodeID{dead}
+	reports[3].StatusReport.Replicas[0].Leader = 4
+	reports[3].StatusReport.Replicas[0].Term = 2
 	now := epoch
 	core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
 	for range 10 {
@@ -218,8 +218,8 @@ func TestARangeThatACutDividesHasLostItsMajority(t *testing.T) {
 // elected a leader. Other nodes hear them.
 func TestStatusAdmitsThatARangeItCannotSeeMayBeServing(t *testing.T) {
 	m, reports := syntheticCell(5, 3)
-	reports[0].Survey.Silent = []cell.NodeID{2, 3}
-	reports[0].Survey.Replicas[0].Leader = 0
+	reports[0].StatusReport.Silent = []cell.NodeID{2, 3}
+	reports[0].StatusReport.Replicas[0].Leader = 0
 	now := epoch
 	core := controller.NewCore(now, m, placement.Policy{}, slog.New(slog.DiscardHandler))
 	for range 10 {
@@ -254,11 +254,11 @@ func TestANewControllerDoesNotCallRangesStoppedBeforeItsNodesReport(t *testing.T
 	}
 
 	for _, node := range core.Map().Nodes {
-		survey := w.model.Survey(node.ID)
-		for i := range survey.Replicas {
-			survey.Replicas[i].Leader = 0
+		statusReport := w.model.StatusReport(node.ID)
+		for i := range statusReport.Replicas {
+			statusReport.Replicas[i].Leader = 0
 		}
-		core.Report(w.now, controller.Report{Node: node.ID, Boot: 1, Survey: survey})
+		core.Report(w.now, controller.Report{Node: node.ID, Boot: 1, StatusReport: statusReport})
 	}
 	status = core.Status(w.now, true)
 	if !strings.Contains(status.Verdict, "is not serving") || !slices.ContainsFunc(status.Problems, claimsNoLeader) {

@@ -21,7 +21,7 @@ import (
 
 var replacedCopies = flag.Int("replaced-copies", 50, "how often the copy is replaced in TestANewControllerReadsNoMoreAsCopiesComeAndGo")
 
-// groupRows is the cell group's table, in memory. It counts the bytes that scans return.
+// groupRows is the metadata range's table, in memory. It counts the bytes that scans return.
 type groupRows struct {
 	values  map[string][]byte
 	sorted  []string // Nil after a write.
@@ -80,7 +80,7 @@ func TestANewControllerReadsNoMoreAsCopiesComeAndGo(t *testing.T) {
 	core := controller.NewCore(now, m, placement.Policy{InFleet: true}, slog.New(slog.DiscardHandler))
 	for now = now.Add(time.Second); len(core.Map().Tables) == 0 && now.Unix() < 1_800_000_003; now = now.Add(time.Second) {
 		for _, n := range m.Nodes {
-			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, Survey: groupSurvey(m, n.ID)})
+			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, StatusReport: groupStatusReport(m, n.ID)})
 		}
 	}
 

@@ -10,13 +10,13 @@ import (
 )
 
 // silenceSteps is how many times a node's silence is recorded on its way to
-// DeadAfter. A steward that is new, or was paused, starts from the last record,
+// DeadAfter. A controller that is new, or was paused, starts from the last record,
 // so it listens for at least one step itself, and loses at most one.
 const silenceSteps = 6
 
 // health judges nodes. Two missed reports, or the word of two peers, make a node
 // suspect, which costs it nothing that is hard to give back. It is dead only
-// when neither the steward nor any peer has heard it for DeadAfter.
+// when neither the controller nor any peer has heard it for DeadAfter.
 type health struct {
 	policy placement.Policy
 	pulses map[cell.NodeID]*pulse
@@ -51,7 +51,7 @@ func newHealth(now time.Time, m *cell.Map, policy placement.Policy) *health {
 	for _, n := range m.Nodes {
 		h.welcome(now, n.ID)
 		if m.Version > 1 {
-			h.pulses[n.ID].faltered = now // For all that a new steward knows, it just did.
+			h.pulses[n.ID].faltered = now // For all that a new controller knows, it just did.
 		}
 	}
 	h.listen(now, m)
@@ -68,7 +68,7 @@ func (h *health) forget(id cell.NodeID) {
 	delete(h.pulses, id)
 }
 
-// grace is how long nodes are given to find a new steward.
+// grace is how long nodes are given to find a new controller.
 func (h *health) grace() time.Duration { return freshFor(h.policy) + h.policy.ReportInterval }
 
 // freshFor is how long the word of a node holds, if it may be at rest.
@@ -121,14 +121,14 @@ func (h *health) observe(now time.Time, r *Report, period time.Duration) (news b
 	}
 	// A sickness may last for days, and ranges with a replica on a node that is not steady neither split nor move.
 	// So the wait to become steady starts only when the sickness ends.
-	cured := p.sick && r.Survey.Sick == ""
-	p.sick = r.Survey.Sick != ""
-	if back || r.Survey.Unfit || r.Survey.WarmingUp || cured {
+	cured := p.sick && r.StatusReport.Sick == ""
+	p.sick = r.StatusReport.Sick != ""
+	if back || r.StatusReport.Unfit || r.StatusReport.WarmingUp || cured {
 		p.faltered = now
 	}
 	news = back || !p.known || r.Leaving
 	p.due, p.heard, p.known, p.boot = now.Add(period+h.policy.ReportInterval), now, true, r.Boot
-	h.accuse(now, r.Node, r.Survey.Silent)
+	h.accuse(now, r.Node, r.StatusReport.Silent)
 	h.vouch(now, r)
 	return news
 }
@@ -155,11 +155,11 @@ func (h *health) accuse(now time.Time, accuser cell.NodeID, silent []cell.NodeID
 // are sure to be listening to each other. A node's own word that it is stuck
 // outweighs theirs.
 func (h *health) vouch(now time.Time, r *Report) {
-	for i := range r.Survey.Replicas {
-		s := &r.Survey.Replicas[i]
+	for i := range r.StatusReport.Replicas {
+		s := &r.StatusReport.Replicas[i]
 		for _, replica := range s.Range.Replicas {
 			id := replica.ID.Node()
-			if p := h.pulses[id]; p != nil && p.stuck == "" && (s.Leader == r.Node || s.Leader == id) && !slices.Contains(r.Survey.Silent, id) {
+			if p := h.pulses[id]; p != nil && p.stuck == "" && (s.Leader == r.Node || s.Leader == id) && !slices.Contains(r.StatusReport.Silent, id) {
 				p.heard = now
 				p.voucher = r.Node
 				p.vouched = now

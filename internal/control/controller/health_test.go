@@ -19,7 +19,7 @@ func TestOnlyACellThatStartedTogetherIsSteadyAtOnce(t *testing.T) {
 		{[]time.Duration{s, s, 2 * s}, placement.Steady},
 		{[]time.Duration{s, s, time.Hour}, placement.Recovering},
 		{[]time.Duration{s, 8 * s, 8 * s}, placement.Recovering},
-		{[]time.Duration{time.Hour, time.Hour, time.Hour}, placement.Recovering}, // Only the steward is new.
+		{[]time.Duration{time.Hour, time.Hour, time.Hour}, placement.Recovering}, // Only the controller is new.
 	} {
 		m := &cell.Map{Version: 9}
 		for i, age := range test.ages {
@@ -36,16 +36,16 @@ func TestANodeThatIsWarmingUpIsNotSteady(t *testing.T) {
 	policy, now := placement.Policy{}.WithDefaults(), time.Unix(1e9, 0)
 	m := &cell.Map{Version: 9, Nodes: []cell.Node{{ID: 1, Boot: 1}}}
 	h := newHealth(now, m, policy)
-	reportFor := func(d time.Duration, survey cell.Survey) placement.Health {
+	reportFor := func(d time.Duration, statusReport cell.StatusReport) placement.Health {
 		for end := now.Add(d); now.Before(end); now = now.Add(policy.ReportInterval) {
-			h.observe(now, &Report{Node: 1, Boot: 1, Survey: survey}, policy.ReportInterval)
+			h.observe(now, &Report{Node: 1, Boot: 1, StatusReport: statusReport}, policy.ReportInterval)
 		}
 		return h.of(now, 1)
 	}
-	if got := reportFor(3*policy.SteadyAfter, cell.Survey{WarmingUp: true}); got != placement.Recovering {
+	if got := reportFor(3*policy.SteadyAfter, cell.StatusReport{WarmingUp: true}); got != placement.Recovering {
 		t.Errorf("a node that is warming up is %v, want %v", got, placement.Recovering)
 	}
-	if got := reportFor(policy.SteadyAfter, cell.Survey{}); got != placement.Steady {
+	if got := reportFor(policy.SteadyAfter, cell.StatusReport{}); got != placement.Steady {
 		t.Errorf("a node that has warmed up is %v, want %v", got, placement.Steady)
 	}
 }

@@ -29,7 +29,7 @@ func threeNodesInAFleet() (*controller.Core, time.Time) {
 	for range 3 {
 		now = now.Add(time.Second)
 		for _, n := range m.Nodes {
-			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, Survey: groupSurvey(m, n.ID)})
+			core.Report(now, controller.Report{Node: n.ID, Version: m.Version, StatusReport: groupStatusReport(m, n.ID)})
 		}
 	}
 	return core, now
@@ -81,10 +81,10 @@ func TestAPartThatWasFreedIsNeverHeldAgain(t *testing.T) {
 	}
 }
 
-// groupSurvey is from a node that holds nothing, unless it is node 1, which leads the metadata range.
-func groupSurvey(m *cell.Map, node cell.NodeID) (survey cell.Survey) {
+// groupStatusReport is from a node that holds nothing, unless it is node 1, which leads the metadata range.
+func groupStatusReport(m *cell.Map, node cell.NodeID) (statusReport cell.StatusReport) {
 	if node == 1 {
-		survey.Replicas = []cell.ReplicaSurvey{{Range: m.Group().Range, Leader: 1, Term: 1}}
+		statusReport.Replicas = []cell.ReplicaStatusReport{{Range: m.Group().Range, Leader: 1, Term: 1}}
 	}
-	return survey
+	return statusReport
 }

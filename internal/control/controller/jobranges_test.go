@@ -123,7 +123,7 @@ func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
 		return
 	}
 	w := settledWorld(t, 10, 5, placement.Policy{})
-	voters := slices.DeleteFunc(w.metadataVoters(), func(id cell.NodeID) bool { return id == w.steward })
+	voters := slices.DeleteFunc(w.metadataVoters(), func(id cell.NodeID) bool { return id == w.cellController })
 	absent := w.model.Node(voters[0])
 	absent.Up = false
 	w.run(10 * time.Second)

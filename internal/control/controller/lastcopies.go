@@ -17,7 +17,7 @@ import (
 
 // A laggard is a replica that has missed a split.
 type laggard struct {
-	*cell.ReplicaSurvey
+	*cell.ReplicaStatusReport
 	node    cell.NodeID
 	from    keyspace.Position // The first that it is to lose.
 	trusted bool
@@ -42,8 +42,8 @@ type hearing struct {
 // be offered its snapshot, so that the order is on its way by then.
 func (c *Core) noteLaggards(now time.Time, r *Report) (found []*laggard) {
 	last, heard := c.hearings[r.Node], hearing{boot: r.Boot, at: now}
-	for own := range copiesIn(&r.Survey) {
-		shrinking, ok := shrinkingOf(&r.Survey, own.Range.ID)
+	for own := range copiesIn(&r.StatusReport) {
+		shrinking, ok := shrinkingOf(&r.StatusReport, own.Range.ID)
 		if !ok && own.Recovering {
 			if w := c.ranges.byID[own.Range.ID]; w != nil && w.newest.Bounds.Last < own.Range.Bounds.Last {
 				shrinking.From, ok = w.newest.Bounds.Last+1, true
@@ -85,9 +85,9 @@ func (c *Core) shedOrders(now time.Time, laggards []*laggard) (orders []cell.Ord
 }
 
 // copiesIn yields a node's replicas, and then its former voters.
-func copiesIn(survey *cell.Survey) iter.Seq[*cell.ReplicaSurvey] {
-	return func(yield func(*cell.ReplicaSurvey) bool) {
-		for _, list := range [][]cell.ReplicaSurvey{survey.Replicas, survey.FormerVoters} {
+func copiesIn(statusReport *cell.StatusReport) iter.Seq[*cell.ReplicaStatusReport] {
+	return func(yield func(*cell.ReplicaStatusReport) bool) {
+		for _, list := range [][]cell.ReplicaStatusReport{statusReport.Replicas, statusReport.FormerVoters} {
 			for i := range list {
 				if !yield(&list[i]) {
 					return
@@ -99,12 +99,12 @@ func copiesIn(survey *cell.Survey) iter.Seq[*cell.ReplicaSurvey] {
 
 // isFormerVoter reports whether a node has a range only as a former voter.
 func (c *Core) isFormerVoter(node cell.NodeID, id cell.RangeID) bool {
-	return slices.ContainsFunc(c.reports[node].Survey.FormerVoters, func(s cell.ReplicaSurvey) bool { return s.Range.ID == id })
+	return slices.ContainsFunc(c.reports[node].StatusReport.FormerVoters, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == id })
 }
 
-func shrinkingOf(survey *cell.Survey, id cell.RangeID) (cell.Shrinking, bool) {
-	if i := slices.IndexFunc(survey.Shrinking, func(s cell.Shrinking) bool { return s.Range == id }); i >= 0 {
-		return survey.Shrinking[i], true
+func shrinkingOf(statusReport *cell.StatusReport, id cell.RangeID) (cell.Shrinking, bool) {
+	if i := slices.IndexFunc(statusReport.Shrinking, func(s cell.Shrinking) bool { return s.Range == id }); i >= 0 {
+		return statusReport.Shrinking[i], true
 	}
 	return cell.Shrinking{}, false
 }
@@ -113,11 +113,11 @@ func shrinkingOf(survey *cell.Survey, id cell.RangeID) (cell.Shrinking, bool) {
 func (c *Core) laggards(now time.Time) (found []*laggard) {
 	for _, n := range c.m.Nodes {
 		report := c.reports[n.ID]
-		if report == nil || len(report.Survey.Shrinking) == 0 || !c.health.of(now, n.ID).Live() {
+		if report == nil || len(report.StatusReport.Shrinking) == 0 || !c.health.of(now, n.ID).Live() {
 			continue
 		}
-		for own := range copiesIn(&report.Survey) {
-			if shrinking, ok := shrinkingOf(&report.Survey, own.Range.ID); ok && own.Range.Bounds.CanSplitAt(shrinking.From) {
+		for own := range copiesIn(&report.StatusReport) {
+			if shrinking, ok := shrinkingOf(&report.StatusReport, own.Range.ID); ok && own.Range.Bounds.CanSplitAt(shrinking.From) {
 				found = append(found, c.examine(now, c.hearings[n.ID].laggards[own.Range.ID], n.ID, own, shrinking))
 			}
 		}
@@ -126,8 +126,8 @@ func (c *Core) laggards(now time.Time) (found []*laggard) {
 }
 
 // examine finds out which of the keys that a replica is to lose are safe.
-func (c *Core) examine(now, since time.Time, node cell.NodeID, own *cell.ReplicaSurvey, shrinking cell.Shrinking) *laggard {
-	l := &laggard{ReplicaSurvey: own, node: node, from: shrinking.From, trusted: shrinking.Trusted, since: since}
+func (c *Core) examine(now, since time.Time, node cell.NodeID, own *cell.ReplicaStatusReport, shrinking cell.Shrinking) *laggard {
+	l := &laggard{ReplicaStatusReport: own, node: node, from: shrinking.From, trusted: shrinking.Trusted, since: since}
 	_, rest := own.Range.Bounds.SplitAt(shrinking.From)
 	copies := c.findLaterCopies(now, l, rest)
 	for {
@@ -175,13 +175,13 @@ func (c *Core) findLaterCopies(now time.Time, l *laggard, keys keyspace.Bounds) 
 		if report == nil || n.ID == l.node {
 			continue
 		}
-		for i := range report.Survey.FormerVoters {
-			if other := &report.Survey.FormerVoters[i]; l.precedes(n.ID, other) && c.hasAnswered(now, l, n.ID) {
+		for i := range report.StatusReport.FormerVoters {
+			if other := &report.StatusReport.FormerVoters[i]; l.precedes(n.ID, other) && c.hasAnswered(now, l, n.ID) {
 				l.doubtful = append(l.doubtful, other.Range.Bounds)
 			}
 		}
-		for i := range report.Survey.Replicas {
-			other := &report.Survey.Replicas[i]
+		for i := range report.StatusReport.Replicas {
+			other := &report.StatusReport.Replicas[i]
 			if other.Range.Bounds.Overlaps(keys) && c.isElectableLearner(n.ID, &other.Range) &&
 				l.precedes(n.ID, other) && c.hasAnswered(now, l, n.ID) {
 				l.doubtful = append(l.doubtful, other.Range.Bounds)
@@ -203,7 +203,7 @@ func (c *Core) findLaterCopies(now time.Time, l *laggard, keys keyspace.Bounds) 
 
 // precedes reports whether another replica with some of the same keys is the later. No two are equal, so that two
 // laggards never rely on each other, and never revive the same part.
-func (l *laggard) precedes(node cell.NodeID, other *cell.ReplicaSurvey) bool {
+func (l *laggard) precedes(node cell.NodeID, other *cell.ReplicaStatusReport) bool {
 	return cmp.Or(
 		// A range begins after the one that it split from. That one's trust epoch says nothing of the keys that split off.
 		cmp.Compare(l.Range.Bounds.First, other.Range.Bounds.First),
@@ -294,10 +294,10 @@ func (c *Core) noteSplitsThatOffersShow(now time.Time) {
 // by bringing the trusted laggard into the same history.
 func (c *Core) hasAnswered(now time.Time, l *laggard, node cell.NodeID) bool {
 	r := c.reports[node]
-	if r == nil || r.Survey.Replaying || !c.health.of(now, node).Live() {
+	if r == nil || r.StatusReport.Replaying || !c.health.of(now, node).Live() {
 		return false
 	}
-	givenUp, certain := c.checkHistory(&r.Survey)
+	givenUp, certain := c.checkHistory(&r.StatusReport)
 	return givenUp == 0 || givenUp == l.Range.ID && !certain
 }
 

@@ -13,8 +13,8 @@ import (
 // It returns the order that the node gets, which is empty if there is none.
 func (m *missedSplit) reportOffer(node cell.NodeID, logged uint64, trusted bool) cell.Shed {
 	m.now = m.now.Add(tick)
-	reply, _ := m.core.Report(m.now, controller.Report{Node: node, Boot: 1, Survey: cell.Survey{
-		Replicas:  []cell.ReplicaSurvey{{Range: m.whole, Applied: 10, Logged: logged, AppliedEpoch: m.whole.TrustEpoch}},
+	reply, _ := m.core.Report(m.now, controller.Report{Node: node, Boot: 1, StatusReport: cell.StatusReport{
+		Replicas:  []cell.ReplicaStatusReport{{Range: m.whole, Applied: 10, Logged: logged, AppliedEpoch: m.whole.TrustEpoch}},
 		Shrinking: []cell.Shrinking{{Range: m.whole.ID, From: m.right.Bounds.First, Trusted: trusted}},
 	}})
 	m.now = m.now.Add(tick)
@@ -26,12 +26,12 @@ func (m *missedSplit) reportOffer(node cell.NodeID, logged uint64, trusted bool)
 
 func TestAReplicaShedsKeysOnlyForACopyThatIsReportedAfterItAsks(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	if shed := m.reportOffer(1, 10, true); len(shed.Safe)+len(shed.Revive) > 0 {
 		t.Fatalf("on an old report, it is ordered %+v", shed)
 	}
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	if shed := m.reportOffer(1, 10, true); !slices.Equal(shed.Safe, []keyspace.Bounds{m.right.Bounds}) || len(shed.Revive) > 0 {
 		t.Fatalf("it is ordered %+v", shed)
 	}
@@ -40,11 +40,11 @@ func TestAReplicaShedsKeysOnlyForACopyThatIsReportedAfterItAsks(t *testing.T) {
 func TestALostPartIsRevivedOnlyFromATrustedReplicaOnceEveryNodeHasReported(t *testing.T) {
 	for _, mapHasPart := range []bool{true, false} {
 		m := newMissedSplit(t)
-		if m.report(2, cell.ReplicaSurvey{Range: m.left}); mapHasPart {
-			m.report(4, cell.ReplicaSurvey{Range: m.right})
+		if m.report(2, cell.ReplicaStatusReport{Range: m.left}); mapHasPart {
+			m.report(4, cell.ReplicaStatusReport{Range: m.right})
 		}
 		m.outlast(func() {
-			m.report(2, cell.ReplicaSurvey{Range: m.left})
+			m.report(2, cell.ReplicaStatusReport{Range: m.left})
 			m.reportEmpty(3, 4, 5)
 			m.reportOffer(1, 10, false)
 		})
@@ -60,7 +60,7 @@ func TestALostPartIsRevivedOnlyFromATrustedReplicaOnceEveryNodeHasReported(t *te
 		m.mustAdvise("node trust n1")
 
 		m.reportOffer(1, 10, true)
-		m.report(2, cell.ReplicaSurvey{Range: m.left})
+		m.report(2, cell.ReplicaStatusReport{Range: m.left})
 		shed := m.reportOffer(1, 10, true)
 		lost, _ := m.core.Map().RangeAt(m.right.Bounds)
 		if len(shed.Revive) != 1 {
@@ -78,8 +78,8 @@ func TestALostPartIsRevivedOnlyFromATrustedReplicaOnceEveryNodeHasReported(t *te
 func TestOfTwoReplicasThatMissedASplitOnlyTheLaterKeepsTheLostPart(t *testing.T) {
 	for _, lead := range []uint64{0, 5} {
 		m := newMissedSplit(t)
-		m.report(2, cell.ReplicaSurvey{Range: m.left})
-		m.report(4, cell.ReplicaSurvey{Range: m.right})
+		m.report(2, cell.ReplicaStatusReport{Range: m.left})
+		m.report(4, cell.ReplicaStatusReport{Range: m.right})
 		m.reportEmpty(4)
 		var earlier, later cell.Shed
 		for range 2 {
@@ -97,12 +97,12 @@ func TestOfTwoReplicasThatMissedASplitOnlyTheLaterKeepsTheLostPart(t *testing.T)
 // The follower has gone on after a trust, and missed the repeated split that discarded the part.
 func TestAPartThatWasNeverTrustedIsALaterCopyThanTheTrustedRangeThatItSplitFrom(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	m.reportEmpty(2)
 	m.whole.TrustEpoch = 1
 	m.reportOffer(1, 10, true)
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	if shed := m.reportOffer(1, 10, true); len(shed.Safe) != 1 || len(shed.Revive) > 0 {
 		t.Errorf("it is ordered %+v", shed)
 	}
@@ -110,11 +110,11 @@ func TestAPartThatWasNeverTrustedIsALaterCopyThanTheTrustedRangeThatItSplitFrom(
 
 func TestNoPartIsRevivedWhileAFormerVoterKeepsALaterCopyOfIt(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	m.reportEmpty(4)
 	m.reportOffer(1, 10, true)
-	m.core.Report(m.now, controller.Report{Node: 3, Boot: 1, Survey: cell.Survey{FormerVoters: []cell.ReplicaSurvey{{Range: m.right}}}})
+	m.core.Report(m.now, controller.Report{Node: 3, Boot: 1, StatusReport: cell.StatusReport{FormerVoters: []cell.ReplicaStatusReport{{Range: m.right}}}})
 	if shed := m.reportOffer(1, 10, true); len(shed.Safe)+len(shed.Revive) > 0 {
 		t.Errorf("it is ordered %+v", shed)
 	}

@@ -15,16 +15,16 @@ import (
 // setAsideLostLearners takes such learners out of a report, and returns the orders to discard them.
 func (c *Core) setAsideLostLearners(now time.Time, r *Report) (orders []cell.Order, found bool) {
 	for {
-		id, certain := c.checkHistory(&r.Survey)
+		id, certain := c.checkHistory(&r.StatusReport)
 		if !certain {
 			return orders, found
 		}
-		flagged := r.Survey.Replicas[slices.IndexFunc(r.Survey.Replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == id })]
+		flagged := r.StatusReport.Replicas[slices.IndexFunc(r.StatusReport.Replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == id })]
 		successor := c.successorOf(&flagged.Range)
 
 		// The parts that split off in the same writes go with it, or the map would take them for news.
-		var lost, rest []cell.ReplicaSurvey
-		for _, s := range r.Survey.Replicas {
+		var lost, rest []cell.ReplicaStatusReport
+		for _, s := range r.StatusReport.Replicas {
 			isPart := !c.isMapped(s.Range.ID) && s.Range.Bounds.Overlaps(successor.Bounds) && s.AppliedEpoch < successor.TrustEpoch
 			switch {
 			case s.Range.ID != id && !isPart:
@@ -35,7 +35,7 @@ func (c *Core) setAsideLostLearners(now time.Time, r *Report) (orders []cell.Ord
 				lost = append(lost, s)
 			}
 		}
-		r.Survey.Replicas, found = rest, true
+		r.StatusReport.Replicas, found = rest, true
 
 		// A trusted replica that has this node as a voter may be unable to go on until the learner has made room.
 		if votesIn(successor, r.Node) || c.hasGoneOn(now, successor, flagged.AppliedEpoch) {
@@ -61,9 +61,9 @@ func (c *Core) successorOf(lost *cell.Range) *cell.Range {
 
 // hasGoneOn reports whether a live voter of a range has applied an entry from after an epoch.
 func (c *Core) hasGoneOn(now time.Time, r *cell.Range, epoch cell.TrustEpoch) bool {
-	isLater := func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID && s.AppliedEpoch > epoch }
+	isLater := func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID && s.AppliedEpoch > epoch }
 	return slices.ContainsFunc(nodesOf(r.Voters()), func(node cell.NodeID) bool {
 		report := c.reports[node]
-		return report != nil && c.health.of(now, node).Live() && slices.ContainsFunc(report.Survey.Replicas, isLater)
+		return report != nil && c.health.of(now, node).Live() && slices.ContainsFunc(report.StatusReport.Replicas, isLater)
 	})
 }

@@ -21,22 +21,22 @@ func TestLearnersThatWereGivenUpAreKeptUntilAVoterHasGoneOn(t *testing.T) {
 			for slices.ContainsFunc(whole.Replicas, func(r cell.Replica) bool { return r.ID.Node() == spare }) {
 				spare++
 			}
-			trusted := controller.Report{Node: voter, Boot: 1, Survey: w.model.Survey(voter)}
-			i := slices.IndexFunc(trusted.Survey.Replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == whole.ID })
-			trusted.Survey.Replicas[i].AppliedEpoch = 1
+			trusted := controller.Report{Node: voter, Boot: 1, StatusReport: w.model.StatusReport(voter)}
+			i := slices.IndexFunc(trusted.StatusReport.Replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == whole.ID })
+			trusted.StatusReport.Replicas[i].AppliedEpoch = 1
 			w.core.Report(w.now, trusted)
 			step()
 			before := w.core.Map()
 			w.core = controller.NewCore(w.now, before, w.policy, slog.New(slog.DiscardHandler))
 
-			joined := func(r cell.Range, role cell.Role) cell.ReplicaSurvey {
+			joined := func(r cell.Range, role cell.Role) cell.ReplicaStatusReport {
 				r.Generation++
 				r.Replicas = append(slices.Clone(r.Replicas), cell.Replica{ID: cell.NewReplicaID(r.Generation, spare), Role: role})
-				return cell.ReplicaSurvey{Range: r, Applied: 8}
+				return cell.ReplicaStatusReport{Range: r, Applied: 8}
 			}
 			left, right := whole.SplitBy(cell.Split{At: whole.Bounds.First + 1000, Right: 99})
-			report := controller.Report{Node: spare, Boot: 1, Serial: 1, Survey: w.model.Survey(spare)}
-			report.Survey.Replicas = append(report.Survey.Replicas, joined(left, cell.Learner), joined(right, role))
+			report := controller.Report{Node: spare, Boot: 1, Serial: 1, StatusReport: w.model.StatusReport(spare)}
+			report.StatusReport.Replicas = append(report.StatusReport.Replicas, joined(left, cell.Learner), joined(right, role))
 
 			reply, _ := w.core.Report(w.now, report)
 			if stopped := reply.Stop != ""; stopped != (role != cell.Learner) {
@@ -45,7 +45,7 @@ func TestLearnersThatWereGivenUpAreKeptUntilAVoterHasGoneOn(t *testing.T) {
 				return
 			}
 			if len(reply.Orders) > 0 || reply.Has != 0 {
-				t.Errorf("before any voter has reported, the node has the orders %+v, and may leave out survey %d", reply.Orders, reply.Has)
+				t.Errorf("before any voter has reported, the node has the orders %+v, and may leave out status report %d", reply.Orders, reply.Has)
 			}
 			step()
 			same := func(a, b cell.Placement) bool { return a.ID == b.ID && a.Generation == b.Generation }

@@ -46,9 +46,9 @@ func (c *Core) takeBackLostMoves(now time.Time) {
 	}
 }
 
-// hasLeft reports whether a node refuses a range for the reason in cell.Survey.Left.
+// hasLeft reports whether a node refuses a range for the reason in cell.StatusReport.Left.
 func (c *Core) hasLeft(node cell.NodeID, id cell.RangeID) bool {
-	return c.reports[node] != nil && slices.Contains(c.reports[node].Survey.Left, id)
+	return c.reports[node] != nil && slices.Contains(c.reports[node].StatusReport.Left, id)
 }
 
 // mapMissedMoves reports whether a voter has left a range in moves that the map lacks. Any node may then have the range.
@@ -68,10 +68,10 @@ func (c *Core) unaskedNodes(now time.Time) (nodes []cell.NodeID) {
 
 // hasLaterGeneration reports whether a live node has a range in a generation that the map lacks.
 func (c *Core) hasLaterGeneration(now time.Time, r *cell.Range) bool {
-	isLater := func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID && s.Range.Generation > r.Generation }
+	isLater := func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID && s.Range.Generation > r.Generation }
 	return slices.ContainsFunc(c.m.Nodes, func(n cell.Node) bool {
 		report := c.reports[n.ID]
-		return report != nil && c.health.of(now, n.ID).Live() && slices.ContainsFunc(report.Survey.Replicas, isLater)
+		return report != nil && c.health.of(now, n.ID).Live() && slices.ContainsFunc(report.StatusReport.Replicas, isLater)
 	})
 }
 
@@ -88,9 +88,9 @@ func (c *Core) leaveOutUnmappedParts(w *watch) {
 
 // A survivingCopy is what one node has of a range.
 type survivingCopy struct {
-	*cell.ReplicaSurvey
+	*cell.ReplicaStatusReport
 	node    cell.NodeID
-	stopped bool // See cell.Survey.FormerVoters.
+	stopped bool // See cell.StatusReport.FormerVoters.
 }
 
 // latestCopy returns the latest replica of a range that takes itself for a voter, or nil unless all the voters have said
@@ -100,22 +100,22 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 		return nil
 	}
 	voters := nodesOf(r.Voters())
-	consider := func(node cell.NodeID, replicas []cell.ReplicaSurvey, stopped bool) {
-		i := slices.IndexFunc(replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID })
-		if i < 0 || latest != nil && compareCopies(&replicas[i], latest.ReplicaSurvey) <= 0 {
+	consider := func(node cell.NodeID, replicas []cell.ReplicaStatusReport, stopped bool) {
+		i := slices.IndexFunc(replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID })
+		if i < 0 || latest != nil && compareCopies(&replicas[i], latest.ReplicaStatusReport) <= 0 {
 			return
 		}
 		if votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
-			latest = &survivingCopy{ReplicaSurvey: &replicas[i], node: node, stopped: stopped}
+			latest = &survivingCopy{ReplicaStatusReport: &replicas[i], node: node, stopped: stopped}
 		}
 	}
 	for _, node := range voters {
-		consider(node, c.reports[node].Survey.Replicas, false)
+		consider(node, c.reports[node].StatusReport.Replicas, false)
 	}
 	for _, n := range c.m.Nodes {
 		if report := c.reports[n.ID]; report != nil {
-			consider(n.ID, report.Survey.Replicas, false)
-			consider(n.ID, report.Survey.FormerVoters, true)
+			consider(n.ID, report.StatusReport.Replicas, false)
+			consider(n.ID, report.StatusReport.FormerVoters, true)
 		}
 	}
 	return latest
@@ -127,7 +127,7 @@ func (c *Core) votersArePresent(now time.Time, r *cell.Range) bool {
 
 // compareCopies orders two replicas of one range. Trust epochs come first, because a history that was given up may be the
 // longer. The logs count because a snapshot of a restarted replica lacks the last writes that the replica acknowledged.
-func compareCopies(a, b *cell.ReplicaSurvey) int {
+func compareCopies(a, b *cell.ReplicaStatusReport) int {
 	return cmp.Or(
 		cmp.Compare(a.AppliedEpoch, b.AppliedEpoch),
 		cmp.Compare(a.Range.Generation, b.Range.Generation),
@@ -139,9 +139,9 @@ func compareCopies(a, b *cell.ReplicaSurvey) int {
 
 // formerVotersInTheWay returns the ranges that a node cannot take, because it keeps a former voter with some of their keys.
 // Its own range counts only if that has split. Otherwise the copy is erased as soon as the range can move at all.
-func (c *Core) formerVotersInTheWay(survey *cell.Survey) (ranges []cell.RangeID) {
-	for i := range survey.FormerVoters {
-		own := &survey.FormerVoters[i].Range
+func (c *Core) formerVotersInTheWay(statusReport *cell.StatusReport) (ranges []cell.RangeID) {
+	for i := range statusReport.FormerVoters {
+		own := &statusReport.FormerVoters[i].Range
 		for _, p := range c.m.Ranges {
 			if p.Bounds != own.Bounds && p.Bounds.Overlaps(own.Bounds) {
 				ranges = append(ranges, p.ID)
@@ -169,10 +169,10 @@ func (s *inspection) formerVoterToTrust(r *placement.Range) cell.NodeID {
 // leader has the move in its log for a moment before it applies it again. See journal/2040.
 func (s *inspection) hasStrandedLeader(r *placement.Range) bool {
 	isLost := func(node cell.NodeID) bool { return s.lost(node, r.Range) }
-	isStranded := func(own cell.ReplicaSurvey) bool {
+	isStranded := func(own cell.ReplicaStatusReport) bool {
 		return own.Range.ID == r.ID && own.Stranded && (own.Applied >= own.Logged || slices.ContainsFunc(nodesOf(r.Voters()), isLost))
 	}
-	if s.reports[r.Leader] == nil || !slices.ContainsFunc(s.reports[r.Leader].Survey.Replicas, isStranded) {
+	if s.reports[r.Leader] == nil || !slices.ContainsFunc(s.reports[r.Leader].StatusReport.Replicas, isStranded) {
 		return false
 	}
 	latest := s.latestCopy(s.now, &r.Range)

@@ -91,11 +91,11 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 			return true, nil
 		}
 		for _, node := range nodesOf(cmp.Or(source.trusted, &source.newest).Voters()) {
-			holdsPart := func(s cell.ReplicaSurvey) bool {
+			holdsPart := func(s cell.ReplicaStatusReport) bool {
 				return s.Range.ID == p.ID && s.Range.Bounds.Overlaps(part.Bounds) && votesIn(&s.Range, node)
 			}
 			switch present := c.isPresent(now, node); {
-			case present && slices.ContainsFunc(c.reports[node].Survey.Replicas, holdsPart):
+			case present && slices.ContainsFunc(c.reports[node].StatusReport.Replicas, holdsPart):
 				return true, nil
 			case !present && !w.gaveUp(node) && !slices.Contains(unasked, node):
 				unasked = append(unasked, node)
@@ -116,10 +116,10 @@ func votesIn(r *cell.Range, node cell.NodeID) bool { return slices.Contains(node
 // isPresent reports whether a node is reporting all that it has, and is not about to be stopped for writes that were given up.
 func (c *Core) isPresent(now time.Time, node cell.NodeID) bool {
 	r := c.reports[node]
-	if r == nil || r.Survey.Replaying || !c.health.of(now, node).Live() {
+	if r == nil || r.StatusReport.Replaying || !c.health.of(now, node).Live() {
 		return false
 	}
-	givenUp, _ := c.checkHistory(&r.Survey)
+	givenUp, _ := c.checkHistory(&r.StatusReport)
 	return givenUp == 0
 }
 
@@ -127,7 +127,7 @@ func (c *Core) isPresent(now time.Time, node cell.NodeID) bool {
 func (c *Core) knowsEveryReplica(now time.Time) bool {
 	return c.health.informed(now) && !slices.ContainsFunc(c.m.Nodes, func(n cell.Node) bool {
 		r := c.reports[n.ID]
-		return r != nil && r.Survey.Replaying && c.health.of(now, n.ID).Live()
+		return r != nil && r.StatusReport.Replaying && c.health.of(now, n.ID).Live()
 	})
 }
 
@@ -152,10 +152,10 @@ func (c *Core) noteSplitsThatTheMapMissed() {
 }
 
 // findLatePart returns a range that split off in writes which were given up, and has been reported only after the map
-// gave its keys to the trusted range. The result is zero if the survey has none.
-func (c *Core) findLatePart(survey *cell.Survey) cell.RangeID {
-	for i := range survey.Replicas {
-		r := &survey.Replicas[i].Range
+// gave its keys to the trusted range. The result is zero if the status report has none.
+func (c *Core) findLatePart(statusReport *cell.StatusReport) cell.RangeID {
+	for i := range statusReport.Replicas {
+		r := &statusReport.Replicas[i].Range
 		if r.Generation < 2 || c.ranges.byID[r.ID] != nil && !c.ranges.unmapped[r.ID] {
 			continue
 		}
@@ -164,7 +164,7 @@ func (c *Core) findLatePart(survey *cell.Survey) cell.RangeID {
 			continue
 		}
 		// A node that also has the other side of the split is judged by that, since it may have been trusted later.
-		if !slices.ContainsFunc(survey.Replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == p.ID }) {
+		if !slices.ContainsFunc(statusReport.Replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == p.ID }) {
 			return r.ID
 		}
 	}
@@ -172,11 +172,11 @@ func (c *Core) findLatePart(survey *cell.Survey) cell.RangeID {
 }
 
 // checkHistory is watches.checkHistory, and covers the ranges that the map lacks too.
-func (c *Core) checkHistory(survey *cell.Survey) (id cell.RangeID, certain bool) {
-	if id := c.findLatePart(survey); id != 0 {
+func (c *Core) checkHistory(statusReport *cell.StatusReport) (id cell.RangeID, certain bool) {
+	if id := c.findLatePart(statusReport); id != 0 {
 		return id, true
 	}
-	return c.ranges.checkHistory(survey, c.reports)
+	return c.ranges.checkHistory(statusReport, c.reports)
 }
 
 // nameLostPart returns a delta that gives a range to the last keys of a trusted range, if the map has none there. That
@@ -229,7 +229,7 @@ func (s *inspection) checkMissedSplit(r *placement.Range) {
 func (s *inspection) checkRestoredBeforeSplit(r *placement.Range) {
 	voters := nodesOf(r.Voters())
 	mayHaveSplit := func(node cell.NodeID) bool {
-		return s.reports[node] == nil || !slices.ContainsFunc(s.reports[node].Survey.Replicas, func(own cell.ReplicaSurvey) bool {
+		return s.reports[node] == nil || !slices.ContainsFunc(s.reports[node].StatusReport.Replicas, func(own cell.ReplicaStatusReport) bool {
 			return own.Range.ID == r.ID && own.Range.Bounds.Last > r.Bounds.Last
 		})
 	}
@@ -250,7 +250,7 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 		if s.reports[holder] == nil {
 			continue
 		}
-		for _, own := range s.reports[holder].Survey.Replicas {
+		for _, own := range s.reports[holder].StatusReport.Replicas {
 			if own.Range.ID != r.ID || own.Range.Bounds.Last <= r.Bounds.Last || cell.TrustEpochOf(own.Term) <= r.TrustEpoch {
 				continue
 			}
@@ -266,13 +266,13 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 // drainableFirst puts those nodes first that a drain can free for a trusted range. A part with no leader cannot move,
 // and may itself be waiting for a node to be freed. See journal/1701.
 func (s *inspection) drainableFirst(nodes []cell.NodeID, trusted *cell.Range) []cell.NodeID {
-	isStuck := func(other cell.ReplicaSurvey) bool {
+	isStuck := func(other cell.ReplicaStatusReport) bool {
 		w := s.ranges.byID[other.Range.ID]
 		return other.Range.Bounds.Overlaps(trusted.Bounds) && (w == nil || s.ranges.leaderOf(s.now, w) == 0)
 	}
 	var drainable, stuck []cell.NodeID
 	for _, node := range nodes {
-		if slices.ContainsFunc(s.reports[node].Survey.Replicas, isStuck) {
+		if slices.ContainsFunc(s.reports[node].StatusReport.Replicas, isStuck) {
 			stuck = append(stuck, node)
 		} else {
 			drainable = append(drainable, node)
@@ -283,10 +283,10 @@ func (s *inspection) drainableFirst(nodes []cell.NodeID, trusted *cell.Range) []
 
 // partsInTheWay returns the ranges that a node cannot take, because it has a trusted replica from before they split off.
 // A move to that node would never end, and would hold up the drain that the trusted replica may need. See journal/1405.
-func (c *Core) partsInTheWay(survey *cell.Survey) (parts []cell.RangeID) {
-	for i := range survey.Replicas {
-		own := &survey.Replicas[i].Range
-		if cell.TrustEpochOf(survey.Replicas[i].Term) == 0 {
+func (c *Core) partsInTheWay(statusReport *cell.StatusReport) (parts []cell.RangeID) {
+	for i := range statusReport.Replicas {
+		own := &statusReport.Replicas[i].Range
+		if cell.TrustEpochOf(statusReport.Replicas[i].Term) == 0 {
 			continue
 		}
 		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
@@ -303,7 +303,7 @@ func (c *Core) partsInTheWay(survey *cell.Survey) (parts []cell.RangeID) {
 
 // holdsPartOf reports whether a node last reported another range within the bounds of one that missed a split.
 func (c *Core) holdsPartOf(node cell.NodeID, r *cell.Range) bool {
-	return c.reports[node] != nil && slices.ContainsFunc(c.reports[node].Survey.Replicas, func(other cell.ReplicaSurvey) bool {
+	return c.reports[node] != nil && slices.ContainsFunc(c.reports[node].StatusReport.Replicas, func(other cell.ReplicaStatusReport) bool {
 		return other.Range.ID != r.ID && other.Range.Bounds.Overlaps(r.Bounds)
 	})
 }

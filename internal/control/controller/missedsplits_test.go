@@ -28,13 +28,13 @@ func newMissedSplit(t *testing.T) *missedSplit {
 	m.whole.Generation = p.Generation + 1
 	m.left, m.right = m.whole.SplitBy(cell.Split{At: p.Bounds.First + 1000, Right: 99})
 	m.right.Replicas = cell.NewRange(0, p.Bounds, []cell.NodeID{4, 5, 6}).Replicas
-	m.report(1, cell.ReplicaSurvey{Range: m.whole})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole})
 	return m
 }
 
 // report has a node report some replicas, and records all that follows from it.
-func (m *missedSplit) report(node cell.NodeID, replicas ...cell.ReplicaSurvey) controller.Reply {
-	reply, _ := m.core.Report(m.now, controller.Report{Node: node, Boot: 1, Survey: cell.Survey{Replicas: replicas}})
+func (m *missedSplit) report(node cell.NodeID, replicas ...cell.ReplicaStatusReport) controller.Reply {
+	reply, _ := m.core.Report(m.now, controller.Report{Node: node, Boot: 1, StatusReport: cell.StatusReport{Replicas: replicas}})
 	for range 3 {
 		m.must(m.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(m.now), nil }))
 	}
@@ -43,9 +43,9 @@ func (m *missedSplit) report(node cell.NodeID, replicas ...cell.ReplicaSurvey) c
 
 // reportTrusted has node 1 report that it leads a range after a trust, and returns the split that it is ordered to make.
 func (m *missedSplit) reportTrusted(r cell.Range) *cell.Split {
-	survey := cell.ReplicaSurvey{Range: r, Leader: 1, Term: cell.TermsPerTrust + 1, AppliedEpoch: 1}
-	m.report(1, survey)
-	for _, order := range m.report(1, survey).Orders {
+	statusReport := cell.ReplicaStatusReport{Range: r, Leader: 1, Term: cell.TermsPerTrust + 1, AppliedEpoch: 1}
+	m.report(1, statusReport)
+	for _, order := range m.report(1, statusReport).Orders {
 		if order.Range == r.ID {
 			return order.Split
 		}
@@ -79,8 +79,8 @@ func (m *missedSplit) mustAdvise(advice string) {
 
 func TestATrustedRangeIsRecordedOnlyOnceItHasRepeatedTheSplitThatItMissed(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	split := m.reportTrusted(m.whole)
 	if split == nil || split.At != m.right.Bounds.First || split.Right != 0 || m.mayServe() {
 		t.Fatalf("it is ordered to make the split %+v, and whether it may serve is %v", split, m.mayServe())
@@ -94,8 +94,8 @@ func TestATrustedRangeIsRecordedOnlyOnceItHasRepeatedTheSplitThatItMissed(t *tes
 
 func TestAPartThatSplitOffIsBroughtBackOnlyOnceAllItsVotersHaveReportedItLost(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	m.restartController()
 	for range 60 {
 		m.now = m.now.Add(tick)
@@ -105,7 +105,7 @@ func TestAPartThatSplitOffIsBroughtBackOnlyOnceAllItsVotersHaveReportedItLost(t 
 		}
 	}
 	m.mustAdvise("waits for n6")
-	m.core.Report(m.now, controller.Report{Node: 6, Boot: 1, Survey: cell.Survey{Replaying: true}})
+	m.core.Report(m.now, controller.Report{Node: 6, Boot: 1, StatusReport: cell.StatusReport{Replaying: true}})
 	if split := m.reportTrusted(m.whole); split != nil {
 		t.Fatalf("it is ordered to make the split %+v while a voter replays its log", split)
 	}
@@ -117,7 +117,7 @@ func TestAPartThatSplitOffIsBroughtBackOnlyOnceAllItsVotersHaveReportedItLost(t 
 
 func TestAPartThatWasLostBeforeTheMapHadItIsBroughtBackUnderANewID(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
 	m.reportEmpty(2, 3)
 	used := m.core.Map().Ledger.LastRange
 	split := m.reportTrusted(m.whole)
@@ -131,7 +131,7 @@ func TestAPartThatSplitOffKeepsItsKeysThoughTheMapMissedTheSplitToo(t *testing.T
 	m := newMissedSplit(t)
 	m.restartController()
 	m.reportTrusted(m.whole)
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	m.reportEmpty(2, 3, 5, 6)
 	if split := m.reportTrusted(m.whole); split == nil || split.At != m.right.Bounds.First || split.Right != 0 || m.mayServe() {
 		t.Errorf("it is ordered to make the split %+v, and whether it may serve is %v", split, m.mayServe())
@@ -146,7 +146,7 @@ func TestANodeIsStoppedIfItReturnsWithAPartWhoseKeysTheTrustedRangeServes(t *tes
 	if m.reportTrusted(m.whole); !m.mayServe() {
 		t.Fatal("the trust is not recorded")
 	}
-	if m.report(4, cell.ReplicaSurvey{Range: m.right}).Stop == "" {
+	if m.report(4, cell.ReplicaStatusReport{Range: m.right}).Stop == "" {
 		t.Error("the node is not told to stop")
 	}
 }
@@ -154,12 +154,12 @@ func TestANodeIsStoppedIfItReturnsWithAPartWhoseKeysTheTrustedRangeServes(t *tes
 func TestStatusAdvisesADrainIfATrustedReplicaCannotBeCopiedBesideThePartThatSplitOff(t *testing.T) {
 	m := newMissedSplit(t)
 	m.right.Replicas = cell.NewRange(0, m.right.Bounds, []cell.NodeID{2, 3, 4}).Replicas
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
 	m.restartController()
 	for _, node := range []cell.NodeID{2, 3, 4} {
-		m.report(node, cell.ReplicaSurvey{Range: m.right})
+		m.report(node, cell.ReplicaStatusReport{Range: m.right})
 	}
-	m.report(1, cell.ReplicaSurvey{Range: m.whole, Term: cell.TermsPerTrust + 1})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole, Term: cell.TermsPerTrust + 1})
 	m.mustAdvise("cellstone node drain n2")
 }
 
@@ -168,12 +168,12 @@ func TestAMoveOfAPartIsCalledOffIfItsTargetHasATrustedReplicaFromBeforeTheSplit(
 	m := newMissedSplit(t)
 	m.right.Replicas = cell.NewRange(0, m.right.Bounds, []cell.NodeID{2, 3, 4}).Replicas
 	m.right, _ = m.right.StepToward([]cell.NodeID{1, 2, 3}, func(cell.ReplicaID) bool { return false })
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
-	m.report(2, cell.ReplicaSurvey{Range: m.right})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
+	m.report(2, cell.ReplicaStatusReport{Range: m.right})
 	m.must(m.request(func(c *controller.Core) (*cell.Delta, error) { return c.Drain(adminapi.DrainRequest{Node: "n4"}) }))
 	m.restartController()
-	part := cell.ReplicaSurvey{Range: m.right, Leader: 2, Term: 5}
-	m.report(1, cell.ReplicaSurvey{Range: m.whole, Term: cell.TermsPerTrust + 1})
+	part := cell.ReplicaStatusReport{Range: m.right, Leader: 2, Term: 5}
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole, Term: cell.TermsPerTrust + 1})
 	m.reportEmpty(5, 6)
 	for _, node := range []cell.NodeID{2, 3, 4} {
 		m.report(node, part)
@@ -186,9 +186,9 @@ func TestAMoveOfAPartIsCalledOffIfItsTargetHasATrustedReplicaFromBeforeTheSplit(
 
 func TestStatusSaysWhatToDoIfEveryVoterWasRestoredToBeforeASplit(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
 	for _, node := range []cell.NodeID{1, 2, 3} {
-		m.report(node, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 100})
+		m.report(node, cell.ReplicaStatusReport{Range: m.whole, Leader: 1, Term: 100})
 	}
 	m.mustAdvise("start all but one")
 }
@@ -198,7 +198,7 @@ func TestARangeOfALostTableIsNotTakenForTheRangeThatNowHasItsID(t *testing.T) {
 	m := newMissedSplit(t)
 	lost := m.whole
 	lost.Bounds.Table, lost.Generation = 777, lost.Generation+5
-	m.report(4, cell.ReplicaSurvey{Range: lost})
+	m.report(4, cell.ReplicaStatusReport{Range: lost})
 	if p, recorded := m.core.Map().RangeAt(lost.Bounds); recorded {
 		t.Errorf("the map has %+v", p)
 	}
@@ -208,8 +208,8 @@ func TestATrustedMetadataRangeGivesOutNoIDThatSomeNodeStillHas(t *testing.T) {
 	m := newMissedSplit(t)
 	lost := m.whole
 	lost.ID, lost.Bounds.Table, lost.Generation = 500, 777, 1
-	m.report(1, cell.ReplicaSurvey{Range: m.core.Map().Group().Range, AppliedEpoch: 1})
-	m.report(4, cell.ReplicaSurvey{Range: lost})
+	m.report(1, cell.ReplicaStatusReport{Range: m.core.Map().Group().Range, AppliedEpoch: 1})
+	m.report(4, cell.ReplicaStatusReport{Range: lost})
 	if last := m.core.Map().Ledger.LastRange; last < lost.ID {
 		t.Errorf("the next range gets the ID %d", last+1)
 	}
@@ -224,7 +224,7 @@ func TestATrustedMetadataRangeGivesOutNoIDThatAMissingNodeMayHave(t *testing.T) 
 		return d
 	}
 	lost := create("scratch")
-	m.report(1, cell.ReplicaSurvey{Range: m.core.Map().Group().Range, AppliedEpoch: 1})
+	m.report(1, cell.ReplicaStatusReport{Range: m.core.Map().Group().Range, AppliedEpoch: 1})
 	if id := create("stock").Rows.Ranges[0].ID; id <= lost.Rows.Ledger.LastRange {
 		t.Errorf("the new table has range %d, and the lost one had up to %d", id, lost.Rows.Ledger.LastRange)
 	}
@@ -244,8 +244,8 @@ func TestATableThatIsCreatedBeforeATrustIsRecordedGetsNoOldID(t *testing.T) {
 		t.Errorf("before any word of the metadata range, the table got range %d", d.Rows.Ranges[0].ID)
 	}
 
-	group := cell.ReplicaSurvey{Range: m.core.Map().Group().Range, Leader: 1, Term: cell.TermsPerTrust + 1, AppliedEpoch: 1}
-	m.core.Report(m.now, controller.Report{Node: 1, Boot: 1, Survey: cell.Survey{Replicas: []cell.ReplicaSurvey{group}}})
+	group := cell.ReplicaStatusReport{Range: m.core.Map().Group().Range, Leader: 1, Term: cell.TermsPerTrust + 1, AppliedEpoch: 1}
+	m.core.Report(m.now, controller.Report{Node: 1, Boot: 1, StatusReport: cell.StatusReport{Replicas: []cell.ReplicaStatusReport{group}}})
 	d, err := create()
 	m.must(err)
 	for _, r := range d.Rows.Ranges {
@@ -262,7 +262,7 @@ func TestStatusAdvisesNoTrustForARangeOfWhichNoCopyIsLeft(t *testing.T) {
 	if p := m.problemOf(m.whole.ID); !p.NoCopy || p.DisksLost || strings.Contains(p.Message, "node trust") {
 		t.Errorf("with no copy, status has %+v", p)
 	}
-	m.report(1, cell.ReplicaSurvey{Range: m.whole})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole})
 	if p := m.problemOf(m.whole.ID); p.NoCopy || !strings.Contains(p.Message, "node trust") {
 		t.Errorf("with one copy, status has %+v", p)
 	}
@@ -285,15 +285,15 @@ func TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeHasMovesThatItMissed(t *t
 	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{4, 5, 6}).Replicas
 	givesUpMoves := func() bool {
 		for _, node := range []cell.NodeID{2, 3} {
-			m.core.Report(m.now, controller.Report{Node: node, Boot: 1, Survey: cell.Survey{Left: []cell.RangeID{moved.ID}}})
+			m.core.Report(m.now, controller.Report{Node: node, Boot: 1, StatusReport: cell.StatusReport{Left: []cell.RangeID{moved.ID}}})
 		}
-		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+		m.report(1, cell.ReplicaStatusReport{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
 		p, _ := m.core.Map().RangeAt(moved.Bounds)
 		return p.TrustEpoch > 0
 	}
 	m.restartController()
-	m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
-	m.report(4, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+	m.report(4, cell.ReplicaStatusReport{Range: moved, Applied: 20})
 	if m.reportEmpty(5, 6); givesUpMoves() {
 		t.Fatal("the map has given up moves that a node has")
 	}
@@ -314,9 +314,9 @@ func TestTheMapDoesNotGoBackToATrustedReplicaWhileANodeThatMayHaveItsMovesIsDown
 	m := newMissedSplit(t)
 	report := func() {
 		for _, node := range []cell.NodeID{2, 3} {
-			m.core.Report(m.now, controller.Report{Node: node, Boot: 1, Survey: cell.Survey{Left: []cell.RangeID{m.whole.ID}}})
+			m.core.Report(m.now, controller.Report{Node: node, Boot: 1, StatusReport: cell.StatusReport{Left: []cell.RangeID{m.whole.ID}}})
 		}
-		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+		m.report(1, cell.ReplicaStatusReport{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
 		m.reportEmpty(4)
 	}
 	m.restartController()
@@ -350,11 +350,11 @@ func TestTheMapTakesBackMovesOnlyOnceNoVoterHasThem(t *testing.T) {
 	moved.Generation += 8
 	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
 	mapped := func() cell.Generation {
-		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
+		m.report(1, cell.ReplicaStatusReport{Range: m.whole, Applied: 10, Term: 100 * cell.TermsPerTrust})
 		p, _ := m.core.Map().RangeAt(moved.Bounds)
 		return p.Generation
 	}
-	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	m.report(5, cell.ReplicaStatusReport{Range: moved, Applied: 20})
 	if m.reportEmpty(6); mapped() != moved.Generation {
 		t.Fatal("the map has given up moves that a voter has")
 	}
@@ -369,19 +369,19 @@ func TestAFollowerThatCatchesUpWithATrustedRangeGivesItNoKeysOfAPartThatSplitOff
 	moved := m.left
 	moved.Generation += 8
 	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
-	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(5, cell.ReplicaStatusReport{Range: moved, Applied: 20})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	m.reportEmpty(5, 6)
 	const term = 100 * cell.TermsPerTrust
-	m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: term})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole, Applied: 10, Term: term})
 	if p, _ := m.core.Map().RangeAt(m.left.Bounds); p.Generation != m.whole.Generation {
 		t.Fatalf("the map has not taken back the moves: %+v", p)
 	}
 
 	later := m.whole
 	later.Generation++
-	m.report(1, cell.ReplicaSurvey{Range: later, Applied: 12, Leader: 1, Term: term, AppliedEpoch: 100})
-	m.report(2, cell.ReplicaSurvey{Range: later, Applied: 11, Leader: 1, Term: term})
+	m.report(1, cell.ReplicaStatusReport{Range: later, Applied: 12, Leader: 1, Term: term, AppliedEpoch: 100})
+	m.report(2, cell.ReplicaStatusReport{Range: later, Applied: 11, Leader: 1, Term: term})
 	if p, _ := m.core.Map().RangeAt(m.left.Bounds); p.Bounds != m.left.Bounds {
 		t.Errorf("the map gives range %d the keys %v, and range %d has %v", p.ID, p.Bounds, m.right.ID, m.right.Bounds)
 	}
@@ -393,8 +393,8 @@ func TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy(t *testing.T) {
 	moved := m.left
 	moved.Generation += 8
 	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
-	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
-	m.report(4, cell.ReplicaSurvey{Range: m.right})
+	m.report(5, cell.ReplicaStatusReport{Range: moved, Applied: 20})
+	m.report(4, cell.ReplicaStatusReport{Range: m.right})
 	m.reportEmpty(5, 6)
 
 	later := m.whole
@@ -402,16 +402,16 @@ func TestATrustedFormerVoterIsNotToldToEraseTheLatestCopy(t *testing.T) {
 	later.Replicas = cell.NewRange(0, later.Bounds, []cell.NodeID{1, 2, 4}).Replicas
 	const term = 100 * cell.TermsPerTrust
 	for range 2 {
-		if stop := m.report(2, cell.ReplicaSurvey{Range: later, Applied: 15, Term: term}).Stop; stop != "" {
+		if stop := m.report(2, cell.ReplicaStatusReport{Range: later, Applied: 15, Term: term}).Stop; stop != "" {
 			t.Fatalf("the node with the latest copy is told: %s", stop)
 		}
-		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Term: term})
+		m.report(1, cell.ReplicaStatusReport{Range: m.whole, Applied: 10, Term: term})
 	}
 }
 
 func TestATrustedRangeDiscardsAPartThatHasLeftForAnotherCell(t *testing.T) {
 	m := newMissedSplit(t)
-	m.report(2, cell.ReplicaSurvey{Range: m.left})
+	m.report(2, cell.ReplicaStatusReport{Range: m.left})
 	shrunk := *m.core.Map()
 	shrunk.Tables = slices.Clone(shrunk.Tables)
 	shrunk.Tables[0].Copy = true
@@ -436,13 +436,13 @@ func TestStatusNamesAFormerVoterWhoseLogIsTheLongest(t *testing.T) {
 	moved := m.whole
 	moved.Generation += 8
 	moved.Replicas = cell.NewRange(0, moved.Bounds, []cell.NodeID{1, 5, 6}).Replicas
-	m.report(5, cell.ReplicaSurvey{Range: moved, Applied: 20})
+	m.report(5, cell.ReplicaStatusReport{Range: moved, Applied: 20})
 	for range 60 {
 		m.now = m.now.Add(tick)
 		m.reportEmpty(3, 4, 5, 6)
-		m.report(1, cell.ReplicaSurvey{Range: m.whole, Applied: 10, Logged: 10})
-		former := []cell.ReplicaSurvey{{Range: m.whole, Applied: 10, Logged: 11}}
-		m.core.Report(m.now, controller.Report{Node: 2, Boot: 1, Survey: cell.Survey{FormerVoters: former}})
+		m.report(1, cell.ReplicaStatusReport{Range: m.whole, Applied: 10, Logged: 10})
+		former := []cell.ReplicaStatusReport{{Range: m.whole, Applied: 10, Logged: 11}}
+		m.core.Report(m.now, controller.Report{Node: 2, Boot: 1, StatusReport: cell.StatusReport{FormerVoters: former}})
 	}
 	advises := func(p adminapi.Problem) bool { return strings.Contains(p.Message, "the latest copy is on n2") }
 	if problems := m.status().Problems; !slices.ContainsFunc(problems, advises) {
@@ -460,9 +460,9 @@ func TestStatusAdvisesATrustOfALeaderThatMissedAMoveOnlyOnceTheLaterCopiesAreGon
 			return p.Range == uint64(moved.ID) && strings.Contains(p.Message, "node trust")
 		})
 	}
-	m.report(6, cell.ReplicaSurvey{Range: moved})
-	m.report(2, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9})
-	m.report(1, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9, Stranded: true})
+	m.report(6, cell.ReplicaStatusReport{Range: moved})
+	m.report(2, cell.ReplicaStatusReport{Range: m.whole, Leader: 1, Term: 9})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole, Leader: 1, Term: 9, Stranded: true})
 	if advisesTrust() {
 		t.Error("it advises a trust while a voter has the move")
 	}
@@ -481,14 +481,14 @@ func TestStatusAdvisesNoTrustOfALeaderThatMayHaveTheMoveInItsLog(t *testing.T) {
 			return p.Range == uint64(moved.ID) && strings.Contains(p.Message, "node trust")
 		})
 	}
-	m.report(3, cell.ReplicaSurvey{Range: moved})
-	m.report(3, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9})
-	m.report(2, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9})
-	m.report(1, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9, Stranded: true, Applied: 5, Logged: 8})
+	m.report(3, cell.ReplicaStatusReport{Range: moved})
+	m.report(3, cell.ReplicaStatusReport{Range: m.whole, Leader: 1, Term: 9})
+	m.report(2, cell.ReplicaStatusReport{Range: m.whole, Leader: 1, Term: 9})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole, Leader: 1, Term: 9, Stranded: true, Applied: 5, Logged: 8})
 	if advisesTrust() {
 		t.Error("it advises a trust of a leader that has entries to apply")
 	}
-	m.report(1, cell.ReplicaSurvey{Range: m.whole, Leader: 1, Term: 9, Stranded: true, Applied: 8, Logged: 8})
+	m.report(1, cell.ReplicaStatusReport{Range: m.whole, Leader: 1, Term: 9, Stranded: true, Applied: 8, Logged: 8})
 	if !advisesTrust() {
 		t.Errorf("status has %+v", m.status().Problems)
 	}

@@ -46,7 +46,7 @@ type problems struct {
 	count     map[string]int
 	unsettled bool
 
-	stoppedRanges int // See admin.CellStatus.
+	stoppedRanges int // See adminapi.CellStatus.
 
 	// unreported counts the ranges that have no known leader, and a voter that has yet to report to this controller.
 	unreported int
@@ -90,7 +90,7 @@ func (ps *problems) list() []adminapi.Problem {
 // findProblems looks for everything that is stuck or at risk, the worst first.
 func (s *inspection) findProblems(quorum bool) {
 	if !quorum {
-		s.problems.add(adminapi.CodeNoSteward, 0, s.names(s.absent(s.m.Group().Range)),
+		s.problems.add(adminapi.CodeNoController, 0, s.names(s.absent(s.m.Group().Range)),
 			"the metadata range does not answer, so this is one node's view; ranges that have a majority go on serving, "+
 				"unless most of their nodes restart together, but the cell runs no jobs, and repairs, splits and moves wait")
 	}
@@ -142,14 +142,14 @@ func (s *inspection) yetToReport(r cell.Range) []cell.NodeID {
 	return slices.DeleteFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.live(id) || s.reports[id] != nil })
 }
 
-// lacks reports whether a node's last survey had no replica of a range.
+// lacks reports whether a node's last status report had no replica of a range.
 func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
 	return s.reports[node] != nil && !s.held[replicaKey{node, id}]
 }
 
 // lost reports whether a node has neither a replica of a range, nor one from which that has yet to be split.
 func (s *inspection) lost(node cell.NodeID, r cell.Range) bool {
-	return s.lacks(node, r.ID) && !slices.ContainsFunc(s.reports[node].Survey.Replicas, func(replica cell.ReplicaSurvey) bool {
+	return s.lacks(node, r.ID) && !slices.ContainsFunc(s.reports[node].StatusReport.Replicas, func(replica cell.ReplicaStatusReport) bool {
 		return replica.Range.Bounds.Contains(r.Bounds.Table, r.Bounds.First)
 	})
 }
@@ -159,17 +159,17 @@ func (s *inspection) hasNoCopy(r cell.Range) bool {
 	if slices.ContainsFunc(nodesOf(r.Voters()), func(id cell.NodeID) bool { return !s.live(id) || !s.lost(id, r) }) {
 		return false
 	}
-	hasKeys := func(replica cell.ReplicaSurvey) bool { return replica.Range.Bounds.Overlaps(r.Bounds) }
+	hasKeys := func(replica cell.ReplicaStatusReport) bool { return replica.Range.Bounds.Overlaps(r.Bounds) }
 	return !slices.ContainsFunc(s.m.Nodes, func(n cell.Node) bool {
 		report := s.reports[n.ID]
-		return s.live(n.ID) && (report == nil || report.Survey.Replaying ||
-			slices.ContainsFunc(report.Survey.Replicas, hasKeys) || slices.ContainsFunc(report.Survey.FormerVoters, hasKeys))
+		return s.live(n.ID) && (report == nil || report.StatusReport.Replaying ||
+			slices.ContainsFunc(report.StatusReport.Replicas, hasKeys) || slices.ContainsFunc(report.StatusReport.FormerVoters, hasKeys))
 	})
 }
 
 func (s *inspection) roomy(node cell.NodeID) bool {
 	r := s.reports[node]
-	return r == nil || !r.Survey.DiskFull
+	return r == nil || !r.StatusReport.DiskFull
 }
 
 // stranded reports whether a node's replica is behind, and its disk too full for the snapshot that it may need.
@@ -178,8 +178,8 @@ func (s *inspection) stranded(node cell.NodeID, r *placement.Range) bool {
 	if report == nil || !s.ranges.byID[r.ID].behind(node) {
 		return false
 	}
-	room := report.Survey.Use.Room()
-	return report.Survey.DiskFull || room > 0 && room <= r.Bytes || slices.Contains(report.Survey.NoRoomFor, r.ID)
+	room := report.StatusReport.Use.Room()
+	return report.StatusReport.DiskFull || room > 0 && room <= r.Bytes || slices.Contains(report.StatusReport.NoRoomFor, r.ID)
 }
 
 // stalledFor returns the stranded voters of a range whose leader cannot commit, or nil.
@@ -259,7 +259,7 @@ func (s *inspection) checkService(r *placement.Range, hasRivals bool) {
 	case r.Leader == 0:
 		s.problems.add(codeNoLeader, r.ID, absent, "range %d has no leader", r.ID)
 	case !s.live(r.Leader):
-		s.problems.add(codeUnreachable, r.ID, []string{s.name(r.Leader)}, "range %d cannot be moved or repaired until its leader, %s, reaches the steward", r.ID, s.name(r.Leader))
+		s.problems.add(codeUnreachable, r.ID, []string{s.name(r.Leader)}, "range %d cannot be moved or repaired until its leader, %s, reaches the controller", r.ID, s.name(r.Leader))
 	case s.hasStrandedLeader(r):
 		s.problems.add(codeNoQuorum, r.ID, nil, "range %d has gone back to before a split or a move, and does not serve; "+
 			"put a disk back, or accept that with `cellstone node trust %s`", r.ID, s.name(r.Leader))
@@ -293,7 +293,7 @@ func (s *inspection) checkTables() {
 		return
 	}
 	if s.Fits(3, func(n *placement.Node) bool { return n.Stores() && n.Health.Live() }) {
-		s.problems.add(codeNoTable, 0, nil, "table %s is created once nodes stop joining and the cell group has three voters", cell.DefaultTable)
+		s.problems.add(codeNoTable, 0, nil, "table %s is created once nodes stop joining and the metadata range has three voters", cell.DefaultTable)
 	} else {
 		s.problems.add(codeNoTable, 0, nil, "table %s waits for live checkout nodes in three domains", cell.DefaultTable)
 	}
@@ -309,7 +309,7 @@ func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
 	if status.ClockOffset != 0 {
 		s.problems.note(codeClock, 0, self, "%s", describeClockOffset(n.Name, status.ClockOffset.Duration()))
 	}
-	if r, reported := s.reports[n.ID]; reported && r.Survey.CertificateExpired && status.State == adminapi.Live {
+	if r, reported := s.reports[n.ID]; reported && r.StatusReport.CertificateExpired && status.State == adminapi.Live {
 		s.problems.add(codeCertificate, 0, self,
 			"the certificate of %s has expired, so no client can connect to it; start a signer, and restart %[1]s with a --join-token", n.Name)
 	}

@@ -127,7 +127,7 @@ func (w *world) checkMapIsTrue() {
 	}
 	for _, c := range copies {
 		if fmt.Sprint(c) != fmt.Sprint(m) {
-			w.fatalf("a copy of the map is\n%+v\nand the steward's is\n%+v", c, m)
+			w.fatalf("a copy of the map is\n%+v\nand the controller's is\n%+v", c, m)
 		}
 	}
 }

@@ -47,29 +47,29 @@ func absence(reports map[cell.NodeID]Report, node cell.NodeID) string {
 func unreadyIn(r cell.Range, asked cell.NodeID, reports map[cell.NodeID]Report) (who cell.NodeID, why string) {
 	led := false
 	for _, node := range nodesOf(r.Voters()) {
-		survey := reports[node].Survey
-		i := slices.IndexFunc(survey.Replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == r.ID })
+		statusReport := reports[node].StatusReport
+		i := slices.IndexFunc(statusReport.Replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID })
 		switch why := absence(reports, node); {
 		case why != "":
 			return node, why
 		case i < 0:
 			return node, "has no copy yet"
-		case survey.Replicas[i].Range.Generation != r.Generation || !r.Settled():
+		case statusReport.Replicas[i].Range.Generation != r.Generation || !r.Settled():
 			return 0, "is moving or splitting"
-		case len(survey.Replicas[i].WaitsFor) > 0:
+		case len(statusReport.Replicas[i].WaitsFor) > 0:
 			return node, "has yet to be shown that its disk is not old"
-		case survey.Replicas[i].Recovering:
+		case statusReport.Replicas[i].Recovering:
 			return node, "is catching up"
-		case len(survey.Replicas[i].Behind) > 0:
-			return survey.Replicas[i].Behind[0], "is catching up"
-		case survey.Unfit:
+		case len(statusReport.Replicas[i].Behind) > 0:
+			return statusReport.Replicas[i].Behind[0], "is catching up"
+		case statusReport.Unfit:
 			return node, "could not take over as leader"
-		case survey.WarmingUp && node != asked:
+		case statusReport.WarmingUp && node != asked:
 			return node, "has restarted, and would be a slow leader until it has warmed up"
-		case survey.Sick != "" && node != asked: // Restarting the sick node itself costs nothing, and may cure it.
+		case statusReport.Sick != "" && node != asked: // Restarting the sick node itself costs nothing, and may cure it.
 			return node, "is sick, and every write would wait for it"
 		}
-		led = led || survey.Replicas[i].Leader == node
+		led = led || statusReport.Replicas[i].Leader == node
 	}
 	if !led {
 		return 0, "has no leader"

@@ -41,7 +41,7 @@ func (c *Core) recordNodes(now time.Time, d *cell.Delta) {
 			if r.Boot > n.Boot {
 				n.Boot, n.Addr, n.Counted = r.Boot, r.Addr, cell.Counters{}
 			}
-			count(&d.Rows.Ledger.Totals, &n.Counted, r.Survey.Counters)
+			count(&d.Rows.Ledger.Totals, &n.Counted, r.StatusReport.Counters)
 		}
 		if n != was {
 			d.PutNode(n)
@@ -50,7 +50,7 @@ func (c *Core) recordNodes(now time.Time, d *cell.Delta) {
 }
 
 // count adds to the totals whatever a run has counted and they lack. Both are
-// written together, so nothing is counted twice, whoever is steward next.
+// written together, so nothing is counted twice, whoever is controller next.
 func count(totals, counted *cell.Counters, latest cell.Counters) {
 	add := func(total, counted *uint64, latest uint64) {
 		if latest > *counted {

@@ -9,7 +9,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// A Report is what a node tells the steward, about once a second.
+// A Report is what a node tells the controller, about once a second.
 type Report struct {
 	Node    cell.NodeID `json:"node"`
 	Boot    cell.Boot   `json:"boot"`
@@ -17,12 +17,12 @@ type Report struct {
 	Version uint64      `json:"version"` // Of its map.
 	Leaving bool        `json:"leaving,omitempty"`
 
-	// Stuck says why there is no Survey. A stuck node counts as silent.
-	Stuck  string      `json:"stuck,omitempty"`
-	Survey cell.Survey `json:"survey,omitzero"`
+	// Stuck says why there is no StatusReport. A stuck node counts as silent.
+	Stuck        string            `json:"stuck,omitempty"`
+	StatusReport cell.StatusReport `json:"survey,omitzero"`
 
-	// Serial numbers a run's distinct surveys. If Same is set, the survey is left
-	// out because the steward has it: reading it is much of an idle steward's work.
+	// Serial numbers a run's distinct status reports. If Same is set, the status report is left
+	// out because the controller has it: reading it is much of an idle controller's work.
 	Serial uint64 `json:"serial,omitempty"`
 	Same   bool   `json:"same,omitempty"`
 }
@@ -38,7 +38,7 @@ type Reply struct {
 	News
 	Orders []cell.Order  `json:"orders,omitempty"`
 	Next   time.Duration `json:"next"`          // Until the next report is due.
-	Has    uint64        `json:"has,omitempty"` // The Serial of the survey that the steward holds.
+	Has    uint64        `json:"has,omitempty"` // The Serial of the status report that the controller holds.
 
 	// Stop says why the node must not run with its present data folder.
 	Stop string `json:"stop,omitempty"`
@@ -67,10 +67,10 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		if last == nil || last.Boot != r.Boot || last.Serial != r.Serial {
 			return Reply{News: reply.News}, false // It will send the whole at once.
 		}
-		r.Survey = last.Survey
+		r.StatusReport = last.StatusReport
 	}
 	discards, setAside := c.setAsideLostLearners(now, &r)
-	givenUp, certain := c.checkHistory(&r.Survey)
+	givenUp, certain := c.checkHistory(&r.StatusReport)
 	if certain {
 		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
 			"empty its data folder, all but `checkpoints`, and start it again", givenUp)
@@ -89,13 +89,13 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 	c.reports[r.Node] = &r
 	reply.Orders, reply.Has = slices.Concat(c.orders[r.Node], c.shedOrders(now, c.noteLaggards(now, &r))), r.Serial
 	if setAside {
-		reply.Orders, reply.Has = slices.Concat(reply.Orders, discards), 0 // The survey that is kept lacks the learners.
+		reply.Orders, reply.Has = slices.Concat(reply.Orders, discards), 0 // The status report that is kept lacks the learners.
 	}
 	if givenUp != 0 {
 		return reply, news // What it says of ranges is not recorded until that is known either way.
 	}
-	for i := range r.Survey.Replicas {
-		if s := &r.Survey.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || !c.m.Abandons(s.Range.Bounds) {
+	for i := range r.StatusReport.Replicas {
+		if s := &r.StatusReport.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || !c.m.Abandons(s.Range.Bounds) {
 			news = c.ranges.observe(now, r.Node, s) || news
 		}
 	}
@@ -140,11 +140,11 @@ const restFactor = 2
 // say, nor has the cell for a while, and it has peers who would miss it.
 func (c *Core) mayRest(now time.Time, r *Report) bool {
 	calm := len(c.plan.Orders) == 0 && now.Sub(c.lastChange) > 2*c.policy.ReportInterval
-	return calm && r.Same && len(r.Survey.Replicas) > 0 && c.policy.DeadAfter > 2*freshFor(c.policy)
+	return calm && r.Same && len(r.StatusReport.Replicas) > 0 && c.policy.DeadAfter > 2*freshFor(c.policy)
 }
 
 // nextReport brings reports in by the burst, since waking for each one would
-// cost an idle steward more than reading it.
+// cost an idle controller more than reading it.
 func (c *Core) nextReport(now time.Time, id cell.NodeID, period time.Duration) time.Duration {
 	const burst = 64
 	bursts := time.Duration(1 + len(c.m.Nodes)/burst)

@@ -14,7 +14,7 @@ import (
 )
 
 // The methods in this file return a delta to write, nil if the map is as asked
-// already, or an *admin.Error.
+// already, or an *adminapi.Error.
 
 // Admit gives a new node an ID. A node whose name is known has one already.
 func (c *Core) Admit(n cell.Node) (*cell.Delta, error) {
@@ -113,7 +113,7 @@ func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, er
 	return d, nil
 }
 
-var errNotReady = adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the cell group is still forming; try again in a moment")
+var errNotReady = adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the metadata range is still forming; try again in a moment")
 
 // firstTable creates the default table once nodes have stopped joining, so that
 // a cell that starts all at once has nothing to move.

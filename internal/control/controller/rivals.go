@@ -26,9 +26,9 @@ func (c *Core) copiesOf(now time.Time, id cell.RangeID) (copies []survivingCopy)
 		if report == nil {
 			continue
 		}
-		for own := range copiesIn(&report.Survey) {
+		for own := range copiesIn(&report.StatusReport) {
 			if own.Range.ID == id && c.isPresent(now, n.ID) {
-				copies = append(copies, survivingCopy{ReplicaSurvey: own, node: n.ID, stopped: c.isFormerVoter(n.ID, id)})
+				copies = append(copies, survivingCopy{ReplicaStatusReport: own, node: n.ID, stopped: c.isFormerVoter(n.ID, id)})
 			}
 		}
 	}
@@ -47,7 +47,7 @@ func (c *Core) adoptedLearner(now time.Time, id cell.RangeID) *survivingCopy {
 	}))
 }
 
-func compareLogs(a, b *cell.ReplicaSurvey) int {
+func compareLogs(a, b *cell.ReplicaStatusReport) int {
 	return cmp.Or(cmp.Compare(a.LoggedTerm, b.LoggedTerm), cmp.Compare(a.Logged, b.Logged))
 }
 
@@ -57,7 +57,7 @@ func (c *Core) isElectableLearner(node cell.NodeID, r *cell.Range) bool {
 }
 
 // isAdoptable reports whether `node trust --adopt` would act on a node's replica.
-func isAdoptable(own *cell.ReplicaSurvey, node cell.NodeID) bool {
+func isAdoptable(own *cell.ReplicaStatusReport, node cell.NodeID) bool {
 	return own.Leader == 0 && isLearnerIn(&own.Range, node) && !own.Range.Joint()
 }
 
@@ -72,7 +72,7 @@ func (s *inspection) checkRivals(r *placement.Range) (found bool) {
 		return true
 	}
 	copies := s.copiesOf(s.now, r.ID)
-	learners := slices.DeleteFunc(slices.Clone(copies), func(c survivingCopy) bool { return !isAdoptable(c.ReplicaSurvey, c.node) })
+	learners := slices.DeleteFunc(slices.Clone(copies), func(c survivingCopy) bool { return !isAdoptable(c.ReplicaStatusReport, c.node) })
 	voter := s.latestCopy(s.now, &r.Range)
 	if len(learners) == 0 || !s.votersLostWrites(r, voter, learners) {
 		return false
@@ -82,7 +82,7 @@ func (s *inspection) checkRivals(r *placement.Range) (found bool) {
 	var choices, voters, votersCommands []string
 	for _, c := range copies {
 		switch {
-		case isAdoptable(c.ReplicaSurvey, c.node):
+		case isAdoptable(c.ReplicaStatusReport, c.node):
 			rival := s.describeRival(c, []cell.NodeID{c.node}, fmt.Sprintf(" --adopt --range %d", r.ID))
 			rivals = append(rivals, rival)
 			choices = append(choices, fmt.Sprintf("For the learner %s, run `%s`.", rivalFacts(rival), rival.Commands[0]))
@@ -112,7 +112,9 @@ func (s *inspection) votersLostWrites(r *placement.Range, voter *survivingCopy, 
 		return true
 	}
 	// After a power cut, healthy voters have a move in their logs for a moment before they apply it again.
-	hasLongerLog := func(learner survivingCopy) bool { return compareLogs(learner.ReplicaSurvey, voter.ReplicaSurvey) > 0 }
+	hasLongerLog := func(learner survivingCopy) bool {
+		return compareLogs(learner.ReplicaStatusReport, voter.ReplicaStatusReport) > 0
+	}
 	return voter.Range.Generation < r.Generation && slices.ContainsFunc(learners, hasLongerLog)
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// The cell group holds the map under one tag, so that one command can change
+// The metadata range holds the map under one tag, so that one command can change
 // any part of it. Each row is a partial cell.Map in JSON: the header, or a page
 // of one kind of record. Pages let a new table's ranges fit in one command.
 const (
@@ -33,18 +33,18 @@ type row struct {
 	Rows   cell.Map `json:"rows"`
 }
 
-// ErrDeposed reports that a steward can no longer be sure that its map is the
-// cell group's. It must stop; if its node still leads, a new one starts.
-var ErrDeposed = errors.New("the steward has lost the cell group")
+// ErrDeposed reports that a controller can no longer be sure that its map is the
+// metadata range's. It must stop; if its node still leads, a new one starts.
+var ErrDeposed = errors.New("the controller has lost the metadata range")
 
-// An Exec runs a command on the cell group, if this node leads it.
+// An Exec runs a command on the metadata range, if this node leads it.
 type Exec func(context.Context, kv.Command) kv.Result
 
 func (exec Exec) run(ctx context.Context, ops ...kv.Op) kv.Result {
 	return exec(ctx, kv.Command{Table: cell.GroupTable, Ops: ops})
 }
 
-// Load reads the map from the cell group. It returns nil if none was ever written.
+// Load reads the map from the metadata range. It returns nil if none was ever written.
 func Load(ctx context.Context, exec Exec) (*cell.Map, error) {
 	var whole cell.Delta
 	var after []byte
@@ -107,7 +107,7 @@ func version(ctx context.Context, exec Exec) (uint64, error) {
 	return strconv.ParseUint(string(res.Items[0].Value), 10, 64)
 }
 
-// Save writes a delta, unless the cell group's map is no longer m. An error that
+// Save writes a delta, unless the metadata range's map is no longer m. An error that
 // does not wrap ErrDeposed means that nothing was written.
 func Save(ctx context.Context, exec Exec, m *cell.Map, d *cell.Delta) error {
 	switch res := exec.run(ctx, writes(m, d)...); {
@@ -117,7 +117,7 @@ func Save(ctx context.Context, exec Exec, m *cell.Map, d *cell.Delta) error {
 	case res.Code == kv.ConditionFailed || res.Code.Outcome() == kv.Unknown:
 		return fmt.Errorf("%w: writing version %d: %v", ErrDeposed, d.Rows.Version, res.Code)
 	default:
-		return adminapi.Errorf(adminapi.Refused, res.Code.String(), "the cell group refused to change the map; nothing was changed")
+		return adminapi.Errorf(adminapi.Refused, res.Code.String(), "the metadata range refused to change the map; nothing was changed")
 	}
 }
 

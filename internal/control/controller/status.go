@@ -16,7 +16,7 @@ import (
 )
 
 // Guess returns a Core that is good only for Status and Ranges, for when there
-// is no steward: it knows a cached map, and what the nodes that answered said.
+// is no controller: it knows a cached map, and what the nodes that answered said.
 func Guess(now time.Time, m *cell.Map, policy placement.Policy, reports []Report) *Core {
 	c := NewCore(now, m, policy, slog.New(slog.DiscardHandler))
 	for _, p := range c.health.pulses {
@@ -28,7 +28,7 @@ func Guess(now time.Time, m *cell.Map, policy placement.Policy, reports []Report
 	return c
 }
 
-// Status describes the cell. Quorum says whether the cell group has just
+// Status describes the cell. Quorum says whether the metadata range has just
 // confirmed the map.
 func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 	c.health.wake(now, c.m)
@@ -60,7 +60,7 @@ type inspection struct {
 	placement.View
 	now      time.Time
 	waiting  map[cell.RangeID]map[cell.NodeID][]cell.NodeID // Whom each restarted replica waits for.
-	held     map[replicaKey]bool                            // The replicas in each node's last survey.
+	held     map[replicaKey]bool                            // The replicas in each node's last status report.
 	problems problems
 
 	// confirmed is set if the metadata range has just confirmed that this node is the controller.
@@ -79,7 +79,7 @@ func (c *Core) inspect(now time.Time) *inspection {
 	}
 	s.held = map[replicaKey]bool{}
 	for id, r := range c.reports {
-		for _, replica := range r.Survey.Replicas {
+		for _, replica := range r.StatusReport.Replicas {
 			s.held[replicaKey{id, replica.Range.ID}] = true
 			if len(replica.WaitsFor) == 0 || !s.live(id) {
 				continue
@@ -172,11 +172,11 @@ func (s *inspection) nodes() []adminapi.NodeStatus {
 	for i, n := range s.Nodes {
 		nodes[i] = adminapi.NodeStatus{Name: n.Name, Cell: s.m.Name, Domain: n.Domain, Pool: n.Pool, Addr: n.Addr, State: stateOf(n.Health), Draining: n.Draining}
 		if r := s.reports[n.ID]; r != nil && n.Health.Live() {
-			nodes[i].ClockOffset = adminapi.Millis(r.Survey.ClockOffset.Milliseconds())
-			nodes[i].Sick = r.Survey.Sick
+			nodes[i].ClockOffset = adminapi.Millis(r.StatusReport.ClockOffset.Milliseconds())
+			nodes[i].Sick = r.StatusReport.Sick
 		}
 		if r := s.reports[n.ID]; r != nil {
-			nodes[i].Checkpoints = DescribeCheckpoints(s.m, r.Survey.Checkpoints...)
+			nodes[i].Checkpoints = DescribeCheckpoints(s.m, r.StatusReport.Checkpoints...)
 		}
 		byID[n.ID] = &nodes[i]
 	}

@@ -20,7 +20,7 @@ import (
 //	policy [ranges-per-node=N] [moves-per-cell=N] [copy-time=D]
 //	join nodes=N domains=LETTERS [pool=P]           nodes go round the domains
 //	kill|restart|cut|mend|hang|leave|fill|sicken TARGET...
-//	                                                a node, a domain, or "steward"
+//	                                                a node, a domain, or "controller"
 //	pause TARGET... for=D [times=N every=D]         each time pauses the next target
 //	run for=D [log] | settle [log] | status | ranges
 //	set range=N [bytes=N] [load=N] [one-tag] [slow=NODE]
@@ -106,7 +106,7 @@ func (s *script) targets() (targets []string) {
 
 func (s *script) resolve(target string) []*node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
-		return n.Name != target && n.Domain != target && (target != "steward" || n.ID != s.steward)
+		return n.Name != target && n.Domain != target && (target != "controller" || n.ID != s.cellController)
 	})
 }
 
@@ -137,7 +137,7 @@ func (s *script) disturb(nodes []*node) {
 }
 
 func (s *script) passTime() string {
-	began, copies, stewards, outcome := s.now, s.model.Copies, s.stewards, "ran"
+	began, copies, cellControllers, outcome := s.now, s.model.Copies, s.cellControllers, "ran"
 	switch d := arg(s, "for", time.Duration(0)); s.d.Cmd {
 	case "run":
 		s.run(d)
@@ -152,8 +152,8 @@ func (s *script) passTime() string {
 		}
 	}
 	summary := fmt.Sprintf("%s %v; replicas copied: %d", outcome, s.now.Sub(began), s.model.Copies-copies)
-	if s.stewards > stewards {
-		summary += fmt.Sprintf("; new stewards: %d", s.stewards-stewards)
+	if s.cellControllers > cellControllers {
+		summary += fmt.Sprintf("; new controllers: %d", s.cellControllers-cellControllers)
 	}
 	if s.d.HasArg("log") {
 		return strings.NewReplacer("at=", "", "msg=", "", `"`, "").Replace(s.log.String()) + summary

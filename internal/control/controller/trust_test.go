@@ -14,27 +14,27 @@ import (
 
 // An operator has trusted nodes 2 and 3. Then node 1 returns, and a new controller hears from it first.
 func TestAMoveOrASplitThatWasGivenUpIsNotRecorded(t *testing.T) {
-	for name, change := range map[string]func(*cell.Survey){
-		"a move": func(s *cell.Survey) { s.Replicas[1].Range.Generation += 4 },
-		"a split": func(s *cell.Survey) {
+	for name, change := range map[string]func(*cell.StatusReport){
+		"a move": func(s *cell.StatusReport) { s.Replicas[1].Range.Generation += 4 },
+		"a split": func(s *cell.StatusReport) {
 			old := s.Replicas[1].Range
 			left, right := old.SplitBy(cell.Split{At: old.Bounds.First + 1000, Right: 99})
 			s.Replicas[1].Range = left
-			s.Replicas = append(s.Replicas, cell.ReplicaSurvey{Range: right})
+			s.Replicas = append(s.Replicas, cell.ReplicaStatusReport{Range: right})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := settledWorld(t, 3, 3, placement.Policy{})
-			trusted := w.model.Survey(2)
+			trusted := w.model.StatusReport(2)
 			trusted.Replicas[1].AppliedEpoch = 1
-			w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, Survey: trusted})
+			w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, StatusReport: trusted})
 			w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
 			before := w.core.Map()
 
 			w.core = controller.NewCore(w.now, before, w.policy, slog.New(slog.DiscardHandler))
-			returned := w.model.Survey(1)
+			returned := w.model.StatusReport(1)
 			change(&returned)
-			if reply, _ := w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, Survey: returned}); reply.Stop == "" {
+			if reply, _ := w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, StatusReport: returned}); reply.Stop == "" {
 				t.Error("the node is not told to stop")
 			}
 			w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
@@ -54,19 +54,19 @@ func TestAMoveOrASplitThatWasGivenUpIsNotRecorded(t *testing.T) {
 // The trusted replicas have yet to report an entry of their own, so they may still turn out to have the same move.
 func TestAMoveThatMayHaveBeenGivenUpIsRecordedOnlyOnceATrustedReplicaHasIt(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
-	report := func(node cell.NodeID, survey cell.Survey) (recorded cell.Generation) {
-		if reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, Survey: survey}); reply.Stop != "" {
+	report := func(node cell.NodeID, statusReport cell.StatusReport) (recorded cell.Generation) {
+		if reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, StatusReport: statusReport}); reply.Stop != "" {
 			t.Errorf("node %d is told to stop", node)
 		}
 		w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
-		p, _ := w.core.Map().RangeAt(survey.Replicas[1].Range.Bounds)
+		p, _ := w.core.Map().RangeAt(statusReport.Replicas[1].Range.Bounds)
 		return p.Generation
 	}
-	trusted := w.model.Survey(2)
+	trusted := w.model.StatusReport(2)
 	trusted.Replicas[1].Term += cell.TermsPerTrust
 	before := report(2, trusted)
 
-	returned := w.model.Survey(1)
+	returned := w.model.StatusReport(1)
 	returned.Replicas[1].Range.Generation++
 	if recorded := report(1, returned); recorded != before {
 		t.Errorf("the map took generation %d from the node that returned", recorded)
@@ -81,10 +81,10 @@ func TestAMoveThatMayHaveBeenGivenUpIsRecordedOnlyOnceATrustedReplicaHasIt(t *te
 // A node that was merely down while its peers were trusted has lost nothing, and catches up as any other does.
 func TestANodeThatMissedATrustIsNotStopped(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
-	trusted := w.model.Survey(2)
+	trusted := w.model.StatusReport(2)
 	trusted.Replicas[1].AppliedEpoch = 1
-	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, Survey: trusted})
-	w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, Survey: w.model.Survey(1)})
+	w.core.Report(w.now, controller.Report{Node: 2, Boot: 1, StatusReport: trusted})
+	w.core.Report(w.now, controller.Report{Node: 1, Boot: 1, StatusReport: w.model.StatusReport(1)})
 	if problems := w.status().Problems; len(problems) > 0 {
 		t.Errorf("status has the problems %+v", problems)
 	}
@@ -99,16 +99,16 @@ func TestANodeIsNotStoppedForALearnerThatATrustGaveUp(t *testing.T) {
 	for slices.ContainsFunc(moving.Replicas, func(r cell.Replica) bool { return r.ID.Node() == spare }) {
 		spare++
 	}
-	trusted := w.model.Survey(voter)
-	trusted.Replicas[slices.IndexFunc(trusted.Replicas, func(s cell.ReplicaSurvey) bool { return s.Range.ID == moving.ID })].AppliedEpoch = 1
-	w.core.Report(w.now, controller.Report{Node: voter, Boot: 1, Survey: trusted})
+	trusted := w.model.StatusReport(voter)
+	trusted.Replicas[slices.IndexFunc(trusted.Replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == moving.ID })].AppliedEpoch = 1
+	w.core.Report(w.now, controller.Report{Node: voter, Boot: 1, StatusReport: trusted})
 
 	moving.Generation++
 	learner := cell.Replica{ID: cell.NewReplicaID(moving.Generation, spare), Role: cell.Learner}
 	moving.Replicas = append(slices.Clone(moving.Replicas), learner)
-	survey := w.model.Survey(spare)
-	survey.Replicas = append(survey.Replicas, cell.ReplicaSurvey{Range: moving, Applied: 8})
-	if reply, _ := w.core.Report(w.now, controller.Report{Node: spare, Boot: 1, Survey: survey}); reply.Stop != "" {
+	statusReport := w.model.StatusReport(spare)
+	statusReport.Replicas = append(statusReport.Replicas, cell.ReplicaStatusReport{Range: moving, Applied: 8})
+	if reply, _ := w.core.Report(w.now, controller.Report{Node: spare, Boot: 1, StatusReport: statusReport}); reply.Stop != "" {
 		t.Errorf("the learner's node is told: %s", reply.Stop)
 	}
 }
@@ -117,9 +117,9 @@ func TestStatusNamesTheWayOutOfAPowerCutThatLostAMetadataVoter(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
 	var reports []controller.Report
 	for node := cell.NodeID(2); node <= 3; node++ {
-		survey := w.model.Survey(node)
-		survey.Replicas[0].WaitsFor = []cell.NodeID{1}
-		reports = append(reports, controller.Report{Node: node, Boot: 1, Survey: survey})
+		statusReport := w.model.StatusReport(node)
+		statusReport.Replicas[0].WaitsFor = []cell.NodeID{1}
+		reports = append(reports, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
 	}
 	problems := controller.Guess(w.now, w.core.Map(), w.policy, reports).Status(w.now, false).Problems
 	advises := func(p adminapi.Problem) bool {
@@ -144,16 +144,16 @@ func TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := settledWorld(t, 3, 3, placement.Policy{})
-			report := func(node cell.NodeID, survey cell.Survey) (stop string) {
-				reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, Survey: survey})
+			report := func(node cell.NodeID, statusReport cell.StatusReport) (stop string) {
+				reply, _ := w.core.Report(w.now, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
 				w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
 				return reply.Stop
 			}
-			givenUp := w.model.Survey(1)
+			givenUp := w.model.StatusReport(1)
 			givenUp.Replicas[1].Range = change(givenUp.Replicas[1].Range)
 			report(1, givenUp)
 
-			trusted := w.model.Survey(2)
+			trusted := w.model.StatusReport(2)
 			trusted.Replicas[1].AppliedEpoch = 1
 			if report(2, trusted)+report(2, trusted) != "" {
 				t.Error("the trusted node is told to stop")
@@ -172,18 +172,18 @@ func TestNodesAreStoppedForAChangeThatWasGivenUpThoughTheMapHasIt(t *testing.T) 
 // An operator trusted a node whose replica had already been moved away. The range itself never has the new epoch.
 func TestMovesAreRecordedAgainOnceATrustedReplicaHasLeft(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
-	report := func(node cell.NodeID, survey cell.Survey) {
-		w.core.Report(w.now, controller.Report{Node: node, Boot: 1, Survey: survey})
+	report := func(node cell.NodeID, statusReport cell.StatusReport) {
+		w.core.Report(w.now, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
 		w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Step(w.now), nil }))
 	}
-	trusted := w.model.Survey(2)
+	trusted := w.model.StatusReport(2)
 	trusted.Replicas[1].Term += cell.TermsPerTrust
 	report(2, trusted)
-	left := w.model.Survey(2)
+	left := w.model.StatusReport(2)
 	left.Replicas = slices.Delete(left.Replicas, 1, 2)
 	report(2, left)
 
-	moved := w.model.Survey(1)
+	moved := w.model.StatusReport(1)
 	want := &moved.Replicas[1].Range
 	want.Generation++
 	report(1, moved)

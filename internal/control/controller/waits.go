@@ -9,9 +9,9 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// WaitsOf lists every wait that `cellstone node trust` would end on one node. It goes by that node's own survey and
+// WaitsOf lists every wait that `cellstone node trust` would end on one node. It goes by that node's own status report and
 // map, as the command does, so it needs no controller. Unlike a status, it leaves none out.
-func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Problem {
+func WaitsOf(m *cell.Map, node cell.NodeID, statusReport cell.StatusReport) []adminapi.Problem {
 	c := &Core{m: m}
 	waits := []adminapi.Problem{}
 	add := func(code string, id cell.RangeID, peers []string, what string) {
@@ -21,15 +21,15 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 
 	addLearner := func(id cell.RangeID) {
 		add(codeDistrusted, id, nil, "is a learner with no leader; only with --adopt would its copy, which may lack writes, replace the voters'")
-		waits[len(waits)-1].Adoptable = !survey.Replaying
+		waits[len(waits)-1].Adoptable = !statusReport.Replaying
 	}
 
 	held := map[cell.RangeID]bool{}
-	for _, replica := range survey.Replicas {
+	for _, replica := range statusReport.Replicas {
 		id := replica.Range.ID
 		held[id] = true
 		peers := c.names(slices.DeleteFunc(slices.Clone(replica.WaitsFor), func(n cell.NodeID) bool { return n == node }))
-		if _, ok := shrinkingOf(&survey, id); ok {
+		if _, ok := shrinkingOf(&statusReport, id); ok {
 			add(codeMissedSplit, id, nil, "has missed a split, and would bring back any part that is lost, which may then lack writes")
 		}
 		switch {
@@ -45,7 +45,7 @@ func WaitsOf(m *cell.Map, node cell.NodeID, survey cell.Survey) []adminapi.Probl
 			add(codeDistrusted, id, nil, "would go on from a copy that may be from before a split or a move, and lack writes")
 		}
 	}
-	for _, replica := range survey.FormerVoters {
+	for _, replica := range statusReport.FormerVoters {
 		held[replica.Range.ID] = true
 		if isAdoptable(&replica, node) {
 			addLearner(replica.Range.ID)

@@ -16,9 +16,9 @@ func TestStatusSaysThatARestartedRangeWaitsForTheMetadataRange(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
 	var reports []controller.Report
 	for node := cell.NodeID(1); node <= 3; node++ {
-		survey := w.model.Survey(node)
-		survey.Replicas[1].WaitsFor = []cell.NodeID{1, 2, 3}
-		reports = append(reports, controller.Report{Node: node, Boot: 1, Survey: survey})
+		statusReport := w.model.StatusReport(node)
+		statusReport.Replicas[1].WaitsFor = []cell.NodeID{1, 2, 3}
+		reports = append(reports, controller.Report{Node: node, Boot: 1, StatusReport: statusReport})
 	}
 	problems := controller.Guess(w.now, w.core.Map(), placement.Policy{}.WithDefaults(), reports).Status(w.now, false).Problems
 	problems = slices.DeleteFunc(problems, func(p adminapi.Problem) bool { return p.Code != "waiting_for_peers" })
@@ -35,16 +35,16 @@ func TestStatusSaysThatARestartedRangeWaitsForTheMetadataRange(t *testing.T) {
 func TestWaitsOfANodeAreAllThatTrustWouldEnd(t *testing.T) {
 	w := settledWorld(t, 3, 3, placement.Policy{})
 	m := w.core.Map()
-	survey := w.model.Survey(1)
-	if waits := controller.WaitsOf(m, 1, survey); len(waits) > 0 {
+	statusReport := w.model.StatusReport(1)
+	if waits := controller.WaitsOf(m, 1, statusReport); len(waits) > 0 {
 		t.Errorf("a healthy node has the waits %+v", waits)
 	}
-	if waits := controller.WaitsOf(m, 1, cell.Survey{}); len(waits) != len(m.Ranges) || !waits[0].DisksLost {
+	if waits := controller.WaitsOf(m, 1, cell.StatusReport{}); len(waits) != len(m.Ranges) || !waits[0].DisksLost {
 		t.Errorf("an empty node that should hold %d ranges has the waits %+v", len(m.Ranges), waits)
 	}
-	survey.Replicas[0].Recovering = true // It has heard its peers, and lacks entries that they showed it.
-	survey.Replicas[1].WaitsFor = []cell.NodeID{3}
-	if waits := controller.WaitsOf(m, 1, survey); len(waits) != 2 || len(waits[1].WaitsFor) != 1 {
+	statusReport.Replicas[0].Recovering = true // It has heard its peers, and lacks entries that they showed it.
+	statusReport.Replicas[1].WaitsFor = []cell.NodeID{3}
+	if waits := controller.WaitsOf(m, 1, statusReport); len(waits) != 2 || len(waits[1].WaitsFor) != 1 {
 		t.Errorf("a node with two waiting replicas has the waits %+v", waits)
 	}
 }

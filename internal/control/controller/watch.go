@@ -11,7 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// watches piece together the state of each range from its replicas' surveys.
+// watches piece together the state of each range from its replicas' status reports.
 type watches struct {
 	policy   placement.Policy
 	byID     map[cell.RangeID]*watch
@@ -43,7 +43,7 @@ type watch struct {
 	stalled       bool
 }
 
-// A lag is a time during which every survey showed a replica behind.
+// A lag is a time during which every status report showed a replica behind.
 type lag struct {
 	node     cell.NodeID
 	from, to time.Time
@@ -80,9 +80,9 @@ func (ws *watches) forget(m *cell.Map) {
 // checkHistory looks for a replica that has moved or split in writes that an operator gave up. See cell.TrustEpoch.
 // It returns that replica's range, or zero. The result is certain once a trusted replica has applied an entry. Until then
 // the trusted replicas may have the same change in their logs.
-func (ws *watches) checkHistory(survey *cell.Survey, reports map[cell.NodeID]*Report) (id cell.RangeID, certain bool) {
-	for i := range survey.Replicas {
-		s := &survey.Replicas[i]
+func (ws *watches) checkHistory(statusReport *cell.StatusReport, reports map[cell.NodeID]*Report) (id cell.RangeID, certain bool) {
+	for i := range statusReport.Replicas {
+		s := &statusReport.Replicas[i]
 		w := ws.byID[s.Range.ID]
 		if w == nil {
 			continue
@@ -105,18 +105,18 @@ func (ws *watches) checkHistory(survey *cell.Survey, reports map[cell.NodeID]*Re
 // hasMemberAfter reports whether a member of a range last reported a term from after the epoch of a changed replica, and
 // may lack its change. A trusted replica that has been moved away does not count. The range may never reach its epoch,
 // and would then be in doubt for ever.
-func hasMemberAfter(r *cell.Range, changed *cell.ReplicaSurvey, reports map[cell.NodeID]*Report) bool {
+func hasMemberAfter(r *cell.Range, changed *cell.ReplicaStatusReport, reports map[cell.NodeID]*Report) bool {
 	return slices.ContainsFunc(r.Replicas, func(member cell.Replica) bool {
 		report := reports[member.ID.Node()]
-		return report != nil && slices.ContainsFunc(report.Survey.Replicas, func(s cell.ReplicaSurvey) bool {
+		return report != nil && slices.ContainsFunc(report.StatusReport.Replicas, func(s cell.ReplicaStatusReport) bool {
 			hasChange := s.AppliedEpoch == changed.AppliedEpoch && s.Range.Generation >= changed.Range.Generation
 			return s.Range.ID == r.ID && cell.TrustEpochOf(s.Term) > changed.AppliedEpoch && !hasChange
 		})
 	})
 }
 
-// observe takes in one replica's survey, and says whether it holds news.
-func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey) (news bool) {
+// observe takes in one replica's status report, and says whether it holds news.
+func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaStatusReport) (news bool) {
 	w := ws.byID[s.Range.ID]
 	if w == nil {
 		if s.Range.Generation < 2 {
@@ -147,7 +147,7 @@ func (ws *watches) observe(now time.Time, from cell.NodeID, s *cell.ReplicaSurve
 //
 // It never gives a range more keys. Once the map has taken back some moves, a replica that is catching up with a trusted
 // one passes through higher generations than the map's, which lack its splits. See journal/1416.
-func (w *watch) advance(s *cell.ReplicaSurvey) (changesMap bool) {
+func (w *watch) advance(s *cell.ReplicaStatusReport) (changesMap bool) {
 	if w.newest.Generation > 0 && s.Range.Bounds.Last > w.newest.Bounds.Last {
 		return false
 	}
@@ -164,7 +164,7 @@ func (w *watch) advance(s *cell.ReplicaSurvey) (changesMap bool) {
 // followTrusted follows a replica that has gone on after a trust which the map lacks. If the map has another generation,
 // that was given up, though the metadata range kept it. The map cannot take back a split, so a range that has missed one
 // is recorded only once it has repeated it; see repeatSplits. The nodes that have the split can be stopped meanwhile.
-func (w *watch) followTrusted(s *cell.ReplicaSurvey) (changesMap bool) {
+func (w *watch) followTrusted(s *cell.ReplicaStatusReport) (changesMap bool) {
 	trusted := s.Range
 	trusted.TrustEpoch = s.AppliedEpoch
 	switch {
@@ -184,7 +184,7 @@ func isLater(r, other *cell.Range) bool {
 }
 
 // follow keeps track of who leads.
-func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey, leaderless bool) {
+func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaStatusReport, leaderless bool) {
 	switch {
 	case s.Leader != 0 && (s.Term >= w.term || leaderless):
 		w.leader, w.term, w.confirmed = s.Leader, s.Term, now
@@ -193,7 +193,7 @@ func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaSurvey, l
 	}
 }
 
-func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.Policy) {
+func (w *watch) measure(now time.Time, s *cell.ReplicaStatusReport, policy placement.Policy) {
 	w.bytes, w.lopsided = s.Bytes, s.Lopsided
 	w.refusesWrites = s.RefusesWrites
 	w.stalled = s.Stalled
@@ -215,7 +215,7 @@ func (w *watch) measure(now time.Time, s *cell.ReplicaSurvey, policy placement.P
 	}
 }
 
-// behind reports whether the leader's last survey showed a node's replica behind.
+// behind reports whether the leader's last status report showed a node's replica behind.
 func (w *watch) behind(node cell.NodeID) bool {
 	return slices.ContainsFunc(w.lags, func(l lag) bool { return l.node == node && !l.ended })
 }
@@ -267,7 +267,7 @@ type meter struct {
 	middle keyspace.Position
 }
 
-func (m *meter) read(now time.Time, s *cell.ReplicaSurvey, window time.Duration) {
+func (m *meter) read(now time.Time, s *cell.ReplicaStatusReport, window time.Duration) {
 	if m.bounds != s.Range.Bounds || m.term != s.Term || s.Commands < m.commands {
 		*m = meter{bounds: s.Range.Bounds, term: s.Term, started: now, opened: now, commands: s.Commands}
 	}

@@ -23,7 +23,7 @@ const tick = 100 * time.Millisecond
 var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A world drives Cores against a model of a cell, on one goroutine. Whichever
-// node leads the model's cell group is the steward, and reads the map afresh.
+// node leads the model's metadata range is the controller, and reads the map afresh.
 type world struct {
 	fatalf func(string, ...any)
 	policy placement.Policy
@@ -32,11 +32,11 @@ type world struct {
 	nodes  []*node // By ID, from 1.
 	log    strings.Builder
 
-	core     *controller.Core // Nil between stewards.
-	steward  cell.NodeID
-	term     uint64
-	stepDue  time.Time
-	stewards int
+	core            *controller.Core // Nil between controllers.
+	cellController  cell.NodeID
+	term            uint64
+	stepDue         time.Time
+	cellControllers int
 
 	// Neither a generation nor a map ever changes, so each is checked once.
 	checked    map[cell.RangeID]cell.Generation
@@ -49,7 +49,7 @@ type node struct {
 	due     time.Time
 	sent    controller.Report
 	has     uint64
-	cut     bool // From the steward alone.
+	cut     bool // From the controller alone.
 	leaving bool
 }
 
@@ -66,7 +66,7 @@ func (w *world) must(err error) {
 }
 
 func (w *world) exec(_ context.Context, cmd kv.Command) kv.Result {
-	return w.model.Exec(w.steward, cmd)
+	return w.model.Exec(w.cellController, cmd)
 }
 
 // join adds a node. The first founds the cell.
@@ -75,7 +75,7 @@ func (w *world) join(domain, pool string) error {
 	n := &node{Node: cell.Node{ID: id, Name: fmt.Sprint("n", id), Addr: fmt.Sprint("host", id), Domain: domain, Pool: pool, Boot: 1}}
 	w.model.Node(id).Up = true
 	if id == 1 {
-		n.m, w.steward = cell.Founding("cell-id", "east-1", "east", n.Node), 1
+		n.m, w.cellController = cell.Founding("cell-id", "east-1", "east", n.Node), 1
 		w.model.Found(n.m)
 		w.must(controller.Save(context.Background(), w.exec, new(cell.Map), n.m.Since(0)))
 		w.appoint()
@@ -86,10 +86,10 @@ func (w *world) join(domain, pool string) error {
 	return nil
 }
 
-// request has the steward decide on a change, and writes it.
+// request has the controller decide on a change, and writes it.
 func (w *world) request(decide func(*controller.Core) (*cell.Delta, error)) error {
 	if w.appoint(); w.core == nil {
-		return errors.New("there is no steward")
+		return errors.New("there is no controller")
 	}
 	d, err := decide(w.core)
 	if d != nil {
@@ -105,11 +105,11 @@ func (w *world) appoint() {
 	if !w.up(group.Leader) || !group.HasQuorum(w.up) {
 		w.core = nil
 	} else if w.core == nil || group.Term != w.term {
-		w.steward, w.term = group.Leader, group.Term
+		w.cellController, w.term = group.Leader, group.Term
 		m, err := controller.Load(context.Background(), w.exec)
 		w.must(err)
-		w.core, w.stewards = controller.NewCore(w.now, m, w.policy, w.logger()), w.stewards+1
-		fmt.Fprintf(&w.log, "%v n%d is the steward\n", w.now.Sub(epoch), w.steward)
+		w.core, w.cellControllers = controller.NewCore(w.now, m, w.policy, w.logger()), w.cellControllers+1
+		fmt.Fprintf(&w.log, "%v n%d is the controller\n", w.now.Sub(epoch), w.cellController)
 	}
 }
 
@@ -142,7 +142,7 @@ func (w *world) run(d time.Duration) {
 			continue
 		}
 		for _, n := range w.nodes {
-			if w.up(n.ID) && (!n.cut || n.ID == w.steward) && !w.now.Before(n.due) {
+			if w.up(n.ID) && (!n.cut || n.ID == w.cellController) && !w.now.Before(n.due) {
 				w.report(n)
 			}
 		}
@@ -155,16 +155,16 @@ func (w *world) run(d time.Duration) {
 }
 
 func (w *world) report(n *node) {
-	r := controller.Report{Node: n.ID, Boot: n.Boot, Addr: n.Addr, Version: n.m.Version, Leaving: n.leaving, Survey: w.model.Survey(n.ID)}
+	r := controller.Report{Node: n.ID, Boot: n.Boot, Addr: n.Addr, Version: n.m.Version, Leaving: n.leaving, StatusReport: w.model.StatusReport(n.ID)}
 	if w.model.Node(n.ID).Stuck {
-		r.Stuck, r.Survey = "its disk hangs", cell.Survey{}
+		r.Stuck, r.StatusReport = "its disk hangs", cell.StatusReport{}
 	}
-	if !reflect.DeepEqual(r.Survey, n.sent.Survey) || n.Boot != n.sent.Boot {
+	if !reflect.DeepEqual(r.StatusReport, n.sent.StatusReport) || n.Boot != n.sent.Boot {
 		n.sent.Serial++
 	}
 	r.Serial, r.Same = n.sent.Serial, r.Stuck == "" && n.has == n.sent.Serial
 	if n.sent = r; r.Same {
-		r.Survey = cell.Survey{}
+		r.StatusReport = cell.StatusReport{}
 	}
 	reply, news := w.core.Report(w.now, r)
 	if news {

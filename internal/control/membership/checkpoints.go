@@ -18,8 +18,8 @@ func (m *Member) listCheckpoints(ctx context.Context, req adminapi.CheckpointReq
 	if err := m.checkAddressee(req.Node, req.CellID); err != nil {
 		return nil, err
 	}
-	survey, err := m.plane.Survey(ctx)
-	return controller.DescribeCheckpoints(m.Map(), survey.Checkpoints...), err
+	statusReport, err := m.plane.StatusReport(ctx)
+	return controller.DescribeCheckpoints(m.Map(), statusReport.Checkpoints...), err
 }
 
 func (m *Member) readCheckpoint(_ context.Context, req adminapi.CheckpointRequest) (page adminapi.CheckpointPage, _ error) {

@@ -117,6 +117,6 @@ func (m *Member) askForNews(ctx context.Context, since uint64) (news controller.
 	if since == 0 {
 		p.attempt = mapTimeout
 	}
-	err := m.askSteward(ctx, p, "confirm", since, &news)
+	err := m.askController(ctx, p, "confirm", since, &news)
 	return news, err
 }

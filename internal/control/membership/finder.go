@@ -12,22 +12,22 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// A finder remembers where the steward was last said to be.
+// A finder remembers where the controller was last said to be.
 type finder struct {
 	mu        sync.Mutex
 	node      cell.NodeID
 	term      uint64
 	confirmed bool    // The last call to it was answered. Only then is it passed on.
 	hearsay   address // Of the last that a peer named, in case the map lacks that node.
-	via       string  // The address of a peer that named a steward in the last search.
+	via       string  // The address of a peer that named a controller in the last search.
 }
 
 func (f *finder) suggest(g greeting) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.node, f.term, f.confirmed = g.Steward, g.Term, f.confirmed && f.node == g.Steward
+	f.node, f.term, f.confirmed = g.Controller, g.Term, f.confirmed && f.node == g.Controller
 	for _, a := range g.Addresses {
-		if a.Node == g.Steward {
+		if a.Node == g.Controller {
 			f.hearsay = a
 		}
 	}
@@ -39,7 +39,7 @@ func (f *finder) setRelay(addr string) {
 	f.via = addr
 }
 
-// relay returns the address of a peer that can probably reach the steward, or "".
+// relay returns the address of a peer that can probably reach the controller, or "".
 func (f *finder) relay() string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -74,8 +74,8 @@ func (f *finder) inTouch() cell.NodeID {
 	return f.node
 }
 
-// whereIsSteward returns the best guess that needs no call, or zero.
-func (m *Member) whereIsSteward() cell.NodeID {
+// whereIsController returns the best guess that needs no call, or zero.
+func (m *Member) whereIsController() cell.NodeID {
 	leader, term := m.plane.Group()
 	m.finder.mu.Lock()
 	defer m.finder.mu.Unlock()
@@ -85,8 +85,8 @@ func (m *Member) whereIsSteward() cell.NodeID {
 	return m.finder.node
 }
 
-// search asks around for the steward. On the way it picks up newer addresses and
-// a newer map, without which a cell group that restarts could fail to meet.
+// search asks around for the controller. On the way it picks up newer addresses and
+// a newer map, without which a metadata range that restarts could fail to meet.
 func (m *Member) search(ctx context.Context) {
 	current := m.Map()
 	var newest, best greeting
@@ -98,11 +98,11 @@ func (m *Member) search(ctx context.Context) {
 		if g.Version > newest.Version {
 			newest = g
 		}
-		if g.Steward != 0 && g.Node != m.self {
+		if g.Controller != 0 && g.Node != m.self {
 			relays = append(relays, g.Addr)
 		}
-		if g.Steward != 0 && g.Term >= best.Term {
-			if best = g; g.Steward == g.Node {
+		if g.Controller != 0 && g.Term >= best.Term {
+			if best = g; g.Controller == g.Node {
 				break
 			}
 		}
@@ -118,7 +118,7 @@ func (m *Member) search(ctx context.Context) {
 			m.learnFromPeer(d, newest.TrustEpoch)
 		}
 	}
-	if best.Steward != 0 {
+	if best.Controller != 0 {
 		m.finder.suggest(best)
 	}
 }
@@ -142,7 +142,7 @@ func (m *Member) learnFromPeer(d *cell.Delta, shared cell.TrustEpoch) {
 	})
 }
 
-// whomToAsk returns the cell group as the map has it, and a few others in case
+// whomToAsk returns the metadata range as the map has it, and a few others in case
 // the map is so old that all of those have gone.
 func (m *Member) whomToAsk(current *cell.Map) (addrs []string) {
 	const others = 3
@@ -157,13 +157,13 @@ func (m *Member) whomToAsk(current *cell.Map) (addrs []string) {
 	return append(addrs, current.Nodes[rand.N(len(current.Nodes))].Addr)
 }
 
-var errNoSteward = adminapi.Errorf(adminapi.Refused, adminapi.CodeNoSteward, "the cell group does not answer; nothing was changed. `cellstone status` says what it waits for")
+var errNoController = adminapi.Errorf(adminapi.Refused, adminapi.CodeNoController, "the metadata range does not answer; nothing was changed. `cellstone status` says what it waits for")
 
-// callSteward makes one call to the node that is thought to be the steward.
-func (m *Member) callSteward(ctx context.Context, timeout time.Duration, id cell.NodeID, method string, request, reply any) error {
-	var err error = errNoSteward
+// callController makes one call to the node that is thought to be the controller.
+func (m *Member) callController(ctx context.Context, timeout time.Duration, id cell.NodeID, method string, request, reply any) error {
+	var err error = errNoController
 	if addr := m.addressOf(id); addr != "" {
-		err = m.peers.call(ctx, timeout, addr, inCell(m.Map().CellID, "steward/"+method), request, reply)
+		err = m.peers.call(ctx, timeout, addr, inCell(m.Map().CellID, "controller/"+method), request, reply)
 	}
 	if ctx.Err() == nil {
 		m.finder.called(id, answered(err))
@@ -182,10 +182,10 @@ func (m *Member) addressOf(id cell.NodeID) string {
 	return m.finder.addressOf(id)
 }
 
-// answered reports whether a call's outcome is a steward's own answer.
+// answered reports whether a call's outcome is a controller's own answer.
 func answered(err error) bool {
 	var failure *adminapi.Error
-	return err == nil || errors.As(err, &failure) && failure.Kind != adminapi.Unknown && failure.Code != adminapi.CodeNoSteward
+	return err == nil || errors.As(err, &failure) && failure.Kind != adminapi.Unknown && failure.Code != adminapi.CodeNoController
 }
 
 func kindOf(err error) adminapi.ErrorKind {
@@ -198,7 +198,7 @@ func kindOf(err error) adminapi.ErrorKind {
 	return adminapi.Unknown
 }
 
-// A patience says how long one call to the steward may take, and for how long
+// A patience says how long one call to the controller may take, and for how long
 // a new one is sought.
 type patience struct{ attempt, search time.Duration }
 
@@ -207,19 +207,19 @@ var (
 	patiently = patience{attempt: 2 * time.Second, search: 4 * time.Second}
 )
 
-// askSteward calls the steward, wherever it is. Every method is safe to repeat.
-// The error is an *admin.Error.
-func (m *Member) askSteward(ctx context.Context, p patience, method string, request, reply any) error {
-	var failure error = errNoSteward
+// askController calls the controller, wherever it is. Every method is safe to repeat.
+// The error is an *adminapi.Error.
+func (m *Member) askController(ctx context.Context, p patience, method string, request, reply any) error {
+	var failure error = errNoController
 	began := time.Now()
 	for attempt := 0; ; attempt++ {
-		if id := m.whereIsSteward(); id != 0 {
-			err := m.callSteward(ctx, p.attempt, id, method, request, reply)
+		if id := m.whereIsController(); id != 0 {
+			err := m.callController(ctx, p.attempt, id, method, request, reply)
 			if answered(err) {
 				return err
 			}
 			if kindOf(err) == adminapi.Unknown {
-				failure = adminapi.Errorf(adminapi.Unknown, adminapi.CodeNoSteward, "the steward was asked, but did not answer; it is safe to ask again")
+				failure = adminapi.Errorf(adminapi.Unknown, adminapi.CodeNoController, "the controller was asked, but did not answer; it is safe to ask again")
 			}
 		}
 		if attempt > 0 && (time.Since(began) > p.search || !sleep(ctx, p.search/8)) {

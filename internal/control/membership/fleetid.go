@@ -105,7 +105,7 @@ func (m *Member) settleFleet(ctx context.Context) error {
 		if err := m.adoptCellsFleet(id); err != nil || recorded {
 			return err
 		}
-		if s := m.steward.Load(); s != nil && id != "" {
+		if s := m.cellController.Load(); s != nil && id != "" {
 			// If this fails, the next round tries again.
 			_ = s.Request(ctx, func(c *controller.Core, _ time.Time) (*cell.Delta, error) { return c.JoinFleet(id), nil })
 		}

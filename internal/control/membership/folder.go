@@ -34,7 +34,7 @@ type identity struct {
 
 	cellSettings
 
-	// Founding is set from Init until the cell group holds the first map. Until
+	// Founding is set from Init until the metadata range holds the first map. Until
 	// then nobody is admitted, so creating the group again can lose nothing.
 	Founding bool `json:"founding,omitempty"`
 }

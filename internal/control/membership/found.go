@@ -85,7 +85,7 @@ func (m *Member) mayFound(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// resumeFounding lets a founder that has restarted as the cell group's only voter
+// resumeFounding lets a founder that has restarted as the metadata range's only voter
 // go on, once nothing suggests that its disk is a copy from a cell that has grown.
 func (m *Member) resumeFounding(ctx context.Context) error {
 	for m.returned && m.soleVoter() {
@@ -126,7 +126,7 @@ func (m *Member) stillForming(ctx context.Context) bool {
 	return company && len(unheard) == 0 && m.soleVoter()
 }
 
-// finishFounding notes that the cell group holds the map, and so exists for good.
+// finishFounding notes that the metadata range holds the map, and so exists for good.
 func (m *Member) finishFounding() error {
 	m.learning.Lock()
 	defer m.learning.Unlock()
@@ -142,7 +142,7 @@ func (m *Member) finishFounding() error {
 	return nil
 }
 
-// seed returns the map that the cell group starts with, if it may have none yet.
+// seed returns the map that the metadata range starts with, if it may have none yet.
 func (m *Member) seed() *cell.Map {
 	m.learning.Lock()
 	defer m.learning.Unlock()
@@ -155,7 +155,7 @@ func (m *Member) seed() *cell.Map {
 // settleClockSecret gives a secret to a cell that was founded by a version which made none. It returns once the map has one.
 func (m *Member) settleClockSecret(ctx context.Context) error {
 	for current := m.Map(); current == nil || current.Ledger.ClockSecret == ""; current = m.Map() {
-		if s := m.steward.Load(); s != nil {
+		if s := m.cellController.Load(); s != nil {
 			// If this fails, the next round tries again.
 			_ = s.Request(ctx, func(c *controller.Core, _ time.Time) (*cell.Delta, error) {
 				return c.SetClockSecret(rand.Text()), nil

@@ -11,7 +11,7 @@ import (
 
 type none = adminapi.None
 
-// Handler serves everything under admin.PathPrefix: what operators call, and
+// Handler serves everything under adminapi.PathPrefix: what operators call, and
 // what members call on each other. The caller checks the token.
 func (m *Member) Handler() http.Handler {
 	mux := http.NewServeMux()
@@ -53,11 +53,11 @@ func (m *Member) Handler() http.Handler {
 	peer("cached-map", adminapi.Serve(func(_ context.Context, since uint64) (*cell.Delta, error) { return m.Map().Since(since), nil }))
 	peer("relay-confirm", adminapi.Serve(m.askForNews))
 	peer("rivalry", adminapi.Serve(m.answerRivalry))
-	peer("survey", adminapi.Serve(func(ctx context.Context, _ none) (controller.Report, error) {
+	peer("status-report", adminapi.Serve(func(ctx context.Context, _ none) (controller.Report, error) {
 		return m.makeReport(ctx, greetTimeout), nil
 	}))
-	for method, h := range m.stewardMethods() {
-		peer("steward/"+method, h)
+	for method, h := range m.controllerMethods() {
+		peer("controller/"+method, h)
 	}
 
 	mux.HandleFunc(adminapi.PathPrefix, func(w http.ResponseWriter, r *http.Request) {
@@ -70,7 +70,7 @@ func (m *Member) onceJoined(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch current, wanted := m.Map(), r.PathValue("cell"); {
 		case wanted != "" && (current == nil || wanted != current.CellID):
-			adminapi.Respond(w, nil, errNoSteward) // Whoever the caller wants, it is not here.
+			adminapi.Respond(w, nil, errNoController) // Whoever the caller wants, it is not here.
 		case current == nil:
 			adminapi.Respond(w, nil, m.errNotJoined())
 		default:
@@ -86,6 +86,6 @@ func (m *Member) errNotJoined() error {
 // forward serves a method by passing it to the cell controller under the same name.
 func forward[Request any](m *Member, method adminapi.Method[Request, none]) adminapi.Route {
 	return method.Serve(func(ctx context.Context, request Request) (none, error) {
-		return nil, m.askSteward(ctx, patiently, method.Name, request, nil)
+		return nil, m.askController(ctx, patiently, method.Name, request, nil)
 	})
 }

@@ -196,7 +196,7 @@ func nodeIn(status adminapi.Status, name string) adminapi.NodeStatus {
 	return adminapi.NodeStatus{}
 }
 
-func (f *fleet) steward() *node {
+func (f *fleet) cellController() *node {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, n := range f.nodes {
@@ -204,7 +204,7 @@ func (f *fleet) steward() *node {
 			return n
 		}
 	}
-	f.t.Fatal("the cell group has no leader")
+	f.t.Fatal("the metadata range has no leader")
 	return nil
 }
 
@@ -247,7 +247,7 @@ type process struct {
 	founder   bool
 	vouched   bool
 	frozen    bool
-	slowness  time.Duration // Of a survey.
+	slowness  time.Duration // Of a status report.
 	known     *cell.Map
 	confirmed *cell.Map
 }
@@ -407,14 +407,14 @@ func (p *process) Confirm(m *cell.Map) {
 
 func (p *process) Order(order cell.Order) { p.model(func(c *celltest.Cell) { c.Order(p.id, order) }) }
 
-func (p *process) Survey(context.Context) (survey cell.Survey, _ error) {
+func (p *process) StatusReport(context.Context) (statusReport cell.StatusReport, _ error) {
 	var delay time.Duration
-	p.model(func(c *celltest.Cell) { survey, delay = c.Survey(p.id), p.slowness })
+	p.model(func(c *celltest.Cell) { statusReport, delay = c.StatusReport(p.id), p.slowness })
 	select {
 	case <-time.After(delay):
 	case <-p.closed:
 	}
-	return survey, nil
+	return statusReport, nil
 }
 
 func (p *process) Group() (leader cell.NodeID, term uint64) {

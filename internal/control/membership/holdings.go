@@ -9,11 +9,11 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
-// Hold has the steward, which must run on this node, keep exactly these copies.
+// Hold has the controller, which must run on this node, keep exactly these copies.
 func (m *Member) Hold(ctx context.Context, serial uint64, holdings []fleet.Holding) (err error) {
-	s := m.steward.Load()
+	s := m.cellController.Load()
 	if s == nil {
-		return errNoSteward
+		return errNoController
 	}
 	for more := true; more && err == nil; {
 		err = s.Request(ctx, func(c *controller.Core, now time.Time) (*cell.Delta, error) {

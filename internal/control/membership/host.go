@@ -11,17 +11,17 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
-// A tenure is one run of the steward on this node, within one term.
-type tenure struct {
+// A leadership is one run of the controller on this node, within one term.
+type leadership struct {
 	term  uint64
 	end   context.CancelFunc
 	ended <-chan struct{}
 	tasks sync.WaitGroup
 }
 
-// keepSteward runs the steward whenever this node leads the cell group.
-func (m *Member) keepSteward(ctx context.Context) error {
-	var running *tenure
+// keepController runs the controller whenever this node leads the metadata range.
+func (m *Member) keepController(ctx context.Context) error {
+	var running *leadership
 	defer func() { running.stop() }()
 	for {
 		leader, term := m.plane.Group()
@@ -30,7 +30,7 @@ func (m *Member) keepSteward(ctx context.Context) error {
 			running = nil
 		}
 		if running == nil && leader == m.self {
-			running = m.beginTenure(ctx, term)
+			running = m.beginLeadership(ctx, term)
 		}
 		select {
 		case <-ctx.Done():
@@ -42,20 +42,20 @@ func (m *Member) keepSteward(ctx context.Context) error {
 	}
 }
 
-func (m *Member) beginTenure(ctx context.Context, term uint64) *tenure {
+func (m *Member) beginLeadership(ctx context.Context, term uint64) *leadership {
 	ctx, end := context.WithCancel(ctx)
-	t := &tenure{term: term, end: end, ended: ctx.Done()}
+	t := &leadership{term: term, end: end, ended: ctx.Done()}
 	t.tasks.Go(func() { m.knock(ctx) })
 	t.tasks.Go(func() {
 		defer end()
-		if err := m.runSteward(ctx); ctx.Err() == nil {
-			m.log.Warn("the steward stopped", "error", err)
+		if err := m.runController(ctx); ctx.Err() == nil {
+			m.log.Warn("the controller stopped", "error", err)
 		}
 	})
 	return t
 }
 
-func (t *tenure) over() bool {
+func (t *leadership) over() bool {
 	select {
 	case <-t.ended:
 		return true
@@ -64,14 +64,14 @@ func (t *tenure) over() bool {
 	}
 }
 
-func (t *tenure) stop() {
+func (t *leadership) stop() {
 	if t != nil {
 		t.end()
 		t.tasks.Wait()
 	}
 }
 
-func (m *Member) runSteward(ctx context.Context) error {
+func (m *Member) runController(ctx context.Context) error {
 	opening, cancel := context.WithTimeout(ctx, mapTimeout)
 	defer cancel()
 	s, err := controller.Open(opening, controller.Config{
@@ -81,9 +81,9 @@ func (m *Member) runSteward(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.log.Info("this node is now the steward")
-	m.steward.Store(s)
-	defer m.steward.Store(nil)
+	m.log.Info("this node is now the controller")
+	m.cellController.Store(s)
+	defer m.cellController.Store(nil)
 	m.report.raise()
 	m.trusts.doubt.raise()
 	return s.Run(ctx)

@@ -143,7 +143,7 @@ func (m *Member) findMembers(ctx context.Context) (members []greeting, otherVers
 	}
 	for g := range gather(ctx, m.peers.contacts(), greet) {
 		if g.CellID != "" && g.Cell == m.cfg.Cell && g.CellID == cmp.Or(m.identity.CellID, g.CellID) {
-			if members = append(members, g); g.Steward != 0 {
+			if members = append(members, g); g.Controller != 0 {
 				break
 			}
 		}
@@ -162,7 +162,7 @@ func (m *Member) accept(ctx context.Context, found *cell.Map, waited time.Durati
 	}
 	n, ok := found.NodeNamed(m.cfg.Name)
 	if !ok {
-		return notYet("the cell group does not answer, and only it can admit a new node")
+		return notYet("the metadata range does not answer, and only it can admit a new node")
 	}
 	if err := checkDomain(n.Domain, m.cfg); err != nil {
 		return err
@@ -227,20 +227,20 @@ type joinRequest struct {
 	Known bool      `json:"known,omitempty"` // It has an ID, and wants only the map.
 }
 
-// answerJoin returns the whole map, after asking the steward to admit the node.
-// Without a steward it returns the cached map, in which a node that has lost its
-// disk finds its ID again. The cell group may be waiting for that very node.
+// answerJoin returns the whole map, after asking the controller to admit the node.
+// Without a controller it returns the cached map, in which a node that has lost its
+// disk finds its ID again. The metadata range may be waiting for that very node.
 func (m *Member) answerJoin(ctx context.Context, req joinRequest) (*cell.Delta, error) {
 	if !req.Known {
 		var d *cell.Delta
-		err := m.askSteward(ctx, briefly, "admit", admitRequest{Node: req.Node, Version: m.Map().Version}, &d)
+		err := m.askController(ctx, briefly, "admit", admitRequest{Node: req.Node, Version: m.Map().Version}, &d)
 		if kindOf(err) == adminapi.Invalid {
 			return nil, err
 		}
 		m.learn(d)
 	}
 	if _, ok := m.Map().NodeNamed(req.Node.Name); !ok && !req.Known {
-		return nil, errNoSteward
+		return nil, errNoController
 	}
 	return m.Map().Since(0), nil
 }

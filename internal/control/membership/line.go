@@ -17,9 +17,9 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
-// A line carries one node's reports to the steward and the replies back, as
+// A line carries one node's reports to the controller and the replies back, as
 // lines of JSON on a connection that began as HTTP. An HTTP request for each
-// report would be most of what an idle steward does.
+// report would be most of what an idle controller does.
 type line struct {
 	to      cell.NodeID
 	conn    net.Conn
@@ -66,12 +66,12 @@ func (l *line) exchange(report controller.Report, deadline time.Time) (reply con
 // lineProtocol has the version, because a controller of protocol 11 would switch to its own without asking for ours.
 var lineProtocol = fmt.Sprintf("cellstone-reports/%d", wire.NodeVersion)
 
-// openLine connects to the node that is thought to be the steward.
+// openLine connects to the node that is thought to be the controller.
 func (m *Member) openLine(ctx context.Context, to cell.NodeID, deadline time.Time) (*line, error) {
 	dialing, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	addr := m.addressOf(to)
-	req, err := adminapi.Client{Addr: addr, Token: m.cfg.Token}.NewRequest(dialing, inCell(m.Map().CellID, "steward/reports"), nil)
+	req, err := adminapi.Client{Addr: addr, Token: m.cfg.Token}.NewRequest(dialing, inCell(m.Map().CellID, "controller/reports"), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -89,13 +89,13 @@ func (m *Member) openLine(ctx context.Context, to cell.NodeID, deadline time.Tim
 		}
 	}
 	l.close()
-	return nil, errNoSteward
+	return nil, errNoController
 }
 
-// serveLine answers a node's reports for as long as the steward runs here.
+// serveLine answers a node's reports for as long as the controller runs here.
 func (m *Member) serveLine(w http.ResponseWriter, r *http.Request) {
-	if _, err := io.Copy(io.Discard, io.LimitReader(r.Body, adminapi.MaxRequestSize)); err != nil || m.steward.Load() == nil {
-		adminapi.Respond(w, nil, errNoSteward)
+	if _, err := io.Copy(io.Discard, io.LimitReader(r.Body, adminapi.MaxRequestSize)); err != nil || m.cellController.Load() == nil {
+		adminapi.Respond(w, nil, errNoController)
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
@@ -109,7 +109,7 @@ func (m *Member) serveLine(w http.ResponseWriter, r *http.Request) {
 		conn.SetDeadline(time.Now().Add(m.cfg.Policy.DeadAfter))
 		var report controller.Report
 		err = l.receive(&report)
-		s := m.steward.Load()
+		s := m.cellController.Load()
 		if err != nil || s == nil {
 			return
 		}

@@ -22,7 +22,7 @@ func TestAMapFromALostHistoryIsReplaced(t *testing.T) {
 				f.up(7)
 				n := f.nodes[6]
 				n.stop()
-				lost := *f.steward().member.Map()
+				lost := *f.cellController().member.Map()
 				lost.Version = uint64(int64(lost.Version) + lead)
 				lost.Tables = append(slices.Clip(lost.Tables), cell.Table{ID: 2, Name: "lost", Replicas: 3, Changed: lost.Version})
 				f.putMap(n, &lost)
@@ -42,15 +42,15 @@ func TestAMapFromALostHistoryIsReplaced(t *testing.T) {
 func TestAMapIsConfirmedThroughAPeerIfTheLinkToTheControllerIsCut(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(7)
-		steward := f.steward()
-		n := f.nodes[slices.IndexFunc(f.nodes, func(n *node) bool { return n != steward })]
+		cellController := f.cellController()
+		n := f.nodes[slices.IndexFunc(f.nodes, func(n *node) bool { return n != cellController })]
 		n.stop()
 		f.mu.Lock()
-		f.cut = map[string]string{n.Addr: steward.Addr}
+		f.cut = map[string]string{n.Addr: cellController.Addr}
 		f.mu.Unlock()
 		f.start(n)
 		time.Sleep(10 * time.Second)
-		if f.steward() != steward {
+		if f.cellController() != cellController {
 			t.Fatal("the scene is not set: the controller has moved")
 		}
 		f.mu.Lock()
@@ -67,7 +67,7 @@ func TestANodeDoesNotTakeItsRemovalFromAPeersMap(t *testing.T) {
 		f.up(4)
 		remembers := f.nodes[0]
 		removed := f.nodes[3]
-		current := f.steward().member.Map()
+		current := f.cellController().member.Map()
 		row, _ := current.NodeNamed(removed.Name)
 		removal := current.Next()
 		removal.Rows.Version += 100
@@ -101,7 +101,7 @@ func TestABatchNodesMapDoesNotStopACellThatWasRestoredToBeforeATrust(t *testing.
 				f.nodes = append(f.nodes, batch)
 				f.start(batch)
 				f.settle(batch)
-				lost := *f.steward().member.Map()
+				lost := *f.cellController().member.Map()
 				lost.Version += 100
 				lost.Ranges = slices.Clone(lost.Ranges)
 				lost.Ranges[0].TrustEpoch = 7

@@ -1,8 +1,8 @@
 // Package membership makes a node a member of its cell.
 //
 // A Member keeps the node's identity and a copy of the cell's map in the data
-// folder, joins or founds the cell, reports to the steward, runs the steward
-// while the node leads the cell group, and answers the admin protocol. It
+// folder, joins or founds the cell, reports to the controller, runs the controller
+// while the node leads the metadata range, and answers the admin protocol. It
 // reaches the node's replicas only through a Plane, and no request for a key
 // ever waits for it.
 package membership
@@ -32,7 +32,7 @@ import (
 // A Plane is a node's replicas. No other method is called before Start returns.
 type Plane interface {
 	// Start is called once, when the node knows who it is. If founder is set, m
-	// is a cell.Founding map, and the plane creates the cell group unless it has
+	// is a cell.Founding map, and the plane creates the metadata range unless it has
 	// it already: a crash can interrupt a founding, which is then done again.
 	Start(self cell.NodeID, m *cell.Map, founder bool) error
 
@@ -42,17 +42,17 @@ type Plane interface {
 
 	// Confirm gives a map that is the controller's, and no older than this process.
 	// The plane creates the ranges placed on it that have not started (never the
-	// cell group), and drops replicas that are gone.
+	// metadata range), and drops replicas that are gone.
 	Confirm(m *cell.Map)
 
 	// Order is carried out if this node leads that range at that generation.
 	// It never blocks.
 	Order(cell.Order)
 
-	// Survey returns when the plane has answered, or has stopped.
-	Survey(ctx context.Context) (cell.Survey, error)
+	// StatusReport returns when the plane has answered, or has stopped.
+	StatusReport(ctx context.Context) (cell.StatusReport, error)
 
-	// Group returns the cell group's leader as the local replica sees it, or
+	// Group returns the metadata range's leader as the local replica sees it, or
 	// zeros. It is cheap.
 	Group() (leader cell.NodeID, term uint64)
 
@@ -71,7 +71,7 @@ type Plane interface {
 	// ForgetCheckpoint says that the file of a checkpoint has been deleted.
 	ForgetCheckpoint(id string)
 
-	// Vouch lets this node lead a cell group of which it is the only voter.
+	// Vouch lets this node lead a metadata range of which it is the only voter.
 	Vouch()
 
 	// CellTime returns the node's cell time, and whether that is agreed. It is cheap. See package celltime.
@@ -155,12 +155,12 @@ type Member struct {
 	fleetMap        atomic.Pointer[fleet.Map] // The last that SaveFleetMap was given.
 	fleetMapUnsaved signal
 
-	steward  atomic.Pointer[controller.Steward] // Nil unless it runs here.
-	finder   finder
-	surveyor surveyor
-	farewell signal // The steward knows that this node is leaving.
-	report   signal // Asks for an early report.
-	recheck  signal // Asks whether the steward should run here.
+	cellController atomic.Pointer[controller.Runner] // Nil unless it runs here.
+	finder         finder
+	statusPoller   statusPoller
+	farewell       signal // The controller knows that this node is leaving.
+	report         signal // Asks for an early report.
+	recheck        signal // Asks whether the controller should run here.
 }
 
 // Open reads the data folder, and upgrades it if need be. It calls nobody, and not the plane either.
@@ -171,14 +171,14 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	cfg = cfg.withDefaults()
 	m := &Member{
 		cfg: cfg, plane: plane, log: cfg.Logger,
-		folder:   folder{fs: cfg.FS, dir: cfg.Dir},
-		peers:    newPeers(cfg),
-		instance: rand.Uint64(),
-		opened:   time.Now(),
-		inits:    make(chan chan error),
-		joined:   make(chan struct{}),
-		surveyor: newSurveyor(plane),
-		unsaved:  newSignal(), report: newSignal(), recheck: newSignal(), farewell: newSignal(),
+		folder:       folder{fs: cfg.FS, dir: cfg.Dir},
+		peers:        newPeers(cfg),
+		instance:     rand.Uint64(),
+		opened:       time.Now(),
+		inits:        make(chan chan error),
+		joined:       make(chan struct{}),
+		statusPoller: newStatusPoller(plane),
+		unsaved:      newSignal(), report: newSignal(), recheck: newSignal(), farewell: newSignal(),
 
 		fleetMapUnsaved: newSignal(),
 		unconfirmed:     newSignal(),
@@ -241,7 +241,7 @@ func (m *Member) Run(ctx context.Context) error {
 	if err == nil {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return m.keepReporting(ctx) })
-		group.Go(func() error { return m.keepSteward(ctx) })
+		group.Go(func() error { return m.keepController(ctx) })
 		group.Go(func() error { return m.keepMapSaved(ctx) })
 		group.Go(func() error { return m.keepMapConfirmed(ctx) })
 		group.Go(func() error { return m.keepFleetMapSaved(ctx) })
@@ -268,7 +268,7 @@ func (m *Member) Refresh(ctx context.Context) (*cell.Map, error) {
 		return nil, m.errNotJoined()
 	}
 	var d *cell.Delta
-	if err := m.askSteward(ctx, briefly, "map", m.Map().Version, &d); err != nil {
+	if err := m.askController(ctx, briefly, "map", m.Map().Version, &d); err != nil {
 		return nil, err
 	}
 	m.learn(d)
@@ -282,7 +282,7 @@ func (m *Member) Suggest(addr string) { m.peers.suggest(addr) }
 // IsLeaving reports whether Leaving has been called.
 func (m *Member) IsLeaving() bool { return m.leaving.Load() }
 
-// Leaving tells the steward, if it can, to move no leader here any more.
+// Leaving tells the controller, if it can, to move no leader here any more.
 func (m *Member) Leaving(ctx context.Context) {
 	m.leaving.Store(true)
 	if m.Map() != nil {

@@ -31,7 +31,7 @@ func TestCellForms(t *testing.T) {
 			t.Errorf("status is %+v", status)
 		}
 		if m := f.nodes[0].member.Map(); len(m.Group().Replicas) != 5 {
-			t.Errorf("the cell group is %v, want five voters", m.Group().Replicas)
+			t.Errorf("the metadata range is %v, want five voters", m.Group().Replicas)
 		}
 	})
 }
@@ -104,7 +104,7 @@ func TestFoundingIsNotRepeatedOnceDone(t *testing.T) {
 		f.start(f.nodes[0])
 		f.settle(f.nodes[0])
 		if f.nodes[0].founder {
-			t.Error("the plane was told to found a cell group that had a history")
+			t.Error("the plane was told to found a metadata range that had a history")
 		}
 	})
 }
@@ -323,7 +323,7 @@ func TestTheFleetMapOutlastsAPowerCutButNotDamage(t *testing.T) {
 func TestRemovedNodeStopsAndItsNameIsFree(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(7)
-		leaver := f.steward()
+		leaver := f.cellController()
 		operator, id := f.admin(f.nodes[1]), leaver.id
 		f.wantCode(operator.Remove(t.Context(), adminapi.RemoveRequest{Node: leaver.Name}), adminapi.Refused, "node_has_replicas")
 		f.wantCode(operator.Drain(t.Context(), adminapi.DrainRequest{Node: "nobody"}), adminapi.NotFound, "unknown_node")
@@ -345,10 +345,10 @@ func TestRemovedNodeStopsAndItsNameIsFree(t *testing.T) {
 	})
 }
 
-func TestCallsFindTheNextSteward(t *testing.T) {
+func TestCallsFindTheNextController(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(9)
-		f.steward().freeze(true)
+		f.cellController().freeze(true)
 		for _, n := range f.nodes[1:] {
 			f.must(f.admin(n).Maintain(t.Context(), adminapi.MaintenanceRequest{Domain: "rack2", For: time.Minute}))
 		}
@@ -372,11 +372,11 @@ func TestStatusWithoutAQuorum(t *testing.T) {
 			!slices.Equal(status.Problems[0].WaitsFor, []string{"n1", "n2"}) && !slices.Equal(status.Problems[0].WaitsFor, []string{"n2", "n1"}) {
 			t.Errorf("status is %+v", status)
 		}
-		f.wantCode(f.admin(f.nodes[2]).Drain(t.Context(), adminapi.DrainRequest{Node: "n1"}), adminapi.Refused, adminapi.CodeNoSteward)
+		f.wantCode(f.admin(f.nodes[2]).Drain(t.Context(), adminapi.DrainRequest{Node: "n1"}), adminapi.Refused, adminapi.CodeNoController)
 	})
 }
 
-func TestANodeWhoseSurveysAreSlowIsNotDead(t *testing.T) {
+func TestANodeWhoseStatusReportsAreSlowIsNotDead(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(6)
 		slow := f.nodes[5]

@@ -21,20 +21,20 @@ func (m *Member) Status(ctx context.Context) (status adminapi.Status, _ error) {
 	if m.Map() == nil {
 		return status, m.errNotJoined()
 	}
-	if m.askSteward(ctx, briefly, "status", nil, &status) != nil {
+	if m.askController(ctx, briefly, "status", nil, &status) != nil {
 		status = m.guess(ctx).Status(time.Now(), false)
 	}
 	return status, nil
 }
 
 func (m *Member) ranges(ctx context.Context, _ none) (ranges []adminapi.RangeStatus, _ error) {
-	if m.askSteward(ctx, briefly, "ranges", nil, &ranges) != nil {
+	if m.askController(ctx, briefly, "ranges", nil, &ranges) != nil {
 		ranges = m.guess(ctx).Ranges(time.Now())
 	}
 	return ranges, nil
 }
 
-// guess does without a steward, by asking the nodes themselves. Those that do
+// guess does without a controller, by asking the nodes themselves. Those that do
 // not answer in time are shown as suspect.
 func (m *Member) guess(ctx context.Context) *controller.Core {
 	ctx, cancel := context.WithTimeout(ctx, 3*greetTimeout)
@@ -45,7 +45,7 @@ func (m *Member) guess(ctx context.Context) *controller.Core {
 		addrs = append(addrs, n.Addr)
 	}
 	reports := slices.Collect(gather(ctx, addrs, func(ctx context.Context, addr string) (r controller.Report, err error) {
-		err = m.peers.call(ctx, greetTimeout, addr, inCell(current.CellID, "survey"), nil, &r)
+		err = m.peers.call(ctx, greetTimeout, addr, inCell(current.CellID, "status-report"), nil, &r)
 		return r, err
 	}))
 	core := controller.Guess(time.Now(), current, m.cfg.Policy, reports)
@@ -54,7 +54,7 @@ func (m *Member) guess(ctx context.Context) *controller.Core {
 	return core
 }
 
-// tables answers from the cached map if the cell group cannot confirm it.
+// tables answers from the cached map if the metadata range cannot confirm it.
 func (m *Member) tables(ctx context.Context, _ none) ([]adminapi.TableSpec, error) {
 	current, err := m.Refresh(ctx)
 	if err != nil {
@@ -77,14 +77,14 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	err := m.askSteward(ctx, patiently, "create-table", spec, nil)
+	err := m.askController(ctx, patiently, "create-table", spec, nil)
 	for hasCode(err, adminapi.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
-		err = m.askSteward(ctx, patiently, "create-table", spec, nil)
+		err = m.askController(ctx, patiently, "create-table", spec, nil)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for m.askSteward(ctx, patiently, "await-table", spec.Name, nil) != nil {
+	for m.askController(ctx, patiently, "await-table", spec.Name, nil) != nil {
 		if ctx.Err() != nil {
 			return nil, adminapi.Errorf(adminapi.Unknown, "not_started", "table %s exists, but does not serve yet; `cellstone status` says what it waits for", spec.Name)
 		}
@@ -93,7 +93,7 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 }
 
 func (m *Member) remove(ctx context.Context, req adminapi.RemoveRequest) (none, error) {
-	if err := m.askSteward(ctx, patiently, "remove", req, nil); err != nil {
+	if err := m.askController(ctx, patiently, "remove", req, nil); err != nil {
 		return nil, err
 	}
 	if _, err := m.Refresh(ctx); err == nil && m.cfg.Removed != nil {
@@ -112,11 +112,11 @@ func (m *Member) waits(ctx context.Context, req adminapi.TrustRequest) ([]admina
 	if err := m.checkAddressee(req.Node, req.CellID); err != nil {
 		return nil, err
 	}
-	survey, err := m.surveyor.survey(ctx)
+	statusReport, err := m.statusPoller.statusReport(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return controller.WaitsOf(m.Map(), m.self, survey), nil
+	return controller.WaitsOf(m.Map(), m.self, statusReport), nil
 }
 
 func (m *Member) checkAddressee(node, cellID string) error {

@@ -73,7 +73,7 @@ func (p *peers) suggestions() []string {
 func (p *peers) contacts() []string { return slices.Concat(p.join, p.suggestions()) }
 
 // A greeting is what two nodes tell each other when either is looking for its
-// cell or its steward. Any node answers one, at once.
+// cell or its controller. Any node answers one, at once.
 type greeting struct {
 	To string `json:"to,omitempty"` // The name that the caller expects to reach.
 
@@ -86,13 +86,13 @@ type greeting struct {
 	Returned bool   `json:"returned,omitempty"` // It has a map on disk, even if it has yet to read it.
 
 	// Only a member fills in the rest.
-	CellID    string       `json:"cell_id,omitempty"`
-	Settings  cellSettings `json:"settings,omitzero"`
-	Node      cell.NodeID  `json:"node,omitempty"`
-	Version   uint64       `json:"version,omitempty"`
-	Steward   cell.NodeID  `json:"steward,omitempty"`
-	Term      uint64       `json:"term,omitempty"`      // Zero if Steward is hearsay.
-	Addresses []address    `json:"addresses,omitempty"` // Its own, and the cell group's.
+	CellID     string       `json:"cell_id,omitempty"`
+	Settings   cellSettings `json:"settings,omitzero"`
+	Node       cell.NodeID  `json:"node,omitempty"`
+	Version    uint64       `json:"version,omitempty"`
+	Controller cell.NodeID  `json:"steward,omitempty"`
+	Term       uint64       `json:"term,omitempty"`      // Zero if Controller is hearsay.
+	Addresses  []address    `json:"addresses,omitempty"` // Its own, and the metadata range's.
 
 	TrustEpoch cell.TrustEpoch `json:"trust_epoch,omitempty"` // See Member.sharedEpoch.
 }
@@ -113,8 +113,8 @@ func (m *Member) greeting() greeting {
 	g.CellID, g.Node, g.Version = current.CellID, m.self, current.Version
 	g.Settings = settingsOf(current)
 	g.TrustEpoch = m.sharedEpoch()
-	if g.Steward, g.Term = m.plane.Group(); g.Steward == 0 {
-		g.Steward, g.Term = m.finder.inTouch(), 0
+	if g.Controller, g.Term = m.plane.Group(); g.Controller == 0 {
+		g.Controller, g.Term = m.finder.inTouch(), 0
 	}
 	g.Addresses = []address{{m.self, m.cfg.Addr, m.Boot()}}
 	for _, replica := range current.Group().Replicas {

@@ -25,7 +25,7 @@ func (m *Member) readiness(ctx context.Context, _ none) (adminapi.Readiness, err
 	}
 	reports := map[cell.NodeID]controller.Report{}
 	for r := range gather(ctx, addrs, func(ctx context.Context, addr string) (r controller.Report, err error) {
-		err = m.peers.call(ctx, 4*greetTimeout, addr, inCell(current.CellID, "survey"), nil, &r)
+		err = m.peers.call(ctx, 4*greetTimeout, addr, inCell(current.CellID, "status-report"), nil, &r)
 		return r, err
 	}) {
 		reports[r.Node] = r

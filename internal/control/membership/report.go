@@ -15,16 +15,16 @@ import (
 type reporter struct {
 	*Member
 	line   *line
-	last   cell.Survey
+	last   cell.StatusReport
 	serial uint64 // Of last.
-	has    uint64 // The serial that the steward holds.
+	has    uint64 // The serial that the controller holds.
 	slow   int    // How often the time that a reply is given has been doubled.
 }
 
 // errLostHistory ends a node that would send clients and peers to replicas that the cell never had. See cell.TrustEpoch.
 var errLostHistory = fmt.Errorf("%w: the cell has gone on without it", ErrMisconfigured)
 
-// keepReporting reports when the steward asks, and early if something changes.
+// keepReporting reports when the controller asks, and early if something changes.
 // It ends with an error only if the map or the controller says that this process must stop.
 func (m *Member) keepReporting(ctx context.Context) error {
 	interval := m.cfg.Policy.ReportInterval
@@ -62,9 +62,9 @@ func (m *Member) keepReporting(ctx context.Context) error {
 
 // send makes a report and acts on the reply. It returns when the next is due.
 func (r *reporter) send(ctx context.Context) (time.Duration, error) {
-	to := r.whereIsSteward()
+	to := r.whereIsController()
 	if r.addressOf(to) == "" {
-		return 0, errNoSteward
+		return 0, errNoController
 	}
 	report := r.abridge(r.makeReport(ctx, r.cfg.Policy.ReportInterval))
 	sent := time.Now()
@@ -93,7 +93,7 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 	return reply.Next, nil
 }
 
-// deliver gives a steward longer each time that it has been too slow. Otherwise one
+// deliver gives a controller longer each time that it has been too slow. Otherwise one
 // that is merely busy would get a new connection and a search for every report,
 // and none of its orders would arrive.
 func (r *reporter) deliver(ctx context.Context, to cell.NodeID, report controller.Report) (_ controller.Reply, err error) {
@@ -121,16 +121,16 @@ func (r *reporter) hangUp() {
 	r.line, r.has = nil, 0
 }
 
-// abridge numbers a report's survey, and leaves it out if the steward has it.
+// abridge numbers a report's status report, and leaves it out if the controller has it.
 func (r *reporter) abridge(report controller.Report) controller.Report {
 	if report.Stuck != "" {
 		return report
 	}
-	if r.serial == 0 || !reflect.DeepEqual(report.Survey, r.last) {
-		r.last, r.serial = report.Survey, r.serial+1
+	if r.serial == 0 || !reflect.DeepEqual(report.StatusReport, r.last) {
+		r.last, r.serial = report.StatusReport, r.serial+1
 	}
 	if report.Serial, report.Same = r.serial, r.has == r.serial; report.Same {
-		report.Survey = cell.Survey{}
+		report.StatusReport = cell.StatusReport{}
 	}
 	return report
 }
@@ -139,14 +139,14 @@ func (m *Member) makeReport(ctx context.Context, timeout time.Duration) controll
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	report := controller.Report{Node: m.self, Boot: m.Boot(), Addr: m.cfg.Addr, Version: m.Map().Version, Leaving: m.leaving.Load()}
-	switch survey, err := m.surveyor.survey(ctx); {
+	switch statusReport, err := m.statusPoller.statusReport(ctx); {
 	case err != nil:
 		report.Stuck = fmt.Sprintf("its replicas do not answer (%v)", err)
-	case survey.DiskHung && !survey.SlowTogether:
+	case statusReport.DiskHung && !statusReport.SlowTogether:
 		report.Stuck = "its disk hangs"
 	default:
-		report.Survey = survey
-		m.trusts.noteSurvey(&survey)
+		report.StatusReport = statusReport
+		m.trusts.noteStatusReport(&statusReport)
 	}
 	return report
 }

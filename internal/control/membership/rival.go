@@ -66,10 +66,10 @@ func (e *epochMax) raise(to cell.TrustEpoch) {
 	}
 }
 
-// noteSurvey keeps what a survey shows of the metadata range. The saved map may be older than that.
-func (w *trustWatch) noteSurvey(survey *cell.Survey) {
-	if len(survey.Replicas) > 0 && survey.Replicas[0].Range.ID == cell.GroupRange {
-		w.logged.raise(survey.Replicas[0].LoggedEpoch)
+// noteStatusReport keeps what a status report shows of the metadata range. The saved map may be older than that.
+func (w *trustWatch) noteStatusReport(statusReport *cell.StatusReport) {
+	if len(statusReport.Replicas) > 0 && statusReport.Replicas[0].Range.ID == cell.GroupRange {
+		w.logged.raise(statusReport.Replicas[0].LoggedEpoch)
 	}
 }
 
@@ -146,7 +146,7 @@ func (m *Member) watchForTrusts(ctx context.Context) error {
 				return m.saveIfGivenUp(ctx, m.stopRivals(ctx, proof))
 			}
 		default:
-			_ = m.askSteward(ctx, briefly, "note-trust", latest, nil) // It is repeated until this node has caught up.
+			_ = m.askController(ctx, briefly, "note-trust", latest, nil) // It is repeated until this node has caught up.
 		}
 		retry = time.After(m.knockEvery())
 	}
@@ -156,7 +156,7 @@ func (m *Member) watchForTrusts(ctx context.Context) error {
 func (m *Member) proveRivalry(ctx context.Context, trusted cell.TrustEpoch) (_ rivalry, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, patiently.attempt)
 	defer cancel()
-	s := m.steward.Load()
+	s := m.cellController.Load()
 	if s == nil || s.Inspect(ctx, func(*controller.Core, time.Time) {}) != nil {
 		return rivalry{}, false
 	}
@@ -185,7 +185,7 @@ func (m *Member) answerRivalry(_ context.Context, proof rivalry) (none, error) {
 	case m.self == proof.Controller:
 	case leader == proof.Controller && term == proof.Term:
 		m.trusts.end(m.markGivenUp(proof))
-	case m.storesData() && m.whereIsSteward() == proof.Controller && m.sharedEpoch() < proof.Trusted:
+	case m.storesData() && m.whereIsController() == proof.Controller && m.sharedEpoch() < proof.Trusted:
 		m.trusts.end(errFollowedRival)
 	}
 	return nil, nil
@@ -214,9 +214,9 @@ func (m *Member) saveIfGivenUp(ctx context.Context, verdict error) error {
 	if !ok {
 		return verdict
 	}
-	survey, err := m.plane.Survey(ctx)
+	statusReport, err := m.plane.StatusReport(ctx)
 	var ranges []cell.RangeID
-	for _, own := range slices.Concat(survey.Replicas, survey.FormerVoters) {
+	for _, own := range slices.Concat(statusReport.Replicas, statusReport.FormerVoters) {
 		ranges = append(ranges, own.Range.ID)
 	}
 	if err != nil || len(m.plane.SaveAndStop(ctx, ranges)) > 0 {

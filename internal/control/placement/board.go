@@ -15,7 +15,7 @@ type board struct {
 	View
 	byID    map[cell.NodeID]*Node
 	domains [][]*Node // The nodes that can receive a replica.
-	tables  [][]Range // Each table's ranges, without the cell group.
+	tables  [][]Range // Each table's ranges, without the metadata range.
 
 	replicas map[holding]int
 	leaders  map[holding]int

@@ -12,7 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// MaxNewRanges bounds a new table, which the cell group records in one write.
+// MaxNewRanges bounds a new table, which the metadata range records in one write.
 const MaxNewRanges = 1536
 
 // ErrTooFewDomains reports that any placement would put a majority in one domain.

@@ -15,7 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// The steward's tests tell the stories of moves, splits and hand-overs.
+// The controller's tests tell the stories of moves, splits and hand-overs.
 
 func viewOf(domains []int) (v placement.View) {
 	for i, domain := range domains {

@@ -116,7 +116,7 @@ func (r *round) worthwhile(rng *Range, m move) bool {
 	return begun || r.canChange(rng)
 }
 
-// resume guesses the aim of a move that an earlier steward left half done, so
+// resume guesses the aim of a move that an earlier controller left half done, so
 // that what has been copied is not wasted. If there is no good guess it returns
 // the present voters, which calls the move off.
 func (r *round) resume(rng *Range) []cell.NodeID {

@@ -34,7 +34,7 @@ const (
 )
 
 // A Planner remembers the work that it has ordered, so that it counts against
-// the budget before any survey shows it. That memory is only a convenience: a
+// the budget before any status report shows it. That memory is only a convenience: a
 // new Planner works out what to do with whatever it finds half done.
 type Planner struct {
 	policy    Policy

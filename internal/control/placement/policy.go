@@ -10,7 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/bytesize"
 )
 
-// A Policy holds the settings by which a cell looks after itself. The steward
+// A Policy holds the settings by which a cell looks after itself. The controller
 // follows its own node's, so give every node the same. A zero field stands for
 // its default.
 type Policy struct {

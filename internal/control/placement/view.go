@@ -15,7 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// A View is the cell as the steward sees it at one moment.
+// A View is the cell as the controller sees it at one moment.
 type View struct {
 	Nodes  []Node // In order of ID.
 	Tables []cell.Table
@@ -24,7 +24,7 @@ type View struct {
 	Directory bool // The cell is the directory's, whose metadata range has more voters.
 }
 
-// Health is the steward's judgment of a node.
+// Health is the controller's judgment of a node.
 type Health uint8
 
 // Each is better than the one before. A node that the map lacks is Dead.

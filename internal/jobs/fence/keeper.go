@@ -22,22 +22,22 @@ const (
 	maxPermits = 1 << 15
 )
 
-// A Keeper holds one node's permits. It is for the tasks of one agent.Scheduler.
+// A Keeper holds one node's permits. It is for the tasks of one actor.Scheduler.
 type Keeper struct {
-	root    *actor.Task
-	permits map[Holder]*Permit
-	dockets map[string]*docket // By cell.
+	root        *actor.Task
+	permits     map[Holder]*Permit
+	cellPermits map[string]*cellPermits // By cell.
 }
 
-// A docket is the permits of one cell's leases, which are asked for together.
-type docket struct {
+// cellPermits are the permits of one cell's leases, which are asked for together.
+type cellPermits struct {
 	permits []*Permit
 	hurried bool
 }
 
 // NewKeeper returns a Keeper that works until root ends.
 func NewKeeper(root *actor.Task) *Keeper {
-	return &Keeper{root: root, permits: map[Holder]*Permit{}, dockets: map[string]*docket{}}
+	return &Keeper{root: root, permits: map[Holder]*Permit{}, cellPermits: map[string]*cellPermits{}}
 }
 
 // Get returns a lease's permit. If that has lapsed, Get waits for one question,
@@ -52,7 +52,7 @@ func (k *Keeper) Get(t *actor.Task, holder Holder) *Permit {
 		k.add(p)
 	}
 	if p.Check(t.LeaseNow()) == kv.NoPermit && !p.doubted {
-		p.askAt, k.dockets[holder.Cell].hurried = t.LeaseNow(), true
+		p.askAt, k.cellPermits[holder.Cell].hurried = t.LeaseNow(), true
 		t.Until(2*askTimeout, func() bool { return p.doubted || p.superseded.Load() || int64(t.LeaseNow()) < p.until.Load() })
 	}
 	return p
@@ -60,17 +60,17 @@ func (k *Keeper) Get(t *actor.Task, holder Holder) *Permit {
 
 func (k *Keeper) add(p *Permit) {
 	cell := p.holder.Cell
-	if k.dockets[cell] == nil {
-		k.dockets[cell] = new(docket)
+	if k.cellPermits[cell] == nil {
+		k.cellPermits[cell] = new(cellPermits)
 		k.root.Go(func(t *actor.Task) { k.keep(t, cell) })
 	}
 	k.permits[p.holder] = p
-	k.dockets[cell].permits = append(k.dockets[cell].permits, p)
+	k.cellPermits[cell].permits = append(k.cellPermits[cell].permits, p)
 }
 
 // keep renews a cell's permits until none is in use.
 func (k *Keeper) keep(t *actor.Task, cell string) {
-	d := k.dockets[cell]
+	d := k.cellPermits[cell]
 	for ; len(d.permits) > 0; k.dropIdle(d, t.LeaseNow()) {
 		d.hurried = false
 		pause := renewEvery
@@ -79,11 +79,11 @@ func (k *Keeper) keep(t *actor.Task, cell string) {
 		}
 		t.Until(pause, func() bool { return d.hurried })
 	}
-	delete(k.dockets, cell)
+	delete(k.cellPermits, cell)
 }
 
 // due includes what will be due before the next round, which keeps permits in step.
-func (d *docket) due(now time.Duration) (due []*Permit) {
+func (d *cellPermits) due(now time.Duration) (due []*Permit) {
 	for _, p := range d.permits {
 		if !p.superseded.Load() && p.askAt < now+renewEvery/2 {
 			due = append(due, p)
@@ -102,7 +102,7 @@ func ask(t *actor.Task, cell string, permits []*Permit) (clear bool) {
 		holders[i] = p.holder
 	}
 	askedAt := t.LeaseNow()
-	answers, err := actor.Call[[]Answer](t, actor.Chief(cell), Method, holders, askTimeout)
+	answers, err := actor.Call[[]Answer](t, actor.CellLeader(cell), Method, holders, askTimeout)
 	if err != nil || len(answers) != len(permits) {
 		answers = make([]Answer, len(permits))
 	}
@@ -112,7 +112,7 @@ func ask(t *actor.Task, cell string, permits []*Permit) (clear bool) {
 	return !slices.Contains(answers, Answer{})
 }
 
-func (k *Keeper) dropIdle(d *docket, now time.Duration) {
+func (k *Keeper) dropIdle(d *cellPermits, now time.Duration) {
 	d.permits = slices.DeleteFunc(d.permits, func(p *Permit) bool {
 		idle := now-time.Duration(p.used.Load()) > keepFor
 		if idle {

@@ -104,7 +104,7 @@ func TestOneQuestionRenewsAllOfACellsPermits(t *testing.T) {
 	if r.Pass(5 * renewEvery); r.questions > 5 {
 		t.Errorf("%d questions in 5 rounds", r.questions)
 	}
-	if r.Pass(keepFor); len(r.keeper.permits)+len(r.keeper.dockets) > 0 {
+	if r.Pass(keepFor); len(r.keeper.permits)+len(r.keeper.cellPermits) > 0 {
 		t.Errorf("%d idle permits are kept", len(r.keeper.permits))
 	}
 	r.write(t, r.get(holder), time.Second, kv.OK)

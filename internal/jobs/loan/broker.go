@@ -27,7 +27,7 @@ const (
 	Patience = 3 * actor.Timeout
 )
 
-// The methods of a Broker, which take and return what admin.Client's do.
+// The methods of a Broker, which take and return what adminapi.Client's do.
 const (
 	MethodCreate = "create-loan"
 	MethodReturn = "return-loan"

@@ -160,12 +160,12 @@ func replicaHolders(m *cell.Map) map[string]bool {
 	return holders
 }
 
-// An exchange goes from the broker to a lender, and comes back with a survey. It
+// An exchange goes from the broker to a lender, and comes back with a poll. It
 // has the sender's list only if the other's may differ.
 type exchange struct {
 	Digest uint64 `json:"digest"`
 	Loans  list   `json:"loans,omitempty"`
-	Survey survey `json:"survey,omitzero"`
+	Poll   poll   `json:"survey,omitzero"`
 }
 
 func (l *Lender) exchange(t *actor.Task, in exchange) (out exchange, err error) {
@@ -174,7 +174,7 @@ func (l *Lender) exchange(t *actor.Task, in exchange) (out exchange, err error) 
 		t.Sleep(rollCall / 10)
 		ms, err = l.settle(t, nil)
 	}
-	if out = (exchange{Digest: l.loans().digest(), Survey: ms.survey(l.cfg.Cell)}); out.Digest != in.Digest {
+	if out = (exchange{Digest: l.loans().digest(), Poll: ms.poll(l.cfg.Cell)}); out.Digest != in.Digest {
 		out.Loans = l.loans()
 	}
 	return out, err
@@ -186,7 +186,7 @@ func (l *Lender) postings(t *actor.Task, _ struct{}) (map[string]Posting, error)
 		return postings, nil
 	}
 	ms, err := l.look(t)
-	for _, m := range ms.survey(l.cfg.Cell).Members {
+	for _, m := range ms.poll(l.cfg.Cell).Members {
 		terms, _ := l.loans().find(m.Loan)
 		postings[m.Node] = Posting{Pool: m.Pool, Loan: terms.Name}
 	}

@@ -19,7 +19,7 @@ type line struct {
 	asked  bool // A question has ended, with an answer or without.
 
 	// From the last answer.
-	survey survey
+	poll   poll
 	knows  list
 	digest uint64
 
@@ -50,14 +50,14 @@ func (l *line) ask(t *actor.Task) (news list) {
 	if l.digest != out.Digest {
 		out.Loans = ours
 	}
-	in, err := actor.Call[exchange](t, actor.Chief(l.cell), methodExchange, out, actor.Timeout)
+	in, err := actor.Call[exchange](t, actor.CellLeader(l.cell), methodExchange, out, actor.Timeout)
 	if err != nil {
 		if !l.failing {
 			l.failing, l.failedSince = true, askedAt
 		}
 		return nil
 	}
-	if l.failing, l.survey, l.digest, l.knows = false, in.Survey, in.Digest, ours; in.Digest != out.Digest {
+	if l.failing, l.poll, l.digest, l.knows = false, in.Poll, in.Digest, ours; in.Digest != out.Digest {
 		l.knows = in.Loans
 	}
 	return in.Loans
@@ -72,7 +72,7 @@ func (l *line) dark(now time.Duration) bool { return l.failing && now-l.failedSi
 
 func (l *line) standing(c fleet.Cell, now time.Duration) standing {
 	return standing{
-		name: c.Name, duty: c.Duty, survey: l.survey, knows: l.knows,
+		name: c.Name, duty: c.Duty, poll: l.poll, knows: l.knows,
 		answers: l.digest != 0 && !l.failing, dark: l.dark(now),
 	}
 }

@@ -118,7 +118,7 @@ func (r *rig) elect(name string) {
 
 func call[Reply any](r *rig, method string, body any) (reply Reply, err error) {
 	r.Do(func(t *actor.Task) {
-		reply, err = actor.Call[Reply](t, actor.Chief(fleet.DirectoryCell), method, body, Patience)
+		reply, err = actor.Call[Reply](t, actor.CellLeader(fleet.DirectoryCell), method, body, Patience)
 	})
 	return reply, err
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // Check finds whatever is wrong with a request that can be seen without a fleet.
-// The error is an *admin.Error.
+// The error is an *adminapi.Error.
 func Check(req adminapi.LoanRequest) error {
 	bad := func(format string, args ...any) error {
 		return adminapi.Errorf(adminapi.Invalid, "bad_request", format, args...)

@@ -125,8 +125,8 @@ func falseFirst(a, b bool) int {
 	return 1
 }
 
-// A survey is a cell's account of its batch nodes.
-type survey struct {
+// A poll is a cell's account of its batch nodes.
+type poll struct {
 	Pool    int      `json:"pool"`  // All of them.
 	Spare   int      `json:"spare"` // Those that could be lent now.
 	Members []member `json:"members"`
@@ -139,8 +139,8 @@ type member struct {
 	Sound bool   `json:"sound,omitempty"` // It counts towards its cell's share.
 }
 
-func (ms machines) survey(cellName string) survey {
-	s := survey{Pool: len(ms), Spare: len(ms.where(machine.spare))}
+func (ms machines) poll(cellName string) poll {
+	s := poll{Pool: len(ms), Spare: len(ms.where(machine.spare))}
 	for _, m := range ms {
 		if m.Loan != "" {
 			s.Members = append(s.Members, member{m.describe(cellName), m.Loan, m.sound() && m.lent()})

@@ -20,8 +20,8 @@ type standing struct {
 	name string
 	duty fleet.Duty
 
-	// The survey is the cell's last, and knows is the list that it had then.
-	survey
+	// The poll is the cell's last, and knows is the list that it had then.
+	poll
 	knows list
 
 	answers bool // It answered the last question.

@@ -14,13 +14,13 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-var errLost = errors.New("the docket has another owner, or another home")
+var errLost = errors.New("the shard has another owner, or another home")
 
-// A file is a docket's rows, as one owner has claimed them. Unlike an agent.Record
+// A file is a shard's rows, as one owner has claimed them. Unlike an actor.Record
 // it outlasts an unknown outcome, since every election in its range would
-// otherwise have the docket read again.
+// otherwise have the shard read again.
 type file struct {
-	*engine.Docket
+	*engine.Shard
 	home  fleet.Copy
 	epoch fleet.Epoch // Of the span.
 
@@ -35,14 +35,14 @@ type file struct {
 
 	inquiry *inquiry // Nil unless the shard was waiting when it was opened.
 
-	pendingSeals map[string]*seal // By job or parcel. See sealFor.
+	pendingSeals map[string]*seal // By job or handoff. See sealFor.
 
-	// overdueSeals counts the parcels' waits that were given up since the standby last kept up. It outlasts a carrier, which
+	// overdueSeals counts the handoffs' waits that were given up since the standby last kept up. It outlasts a carrier, which
 	// ends when a recall leaves nothing owed. See firstPostPatience.
 	overdueSeals int
 }
 
-func ownerKey(id engine.DocketID) []byte { return []byte(id.Tag() + "owner") }
+func ownerKey(id engine.ShardID) []byte { return []byte(id.Tag() + "owner") }
 
 func (f *file) owner() []byte { return codec.AppendWord(nil, f.nonce) }
 
@@ -60,8 +60,8 @@ func (f *file) exec(t *actor.Task, cmd kv.Command) (kv.Result, error) {
 	return result, nil
 }
 
-// claim fails every later write of the docket's last owner, and reads its rows.
-func (f *file) claim(t *actor.Task, id engine.DocketID) (rows []kv.Item, err error) {
+// claim fails every later write of the shard's last owner, and reads its rows.
+func (f *file) claim(t *actor.Task, id engine.ShardID) (rows []kv.Item, err error) {
 	result, err := f.exec(t, kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: ownerKey(id), Value: f.owner()}}})
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (f *file) claim(t *actor.Task, id engine.DocketID) (rows []kv.Item, err err
 	}
 }
 
-// flush stores the docket's changes so far, however long that takes.
+// flush stores the shard's changes so far, however long that takes.
 func (f *file) flush(t *actor.Task) error {
 	writes, through := f.Changes()
 	for len(writes) > 0 {
@@ -112,7 +112,7 @@ func (f *file) write(t *actor.Task, ops []kv.Op) error {
 	return errLost
 }
 
-// confirm finds out whether the docket is still this owner's, and this cell's.
+// confirm finds out whether the shard is still this owner's, and this cell's.
 func (f *file) confirm(t *actor.Task) error {
 	askedAt := t.Now()
 	result, err := f.exec(t, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: ownerKey(f.ID)}}})
@@ -126,7 +126,7 @@ func (f *file) confirm(t *actor.Task) error {
 	return err
 }
 
-// checkSpace refuses new work while the docket's range lives on its nodes' reserve. The range itself refuses no write, so
+// checkSpace refuses new work while the shard's range lives on its nodes' reserve. The range itself refuses no write, so
 // that tasks keep their leases. A node that used up its reserve would stop all its ranges. See journal/1202.
 func (f *file) checkSpace() error {
 	if !f.disksExhausted {

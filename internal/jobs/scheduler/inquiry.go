@@ -35,7 +35,7 @@ func (s *Scheduler) beginInquiry(t *actor.Task, f *file) *actor.Task {
 }
 
 func (q *inquiry) allAnswered() bool {
-	for name := range q.atlas.homed {
+	for name := range q.shardRoutes.homed {
 		if name != "" && !q.answered[name] {
 			return false
 		}
@@ -66,14 +66,14 @@ func (q *inquiry) run(t *actor.Task) {
 // askAll asks each cell that is, or comes to be, the home of any shard.
 func (q *inquiry) askAll(t *actor.Task) {
 	for {
-		asked := q.atlas.fleet
-		for _, name := range slices.Sorted(maps.Keys(q.atlas.homed)) {
+		asked := q.shardRoutes.fleet
+		for _, name := range slices.Sorted(maps.Keys(q.shardRoutes.homed)) {
 			if _, known := q.answered[name]; !known && name != "" {
 				q.answered[name] = false
 				t.Go(func(t *actor.Task) { q.keepAsking(t, name) })
 			}
 		}
-		t.Until(actor.Forever, func() bool { return q.atlas.fleet != asked })
+		t.Until(actor.Forever, func() bool { return q.shardRoutes.fleet != asked })
 	}
 }
 
@@ -92,7 +92,7 @@ func (q *inquiry) keepAsking(t *actor.Task, cellName string) {
 func (q *inquiry) ask(t *actor.Task, cellName string) bool {
 	for _, query := range q.file.Queries() {
 		for more := true; more; {
-			page, err := actor.Call[engine.Records](t, actor.Chief(cellName), methodRecords, query, q.atlas.timeout(cellName))
+			page, err := actor.Call[engine.Records](t, actor.CellLeader(cellName), methodRecords, query, q.shardRoutes.timeout(cellName))
 			if err != nil {
 				return false
 			}
@@ -101,7 +101,7 @@ func (q *inquiry) ask(t *actor.Task, cellName string) bool {
 			}
 			query.From, more = page.Next, page.Next != engine.RecordsCursor{}
 			if more && !q.answered[cellName] { // It is not silent.
-				q.giveUpAt = max(q.giveUpAt, t.Now()+q.atlas.timeout(cellName))
+				q.giveUpAt = max(q.giveUpAt, t.Now()+q.shardRoutes.timeout(cellName))
 			}
 		}
 	}
@@ -110,6 +110,6 @@ func (q *inquiry) ask(t *actor.Task, cellName string) bool {
 
 // records answers from the shards that are open. One that is not may be waiting for a cell that is down.
 func (s *Scheduler) records(t *actor.Task, query engine.RecordsQuery) (engine.Records, error) {
-	t.Until(s.started+warmUp-t.Now(), func() bool { return len(s.atlas.homed) > 0 && s.allOpen() })
+	t.Until(s.started+warmUp-t.Now(), func() bool { return len(s.shardRoutes.homed) > 0 && s.allOpen() })
 	return s.board(t).Records(query), nil
 }

@@ -16,13 +16,13 @@ import (
 // Their commands are "work D", "fail", "serve" and "ail", which is never healthy.
 type machine struct {
 	*site
-	name    string
-	process *process // Nil while it is dead.
-	tenant  *nodeagent.Tenant
-	fitness job.Fitness
-	rate    float64
-	hung    bool // It takes tasks, and starts none.
-	running []*run
+	name      string
+	process   *process // Nil while it is dead.
+	nodeAgent *nodeagent.Agent
+	fitness   job.Fitness
+	rate      float64
+	hung      bool // It takes tasks, and starts none.
+	running   []*run
 }
 
 // A run is what became of one lease.
@@ -55,9 +55,9 @@ func (w *world) machineNamed(name string) *machine {
 func (m *machine) boot() {
 	m.kill()
 	m.fitness.Boot++
-	m.process, m.tenant = m.spawn(m.site), nodeagent.New(nodeagent.Config{Cell: m.site.name, Node: m.name, Runner: m, Token: func(c fence.Claims) string { return c.Token("") }})
+	m.process, m.nodeAgent = m.spawn(m.site), nodeagent.New(nodeagent.Config{Cell: m.site.name, Node: m.name, Runner: m, Token: func(c fence.Claims) string { return c.Token("") }})
 	m.process.rate = m.rate
-	m.process.tasks.Go(m.tenant.Run)
+	m.process.tasks.Go(m.nodeAgent.Run)
 }
 
 func (m *machine) kill() {
@@ -75,7 +75,7 @@ func (m *machine) wipe() {
 
 func (m *machine) hurry() {
 	if m.process != nil {
-		m.process.post(m.tenant.Hurry)
+		m.process.post(m.nodeAgent.Hurry)
 	}
 }
 
@@ -199,7 +199,7 @@ func (r *run) askPermit() {
 	m.operator.post(func() {
 		m.operator.tasks.Go(func(t *actor.Task) {
 			askedAt, holders := t.Now(), []fence.Holder{r.holder}
-			answers, err := actor.Call[[]fence.Answer](t, actor.Chief(r.holder.Cell), fence.Method, holders, time.Second)
+			answers, err := actor.Call[[]fence.Answer](t, actor.CellLeader(r.holder.Cell), fence.Method, holders, time.Second)
 			later := func(other *run) bool { return other != r && other.Epoch >= r.Epoch }
 			if err == nil && answers[0].Left > 0 {
 				if m.fenced[r.Task] = max(m.fenced[r.Task], askedAt+answers[0].Left); slices.ContainsFunc(m.runs[r.Task], later) {

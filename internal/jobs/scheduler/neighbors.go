@@ -25,7 +25,7 @@ const (
 )
 
 func (s *Scheduler) reviewNeighbors(t *actor.Task) {
-	for _, c := range s.atlas.fleet.Cells {
+	for _, c := range s.shardRoutes.fleet.Cells {
 		if c.Name != s.config.Name && !s.tended[c.Name] {
 			s.tended[c.Name] = true
 			t.Go(func(t *actor.Task) { s.keepSharing(t, c.Name) })
@@ -46,7 +46,7 @@ func (s *Scheduler) keepSharing(t *actor.Task, with string) {
 		if offered {
 			offering = t.Go(func(t *actor.Task) {
 				wants := s.board(t).Wants()
-				if roundTrip := s.atlas.RoundTrip(with); roundTrip > quickAnswer {
+				if roundTrip := s.shardRoutes.RoundTrip(with); roundTrip > quickAnswer {
 					wants = s.core.WithExpected(wants, roundTrip+shareEvery)
 				}
 				if rooms, err := s.askRooms(t, with, wants, sharingPatience); err == nil {
@@ -73,12 +73,12 @@ func (s *Scheduler) share(t *actor.Task, with string, wants []engine.Want, rooms
 	if t.Now()-s.started < engine.SilentAfter { // Till then, room here may only be unreported.
 		return
 	}
-	roundTrip := s.atlas.RoundTrip(with)
+	roundTrip := s.shardRoutes.RoundTrip(with)
 	canHost := hasRoom(rooms) && roundTrip <= hostPatience
 	if canHost && s.offerOverdue(t, with) {
 		return // There is less room now than the answer said.
 	}
-	s.board(t).Share(with, wants, rooms, s.atlas)
+	s.board(t).Share(with, wants, rooms, s.shardRoutes)
 	if canHost && roundTrip > quickAnswer { // The tasks that could not be passed on may have no time for another question.
 		s.offerOverdue(t, with)
 	}
@@ -93,10 +93,10 @@ func (s *Scheduler) offerOverdue(t *actor.Task, host string) bool {
 
 func (s *Scheduler) askRooms(t *actor.Task, cellName string, wants []engine.Want, timeout time.Duration) ([]engine.Room, error) {
 	askedAt := t.Now()
-	rooms, err := actor.Call[[]engine.Room](t, actor.Chief(cellName), methodRooms, wants, timeout)
-	if s.atlas.now = t.Now(); err == nil {
-		s.atlas.answered[cellName] = t.Now()
-		s.atlas.roundTrips[cellName] = t.Now() - askedAt
+	rooms, err := actor.Call[[]engine.Room](t, actor.CellLeader(cellName), methodRooms, wants, timeout)
+	if s.shardRoutes.now = t.Now(); err == nil {
+		s.shardRoutes.answered[cellName] = t.Now()
+		s.shardRoutes.roundTrips[cellName] = t.Now() - askedAt
 	}
 	return rooms, err
 }
@@ -108,10 +108,10 @@ func (s *Scheduler) rooms(t *actor.Task, wants []engine.Want) ([]engine.Room, er
 	return s.board(t).Rooms(wants), nil
 }
 
-// survey returns the cells that have a node large enough for a job, those with the
+// poll returns the cells that have a node large enough for a job, those with the
 // most room first. It fails only if it is sure that there is none. Unless the job is
 // to be spread over cells, it asks no further than it must.
-func (s *Scheduler) survey(t *actor.Task, spec job.Spec) (cells []string, err error) {
+func (s *Scheduler) poll(t *actor.Task, spec job.Spec) (cells []string, err error) {
 	wants := []engine.Want{{Demand: engine.DemandOf(spec), Count: spec.Count}}
 	rooms := map[string]engine.Room{s.config.Name: s.board(t).Rooms(wants)[0]}
 	names, spread := s.cellsIn(spec.Region), slices.Contains(spec.Spread, job.OverCells)
@@ -136,10 +136,10 @@ func (s *Scheduler) survey(t *actor.Task, spec job.Spec) (cells []string, err er
 
 // cellsIn returns the cells of a region, or all of them.
 func (s *Scheduler) cellsIn(region string) (names []string) {
-	if s.atlas.alone() && (region == "" || region == s.config.Region) {
+	if s.shardRoutes.alone() && (region == "" || region == s.config.Region) {
 		return []string{s.config.Name}
 	}
-	for _, c := range s.atlas.fleet.Cells {
+	for _, c := range s.shardRoutes.fleet.Cells {
 		if region == "" || c.Region == region {
 			names = append(names, c.Name)
 		}
@@ -161,20 +161,20 @@ func neverFits(spec job.Spec, rooms map[string]engine.Room) error {
 		spec.Pool, needs.CPU, needs.Memory, largest.CPU, largest.Memory)
 }
 
-// deliver takes a parcel from another docket.
-func (s *Scheduler) deliver(t *actor.Task, parcel engine.Parcel) (none struct{}, err error) {
-	f, err := s.fileOf(t, parcel.To)
+// deliver takes a handoff from another shard.
+func (s *Scheduler) deliver(t *actor.Task, handoff engine.Handoff) (none struct{}, err error) {
+	f, err := s.fileOf(t, handoff.To)
 	if err != nil {
 		return none, err
 	}
-	// The sender repeats a parcel until it is acknowledged, and each repeat waits for the seals of the first.
-	key := fmt.Sprintf("parcel %x %d", parcel.Digest(), parcel.Last) // No job has such a name.
-	if f.Reserve(parcel) && !s.await(t, f, f.sealFor(key+" reserved", methodDeliver, false, t.Now())) {
+	// The sender repeats a handoff until it is acknowledged, and each repeat waits for the seals of the first.
+	key := fmt.Sprintf("handoff %x %d", handoff.Digest(), handoff.Last) // No job has such a name.
+	if f.Reserve(handoff) && !s.await(t, f, f.sealFor(key+" reserved", methodDeliver, false, t.Now())) {
 		return none, s.unavailable()
 	}
 	before := f.lastChange()
-	f.Receive(parcel)
-	if len(parcel.Items) == 0 { // See prepareReceiver.
+	f.Receive(handoff)
+	if len(handoff.Items) == 0 { // See prepareReceiver.
 		return none, nil
 	}
 	if !s.await(t, f, f.sealFor(key, methodDeliver, f.lastChange() != before, t.Now())) {
@@ -184,7 +184,7 @@ func (s *Scheduler) deliver(t *actor.Task, parcel engine.Parcel) (none struct{},
 }
 
 func (s *Scheduler) release(t *actor.Task, r engine.Release) (none struct{}, err error) {
-	f, err := s.fileOf(t, r.Docket)
+	f, err := s.fileOf(t, r.Shard)
 	if err != nil {
 		return none, err
 	}

@@ -35,7 +35,7 @@ func (s *Scheduler) answer(t *actor.Task, node string, visit *engine.Visit, rela
 	t.Until(job.CheckInEvery, func() bool {
 		for i, r := range relays {
 			// From a quick cell, the answer to this check-in is worth waiting for although an earlier one has come.
-			slow := s.atlas.RoundTrip(r.Grantor) > quickAnswer
+			slow := s.shardRoutes.RoundTrip(r.Grantor) > quickAnswer
 			if !relaying[i].Ended() && !(slow && visit.HasRemote(r.Grantor)) {
 				return false
 			}

@@ -10,15 +10,15 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
-// A parcel leaves only once the docket's standby has what it says, and the standby may be far behind. So a parcel waits
-// for one seal, however long that takes, and what comes to be owed meanwhile gets a parcel and a seal of its own.
+// A handoff leaves only once the shard's standby has what it says, and the standby may be far behind. So a handoff waits
+// for one seal, however long that takes, and what comes to be owed meanwhile gets a handoff and a seal of its own.
 // See journal/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
 const (
-	// While parcels wait, one is added in each repackEvery if there is news, up to maxUnsealed.
+	// While handoffs wait, one is added in each repackEvery if there is news, up to maxUnsealed.
 	repackEvery = 500 * time.Millisecond
 	maxUnsealed = 8
 
-	// firstPostPatience is how long a parcel waits before its tasks are queued here again, although there is no free room
+	// firstPostPatience is how long a handoff waits before its tasks are queued here again, although there is no free room
 	// for them. Later tasks may have been taking all that came free. It doubles each time, and so outlasts any lag.
 	firstPostPatience = 30 * time.Second
 
@@ -26,9 +26,9 @@ const (
 	farRoundTrip = 3500 * time.Millisecond
 )
 
-// A posting is a parcel with its seal.
+// A posting is a handoff with its seal.
 type posting struct {
-	engine.Parcel
+	engine.Handoff
 	digest  [sha256.Size]byte
 	began   time.Duration
 	sealing *actor.Task
@@ -36,9 +36,9 @@ type posting struct {
 	sealed  bool // It may leave: it is copied, and the receiver is prepared if need be.
 }
 
-// A carrier takes what one docket owes to another.
+// A carrier takes what one shard owes to another.
 type carrier struct {
-	*clerk
+	*shardWriter
 	from *file
 
 	waiting []*posting // For their seals, oldest first.
@@ -47,12 +47,12 @@ type carrier struct {
 	reviewedAt time.Duration // When it last considered a recall.
 }
 
-// post returns once nothing is owed to a docket.
-func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
-	k := &carrier{clerk: c, from: f}
+// post returns once nothing is owed to a shard.
+func (c *shardWriter) post(t *actor.Task, f *file, to engine.ShardID) {
+	k := &carrier{shardWriter: c, from: f}
 	for {
 		c.board(t)
-		owed := f.ParcelFor(to)
+		owed := f.HandoffFor(to)
 		if len(owed.Items) == 0 {
 			return
 		}
@@ -63,14 +63,14 @@ func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
 			continue
 		}
 		if n := len(k.waiting); n == 0 || n < maxUnsealed && k.waiting[n-1].digest != digest {
-			k.beginSeal(t, &posting{Parcel: owed, digest: digest, began: t.Now()})
+			k.beginSeal(t, &posting{Handoff: owed, digest: digest, began: t.Now()})
 		}
 		if t.Until(repackEvery, func() bool { return k.newestSealed() >= 0 }) {
 			k.sent = *k.drop(k.newestSealed() + 1)
 			if k.sent.digest == digest {
 				k.sent.Items = owed.Items // They differ only in the waits, which have grown shorter.
 			}
-			k.send(t, k.sent.Parcel)
+			k.send(t, k.sent.Handoff)
 		} else {
 			k.considerRecall(t, owed)
 		}
@@ -79,12 +79,12 @@ func (c *clerk) post(t *actor.Task, f *file, to engine.DocketID) {
 
 func (k *carrier) beginSeal(t *actor.Task, p *posting) {
 	pending := k.from.newSeal()
-	urgent := k.from.HasLostTasks(p.Parcel)
+	urgent := k.from.HasLostTasks(p.Handoff)
 	p.sealing = t.Go(func(t *actor.Task) {
 		ready := !urgent
 		if urgent {
 			t.Go(func(t *actor.Task) {
-				k.prepareReceiver(t, p.Parcel)
+				k.prepareReceiver(t, p.Handoff)
 				ready = true
 			})
 		}
@@ -103,11 +103,11 @@ func (k *carrier) beginSeal(t *actor.Task, p *posting) {
 	k.waiting = append(k.waiting, p)
 }
 
-// prepareReceiver returns once a parcel's tasks could start on arrival. The receiver may first have to wait for its own standby
-// (see engine.Docket.Reserve), and a task that had been sent could then no longer get a remote lease.
-func (k *carrier) prepareReceiver(t *actor.Task, parcel engine.Parcel) {
-	parcel.Items = nil
-	for k.callDeliver(t, parcel) != nil {
+// prepareReceiver returns once a handoff's tasks could start on arrival. The receiver may first have to wait for its own standby
+// (see engine.Shard.Reserve), and a task that had been sent could then no longer get a remote lease.
+func (k *carrier) prepareReceiver(t *actor.Task, handoff engine.Handoff) {
+	handoff.Items = nil
+	for k.callDeliver(t, handoff) != nil {
 		t.Sleep(job.CheckInEvery / 4)
 	}
 }
@@ -132,7 +132,7 @@ func (k *carrier) drop(n int) (last *posting) {
 }
 
 // nextReview returns when a recall should next be considered.
-func (k *carrier) nextReview(owed engine.Parcel) time.Duration {
+func (k *carrier) nextReview(owed engine.Handoff) time.Duration {
 	oldest := k.waiting[0]
 	if k.reviewedAt > oldest.began {
 		// Tasks become overdue at many different moments, and a review asks every cell for room.
@@ -141,7 +141,7 @@ func (k *carrier) nextReview(owed engine.Parcel) time.Duration {
 		}
 		return k.reviewedAt + sealPatience
 	}
-	roundTrip := k.atlas.RoundTrip(k.atlas.home(owed.To))
+	roundTrip := k.shardRoutes.RoundTrip(k.shardRoutes.home(owed.To))
 	switch {
 	case oldest.copied: // Only the receiver's answer is missing.
 		return oldest.began + max(sealPatience, roundTrip+time.Second)
@@ -152,7 +152,7 @@ func (k *carrier) nextReview(owed engine.Parcel) time.Duration {
 }
 
 // considerRecall takes queued tasks back if they are better off here or on remote leases, so that a dead link cannot keep them from running.
-func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
+func (k *carrier) considerRecall(t *actor.Task, owed engine.Handoff) {
 	began := k.waiting[0].began
 	if t.Now() < k.nextReview(owed) {
 		return
@@ -163,8 +163,8 @@ func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 	var reserved []engine.Reservation
 	if t.Now()-began >= firstPostPatience<<k.from.overdueSeals {
 		k.from.overdueSeals++
-	} else if !k.atlas.standbyIsGone(k.id, t.Now()) && !k.from.WorthRecalling(owed) {
-		if host, reserved = k.findHost(t, k.atlas.home(owed.To), k.from.OverdueIn(owed)); len(reserved) == 0 {
+	} else if !k.shardRoutes.standbyIsGone(k.id, t.Now()) && !k.from.WorthRecalling(owed) {
+		if host, reserved = k.findHost(t, k.shardRoutes.home(owed.To), k.from.OverdueIn(owed)); len(reserved) == 0 {
 			return
 		}
 		// A new scheduler first waits out the permits of the last. Until then, a task is not in line and takes no offer.
@@ -173,27 +173,27 @@ func (k *carrier) considerRecall(t *actor.Task, owed engine.Parcel) {
 			t.Sleep(wait)
 		}
 	}
-	k.drop(len(k.waiting)) // No parcel may leave that has a recalled task.
+	k.drop(len(k.waiting)) // No handoff may leave that has a recalled task.
 	k.board(t)
 	k.from.Recall(owed)
 	k.core.OfferRemote(host, reserved)
 }
 
-func (k *carrier) send(t *actor.Task, parcel engine.Parcel) {
+func (k *carrier) send(t *actor.Task, handoff engine.Handoff) {
 	// No successor may find a task marked as unsent once it has left.
-	if k.from.lost || !k.from.storedThrough(t, k.from.Sending(parcel), actor.Forever) {
+	if k.from.lost || !k.from.storedThrough(t, k.from.Sending(handoff), actor.Forever) {
 		t.Sleep(retryAfter)
 		return
 	}
-	if err := k.callDeliver(t, parcel); err != nil {
+	if err := k.callDeliver(t, handoff); err != nil {
 		t.Sleep(job.CheckInEvery / 4)
 	} else {
-		k.from.Delivered(parcel)
+		k.from.Delivered(handoff)
 	}
 }
 
-func (k *carrier) callDeliver(t *actor.Task, parcel engine.Parcel) error {
-	receiver := k.atlas.home(parcel.To)
-	_, err := actor.Call[struct{}](t, actor.Chief(receiver), methodDeliver, parcel, k.atlas.timeout(receiver))
+func (k *carrier) callDeliver(t *actor.Task, handoff engine.Handoff) error {
+	receiver := k.shardRoutes.home(handoff.To)
+	_, err := actor.Call[struct{}](t, actor.CellLeader(receiver), methodDeliver, handoff, k.shardRoutes.timeout(receiver))
 	return err
 }

@@ -61,8 +61,8 @@ func TestALostTaskLeavesInTheEndThoughTheLagOutlastsTheFirstWait(t *testing.T) {
 	}
 }
 
-// A call ends long before a slow standby has the parcel, so only a repeat can be acknowledged.
-func TestARepeatedParcelIsAcknowledgedOnceTheStandbyHasItsFirstArrival(t *testing.T) {
+// A call ends long before a slow standby has the handoff, so only a repeat can be acknowledged.
+func TestARepeatedHandoffIsAcknowledgedOnceTheStandbyHasItsFirstArrival(t *testing.T) {
 	const lag = 10 * time.Second
 	for name, c := range map[string]struct {
 		last  job.LeaseEpoch
@@ -82,33 +82,33 @@ func TestARepeatedParcelIsAcknowledgedOnceTheStandbyHasItsFirstArrival(t *testin
 			if err != nil {
 				t.Fatal(err)
 			}
-			parcel := engine.Parcel{To: 1, Last: c.last, Items: []engine.Item{{Job: engine.Job{Spec: spec, Head: engine.DocketOf("web"), Serial: 1, Revision: 1}}}}
-			for parcel.To.Position() < receiver.First || parcel.To.Position() > receiver.Last {
-				parcel.To++
+			handoff := engine.Handoff{To: 1, Last: c.last, Items: []engine.Item{{Job: engine.Job{Spec: spec, Head: engine.ShardOf("web"), Serial: 1, Revision: 1}}}}
+			for handoff.To.Position() < receiver.First || handoff.To.Position() > receiver.Last {
+				handoff.To++
 			}
 
-			// The second parcel has news, so the seal of the first says nothing of it.
+			// The second handoff has news, so the seal of the first says nothing of it.
 			for index, seals := range []time.Duration{c.seals, 1} {
-				passed := engine.Passed{Task: engine.Task{In: parcel.To, Hops: 1}, Index: index}
-				parcel.Items[0].Tasks = append(parcel.Items[0].Tasks, passed)
+				passed := engine.Passed{Task: engine.Task{In: handoff.To, Hops: 1}, Index: index}
+				handoff.Items[0].Tasks = append(handoff.Items[0].Tasks, passed)
 				began := s.now
 				for {
-					if _, err := call[struct{}](s.world, "west", methodDeliver, parcel); err == nil {
+					if _, err := call[struct{}](s.world, "west", methodDeliver, handoff); err == nil {
 						break
 					}
 					if s.now-began > seals*lag+2*sealPatience {
-						t.Fatalf("parcel %d has not been acknowledged after %v", index, s.now-began)
+						t.Fatalf("handoff %d has not been acknowledged after %v", index, s.now-began)
 					}
 				}
 				if took := s.now - began; took < seals*lag {
-					t.Fatalf("parcel %d was acknowledged after %v, before the standby had it", index, took)
+					t.Fatalf("handoff %d was acknowledged after %v, before the standby had it", index, took)
 				}
 			}
 		})
 	}
 }
 
-// Here parcels wait for their seals while tasks are recalled, leaders change and cells are failed over.
+// Here handoffs wait for their seals while tasks are recalled, leaders change and cells are failed over.
 func TestFaultsAndCommandsWhileStandbysFallBehind(t *testing.T) {
 	lags := []time.Duration{0, time.Second, 3900 * time.Millisecond, 4100 * time.Millisecond, 6 * time.Second, 12 * time.Second, 35 * time.Second}
 	for seed := range *seeds {

@@ -49,11 +49,11 @@ type provisionalRow struct {
 // A replayPass goes once through the provisional requests.
 type replayPass struct {
 	*Scheduler
-	lastStop  map[string]kv.Timestamp  // By job.
-	unsettled map[engine.DocketID]bool // These shards have a request that must be kept.
-	stalled   map[engine.DocketID]bool // Their later requests must not overtake one that had no answer.
-	waiting   map[string]bool          // These jobs have a request in conflict.
-	logged    map[string]string        // The conflicts, by key. It outlasts the pass.
+	lastStop  map[string]kv.Timestamp // By job.
+	unsettled map[engine.ShardID]bool // These shards have a request that must be kept.
+	stalled   map[engine.ShardID]bool // Their later requests must not overtake one that had no answer.
+	waiting   map[string]bool         // These jobs have a request in conflict.
+	logged    map[string]string       // The conflicts, by key. It outlasts the pass.
 }
 
 // replayProvisional returns once the metadata range has no provisional request.
@@ -62,7 +62,7 @@ func (s *Scheduler) replayProvisional(t *actor.Task) {
 	for logged := map[string]string{}; ; t.Sleep(replayEvery) {
 		p := &replayPass{
 			Scheduler: s, lastStop: map[string]kv.Timestamp{}, logged: logged,
-			unsettled: map[engine.DocketID]bool{}, stalled: map[engine.DocketID]bool{}, waiting: map[string]bool{},
+			unsettled: map[engine.ShardID]bool{}, stalled: map[engine.ShardID]bool{}, waiting: map[string]bool{},
 		}
 		err := s.scanProvisional(t, p.noteStops)
 		if err == nil {
@@ -118,12 +118,12 @@ func (p *replayPass) noteStops(rows []provisionalRow) {
 }
 
 func (p *replayPass) replayPage(t *actor.Task, rows []provisionalRow) {
-	byShard := map[engine.DocketID][]provisionalRow{}
+	byShard := map[engine.ShardID][]provisionalRow{}
 	for _, row := range rows {
-		id := p.atlas.headOf(row.Name)
+		id := p.shardRoutes.headOf(row.Name)
 		byShard[id] = append(byShard[id], row)
 	}
-	actor.Each(t, slices.Sorted(maps.Keys(byShard)), func(t *actor.Task, id engine.DocketID) {
+	actor.Each(t, slices.Sorted(maps.Keys(byShard)), func(t *actor.Task, id engine.ShardID) {
 		for _, row := range byShard[id] {
 			// A scaling may be meant for a job that is yet to be created.
 			if p.stalled[id] || p.waiting[row.Name] && row.Count != nil || !p.settle(t, id, row) {
@@ -134,10 +134,10 @@ func (p *replayPass) replayPage(t *actor.Task, rows []provisionalRow) {
 }
 
 // settle replays one request, and reports whether it has then deleted it.
-func (p *replayPass) settle(t *actor.Task, id engine.DocketID, row provisionalRow) bool {
-	home := p.atlas.home(id)
+func (p *replayPass) settle(t *actor.Task, id engine.ShardID, row provisionalRow) bool {
+	home := p.shardRoutes.home(id)
 	req := replay{Request: row.Request, Stopped: p.lastStop[row.Name] > row.At, InOrder: !p.unsettled[id]}
-	result, err := actor.Call[replayResult](t, actor.Chief(home), methodReplay, req, 3*sealPatience)
+	result, err := actor.Call[replayResult](t, actor.CellLeader(home), methodReplay, req, 3*sealPatience)
 	switch logger := p.config.Logger.With("job", row.Name, "home", home); {
 	case err != nil:
 		p.stalled[id] = true
@@ -168,7 +168,7 @@ func (s *Scheduler) replay(t *actor.Task, req replay) (result replayResult, err 
 	r := req.Request
 	var cells []string
 	if r.Submit != nil && slices.Contains(r.Submit.Spec.Spread, job.OverCells) {
-		cells, _ = s.survey(t, r.Submit.Spec) // It was accepted, so it may queue.
+		cells, _ = s.poll(t, r.Submit.Spec) // It was accepted, so it may queue.
 	} else if r.Count != nil {
 		cells = s.cellsToSpreadOver(t, r.Name)
 	}
@@ -184,7 +184,7 @@ func (s *Scheduler) replay(t *actor.Task, req replay) (result replayResult, err 
 		return replayResult{Conflict: err.Error()}, nil
 	}
 	if result.Verdict == engine.Applied {
-		f.Deal(r.Name, cells, s.atlas)
+		f.Deal(r.Name, cells, s.shardRoutes)
 	}
 	changed := f.lastChange() != before
 
@@ -196,7 +196,7 @@ func (s *Scheduler) replay(t *actor.Task, req replay) (result replayResult, err 
 	if req.InOrder {
 		f.NoteReceipt(r)
 	}
-	result.Unprotected = s.atlas.awaitsStandby(f.ID)
+	result.Unprotected = s.shardRoutes.awaitsStandby(f.ID)
 	key := fmt.Sprintf("replay %d %d", r.At, r.Session) // No job has such a name. Each repeat waits for the seal of the first.
 	if !s.await(t, f, f.sealFor(key, methodReplay, changed || f.lastChange() != before, t.Now())) {
 		return result, errNotReplayed

@@ -42,11 +42,11 @@ func (s *Scheduler) findHost(t *actor.Task, destination string, requests []engin
 	}
 	var quick, slow []string
 	for _, name := range s.cellsIn("") {
-		switch roundTrip := s.atlas.RoundTrip(name); {
+		switch roundTrip := s.shardRoutes.RoundTrip(name); {
 		case name == s.config.Name:
 		case roundTrip <= quickAnswer:
 			quick = append(quick, name)
-		case roundTrip <= hostPatience && !s.atlas.isGone(name, t.Now()):
+		case roundTrip <= hostPatience && !s.shardRoutes.isGone(name, t.Now()):
 			slow = append(slow, name)
 		}
 	}
@@ -87,12 +87,12 @@ func (s *Scheduler) findHostAmong(t *actor.Task, cells []string, requests []engi
 
 // askHost returns the requests that a cell has found room for. If its answer is lost, the room is soon free again.
 func (s *Scheduler) askHost(t *actor.Task, host string, requests []engine.Reservation) []engine.Reservation {
-	if c, _ := s.atlas.fleet.Cell(host); len(requests) == 0 || c.Duty != fleet.Active {
+	if c, _ := s.shardRoutes.fleet.Cell(host); len(requests) == 0 || c.Duty != fleet.Active {
 		return nil
 	}
 	req := reserveRequest{Grantor: s.config.Name, Reservations: requests, Shunned: s.board(t).Shunned(host)}
-	timeout := min(quickAnswer+2*s.atlas.RoundTrip(host), s.atlas.timeout(host))
-	reserved, _ := actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, req, timeout)
+	timeout := min(quickAnswer+2*s.shardRoutes.RoundTrip(host), s.shardRoutes.timeout(host))
+	reserved, _ := actor.Call[[]engine.Reservation](t, actor.CellLeader(host), methodReserve, req, timeout)
 	return reserved
 }
 
@@ -102,19 +102,19 @@ func (s *Scheduler) keepReserving(t *actor.Task, host string) {
 		t.Sleep(job.CheckInEvery)
 		if held := s.core.RemoteLeases(host); len(held) > 0 {
 			t.Go(func(t *actor.Task) {
-				actor.Call[[]engine.Reservation](t, actor.Chief(host), methodReserve, reserveRequest{Grantor: s.config.Name, Reservations: held}, hostPatience)
+				actor.Call[[]engine.Reservation](t, actor.CellLeader(host), methodReserve, reserveRequest{Grantor: s.config.Name, Reservations: held}, hostPatience)
 			})
 		}
 	}
 }
 
 func (s *Scheduler) reserve(t *actor.Task, req reserveRequest) ([]engine.Reservation, error) {
-	return s.board(t).Reserve(req.Grantor, req.Reservations, req.Shunned, s.atlas.RoundTrip(req.Grantor)), nil
+	return s.board(t).Reserve(req.Grantor, req.Reservations, req.Shunned, s.shardRoutes.RoundTrip(req.Grantor)), nil
 }
 
 // relay passes a node's check-in on to a cell that has room reserved on the node.
 func (s *Scheduler) relay(t *actor.Task, visit *engine.Visit, r engine.Relay) {
-	answer, err := actor.Call[job.Orders](t, actor.Chief(r.Grantor), methodRelay, r, relayPatience)
+	answer, err := actor.Call[job.Orders](t, actor.CellLeader(r.Grantor), methodRelay, r, relayPatience)
 	if err == nil && len(answer.Orders) > 0 { // An empty answer must not replace one that the node has yet to be given.
 		s.board(t).AddRemote(visit, r.Grantor, answer.Orders)
 	}
@@ -122,7 +122,7 @@ func (s *Scheduler) relay(t *actor.Task, visit *engine.Visit, r engine.Relay) {
 
 // relayed answers the check-in of another cell's node.
 func (s *Scheduler) relayed(t *actor.Task, r engine.Relay) (job.Orders, error) {
-	if c, _ := s.atlas.fleet.Cell(r.Cell); c.Duty != fleet.Active {
+	if c, _ := s.shardRoutes.fleet.Cell(r.Cell); c.Duty != fleet.Active {
 		r.Draining = true
 	}
 	return s.answer(t, engine.RemoteName(r.Cell, r.CheckIn.Node), s.board(t).CheckInRemote(r), nil)

@@ -18,15 +18,15 @@ func TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal(t *testing.T) {
 	s.pass(2 * time.Second)
 
 	// The old scheduler's file is taken out of its process, which would otherwise soon notice its successor.
-	id := engine.DocketOf("web")
+	id := engine.ShardOf("web")
 	var home *site
 	var f *file
 	for _, c := range s.cells {
 		c.leader.post(func() {
 			c.root.Go(func(t *actor.Task) {
 				c.post.Visit(t, func(_ *actor.Task, old *Scheduler) {
-					if clerk := old.clerks[id]; clerk != nil {
-						home, f = c, new(*clerk.file)
+					if shardWriter := old.shardWriters[id]; shardWriter != nil {
+						home, f = c, new(*shardWriter.file)
 					}
 				})
 			})

@@ -56,7 +56,7 @@ func (s *story) event(format string, args ...any) {
 func call[Reply any](w *world, cellName, method string, body any) (reply Reply, err error) {
 	w.operator.post(func() {})
 	task := w.operator.tasks.Go(func(t *actor.Task) {
-		reply, err = actor.Call[Reply](t, actor.Chief(cellName), method, body, 8*time.Second)
+		reply, err = actor.Call[Reply](t, actor.CellLeader(cellName), method, body, 8*time.Second)
 	})
 	w.until(time.Minute, task.Ended)
 	return reply, err

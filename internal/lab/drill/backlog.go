@@ -163,7 +163,7 @@ func (s *stage) fallBehind(home string, keys []string, lag time.Duration) {
 }
 
 var reseed = Drill{
-	Name: "reseed", Summary: "Overflow a small backlog, so that standbys must be seeded again",
+	Name: "reseed", Summary: "Overflow a small backlog, so that standbys must be backfilled again",
 	Defaults: manyCells(Options{
 		Duration: 15 * time.Second, Data: 8 << 20,
 		NodeFlags: append([]string{"--backlog-size=2MiB", "--cache-size=16MiB"}, smallLog...),
@@ -228,9 +228,9 @@ func stayBounded(s *stage) {
 // footprint returns the most disk and memory of any of a cell's nodes, in MiB.
 func (s *stage) footprint(name string) (disk, memory float64) {
 	nodes := s.fleetNodes(name)
-	for i, door := range s.doorsOf(nodes) {
+	for i, listener := range s.listenersOf(nodes) {
 		ctx, cancel := s.patiently()
-		usage, err := door.Usage(ctx)
+		usage, err := listener.Usage(ctx)
 		cancel()
 		s.must(err)
 		disk, memory = max(disk, mebibytes(nodes[i].DiskUsed())), max(memory, mebibytes(usage.RSSBytes))

@@ -135,10 +135,10 @@ func (s *stage) cellFaultsAtRandom(one, other string) []func() {
 
 // operationAtRandom returns one try at an operator's command, which may well be refused.
 func (s *stage) operationAtRandom(ctx context.Context, name string) func() {
-	node, kind := s.doorIn(s.cells()...), s.dice.IntN(5)
+	node, kind := s.listenerIn(s.cells()...), s.dice.IntN(5)
 	s.note("ask to "+[]string{"fail over", "fail over", "drain", "fail back to", "fail back to"}[kind], []string{name})()
 	if s.failedOver = s.failedOver || kind < 2; kind < 2 {
-		node = s.doorIn(s.cellsBut(name)...)
+		node = s.listenerIn(s.cellsBut(name)...)
 	}
 	return func() {
 		ctx, cancel := context.WithTimeout(ctx, failoverTarget)

@@ -88,7 +88,7 @@ func (s *stage) insist(what string, cells []string, call func(context.Context, a
 	ctx, cancel := s.patiently()
 	defer cancel()
 	for last := error(nil); ; s.hold(pollEvery) {
-		err := call(ctx, s.doorIn(cells...))
+		err := call(ctx, s.listenerIn(cells...))
 		if err == nil {
 			return
 		}
@@ -190,11 +190,11 @@ func (s *stage) awaitSpan(what string, cells []string, test func(adminapi.SpanSt
 }
 
 // directoryLeader returns the node that runs the directory.
-func (s *stage) directoryLeader() string { return s.chiefAmong(directory) }
+func (s *stage) directoryLeader() string { return s.cellLeaderAmong(directory) }
 
-// chiefAmong waits for one of some nodes of a cell to lead its cell group.
-func (s *stage) chiefAmong(targets ...string) (leader string) {
-	s.insist("find the leader of a cell group", targets, func(ctx context.Context, node adminapi.Client) error {
+// cellLeaderAmong waits for one of some nodes of a cell to lead its metadata range.
+func (s *stage) cellLeaderAmong(targets ...string) (leader string) {
+	s.insist("find the leader of a metadata range", targets, func(ctx context.Context, node adminapi.Client) error {
 		ranges, err := node.Ranges(ctx)
 		i := slices.IndexFunc(ranges, func(r adminapi.RangeStatus) bool {
 			return r.Table == "" && slices.Contains(s.nodesOf(targets...), r.Leader)

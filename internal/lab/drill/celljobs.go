@@ -105,10 +105,10 @@ func mixFaultsUnderJobs(s *stage) {
 	var stirring sync.WaitGroup
 	defer stirring.Wait()
 	defer cancel()
-	doors := s.doorsOf(s.fleetNodes(s.cells()...))
+	listeners := s.listenersOf(s.fleetNodes(s.cells()...))
 	stirring.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
-			s.stir(ctx, doors[i%len(doors)])
+			s.stir(ctx, listeners[i%len(listeners)])
 		}
 	})
 	mixCellFaults(s)

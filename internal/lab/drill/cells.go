@@ -77,21 +77,21 @@ func (s *stage) newCaller(name, place string, addrs ...string) history.Caller {
 func (s *stage) watchCells(ctx context.Context, background *sync.WaitGroup) {
 	nodes, _ := s.fleet.Nodes() // With none, the record will show no status.
 	for _, name := range localfleet.Cells(nodes) {
-		doors := s.doorsOf(slices.DeleteFunc(slices.Clone(nodes), func(n localfleet.Node) bool { return n.Cell != name }))
-		background.Go(func() { s.recorder.Watch(ctx, doors) })
+		listeners := s.listenersOf(slices.DeleteFunc(slices.Clone(nodes), func(n localfleet.Node) bool { return n.Cell != name }))
+		background.Go(func() { s.recorder.Watch(ctx, listeners) })
 	}
 }
 
-func (s *stage) doorsOf(nodes []localfleet.Node) (doors []adminapi.Client) {
+func (s *stage) listenersOf(nodes []localfleet.Node) (listeners []adminapi.Client) {
 	for _, node := range nodes {
-		doors = append(doors, adminapi.Client{Addr: node.Addr, Token: s.fleet.Token()})
+		listeners = append(listeners, adminapi.Client{Addr: node.Addr, Token: s.fleet.Token()})
 	}
-	return doors
+	return listeners
 }
 
-// doorIn returns a node of any of some cells.
-func (s *stage) doorIn(cells ...string) adminapi.Client {
-	return pick(s.dice, s.doorsOf(s.fleetNodes(cells...)))
+// listenerIn returns a node of any of some cells.
+func (s *stage) listenerIn(cells ...string) adminapi.Client {
+	return pick(s.dice, s.listenersOf(s.fleetNodes(cells...)))
 }
 
 func (s *stage) cells() []string { return localfleet.Cells(s.fleetNodes()) }
@@ -153,7 +153,7 @@ func (s *stage) expectKeysOf(cells ...string) {
 	s.expectAppends(s.callers[slices.Index(s.callerNames(), everywhere)], s.listsOf(cells...))
 }
 
-// fleetSettled is admin.Settled for a fleet that may have lost cells for good. It
+// fleetSettled is adminapi.Settled for a fleet that may have lost cells for good. It
 // also waits for every backlog to drain.
 func (s *stage) fleetSettled() adminapi.Goal {
 	cells, nodes := s.cells(), len(s.nodes())-len(s.nodesOf(directory))

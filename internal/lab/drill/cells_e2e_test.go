@@ -82,7 +82,7 @@ func shares(name string, scenes []string) [][]string {
 // showed checks that a scene which passed had something to pass.
 var showed = map[string]func(*testing.T, *drill.Report){
 	"backlog/destroy": func(t *testing.T, r *drill.Report) {
-		if c := r.Recorded.Cells; c.Dropped == 0 || c.Surveys == 0 || len(r.Losses) == 0 {
+		if c := r.Recorded.Cells; c.Dropped == 0 || c.Polls == 0 || len(r.Losses) == 0 {
 			t.Errorf("nothing was lost, or nothing reported: %v", r.Recorded)
 		}
 		if page, _ := os.ReadFile(r.Timeline); !strings.Contains(string(page), "reported by remote reads") || strings.Contains(string(page), "%!") {

@@ -8,7 +8,7 @@ import (
 )
 
 var crash = Drill{
-	Name: "crash", Summary: "Kill leaders, the steward, and a node that then needs snapshots",
+	Name: "crash", Summary: "Kill leaders, the controller, and a node that then needs snapshots",
 	Defaults: Options{NodeFlags: smallLog}, hurried: true,
 	Scenes: []Scene{
 		{Name: "leaders", play: killLeadersInTurn},

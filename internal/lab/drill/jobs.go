@@ -36,7 +36,7 @@ func cellsWithJobs(o Options) Options {
 }
 
 func (s *stage) startJobs() {
-	cfg := jobload.Config{Binary: s.Binary, Doors: s.openDoors, Table: s.table, WriteEvery: taskWritesEvery}
+	cfg := jobload.Config{Binary: s.Binary, Listeners: s.openListeners, Table: s.table, WriteEvery: taskWritesEvery}
 	homes := map[string]bool{}
 	for _, r := range s.ranges() {
 		if !homes[r.Cell] {
@@ -57,10 +57,10 @@ func (s *stage) perHundredWrites() time.Duration {
 	return time.Duration(100 / s.Rate * float64(time.Second))
 }
 
-// openDoors returns the nodes that run, on whichever side of a cut.
-func (s *stage) openDoors() []adminapi.Client {
+// openListeners returns the nodes that run, on whichever side of a cut.
+func (s *stage) openListeners() []adminapi.Client {
 	nodes, _ := s.fleet.Nodes() // With none, no call is answered.
-	return s.doorsOf(slices.DeleteFunc(nodes, func(n localfleet.Node) bool { return n.InDirectory() || n.Process.State() != localfleet.Running }))
+	return s.listenersOf(slices.DeleteFunc(nodes, func(n localfleet.Node) bool { return n.InDirectory() || n.Process.State() != localfleet.Running }))
 }
 
 // until waits for a function to return nothing, and otherwise ends the drill.
@@ -148,7 +148,7 @@ func (s *stage) busy(targets ...string) []string {
 }
 
 // schedulerOf returns the node that runs a cell's scheduler.
-func (s *stage) schedulerOf(name string) string { return s.chiefAmong(s.nodesOf(name)...) }
+func (s *stage) schedulerOf(name string) string { return s.cellLeaderAmong(s.nodesOf(name)...) }
 
 func (s *stage) finishJobs() {
 	s.say("waiting for every job to end")

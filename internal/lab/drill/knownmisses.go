@@ -27,7 +27,7 @@ var knownMisses = map[string][]string{
 	"stampede": {
 		"% of its own traffic that the worst neighbor kept",
 		"times its usual p99, for the worst neighbor",
-		"the promotion until the heirs served as much as the lost cell's peak",
+		"the promotion until the new homes served as much as the lost cell's peak",
 		"the flood's end until the lost cell's traffic was served in full",
 		"kept with a rack dark",
 		"ms of p99 to refuse it",

@@ -65,9 +65,9 @@ func (t *timeline) lagLines(record *history.Record, samples []history.LagSample)
 			line.worst[step] = max(line.worst[step], lag)
 		}
 	}
-	for _, survey := range record.Surveys {
-		for _, stream := range survey.Streams {
-			note(&lines[0], survey.Sent, cmp.Or(stream.Lag, new(adminapi.Millis(-1))).Duration())
+	for _, poll := range record.Polls {
+		for _, stream := range poll.Streams {
+			note(&lines[0], poll.Sent, cmp.Or(stream.Lag, new(adminapi.Millis(-1))).Duration())
 		}
 	}
 	for _, sample := range samples {

@@ -72,9 +72,9 @@ func (s *stage) ranges() []adminapi.RangeStatus {
 	return slices.DeleteFunc(s.allRanges(), func(r adminapi.RangeStatus) bool { return r.Table != s.table })
 }
 
-// group returns the range whose leader is the steward.
+// group returns the range whose leader is the controller.
 func (s *stage) group() adminapi.RangeStatus {
-	return s.rangeWhere("a steward", func(r adminapi.RangeStatus) bool { return r.Table == "" && r.Leader != "" })
+	return s.rangeWhere("a controller", func(r adminapi.RangeStatus) bool { return r.Table == "" && r.Leader != "" })
 }
 
 // ledBy returns one of the loaded ranges that any of some nodes leads.

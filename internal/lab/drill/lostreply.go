@@ -63,11 +63,11 @@ func killTheCommandsNode(s *stage) {
 func (s *stage) fenceThroughDyingNode(home, victim string, allowance time.Duration) {
 	ctx, cancel := s.patiently()
 	defer cancel()
-	door := s.doorIn(victim)
+	listener := s.listenerIn(victim)
 	gaveUp := make(chan struct{})
 	go func() {
 		defer close(gaveUp)
-		for s.askFailoverAllowing(ctx, door, home, allowance) != nil && ctx.Err() == nil {
+		for s.askFailoverAllowing(ctx, listener, home, allowance) != nil && ctx.Err() == nil {
 			time.Sleep(pollEvery)
 		}
 	}()
@@ -81,7 +81,7 @@ func (s *stage) fenceThroughDyingNode(home, victim string, allowance time.Durati
 // spanManagersOf returns the node that is the span manager of each cell, in the order of the cells.
 func (s *stage) spanManagersOf(cells []string) (managers []string) {
 	for _, name := range cells {
-		managers = append(managers, s.chiefAmong(name))
+		managers = append(managers, s.cellLeaderAmong(name))
 	}
 	return managers
 }
@@ -123,7 +123,7 @@ func fencedIn(home string) func(adminapi.SpanStatus) bool {
 }
 
 func promotedFrom(home string) func(adminapi.SpanStatus) bool {
-	return func(span adminapi.SpanStatus) bool { return slices.Contains(span.Remnants, home) }
+	return func(span adminapi.SpanStatus) bool { return slices.Contains(span.RetiredCopies, home) }
 }
 
 // awaitEndOfFailover waits until the spans of a fenced home have been promoted or given back, and reports which.

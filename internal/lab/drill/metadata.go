@@ -118,7 +118,7 @@ func (o *metadataOutage) expectStatus() {
 	o.stage.insist("see the outage in the status", others, func(ctx context.Context, node adminapi.Client) error {
 		status, err := node.Status(ctx)
 		for _, p := range status.Problems {
-			if p.Code == adminapi.CodeNoSteward && p.Cell == o.cell {
+			if p.Code == adminapi.CodeNoController && p.Cell == o.cell {
 				return nil
 			}
 		}
@@ -158,7 +158,7 @@ func (o *metadataOutage) restartWholeRange() {
 	}
 	o.serving = []adminapi.RangeStatus{o.whole}
 
-	newcomer := s.newCaller("new in "+o.cell, everywhere, s.doorIn(o.whole.Replicas...).Addr)
+	newcomer := s.newCaller("new in "+o.cell, everywhere, s.listenerIn(o.whole.Replicas...).Addr)
 	o.expectWriteFrom(newcomer)
 }
 

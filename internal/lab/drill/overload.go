@@ -130,14 +130,14 @@ var midnight = Drill{
 	Name: "midnight", Summary: "Go from idle to 80% of capacity within a second",
 	Defaults: crowded(Options{Duration: 10 * time.Second}), crowd: true,
 	Scenes: []Scene{
-		{Name: "ramp", play: openTheDoors(10)},
-		{Name: "step", play: openTheDoors(1)},
+		{Name: "ramp", play: openTheListeners(10)},
+		{Name: "step", play: openTheListeners(1)},
 	},
 }
 
-// openTheDoors returns a scene whose load rises in some steps, a tick apart. Its
+// openTheListeners returns a scene whose load rises in some steps, a tick apart. Its
 // clients are new: they have no connection, and know no route.
-func openTheDoors(steps int) func(*stage) {
+func openTheListeners(steps int) func(*stage) {
 	return func(s *stage) {
 		shoppers := overload.Groups{s.surge.Add(overload.Kind{Name: "newcomers", Table: s.table, Newcomers: true})}
 		rate, idle := 0.8*s.Capacity*float64(s.Cells), s.observe(s.Duration)

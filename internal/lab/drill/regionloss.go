@@ -11,7 +11,7 @@ var regionLoss = Drill{
 		})},
 		{Name: "directory-dies", play: losingARegion(func(s *stage, _ string) { s.kill(s.directoryLeader()) })},
 		{Name: "cell-leader-dies", play: losingARegion(func(s *stage, survivor string) {
-			s.kill(s.chiefAmong(survivor))
+			s.kill(s.cellLeaderAmong(survivor))
 		})},
 	},
 }
@@ -48,5 +48,5 @@ func losingARegion(strike func(s *stage, survivor string)) func(*stage) {
 
 // expectDirectoryOutside waits until the directory has a leader that is not in a region.
 func (s *stage) expectDirectoryOutside(region string) {
-	s.chiefAmong(without(s.nodesOf(directory), s.nodesOf(region)...)...)
+	s.cellLeaderAmong(without(s.nodesOf(directory), s.nodesOf(region)...)...)
 }

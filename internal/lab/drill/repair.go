@@ -34,9 +34,9 @@ var repair = Drill{
 	Scenes: []Scene{
 		{Name: "node", needs: hasSpares, play: timeARepair},
 		{Name: "steward", needs: hasSpares, play: func(s *stage) {
-			steward := s.group().Leader // What it alone knew must not be waited for.
-			s.kill(steward)
-			s.awaitEmpty(steward)
+			cellController := s.group().Leader // What it alone knew must not be waited for.
+			s.kill(cellController)
+			s.awaitEmpty(cellController)
 		}},
 		{Name: "two-racks", needs: hasSpareDomains, play: func(s *stage) {
 			first := s.busiestDomain()
@@ -85,7 +85,7 @@ func timeARepair(s *stage) {
 	s.measure("p99 in the worst second of repair, in ms", worst, nil)
 }
 
-// loseMostNodes spares the steward's majority, and just enough of one range for
+// loseMostNodes spares the controller's majority, and just enough of one range for
 // it to be repaired if the brake allowed.
 func loseMostNodes(s *stage) {
 	group, ranges := s.group(), s.ranges()

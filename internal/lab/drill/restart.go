@@ -36,8 +36,8 @@ func restartEveryNode(s *stage) {
 func (s *stage) awaitReady(node string) {
 	ctx, cancel := s.patiently()
 	defer cancel()
-	door := s.doorIn(node)
-	s.must(adminapi.Retry(ctx, func(string) {}, func(ctx context.Context) error { return door.Ready(ctx, node) }))
+	listener := s.listenerIn(node)
+	s.must(adminapi.Retry(ctx, func(string) {}, func(ctx context.Context) error { return listener.Ready(ctx, node) }))
 }
 
 // expectNoErrors calls in every manner until stopped. The recorded callers will not do

@@ -42,11 +42,11 @@ type floodPlan struct {
 }
 
 var (
-	oneHeir = floodPlan{cells: 2, diskRate: 256 << 10, ownPeak: 400, flood: 4000}
+	oneNewHome = floodPlan{cells: 2, diskRate: 256 << 10, ownPeak: 400, flood: 4000}
 
-	// Each of two heirs also seeds a new standby in the other. A seed never goes slower than 32 KiB for each round
+	// Each of two new homes also seeds a new standby in the other. A seed never goes slower than 32 KiB for each round
 	// trip, so these need faster disks, and more load to fill them.
-	twoHeirs = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 16_000}
+	twoNewHomes = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 16_000}
 
 	largeStores = floodPlan{cells: 3, diskRate: 2 << 20, ownPeak: 1000, flood: 8000, memoryMiB: 256}
 
@@ -67,15 +67,15 @@ func skipUnlessSoaking(t *testing.T) {
 // P16. It is not parallel, because other fleets on its cores would be a second limit.
 func TestANeighborKeepsItsTrafficUnderALostCellsFlood(t *testing.T) {
 	testjob.Alone(t)
-	oneHeir.expectKept(t)
+	oneNewHome.expectKept(t)
 }
 
 func TestNeighborsKeepTheirTrafficWhileTheySeedNewStandbys(t *testing.T) {
 	skipUnlessSoaking(t)
-	twoHeirs.expectKept(t)
+	twoNewHomes.expectKept(t)
 }
 
-// Seeds keep both heirs busy, and so hold back the flood. Without them, one heir could take so much of it that its stream
+// Backfills keep both new homes busy, and so hold back the flood. Without them, one new home could take so much of it that its stream
 // starved the other.
 func TestNeighborsKeepTheirTrafficBesideEachOthersStreams(t *testing.T) {
 	skipUnlessSoaking(t)
@@ -91,7 +91,7 @@ func TestNeighborsKeepTheirTrafficOnStoresLargerThanMemory(t *testing.T) {
 
 func TestAStarvedNeighborIsCaught(t *testing.T) {
 	skipUnlessSoaking(t)
-	if kept, _ := oneHeir.play(t, plant(t, "no-admission")); kept >= promisedShare {
+	if kept, _ := oneNewHome.play(t, plant(t, "no-admission")); kept >= promisedShare {
 		t.Errorf("the planted bug was not caught: the neighbor kept %.1f%% of its own traffic", 100*kept)
 	}
 }
@@ -128,10 +128,10 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 	}
 	west, err := fleet.Nodes("west-1")
 	must(err)
-	door := adminapi.Client{Addr: west[0].Addr, Token: fleet.Token()}
+	listener := adminapi.Client{Addr: west[0].Addr, Token: fleet.Token()}
 	spans := func() (all []adminapi.SpanStatus) {
 		must(adminapi.Retry(ctx, func(string) {}, func(ctx context.Context) (err error) {
-			all, err = door.Spans(ctx)
+			all, err = listener.Spans(ctx)
 			return err
 		}))
 		return slices.DeleteFunc(all, func(span adminapi.SpanStatus) bool { return span.Table != cell.DefaultTable })
@@ -183,7 +183,7 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 	must(fleet.Kill(lost))
 	crowd.Groups().Named(lost)[0].Offer(p.flood)
 	for {
-		if _, err = door.Failover(ctx, adminapi.FailoverRequest{Cell: lost, MaxLoss: time.Hour}); err == nil {
+		if _, err = listener.Failover(ctx, adminapi.FailoverRequest{Cell: lost, MaxLoss: time.Hour}); err == nil {
 			break
 		}
 		must(ctx.Err())
@@ -195,7 +195,7 @@ func (p floodPlan) play(t *testing.T, binary string) (kept, adopted float64) {
 	lacksStandby := func(span adminapi.SpanStatus) bool { return !slices.Contains(neighbors, span.Standby) }
 	for len(neighbors) > 1 && slices.ContainsFunc(spans(), lacksStandby) {
 		time.Sleep(watchFor)
-		if leastServed("while seeding", promoted, neighbors...) < promisedShare && time.Since(promoted) > 4*watchFor {
+		if leastServed("while backfilling", promoted, neighbors...) < promisedShare && time.Since(promoted) > 4*watchFor {
 			break // The seeds would take many minutes more.
 		}
 		if ctx.Err() != nil {

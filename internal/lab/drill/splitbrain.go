@@ -27,9 +27,9 @@ var splitBrain = Drill{
 		{Name: "healthy", play: replacing(func(*stage, string) {})},
 		{Name: "heir-restarts", play: func(s *stage) {
 			home := s.anyHome()
-			heir := s.standbyOf(home)
+			newHome := s.standbyOf(home)
 			s.isolate(home)
-			reopen := s.restartWithout(heir, home, s.cellsBut(home)...)
+			reopen := s.restartWithout(newHome, home, s.cellsBut(home)...)
 			reopen(func() { s.failOver(home) })
 			s.expectKeysOf(s.cells()...)
 			s.hold(s.Duration)
@@ -82,21 +82,23 @@ func raceFailovers(s *stage, home string) (began time.Time) {
 	defer cancel()
 	began = time.Now()
 	for _, other := range others[:2] {
-		node := s.doorIn(other)
+		node := s.listenerIn(other)
 		racing.Go(func() {
 			for s.askFailover(ctx, node, home) != nil && ctx.Err() == nil {
 				time.Sleep(pollEvery)
 			}
 		})
 	}
-	s.awaitSpan("a fence", others, func(span adminapi.SpanStatus) bool { return span.Phase == string(fleet.Fenced) || span.Remnants != nil })
+	s.awaitSpan("a fence", others, func(span adminapi.SpanStatus) bool {
+		return span.Phase == string(fleet.Fenced) || span.RetiredCopies != nil
+	})
 	s.holdUpTo(fleet.LeaseWait)
 	s.kill(leader)
 	return began
 }
 
 // returnWithoutTheDirectory restarts an old home where nobody can tell it the
-// news, and then where only its heirs can.
+// news, and then where only its new homes can.
 func returnWithoutTheDirectory(s *stage) {
 	home := s.anyHome()
 	s.kill(s.nodesOf(home)...)
@@ -143,7 +145,7 @@ var directoryDown = Drill{
 // expectNewcomers demands that clients which know one node each can write to every list.
 func (s *stage) expectNewcomers() {
 	for _, name := range s.cells() {
-		s.expectAppends(s.newCaller("new in "+name, everywhere, s.doorIn(name).Addr), s.recorder.ListTags())
+		s.expectAppends(s.newCaller("new in "+name, everywhere, s.listenerIn(name).Addr), s.recorder.ListTags())
 	}
 }
 
@@ -168,7 +170,7 @@ func restoreTheDirectory(s *stage, onceSettled bool) {
 	s.hold(pastEveryLease)
 	s.expectAppends(s.callers[slices.Index(s.callerNames(), everywhere)], served)
 	s.heal()
-	s.awaitSpan("the directory learn of the failover", []string{directory}, func(span adminapi.SpanStatus) bool { return span.Remnants != nil })
+	s.awaitSpan("the directory learn of the failover", []string{directory}, func(span adminapi.SpanStatus) bool { return span.RetiredCopies != nil })
 	s.bringBack(home)
 }
 

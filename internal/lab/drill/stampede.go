@@ -28,11 +28,11 @@ const (
 	lowerPeakBy = 0.75
 	peakTries   = 4
 
-	// floodShare is what the lost cell's shoppers ask of each heir, as a share of its capacity and on top of its own peak.
+	// floodShare is what the lost cell's shoppers ask of each new home, as a share of its capacity and on top of its own peak.
 	floodShare = 1.0
 
 	promisedPercent    = 90.0 // Of its own traffic, for each neighbor.
-	leastExcessPercent = 25.0 // Of the flood. If the heirs have room for more of it, they are hardly overloaded.
+	leastExcessPercent = 25.0 // Of the flood. If the new homes have room for more of it, they are hardly overloaded.
 
 	adoptionTarget = 30 * time.Second
 	darkFor        = 4 * time.Second
@@ -45,14 +45,14 @@ var stampede = Drill{
 	Scenes: []Scene{{Name: "cell", play: loseTheBusiestCell}, {Name: "region", play: loseARegion}},
 }
 
-// loseTheBusiestCell floods the heirs until every span has a standby again. The lost cell's shoppers then go back to
+// loseTheBusiestCell floods the new homes until every span has a standby again. The lost cell's shoppers then go back to
 // their peak, and the fleet must settle under the planned peak, even if the neighbors were judged under a lower one.
 func loseTheBusiestCell(s *stage) {
 	busiest := pick(s.dice, s.cellsIn(s.fullestRegion()))
-	heirs := s.divideAmongHeirs(busiest)
-	others, heir, usual := s.cellsBut(busiest), s.standbyOf(busiest), s.offerThePeak(busiest)
+	newHomes := s.divideAmongNewHomes(busiest)
+	others, newHome, usual := s.cellsBut(busiest), s.standbyOf(busiest), s.offerThePeak(busiest)
 	s.measureForecast(busiest, busiest)
-	s.offer(floodShare*float64(len(heirs)), rudePart, busiest)
+	s.offer(floodShare*float64(len(newHomes)), rudePart, busiest)
 	struck, tasks := time.Now(), s.aboutToLose(s.workers(busiest)...)
 	calm := s.expectCalm(s.workers(others...)...)
 	defer calm()
@@ -62,16 +62,16 @@ func loseTheBusiestCell(s *stage) {
 	s.expectNoneDead()
 	calm()
 
-	rack := s.darkenARack(heir, others)
+	rack := s.darkenARack(newHome, others)
 	s.expectAnswers(s.surge.Groups(), adopted.from)
 	s.expectReruns(tasks)
-	seeding := timeOf(func() { s.awaitStandbysAmong(others) })
+	backfilling := timeOf(func() { s.awaitStandbysAmong(others) })
 	s.measureIn("seconds from the promotion until every span was seen with a standby, under the flood", time.Since(adopted.from).Seconds(), nil)
 	s.measureNeighbors("until every span had a standby", usual, phase{from: adopted.from, to: time.Now()}, others)
 
 	s.offerPeakTimes(1, busiest)
 	ebb := phase{from: time.Now()}
-	if waited := seeding + timeOf(s.settle); waited > s.Patience { // The two waits share one patience.
+	if waited := backfilling + timeOf(s.settle); waited > s.Patience { // The two waits share one patience.
 		s.fail(history.NoProgress, "the fleet took %v to seed its standbys and settle, and may take %v", waited.Round(time.Second), s.Patience)
 	}
 	s.expectNoneDead(rack...)
@@ -85,18 +85,18 @@ func timeOf(f func()) time.Duration {
 	return time.Since(began)
 }
 
-// measureFlood reports how soon each heir served as much of a flood as its part of the lost cell's planned peak, and demands that
+// measureFlood reports how soon each new home served as much of a flood as its part of the lost cell's planned peak, and demands that
 // they had no room for all of it. Whoever gives a low capacity may want no overload, and only misses a target.
 func (s *stage) measureFlood(usual, adopted phase, lost string) {
 	before := usual.of(s.shoppersOf(lost))
 	servesThePeak := func(t *overload.Tally) bool { return servesEachPart(t, before, busiestShare*s.Capacity) }
 	reached := s.shoppersOf(lost).GoodFrom(adopted.from, adopted.to, time.Second, servesThePeak)
-	s.measureUntil("the promotion until the heirs served as much as the lost cell's peak", adopted, reached, adoptionTarget)
+	s.measureUntil("the promotion until the new homes served as much as the lost cell's peak", adopted, reached, adoptionTarget)
 
 	excess := 100 * max(1-adopted.of(s.shoppersOf(lost)).Served(), 0)
 	s.measureInAtLeast("% of the lost cell's traffic that there was no room for", excess, leastExcessPercent)
 	if excess < leastExcessPercent && !s.surge.capacityGiven {
-		s.fail(PremiseUnmet, "the heirs had room for %.1f%% of the flood, so they were hardly overloaded; the search underestimated the capacity", 100-excess)
+		s.fail(PremiseUnmet, "the new homes had room for %.1f%% of the flood, so they were hardly overloaded; the search underestimated the capacity", 100-excess)
 	}
 }
 
@@ -127,25 +127,25 @@ func (s *stage) measureEbb(from time.Time, lost string) {
 	s.measureUntil("the flood's end until the lost cell's traffic was served in full", ebb, inFull, adoptionTarget)
 }
 
-// divideAmongHeirs has the answers to a cell's shoppers counted by the cell that will take their keys over.
-func (s *stage) divideAmongHeirs(home string) (heirs map[string][]adminapi.RangeStatus) {
-	heirs = map[string][]adminapi.RangeStatus{}
+// divideAmongNewHomes has the answers to a cell's shoppers counted by the cell that will take their keys over.
+func (s *stage) divideAmongNewHomes(home string) (newHomes map[string][]adminapi.RangeStatus) {
+	newHomes = map[string][]adminapi.RangeStatus{}
 	for _, span := range s.spans() {
 		if span.Home == home {
-			heirs[span.Standby] = append(heirs[span.Standby], adminapi.RangeStatus{First: span.First, Last: span.Last})
+			newHomes[span.Standby] = append(newHomes[span.Standby], adminapi.RangeStatus{First: span.First, Last: span.Last})
 		}
 	}
 	for _, g := range s.shoppersOf(home) {
 		g.Divide(func(key string) string {
-			for heir, spans := range heirs {
+			for newHome, spans := range newHomes {
 				if slices.ContainsFunc(spans, func(r adminapi.RangeStatus) bool { return contains(r, key) }) {
-					return heir
+					return newHome
 				}
 			}
 			return ""
 		})
 	}
-	return heirs
+	return newHomes
 }
 
 // awaitStandbysAmong demands that every span of the table under load has a standby in one of some cells.
@@ -161,7 +161,7 @@ func loseARegion(s *stage) {
 	lost := s.cellsIn(region)
 	others, usual := without(s.cells(), lost...), s.offerThePeak(lost...)
 	s.measureForecast(region, lost...)
-	// If the peak was lowered, the lost cells' shoppers make up for it, so that the heirs are offered no less in all.
+	// If the peak was lowered, the lost cells' shoppers make up for it, so that the new homes are offered no less in all.
 	// They do so until the region has returned. The fleet must then serve the planned peak, and settle under it.
 	takenOff := (1 - s.surge.peakScale) * peakShare * float64(len(s.surge.Groups().Names())-len(lost))
 	s.offer(busiestShare+takenOff/float64(len(lost)), rudePart, lost...)
@@ -262,7 +262,7 @@ func (s *stage) adopt(struck time.Time, usual phase, others []string, lost ...st
 	return adopted
 }
 
-// failOverTogether returns once every heir serves. Each failover waits out a lease.
+// failOverTogether returns once every new home serves. Each failover waits out a lease.
 func (s *stage) failOverTogether(lost, others []string) {
 	defer s.note("fail over", lost)()
 	s.failedOver = true
@@ -271,7 +271,7 @@ func (s *stage) failOverTogether(lost, others []string) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for _, name := range lost[1:] {
-		node := s.doorIn(others...)
+		node := s.listenerIn(others...)
 		asking.Go(func() { _ = s.askFailover(ctx, node, name) }) // It is insisted on below.
 	}
 	for _, name := range lost {

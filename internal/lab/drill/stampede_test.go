@@ -7,7 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-func TestOneHeirCannotServeThePeakForAnother(t *testing.T) {
+func TestOneNewHomeCannotServeThePeakForAnother(t *testing.T) {
 	served := func(a, b int64) *overload.Tally {
 		parts := map[string]overload.Part{"a": {OK: a, Reads: a}, "b": {OK: b, Reads: b}}
 		return &overload.Tally{Seconds: 1, OK: a + b, Reads: a + b, Parts: parts}
@@ -29,9 +29,9 @@ func TestOnlyAFailoverOfItsSpanExcusesANeighborsMissingWrite(t *testing.T) {
 		span adminapi.SpanStatus
 		want bool
 	}{
-		"moved to a cell that was then lost": {adminapi.SpanStatus{First: "9000000000000000", Remnants: []string{"east-2"}}, true},
+		"moved to a cell that was then lost": {adminapi.SpanStatus{First: "9000000000000000", RetiredCopies: []string{"east-2"}}, true},
 		"never failed over":                  {adminapi.SpanStatus{First: "9000000000000000"}, false},
-		"beside a span that was failed over": {adminapi.SpanStatus{First: "9500000000000000", Remnants: []string{"east-2"}}, false},
+		"beside a span that was failed over": {adminapi.SpanStatus{First: "9500000000000000", RetiredCopies: []string{"east-2"}}, false},
 	} {
 		tc.span.Last = "9fffffffffffffff"
 		u := &surge{lost: []string{"east-2"}}

@@ -207,10 +207,10 @@ func (u *surge) audit(ctx context.Context, place client.Config, found *history.F
 	return nil
 }
 
-// notePromoted remembers the spans that have left a remnant in a lost cell.
+// notePromoted remembers the spans that have left a retired copy in a lost cell.
 func (u *surge) notePromoted(spans []adminapi.SpanStatus) {
 	for _, span := range spans {
-		if len(among(span.Remnants, u.lost)) > 0 {
+		if len(among(span.RetiredCopies, u.lost)) > 0 {
 			u.promoted = append(u.promoted, adminapi.RangeStatus{First: span.First, Last: span.Last})
 		}
 	}

@@ -154,7 +154,7 @@ func (s *stage) measureForecast(target string, cells ...string) {
 	status := s.await(func(adminapi.Status) string { return "" }) // A cell may be gone for good.
 	if i := slices.IndexFunc(status.Headroom, func(f adminapi.Forecast) bool { return f.Lost == target }); i >= 0 {
 		f := status.Headroom[i]
-		s.say("  status says that the loss of %s would put %d requests/s on %d cells; room: %s %s", target, f.RequestsPerS, len(f.Heirs), f.Room, f.Why)
+		s.say("  status says that the loss of %s would put %d requests/s on %d cells; room: %s %s", target, f.RequestsPerS, len(f.NewHomes), f.Room, f.Why)
 		s.measureIn("% of its own shoppers' load that status said "+target+" had", 100*float64(f.RequestsPerS)/(2*s.Capacity*s.surge.peakScale*busiestShare*float64(len(cells))), nil)
 	}
 }

@@ -108,7 +108,7 @@ func loseADomainAndTheNextScheduler(s *stage) {
 	s.cutOff(dark...)
 	s.killMachines(nodesUnder(lost.tasks)...)
 	s.hold(nearRegrant)
-	s.kill(s.chiefAmong(without(s.nodesOf(name), s.awaiting(healing)...)...))
+	s.kill(s.cellLeaderAmong(without(s.nodesOf(name), s.awaiting(healing)...)...))
 	s.expectReruns(lost)
 }
 

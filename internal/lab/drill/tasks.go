@@ -34,21 +34,21 @@ type loss struct {
 
 func (s *stage) aboutToLose(nodes ...string) loss { return loss{s.tasksOn(nodes...), s.jobs.Now()} }
 
-// heirOf returns the first probe to have taken over from another, if one has.
-func (s *stage) heirOf(old jobhistory.Process) (jobhistory.Process, bool) {
-	heirs := s.jobs.Processes(func(p jobhistory.Process) bool { return p.Job == old.Job && p.Task == old.Task && p.Epoch > old.Epoch })
-	if len(heirs) == 0 {
+// newHomeOf returns the first probe to have taken over from another, if one has.
+func (s *stage) newHomeOf(old jobhistory.Process) (jobhistory.Process, bool) {
+	newHomes := s.jobs.Processes(func(p jobhistory.Process) bool { return p.Job == old.Job && p.Task == old.Task && p.Epoch > old.Epoch })
+	if len(newHomes) == 0 {
 		return jobhistory.Process{}, false
 	}
-	return heirs[0], true
+	return newHomes[0], true
 }
 
 // awaitReruns returns when the last of some tasks began to run again.
 func (s *stage) awaitReruns(tasks ...jobhistory.Process) (last time.Duration) {
 	for _, old := range tasks {
 		s.until(func() string {
-			heir, began := s.heirOf(old)
-			last = max(last, heir.Began)
+			newHome, began := s.newHomeOf(old)
+			last = max(last, newHome.Began)
 			return unless(began, fmt.Sprintf("a rerun of %v, of %v", &old, s.jobs.Jobs(func(j *jobload.Job) bool { return j.Name == old.Job })))
 		})
 	}

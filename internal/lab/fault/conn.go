@@ -47,10 +47,10 @@ func (c *conn) admit(l *lane, w way, p []byte, deadline time.Time) (int, error) 
 	if w.Rate > 0 {
 		now = now.Add(c.route.injector.board.book(w.slot, w.Rate.timeFor(len(p))))
 	}
-	if len(l.parcels) < 2 { // No other parcel changes what arrives when.
+	if len(l.chunks) < 2 { // No other chunk changes what arrives when.
 		c.announce()
 	}
-	l.add(parcel{data: bytes.Clone(p), departs: now, resends: w.Loss.resends(len(p), rand.Float64)})
+	l.add(chunk{data: bytes.Clone(p), departs: now, resends: w.Loss.resends(len(p), rand.Float64)})
 	return len(p), nil
 }
 
@@ -68,7 +68,7 @@ func (c *conn) Close() error {
 	}
 	// Deadlines in the past end the calls that are blocked in the kernel.
 	past := time.Unix(1, 0)
-	c.out.add(parcel{departs: time.Now()})
+	c.out.add(chunk{departs: time.Now()})
 	c.startFlush(past)
 	return c.Conn.SetReadDeadline(past)
 }

@@ -17,7 +17,7 @@ const (
 	stuckAfter = 100 * time.Millisecond
 
 	packetSize = 1448
-	maxParcel  = 64 << 10
+	maxChunk   = 64 << 10
 
 	// turn is how much of a capped link's time a lane books at once. It books its
 	// next turn only when this much is left of the last, so the link's queue holds
@@ -32,31 +32,31 @@ const (
 // A lane holds the bytes that are on their way along one direction of one
 // connection. It reads no clock.
 type lane struct {
-	parcels []parcel
-	size    int
+	chunks []chunk
+	size   int
 }
 
-// A parcel with no data stands for the end of the stream. Its arrival is not
+// A chunk with no data stands for the end of the stream. Its arrival is not
 // stored, so that a change of the rules applies to bytes that are under way.
-type parcel struct {
+type chunk struct {
 	data    []byte
 	departs time.Time
 	resends int // How often its unluckiest packet was lost.
 }
 
-func (l *lane) empty() bool { return len(l.parcels) == 0 }
+func (l *lane) empty() bool { return len(l.chunks) == 0 }
 
-// room returns how large a parcel the lane takes now. If it takes none, it may at
+// room returns how large a chunk the lane takes now. If it takes none, it may at
 // the time returned, or else once something has changed.
 func (l *lane) room(now time.Time, w way) (int, time.Time) {
-	most, limit := maxParcel, sendBuffer
+	most, limit := maxChunk, sendBuffer
 	if w.Rate > 0 {
-		most = min(max(w.Rate.bytesIn(turn), packetSize), 16*maxParcel)
+		most = min(max(w.Rate.bytesIn(turn), packetSize), 16*maxChunk)
 	}
 	if l.empty() {
 		return most, time.Time{}
 	}
-	if next := l.parcels[len(l.parcels)-1].departs.Add(-max(turn, w.Queue)); w.Rate > 0 && now.Before(next) {
+	if next := l.chunks[len(l.chunks)-1].departs.Add(-max(turn, w.Queue)); w.Rate > 0 && now.Before(next) {
 		return 0, next
 	}
 	if !w.cut && now.Sub(l.arrival(w)) < stuckAfter {
@@ -65,14 +65,14 @@ func (l *lane) room(now time.Time, w way) (int, time.Time) {
 	return max(min(most, limit-l.size), 0), time.Time{}
 }
 
-func (l *lane) add(p parcel) {
-	l.parcels = append(l.parcels, p)
+func (l *lane) add(p chunk) {
+	l.chunks = append(l.chunks, p)
 	l.size += len(p.data)
 }
 
-// arrival returns when the first parcel arrives. As in TCP, the rest wait for it.
+// arrival returns when the first chunk arrives. As in TCP, the rest wait for it.
 func (l *lane) arrival(w way) time.Time {
-	first := l.parcels[0]
+	first := l.chunks[0]
 	if w.Link == (Link{}) {
 		return time.Time{}
 	}
@@ -85,28 +85,28 @@ func (l *lane) arrival(w way) time.Time {
 	notice := timeout
 	if len(first.data) > packetSize {
 		notice = 2 * w.Delay
-	} else if len(l.parcels) > 1 {
-		notice = min(timeout, l.parcels[1].departs.Sub(first.departs)+2*w.Delay)
+	} else if len(l.chunks) > 1 {
+		notice = min(timeout, l.chunks[1].departs.Sub(first.departs)+2*w.Delay)
 	}
 	return first.departs.Add(notice + timeout*(1<<(first.resends-1)-1) + w.Delay)
 }
 
-// arrived returns the first parcel's data if it has arrived. If not, it will at
+// arrived returns the first chunk's data if it has arrived. If not, it will at
 // the time returned, or else once something has changed.
 func (l *lane) arrived(now time.Time, w way) (data []byte, ok bool, at time.Time) {
 	if l.empty() || w.cut {
 		return nil, false, time.Time{}
 	}
 	at = l.arrival(w)
-	return l.parcels[0].data, !now.Before(at), at
+	return l.chunks[0].data, !now.Before(at), at
 }
 
-// drop removes n bytes of the first parcel.
+// drop removes n bytes of the first chunk.
 func (l *lane) drop(n int) {
 	l.size -= n
-	if l.parcels[0].data = l.parcels[0].data[n:]; len(l.parcels[0].data) == 0 {
-		l.parcels[0] = parcel{}
-		l.parcels = l.parcels[1:]
+	if l.chunks[0].data = l.chunks[0].data[n:]; len(l.chunks[0].data) == 0 {
+		l.chunks[0] = chunk{}
+		l.chunks = l.chunks[1:]
 	}
 }
 

@@ -149,17 +149,17 @@ func TestWhatALossCosts(t *testing.T) {
 	start, w := time.Unix(1, 0), way{Link: Link{Delay: 40 * ms, Loss: 0.01}}
 	small, large := make([]byte, 100), make([]byte, 10*packetSize)
 	for name, test := range map[string]struct {
-		parcels []parcel
-		want    time.Duration
+		chunks []chunk
+		want   time.Duration
 	}{
-		"not lost":          {[]parcel{{small, start, 0}}, 40 * ms},
-		"alone":             {[]parcel{{small, start, 1}}, 320 * ms},
-		"amid others":       {[]parcel{{large, start, 1}}, 120 * ms},
-		"followed":          {[]parcel{{small, start, 1}, {small, start.Add(10 * ms), 0}}, 130 * ms},
-		"lost three times":  {[]parcel{{large, start, 3}}, (120 + 280 + 560) * ms},
-		"followed too late": {[]parcel{{small, start, 1}, {small, start.Add(300 * ms), 0}}, 320 * ms},
+		"not lost":          {[]chunk{{small, start, 0}}, 40 * ms},
+		"alone":             {[]chunk{{small, start, 1}}, 320 * ms},
+		"amid others":       {[]chunk{{large, start, 1}}, 120 * ms},
+		"followed":          {[]chunk{{small, start, 1}, {small, start.Add(10 * ms), 0}}, 130 * ms},
+		"lost three times":  {[]chunk{{large, start, 3}}, (120 + 280 + 560) * ms},
+		"followed too late": {[]chunk{{small, start, 1}, {small, start.Add(300 * ms), 0}}, 320 * ms},
 	} {
-		if got := (&lane{parcels: test.parcels}).arrival(w).Sub(start); got != test.want {
+		if got := (&lane{chunks: test.chunks}).arrival(w).Sub(start); got != test.want {
 			t.Errorf("%s: it takes %v, want %v", name, got, test.want)
 		}
 	}
@@ -174,7 +174,7 @@ func TestLossIsForEachPacket(t *testing.T) {
 			lost += float64(min(Loss(0.01).resends(packets*packetSize, random.Float64), 1))
 		}
 		if math.Abs(lost/draws-want) > want/10 {
-			t.Errorf("%v of the parcels of %d packets were held up, want %v", lost/draws, packets, want)
+			t.Errorf("%v of the chunks of %d packets were held up, want %v", lost/draws, packets, want)
 		}
 	}
 }
@@ -182,7 +182,7 @@ func TestLossIsForEachPacket(t *testing.T) {
 func TestALaneThatNobodyReadsTakesNoMore(t *testing.T) {
 	start, w := time.Unix(1, 0), way{Link: Link{Delay: time.Second}}
 	var l lane
-	l.add(parcel{data: make([]byte, sendBuffer), departs: start})
+	l.add(chunk{data: make([]byte, sendBuffer), departs: start})
 	if n, _ := l.room(start.Add(time.Second), w); n == 0 {
 		t.Error("no room while the bytes flow")
 	}

@@ -67,7 +67,7 @@ func (c *conn) readLane(p []byte) (n int, err error) {
 // fill moves bytes from the socket to the in lane as soon as they come, so that
 // their delay runs whether or not anyone reads. It ends once the way is clear.
 func (c *conn) fill(data []byte, err error) {
-	buffer := make([]byte, maxParcel)
+	buffer := make([]byte, maxChunk)
 	for c.fillWith(data, err) {
 		var n int
 		n, err = c.Conn.Read(buffer)
@@ -88,7 +88,7 @@ func (c *conn) fillWith(data []byte, end error) (more bool) {
 		return true
 	}
 	if end != nil {
-		c.in.add(parcel{departs: time.Now()})
+		c.in.add(chunk{departs: time.Now()})
 	} else if !c.closed {
 		c.Conn.SetReadDeadline(c.readDeadline)
 	}

@@ -90,7 +90,7 @@ func newSpan(name string, now func() eval.Time) *span {
 
 // beginEpoch starts a new home from the primary's rows, with no standby.
 func (s *span) beginEpoch() {
-	limits := eval.Limits{RetryWindow: time.Minute, Backlog: 1 << 40}
+	limits := eval.Limits{RetryWindow: time.Minute, BacklogSize: 1 << 40}
 	s.leader = eval.New(reader{rows: s.primary}, wholeCopy, eval.Meta{Clock: s.standbyClock}, limits, s.now())
 	s.standby, s.backlog = nil, nil
 	s.role.Epoch++

@@ -155,7 +155,7 @@ var Bugs = []Bug{
 			old:  "Wall: l.cellTime.Now(reading),",
 			new:  "Wall: reading.Wall,",
 		}, {
-			file: "internal/lab/sim/desk.go",
+			file: "internal/lab/sim/actorloop.go",
 			old:  "Wall: p.cellTime.Now(reading),",
 			new:  "Wall: reading.Wall,",
 		}},

@@ -50,7 +50,7 @@ func (sc *scene) reconnect() {
 func TestStoryAnAbandonedFailoverDoesNotGiveASpanBackToAFreedCopy(t *testing.T) {
 	tellOfFleetJobsWith(t, fourCells(), func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
-		span := func() fleet.Span { return sc.docket(service) }
+		span := func() fleet.Span { return sc.jobShard(service) }
 		first := span()
 		before := sc.moveWithoutStandby(span)
 		sc.expect("the old home had freed its copy", func() bool { return sc.home.latest.Abandons(first.Bounds(first.Home)) })
@@ -85,7 +85,7 @@ func TestStoryAFailoverIsCalledOffByNewsOfAMoveThatComesAfterItsFence(t *testing
 func TestStoryASpanServesThoughAnOperatorOverrulesItsMoveFromAFreedCopy(t *testing.T) {
 	tellOfFleetJobsWith(t, fourCells(), func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Count = 0
-		span := func() fleet.Span { return sc.docket(service) }
+		span := func() fleet.Span { return sc.jobShard(service) }
 		first := span()
 		sc.acceptJob(service)
 		before := sc.moveWithoutStandby(span)

@@ -65,12 +65,12 @@ func (m *machine) hasRepaid() bool {
 	return m.up()
 }
 
-// replicas surveys the node from outside.
-func (m *machine) replicas() map[cell.RangeID]cell.ReplicaSurvey {
-	held := map[cell.RangeID]cell.ReplicaSurvey{}
+// replicas polls the node from outside.
+func (m *machine) replicas() map[cell.RangeID]cell.ReplicaStatusReport {
+	held := map[cell.RangeID]cell.ReplicaStatusReport{}
 	if p := m.process; p != nil {
 		p.guard(func() {
-			for _, replica := range p.host.Survey().Replicas {
+			for _, replica := range p.host.StatusReport().Replicas {
 				held[replica.Range.ID] = replica
 			}
 		})

@@ -47,7 +47,7 @@ func TestStoryALossIsBoundedAfterRestartsWhateverTheClocksSay(t *testing.T) {
 		"everything restarts":     func(sc *scene) { sc.survivorsDo(restartAll); restartAll(sc.directory) },
 		"every leader dies": func(sc *scene) {
 			sc.receiver().cutPower()
-			sc.directory.chief().cutPower()
+			sc.directory.cellLeader().cutPower()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

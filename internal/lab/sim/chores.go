@@ -183,7 +183,7 @@ func (cs *chores) maintain() {
 		if p.dead {
 			return
 		}
-		replicas := p.host.Survey().Replicas
+		replicas := p.host.StatusReport().Replicas
 		if len(replicas) == 0 {
 			cs.maintain()
 			return

@@ -73,7 +73,7 @@ func (m *machine) jumpClock() bool {
 
 // jumpClock prefers the machines whose time is used most: the cell's leader, and one whose clock is wrong already.
 func (n *nemesis) jumpClock(m *machine) {
-	if leader := n.chief(); n.chance(0.4) {
+	if leader := n.cellLeader(); n.chance(0.4) {
 		m = leader
 	}
 	if wrong := n.those((*machine).mayVoteWrong); len(wrong) > 0 {
@@ -93,7 +93,7 @@ func (n *nemesis) jumpClock(m *machine) {
 
 func (f *fate) jumpClock(s *site) {
 	s = pick(f.dice, s, s, f.directory)
-	m := pick(f.dice, s.anyMachine(), s.chief())
+	m := pick(f.dice, s.anyMachine(), s.cellLeader())
 	if m.jumpClock() {
 		f.eventually(func() { m.stepClock(0) })
 	}

@@ -36,7 +36,7 @@ func TestStoryALeaderWhoseClockJumpsDatesNothingByItAndHandsOver(t *testing.T) {
 		a.stepClock(st.jump())
 		st.expectTrueTime(a)
 		st.expect("it led nothing", func() bool { return st.leader() != a && len(a.process.host.Led()) == 0 })
-		offset := a.process.host.Survey().ClockOffset
+		offset := a.process.host.StatusReport().ClockOffset
 		st.must(offset == st.jump(), "it reports an offset of %v", offset)
 		a.stepClock(0)
 		st.lead(st.watched(), a)
@@ -58,7 +58,7 @@ func TestStoryAWrongClockLeadsOnlyUntilAnotherNodeIsFit(t *testing.T) {
 		st.wait(5 * time.Second)
 
 		st.must(st.leader() == a, "the leadership went to %v, whose disk is full", st.leader())
-		offset := a.process.host.Survey().ClockOffset
+		offset := a.process.host.StatusReport().ClockOffset
 		st.must(offset == st.jump(), "it reports an offset of %v", offset)
 		read := st.ask(a, get(st.family, cellcheck.Fleeting))
 		st.answered(read)

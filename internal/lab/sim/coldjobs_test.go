@@ -45,7 +45,7 @@ func TestStoryTasksOutliveAShortRestartOfTheStorageNodes(t *testing.T) {
 		"of three, and then of the scheduler's": func(sc *scene) {
 			sc.restartStores(3)
 			sc.wait(5 * time.Second)
-			restart(sc.home.chief())
+			restart(sc.home.cellLeader())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -83,7 +83,7 @@ func TestStoryTasksRunAgainWithin30SecondsOfAPowerCutOfTheirCell(t *testing.T) {
 				sc.wait(5 * time.Second)
 				reason := sc.statusOf(service).Reason
 				sc.must(strings.Contains(reason, sc.home.name+" has restarted"), "the job gives this reason: %q", reason)
-				restart(sc.home.chief())
+				restart(sc.home.cellLeader())
 				sc.owners.expectReruns(j, fault)
 				sc.mustKeepItsTasks(j, j.Running())
 			})
@@ -107,7 +107,7 @@ func TestStoryAHomeRestoredWithItsStandbyDoesNotRunTheTasksThatItPassedOn(t *tes
 		"if only its second scheduler hears of them": func(sc *scene) {
 			away := sc.part(sc.home, sc.third)
 			sc.wait(6 * time.Second)
-			restart(sc.home.chief())
+			restart(sc.home.cellLeader())
 			sc.routes.mend(away)
 		},
 	} {
@@ -202,7 +202,7 @@ func TestStoryRequestsDoNotPileUpInTheMetadataRangeWhileTheDirectoryIsDown(t *te
 		}
 		rows := kv.Result{Code: kv.Interrupted}
 		scan := kv.Command{Table: cell.GroupTable, Ops: []kv.Op{{Kind: kv.Scan, Key: []byte("{scheduler}"), Limit: kv.MaxScanLimit}}}
-		newCourier(sc.home, nil).Exec(sc.home.name, scan, time.Second, func(r kv.Result) { rows = r })
+		newRangeClient(sc.home, nil).Exec(sc.home.name, scan, time.Second, func(r kv.Result) { rows = r })
 		sc.expect("the metadata range was read", func() bool { return rows.Code == kv.OK })
 		sc.must(len(rows.Items) == 1, "the scheduler keeps %d rows in the metadata range", len(rows.Items))
 		sc.routes.mend(away)

@@ -29,7 +29,7 @@ func (sc *scene) mustTakeWriteWithin(limit time.Duration) {
 
 // fill writes values that do not compress to a span.
 func (g *globe) fill(s fleet.Span, values, size int) {
-	c := newCourier(g.site(s.Home.Cell), nil)
+	c := newRangeClient(g.site(s.Home.Cell), nil)
 	for i := 0; values > 0; i++ {
 		put := kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "filler-%d", i)}
 		if p := keyspace.PositionOf(put.Key); p < s.First || p > s.Last {
@@ -86,7 +86,7 @@ func TestStoryAStandbyWithAFullBacklogOpensItsColdHome(t *testing.T) {
 		sc.splitHomeRange(sc.span())
 		watched := sc.watchedRange(sc.span().Home)
 		var pulledAt time.Duration
-		sc.routes.detained = func(p *parcel) bool {
+		sc.routes.detained = func(p *rangeCall) bool {
 			pull := pullIn(&p.cmd)
 			if pull != nil && !pull.CompareOnly && p.within == watched {
 				pulledAt = sc.now
@@ -184,7 +184,7 @@ func TestStoryAnAdoptedHomeIsRestoredBeforeItHasAnotherStandby(t *testing.T) {
 		l.placeAndWait("late")
 		standby.each((*machine).cutPower)
 		powerCycle(home)
-		l.routes.detained = func(p *parcel) bool { return pullIn(&p.cmd) != nil && p.cmd.Table == old.Home.Table }
+		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil && p.cmd.Table == old.Home.Table }
 		l.failOverAtAnyLoss(standby)
 		standby.each((*machine).start)
 		l.wait(10 * time.Second)

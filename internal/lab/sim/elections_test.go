@@ -9,7 +9,7 @@ import (
 
 // ledBy returns the ranges of the watched table that a machine leads.
 func (st *stage) ledBy(m *machine) (led []*history) {
-	for _, replica := range m.process.host.Survey().Replicas {
+	for _, replica := range m.process.host.StatusReport().Replicas {
 		if replica.Leader == m.id && replica.Range.Bounds.Table == st.family.Table {
 			led = append(led, st.ranges.at(st.family.Table, replica.Range.Bounds.First))
 		}

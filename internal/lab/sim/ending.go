@@ -104,7 +104,7 @@ func (s *site) mapTrouble() error {
 func (s *site) replicaTrouble() error {
 	applied := map[cell.RangeID]uint64{}
 	for _, m := range s.those((*machine).up) {
-		if kept := m.process.host.Survey().FormerVoters; len(kept) > 0 {
+		if kept := m.process.host.StatusReport().FormerVoters; len(kept) > 0 {
 			return fmt.Errorf("r%d has left %v, which still keeps its copy", kept[0].Range.ID, m)
 		}
 		held := m.replicas()
@@ -161,13 +161,13 @@ func (s *site) insist(families []cellcheck.Family, op func(cellcheck.Family) kv.
 }
 
 // fallSilent waits until the nodes say nothing but their beats, and their
-// audits if those are frequent.
+// consistency checks if those are frequent.
 func (s *site) fallSilent() {
 	s.await("falling silent", func() error {
 		last := s.wiretap.lastWord
 		if s.owners != nil {
 			last = 0 // A scheduler keeps confirming that it leads.
-		} else if s.settings.auditEvery != noAudits {
+		} else if s.settings.consistencyCheckEvery != noConsistencyChecks {
 			last = s.wiretap.lastAlarm
 		}
 		if s.now-last < stillness {

@@ -26,7 +26,7 @@ type fate struct {
 type blow func(*fate, *site)
 
 var (
-	cellBlows = []blow{(*fate).storm, (*fate).storm, (*fate).killAll, (*fate).pauseAll, (*fate).blackOut, (*fate).killChief, (*fate).killLeader}
+	cellBlows = []blow{(*fate).storm, (*fate).storm, (*fate).killAll, (*fate).pauseAll, (*fate).blackOut, (*fate).killCellLeader, (*fate).killLeader}
 	blows     = append([]blow{
 		(*fate).isolate, (*fate).cutPair, (*fate).cutOneWay, (*fate).cutFromDirectory, (*fate).narrow, (*fate).slow,
 		(*fate).stepClocks, (*fate).jumpClock, (*fate).splitRange, (*fate).splitRange, (*fate).destroy,
@@ -85,7 +85,7 @@ func (f *fate) eventually(undo func()) { f.within(100*ms, f.longest, undo) }
 
 // spring strikes a span's home, a follower or the directory, just as the span changes.
 func (f *fate) spring(s fleet.Span) {
-	moved := s.Epoch > f.epochs[s.ID] && s.Epoch > 1 && s.Standby != nil && !s.Standby.Seed
+	moved := s.Epoch > f.epochs[s.ID] && s.Epoch > 1 && s.Standby != nil && !s.Standby.Backfill
 	if moved && !f.over && f.routes.detained == nil && f.chance(2*f.trap) {
 		f.strand(s)
 	}
@@ -95,13 +95,13 @@ func (f *fate) spring(s fleet.Span) {
 	victim := pick(f.dice, f.directory, f.site(s.Home.Cell), f.site(pick(f.dice, s.Copies()...).Cell))
 	f.within(0, 4*f.settings.farDelay, func() {
 		f.note(struckInMidChange, nil)
-		pick(f.dice, (*fate).killAll, (*fate).killChief, (*fate).blackOut, (*fate).pauseAll, (*fate).isolate, (*fate).forgetChange)(f, victim)
+		pick(f.dice, (*fate).killAll, (*fate).killCellLeader, (*fate).blackOut, (*fate).pauseAll, (*fate).isolate, (*fate).forgetChange)(f, victim)
 	})
 }
 
 // strand fails over a span's new home, while the standby is slow to take the span in.
 func (f *fate) strand(s fleet.Span) {
-	f.routes.detained = func(p *parcel) bool { return p.cmd.Table == s.Standby.Table }
+	f.routes.detained = func(p *rangeCall) bool { return p.cmd.Table == s.Standby.Table }
 	f.within(300*ms, 1200*ms, func() {
 		f.routes.detained = nil
 		f.isolate(f.site(s.Home.Cell))
@@ -174,8 +174,8 @@ func (f *fate) killAll(s *site)  { f.trouble(s, cellKilled, func() { s.each((*ma
 func (f *fate) pauseAll(s *site) { f.trouble(s, cellPaused, func() { s.each((*machine).pause) }) }
 func (f *fate) blackOut(s *site) { f.trouble(s, cellDarkened, func() { s.each((*machine).cutPower) }) }
 
-// chief returns the machine of the cell's envoy, or of the directory.
-func (s *site) chief() *machine { return s.leaderOf(s.ranges.byID[cell.GroupRange]) }
+// cellLeader returns the machine of the cell's span manager, or of the directory.
+func (s *site) cellLeader() *machine { return s.leaderOf(s.ranges.byID[cell.GroupRange]) }
 
 func (s *site) leaderOf(h *history) *machine {
 	if h == nil || h.leader == 0 {
@@ -184,7 +184,7 @@ func (s *site) leaderOf(h *history) *machine {
 	return s.machine(h.leader)
 }
 
-func (f *fate) killChief(s *site) { f.depose(s, s.chief()) }
+func (f *fate) killCellLeader(s *site) { f.depose(s, s.cellLeader()) }
 
 func (f *fate) killLeader(s *site) {
 	if len(s.ranges.all) > 0 {
@@ -321,7 +321,7 @@ func (f *fate) splitBrain(s *site) {
 // destroy ends a cell for good, if it is the first and all it has is elsewhere too.
 func (f *fate) destroy(s *site) {
 	exposed := func(span fleet.Span) bool {
-		return span.Standby == nil || span.Phase == fleet.Fenced || len(span.Remnants) > 0
+		return span.Standby == nil || span.Phase == fleet.Fenced || len(span.RetiredCopies) > 0
 	}
 	if len(f.survivors()) < max(3, len(f.cells)) || f.operator.failing > 0 || slices.ContainsFunc(f.chronicle.Map.Spans, exposed) {
 		return

@@ -33,7 +33,7 @@ func tellOfFleetJobsWith(t *testing.T, settings fleetSettings, story func(*scene
 	for seed := *firstSeed; seed < *firstSeed+seedsToRun(fleetTellings); seed++ {
 		outcome := playFleet(newWorld(seed, openTrace(t)).withJobs(), settings, func(g *globe) {
 			sc, service := &scene{globe: g}, g.owners.plainService(cell.PoolBatch, 3)
-			sc.home, sc.standby = g.site(sc.docket(service).Home.Cell), g.site(sc.docket(service).Standby.Cell)
+			sc.home, sc.standby = g.site(sc.jobShard(service).Home.Cell), g.site(sc.jobShard(service).Standby.Cell)
 			sc.third = slices.DeleteFunc(g.sites(), func(s *site) bool { return s == sc.home || s == sc.standby })[0]
 			g.wait(3 * time.Second) // The cells hear of each other's room.
 			story(sc, service)
@@ -44,13 +44,13 @@ func tellOfFleetJobsWith(t *testing.T, settings fleetSettings, story func(*scene
 	}
 }
 
-func (sc *scene) docket(o *jobcheck.Order) fleet.Span {
-	p, spans := engine.DocketOf(o.Spec.Name).Position(), sc.chronicle.Map.Spans
+func (sc *scene) jobShard(o *jobcheck.Order) fleet.Span {
+	p, spans := engine.ShardOf(o.Spec.Name).Position(), sc.chronicle.Map.Spans
 	return spans[slices.IndexFunc(spans, func(s fleet.Span) bool { return s.System() && s.First <= p && p <= s.Last })]
 }
 
 func (sc *scene) standbyHas(o *jobcheck.Order) bool {
-	s := sc.docket(o)
+	s := sc.jobShard(o)
 	return slices.ContainsFunc(slices.Collect(maps.Keys(sc.rows(s, s.Standby.Copy))), func(key string) bool {
 		return strings.Contains(key, o.Spec.Name)
 	})
@@ -67,7 +67,7 @@ func TestStoryAJobOutlivesTheCellThatHasJustAcceptedIt(t *testing.T) {
 	})
 }
 
-func TestStoryTheTasksOfACellThatIsCutOffDieBeforeItsHeirStartsThem(t *testing.T) {
+func TestStoryTheTasksOfACellThatIsCutOffDieBeforeItsNewHomeStartsThem(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		j := sc.owners.place(service)
 		sc.owners.expectReruns(j, sc.now)
@@ -114,7 +114,7 @@ func TestStoryTasksOutliveTwoStorageNodesOfFive(t *testing.T) {
 		sc.owners.expectReruns(j, sc.now)
 		sc.wait(10 * time.Second)
 		before := j.Running()
-		record := sc.home.rangeAt(sc.docket(service).Home.Table, engine.DocketOf(service.Spec.Name).Position())
+		record := sc.home.rangeAt(sc.jobShard(service).Home.Table, engine.ShardOf(service.Spec.Name).Position())
 		leader := sc.home.leaderOf(record)
 		followers := slices.DeleteFunc(sc.home.replicasOf(record), func(m *machine) bool { return m == leader })
 		leader.cutPower()
@@ -136,7 +136,7 @@ func TestStoryTasksOutliveAnyFailureThatLeavesTheMetadataRangeAMajority(t *testi
 		sc.wait(10 * time.Second)
 		before := j.Running()
 		metadata := sc.home.replicasOf(sc.home.rangeAt(cell.GroupTable, 0))
-		voters := sc.home.replicasOf(sc.home.rangeAt(sc.docket(service).Home.Table, engine.DocketOf(service.Spec.Name).Position()))
+		voters := sc.home.replicasOf(sc.home.rangeAt(sc.jobShard(service).Home.Table, engine.ShardOf(service.Spec.Name).Position()))
 		lost, lostMetadata := 0, 0
 		for _, m := range voters {
 			if !slices.Contains(metadata, m) && lost < 3 {
@@ -197,8 +197,8 @@ func TestStoryTasksRunAgainWithoutTheDirectoryAndMoveWithADrain(t *testing.T) {
 }
 
 // The home passes tasks on, and its standby stores that, but cannot say so. The home
-// takes them back and runs them. Its heir knows only that they are owed to others.
-func TestStoryAnHeirPassesOnNoTaskThatTheOldHomeHadTakenBack(t *testing.T) {
+// takes them back and runs them. Its new home knows only that they are owed to others.
+func TestStoryANewHomePassesOnNoTaskThatTheOldHomeHadTakenBack(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		service.Spec.Spread = job.List[job.Spread]{job.OverCells}
 		j := sc.owners.place(service)
@@ -282,7 +282,7 @@ func (s *site) setSpaceOfStores(space multiraft.Space) {
 
 func TestStoryAFleetWithExhaustedDisksKeepsItsTasksWithoutWriting(t *testing.T) {
 	settings := plainFleet()
-	settings.cell.nodes, settings.cell.batch, settings.cell.auditEvery = 5, 2, 20*time.Second
+	settings.cell.nodes, settings.cell.batch, settings.cell.consistencyCheckEvery = 5, 2, 20*time.Second
 	tellOfFleetJobsWith(t, settings, func(sc *scene, service *jobcheck.Order) {
 		j := sc.owners.place(service)
 		sc.owners.expectReruns(j, sc.now)

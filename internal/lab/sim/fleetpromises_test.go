@@ -31,7 +31,7 @@ func TestStoryARetryGetsItsFirstAnswerAfterAMoveAndAPromotion(t *testing.T) {
 	})
 }
 
-func TestStoryVersionsRiseThoughTheHeirsClocksAreBehind(t *testing.T) {
+func TestStoryVersionsRiseThoughTheNewHomesClocksAreBehind(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.standby.each(func(m *machine) { m.stepClock(-45 * time.Second) })
 		before := sc.serve(sc.write())
@@ -85,7 +85,7 @@ func TestStoryLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 		sc.standby.each(func(m *machine) { m.stepClock(-time.Minute) })
 		powerCycle(sc.standby)
 		sc.wait(5 * time.Second)
-		report, err := ask[fleet.Report](sc.standby, fleet.MethodSurvey, nil)
+		report, err := ask[fleet.Report](sc.standby, fleet.MethodPoll, nil)
 		sc.must(err == nil && slices.ContainsFunc(report.Streams, func(r fleet.StreamReport) bool {
 			return r.Home == sc.home.name && r.Lag == kv.LagUnknown
 		}), "it reported %+v: %v", report.Streams, err)
@@ -96,7 +96,7 @@ func TestStoryLagGrowsOnADeadLinkWhateverTheClocksSay(t *testing.T) {
 	})
 }
 
-func TestStoryAHomeThatIsCutOffStopsBeforeItsHeirStarts(t *testing.T) {
+func TestStoryAHomeThatIsCutOffStopsBeforeItsNewHomeStarts(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		old := sc.span()
 		sc.part(sc.home, sc.cells...)
@@ -108,7 +108,7 @@ func TestStoryAHomeThatIsCutOffStopsBeforeItsHeirStarts(t *testing.T) {
 		dropped := sc.write()
 		sc.serve(dropped)
 		sc.failOver(sc.home, 20*time.Second)
-		sc.must(len(sc.serve(sc.read(false)).Items) == 0, "the heir has a write that cannot have reached it")
+		sc.must(len(sc.serve(sc.read(false)).Items) == 0, "the new home has a write that cannot have reached it")
 		sc.mustNotServe(old.Home)
 		sc.must(!sc.serve(dropped).Duplicate, "a dropped write was taken for done")
 		sc.must(sc.failOver(sc.home, 0).Repeat && sc.span().Epoch == 2, "a repeated failover promoted again")
@@ -124,7 +124,7 @@ func TestStoryFailoversRaceAndTheDirectoryLosesItsLeader(t *testing.T) {
 				sc.beginFailover(sc.home)
 				sc.expectPhase(fleet.Fenced)
 				sc.wait(halfway)
-				sc.directory.chief().cutPower()
+				sc.directory.cellLeader().cutPower()
 				sc.wait(time.Second)
 				sc.failOver(sc.home, anyLoss)
 				sc.must(sc.serve(sc.write()).Epoch == 2, "three requests made other than one epoch")
@@ -169,7 +169,7 @@ func TestStoryAStandbyIsPromotedWhileItsReplacementIsSeeded(t *testing.T) {
 		sc.wait(time.Second)
 		cut := sc.part(sc.home, sc.standby, sc.directory)
 		sc.failOver(sc.home, anyLoss)
-		sc.must(sc.span().Home.Cell == sc.standby.name && sc.tally[fencedWhileSeeding] > 0, "the seed ended too soon")
+		sc.must(sc.span().Home.Cell == sc.standby.name && sc.tally[fencedWhileBackfilling] > 0, "the seed ended too soon")
 		sc.routes.between(sc.home, sc.third).rate = 0 // The old home ships its tail.
 		sc.wait(3 * time.Second)
 		sc.routes.mend(cut)
@@ -253,7 +253,7 @@ func TestStoryCellsServeWithoutTheDirectory(t *testing.T) {
 func TestStoryCellsServeWithoutTheirStandbys(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.standby.each((*machine).cutPower)
-		sc.directory.chief().cutPower()
+		sc.directory.cellLeader().cutPower()
 		for range 3 * 4 {
 			sc.wait(fleet.LeaseTerm / 4)
 			sc.serve(sc.write())
@@ -283,7 +283,7 @@ func TestStoryAMoveSurvivesAKillAtEachStep(t *testing.T) {
 		name    string
 		reached func(fleet.Span) bool
 	}{
-		{"seeding", func(s fleet.Span) bool { return s.Incoming != nil }},
+		{"backfilling", func(s fleet.Span) bool { return s.Incoming != nil }},
 		{"frozen", func(s fleet.Span) bool { return s.Phase == fleet.Frozen }},
 		{"handed over", func(s fleet.Span) bool { return s.Epoch > 1 }},
 	}

@@ -57,7 +57,7 @@ func TestStoryACopyThatIsLostAsItBecomesTheStandbyIsReplaced(t *testing.T) {
 
 // decided returns the watched span as the directory has it.
 func (sc *scene) decided() fleet.Span {
-	s, _ := spanOf(sc.directory.chief().process.desk.fleet, sc.list)
+	s, _ := spanOf(sc.directory.cellLeader().process.actorLoop.fleet, sc.list)
 	return s
 }
 
@@ -95,7 +95,7 @@ func TestStoryARestoredDirectoryDoesNotUndoAPromotionThatOnlyABystanderKnowsOf(t
 	})
 }
 
-// The directory's cell has no envoy, so a story can give its steward holdings.
+// The directory's cell has no span manager, so a story can give its controller holdings.
 func TestStoryAReplicaThatSleptThroughASplitIsDeletedWithItsSide(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		s, whole := sc.directory, keyspace.Whole(fleet.FirstCopy)
@@ -105,11 +105,11 @@ func TestStoryAReplicaThatSleptThroughASplitIsDeletedWithItsSide(t *testing.T) {
 			for _, part := range parts {
 				holdings = append(holdings, fleet.Holding{Bounds: part, Name: "copy", Replicas: 3})
 			}
-			s.chief().process.desk.Hold(serial, holdings, func(error) {})
+			s.cellLeader().process.actorLoop.Hold(serial, holdings, func(error) {})
 			sc.wait(3 * time.Second)
 		}
 		hold(1, whole)
-		sleeper, parent := s.besides(s.chief())[0], s.rangeAt(whole.Table, 0)
+		sleeper, parent := s.besides(s.cellLeader())[0], s.rangeAt(whole.Table, 0)
 		sleeper.kill()
 		hold(2, left, right)
 		hold(3, right)
@@ -197,7 +197,7 @@ func TestStoryALossThatWasFoundForNoSpanBoundsNone(t *testing.T) {
 		sc.wait(6 * time.Second)
 		sc.routes.mend(cut)
 		sc.wait(2 * time.Second)
-		sc.directory.chief().kill()
+		sc.directory.cellLeader().kill()
 		sc.wait(3 * time.Second)
 		sc.operator.failOver(req, func(f adminapi.Failover, _ error) { stated = f })
 		sc.expect("the failover was done", func() bool { return stated.Spans > 0 })
@@ -342,18 +342,18 @@ func TestStoryAStreamThatHasEndedLeavesNoRows(t *testing.T) {
 func TestStoryANodeThatHasErasedARangeDoesNotSpeakForIt(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		s, whole := sc.directory, keyspace.Whole(fleet.FirstCopy)
-		s.chief().process.desk.Hold(1, []fleet.Holding{{Bounds: whole, Name: "copy", Replicas: 3}}, func(error) {})
+		s.cellLeader().process.actorLoop.Hold(1, []fleet.Holding{{Bounds: whole, Name: "copy", Replicas: 3}}, func(error) {})
 		sc.wait(3 * time.Second)
-		eraser, id := s.chief(), s.rangeAt(whole.Table, 0).ID
+		eraser, id := s.cellLeader(), s.rangeAt(whole.Table, 0).ID
 		sleeper, forgetter := s.besides(eraser)[0], s.besides(eraser)[1]
 		old := forgetter.drive.image()
 		sleeper.kill()
-		eraser.process.desk.Hold(2, nil, func(error) {})
+		eraser.process.actorLoop.Hold(2, nil, func(error) {})
 		sc.expect("the range was erased", func() bool { return eraser.replicas()[id].Range.ID == 0 })
 
 		// The other two can question the eraser, and do not hear that the range is given up.
 		forgetter.restore(old)
-		sc.wait(5 * time.Second) // The steward resigns.
+		sc.wait(5 * time.Second) // The controller resigns.
 		for _, m := range s.besides(eraser) {
 			s.network.link(eraser, m).loses = func(m message.Message) bool { return m.Notice == nil }
 			m.start()

@@ -25,7 +25,7 @@ func (st *stage) leaveAStoppedVoter() (former *machine) {
 
 // keeps reports whether a node has the data of a former voter of a range.
 func (m *machine) keeps(id cell.RangeID) bool {
-	return m.up() && slices.ContainsFunc(m.process.host.Survey().FormerVoters, func(s cell.ReplicaSurvey) bool { return s.Range.ID == id })
+	return m.up() && slices.ContainsFunc(m.process.host.StatusReport().FormerVoters, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == id })
 }
 
 // stores reports whether a node's store has a replica of a range.
@@ -174,7 +174,7 @@ func (st *stage) returnFromMissedChanges() {
 	for _, node := range s.stopped {
 		node.start()
 		for range pick(st.dice, 0, 1, 3) {
-			st.until(time.Second, func() bool { return len(node.process.host.Survey().FormerVoters) > 0 })
+			st.until(time.Second, func() bool { return len(node.process.host.StatusReport().FormerVoters) > 0 })
 			if trusts {
 				node.process.post(node.process.host.Trust)
 			}

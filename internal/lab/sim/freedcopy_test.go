@@ -191,7 +191,7 @@ func TestStoryACopyThatIsFreedJustAfterItsSpanIsGivenBackIsReported(t *testing.T
 			sc.wait(3 * ms)
 		}
 		sc.wait(10 * time.Second)
-		report, err := ask[fleet.Report](sc.home, fleet.MethodSurvey, struct{}{})
+		report, err := ask[fleet.Report](sc.home, fleet.MethodPoll, struct{}{})
 		sc.must(err == nil, "the old home gave no report: %v", err)
 		sc.must(sc.home.latest.Abandons(first.Bounds(first.Home)), "the old home has not freed its copy, or holds it again")
 		accounted := func(r fleet.SpanReport) bool { return r.Span == first.ID && slices.Contains(r.Freed, first.Home.Table) }

@@ -38,7 +38,7 @@ func TestStoryAFrozenLeaderLearnsTheTimeBeforeItAnswers(t *testing.T) {
 		sc.failOver(sc.home, anyLoss)
 		sc.serve(sc.write()) // The new home has answered.
 
-		isHeartbeat := func(m message.Message) bool { return m.Clock != nil || m.Beat != nil }
+		isHeartbeat := func(m message.Message) bool { return m.Clock != nil || m.Heartbeat != nil }
 		sc.home.network.reconnect(links)
 		for _, l := range links {
 			l.redialAt = 0
@@ -244,7 +244,7 @@ func TestStoryAFrozenLeaderTakesNoWriteUnderAnExpiredPermit(t *testing.T) {
 		watched := sh.rangeAt(cmd.Table, cmd.Position())
 		leader := sh.leaderOf(watched)
 		writeIsAccepted := func() (accepted bool) {
-			leader.process.desk.submitFenced(claims.Holder, cmd, func(result *kv.Result) { accepted = result.Code == kv.OK })
+			leader.process.actorLoop.submitFenced(claims.Holder, cmd, func(result *kv.Result) { accepted = result.Code == kv.OK })
 			sh.until(5*time.Second, func() bool { return accepted })
 			return accepted
 		}

@@ -231,10 +231,10 @@ func (g *globe) noteChange(old, s fleet.Span) {
 		{promotedWithoutMetadata, s.Epoch > old.Epoch && old.Phase == fleet.Fenced && g.site(old.Home.Cell).metadataLostAt != 0},
 		{moveCalledOff, s.Epoch == old.Epoch && old.Phase == fleet.Frozen && s.Phase == fleet.Serving},
 		{failoverCalledOff, s.Epoch == old.Epoch && old.Phase == fleet.Fenced && s.Phase == fleet.Serving},
-		{fencedWhileSeeding, s.Phase == fleet.Fenced && s.Incoming != nil},
+		{fencedWhileBackfilling, s.Phase == fleet.Fenced && s.Incoming != nil},
 		{standbySeeded, old.Incoming != nil && s.Standby != nil && s.Standby.Copy == old.Incoming.Copy},
 		{seedGivenUp, s.Epoch == old.Epoch && old.Incoming != nil && !slices.Contains(s.Copies(), old.Incoming.Copy)},
-		{streamReseeded, old.Standby != nil && s.Standby != nil && s.Epoch == old.Epoch && old.Standby.Cell == s.Standby.Cell && *old.Standby != *s.Standby},
+		{streamBackfilledAgain, old.Standby != nil && s.Standby != nil && s.Epoch == old.Epoch && old.Standby.Cell == s.Standby.Cell && *old.Standby != *s.Standby},
 	} {
 		if change.did {
 			g.note(change.what, nil)
@@ -246,6 +246,6 @@ func (g *globe) noteChange(old, s fleet.Span) {
 }
 
 func describeSpan(s fleet.Span) string {
-	return fmt.Sprintf("span %d %s %04x-%04x epoch %d revision %d %s home %v standby %v incoming %v remnants %v",
-		s.ID, s.Table, s.First>>48, s.Last>>48, s.Epoch, s.Revision, s.Phase, s.Home, s.Standby, s.Incoming, s.Remnants)
+	return fmt.Sprintf("span %d %s %04x-%04x epoch %d revision %d %s home %v standby %v incoming %v retired copies %v",
+		s.ID, s.Table, s.First>>48, s.Last>>48, s.Epoch, s.Revision, s.Phase, s.Home, s.Standby, s.Incoming, s.RetiredCopies)
 }

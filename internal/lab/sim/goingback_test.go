@@ -206,9 +206,9 @@ func (s *site) forgetHistory() {
 	s.latest, s.ranges, s.wiretap = &latest, newRanges(s), newWiretap(s)
 	for _, m := range s.those((*machine).up) {
 		m.process.guard(func() {
-			survey := m.process.host.Survey()
-			s.ranges.observe(m, survey)
-			for _, r := range survey.Replicas {
+			statusReport := m.process.host.StatusReport()
+			s.ranges.observe(m, statusReport)
+			for _, r := range statusReport.Replicas {
 				s.ranges.outlived[holding{m, r.Range.ID}] = r.Term
 			}
 		})
@@ -219,7 +219,7 @@ func (s *site) forgetHistory() {
 func (s *site) checkNoneKeepsALostHistory() {
 	for _, m := range s.those((*machine).up) {
 		m.process.guard(func() {
-			for _, r := range m.process.host.Survey().Replicas {
+			for _, r := range m.process.host.StatusReport().Replicas {
 				h := s.ranges.byID[r.Range.ID]
 				if _, member := h.ReplicaOn(m.id); member && r.AppliedEpoch == 0 && cell.TrustEpochOf(h.term) > 0 {
 					s.failf("%v still has r%d as it was before the trust", m, h.ID)
@@ -266,7 +266,7 @@ func (l *orderLog) send(to fleet.Copy, cmd kv.Command, then func(kv.Result)) {
 		m = s.leaderOf(h)
 	}
 	if m.up() {
-		m.process.desk.submit(cmd, func() func(kv.Result) { return then })
+		m.process.actorLoop.submit(cmd, func() func(kv.Result) { return then })
 	}
 }
 
@@ -573,11 +573,11 @@ func TestStoryACellThatGoesBackToBeforeAMoveIsNoticed(t *testing.T) {
 		t.Run(part, func(t *testing.T) {
 			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 				l.victim = map[string]*site{"new home": standby, "old home": home}[part]
-				heir := l.spanOf([]byte(watchedOrder)).Standby.Table
+				newHome := l.spanOf([]byte(watchedOrder)).Standby.Table
 				goBack := l.victim.prepareRestore()
 				l.placeAndWait("1")
-				l.routes.detained = func(p *parcel) bool {
-					return p.cmd.Table == heir && pullIn(&p.cmd) != nil
+				l.routes.detained = func(p *rangeCall) bool {
+					return p.cmd.Table == newHome && pullIn(&p.cmd) != nil
 				}
 				l.drain(home)
 				l.wait(time.Second)

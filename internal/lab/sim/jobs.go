@@ -88,7 +88,7 @@ func (w *world) withJobs() *world {
 // misfortune strikes for longer than a nemesis would, and no healing cuts it short.
 func (o *owners) misfortune() {
 	s := pick(o.dice, o.cells()...)
-	m, hosts := pick(o.dice, s.anyMachine(), s.chief()), s.those((*machine).hasService)
+	m, hosts := pick(o.dice, s.anyMachine(), s.cellLeader()), s.those((*machine).hasService)
 	if len(hosts) > 0 && o.chance(0.6) {
 		m = pick(o.dice, hosts...)
 	}

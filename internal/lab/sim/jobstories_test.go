@@ -36,7 +36,7 @@ func tellOfJobs(t *testing.T, nodes int, story func(*shift)) {
 	settings.batch, settings.drift, settings.policy.DeadAfter = nodes, 0.1, time.Minute
 	for seed := *firstSeed; seed < *firstSeed+seedsToRun(jobTellings); seed++ {
 		outcome := play(newWorld(seed, openTrace(t)).withJobs(), settings, func(s *site) {
-			s.await("the cell group growing", func() error { return s.groupShort(nodes) })
+			s.await("the metadata range growing", func() error { return s.groupShort(nodes) })
 			story(&shift{site: s, service: s.owners.serve(cell.PoolBatch, nodes)})
 			s.owners.rest()
 			s.heal()
@@ -90,32 +90,32 @@ func (sh *shift) darken(m *machine) (lost []*machine) {
 
 func TestStoryTasksRunAgainThoughTheirDomainHadTheScheduler(t *testing.T) {
 	tellOfJobs(t, 3, func(sh *shift) {
-		sh.owners.expectReruns(sh.service, sh.now, sh.darken(sh.chief())...)
+		sh.owners.expectReruns(sh.service, sh.now, sh.darken(sh.cellLeader())...)
 	})
 }
 
 func TestStoryTasksRunAgainThoughTheNextSchedulerDiesJustBeforeItsTime(t *testing.T) {
 	tellOfJobs(t, 5, func(sh *shift) {
-		fault, lost := sh.now, sh.darken(sh.chief())
+		fault, lost := sh.now, sh.darken(sh.cellLeader())
 		sh.wait(sh.between(12*time.Second, 14*time.Second))
-		sh.chief().cutPower()
+		sh.cellLeader().cutPower()
 		sh.owners.expectReruns(sh.service, fault, lost...)
 	})
 }
 
 func TestStoryTasksRunAgainThoughTheFirstReplacementDiesAsItIsOffered(t *testing.T) {
 	tellOfJobs(t, 5, func(sh *shift) {
-		fault, lost, before := sh.now, sh.darken(sh.chief()), sh.owners.floor.Begun()
-		var heir *machine
+		fault, lost, before := sh.now, sh.darken(sh.cellLeader()), sh.owners.floor.Begun()
+		var newHome *machine
 		sh.until(rerunLimit, func() bool {
-			heirs := sh.those(func(m *machine) bool { return m.up() && len(m.runner.Reports()) > len(m.tasks()) })
-			heir = append(heirs, nil)[0]
-			return heir != nil
+			newHomes := sh.those(func(m *machine) bool { return m.up() && len(m.runner.Reports()) > len(m.tasks()) })
+			newHome = append(newHomes, nil)[0]
+			return newHome != nil
 		})
-		sh.must(heir != nil && sh.owners.floor.Begun() == before, "no node was caught preparing the task")
-		heir.cutPower()
-		heirs := append(lost, heir)
-		sh.owners.expectReruns(sh.service, fault, heirs...)
+		sh.must(newHome != nil && sh.owners.floor.Begun() == before, "no node was caught preparing the task")
+		newHome.cutPower()
+		newHomes := append(lost, newHome)
+		sh.owners.expectReruns(sh.service, fault, newHomes...)
 	})
 }
 
@@ -173,7 +173,7 @@ func TestStoryATasksTokenHasItsTrueDateAfterAllClocksWereAhead(t *testing.T) {
 func TestStoryShortPausesAndQuickRestartsCostNoTask(t *testing.T) {
 	tellOfJobs(t, 3, func(sh *shift) {
 		before := sh.owners.floor.Begun()
-		for _, victims := range [][]*machine{{sh.worker()}, {sh.chief()}, {sh.worker(), sh.chief()}, sh.machines} {
+		for _, victims := range [][]*machine{{sh.worker()}, {sh.cellLeader()}, {sh.worker(), sh.cellLeader()}, sh.machines} {
 			strike := pick(sh.dice, (*machine).pause, (*machine).suspend, (*machine).kill)
 			for _, m := range victims {
 				strike(m)
@@ -195,7 +195,7 @@ func TestStoryALoanGoesOnThoughANodeIsCutOffAndTheLeaderDies(t *testing.T) {
 		_, err := ask[adminapi.Loan](sh.site, loan.MethodCreate, req)
 		sh.must(err == nil, "the loan failed: %v", err)
 		sh.network.isolate(sh.worker())
-		sh.chief().kill()
+		sh.cellLeader().kill()
 		sh.wait(5 * time.Second)
 		sh.heal()
 		sh.owners.await("lending", func() error { return sh.owners.unmet(shop) })
@@ -212,7 +212,7 @@ func TestStoryALoanGoesOnThoughANodeIsCutOffAndTheLeaderDies(t *testing.T) {
 func TestStoryALoanThatIsGrantedAfterTheFaultsIsReturnedToo(t *testing.T) {
 	tellOfJobs(t, 3, func(sh *shift) {
 		arrives := sh.now + 2*time.Second
-		sh.routes.detained = func(p *parcel) bool {
+		sh.routes.detained = func(p *rangeCall) bool {
 			return sh.now < arrives && bytes.Contains(p.cmd.Ops[0].Value, []byte(loan.MethodCreate))
 		}
 		sh.owners.requestLoan(adminapi.LoanRequest{

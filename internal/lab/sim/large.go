@@ -78,7 +78,7 @@ const (
 	largeRounds = 2
 )
 
-// A sizeClient sends one request at a time. It is written as a coroutine, and is the agent.World of that coroutine.
+// A sizeClient sends one request at a time. It is written as a coroutine, and is the actor.World of that coroutine.
 type sizeClient struct {
 	*world
 	scheduler *actor.Scheduler
@@ -139,10 +139,10 @@ func (c *sizeClient) resume() {
 	}
 }
 
-// Ranges implements agent.World. This client never asks.
+// Ranges implements actor.World. This client never asks.
 func (c *sizeClient) Ranges(string, keyspace.TableID, func([]keyspace.Bounds)) {}
 
-// Exec implements agent.World. It makes one attempt, at the range's last known leader.
+// Exec implements actor.World. It makes one attempt, at the range's last known leader.
 func (c *sizeClient) Exec(cell string, cmd kv.Command, timeout time.Duration, done func(kv.Result)) {
 	c.checkMessageSize(len(kv.AppendCommand(nil, &cmd)))
 	answered := false

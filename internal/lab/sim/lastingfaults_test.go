@@ -72,8 +72,8 @@ func TestStoryRangesServeWhileEveryDiskIsSlow(t *testing.T) {
 				st.wait(15 * delay)
 				st.read()
 				for _, m := range st.machines {
-					survey := m.process.host.Survey()
-					st.must(!survey.DiskHung || survey.SlowTogether, "%v says that its disk alone hangs", m)
+					statusReport := m.process.host.StatusReport()
+					st.must(!statusReport.DiskHung || statusReport.SlowTogether, "%v says that its disk alone hangs", m)
 				}
 			})
 		})
@@ -160,13 +160,13 @@ func TestStoryARepairGoesElsewhereIfAFollowerCannotReachTheNewReplica(t *testing
 func tellOfARepairAcrossACut(t *testing.T, cutFromLearner func(*stage) *machine) {
 	tell(t, sixNodes(), func(st *stage) {
 		h := st.watched()
-		steward := st.machine(st.ranges.byID[cell.GroupRange].leader)
-		if leader, b, _ := st.cast(); leader == steward {
+		cellController := st.machine(st.ranges.byID[cell.GroupRange].leader)
+		if leader, b, _ := st.cast(); leader == cellController {
 			st.lead(h, b)
 		}
 		leader, b, c := st.cast()
 		lost := b
-		if b == steward {
+		if b == cellController {
 			lost = c
 		}
 		stopLosing := st.loseSnapshotsOf(h.ID, leader)

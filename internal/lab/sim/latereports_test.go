@@ -26,7 +26,7 @@ func TestStoryLateReportsReviveNoHomeThatWasFailedOver(t *testing.T) {
 				cut := sc.routes.cut(sc.routes.linking([]*site{sc.directory}, []*site{sc.home}))
 				sc.wait(time.Second)
 				sc.failOver(sc.home, anyLoss)
-				sc.must(sc.serve(sc.write()).Epoch == 2, "the heir does not serve")
+				sc.must(sc.serve(sc.write()).Epoch == 2, "the new home does not serve")
 				sc.routes.mend(cut)
 				sc.mustNotServe(old)
 				sc.mustNotServe(old)
@@ -67,7 +67,7 @@ func TestStoryARestoredDirectoryLearnsOfAFailoverThoughItsAnswersAreLate(t *test
 func TestStoryAStandbyLearnsOfADrainThoughItsAnswersAreLate(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.part(sc.standby, sc.directory, sc.third)
-		sc.routes.detained = func(p *parcel) bool {
+		sc.routes.detained = func(p *rangeCall) bool {
 			return p.site == sc.standby && p.to != sc.standby && p.cmd.Ops[0].Kind == kv.Call && p.cmd.Table == cell.GroupTable
 		}
 		slow := sc.routes.bothWays(sc.home, sc.standby)

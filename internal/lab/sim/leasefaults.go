@@ -94,7 +94,7 @@ func (s *site) metadataMajority() []*machine {
 // links that renewals use.
 func (f *fate) cutOneLink(s *site) {
 	outage := func(heal func()) { f.within(time.Second, 2*fleet.LeaseWait, heal) }
-	near := pick(f.dice, s.chief(), s.anyMachine())
+	near := pick(f.dice, s.cellLeader(), s.anyMachine())
 	other := pick(f.dice, s, s, f.directory, pick(f.dice, f.cells...))
 	if other == s {
 		far := pick(f.dice, s.besides(near)...)
@@ -102,7 +102,7 @@ func (f *fate) cutOneLink(s *site) {
 		return
 	}
 	f.note(linkCutBetweenCells, nil)
-	outage(f.routes.cutLink(near, pick(f.dice, other.chief(), other.anyMachine())))
+	outage(f.routes.cutLink(near, pick(f.dice, other.cellLeader(), other.anyMachine())))
 }
 
 // cutLink keeps two machines of different cells from sending each other commands.

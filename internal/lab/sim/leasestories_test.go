@@ -175,7 +175,7 @@ func TestStoryRangesServeWithoutTheMetadataRange(t *testing.T) {
 				sc.restartInTurn(replicas)
 				sc.mustHoldLeases(pastEveryLease)
 				for _, m := range replicas {
-					_, routes := spanOf(m.process.desk.fleet, sc.list)
+					_, routes := spanOf(m.process.actorLoop.fleet, sc.list)
 					sc.must(routes, "%v has no route to give a new client", m)
 				}
 
@@ -201,7 +201,7 @@ func TestStoryRangesServeWhileTheMetadataRangeCommitsNothing(t *testing.T) {
 		// Reads of the metadata range work until one write is stuck ahead of them.
 		put := kv.Op{Kind: kv.Put, Key: []byte("{story}stuck")}
 		write := kv.Command{Table: cell.GroupTable, Ops: []kv.Op{put}}
-		newCourier(sc.home, nil).Exec(sc.home.name, write, time.Second, func(kv.Result) {})
+		newRangeClient(sc.home, nil).Exec(sc.home.name, write, time.Second, func(kv.Result) {})
 		sc.mustHoldLeases(2 * pastEveryLease)
 		for _, l := range sc.home.network.all {
 			l.loses = nil
@@ -319,19 +319,19 @@ func TestStoryOneCutLinkEndsNoLease(t *testing.T) {
 			sc.home.network.part([]*machine{leader}, []*machine{manager})
 		},
 		"to the span manager, with no relay": func(sc *scene, leader, _ *machine) {
-			sc.routes.detained = func(p *parcel) bool {
+			sc.routes.detained = func(p *rangeCall) bool {
 				return p.process == leader.process && p.to == sc.home && p.cmd.Table == cell.GroupTable
 			}
 		},
-		"to the directory": func(sc *scene, _, manager *machine) { sc.routes.cutLink(manager, sc.directory.chief()) },
-		"to the standby":   func(sc *scene, _, manager *machine) { sc.routes.cutLink(manager, sc.standby.chief()) },
+		"to the directory": func(sc *scene, _, manager *machine) { sc.routes.cutLink(manager, sc.directory.cellLeader()) },
+		"to the standby":   func(sc *scene, _, manager *machine) { sc.routes.cutLink(manager, sc.standby.cellLeader()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			settings := plainFleet()
 			settings.cells = 2
 			settings.cell.nodes = 4
 			tellOfFleet(t, settings, func(sc *scene) {
-				manager := sc.home.chief()
+				manager := sc.home.cellLeader()
 				i := slices.IndexFunc(sc.home.ranges.all, func(h *history) bool {
 					return h.Bounds.Table == sc.span().Home.Table && sc.home.leaderOf(h) != manager
 				})
@@ -347,19 +347,19 @@ func TestStoryOneCutLinkEndsNoLease(t *testing.T) {
 }
 
 // callsMethod reports whether a command is a call of an actor's method.
-func (p *parcel) callsMethod(method string) bool {
+func (p *rangeCall) callsMethod(method string) bool {
 	op := p.cmd.Ops[0]
 	return op.Kind == kv.Call && bytes.Contains(op.Value, []byte(`"method":"`+method+`"`))
 }
 
-func isRelayedPetition(p *parcel) bool { return p.callsMethod(fleet.MethodRenewVia) }
+func isRelayedRenewRequest(p *rangeCall) bool { return p.callsMethod(fleet.MethodRenewVia) }
 
 // The home's span manager works, but it reaches its standby only through the third cell, and the directory not at all.
 func TestStoryAFailoverFencesAHomeWhoseRenewalsAreRelayed(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		old := sc.span().Home
 		sc.part(sc.home, sc.standby, sc.directory)
-		sc.routes.detained = func(p *parcel) bool { return p.site == sc.home && p.callsMethod(fleet.MethodRelay) }
+		sc.routes.detained = func(p *rangeCall) bool { return p.site == sc.home && p.callsMethod(fleet.MethodRelay) }
 		refusals := sc.home.leaseRefusals
 		for end := sc.now + 2*pastEveryLease; sc.now < end; sc.wait(500 * ms) {
 			sc.write().present(old, sc.home.leaderOf(sc.watchedRange(old)), func(kv.Result) {})
@@ -379,11 +379,11 @@ func TestStoryAFailoverFencesAHomeWhoseRenewalsAreRelayed(t *testing.T) {
 }
 
 // The directory answers only through the third cell, and the standby would too.
-func TestStoryNoPetitionIsRelayedWhileTheDirectoryAnswers(t *testing.T) {
+func TestStoryNoRenewRequestIsRelayedWhileTheDirectoryAnswers(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.part(sc.home, sc.standby, sc.directory)
-		sc.routes.detained = func(p *parcel) bool {
-			sc.must(!isRelayedPetition(p), "%s sent a petition by way of %s", p.site.name, p.to.name)
+		sc.routes.detained = func(p *rangeCall) bool {
+			sc.must(!isRelayedRenewRequest(p), "%s sent a renewal request by way of %s", p.site.name, p.to.name)
 			return false
 		}
 		sc.wait(pastEveryLease)

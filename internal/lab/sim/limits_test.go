@@ -38,7 +38,7 @@ func (sc *scene) expectStreamState(want string) {
 // detainAt holds back the commands of actors for the range of a copy that has the watched list.
 func (sc *scene) detainAt(c fleet.Copy) {
 	held := sc.site(c.Cell).rangeAt(c.Table, sc.list.Position)
-	sc.routes.detained = func(p *parcel) bool { return p.to.name == c.Cell && p.within == held }
+	sc.routes.detained = func(p *rangeCall) bool { return p.to.name == c.Cell && p.within == held }
 }
 
 func TestStoryAStreamThatCannotAdvanceIsNotCalledFlowing(t *testing.T) {
@@ -78,7 +78,7 @@ func TestStoryAStreamAtRestIsCalledFlowing(t *testing.T) {
 
 // writeAcrossSpan puts values under many tags of the watched span, without recording them.
 func (sc *scene) writeAcrossSpan(values, size int) {
-	span, c := sc.span(), newCourier(sc.home, nil)
+	span, c := sc.span(), newRangeClient(sc.home, nil)
 	for i := 0; values > 0; i++ {
 		key := fmt.Appendf(nil, "filler-%d", i)
 		if p := keyspace.PositionOf(key); p < span.First || p > span.Last {
@@ -114,7 +114,7 @@ func (sc *scene) buffered() int {
 
 // runActor runs f to its end, as an actor that stands beside a cell.
 func (sc *scene) runActor(s *site, f func(*actor.Task)) {
-	scheduler := actor.NewScheduler(newCourier(s, nil))
+	scheduler := actor.NewScheduler(newRangeClient(s, nil))
 	defer scheduler.Close()
 	for task := scheduler.Go(f); !task.Ended(); sc.wait(10 * ms) {
 		scheduler.Run(sc.now, kv.TimestampOf(epoch.Add(sc.now)))
@@ -153,7 +153,7 @@ func (sc *scene) backlogOnDisk(m *machine) (size int) {
 	states, _, err := m.process.store.Replicas()
 	sc.must(err == nil, "%v cannot list its replicas: %v", m, err)
 	for _, state := range states {
-		for entry, err := range m.process.store.Outbox(state.Range.Bounds, 0) {
+		for entry, err := range m.process.store.Backlog(state.Range.Bounds, 0) {
 			sc.must(err == nil, "%v cannot read a backlog: %v", m, err)
 			size += len(entry)
 		}
@@ -183,7 +183,7 @@ func TestStoryBacklogsAreBoundedAcrossRanges(t *testing.T) {
 			}
 		}
 		sc.routes.mend(cut)
-		sc.expectMore(streamReseeded)
+		sc.expectMore(streamBackfilledAgain)
 	})
 }
 
@@ -277,7 +277,7 @@ func TestStoryASilentNodesShareOfBacklogIsForgotten(t *testing.T) {
 		sc.shoppers.running = false
 		sc.part(sc.home, sc.standby)
 		sc.writeAcrossSpan(40, 1) // Many ranges have a backlog, so an equal share is small.
-		span, c := sc.span(), newCourier(sc.home, nil)
+		span, c := sc.span(), newRangeClient(sc.home, nil)
 		key := []byte("hot")
 		for p := keyspace.PositionOf(key); p < span.First || p > span.Last; p = keyspace.PositionOf(key) {
 			key = append(key, '+')

@@ -148,10 +148,10 @@ func TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked(t *testing.
 		l.goBackWithClocksAndWrite(home, goBack, func() { l.failOverAtAnyLoss(standby) })
 		l.awaitReplacement(standby)
 		l.heal()
-		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.command, []byte("seen-writes")) }
+		l.routes.detained = func(p *rangeCall) bool { return bytes.Contains(p.command, []byte("seen-writes")) }
 		l.wait(15 * time.Second)
-		remnants := l.spanOf([]byte(watchedOrder)).Remnants
-		l.must(len(remnants) == 1 && remnants[0].Unchecked != 0, "no copy waits for its check: %v", remnants)
+		retiredCopies := l.spanOf([]byte(watchedOrder)).RetiredCopies
+		l.must(len(retiredCopies) == 1 && retiredCopies[0].Unchecked != 0, "no copy waits for its check: %v", retiredCopies)
 		var listed []string
 		for cursor := new(fleet.SalvageCursor); cursor != nil; {
 			l.await("the salvage", func() error {

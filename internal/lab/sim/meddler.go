@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// A meddler gives orders that no steward has planned, as one that was deposed
+// A meddler gives orders that no controller has planned, as one that was deposed
 // might. They make splits and moves far more common, and worse timed.
 type meddler struct {
 	*site

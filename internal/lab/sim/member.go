@@ -9,15 +9,15 @@ import (
 )
 
 // A member stands in for package membership, which needs sockets and clocks. It
-// reports to a steward, passes on the map and the orders that come back, and
-// runs a steward while the node leads the cell group.
+// reports to a controller, passes on the map and the orders that come back, and
+// runs a controller while the node leads the metadata range.
 type member struct {
-	process  *process
-	known    *cell.Map
-	founding bool
-	reportAt time.Duration
-	leads    uint64 // The term in which it leads the cell group, or zero.
-	steward  *stewardship
+	process        *process
+	known          *cell.Map
+	founding       bool
+	reportAt       time.Duration
+	leads          uint64 // The term in which it leads the metadata range, or zero.
+	cellController *controllerRun
 
 	confirmed *cell.Map // The last that the host was given as such.
 }
@@ -45,8 +45,8 @@ func (m *member) save(known *cell.Map) {
 	}
 }
 
-// takeNews takes the news in a steward's reply, as package membership does.
-func (m *member) takeNews(from *stewardship, news controller.News) {
+// takeNews takes the news in a controller's reply, as package membership does.
+func (m *member) takeNews(from *controllerRun, news controller.News) {
 	p, s := m.process, m.process.site
 	if m.learn(news.Delta); m.confirmed != nil && m.known.Stamp() == news.Stamp {
 		m.confirm(m.known)
@@ -72,29 +72,29 @@ func (m *member) confirm(current *cell.Map) {
 }
 
 // observe follows a change of leaders or of ranges.
-func (m *member) observe(survey cell.Survey) {
+func (m *member) observe(statusReport cell.StatusReport) {
 	m.leads = 0
-	if rs := survey.Replicas; len(rs) > 0 && rs[0].Range.ID == cell.GroupRange && rs[0].Leader == m.process.machine.id {
+	if rs := statusReport.Replicas; len(rs) > 0 && rs[0].Range.ID == cell.GroupRange && rs[0].Leader == m.process.machine.id {
 		m.leads = rs[0].Term
 	}
-	m.keepSteward()
+	m.keepController()
 	m.reportWithin(m.process.site.settings.policy.ReportInterval / 20)
 }
 
-func (m *member) keepSteward() {
-	if m.steward != nil && m.steward.term != m.leads {
+func (m *member) keepController() {
+	if m.cellController != nil && m.cellController.term != m.leads {
 		m.resign()
 	}
-	if m.steward == nil && m.leads != 0 {
-		m.steward = &stewardship{process: m.process, term: m.leads}
-		m.steward.open()
+	if m.cellController == nil && m.leads != 0 {
+		m.cellController = &controllerRun{process: m.process, term: m.leads}
+		m.cellController.open()
 	}
 }
 
 func (m *member) resign() {
 	s := m.process.site
-	s.stewards = slices.DeleteFunc(s.stewards, func(st *stewardship) bool { return st == m.steward })
-	m.steward = nil
+	s.cellControllers = slices.DeleteFunc(s.cellControllers, func(st *controllerRun) bool { return st == m.cellController })
+	m.cellController = nil
 }
 
 func (m *member) reportWithin(d time.Duration) {
@@ -108,22 +108,22 @@ func (m *member) reportWithin(d time.Duration) {
 	}
 }
 
-// report goes to any node that takes itself for the steward, deposed or not.
+// report goes to any node that takes itself for the controller, deposed or not.
 func (m *member) report() {
 	p, s := m.process, m.process.site
 	m.reportAt = never
 	m.reportWithin(s.settings.policy.ReportInterval)
-	if m.keepSteward(); len(s.stewards) == 0 {
+	if m.keepController(); len(s.cellControllers) == 0 {
 		return
 	}
-	to := pick(s.dice, s.stewards...)
+	to := pick(s.dice, s.cellControllers...)
 	report := controller.Report{
 		Node: p.machine.id, Boot: cell.Boot(p.boot), Addr: p.machine.String(),
-		Version: m.known.Version, Leaving: p.leaving, Survey: p.host.Survey(),
+		Version: m.known.Version, Leaving: p.leaving, StatusReport: p.host.StatusReport(),
 	}
-	for i := range report.Survey.Replicas {
+	for i := range report.StatusReport.Replicas {
 		// Pebble's own estimate depends on when it happened to compact.
-		report.Survey.Replicas[i].Bytes = s.ranges.size(report.Survey.Replicas[i].Range)
+		report.StatusReport.Replicas[i].Bytes = s.ranges.size(report.StatusReport.Replicas[i].Range)
 	}
 	sent := p.time().Mono
 	s.network.call(p, to.process, func() {

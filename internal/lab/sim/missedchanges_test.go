@@ -122,7 +122,7 @@ func TestStoryASnapshotSparesTheLastCopyOfAPartThatSplitOff(t *testing.T) {
 		m.loseBothDisks()
 		lost := m.parts[1].Bounds
 		hasKeys := func(node *machine) bool {
-			return slices.ContainsFunc(slices.Collect(maps.Values(node.replicas())), func(s cell.ReplicaSurvey) bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(node.replicas())), func(s cell.ReplicaStatusReport) bool {
 				return s.Range.Bounds.Overlaps(lost)
 			})
 		}
@@ -353,7 +353,7 @@ type saga struct {
 
 type stoppedNode struct {
 	*machine
-	had map[cell.RangeID]cell.ReplicaSurvey
+	had map[cell.RangeID]cell.ReplicaStatusReport
 }
 
 // missChanges stops some voters while the watched range splits and moves.

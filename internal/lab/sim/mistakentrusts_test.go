@@ -20,8 +20,8 @@ func (st *stage) learnersOf(h *history) []*machine {
 		if !node.up() {
 			return false
 		}
-		survey := node.process.host.Survey()
-		return slices.ContainsFunc(slices.Concat(survey.Replicas, survey.FormerVoters), func(own cell.ReplicaSurvey) bool {
+		statusReport := node.process.host.StatusReport()
+		return slices.ContainsFunc(slices.Concat(statusReport.Replicas, statusReport.FormerVoters), func(own cell.ReplicaStatusReport) bool {
 			member, _ := own.Range.ReplicaOn(node.id)
 			return own.Range.ID == h.ID && member.Role == cell.Learner
 		})

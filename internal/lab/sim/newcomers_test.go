@@ -47,7 +47,7 @@ func (sc *scene) loseHomeAfterBoth(newcomer fleet.Span) {
 // deafen keeps all news of the map from a cell, and lets its streams flow.
 func (sc *scene) deafen(s *site) {
 	sc.routes.cut(sc.routes.linking([]*site{sc.directory}, []*site{s})) // For an answer that is on its way.
-	sc.routes.detained = func(p *parcel) bool {
+	sc.routes.detained = func(p *rangeCall) bool {
 		return p.cmd.Ops[0].Kind == kv.Call && p.cmd.Table == cell.GroupTable && (p.site == s) != (p.to == s)
 	}
 }
@@ -62,7 +62,7 @@ func TestStoryAStreamWaitsForASpanThatHasMovedIntoIt(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.moveOut()
 		moved := sc.decided()
-		sc.routes.detained = func(p *parcel) bool { return p.cmd.Table == moved.Standby.Table } // It cannot be made a follower.
+		sc.routes.detained = func(p *rangeCall) bool { return p.cmd.Table == moved.Standby.Table } // It cannot be made a follower.
 		sc.expect("the span had moved", func() bool { return sc.span().Epoch == 2 })
 		sc.loseHomeAfterBoth(moved)
 	})
@@ -135,7 +135,7 @@ func TestStoryASpanIsNotMovedWhereItCouldNotOpen(t *testing.T) {
 			return s.Home.Cell == sc.standby.name && s.Standby.Cell == sc.home.name
 		})
 		dark := sc.chronicle.Map.Spans[i].Home.Table // The span would share its stream.
-		sc.routes.detained = func(p *parcel) bool { return p.cmd.Table == dark }
+		sc.routes.detained = func(p *rangeCall) bool { return p.cmd.Table == dark }
 		sc.wait(5 * time.Second)
 		sc.drain(sc.home)
 		for range 10 {

@@ -24,7 +24,7 @@ func TestStoryANewTableDoesNotStopTheStreamsOfTheOthers(t *testing.T) {
 			settings := plainFleet()
 			settings.cell.nodes = c.nodes
 			tellOfFleet(t, settings, func(sc *scene) {
-				sc.standby.besides(sc.standby.chief())[0].cutPower()
+				sc.standby.besides(sc.standby.cellLeader())[0].cutPower()
 				sc.wait(c.before)
 				sc.operator.command(directory.MethodCreateTable, adminapi.TableSpec{Name: "late", Replicas: 3})
 				sc.wait(40 * time.Second)

@@ -101,7 +101,7 @@ func TestStoryFounderReturnsWithTheDiskThatItHadAlone(t *testing.T) {
 	first, count := *firstSeed, seedsToRun(tellings)
 	for seed := first; seed < first+count; seed++ {
 		var old *drive
-		w, moment := newWorld(seed, openTrace(t)), []Happening{termLed, stewardOpened, changeProposed}[seed%3]
+		w, moment := newWorld(seed, openTrace(t)), []Happening{termLed, controllerOpened, changeProposed}[seed%3]
 		w.ambush = func(what Happening, m *machine) {
 			if what == moment && old == nil {
 				old = m.drive.image()

@@ -26,10 +26,10 @@ type operator struct {
 	reported map[string]adminapi.FailoverRecord // By ID: the first report of each failover.
 }
 
-// call calls a cell's envoy, or the directory.
+// call calls a cell's span manager, or the directory.
 func call[Reply any](s *site, method string, body any, timeout time.Duration, then func(Reply, error)) {
-	to := actor.Chief(s.name)
-	newCourier(s, nil).Exec(s.name, actor.CallCommand(to, method, body), timeout, func(result kv.Result) {
+	to := actor.CellLeader(s.name)
+	newRangeClient(s, nil).Exec(s.name, actor.CallCommand(to, method, body), timeout, func(result kv.Result) {
 		var reply Reply
 		err := actor.ParseReply(to, result, &reply)
 		then(reply, err)
@@ -124,7 +124,7 @@ func (o *operator) awaitFailover(req adminapi.FailoverRequest) (f adminapi.Failo
 func (o *operator) salvage(s *site) {
 	req := adminapi.ForgetRequest{Cell: s.name, All: true}
 	if !slices.ContainsFunc(o.chronicle.Map.Spans, func(span fleet.Span) bool {
-		return slices.ContainsFunc(span.Remnants, func(r fleet.Remnant) bool { return r.Cell == s.name })
+		return slices.ContainsFunc(span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Cell == s.name })
 	}) {
 		return
 	}

@@ -51,8 +51,8 @@ func (sc *scene) timeToWrite(limit time.Duration) time.Duration {
 
 func TestStoryEverySpanTakesWritesSoonAfterAPowerCut(t *testing.T) {
 	cuts := map[string]func(*scene) []*machine{
-		"of a rack":    func(sc *scene) []*machine { return []*machine{sc.home.chief()} },
-		"of two racks": func(sc *scene) []*machine { return sc.home.besides(sc.home.chief()) },
+		"of a rack":    func(sc *scene) []*machine { return []*machine{sc.home.cellLeader()} },
+		"of two racks": func(sc *scene) []*machine { return sc.home.besides(sc.home.cellLeader()) },
 		"of a cell":    func(sc *scene) []*machine { return sc.home.machines },
 		"of a region":  func(sc *scene) []*machine { return slices.Concat(sc.home.machines, sc.directoryIn(sc.home.region)) },
 		"of everything": func(sc *scene) (all []*machine) {

@@ -28,11 +28,11 @@ type process struct {
 	boot    int
 	started time.Duration
 
-	store  *store.Store
-	host   *multiraft.Host
-	chores chores
-	member member
-	desk   *desk
+	store     *store.Store
+	host      *multiraft.Host
+	chores    chores
+	member    member
+	actorLoop *actorLoop
 
 	cellTime  celltime.Published
 	processes cell.Processes
@@ -78,12 +78,12 @@ func (p *process) open() {
 	p.check(err)
 	config := multiraft.Config{
 		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
-		Silence: silence, RetryWindow: retryWindow, AuditEvery: s.settings.auditEvery, SnapshotRate: 4 << 20,
+		Silence: silence, RetryWindow: retryWindow, ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
 		Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
 	}
 	config.SweepPause = s.settings.background.sweepPause
 	s.settings.limits.configure(&config)
-	p.desk = newDesk(p, &config)
+	p.actorLoop = newActorLoop(p, &config)
 	p.host, err = multiraft.New(config, p.time())
 	p.check(err)
 	p.member.begin(m.drive.known)
@@ -184,14 +184,14 @@ func (p *process) turn() {
 		f()
 	}
 	p.setAlarm(p.host.End(), idle)
-	if p.desk.turn(p.changed); p.changed {
+	if p.actorLoop.turn(p.changed); p.changed {
 		p.changed = false
-		survey := p.host.Survey()
-		if survey.Sick != "" {
+		statusReport := p.host.StatusReport()
+		if statusReport.Sick != "" {
 			p.site.tally[foundSick]++
 		}
-		p.site.ranges.observe(p.machine, survey)
-		p.member.observe(survey)
+		p.site.ranges.observe(p.machine, statusReport)
+		p.member.observe(statusReport)
 	}
 }
 
@@ -243,7 +243,7 @@ func (p *process) end() {
 func (p *process) release() {
 	p.dead = true
 	p.chores.close()
-	p.desk.close()
+	p.actorLoop.close()
 	if p.host != nil {
 		p.host.Close()
 	}

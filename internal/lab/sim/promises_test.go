@@ -324,9 +324,9 @@ func TestStoryLeaderFindsItsLogDamagedWhileRepairing(t *testing.T) {
 	})
 }
 
-func TestStoryAuditRebuildsAReplicaThatDiffers(t *testing.T) {
+func TestStoryConsistencyCheckRebuildsAReplicaThatDiffers(t *testing.T) {
 	settings := threeNodes()
-	settings.auditEvery = 2 * time.Second
+	settings.consistencyCheckEvery = 2 * time.Second
 	tell(t, settings, func(st *stage) {
 		_, b, _ := st.cast()
 		st.wait(100 * ms)

@@ -30,11 +30,11 @@ func TestStoryAPromotedHomeThatGoesBackDropsNoJobUnasked(t *testing.T) {
 				service.Spec.Count = 0
 				goBack := sc.standby.prepareRestore()
 				sc.acceptJob(service)
-				sc.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+				sc.routes.detained = func(p *rangeCall) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
 				sc.home.each((*machine).cutPower)
 				sc.failOver(sc.home, anyLoss)
 				sc.mustHaveJob(service)
-				sc.must(sc.docket(service).Standby == nil, "the scene is not set: %+v", sc.docket(service))
+				sc.must(sc.jobShard(service).Standby == nil, "the scene is not set: %+v", sc.jobShard(service))
 				undo := sc.standby.prepareRestore()
 				goBack()
 				sc.routes.detained = nil

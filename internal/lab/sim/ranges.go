@@ -65,14 +65,14 @@ func (rs *ranges) at(table keyspace.TableID, p keyspace.Position) (found *histor
 	return found
 }
 
-func (rs *ranges) observe(m *machine, survey cell.Survey) {
-	for i, replica := range survey.Replicas {
+func (rs *ranges) observe(m *machine, statusReport cell.StatusReport) {
+	for i, replica := range statusReport.Replicas {
 		rs.generation(m, replica.Range)
 		if replica.Leader != 0 {
 			rs.led(replica.Range.ID, replica.Term, replica.Leader)
 		}
-		if i > 0 && survey.Replicas[i-1].Range.Bounds.Overlaps(replica.Range.Bounds) {
-			rs.site.failf("%v holds r%d and r%d, which overlap", m, survey.Replicas[i-1].Range.ID, replica.Range.ID)
+		if i > 0 && statusReport.Replicas[i-1].Range.Bounds.Overlaps(replica.Range.Bounds) {
+			rs.site.failf("%v holds r%d and r%d, which overlap", m, statusReport.Replicas[i-1].Range.ID, replica.Range.ID)
 		}
 	}
 }
@@ -126,7 +126,7 @@ func (rs *ranges) electorate(r cell.Range, voters []cell.ReplicaID) {
 func (rs *ranges) led(id cell.RangeID, term uint64, leader cell.NodeID) {
 	h := rs.byID[id]
 	if h == nil {
-		return // It has split off in this very turn, and the survey is to come.
+		return // It has split off in this very turn, and the status report is to come.
 	}
 	switch earlier := h.leaders[term]; earlier {
 	case leader:

@@ -73,7 +73,7 @@ func (g *globe) restoreInMidFailover(home *site) {
 	mend := func() {}
 	if g.chance(0.8) {
 		mend = g.cutOff(g.cellsBesides(home)...)
-		leader := g.directory.chief()
+		leader := g.directory.cellLeader()
 		leader.kill()
 		leader.start()
 	}
@@ -162,7 +162,7 @@ func (s *site) trustUntilLed() {
 
 // freezeThroughFailover stops one machine of a cell, and wakes it once the cell has been cut off and failed over.
 func (g *globe) freezeThroughFailover(home *site) {
-	m := pick(g.dice, home.chief(), home.anyMachine())
+	m := pick(g.dice, home.cellLeader(), home.anyMachine())
 	m.freezeClocks(g.chance(0.5))
 	defer g.cutOff(home)()
 	g.beginFailoverAtAnyLoss(home)

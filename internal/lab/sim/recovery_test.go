@@ -29,7 +29,7 @@ func TestStoryAMachineThatWasSuspendedDoesNotServeAfterAFailover(t *testing.T) {
 		"a range's leader": func(sc *scene) *machine {
 			return sc.home.leaderOf(sc.home.rangeAt(sc.span().Home.Table, sc.list.Position))
 		},
-		"the span manager": func(sc *scene) *machine { return sc.home.chief() },
+		"the span manager": func(sc *scene) *machine { return sc.home.cellLeader() },
 	}
 	for name, victim := range victims {
 		for clocks, wallToo := range map[string]bool{"its monotonic clock": false, "both its clocks": true} {

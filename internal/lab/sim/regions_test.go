@@ -32,12 +32,12 @@ func (sc *scene) loseRegionOf(lost *site) {
 	for _, m := range sc.directoryIn(lost.region) {
 		m.cutPower()
 	}
-	sc.expect("the directory had a leader", func() bool { return sc.directory.chief().up() })
+	sc.expect("the directory had a leader", func() bool { return sc.directory.cellLeader().up() })
 }
 
 // directoryFollower returns a machine of the directory that is up and does not lead.
 func (sc *scene) directoryFollower() *machine {
-	followers := slices.DeleteFunc(sc.directory.besides(sc.directory.chief()), func(m *machine) bool { return !m.up() })
+	followers := slices.DeleteFunc(sc.directory.besides(sc.directory.cellLeader()), func(m *machine) bool { return !m.up() })
 	return pick(sc.dice, followers...)
 }
 
@@ -49,7 +49,7 @@ func restart(m *machine) {
 // restartAndElect restarts the directory's leader, and has the new process win the next election,
 // so that no other leader has had the time to record that process.
 func (sc *scene) restartAndElect() {
-	leader := sc.directory.chief()
+	leader := sc.directory.cellLeader()
 	others := sc.directory.besides(leader)
 	cut := sc.directory.network.block(others, others)
 	restart(leader)
@@ -62,7 +62,7 @@ func (sc *scene) restartAndElect() {
 // The watched span's standby is in the lost region, so only the directory can renew its lease.
 func TestStoryARegionAndOneMoreMachineAreLost(t *testing.T) {
 	for name, strike := range map[string]func(*scene){
-		"the directory's leader dies":     func(sc *scene) { sc.directory.chief().cutPower() },
+		"the directory's leader dies":     func(sc *scene) { sc.directory.cellLeader().cutPower() },
 		"the directory's leader restarts": (*scene).restartAndElect,
 		"a directory follower restarts":   func(sc *scene) { restart(sc.directoryFollower()) },
 		"a directory follower loses its disk": func(sc *scene) {
@@ -70,8 +70,8 @@ func TestStoryARegionAndOneMoreMachineAreLost(t *testing.T) {
 			m.wipe()
 			m.start()
 		},
-		"a surviving cell's leader dies":     func(sc *scene) { sc.home.chief().cutPower() },
-		"a surviving cell's leader restarts": func(sc *scene) { restart(sc.home.chief()) },
+		"a surviving cell's leader dies":     func(sc *scene) { sc.home.cellLeader().cutPower() },
+		"a surviving cell's leader restarts": func(sc *scene) { restart(sc.home.cellLeader()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellOfFleet(t, withFullDirectory(), func(sc *scene) {
@@ -118,7 +118,7 @@ func TestStoryTwoRestartsAndALostRegionMustWait(t *testing.T) {
 	tellOfFleet(t, withFullDirectory(), func(sc *scene) {
 		sc.expectDirectoryVoters(sc.settings.directory)
 		sc.loseRegionOf(sc.third)
-		first := sc.directory.chief()
+		first := sc.directory.cellLeader()
 		second := sc.directoryFollower()
 		restart(first)
 		restart(second)

@@ -112,7 +112,7 @@ func TestStoryLogIsTrimmedBeforeADroppedParentsSplitIsFlushed(t *testing.T) {
 
 func TestStoryOneNodeMissedATablesCreationAndAnotherIsWiped(t *testing.T) {
 	tell(t, threeNodes(), func(st *stage) {
-		followers := st.besides(st.stewards[0].process.machine)
+		followers := st.besides(st.cellControllers[0].process.machine)
 		late, wiped := followers[0], followers[1]
 		late.process.member.reportAt = -1 // It reports no more, and so hears of no new map.
 		st.wait(10 * ms)
@@ -121,7 +121,7 @@ func TestStoryOneNodeMissedATablesCreationAndAnotherIsWiped(t *testing.T) {
 		})
 		st.expect("the table was made", func() bool { return len(st.latest.Tables) == 2 })
 		late.setSpace(multiraft.Low) // Nor does it take a snapshot.
-		st.expect("the table started", func() bool { return st.stewards[0].core.Serves("new") })
+		st.expect("the table started", func() bool { return st.cellControllers[0].core.Serves("new") })
 		st.wait(time.Second)
 		st.blackOut()
 		wiped.wipe()

@@ -7,9 +7,9 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// A home is cut off and failed over, and never restarts. Its heir is then restored to when it was still the standby. The
+// A home is cut off and failed over, and never restarts. Its new home is then restored to when it was still the standby. The
 // two reach only the third cell, which knows of the failover. See journal/2863-a-relay-brought-a-lease-to-a-failed-home.md.
-func TestStoryNoRelayBringsAFailedHomeALeaseFromItsRestoredHeir(t *testing.T) {
+func TestStoryNoRelayBringsAFailedHomeALeaseFromItsRestoredNewHome(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
 		old := l.spanOf([]byte(watchedOrder)).Home
@@ -23,8 +23,8 @@ func TestStoryNoRelayBringsAFailedHomeALeaseFromItsRestoredHeir(t *testing.T) {
 
 		l.routes.cut(l.routes.bothWays(l.directory, l.sites()...))
 		goBack()
-		// Only relayed petitions arrive, so neither cell has yet compared its map with the third's.
-		l.routes.detained = func(p *parcel) bool { return p.site != p.to && !isRelayedPetition(p) }
+		// Only relayed renewal requests arrive, so neither cell has yet compared its map with the third's.
+		l.routes.detained = func(p *rangeCall) bool { return p.site != p.to && !isRelayedRenewRequest(p) }
 		for _, s := range l.sites() {
 			if s != home && s != standby && s != l.directory {
 				between := l.routes.bothWays(home, s)

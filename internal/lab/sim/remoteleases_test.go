@@ -34,7 +34,7 @@ func TestStoryLostTasksRunInAnotherCellWhileTheStandbyIsOutOfReach(t *testing.T)
 }
 
 // The standby knows nothing of the remote leases. The floor checks that no task runs twice, and that no old one writes.
-func TestStoryTasksOnRemoteLeasesEndBeforeAnHeirStartsThem(t *testing.T) {
+func TestStoryTasksOnRemoteLeasesEndBeforeANewHomeStartsThem(t *testing.T) {
 	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
 		j := sc.loseTasksWithoutTheStandby(service, 0)
 		remote := j.Running()

@@ -19,7 +19,7 @@ type promotions struct {
 // notePromotion remembers that a cell has stored a span's promotion. It goes by the span's own change
 // of home, and not by the record of the failover, which is under test.
 func (g *globe) notePromotion(old, s fleet.Span) {
-	if s.System() || s.Epoch != old.Epoch+1 || old.Phase != fleet.Fenced || len(s.Remnants) <= len(old.Remnants) {
+	if s.System() || s.Epoch != old.Epoch+1 || old.Phase != fleet.Fenced || len(s.RetiredCopies) <= len(old.RetiredCopies) {
 		return
 	}
 	c, _ := g.chronicle.Map.Cell(old.Home.Cell)
@@ -27,7 +27,7 @@ func (g *globe) notePromotion(old, s fleet.Span) {
 		return // The map that brought the news had a failback in it already.
 	}
 	// The checks of each loss find what was stated for it by this ID, and would otherwise find nothing to check.
-	id := s.Remnants[len(s.Remnants)-1].Failover
+	id := s.RetiredCopies[len(s.RetiredCopies)-1].Failover
 	recorded := slices.ContainsFunc(g.chronicle.Map.Failovers, func(f fleet.Failover) bool { return f.ID == id })
 	if !recorded && g.directory.restores == 0 {
 		g.failf("a cell has stored a promotion without its record: %s", describeSpan(s))

@@ -165,7 +165,7 @@ func TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced(t *testing.T
 			_, err := sc.operator.awaitFailover(anyway(away))
 			sc.must(err == nil, "the failover of %s ended in %v", away.name, err)
 		}
-		sc.expect("the standby was dropped", func() bool { return sc.docket(service).Standby == nil })
+		sc.expect("the standby was dropped", func() bool { return sc.jobShard(service).Standby == nil })
 		sc.await("the submission of a job", func() error {
 			req := adminapi.SubmitRequest{Spec: service.Spec, RequestID: service.Spec.Name}
 			_, err := ask[adminapi.Acceptance](sc.home, scheduler.MethodSubmit, req)
@@ -181,7 +181,7 @@ func TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced(t *testing.T
 		sc.wait(8 * time.Second)
 		sc.insist(directory.MethodVouch, adminapi.CellRequest{Cell: sc.home.name})
 		sc.operator.failOver(anyway(sc.home), func(adminapi.Failover, error) {})
-		sc.expect("the span was fenced", func() bool { return sc.docket(service).Phase == fleet.Fenced })
+		sc.expect("the span was fenced", func() bool { return sc.jobShard(service).Phase == fleet.Fenced })
 		sc.directory.each(restart)
 		sc.routes.heal()
 		sc.wait(20 * time.Second)
@@ -189,22 +189,22 @@ func TestStoryARestoredDirectoryLosesNoJobToAStandbyThatWasReplaced(t *testing.T
 	})
 }
 
-// An operator vouches for an heir that is only cut off, which breaks an assumption. The
-// span has had two homes, so the heir's write is kept from the checks, and looked for here.
-func TestStoryTheWritesOfAForgottenHeirAreSetAside(t *testing.T) {
+// An operator vouches for a new home that is only cut off, which breaks an assumption. The
+// span has had two homes, so the new home's write is kept from the checks, and looked for here.
+func TestStoryTheWritesOfAForgottenNewHomeAreSetAside(t *testing.T) {
 	tellOfFleet(t, plainFleet(), func(sc *scene) {
 		sc.shoppers.running = false
 		sc.expect("the shoppers had left", func() bool { return sc.shoppers.busy == 0 })
 		before := sc.directory.backUp()
 		sc.beginFailover(sc.home)
 		sc.expect("the directory had promoted the span", func() bool { return sc.decided().Epoch == 2 })
-		heir := sc.decided().Home
+		newHome := sc.decided().Home
 		cut := sc.routes.cut(sc.routes.linking([]*site{sc.directory, sc.standby}, []*site{sc.home, sc.third}))
 		sc.wait(2 * time.Second)
 		key, answer := []byte(sc.list.Prefix[:len(sc.list.Prefix)-1]+"stray"), kv.Result{Code: kv.Interrupted}
-		put := kv.Command{Table: heir.Table, Ops: []kv.Op{{Kind: kv.Put, Key: key, Value: []byte("paid")}}}
-		newCourier(sc.standby, nil).Exec(heir.Cell, put, time.Second, func(r kv.Result) { answer = r })
-		sc.expect("the heir had taken a write", func() bool { return answer.Code == kv.OK })
+		put := kv.Command{Table: newHome.Table, Ops: []kv.Op{{Kind: kv.Put, Key: key, Value: []byte("paid")}}}
+		newRangeClient(sc.standby, nil).Exec(newHome.Cell, put, time.Second, func(r kv.Result) { answer = r })
+		sc.expect("the new home had taken a write", func() bool { return answer.Code == kv.OK })
 
 		away := sc.isolate(sc.standby)
 		sc.directory.restore(before)
@@ -212,7 +212,7 @@ func TestStoryTheWritesOfAForgottenHeirAreSetAside(t *testing.T) {
 		sc.routes.mend(cut)
 		sc.directory.calm()
 		sc.wait(5 * time.Second)
-		sc.insist(directory.MethodVouch, adminapi.CellRequest{Cell: heir.Cell})
+		sc.insist(directory.MethodVouch, adminapi.CellRequest{Cell: newHome.Cell})
 		sc.expect("the old home was given its span back", func() bool { return sc.decided().Phase == fleet.Serving && sc.decided().Revision.Count() > 2 })
 		sc.routes.mend(away)
 		sc.wait(5 * time.Second)

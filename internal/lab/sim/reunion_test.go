@@ -28,7 +28,7 @@ type allowance int
 const (
 	everyGeneration allowance = iota
 	wipedMajority
-	presentVoters // As docs/promises.md words it. The cell group keeps to everyGeneration, since no rule can do better.
+	presentVoters // As docs/promises.md words it. The metadata range keeps to everyGeneration, since no rule can do better.
 )
 
 const (
@@ -88,7 +88,7 @@ func (r *reunions) run() {
 		r.until(patience, func() bool { return len(r.latest.Tables) == 2 })
 	}
 	r.converge()
-	r.wait(2 * time.Second) // The cell group grows.
+	r.wait(2 * time.Second) // The metadata range grows.
 	r.converge()
 	r.unguided = r.chance(0.8)
 	r.clients.start()

@@ -95,7 +95,7 @@ func TestStoryAPausedLeaderDoesNotRefillAFormerMemberThatKnowsBetter(t *testing.
 // third stays a member. The result has the disks that the nodes had before.
 func (st *stage) leaveALaggard() (stays, left, laggard *machine, before map[*machine]*drive) {
 	stays, left, laggard = st.cast()
-	st.vacate([]*machine{stays, left, laggard}, st.watched()) // The cell group is elsewhere.
+	st.vacate([]*machine{stays, left, laggard}, st.watched()) // The metadata range is elsewhere.
 	st.wait(2 * time.Second)
 	before = map[*machine]*drive{stays: stays.drive.image(), left: left.drive.image()}
 	st.network.isolate(laggard)

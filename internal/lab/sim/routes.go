@@ -11,7 +11,7 @@ type routes struct {
 	byEnds     map[[2]*site]*route
 	all        []*route
 	unruliness float64
-	detained   func(*parcel) bool // If it is set, these commands wait where they are.
+	detained   func(*rangeCall) bool // If it is set, these commands wait where they are.
 
 	cutLinks [][2]*machine // Pairs of machines, in different cells, that cannot reach each other.
 }

@@ -37,7 +37,7 @@ func TestStoryASalvageIsRefusedUntilItCanListWhatARestoredHomeHasLost(t *testing
 				})
 				for deadline := l.now + fleetPatience; ; l.wait(100 * ms) {
 					l.must(l.now < deadline, "the salvage is still refused: %v", err)
-					kept := slices.ContainsFunc(l.spanOf([]byte(watchedOrder)).Remnants, func(r fleet.Remnant) bool { return r.Ahead })
+					kept := slices.ContainsFunc(l.spanOf([]byte(watchedOrder)).RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Ahead })
 					if err = l.compareStandbys(standby); err == nil {
 						l.must(kept, "the salvage would list nothing")
 						break

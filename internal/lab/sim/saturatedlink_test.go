@@ -46,7 +46,7 @@ func (sc *scene) saturateBothWays(multiple, valueSize int) (spans []fleet.Span, 
 				keys = append(keys, key)
 			}
 		}
-		c := newCourier(sc.site(span.Home.Cell), nil)
+		c := newRangeClient(sc.site(span.Home.Cell), nil)
 		var write func()
 		write = func() {
 			if !writing {
@@ -163,7 +163,7 @@ func TestStoryAHomeServesBehindASaturatedLinkAndCanBeFailedOver(t *testing.T) {
 		sc.home.leaseRefusals = 0 // A new fleet has a few.
 		_, stop := sc.saturateBothWays(4, 100_000)
 		cut := sc.isolate(sc.directory) // Or the third cell would relay the home's renewals.
-		sc.routes.detained = isRelayedPetition
+		sc.routes.detained = isRelayedRenewRequest
 		sc.wait(20 * time.Second)
 		sc.must(sc.home.leaseRefusals == 0, "the home refused %d requests for lack of a lease", sc.home.leaseRefusals)
 		sc.routes.mend(cut)
@@ -205,7 +205,7 @@ func TestStoryAHomeKeepsItsLeaseWhileABusyLinkBecomesNarrow(t *testing.T) {
 		_, stop := sc.saturateBothWays(4, 100_000)
 		defer stop()
 		cut := sc.isolate(sc.directory)
-		sc.routes.detained = isRelayedPetition
+		sc.routes.detained = isRelayedRenewRequest
 		for end := sc.now + 10*time.Second; sc.now < end; sc.wait(100 * ms) {
 			queued := sc.routes.between(sc.home, sc.standby).queueingDelay() + sc.routes.between(sc.standby, sc.home).queueingDelay()
 			sc.must(queued < fleet.LeaseTerm/2, "a renewal would wait for %v in the link's queues", queued)
@@ -229,10 +229,10 @@ func TestStoryAHomeKeepsItsLeaseWhileItsOnlyRouteBecomesNarrow(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-2501", Symptom: `got no_lease`, ByChance: true, Soak: true}) {
 		return
 	}
-	narrowABusyLongLink(t, isRelayedPetition)
+	narrowABusyLongLink(t, isRelayedRenewRequest)
 }
 
-func narrowABusyLongLink(t *testing.T, detained func(*parcel) bool) {
+func narrowABusyLongLink(t *testing.T, detained func(*rangeCall) bool) {
 	settings := withManyRanges()
 	settings.cell.policy.RangesPerNode = 8
 	tellSeedsOfFleet(t, 59, 1, settings, func(sc *scene) {
@@ -266,7 +266,7 @@ func TestStoryAStreamWithLittleMemoryCatchesUpThoughItsAnswersAreReordered(t *te
 	settings := withManyRanges()
 	settings.cell.limits.streamMemory = 32 << 10
 	tellOfFleet(t, settings, func(sc *scene) {
-		span, c := sc.span(), newCourier(sc.home, nil)
+		span, c := sc.span(), newRangeClient(sc.home, nil)
 		for _, r := range sc.routes.bothWays(sc.home, sc.standby) {
 			r.rate = linkRate
 			r.delay = 250 * ms
@@ -412,7 +412,7 @@ func TestStoryALightStreamKeepsUpThoughARoundTripTakesSeconds(t *testing.T) {
 			tellOfFleet(t, withManyRanges(), func(sc *scene) {
 				const every, bytesPerTrip = 100 * ms, 12_000
 				sc.shoppers.running = false
-				span, c := sc.span(), newCourier(sc.home, nil)
+				span, c := sc.span(), newRangeClient(sc.home, nil)
 				put := kv.Op{Kind: kv.Put, Value: make([]byte, bytesPerTrip*every/roundTrip)}
 				for i := 0; put.Key == nil; i++ {
 					key := fmt.Appendf(nil, "{trickle-%d}", i)

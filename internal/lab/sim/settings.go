@@ -12,11 +12,11 @@ type settings struct {
 	batch          int     // The last so many nodes are in that pool.
 	drift          float64 // As in fleetSettings, for a cell that stands alone.
 
-	bufferSize int // Zero for a different one on each node.
-	logSize    int64
-	auditEvery time.Duration
-	policy     placement.Policy
-	limits     nodeLimits
+	bufferSize            int // Zero for a different one on each node.
+	logSize               int64
+	consistencyCheckEvery time.Duration
+	policy                placement.Policy
+	limits                nodeLimits
 
 	networkDelay time.Duration // The most that is usual.
 	diskDelay    time.Duration
@@ -31,16 +31,16 @@ type settings struct {
 
 // Elections keep their real timers. The slow ones are cut to seconds.
 const (
-	silence     = 150 * ms
-	retryWindow = 3 * time.Second
-	noAudits    = time.Hour
+	silence             = 150 * ms
+	retryWindow         = 3 * time.Second
+	noConsistencyChecks = time.Hour
 )
 
 // plainSettings are those of a cell that nothing troubles but its script.
 func plainSettings(nodes, domains int) settings {
 	return settings{
 		nodes: nodes, domains: domains,
-		logSize: 1 << 20, auditEvery: noAudits,
+		logSize: 1 << 20, consistencyCheckEvery: noConsistencyChecks,
 		policy: placement.Policy{
 			ReportInterval: 200 * ms, DeadAfter: 2 * time.Second, SteadyAfter: 600 * ms,
 			RangesPerNode: 1, SplitSize: 512 << 10,
@@ -54,7 +54,7 @@ func randomSettings(d dice) settings {
 	nodes := pick(d, 3, 4, 5, 5, 6, 7)
 	s := plainSettings(nodes, min(nodes, pick(d, 3, 3, 4, 5)))
 	s.logSize = pick[int64](d, 64<<10, 128<<10, 256<<10, 4<<20)
-	s.auditEvery = pick(d, 2*time.Second, noAudits)
+	s.consistencyCheckEvery = pick(d, 2*time.Second, noConsistencyChecks)
 	s.policy.DeadAfter = pick(d, time.Second, 2*time.Second, 6*time.Second)
 	s.networkDelay = pick(d, 200*us, ms, 5*ms)
 	s.diskDelay = pick(d, 200*us, 2*ms, 20*ms)

@@ -129,8 +129,8 @@ func (sh *shopper) refresh() {
 	if s == nil || s.destroyed {
 		s = pick(sh.dice, sh.cells...)
 	}
-	if m := s.anyMachine(); m.up() && m.process.desk.fleet != nil {
-		sh.fleet = m.process.desk.fleet
+	if m := s.anyMachine(); m.up() && m.process.actorLoop.fleet != nil {
+		sh.fleet = m.process.actorLoop.fleet
 	}
 }
 
@@ -250,7 +250,7 @@ func (p *purchase) present(to fleet.Copy, m *machine, then func(kv.Result)) {
 	cmd := p.cmd
 	cmd.Table, cmd.Seen = to.Table, p.seen[to.Cell]
 	cmd.SeenSignature = p.signatures[to.Cell]
-	m.process.desk.submit(cmd, func() func(kv.Result) {
+	m.process.actorLoop.submit(cmd, func() func(kv.Result) {
 		attempt := fleetcheck.Attempt{List: p.list, Write: p.write, Copy: to, Remote: cmd.Remote, Arrived: p.now}
 		p.chronicle.Arrive(attempt)
 		freezes := m.fullFreezes

@@ -1,7 +1,7 @@
 // Package sim runs a whole cell on one goroutine, from one seed, and tries to
 // break it.
 //
-// The hosts, logs, stores and stewards are the production code. Time, chance,
+// The hosts, logs, stores and controllers are the production code. Time, chance,
 // the network, the disks and the clients are simulated, so a seed always gives
 // the same run. A run founds a cell, troubles it under load, heals it, and
 // demands that it recover; checks watch throughout. See docs/simulation.md.

@@ -22,16 +22,16 @@ type site struct {
 	ranges   *ranges
 	wiretap  *wiretap
 
-	latest    *cell.Map // The newest that a steward has written.
-	stewards  []*stewardship
-	tampered  *machine // A story has changed its store, so it is not compared.
-	unguided  bool     // The stewards' orders are lost, so that only a script gives any.
-	unadvised bool     // The orders that let a replica shed keys are lost. No script gives those.
+	latest          *cell.Map // The newest that a controller has written.
+	cellControllers []*controllerRun
+	tampered        *machine // A story has changed its store, so it is not compared.
+	unguided        bool     // The controllers' orders are lost, so that only a script gives any.
+	unadvised       bool     // The orders that let a replica shed keys are lost. No script gives those.
 
 	hasReplacements bool // A running machine has been replaced.
 	lostHistory     bool // A story has taken most of some range's disks.
 
-	lastRange cell.RangeID // Of a meddler's. Far above any that a steward will give out.
+	lastRange cell.RangeID // Of a meddler's. Far above any that a controller will give out.
 
 	// forked is a range to which a story has given two histories with different rows. Its replicas must agree after a trust.
 	forked cell.RangeID
@@ -82,7 +82,7 @@ func (s *site) launch() {
 	s.machines[0].process.found()
 }
 
-// found launches the cell, and returns once the steward has laid out the default table.
+// found launches the cell, and returns once the controller has laid out the default table.
 func (s *site) found() {
 	s.launch()
 	s.must(s.until(patience, func() bool { return len(s.latest.Tables) > 0 }), "the cell made no default table")
@@ -92,10 +92,10 @@ func (s *site) found() {
 	})
 }
 
-// operate puts an operator's request to some steward, which may not hear it.
+// operate puts an operator's request to some controller, which may not hear it.
 func (s *site) operate(decide decision) {
-	if len(s.stewards) > 0 {
-		pick(s.dice, s.stewards...).request(decide)
+	if len(s.cellControllers) > 0 {
+		pick(s.dice, s.cellControllers...).request(decide)
 	}
 }
 

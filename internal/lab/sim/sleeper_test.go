@@ -36,7 +36,7 @@ func TestStoryAPausedSpanManagerDoesNotReopenARestoredHome(t *testing.T) {
 					l.placeAndWait("early")
 					bringBack := l.dropStandby(standby)
 					restored := l.watched().Home
-					sleeper := home.chief()
+					sleeper := home.cellLeader()
 					sleeper.detained = true
 					sleeper.pause()
 					disks := home.backUp()
@@ -70,7 +70,7 @@ func TestStoryAPausedSpanManagerDoesNotReopenARestoredHome(t *testing.T) {
 func (l *orderLog) mustNotBeAWitness(s, asker *site) {
 	member, _ := l.chronicle.Map.Cell(asker.name)
 	l.await("a renewal from "+s.name, func() error {
-		renewal, err := ask[fleet.Renewal](s, fleet.MethodRenew, fleet.Petition{Cell: member.Name, CellID: member.CellID})
+		renewal, err := ask[fleet.Renewal](s, fleet.MethodRenew, fleet.RenewRequest{Cell: member.Name, CellID: member.CellID})
 		l.must(!renewal.Warm && len(renewal.Grants) == 0, "%s says that it is warm, or renews leases", s.name)
 		return err
 	})

@@ -30,7 +30,7 @@ var ailments = map[cell.Sickness]func(*machine){
 	cell.SlowNetwork: func(m *machine) { m.slowdown = slowdown{stallShare: 0.1} },
 }
 
-func (m *machine) verdict() cell.Sickness { return m.process.host.Survey().Sick }
+func (m *machine) verdict() cell.Sickness { return m.process.host.StatusReport().Sick }
 
 func (m *machine) leads() bool { return len(m.process.host.Led()) > 0 }
 

@@ -35,7 +35,7 @@ func (sc *scene) writeTiedEntries() int {
 			inOrder = append(inOrder, key)
 		}
 	}
-	c := newCourier(sc.home, nil)
+	c := newRangeClient(sc.home, nil)
 	seen := kv.TimestampOf(epoch.Add(sc.now + 50*ms)) // Each range stamps its next write just after this.
 	var clockKey kv.ClockKey
 	clockKey.SetSecret(sc.home.latest.Ledger.ClockSecret)
@@ -65,7 +65,7 @@ func (sc *scene) withholdLastTiedEntry() {
 
 	served := map[*history]bool{}
 	withheld := false
-	sc.routes.detained = func(p *parcel) bool {
+	sc.routes.detained = func(p *rangeCall) bool {
 		if p.cmd.Ops[0].Kind != kv.Control || p.cmd.Table != sc.span().Home.Table {
 			return false
 		}
@@ -89,7 +89,7 @@ func (sc *scene) withholdLastTiedEntry() {
 func (sc *scene) interruptTiedSegment() {
 	standby := sc.span().Standby.Copy
 	largeApplies := 0
-	sc.routes.detained = func(p *parcel) bool {
+	sc.routes.detained = func(p *rangeCall) bool {
 		if p.cmd.Table == standby.Table && len(p.command) > tiedEntrySize {
 			largeApplies++
 		}

@@ -54,7 +54,7 @@ func playStory(seed uint64, trace io.Writer, settings settings, story func(*stag
 		st := &stage{site: s, client: s.clients.newClient(), meddler: newMeddler(s), telling: int(seed - 1)}
 		st.family = s.clients.workload.family("story")
 		s.converge()
-		s.wait(2 * time.Second) // The cell group grows.
+		s.wait(2 * time.Second) // The metadata range grows.
 		s.converge()
 		s.unguided = true
 		st.write()
@@ -176,7 +176,7 @@ func (st *stage) mustNotServe(side ...*machine) {
 	st.must(!st.serving(side)[0], "%v served, and should have waited", side)
 }
 
-// command repeats an order until it has been carried out, as a steward would.
+// command repeats an order until it has been carried out, as a controller would.
 func (st *stage) command(h *history, order cell.Order, done func() bool) {
 	deadline := st.now + patience
 	for st.meddler.order(h, order); !st.until(50*ms, done); st.meddler.order(h, order) {

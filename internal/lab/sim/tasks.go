@@ -18,7 +18,7 @@ import (
 const secret = "signs the tasks' tokens"
 
 // jobs connects a new process to its machine's runner, if the world has jobs.
-func (d *desk) jobs() *actorhost.Jobs {
+func (d *actorLoop) jobs() *actorhost.Jobs {
 	m := d.process.machine
 	if m.site.owners == nil {
 		return nil
@@ -31,21 +31,21 @@ func (d *desk) jobs() *actorhost.Jobs {
 	return &actorhost.Jobs{Node: m.String(), Token: func(c fence.Claims) string { return c.Token(secret) }, Runner: m.runner, Cell: d}
 }
 
-func (d *desk) checkIn() { d.post(func() { d.liaison.CheckIn() }) }
+func (d *actorLoop) checkIn() { d.post(func() { d.actorHost.CheckIn() }) }
 
-func (d *desk) Members() *cell.Map { return d.process.member.known }
+func (d *actorLoop) Members() *cell.Map { return d.process.member.known }
 
-func (d *desk) Nudge(n cell.Node) {
-	if to := d.process.site.machine(n.ID).process; to != nil && to.desk != nil {
-		to.site.network.call(d.process, to, to.desk.checkIn)
+func (d *actorLoop) Nudge(n cell.Node) {
+	if to := d.process.site.machine(n.ID).process; to != nil && to.actorLoop != nil {
+		to.site.network.call(d.process, to, to.actorLoop.checkIn)
 	}
 }
 
-// submitFenced stands where package node's taskDoor does.
-func (d *desk) submitFenced(holder fence.Holder, cmd kv.Command, then caller) {
+// submitFenced stands where package node's taskGuard does.
+func (d *actorLoop) submitFenced(holder fence.Holder, cmd kv.Command, then caller) {
 	p := d.process
 	d.post(func() {
-		d.liaison.Permit(holder, func(held *fence.Permit) {
+		d.actorHost.Permit(holder, func(held *fence.Permit) {
 			fence := func() kv.Code { return held.Check(p.cellTime.LeaseTime(p.time())) }
 			p.post(func() {
 				p.host.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: then, Fence: fence})
@@ -78,7 +78,7 @@ func (o overseer) Write(in *jobcheck.Instance) {
 		s, table := w.owners.storeOf(cmd.Position())
 		m, arrived := s.leaderOf(s.rangeAt(table, cmd.Position())), w.now
 		if cmd.Table = table; m.up() {
-			m.process.desk.submitFenced(claims.Holder, cmd, func(result *kv.Result) {
+			m.process.actorLoop.submitFenced(claims.Holder, cmd, func(result *kv.Result) {
 				w.absorb(kv.AppendResult(nil, result))
 				w.tracef(m, "answers a write of %v -> %v", in, result.Code)
 				w.owners.floor.Answered(in, arrived, result)

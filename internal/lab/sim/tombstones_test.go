@@ -161,7 +161,7 @@ func TestStoryAHomeWithNoStandbyIsClosedOnlyFromAPowerCutUntilItReachesTheDirect
 		bringBack := l.dropStandby(standby)
 		sole := l.watched().Home
 		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
-		restart(home.chief())
+		restart(home.cellLeader())
 		l.wait(10 * time.Second)
 		l.placeAlone(sole, "1")
 		l.mustRun(sole, "1", kv.Op{Kind: kv.Delete})
@@ -362,7 +362,7 @@ func TestStoryAHomeTrustedBackToWhenItHadNoStandbyAnswersNothing(t *testing.T) {
 		l.placeAndWait("early")
 		bringBack := l.dropStandby(standby)
 		restored := l.watched().Home
-		survivor := home.besides(home.chief())[0]
+		survivor := home.besides(home.cellLeader())[0]
 		home.unguided = true
 		apart := home.network.isolate(survivor)
 		bringBack()

@@ -176,11 +176,11 @@ func TestStoryASilentStandbyIsFreedThoughItHadNotAcknowledgedSeveralLeaders(t *t
 		home.each(restart)
 		l.replaceSilentStandby(standby)
 		l.wait(5 * time.Second)
-		l.must(len(span().Remnants) == 1, "the standby was not kept")
+		l.must(len(span().RetiredCopies) == 1, "the standby was not kept")
 		named := func(t fleet.RangeTail) bool { return t.Runs[3].FirstWrite != 0 }
-		l.must(slices.ContainsFunc(span().Remnants[0].History.Tails(), named), "the standby had acknowledged its leaders")
+		l.must(slices.ContainsFunc(span().RetiredCopies[0].History.Tails(), named), "the standby had acknowledged its leaders")
 		l.heal()
-		l.must(l.until(fleetPatience, func() bool { return len(span().Remnants) == 0 }), "the standby was not freed")
+		l.must(l.until(fleetPatience, func() bool { return len(span().RetiredCopies) == 0 }), "the standby was not freed")
 		l.must(len(l.salvageable()) == 0, "the salvage lists %v", l.salvageable())
 	})
 }
@@ -217,7 +217,7 @@ func TestStoryAReplacedStandbyIsKeptThoughTheReturningDisksHadAnsweredItsSuccess
 		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
 		l.placeAndWait("1")
 		l.routes.cut(l.routes.bothWays(standby, l.directory))
-		l.routes.detained = func(p *parcel) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
+		l.routes.detained = func(p *rangeCall) bool { return bytes.Contains(p.cmd.Ops[0].Value, []byte(`"Page":`)) }
 		l.failOverAtAnyLoss(standby)
 		l.must(l.until(fleetPatience, func() bool { return span().Incoming != nil }), "no backfill began")
 		l.wait(time.Second)

@@ -17,14 +17,14 @@ import (
 
 // A wiretap reads every frame as it is sent, whether or not it will arrive.
 type wiretap struct {
-	site    *site
-	entries map[slot]uint64 // Digests.
-	audits  map[slot]uint64
-	votes   map[cell.NodeID]map[slot]uint64 // For whom.
-	longest map[cell.RangeID]uint64         // The highest index that was ever sent.
+	site              *site
+	entries           map[slot]uint64 // Digests.
+	consistencyChecks map[slot]uint64
+	votes             map[cell.NodeID]map[slot]uint64 // For whom.
+	longest           map[cell.RangeID]uint64         // The highest index that was ever sent.
 
 	lastWord  time.Duration // Other than a beat.
-	lastAlarm time.Duration // A word that not even an audit would explain.
+	lastAlarm time.Duration // A word that not even a consistency check would explain.
 }
 
 // A slot is a place in a range's log, or with no index, one of its terms.
@@ -35,14 +35,14 @@ type slot struct {
 
 func newWiretap(s *site) *wiretap {
 	return &wiretap{
-		site: s, entries: map[slot]uint64{}, audits: map[slot]uint64{},
+		site: s, entries: map[slot]uint64{}, consistencyChecks: map[slot]uint64{},
 		votes: map[cell.NodeID]map[slot]uint64{}, longest: map[cell.RangeID]uint64{},
 	}
 }
 
 func (w *wiretap) hear(from, to *machine, messages []message.Message) {
 	for _, m := range messages {
-		if m.Beat != nil || m.Clock != nil || m.Delays != nil || m.Trusted != nil {
+		if m.Heartbeat != nil || m.Clock != nil || m.Delays != nil || m.Trusted != nil {
 			continue
 		}
 		if w.lastWord = w.site.now; w.site.trace != nil {
@@ -134,10 +134,10 @@ func (w *wiretap) snapshot(from *machine, m *snapshot.Message) {
 func (w *wiretap) notice(from *machine, id cell.RangeID, n *message.Notice) {
 	if n.Digest == nil || from == w.site.tampered {
 		w.lastAlarm = w.site.now
-	} else if fresh, same := agrees(w.audits, slot{id: id, index: n.Digest.Index}, n.Digest.Sum); !same {
-		w.site.failf("the audit of r%d at index %d found that %v differs", id, n.Digest.Index, from)
+	} else if fresh, same := agrees(w.consistencyChecks, slot{id: id, index: n.Digest.Index}, n.Digest.Sum); !same {
+		w.site.failf("the consistency check of r%d at index %d found that %v differs", id, n.Digest.Index, from)
 	} else if !fresh {
-		w.site.tally[auditCompared]++
+		w.site.tally[consistencyCheckCompared]++
 	}
 	if n.Question != nil && n.Question.Fence != 0 {
 		w.site.note(witnessFenced, from)

@@ -124,7 +124,7 @@ func merge[T any](rows, changes []T, compare func(a, b T) int) []T {
 
 // WithAddress returns m with a node's address as a later run of it has given
 // it, or m itself if that is no news. The version stays: this is hearsay, for
-// when the cell group cannot meet until its members find each other.
+// when the metadata range cannot meet until its members find each other.
 func (m *Map) WithAddress(id NodeID, addr string, boot Boot) *Map {
 	n, ok := m.Node(id)
 	if !ok || n.Addr == addr || n.Boot >= boot {

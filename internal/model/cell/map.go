@@ -39,8 +39,8 @@ type Node struct {
 	Boot    Boot     `json:"boot,omitempty"`
 	Counted Counters `json:"counted,omitzero"`
 
-	// Silence is how long stewards have listened for the node in vain, rounded
-	// down. Without it, stewards that came and went would never find it dead.
+	// Silence is how long controllers have listened for the node in vain, rounded
+	// down. Without it, controllers that came and went would never find it dead.
 	Silence time.Duration `json:"silence,omitempty"`
 
 	Changed uint64 `json:"changed,omitempty"` // The version that last changed this row.
@@ -175,7 +175,7 @@ func (m Maintenance) Active(now time.Time) bool { return m.Domain != "" && now.B
 // Covers reports whether a node is under maintenance.
 func (m Maintenance) Covers(n Node, now time.Time) bool { return n.Domain == m.Domain && m.Active(now) }
 
-// A Map is the cell group's record of the cell, at one version. Every node
+// A Map is the metadata range's record of the cell, at one version. Every node
 // keeps a copy. A Map is never changed once it is shared.
 type Map struct {
 	CellID  string `json:"cell_id"` // Random, so that two cells of one name never mix.
@@ -240,7 +240,7 @@ func (m *Map) WasRemoved(id NodeID) bool {
 	return slices.ContainsFunc(m.Removed, func(r Removal) bool { return r.Node == id })
 }
 
-// Group returns the cell group's own range, whose table sorts first.
+// Group returns the metadata range's own range, whose table sorts first.
 func (m *Map) Group() Placement {
 	if len(m.Ranges) == 0 {
 		return Placement{}
@@ -272,7 +272,7 @@ func (m *Map) Contacts() []string {
 }
 
 // Founding returns the first map of a cell, in which one node is the whole
-// cell group.
+// metadata range.
 func Founding(cellID, name, region string, founder Node) *Map {
 	founder.ID, founder.Changed = 1, 1
 	group := NewRange(GroupRange, keyspace.Whole(GroupTable), []NodeID{founder.ID})

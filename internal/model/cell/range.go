@@ -10,7 +10,7 @@ import (
 // A RangeID names a range for life. IDs are never reused.
 type RangeID uint64
 
-// The cell group is an ordinary range, which holds all of a table of its own.
+// The metadata range is an ordinary range, which holds all of a table of its own.
 const (
 	GroupRange RangeID          = 1
 	GroupTable keyspace.TableID = 0

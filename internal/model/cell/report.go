@@ -7,18 +7,18 @@ import (
 	"github.com/cellstone/cellstone/internal/model/stats"
 )
 
-// A Survey is what a node's replicas look like from inside, right now. All of
+// A StatusReport is what a node's replicas look like from inside, right now. All of
 // it can be recomputed, so the cell never waits for one.
-type Survey struct {
-	Replicas []ReplicaSurvey `json:"replicas"`
-	Silent   []NodeID        `json:"silent,omitempty"` // Peers that this node cannot hear.
-	DiskFull bool            `json:"disk_full,omitempty"`
-	DiskHung bool            `json:"disk_hung,omitempty"` // A write has not returned, though peers may still hear the node.
-	Unfit    bool            `json:"unfit,omitempty"`     // It is stopping, or its disk is full.
-	Sick     Sickness        `json:"sick,omitempty"`
-	Strain   int             `json:"strain,omitempty"` // Above zero, writers are being slowed for the store's sake.
-	Counters Counters        `json:"counters"`
-	Use      Use             `json:"use,omitzero"`
+type StatusReport struct {
+	Replicas []ReplicaStatusReport `json:"replicas"`
+	Silent   []NodeID              `json:"silent,omitempty"` // Peers that this node cannot hear.
+	DiskFull bool                  `json:"disk_full,omitempty"`
+	DiskHung bool                  `json:"disk_hung,omitempty"` // A write has not returned, though peers may still hear the node.
+	Unfit    bool                  `json:"unfit,omitempty"`     // It is stopping, or its disk is full.
+	Sick     Sickness              `json:"sick,omitempty"`
+	Strain   int                   `json:"strain,omitempty"` // Above zero, writers are being slowed for the store's sake.
+	Counters Counters              `json:"counters"`
+	Use      Use                   `json:"use,omitzero"`
 
 	// NoRoomFor lists the ranges whose snapshots the node has lately declined because they do not fit on its disk.
 	NoRoomFor []RangeID `json:"no_room_for,omitempty"`
@@ -47,7 +47,7 @@ type Survey struct {
 
 	// FormerVoters lists the replicas that their ranges have left, and whose data the node keeps, because no voter has yet shown it a later copy.
 	// Some may have been learners. They neither vote nor serve, unless an operator trusts the node.
-	FormerVoters []ReplicaSurvey `json:"former_voters,omitempty"`
+	FormerVoters []ReplicaStatusReport `json:"former_voters,omitempty"`
 
 	// Shrinking lists the replicas that have missed a split, and have lately been offered a snapshot from after it.
 	Shrinking []Shrinking `json:"shrinking,omitempty"`
@@ -106,8 +106,8 @@ type Counters struct {
 	Refused      uint64 `json:"refused,omitempty"` // Requests, for load.
 }
 
-// A ReplicaSurvey describes one replica.
-type ReplicaSurvey struct {
+// A ReplicaStatusReport describes one replica.
+type ReplicaStatusReport struct {
 	Range   Range  `json:"range"`
 	Leader  NodeID `json:"leader,omitempty"` // Zero if it knows of none.
 	Term    uint64 `json:"term"`
@@ -163,7 +163,7 @@ type ReplicaSurvey struct {
 }
 
 // An Order asks a range's leader for one change. Orders are not stored: the
-// steward repeats an order until a survey shows it done, and a range ignores
+// controller repeats an order until a status report shows it done, and a range ignores
 // one that was meant for another generation. Exactly one of Voters, Split,
 // Lead, Shed and DiscardBefore is set.
 type Order struct {

@@ -5,7 +5,7 @@ import (
 	"hash/fnv"
 )
 
-// A Stamp tells one map from another. The version alone does not: if every disk of the cell group is put back, the cell
+// A Stamp tells one map from another. The version alone does not: if every disk of the metadata range is put back, the cell
 // gives out the same versions again, and some node may have kept a map from the history that was lost.
 type Stamp struct {
 	Version uint64 `json:"version"`

@@ -71,7 +71,7 @@ func TestReadingsKeepTheLatestOfAFewClocks(t *testing.T) {
 	}
 }
 
-func TestAMapKnowsACensusOnceItHasEveryEpoch(t *testing.T) {
+func TestAMapKnowsAEpochSumOnceItHasEveryEpoch(t *testing.T) {
 	home := &Map{Era: 2, Spans: []Span{{Epoch: 1}, {Epoch: 3}}}
 	for name, c := range map[string]struct {
 		m    *Map
@@ -83,7 +83,7 @@ func TestAMapKnowsACensusOnceItHasEveryEpoch(t *testing.T) {
 		"of a directory that forgot":      {&Map{Era: 3, Spans: []Span{{Epoch: 1}, {Epoch: 2}}}, false},
 		"of one that overruled the epoch": {&Map{Era: 3, Heard: []string{"home"}, Spans: []Span{{Epoch: 1}, {Epoch: 2}}}, true},
 	} {
-		if got := c.m.Knows(home.Census(), "home"); got != c.want {
+		if got := c.m.Knows(home.EpochSum(), "home"); got != c.want {
 			t.Errorf("a map %s: got %v", name, got)
 		}
 	}

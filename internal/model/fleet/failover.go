@@ -77,16 +77,16 @@ func (m *Map) FailoversToReport(cellName string) (failovers []Failover) {
 		}
 	}
 	isHome := slices.ContainsFunc(m.Spans, func(s Span) bool { return s.Home.Cell == cellName })
-	writesKept := slices.ContainsFunc(m.Spans, func(s Span) bool { return s.HasRemnantOf(failovers) })
+	writesKept := slices.ContainsFunc(m.Spans, func(s Span) bool { return s.HasRetiredCopyOf(failovers) })
 	if isHome || !writesKept {
 		return nil
 	}
 	return failovers
 }
 
-// HasRemnantOf reports whether the span still has a copy that one of some failovers retired.
-func (s Span) HasRemnantOf(failovers []Failover) bool {
-	return slices.ContainsFunc(s.Remnants, func(r Remnant) bool {
+// HasRetiredCopyOf reports whether the span still has a copy that one of some failovers retired.
+func (s Span) HasRetiredCopyOf(failovers []Failover) bool {
+	return slices.ContainsFunc(s.RetiredCopies, func(r RetiredCopy) bool {
 		return slices.ContainsFunc(failovers, func(f Failover) bool { return f.ID == r.Failover })
 	})
 }

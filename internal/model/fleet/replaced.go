@@ -40,19 +40,19 @@ func (f FinalFigure) Join(other FinalFigure) FinalFigure {
 }
 
 // FailoverSince returns what a failover has left of the home that a replaced standby followed, if there has been one.
-func (s Span) FailoverSince(standby Remnant) (home Remnant, found bool) {
-	i := slices.IndexFunc(s.Remnants, func(r Remnant) bool { return r.Failover != 0 && r.Epoch >= standby.Epoch })
+func (s Span) FailoverSince(standby RetiredCopy) (home RetiredCopy, found bool) {
+	i := slices.IndexFunc(s.RetiredCopies, func(r RetiredCopy) bool { return r.Failover != 0 && r.Epoch >= standby.Epoch })
 	if i < 0 {
-		return Remnant{}, false
+		return RetiredCopy{}, false
 	}
-	return s.Remnants[i], true
+	return s.RetiredCopies[i], true
 }
 
-// Predecessor returns the index among the remnants of the copy whose failover promoted the present home, or -1 if that is
+// Predecessor returns the index among the retired copies of the copy whose failover promoted the present home, or -1 if that is
 // no longer kept or its cut is not known yet.
 func (s Span) Predecessor() int {
-	for i, r := range slices.Backward(s.Remnants) {
-		if r.Failover != 0 && r.CutKnown && r.Heir.Copy == s.Home {
+	for i, r := range slices.Backward(s.RetiredCopies) {
+		if r.Failover != 0 && r.CutKnown && r.NewHome.Copy == s.Home {
 			return i
 		}
 	}
@@ -62,9 +62,9 @@ func (s Span) Predecessor() int {
 // FormerHome returns the copy that a replaced standby followed, which alone knows how much it was sent, and the follower
 // that has taken its place, or zero. If a failover has replaced that home and its copy has been forgotten, it returns the
 // present home.
-func (s Span) FormerHome(standby Remnant) (home Copy, successor keyspace.TableID) {
+func (s Span) FormerHome(standby RetiredCopy) (home Copy, successor keyspace.TableID) {
 	if r, found := s.FailoverSince(standby); found {
-		return r.Copy, r.Heir.Table
+		return r.Copy, r.NewHome.Table
 	}
 	if s.Standby != nil {
 		successor = s.Standby.Table
@@ -72,11 +72,11 @@ func (s Span) FormerHome(standby Remnant) (home Copy, successor keyspace.TableID
 	return s.Home, successor
 }
 
-// Outgoing reports whether a remnant is a standby that the present home will release once the successor has caught up.
+// Outgoing reports whether a retired copy is a standby that the present home will release once the successor has caught up.
 // Like a standby, it has nothing for a salvage unless that home goes back.
-func (s Span) Outgoing(r Remnant) bool { return r.Provisional && r.Epoch == s.Epoch }
+func (s Span) Outgoing(r RetiredCopy) bool { return r.Provisional && r.Epoch == s.Epoch }
 
 // HasOutgoingIn reports whether a cell has an Outgoing copy of the span.
 func (s Span) HasOutgoingIn(cell string) bool {
-	return slices.ContainsFunc(s.Remnants, func(r Remnant) bool { return r.Cell == cell && s.Outgoing(r) })
+	return slices.ContainsFunc(s.RetiredCopies, func(r RetiredCopy) bool { return r.Cell == cell && s.Outgoing(r) })
 }

@@ -4,8 +4,8 @@ import "testing"
 
 func TestAHomeIsAStrayUnlessAFollowerThatItKnowsWentOn(t *testing.T) {
 	home, known, other, third := Copy{"a", 1}, Copy{"b", 2}, Copy{"c", 3}, Copy{"d", 4}
-	failedOverTo := func(heir Copy) []Remnant {
-		return []Remnant{{Copy: home, Epoch: 1, Heir: Follower{Copy: heir}, Failover: 1}}
+	failedOverTo := func(newHome Copy) []RetiredCopy {
+		return []RetiredCopy{{Copy: home, Epoch: 1, NewHome: Follower{Copy: newHome}, Failover: 1}}
 	}
 	for _, c := range []struct {
 		name  string
@@ -14,16 +14,16 @@ func TestAHomeIsAStrayUnlessAFollowerThatItKnowsWentOn(t *testing.T) {
 		stray bool
 	}{
 		{"a move that it froze for, and others since", Frozen, Span{Home: other}, false},
-		{"a failover", Serving, Span{Home: known, Remnants: failedOverTo(known)}, false},
-		{"a failover, and moves since", Fenced, Span{Home: other, Remnants: failedOverTo(known)}, false},
+		{"a failover", Serving, Span{Home: known, RetiredCopies: failedOverTo(known)}, false},
+		{"a failover, and moves since", Fenced, Span{Home: other, RetiredCopies: failedOverTo(known)}, false},
 		{"a failover that was forgotten", Serving, Span{Home: known}, false},
 		{"a move that kept its standby", Serving, Span{Home: other, Standby: &Follower{Copy: known}}, false},
 		{"a failback", Serving, Span{Home: home, Standby: &Follower{Copy: other}}, false},
 		{"a move to another standby", Serving, Span{Home: other, Standby: &Follower{Copy: home}}, true},
 		{"two moves", Serving, Span{Home: other, Standby: &Follower{Copy: third}}, true},
-		{"a failover to another standby", Serving, Span{Home: other, Remnants: failedOverTo(other)}, true},
+		{"a failover to another standby", Serving, Span{Home: other, RetiredCopies: failedOverTo(other)}, true},
 		{"a move, and its replacement as the standby", Serving,
-			Span{Home: other, Remnants: []Remnant{{Copy: home, Epoch: 2, Ahead: true, Unchecked: 7}}}, true},
+			Span{Home: other, RetiredCopies: []RetiredCopy{{Copy: home, Epoch: 2, Ahead: true, Unchecked: 7}}}, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			old := Span{Epoch: 1, Phase: c.phase, Home: home, Standby: &Follower{Copy: known}}
@@ -35,8 +35,8 @@ func TestAHomeIsAStrayUnlessAFollowerThatItKnowsWentOn(t *testing.T) {
 			if !stray {
 				return
 			}
-			if r := s.Remnants[0]; len(s.Remnants) != 1 || !r.Stray || !r.Streamed || r.Unchecked != 0 || s.Strands(old) {
-				t.Errorf("the remnants are %+v", s.Remnants)
+			if r := s.RetiredCopies[0]; len(s.RetiredCopies) != 1 || !r.Stray || !r.Streamed || r.Unchecked != 0 || s.Strands(old) {
+				t.Errorf("the retired copies are %+v", s.RetiredCopies)
 			}
 		})
 	}

@@ -18,7 +18,7 @@ type (
 type Epoch uint64
 
 // In each cell, a span's copy is a local table of its own, with an ID from
-// FirstCopy up. A copy that is being seeded, or kept for salvage, therefore
+// FirstCopy up. A copy that is being backfilled, or kept for salvage, therefore
 // never touches the one that serves.
 const FirstCopy keyspace.TableID = 1 << 20
 
@@ -49,15 +49,15 @@ type Follower struct {
 	Copy
 	Stream StreamID `json:"stream"`
 
-	// Seed says that the copy started empty when the home was not. Otherwise the
+	// Backfill says that the copy started empty when the home was not. Otherwise the
 	// two were equal when the epoch began.
-	Seed bool `json:"seed,omitempty"`
+	Backfill bool `json:"seed,omitempty"`
 
-	// Added is the revision that began the backfill of a copy with Seed. A home whose role is older has never had it.
+	// Added is the revision that began the backfill of a copy with Backfill. A home whose role is older has never had it.
 	Added Revision `json:"added,omitempty"`
 
 	// Replaces says that the span may have had another standby earlier in the epoch, which remote readers may have seen
-	// further than this copy. Of the copies with Seed, only the first of a new table is known not to.
+	// further than this copy. Of the copies with Backfill, only the first of a new table is known not to.
 	Replaces bool `json:"replaces,omitempty"`
 
 	// Due says that an Incoming copy is about to replace a Standby in its own cell.
@@ -87,7 +87,7 @@ type Span struct {
 	Began    kv.Timestamp      `json:"began,omitempty"` // The epoch, on the directory's wall clock.
 
 	// Handover is the revision in which the last epoch was frozen, if this one began with a move. Every range of
-	// the Home had that revision, and so had those of a Standby that is no Seed.
+	// the Home had that revision, and so had those of a Standby that is no Backfill.
 	Handover Revision `json:"handover,omitempty"`
 
 	// Emptied is the latest epoch that began with no keys, because an operator had given up the span's only copy. If an
@@ -111,50 +111,50 @@ type Span struct {
 
 	Home Copy `json:"home"`
 
-	// Standby can be promoted at any moment. Incoming is being seeded, to take
+	// Standby can be promoted at any moment. Incoming is being backfilled, to take
 	// over as the standby or as the home. The home treats the two alike from the
 	// start: it needs both for its lease and for a write that waits. So once
-	// Incoming is seeded, it can become the Standby without the home's knowing.
+	// Incoming is backfilled, it can become the Standby without the home's knowing.
 	Standby  *Follower `json:"standby,omitempty"`
 	Incoming *Follower `json:"incoming,omitempty"`
 
-	Remnants []Remnant `json:"remnants,omitempty"`
+	RetiredCopies []RetiredCopy `json:"remnants,omitempty"`
 
 	// Holders gives, for the name of each cell that has a copy, that cell's ID. A cell that is founded again under an
 	// old name has none of the old one's data, so the name alone must never make it a home or a standby.
 	Holders map[string]string `json:"holders,omitempty"`
 }
 
-// A Remnant is a home that a failover replaced. It is kept, serving nobody,
+// A RetiredCopy is a home that a failover replaced. It is kept, serving nobody,
 // until an operator has dealt with the writes that were dropped.
-type Remnant struct {
+type RetiredCopy struct {
 	Copy
-	Epoch Epoch    `json:"epoch"`
-	Heir  Follower `json:"heir"` // The standby that was promoted.
+	Epoch   Epoch    `json:"epoch"`
+	NewHome Follower `json:"heir"` // The standby that was promoted.
 
 	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero if none did.
 
-	// The writes after Cut were dropped. Until the heir has reported it, any
-	// write that the remnant never saw copied may have been.
+	// The writes after Cut were dropped. Until the new home has reported it, any
+	// write that the retired copy never saw copied may have been.
 	Cut      kv.Timestamp `json:"cut"`
 	CutKnown bool         `json:"cut_known"`
 
-	Straddles []Straddle `json:"straddles,omitempty"`
+	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 
-	// Uncertain says that the heir's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
+	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
 	Uncertain bool `json:"uncertain,omitempty"`
 
-	// A Stray was the home in a history that the directory forgot or gave up, and has no heir.
-	// All that it wrote was dropped. A copy that a failover replaced becomes one too, and keeps its heir and its Cut,
-	// if it is restored to before it had that heir. In either case a salvage reads its rows, and not its outbox.
+	// A Stray was the home in a history that the directory forgot or gave up, and has no new home.
+	// All that it wrote was dropped. A copy that a failover replaced becomes one too, and keeps its new home and its Cut,
+	// if it is restored to before it had that new home. In either case a salvage reads its rows, and not its backlog.
 	Stray bool `json:"stray,omitempty"`
 
 	// Streamed says that a Stray was restored to when it had a follower that has since been replaced. It kept no
-	// tombstones, and its outbox lacks whatever deletes that follower has copied.
+	// tombstones, and its backlog lacks whatever deletes that follower has copied.
 	Streamed bool `json:"streamed,omitempty"`
 
-	// Ahead says that the copy was a follower, and had writes that its home lost. It has no heir and no Cut. Those
-	// writes are among its rows within the Straddles. There, From is the first version that the home may have lost, and
+	// Ahead says that the copy was a follower, and had writes that its home lost. It has no new home and no Cut. Those
+	// writes are among its rows within the BoundaryEntries. There, From is the first version that the home may have lost, and
 	// the home's versions beyond At were written after it went back.
 	Ahead bool `json:"ahead,omitempty"`
 
@@ -171,62 +171,62 @@ type Remnant struct {
 	// Certain says that an Unchecked copy will be kept whatever the check finds, which only tells what to list.
 	Certain bool `json:"certain,omitempty"`
 
-	// Provisional says that an Unchecked copy awaits its home's FinalFigure. Its Straddles cover all that it could have.
+	// Provisional says that an Unchecked copy awaits its home's FinalFigure. Its BoundaryEntries cover all that it could have.
 	Provisional bool `json:"provisional,omitempty"`
 
 	// Whole says that the span has since been given up, and has started again empty. Its home lacks every row of this
-	// copy, whatever the Cut and the Straddles say.
+	// copy, whatever the Cut and the BoundaryEntries say.
 	Whole bool `json:"whole,omitempty"`
 }
 
-// Checked returns an Unchecked remnant as it is kept, with no proof against its being ahead. Unseen is from SpanReport.Unseen.
-// Its Straddles then begin where the copy is last known to have agreed with its home.
-func (r Remnant) Checked(unseen kv.Version) Remnant {
+// Checked returns an Unchecked retired copy as it is kept, with no proof against its being ahead. Unseen is from SpanReport.Unseen.
+// Its BoundaryEntries then begin where the copy is last known to have agreed with its home.
+func (r RetiredCopy) Checked(unseen kv.Version) RetiredCopy {
 	agreed := r.History.Agreed()
 	r.History = nil
 	r.Unchecked = 0
 	r.FirstWrites = nil
 	r.Certain, r.Provisional = false, false
-	r.Straddles = slices.Clone(r.Straddles)
-	for i, s := range r.Straddles {
-		r.Straddles[i].Unseen = min(cmp.Or(s.Unseen, unseen), cmp.Or(unseen, s.Unseen))
+	r.BoundaryEntries = slices.Clone(r.BoundaryEntries)
+	for i, s := range r.BoundaryEntries {
+		r.BoundaryEntries[i].Unseen = min(cmp.Or(s.Unseen, unseen), cmp.Or(unseen, s.Unseen))
 		if agreed < s.From {
-			r.Straddles[i].From = agreed + 1
+			r.BoundaryEntries[i].From = agreed + 1
 		}
 	}
 	return r
 }
 
-// A Straddle is an entry that lies beyond a cut while its first writes do not:
+// A BoundaryEntry is an entry that lies beyond a cut while its first writes do not:
 // an entry is stamped after its writes. Within its positions, the versions from
 // From on are beyond the cut too.
-type Straddle struct {
+type BoundaryEntry struct {
 	First keyspace.Position `json:"first"`
 	Last  keyspace.Position `json:"last"`
 	From  kv.Version        `json:"from"`
 	At    kv.Timestamp      `json:"at"`
 
-	// Unseen is for an Ahead remnant. It is the home's first version that the copy may never have been sent, or zero. That
+	// Unseen is for an Ahead retired copy. It is the home's first version that the copy may never have been sent, or zero. That
 	// is usually the first write of a leader that the copy does not know of. A version from there up to At shows no delete.
 	Unseen kv.Version `json:"unseen,omitempty"`
 }
 
-// ShowsDelete reports whether the copy of an Ahead remnant is known to have had a version that its home still has at a
+// ShowsDelete reports whether the copy of an Ahead retired copy is known to have had a version that its home still has at a
 // position. If the copy lacks that key, it has deleted it.
-func (s Straddle) ShowsDelete(p keyspace.Position, version kv.Version) bool {
+func (s BoundaryEntry) ShowsDelete(p keyspace.Position, version kv.Version) bool {
 	return s.First <= p && p <= s.Last && version <= s.At && (s.Unseen == 0 || version < s.Unseen)
 }
 
-// A Cut is what an heir reports for a Remnant's fields.
+// A Cut is what a new home reports for a RetiredCopy's fields.
 type Cut struct {
-	At        kv.Timestamp `json:"at"`
-	Straddles []Straddle   `json:"straddles,omitempty"`
-	Uncertain bool         `json:"uncertain,omitempty"`
+	At              kv.Timestamp    `json:"at"`
+	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
+	Uncertain       bool            `json:"uncertain,omitempty"`
 }
 
 // Drops reports whether a write lies beyond the cut.
 func (c Cut) Drops(p keyspace.Position, version kv.Version) bool {
-	return version > c.At || slices.ContainsFunc(c.Straddles, func(s Straddle) bool { return s.First <= p && p <= s.Last && version >= s.From })
+	return version > c.At || slices.ContainsFunc(c.BoundaryEntries, func(s BoundaryEntry) bool { return s.First <= p && p <= s.Last && version >= s.From })
 }
 
 // AwaitsWitness reports whether the home has been adopted, and must stay closed until two cells have stored that.
@@ -263,7 +263,7 @@ func (s Span) Copies() []Copy {
 	for _, f := range s.Followers() {
 		copies = append(copies, f.Copy)
 	}
-	for _, r := range s.Remnants {
+	for _, r := range s.RetiredCopies {
 		copies = append(copies, r.Copy)
 	}
 	return copies

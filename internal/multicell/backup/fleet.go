@@ -83,7 +83,7 @@ type Named struct {
 	Backup string `json:"name"`
 }
 
-// The codes of this package's errors, which are all *admin.Error.
+// The codes of this package's errors, which are all *adminapi.Error.
 const (
 	CodeDamaged       = "backup_damaged"
 	CodeIncomplete    = "backup_incomplete"
@@ -139,7 +139,7 @@ func isFinal(err error) bool {
 		return false
 	}
 	switch failure.Code {
-	case adminapi.CodeNotReady, adminapi.CodeNotJoined, adminapi.CodeNoSteward, adminapi.CodeNoDirectory, adminapi.CodeOverloaded:
+	case adminapi.CodeNotReady, adminapi.CodeNotJoined, adminapi.CodeNoController, adminapi.CodeNoDirectory, adminapi.CodeOverloaded:
 		return false
 	}
 	return true

@@ -64,7 +64,7 @@ func TestAHomeThatWentBackIsLeftAloneUntilItIsAdopted(t *testing.T) {
 		w.until(10*time.Minute, w.settled)
 	}
 	s := w.span(before.ID)
-	kept := len(s.Remnants) == 1 && s.Remnants[0].Copy == before.Standby.Copy && s.Remnants[0].Ahead && s.Remnants[0].Unchecked == 0
+	kept := len(s.RetiredCopies) == 1 && s.RetiredCopies[0].Copy == before.Standby.Copy && s.RetiredCopies[0].Ahead && s.RetiredCopies[0].Unchecked == 0
 	if s.Epoch != before.Epoch+1 || s.LossEpoch != s.Epoch || s.Home != before.Home || s.Standby == nil || !kept {
 		t.Errorf("the span is now %+v", s)
 	}

@@ -45,7 +45,7 @@ func (d *draft) nextChore(table fleet.Table) (chore, bool) {
 		return chore{}, false
 	}
 	still := !slices.ContainsFunc(spans, d.busy)
-	if c, needed := d.shareOutWithDockets(table, homes); needed {
+	if c, needed := d.shareOutWithJobShards(table, homes); needed {
 		return c, still
 	}
 	for _, home := range homes {
@@ -60,7 +60,7 @@ func (d *draft) nextChore(table fleet.Table) (chore, bool) {
 
 // spreading reports whether a span that has a good standby is being given another.
 func (d *draft) spreading(s fleet.Span) bool {
-	return s.Phase == fleet.Serving && s.Incoming != nil && d.Notes[s.ID].To == "" && !d.exposed(s) && !reseeding(s)
+	return s.Phase == fleet.Serving && s.Incoming != nil && d.Notes[s.ID].To == "" && !d.exposed(s) && !backfillingAgain(s)
 }
 
 // surpluses returns how much more than its fair share of a table each home will have.
@@ -98,7 +98,7 @@ func (d *draft) shareOut(table fleet.Table, homes []string) (chore, bool) {
 	narrowest, what := offered[0], shortOf(poor, table.Name)
 	owned := slices.Clone(offered)
 	offered = slices.DeleteFunc(offered, func(s fleet.Span) bool {
-		return share(s) > 0.6*(surplus[rich]-surplus[poor]) || holdsAllDockets(s, owned)
+		return share(s) > 0.6*(surplus[rich]-surplus[poor]) || holdsAllJobShards(s, owned)
 	})
 	if len(offered) == 0 {
 		return chore{narrowest, func() { d.split(narrowest) }, what}, len(d.Map.Spans) < maxSpansForSplit
@@ -130,7 +130,7 @@ func (d *draft) spreadOut(own []fleet.Span, standbys []string) (chore, bool) {
 	for _, s := range own {
 		if present := d.nextStandby(s); present != "" && slices.ContainsFunc(standbys, func(name string) bool { return uses[name] < uses[present]-1 }) {
 			better := slices.DeleteFunc(d.alternatives(s), func(name string) bool { return uses[name] >= uses[present]-1 })
-			return chore{s, func() { d.seedAmong(s, better) }, what}, true
+			return chore{s, func() { d.backfillAmong(s, better) }, what}, true
 		}
 	}
 	return chore{}, false
@@ -153,7 +153,7 @@ func (d *draft) levelStandbys(table fleet.Table, homes []string) (chore, bool) {
 				continue
 			}
 			if (held[rich]-share(s))/fair[rich] >= (held[poor]+share(s))/fair[poor] && slices.Contains(d.alternatives(s), poor) {
-				return chore{s, func() { d.seedAmong(s, []string{poor}) }, poor + " stands by for too little of table " + table.Name}, true
+				return chore{s, func() { d.backfillAmong(s, []string{poor}) }, poor + " stands by for too little of table " + table.Name}, true
 			}
 		}
 	}

@@ -11,9 +11,9 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/actor"
 )
 
-const seedTime = 2 * time.Second
+const backfillTime = 2 * time.Second
 
-// A modelCell keeps an envoy's rules for maps and leases. Its ranges take up their
+// A modelCell keeps a span manager's rules for maps and leases. Its ranges take up their
 // roles at once, and its data is only the time up to which each stream has flowed.
 type modelCell struct {
 	w                *world
@@ -40,7 +40,7 @@ type modelCell struct {
 	renewed  map[string]time.Duration // By home.
 	flowed   map[fleet.StreamID]time.Duration
 	broken   map[fleet.StreamID]bool
-	progress map[keyspace.TableID]time.Duration // Of seeds.
+	progress map[keyspace.TableID]time.Duration // Of backfills.
 }
 
 // addCell starts a cell whose name is its region, a dash and anything. One of the
@@ -113,7 +113,7 @@ func (c *modelCell) keepReporting(t *actor.Task) {
 		if ahead {
 			report.Map = c.known
 		}
-		renewal, err := actor.Call[fleet.Renewal](t, actor.Chief(fleet.DirectoryCell), fleet.MethodReport, report, actor.Timeout)
+		renewal, err := actor.Call[fleet.Renewal](t, actor.CellLeader(fleet.DirectoryCell), fleet.MethodReport, report, actor.Timeout)
 		if c.refusal = err; err != nil || c.down {
 			continue
 		}
@@ -157,7 +157,7 @@ func (c *modelCell) renews(home *modelCell, s fleet.Span) bool {
 	return grants(granted, s, 0)
 }
 
-// copyData moves this home's streams and seeds on by one hop.
+// copyData moves this home's streams and backfills on by one hop.
 func (c *modelCell) copyData() {
 	for _, s := range c.homes {
 		for _, f := range s.Followers() {
@@ -172,15 +172,15 @@ func (c *modelCell) copyData() {
 	}
 }
 
-// seeded takes longer for some copies than for others.
-func (c *modelCell) seeded(table keyspace.TableID) bool {
-	return c.progress[table] >= seedTime+time.Duration(table%3)*time.Second
+// backfilled takes longer for some copies than for others.
+func (c *modelCell) backfilled(table keyspace.TableID) bool {
+	return c.progress[table] >= backfillTime+time.Duration(table%3)*time.Second
 }
 
 func (c *modelCell) methods() actor.Methods {
 	return actor.Methods{
-		fleet.MethodProbe:  actor.Typed(func(*actor.Task, []keyspace.Bounds) (struct{}, error) { return struct{}{}, nil }),
-		fleet.MethodSurvey: actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
+		fleet.MethodProbe: actor.Typed(func(*actor.Task, []keyspace.Bounds) (struct{}, error) { return struct{}{}, nil }),
+		fleet.MethodPoll:  actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return c.report(), nil }),
 		fleet.MethodTell: actor.Typed(func(_ *actor.Task, m *fleet.Map) (fleet.Report, error) {
 			if c.restless {
 				c.run++
@@ -192,19 +192,19 @@ func (c *modelCell) methods() actor.Methods {
 }
 
 func (c *modelCell) report() fleet.Report {
-	r := fleet.Report{Petition: fleet.Petition{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes, Run: c.run}
+	r := fleet.Report{RenewRequest: fleet.RenewRequest{Cell: c.name, CellID: c.id, Digest: c.digest, Era: c.known.Era}, Region: c.region, Addrs: []string{c.name}, Nodes: c.nodes, Run: c.run}
 	r.Uptime = c.w.now // Its disks are never put back.
 	for _, s := range c.known.Spans {
 		if !c.registered() || !slices.ContainsFunc(s.Copies(), func(held fleet.Copy) bool { return held.Cell == c.name }) {
 			continue
 		}
 		account := fleet.SpanReport{Span: s.ID, Revision: s.Revision, Enacted: !c.rangesCutOff, Drained: c.drained(s), Cuts: map[fleet.Epoch]fleet.Cut{}}
-		for _, remnant := range s.Remnants {
-			if remnant.Heir.Cell == c.name {
-				account.Cuts[remnant.Epoch] = fleet.Cut{At: wallStart.Add(c.flowed[remnant.Heir.Stream])}
+		for _, retiredCopy := range s.RetiredCopies {
+			if retiredCopy.NewHome.Cell == c.name {
+				account.Cuts[retiredCopy.Epoch] = fleet.Cut{At: wallStart.Add(c.flowed[retiredCopy.NewHome.Stream])}
 			}
-			if home, successor := s.FormerHome(remnant); remnant.Provisional && home.Cell == c.name {
-				account.Figures = append(account.Figures, fleet.FinalFigure{Copy: remnant.Table, AwaitsSuccessor: successor == 0})
+			if home, successor := s.FormerHome(retiredCopy); retiredCopy.Provisional && home.Cell == c.name {
+				account.Figures = append(account.Figures, fleet.FinalFigure{Copy: retiredCopy.Table, AwaitsSuccessor: successor == 0})
 			}
 		}
 		if c.closed != nil && s.Home.Cell == c.name && s.Standby != nil && c.closed.standbys[s.Standby.Table] {
@@ -235,10 +235,10 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 			Lag:      c.w.now - c.flowed[f.Stream] + c.behind, Watermark: wallStart.Add(c.flowed[f.Stream]),
 		})
 	}
-	ready := c.flowed[f.Stream] > 0 && (!f.Seed || c.seeded(f.Table))
+	ready := c.flowed[f.Stream] > 0 && (!f.Backfill || c.backfilled(f.Table))
 	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
 	if c.w.cell(s.Home.Cell).closed.hasLost(f) {
-		member.Ahead = []fleet.Straddle{{First: s.First, Last: s.Last, From: wallStart}}
+		member.Ahead = []fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: wallStart}}
 	}
 	streams[i].Members = append(streams[i].Members, member)
 	return streams

@@ -14,11 +14,11 @@ import (
 // A Pace says how much the directory does at once, and how long it waits. Zero
 // fields take their defaults.
 type Pace struct {
-	Seeds  int // Copies that one cell sends, or takes, at once. Default 2.
-	Spread int // Standby cells that one home uses for a table. Default 6.
+	Backfills int // Copies that one cell sends, or takes, at once. Default 2.
+	Spread    int // Standby cells that one home uses for a table. Default 6.
 
 	Settle  time.Duration // Without a new cell, before spans are laid out or balanced. Default 5s.
-	Silence time.Duration // From a cell, before a seed that needs it is given up. Default 15s.
+	Silence time.Duration // From a cell, before a backfill that needs it is given up. Default 15s.
 	MoveLag time.Duration // The most lag with which a span is frozen, at first. Default 500ms.
 	Freeze  time.Duration // Before a move that has not drained is called off. Default 2s.
 	Rest    time.Duration // After a setback; it doubles, four times at most. Default 2s.
@@ -26,7 +26,7 @@ type Pace struct {
 
 func (p Pace) withDefaults() Pace {
 	return Pace{
-		Seeds: cmp.Or(p.Seeds, 2), Spread: cmp.Or(p.Spread, 6),
+		Backfills: cmp.Or(p.Backfills, 2), Spread: cmp.Or(p.Spread, 6),
 		Settle: cmp.Or(p.Settle, 5*time.Second), Silence: cmp.Or(p.Silence, 15*time.Second),
 		MoveLag: cmp.Or(p.MoveLag, 500*time.Millisecond), Freeze: cmp.Or(p.Freeze, 2*time.Second), Rest: cmp.Or(p.Rest, 2*time.Second),
 	}

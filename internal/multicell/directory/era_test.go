@@ -11,8 +11,8 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-func settledWorld(t *testing.T, seed uint64) *world {
-	w := newWorld(seed, t.Errorf)
+func settledWorld(t *testing.T, backfill uint64) *world {
+	w := newWorld(backfill, t.Errorf)
 	t.Cleanup(w.scheduler.Close)
 	w.growTo(3)
 	w.mustSettle(time.Minute)
@@ -98,10 +98,10 @@ func TestNewsFromItsOwnEraMakesADirectoryBeginAnother(t *testing.T) {
 
 // The directory that was replaced may be alive beside that cell, and renewing its leases.
 func TestANewDirectoryFailsOverNoCellThatItHasNeverHeard(t *testing.T) {
-	for seed := range uint64(4) {
-		w := settledWorld(t, seed)
+	for backfill := range uint64(4) {
+		w := settledWorld(t, backfill)
 		faults["cut"](w.cell("east-1"))
-		w.boot += 10 << seed // The new era's salt may be above or below the old one's.
+		w.boot += 10 << backfill // The new era's salt may be above or below the old one's.
 		w.restore(kv.Item{})
 		w.run(20 * time.Second)
 		w.restart() // It must remember why it waits.
@@ -174,8 +174,8 @@ func TestTheLeasesOfAReplacedDirectoryCoverNoRange(t *testing.T) {
 // A cell that was founded again has none of the old one's data. The directory refuses it while the old one holds spans, and
 // a directory that replaces that one must end up doing the same, whichever cell it hears first.
 func TestACellThatWasFoundedAgainInheritsNoSpanThroughANewDirectory(t *testing.T) {
-	for seed := range uint64(8) {
-		w := settledWorld(t, seed)
+	for backfill := range uint64(8) {
+		w := settledWorld(t, backfill)
 		lost := w.cell("east-1")
 		namesake := w.addCell("east-1", 6)
 		w.run(5 * time.Second)
@@ -185,10 +185,10 @@ func TestACellThatWasFoundedAgainInheritsNoSpanThroughANewDirectory(t *testing.T
 		w.restore(kv.Item{})
 		w.run(20 * time.Second)
 		if c, _ := w.stored.Cell("east-1"); c.CellID != lost.id || len(namesake.homes) > 0 {
-			t.Fatalf("seed %d: the empty cell is now home to %d spans of the one that was lost", seed, len(namesake.homes))
+			t.Fatalf("backfill %d: the empty cell is now home to %d spans of the one that was lost", backfill, len(namesake.homes))
 		}
 		if w.current.record.Value.Confirmed["east-1"] {
-			t.Errorf("seed %d: the empty cell's word was taken for the lost one's", seed)
+			t.Errorf("backfill %d: the empty cell's word was taken for the lost one's", backfill)
 		}
 
 		// The old cell may only be cut off, together with the old directory. The documented steps still pass the name on.
@@ -197,7 +197,7 @@ func TestACellThatWasFoundedAgainInheritsNoSpanThroughANewDirectory(t *testing.T
 		perform[struct{}](w, MethodForget, adminapi.ForgetRequest{Cell: "east-1", All: true})
 		w.run(10 * time.Second)
 		if c, _ := w.stored.Cell("east-1"); c.CellID != namesake.id {
-			t.Errorf("seed %d: the new cell is still refused: %v", seed, namesake.refusal)
+			t.Errorf("backfill %d: the new cell is still refused: %v", backfill, namesake.refusal)
 		}
 	}
 }

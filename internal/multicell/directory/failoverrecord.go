@@ -47,7 +47,7 @@ func reportFailovers(m *fleet.Map, cellName string) adminapi.Failover {
 	}
 	report.Loss = greatestLoss(report.Streams)
 	failovers := m.FailoversToReport(cellName)
-	report.AwaitStandby = tablesOf(m.Spans, func(s fleet.Span) bool { return s.AwaitsStandby && s.HasRemnantOf(failovers) })
+	report.AwaitStandby = tablesOf(m.Spans, func(s fleet.Span) bool { return s.AwaitsStandby && s.HasRetiredCopyOf(failovers) })
 	return report
 }
 

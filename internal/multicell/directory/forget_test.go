@@ -42,13 +42,13 @@ func TestForgettingASalvageKeepsWhatALaterFailoverDropped(t *testing.T) {
 		}
 		w.run(10 * time.Second)
 	}
-	kept := func() []fleet.Span { return w.current.record.Value.spans(remnantIn(home)) }
+	kept := func() []fleet.Span { return w.current.record.Value.spans(retiredCopyIn(home)) }
 
 	w.cell(lateStandby).down = true
 	failOver()
 	listed, forget := kept(), adminapi.ForgetRequest{Cell: home}
 	for _, s := range listed {
-		forget.Remnants = append(forget.Remnants, adminapi.NameRemnant(s, s.Remnants[0]))
+		forget.RetiredCopies = append(forget.RetiredCopies, adminapi.NameRetiredCopy(s, s.RetiredCopies[0]))
 	}
 
 	w.cell(lateStandby).down = false
@@ -72,7 +72,7 @@ func TestForgettingASalvageKeepsWhatALaterFailoverDropped(t *testing.T) {
 func TestForgettingASalvageKeepsACopyThatHasSinceBecomeTheLast(t *testing.T) {
 	w := settledWorld(t, 1)
 	span := w.stored.Spans[0]
-	oldHome, heir := span.Home.Cell, span.Standby.Cell
+	oldHome, newHome := span.Home.Cell, span.Standby.Cell
 	failOver := func(name string) {
 		req := adminapi.FailoverRequest{Cell: name, MaxLoss: time.Hour, Partial: true}
 		if _, err := perform[adminapi.Failover](w, MethodFailover, req); err != nil {
@@ -86,25 +86,25 @@ func TestForgettingASalvageKeepsACopyThatHasSinceBecomeTheLast(t *testing.T) {
 		span, _ = w.stored.Span(span.ID)
 	}
 	failOver(oldHome)
-	w.cell(heir).down = true
+	w.cell(newHome).down = true
 	span, _ = w.stored.Span(span.ID)
-	listed := adminapi.NameRemnant(span, span.Remnants[0])
+	listed := adminapi.NameRetiredCopy(span, span.RetiredCopies[0])
 	w.run(10 * time.Second)
-	failOver(heir)
-	forget(adminapi.ForgetRequest{Cell: heir, All: true})
-	if span.Home.Cell == heir {
+	failOver(newHome)
+	forget(adminapi.ForgetRequest{Cell: newHome, All: true})
+	if span.Home.Cell == newHome {
 		t.Fatal("the story needs the span to be given up")
 	}
 	if span.LossEpoch != span.Emptied {
 		t.Errorf("the span was emptied in epoch %d, and its loss epoch is %d", span.Emptied, span.LossEpoch)
 	}
 
-	forget(adminapi.ForgetRequest{Cell: oldHome, Remnants: []adminapi.Remnant{listed}})
-	if len(span.Remnants) != 1 {
+	forget(adminapi.ForgetRequest{Cell: oldHome, RetiredCopies: []adminapi.RetiredCopy{listed}})
+	if len(span.RetiredCopies) != 1 {
 		t.Fatal("the last copy was deleted")
 	}
-	forget(adminapi.ForgetRequest{Cell: oldHome, Remnants: []adminapi.Remnant{adminapi.NameRemnant(span, span.Remnants[0])}})
-	if len(span.Remnants) != 0 {
+	forget(adminapi.ForgetRequest{Cell: oldHome, RetiredCopies: []adminapi.RetiredCopy{adminapi.NameRetiredCopy(span, span.RetiredCopies[0])}})
+	if len(span.RetiredCopies) != 0 {
 		t.Fatal("the copy cannot be forgotten")
 	}
 }

@@ -47,7 +47,7 @@ func (d *draft) giveUpFreedCopies(s fleet.Span) {
 	}
 }
 
-// laterHome returns the index of the remnant that should replace a span's freed home, or -1.
+// laterHome returns the index of the retired copy that should replace a span's freed home, or -1.
 //
 // The choice must be beyond doubt, and is otherwise left to an operator. So every cell must have had its chance to
 // report a stray, there must be only one, and it must have ranges for the whole span.
@@ -56,12 +56,12 @@ func (d *draft) laterHome(s fleet.Span) int {
 	if !d.homeIsFreed(s) || slices.ContainsFunc(d.Map.Members(), unheard) {
 		return -1
 	}
-	isStray := func(r fleet.Remnant) bool { return r.Stray && !d.freed(s, r.Copy) }
-	i := slices.IndexFunc(s.Remnants, isStray)
-	if i < 0 || slices.ContainsFunc(s.Remnants[i+1:], isStray) {
+	isStray := func(r fleet.RetiredCopy) bool { return r.Stray && !d.freed(s, r.Copy) }
+	i := slices.IndexFunc(s.RetiredCopies, isStray)
+	if i < 0 || slices.ContainsFunc(s.RetiredCopies[i+1:], isStray) {
 		return -1
 	}
-	r := s.Remnants[i]
+	r := s.RetiredCopies[i]
 	if r.Epoch <= s.Epoch || r.Failover != 0 || r.Whole || !d.account(s, r.Cell).Enacted || d.partlyFreed(s, r.Copy) {
 		return -1
 	}
@@ -87,9 +87,9 @@ func (d *draft) finishReinstatement(s fleet.Span) {
 		}
 		return
 	}
-	later := s.Remnants[i]
+	later := s.RetiredCopies[i]
 	d.Notes[s.ID] = note{Origin: d.originAfter(s, later.Cell), Began: d.reading()}
-	s.Remnants = slices.Delete(slices.Clone(s.Remnants), i, i+1)
+	s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
 	s.Epoch = later.Epoch + 1
 	s.Began = d.wall
 	s.Phase = fleet.Serving

@@ -23,18 +23,20 @@ func TestOnlyAnUndoubtedLaterHomeReplacesAFreedOne(t *testing.T) {
 		},
 		"a cell is silent":          func(_ *fleet.Map, _ *fleet.Span, r reports) { delete(r, "other") },
 		"a cell has not been heard": func(m *fleet.Map, _ *fleet.Span, _ reports) { m.Heard = m.Heard[:2] },
-		"the stray is no later":     func(_ *fleet.Map, s *fleet.Span, _ reports) { s.Remnants[0].Epoch = 1 },
-		"the span was given up":     func(_ *fleet.Map, s *fleet.Span, _ reports) { s.Remnants[0].Whole = true },
-		"there are two strays":      func(_ *fleet.Map, s *fleet.Span, _ reports) { s.Remnants = append(s.Remnants, s.Remnants[0]) },
+		"the stray is no later":     func(_ *fleet.Map, s *fleet.Span, _ reports) { s.RetiredCopies[0].Epoch = 1 },
+		"the span was given up":     func(_ *fleet.Map, s *fleet.Span, _ reports) { s.RetiredCopies[0].Whole = true },
+		"there are two strays": func(_ *fleet.Map, s *fleet.Span, _ reports) {
+			s.RetiredCopies = append(s.RetiredCopies, s.RetiredCopies[0])
+		},
 	} {
 		m := &fleet.Map{Cells: []fleet.Cell{{Name: "first"}, {Name: "later"}, {Name: "other"}}, Heard: []string{"first", "later", "other"}}
 		s := fleet.Span{Epoch: 1, Home: fleet.Copy{Cell: "first"}}
-		s.Remnants = []fleet.Remnant{{Copy: fleet.Copy{Cell: "later"}, Epoch: 2, Stray: true}}
+		s.RetiredCopies = []fleet.RetiredCopy{{Copy: fleet.Copy{Cell: "later"}, Epoch: 2, Stray: true}}
 		said := reports{"first": {Freed: []keyspace.TableID{0}}, "later": {Enacted: true}, "other": {}}
 		spoil(m, &s, said)
 		d := newDraft(ledger{Map: m}, newView(0, fleet.Reading{}, 0), Pace{}, nil)
 		for cellName, r := range said {
-			d.observe(fleet.Report{Petition: fleet.Petition{Cell: cellName}, Spans: []fleet.SpanReport{r}})
+			d.observe(fleet.Report{RenewRequest: fleet.RenewRequest{Cell: cellName}, Spans: []fleet.SpanReport{r}})
 		}
 		if found := d.laterHome(s) >= 0; found != (name == "") {
 			t.Errorf("case %q: a later home was found: %v", name, found)
@@ -51,9 +53,9 @@ func TestWhatBecomesOfASpanWithAFreedCopy(t *testing.T) {
 	}{
 		"nothing is freed":            {fleet.SpanReport{}, ""},
 		"the standby is freed":        {fleet.SpanReport{Freed: copies{standby}}, "lost its standby"},
-		"the incoming copy is freed":  {fleet.SpanReport{Freed: copies{incoming}}, "seed given up"},
-		"the home is partly freed":    {fleet.SpanReport{PartlyFreed: copies{home}}, "seed given up,split"},
-		"the standby is partly freed": {fleet.SpanReport{PartlyFreed: copies{standby}}, "seed given up,split"},
+		"the incoming copy is freed":  {fleet.SpanReport{Freed: copies{incoming}}, "backfill given up"},
+		"the home is partly freed":    {fleet.SpanReport{PartlyFreed: copies{home}}, "backfill given up,split"},
+		"the standby is partly freed": {fleet.SpanReport{PartlyFreed: copies{standby}}, "backfill given up,split"},
 	} {
 		d := draftOfNoCells()
 		d.Map.Spans = []fleet.Span{{
@@ -65,7 +67,7 @@ func TestWhatBecomesOfASpanWithAFreedCopy(t *testing.T) {
 			s := d.Map.Spans[0]
 			c.said.Span, c.said.Revision = s.ID, s.Revision
 			for _, held := range s.Copies() {
-				d.observe(fleet.Report{Petition: fleet.Petition{Cell: held.Cell}, Spans: []fleet.SpanReport{c.said}})
+				d.observe(fleet.Report{RenewRequest: fleet.RenewRequest{Cell: held.Cell}, Spans: []fleet.SpanReport{c.said}})
 			}
 			d.giveUpFreedCopies(s)
 		}

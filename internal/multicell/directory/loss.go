@@ -216,9 +216,9 @@ func describeSpan(s fleet.Span) adminapi.SpanStatus {
 	if s.Incoming != nil {
 		status.Incoming = s.Incoming.Cell
 	}
-	for _, r := range s.Remnants {
+	for _, r := range s.RetiredCopies {
 		if !s.Outgoing(r) { // Nothing says that such a copy holds dropped writes.
-			status.Remnants = append(status.Remnants, r.Cell)
+			status.RetiredCopies = append(status.RetiredCopies, r.Cell)
 		}
 	}
 	return status

@@ -16,7 +16,7 @@ func (d *draft) evacuate(s fleet.Span) {
 	}
 }
 
-// sendBack goes ahead of new standbys. A cell that has come back is idle while its heirs may
+// sendBack goes ahead of new standbys. A cell that has come back is idle while its new homes may
 // be refusing its clients, and the move leaves the span with a standby anyway.
 func (d *draft) sendBack(s fleet.Span) {
 	if origin := d.Notes[s.ID].Origin; d.homeward(s, origin) && !needsSuccessor(s) {
@@ -25,13 +25,13 @@ func (d *draft) sendBack(s fleet.Span) {
 }
 
 // homeward reports whether a cell is the one that a span had to leave, and wants it back.
-// One in which its last seed failed must wait like any other.
+// One in which its last backfill failed must wait like any other.
 func (d *draft) homeward(s fleet.Span, to string) bool {
 	n := d.Notes[s.ID]
 	return to != "" && to == n.Origin && to != n.Shunned && d.live(to) && d.destination(s) == to
 }
 
-// detoured reports whether a span's first standby is being seeded elsewhere, when it could
+// detoured reports whether a span's first standby is being backfilled elsewhere, when it could
 // start for home now. Spans turn back one at a time, so that no two count on the same room.
 func (d *draft) detoured(s fleet.Span) bool {
 	origin := d.Notes[s.ID].Origin
@@ -72,16 +72,16 @@ func (d *draft) destination(s fleet.Span) string {
 
 // move starts a span on its way, if it can start now.
 func (d *draft) move(s fleet.Span, to string) {
-	seeded := standingByIn(to)(s)
-	if !d.sound(s) || !seeded && (!d.room(s, to) || d.broken(s, to)) {
+	backfilled := standingByIn(to)(s)
+	if !d.sound(s) || !backfilled && (!d.room(s, to) || d.broken(s, to)) {
 		return
 	}
 	d.amend(s, func(n *note) { n.To, n.Sent = to, d.wall })
-	if seeded {
+	if backfilled {
 		d.touched[s.ID] = true
 		d.approach(s)
 	} else {
-		d.seed(s, to, d.streamBetween(s, s.Home.Cell, to))
+		d.backfill(s, to, d.streamBetween(s, s.Home.Cell, to))
 	}
 }
 
@@ -91,8 +91,8 @@ func (d *draft) sound(s fleet.Span) bool {
 		(!d.Notes[s.ID].Condemned || d.live(s.Standby.Cell))
 }
 
-// heir returns the copy that a span is moving to, if the move should go on.
-func (d *draft) heir(s fleet.Span) (fleet.Copy, bool) {
+// newHome returns the copy that a span is moving to, if the move should go on.
+func (d *draft) newHome(s fleet.Span) (fleet.Copy, bool) {
 	to := d.Notes[s.ID].To
 	for _, f := range s.Followers() {
 		if f.Cell == to {
@@ -104,13 +104,13 @@ func (d *draft) heir(s fleet.Span) (fleet.Copy, bool) {
 
 // approach freezes a moving span once the stall will be short.
 func (d *draft) approach(s fleet.Span) {
-	heir, wanted := d.heir(s)
+	newHome, wanted := d.newHome(s)
 	switch {
 	case !wanted && s.Incoming != nil:
 		d.giveUp(s)
 	case !wanted:
 		d.amend(s, func(n *note) { n.To = "" })
-	case d.laggard(s) == "" && d.straggler(s, d.allowance(s)) == nil && d.rested(s) && !d.stalled(s, heir) && !awaitsSuccessor(s):
+	case d.laggard(s) == "" && d.straggler(s, d.allowance(s)) == nil && d.rested(s) && !d.stalled(s, newHome) && !awaitsSuccessor(s):
 		if d.straggler(s, d.pace.Freeze) != nil { // The freeze will need the time that the wait has earned.
 			d.amend(s, func(n *note) { n.Setbacks = d.tries(s) })
 		}
@@ -158,10 +158,10 @@ func (d *draft) allowance(s fleet.Span) time.Duration {
 
 // stalled reports whether the stream that a span would join has stopped. One of its
 // ranges may have no majority, and the span cannot open in its new home without them all.
-func (d *draft) stalled(s fleet.Span, heir fleet.Copy) bool {
-	kept := d.bestLeftover(s, heir).Cell
+func (d *draft) stalled(s fleet.Span, newHome fleet.Copy) bool {
+	kept := d.bestLeftover(s, newHome).Cell
 	return !d.tableOf(s).NoStandby && slices.ContainsFunc(d.Map.Spans, func(other fleet.Span) bool {
-		if other.Home.Cell != heir.Cell || other.System() != s.System() || !standingByIn(kept)(other) {
+		if other.Home.Cell != newHome.Cell || other.System() != s.System() || !standingByIn(kept)(other) {
 			return false
 		}
 		stream := d.standing(other, *other.Standby).stream
@@ -171,32 +171,32 @@ func (d *draft) stalled(s fleet.Span, heir fleet.Copy) bool {
 
 // finishMove opens a new epoch once all of a frozen span's copies are equal.
 func (d *draft) finishMove(s fleet.Span) {
-	heir, wanted := d.heir(s)
+	newHome, wanted := d.newHome(s)
 	switch {
 	case wanted && d.account(s, s.Home.Cell).Drained && d.followersVerified(s):
-		d.handOver(s, heir)
+		d.handOver(s, newHome)
 	case !wanted || d.age(s) >= d.allowance(s):
 		d.amend(s, func(n *note) { n.Setbacks++ })
 		d.resume(s, "move put off")
 	}
 }
 
-func (d *draft) handOver(s fleet.Span, heir fleet.Copy) {
+func (d *draft) handOver(s fleet.Span, newHome fleet.Copy) {
 	next := s
-	next.Epoch, next.Phase, next.Home, next.Standby, next.Incoming = s.Epoch+1, fleet.Serving, heir, nil, nil
+	next.Epoch, next.Phase, next.Home, next.Standby, next.Incoming = s.Epoch+1, fleet.Serving, newHome, nil, nil
 	next.Handover = s.Revision
 	if !d.tableOf(s).NoStandby {
-		kept := d.bestLeftover(s, heir)
-		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, heir.Cell, kept.Cell)}
+		kept := d.bestLeftover(s, newHome)
+		next.Standby = &fleet.Follower{Copy: kept, Stream: d.streamBetween(s, newHome.Cell, kept.Cell)}
 	}
-	d.Notes[s.ID], next.Began = note{Origin: d.originAfter(s, heir.Cell), Began: d.reading()}, d.wall
+	d.Notes[s.ID], next.Began = note{Origin: d.originAfter(s, newHome.Cell), Began: d.reading()}, d.wall
 	d.put(next, "moved")
 }
 
 // bestLeftover picks the next standby from the copies that a move leaves over.
 // If none is where a standby belongs, one serves until it is replaced.
-func (d *draft) bestLeftover(s fleet.Span, heir fleet.Copy) fleet.Copy {
-	if s.Standby != nil && s.Standby.Copy != heir && slices.Contains(d.standbys(d.tableOf(s), heir.Cell), s.Standby.Cell) {
+func (d *draft) bestLeftover(s fleet.Span, newHome fleet.Copy) fleet.Copy {
+	if s.Standby != nil && s.Standby.Copy != newHome && slices.Contains(d.standbys(d.tableOf(s), newHome.Cell), s.Standby.Cell) {
 		return s.Standby.Copy
 	}
 	return s.Home

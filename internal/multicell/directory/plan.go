@@ -7,7 +7,7 @@ import (
 )
 
 // plan makes every change that the directory makes unasked. What is under way
-// comes first, and then new work, the most urgent first, since seeds are few.
+// comes first, and then new work, the most urgent first, since backfills are few.
 func (d *draft) plan() {
 	if !d.informed() {
 		return
@@ -115,7 +115,7 @@ func (d *draft) advance(s fleet.Span) {
 		d.approach(s)
 	case d.detoured(s):
 		s.Incoming = nil
-		d.put(s, "seed called off")
+		d.put(s, "backfill called off")
 	case s.Incoming != nil:
 		d.upgrade(s)
 	}
@@ -127,18 +127,18 @@ func (d *draft) resume(s fleet.Span, what string) {
 }
 
 func awaitsCut(s fleet.Span) bool {
-	return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return !r.CutKnown })
+	return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return !r.CutKnown })
 }
 
-// recordCuts writes down where an heir's history parts from each old home's.
+// recordCuts writes down where a new home's history parts from each old home's.
 func (d *draft) recordCuts(s fleet.Span) {
 	cuts, news := d.account(s, s.Home.Cell).Cuts, false
-	s.Remnants = slices.Clone(s.Remnants)
-	for i, r := range s.Remnants {
+	s.RetiredCopies = slices.Clone(s.RetiredCopies)
+	for i, r := range s.RetiredCopies {
 		if cut, reported := cuts[r.Epoch]; reported && !r.CutKnown {
-			s.Remnants[i].Cut, s.Remnants[i].Straddles = cut.At, cut.Straddles
-			s.Remnants[i].Uncertain = cut.Uncertain
-			s.Remnants[i].CutKnown, news = true, true
+			s.RetiredCopies[i].Cut, s.RetiredCopies[i].BoundaryEntries = cut.At, cut.BoundaryEntries
+			s.RetiredCopies[i].Uncertain = cut.Uncertain
+			s.RetiredCopies[i].CutKnown, news = true, true
 		}
 	}
 	if news {

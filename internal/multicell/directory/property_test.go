@@ -25,11 +25,11 @@ func (w *world) mustSettle(limit time.Duration) {
 	}
 }
 
-func eachSeed(t *testing.T, seeds uint64, test func(*testing.T, *world)) {
-	for seed := range seeds {
-		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+func eachBackfill(t *testing.T, backfills uint64, test func(*testing.T, *world)) {
+	for backfill := range backfills {
+		t.Run(fmt.Sprint("seed", backfill), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(seed, t.Errorf)
+			w := newWorld(backfill, t.Errorf)
 			defer w.scheduler.Close()
 			test(t, w)
 		})
@@ -38,7 +38,7 @@ func eachSeed(t *testing.T, seeds uint64, test func(*testing.T, *world)) {
 
 // The world checks all along that no key has two homes, and that the map is sound.
 func TestFaultsAndCommandsInAnyOrder(t *testing.T) {
-	eachSeed(t, 4, func(t *testing.T, w *world) {
+	eachBackfill(t, 4, func(t *testing.T, w *world) {
 		w.growTo(2 + w.rand.IntN(3))
 		w.mustSettle(time.Minute)
 		perform[adminapi.Progress](w, MethodCreateTable, adminapi.TableSpec{Name: "pinned", Replicas: 3, Regions: regions[:2], NoStandby: w.rand.IntN(2) == 0})
@@ -52,7 +52,7 @@ func TestFaultsAndCommandsInAnyOrder(t *testing.T) {
 }
 
 func TestJobsHaveCopiesAndStreamsOfTheirOwn(t *testing.T) {
-	eachSeed(t, 2, func(t *testing.T, w *world) {
+	eachBackfill(t, 2, func(t *testing.T, w *world) {
 		w.jobs = true
 		w.elect()
 		w.growTo(3)
@@ -144,7 +144,7 @@ func (w *world) checkPlacement() {
 }
 
 func TestAFailoverLosesNoMoreThanItSaid(t *testing.T) {
-	eachSeed(t, 12, func(t *testing.T, w *world) {
+	eachBackfill(t, 12, func(t *testing.T, w *world) {
 		w.growTo(3)
 		w.mustSettle(time.Minute)
 		home, streams := w.cells[0], map[string]fleet.StreamID{}
@@ -182,7 +182,7 @@ func TestAGrowingFleetKeepsToItsPaceAndToFewSpans(t *testing.T) {
 			for _, s := range (ledger{Map: w.stored}).spans(func(s fleet.Span) bool { return s.Incoming != nil }) {
 				sending[s.Home.Cell]++
 				if taking[s.Incoming.Cell]++; max(sending[s.Home.Cell], taking[s.Incoming.Cell]) > 2 {
-					t.Fatalf("too many seeds: from %v, to %v", sending, taking)
+					t.Fatalf("too many backfills: from %v, to %v", sending, taking)
 				}
 			}
 			return w.settled()

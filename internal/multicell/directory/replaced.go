@@ -13,21 +13,21 @@ import (
 
 // keepReplaced returns a span with its standby as a retired copy, as the incoming copy is about to take its place.
 func (d *draft) keepReplaced(s fleet.Span) fleet.Span {
-	if kept := d.keepIfAhead(s, s.Standby); s.Standby == nil || len(kept.Remnants) > len(s.Remnants) {
+	if kept := d.keepIfAhead(s, s.Standby); s.Standby == nil || len(kept.RetiredCopies) > len(s.RetiredCopies) {
 		return kept
 	}
 	// A change to a job waits for both followers, and a broken stream had stopped before its replacement began.
-	if s.System() || reseeding(s) {
+	if s.System() || backfillingAgain(s) {
 		return s
 	}
 	return keepUntilProven(s, d.standing(s, *s.Incoming).stream.Watermark)
 }
 
-// keepUntilProven returns a span with its standby as a Provisional remnant. Another follower has every write up to copied.
+// keepUntilProven returns a span with its standby as a Provisional retired copy. Another follower has every write up to copied.
 func keepUntilProven(s fleet.Span, copied kv.Timestamp) fleet.Span {
-	s.Remnants = append(slices.Clone(s.Remnants), fleet.Remnant{
+	s.RetiredCopies = append(slices.Clone(s.RetiredCopies), fleet.RetiredCopy{
 		Copy: s.Standby.Copy, Epoch: s.Epoch, CutKnown: true, Ahead: true, Unchecked: s.Standby.Stream, Provisional: true,
-		Straddles: []fleet.Straddle{{First: s.First, Last: s.Last, From: copied + 1, At: kv.MaxTimestamp, Unseen: copied + 1}},
+		BoundaryEntries: []fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: copied + 1, At: kv.MaxTimestamp, Unseen: copied + 1}},
 	})
 	return s
 }
@@ -35,7 +35,7 @@ func keepUntilProven(s fleet.Span, copied kv.Timestamp) fleet.Span {
 // needsSuccessor reports whether a span keeps a replaced standby that only its present home can free, and only once
 // another standby has caught up with it.
 func needsSuccessor(s fleet.Span) bool {
-	return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool {
+	return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool {
 		_, failedOver := s.FailoverSince(r)
 		return r.Provisional && !failedOver
 	})
@@ -46,7 +46,7 @@ func awaitsSuccessor(s fleet.Span) bool { return s.Standby != nil && needsSucces
 
 // settleReplaced takes one of a span's replaced standbys a step further.
 func (d *draft) settleReplaced(s fleet.Span) {
-	for i, r := range s.Remnants {
+	for i, r := range s.RetiredCopies {
 		switch {
 		case r.Unchecked == 0 || s.Phase != fleet.Serving || d.touched[s.ID]:
 		case r.Provisional:
@@ -57,9 +57,9 @@ func (d *draft) settleReplaced(s fleet.Span) {
 	}
 }
 
-// takeFigure acts on the home's word about a Provisional remnant.
+// takeFigure acts on the home's word about a Provisional retired copy.
 func (d *draft) takeFigure(s fleet.Span, i int) {
-	r := s.Remnants[i]
+	r := s.RetiredCopies[i]
 	home, _ := s.FormerHome(r)
 	figures := d.account(s, home.Cell).Figures
 	at := slices.IndexFunc(figures, func(f fleet.FinalFigure) bool { return f.Copy == r.Table })
@@ -70,79 +70,79 @@ func (d *draft) takeFigure(s fleet.Span, i int) {
 	failover, failedOver := s.FailoverSince(r)
 	switch {
 	case figure.Unknown:
-		d.keepRemnant(s, i, r.Checked(0))
+		d.keepRetiredCopy(s, i, r.Checked(0))
 	case !figure.AwaitsSuccessor && len(figure.History) == 0:
-		d.freeRemnant(s, i)
+		d.freeRetiredCopy(s, i)
 	case !figure.AwaitsSuccessor:
 		d.orderCheck(s, i, r, figure)
 	case !failedOver || !failover.CutKnown: // The successor may yet catch up, or say where it stopped.
 	case failover.Cut > figure.SentToSuccessor: // The successor has followed other disks of the home.
-		d.keepRemnant(s, i, r.Checked(0))
+		d.keepRetiredCopy(s, i, r.Checked(0))
 	case len(figure.History) == 0:
-		d.keepRemnant(s, i, beyondCut(s, r))
+		d.keepRetiredCopy(s, i, beyondCut(s, r))
 	default:
 		r.Certain = true
 		d.orderCheck(s, i, r, figure)
 	}
 }
 
-// orderCheck has a remnant's own cell compare it with what the home had sent to it.
-func (d *draft) orderCheck(s fleet.Span, i int, r fleet.Remnant, figure fleet.FinalFigure) {
+// orderCheck has a retired copy's own cell compare it with what the home had sent to it.
+func (d *draft) orderCheck(s fleet.Span, i int, r fleet.RetiredCopy, figure fleet.FinalFigure) {
 	r.Provisional = false
-	r.Straddles = []fleet.Straddle{{First: s.First, Last: s.Last, From: figure.History.Sent() + 1, At: figure.Clock, Unseen: figure.Named + 1}}
+	r.BoundaryEntries = []fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: figure.History.Sent() + 1, At: figure.Clock, Unseen: figure.Named + 1}}
 	r.History, r.FirstWrites = d.fitHistory(figure.History), figure.History.FirstWrites()
-	s.Remnants = slices.Clone(s.Remnants)
-	s.Remnants[i] = r
+	s.RetiredCopies = slices.Clone(s.RetiredCopies)
+	s.RetiredCopies[i] = r
 	d.put(s, "noted what its old standby was sent")
 }
 
 // takeCheck acts on the result of that check.
 func (d *draft) takeCheck(s fleet.Span, i int) {
-	r := s.Remnants[i]
+	r := s.RetiredCopies[i]
 	report := d.account(s, r.Cell)
 	switch ahead, checked := report.Ahead[r.Table]; {
 	case !checked:
 	case ahead:
-		d.keepRemnant(s, i, r.Checked(report.Unseen[r.Table]))
+		d.keepRetiredCopy(s, i, r.Checked(report.Unseen[r.Table]))
 	case r.Certain:
-		d.keepRemnant(s, i, beyondCut(s, r))
+		d.keepRetiredCopy(s, i, beyondCut(s, r))
 	default:
-		d.freeRemnant(s, i)
+		d.freeRetiredCopy(s, i)
 	}
 }
 
 // beyondCut is for a replaced standby that had nothing but what its home had, and whose successor was promoted before it had
 // caught up. Its salvage lists what lies beyond that failover's cut-off.
-func beyondCut(s fleet.Span, r fleet.Remnant) fleet.Remnant {
+func beyondCut(s fleet.Span, r fleet.RetiredCopy) fleet.RetiredCopy {
 	r = r.Checked(0)
 	if home, found := s.FailoverSince(r); found {
-		r.Straddles = append([]fleet.Straddle{{First: s.First, Last: s.Last, From: home.Cut + 1, At: home.Cut}}, home.Straddles...)
+		r.BoundaryEntries = append([]fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: home.Cut + 1, At: home.Cut}}, home.BoundaryEntries...)
 	}
 	return r
 }
 
-func (d *draft) keepRemnant(s fleet.Span, i int, r fleet.Remnant) {
-	s.Remnants = slices.Clone(s.Remnants)
-	s.Remnants[i] = r
+func (d *draft) keepRetiredCopy(s fleet.Span, i int, r fleet.RetiredCopy) {
+	s.RetiredCopies = slices.Clone(s.RetiredCopies)
+	s.RetiredCopies[i] = r
 	d.put(s, "may lack writes of its old standby, which is kept in "+r.Cell)
 }
 
-func (d *draft) freeRemnant(s fleet.Span, i int) {
-	what := "freed its old standby in " + s.Remnants[i].Cell
-	s.Remnants = slices.Delete(slices.Clone(s.Remnants), i, i+1)
+func (d *draft) freeRetiredCopy(s fleet.Span, i int) {
+	what := "freed its old standby in " + s.RetiredCopies[i].Cell
+	s.RetiredCopies = slices.Delete(slices.Clone(s.RetiredCopies), i, i+1)
 	d.put(s, what)
 }
 
-// maxHistories bounds the bytes of all the remnants' histories, which as JSON then take a third of the directory's row.
+// maxHistories bounds the bytes of all the retired copies' histories, which as JSON then take a third of the directory's row.
 // That is enough for about 8,000 ranges.
 const maxHistories = 256 << 10
 
-// fitHistory returns a history for a remnant. If the map has no room for it, it returns a coarse one, with which the copy
+// fitHistory returns a history for a retired copy. If the map has no room for it, it returns a coarse one, with which the copy
 // is kept for a salvage if it has any entry that it had not acknowledged.
 func (d *draft) fitHistory(h fleet.History) fleet.History {
 	size := len(h)
 	for _, s := range d.Map.Spans {
-		for _, r := range s.Remnants {
+		for _, r := range s.RetiredCopies {
 			size += len(r.History)
 		}
 	}

@@ -9,16 +9,16 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// settleWith returns a span's remnants after one step, given what the cells have reported of it.
-func settleWith(s fleet.Span, reports map[string]fleet.SpanReport) []fleet.Remnant {
+// settleWith returns a span's retired copies after one step, given what the cells have reported of it.
+func settleWith(s fleet.Span, reports map[string]fleet.SpanReport) []fleet.RetiredCopy {
 	v := newView(0, fleet.Reading{}, 0)
 	for name, report := range reports {
 		report.Span, report.Revision = s.ID, s.Revision
-		v.observe(fleet.Report{Petition: fleet.Petition{Cell: name}, Spans: []fleet.SpanReport{report}})
+		v.observe(fleet.Report{RenewRequest: fleet.RenewRequest{Cell: name}, Spans: []fleet.SpanReport{report}})
 	}
 	d := newDraft(ledger{Map: &fleet.Map{Spans: []fleet.Span{s}}}, v, Pace{}, nil)
 	d.settleReplaced(s)
-	return d.Map.Spans[0].Remnants
+	return d.Map.Spans[0].RetiredCopies
 }
 
 func TestAReplacedStandbyIsFreedOnlyOnProof(t *testing.T) {
@@ -45,36 +45,36 @@ func TestAReplacedStandbyIsFreedOnlyOnProof(t *testing.T) {
 		s := keepUntilProven(fleet.Span{ID: 1, Last: 9, Epoch: 1, Phase: fleet.Serving, Home: fleet.Copy{Cell: "east-1"}, Standby: &old}, copied)
 		s.Standby = nil
 		if c.failedOver {
-			s.Remnants = append(s.Remnants, fleet.Remnant{Copy: s.Home, Epoch: 1, Failover: 1, Cut: cut, CutKnown: true})
+			s.RetiredCopies = append(s.RetiredCopies, fleet.RetiredCopy{Copy: s.Home, Epoch: 1, Failover: 1, Cut: cut, CutKnown: true})
 			s.Epoch, s.Home.Cell = 2, "north-1"
 		}
 		c.figure.Copy = old.Table
-		s.Remnants = settleWith(s, map[string]fleet.SpanReport{"east-1": {Figures: []fleet.FinalFigure{c.figure}}})
-		s.Remnants = settleWith(s, map[string]fleet.SpanReport{"west-1": {Ahead: map[keyspace.TableID]bool{old.Table: c.ahead}}})
+		s.RetiredCopies = settleWith(s, map[string]fleet.SpanReport{"east-1": {Figures: []fleet.FinalFigure{c.figure}}})
+		s.RetiredCopies = settleWith(s, map[string]fleet.SpanReport{"west-1": {Ahead: map[keyspace.TableID]bool{old.Table: c.ahead}}})
 		from := kv.Timestamp(freed)
-		if len(s.Remnants) > 0 && s.Remnants[0].Copy == old.Copy {
-			if from = s.Remnants[0].Straddles[0].From; s.Remnants[0].Unchecked != 0 {
+		if len(s.RetiredCopies) > 0 && s.RetiredCopies[0].Copy == old.Copy {
+			if from = s.RetiredCopies[0].BoundaryEntries[0].From; s.RetiredCopies[0].Unchecked != 0 {
 				from = waits
 			}
 		}
 		if from != c.from {
-			t.Errorf("%s: the remnants are %+v", name, s.Remnants)
+			t.Errorf("%s: the retired copies are %+v", name, s.RetiredCopies)
 		}
 	}
 }
 
-// The release of folder format 6 stored this remnant. Its home has no figure that this version accepts.
+// The release of folder format 6 stored this retired copy. Its home has no figure that this version accepts.
 func TestAStandbyThatFormat6HadJustReplacedIsKeptForASalvage(t *testing.T) {
 	const stored = `{"cell":"west-1","table":1048577,"epoch":1,"heir":{"cell":"","table":0,"stream":0},"cut":0,"cut_known":true,` +
 		`"straddles":[{"first":0,"last":9,"from":281,"at":90}],"ahead":true,"unchecked":9,"history":"AAAAAAAAAAAAAAAAAAAACdgEkAPR3wRkAsgBrAI=",` +
 		`"provisional":true,"compared":true,"successor":{"table":1048578,"through":280}}`
-	s := fleet.Span{ID: 1, Last: 9, Epoch: 1, Phase: fleet.Serving, Home: fleet.Copy{Cell: "east-1"}, Remnants: make([]fleet.Remnant, 1)}
-	if err := json.Unmarshal([]byte(stored), &s.Remnants[0]); err != nil {
+	s := fleet.Span{ID: 1, Last: 9, Epoch: 1, Phase: fleet.Serving, Home: fleet.Copy{Cell: "east-1"}, RetiredCopies: make([]fleet.RetiredCopy, 1)}
+	if err := json.Unmarshal([]byte(stored), &s.RetiredCopies[0]); err != nil {
 		t.Fatal(err)
 	}
-	unknown := fleet.SpanReport{Figures: []fleet.FinalFigure{{Copy: s.Remnants[0].Table, Unknown: true}}}
+	unknown := fleet.SpanReport{Figures: []fleet.FinalFigure{{Copy: s.RetiredCopies[0].Table, Unknown: true}}}
 	kept := settleWith(s, map[string]fleet.SpanReport{"east-1": unknown})
-	if len(kept) != 1 || kept[0].Unchecked != 0 || kept[0].Provisional || kept[0].Straddles[0].From != 101 {
+	if len(kept) != 1 || kept[0].Unchecked != 0 || kept[0].Provisional || kept[0].BoundaryEntries[0].From != 101 {
 		t.Errorf("it became %+v, where its salvage should begin after the last acknowledgment, at 100", kept)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // protect finds a standby for a span that is exposed.
 func (d *draft) protect(s fleet.Span) {
 	if d.exposed(s) {
-		d.seedAmong(s, d.usable(s, d.protectors(s)))
+		d.backfillAmong(s, d.usable(s, d.protectors(s)))
 	}
 }
 
@@ -20,9 +20,9 @@ func (d *draft) protect(s fleet.Span) {
 func (d *draft) exposed(s fleet.Span) bool { return s.Standby == nil || d.Notes[s.ID].Condemned }
 
 // pardon keeps a standby that was written off, once its cell has been failed back and it is
-// following again. To replace it would burden the heirs, and it would only have to come back.
+// following again. To replace it would burden the new homes, and it would only have to come back.
 func (d *draft) pardon(s fleet.Span) {
-	if n := d.Notes[s.ID]; !n.Condemned || n.To != "" || s.Standby == nil || s.Phase != fleet.Serving || reseeding(s) {
+	if n := d.Notes[s.ID]; !n.Condemned || n.To != "" || s.Standby == nil || s.Phase != fleet.Serving || backfillingAgain(s) {
 		return
 	}
 	c, _ := d.Map.Cell(s.Standby.Cell)
@@ -35,7 +35,7 @@ func (d *draft) pardon(s fleet.Span) {
 
 // abandoned reports whether a span's standby was written off, and its cell has not been heard of since.
 func (d *draft) abandoned(s fleet.Span) bool {
-	return s.Standby != nil && d.Notes[s.ID].Condemned && !d.live(s.Standby.Cell) && s.Phase == fleet.Serving && !reseeding(s)
+	return s.Standby != nil && d.Notes[s.ID].Condemned && !d.live(s.Standby.Cell) && s.Phase == fleet.Serving && !backfillingAgain(s)
 }
 
 // dismissStandby lets the jobs go on without a standby that nothing can replace. No job is accepted while they wait for it.
@@ -70,7 +70,7 @@ func (d *draft) protectors(s fleet.Span) []string {
 // replaceStandby moves a standby out of a cell where it no longer belongs.
 func (d *draft) replaceStandby(s fleet.Span) {
 	if d.misplaced(s) {
-		d.seedAmong(s, d.alternatives(s))
+		d.backfillAmong(s, d.alternatives(s))
 	}
 }
 
@@ -89,7 +89,7 @@ func (d *draft) misplaced(s fleet.Span) bool {
 	return len(allowed) > 0 && !slices.Contains(allowed, present.Name)
 }
 
-// alternatives returns the cells in which a span's next standby could be seeded,
+// alternatives returns the cells in which a span's next standby could be backfilled,
 // if there were room.
 func (d *draft) alternatives(s fleet.Span) []string {
 	return d.usable(s, d.standbys(d.tableOf(s), s.Home.Cell))
@@ -101,9 +101,9 @@ func (d *draft) usable(s fleet.Span, names []string) []string {
 	})
 }
 
-// seedAmong waits for room in the best cell, because the second best would
-// have to be seeded away from later.
-func (d *draft) seedAmong(s fleet.Span, candidates []string) {
+// backfillAmong waits for room in the best cell, because the second best would
+// have to be backfilled away from later.
+func (d *draft) backfillAmong(s fleet.Span, candidates []string) {
 	if len(candidates) == 0 {
 		return
 	}
@@ -111,7 +111,7 @@ func (d *draft) seedAmong(s fleet.Span, candidates []string) {
 		candidates = slices.DeleteFunc(candidates, func(name string) bool { return name == d.Notes[s.ID].Shunned })
 	}
 	if to := d.leastUsed(s, candidates); d.room(s, to) {
-		d.seed(s, to, d.streamBetween(s, s.Home.Cell, to))
+		d.backfill(s, to, d.streamBetween(s, s.Home.Cell, to))
 	}
 }
 
@@ -142,7 +142,7 @@ func (d *draft) leastUsed(s fleet.Span, candidates []string) string {
 	})
 }
 
-// room reports whether a span may be seeded in a cell now. Jobs do not wait for data, nor
+// room reports whether a span may be backfilled in a cell now. Jobs do not wait for data, nor
 // an exposed span for one that is spreading. One that is going back waits only for others that are.
 // A new table has next to nothing to copy, so it neither waits nor takes room.
 func (d *draft) room(of fleet.Span, to string) bool {
@@ -158,13 +158,13 @@ func (d *draft) room(of fleet.Span, to string) bool {
 	}
 	sending := d.spans(func(s fleet.Span) bool { return rival(s) && s.Home.Cell == of.Home.Cell })
 	taking := d.spans(func(s fleet.Span) bool { return rival(s) && s.Incoming.Cell == to })
-	return len(sending) < d.pace.Seeds && len(taking) < d.pace.Seeds
+	return len(sending) < d.pace.Backfills && len(taking) < d.pace.Backfills
 }
 
-func (d *draft) seed(s fleet.Span, to string, stream fleet.StreamID) {
+func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 	first := s.Standby == nil && s.Revision.Count() == revisionCreated
-	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Seed: true, Added: d.nextRevision(s), Replaces: !first}
-	d.put(s, "seeding")
+	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Backfill: true, Added: d.nextRevision(s), Replaces: !first}
+	d.put(s, "backfilling")
 }
 
 // hopeless reports whether an incoming copy should be given up. Until then the
@@ -178,32 +178,32 @@ func (d *draft) hopeless(s fleet.Span) bool {
 
 func (d *draft) giveUp(s fleet.Span) {
 	d.amend(s, func(n *note) { n.To, n.Shunned, n.Setbacks = "", s.Incoming.Cell, n.Setbacks+1 })
-	if d.exposed(s) || d.standing(s, *s.Incoming).Seeded == 1 { // It may have overtaken the standby.
+	if d.exposed(s) || d.standing(s, *s.Incoming).Backfilled == 1 { // It may have overtaken the standby.
 		s = d.keepIfAhead(s, s.Incoming)
 	}
 	s.Incoming = nil
-	d.put(s, "seed given up")
+	d.put(s, "backfill given up")
 }
 
-// upgrade makes a seeded copy the standby. The copies that replace a broken
+// upgrade makes a backfilled copy the standby. The copies that replace a broken
 // stream wait for each other, so that the cell always holds one consistent cut.
 func (d *draft) upgrade(s fleet.Span) {
 	if d.replacementLags(s) {
 		return
 	}
 	group := []fleet.Span{s}
-	if reseeding(s) {
+	if backfillingAgain(s) {
 		group = d.spans(func(other fleet.Span) bool { return other.Standby != nil && other.Standby.Stream == s.Standby.Stream })
 	}
 	for _, member := range group {
-		if reseeding(member) != reseeding(s) || member.Phase != fleet.Serving || d.touched[member.ID] || !d.standing(member, *member.Incoming).ready() {
+		if backfillingAgain(member) != backfillingAgain(s) || member.Phase != fleet.Serving || d.touched[member.ID] || !d.standing(member, *member.Incoming).ready() {
 			return
 		}
 	}
 	if slices.ContainsFunc(group, d.awaitsComparison) {
 		return
 	}
-	if reseeding(s) && !d.relieve(group) {
+	if backfillingAgain(s) && !d.relieve(group) {
 		return
 	}
 	for _, member := range group {
@@ -213,7 +213,7 @@ func (d *draft) upgrade(s fleet.Span) {
 			member.Standby = nil
 		}
 		d.amend(member, func(n *note) { n.Condemned, n.Shunned, n.Setbacks = false, "", 0 })
-		d.put(member, "seeded")
+		d.put(member, "backfilled")
 	}
 }
 
@@ -228,7 +228,7 @@ const replacementSlack = time.Second
 // A standby that does not report may be working all the same, and is taken to be current. Only an operator's
 // failover of its cell says otherwise. A copy that replaces a broken stream's began after that stream had stopped.
 func (d *draft) replacementLags(s fleet.Span) bool {
-	if s.Standby == nil || reseeding(s) {
+	if s.Standby == nil || backfillingAgain(s) {
 		return false
 	}
 	present := d.standing(s, *s.Standby)
@@ -270,13 +270,15 @@ func due(f *fleet.Follower, is bool) *fleet.Follower {
 	return &changed
 }
 
-// reseeding reports whether a span's standby is being replaced in its own cell.
-func reseeding(s fleet.Span) bool { return s.Incoming != nil && standingByIn(s.Incoming.Cell)(s) }
+// backfillingAgain reports whether a span's standby is being replaced in its own cell.
+func backfillingAgain(s fleet.Span) bool {
+	return s.Incoming != nil && standingByIn(s.Incoming.Cell)(s)
+}
 
 // broken reports whether the stream between two cells has yet to be replaced.
 func (d *draft) broken(of fleet.Span, to string) bool {
 	return slices.ContainsFunc(d.Map.Spans, func(s fleet.Span) bool {
-		return s.Home.Cell == of.Home.Cell && s.System() == of.System() && standingByIn(to)(s) && (reseeding(s) || d.standing(s, *s.Standby).stream.Broken)
+		return s.Home.Cell == of.Home.Cell && s.System() == of.System() && standingByIn(to)(s) && (backfillingAgain(s) || d.standing(s, *s.Standby).stream.Broken)
 	})
 }
 
@@ -286,12 +288,14 @@ func (d *draft) reseed(s fleet.Span) {
 	if s.Standby == nil || !d.standing(s, *s.Standby).stream.Broken {
 		return
 	}
-	begun := d.spans(func(other fleet.Span) bool { return reseeding(other) && other.Standby.Stream == s.Standby.Stream })
+	begun := d.spans(func(other fleet.Span) bool {
+		return backfillingAgain(other) && other.Standby.Stream == s.Standby.Stream
+	})
 	switch {
-	case len(begun) > 0: // They wait for this one, and may hold all the room for seeds.
-		d.seed(s, s.Standby.Cell, begun[0].Incoming.Stream)
+	case len(begun) > 0: // They wait for this one, and may hold all the room for backfills.
+		d.backfill(s, s.Standby.Cell, begun[0].Incoming.Stream)
 	case d.misplaced(s) && len(d.alternatives(s)) > 0:
 	case d.room(s, s.Standby.Cell):
-		d.seed(s, s.Standby.Cell, d.newStreamID())
+		d.backfill(s, s.Standby.Cell, d.newStreamID())
 	}
 }

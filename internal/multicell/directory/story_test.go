@@ -212,7 +212,7 @@ func (s *story) show(what string) {
 	default:
 		for _, span := range (ledger{Map: s.stored}).spans(ofTable(what)) {
 			d := describeSpan(span)
-			s.printf("%s", strings.TrimSpace(fmt.Sprintf("%4.1f%% epoch=%d home=%s standby=%s %s", 100*d.Share, d.Epoch, d.Home, d.Standby, strings.Join(d.Remnants, " "))))
+			s.printf("%s", strings.TrimSpace(fmt.Sprintf("%4.1f%% epoch=%d home=%s standby=%s %s", 100*d.Share, d.Epoch, d.Home, d.Standby, strings.Join(d.RetiredCopies, " "))))
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (d *draft) ensureTable(table fleet.Table) error {
 	return nil
 }
 
-// maxLedgerForNewTable leaves the rest of the directory's row for what cannot be refused: a failover adds a remnant to
+// maxLedgerForNewTable leaves the rest of the directory's row for what cannot be refused: a failover adds a retired copy to
 // each span, and a backfill an incoming copy. A ledger that does not fit deposes the directory each time it is saved.
 const maxLedgerForNewTable = kv.MaxValueSize * 2 / 5
 
@@ -157,13 +157,13 @@ func (d *draft) addSpan(table fleet.Table, s fleet.Span, home string, withStandb
 // A new table's span is created in its first revision, and its first backfill begins and ends in the next two.
 const (
 	revisionCreated = 1 + iota
-	revisionSeeding
-	revisionSeeded
+	revisionBackfilling
+	revisionBackfilled
 )
 
 // firstBackfill reports whether a span is new, and has yet to begin or to end its first backfill.
 func firstBackfill(s fleet.Span) bool {
-	return s.Standby == nil && s.Revision.Count() <= revisionSeeding
+	return s.Standby == nil && s.Revision.Count() <= revisionBackfilling
 }
 
 // newFor is how long a table is taken to be too young to hold much.
@@ -179,7 +179,7 @@ func (d *draft) nearlyEmpty(s fleet.Span) bool {
 func (d *draft) maker(s fleet.Span) string {
 	cellName := d.laggard(s)
 	switch {
-	case s.Revision.Count() > revisionSeeded || s.Epoch > 1 || s.Phase != fleet.Serving:
+	case s.Revision.Count() > revisionBackfilled || s.Epoch > 1 || s.Phase != fleet.Serving:
 		return ""
 	case cellName != "" || !firstBackfill(s):
 	case s.Incoming != nil:
@@ -194,7 +194,7 @@ func (d *draft) maker(s fleet.Span) string {
 }
 
 // fairShares divides a table among its homes by their sizes. The table of jobs is divided evenly, because a cell runs
-// tasks only if it is home to one of the 256 dockets, and its size says nothing of its batch nodes.
+// tasks only if it is home to one of the 256 job shards, and its size says nothing of its batch nodes.
 func (d *draft) fairShares(table string, homes []string) map[string]float64 {
 	size := func(name string) int {
 		if table == fleet.JobsTable {

@@ -62,14 +62,14 @@ type sighting struct {
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
 	uptime  time.Duration
-	slow    bool // The cell's calls to the directory are, but a survey can still come back in time.
+	slow    bool // The cell's calls to the directory are, but a poll can still come back in time.
 
 	directAt time.Duration // Of the last report that was not relayed.
 
 	// lastStreams are that report's, while it is recent. A relayed report has none, and on a slow link both kinds arrive.
 	lastStreams map[fleet.StreamID]fleet.StreamReport
 
-	// The last revision of each span that the cell has said was enacted. A new envoy
+	// The last revision of each span that the cell has said was enacted. A new span manager
 	// says so of none at first, though the copies are all there.
 	enacted map[fleet.SpanID]fleet.Revision
 }
@@ -77,7 +77,7 @@ type sighting struct {
 func sight(r fleet.Report, at time.Duration) sighting {
 	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
 	s.uptime = r.Uptime
-	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell) && r.RoundTrip < SlowSurveyPatience
+	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell) && r.RoundTrip < SlowPollPatience
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span
 	}
@@ -87,7 +87,7 @@ func sight(r fleet.Report, at time.Duration) sighting {
 	return s
 }
 
-// advancingHolds is how long a routine report still shows that a stream is advancing. Across a saturated link a survey
+// advancingHolds is how long a routine report still shows that a stream is advancing. Across a saturated link a poll
 // takes too long for status, while reports still come every second or two.
 const advancingHolds = 3 * fleet.RenewEvery
 

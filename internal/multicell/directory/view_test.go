@@ -6,8 +6,8 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
-// Otherwise one election in a standby's cell would throw a long seed away.
-func TestACopyStaysPlacedWhileANewEnvoyFindsItsFeet(t *testing.T) {
+// Otherwise one election in a standby's cell would throw a long backfill away.
+func TestACopyStaysPlacedWhileANewSpanManagerFindsItsFeet(t *testing.T) {
 	v := &view{cells: map[string]sighting{}}
 	for _, step := range []struct {
 		revision      fleet.Revision

@@ -42,7 +42,7 @@ func (l ledger) accountedFor(cellName string) bool {
 
 // unconfirmed returns a follower's cell that may know of a promotion which this
 // directory has forgotten, or "". Only a follower can have been promoted, and the
-// home's own record names every follower that it has ever seeded.
+// home's own record names every follower that it has ever backfilled.
 func (l ledger) unconfirmed(s fleet.Span) string {
 	for _, f := range s.Followers() {
 		if !l.accountedFor(f.Cell) {

@@ -12,9 +12,9 @@ func TestAHistoryThatDoesNotFitInTheMapVouchesOnlyForWhatWasAcknowledged(t *test
 	behind := fleet.Tail{Copied: 100, LostEpoch: true}
 	history := append(fleet.NewHistory(0, 9, &sound), fleet.NewHistory(10, 19, &behind)...)
 	fit := func(room int) fleet.History {
-		others := fleet.Remnant{History: make(fleet.History, maxHistories-room)}
+		others := fleet.RetiredCopy{History: make(fleet.History, maxHistories-room)}
 		var d draft
-		d.Map = &fleet.Map{Spans: []fleet.Span{{Remnants: []fleet.Remnant{others}}}}
+		d.Map = &fleet.Map{Spans: []fleet.Span{{RetiredCopies: []fleet.RetiredCopy{others}}}}
 		return d.fitHistory(history)
 	}
 

@@ -45,8 +45,8 @@ type delivery struct {
 	do func()
 }
 
-func newWorld(seed uint64, failf func(string, ...any)) *world {
-	w := &world{failf: failf, rand: rand.New(rand.NewPCG(seed, 1)), boot: 1, now: time.Hour}
+func newWorld(backfill uint64, failf func(string, ...any)) *world {
+	w := &world{failf: failf, rand: rand.New(rand.NewPCG(backfill, 1)), boot: 1, now: time.Hour}
 	w.scheduler = actor.NewScheduler(w)
 	w.elect()
 	return w
@@ -182,7 +182,7 @@ type errand[Reply any] struct {
 func begin[Reply any](w *world, method string, request any) *errand[Reply] {
 	e := new(errand[Reply])
 	w.scheduler.Go(func(t *actor.Task) {
-		e.reply, e.err = actor.Call[Reply](t, actor.Chief(fleet.DirectoryCell), method, request, 30*time.Second)
+		e.reply, e.err = actor.Call[Reply](t, actor.CellLeader(fleet.DirectoryCell), method, request, 30*time.Second)
 		e.done = true
 	})
 	return e
@@ -249,7 +249,7 @@ func (w *world) checkSpan(table fleet.Table, s fleet.Span, streams map[[2]string
 	if streams[pair] = cmp.Or(streams[pair], s.Standby.Stream); streams[pair] != s.Standby.Stream {
 		w.failf("the standbys of %s in %s are on two streams", pair[0], pair[1])
 	}
-	if s.Standby.Seed && !w.cell(s.Standby.Cell).seeded(s.Standby.Table) {
-		w.failf("a standby was never seeded: %+v", describeSpan(s))
+	if s.Standby.Backfill && !w.cell(s.Standby.Cell).backfilled(s.Standby.Table) {
+		w.failf("a standby was never backfilled: %+v", describeSpan(s))
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
-// forgetClockAfter is how long the reading of a node that has stopped asking for briefs is still passed on. The streams
+// forgetClockAfter is how long the reading of a node that has stopped asking for node syncs is still passed on. The streams
 // have stored it long before.
 const forgetClockAfter = time.Minute
 
@@ -32,7 +32,7 @@ func (c *clockReadings) noteDirectory(r fleet.Reading) {
 	}
 }
 
-func (c *clockReadings) noteNode(req fleet.BriefRequest, now time.Duration) {
+func (c *clockReadings) noteNode(req fleet.NodeSyncRequest, now time.Duration) {
 	if req.Now.Clock == 0 {
 		return
 	}

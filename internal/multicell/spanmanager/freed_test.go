@@ -24,10 +24,10 @@ func TestACopyThatFormat6HeldAgainIsFreedAndReported(t *testing.T) {
 	s := followed("west")
 	bounds := s.Bounds(s.Home)
 	text, _ := json.Marshal(map[string][]keyspace.Bounds{"freed": {bounds}})
-	isHeld := func(e *Envoy) bool {
+	isHeld := func(e *Manager) bool {
 		return slices.ContainsFunc(e.holdings(), func(h fleet.Holding) bool { return h.Bounds == bounds })
 	}
-	upgrade := func(e *Envoy, ranges ...cell.Placement) *cell.Map {
+	upgrade := func(e *Manager, ranges ...cell.Placement) *cell.Map {
 		m := &cell.Map{Tables: []cell.Table{{ID: bounds.Table, Copy: true, Parts: []keyspace.Bounds{bounds}}}, Ranges: ranges}
 		e.config.Cell = mappedCell{m: m}
 		if err := json.Unmarshal(text, &e.record.Value); err != nil {
@@ -36,7 +36,7 @@ func TestACopyThatFormat6HeldAgainIsFreedAndReported(t *testing.T) {
 		return m
 	}
 
-	withManager(t, mapInEra(1), func(task *actor.Task, e *Envoy) {
+	withManager(t, mapInEra(1), func(task *actor.Task, e *Manager) {
 		m := upgrade(e)
 		if err := e.learn(task, mapInEra(2), fleet.DirectoryCell); err != nil || isHeld(e) {
 			t.Errorf("the empty copy is still held after the record was stored again, or that ended in %v", err)
@@ -50,7 +50,7 @@ func TestACopyThatFormat6HeldAgainIsFreedAndReported(t *testing.T) {
 		}
 	})
 
-	withManager(t, mapInEra(1), func(_ *actor.Task, e *Envoy) {
+	withManager(t, mapInEra(1), func(_ *actor.Task, e *Manager) {
 		if upgrade(e, cell.Placement{Range: cell.Range{Bounds: bounds}}); !isHeld(e) {
 			t.Error("a copy that has a range would be freed")
 		}

@@ -12,7 +12,7 @@ import (
 
 // reviewLoneHomes divides those records into the ones whose copy a new map still has as the standby, and the others.
 // The others become strays if the map strands them. A copy that has been promoted keeps its writes, and is not stranded.
-func (e *Envoy) reviewLoneHomes(m *fleet.Map) (standbys, others []fleet.Span) {
+func (e *Manager) reviewLoneHomes(m *fleet.Map) (standbys, others []fleet.Span) {
 	for _, old := range e.record.Value.LoneHomes {
 		isStandby := func(s fleet.Span) bool { return s.Standby != nil && s.Standby.Copy == old.Home }
 		replaced := slices.ContainsFunc(m.Spans, func(s fleet.Span) bool { return s.Strands(old) && !isStandby(s) })

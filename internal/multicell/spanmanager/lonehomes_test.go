@@ -30,7 +30,7 @@ func TestAStandbyThatFormat6NamedAsALoneHomeIsKeptWhenItIsReplaced(t *testing.T)
 		"replaced": {moved(3, west, north), 1},
 		"promoted": {moved(3, old.Home, west), 0},
 	} {
-		withManager(t, moved(1, west, old.Home), func(task *actor.Task, e *Envoy) {
+		withManager(t, moved(1, west, old.Home), func(task *actor.Task, e *Manager) {
 			stored := &e.record.Value
 			if err := json.Unmarshal(text, stored); err != nil {
 				t.Error(err)

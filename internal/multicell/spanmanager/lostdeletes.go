@@ -10,13 +10,13 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// mayLackTombstones reports whether a remnant is a home that was restored to when it had no follower, and that a restored
+// mayLackTombstones reports whether a retired copy is a home that was restored to when it had no follower, and that a restored
 // directory may then have confirmed. Such a home has deleted keys without a trace. A directory that is restored begins an
-// era, so there is no such risk if the span left the remnant in the present one.
-// See journal/2622-a-restored-directory-confirmed-a-restored-home.md. A Streamed remnant never kept any.
-func mayLackTombstones(s fleet.Span, r fleet.Remnant, present fleet.Era) bool {
+// era, so there is no such risk if the span left the retired copy in the present one.
+// See journal/2622-a-restored-directory-confirmed-a-restored-home.md. A Streamed retired copy never kept any.
+func mayLackTombstones(s fleet.Span, r fleet.RetiredCopy, present fleet.Era) bool {
 	restored := r.Stray && (r.Failover != 0 || r.Uncertain)
-	beforeItLeft := r.Heir.Added
+	beforeItLeft := r.NewHome.Added
 	if s.Epoch == r.Epoch+1 {
 		beforeItLeft = max(beforeItLeft, s.Handover)
 	}
@@ -27,11 +27,11 @@ func mayLackTombstones(s fleet.Span, r fleet.Remnant, present fleet.Era) bool {
 // no Next at the end of the span. See eval.ListKeys.
 //
 // For a copy with unrecordedDeletes, it lists every key that the home has and the copy lacks, as possibly deleted.
-func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCursor) (fleet.SalvagePage, error) {
+func (e *Manager) salvageDeletes(t *actor.Task, w retiredPart, cursor fleet.SalvageCursor) (fleet.SalvagePage, error) {
 	page := fleet.SalvagePage{Partial: true, Uncertain: true}
-	list := &eval.ListKeys{Bounds: w.bounds, Straddles: w.Straddles}
+	list := &eval.ListKeys{Bounds: w.bounds, BoundaryEntries: w.BoundaryEntries}
 	if w.unrecordedDeletes {
-		list.Straddles = []fleet.Straddle{{First: w.bounds.First, Last: w.bounds.Last, At: kv.MaxTimestamp}}
+		list.BoundaryEntries = []fleet.BoundaryEntry{{First: w.bounds.First, Last: w.bounds.Last, At: kv.MaxTimestamp}}
 	}
 	list.Bounds.Table = w.home.Table
 	if cursor.Home == w.home.Table { // A place means nothing in another copy.
@@ -58,9 +58,9 @@ func (e *Envoy) salvageDeletes(t *actor.Task, w wreck, cursor fleet.SalvageCurso
 		for _, k := range absent.Keys {
 			earliest := max(k.LostFrom, k.Version+1)
 			deleted := fleet.DroppedWrite{Table: w.name, Key: k.Key, Deleted: true, Version: earliest, Epoch: w.Epoch}
-			showsDelete := func(s fleet.Straddle) bool { return s.ShowsDelete(k.Position, k.Version) }
-			// Until a copy has been checked, its straddles do not say which leaders it has seen.
-			if w.Ahead && w.Unchecked == 0 && slices.ContainsFunc(w.Straddles, showsDelete) {
+			showsDelete := func(s fleet.BoundaryEntry) bool { return s.ShowsDelete(k.Position, k.Version) }
+			// Until a copy has been checked, its boundary entries do not say which leaders it has seen.
+			if w.Ahead && w.Unchecked == 0 && slices.ContainsFunc(w.BoundaryEntries, showsDelete) {
 				page.Writes = append(page.Writes, deleted)
 			} else {
 				page.MaybeDeleted = append(page.MaybeDeleted, deleted)

@@ -22,13 +22,13 @@ type streamNews struct {
 // keepReporting does not wait long for an answer before it sends the next report, and still takes a late one. Across a
 // link with a full queue, the directory would otherwise take the cell for silent between two reports, and the streams
 // would get no readings of its clock. See journal/1243-status-across-a-saturated-link.md.
-func (e *Envoy) keepReporting(t *actor.Task) {
-	p := petitioner{grantor: fleet.DirectoryCell}
+func (e *Manager) keepReporting(t *actor.Task) {
+	p := renewer{grantor: fleet.DirectoryCell}
 	for {
 		serial, news, since, wasBehind := e.serial, e.news, t.LeaseNow(), p.behind
 		asking := t.Go(func(t *actor.Task) {
-			err := e.ask(t, &p, func(petition fleet.Petition) (fleet.Renewal, error) {
-				return actor.Call[fleet.Renewal](t, actor.Chief(fleet.DirectoryCell), fleet.MethodReport, e.report(t, petition), fleet.LeaseTerm)
+			err := e.ask(t, &p, func(renewRequest fleet.RenewRequest) (fleet.Renewal, error) {
+				return actor.Call[fleet.Renewal](t, actor.CellLeader(fleet.DirectoryCell), fleet.MethodReport, e.report(t, renewRequest), fleet.LeaseTerm)
 			})
 			if err != nil {
 				e.config.Logger.Debug("the directory did not take the report", "error", err)
@@ -46,8 +46,8 @@ func (e *Envoy) keepReporting(t *actor.Task) {
 	}
 }
 
-func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
-	report := fleet.Report{Petition: petition, Region: e.config.Region, Run: e.run, Strays: e.record.Value.Strays}
+func (e *Manager) report(t *actor.Task, renewRequest fleet.RenewRequest) fleet.Report {
+	report := fleet.Report{RenewRequest: renewRequest, Region: e.config.Region, Run: e.run, Strays: e.record.Value.Strays}
 	report.Uptime = t.Now() - e.upSince
 	if epoch := e.config.Cell.StreamsTrustEpoch(); epoch != 0 {
 		if epoch != e.trust {
@@ -79,7 +79,7 @@ func (e *Envoy) report(t *actor.Task, petition fleet.Petition) fleet.Report {
 	return report
 }
 
-func (e *Envoy) keepWatchingStreams(t *actor.Task) {
+func (e *Manager) keepWatchingStreams(t *actor.Task) {
 	for {
 		serial, since := e.serial, t.LeaseNow()
 		e.watchStreams(t)
@@ -88,7 +88,7 @@ func (e *Envoy) keepWatchingStreams(t *actor.Task) {
 }
 
 // watchStreams asks each receiver for its report, and passes on any new map.
-func (e *Envoy) watchStreams(t *actor.Task) {
+func (e *Manager) watchStreams(t *actor.Task) {
 	latest := map[fleet.StreamID]streamNews{}
 	actor.Each(t, stream.Into(e.fleet, e.config.Name), func(t *actor.Task, id fleet.StreamID) {
 		news, m := streamNews{askedAt: t.Now(), serial: e.serial}, e.fleet
@@ -104,30 +104,30 @@ func (e *Envoy) watchStreams(t *actor.Task) {
 	e.streams = latest
 }
 
-func (e *Envoy) tell(t *actor.Task, m *fleet.Map) (fleet.Report, error) {
+func (e *Manager) tell(t *actor.Task, m *fleet.Map) (fleet.Report, error) {
 	if err := e.learn(t, m, fleet.DirectoryCell); err != nil {
 		return fleet.Report{}, err
 	}
 	return e.confirmedReport(t)
 }
 
-func (e *Envoy) survey(t *actor.Task, _ *struct{}) (fleet.Report, error) {
+func (e *Manager) poll(t *actor.Task, _ *struct{}) (fleet.Report, error) {
 	e.watchStreams(t)
 	return e.confirmedReport(t)
 }
 
 // confirmedReport is a report that no successor has overtaken, whose renewals
-// this envoy would not know of.
-func (e *Envoy) confirmedReport(t *actor.Task) (fleet.Report, error) {
+// this span manager would not know of.
+func (e *Manager) confirmedReport(t *actor.Task) (fleet.Report, error) {
 	if err := e.record.Confirm(t); err != nil {
 		return fleet.Report{}, err
 	}
-	return e.report(t, e.petition()), nil
+	return e.report(t, e.renewRequest()), nil
 }
 
 // probe serves fleet.MethodProbe. A range that was given its role may have lost its majority since. An assignment with
 // no role changes nothing, and like a read, it is answered only by a leader that has confirmed its majority.
-func (e *Envoy) probe(t *actor.Task, all []keyspace.Bounds) (none struct{}, _ error) {
+func (e *Manager) probe(t *actor.Task, all []keyspace.Bounds) (none struct{}, _ error) {
 	probing := t.Go(func(t *actor.Task) {
 		actor.Each(t, all, func(t *actor.Task, bounds keyspace.Bounds) { e.assignAll(t, eval.Assign{Bounds: bounds}, nil) })
 	})

@@ -12,9 +12,9 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// A wreck is one span's part of a remnant in this cell.
-type wreck struct {
-	fleet.Remnant
+// A retiredPart is one span's part of a retired copy in this cell.
+type retiredPart struct {
+	fleet.RetiredCopy
 	name   string
 	bounds keyspace.Bounds
 	home   fleet.Copy // The span's present one.
@@ -24,18 +24,18 @@ type wreck struct {
 	unrecordedDeletes bool // See mayLackTombstones.
 }
 
-// heirMayLackEarlierEpochs reports whether a failover promoted a copy that may lack writes from before the remnant was
+// newHomeMayLackEarlierEpochs reports whether a failover promoted a copy that may lack writes from before the retired copy was
 // the home. Such a copy has a gap, or has gone back to before its backfill.
 // See journal/2522-a-salvage-missed-the-writes-of-an-earlier-epoch.md.
-func (w wreck) heirMayLackEarlierEpochs() bool {
-	lostItsBackfill := w.Heir.Seed && w.CutKnown && w.Cut == 0
+func (w retiredPart) newHomeMayLackEarlierEpochs() bool {
+	lostItsBackfill := w.NewHome.Backfill && w.CutKnown && w.Cut == 0
 	return w.Failover != 0 && w.Epoch > 1 && (w.Uncertain || lostItsBackfill)
 }
 
-// wrecksFrom returns, in order, those that end at or after a cursor.
-func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
+// retiredPartsFrom returns, in order, those that end at or after a cursor.
+func (e *Manager) retiredPartsFrom(cursor fleet.SalvageCursor) (retiredParts []retiredPart) {
 	for _, s := range fleet.OfUsers(e.spans) {
-		for _, r := range s.Remnants {
+		for _, r := range s.RetiredCopies {
 			if s.Outgoing(r) {
 				continue
 			}
@@ -51,17 +51,17 @@ func (e *Envoy) wrecksFrom(cursor fleet.SalvageCursor) (wrecks []wreck) {
 			followed, _ := s.FormerHome(r)
 			for _, part := range e.keptOf(s, r.Copy) {
 				if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(part.Last, cursor.From)) >= 0 {
-					wrecks = append(wrecks, wreck{r, s.Table, part, s.Home, followed.Cell, mayLackTombstones(s, r, e.fleet.Era)})
+					retiredParts = append(retiredParts, retiredPart{r, s.Table, part, s.Home, followed.Cell, mayLackTombstones(s, r, e.fleet.Era)})
 				}
 			}
 		}
 	}
-	slices.SortStableFunc(wrecks, func(a, b wreck) int { return cmp.Compare(a.Table, b.Table) })
-	return wrecks
+	slices.SortStableFunc(retiredParts, func(a, b retiredPart) int { return cmp.Compare(a.Table, b.Table) })
+	return retiredParts
 }
 
 // compare serves fleet.MethodCompare.
-func (e *Envoy) compare(t *actor.Task, spans []fleet.Span) (none struct{}, failure error) {
+func (e *Manager) compare(t *actor.Task, spans []fleet.Span) (none struct{}, failure error) {
 	actor.Each(t, spans, func(t *actor.Task, s fleet.Span) {
 		for _, f := range s.Followers() {
 			if f.Cell != e.config.Name {
@@ -76,12 +76,12 @@ func (e *Envoy) compare(t *actor.Task, spans []fleet.Span) (none struct{}, failu
 }
 
 // salvage lists a page of the writes that failovers dropped from this cell.
-func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.SalvagePage, err error) {
-	wrecks := e.wrecksFrom(cursor)
-	if len(wrecks) == 0 {
+func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.SalvagePage, err error) {
+	retiredParts := e.retiredPartsFrom(cursor)
+	if len(retiredParts) == 0 {
 		return page, nil
 	}
-	for _, w := range wrecks {
+	for _, w := range retiredParts {
 		if w.Provisional && !cursor.AllowUncertain {
 			return page, adminapi.Errorf(adminapi.Refused, fleet.CodeUnchecked,
 				"%s has yet to say how much of table %s it sent to its old standby in %s, so what that copy alone has is not known yet",
@@ -96,27 +96,27 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 		// Without its cut-off, a retired copy would list all that was written in its epoch.
 		if !w.CutKnown && !cursor.AllowUncertain {
 			return page, adminapi.Errorf(adminapi.Refused, fleet.CodeCutoffUnknown,
-				"%s has yet to say which writes of table %s it has, so what was dropped is not known yet", w.Heir.Cell, w.name)
+				"%s has yet to say which writes of table %s it has, so what was dropped is not known yet", w.NewHome.Cell, w.name)
 		}
 	}
-	w := wrecks[0]
+	w := retiredParts[0]
 	if w.Table == cursor.Table {
 		w.bounds.First = max(w.bounds.First, cursor.From)
 		w.unrecordedDeletes = w.unrecordedDeletes || cursor.LacksDeletes
 	}
 	if (w.Ahead || w.unrecordedDeletes) && w.Table == cursor.Table && cursor.Home != 0 {
 		page, err = e.salvageDeletes(t, w, cursor)
-		if page.Next == nil && len(wrecks) > 1 {
-			page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}
+		if page.Next == nil && len(retiredParts) > 1 {
+			page.Next = &fleet.SalvageCursor{Table: retiredParts[1].Table, From: retiredParts[1].bounds.First}
 		}
 		return page, err
 	}
 	if w.Unchecked != 0 {
-		w.Remnant = w.Checked(0) // It may turn out to be ahead.
+		w.RetiredCopy = w.Checked(0) // It may turn out to be ahead.
 	}
 	var answer eval.Salvaged
-	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, Straddles: w.Straddles, Place: cursor.Place, Heir: w.Heir.Table}
-	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.heirMayLackEarlierEpochs()
+	req := eval.Salvage{Bounds: w.bounds, Cut: w.Cut, BoundaryEntries: w.BoundaryEntries, Place: cursor.Place, NewHome: w.NewHome.Table}
+	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.newHomeMayLackEarlierEpochs()
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
 		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
@@ -133,9 +133,9 @@ func (e *Envoy) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet.S
 	case answer.Bounds.Last < w.bounds.Last:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1, LacksDeletes: lacks}
 	case (w.Ahead || lacks) && !w.Whole:
-		page.Next = &fleet.SalvageCursor{Table: w.Table, From: wrecks[0].bounds.First, Home: w.home.Table, LacksDeletes: lacks}
-	case len(wrecks) > 1:
-		page.Next = &fleet.SalvageCursor{Table: wrecks[1].Table, From: wrecks[1].bounds.First}
+		page.Next = &fleet.SalvageCursor{Table: w.Table, From: retiredParts[0].bounds.First, Home: w.home.Table, LacksDeletes: lacks}
+	case len(retiredParts) > 1:
+		page.Next = &fleet.SalvageCursor{Table: retiredParts[1].Table, From: retiredParts[1].bounds.First}
 	}
 	return page, nil
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// This file says why a cell's homes are closed. Each node gets that with its brief, and passes it on to clients and to status.
+// This file says why a cell's homes are closed. Each node gets that with its node sync, and passes it on to clients and to status.
 
 // waits returns one Wait for each reason.
-func (e *Envoy) waits(t *actor.Task) (waits []fleet.Wait) {
+func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 	if !e.Warm() {
 		directoryAnswers := e.warmth.directoryAnswered != 0 && t.Now()-e.warmth.directoryAnswered < fleet.LeaseTerm
 		var standIns []string

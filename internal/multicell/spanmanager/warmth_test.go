@@ -17,19 +17,21 @@ import (
 // A metadataRange holds the span manager's record. It stays cold, or warm, whatever it is told.
 type metadataRange struct {
 	actortest.Cell
-	tenure time.Duration
+	leadership time.Duration
 }
 
 func (r *metadataRange) answerWarmth(kv.Command) kv.Result {
-	answer, _ := json.Marshal(eval.Warmth{Cold: r.Cold, Tenure: r.tenure})
+	answer, _ := json.Marshal(eval.Warmth{Cold: r.Cold, Leadership: r.leadership})
 	return kv.Result{Items: []kv.Item{{Value: codec.AppendBytes(nil, answer)}}}
 }
 
-func coldRange() *metadataRange { return &metadataRange{Cell: actortest.Cell{Cold: true}, tenure: 1} }
+func coldRange() *metadataRange {
+	return &metadataRange{Cell: actortest.Cell{Cold: true}, leadership: 1}
+}
 
-// hear has a grantor with the same map answer one petition. Meanwhile runs before it does.
-func hear(task *actor.Task, e *Envoy, grantor string, warm bool, meanwhile func()) {
-	e.ask(task, &petitioner{grantor: grantor}, func(p fleet.Petition) (fleet.Renewal, error) {
+// hear has a grantor with the same map answer one renewal request. Meanwhile runs before it does.
+func hear(task *actor.Task, e *Manager, grantor string, warm bool, meanwhile func()) {
+	e.ask(task, &renewer{grantor: grantor}, func(p fleet.RenewRequest) (fleet.Renewal, error) {
 		meanwhile()
 		return fleet.Renewal{Digest: p.Digest, Warm: warm}, nil
 	})
@@ -38,7 +40,7 @@ func hear(task *actor.Task, e *Envoy, grantor string, warm bool, meanwhile func(
 // The disks were copied while this span manager owned the record, and no successor has yet claimed the restored one.
 func TestASpanManagerThatFindsItsRangeColdConfirmsAndRenewsNothing(t *testing.T) {
 	r, m := new(metadataRange), mapInEra(1)
-	withManagerOn(t, r, m, func(task *actor.Task, e *Envoy) {
+	withManagerOn(t, r, m, func(task *actor.Task, e *Manager) {
 		s := m.Spans[0]
 		role := eval.Role{Epoch: s.Epoch, Revision: s.Revision}
 		if !e.mayConfirm(task, role, s.ID) || e.mayConfirm(task, eval.Role{Epoch: s.Epoch, Revision: s.Revision - 1}, s.ID) {
@@ -49,8 +51,8 @@ func TestASpanManagerThatFindsItsRangeColdConfirmsAndRenewsNothing(t *testing.T)
 			t.Error("it confirmed a role from old disks")
 		}
 		r.Cold = false
-		if answer, err := e.renew(task, fleet.Petition{Cell: "west"}); !errors.Is(err, actor.ErrDeposed) {
-			t.Errorf("it answered a petition with %+v and %v", answer, err)
+		if answer, err := e.renew(task, fleet.RenewRequest{Cell: "west"}); !errors.Is(err, actor.ErrDeposed) {
+			t.Errorf("it answered a renewal request with %+v and %v", answer, err)
 		}
 	})
 }
@@ -74,7 +76,7 @@ func TestWhoseWordConfirmsAColdCell(t *testing.T) {
 	} {
 		m := mapInEra(1)
 		m.Cells = append(m.Cells, c.others...)
-		withManagerOn(t, coldRange(), m, func(task *actor.Task, e *Envoy) {
+		withManagerOn(t, coldRange(), m, func(task *actor.Task, e *Manager) {
 			for grantor, warm := range c.warm {
 				hear(task, e, grantor, warm, func() {})
 			}
@@ -88,9 +90,9 @@ func TestWhoseWordConfirmsAColdCell(t *testing.T) {
 // The range may have been restored again between two leaders.
 func TestAWitnessCountsOnlyForTheLeaderThatWasKnownBeforeItWasAsked(t *testing.T) {
 	r := coldRange()
-	withManagerOn(t, r, mapInEra(1), func(task *actor.Task, e *Envoy) {
+	withManagerOn(t, r, mapInEra(1), func(task *actor.Task, e *Manager) {
 		elect := func() {
-			r.tenure++
+			r.leadership++
 			e.checkWarmth(task, eval.Warmth{})
 		}
 		hear(task, e, fleet.DirectoryCell, true, func() {})
@@ -98,9 +100,9 @@ func TestAWitnessCountsOnlyForTheLeaderThatWasKnownBeforeItWasAsked(t *testing.T
 			t.Error("an answer from before the election counts")
 		}
 		if hear(task, e, fleet.DirectoryCell, true, elect); e.isWitnessed() {
-			t.Error("an answer to a petition from before the election counts")
+			t.Error("an answer to a renewal request from before the election counts")
 		}
-		if hear(task, e, fleet.DirectoryCell, true, func() {}); !e.isWitnessed() || e.warmth.tenure != r.tenure {
+		if hear(task, e, fleet.DirectoryCell, true, func() {}); !e.isWitnessed() || e.warmth.leadership != r.leadership {
 			t.Error("a later answer does not count")
 		}
 	})

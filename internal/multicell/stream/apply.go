@@ -68,7 +68,7 @@ func (r *receiver) apply(t *actor.Task, shipments []shipment) {
 	for i := range shipments {
 		all[i] = r.parse(t, &shipments[i], shipments[i].effects)
 		if table := shipments[i].bounds.Table; r.layout[table] == nil {
-			for _, piece := range t.Pieces(r.desk.config.Cell, keyspace.Whole(table)) {
+			for _, piece := range t.Pieces(r.receiverSet.config.Cell, keyspace.Whole(table)) {
 				r.layout.add(table, piece.First)
 			}
 		}
@@ -161,7 +161,7 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 		apply.Needed = r.mustFinishSegment()
 		cmd := eval.Control{Apply: &apply}.Command(target, part)
 		var answer eval.Applied
-		_, err := eval.ParseAnswer(t.Exec(r.desk.config.Cell, cmd, actor.Timeout), &answer)
+		_, err := eval.ParseAnswer(t.Exec(r.receiverSet.config.Cell, cmd, actor.Timeout), &answer)
 		r.pace.crowded = r.pace.crowded || answer.Crowded
 		r.pace.burden.crowded = r.pace.burden.crowded || answer.Crowded
 		if err == nil && answer.Done {
@@ -170,7 +170,7 @@ func (r *receiver) send(t *actor.Task, d *delivery, target keyspace.Bounds, part
 		if err == nil && (answer.Done || answer.Role.Epoch > d.epoch) {
 			return answer.Bounds.Last
 		}
-		if gone, ok := r.desk.abandoned(target, r.record.Value.Serial); ok {
+		if gone, ok := r.receiverSet.abandoned(target, r.record.Value.Serial); ok {
 			return min(gone, d.bounds.Last)
 		}
 		// A follower is retired only after its stream has let go of it, unless it has gone back to before it followed.

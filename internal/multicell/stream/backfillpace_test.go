@@ -22,7 +22,7 @@ func TestABackfillFromAnOverloadedHomeReachesFourTimesItsSpansPace(t *testing.T)
 	}
 }
 
-// A seed gets at most one page in each round trip, so a long link must not make it more patient.
+// A backfill gets at most one page in each round trip, so a long link must not make it more patient.
 func TestABackfillAcrossALongLinkOvertakesItsSpansWritesAsSoonAsOnAShortOne(t *testing.T) {
 	const written, roundTrip = 100 << 10, 800 * time.Millisecond // Between two pages.
 	p, now := newPace(), time.Duration(0)

@@ -15,7 +15,7 @@ const (
 
 // burden watches for a stream that is too much for its standby: the clients of that cell feel the load, and segments
 // are slow. The stream's entries are not held back for that, which would only put the work off and add to what a
-// failover loses. Its seeds are, and so is the adopted traffic at its home.
+// failover loses. Its backfills are, and so is the adopted traffic at its home.
 // See journal/1500-an-heirs-streams-starve-its-standby.md.
 type burden struct {
 	crowded bool   // A range of the standby has said so, since the last segment.
@@ -36,7 +36,7 @@ func (b *burden) note(shipments []shipment, took, now time.Duration) {
 	}
 }
 
-// careful reports whether seeds must wait for the standby to store their pages; see mayPage. They also must while
+// careful reports whether backfills must wait for the standby to store their pages; see mayPage. They also must while
 // a segment is slow, for only its end will show whether the standby is crowded.
 func (b *burden) careful(now time.Duration) bool {
 	return now < b.carefulUntil || b.began.known && now-b.began.at > slowSegment

@@ -25,8 +25,8 @@ const (
 	methodCheckHistory = "check-seen-writes"
 )
 
-// Methods returns what the Desk's receivers serve.
-func (d *Desk) Methods() actor.Methods {
+// Methods returns what the ReceiverSet's receivers serve.
+func (d *ReceiverSet) Methods() actor.Methods {
 	return actor.Methods{
 		methodReport:  actor.Typed(d.report),
 		methodRelease: actor.Typed(d.release),
@@ -67,7 +67,7 @@ func Report(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fle
 	return actor.Call[fleet.StreamReport](t, Address(cell, id), methodReport, request{Stream: id, Serial: serial, Map: m, Clocks: clocks}, time.Second)
 }
 
-func (d *Desk) report(t *actor.Task, req request) (fleet.StreamReport, error) {
+func (d *ReceiverSet) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 	d.Follow(req.Serial, req.Map)
 	if p := d.post(req.Stream); p != nil {
 		p.witnesses.hear(req.Clocks, t.Now())
@@ -91,7 +91,7 @@ func (d *Desk) report(t *actor.Task, req request) (fleet.StreamReport, error) {
 				continue
 			}
 			report.Members = append(report.Members, fleet.MemberReport{
-				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Seeded: p.seeded(), Lost: p.Lost,
+				Span: p.Span, Epoch: p.Epoch, Copy: p.Bounds.Table, Backfilled: p.backfilled(), Lost: p.Lost,
 				Ready: p.ready(done.Watermark) && !r.damaged(p), Damaged: r.damaged(p), Ahead: r.ahead(p),
 			})
 		}
@@ -105,7 +105,7 @@ func Release(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fl
 	return actor.Call[[]End](t, Address(cell, id), methodRelease, request{Stream: id, Serial: serial, Map: m}, actor.Timeout)
 }
 
-func (d *Desk) release(t *actor.Task, req request) ([]End, error) {
+func (d *ReceiverSet) release(t *actor.Task, req request) ([]End, error) {
 	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) ([]End, error) {
 		if !t.Until(actor.Timeout, func() bool { return r.applied.Serial >= req.Serial }) {
@@ -127,7 +127,7 @@ func Dismiss(t *actor.Task, cell string, id fleet.StreamID, serial uint64, m *fl
 	return err
 }
 
-func (d *Desk) dismiss(t *actor.Task, req request) (none struct{}, err error) {
+func (d *ReceiverSet) dismiss(t *actor.Task, req request) (none struct{}, err error) {
 	d.Follow(req.Serial, req.Map)
 	if d.Review(); d.posts[req.Stream] != nil {
 		return none, errBusy
@@ -159,7 +159,7 @@ func Verify(t *actor.Task, s fleet.Span, f fleet.Follower, serial uint64, m *fle
 	return err
 }
 
-func (d *Desk) verify(t *actor.Task, req request) (struct{}, error) {
+func (d *ReceiverSet) verify(t *actor.Task, req request) (struct{}, error) {
 	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
 		began := t.Now()
@@ -181,7 +181,7 @@ func Wake(t *actor.Task, f fleet.Follower) {
 	actor.Call[struct{}](t, Address(f.Cell, f.Stream), methodWake, request{Stream: f.Stream}, restInterval)
 }
 
-func (d *Desk) wake(t *actor.Task, req request) (struct{}, error) {
+func (d *ReceiverSet) wake(t *actor.Task, req request) (struct{}, error) {
 	if p := d.posts[req.Stream]; p != nil {
 		if r, running := p.Agent(); running {
 			r.rouse(t)
@@ -206,7 +206,7 @@ func Fresh(t *actor.Task, standby fleet.Follower, epoch fleet.Epoch, p keyspace.
 	return actor.Call[Freshness](t, Address(standby.Cell, standby.Stream), methodFresh, req, actor.Timeout)
 }
 
-func (d *Desk) fresh(t *actor.Task, req request) (Freshness, error) {
+func (d *ReceiverSet) fresh(t *actor.Task, req request) (Freshness, error) {
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (Freshness, error) {
 		// A stream at rest is not as far behind as it seems, and can soon show it.
 		resting := !r.busy(t.Now())

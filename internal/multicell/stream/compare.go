@@ -21,7 +21,7 @@ func Compare(t *actor.Task, s fleet.Span, f fleet.Follower) error {
 	return err
 }
 
-func (d *Desk) compare(t *actor.Task, req request) (struct{}, error) {
+func (d *ReceiverSet) compare(t *actor.Task, req request) (struct{}, error) {
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
 		ahead := false
 		asking := t.Go(func(t *actor.Task) {
@@ -80,8 +80,8 @@ func (r *receiver) homeHasLost(t *actor.Task, m *member, f feed) (lost, answered
 		if err != nil || !answer.Ready {
 			return false, false
 		}
-		newTenure := f.tenureSince.known && answer.Tenure != f.tenure
-		if answer.Ahead || newTenure && p.After > answer.Inherited {
+		newLeadership := f.leadershipSince.known && answer.Leadership != f.leadership
+		if answer.Ahead || newLeadership && p.After > answer.Inherited {
 			return true, true
 		}
 		if answer.Bounds.Last >= rest.Last {

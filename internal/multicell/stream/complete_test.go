@@ -57,8 +57,8 @@ func TestNoWatermarkPassesAnEntryThatAnEarlierReceiverLeftWaiting(t *testing.T) 
 // Three ranges write at once. Their answers come in any order, and the receiver is replaced at any moment.
 func TestNoWatermarkPassesAWriteWheneverItsReceiverIsReplaced(t *testing.T) {
 	const ranges, end = 3, 400
-	for seed := range uint64(300) {
-		dice := rand.New(rand.NewPCG(seed, 0))
+	for backfill := range uint64(300) {
+		dice := rand.New(rand.NewPCG(backfill, 0))
 		var logs [ranges][]*parsed
 		lacking := map[kv.Timestamp]int{} // The first versions of the entries that are in no segment yet.
 		for i := range logs {
@@ -91,11 +91,11 @@ func TestNoWatermarkPassesAWriteWheneverItsReceiverIsReplaced(t *testing.T) {
 			}
 			for version, count := range lacking {
 				if count != 0 && version <= next.Complete {
-					t.Fatalf("seed %d: the stream is complete to %d without version %d", seed, next.Complete, version)
+					t.Fatalf("backfill %d: the stream is complete to %d without version %d", backfill, next.Complete, version)
 				}
 			}
 			if next.Watermark == end && next.Complete != end {
-				t.Fatalf("seed %d: the stream has every write, and is complete only to %d", seed, next.Complete)
+				t.Fatalf("backfill %d: the stream has every write, and is complete only to %d", backfill, next.Complete)
 			}
 		}
 	}

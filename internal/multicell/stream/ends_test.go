@@ -12,12 +12,12 @@ import (
 func TestAFailoverOfManySpansKeepsEveryEndUntilItIsCollected(t *testing.T) {
 	const spans = maxEnds + 10
 	m := new(fleet.Map)
-	r := &receiver{id: 1, desk: &Desk{serial: 1, fleet: m}}
+	r := &receiver{id: 1, receiverSet: &ReceiverSet{serial: 1, fleet: m}}
 	for i := range spans {
-		heir := fleet.Follower{Copy: fleet.Copy{Table: fleet.FirstCopy + keyspace.TableID(i)}, Stream: r.id}
-		s := fleet.Span{Epoch: 2, Home: heir.Copy, Remnants: []fleet.Remnant{{Epoch: 1, Heir: heir}}}
+		newHome := fleet.Follower{Copy: fleet.Copy{Table: fleet.FirstCopy + keyspace.TableID(i)}, Stream: r.id}
+		s := fleet.Span{Epoch: 2, Home: newHome.Copy, RetiredCopies: []fleet.RetiredCopy{{Epoch: 1, NewHome: newHome}}}
 		m.Spans = append(m.Spans, s)
-		left := progress{Epoch: 1, Bounds: s.Bounds(heir.Copy), Through: 7}
+		left := progress{Epoch: 1, Bounds: s.Bounds(newHome.Copy), Through: 7}
 		r.members = append(r.members, &member{progress: left, task: new(actor.Task)})
 	}
 	var next head
@@ -27,9 +27,9 @@ func TestAFailoverOfManySpansKeepsEveryEndUntilItIsCollected(t *testing.T) {
 	}
 
 	for _, s := range m.Spans {
-		s.Remnants[0].CutKnown = true
+		s.RetiredCopies[0].CutKnown = true
 	}
-	r.desk.serial++
+	r.receiverSet.serial++
 	r.follow(nil, &next)
 	if len(next.Ends) != maxEnds {
 		t.Errorf("it still has %d ends after all were collected", len(next.Ends))

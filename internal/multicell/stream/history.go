@@ -47,7 +47,7 @@ type loss struct {
 	// may be incomplete. See eval.ListKeys.
 	Resumed kv.Timestamp `json:"resumed,omitempty"`
 
-	// No version from Unseen on is known to have been copied. It may be zero. See fleet.Straddle.Unseen.
+	// No version from Unseen on is known to have been copied. It may be zero. See fleet.BoundaryEntry.Unseen.
 	Unseen kv.Version `json:"unseen,omitempty"`
 }
 
@@ -154,7 +154,7 @@ func (r *receiver) damaged(p progress) bool {
 
 // ahead returns where a copy may have writes that its home has lost. A home that has lost only entries without writes
 // has none.
-func (r *receiver) ahead(p progress) (parts []fleet.Straddle) {
+func (r *receiver) ahead(p progress) (parts []fleet.BoundaryEntry) {
 	for _, l := range r.losses {
 		if l.Kind != homeWentBack || !l.affects(p) {
 			continue
@@ -163,7 +163,7 @@ func (r *receiver) ahead(p progress) (parts []fleet.Straddle) {
 		l.Bounds.Last = min(l.Bounds.Last, p.Bounds.Last)
 		lostEarlierEpoch := l.Kept == 0 && l.Epoch > 1 // The receipts say nothing of what the copy had then.
 		if lostEarlierEpoch || r.receipts.highest(l.Epoch, l.Bounds).newest > l.Kept {
-			part := fleet.Straddle{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1, At: l.Resumed, Unseen: l.Unseen}
+			part := fleet.BoundaryEntry{First: l.Bounds.First, Last: l.Bounds.Last, From: l.Kept + 1, At: l.Resumed, Unseen: l.Unseen}
 			parts = append(parts, part)
 		}
 	}
@@ -181,17 +181,17 @@ func (r *receiver) memberAt(epoch fleet.Epoch, table keyspace.TableID, p keyspac
 
 // compare checks a home's answer for a loss at either end. It reports whether the answer may be used.
 func (r *receiver) compare(t *actor.Task, m *member, f *feed, p *eval.Pull, answer *eval.Pulled, askedAt time.Duration) bool {
-	if answer.Tenure != f.tenure && p.After < f.closed {
+	if answer.Leadership != f.leadership && p.After < f.closed {
 		return false // This leader has not checked the landmarks of what has come since the pull was sent.
 	}
-	newTenure := f.tenureSince.known && answer.Tenure != f.tenure
-	if newTenure && askedAt < f.tenureSince.at {
+	newLeadership := f.leadershipSince.known && answer.Leadership != f.leadership
+	if newLeadership && askedAt < f.leadershipSince.at {
 		return false // It may be a late answer from an earlier leader, whose marks say nothing of the present one's.
 	}
 	r.divide(m, f, answer.Bounds)
-	if newTenure || !f.tenureSince.known {
-		f.tenure = answer.Tenure
-		f.tenureSince = moment{at: t.Now(), known: true}
+	if newLeadership || !f.leadershipSince.known {
+		f.leadership = answer.Leadership
+		f.leadershipSince = moment{at: t.Now(), known: true}
 	}
 	f.compared = moment{at: max(f.compared.at, askedAt), known: true}
 	f.ahead = answer.Ahead
@@ -203,7 +203,7 @@ func (r *receiver) compare(t *actor.Task, m *member, f *feed, p *eval.Pull, answ
 	found := loss{Bounds: f.bounds, Epoch: m.Epoch}
 	found.Bounds.Table = m.Bounds.Table
 	switch {
-	case newTenure && f.closed > answer.Inherited:
+	case newLeadership && f.closed > answer.Inherited:
 		// The range cannot always see this itself. A pull that was long on its way asks for less than has come since.
 		found.Kind, found.Kept = homeWentBack, min(answer.Inherited, answer.Sent)
 	case answer.Ahead:
@@ -257,7 +257,7 @@ func (r *receiver) keepAuditing(t *actor.Task, m *member) {
 // to join, whether they have their roles in this stream.
 func (r *receiver) audit(t *actor.Task, p progress) (done bool) {
 	done = true
-	actor.Each(t, t.Pieces(r.desk.config.Cell, p.Bounds), func(t *actor.Task, piece keyspace.Bounds) {
+	actor.Each(t, t.Pieces(r.receiverSet.config.Cell, p.Bounds), func(t *actor.Task, piece keyspace.Bounds) {
 		if _, ok := r.auditPiece(t, p, piece); !ok {
 			done = false
 		}
@@ -271,7 +271,7 @@ func (r *receiver) auditPiece(t *actor.Task, p progress, piece keyspace.Bounds) 
 	probe := eval.Control{Apply: &eval.Apply{Bounds: keyspace.Whole(piece.Table), Epoch: p.Epoch, Stream: r.id, Join: !p.joined()}}
 	for {
 		var answer eval.Applied
-		_, err := eval.ParseAnswer(t.Exec(r.desk.config.Cell, probe.Command(piece, nil), actor.Timeout), &answer)
+		_, err := eval.ParseAnswer(t.Exec(r.receiverSet.config.Cell, probe.Command(piece, nil), actor.Timeout), &answer)
 		follows := answer.Role.Follows(p.Epoch, r.id)
 		if err != nil || !follows && !p.joined() {
 			return answer, false

@@ -66,7 +66,7 @@ func (r *receiver) loadLandmarks(t *actor.Task) (err error) {
 	encoded := stored.Landmarks
 	for i := range stored.LandmarkRows {
 		get := kv.Op{Kind: kv.Get, Key: landmarkKey(r.id, stored.Segment, i)}
-		result := t.Exec(r.desk.config.Cell, kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{get}}, actor.Timeout)
+		result := t.Exec(r.receiverSet.config.Cell, kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{get}}, actor.Timeout)
 		if result.Code != kv.OK {
 			return fmt.Errorf("reading the landmarks: %v", result.Code)
 		}

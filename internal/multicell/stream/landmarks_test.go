@@ -28,20 +28,20 @@ func TestTheLandmarksOfAnyNumberOfRangesOutlastTheirReceiver(t *testing.T) {
 					t.Errorf("with %d ranges: %v", ranges, err)
 				}
 			}
-			desk := NewDesk(task, Config{Rand: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)})
-			record, err := desk.claim(task, 1)
+			receiverSet := NewReceiverSet(task, Config{Rand: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)})
+			record, err := receiverSet.claim(task, 1)
 			must(err)
-			r := &receiver{desk: desk, id: 1, record: record, landmarks: landmarks{byRange: stored}}
+			r := &receiver{receiverSet: receiverSet, id: 1, record: record, landmarks: landmarks{byRange: stored}}
 			must(r.storeSegment(task, &head{Segment: 1}, nil))
 			r.landmarks.byRange = stored[1:]
 			must(r.storeLandmarks(task, &head{Segment: 2}))
 
-			successor, err := desk.open(task, 1, nil)
+			successor, err := receiverSet.open(task, 1, nil)
 			must(err)
 			if err == nil && !slices.Equal(successor.landmarks.byRange, stored) {
 				t.Errorf("the successor has %d of %d landmarks, or has others", len(successor.landmarks.byRange), ranges)
 			}
-			if _, err := desk.dismiss(task, request{Stream: 1}); err != nil || len(world) != 0 {
+			if _, err := receiverSet.dismiss(task, request{Stream: 1}); err != nil || len(world) != 0 {
 				t.Errorf("a stream of %d ranges left %d rows: %v", ranges, len(world), err)
 			}
 		})

@@ -62,7 +62,7 @@ func (w *witnesses) mark(marks fleet.Readings, moment time.Duration) fleet.Readi
 
 // recall takes up a predecessor's lag, if it left a mark on this machine's clock.
 func (r *receiver) recall(t *actor.Task) {
-	now := r.desk.config.Origin.Add(t.Now()).Dated(t.Wall())
+	now := r.receiverSet.config.Origin.Add(t.Now()).Dated(t.Wall())
 	lag, known := now.Since(r.applied.Marks...)
 	// The freezes that this process has noticed are added whenever the lag is stated. Only the dates show earlier ones.
 	lag += max(0, now.Missed(r.applied.Marks...)-t.Freezes().Since(t.Now()-lag))
@@ -84,7 +84,7 @@ func (r *receiver) mark(t *actor.Task, next *head) {
 	if r.met = r.witnesses.met; moment < r.marked {
 		next.Marks = nil
 	}
-	own := r.desk.config.Origin.Add(moment).Dated(t.Wall().Add(-t.AgeOf(moment)))
+	own := r.receiverSet.config.Origin.Add(moment).Dated(t.Wall().Add(-t.AgeOf(moment)))
 	next.Marks = r.witnesses.mark(next.Marks, moment).With(own)
 	r.marked = moment
 }

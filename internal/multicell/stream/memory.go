@@ -33,7 +33,7 @@ import (
 // leaves room for over a hundred full batches, so spilling should be rare.
 const overdraftDivisor = 4
 
-// defaultMemory is the limit of a Desk that is given none. It equals that of a node with the default --memory.
+// defaultMemory is the limit of a ReceiverSet that is given none. It equals that of a node with the default --memory.
 const defaultMemory = 256 << 20
 
 // memoryPlan hands out a receiver's memory during one round of pulls.
@@ -70,9 +70,9 @@ func (r *receiver) feedsOldestFirst() (feeds []memberFeed) {
 
 // planMemory works out what is free at the start of a round.
 func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
-	part := r.desk.memoryPart()
+	part := r.receiverSet.memoryPart()
 	r.largestPart = max(r.largestPart, part)
-	plan := memoryPlan{perFeed: part / 2 / max(1, len(feeds)), pool: part / 2, node: r.desk.config.Memory}
+	plan := memoryPlan{perFeed: part / 2 / max(1, len(feeds)), pool: part / 2, node: r.receiverSet.config.Memory}
 	plan.overdraftLimit = part / overdraftDivisor
 	plan.overdraftUsed = r.overdraftWaiting()
 	r.held = 0
@@ -89,7 +89,7 @@ func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
 		r.held += f.held()
 		plan.pool -= max(0, f.held()-plan.perFeed)
 	}
-	for _, p := range r.desk.posts {
+	for _, p := range r.receiverSet.posts {
 		if other, running := p.Agent(); running && other != r {
 			plan.node -= other.held
 		}
@@ -99,7 +99,7 @@ func (r *receiver) planMemory(feeds []memberFeed) memoryPlan {
 }
 
 // memoryPart returns each receiver's part of the node's limit.
-func (d *Desk) memoryPart() int { return d.config.Memory / max(1, len(d.posts)) }
+func (d *ReceiverSet) memoryPart() int { return d.config.Memory / max(1, len(d.posts)) }
 
 // exemptPages leaves one waiting page of each backfill out of the count. A page waits for the watermark, which may be far
 // behind it, so it must not take the room of the entries that would move the watermark.
@@ -120,7 +120,7 @@ var errOverItsPart = errors.New("the stream is stalled, and holds memory that ot
 // hoards reports whether the receiver is stalled with memory that it took when its part was larger. The overdraft is
 // always allowed. A receiver that starts again has its present part as the largest, so this cannot repeat.
 func (r *receiver) hoards(t *actor.Task) bool {
-	part := r.desk.memoryPart()
+	part := r.receiverSet.memoryPart()
 	return part < r.largestPart && r.held-r.overdraftWaiting() > part && !r.advancing(t)
 }
 

@@ -10,7 +10,7 @@ import (
 
 // receiverWith returns a receiver that is alone on its node, with one member.
 func receiverWith(memory int, feeds ...*feed) *receiver {
-	return &receiver{desk: &Desk{config: Config{Memory: memory}}, members: []*member{memberAt(1, feeds...)}}
+	return &receiver{receiverSet: &ReceiverSet{config: Config{Memory: memory}}, members: []*member{memberAt(1, feeds...)}}
 }
 
 // The watermark moves at the pace of the slowest range, so it is no use to give one range all the memory.
@@ -55,7 +55,7 @@ func TestAStalledReceiverGivesBackWhatItTookWhenItWasAlone(t *testing.T) {
 		if r.hoards(task) {
 			t.Error("a receiver that is alone on its node must start again")
 		}
-		r.desk.posts = map[fleet.StreamID]*post{1: nil, 2: nil}
+		r.receiverSet.posts = map[fleet.StreamID]*post{1: nil, 2: nil}
 		if !r.hoards(task) {
 			t.Error("a stalled receiver may keep more than its part")
 		}

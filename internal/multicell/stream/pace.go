@@ -52,7 +52,7 @@ type pace struct {
 
 	heardAt, pagedAt time.Duration // The last answer, and the last with a page.
 
-	page    int  // Bytes in one page of a seed.
+	page    int  // Bytes in one page of a backfill.
 	crowded bool // Since the last page, either cell has said so.
 	live    int  // Bytes of entries, since then.
 	owed    int  // The least page that keeps a backfill ahead of its span's entries, as of the last page.
@@ -133,7 +133,7 @@ func (p *pace) leastLimit(now time.Duration) int {
 	return p.owed
 }
 
-// notePage makes a seed wait its turn. It starts slowly, and goes back toward that
+// notePage makes a backfill wait its turn. It starts slowly, and goes back toward that
 // pace whenever the clients of either cell feel the load. But the more pages it has had, the
 // nearer it keeps to four times the pace of its span's entries, or it might never catch up with them.
 // And where slow cells or a long link make pages rarer, they are larger. A slow standby alone may not: it would
@@ -151,12 +151,12 @@ func (p *pace) notePage(pages int) {
 	p.live = 0
 }
 
-// pageWeight returns how many pages one counts for, against patientPages. A seed gets at most one in each round trip, so on
+// pageWeight returns how many pages one counts for, against patientPages. A backfill gets at most one in each round trip, so on
 // a long link it would otherwise be patient for ten minutes or more.
 func (p *pace) pageWeight() int { return 1 + int(p.path.Estimate()/pageEvery) }
 
-// lead returns how many times as fast as its span's entries a seed must go. A page that slows the standby lets more
-// entries gather, so at four times each page could be larger than the last. A seed that only keeps pace still ends,
+// lead returns how many times as fast as its span's entries a backfill must go. A page that slows the standby lets more
+// entries gather, so at four times each page could be larger than the last. A backfill that only keeps pace still ends,
 // because the further it has come, the fewer of the new rows lie ahead of it.
 func (p *pace) lead() int {
 	if p.burden.careful(p.heardAt) && p.ownRound > slowSegment {

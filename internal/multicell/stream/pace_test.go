@@ -19,7 +19,7 @@ func TestAStandbyCatchesUpSlowlyWhileItsHomeIsOverloaded(t *testing.T) {
 	}
 }
 
-func TestASeedSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
+func TestABackfillSpeedsUpUntilClientsFeelItAndNeverStops(t *testing.T) {
 	p, had := newPace(), 0
 	pages := func(n int, crowded bool) int {
 		for range n {
@@ -81,14 +81,14 @@ func TestASlowStandbyIsSentNoLargerPagesUnlessTheyAreRarer(t *testing.T) {
 	}
 }
 
-func TestSeedsIntoACellWhoseClientsSufferTakeTurnsWithOnePage(t *testing.T) {
+func TestBackfillsIntoACellWhoseClientsSufferTakeTurnsWithOnePage(t *testing.T) {
 	const now = time.Minute
-	seed := func(askedAt time.Duration) *member {
-		m := &member{nextPage: new(seedPlace), pageAskedAt: askedAt, feeds: []*feed{{closed: 1}}}
-		m.Seeding = m.nextPage
+	backfill := func(askedAt time.Duration) *member {
+		m := &member{nextPage: new(backfillPlace), pageAskedAt: askedAt, feeds: []*feed{{closed: 1}}}
+		m.Backfilling = m.nextPage
 		return m
 	}
-	first, second, silent := seed(2), seed(3), seed(1)
+	first, second, silent := backfill(2), backfill(3), backfill(1)
 	silent.feeds, silent.pages = []*feed{{closed: 1}, {}}, []page{{}} // No segment will take its page.
 	r := &receiver{pace: newPace(), members: []*member{first, second, silent}}
 	expect := func(when string, at time.Duration, wantFirst, wantSecond bool) {
@@ -113,7 +113,7 @@ func TestSeedsIntoACellWhoseClientsSufferTakeTurnsWithOnePage(t *testing.T) {
 }
 
 // Each segment holds a page, and the entries that were written while the last was being stored.
-func TestASeedDoesNotOutgrowAStandbyWithSlowDisks(t *testing.T) {
+func TestABackfillDoesNotOutgrowAStandbyWithSlowDisks(t *testing.T) {
 	const stored, written = 700 << 10, 200 << 10 // Bytes a second.
 	p, now, took := newPace(), time.Duration(0), time.Duration(0)
 	for pages := 1; pages <= 2*patientPages; pages++ {
@@ -157,7 +157,7 @@ func TestAStreamIsABurdenOnlyIfItsStandbyIsCrowdedAndItsSegmentsAreSlow(t *testi
 	}
 }
 
-func TestSeedsStayCarefulForAsLongAsTheStandbyIsCrowded(t *testing.T) {
+func TestBackfillsStayCarefulForAsLongAsTheStandbyIsCrowded(t *testing.T) {
 	b, now := burden{crowded: true}, time.Duration(0)
 	b.note(nil, time.Second, now)
 	for _, crowded := range []bool{true, false} {

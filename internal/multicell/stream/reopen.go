@@ -44,7 +44,7 @@ func AskToCompare(t *actor.Task, s fleet.Span, f fleet.Follower) {
 
 // reopen does not wait for a comparison that is under way, since that may be pausing between two attempts to reach a
 // home that was down.
-func (d *Desk) reopen(t *actor.Task, req request) (struct{}, error) {
+func (d *ReceiverSet) reopen(t *actor.Task, req request) (struct{}, error) {
 	return visit(d, t, req.Stream, func(t *actor.Task, r *receiver) (none struct{}, _ error) {
 		if m := r.memberAt(req.Epoch, req.Copy, req.Position); m != nil {
 			for _, f := range m.feeds {
@@ -77,10 +77,10 @@ func (r *receiver) excuse(t *actor.Task, m *member) {
 		switch {
 		case !ready:
 			return
-		case answer.Uncompared && answer.Tenure != p.Tenure:
-			p.Tenure = answer.Tenure
+		case answer.Uncompared && answer.Leadership != p.Leadership:
+			p.Leadership = answer.Leadership
 		case answer.Bounds.Last < p.Bounds.Last:
-			p.Bounds.First, p.Tenure = answer.Bounds.Last+1, 0
+			p.Bounds.First, p.Leadership = answer.Bounds.Last+1, 0
 		default:
 			return
 		}
@@ -110,12 +110,12 @@ func (r *receiver) startComparison(t *actor.Task, m *member, f *feed) {
 // compareOnce reports whether the range still awaits a comparison.
 func (r *receiver) compareOnce(t *actor.Task, m *member, f *feed) (uncompared bool) {
 	// A receiver that has been replaced does not know how far the copy has come, and must open no range.
-	tenure := f.tenure
+	leadership := f.leadership
 	if r.record.Confirm(t) != nil {
 		return false
 	}
 	askedAt := t.Now()
-	p := &eval.Pull{Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true, Tenure: tenure}
+	p := &eval.Pull{Bounds: f.bounds, Epoch: m.Epoch, Follower: m.Bounds.Table, After: f.closed, CompareOnly: true, Leadership: leadership}
 	p.Landmarks = r.landmarks.of(m, f.bounds.First)
 	p.Harmless = m.Standby && f.ahead && r.homeHasEveryWrite()
 	answer, ready := r.sendComparison(t, p)

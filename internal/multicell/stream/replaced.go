@@ -12,11 +12,11 @@ import (
 // A Finding is the result of comparing a replaced standby with its home's fleet.History.
 type Finding struct {
 	Differs bool       `json:"differs,omitempty"` // The copy has received an entry that its home may lack.
-	Unseen  kv.Version `json:"unseen,omitempty"`  // See fleet.Straddle.Unseen.
+	Unseen  kv.Version `json:"unseen,omitempty"`  // See fleet.BoundaryEntry.Unseen.
 }
 
-// CheckHistory compares an Unchecked remnant with what its home had sent to it. Its stream must have released it.
-func CheckHistory(t *actor.Task, s fleet.Span, r fleet.Remnant, serial uint64, m *fleet.Map) (Finding, error) {
+// CheckHistory compares an Unchecked retired copy with what its home had sent to it. Its stream must have released it.
+func CheckHistory(t *actor.Task, s fleet.Span, r fleet.RetiredCopy, serial uint64, m *fleet.Map) (Finding, error) {
 	req := request{
 		Stream: r.Unchecked, Serial: serial, Map: m, Copy: r.Table, Epoch: r.Epoch, Position: s.First, Last: s.Last,
 		History: r.History, FirstWrites: r.FirstWrites,
@@ -24,7 +24,7 @@ func CheckHistory(t *actor.Task, s fleet.Span, r fleet.Remnant, serial uint64, m
 	return actor.Call[Finding](t, Address(r.Cell, r.Unchecked), methodCheckHistory, req, actor.Timeout)
 }
 
-func (d *Desk) checkHistory(t *actor.Task, req request) (Finding, error) {
+func (d *ReceiverSet) checkHistory(t *actor.Task, req request) (Finding, error) {
 	d.Follow(req.Serial, req.Map)
 	return visit(d, t, req.Stream, func(_ *actor.Task, r *receiver) (Finding, error) { return r.checkHistory(req), nil })
 }
@@ -47,11 +47,11 @@ func (r *receiver) checkHistory(req request) Finding {
 
 // awaitsCheck reports whether a part of a copy that has left the stream may have yet to be compared with its home.
 func (r *receiver) awaitsCheck(epoch fleet.Epoch, bounds keyspace.Bounds, followed uint64) bool {
-	if r.desk.serial < followed {
-		return true // The desk's map is older than the one that the members follow.
+	if r.receiverSet.serial < followed {
+		return true // The receiver set's map is older than the one that the members follow.
 	}
-	return slices.ContainsFunc(r.desk.fleet.Spans, func(s fleet.Span) bool {
-		return slices.ContainsFunc(s.Remnants, func(retired fleet.Remnant) bool {
+	return slices.ContainsFunc(r.receiverSet.fleet.Spans, func(s fleet.Span) bool {
+		return slices.ContainsFunc(s.RetiredCopies, func(retired fleet.RetiredCopy) bool {
 			return retired.Unchecked == r.id && retired.Epoch == epoch && s.Bounds(retired.Copy).Overlaps(bounds)
 		})
 	})

@@ -21,7 +21,7 @@ const (
 	partSize   = kv.MaxValueSize - 8
 )
 
-// A shipment is one of the home's entries, or a page of a seed.
+// A shipment is one of the home's entries, or a page of a backfill.
 type shipment struct {
 	number  uint64
 	at      kv.Timestamp
@@ -67,7 +67,7 @@ func (r *receiver) cut(next *head) (shipments []shipment) {
 	through = fit(active, through)
 	for _, m := range active {
 		shipments = append(shipments, m.take(through)...)
-		m.noteStraddles()
+		m.noteBoundaryEntries()
 	}
 	slices.SortStableFunc(shipments, byTime)
 	for i := range shipments {
@@ -81,10 +81,10 @@ func (r *receiver) cut(next *head) (shipments []shipment) {
 // complete returns the version up to which every write has been taken. An entry
 // is stamped after its writes, so one that is still waiting may hold a version
 // from below the watermark. So may one that was waiting at an earlier receiver, and
-// has not been pulled again. Only the member's Straddles tell of that one.
+// has not been pulled again. Only the member's BoundaryEntries tell of that one.
 func complete(members []*member, through kv.Timestamp) kv.Timestamp {
 	for _, m := range members {
-		for _, s := range m.Straddles {
+		for _, s := range m.BoundaryEntries {
 			through = min(through, s.From-1)
 		}
 		for _, f := range m.feeds {
@@ -97,22 +97,22 @@ func complete(members []*member, through kv.Timestamp) kv.Timestamp {
 }
 
 // nextEntry describes the first entry that is waiting, if it wrote anything.
-func (f *feed) nextEntry() (fleet.Straddle, bool) {
+func (f *feed) nextEntry() (fleet.BoundaryEntry, bool) {
 	var first eval.Effects
 	i := slices.IndexFunc(f.waiting, func(s shipment) bool { return !s.page })
 	if i < 0 || first.Parse(f.waiting[i].effects) != nil || len(first.Changes) == 0 {
-		return fleet.Straddle{}, false
+		return fleet.BoundaryEntry{}, false
 	}
 	s := f.waiting[i]
-	return fleet.Straddle{First: s.bounds.First, Last: s.bounds.Last, From: first.Changes[0].Row.Version, At: s.at}, true
+	return fleet.BoundaryEntry{First: s.bounds.First, Last: s.bounds.Last, From: first.Changes[0].Row.Version, At: s.at}, true
 }
 
-// noteStraddles keeps what a salvage will need, should the member be promoted.
-func (m *member) noteStraddles() {
-	m.Straddles = slices.DeleteFunc(slices.Clone(m.Straddles), func(s fleet.Straddle) bool { return s.At <= m.Through })
+// noteBoundaryEntries keeps what a salvage will need, should the member be promoted.
+func (m *member) noteBoundaryEntries() {
+	m.BoundaryEntries = slices.DeleteFunc(slices.Clone(m.BoundaryEntries), func(s fleet.BoundaryEntry) bool { return s.At <= m.Through })
 	for _, f := range m.feeds {
-		if s, ok := f.nextEntry(); ok && s.From <= m.Through && !slices.Contains(m.Straddles, s) {
-			m.Straddles = append(m.Straddles, s)
+		if s, ok := f.nextEntry(); ok && s.From <= m.Through && !slices.Contains(m.BoundaryEntries, s) {
+			m.BoundaryEntries = append(m.BoundaryEntries, s)
 		}
 	}
 }
@@ -145,10 +145,10 @@ func (m *member) take(through kv.Timestamp) (taken []shipment) {
 			f.waiting[0] = shipment{}
 		}
 	}
-	// Pages from different ranges may be taken out of order, and the seed has
+	// Pages from different ranges may be taken out of order, and the backfill has
 	// come only as far as the first that has not been.
 	for ; len(m.pages) > 0 && m.pages[0].at <= through; m.pages = m.pages[1:] {
-		m.Seeding, m.SoundAt = m.pages[0].next, max(m.SoundAt, m.pages[0].readAt)
+		m.Backfilling, m.SoundAt = m.pages[0].next, max(m.SoundAt, m.pages[0].readAt)
 	}
 	m.Through = max(m.Through, through)
 	return taken
@@ -203,7 +203,7 @@ func (r *receiver) loadSegment(t *actor.Task) ([]shipment, error) {
 	var deflated []byte
 	for i := range r.record.Value.Parts {
 		get := kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{{Kind: kv.Get, Key: partKey(r.id, i)}}}
-		result := t.Exec(r.desk.config.Cell, get, actor.Timeout)
+		result := t.Exec(r.receiverSet.config.Cell, get, actor.Timeout)
 		if result.Code != kv.OK {
 			return nil, fmt.Errorf("reading the last segment: %v", result.Code)
 		}

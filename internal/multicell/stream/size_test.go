@@ -67,9 +67,9 @@ func TestASegmentOfAnySizeCanBeStoredReadBackAndReplaced(t *testing.T) {
 	scheduler := actor.NewScheduler(world)
 	defer scheduler.Close()
 	task := scheduler.Go(func(task *actor.Task) {
-		desk := NewDesk(task, Config{Rand: rand.New(rand.NewPCG(1, 2))})
-		record, err := desk.claim(task, 1)
-		r := &receiver{desk: desk, id: 1, record: record}
+		receiverSet := NewReceiverSet(task, Config{Rand: rand.New(rand.NewPCG(1, 2))})
+		record, err := receiverSet.claim(task, 1)
+		r := &receiver{receiverSet: receiverSet, id: 1, record: record}
 		if err == nil {
 			err = r.storeSegment(task, &head{Segment: 1}, shipments)
 		}

@@ -21,7 +21,7 @@ func (r *receiver) Run(t *actor.Task) error {
 	err := r.storeAndApply(t)
 	if errors.Is(err, actor.ErrDiskFull) {
 		r.log.Warn("the stream stops until this cell has disk space")
-		r.desk.lacksSpace[r.id] = true
+		r.receiverSet.lacksSpace[r.id] = true
 	}
 	return err
 }
@@ -30,10 +30,10 @@ func (r *receiver) Run(t *actor.Task) error {
 func (r *receiver) awaitSpace(t *actor.Task) {
 	key := []byte(tag(r.id) + "probe")
 	probe := kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{{Kind: kv.Put, Key: key}, {Kind: kv.Delete, Key: key}}}
-	for r.desk.lacksSpace[r.id] && t.Exec(r.desk.config.Cell, probe, actor.Timeout).Code != kv.OK {
+	for r.receiverSet.lacksSpace[r.id] && t.Exec(r.receiverSet.config.Cell, probe, actor.Timeout).Code != kv.OK {
 		t.Sleep(probeSpaceEvery)
 	}
-	delete(r.desk.lacksSpace, r.id)
+	delete(r.receiverSet.lacksSpace, r.id)
 }
 
 // sparesReserve reports whether a stream at rest must leave its head as it is, because its disks are exhausted. A log
@@ -45,7 +45,7 @@ func (r *receiver) sparesReserve(t *actor.Task) bool {
 
 // homeIs reports whether the stream comes from a cell that has some duty.
 func (r *receiver) homeIs(duty fleet.Duty) bool {
-	home, _ := r.desk.fleet.Cell(r.home)
+	home, _ := r.receiverSet.fleet.Cell(r.home)
 	return home.Duty == duty
 }
 
@@ -56,7 +56,7 @@ func (r *receiver) mustFinishSegment() bool {
 		return true
 	}
 	return slices.ContainsFunc(r.members, func(m *member) bool {
-		s, _ := r.desk.fleet.Span(m.Span)
+		s, _ := r.receiverSet.fleet.Span(m.Span)
 		return s.Phase == fleet.Fenced
 	})
 }

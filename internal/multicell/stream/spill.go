@@ -126,7 +126,7 @@ func summarize(effects []byte) ([]byte, error) {
 func (r *receiver) readSpilled(t *actor.Task, ref spillRef) (effects []byte) {
 	for row := 0; row < ref.rows; {
 		get := kv.Op{Kind: kv.Get, Key: spillKey(r.id, ref.slot*rowsPerSlot+row)}
-		result := t.Exec(r.desk.config.Cell, kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{get}}, actor.Timeout)
+		result := t.Exec(r.receiverSet.config.Cell, kv.Command{Table: fleet.StreamTable, Ops: []kv.Op{get}}, actor.Timeout)
 		if result.Code != kv.OK {
 			t.Sleep(retryAfter)
 			continue

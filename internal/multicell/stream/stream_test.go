@@ -24,8 +24,8 @@ func memberAt(through kv.Timestamp, feeds ...*feed) *member {
 }
 
 func TestWhereASegmentIsCut(t *testing.T) {
-	lost, lostOnceSeeded, newStandby := memberAt(1, fed(2, 1, 2)), memberAt(1, fed(2, 1, 2)), memberAt(0, fed(9, 1, 7), fed(0, 1))
-	lost.Lost, lost.Seeding, lostOnceSeeded.Lost, newStandby.Standby = true, new(seedPlace), true, true
+	lost, lostOnceBackfilled, newStandby := memberAt(1, fed(2, 1, 2)), memberAt(1, fed(2, 1, 2)), memberAt(0, fed(9, 1, 7), fed(0, 1))
+	lost.Lost, lost.Backfilling, lostOnceBackfilled.Lost, newStandby.Standby = true, new(backfillPlace), true, true
 	for name, c := range map[string]struct {
 		members   []*member
 		broken    bool
@@ -40,10 +40,10 @@ func TestWhereASegmentIsCut(t *testing.T) {
 		"not at all once the stream is broken":             {members: []*member{memberAt(1, fed(30, 1, 10))}, broken: true},
 		"not at all while a new standby has yet to answer": {members: []*member{memberAt(1, fed(30, 1, 10)), newStandby}},
 		"no later than a lost copy that may be the standby by now": {
-			members:   []*member{memberAt(1, fed(30, 1, 10)), lostOnceSeeded},
+			members:   []*member{memberAt(1, fed(30, 1, 10)), lostOnceBackfilled},
 			watermark: 2, taken: []kv.Timestamp{2},
 		},
-		"without an incoming copy that has yet to answer, or was lost half seeded": {
+		"without an incoming copy that has yet to answer, or was lost half backfilled": {
 			members:   []*member{memberAt(1, fed(30, 1, 10)), memberAt(0, fed(9, 1, 7), fed(0, 1)), lost},
 			watermark: 30, taken: []kv.Timestamp{10},
 		},
@@ -65,9 +65,9 @@ func TestWhereASegmentIsCut(t *testing.T) {
 	}
 }
 
-func TestASeedIsReadyOnlyPastItsLastReading(t *testing.T) {
+func TestABackfillIsReadyOnlyPastItsLastReading(t *testing.T) {
 	m := memberAt(0, fed(99, 1))
-	m.Seeding, m.pages = new(seedPlace), []page{{at: 10, readAt: 40, next: &seedPlace{From: 5}}, {at: 20, readAt: 30}}
+	m.Backfilling, m.pages = new(backfillPlace), []page{{at: 10, readAt: 40, next: &backfillPlace{From: 5}}, {at: 20, readAt: 30}}
 	for through, want := range []bool{10: false, 20: false, 39: false, 40: true} {
 		if m.take(kv.Timestamp(through)); m.ready(m.Through) != want {
 			t.Errorf("through %d, ready is %v", through, !want)

@@ -183,7 +183,7 @@ func (f *feed) wantsUpTo(horizon kv.Timestamp) int {
 	return f.density.bytesIn(horizon.Sub(f.closed)) - f.inFlightSince(0)
 }
 
-// A density is a moving average of the bytes that a range's outbox holds for a stretch of the home's time.
+// A density is a moving average of the bytes that a range's backlog holds for a stretch of the home's time.
 type density struct {
 	bytes   int
 	stretch time.Duration

@@ -166,12 +166,12 @@ func TestAClaimDeposesTheLastOwner(t *testing.T) {
 		} {
 			old, _ := Claim[box[int]](t, "c", 1, "k", 1, 1)
 			before := errors.Join(old.Save(t, box[int]{old.Value.V + 1}), old.Confirm(t), old.Beside(t))
-			heir, _ := Claim[box[int]](t, "c", 1, "k", 1, 2)
+			newHome, _ := Claim[box[int]](t, "c", 1, "k", 1, 2)
 			deposed := errors.Is(use(old), ErrDeposed) && old.Lost()
-			b.note("%v, deposed: %v, heir has %d: %v", before, deposed, heir.Value.V, heir.Confirm(t))
+			b.note("%v, deposed: %v, new home has %d: %v", before, deposed, newHome.Value.V, newHome.Confirm(t))
 		}
 	})
-	b.expect(t, "9ms <nil>, deposed: true, heir has 1: <nil>", "18ms <nil>, deposed: true, heir has 2: <nil>", "27ms <nil>, deposed: true, heir has 3: <nil>")
+	b.expect(t, "9ms <nil>, deposed: true, new home has 1: <nil>", "18ms <nil>, deposed: true, new home has 2: <nil>", "27ms <nil>, deposed: true, new home has 3: <nil>")
 }
 
 func TestASaveWhoseOutcomeIsUnknownEndsTheOwner(t *testing.T) {
@@ -180,8 +180,8 @@ func TestASaveWhoseOutcomeIsUnknownEndsTheOwner(t *testing.T) {
 		r, _ := Claim[box[string]](t, "c", 1, "k", 1, 1)
 		b.lose = true
 		saved, confirmed := r.Save(t, box[string]{"new"}), r.Confirm(t) // The row is still its own, but not what it thinks.
-		heir, _ := Claim[box[string]](t, "c", 1, "k", 1, 2)
-		b.note("%v %v %q %q", errors.Is(saved, ErrDeposed), errors.Is(confirmed, ErrDeposed), r.Value.V, heir.Value.V)
+		newHome, _ := Claim[box[string]](t, "c", 1, "k", 1, 2)
+		b.note("%v %v %q %q", errors.Is(saved, ErrDeposed), errors.Is(confirmed, ErrDeposed), r.Value.V, newHome.Value.V)
 	})
 	b.expect(t, `5ms true true "" "new"`)
 }
@@ -205,7 +205,7 @@ func TestACallSaysWhetherItMayHaveRun(t *testing.T) {
 	}
 	b.Go(func(t *Task) {
 		call := func(method string, body any) {
-			n, err := Call[int](t, Chief("c"), method, body, Timeout)
+			n, err := Call[int](t, CellLeader("c"), method, body, Timeout)
 			if failure, ok := errors.AsType[*adminapi.Error](err); ok {
 				b.note("%s %s", failure.Kind, failure.Code)
 			} else {

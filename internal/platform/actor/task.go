@@ -1,5 +1,5 @@
 // Package actor runs the programs that work between cells: the directory, each
-// cell's envoy, and each stream's receiver.
+// cell's span manager, and each stream's receiver.
 //
 // These are long conversations, which read best as plain sequential code, and
 // they must also replay exactly in the seeded simulation. So they are written as

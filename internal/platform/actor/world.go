@@ -54,8 +54,8 @@ type Address struct {
 	Position keyspace.Position
 }
 
-// Chief returns the address of a cell's envoy, or of the directory in its cell.
-func Chief(cellName string) Address { return Address{Cell: cellName, Table: cell.GroupTable} }
+// CellLeader returns the address of a cell's span manager, or of the directory in its cell.
+func CellLeader(cellName string) Address { return Address{Cell: cellName, Table: cell.GroupTable} }
 
 type request struct {
 	Method string          `json:"method"`
@@ -67,7 +67,7 @@ type response struct {
 	Error *adminapi.Error `json:"error,omitempty"`
 }
 
-// Call calls a method of an agent. The error is an *admin.Error.
+// Call calls a method of an actor. The error is an *adminapi.Error.
 func Call[Reply any](t *Task, to Address, method string, body any, timeout time.Duration) (reply Reply, err error) {
 	result := t.Exec(to.Cell, CallCommand(to, method, body), timeout)
 	err = ParseReply(to, result, &reply)

@@ -47,7 +47,7 @@ type CellStatus struct {
 	Region string `json:"region"`
 	Ranges int    `json:"ranges"`
 
-	// Quorum is false when the cell group did not answer, and the status is
+	// Quorum is false when the metadata range did not answer, and the status is
 	// what one node could find out by itself.
 	Quorum bool `json:"quorum"`
 
@@ -145,7 +145,7 @@ type Problem struct {
 type RangeStatus struct {
 	ID       uint64   `json:"id"`
 	Cell     string   `json:"cell,omitempty"` // The command line fills it in for a fleet of many.
-	Table    string   `json:"table"`          // Empty for the cell group.
+	Table    string   `json:"table"`          // Empty for the metadata range.
 	First    string   `json:"first"`          // Positions, in hexadecimal.
 	Last     string   `json:"last"`
 	Leader   string   `json:"leader"`

@@ -21,7 +21,7 @@ type Goal func(Status) (waitsFor string)
 func AllLive(n int) Goal {
 	return func(s Status) string {
 		if !s.HasQuorum() {
-			return "waiting for the cell group"
+			return "waiting for the metadata range"
 		}
 		if live := s.Live(); live < n {
 			return fmt.Sprintf("waiting for nodes: %d of %d are live", live, n)

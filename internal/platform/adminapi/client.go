@@ -42,9 +42,9 @@ func (e *Error) Advise(format string, args ...any) *Error {
 
 // The codes of refusals that pass by themselves.
 const (
-	CodeNotJoined = "not_joined" // The node is in no cell yet.
-	CodeNoSteward = "no_steward" // The cell group does not answer.
-	CodeNotReady  = "not_ready"  // The cell group is still forming.
+	CodeNotJoined    = "not_joined" // The node is in no cell yet.
+	CodeNoController = "no_steward" // The metadata range does not answer.
+	CodeNotReady     = "not_ready"  // The metadata range is still forming.
 
 	CodeOverloaded = "overloaded" // The node is answering all the requests that it can.
 )

@@ -66,18 +66,18 @@ type Forecast struct {
 	RequestsPerS int  `json:"requests_per_s"`
 	Inferred     bool `json:"inferred,omitempty"`
 
-	Heirs    []Heir `json:"heirs"`
-	Stranded int    `json:"stranded_spans,omitempty"` // They have no standby that would be left.
+	NewHomes []NewHome `json:"heirs"`
+	Stranded int       `json:"stranded_spans,omitempty"` // They have no standby that would be left.
 
-	// Heirs have the data already. These are for new standbys, and for the tasks,
+	// New homes have the data already. These are for new standbys, and for the tasks,
 	// which can go to any cell that is left.
 	Bytes     uint64              `json:"bytes"`
 	FreeBytes uint64              `json:"free_bytes"`
 	Pools     map[string]PoolLoad `json:"pools,omitempty"`
 }
 
-// An Heir is a cell on which some of a lost load would land. Its figures are requests a second.
-type Heir struct {
+// A NewHome is a cell on which some of a lost load would land. Its figures are requests a second.
+type NewHome struct {
 	Cell     string `json:"cell"`
 	Spans    int    `json:"spans"`
 	Own      int    `json:"own_per_s"`

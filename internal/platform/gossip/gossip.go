@@ -33,7 +33,7 @@ const (
 // A Circle is whom a node knows, by address. None of its lists has the node itself.
 type Circle struct {
 	Cell    []string // Until the node has joined, those that it was told of.
-	Group   []string // The members of the cell group, which speak to other cells.
+	Group   []string // The members of the metadata range, which speak to other cells.
 	InGroup bool
 
 	Directory []string

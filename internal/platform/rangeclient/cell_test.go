@@ -29,7 +29,7 @@ func TestRealNodes(t *testing.T) {
 		return c.Do(ctx, cell, cmd)
 	}
 	if r := do("east-1", time.Minute, get(cell.GroupTable)); r.Code != kv.OK {
-		t.Fatalf("reading the cell group: %+v", r)
+		t.Fatalf("reading the metadata range: %+v", r)
 	}
 	if r := do("west-1", 300*time.Millisecond, get(cell.GroupTable)); r.Code != kv.NoQuorum {
 		t.Errorf("east-1 answered for west-1: %+v", r)
@@ -44,7 +44,7 @@ func TestRealNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	r := do("east-1", time.Minute, get(cell.GroupTable))
-	if r.Code == kv.Interrupted { // It was written before the courier saw the connection end.
+	if r.Code == kv.Interrupted { // It was written before the range client saw the connection end.
 		r = do("east-1", time.Minute, get(cell.GroupTable))
 	}
 	if r.Code != kv.OK {

@@ -19,7 +19,7 @@ const connectTimeout = 5 * time.Second
 
 // connect returns a line's link, which may still be dialling. It returns nil if
 // the last one failed a moment ago.
-func (o *office) connect(l line, now time.Time) *link {
+func (o *cellConn) connect(l line, now time.Time) *link {
 	k := o.links[l]
 	if k != nil && k.failed.IsZero() {
 		return k
@@ -34,25 +34,25 @@ func (o *office) connect(l line, now time.Time) *link {
 }
 
 // newLink makes a new link the line's current one. The context ends when the link is hung up.
-func (o *office) newLink(l line) (context.Context, *link) {
+func (o *cellConn) newLink(l line) (context.Context, *link) {
 	ctx, cancel := context.WithCancel(o.ctx)
 	o.links[l] = &link{
 		line: l, cancel: cancel, wake: make(chan struct{}, 1),
-		sent: map[wire.CallID]*parcel{}, questions: map[wire.CallID]topic{},
+		sent: map[wire.CallID]*rangeCall{}, questions: map[wire.CallID]topic{},
 	}
 	return ctx, o.links[l]
 }
 
-func (o *office) hello() wire.Hello {
-	hello := wire.Hello{Purpose: wire.ForAgent, Token: o.cfg.Token, Cell: o.cell, CellID: o.atlas.wantID}
+func (o *cellConn) hello() wire.Hello {
+	hello := wire.Hello{Purpose: wire.ForAgent, Token: o.cfg.Token, Cell: o.cell, CellID: o.routeTable.wantID}
 	if o.cfg.FleetID != nil {
 		hello.Fleet = o.cfg.FleetID()
 	}
 	return hello
 }
 
-// run ends when the link is hung up, or the courier's context ends.
-func (o *office) run(ctx context.Context, k *link, hello wire.Hello) {
+// run ends when the link is hung up, or the range client's context ends.
+func (o *cellConn) run(ctx context.Context, k *link, hello wire.Hello) {
 	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	conn, err := wire.Connect(dialCtx, o.cfg.Dial, k.addr, hello)
 	cancel()
@@ -64,7 +64,7 @@ func (o *office) run(ctx context.Context, k *link, hello wire.Hello) {
 }
 
 // serve carries a link's traffic over an open connection, until either ends.
-func (o *office) serve(ctx context.Context, k *link, conn net.Conn) {
+func (o *cellConn) serve(ctx context.Context, k *link, conn net.Conn) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	var writer sync.WaitGroup
 	writer.Go(func() { o.fail(k, o.write(ctx, k, pacing.Wrap(conn, wire.Socket(conn)))) })
@@ -72,13 +72,13 @@ func (o *office) serve(ctx context.Context, k *link, conn net.Conn) {
 	writer.Wait()
 }
 
-func (o *office) fail(k *link, err error) {
+func (o *cellConn) fail(k *link, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.hangUp(k, err.Error())
 }
 
-func (o *office) write(ctx context.Context, k *link, conn net.Conn) error {
+func (o *cellConn) write(ctx context.Context, k *link, conn net.Conn) error {
 	for {
 		select {
 		case <-k.wake:
@@ -101,7 +101,7 @@ func (o *office) write(ctx context.Context, k *link, conn net.Conn) error {
 const sendStep = 32 << 10
 
 // send writes frames, and notes when they are slow to leave but still moving.
-func (o *office) send(k *link, conn net.Conn, frames []byte) error {
+func (o *cellConn) send(k *link, conn net.Conn, frames []byte) error {
 	began := time.Now()
 	for part := range slices.Chunk(frames, sendStep) {
 		if _, err := conn.Write(part); err != nil {
@@ -118,17 +118,17 @@ func (o *office) send(k *link, conn net.Conn, frames []byte) error {
 
 // An ear notes when bytes arrive, so that a long frame is not taken for silence.
 type ear struct {
-	office *office
-	link   *link
-	conn   net.Conn
+	cellConn *cellConn
+	link     *link
+	conn     net.Conn
 
 	frameBegan time.Time // When the first bytes of the unfinished frame came, or zero between frames.
 }
 
 func (e *ear) Read(b []byte) (int, error) {
 	n, err := e.conn.Read(b)
-	e.office.mu.Lock()
-	defer e.office.mu.Unlock()
+	e.cellConn.mu.Lock()
+	defer e.cellConn.mu.Unlock()
 	now := time.Now()
 	e.link.heard = now
 	if e.frameBegan.IsZero() {
@@ -140,8 +140,8 @@ func (e *ear) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (o *office) read(k *link, conn net.Conn) error {
-	in := &ear{office: o, link: k, conn: conn}
+func (o *cellConn) read(k *link, conn net.Conn) error {
+	in := &ear{cellConn: o, link: k, conn: conn}
 	r := bufio.NewReaderSize(in, 16<<10)
 	for {
 		kind, body, err := wire.ReadFrame(r)
@@ -155,7 +155,7 @@ func (o *office) read(k *link, conn net.Conn) error {
 	}
 }
 
-func (o *office) receive(k *link, kind wire.Kind, body []byte) error {
+func (o *cellConn) receive(k *link, kind wire.Kind, body []byte) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := time.Now()
@@ -180,7 +180,7 @@ func (o *office) receive(k *link, kind wire.Kind, body []byte) error {
 	return nil
 }
 
-func (o *office) receiveResults(k *link, body []byte, now time.Time) error {
+func (o *cellConn) receiveResults(k *link, body []byte, now time.Time) error {
 	k.answered = now
 	for r := codec.NewReader(body); r.More(); {
 		call, result := wire.ReadAnswer(r)

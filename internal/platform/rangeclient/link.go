@@ -43,9 +43,9 @@ type link struct {
 	wake   chan struct{} // Tells the writer that there is work.
 	failed time.Time     // Zero until it has ended.
 
-	small     []byte    // Frames of questions and pings, to be written.
-	queue     []*parcel // To be written.
-	sent      map[wire.CallID]*parcel
+	small     []byte       // Frames of questions and pings, to be written.
+	queue     []*rangeCall // To be written.
+	sent      map[wire.CallID]*rangeCall
 	questions map[wire.CallID]topic
 	lastCall  wire.CallID
 
@@ -71,16 +71,16 @@ func (k *link) addWork(now time.Time) {
 	}
 }
 
-func (k *link) carry(p *parcel, now time.Time) {
+func (k *link) carry(p *rangeCall, now time.Time) {
 	k.addWork(now)
 	p.link, k.queue = k, append(k.queue, p)
 }
 
-func (k *link) drop(p *parcel) {
+func (k *link) drop(p *rangeCall) {
 	if p.call != 0 {
 		delete(k.sent, p.call)
 	} else {
-		k.queue = slices.DeleteFunc(k.queue, func(other *parcel) bool { return other == p })
+		k.queue = slices.DeleteFunc(k.queue, func(other *rangeCall) bool { return other == p })
 	}
 }
 

@@ -20,14 +20,14 @@ func divide(like wire.Route, ranges uint64, within keyspace.Bounds) (routes []wi
 	return routes
 }
 
-func TestASurveyReadsEveryPageOfRoutes(t *testing.T) {
+func TestAStatusReportReadsEveryPageOfRoutes(t *testing.T) {
 	story(t, 0, func(t *testing.T, f *farCell) {
 		const ranges = 1 << 14 // More than a page.
 		f.with(func() { f.ranges = ranges })
 		found := make(chan int, 1)
 		f.Ranges("far", 8, func(bounds []keyspace.Bounds) { found <- len(bounds) })
 		if got := <-found; got != ranges {
-			t.Errorf("the survey found %d of %d ranges", got, ranges)
+			t.Errorf("the status report found %d of %d ranges", got, ranges)
 		}
 	})
 }

@@ -53,7 +53,7 @@ type path struct {
 }
 
 // checkPath starts a path check for a line, unless one is running or ended recently. The caller holds o.mu.
-func (o *office) checkPath(l line, now time.Time) {
+func (o *cellConn) checkPath(l line, now time.Time) {
 	if o.cfg.Relays == nil || now.Before(o.nextCheck[l]) {
 		return
 	}
@@ -80,7 +80,7 @@ func (o *office) checkPath(l line, now time.Time) {
 }
 
 // checkIfHealed starts a path check for a relayed link now and then, so that it returns to the direct path. The caller holds o.mu.
-func (o *office) checkIfHealed(k *link, now time.Time) {
+func (o *cellConn) checkIfHealed(k *link, now time.Time) {
 	if k.relay != "" && now.Sub(k.checked) > checkPause {
 		k.checked = now
 		o.checkPath(k.line, now)
@@ -88,7 +88,7 @@ func (o *office) checkIfHealed(k *link, now time.Time) {
 }
 
 // dialAnyPath returns the first path to addr on which the node accepts the hello, or a zero path if there is none.
-func (o *office) dialAnyPath(addr string, hello wire.Hello) path {
+func (o *cellConn) dialAnyPath(addr string, hello wire.Hello) path {
 	relays := slices.DeleteFunc(slices.Clone(o.cfg.Relays()), func(relay string) bool { return relay == addr })
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	candidates := append([]string{""}, relays[:min(len(relays), maxRelays)]...)
@@ -120,7 +120,7 @@ func (o *office) dialAnyPath(addr string, hello wire.Hello) path {
 	return first
 }
 
-func (o *office) dialPath(ctx context.Context, addr, relay string, hello wire.Hello) path {
+func (o *cellConn) dialPath(ctx context.Context, addr, relay string, hello wire.Hello) path {
 	firstHop := addr
 	if relay != "" {
 		firstHop = relay
@@ -134,7 +134,7 @@ func (o *office) dialPath(ctx context.Context, addr, relay string, hello wire.He
 }
 
 // switchPath moves a line to the path that a check found if that is better than the present one, and otherwise closes it.
-func (o *office) switchPath(l line, found path) (switched bool) {
+func (o *cellConn) switchPath(l line, found path) (switched bool) {
 	giveUpWaiting := time.Now().Add(idleWait)
 	o.mu.Lock()
 	defer o.mu.Unlock()

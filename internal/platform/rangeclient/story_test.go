@@ -22,9 +22,9 @@ import (
 // A farCell is nodes a, b and c, which hold one range, behind a link. Stories run
 // under synctest, so their times measure the design and not the machine.
 type farCell struct {
-	*Courier
+	*Client
 	roundTrip time.Duration
-	perByte   time.Duration // On each connection, toward the courier.
+	perByte   time.Duration // On each connection, toward the range client.
 	stall     time.Duration // How long a node stops reading from a connection after each command.
 
 	perByteSent atomic.Int64 // Nanoseconds, on each connection, toward the nodes.
@@ -47,7 +47,7 @@ func story(t *testing.T, roundTrip time.Duration, run func(*testing.T, *farCell)
 		f := &farCell{roundTrip: roundTrip, leader: "a", term: 1, dead: map[string]bool{}, silent: map[string]bool{}, conns: map[string][]net.Conn{}}
 		f.cut = map[string]bool{}
 		ctx, cancel := context.WithCancel(t.Context())
-		f.Courier = New(ctx, Config{
+		f.Client = New(ctx, Config{
 			Dial:    f.dial,
 			Resolve: func(string) (string, []string) { return "id", []string{"a"} },
 			Relays:  func() []string { return []string{"relay"} },
@@ -86,7 +86,7 @@ func (f *farCell) dial(_ context.Context, name string) (conn net.Conn, err error
 	return slowWriter{theirs, f}, nil
 }
 
-// A slowWriter is the courier's end of a connection.
+// A slowWriter is the range client's end of a connection.
 type slowWriter struct {
 	net.Conn
 	cell *farCell
@@ -236,7 +236,7 @@ func TestOrderIsKeptAndNothingRunsTwice(t *testing.T) {
 	for _, leader := range []string{"a", "c"} {
 		story(t, 80*time.Millisecond, func(t *testing.T, f *farCell) {
 			if f.with(func() { f.leader, f.term = leader, 2 }); leader == "a" {
-				f.Courier = New(f.ctx, f.cfg)
+				f.Client = New(f.ctx, f.cfg)
 			}
 			var results []<-chan kv.Result
 			for seq := range uint64(500) {
@@ -326,11 +326,11 @@ func TestSilentCellCostsBoundedMemoryAndThenNothing(t *testing.T) {
 		wantCode(t, <-call, kv.Interrupted) // There was room for it.
 
 		time.Sleep(time.Second)
-		o := f.office("far")
+		o := f.cellConn("far")
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		if o.timer != nil || len(o.parcels) > 0 || o.bytes != [classCount]int{} {
-			t.Errorf("an idle office has timer %v, %d parcels and %v bytes", o.timer, len(o.parcels), o.bytes)
+		if o.timer != nil || len(o.rangeCalls) > 0 || o.bytes != [classCount]int{} {
+			t.Errorf("an idle cell connection has timer %v, %d calls and %v bytes", o.timer, len(o.rangeCalls), o.bytes)
 		}
 	})
 }

@@ -95,7 +95,7 @@ func (m *model) arrive(r *modelRange) {
 				f.sent++
 			}
 			f.cmd.Table = r.queue.Bounds.Table
-			if p := keyspace.Position(f.sent); f.urgent || m.gate.Doors().Admit(&f.cmd, p) {
+			if p := keyspace.Position(f.sent); f.urgent || m.gate.Shedders().Admit(&f.cmd, p) {
 				r.queue.Push(request{f, m.now}, &f.cmd, p, f.urgent)
 			} else {
 				f.refused, f.turnedAway = f.refused+1, f.turnedAway+1
@@ -158,12 +158,12 @@ func TestOverloadIsRefusedAndTheRestIsQuick(t *testing.T) {
 			t.Errorf("at %v times capacity, %d were served with p99 %v", times, len(f.delays), f.p99())
 		}
 		if times >= 5 && f.turnedAway < f.refused*9/10 {
-			t.Errorf("at %v times capacity, only %d of %d refusals were made at the door", times, f.turnedAway, f.refused)
+			t.Errorf("at %v times capacity, only %d of %d refusals were made at the shedder", times, f.turnedAway, f.refused)
 		}
 		f.rate = capacity / 2 / 4
 		m.run(time.Second)
 		m.run(time.Second)
-		if wantAllServed(t, f, 3*time.Millisecond); m.gate.Pressed() || m.gate.queued+len(m.gate.Doors()) != 0 {
+		if wantAllServed(t, f, 3*time.Millisecond); m.gate.Pressed() || m.gate.queued+len(m.gate.Shedders()) != 0 {
 			t.Errorf("the node is still pressed, with %d queued", m.gate.queued)
 		}
 	}
@@ -468,7 +468,7 @@ func TestAnOverloadThatCreepsUpIsQuickInTheEnd(t *testing.T) {
 }
 
 func TestAdoptedTrafficYieldsToTheClientsOfItsFollowers(t *testing.T) {
-	for heard, wantAll := range map[Mood]bool{Easy: true, Full: true, Hurt: false} {
+	for heard, wantAll := range map[LoadLevel]bool{Easy: true, Full: true, Hurt: false} {
 		m, adopted := newModel(), &flow{rate: capacity / 2}
 		m.add(Adopted, adopted)
 		m.run(10 * time.Second)
@@ -494,7 +494,7 @@ func TestAdoptedTrafficYieldsToItsStandbyUntilItIsNoMoreThanTheNodesOwn(t *testi
 	if served, want := len(adopted.delays), len(own.delays); served < want*2/3 || served > want*3/2 {
 		t.Errorf("while yielding, it served %d adopted requests and %d of its own", served, want)
 	}
-	if m.gate.Mood() == Hurt || m.gate.Overloaded() {
+	if m.gate.LoadLevel() == Hurt || m.gate.Overloaded() {
 		t.Error("the node took another cell's suffering for its own, and would pass it on")
 	}
 
@@ -548,30 +548,30 @@ func TestANodeSaysHowItsClientsFare(t *testing.T) {
 	m, own, adopted := newModel(), &flow{rate: capacity / 2}, &flow{}
 	m.add(Own, own)
 	m.add(Adopted, adopted)
-	var moods []Mood
+	var loadLevels []LoadLevel
 	for _, change := range []func(){func() {}, func() { adopted.rate = capacity / 4 }, func() { own.rate = 2 * capacity }} {
 		change()
 		m.run(time.Second)
-		moods = append(moods, m.gate.Mood())
+		loadLevels = append(loadLevels, m.gate.LoadLevel())
 	}
-	if !slices.Equal(moods, []Mood{Easy, Full, Hurt}) || !m.gate.Overloaded() {
-		t.Errorf("its moods were %v", moods)
+	if !slices.Equal(loadLevels, []LoadLevel{Easy, Full, Hurt}) || !m.gate.Overloaded() {
+		t.Errorf("its load levels were %v", loadLevels)
 	}
 }
 
-func TestAdoptedTrafficThatMustWaitIsRefusedAtTheDoorAndSlowsNoStream(t *testing.T) {
+func TestAdoptedTrafficThatMustWaitIsRefusedBeforeQueueingAndSlowsNoStream(t *testing.T) {
 	m, adopted, stream := newModel(), &flow{rate: capacity / 4}, &flow{rate: 10, written: 256 << 10, urgent: true}
 	m.add(Adopted, adopted)
 	m.add(Standby, stream)
 	m.run(time.Second)
 	m.run(time.Second)
 	if wantAllServed(t, stream, 10*time.Millisecond); adopted.turnedAway < adopted.refused*8/10 || adopted.refused == 0 {
-		t.Errorf("%d of %d refusals were made at the door", adopted.turnedAway, adopted.refused)
+		t.Errorf("%d of %d refusals were made at the shedder", adopted.turnedAway, adopted.refused)
 	}
 }
 
 // A range splits just when it is overloaded, and its queue goes on standing.
-func TestADoorNarrowsWhenItsRangeSplits(t *testing.T) {
+func TestAShedderNarrowsWhenItsRangeSplits(t *testing.T) {
 	gate, cmd := NewGate(), &kv.Command{Table: 1}
 	q := NewQueue(gate, func(int) {})
 	q.Class, q.Bounds = Own, keyspace.Whole(1)
@@ -590,7 +590,7 @@ func TestADoorNarrowsWhenItsRangeSplits(t *testing.T) {
 	admitted := map[keyspace.Position]int{}
 	for range 1000 {
 		for _, p := range []keyspace.Position{0, right} {
-			if gate.Doors().Admit(cmd, p) {
+			if gate.Shedders().Admit(cmd, p) {
 				admitted[p]++
 			}
 		}

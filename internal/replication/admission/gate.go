@@ -25,13 +25,13 @@ const (
 	Standby              // Another cell's stream, and reads of what it has copied.
 )
 
-// A Mood is how a node's clients fare.
-type Mood uint8
+// A LoadLevel is how a node's clients fare.
+type LoadLevel uint8
 
 const (
-	Easy Mood = iota
-	Full      // Some are being refused.
-	Hurt      // The cell's own have been refused or kept waiting, for more than a moment.
+	Easy LoadLevel = iota
+	Full           // Some are being refused.
+	Hurt           // The cell's own have been refused or kept waiting, for more than a moment.
 )
 
 // A Cost measures work, in small requests.
@@ -65,13 +65,13 @@ type Gate struct {
 	turnedAway int              // Between the last two reviews.
 	refused    [Standby + 1]int // Since the last review.
 	served     [Adopted + 1]int // Requests in about the last half second.
-	doors      atomic.Pointer[Doors]
+	shedders   atomic.Pointer[Shedders]
 
 	idle      time.Duration // That the event loop has waited since the last review.
 	idleShare float64       // Of about the last second.
 
-	mood, heard Mood
-	suffered    bool // At the last review.
+	loadLevel, heard LoadLevel
+	suffered         bool // At the last review.
 
 	overloadedUntil time.Duration
 	pressedUntil    time.Duration
@@ -87,7 +87,7 @@ const (
 	// pressure is how long a node counts as pressed after it has refused anything.
 	pressure = time.Second
 
-	// linger is how long it counts as crowded or overloaded: long enough for a seed to hear of it.
+	// linger is how long it counts as crowded or overloaded: long enough for a backfill to hear of it.
 	linger = 3 * reviewEvery
 
 	// maxYield bounds what one request of a standby can ask for.
@@ -112,7 +112,7 @@ func NewGate() *Gate {
 		adopted: valve{floor: 200, rate: 200},
 		standby: valve{floor: CostOf(0, 1<<20), rate: wideOpen},
 	}
-	g.doors.Store(new(Doors))
+	g.shedders.Store(new(Shedders))
 	return g
 }
 
@@ -140,13 +140,13 @@ func (g *Gate) review(elapsed time.Duration) {
 	g.window.patient = g.Overloaded() && g.idleShare > leastIdleShare
 	many := g.own.requests > crowd // A few may be slow for any reason.
 	suffers := g.own.review(g.refused[Adopted] > 0) || g.refused[Own] > 0
-	if g.mood = Easy; refusing || many && suffers {
+	if g.loadLevel = Easy; refusing || many && suffers {
 		g.crowdedUntil = g.now + linger
 	}
 	if suffers && g.suffered && g.now < g.crowdedUntil {
-		g.mood = Hurt
+		g.loadLevel = Hurt
 	} else if refusing {
-		g.mood = Full
+		g.loadLevel = Full
 	}
 	if g.heard != Easy {
 		g.crowdedUntil = g.now + linger
@@ -165,12 +165,12 @@ func (g *Gate) review(elapsed time.Duration) {
 // NoteIdle says how long the node's event loop waited between two turns.
 func (g *Gate) NoteIdle(d time.Duration) { g.idle += d }
 
-// Mood returns what the node tells its peers of its clients.
-func (g *Gate) Mood() Mood { return g.mood }
+// LoadLevel returns what the node tells its peers of its clients.
+func (g *Gate) LoadLevel() LoadLevel { return g.loadLevel }
 
-// Hear gives the Mood of a node that follows one of this one's adopted or standby ranges.
+// Hear gives the LoadLevel of a node that follows one of this one's adopted or standby ranges.
 // It bears that range's writes too, and the leader may have no clients to feel them by.
-func (g *Gate) Hear(m Mood) { g.heard = max(g.heard, m) }
+func (g *Gate) Hear(m LoadLevel) { g.heard = max(g.heard, m) }
 
 // Yield says that one of the node's adopted ranges is written to faster than its standby's cell can bear. For a time,
 // a flood of adopted traffic then shrinks as long as there is more of it than of the node's own. It shrinks no further, since that
@@ -216,7 +216,7 @@ func (g *Gate) Gather(taken int) time.Duration {
 func (g *Gate) Pressed() bool { return g.now < g.pressedUntil }
 
 // Crowded comes before Pressed: clients are being refused, or only kept waiting longer
-// than is usual, here or at a node that it has heard. Seeds into it then slow down.
+// than is usual, here or at a node that it has heard. Backfills into it then slow down.
 func (g *Gate) Crowded() bool { return g.now < g.crowdedUntil }
 
 // Overloaded reports whether the node is refusing its cell's own traffic.
@@ -225,7 +225,7 @@ func (g *Gate) Overloaded() bool { return g.now < g.overloadedUntil }
 // Refused returns how many requests the node has refused for load.
 func (g *Gate) Refused() uint64 { return g.total }
 
-// thronged counts those just refused, or a door would fly open whenever it had emptied its queue.
+// thronged counts those just refused, or a shedder would fly open whenever it had emptied its queue.
 func (g *Gate) thronged() bool { return max(g.queued, g.turnedAway) > crowd }
 
 func (g *Gate) valveOf(class Class) *valve {

@@ -66,7 +66,7 @@ type Queue[T any] struct {
 	watch       watch
 	standsUntil time.Duration
 	shedUntil   [lanes]time.Duration
-	door        *door // Nil unless it is standing.
+	shedder     *shedder // Nil unless it is standing.
 	restUntil   time.Duration
 }
 
@@ -110,7 +110,7 @@ func (q *Queue[T]) Allowance() int {
 // Push adds a request, or refuses it. An urgent one is the fleet's own, and not a client's.
 func (q *Queue[T]) Push(request T, cmd *kv.Command, p keyspace.Position, urgent bool) {
 	w := waiter[T]{request: request, arrived: q.gate.now, deadline: q.gate.now + AllowedWait(cmd), size: int32(cmd.Size()), tag: uint8(p)}
-	l, spare := q.door.laneFor(cmd, p), 0
+	l, spare := q.shedder.laneFor(cmd, p), 0
 	if urgent {
 		l, spare = internal, 1
 	} else {
@@ -178,7 +178,7 @@ func (q *Queue[T]) Drain(f func(T)) {
 	for q.count > 0 {
 		f(q.take(q.nextLane()).request)
 	}
-	q.removeDoor()
+	q.removeShedder()
 }
 
 // Refuse turns away a request for load.
@@ -224,7 +224,7 @@ func (q *Queue[T]) Shed() {
 			}
 		}
 	}
-	q.tendDoor()
+	q.tendShedder()
 }
 
 // surplus reports whether a lane has more than its next batch is sure to take. Batches may be
@@ -248,9 +248,9 @@ func (q *Queue[T]) closeTally() {
 		return
 	}
 	for l, n := range t.serving {
-		t.served[l] = max(n, t.served[l]*3/4) // A hiccup must not shut the door.
+		t.served[l] = max(n, t.served[l]*3/4) // A hiccup must not shut the shedder.
 	}
-	if t.until, t.spent, t.serving = q.gate.next, 0, [lanes]int{}; q.door != nil {
+	if t.until, t.spent, t.serving = q.gate.next, 0, [lanes]int{}; q.shedder != nil {
 		q.markHot()
 	}
 }

@@ -21,7 +21,7 @@ func (d Distance) For(w Wait) time.Duration {
 }
 
 // Distance follows from the silence, so that there is one setting to get right. A
-// silence must outlast a beat's interval and a lost packet, which is resent after
+// silence must outlast a heartbeat's interval and a lost packet, which is resent after
 // about three round trips. That leaves a fifth for each: 170 ms of one second.
 // Waiting for a processor is part of a round trip too.
 func (m *Monitor) Distance() Distance {

@@ -1,13 +1,13 @@
 // Package liveness tells a node which of its peers it can work with.
 //
-// Each pair of nodes that share a range exchange one beat, which speaks for all
+// Each pair of nodes that share a range exchange one heartbeat, which speaks for all
 // their ranges: it lists those that the sender leads. An idle range therefore
 // sends nothing and runs no timer. A verdict here only ever starts an election,
 // so a wrong one costs milliseconds and may be reached eagerly.
 //
-// Quick beats are only worth their cost while somebody is waiting. A node is
+// Quick heartbeats are only worth their cost while somebody is waiting. A node is
 // alert to a peer for a while after it last had a use for it. It then asks for
-// quick beats and judges by them; otherwise both go at a slow pace.
+// quick heartbeats and judges by them; otherwise both go at a slow pace.
 //
 // A leader that is sending entries to a peer goes further, and promises it a frame
 // every few milliseconds. That costs little, because the entries count. The peer then
@@ -52,15 +52,15 @@ type Fitness struct {
 	BacklogShare uint64
 }
 
-// A Beat is what one node tells another, again and again.
-type Beat struct {
+// A Heartbeat is what one node tells another, again and again.
+type Heartbeat struct {
 	Fitness
-	Mood   admission.Mood // It changes too often to be worth a beat of its own.
-	Hears  bool           // The sender hears the receiver. This exposes a one-way cut.
-	Needs  bool           // The sender wants beats in return, even from a node that has lost its disk.
-	Alert  bool           // The sender wants them at the quick pace.
-	Busy   bool           // The sender promises some frame in every BusyInterval, until it says otherwise.
-	Claims []Claim        // Among the ranges that the two share, in order.
+	LoadLevel admission.LoadLevel // It changes too often to be worth a heartbeat of its own.
+	Hears     bool                // The sender hears the receiver. This exposes a one-way cut.
+	Needs     bool                // The sender wants heartbeats in return, even from a node that has lost its disk.
+	Alert     bool                // The sender wants them at the quick pace.
+	Busy      bool                // The sender promises some frame in every BusyInterval, until it says otherwise.
+	Claims    []Claim             // Among the ranges that the two share, in order.
 }
 
 // A Peer is the verdict on one node.
@@ -78,15 +78,15 @@ const (
 
 // A Monitor is one node's view of its peers.
 type Monitor struct {
-	self     cell.NodeID
-	fitness  Fitness
-	mood     admission.Mood
-	patience patience
-	now      time.Duration
-	nextBeat time.Duration // At the quick pace.
-	nextSlow time.Duration
-	links    []*link // In order of node.
-	changed  []cell.NodeID
+	self          cell.NodeID
+	fitness       Fitness
+	loadLevel     admission.LoadLevel
+	patience      patience
+	now           time.Duration
+	nextHeartbeat time.Duration // At the quick pace.
+	nextSlow      time.Duration
+	links         []*link // In order of node.
+	changed       []cell.NodeID
 
 	unexcused time.Duration // How late the present iteration is, if Advance has not taken that off the peers' silences.
 }
@@ -95,13 +95,13 @@ type link struct {
 	node     cell.NodeID
 	hearing  bool
 	heardAt  time.Duration
-	theirs   Beat
+	theirs   Heartbeat
 	claims   []Claim
 	shared   bool
 	alertAt  time.Duration // When we last became alert to it.
 	alertTo  time.Duration // We need it until then, shared or not.
 	neededTo time.Duration // It needs us until then.
-	urgent   bool          // It has news that should not wait for the next beat.
+	urgent   bool          // It has news that should not wait for the next heartbeat.
 
 	jitter       jitter
 	sentAt       time.Duration // When we last sent it anything.
@@ -115,7 +115,7 @@ func NewMonitor(self cell.NodeID, silence time.Duration) *Monitor {
 	return &Monitor{self: self, patience: patience{base: silence}}
 }
 
-// Interval is the time between beats.
+// Interval is the time between heartbeats.
 func (m *Monitor) Interval() time.Duration { return m.patience.base / 3 }
 
 // Silence is how long a peer may be quiet, at present.
@@ -125,8 +125,8 @@ func (m *Monitor) Silence() time.Duration { return m.patience.limit() }
 // waiting for a processor. It is zero until that is for longer than an Interval.
 func (m *Monitor) Leeway() time.Duration { return 3 * max(0, m.patience.worst-m.Interval()) }
 
-// Linger is how long a node stays alert to a peer, and how long beats go on
-// between two nodes that share no range. It must span the gap between slow beats.
+// Linger is how long a node stays alert to a peer, and how long heartbeats go on
+// between two nodes that share no range. It must span the gap between slow heartbeats.
 func (m *Monitor) Linger() time.Duration { return max(minLinger, 2*slowPace*m.Interval()) }
 
 func (m *Monitor) find(node cell.NodeID) (int, bool) {
@@ -168,7 +168,7 @@ func (m *Monitor) Heard(node cell.NodeID) {
 // Lost notes that a node's connection has ended.
 func (m *Monitor) Lost(node cell.NodeID) {
 	l := m.link(node)
-	l.theirs = Beat{}
+	l.theirs = Heartbeat{}
 	m.setHearing(l, false)
 }
 
@@ -188,14 +188,14 @@ func (m *Monitor) setHearing(l *link, hearing bool) {
 	}
 }
 
-// Observe takes a beat.
-func (m *Monitor) Observe(node cell.NodeID, beat Beat) {
+// Observe takes a heartbeat.
+func (m *Monitor) Observe(node cell.NodeID, heartbeat Heartbeat) {
 	l := m.link(node)
-	if beat.Hears != l.theirs.Hears || beat.Fitness != l.theirs.Fitness || !slices.Equal(beat.Claims, l.theirs.Claims) {
+	if heartbeat.Hears != l.theirs.Hears || heartbeat.Fitness != l.theirs.Fitness || !slices.Equal(heartbeat.Claims, l.theirs.Claims) {
 		m.changed = append(m.changed, node)
 	}
-	l.urgent = l.urgent || beat.Alert && !l.theirs.Alert
-	if l.theirs = beat; beat.Needs {
+	l.urgent = l.urgent || heartbeat.Alert && !l.theirs.Alert
+	if l.theirs = heartbeat; heartbeat.Needs {
 		l.neededTo = m.now + m.Linger()
 	}
 }
@@ -246,16 +246,16 @@ func (m *Monitor) HasSpace(node cell.NodeID) bool {
 	return peer.Up && !peer.Full
 }
 
-// Mood returns what another node last said of its clients, if it is still heard.
-func (m *Monitor) Mood(node cell.NodeID) admission.Mood {
+// LoadLevel returns what another node last said of its clients, if it is still heard.
+func (m *Monitor) LoadLevel(node cell.NodeID) admission.LoadLevel {
 	if i, ok := m.find(node); ok && m.links[i].hearing {
-		return m.links[i].theirs.Mood
+		return m.links[i].theirs.LoadLevel
 	}
 	return admission.Easy
 }
 
-// SetMood changes what this node's next beats say of its clients.
-func (m *Monitor) SetMood(mood admission.Mood) { m.mood = mood }
+// SetLoadLevel changes what this node's next heartbeats say of its clients.
+func (m *Monitor) SetLoadLevel(loadLevel admission.LoadLevel) { m.loadLevel = loadLevel }
 
 // Claim returns what a node's last heartbeat claimed of a range, or the zero Claim.
 func (m *Monitor) Claim(node cell.NodeID, id cell.RangeID) Claim {
@@ -359,25 +359,25 @@ func (m *Monitor) Share(claims map[cell.NodeID][]Claim) {
 	}
 }
 
-// Beat sends the beats that are due, and returns when to call Judge and Beat next.
-func (m *Monitor) Beat(send func(cell.NodeID, Beat)) (next time.Duration) {
+// Heartbeat sends the heartbeats that are due, and returns when to call Judge and Heartbeat next.
+func (m *Monitor) Heartbeat(send func(cell.NodeID, Heartbeat)) (next time.Duration) {
 	slowDue := m.now >= m.nextSlow
-	quickDue := slowDue || m.now >= m.nextBeat
+	quickDue := slowDue || m.now >= m.nextHeartbeat
 	if quickDue {
-		m.nextBeat = m.now + m.Interval()
+		m.nextHeartbeat = m.now + m.Interval()
 	}
 	if slowDue {
 		m.nextSlow = m.now + slowPace*m.Interval()
-		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return !l.hearing && !m.beatsTo(l) })
+		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return !l.hearing && !m.heartbeatsTo(l) })
 	}
 	next = m.nextSlow
 	for _, l := range m.links {
 		quick := m.alert(l) || l.hearing && l.theirs.Alert
 		busy := m.now < l.busyTo
 		busyDue := busy && !l.promisedBusy || l.promisedBusy && m.now >= l.sentAt+m.BusyInterval()
-		if busyDue || m.beatsTo(l) && (l.urgent || slowDue || quick && quickDue) {
-			send(l.node, Beat{
-				Fitness: m.fitness, Mood: m.mood, Claims: l.claims,
+		if busyDue || m.heartbeatsTo(l) && (l.urgent || slowDue || quick && quickDue) {
+			send(l.node, Heartbeat{
+				Fitness: m.fitness, LoadLevel: m.loadLevel, Claims: l.claims,
 				Hears: l.hearing, Needs: l.shared || m.alert(l), Alert: m.alert(l), Busy: busy,
 			})
 			l.urgent = false
@@ -388,7 +388,7 @@ func (m *Monitor) Beat(send func(cell.NodeID, Beat)) (next time.Duration) {
 			next = min(next, l.sentAt+m.BusyInterval())
 		}
 		if quick {
-			next = min(next, m.nextBeat)
+			next = min(next, m.nextHeartbeat)
 		}
 		if l.hearing {
 			next = min(next, m.deadline(l))
@@ -397,4 +397,4 @@ func (m *Monitor) Beat(send func(cell.NodeID, Beat)) (next time.Duration) {
 	return next
 }
 
-func (m *Monitor) beatsTo(l *link) bool { return l.shared || m.alert(l) || m.now < l.neededTo }
+func (m *Monitor) heartbeatsTo(l *link) bool { return l.shared || m.alert(l) || m.now < l.neededTo }

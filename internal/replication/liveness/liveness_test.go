@@ -12,10 +12,10 @@ import (
 
 const (
 	silence = 150 * time.Millisecond
-	tick    = time.Millisecond // And the time that a beat takes to arrive.
+	tick    = time.Millisecond // And the time that a heartbeat takes to arrive.
 )
 
-// A pair is nodes 1 and 2. Like a host, each takes a turn only when a beat
+// A pair is nodes 1 and 2. Like a host, each takes a turn only when a heartbeat
 // arrives, when it has a use for the other, or when it has asked to.
 type pair struct {
 	now  time.Duration
@@ -25,11 +25,11 @@ type pair struct {
 type testNode struct {
 	*Monitor
 	other *testNode
-	inbox []*Beat // Nil stands for a frame with no heartbeat.
+	inbox []*Heartbeat // Nil stands for a frame with no heartbeat.
 	wake  time.Duration
 
 	busy, paused, cutOff bool // Nothing that it sends while cut off arrives.
-	beats, changes       int
+	heartbeats, changes  int
 
 	writeEvery time.Duration // If set, it sends entries this often.
 }
@@ -47,7 +47,7 @@ func sharing(busy bool) *pair {
 	p.a.share()
 	p.b.share()
 	p.run(5 * time.Second)
-	p.a.beats, p.a.changes, p.b.beats, p.b.changes = 0, 0, 0, 0
+	p.a.heartbeats, p.a.changes, p.b.heartbeats, p.b.changes = 0, 0, 0, 0
 	return p
 }
 
@@ -77,10 +77,10 @@ func (n *testNode) turn(now time.Duration, arrived int) {
 		return
 	}
 	n.Advance(now, max(0, now-max(n.wake, n.now)-tick))
-	for _, beat := range n.inbox[:arrived] {
+	for _, heartbeat := range n.inbox[:arrived] {
 		n.Heard(n.other.self)
-		if beat != nil {
-			n.Observe(n.other.self, *beat)
+		if heartbeat != nil {
+			n.Observe(n.other.self, *heartbeat)
 		}
 	}
 	if n.inbox = n.inbox[arrived:]; n.busy {
@@ -93,9 +93,9 @@ func (n *testNode) turn(now time.Duration, arrived int) {
 		}
 	}
 	n.changes += len(n.Judge())
-	n.wake = n.Beat(func(_ cell.NodeID, beat Beat) {
-		if n.beats++; !n.cutOff {
-			n.other.inbox = append(n.other.inbox, &beat)
+	n.wake = n.Heartbeat(func(_ cell.NodeID, heartbeat Heartbeat) {
+		if n.heartbeats++; !n.cutOff {
+			n.other.inbox = append(n.other.inbox, &heartbeat)
 		}
 	})
 }
@@ -107,7 +107,7 @@ func within(t *testing.T, what string, got, least, most time.Duration) {
 	}
 }
 
-// Use may start and stop at any point between beats.
+// Use may start and stop at any point between heartbeats.
 func TestHealthyPeersNeverDoubtEachOther(t *testing.T) {
 	p := sharing(false)
 	for i := range 200 {
@@ -119,11 +119,11 @@ func TestHealthyPeersNeverDoubtEachOther(t *testing.T) {
 	}
 }
 
-func TestALinkAtRestBeatsSlowly(t *testing.T) {
+func TestALinkAtRestHeartbeatsSlowly(t *testing.T) {
 	for busy, want := range map[bool]int{true: 160, false: 20} {
 		p := sharing(busy)
-		if p.run(8 * time.Second); p.a.beats < want-1 || p.a.beats > want+1 {
-			t.Errorf("busy: %v; %d beats, not about %d", busy, p.a.beats, want)
+		if p.run(8 * time.Second); p.a.heartbeats < want-1 || p.a.heartbeats > want+1 {
+			t.Errorf("busy: %v; %d heartbeats, not about %d", busy, p.a.heartbeats, want)
 		}
 	}
 }
@@ -163,7 +163,7 @@ func TestAnEndedConnectionIsBelievedAtOnce(t *testing.T) {
 	}
 }
 
-func TestNewsDoesNotWaitForTheNextBeat(t *testing.T) {
+func TestNewsDoesNotWaitForTheNextHeartbeat(t *testing.T) {
 	p := sharing(false)
 	p.b.share(Claim{Range: 7, Term: 3})
 	if p.run(2 * tick); p.a.Claim(2, 7) != (Claim{Range: 7, Term: 3}) || p.a.Claim(2, 8) != (Claim{}) || p.a.changes != 1 {
@@ -236,19 +236,19 @@ func TestLeewayIsOnlyForANodeThatIsKeptWaiting(t *testing.T) {
 	}
 }
 
-func TestAPeersMoodCountsWhileItIsHeard(t *testing.T) {
+func TestAPeersLoadLevelCountsWhileItIsHeard(t *testing.T) {
 	p := sharing(true)
-	p.b.SetMood(admission.Hurt)
+	p.b.SetLoadLevel(admission.Hurt)
 	p.run(silence)
-	heard, changes := p.a.Mood(2), p.a.changes
+	heard, changes := p.a.LoadLevel(2), p.a.changes
 	p.b.paused = true
-	if p.run(2 * silence); heard != admission.Hurt || changes != 0 || p.a.Mood(2) != admission.Easy {
-		t.Errorf("its mood was %d, with %d changes, and is %d", heard, changes, p.a.Mood(2))
+	if p.run(2 * silence); heard != admission.Hurt || changes != 0 || p.a.LoadLevel(2) != admission.Easy {
+		t.Errorf("its load level was %d, with %d changes, and is %d", heard, changes, p.a.LoadLevel(2))
 	}
 }
 
 // Node 2 has lost its disk, and does not know that it shares anything.
-func TestBeatsAreAnsweredOnlyWhileTheyAreNeeded(t *testing.T) {
+func TestHeartbeatsAreAnsweredOnlyWhileTheyAreNeeded(t *testing.T) {
 	p := newPair()
 	p.a.share()
 	if p.run(10 * time.Second); !p.a.up() {

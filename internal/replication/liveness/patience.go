@@ -30,5 +30,5 @@ func (p *patience) note(elapsed, late time.Duration) {
 // crowding is the part of the lateness that is beyond a whole silence.
 func (p *patience) crowding() time.Duration { return max(0, p.worst-p.base) }
 
-// limit allows for a beat's interval, and for delays on both sides.
+// limit allows for a heartbeat's interval, and for delays on both sides.
 func (p *patience) limit() time.Duration { return max(p.base, p.base/3+3*p.worst) }

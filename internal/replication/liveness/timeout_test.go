@@ -12,7 +12,7 @@ func replicating(every time.Duration) *pair {
 	p := sharing(true)
 	p.b.writeEvery = every
 	p.run(5 * time.Second)
-	p.a.beats, p.a.changes, p.b.beats, p.b.changes = 0, 0, 0, 0
+	p.a.heartbeats, p.a.changes, p.b.heartbeats, p.b.changes = 0, 0, 0, 0
 	return p
 }
 
@@ -43,8 +43,8 @@ func TestABusyPeerIsGivenUpAfterTheShortTimeout(t *testing.T) {
 func TestEntriesTakeThePlaceOfFrequentHeartbeats(t *testing.T) {
 	p := replicating(2 * ms)
 	p.run(8 * time.Second)
-	if p.a.beats > 161 || p.b.beats > 161 {
-		t.Errorf("%d and %d heartbeats, where a link with no entries has 160", p.a.beats, p.b.beats)
+	if p.a.heartbeats > 161 || p.b.heartbeats > 161 {
+		t.Errorf("%d and %d heartbeats, where a link with no entries has 160", p.a.heartbeats, p.b.heartbeats)
 	}
 }
 
@@ -52,8 +52,8 @@ func TestALoneWriteCostsOnlyAFewHeartbeats(t *testing.T) {
 	p := replicating(time.Second)
 	p.run(8 * time.Second)
 	perWrite := int(busyLinger/p.b.BusyInterval()) + 2
-	if p.b.beats > 161+8*perWrite || p.a.changes > 0 {
-		t.Errorf("%d heartbeats, and %d changes of verdict", p.b.beats, p.a.changes)
+	if p.b.heartbeats > 161+8*perWrite || p.a.changes > 0 {
+		t.Errorf("%d heartbeats, and %d changes of verdict", p.b.heartbeats, p.a.changes)
 	}
 }
 

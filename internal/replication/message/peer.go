@@ -30,12 +30,12 @@ import (
 type Message struct {
 	Range cell.RangeID // For Raft and Notice.
 
-	Raft     *pb.Message
-	Beat     *liveness.Beat
-	Clock    *celltime.Message
-	Delays   *sickness.Message
-	Snapshot *snapshot.Message
-	Notice   *Notice
+	Raft      *pb.Message
+	Heartbeat *liveness.Heartbeat
+	Clock     *celltime.Message
+	Delays    *sickness.Message
+	Snapshot  *snapshot.Message
+	Notice    *Notice
 
 	// Trusted is a random number for the last time that an operator told the sender to trust its disk.
 	Trusted *uint64
@@ -77,7 +77,7 @@ type Candidacy struct {
 // The first byte of a message.
 const (
 	kindRaft byte = iota + 1
-	kindBeat
+	kindHeartbeat
 	kindSnapshot
 	kindNotice
 	kindClock
@@ -90,8 +90,8 @@ func Append(b []byte, m Message) []byte {
 	switch {
 	case m.Raft != nil:
 		return appendRaft(codec.AppendUint(append(b, kindRaft), m.Range), m.Raft)
-	case m.Beat != nil:
-		return appendBeat(append(b, kindBeat), m.Beat)
+	case m.Heartbeat != nil:
+		return appendHeartbeat(append(b, kindHeartbeat), m.Heartbeat)
 	case m.Clock != nil:
 		return appendClock(append(b, kindClock), m.Clock)
 	case m.Delays != nil:
@@ -112,8 +112,8 @@ func Parse(body []byte) (messages []Message, err error) {
 		switch byte(r.UintUpTo(math.MaxUint8)) {
 		case kindRaft:
 			m.Range, m.Raft = cell.RangeID(r.Uint()), readRaft(r)
-		case kindBeat:
-			m.Beat = readBeat(r)
+		case kindHeartbeat:
+			m.Heartbeat = readHeartbeat(r)
 		case kindClock:
 			m.Clock = readClock(r)
 		case kindDelays:
@@ -135,33 +135,33 @@ func Parse(body []byte) (messages []Message, err error) {
 	return messages, nil
 }
 
-func appendBeat(b []byte, beat *liveness.Beat) []byte {
-	for _, flag := range [...]bool{beat.Unfit, beat.Full, beat.Hears, beat.Needs, beat.Alert, beat.Exhausted, beat.Busy, beat.Depleted} {
+func appendHeartbeat(b []byte, heartbeat *liveness.Heartbeat) []byte {
+	for _, flag := range [...]bool{heartbeat.Unfit, heartbeat.Full, heartbeat.Hears, heartbeat.Needs, heartbeat.Alert, heartbeat.Exhausted, heartbeat.Busy, heartbeat.Depleted} {
 		b = codec.AppendBool(b, flag)
 	}
-	b = codec.AppendUint(b, beat.BacklogShare)
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, beat.Strain), beat.Mood), len(beat.Claims))
-	for _, claim := range beat.Claims {
+	b = codec.AppendUint(b, heartbeat.BacklogShare)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, heartbeat.Strain), heartbeat.LoadLevel), len(heartbeat.Claims))
+	for _, claim := range heartbeat.Claims {
 		b = codec.AppendUint(codec.AppendUint(b, claim.Range), claim.Term)
 		b = codec.AppendUint(b, claim.Successor)
 	}
 	return b
 }
 
-func readBeat(r *codec.Reader) *liveness.Beat {
-	beat := &liveness.Beat{Fitness: liveness.Fitness{Unfit: r.Bool(), Full: r.Bool()}, Hears: r.Bool(), Needs: r.Bool(), Alert: r.Bool()}
-	beat.Exhausted = r.Bool()
-	beat.Busy = r.Bool()
-	beat.Depleted = r.Bool()
-	beat.BacklogShare = r.Uint()
-	beat.Strain = admission.Strain(r.UintUpTo(uint64(admission.MaxStrain)))
-	beat.Mood = admission.Mood(r.UintUpTo(uint64(admission.Hurt)))
+func readHeartbeat(r *codec.Reader) *liveness.Heartbeat {
+	heartbeat := &liveness.Heartbeat{Fitness: liveness.Fitness{Unfit: r.Bool(), Full: r.Bool()}, Hears: r.Bool(), Needs: r.Bool(), Alert: r.Bool()}
+	heartbeat.Exhausted = r.Bool()
+	heartbeat.Busy = r.Bool()
+	heartbeat.Depleted = r.Bool()
+	heartbeat.BacklogShare = r.Uint()
+	heartbeat.Strain = admission.Strain(r.UintUpTo(uint64(admission.MaxStrain)))
+	heartbeat.LoadLevel = admission.LoadLevel(r.UintUpTo(uint64(admission.Hurt)))
 	for range r.Count(3) {
 		claim := liveness.Claim{Range: cell.RangeID(r.Uint()), Term: r.Uint()}
 		claim.Successor = cell.NodeID(r.UintUpTo(math.MaxUint32))
-		beat.Claims = append(beat.Claims, claim)
+		heartbeat.Claims = append(heartbeat.Claims, claim)
 	}
-	return beat
+	return heartbeat
 }
 
 func appendClock(b []byte, m *celltime.Message) []byte {

@@ -38,14 +38,14 @@ var (
 
 	samples = []Message{
 		raftOf(pb.MsgApp, nil, entryAt(6, pb.EntryNormal, nil), entryAt(7, pb.EntryConfChangeV2, []byte("change"))),
-		{Beat: &liveness.Beat{Fitness: liveness.Fitness{Unfit: true}, Hears: true, Alert: true, Busy: true, Claims: []liveness.Claim{{Range: 9, Term: 3, Successor: 2}}}},
+		{Heartbeat: &liveness.Heartbeat{Fitness: liveness.Fitness{Unfit: true}, Hears: true, Alert: true, Busy: true, Claims: []liveness.Claim{{Range: 9, Term: 3, Successor: 2}}}},
 		{Snapshot: &snapshot.Message{Step: snapshot.LastChunk, Transfer: 1, Seq: 2, Data: []byte("rows"), Digest: 3}},
 		{Range: 9, Notice: &Notice{Question: &rejoin.Question{Nonce: 1 << 63, Fence: 4}}},
 
 		raftOf(pb.MsgHeartbeat, []byte("8 bytes.")),
 		raftOf(pb.MsgVote, []byte("CampaignTransfer")),
-		{Beat: &liveness.Beat{Fitness: liveness.Fitness{Full: true, Exhausted: true, Strain: 3}, Mood: 2, Needs: true}},
-		{Beat: &liveness.Beat{Fitness: liveness.Fitness{Full: true, Exhausted: true, Depleted: true}}},
+		{Heartbeat: &liveness.Heartbeat{Fitness: liveness.Fitness{Full: true, Exhausted: true, Strain: 3}, LoadLevel: 2, Needs: true}},
+		{Heartbeat: &liveness.Heartbeat{Fitness: liveness.Fitness{Full: true, Exhausted: true, Depleted: true}}},
 		{Snapshot: &snapshot.Message{Step: snapshot.Offer, Transfer: 1, Size: 7, Needed: true, State: &store.State{Range: sampleRange, Index: 5, Term: 3}}},
 		{Range: 9, Notice: &Notice{Testimony: &rejoin.Testimony{Range: &sampleRange, Proposed: []cell.Range{sampleRange}, Last: raftlog.Position{Term: 3, Index: 5}, Sound: true}}},
 		{Range: 9, Notice: &Notice{Digest: &consistency.Digest{Index: 5, Sum: 1<<64 - 1}}},

@@ -31,7 +31,7 @@ const (
 
 // checkpoints is what a host knows of its folder of checkpoints.
 type checkpoints struct {
-	saved  []cell.Checkpoint // Surveys share it, so it is copied to be changed.
+	saved  []cell.Checkpoint // Status reports share it, so it is copied to be changed.
 	saving bool
 	noRoom map[cell.RangeID]time.Duration // When each last failed for that reason.
 }
@@ -115,7 +115,7 @@ func (h *Host) ForgetCheckpoint(id string) {
 	h.changed = true
 }
 
-// noRoomToCheckpoint is for cell.Survey.NoRoomToCheckpoint.
+// noRoomToCheckpoint is for cell.StatusReport.NoRoomToCheckpoint.
 func (h *Host) noRoomToCheckpoint() []cell.RangeID {
 	failed := h.checkpoints.noRoom
 	maps.DeleteFunc(failed, func(_ cell.RangeID, at time.Duration) bool { return h.now.Mono >= at+reportNoRoomFor })

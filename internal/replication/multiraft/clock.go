@@ -44,10 +44,10 @@ func (h *Host) updateClock(change func()) {
 	}
 }
 
-func (h *Host) sendHeartbeat(to cell.NodeID, beat liveness.Beat) {
+func (h *Host) sendHeartbeat(to cell.NodeID, heartbeat liveness.Heartbeat) {
 	h.outbox.add(to, message.Message{Clock: new(h.clock.Heartbeat(to, h.reading))})
 	h.outbox.add(to, message.Message{Delays: new(h.detector.Heartbeat(to, h.now.Mono))})
-	h.outbox.beat(to, beat)
+	h.outbox.heartbeat(to, heartbeat)
 }
 
 func (h *Host) receiveClock(from cell.NodeID, m celltime.Message) {

@@ -181,7 +181,7 @@ func (d *disk) spill(now time.Duration) {
 	d.shell.Background(d.store.Spill, func() { d.spilling = replica.Never })
 }
 
-// write flushes a change of the cell group's members while its founder is the only voter, or the only old one. A founder
+// write flushes a change of the metadata range's members while its founder is the only voter, or the only old one. A founder
 // that lost its log would otherwise start again as the only voter, and need ask nobody.
 //
 // Other changes are not flushed, because a flush waits for disk space, and every later update would wait behind it.
@@ -192,7 +192,7 @@ func (d *disk) write(p pendingUpdate) error {
 	case u.Reshaped && u.State.Range.ID == cell.GroupRange && len(u.State.Range.With(cell.Voter, cell.Outgoing)) == 1:
 		return d.store.Flush()
 	default:
-		return d.store.Settle(u.State.Range.Bounds) // So that an audit need not, on the host's goroutine.
+		return d.store.Settle(u.State.Range.Bounds) // So that a consistency check need not, on the host's goroutine.
 	}
 }
 

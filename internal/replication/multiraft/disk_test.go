@@ -76,11 +76,11 @@ func (n *scriptedNode) expectHungAfter(wait time.Duration) {
 		n.t.Fatalf("the host has started %d writes, want one sync of the log", n.writes)
 	}
 	n.runFor(wait - margin)
-	if status := n.host.Survey(); status.Sick != "" || status.DiskHung {
+	if status := n.host.StatusReport(); status.Sick != "" || status.DiskHung {
 		n.t.Errorf("after %v, the sickness is already %q and DiskHung is %v", wait-margin, status.Sick, status.DiskHung)
 	}
 	n.runFor(2 * margin)
-	if status := n.host.Survey(); status.Sick != cell.SlowDisk || !status.DiskHung {
+	if status := n.host.StatusReport(); status.Sick != cell.SlowDisk || !status.DiskHung {
 		n.t.Errorf("after %v, the sickness is still %q and DiskHung is %v", wait+margin, status.Sick, status.DiskHung)
 	}
 }

@@ -24,9 +24,9 @@ const askForLaterCopyEvery = 250 * time.Millisecond
 
 // A formerVoter is the last state of such a voter. The roster has its tombstone.
 type formerVoter struct {
-	*seat   // Its replica has stopped, and it is not among the roster's seats.
-	survey  cell.ReplicaSurvey
-	nextAsk time.Duration
+	*seat        // Its replica has stopped, and it is not among the roster's seats.
+	statusReport cell.ReplicaStatusReport
+	nextAsk      time.Duration
 }
 
 // drop ends a replica that its range has left. In an ordinary move the replica applies its own removal, and is erased at
@@ -38,12 +38,12 @@ func (h *Host) drop(r *replica.Replica, by cell.Range) {
 		return
 	}
 	h.config.Logger.Info("the range has left this replica, which stays until a voter shows a later copy", "range", own.ID)
-	survey := r.Survey()
-	survey = cell.ReplicaSurvey{
-		Range: own, Term: survey.Term, Applied: survey.Applied, AppliedEpoch: survey.AppliedEpoch, LoggedEpoch: survey.LoggedEpoch,
-		Logged: survey.Logged, LoggedTerm: survey.LoggedTerm, Clock: survey.Clock,
+	statusReport := r.StatusReport()
+	statusReport = cell.ReplicaStatusReport{
+		Range: own, Term: statusReport.Term, Applied: statusReport.Applied, AppliedEpoch: statusReport.AppliedEpoch, LoggedEpoch: statusReport.LoggedEpoch,
+		Logged: statusReport.Logged, LoggedTerm: statusReport.LoggedTerm, Clock: statusReport.Clock,
 	}
-	h.roster.former[own.ID] = &formerVoter{seat: h.roster.byID[own.ID], survey: survey}
+	h.roster.former[own.ID] = &formerVoter{seat: h.roster.byID[own.ID], statusReport: statusReport}
 	h.stop(r)
 	h.roster.tombstones[own.ID] = by
 }
@@ -106,7 +106,7 @@ func (h *Host) noteCopy(holder cell.NodeID, other *cell.Range, term uint64) {
 		return
 	}
 	hasMove := other.Generation > old.Range().Generation && other.Dropped(old.ID())
-	isLater := hasMove || cell.TrustEpochOf(term) > old.survey.LoggedEpoch
+	isLater := hasMove || cell.TrustEpochOf(term) > old.statusReport.LoggedEpoch
 	if !isLater || !h.mayShrink(old.seat, other.Bounds) || wouldGiveUp(old.seat, term) && !h.hasCheckpoint(old.seat) {
 		return
 	}

@@ -59,7 +59,9 @@ func (o *outbox) announceTrust(mark uint64) {
 	}
 }
 
-func (o *outbox) beat(to cell.NodeID, beat liveness.Beat) { o.add(to, message.Message{Beat: &beat}) }
+func (o *outbox) heartbeat(to cell.NodeID, heartbeat liveness.Heartbeat) {
+	o.add(to, message.Message{Heartbeat: &heartbeat})
+}
 
 // flush sends the frames that are due. It returns the sooner of wake and when the next is.
 func (o *outbox) flush(wake time.Duration) time.Duration {

@@ -22,8 +22,8 @@ func (h *Host) Receive(from cell.NodeID, messages []message.Message) {
 	for _, m := range messages {
 		_, reserved := h.roster.reserved[m.Range]
 		switch {
-		case m.Beat != nil:
-			h.peers.Observe(from, *m.Beat)
+		case m.Heartbeat != nil:
+			h.peers.Observe(from, *m.Heartbeat)
 		case m.Clock != nil:
 			h.receiveClock(from, *m.Clock)
 		case m.Trusted != nil:
@@ -100,7 +100,7 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *message.Notice) {
 	switch s := h.roster.byID[id]; {
 	case s != nil && n.Digest != nil:
-		h.auditor.Hear(from, id, *n.Digest)
+		h.checker.Hear(from, id, *n.Digest)
 	case s != nil:
 		s.Notice(from, n)
 		s.wake = 0
@@ -126,7 +126,7 @@ func (h *Host) notify(to cell.NodeID, id cell.RangeID, n message.Notice) {
 // send drops what is meant for a silent node. It would be stale by the time
 // that it was read, and whoever sent it is woken when the node is heard again.
 func (h *Host) send(to cell.NodeID, m message.Message) {
-	// Reads alone do not call for quick beats. Agents make some every second, and a
+	// Reads alone do not call for quick heartbeats. Agents make some every second, and a
 	// client that is kept waiting raises the alarm itself: see Host.Doubt.
 	kind := m.Raft.GetType()
 	if (kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp) && h.peers.Hears(to) || h.peers.Reach(to) {

@@ -145,7 +145,7 @@ func (h *Host) isShrinking(s *seat) bool {
 	return h.now.Mono < s.shed.offeredUntil && s.Range().Bounds.CanSplitAt(s.shed.from)
 }
 
-// shrinking is for cell.Survey.Shrinking.
+// shrinking is for cell.StatusReport.Shrinking.
 func (h *Host) shrinking() (list []cell.Shrinking) {
 	for _, s := range h.seatsWithData() {
 		if h.isShrinking(s) {

@@ -75,7 +75,7 @@ func (h *Host) trustSoundLaggards() {
 	}
 }
 
-// isStranded is for cell.ReplicaSurvey.Stranded.
+// isStranded is for cell.ReplicaStatusReport.Stranded.
 func (h *Host) isStranded(s *seat) bool {
 	own := s.Range()
 	leader, term := s.Leader()
@@ -123,7 +123,7 @@ func (h *Host) isNamedAgain(id cell.RangeID) bool {
 // the range will give out the same generations and replica IDs again. See journal/1821.
 func (h *Host) discardLostLearner(s *seat, order cell.Order) {
 	own := s.Range()
-	isLost := own.Generation == order.Generation && s.Survey().LoggedEpoch < order.DiscardBefore
+	isLost := own.Generation == order.Generation && s.StatusReport().LoggedEpoch < order.DiscardBefore
 	if h.replaying || !isLost || slices.Contains(own.Voters(), s.ID()) || !h.hasCheckpoint(s) {
 		return
 	}
@@ -149,7 +149,7 @@ func (h *Host) remindTrustedLearners() {
 	}
 }
 
-// leftRanges is for cell.Survey.Left.
+// leftRanges is for cell.StatusReport.Left.
 func (h *Host) leftRanges() (left []cell.RangeID) {
 	for id := range h.roster.givenUp {
 		member, placed := h.roster.placed[id].ReplicaOn(h.config.Self)

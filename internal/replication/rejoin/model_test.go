@@ -57,8 +57,8 @@ func TestModel(t *testing.T) {
 		safe       bool
 	}{
 		{"without maps, one bad disk at a time is too many", 0, everyGeneration, false},
-		{"the cell group is safe if every generation counts", forGroup, everyGeneration, true},
-		{"the cell group is not safe from a wiped former voter", forGroup, exceptWipedFormer, false},
+		{"the metadata range is safe if every generation counts", forGroup, everyGeneration, true},
+		{"the metadata range is not safe from a wiped former voter", forGroup, exceptWipedFormer, false},
 		{"a range is safe if only its present voters count", forRange, presentVoters, true},
 		{"but not if only new disks confirm their maps", forRange &^ restartsConfirm, presentVoters, false},
 		{"nor if swaps do not wait for the map", forRange &^ swapsWait, presentVoters, false},

@@ -18,8 +18,8 @@ import (
 // Raft reads every entry that it has not been told is applied, and it panics if one of those is gone.
 func TestAReplicaCampaignsAfterItsLogIsTrimmedInTheMiddleOfAnApply(t *testing.T) {
 	const (
-		entryEffects, entryAudit = 1, 3
-		audit, last              = 40, 41
+		entryEffects, entryConsistencyCheck = 1, 3
+		consistencyCheck, last              = 40, 41
 	)
 	r := newRig(t)
 	log, err := raftlog.Open(raftlog.Options{FS: vfs.NewMem(), Dir: "log", Size: 64 << 10, Logger: r.env.Logger})
@@ -38,8 +38,8 @@ func TestAReplicaCampaignsAfterItsLogIsTrimmedInTheMiddleOfAnApply(t *testing.T)
 	}
 	change := eval.Change{Key: []byte("k"), Row: eval.Row{Value: make([]byte, 8<<10)}}
 	for previous := uint64(1); previous < last; previous++ {
-		entry := &pb.Entry{Term: new(uint64(2)), Index: new(previous + 1), Data: []byte{entryAudit}}
-		if previous+1 != audit {
+		entry := &pb.Entry{Term: new(uint64(2)), Index: new(previous + 1), Data: []byte{entryConsistencyCheck}}
+		if previous+1 != consistencyCheck {
 			entry.Data = eval.AppendEffects([]byte{entryEffects}, &eval.Effects{Changes: []eval.Change{change}})
 		}
 		fromLeader(&pb.Message{
@@ -53,10 +53,10 @@ func TestAReplicaCampaignsAfterItsLogIsTrimmedInTheMiddleOfAnApply(t *testing.T)
 	}
 	r.applies[0]()
 	r.applies = r.applies[1:]
-	r.Halt(log.Trim(map[cell.RangeID]uint64{2: audit}))
+	r.Halt(log.Trim(map[cell.RangeID]uint64{2: consistencyCheck}))
 
 	r.env.Peers.Heard(3)
-	r.env.Peers.Observe(3, liveness.Beat{Hears: true})
+	r.env.Peers.Observe(3, liveness.Heartbeat{Hears: true})
 	for range 2 { // The first turn schedules the campaign.
 		r.now += 100 * time.Millisecond
 		r.settle()

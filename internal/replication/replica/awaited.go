@@ -35,7 +35,7 @@ func (a *awaitedEntries) forget(req *Request) {
 }
 
 // awaitedEntry returns the clock of the entry that the standby must have before a write is answered.
-func (t *tenure) awaitedEntry(req *Request) kv.Timestamp {
+func (t *leaderState) awaitedEntry(req *Request) kv.Timestamp {
 	a := &t.awaited
 	if clock, known := a.clocks[writeIDOf(req)]; known {
 		return clock

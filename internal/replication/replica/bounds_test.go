@@ -14,26 +14,26 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// A node sits out the audits that it has no room for. If all fell due together,
+// A node sits out the consistency checks that it has no room for. If all fell due together,
 // it would sit out the same ones every time.
-func TestAuditsAreSpreadOverTheirPeriod(t *testing.T) {
+func TestConsistencyChecksAreSpreadOverTheirPeriod(t *testing.T) {
 	const ranges = 60
 	r := newRig(t)
 	for id := range cell.RangeID(ranges) {
 		r.start(id+2, 1)
 	}
-	for r.now < r.env.AuditEvery {
-		before := r.audits
+	for r.now < r.env.ConsistencyCheckEvery {
+		before := r.consistencyChecks
 		r.now += time.Minute
 		for _, rep := range r.replicas {
 			rep.Chores()
 		}
-		if r.settle(); r.audits-before > 8 {
-			t.Fatalf("%d audits began after %v", r.audits-before, r.now)
+		if r.settle(); r.consistencyChecks-before > 8 {
+			t.Fatalf("%d consistency checks began after %v", r.consistencyChecks-before, r.now)
 		}
 	}
-	if r.audits != ranges {
-		t.Errorf("%d ranges had %d audits", ranges, r.audits)
+	if r.consistencyChecks != ranges {
+		t.Errorf("%d ranges had %d consistency checks", ranges, r.consistencyChecks)
 	}
 }
 
@@ -123,7 +123,7 @@ func TestAFollowerWhoseStoreStallsStopsTakingEntries(t *testing.T) {
 func TestOldHeartbeatsCostOneProbe(t *testing.T) {
 	r := newRig(t)
 	r.env.Peers.Heard(2)
-	r.env.Peers.Observe(2, liveness.Beat{Hears: true})
+	r.env.Peers.Observe(2, liveness.Heartbeat{Hears: true})
 	leader := r.start(2, 1, 2, 3)
 	hear := func(kind pb.MessageType) {
 		from, _ := leader.Range().ReplicaOn(2)

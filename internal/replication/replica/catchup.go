@@ -31,7 +31,7 @@ const (
 //
 // Raft does not say which follower it is reading for. If several are at the same entry, the one with the most room
 // decides. Otherwise a follower with a hung disk would stop another that had reached its place.
-func (t *tenure) catchUpLimit(next uint64) uint64 {
+func (t *leaderState) catchUpLimit(next uint64) uint64 {
 	if !t.replica.state.Range.HasQuorum(t.keepsUp) {
 		return math.MaxUint64
 	}
@@ -52,7 +52,7 @@ func (t *tenure) catchUpLimit(next uint64) uint64 {
 
 // keepsUp reports whether a voter's node can be expected to acknowledge a new entry promptly. One with a hung disk has
 // all that was committed before it hung, so only its own report shows that it cannot.
-func (t *tenure) keepsUp(node cell.NodeID) bool {
+func (t *leaderState) keepsUp(node cell.NodeID) bool {
 	r := t.replica
 	member, _ := r.state.Range.ReplicaOn(node)
 	return member.ID == r.id || t.caughtUp(member.ID) && !r.env.Peers.Peer(node).Unfit
@@ -60,7 +60,7 @@ func (t *tenure) keepsUp(node cell.NodeID) bool {
 
 // earnCatchUp accounts for a new entry. Credit that was not spent on the last one lapses, so it cannot pile up into a
 // burst while a follower is away.
-func (t *tenure) earnCatchUp(size int) { t.catchUpCredit = catchUpSpeed * uint64(size) }
+func (t *leaderState) earnCatchUp(size int) { t.catchUpCredit = catchUpSpeed * uint64(size) }
 
 // spendCatchUp accounts for old entries that have been read.
-func (t *tenure) spendCatchUp(size uint64) { t.catchUpCredit -= min(size, t.catchUpCredit) }
+func (t *leaderState) spendCatchUp(size uint64) { t.catchUpCredit -= min(size, t.catchUpCredit) }

@@ -28,7 +28,7 @@ func newLaggingRange(t *testing.T, followers ...cell.NodeID) *laggingRange {
 	r := &laggingRange{rig: newRig(t), stored: 1}
 	for _, node := range followers {
 		r.env.Peers.Heard(node)
-		r.env.Peers.Observe(node, liveness.Beat{Hears: true})
+		r.env.Peers.Observe(node, liveness.Heartbeat{Hears: true})
 	}
 	r.leader = r.start(2, append([]cell.NodeID{1}, followers...)...)
 	r.now += 100 * time.Millisecond
@@ -142,7 +142,7 @@ func TestAFollowerThatTheRangeIsWaitingForIsNotPaced(t *testing.T) {
 	for name, fail := range map[string]func(*liveness.Monitor){
 		"the other is dead": func(peers *liveness.Monitor) { peers.Lost(2) },
 		"the other has a hung disk": func(peers *liveness.Monitor) {
-			peers.Observe(2, liveness.Beat{Hears: true, Fitness: liveness.Fitness{Unfit: true}})
+			peers.Observe(2, liveness.Heartbeat{Hears: true, Fitness: liveness.Fitness{Unfit: true}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

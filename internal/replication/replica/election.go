@@ -58,7 +58,7 @@ func (r *Replica) span(w liveness.Wait) time.Duration { return r.env.Peers.Dista
 // election is the timing of a replica's campaigns.
 type election struct {
 	heardAt    time.Duration // The leader's last Raft message.
-	vouched    bool          // The leader's beats have claimed the range.
+	vouched    bool          // The leader's heartbeats have claimed the range.
 	scheduled  bool
 	campaignAt time.Duration
 	tries      int
@@ -161,7 +161,7 @@ func (r *Replica) watchLeader() {
 }
 
 // leaderGone reports whether the leader's node is down, or no longer says that
-// it leads. While its beats claim the range, the follower needs no timer.
+// it leads. While its heartbeats claim the range, the follower needs no timer.
 func (r *Replica) leaderGone() bool {
 	e, node := &r.election, r.lead.Node()
 	claim := r.env.Peers.Claim(node, r.state.Range.ID)
@@ -170,7 +170,7 @@ func (r *Replica) leaderGone() bool {
 		e.successor = claim.Successor
 		return false
 	}
-	// A new leader's first message comes before its first beat.
+	// A new leader's first message comes before its first heartbeat.
 	if deadline := e.heardAt + r.env.Peers.Silence(); !e.vouched && r.now() < deadline && r.env.Peers.Up(node) {
 		r.wakeBy(deadline)
 		return false

@@ -66,12 +66,12 @@ func (r *Replica) Unstored() uint64 {
 	return r.log.Weight(r.stored)
 }
 
-// Backlog returns the bytes that the range keeps for its standby, and could drop.
-func (r *Replica) Backlog() uint64 { return r.state.Meta.Span.Backlog() }
+// BacklogSize returns the bytes that the range keeps for its standby, and could drop.
+func (r *Replica) Backlog() uint64 { return r.state.Meta.Span.BacklogSize() }
 
 // backlogShare returns the least share that any of the range's nodes is asking for, or zero if none is. A node that is
 // not up does not count: it takes no entries, and it could never withdraw the share in its last heartbeat.
-func (t *tenure) backlogShare() (least uint64) {
+func (t *leaderState) backlogShare() (least uint64) {
 	r := t.replica
 	for _, member := range r.state.Range.Replicas {
 		peer := r.env.Peers.Peer(member.ID.Node())

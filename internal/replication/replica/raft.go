@@ -71,7 +71,7 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 // Entries holds back old entries that would pass the limit for catching up; see catchup.go. Raft treats an empty
 // result as it does a full window, and asks again at the follower's next answer.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	t := s.replica.tenure
+	t := s.replica.leaderState
 	if t == nil || lo > s.replica.stored { // Only a follower can need an entry that the store has.
 		return s.read(lo, hi, maxSize)
 	}

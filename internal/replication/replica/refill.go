@@ -86,7 +86,7 @@ func (r *Replica) noteLostReplica(id cell.ReplicaID) {
 // it has never held the range. That cannot be true of an incoming voter, which had caught up as a learner. Its disk is
 // new, and took its list of replicas from a map that was older than the move. So the replica counts as lost.
 func (r *Replica) noteMissingReplica(id cell.ReplicaID) {
-	if r.tenure == nil && slices.Contains(r.state.Range.With(cell.Incoming), id) {
+	if r.leaderState == nil && slices.Contains(r.state.Range.With(cell.Incoming), id) {
 		r.noteLostReplica(id)
 		return
 	}

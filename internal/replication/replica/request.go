@@ -67,7 +67,7 @@ func (b batch) end(code kv.Code) {
 const giveUp = 2 * time.Second
 
 // proposals are the batches that wait for their entries, oldest first. They
-// outlive a tenure, because the next leader may yet commit those entries.
+// outlive a leadership, because the next leader may yet commit those entries.
 //
 // A batch's reads need no other proof of leadership: its entry committed after
 // they arrived, so every write acknowledged before then is ahead of it in the log.

@@ -14,14 +14,14 @@ import (
 // handOverLimit is how long a leader holds its requests for a successor.
 var handOverLimit = liveness.Wait{InRoom: 150 * time.Millisecond, RoundTrips: 3}
 
-// maxSplitBacklog is the largest outbox that a split will copy. Beyond it, the
-// split waits, unless it is a repeated one: that range serves no stream meanwhile, so its outbox would never shrink.
+// maxSplitBacklog is the largest backlog that a split will copy. Beyond it, the
+// split waits, unless it is a repeated one: that range serves no stream meanwhile, so its backlog would never shrink.
 const maxSplitBacklog = 32 << 20
 
-// Order takes an order from the steward, if it is still current.
+// Order takes an order from the controller, if it is still current.
 func (r *Replica) Order(order cell.Order) {
 	r.drain()
-	t, current := r.tenure, r.state.Range
+	t, current := r.leaderState, r.state.Range
 	if t == nil || order.Generation != current.Generation {
 		return
 	}
@@ -33,7 +33,7 @@ func (r *Replica) Order(order cell.Order) {
 	case order.Split != nil && order.Split.Right == 0 && !r.env.Host.HasCheckpoint(r):
 		// The split discards keys, which restored disks may have served since the part's own copy split off.
 	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At) &&
-		(order.Split.Generation != 0 || r.state.Meta.Span.Outbox.Size() <= maxSplitBacklog):
+		(order.Split.Generation != 0 || r.state.Meta.Span.Backlog.Size() <= maxSplitBacklog):
 		// Evaluation waits for the split, so no effect lands on the wrong side.
 		t.proposed(r.raft.Propose(encodeSplit(*order.Split)))
 		t.reshaping, t.splitting, t.goal = t.last, t.last, nil
@@ -44,12 +44,12 @@ func (r *Replica) Order(order cell.Order) {
 
 // mayReshape allows one change at a time, and none until a tick after the last,
 // by when the followers have applied it and can campaign.
-func (t *tenure) mayReshape() bool {
+func (t *leaderState) mayReshape() bool {
 	return t.eval != nil && t.successor == 0 && !t.needsBarrier() && t.reshaping <= min(t.committed, t.replica.stored)
 }
 
 // needsBarrier reports whether the leader has applied a joint configuration, and has proposed no barrier since.
-func (t *tenure) needsBarrier() bool {
+func (t *leaderState) needsBarrier() bool {
 	current := t.replica.state.Range
 	return current.Joint() && t.barrierFor != current.Generation
 }
@@ -60,7 +60,7 @@ func (t *tenure) needsBarrier() bool {
 //
 // Without the barrier, the entry that leaves could be in the leader's log while most new voters are empty. Nobody could
 // then tell whether they had committed writes by themselves, so refill could not help, and the range would never serve.
-func (t *tenure) proposeBarrier() {
+func (t *leaderState) proposeBarrier() {
 	if !t.needsBarrier() || t.successor != 0 { // Raft drops proposals during a leadership transfer.
 		return
 	}
@@ -71,7 +71,7 @@ func (t *tenure) proposeBarrier() {
 
 // move takes the next step toward the ordered voters. Any leader finishes a
 // swap that it finds half done, with or without an order.
-func (t *tenure) move() {
+func (t *leaderState) move() {
 	r, current := t.replica, t.replica.state.Range
 	if !t.mayReshape() || t.goal == nil && !current.Joint() {
 		return
@@ -98,7 +98,7 @@ func (t *tenure) move() {
 
 // canCommitUnder reports whether a generation's majorities are in step. A voter whose
 // node is up may have lost its copy, and without a leader it would never get another.
-func (t *tenure) canCommitUnder(next cell.Range) bool {
+func (t *leaderState) canCommitUnder(next cell.Range) bool {
 	return next.HasQuorum(func(node cell.NodeID) bool {
 		member, _ := next.ReplicaOn(node)
 		return member.ID == t.replica.id || t.caughtUp(member.ID)
@@ -133,7 +133,7 @@ func without(ids, others []cell.ReplicaID) []cell.ReplicaID {
 }
 
 // steer hands over when this node is unfit, and calls off a hand-over that hangs. It may end the leadership.
-func (t *tenure) steer() {
+func (t *leaderState) steer() {
 	r := t.replica
 	hangs := t.successor != 0 && (r.now() >= t.handOverBy || !r.env.Peers.Up(t.successor.Node()))
 	switch {
@@ -158,7 +158,7 @@ func (t *tenure) steer() {
 }
 
 // isAsGoodAsAnySuccessor reports whether some replicas look fit to lead, but all of them have disks as slow as this one's.
-func (t *tenure) isAsGoodAsAnySuccessor() bool {
+func (t *leaderState) isAsGoodAsAnySuccessor() bool {
 	r := t.replica
 	fit := slices.DeleteFunc(r.state.Range.Members(), func(id cell.ReplicaID) bool { return !t.couldLead(id) })
 	return len(fit) > 0 && !slices.ContainsFunc(fit, func(id cell.ReplicaID) bool { return !r.env.Host.IsNoWorseThan(id.Node()) })
@@ -166,11 +166,11 @@ func (t *tenure) isAsGoodAsAnySuccessor() bool {
 
 // PreferSuccessor tells a leader which node should lead next, if it has to give up its leadership. Only the host sees
 // all the ranges that its node leads, and can divide them evenly among the other nodes.
-func (r *Replica) PreferSuccessor(node cell.NodeID) { r.tenure.preferredSuccessor = node }
+func (r *Replica) PreferSuccessor(node cell.NodeID) { r.leaderState.preferredSuccessor = node }
 
 // abdicate hands over to a replica that could lead, and reports whether there was one. If the preferred successor
 // could not, the choice varies by range.
-func (t *tenure) abdicate() bool {
+func (t *leaderState) abdicate() bool {
 	current := t.replica.state.Range
 	candidates := slices.DeleteFunc(current.Members(), func(id cell.ReplicaID) bool { return !t.couldLead(id) })
 	if len(candidates) == 0 { // An unfit leader is better than one that can commit nothing.
@@ -189,18 +189,18 @@ func (t *tenure) abdicate() bool {
 	return true
 }
 
-func (t *tenure) couldLead(id cell.ReplicaID) bool {
+func (t *leaderState) couldLead(id cell.ReplicaID) bool {
 	return t.couldWin(id) && !t.replica.env.Peers.Peer(id.Node()).Unfit
 }
 
 // couldWin reports whether a transfer of leadership to a replica would succeed, whether or not that is fit to lead.
-func (t *tenure) couldWin(id cell.ReplicaID) bool {
+func (t *leaderState) couldWin(id cell.ReplicaID) bool {
 	r := t.replica
 	staying := slices.Contains(r.state.Range.With(cell.Voter, cell.Incoming), id)
 	return id != r.id && staying && t.caughtUp(id)
 }
 
-func (t *tenure) handOver(to cell.ReplicaID) {
+func (t *leaderState) handOver(to cell.ReplicaID) {
 	r := t.replica
 	r.logger.Info("handing over", "to", to)
 	r.raft.TransferLeader(uint64(to))

@@ -54,7 +54,7 @@ type commitWatch struct {
 }
 
 // watchCommits runs at each tick.
-func (t *tenure) watchCommits() {
+func (t *leaderState) watchCommits() {
 	r, w := t.replica, &t.commits
 	isFull := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Full }
 	next := r.raft.BasicStatus().GetCommit() + 1
@@ -73,12 +73,12 @@ func (t *tenure) watchCommits() {
 }
 
 // stalled reports whether the range cannot commit.
-func (t *tenure) stalled() bool {
+func (t *leaderState) stalled() bool {
 	return t.commits.awaited != 0 && t.replica.now()-t.commits.since >= stalledAfter
 }
 
 // responsive reports whether a voter's node is up, and is not overdue.
-func (t *tenure) responsive(node cell.NodeID) bool {
+func (t *leaderState) responsive(node cell.NodeID) bool {
 	r := t.replica
 	if !r.env.Peers.Up(node) {
 		return false
@@ -91,7 +91,7 @@ func (t *tenure) responsive(node cell.NodeID) bool {
 }
 
 // needsExhaustedFollower reports whether the range has no majority without a follower whose disk is exhausted.
-func (t *tenure) needsExhaustedFollower() bool {
+func (t *leaderState) needsExhaustedFollower() bool {
 	r := t.replica
 	stores := func(node cell.NodeID) bool {
 		return t.responsive(node) && (node == r.env.Self || !r.env.Peers.Peer(node).Exhausted)
@@ -100,7 +100,7 @@ func (t *tenure) needsExhaustedFollower() bool {
 }
 
 // markIfNeeded marks entries for a follower whose disk is exhausted, if the range cannot go on without it.
-func (t *tenure) markIfNeeded(m *pb.Message) {
+func (t *leaderState) markIfNeeded(m *pb.Message) {
 	r, to := t.replica, cell.ReplicaID(m.GetTo())
 	if len(m.Entries) == 0 || !r.env.Peers.Peer(to.Node()).Exhausted || !t.needsExhaustedFollower() {
 		return
@@ -120,18 +120,18 @@ func (t *tenure) markIfNeeded(m *pb.Message) {
 }
 
 // waitsForFullDisk reports whether the range has an exhausted disk, and its other voters are too few to commit.
-func (t *tenure) waitsForFullDisk() bool {
+func (t *leaderState) waitsForFullDisk() bool {
 	return t.commits.overdue != 0 && t.hasExhaustedVoter() && t.needsExhaustedFollower()
 }
 
-func (t *tenure) hasExhaustedVoter() bool {
+func (t *leaderState) hasExhaustedVoter() bool {
 	r := t.replica
 	isExhausted := func(id cell.ReplicaID) bool { return r.env.Peers.Peer(id.Node()).Exhausted }
 	return slices.ContainsFunc(r.state.Range.Voters(), isExhausted)
 }
 
 // livesOnReserve reports whether the range's entries use up the reserve of an exhausted disk.
-func (t *tenure) livesOnReserve() bool { return t.hasExhaustedVoter() && t.usesReserve() }
+func (t *leaderState) livesOnReserve() bool { return t.hasExhaustedVoter() && t.usesReserve() }
 
 // A node that has used up its reserve stops all its ranges, and their reads. So once the reserve is nearly gone, a leader
 // has a ration of entries, which is enough to start a new scheduler. After that it refuses whatever could make entries
@@ -144,7 +144,7 @@ const (
 )
 
 // reviewThrift runs before each batch.
-func (t *tenure) reviewThrift() {
+func (t *leaderState) reviewThrift() {
 	r := t.replica
 	isDepleted := func(id cell.ReplicaID) bool { return r.env.Peers.Up(id.Node()) && r.env.Peers.Peer(id.Node()).Depleted }
 	t.thrift = eval.Free
@@ -160,13 +160,13 @@ func (t *tenure) reviewThrift() {
 }
 
 // spendRation charges for an entry of some size. The next batch undoes that, unless a reserve is nearly gone.
-func (t *tenure) spendRation(size int) { t.rationSpent += size + entryWeight }
+func (t *leaderState) spendRation(size int) { t.rationSpent += size + entryWeight }
 
 // needs reports whether the range has no majority without a replica, which may then take a snapshot on a nearly full disk.
 func (r *Replica) needs(id cell.ReplicaID) bool {
 	answers := r.env.Peers.Up
-	if r.tenure != nil {
-		answers = r.tenure.responsive
+	if r.leaderState != nil {
+		answers = r.leaderState.responsive
 	}
 	others := func(node cell.NodeID) bool { return node != id.Node() && answers(node) }
 	return slices.Contains(r.state.Range.Voters(), id) && !r.state.Range.HasQuorum(others)

@@ -28,7 +28,7 @@ type timedWrites struct {
 }
 
 // mustWait reports whether a request is a timed write, or would otherwise overtake one on its tag.
-func (t *tenure) mustWait(req *Request) bool {
+func (t *leaderState) mustWait(req *Request) bool {
 	cmd := &req.Command
 	if req.Fence != nil || t.timedWrites.at[req.Position] > 0 {
 		return true
@@ -66,7 +66,7 @@ func (w *timedWrites) end(code kv.Code) {
 }
 
 // confirmTimedWrites takes a majority's answer to a ReadIndex, which may be another's.
-func (t *tenure) confirmTimedWrites(number uint64) {
+func (t *leaderState) confirmTimedWrites(number uint64) {
 	if w := &t.timedWrites; w.asked > 0 && w.number == number {
 		w.answered = true
 		t.replica.wakeBy(0)
@@ -74,7 +74,7 @@ func (t *tenure) confirmTimedWrites(number uint64) {
 }
 
 // advanceTimedWrites queues the requests whose wait is over, and begins a round trip for the rest, unless one is under way.
-func (t *tenure) advanceTimedWrites() {
+func (t *leaderState) advanceTimedWrites() {
 	r, w := t.replica, &t.timedWrites
 	if w.answered && !r.env.Host.CellTimeIsBehind() {
 		for _, req := range w.takeAsked() {
@@ -94,7 +94,7 @@ func (t *tenure) advanceTimedWrites() {
 }
 
 // enqueueAfterWait counts the wait against the request's timeout.
-func (t *tenure) enqueueAfterWait(req *Request) {
+func (t *leaderState) enqueueAfterWait(req *Request) {
 	if req.Command.Timeout > 0 {
 		req.Command.Timeout -= t.replica.now() - req.arrived
 		if req.Command.Timeout <= 0 {

@@ -133,7 +133,7 @@ func TestARestartedReplicaDoesNotWaitForVotersThatWereGivenUp(t *testing.T) {
 	later.Generation += 4
 	later.Replicas = slices.Concat(later.Replicas[:1], without(later).Replicas[1:])
 	restarted.Notice(2, &message.Notice{Testimony: &rejoin.Testimony{Nonce: r.nonce, Range: &later, Mapped: &later}})
-	if waitsFor := restarted.Survey().WaitsFor; !slices.Equal(waitsFor, []cell.NodeID{2, 3}) {
+	if waitsFor := restarted.StatusReport().WaitsFor; !slices.Equal(waitsFor, []cell.NodeID{2, 3}) {
 		t.Errorf("it waits for the nodes %v", waitsFor)
 	}
 }
@@ -214,8 +214,8 @@ func TestARestartedReplicaBelievesPeersThatAppliedAChangeFromBeforeTheTrust(t *t
 	restarted.Notice(2, &message.Notice{Testimony: &answer})
 	restarted.Notice(3, &message.Notice{Testimony: &answer})
 	r.settle()
-	if survey := restarted.Survey(); len(survey.WaitsFor) > 0 || restarted.Sound() {
-		t.Errorf("it waits for the nodes %v, and sound is %v although it lacks their entries", survey.WaitsFor, restarted.Sound())
+	if statusReport := restarted.StatusReport(); len(statusReport.WaitsFor) > 0 || restarted.Sound() {
+		t.Errorf("it waits for the nodes %v, and sound is %v although it lacks their entries", statusReport.WaitsFor, restarted.Sound())
 	}
 }
 
@@ -287,7 +287,7 @@ func TestATrustThatARestartCutShortGoesOnWhenANodeThatWasGivenUpAnswers(t *testi
 		r.settle()
 	}
 	if r.dropped || !restarted.Sound() {
-		t.Errorf("dropped is %v, and it waits for the nodes %v", r.dropped, restarted.Survey().WaitsFor)
+		t.Errorf("dropped is %v, and it waits for the nodes %v", r.dropped, restarted.StatusReport().WaitsFor)
 	}
 }
 
@@ -317,7 +317,7 @@ func TestATrustedReplicaWithNoLeaderIsDroppedOnlyIfItsPeersKeepSayingSo(t *testi
 func TestALargeBacklogDoesNotHoldUpARepeatedSplit(t *testing.T) {
 	r := newRig(t)
 	var meta eval.Meta
-	meta.Span.Outbox.Written = 1 << 30
+	meta.Span.Backlog.Written = 1 << 30
 	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1}), meta)
 	leader := replica.New(r.env, state, new(rejoin.Inquiry))
 	r.replicas = append(r.replicas, leader)

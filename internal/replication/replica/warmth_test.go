@@ -45,7 +45,7 @@ func TestAColdHomeOpensOnlyOnceItHasStoredTheCountOfItsReopenings(t *testing.T) 
 		t.Fatalf("a read was answered %+v, after %d requests for a role", refused.Result, r.rolesWanted)
 	}
 
-	assign(assigned.Tenure)
+	assign(assigned.Leadership)
 	for range 3 { // The disk syncs nothing meanwhile.
 		home.Work()
 	}

@@ -124,7 +124,7 @@ func (r *Receiver) sizeOf(offer *Message) uint64 {
 	return max(offer.Size, 2*r.outgrown[offer.State.Range.ID].received)
 }
 
-// room has no limit for the cell group, which is small, and is how replicas get moved off a full disk.
+// room has no limit for the metadata range, which is small, and is how replicas get moved off a full disk.
 func (r *Receiver) room(state *store.State, needed bool) uint64 {
 	if state.Range.ID == cell.GroupRange {
 		return math.MaxUint64

@@ -1,7 +1,7 @@
 // Package snapshot copies a replica's state from one node to another.
 //
 // The receiver pulls one chunk at a time and writes it to disk, so memory is
-// bounded whatever the range's size, and a chunk delays a beat on the same
+// bounded whatever the range's size, and a chunk delays a heartbeat on the same
 // connection by little. A transfer that stalls is dropped, and Raft asks for
 // another. The package runs on its owner's goroutine and reads no clock.
 package snapshot

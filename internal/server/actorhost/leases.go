@@ -38,7 +38,7 @@ type LeaseHolder interface {
 	SetLeases(fleet.Leases)
 
 	// LeasedRanges lists the ranges that need a lease and have a replica on the node. It calls
-	// done as an agent.World would.
+	// done as an actor.World would.
 	LeasedRanges(done func([]fleet.LeasedRange))
 }
 
@@ -159,7 +159,7 @@ func (k *leaseKeeper) ask(t *actor.Task, grantor string) {
 	}
 	req := fleet.DirectRenewRequest{Cell: k.cell, CellID: k.cellID, Digest: k.digest, TrustEpoch: k.node.TrustEpoch()}
 	t.Go(func(t *actor.Task) {
-		to := actor.Chief(grantor)
+		to := actor.CellLeader(grantor)
 		answer, err := actor.Call[fleet.DirectRenewal](t, to, fleet.MethodRenewDirect, req, fleet.LeaseTerm)
 		if err != nil {
 			k.log.Debug("cannot renew leases directly", "grantor", grantor, "error", err)

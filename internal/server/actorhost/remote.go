@@ -12,7 +12,7 @@ import (
 
 // WakeStreams tells the followers of a range to start pulling. If the word is
 // lost, they find out at their next look.
-func (l *Liaison) WakeStreams(bounds keyspace.Bounds) {
+func (l *Host) WakeStreams(bounds keyspace.Bounds) {
 	span, _ := l.fleet.SpanOf(fleet.Copy{Cell: l.config.Cell, Table: bounds.Table}, bounds.First)
 	for _, f := range span.Followers() {
 		l.root.Go(func(t *actor.Task) { stream.Wake(t, f) })
@@ -20,7 +20,7 @@ func (l *Liaison) WakeStreams(bounds keyspace.Bounds) {
 }
 
 // readRemote reads from a standby, once its stream has vouched for it.
-func (l *Liaison) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
+func (l *Host) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	here := fleet.Copy{Cell: l.config.Cell, Table: cmd.Table}
 	span, ok := l.fleet.SpanOf(here, cmd.Position())
 	if !ok || span.Standby == nil || span.Standby.Copy != here {

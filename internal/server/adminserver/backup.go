@@ -20,7 +20,7 @@ import (
 // extended while a page is crossing a narrow link.
 const stepTimeout = 5 * time.Second
 
-func (d *Door) backupRoutes() []adminapi.Route {
+func (d *Server) backupRoutes() []adminapi.Route {
 	return []adminapi.Route{
 		backup.MethodLayout.Serve(d.layout),
 		backup.MethodStep.ServeUpTo(backup.MaxStepSize, d.step),
@@ -32,7 +32,7 @@ func (d *Door) backupRoutes() []adminapi.Route {
 }
 
 // layout never makes do with a cached map, which could lack a table.
-func (d *Door) layout(ctx context.Context, _ adminapi.None) (l backup.Layout, err error) {
+func (d *Server) layout(ctx context.Context, _ adminapi.None) (l backup.Layout, err error) {
 	if d.alone() {
 		l, err = d.cellLayout(ctx)
 	} else {
@@ -48,7 +48,7 @@ func (d *Door) layout(ctx context.Context, _ adminapi.None) (l backup.Layout, er
 	return l, err
 }
 
-func (d *Door) cellLayout(ctx context.Context) (backup.Layout, error) {
+func (d *Server) cellLayout(ctx context.Context) (backup.Layout, error) {
 	m, err := d.cfg.Cell.Refresh(ctx)
 	if err != nil {
 		return backup.Layout{}, err
@@ -65,7 +65,7 @@ func (d *Door) cellLayout(ctx context.Context) (backup.Layout, error) {
 	return l, nil
 }
 
-func (d *Door) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
+func (d *Server) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 	if err := d.refresh(ctx, actor.Timeout); err != nil {
 		return l, err
 	}
@@ -107,7 +107,7 @@ func divide(p backup.Part, ranges []keyspace.Bounds) (parts []backup.Part) {
 	return append(parts, p)
 }
 
-func (d *Door) step(ctx context.Context, req backup.StepRequest) (reply backup.StepReply, err error) {
+func (d *Server) step(ctx context.Context, req backup.StepRequest) (reply backup.StepReply, err error) {
 	table := req.Step.Bounds.Table
 	if _, addrs := d.Resolve(req.Cell); d.alone() && req.Cell != d.cfg.Name || table == cell.GroupTable || table == fleet.StreamTable || fleet.IsSystem(table) {
 		return reply, adminapi.Errorf(adminapi.Invalid, "bad_request", "a backup is only of the fleet's tables of keys")
@@ -135,7 +135,7 @@ func failureOf(result kv.Result) error {
 }
 
 // onRestoreRow runs an operation on the row that names the backup being restored.
-func (d *Door) onRestoreRow(ctx context.Context, op kv.Op) (kv.Result, error) {
+func (d *Server) onRestoreRow(ctx context.Context, op kv.Op) (kv.Result, error) {
 	keeper := fleet.DirectoryCell
 	if d.alone() {
 		keeper = d.cfg.Name
@@ -145,7 +145,7 @@ func (d *Door) onRestoreRow(ctx context.Context, op kv.Op) (kv.Result, error) {
 	return result, failureOf(result)
 }
 
-func (d *Door) beginRestore(ctx context.Context, req backup.Named) (none adminapi.None, _ error) {
+func (d *Server) beginRestore(ctx context.Context, req backup.Named) (none adminapi.None, _ error) {
 	if req.Backup == "" {
 		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "the request names no backup")
 	}
@@ -159,7 +159,7 @@ func (d *Door) beginRestore(ctx context.Context, req backup.Named) (none adminap
 	return none, err
 }
 
-func (d *Door) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
+func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
 	_, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Delete, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}})
 	return none, err
 }

@@ -17,24 +17,24 @@ import (
 const regionsForResilience = 3
 
 // directoryVoters returns the directory's nodes that hold its one range.
-func (c *census) directoryVoters() []adminapi.NodeStatus {
+func (c *fleetView) directoryVoters() []adminapi.NodeStatus {
 	nodes := slices.Clone(c.cells[fleet.DirectoryCell].Nodes)
 	return slices.DeleteFunc(nodes, func(n adminapi.NodeStatus) bool { return n.Replicas == 0 })
 }
 
 // directoryProblems returns the problems of the directory's own cell, which has answered.
-func (c *census) directoryProblems() []adminapi.Problem {
+func (c *fleetView) directoryProblems() []adminapi.Problem {
 	// What a cell says of a missing majority is written for cells that hold data. For the
 	// directory, directoryOutage takes its place.
 	problems := slices.DeleteFunc(c.problemsIn(fleet.DirectoryCell), func(p adminapi.Problem) bool {
-		return !c.directed && (p.Code == adminapi.CodeNoSteward || p.Code == adminapi.CodeNoQuorum)
+		return !c.directed && (p.Code == adminapi.CodeNoController || p.Code == adminapi.CodeNoQuorum)
 	})
 	return append(problems, c.directoryFragility()...)
 }
 
 // directoryFragility returns a problem if the directory's voters, even with all of them up, would
 // have no majority after the loss of a region and of one more machine.
-func (c *census) directoryFragility() []adminapi.Problem {
+func (c *fleetView) directoryFragility() []adminapi.Problem {
 	regions := map[string]bool{}
 	for _, member := range c.Map.Cells {
 		regions[member.Region] = true
@@ -72,7 +72,7 @@ func (c *census) directoryFragility() []adminapi.Problem {
 
 // directoryHasEnoughNodes reports whether three of the regions each have all the live nodes that the directory needs
 // there, whether or not those nodes are voters yet.
-func (c *census) directoryHasEnoughNodes(regions map[string]bool) bool {
+func (c *fleetView) directoryHasEnoughNodes(regions map[string]bool) bool {
 	nodesIn := map[string]int{}
 	for _, n := range c.cells[fleet.DirectoryCell].Nodes {
 		if regions[n.Domain] && n.State == adminapi.Live && !n.Draining {
@@ -89,7 +89,7 @@ func (c *census) directoryHasEnoughNodes(regions map[string]bool) bool {
 }
 
 // directoryOutage says what follows from a directory that does not answer, and what would end that.
-func (c *census) directoryOutage() adminapi.Problem {
+func (c *fleetView) directoryOutage() adminapi.Problem {
 	parts := []string{"the directory does not answer, so no span can move or fail over"}
 	if homes := c.unleasedHomes(); len(homes) > 0 {
 		parts = append(parts, fmt.Sprintf("spans of %s stop within %v, because their standbys do not answer either",
@@ -116,7 +116,7 @@ func (c *census) directoryOutage() adminapi.Problem {
 //
 // Starting a few stopped nodes is not enough. A restarted node votes only after a majority that did
 // not restart, or else every other voter, has shown it that its disk is not old. See package rejoin.
-func (c *census) directoryRemedy() (remedy string, missing []string) {
+func (c *fleetView) directoryRemedy() (remedy string, missing []string) {
 	for _, p := range c.cells[fleet.DirectoryCell].Problems {
 		if p.DisksLost || p.NoCopy {
 			return p.Message, p.WaitsFor
@@ -153,7 +153,7 @@ func (c *census) directoryRemedy() (remedy string, missing []string) {
 
 // unleasedHomes returns the cells that answer, but are home to a span whose lease nobody can renew:
 // neither the directory nor that span's standby answers. A standby answers from its metadata range.
-func (c *census) unleasedHomes() (homes []string) {
+func (c *fleetView) unleasedHomes() (homes []string) {
 	if c.directed {
 		return nil
 	}
@@ -170,7 +170,7 @@ func (c *census) unleasedHomes() (homes []string) {
 }
 
 // closedHomes returns, while the directory does not answer, the homes of the spans that only it can open again.
-func (c *census) closedHomes() (homes []string) {
+func (c *fleetView) closedHomes() (homes []string) {
 	for _, s := range fleet.OfUsers(c.Map.Spans) {
 		if !c.directed && (s.Phase == fleet.Frozen || s.Phase == fleet.Fenced) {
 			homes = append(homes, s.Home.Cell)

@@ -10,9 +10,9 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// censusWithDirectory has a cell in each of three regions, and a directory voter in each of the domains.
-func censusWithDirectory(domains string) *census {
-	c := healthyCensus()
+// fleetViewWithDirectory has a cell in each of three regions, and a directory voter in each of the domains.
+func fleetViewWithDirectory(domains string) *fleetView {
+	c := healthyFleetView()
 	for i, region := range []string{"east", "north", "west"} {
 		c.Map.Cells[i].Region = region
 	}
@@ -46,7 +46,7 @@ func TestStatusWarnsOfADirectoryThatCannotLoseARegionAndAMachine(t *testing.T) {
 		"east east east east west west west north north": true,
 		"r1 r1 r1 r2 r2 r2 r3 r3 r3":                     true,
 	} {
-		warning := messageOf(censusWithDirectory(domains).status(), adminapi.CodeFragileDirectory)
+		warning := messageOf(fleetViewWithDirectory(domains).status(), adminapi.CodeFragileDirectory)
 		if (warning != "") != fragile {
 			t.Errorf("with voters in %s, the warning is %q", domains, warning)
 		}
@@ -54,7 +54,7 @@ func TestStatusWarnsOfADirectoryThatCannotLoseARegionAndAMachine(t *testing.T) {
 }
 
 func TestStatusAsksForMoreDirectoryNodesOnlyIfSomeAreMissing(t *testing.T) {
-	c := censusWithDirectory(threeInEachRegion)
+	c := fleetViewWithDirectory(threeInEachRegion)
 	nodes := c.cells[fleet.DirectoryCell].Nodes
 	for i := range nodes {
 		if i%3 != 0 {
@@ -72,7 +72,7 @@ func TestStatusAsksForMoreDirectoryNodesOnlyIfSomeAreMissing(t *testing.T) {
 
 func TestStatusSaysWhatADirectoryWithoutAMajorityNeeds(t *testing.T) {
 	// The east is lost, and two other voters have restarted.
-	c := censusWithDirectory(threeInEachRegion)
+	c := fleetViewWithDirectory(threeInEachRegion)
 	c.directed = false
 	silence("east-1")(c)
 	answer := c.cells[fleet.DirectoryCell]
@@ -80,7 +80,7 @@ func TestStatusSaysWhatADirectoryWithoutAMajorityNeeds(t *testing.T) {
 		answer.Nodes[i].State = adminapi.Suspect
 	}
 	answer.Cells[0].CanLose = -1
-	answer.Problems = []adminapi.Problem{{Code: adminapi.CodeNoSteward, Message: "ranges with a majority serve on"}}
+	answer.Problems = []adminapi.Problem{{Code: adminapi.CodeNoController, Message: "ranges with a majority serve on"}}
 	c.cells[fleet.DirectoryCell] = answer
 
 	status := c.status()
@@ -92,13 +92,13 @@ func TestStatusSaysWhatADirectoryWithoutAMajorityNeeds(t *testing.T) {
 			t.Errorf("got %q, which lacks %q", got, want)
 		}
 	}
-	if status.Verdict != "Some keys are out of reach, in west-1." || messageOf(status, adminapi.CodeNoSteward) != "" {
+	if status.Verdict != "Some keys are out of reach, in west-1." || messageOf(status, adminapi.CodeNoController) != "" {
 		t.Errorf("the status says that the survivors serve: %s %v", status.Verdict, status.Problems)
 	}
 }
 
 func TestStatusNamesTheWayBackForADirectoryThatHasLostMostOfItsDisks(t *testing.T) {
-	c := censusWithDirectory(threeInEachRegion)
+	c := fleetViewWithDirectory(threeInEachRegion)
 	c.directed = false
 	answer := c.cells[fleet.DirectoryCell]
 	const advice = "accept that with `cellstone node trust d1`"
@@ -111,7 +111,7 @@ func TestStatusNamesTheWayBackForADirectoryThatHasLostMostOfItsDisks(t *testing.
 
 func TestStatusSaysThatASpanInMidMoveWaitsForTheDirectory(t *testing.T) {
 	for _, phase := range []fleet.Phase{fleet.Frozen, fleet.Fenced} {
-		c := censusWithDirectory(threeInEachRegion)
+		c := fleetViewWithDirectory(threeInEachRegion)
 		c.Map.Spans[0].Phase = phase
 		home := c.Map.Spans[0].Home.Cell
 		if verdict := c.status().Verdict; strings.Contains(verdict, "out of reach") {

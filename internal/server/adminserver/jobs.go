@@ -24,7 +24,7 @@ const (
 	homePatience  = 4 * time.Second
 )
 
-func (d *Door) jobRoutes() []adminapi.Route {
+func (d *Server) jobRoutes() []adminapi.Route {
 	return []adminapi.Route{
 		{Name: adminapi.MethodSubmitJob.Name, Handler: adminapi.Serve(d.submitJob)},
 		adminapi.MethodJobStatus.Serve(d.jobStatus),
@@ -46,7 +46,7 @@ type submission struct {
 	Spec json.RawMessage `json:"spec"`
 }
 
-func (d *Door) submitJob(ctx context.Context, s submission) (_ adminapi.Acceptance, err error) {
+func (d *Server) submitJob(ctx context.Context, s submission) (_ adminapi.Acceptance, err error) {
 	req := s.SubmitRequest
 	if req.Spec, err = job.Parse(s.Spec); err != nil {
 		return adminapi.Acceptance{}, adminapi.Errorf(adminapi.Invalid, "bad_job", "%v", err)
@@ -63,7 +63,7 @@ func (d *Door) submitJob(ctx context.Context, s submission) (_ adminapi.Acceptan
 	return askHome[adminapi.Acceptance](ctx, d, changeTimeout, req.Spec.Name, scheduler.MethodSubmit, checked)
 }
 
-func (d *Door) jobStatus(ctx context.Context, req adminapi.JobRequest) (adminapi.JobStatus, error) {
+func (d *Server) jobStatus(ctx context.Context, req adminapi.JobRequest) (adminapi.JobStatus, error) {
 	if req.From < 0 || req.From > job.MaxCount {
 		return adminapi.JobStatus{}, adminapi.Errorf(adminapi.Invalid, "bad_request", "no task has the index %d", req.From)
 	}
@@ -77,7 +77,7 @@ func (d *Door) jobStatus(ctx context.Context, req adminapi.JobRequest) (adminapi
 
 // askHome calls the scheduler that answers for a job. It turns to the directory
 // only if the node's own map has led nowhere.
-func askHome[Reply any](ctx context.Context, d *Door, timeout time.Duration, name, method string, body any) (reply Reply, err error) {
+func askHome[Reply any](ctx context.Context, d *Server, timeout time.Duration, name, method string, body any) (reply Reply, err error) {
 	home, ok := d.homeOf(name)
 	if !ok && d.refresh(ctx, statusPatience) == nil {
 		home, ok = d.homeOf(name)
@@ -96,7 +96,7 @@ func askHome[Reply any](ctx context.Context, d *Door, timeout time.Duration, nam
 	return reply, err
 }
 
-func (d *Door) homeOf(name string) (string, bool) {
+func (d *Server) homeOf(name string) (string, bool) {
 	if d.alone() {
 		return d.cfg.Name, true
 	}
@@ -105,7 +105,7 @@ func (d *Door) homeOf(name string) (string, bool) {
 
 // askSchedulers asks every cell that holds jobs, and names those that did not answer.
 // Any other failure is returned only if no cell had a reply.
-func askSchedulers[Reply any](ctx context.Context, d *Door, method string, body any) (replies []Reply, silent []string, err error) {
+func askSchedulers[Reply any](ctx context.Context, d *Server, method string, body any) (replies []Reply, silent []string, err error) {
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	cells := d.cellsWithJobs(ctx)
@@ -134,7 +134,7 @@ func askSchedulers[Reply any](ctx context.Context, d *Door, method string, body 
 	return replies, silent, err
 }
 
-func (d *Door) cellsWithJobs(ctx context.Context) (names []string) {
+func (d *Server) cellsWithJobs(ctx context.Context) (names []string) {
 	if d.alone() {
 		return []string{d.cfg.Name}
 	}
@@ -149,7 +149,7 @@ func (d *Door) cellsWithJobs(ctx context.Context) (names []string) {
 	return names
 }
 
-func (d *Door) jobs(ctx context.Context, req adminapi.JobsRequest) (adminapi.JobList, error) {
+func (d *Server) jobs(ctx context.Context, req adminapi.JobsRequest) (adminapi.JobList, error) {
 	pages, silent, err := askSchedulers[[]engine.Account](ctx, d, scheduler.MethodAccounts, req)
 	merged := map[string]engine.Account{}
 	for _, share := range slices.Concat(pages...) {
@@ -176,7 +176,7 @@ func (d *Door) jobs(ctx context.Context, req adminapi.JobsRequest) (adminapi.Job
 	return list, err
 }
 
-func (d *Door) lookup(ctx context.Context, req adminapi.LookupRequest) (adminapi.Lookup, error) {
+func (d *Server) lookup(ctx context.Context, req adminapi.LookupRequest) (adminapi.Lookup, error) {
 	lists, silent, err := askSchedulers[[]adminapi.Endpoint](ctx, d, scheduler.MethodLookup, req)
 	found := adminapi.Lookup{Endpoints: append([]adminapi.Endpoint{}, slices.Concat(lists...)...), Silent: silent}
 	slices.SortFunc(found.Endpoints, func(a, b adminapi.Endpoint) int { return cmp.Compare(a.Task, b.Task) })

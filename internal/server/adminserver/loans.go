@@ -10,7 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-func (d *Door) loanRoutes() []adminapi.Route {
+func (d *Server) loanRoutes() []adminapi.Route {
 	return []adminapi.Route{
 		toBroker(d, adminapi.MethodCreateLoan, loan.MethodCreate),
 		toBroker(d, adminapi.MethodReturnLoan, loan.MethodReturn),
@@ -19,7 +19,7 @@ func (d *Door) loanRoutes() []adminapi.Route {
 	}
 }
 
-func toBroker[Request, Reply any](d *Door, from adminapi.Method[Request, Reply], method string) adminapi.Route {
+func toBroker[Request, Reply any](d *Server, from adminapi.Method[Request, Reply], method string) adminapi.Route {
 	return from.Serve(func(ctx context.Context, req Request) (Reply, error) {
 		if d.alone() {
 			return call[Reply](ctx, d, loan.Patience, d.cfg.Name, method, req)
@@ -29,9 +29,9 @@ func toBroker[Request, Reply any](d *Door, from adminapi.Method[Request, Reply],
 }
 
 // ownStatus is the status of the node's cell, with each node in the pool that it
-// works for now. The steward knows nothing of loans, which is why it gives a lent
+// works for now. The controller knows nothing of loans, which is why it gives a lent
 // node no replicas.
-func (d *Door) ownStatus(ctx context.Context) (adminapi.Status, error) {
+func (d *Server) ownStatus(ctx context.Context) (adminapi.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -61,7 +61,7 @@ func (d *Door) ownStatus(ctx context.Context) (adminapi.Status, error) {
 	return status, err
 }
 
-func (d *Door) refreshPostings(ctx context.Context) {
+func (d *Server) refreshPostings(ctx context.Context) {
 	if d.cfg.Name == fleet.DirectoryCell {
 		return
 	}

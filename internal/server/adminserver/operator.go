@@ -1,4 +1,4 @@
-// Package adminserver is the door through which any node answers for the whole
+// Package adminserver is the server through which any node answers for the whole
 // fleet: its status, its tables and spans, and failovers, drains and salvage.
 //
 // It decides nothing. Changes are the directory's to make, and a status is put
@@ -33,7 +33,7 @@ type Cell interface {
 	Refresh(context.Context) (*cell.Map, error)
 }
 
-// Config says where a Door is, and how it reaches the rest of the fleet.
+// Config says where a Server is, and how it reaches the rest of the fleet.
 type Config struct {
 	Name string // Of the node's cell.
 	Addr string // The node's own.
@@ -47,7 +47,7 @@ type Config struct {
 	// Waits returns why the cell's homes are closed. It may be nil.
 	Waits func(context.Context) []fleet.Wait
 
-	// Do runs a command in any cell. It can find cells through Door.Resolve.
+	// Do runs a command in any cell. It can find cells through Server.Resolve.
 	Do func(ctx context.Context, cell string, cmd kv.Command) kv.Result
 
 	// Transfer is Do for a command or an answer that may be large. It outlasts its timeout while bytes are moving.
@@ -65,8 +65,8 @@ type Config struct {
 	Member adminapi.FleetMember // Keeps calls within the node's fleet. Nil for no such check.
 }
 
-// A Door is safe for concurrent use.
-type Door struct {
+// A Server is safe for concurrent use.
+type Server struct {
 	cfg  Config
 	http *http.Client
 
@@ -76,8 +76,8 @@ type Door struct {
 	postings map[string]loan.Posting    // Of its own cell's nodes.
 }
 
-// New returns a Door, which must be closed.
-func New(cfg Config) *Door {
+// New returns a Server, which must be closed.
+func New(cfg Config) *Server {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
@@ -86,21 +86,21 @@ func New(cfg Config) *Door {
 		IdleConnTimeout: 30 * time.Second,
 	}
 	client := adminapi.WithinFleet(&http.Client{Transport: transport}, cfg.Member)
-	return &Door{cfg: cfg, http: client, lastSeen: map[string]adminapi.Status{}}
+	return &Server{cfg: cfg, http: client, lastSeen: map[string]adminapi.Status{}}
 }
 
-// Close drops the door's idle connections.
-func (d *Door) Close() { d.http.CloseIdleConnections() }
+// Close drops the server's idle connections.
+func (d *Server) Close() { d.http.CloseIdleConnections() }
 
-// Self returns a client of the door's own node, with the node's authority.
-func (d *Door) Self() adminapi.Client {
+// Self returns a client of the server's own node, with the node's authority.
+func (d *Server) Self() adminapi.Client {
 	return adminapi.Client{Addr: d.cfg.Addr, Token: d.cfg.Token, HTTP: d.http}
 }
 
-func (d *Door) alone() bool { return len(d.cfg.Directory) == 0 }
+func (d *Server) alone() bool { return len(d.cfg.Directory) == 0 }
 
-// Handler serves everything under admin.PathPrefix. The caller checks the token.
-func (d *Door) Handler() http.Handler {
+// Handler serves everything under adminapi.PathPrefix. The caller checks the token.
+func (d *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(adminapi.PathPrefix, d.cfg.Cell.Handler())
 	for _, route := range d.fleetRoutes() {
@@ -122,7 +122,7 @@ func (d *Door) Handler() http.Handler {
 }
 
 // fleetRoutes are the methods that need a directory.
-func (d *Door) fleetRoutes() []adminapi.Route {
+func (d *Server) fleetRoutes() []adminapi.Route {
 	return []adminapi.Route{
 		adminapi.MethodPingDirectory.Serve(d.ping),
 		adminapi.MethodSpans.Serve(d.spans),
@@ -136,20 +136,20 @@ func (d *Door) fleetRoutes() []adminapi.Route {
 	}
 }
 
-func (d *Door) refuseAlone(w http.ResponseWriter, _ *http.Request) {
+func (d *Server) refuseAlone(w http.ResponseWriter, _ *http.Request) {
 	adminapi.Respond(w, nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so it has no spans and no standbys", d.cfg.Name).
 		Advise("A fleet of many cells needs a directory; see docs/cells.md."))
 }
 
-// knownMap returns the newest of all that the node and the door have heard.
-func (d *Door) knownMap() *fleet.Map {
+// knownMap returns the newest of all that the node and the server have heard.
+func (d *Server) knownMap() *fleet.Map {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.heard.Merge(d.cfg.Map())
 }
 
-// Cells returns the fleet's cells, as far as the node and the door have heard.
-func (d *Door) Cells() []fleet.Cell {
+// Cells returns the fleet's cells, as far as the node and the server have heard.
+func (d *Server) Cells() []fleet.Cell {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var cells *fleet.Map
@@ -160,7 +160,7 @@ func (d *Door) Cells() []fleet.Cell {
 }
 
 // Resolve returns a cell's ID, if it is known, and the addresses of some of its nodes.
-func (d *Door) Resolve(cellName string) (cellID string, addrs []string) {
+func (d *Server) Resolve(cellName string) (cellID string, addrs []string) {
 	if cellName == fleet.DirectoryCell {
 		return "", d.cfg.Directory
 	} else if d.alone() {
@@ -175,17 +175,17 @@ func (d *Door) Resolve(cellName string) (cellID string, addrs []string) {
 	return c.CellID, c.Addrs
 }
 
-// call calls a method of a cell's envoy, or of the directory.
-func call[Reply any](ctx context.Context, d *Door, timeout time.Duration, cellName, method string, body any) (reply Reply, err error) {
+// call calls a method of a cell's span manager, or of the directory.
+func call[Reply any](ctx context.Context, d *Server, timeout time.Duration, cellName, method string, body any) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	to := actor.Chief(cellName)
+	to := actor.CellLeader(cellName)
 	err = actor.ParseReply(to, d.cfg.Do(ctx, cellName, actor.CallCommand(to, method, body)), &reply)
 	return reply, err
 }
 
 // refresh asks the directory for its map.
-func (d *Door) refresh(ctx context.Context, timeout time.Duration) error {
+func (d *Server) refresh(ctx context.Context, timeout time.Duration) error {
 	m, err := call[*fleet.Map](ctx, d, timeout, fleet.DirectoryCell, directory.MethodMap, nil)
 	if err != nil {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNoDirectory, "the directory does not answer").
@@ -196,11 +196,11 @@ func (d *Door) refresh(ctx context.Context, timeout time.Duration) error {
 	return nil
 }
 
-func (d *Door) ping(ctx context.Context, _ adminapi.None) (adminapi.None, error) {
+func (d *Server) ping(ctx context.Context, _ adminapi.None) (adminapi.None, error) {
 	return nil, d.refresh(ctx, actor.Timeout)
 }
 
-func (d *Door) hear(m *fleet.Map) {
+func (d *Server) hear(m *fleet.Map) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.heard = m
@@ -209,7 +209,7 @@ func (d *Door) hear(m *fleet.Map) {
 // direct calls a method of the directory that changes something. It asks a
 // harmless question first, so that a directory which is down makes for a plain
 // refusal, and not an unknown outcome.
-func direct[Reply any](ctx context.Context, d *Door, timeout time.Duration, method string, body any) (reply Reply, err error) {
+func direct[Reply any](ctx context.Context, d *Server, timeout time.Duration, method string, body any) (reply Reply, err error) {
 	if err := d.refresh(ctx, actor.Timeout); err != nil {
 		return reply, err
 	}
@@ -217,15 +217,15 @@ func direct[Reply any](ctx context.Context, d *Door, timeout time.Duration, meth
 }
 
 // relay serves an admin method by calling a method of the directory.
-func relay[Request, Reply any](d *Door, from adminapi.Method[Request, Reply], method string) adminapi.Route {
+func relay[Request, Reply any](d *Server, from adminapi.Method[Request, Reply], method string) adminapi.Route {
 	return from.Serve(func(ctx context.Context, req Request) (Reply, error) {
 		return direct[Reply](ctx, d, actor.Timeout, method, req)
 	})
 }
 
-// failoverTimeout leaves room for standbys and heirs that are slow to answer.
+// failoverTimeout leaves room for standbys and new homes that are slow to answer.
 const failoverTimeout = fleet.LeaseWait + 30*time.Second
 
-func (d *Door) failover(ctx context.Context, req adminapi.FailoverRequest) (adminapi.Failover, error) {
+func (d *Server) failover(ctx context.Context, req adminapi.FailoverRequest) (adminapi.Failover, error) {
 	return direct[adminapi.Failover](ctx, d, failoverTimeout, directory.MethodFailover, req)
 }

@@ -19,11 +19,11 @@ type patience struct {
 
 // newPatience returns a patience, which must be ended. If the status takes long, it asks the cell's own span manager
 // which cells have been slow to renew its leases.
-func (d *Door) newPatience(ctx context.Context) *patience {
+func (d *Server) newPatience(ctx context.Context) *patience {
 	p := &patience{began: time.Now(), overviewDone: make(chan struct{})}
 	p.inquiry = startAfter(ctx, fleet.SlowRoundTrip, func(ctx context.Context) {
 		if d.cfg.Name != fleet.DirectoryCell {
-			report, _ := call[fleet.Report](ctx, d, statusPatience, d.cfg.Name, fleet.MethodSurvey, nil)
+			report, _ := call[fleet.Report](ctx, d, statusPatience, d.cfg.Name, fleet.MethodPoll, nil)
 			p.extend(report.Slow...)
 		}
 	})

@@ -14,7 +14,7 @@ import (
 
 const salvageTimeout = 15 * time.Second // For one page.
 
-func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page adminapi.SalvagePage, err error) {
+func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page adminapi.SalvagePage, err error) {
 	var cursor fleet.SalvageCursor
 	if req.Cursor == nil {
 		// Without the directory, this node may not have heard of a failover, and cannot say that a list is complete.
@@ -23,11 +23,11 @@ func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page a
 			noDirectory = d.awaitOutgoing(ctx, req.Cell)
 		}
 		m := d.knownMap()
-		if noDirectory != nil && !(req.AllowUncertain && hasRemnantIn(m, req.Cell)) {
+		if noDirectory != nil && !(req.AllowUncertain && hasRetiredCopyIn(m, req.Cell)) {
 			return page, noDirectory
 		}
 		page.Uncertain = noDirectory != nil
-		page.Remnants, err = d.retiredRemnants(ctx, m, req.Cell)
+		page.RetiredCopies, err = d.retiredCopies(ctx, m, req.Cell)
 		if err != nil {
 			return page, err
 		}
@@ -37,7 +37,7 @@ func (d *Door) salvage(ctx context.Context, req adminapi.SalvageRequest) (page a
 			}
 			page.Uncertain = true
 		}
-		if len(page.Remnants) == 0 {
+		if len(page.RetiredCopies) == 0 {
 			return page, nil
 		}
 	} else if err := json.Unmarshal(req.Cursor, &cursor); err != nil {
@@ -69,7 +69,7 @@ func describeDropped(writes []fleet.DroppedWrite) (described []adminapi.DroppedW
 const outgoingPatience = 3 * time.Second
 
 // awaitOutgoing refreshes the map until a cell has no outgoing standby, or patience runs out. It fails only as refresh does.
-func (d *Door) awaitOutgoing(ctx context.Context, cellName string) error {
+func (d *Server) awaitOutgoing(ctx context.Context, cellName string) error {
 	const pause = 100 * time.Millisecond
 	outgoing := func(s fleet.Span) bool { return s.HasOutgoingIn(cellName) }
 	for deadline := time.Now().Add(outgoingPatience); slices.ContainsFunc(d.knownMap().Spans, outgoing) && time.Now().Before(deadline); {
@@ -81,9 +81,9 @@ func (d *Door) awaitOutgoing(ctx context.Context, cellName string) error {
 	return nil
 }
 
-// retiredRemnants lists a cell's remnants, once it knows of them all. A cell that
+// retiredCopies lists a cell's retired copies, once it knows of them all. A cell that
 // has only just returned would otherwise list too little, and think it complete.
-func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName string) (remnants []adminapi.Remnant, err error) {
+func (d *Server) retiredCopies(ctx context.Context, m *fleet.Map, cellName string) (retiredCopies []adminapi.RetiredCopy, err error) {
 	if _, known := m.Cell(cellName); !known {
 		return nil, adminapi.Errorf(adminapi.Invalid, "unknown_cell", "the fleet has no cell named %q", cellName)
 	}
@@ -93,9 +93,9 @@ func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName strin
 			return nil, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady,
 				"a failover of %s is under way, so what it drops is not known yet", cellName)
 		}
-		for _, r := range s.Remnants {
+		for _, r := range s.RetiredCopies {
 			if r.Cell == cellName && !s.Outgoing(r) {
-				spans, remnants = append(spans, s), append(remnants, adminapi.NameRemnant(s, r))
+				spans, retiredCopies = append(spans, s), append(retiredCopies, adminapi.NameRetiredCopy(s, r))
 			}
 		}
 	}
@@ -105,12 +105,12 @@ func (d *Door) retiredRemnants(ctx context.Context, m *fleet.Map, cellName strin
 	if err != nil {
 		return nil, err
 	}
-	return remnants, nil
+	return retiredCopies, nil
 }
 
 // compareFollowers fails if a cell's standbys may have writes that their homes have lost. Such a copy cannot be listed
 // until the directory has replaced it, and nobody may have noticed the loss yet.
-func (d *Door) compareFollowers(ctx context.Context, m *fleet.Map, cellName string) error {
+func (d *Server) compareFollowers(ctx context.Context, m *fleet.Map, cellName string) error {
 	for _, s := range m.Spans {
 		if s.HasOutgoingIn(cellName) {
 			return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady,
@@ -139,14 +139,14 @@ func (d *Door) compareFollowers(ctx context.Context, m *fleet.Map, cellName stri
 			"--allow-uncertain lists the rest now.", cellName)
 }
 
-func hasRemnantIn(m *fleet.Map, cellName string) bool {
+func hasRetiredCopyIn(m *fleet.Map, cellName string) bool {
 	return slices.ContainsFunc(m.Spans, func(s fleet.Span) bool {
-		return slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Cell == cellName })
+		return slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Cell == cellName })
 	})
 }
 
 // retire tells a cell the map, and fails unless it has enacted the spans' records.
-func (d *Door) retire(ctx context.Context, cellName string, m *fleet.Map, spans []fleet.Span) error {
+func (d *Server) retire(ctx context.Context, cellName string, m *fleet.Map, spans []fleet.Span) error {
 	report, err := call[fleet.Report](ctx, d, actor.Timeout, cellName, fleet.MethodTell, m)
 	if err != nil {
 		return unreadable(err)

@@ -28,7 +28,7 @@ func TestASalvageIsEmptyOnlyIfNothingWasDropped(t *testing.T) {
 		methods := actor.Methods{
 			directory.MethodMap: actor.Typed(func(*actor.Task, struct{}) (*fleet.Map, error) { return m, nil }),
 		}
-		door := New(Config{
+		server := New(Config{
 			Map: func() *fleet.Map { return m },
 			Do: func(_ context.Context, _ string, cmd kv.Command) kv.Result {
 				if !c.directoryUp {
@@ -37,7 +37,7 @@ func TestASalvageIsEmptyOnlyIfNothingWasDropped(t *testing.T) {
 				return methods.Serve(nil, &cmd)
 			},
 		})
-		_, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1"})
+		_, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1"})
 		if (err == nil) != c.empty {
 			t.Errorf("%s: the error is %v", name, err)
 		}
@@ -53,10 +53,10 @@ func TestTheRefusalForAnUncheckedStandbyKeepsItsAdvice(t *testing.T) {
 
 // The node knows of one failover, and may not have heard of a second.
 func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
-	retired := fleet.Remnant{Copy: fleet.Copy{Cell: "east-1"}, CutKnown: true}
+	retired := fleet.RetiredCopy{Copy: fleet.Copy{Cell: "east-1"}, CutKnown: true}
 	m := &fleet.Map{
 		Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}},
-		Spans: []fleet.Span{{Home: fleet.Copy{Cell: "west-1"}, Phase: fleet.Serving, Remnants: []fleet.Remnant{retired}}},
+		Spans: []fleet.Span{{Home: fleet.Copy{Cell: "west-1"}, Phase: fleet.Serving, RetiredCopies: []fleet.RetiredCopy{retired}}},
 	}
 	oldHome := actor.Methods{
 		fleet.MethodTell: actor.Typed(func(*actor.Task, *fleet.Map) (fleet.Report, error) {
@@ -66,7 +66,7 @@ func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
 			return fleet.SalvagePage{Writes: make([]fleet.DroppedWrite, 1), MaybeDeleted: make([]fleet.DroppedWrite, 2)}, nil
 		}),
 	}
-	door := New(Config{
+	server := New(Config{
 		Map: func() *fleet.Map { return m },
 		Do: func(_ context.Context, cellName string, cmd kv.Command) kv.Result {
 			if cellName != "east-1" {
@@ -75,16 +75,16 @@ func TestASalvageWithoutTheDirectoryIsRefusedOrCalledUncertain(t *testing.T) {
 			return oldHome.Serve(nil, &cmd)
 		},
 	})
-	if page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1"}); err == nil {
+	if page, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1"}); err == nil {
 		t.Errorf("it gave %+v as the whole list", page)
 	}
-	page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1", AllowUncertain: true})
+	page, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "east-1", AllowUncertain: true})
 	if err != nil || !page.Uncertain || len(page.Writes) != 1 || len(page.MaybeDeleted) != 2 {
 		t.Errorf("when it may be uncertain, it gave %+v, %v", page, err)
 	}
 }
 
-// The home has gone back to old disks and the standby has noticed, but the directory has yet to make a remnant of its copy.
+// The home has gone back to old disks and the standby has noticed, but the directory has yet to make a retired copy of its copy.
 func TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome(t *testing.T) {
 	standby := fleet.Follower{Copy: fleet.Copy{Cell: "west-1"}}
 	m := &fleet.Map{
@@ -102,17 +102,17 @@ func TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome(t *testi
 		Map:     m,
 		Streams: []adminapi.StreamStatus{{Home: "east-1", Standby: "west-1", State: adminapi.StreamBroken, WentBack: true}},
 	}
-	door := New(Config{
+	server := New(Config{
 		Map: func() *fleet.Map { return m },
 		Do: func(_ context.Context, cellName string, cmd kv.Command) kv.Result {
 			return actor.Methods{
 				directory.MethodMap:      actor.Typed(func(*actor.Task, struct{}) (*fleet.Map, error) { return m, nil }),
 				directory.MethodOverview: actor.Typed(func(*actor.Task, struct{}) (directory.Overview, error) { return overview, nil }),
-				fleet.MethodSurvey:       actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return reports[cellName], nil }),
+				fleet.MethodPoll:         actor.Typed(func(*actor.Task, struct{}) (fleet.Report, error) { return reports[cellName], nil }),
 			}.Serve(nil, &cmd)
 		},
 	})
-	page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1"})
+	page, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1"})
 	if err == nil && !page.Uncertain && len(page.Writes) == 0 {
 		t.Error("it gave an empty list as the whole list")
 	}
@@ -120,7 +120,7 @@ func TestASalvageOfAStandbyIsNotEmptyWhileItIsComparedWithARestoredHome(t *testi
 
 func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
 	here, elsewhere := fleet.Follower{Copy: fleet.Copy{Cell: "west-1"}}, fleet.Copy{Cell: "east-1"}
-	retired := []fleet.Remnant{{Copy: here.Copy, CutKnown: true}}
+	retired := []fleet.RetiredCopy{{Copy: here.Copy, CutKnown: true}}
 	for name, c := range map[string]struct {
 		span              fleet.Span
 		matches, complete bool
@@ -128,9 +128,9 @@ func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
 		"a standby matches":             {fleet.Span{Home: elsewhere, Standby: &here}, true, true},
 		"a standby does not":            {fleet.Span{Home: elsewhere, Standby: &here}, false, false},
 		"an incoming copy does not":     {fleet.Span{Home: elsewhere, Incoming: &here}, false, false},
-		"there are dropped writes too":  {fleet.Span{Home: elsewhere, Standby: &here, Remnants: retired}, false, false},
-		"the standby has been promoted": {fleet.Span{Home: here.Copy, Remnants: []fleet.Remnant{{Copy: elsewhere}}}, false, true},
-		"a standby is outgoing":         {fleet.Span{Home: elsewhere, Remnants: []fleet.Remnant{{Copy: here.Copy, Provisional: true}}}, true, false},
+		"there are dropped writes too":  {fleet.Span{Home: elsewhere, Standby: &here, RetiredCopies: retired}, false, false},
+		"the standby has been promoted": {fleet.Span{Home: here.Copy, RetiredCopies: []fleet.RetiredCopy{{Copy: elsewhere}}}, false, true},
+		"a standby is outgoing":         {fleet.Span{Home: elsewhere, RetiredCopies: []fleet.RetiredCopy{{Copy: here.Copy, Provisional: true}}}, true, false},
 		"the standby is one of jobs":    {fleet.Span{Table: fleet.JobsTable, Home: elsewhere, Standby: &here}, false, true},
 	} {
 		m := &fleet.Map{Cells: []fleet.Cell{{Name: "east-1"}, {Name: "west-1"}}, Spans: []fleet.Span{c.span}}
@@ -149,14 +149,14 @@ func TestASalvageIsCompleteOnlyIfTheCellsStandbysMatchTheirHomes(t *testing.T) {
 				return none, err
 			}),
 		}
-		door := New(Config{
+		server := New(Config{
 			Map: func() *fleet.Map { return m },
 			Do:  func(_ context.Context, _ string, cmd kv.Command) kv.Result { return methods.Serve(nil, &cmd) },
 		})
-		if _, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1"}); (err == nil) != c.complete {
+		if _, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1"}); (err == nil) != c.complete {
 			t.Errorf("%s: the error is %v", name, err)
 		}
-		page, err := door.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1", AllowUncertain: true})
+		page, err := server.salvage(t.Context(), adminapi.SalvageRequest{Cell: "west-1", AllowUncertain: true})
 		if err != nil || page.Uncertain == c.complete {
 			t.Errorf("%s: when it may be uncertain, it gave %+v, %v", name, page, err)
 		}

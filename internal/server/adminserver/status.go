@@ -14,21 +14,21 @@ import (
 )
 
 const (
-	// statusPatience is how long a status waits for the directory, or for an envoy.
+	// statusPatience is how long a status waits for the directory, or for a span manager.
 	statusPatience = 800 * time.Millisecond
 
 	// cellPatience leaves a far cell that has no quorum the time to ask its own nodes.
 	cellPatience = 2 * time.Second
 
 	// overviewPatience is how long a status waits for a directory that has shown no sign of life.
-	overviewPatience = 2*statusPatience + directory.SurveyPatience
+	overviewPatience = 2*statusPatience + directory.PollPatience
 
 	// slowPatience takes the place of all those for a cell that is known to be up. Across a saturated link, a new
 	// connection and a question take three round trips of up to 2 s. A command waits 10 s, and a scrape of the metrics 8 s.
 	slowPatience = 7 * time.Second
 )
 
-func (d *Door) status(ctx context.Context, req adminapi.StatusRequest) (adminapi.Status, error) {
+func (d *Server) status(ctx context.Context, req adminapi.StatusRequest) (adminapi.Status, error) {
 	if d.alone() {
 		return d.ownStatus(ctx)
 	}
@@ -38,7 +38,7 @@ func (d *Door) status(ctx context.Context, req adminapi.StatusRequest) (adminapi
 	case adminapi.CellAndDirectory:
 		return d.reach(ctx)
 	case adminapi.WholeFleet:
-		c := d.census(ctx)
+		c := d.fleetView(ctx)
 		status := c.status()
 		if req.Spans {
 			status.Spans = directory.DescribeSpans(fleet.OfUsers(c.Map.Spans))
@@ -48,7 +48,7 @@ func (d *Door) status(ctx context.Context, req adminapi.StatusRequest) (adminapi
 	return adminapi.Status{}, adminapi.Errorf(adminapi.Invalid, "bad_request", "there is no scope %q", req.Scope)
 }
 
-func (d *Door) reach(ctx context.Context) (adminapi.Status, error) {
+func (d *Server) reach(ctx context.Context) (adminapi.Status, error) {
 	reached := make(chan bool, 1)
 	go func() { reached <- d.refresh(ctx, statusPatience) == nil }()
 	status, err := d.cfg.Cell.Status(ctx)
@@ -56,10 +56,10 @@ func (d *Door) reach(ctx context.Context) (adminapi.Status, error) {
 	return status, err
 }
 
-// census asks the directory and every cell at once, so that it waits for the dead
+// fleetView asks the directory and every cell at once, so that it waits for the dead
 // only once.
-func (d *Door) census(ctx context.Context) *census {
-	c := &census{own: d.cfg.Name, cells: map[string]cellAnswer{}}
+func (d *Server) fleetView(ctx context.Context) *fleetView {
+	c := &fleetView{own: d.cfg.Name, cells: map[string]cellAnswer{}}
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	var asked []string
@@ -91,7 +91,7 @@ func (d *Door) census(ctx context.Context) *census {
 }
 
 // askCell returns a cell's own status, or else the last that it gave.
-func (d *Door) askCell(ctx context.Context, p *patience, name string) cellAnswer {
+func (d *Server) askCell(ctx context.Context, p *patience, name string) cellAnswer {
 	ctx, cancel := p.limit(ctx, name, cellPatience, p.overviewDone)
 	defer cancel()
 	status, err := d.cellStatus(ctx, name)
@@ -104,7 +104,7 @@ func (d *Door) askCell(ctx context.Context, p *patience, name string) cellAnswer
 	return cellAnswer{Status: status}
 }
 
-func (d *Door) cellStatus(ctx context.Context, name string) (adminapi.Status, error) {
+func (d *Server) cellStatus(ctx context.Context, name string) (adminapi.Status, error) {
 	if name == d.cfg.Name {
 		return d.ownStatus(ctx)
 	}
@@ -115,9 +115,9 @@ func (d *Door) cellStatus(ctx context.Context, name string) (adminapi.Status, er
 
 // bestOverview returns the directory's account of the fleet. If that does not come,
 // it asks the standbys themselves about their streams, and returns false.
-func (d *Door) bestOverview(ctx context.Context, p *patience) (o directory.Overview, directed bool) {
+func (d *Server) bestOverview(ctx context.Context, p *patience) (o directory.Overview, directed bool) {
 	var reckoned directory.Overview
-	reckoning := startAfter(ctx, statusPatience+directory.SurveyPatience, func(ctx context.Context) { reckoned = d.reckon(ctx, p) })
+	reckoning := startAfter(ctx, statusPatience+directory.PollPatience, func(ctx context.Context) { reckoned = d.reckon(ctx, p) })
 	defer reckoning.stop()
 	o, err := d.overview(ctx, p)
 	if err == nil {
@@ -129,7 +129,7 @@ func (d *Door) bestOverview(ctx context.Context, p *patience) (o directory.Overv
 }
 
 // overview asks the directory, and tells p what the answer shows.
-func (d *Door) overview(ctx context.Context, p *patience) (directory.Overview, error) {
+func (d *Server) overview(ctx context.Context, p *patience) (directory.Overview, error) {
 	defer close(p.overviewDone)
 	ctx, cancel := p.limit(ctx, fleet.DirectoryCell, overviewPatience, nil)
 	defer cancel()
@@ -150,7 +150,7 @@ func (d *Door) overview(ctx context.Context, p *patience) (directory.Overview, e
 }
 
 // reckon makes an overview from the standbys' own reports.
-func (d *Door) reckon(ctx context.Context, p *patience) directory.Overview {
+func (d *Server) reckon(ctx context.Context, p *patience) directory.Overview {
 	m, began := d.knownMap(), time.Now()
 	reports := make([]fleet.Report, len(m.Cells))
 	var asking sync.WaitGroup
@@ -158,7 +158,7 @@ func (d *Door) reckon(ctx context.Context, p *patience) directory.Overview {
 		asking.Go(func() {
 			ctx, cancel := p.limit(ctx, c.Name, statusPatience, nil)
 			defer cancel()
-			reports[i], _ = call[fleet.Report](ctx, d, slowPatience, c.Name, fleet.MethodSurvey, nil)
+			reports[i], _ = call[fleet.Report](ctx, d, slowPatience, c.Name, fleet.MethodPoll, nil)
 		})
 	}
 	asking.Wait()

@@ -23,8 +23,8 @@ func TestStatusHearsTheDirectoryAcrossASaturatedLink(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				m := healthyCensus().Map
-				answer, _ := json.Marshal(map[string]any{"body": healthyCensus().Overview})
+				m := healthyFleetView().Map
+				answer, _ := json.Marshal(map[string]any{"body": healthyFleetView().Overview})
 				d := New(Config{
 					Name: "east-1", Map: func() *fleet.Map { return m },
 					Do: func(ctx context.Context, _ string, _ kv.Command) kv.Result {
@@ -46,11 +46,11 @@ func TestStatusHearsTheDirectoryAcrossASaturatedLink(t *testing.T) {
 	}
 }
 
-// A farFleet answers a door in east-1. A question to a cell takes its round trip, or for ever if it has none.
+// A farFleet answers a server in east-1. A question to a cell takes its round trip, or for ever if it has none.
 type farFleet struct {
 	roundTrips map[string]time.Duration
-	survey     time.Duration // What the directory waits for its cells.
-	slow       []string      // As the door's own span manager reports.
+	poll       time.Duration // What the directory waits for its cells.
+	slow       []string      // As the server's own span manager reports.
 }
 
 func (f farFleet) travel(ctx context.Context, cellName string, trips int) error {
@@ -73,11 +73,11 @@ func (f farFleet) do(ctx context.Context, cellName string, cmd kv.Command) kv.Re
 	var body any = fleet.Report{Slow: f.slow}
 	if bytes.Contains(kv.AppendCommand(nil, &cmd), []byte(directory.MethodOverview)) {
 		select {
-		case <-time.After(f.survey):
+		case <-time.After(f.poll):
 		case <-ctx.Done():
 			return kv.Result{Code: kv.Interrupted}
 		}
-		o := healthyCensus().Overview
+		o := healthyFleetView().Overview
 		o.Answered = slices.Collect(maps.Keys(f.roundTrips))
 		body = o
 	}
@@ -92,7 +92,7 @@ func (f farFleet) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	w := httptest.NewRecorder()
-	adminapi.Respond(w, healthyCensus().cells[name].Status, nil)
+	adminapi.Respond(w, healthyFleetView().cells[name].Status, nil)
 	return w.Result(), nil
 }
 
@@ -103,15 +103,15 @@ func TestStatusWaitsForSlowCellsButNotForDeadOnes(t *testing.T) {
 		farFleet
 		within time.Duration
 	}{
-		"a slow directory":             {farFleet{roundTrips: trips{own: 0, dir: far, "west-1": far}, survey: far, slow: []string{dir}}, slowPatience},
-		"a slow cell":                  {farFleet{roundTrips: trips{own: 0, dir: 0, "west-1": far}, survey: directory.SlowSurveyPatience}, slowPatience},
+		"a slow directory":             {farFleet{roundTrips: trips{own: 0, dir: far, "west-1": far}, poll: far, slow: []string{dir}}, slowPatience},
+		"a slow cell":                  {farFleet{roundTrips: trips{own: 0, dir: 0, "west-1": far}, poll: directory.SlowPollPatience}, slowPatience},
 		"a slow cell and no directory": {farFleet{roundTrips: trips{own: 0, "west-1": far}, slow: []string{"west-1"}}, slowPatience},
-		"a dead cell":                  {farFleet{roundTrips: trips{own: 0, dir: 0}, survey: directory.SurveyPatience}, cellPatience},
+		"a dead cell":                  {farFleet{roundTrips: trips{own: 0, dir: 0}, poll: directory.PollPatience}, cellPatience},
 		"nobody else":                  {farFleet{roundTrips: trips{own: 0}}, overviewPatience},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				m := healthyCensus().Map
+				m := healthyFleetView().Map
 				for i := range m.Cells {
 					m.Cells[i].Addrs = []string{m.Cells[i].Name + ":1"}
 					m.Cells[i].Revision = 1
@@ -119,16 +119,16 @@ func TestStatusWaitsForSlowCellsButNotForDeadOnes(t *testing.T) {
 				d := New(Config{Name: own, Cell: healthyCell{}, Directory: []string{dir + ":1"}, Map: func() *fleet.Map { return m }, Do: c.do})
 				d.http = &http.Client{Transport: c.farFleet}
 				began := time.Now()
-				census := d.census(t.Context())
+				fleetView := d.fleetView(t.Context())
 				if took := time.Since(began); took > c.within {
 					t.Errorf("status took %v", took)
 				}
-				if _, up := c.roundTrips[dir]; census.directed != up {
-					t.Errorf("whether status heard the directory is %v", census.directed)
+				if _, up := c.roundTrips[dir]; fleetView.directed != up {
+					t.Errorf("whether status heard the directory is %v", fleetView.directed)
 				}
 				for _, name := range []string{dir, "west-1", "old-1"} {
-					if _, up := c.roundTrips[name]; census.cells[name].silent == up {
-						t.Errorf("whether %s is silent is %v", name, census.cells[name].silent)
+					if _, up := c.roundTrips[name]; fleetView.cells[name].silent == up {
+						t.Errorf("whether %s is silent is %v", name, fleetView.cells[name].silent)
 					}
 				}
 			})
@@ -136,14 +136,14 @@ func TestStatusWaitsForSlowCellsButNotForDeadOnes(t *testing.T) {
 	}
 }
 
-// The directory does not wait for the survey of a cell that is this far away, so its overview still arrives in time.
+// The directory does not wait for the poll of a cell that is this far away, so its overview still arrives in time.
 func TestStatusHearsTheDirectoryBehindAFullQueue(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := farFleet{
 			roundTrips: map[string]time.Duration{"east-1": 0, fleet.DirectoryCell: 6 * time.Second},
-			survey:     directory.SurveyPatience, slow: []string{fleet.DirectoryCell},
+			poll:       directory.PollPatience, slow: []string{fleet.DirectoryCell},
 		}
-		d := New(Config{Name: "east-1", Map: func() *fleet.Map { return healthyCensus().Map }, Do: f.do})
+		d := New(Config{Name: "east-1", Map: func() *fleet.Map { return healthyFleetView().Map }, Do: f.do})
 		p := d.newPatience(t.Context())
 		defer p.end()
 		if _, directed := d.bestOverview(t.Context(), p); !directed {
@@ -155,5 +155,5 @@ func TestStatusHearsTheDirectoryBehindAFullQueue(t *testing.T) {
 type healthyCell struct{ Cell }
 
 func (healthyCell) Status(context.Context) (adminapi.Status, error) {
-	return healthyCensus().cells["east-1"].Status, nil
+	return healthyFleetView().cells["east-1"].Status, nil
 }

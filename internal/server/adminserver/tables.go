@@ -18,7 +18,7 @@ const (
 )
 
 // bestMap returns the directory's map, or without it the one that the node has.
-func (d *Door) bestMap(ctx context.Context) (*fleet.Map, error) {
+func (d *Server) bestMap(ctx context.Context) (*fleet.Map, error) {
 	err := d.refresh(ctx, statusPatience)
 	if m := d.knownMap(); err == nil || len(m.Cells) > 0 {
 		return m, nil
@@ -26,7 +26,7 @@ func (d *Door) bestMap(ctx context.Context) (*fleet.Map, error) {
 	return nil, err
 }
 
-func (d *Door) spans(ctx context.Context, _ adminapi.None) ([]adminapi.SpanStatus, error) {
+func (d *Server) spans(ctx context.Context, _ adminapi.None) ([]adminapi.SpanStatus, error) {
 	m, err := d.bestMap(ctx)
 	if err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (d *Door) spans(ctx context.Context, _ adminapi.None) ([]adminapi.SpanStatu
 	return directory.DescribeSpans(fleet.OfUsers(m.Spans)), nil
 }
 
-func (d *Door) tables(ctx context.Context, _ adminapi.None) ([]adminapi.TableSpec, error) {
+func (d *Server) tables(ctx context.Context, _ adminapi.None) ([]adminapi.TableSpec, error) {
 	m, err := d.bestMap(ctx)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func tablesOf(m *fleet.Map) []adminapi.TableSpec {
 }
 
 // createTable returns once every live cell has made its part of the table.
-func (d *Door) createTable(ctx context.Context, spec adminapi.TableSpec) (adminapi.None, error) {
+func (d *Server) createTable(ctx context.Context, spec adminapi.TableSpec) (adminapi.None, error) {
 	ctx, cancel := context.WithTimeout(ctx, createTimeout)
 	defer cancel()
 	waitsFor := ""

@@ -10,7 +10,7 @@ import (
 )
 
 // taskNodes returns what the cell's scheduler knows of each node, or nil if it does not answer.
-func (d *Door) taskNodes(ctx context.Context) []engine.NodeStatus {
+func (d *Server) taskNodes(ctx context.Context) []engine.NodeStatus {
 	if d.cfg.Name == fleet.DirectoryCell {
 		return nil
 	}

@@ -16,14 +16,14 @@ import (
 const freshLag = 2 * time.Second
 
 // heardByOthers reports whether a cell is silent here, although the directory or a standby has just heard from it.
-func (c *census) heardByOthers(name string) bool {
+func (c *fleetView) heardByOthers(name string) bool {
 	flows := func(s adminapi.StreamStatus) bool {
 		return s.Home == name && s.Lag != nil && s.Lag.Duration() <= freshLag
 	}
 	return c.cells[name].silent && (slices.Contains(c.Answered, name) || slices.ContainsFunc(c.Streams, flows))
 }
 
-func (c *census) describeSilence(name string) string {
+func (c *fleetView) describeSilence(name string) string {
 	if c.heardByOthers(name) {
 		return fmt.Sprintf("no node of %s answers this node of %s, but the directory or a standby has just heard from it; "+
 			"look at the network before you fail it over", name, c.own)
@@ -32,7 +32,7 @@ func (c *census) describeSilence(name string) string {
 }
 
 // verdict sums a status up, and says whose view that is if the node cannot see everything.
-func (c *census) verdict(status adminapi.Status, stopped []string) string {
+func (c *fleetView) verdict(status adminapi.Status, stopped []string) string {
 	var unreached, unseen []string
 	var judged []adminapi.CellStatus
 	for _, cell := range status.Cells {

@@ -19,7 +19,7 @@ func noteWaits(status *adminapi.Status, waits []fleet.Wait) {
 func isWait(p adminapi.Problem) bool { return p.Code == fleet.CodeCold || p.Code == fleet.CodeWentBack }
 
 // waitingHomes returns the cells that answer, and have users' keys that they may not serve yet.
-func (c *census) waitingHomes() (names []string) {
+func (c *fleetView) waitingHomes() (names []string) {
 	for _, s := range fleet.OfUsers(c.Map.Spans) {
 		if answer := c.cells[s.Home.Cell]; !answer.silent && slices.ContainsFunc(answer.Problems, isWait) {
 			names = append(names, s.Home.Cell)

@@ -88,9 +88,9 @@ func isWellFormed(rest []byte, maxOps int) bool {
 // decode reads the commands of one hand-off, and counts their operations. It leaves those that were refused in s.refused,
 // and allocates nothing for them. It keeps no spare room for later, since that would keep this frame too.
 func (s *session) decode(r *codec.Reader, maxOps int, copyOut bool, arrived *arrivals) (requests []replica.Request, ops int) {
-	var doors admission.Doors
+	var shedders admission.Shedders
 	if s.purpose != wire.ForAgent {
-		doors = s.node.Doors()
+		shedders = s.node.Shedders()
 	}
 	s.refused = s.refused[:0]
 	var spareOps []kv.Op
@@ -111,7 +111,7 @@ func (s *session) decode(r *codec.Reader, maxOps int, copyOut bool, arrived *arr
 			continue
 		}
 		p := cmd.Position()
-		if !doors.Admit(&cmd, p) {
+		if !shedders.Admit(&cmd, p) {
 			s.refused = append(s.refused, call)
 			s.turnedAway(&cmd, kv.Overloaded)
 			continue

@@ -17,7 +17,7 @@ const (
 	readDelay = 4 * time.Millisecond
 )
 
-// refusals gathers the answers to requests that were turned away at the door.
+// refusals gathers the answers to requests that were turned away at the shedder.
 type refusals struct {
 	send func(frame []byte)
 

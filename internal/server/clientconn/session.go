@@ -45,8 +45,8 @@ type Node interface {
 	// Submit may block, until ctx ends.
 	Submit(ctx context.Context, requests []replica.Request)
 
-	// Doors returns what a client's request must pass first.
-	Doors() admission.Doors
+	// Shedders returns what a client's request must pass first.
+	Shedders() admission.Shedders
 
 	// Traffic returns where clients' requests are counted.
 	Traffic() *stats.Meter

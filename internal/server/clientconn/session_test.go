@@ -93,7 +93,7 @@ func (r *rig) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Rou
 	return wire.Routes{Call: q.Call}, ctx.Err()
 }
 
-func (r *rig) Doors() admission.Doors { return r.gate.Doors() }
+func (r *rig) Shedders() admission.Shedders { return r.gate.Shedders() }
 
 func (r *rig) Traffic() *stats.Meter { return &r.meter }
 
@@ -358,7 +358,7 @@ func (r *rig) stand(table keyspace.TableID) {
 	}
 }
 
-func TestAStandingQueueIsRefusedAtTheDoorAndNotAtOnce(t *testing.T) {
+func TestAStandingQueueIsRefusedBeforeQueueingAndNotAtOnce(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		r.stand(1)
 		sent := time.Now()

@@ -68,7 +68,7 @@ func (p place) with(name string, value any) object {
 	return p.wrap(message)
 }
 
-func (p place) accepts(t *testing.T, d *door, request object) bool {
+func (p place) accepts(t *testing.T, d *listener, request object) bool {
 	body, _ := json.Marshal(request)
 	before := len(d.received())
 	resp, reply := d.post(t, p.method, string(body))
@@ -82,7 +82,7 @@ func (p place) accepts(t *testing.T, d *door, request object) bool {
 func (p place) isOneOf(names ...string) bool { return slices.Contains(names, string(p.field.Name())) }
 
 func TestANullIsRefusedUnlessItLosesNothing(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
+	d := openListener(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
 	for _, p := range everyPlace(t) {
 		for _, name := range []string{string(p.field.Name()), p.field.JSONName()} {
 			if got := p.accepts(t, d, p.with(name, nil)); got != p.isOneOf("after", "after_bytes", "limit", "remote") {
@@ -93,7 +93,7 @@ func TestANullIsRefusedUnlessItLosesNothing(t *testing.T) {
 }
 
 func TestNoFieldOfTheSmallestRequestMayBeAbsent(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
+	d := openListener(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
 	for _, p := range everyPlace(t) {
 		without := maps.Clone(p.message)
 		delete(without, string(p.field.Name()))
@@ -109,7 +109,7 @@ func TestAZeroThatCanBeToldFromNoneIsNotTakenForNone(t *testing.T) {
 		protoreflect.BoolKind: false, protoreflect.StringKind: "", protoreflect.BytesKind: "", protoreflect.MessageKind: object{},
 		protoreflect.Int64Kind: 0, protoreflect.Sint64Kind: 0,
 	}
-	d := openDoor(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
+	d := openListener(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
 	lastSent := func() kv.Command {
 		last := d.received()[len(d.received())-1]
 		return kv.Command{Ops: last.Ops, Remote: last.Remote, MaxLag: last.MaxLag, WaitRemote: last.WaitRemote}
@@ -132,7 +132,7 @@ func TestAZeroThatCanBeToldFromNoneIsNotTakenForNone(t *testing.T) {
 }
 
 func TestAnAmountOfZero(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
+	d := openListener(t, kv.Result{Items: []kv.Item{{Found: true}}, Epoch: 1, Clock: 9, Lag: 1})
 	if resp, got := d.post(t, "Add", `{"key":"k","by":0,"min":3}`); resp.StatusCode != http.StatusOK {
 		t.Errorf("JSON, which can tell 0 from none, gave %v", got)
 	}
@@ -165,7 +165,7 @@ func TestAReplyHasAValueJustWhenItReportsOne(t *testing.T) {
 		{"Txn", `{"ops":[{"put":` + put + `}]}`, kv.ConditionFailed, "hello", "hello"},
 		{"Txn", `{"ops":[{"get":{"key":"k"}}]}`, kv.OK, "", ""},
 	} {
-		d := openDoor(t, kv.Result{Code: tc.code, Items: []kv.Item{{Found: true, Value: []byte(tc.value), Version: 5}}})
+		d := openListener(t, kv.Result{Code: tc.code, Items: []kv.Item{{Found: true, Value: []byte(tc.value), Version: 5}}})
 		_, got := d.post(t, tc.method, tc.request)
 		if items, isTxn := got["items"].([]any); isTxn {
 			got = items[0].(object)

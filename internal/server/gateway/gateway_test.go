@@ -34,8 +34,8 @@ import (
 	"github.com/cellstone/cellstone/internal/server/gateway"
 )
 
-// A door is a gateway in front of a node that gives every command one answer.
-type door struct {
+// A listener is a gateway in front of a node that gives every command one answer.
+type listener struct {
 	url     string
 	grpc    *grpc.ClientConn
 	answer  kv.Result
@@ -47,8 +47,8 @@ type door struct {
 	first    []kv.Result // The node gives these, one to each command, before it gives answer.
 }
 
-func openDoor(t *testing.T, answer kv.Result) *door {
-	d := &door{answer: answer, budget: fairshare.NewBudget(gateway.MaxHeld)}
+func openListener(t *testing.T, answer kv.Result) *listener {
+	d := &listener{answer: answer, budget: fairshare.NewBudget(gateway.MaxHeld)}
 	c, err := client.New(client.Config{Addrs: []string{"node"}, Dial: d.dial})
 	if err != nil {
 		t.Fatal(err)
@@ -71,7 +71,7 @@ func openDoor(t *testing.T, answer kv.Result) *door {
 	return d
 }
 
-func (d *door) dial(context.Context, string) (net.Conn, error) {
+func (d *listener) dial(context.Context, string) (net.Conn, error) {
 	ours, theirs := net.Pipe()
 	go func() {
 		wire.ReadHello(ours)
@@ -83,7 +83,7 @@ func (d *door) dial(context.Context, string) (net.Conn, error) {
 	return theirs, nil
 }
 
-func (d *door) reply(kind wire.Kind, body []byte) []byte {
+func (d *listener) reply(kind wire.Kind, body []byte) []byte {
 	if kind == wire.KindLocate {
 		var q wire.Locate
 		json.Unmarshal(body, &q)
@@ -110,13 +110,13 @@ func (d *door) reply(kind wire.Kind, body []byte) []byte {
 	return wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, answer))
 }
 
-func (d *door) received() []kv.Command {
+func (d *listener) received() []kv.Command {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.commands
 }
 
-func (d *door) post(t *testing.T, method, body string) (*http.Response, map[string]any) {
+func (d *listener) post(t *testing.T, method, body string) (*http.Response, map[string]any) {
 	t.Helper()
 	resp, err := http.Post(d.url+"/cellstone.v1.StoreService/"+method, "application/json", strings.NewReader(body))
 	if err != nil {
@@ -180,7 +180,7 @@ func TestJSONBecomesCommandsAndBack(t *testing.T) {
 		`{"applied":false,"failed_op":0,"items":[{"found":false,"version":"0"}],"duplicate":false,` + home + `}`,
 	}} {
 		t.Run(tc.name, func(t *testing.T) {
-			d := openDoor(t, tc.answer)
+			d := openListener(t, tc.answer)
 			if _, got := d.post(t, tc.method, tc.request); !reflect.DeepEqual(got, parseJSON(t, strings.NewReader(tc.response))) {
 				t.Fatalf("got response %v, want %s", got, tc.response)
 			}
@@ -210,7 +210,7 @@ func TestStandbyTermsAndLag(t *testing.T) {
 		{"Get", `{"key":"k","remote":true}`, kv.Command{Remote: true}, kv.LagUnknown, `{"watermark":"9"}`},
 		{"Scan", `{"prefix":"{t}","max_lag":"2s"}`, kv.Command{Remote: true, MaxLag: 2 * time.Second}, lag, `{"lag_ms":81,"watermark":"9"}`},
 	} {
-		d := openDoor(t, kv.Result{Items: []kv.Item{{}}, Epoch: 2, Clock: 9, Lag: tc.lag})
+		d := openListener(t, kv.Result{Items: []kv.Item{{}}, Epoch: 2, Clock: 9, Lag: tc.lag})
 		_, got := d.post(t, tc.method, tc.request)
 		if standby, _ := json.Marshal(got["standby"]); string(standby) != tc.standby || got["epoch"] != "2" {
 			t.Fatalf("%s %s: got %v, want standby %s", tc.method, tc.request, got, tc.standby)
@@ -222,7 +222,7 @@ func TestStandbyTermsAndLag(t *testing.T) {
 }
 
 func TestBadInputReachesNoNode(t *testing.T) {
-	d := openDoor(t, kv.Result{})
+	d := openListener(t, kv.Result{})
 	for _, tc := range []struct{ method, request, says string }{
 		{"Put", `{"key":"k","value":"v","conditon":{"exists":false}}`, "unknown field"},
 		{"Put", `{"key":"k","value":"v","condition":null}`, "condition is null"},
@@ -271,7 +271,7 @@ func TestOutcomesOverGRPC(t *testing.T) {
 	} {
 		t.Run(tc.answer.String(), func(t *testing.T) {
 			t.Parallel()
-			d := openDoor(t, kv.Result{Code: tc.answer})
+			d := openListener(t, kv.Result{Code: tc.answer})
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 			defer cancel()
 			var trailer metadata.MD
@@ -292,7 +292,7 @@ func TestOutcomesOverGRPC(t *testing.T) {
 }
 
 func TestGRPCCarriesTheLargestValue(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{Version: 9}}})
+	d := openListener(t, kv.Result{Items: []kv.Item{{Version: 9}}})
 	req, resp := &pb.PutRequest{Key: "k", ValueBytes: bytes.Repeat([]byte{0xff}, client.MaxValueSize)}, new(pb.PutResponse)
 	if err := d.grpc.Invoke(t.Context(), cellstonev1connect.StoreServicePutProcedure, req, resp); err != nil {
 		t.Fatal(err)
@@ -303,7 +303,7 @@ func TestGRPCCarriesTheLargestValue(t *testing.T) {
 }
 
 func TestGRPCRejectsAFieldFromTheFuture(t *testing.T) {
-	d := openDoor(t, kv.Result{})
+	d := openListener(t, kv.Result{})
 	put := &pb.PutRequest{Key: "k", Value: "v"}
 	put.ProtoReflect().SetUnknown([]byte{12 << 3, 1})
 	req := &pb.TxnRequest{Ops: []*pb.Op{{Kind: &pb.Op_Put{Put: put}}}}
@@ -314,7 +314,7 @@ func TestGRPCRejectsAFieldFromTheFuture(t *testing.T) {
 }
 
 func TestReflectionDescribesTheService(t *testing.T) {
-	stream, err := reflectionpb.NewServerReflectionClient(openDoor(t, kv.Result{}).grpc).ServerReflectionInfo(t.Context())
+	stream, err := reflectionpb.NewServerReflectionClient(openListener(t, kv.Result{}).grpc).ServerReflectionInfo(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // postZipped sends a transaction with gzip.
-func (d *door) postZipped(t *testing.T, contentType, message string) *http.Response {
+func (d *listener) postZipped(t *testing.T, contentType, message string) *http.Response {
 	var body bytes.Buffer
 	zipper := gzip.NewWriter(&body)
 	io.WriteString(zipper, message)
@@ -31,7 +31,7 @@ func (d *door) postZipped(t *testing.T, contentType, message string) *http.Respo
 }
 
 func TestAMessageOfCountlessEmptyOpsIsRefusedBeforeItIsDecoded(t *testing.T) {
-	d := openDoor(t, kv.Result{})
+	d := openListener(t, kv.Result{})
 	for contentType, message := range map[string]string{
 		"application/proto": strings.Repeat("\x2a\x00", 1<<20),
 		"application/json":  `{"ops":[` + strings.Repeat("{},", 1<<19) + `{}]}`,
@@ -47,7 +47,7 @@ func TestAMessageOfCountlessEmptyOpsIsRefusedBeforeItIsDecoded(t *testing.T) {
 }
 
 func TestACompressedMessageIsChargedForWhatItInflatesTo(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{}}})
+	d := openListener(t, kv.Result{Items: []kv.Item{{}}})
 	d.budget.Open("").Charge(gateway.MaxHeld - 512<<10)
 	for size, want := range map[int]int{1 << 20: http.StatusConflict, 100: http.StatusOK} {
 		message := `{"ops":[{"put":{"key":"k","value":"` + strings.Repeat("v", size) + `"}}]}`
@@ -58,7 +58,7 @@ func TestACompressedMessageIsChargedForWhatItInflatesTo(t *testing.T) {
 }
 
 func TestAReplyThatDoesNotFitIsRefusedUnlessItsCallWrote(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{Found: true, Value: make([]byte, 100<<10)}}})
+	d := openListener(t, kv.Result{Items: []kv.Item{{Found: true, Value: make([]byte, 100<<10)}}})
 	d.budget.Open("").Charge(gateway.MaxHeld - 512<<10) // The value would fit, but not as JSON.
 	for request, want := range map[string]string{
 		`{"ops":[{"get":{"key":"k"}}]}`:                         "refused",
@@ -72,7 +72,7 @@ func TestAReplyThatDoesNotFitIsRefusedUnlessItsCallWrote(t *testing.T) {
 }
 
 func TestOneCallersCallsLeaveRoomForAnothers(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{}}})
+	d := openListener(t, kv.Result{Items: []kv.Item{{}}})
 	for other := d.budget.Open("another token"); other.Take(gateway.CallCost); {
 	}
 	if resp, _ := d.post(t, "Put", `{"key": "k", "value": "`+strings.Repeat("v", 1<<20)+`"}`); resp.StatusCode != http.StatusOK {

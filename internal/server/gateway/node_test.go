@@ -23,7 +23,7 @@ func TestAnyNodeServesTheSameRequestOnce(t *testing.T) {
 		if err != nil || !resp.Applied || resp.Value != 5 || resp.Duplicate != (i > 0) {
 			t.Errorf("gRPC at node %d: got %v, %v", i, resp, err)
 		}
-		if _, got := (&door{url: "http://" + addr}).post(t, "Get", `{"key":"k"}`); got["value"] != "5" {
+		if _, got := (&listener{url: "http://" + addr}).post(t, "Get", `{"key":"k"}`); got["value"] != "5" {
 			t.Errorf("JSON at node %d: got %v", i, got)
 		}
 	}

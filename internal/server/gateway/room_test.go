@@ -19,7 +19,7 @@ import (
 )
 
 func TestTheDeadlineGoesInAndTheTimeToRetryComesOut(t *testing.T) {
-	d := openDoor(t, kv.Result{Code: kv.Overloaded, RetryAfter: 90*time.Second + time.Millisecond})
+	d := openListener(t, kv.Result{Code: kv.Overloaded, RetryAfter: 90*time.Second + time.Millisecond})
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "cellstone-class", "batch"), 50*time.Second)
 	defer cancel()
 	var trailer metadata.MD
@@ -37,7 +37,7 @@ func TestTheDeadlineGoesInAndTheTimeToRetryComesOut(t *testing.T) {
 }
 
 func TestAFullRoomRefusesAndThenEmpties(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{}}})
+	d := openListener(t, kv.Result{Items: []kv.Item{{}}})
 	otherCalls := d.budget.Open("") // Of the same caller.
 	large := strings.Repeat("v", 1<<20)
 	for _, free := range []int64{0, gateway.CallCost + 1000} {

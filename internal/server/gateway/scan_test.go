@@ -9,7 +9,7 @@ import (
 
 // A node that has stepped over many expired keys answers with the last of them, not found, as the place to go on from.
 func TestAScanGoesOnPastExpiredKeysAndListsNoneOfThem(t *testing.T) {
-	d := openDoor(t, kv.Result{Items: []kv.Item{{Key: []byte("{t}live"), Found: true}}})
+	d := openListener(t, kv.Result{Items: []kv.Item{{Key: []byte("{t}live"), Found: true}}})
 	expired := []string{"{t}b", "{t}c\xff"}
 	for _, key := range expired {
 		d.first = append(d.first, kv.Result{More: true, Items: []kv.Item{{Key: []byte(key)}}})

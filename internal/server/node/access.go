@@ -18,12 +18,12 @@ import (
 )
 
 // openAccess returns once the node has a certificate, unless it needs none.
-func (d *doors) openAccess(ctx context.Context) (err error) {
+func (d *listeners) openAccess(ctx context.Context) (err error) {
 	cfg, contacts := d.cfg, d.cfg.Directory
 	if len(contacts) == 0 {
 		contacts = cfg.Join
 	}
-	d.warden, err = credentials.Open(ctx, credentials.Config{
+	d.credentialManager, err = credentials.Open(ctx, credentials.Config{
 		Settings: cfg.Access, Node: cfg.identity(cfg.Name), Addr: cfg.Advertise, Contacts: contacts, Dir: cfg.DataDir,
 		Dial: d.bareDial, Logger: cfg.Logger, Now: d.plane.date, TimeAgreed: d.timeAgreed, Member: d.member,
 	}, d)
@@ -31,7 +31,7 @@ func (d *doors) openAccess(ctx context.Context) (err error) {
 		return err
 	}
 	d.events, err = auditlog.Open(auditlog.Config{
-		Node: cfg.Name, Dir: cfg.DataDir, Logger: cfg.Logger, Caller: d.warden.Caller(), Circle: d.Circle,
+		Node: cfg.Name, Dir: cfg.DataDir, Logger: cfg.Logger, Caller: d.credentialManager.Caller(), Circle: d.Circle,
 		Now: d.plane.date,
 	})
 	if err != nil {
@@ -42,23 +42,23 @@ func (d *doors) openAccess(ctx context.Context) (err error) {
 
 // timeAgreed reports whether the node's time is as good as it will get. A cell whose metadata range has one voter has
 // no clocks to compare, and must still refuse expired certificates.
-func (d *doors) timeAgreed() bool {
+func (d *listeners) timeAgreed() bool {
 	m := d.member.Map()
 	return d.plane.cellTime.Agreed() || m != nil && len(m.Group().Voters()) == 1
 }
 
 // dial connects to another node, as a node.
-func (d *doors) dial(ctx context.Context, addr string) (net.Conn, error) {
-	return d.warden.Dial(ctx, addr)
+func (d *listeners) dial(ctx context.Context, addr string) (net.Conn, error) {
+	return d.credentialManager.Dial(ctx, addr)
 }
 
-func (d *doors) shutOut(ctx context.Context) { d.warden.ShutOut(ctx) }
+func (d *listeners) shutOut(ctx context.Context) { d.credentialManager.ShutOut(ctx) }
 
 // An origin is what a connection has proved before it gives any token.
 type origin struct {
-	visitor *visitor
-	secure  bool
-	node    *access.Grant // Set if it showed a node's certificate.
+	trackedConn *trackedConn
+	secure      bool
+	node        *access.Grant // Set if it showed a node's certificate.
 }
 
 // tlsHandshake is the first byte that a TLS client sends.
@@ -66,12 +66,12 @@ const tlsHandshake = 0x16
 
 // unwrap takes off the TLS, if a connection and the node both speak it. One that does not
 // is read all the same, so that it can be told why it is refused.
-func (d *doors) unwrap(ctx context.Context, raw net.Conn, input io.Reader) (conn net.Conn, reader *bufio.Reader, from origin, err error) {
+func (d *listeners) unwrap(ctx context.Context, raw net.Conn, input io.Reader) (conn net.Conn, reader *bufio.Reader, from origin, err error) {
 	reader = bufio.NewReaderSize(input, 16<<10)
-	if first, err := reader.Peek(1); err != nil || first[0] != tlsHandshake || !d.warden.SpeaksTLS() {
+	if first, err := reader.Peek(1); err != nil || first[0] != tlsHandshake || !d.credentialManager.SpeaksTLS() {
 		return raw, reader, from, err
 	}
-	if conn, from.node, err = d.warden.Accept(ctx, peekedConn{Conn: raw, reader: reader, closed: func() {}}); err != nil {
+	if conn, from.node, err = d.credentialManager.Accept(ctx, peekedConn{Conn: raw, reader: reader, closed: func() {}}); err != nil {
 		return nil, nil, from, err
 	}
 	from.secure = true
@@ -80,11 +80,11 @@ func (d *doors) unwrap(ctx context.Context, raw net.Conn, input io.Reader) (conn
 
 var errNeedsTLS = errors.New("this node speaks only TLS: use https, or the whole token, which ends with the hash of the fleet's authority")
 
-func (d *doors) identify(from origin, token string) (access.Grant, error) {
-	if d.warden.SpeaksTLS() && !from.secure {
+func (d *listeners) identify(from origin, token string) (access.Grant, error) {
+	if d.credentialManager.SpeaksTLS() && !from.secure {
 		return access.Grant{}, errNeedsTLS
 	}
-	return d.warden.Identify(from.node, token)
+	return d.credentialManager.Identify(from.node, token)
 }
 
 // codeOf returns the code for an error of identify.
@@ -108,15 +108,15 @@ func tooWeak(need adminapi.Need) string {
 	return "that takes a token with the role " + string(need)
 }
 
-// doorFor returns the node as the holder of a grant sees it.
-func (d *doors) doorFor(grant access.Grant) clientconn.Node {
-	unrestricted := clientDoor{d.plane, d.member}
-	var door clientconn.Node = unrestricted
+// listenerFor returns the node as the holder of a grant sees it.
+func (d *listeners) listenerFor(grant access.Grant) clientconn.Node {
+	unrestricted := sessionNode{d.plane, d.member}
+	var listener clientconn.Node = unrestricted
 	if !grant.MayWrite(access.AllTables) {
-		door = &roleDoor{clientDoor: unrestricted, grant: grant, tables: map[keyspace.TableID]rights{}}
+		listener = &roleGuard{sessionNode: unrestricted, grant: grant, tables: map[keyspace.TableID]rights{}}
 	}
 	if grant.Task != nil {
-		door = &taskDoor{Node: door, plane: d.plane, holder: grant.Task.Holder}
+		listener = &taskGuard{Node: listener, plane: d.plane, holder: grant.Task.Holder}
 	}
-	return door
+	return listener
 }

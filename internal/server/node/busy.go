@@ -14,7 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
 
-// A meter adds to a survey how much the node serves, and how busy that keeps it.
+// A meter adds to a status report how much the node serves, and how busy that keeps it.
 type meter struct {
 	mu    sync.Mutex
 	gauge capacity.Gauge
@@ -31,19 +31,19 @@ type reading struct {
 	cores   time.Duration // For each core that the node may use, by anybody.
 }
 
-func (p *plane) measure(survey *cell.Survey) {
+func (p *plane) measure(statusReport *cell.StatusReport) {
 	m := &p.meter
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now := p.now().Mono; m.gauge.Due(now) {
 		next := reading{now, p.iterations.Total(), processTime(), coreTime()}
 		disk, _ := p.fs.GetDiskUsage(p.cfg.DataDir) // A disk that cannot tell has no room.
-		m.gauge.Read(now, survey, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
+		m.gauge.Read(now, statusReport, p.traffic.Latency(), p.traffic.Failed(), next.busySince(m.last), disk.AvailBytes-min(disk.AvailBytes, uint64(p.cfg.MinFreeSpace)))
 		m.compactionRoom = p.compactionRoom.Load()
 		m.last = next
 	}
-	survey.Use = m.gauge.Last()
-	survey.Use.CompactionBytes = m.compactionRoom
+	statusReport.Use = m.gauge.Last()
+	statusReport.Use.CompactionBytes = m.compactionRoom
 }
 
 func (r reading) busySince(last reading) float64 {

@@ -14,8 +14,8 @@ import (
 // keeps two cells from using one name.
 func (c Config) identity(node string) string { return c.Cell + "/" + node }
 
-// Circle implements warden.Fleet.
-func (d *doors) Circle() gossip.Circle {
+// Circle implements credential manager.Fleet.
+func (d *listeners) Circle() gossip.Circle {
 	c := gossip.Circle{Directory: d.cfg.Directory, Cells: map[string][]string{}, NameOf: d.nameAt}
 	for _, other := range d.operator.Cells() {
 		if other.Name != d.cfg.Cell && other.Name != fleet.DirectoryCell {
@@ -43,7 +43,7 @@ func (d *doors) Circle() gossip.Circle {
 	return c
 }
 
-func (d *doors) nameAt(addr string) string {
+func (d *listeners) nameAt(addr string) string {
 	if m := d.member.Map(); m != nil {
 		if i := slices.IndexFunc(m.Nodes, func(n cell.Node) bool { return n.Addr == addr }); i >= 0 {
 			return m.Nodes[i].Name
@@ -52,9 +52,9 @@ func (d *doors) nameAt(addr string) string {
 	return addr
 }
 
-// Removals implements warden.Fleet. A node leaves its own removal to the others, so that
+// Removals implements credential manager.Fleet. A node leaves its own removal to the others, so that
 // it can still answer the operator who asked for it.
-func (d *doors) Removals() (removals []access.Removal) {
+func (d *listeners) Removals() (removals []access.Removal) {
 	m := d.member.Map()
 	if m == nil {
 		return nil

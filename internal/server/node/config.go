@@ -39,12 +39,12 @@ type Config struct {
 
 	MaxConnections int
 
-	Silence        time.Duration
-	StopTimeout    time.Duration
-	RedisTimeout   time.Duration
-	RetryWindow    time.Duration
-	AuditEvery     time.Duration
-	StreamInterval time.Duration
+	Silence               time.Duration
+	StopTimeout           time.Duration
+	RedisTimeout          time.Duration
+	RetryWindow           time.Duration
+	ConsistencyCheckEvery time.Duration
+	StreamInterval        time.Duration
 
 	LogSize      bytesize.Size
 	Memory       bytesize.Size
@@ -74,7 +74,7 @@ func (c Config) withDefaults() Config {
 	c.StopTimeout = cmp.Or(c.StopTimeout, 2*time.Second)
 	c.RedisTimeout = cmp.Or(c.RedisTimeout, redis.DefaultTimeout)
 	c.RetryWindow = cmp.Or(c.RetryWindow, 10*time.Minute)
-	c.AuditEvery = cmp.Or(c.AuditEvery, 6*time.Hour)
+	c.ConsistencyCheckEvery = cmp.Or(c.ConsistencyCheckEvery, 6*time.Hour)
 	c.LogSize = cmp.Or(c.LogSize, 512<<20)
 	c.Memory = cmp.Or(c.Memory, 2<<30)
 	c.SnapshotRate = cmp.Or(c.SnapshotRate, 32<<20)
@@ -104,7 +104,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over, then for gRPC and JSON calls to end, and then for Redis commands")
 	flags.DurationVar(&c.RedisTimeout, "redis-timeout", c.RedisTimeout, "how long a Redis command may take from its arrival; keep it under the clients' own timeout, after which they send it again")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
-	flags.DurationVar(&c.AuditEvery, "audit-every", c.AuditEvery, "how often a range's replicas compare their contents")
+	flags.DurationVar(&c.ConsistencyCheckEvery, "audit-every", c.ConsistencyCheckEvery, "how often a range's replicas compare their contents")
 	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")
 	flags.Var(&c.Memory, "memory", "how much memory the node keeps within, apart from its tasks")
 	flags.Var(&c.CacheSize, "cache-size", "the most memory for cached and recently written data (default: a third of --memory, or less if that is under 512MiB)")
@@ -140,7 +140,7 @@ func (c Config) validate() error {
 		return errors.New("a node that listens on every address needs --advertise, to say which one others should use")
 	case c.Silence < 15*time.Millisecond:
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
-	case min(c.StopTimeout, c.RedisTimeout, c.RetryWindow, c.AuditEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
+	case min(c.StopTimeout, c.RedisTimeout, c.RetryWindow, c.ConsistencyCheckEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
 		return errors.New("no duration or limit may be negative")
 	case c.Memory < 256<<20: // With less, the limits that must hold one largest request do not fit together.
 		return errors.New("--memory is at least 256MiB")

@@ -39,7 +39,7 @@ type detourDialer struct {
 	refused map[string]time.Time // When a refusal by each address was last doubted.
 }
 
-func (d *doors) newDetourDialer() *detourDialer {
+func (d *listeners) newDetourDialer() *detourDialer {
 	return &detourDialer{
 		direct: d.bareDial, relays: d.plane.fleet.relays, refused: map[string]time.Time{},
 		tunnel: func(ctx context.Context, relay, target string) (net.Conn, error) {

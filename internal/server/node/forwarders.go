@@ -25,7 +25,7 @@ const (
 	reservedForwarders = 64 // Of those, for tokens that are no task's.
 )
 
-// forwarders are the Go clients behind the doors that speak other protocols. Each
+// forwarders are the Go clients behind the listeners that speak other protocols. Each
 // has its caller's own token, so every request for a key meets the same roles and
 // the same fence, and a task without a permit holds up nobody else.
 type forwarders struct {

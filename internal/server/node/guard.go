@@ -22,18 +22,18 @@ type originKey struct{}
 
 func withOrigin(ctx context.Context, conn net.Conn) context.Context {
 	from := conn.(*pacedConn).from
-	return fairshare.WithMeter(context.WithValue(ctx, originKey{}, from), from.visitor)
+	return fairshare.WithMeter(context.WithValue(ctx, originKey{}, from), from.trackedConn)
 }
 
 // A guard lets through the requests that the rules allow, and ends those whose grant is revoked.
 type guard struct {
-	*doors
+	*listeners
 	mux *http.ServeMux
 }
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	from := r.Context().Value(originKey{}).(origin)
-	requests := &from.visitor.hall.requests
+	requests := &from.trackedConn.connLimiter.requests
 	requests.Add(1)
 	rule, _ := ruleFor(r)
 	grant, err := g.identify(from, bearer(r))
@@ -43,7 +43,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer requests.Add(-1)
-	reply := &boundedReply{ResponseWriter: w, request: r, visitor: from.visitor}
+	reply := &boundedReply{ResponseWriter: w, request: r, trackedConn: from.trackedConn}
 	defer reply.release()
 	limitBodyTime(reply, r, rule.Need)
 	if rule.Need == adminapi.NeedAnyone { // No budget covers these.
@@ -79,7 +79,7 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 	case callersFleet != "" && g.member.FleetID() == "" && g.member.Map() == nil: // The caller may only have this address by mistake.
 		deny(w, r, wire.RejectNotReady, "this node does not know its fleet yet")
 		return
-	case rule.Need != adminapi.NeedAnyone && !from.visitor.sit(grant, rule.Need != adminapi.NeedKnown): // A node that is full of clients must still be seen.
+	case rule.Need != adminapi.NeedAnyone && !from.trackedConn.sit(grant, rule.Need != adminapi.NeedKnown): // A node that is full of clients must still be seen.
 		w.Header().Set("Connection", "close")
 		deny(w, r, wire.RejectNotReady, "this node has all the connections that it can take; nothing was changed")
 		return
@@ -105,7 +105,7 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 	}
 	ctx, cancel := context.WithCancel(access.With(r.Context(), grant))
 	defer cancel()
-	defer g.warden.Watch(grant, cancel)()
+	defer g.credentialManager.Watch(grant, cancel)()
 	if r = r.WithContext(ctx); rule.Action != "" && !(grant.Node && rule.Need == adminapi.NeedJoin) { // A renewal is routine.
 		g.events.Serve(rule, g.mux, w, r)
 	} else {
@@ -119,7 +119,7 @@ func (g guard) openShare(grant access.Grant, need adminapi.Need, from origin) *f
 	if need == adminapi.NeedAdmin {
 		return g.operatorMemory.Open(grant.Caller())
 	}
-	return g.adminMemory.OpenMetered(grant.Caller(), from.visitor)
+	return g.adminMemory.OpenMetered(grant.Caller(), from.trackedConn)
 }
 
 // servesNothingAt reports whether neither a rule nor a handler has a request's path.

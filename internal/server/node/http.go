@@ -112,7 +112,7 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 	if reads%readsPerYield == 0 {
 		runtime.Gosched()
 	}
-	if !c.from.visitor.awaitTurnToRead() {
+	if !c.from.trackedConn.awaitTurnToRead() {
 		return 0, net.ErrClosed
 	}
 	n, err := c.peekedConn.Read(b)
@@ -126,7 +126,7 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 
 // finishCalls tells gRPC and JSON clients to go elsewhere, and answers the calls
 // that they have begun. They cannot tell whether it is safe to send those again.
-func (d *doors) finishCalls(ctx context.Context) {
+func (d *listeners) finishCalls(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, d.cfg.StopTimeout)
 	defer cancel()
 	if server := d.server.Load(); server != nil {

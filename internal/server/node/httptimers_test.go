@@ -18,10 +18,10 @@ import (
 // servePipe runs a node's HTTP server on one connection, and returns the caller's end.
 func servePipe(t *testing.T, handle func(reply *boundedReply, r *http.Request)) net.Conn {
 	ours, theirs := net.Pipe()
-	v := newHall(Config{Memory: 1 << 30}).enter(ours)
+	v := newConnLimiter(Config{Memory: 1 << 30}).enter(ours)
 	web := newHandoff(t.Context(), ours.LocalAddr())
 	server := newHTTPServer(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		reply := &boundedReply{ResponseWriter: w, request: r, visitor: v}
+		reply := &boundedReply{ResponseWriter: w, request: r, trackedConn: v}
 		defer reply.release()
 		handle(reply, r)
 		reply.finish()
@@ -30,7 +30,7 @@ func servePipe(t *testing.T, handle func(reply *boundedReply, r *http.Request)) 
 	go func() {
 		reader := bufio.NewReader(ours)
 		reader.Peek(len(http2Opening))
-		web.lend(ours, reader, origin{visitor: v})
+		web.lend(ours, reader, origin{trackedConn: v})
 	}()
 	t.Cleanup(func() { server.Close() })
 	return theirs

@@ -24,21 +24,21 @@ func newNudger(dial wire.DialFunc) *http.Client {
 }
 
 // Members implements scheduler.Cell.
-func (d *fleetDesk) Members() *cell.Map { return d.member.Map() }
+func (d *actorLoop) Members() *cell.Map { return d.member.Map() }
 
 // Nudge implements scheduler.Cell.
-func (d *fleetDesk) Nudge(n cell.Node) {
+func (d *actorLoop) Nudge(n cell.Node) {
 	go adminapi.Client{Addr: n.Addr, Token: d.plane.cfg.Access.NodeSecret, HTTP: d.nudger}.Call(d.plane.ctx, methodNudge.Name, nil, new(struct{}))
 }
 
-func (d *fleetDesk) nudged(context.Context, adminapi.None) (adminapi.None, error) {
+func (d *actorLoop) nudged(context.Context, adminapi.None) (adminapi.None, error) {
 	d.checkIn()
 	return nil, nil
 }
 
-func (d *fleetDesk) checkIn() {
+func (d *actorLoop) checkIn() {
 	if !d.hasNews.Swap(true) {
-		d.post(func(l *actorhost.Liaison) {
+		d.post(func(l *actorhost.Host) {
 			d.hasNews.Store(false)
 			l.CheckIn()
 		})

@@ -22,7 +22,7 @@ type ledger struct {
 
 	strangers, seated atomic.Int64
 
-	// These are for the visitors that have been evicted, and whose work has yet to end.
+	// These are for the connections that have been evicted, and whose work has yet to end.
 	closingStrangers, closing atomic.Int64
 }
 
@@ -40,7 +40,7 @@ func (l *ledger) slowDownAccepting() {
 	}
 }
 
-// A load is one visitor's part of the ledger. Its lock is taken after any other.
+// A load is one connection's part of the ledger. Its lock is taken after any other.
 type load struct {
 	mu    sync.Mutex
 	bytes int64
@@ -74,9 +74,9 @@ func (l *load) size() int64 {
 	return l.bytes
 }
 
-// Charge implements fairshare.Meter. The hall's lock must not be held.
-func (v *visitor) Charge(bytes int64) {
-	h := v.hall
+// Charge implements fairshare.Meter. The connection limiter's lock must not be held.
+func (v *trackedConn) Charge(bytes int64) {
+	h := v.connLimiter
 	v.load.add(bytes)
 	if bytes <= 0 || !h.ledger.isFull() {
 		return
@@ -92,8 +92,8 @@ func (v *visitor) Charge(bytes int64) {
 }
 
 // IsCrowded implements fairshare.Meter. Strangers do not count, so they cannot have others refused.
-func (v *visitor) IsCrowded() bool {
-	l := &v.hall.ledger
+func (v *trackedConn) IsCrowded() bool {
+	l := &v.connLimiter.ledger
 	return l.seated.Load()+l.closing.Load() > l.limit/16*13
 }
 
@@ -103,23 +103,23 @@ func closeAll(conns []net.Conn) {
 	}
 }
 
-// A crowd is one caller's visitors, in the order in which they are evicted.
+// A crowd is one caller's connections, in the order in which they are evicted.
 type crowd struct {
-	bytes    int64
-	visitors []weighed
+	bytes        int64
+	trackedConns []weighed
 }
 
 type weighed struct {
-	*visitor
+	*trackedConn
 	bytes int64
 }
 
-func crowdOf(visitors *list.List) *crowd {
-	c := &crowd{visitors: make([]weighed, 0, visitors.Len())}
-	for e := visitors.Front(); e != nil; e = e.Next() {
-		v := e.Value.(*visitor)
+func crowdOf(trackedConns *list.List) *crowd {
+	c := &crowd{trackedConns: make([]weighed, 0, trackedConns.Len())}
+	for e := trackedConns.Front(); e != nil; e = e.Next() {
+		v := e.Value.(*trackedConn)
 		size := v.load.size()
-		c.visitors = append(c.visitors, weighed{v, size})
+		c.trackedConns = append(c.trackedConns, weighed{v, size})
 		c.bytes += size
 	}
 	return c
@@ -127,15 +127,15 @@ func crowdOf(visitors *list.List) *crowd {
 
 // evictNext returns the memory that will be freed.
 func (c *crowd) evictNext() int64 {
-	next := c.visitors[0]
-	c.visitors = c.visitors[1:]
+	next := c.trackedConns[0]
+	c.trackedConns = c.trackedConns[1:]
 	c.bytes -= next.bytes
 	next.evict()
 	return next.bytes
 }
 
-// shed evicts visitors if the ledger is full. It frees much at once, so that it seldom runs. It needs the hall's lock.
-func (h *hall) shed() {
+// shed evicts connections if the ledger is full. It frees much at once, so that it seldom runs. It needs the connection limiter's lock.
+func (h *connLimiter) shed() {
 	if !h.ledger.isFull() {
 		return
 	}
@@ -148,13 +148,13 @@ func (h *hall) shed() {
 	}
 }
 
-// shedTokens evicts the largest visitors of the tokens that hold the most.
-func (h *hall) shedTokens() {
+// shedTokens evicts the largest connections of the tokens that hold the most.
+func (h *connLimiter) shedTokens() {
 	excess := -h.ledger.limit / 16 * 15
 	var tokens []*crowd
-	for _, visitors := range h.seated {
-		c := crowdOf(visitors)
-		slices.SortStableFunc(c.visitors, func(a, b weighed) int { return cmp.Compare(b.bytes, a.bytes) })
+	for _, trackedConns := range h.seated {
+		c := crowdOf(trackedConns)
+		slices.SortStableFunc(c.trackedConns, func(a, b weighed) int { return cmp.Compare(b.bytes, a.bytes) })
 		tokens = append(tokens, c)
 		excess += c.bytes
 	}
@@ -165,10 +165,10 @@ func (h *hall) shedTokens() {
 }
 
 // shedStrangers evicts the oldest strangers first, but for small ones, such as a peer's handshake beside a flood of large requests.
-func (h *hall) shedStrangers(keep int64) {
+func (h *connLimiter) shedStrangers(keep int64) {
 	strangers := crowdOf(&h.standing)
-	halfMean := strangers.bytes / int64(2*len(strangers.visitors)+1)
-	slices.SortStableFunc(strangers.visitors, func(a, b weighed) int {
+	halfMean := strangers.bytes / int64(2*len(strangers.trackedConns)+1)
+	slices.SortStableFunc(strangers.trackedConns, func(a, b weighed) int {
 		return cmp.Compare(min(b.bytes, halfMean), min(a.bytes, halfMean))
 	})
 	for strangers.bytes > keep {

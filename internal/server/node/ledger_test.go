@@ -11,21 +11,21 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
-// hallWithRoomFor returns a hall whose ledger holds so many idle connections.
-func hallWithRoomFor(connections int64) *hall {
-	h := newHall(Config{Memory: 1 << 30, Logger: slog.New(slog.DiscardHandler)})
+// connLimiterWithRoomFor returns a connection limiter whose ledger holds so many idle connections.
+func connLimiterWithRoomFor(connections int64) *connLimiter {
+	h := newConnLimiter(Config{Memory: 1 << 30, Logger: slog.New(slog.DiscardHandler)})
 	h.ledger.limit = connections * connectionCost
 	return h
 }
 
-func seat(h *hall, grant access.Grant) *visitor {
+func seat(h *connLimiter, grant access.Grant) *trackedConn {
 	v := enterPipe(h)
 	v.sit(grant, false)
 	return v
 }
 
 func TestAFullLedgerClosesTheLargestConnectionsOfTheTokenThatHoldsMost(t *testing.T) {
-	h := hallWithRoomFor(160)
+	h := connLimiterWithRoomFor(160)
 	shop, peer, stranger := seat(h, access.Grant{Name: "shop"}), seat(h, access.Grant{Node: true}), enterPipe(h)
 	idle := seat(h, access.Grant{Name: "flood"})
 	shop.Charge(30 * connectionCost)
@@ -36,7 +36,7 @@ func TestAFullLedgerClosesTheLargestConnectionsOfTheTokenThatHoldsMost(t *testin
 			t.Fatal("the ledger is over its limit")
 		}
 	}
-	for name, v := range map[string]*visitor{"another token": shop, "a peer": peer, "a stranger": stranger, "an idle connection": idle} {
+	for name, v := range map[string]*trackedConn{"another token": shop, "a peer": peer, "a stranger": stranger, "an idle connection": idle} {
 		if v.gone.Load() {
 			t.Errorf("%s was evicted", name)
 		}
@@ -44,10 +44,10 @@ func TestAFullLedgerClosesTheLargestConnectionsOfTheTokenThatHoldsMost(t *testin
 }
 
 func TestStrangersNeitherCrowdNorEvictAToken(t *testing.T) {
-	h := hallWithRoomFor(160)
+	h := connLimiterWithRoomFor(160)
 	shop := seat(h, access.Grant{Name: "shop"})
 	shop.Charge(125 * connectionCost)
-	var strangers []*visitor
+	var strangers []*trackedConn
 	for range 200 {
 		strangers = append(strangers, enterPipe(h))
 		for _, v := range strangers {
@@ -62,7 +62,7 @@ func TestStrangersNeitherCrowdNorEvictAToken(t *testing.T) {
 }
 
 func TestACrowdedNodeRefusesOnlyCallersThatHoldMuch(t *testing.T) {
-	h := hallWithRoomFor(160)
+	h := connLimiterWithRoomFor(160)
 	flood, shop := seat(h, access.Grant{Name: "flood"}), seat(h, access.Grant{Name: "shop"})
 	calls, redis := fairshare.NewBudget(80*connectionCost), fairshare.NewBudget(80*connectionCost)
 	for _, share := range []*fairshare.Share{calls.OpenMetered("flood", flood), redis.OpenMetered("flood", flood)} {
@@ -77,13 +77,13 @@ func TestACrowdedNodeRefusesOnlyCallersThatHoldMuch(t *testing.T) {
 	}
 }
 
-func TestTheLedgerCountsAnEvictedVisitorUntilItsWorkHasEnded(t *testing.T) {
-	h := hallWithRoomFor(16)
+func TestTheLedgerCountsAnEvictedTrackedConnUntilItsWorkHasEnded(t *testing.T) {
+	h := connLimiterWithRoomFor(16)
 	v := seat(h, access.Grant{Name: "flood"})
 	v.holdReply(connectionCost)
 	v.Charge(20 * connectionCost)
 	if v.stay.Err() == nil || !v.IsCrowded() {
-		t.Errorf("the visitor was evicted: %v, and still counts: %v", v.stay.Err() != nil, v.IsCrowded())
+		t.Errorf("the connection was evicted: %v, and still counts: %v", v.stay.Err() != nil, v.IsCrowded())
 	}
 	v.leave()
 	v.releaseReply(connectionCost)
@@ -95,8 +95,8 @@ func TestTheLedgerCountsAnEvictedVisitorUntilItsWorkHasEnded(t *testing.T) {
 
 // Every seat can be taken by an idle Go client, with a question about routes. Those hold fifteen sixteenths of the ledger.
 func TestStrangersEvictNoTokenThatNearlyFillsTheLedger(t *testing.T) {
-	h := hallWithRoomFor(160)
-	var clients []*visitor
+	h := connLimiterWithRoomFor(160)
+	var clients []*trackedConn
 	for range 120 {
 		v := seat(h, access.Grant{Name: "shop"})
 		v.Charge(connectionCost / 4)
@@ -107,7 +107,7 @@ func TestStrangersEvictNoTokenThatNearlyFillsTheLedger(t *testing.T) {
 			t.Fatal("a new connection had no time to show its token")
 		}
 	}
-	if slices.ContainsFunc(clients, func(v *visitor) bool { return v.gone.Load() }) {
+	if slices.ContainsFunc(clients, func(v *trackedConn) bool { return v.gone.Load() }) {
 		t.Error("a token lost a connection")
 	}
 	if held := h.ledger.strangers.Load(); held > h.ledger.limit/16 {
@@ -116,7 +116,7 @@ func TestStrangersEvictNoTokenThatNearlyFillsTheLedger(t *testing.T) {
 }
 
 func TestEvictedStrangersWhoseWorkHasYetToEndCrowdNoToken(t *testing.T) {
-	h := hallWithRoomFor(160)
+	h := connLimiterWithRoomFor(160)
 	shop := seat(h, access.Grant{Name: "shop"})
 	shop.Charge(100 * connectionCost)
 	for range 200 {

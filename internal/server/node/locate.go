@@ -18,25 +18,25 @@ import (
 	"github.com/cellstone/cellstone/internal/server/clientconn"
 )
 
-// A clientDoor is the node as a client's session sees it.
-type clientDoor struct {
+// A sessionNode is the node as a client's session sees it.
+type sessionNode struct {
 	plane  *plane
 	member *membership.Member
 }
 
-func (d clientDoor) Submit(ctx context.Context, requests []replica.Request) {
+func (d sessionNode) Submit(ctx context.Context, requests []replica.Request) {
 	d.plane.prefetcher.submit(ctx, d.plane.fleet.divert(requests))
 }
 
-func (d clientDoor) Doors() admission.Doors { return d.plane.gate.Doors() }
+func (d sessionNode) Shedders() admission.Shedders { return d.plane.gate.Shedders() }
 
-func (d clientDoor) Traffic() *stats.Meter { return &d.plane.traffic }
+func (d sessionNode) Traffic() *stats.Meter { return &d.plane.traffic }
 
-func (d clientDoor) Replies() *clientconn.ReplyMemory { return &d.plane.replies }
+func (d sessionNode) Replies() *clientconn.ReplyMemory { return &d.plane.replies }
 
-func (d clientDoor) Frames() *clientconn.FrameMemory { return d.plane.frames }
+func (d sessionNode) Frames() *clientconn.FrameMemory { return d.plane.frames }
 
-func (d clientDoor) AfterTurn(f func()) { d.plane.afterTurn = append(d.plane.afterTurn, f) }
+func (d sessionNode) AfterTurn(f func()) { d.plane.afterTurn = append(d.plane.afterTurn, f) }
 
 // How long a Locate waits for news of a table that is unknown, or of one that is known.
 const (
@@ -44,7 +44,7 @@ const (
 	freshWait   = 50 * time.Millisecond
 )
 
-func (d clientDoor) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error) {
+func (d sessionNode) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error) {
 	if q.Have != nil && mayWait {
 		ctx, cancel := context.WithTimeout(ctx, wire.MaxHold)
 		d.plane.board.awaitNews(ctx, *q.Have, d.plane.doubt)
@@ -70,8 +70,8 @@ func (d clientDoor) Locate(ctx context.Context, q wire.Locate, mayWait bool) (wi
 	return routes, cmp.Or(ctx.Err(), d.plane.ctx.Err())
 }
 
-// findTable calls a table unknown only on the cell group's word.
-func (d clientDoor) findTable(ctx context.Context, q *wire.Locate, mayWait bool) ([]keyspace.Bounds, kv.Code) {
+// findTable calls a table unknown only on the metadata range's word.
+func (d sessionNode) findTable(ctx context.Context, q *wire.Locate, mayWait bool) ([]keyspace.Bounds, kv.Code) {
 	table, known := d.member.Map().Table(q.Table)
 	if !known && !mayWait {
 		return nil, kv.NoQuorum

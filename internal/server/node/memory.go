@@ -74,14 +74,14 @@ const operatorMemory = 128 << 20
 // redisMemory has a floor that holds a few of the largest transactions.
 func (c Config) redisMemory() bytesize.Size { return min(max(c.Memory/8, 32<<20), redis.MaxMemory) }
 
-// unrefusableMemory is hall.maxHeld. It is above what the replies to admitted calls can take, so that callers who read
+// unrefusableMemory is connection limiter.maxHeld. It is above what the replies to admitted calls can take, so that callers who read
 // their replies are refused long before they are disconnected.
 func (c Config) unrefusableMemory() bytesize.Size { return 2 * c.callMemory() }
 
-// maxRequests is hall.maxRequests. The accounts can keep no more waiting than their own limits allow, nor than the ledger
+// maxRequests is connLimiter.maxRequests. The accounts can keep no more waiting than their own limits allow, nor than the ledger
 // and an admin's requests do.
 func (c Config) maxRequests() int64 {
-	const ofAdmins = operatorMemory * 3 / 2 / (requestCost + surveyCost)
+	const ofAdmins = operatorMemory * 3 / 2 / (requestCost + statusReportCost)
 	return min(int64(c.unrefusableMemory()+5*c.callMemory())/requestCost, int64(c.callerMemory()/16*17)/requestCost+ofAdmins)
 }
 
@@ -124,7 +124,7 @@ func (c Config) TuneCollector() {
 }
 
 // EnsureThreads gives a process on one core a second thread. With one, a compaction
-// or a collection keeps the host from its beats for hundreds of milliseconds.
+// or a collection keeps the host from its heartbeats for hundreds of milliseconds.
 func EnsureThreads() {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)

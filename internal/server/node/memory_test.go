@@ -41,7 +41,7 @@ func TestTheLimitsThatACallerCanFillFitInMemoryTogether(t *testing.T) {
 // A flood can start so many before any account has them.
 func TestTheHTTPRequestsThatMayHaveHandlersFitInMemory(t *testing.T) {
 	for _, memory := range []bytesize.Size{256 << 20, 512 << 20, 2 << 30} {
-		if held := newHall(Config{Memory: memory}).maxRequests * requestCost; held > int64(memory/3) {
+		if held := newConnLimiter(Config{Memory: memory}).maxRequests * requestCost; held > int64(memory/3) {
 			t.Errorf("with --memory %v, handlers may take %d MiB", memory, held>>20)
 		}
 	}

@@ -58,13 +58,13 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, asWritten(cfg.Listen, listener.Addr()))
 
 	cfg.Policy.InFleet = cfg.inFleet()
-	doors := &doors{cfg: cfg, bareDial: dial}
-	plane := newPlane(life, end, cfg, fs, doors.dial)
+	listeners := &listeners{cfg: cfg, bareDial: dial}
+	plane := newPlane(life, end, cfg, fs, listeners.dial)
 	plane.wall = wall
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
-		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: doors.shutOut,
-		Dir: cfg.DataDir, FS: fs, Dial: doors.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
+		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: listeners.shutOut,
+		Dir: cfg.DataDir, FS: fs, Dial: listeners.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
 		Checkpoints: checkpointsIn(fs, cfg),
 	}, plane)
 	if err != nil {
@@ -93,18 +93,18 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 
-	doors.plane, doors.member = plane, member
-	if err := doors.openAccess(ctx); err != nil {
+	listeners.plane, listeners.member = plane, member
+	if err := listeners.openAccess(ctx); err != nil {
 		return classify(err)
 	}
-	plane.expiry = doors.warden.Expiry
-	doors.openRedis()
+	plane.expiry = listeners.credentialManager.Expiry
+	listeners.openRedis()
 
 	var parts sync.WaitGroup
-	plane.fleet = newFleetDesk(plane, member, doors.warden.TaskToken)
-	plane.fleet.auditLog = doors.events
+	plane.fleet = newActorLoop(plane, member, listeners.credentialManager.TaskToken)
+	plane.fleet.auditLog = listeners.events
 	parts.Go(plane.fleet.run)
-	parts.Go(func() { end(serve(life, listener, doors)) })
+	parts.Go(func() { end(serve(life, listener, listeners)) })
 	parts.Go(func() { end(member.Run(life)) })
 	cfg.Logger.Info("listening", "node", cfg.Name, "addr", cfg.Advertise)
 
@@ -112,8 +112,8 @@ func Run(ctx context.Context, cfg Config) error {
 	case <-life.Done():
 	case <-ctx.Done():
 		leave(life, cfg, plane, member)
-		doors.finishCalls(life)
-		doors.closeRedis(life)
+		listeners.finishCalls(life)
+		listeners.closeRedis(life)
 		end(nil)
 	}
 	if err := classify(context.Cause(life)); errors.Is(err, ErrDisk) {

@@ -15,9 +15,9 @@ import (
 
 // handleOperators serves the admin protocol and the metrics until ctx ends. They
 // have connections of their own, so that a long salvage holds up no lease.
-func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
-	var carrier *rangeclient.Courier
-	door := adminserver.New(adminserver.Config{
+func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
+	var carrier *rangeclient.Client
+	listener := adminserver.New(adminserver.Config{
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
 		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member,
 		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
@@ -30,7 +30,7 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	})
 	// A cell that stands alone is in no map, and its addresses can pass to another cell of the same name.
 	resolve := func(name string) (cellID string, addrs []string) {
-		if cellID, addrs = door.Resolve(name); cellID == "" && name == d.cfg.Cell {
+		if cellID, addrs = listener.Resolve(name); cellID == "" && name == d.cfg.Cell {
 			cellID, _ = d.plane.fleet.resolve(name)
 		}
 		return cellID, addrs
@@ -39,18 +39,18 @@ func (d *doors) handleOperators(ctx context.Context, mux *http.ServeMux) {
 		Dial: d.dial, Token: d.cfg.Access.NodeSecret, Logger: d.cfg.Logger, Resolve: resolve, Relays: d.plane.fleet.relays,
 		FleetID: d.member.FleetID,
 	})
-	context.AfterFunc(ctx, door.Close)
-	d.operator = door
+	context.AfterFunc(ctx, listener.Close)
+	d.operator = listener
 
-	mux.Handle(adminapi.PathPrefix, door.Handler())
+	mux.Handle(adminapi.PathPrefix, listener.Handler())
 	adminapi.Handle(mux, adminapi.MethodOutput.Serve(d.taskOutput), methodNudge.Serve(d.plane.fleet.nudged))
 	d.events.Handle(mux)
-	d.warden.Handle(mux)
-	d.handleWatchers(ctx, mux, door.Self())
+	d.credentialManager.Handle(mux)
+	d.handleWatchers(ctx, mux, listener.Self())
 }
 
 // directoryAddrs needs no flag on one of the directory's own nodes.
-func (d *doors) directoryAddrs() []string {
+func (d *listeners) directoryAddrs() []string {
 	if d.cfg.Cell == fleet.DirectoryCell {
 		return []string{d.cfg.Advertise}
 	}

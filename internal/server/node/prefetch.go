@@ -96,7 +96,7 @@ func (p *prefetcher) submit(ctx context.Context, requests []replica.Request) {
 }
 
 func (p *prefetcher) missesOf(requests []replica.Request) []store.Miss {
-	if len(p.loop.gate.Doors()) > 0 && p.rowsAreInMemory() {
+	if len(p.loop.gate.Shedders()) > 0 && p.rowsAreInMemory() {
 		return nil // The node is short of processor time, and would spend some on requests that it then refuses.
 	}
 	return p.rows.Misses(func(yield func(store.Key) bool) {

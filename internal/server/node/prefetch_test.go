@@ -62,7 +62,7 @@ func (d *slowDisk) Fetch(misses []store.Miss) error {
 
 // A prefetchRig is a node whose event loop only notes when it is given each request.
 type prefetchRig struct {
-	clientDoor
+	sessionNode
 	stop    func()
 	running sync.WaitGroup
 
@@ -82,7 +82,7 @@ func newPrefetchRig(t *testing.T, disk *slowDisk) *prefetchRig {
 	p := &plane{loop: newLoop(ctx, func(err error) { t.Error(err) }), frames: clientconn.NewFrameMemory(0, 0)}
 	p.replies.Limit = 1 << 30
 	p.prefetcher = newPrefetcher(p.loop, disk, 8<<20, maxReaders(1<<20), maxHandOffMemory)
-	r := &prefetchRig{clientDoor: clientDoor{plane: p}, stop: cancel}
+	r := &prefetchRig{sessionNode: sessionNode{plane: p}, stop: cancel}
 	p.running.Go(func() {
 		for {
 			batch, err := await(ctx, p.loop, p.requests)

@@ -11,23 +11,23 @@ import (
 	"github.com/cellstone/cellstone/internal/server/redis"
 )
 
-func (d *doors) openRedis() {
+func (d *listeners) openRedis() {
 	d.redis = redis.New(redis.Config{
-		Gate: d.warden, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.Known,
+		Gate: d.credentialManager, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.Known,
 		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic,
 		ClientFor: func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
 	})
 }
 
-func (d *doors) serveRedis(conn net.Conn, reader *bufio.Reader, arrivals *redis.Arrivals, from origin) {
-	if d.warden.SpeaksTLS() && !from.secure {
+func (d *listeners) serveRedis(conn net.Conn, reader *bufio.Reader, arrivals *redis.Arrivals, from origin) {
+	if d.credentialManager.SpeaksTLS() && !from.secure {
 		io.WriteString(conn, "-ERR this node speaks only TLS; use rediss:// or --tls\r\n")
 		return
 	}
-	d.redis.Serve(conn, reader, arrivals, from.visitor, func(grant access.Grant) bool { return from.visitor.sit(grant, false) })
+	d.redis.Serve(conn, reader, arrivals, from.trackedConn, func(grant access.Grant) bool { return from.trackedConn.sit(grant, false) })
 }
 
-func (d *doors) closeRedis(life context.Context) {
+func (d *listeners) closeRedis(life context.Context) {
 	if d.redis.Drain(life, d.cfg.StopTimeout) != nil {
 		d.cfg.Logger.Warn("stopping with Redis commands unanswered")
 	}

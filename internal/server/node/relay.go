@@ -14,9 +14,9 @@ import (
 const relayDialTimeout = 5 * time.Second
 
 // relay connects another node to the node that its hello names, and copies bytes between the two until either hangs up.
-// Nodes use it to get around one cut link; package courier explains when. The caller has checked that the hello came from a
+// Nodes use it to get around one cut link; package rangeclient explains when. The caller has checked that the hello came from a
 // node. The onward hello names no further target, so a connection is relayed at most once and cannot loop.
-func (d *doors) relay(ctx context.Context, caller net.Conn, fromCaller io.Reader, hello wire.Hello) {
+func (d *listeners) relay(ctx context.Context, caller net.Conn, fromCaller io.Reader, hello wire.Hello) {
 	dialCtx, cancel := context.WithTimeout(ctx, relayDialTimeout)
 	target, err := d.dialOnward(dialCtx, hello)
 	cancel()
@@ -44,7 +44,7 @@ func (d *doors) relay(ctx context.Context, caller net.Conn, fromCaller io.Reader
 }
 
 // dialOnward connects to the target of a relay. A tunnel carries none of this node's credentials.
-func (d *doors) dialOnward(ctx context.Context, hello wire.Hello) (net.Conn, error) {
+func (d *listeners) dialOnward(ctx context.Context, hello wire.Hello) (net.Conn, error) {
 	if hello.Tunnel {
 		return d.bareDial(ctx, hello.RelayTo)
 	}
@@ -53,7 +53,7 @@ func (d *doors) dialOnward(ctx context.Context, hello wire.Hello) (net.Conn, err
 }
 
 // relays returns the addresses of the other nodes of this node's cell, any of which can relay a connection.
-func (d *fleetDesk) relays() (addrs []string) {
+func (d *actorLoop) relays() (addrs []string) {
 	m := d.member.Map()
 	if m == nil {
 		return nil

@@ -15,7 +15,7 @@ import (
 func TestAReplacedMachineIsShutOutOverTLS(t *testing.T) {
 	c := startSecureCell(t)
 	eventually(t, func(ctx context.Context) error { return c.at("c").Ready(ctx, "c") })
-	old, papers := c.configWithClock("c", year/12), c.papers("c")
+	old, creds := c.configWithClock("c", year/12), c.creds("c")
 	c.nodes["c"].stop()
 	c.start(c.joiner("c", c.join))
 	eventually(t, func(ctx context.Context) error { return c.at("c").Ready(ctx, "c") })
@@ -25,7 +25,7 @@ func TestAReplacedMachineIsShutOutOverTLS(t *testing.T) {
 	eventually(t, func(ctx context.Context) error {
 		for from := uint32(2); from <= 3; from++ { // Either of b and c may have joined first.
 			hello := wire.Hello{Purpose: wire.ForPeer, CellID: status.Cells[0].ID, From: from, To: 1, Boot: 1, Addr: old.Listen}
-			conn, err := wire.Connect(ctx, c.dialAs(papers), c.nodes["a"].addr, hello)
+			conn, err := wire.Connect(ctx, c.dialAs(creds), c.nodes["a"].addr, hello)
 			if err == nil {
 				conn.Close()
 				t.Fatal("an earlier process was let in as a peer")

@@ -13,8 +13,8 @@ const (
 	// requestCost is about what an HTTP request takes while it waits: its goroutine, its stream and their buffers.
 	requestCost = 24 << 10
 
-	// surveyCost is for an answer that is gathered from other nodes, or for reflection's stream.
-	surveyCost = 256 << 10
+	// statusReportCost is for an answer that is gathered from other nodes, or for reflection's stream.
+	statusReportCost = 256 << 10
 
 	// Once a reply has begun, its caller must take each replyPart within about transferTimeout. A body gets as long.
 	transferTimeout = 30 * time.Second
@@ -29,8 +29,8 @@ const (
 // has been sent. One HTTP/2 connection can carry hundreds of requests, and its caller need leave no room for the replies.
 type boundedReply struct {
 	http.ResponseWriter
-	request *http.Request
-	visitor *visitor
+	request     *http.Request
+	trackedConn *trackedConn
 
 	held     int64
 	largest  int       // The longest write so far.
@@ -54,7 +54,7 @@ func (r *boundedReply) chargeRequest() {
 
 func (r *boundedReply) charge(bytes int) {
 	r.held += int64(bytes)
-	r.visitor.holdReply(int64(bytes))
+	r.trackedConn.holdReply(int64(bytes))
 }
 
 // beforeSending precedes all that may wait for the caller.
@@ -102,7 +102,7 @@ func (r *boundedReply) finish() {
 func (r *boundedReply) release() {
 	r.reading.stop()
 	r.writing.stop()
-	r.visitor.releaseReply(r.held)
+	r.trackedConn.releaseReply(r.held)
 }
 
 // adminCost estimates the memory of a request to anything but the gateway, which keeps its own account.
@@ -111,9 +111,9 @@ func adminCost(r *http.Request, need adminapi.Need) int64 {
 	cost := int64(requestCost + gateway.HeaderSize(r))
 	switch {
 	case strings.HasPrefix(r.URL.Path, reflectionPrefix):
-		return cost + surveyCost
+		return cost + statusReportCost
 	case need != adminapi.NeedKnown:
-		cost += surveyCost
+		cost += statusReportCost
 	}
 	if r.ContentLength < 0 || r.ContentLength > adminapi.MaxRequestSize {
 		return cost + adminapi.MaxRequestSize*decodingCost

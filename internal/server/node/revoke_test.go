@@ -85,7 +85,7 @@ func TestARemovedNodeIsShutOut(t *testing.T) {
 	c.start(cfg)
 	c.awaitLive(4)
 	c.nodes["d"].stop()
-	stolen, asAgent := c.papers("d"), wire.Hello{Purpose: wire.ForAgent}
+	stolen, asAgent := c.creds("d"), wire.Hello{Purpose: wire.ForAgent}
 	task := stolen.Endorse(aClaim)
 	_, asNode := hello(t, c.dialAs(stolen), c.nodes["b"].addr, asAgent)
 	asTask, err := wire.Connect(deadline(t), wire.DialTCP, c.nodes["c"].addr, wire.Hello{Purpose: wire.ForClient, Token: task})
@@ -108,9 +108,9 @@ func TestARemovedNodeIsShutOut(t *testing.T) {
 	cfg = c.joiner("d", c.token("rack-9", time.Hour, "join"))
 	cfg.Pool = cell.PoolBatch
 	c.start(cfg)
-	for papers, want := range map[*ca.Papers]string{stolen: adminapi.CodeRemoved, c.papers("d"): ""} {
-		if got, _ := hello(t, c.dialAs(papers), c.nodes["b"].addr, asAgent); got != want {
-			t.Errorf("generation %d: got %q, want %q", papers.Identity().Generation, got, want)
+	for creds, want := range map[*ca.Credentials]string{stolen: adminapi.CodeRemoved, c.creds("d"): ""} {
+		if got, _ := hello(t, c.dialAs(creds), c.nodes["b"].addr, asAgent); got != want {
+			t.Errorf("generation %d: got %q, want %q", creds.Identity().Generation, got, want)
 		}
 	}
 }
@@ -128,7 +128,7 @@ func TestACertificateThatIsInNoCellCanBeRevoked(t *testing.T) {
 	if certify(deadline(t), "nowhere/un\x01seen") == nil {
 		t.Fatal("it has certified a name that the event log cannot show")
 	}
-	ghost, err := ca.NewPapers(key, signed.Chain)
+	ghost, err := ca.NewCredentials(key, signed.Chain)
 	must(t, err)
 	_, conn := hello(t, c.dialAs(ghost), c.nodes["b"].addr, asAgent)
 
@@ -149,11 +149,11 @@ func TestASignerWithAnEmptyDiskCanTakeTheNameOfARemovedNode(t *testing.T) {
 		cfg.Pool, cfg.Access = cell.PoolBatch, c.configs["a"].Access
 		c.start(cfg)
 		c.awaitLive(4)
-		if c.nodes["d"].stop(); c.papers("d").Identity().Generation != generation {
-			t.Errorf("it is %v", c.papers("d").Identity())
+		if c.nodes["d"].stop(); c.creds("d").Identity().Generation != generation {
+			t.Errorf("it is %v", c.creds("d").Identity())
 		}
 		c.remove("d")
-		c.refusedBy("a", c.papers("d").Endorse(aClaim))
+		c.refusedBy("a", c.creds("d").Endorse(aClaim))
 	}
 }
 
@@ -175,7 +175,7 @@ func (c *secureCell) remove(name string) {
 func TestANodeRenewsItsCertificateWithoutAToken(t *testing.T) {
 	c := startSecureCell(t)
 	c.nodes["c"].stop()
-	cfg, old := c.configs["c"], c.papers("c")
+	cfg, old := c.configs["c"], c.creds("c")
 	cfg.Access.JoinToken, cfg.Access.CertNames, cfg.Join = "", []string{"shop.example"}, nil // A name that it lacks makes it due.
 	c.start(cfg)
 	eventually(t, func(ctx context.Context) error {
@@ -187,7 +187,7 @@ func TestANodeRenewsItsCertificateWithoutAToken(t *testing.T) {
 		}
 		return err
 	})
-	if now := c.papers("c"); now.Identity() != old.Identity() || slices.Equal(now.TLS.Leaf.RawSubjectPublicKeyInfo, old.TLS.Leaf.RawSubjectPublicKeyInfo) {
+	if now := c.creds("c"); now.Identity() != old.Identity() || slices.Equal(now.TLS.Leaf.RawSubjectPublicKeyInfo, old.TLS.Leaf.RawSubjectPublicKeyInfo) {
 		t.Errorf("it was %v, is %v, and should have a new key", old.Identity(), now.Identity())
 	}
 }
@@ -195,7 +195,7 @@ func TestANodeRenewsItsCertificateWithoutAToken(t *testing.T) {
 func TestATokenIsNotGivenToAnotherFleet(t *testing.T) {
 	c := startSecureCell(t)
 	plain := start(t, configOf("plain", t.TempDir()))
-	for addr, token := range map[string]string{c.nodes["a"].addr: access.Mint("secret", strangersPapers(t).Pin()), plain.addr: c.admin} {
+	for addr, token := range map[string]string{c.nodes["a"].addr: access.Mint("secret", strangersCredentials(t).Pin()), plain.addr: c.admin} {
 		_, err := adminapi.Client{Addr: addr, Token: token}.Usage(deadline(t))
 		if wantCode(t, err, wire.RejectToken); !strings.Contains(err.Error(), "not of the fleet") {
 			t.Errorf("the node got to see the token: %v", err)

@@ -10,10 +10,10 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/replica"
 )
 
-// A roleDoor lets a session at only the tables that its token names. Every request for a
+// A roleGuard lets a session at only the tables that its token names. Every request for a
 // key passes one, whatever protocol brought it, unless the token may write all tables.
-type roleDoor struct {
-	clientDoor
+type roleGuard struct {
+	sessionNode
 	grant  access.Grant
 	tables map[keyspace.TableID]rights
 }
@@ -23,8 +23,8 @@ type rights struct {
 	read, write bool
 }
 
-func (d *roleDoor) Submit(ctx context.Context, requests []replica.Request) {
-	d.clientDoor.Submit(ctx, slices.DeleteFunc(requests, func(req replica.Request) bool {
+func (d *roleGuard) Submit(ctx context.Context, requests []replica.Request) {
+	d.sessionNode.Submit(ctx, slices.DeleteFunc(requests, func(req replica.Request) bool {
 		refusal := d.refusal(&req.Command)
 		if refusal != nil {
 			caller, call := req.Caller, req.Call
@@ -34,7 +34,7 @@ func (d *roleDoor) Submit(ctx context.Context, requests []replica.Request) {
 	}))
 }
 
-func (d *roleDoor) refusal(cmd *kv.Command) *kv.Result {
+func (d *roleGuard) refusal(cmd *kv.Command) *kv.Result {
 	switch may, known := d.rightsTo(cmd.Table); {
 	case !known: // This node's map is behind the client's.
 		return &kv.Result{Code: kv.Moved}
@@ -47,7 +47,7 @@ func (d *roleDoor) refusal(cmd *kv.Command) *kv.Result {
 }
 
 // rightsTo can remember its answers, since a table keeps its ID and a token its roles.
-func (d *roleDoor) rightsTo(id keyspace.TableID) (may rights, known bool) {
+func (d *roleGuard) rightsTo(id keyspace.TableID) (may rights, known bool) {
 	if may, known = d.tables[id]; known {
 		return may, true
 	}

@@ -14,7 +14,7 @@ import (
 const restFactor = 19
 
 // scales weigh the node's replicas in the background. A store that is busy can take
-// seconds over that, and a survey that waited would make the node look stuck.
+// seconds over that, and a status report that waited would make the node look stuck.
 type scales struct {
 	wanted  chan []keyspace.Bounds
 	weights atomic.Pointer[map[keyspace.Bounds]weight]
@@ -32,7 +32,7 @@ func newScales() *scales {
 }
 
 // fill gives replicas their last known sizes, and asks for new ones.
-func (s *scales) fill(replicas []cell.ReplicaSurvey) {
+func (s *scales) fill(replicas []cell.ReplicaStatusReport) {
 	weights, all := *s.weights.Load(), make([]keyspace.Bounds, len(replicas))
 	for i := range replicas {
 		all[i] = replicas[i].Range.Bounds

@@ -127,17 +127,17 @@ func (c *secureCell) revoke(name string) {
 	c.everywhere(func(ctx context.Context) (adminapi.TokenChange, error) { return c.at("a").RevokeToken(ctx, name) })
 }
 
-// papers returns what a thief of a node's disk would have.
-func (c *secureCell) papers(name string) *ca.Papers {
-	papers, err := ca.LoadPapers(filepath.Join(c.configs[name].DataDir, "node.pem"))
+// creds returns what a thief of a node's disk would have.
+func (c *secureCell) creds(name string) *ca.Credentials {
+	creds, err := ca.LoadCredentials(filepath.Join(c.configs[name].DataDir, "node.pem"))
 	must(c.t, err)
-	return papers
+	return creds
 }
 
 // dialAs shows a certificate, whatever authority the node asks for.
-func (c *secureCell) dialAs(papers *ca.Papers) wire.DialFunc {
+func (c *secureCell) dialAs(creds *ca.Credentials) wire.DialFunc {
 	config := c.pin.Config()
 	config.ServerName = "node.cellstone.invalid"
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &papers.TLS, nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &creds.TLS, nil }
 	return wire.Secured(wire.DialTCP, config)
 }

@@ -13,7 +13,7 @@ import (
 
 // findSpans fills in an answer's code, spans and cells, and returns the parts of
 // those spans that this cell holds.
-func (d clientDoor) findSpans(ctx context.Context, q *wire.Locate, mayWait bool, routes *wire.Routes) (held []keyspace.Bounds) {
+func (d sessionNode) findSpans(ctx context.Context, q *wire.Locate, mayWait bool, routes *wire.Routes) (held []keyspace.Bounds) {
 	m, code := d.plane.fleet.mapWith(ctx, q, mayWait)
 	if routes.Code = code; code != kv.OK {
 		return nil
@@ -43,7 +43,7 @@ func (d clientDoor) findSpans(ctx context.Context, q *wire.Locate, mayWait bool,
 
 // mapWith returns a map that has a table, or says why there is none. Only for a
 // table that its cell has not heard of does a node ask the directory.
-func (d *fleetDesk) mapWith(ctx context.Context, q *wire.Locate, mayWait bool) (*fleet.Map, kv.Code) {
+func (d *actorLoop) mapWith(ctx context.Context, q *wire.Locate, mayWait bool) (*fleet.Map, kv.Code) {
 	if q.Table == fleet.JobsTable {
 		return nil, kv.UnknownTable
 	}
@@ -69,11 +69,11 @@ func (d *fleetDesk) mapWith(ctx context.Context, q *wire.Locate, mayWait bool) (
 
 // consultDirectory returns the directory's word on a table, or nil. The node's own map cannot show that a table does not
 // exist, because the cell may have been cut off while it was created.
-func (d *fleetDesk) consultDirectory(ctx context.Context, table string) *fleet.Map {
+func (d *actorLoop) consultDirectory(ctx context.Context, table string) *fleet.Map {
 	ctx, cancel := context.WithTimeout(ctx, unknownWait)
 	defer cancel()
-	to, m := actor.Chief(fleet.DirectoryCell), new(fleet.Map)
-	if actor.ParseReply(to, d.courier.Do(ctx, to.Cell, actor.CallCommand(to, directory.MethodLocate, table)), m) != nil {
+	to, m := actor.CellLeader(fleet.DirectoryCell), new(fleet.Map)
+	if actor.ParseReply(to, d.rangeClient.Do(ctx, to.Cell, actor.CallCommand(to, directory.MethodLocate, table)), m) != nil {
 		return nil
 	}
 	return m

@@ -10,7 +10,7 @@ import (
 // from a new table's first standby while that one's stream was behind another.
 func TestABackfillAloneDoesNotTellClientsThatAStandbyWasReplaced(t *testing.T) {
 	for _, replaces := range []bool{false, true} {
-		span := describeSpan(fleet.Span{Standby: &fleet.Follower{Seed: true, Replaces: replaces}})
+		span := describeSpan(fleet.Span{Standby: &fleet.Follower{Backfill: true, Replaces: replaces}})
 		if span.StandbyReplaced != replaces {
 			t.Errorf("the standby replaces another: %v, and clients are told %+v", replaces, span)
 		}

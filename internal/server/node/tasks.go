@@ -54,7 +54,7 @@ func checkInodes(free, total uint64) error {
 
 // taskOutput serves the output of the runs whose table rights the caller has too. A task may print what it has read,
 // or even its token, so its output would otherwise pass its rights on to any token with the role jobs.
-func (d *doors) taskOutput(ctx context.Context, req adminapi.OutputRequest) (adminapi.OutputPage, error) {
+func (d *listeners) taskOutput(ctx context.Context, req adminapi.OutputRequest) (adminapi.OutputPage, error) {
 	callers := access.From(ctx).Tables()
 	if req.Within == nil || !callers.Covers(*req.Within) {
 		req.Within = &callers

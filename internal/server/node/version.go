@@ -16,7 +16,7 @@ import (
 // This file refuses callers of another version, before they can change anything.
 
 // refuseHello returns the reason for rejecting a hello of another version.
-func (d *doors) refuseHello(hello wire.Hello, grant access.Grant) string {
+func (d *listeners) refuseHello(hello wire.Hello, grant access.Grant) string {
 	if hello.Purpose.Version() == wire.ClientVersion {
 		return fmt.Sprintf("this node speaks version %d of the clients' protocol, not %d", wire.ClientVersion, hello.Version)
 	}
@@ -34,11 +34,11 @@ func speaksOurVersion(r *http.Request) bool {
 }
 
 // refuseCall returns the reason for refusing a request that fails speaksOurVersion.
-func (d *doors) refuseCall(r *http.Request, grant access.Grant) string {
+func (d *listeners) refuseCall(r *http.Request, grant access.Grant) string {
 	return d.refuseVersion(cmp.Or(adminapi.VersionOf(r), "11 or below"), r.RemoteAddr, grant)
 }
 
-func (d *doors) refuseVersion(theirs, from string, grant access.Grant) string {
+func (d *listeners) refuseVersion(theirs, from string, grant access.Grant) string {
 	why := fmt.Sprintf("%s speaks protocol %d, and its caller speaks %.20s; nothing was changed. %s", d.cfg.Name, wire.NodeVersion, theirs, adminapi.UpgradeAdvice)
 	if grant.Node {
 		d.warnOfVersion(why, from)
@@ -47,7 +47,7 @@ func (d *doors) refuseVersion(theirs, from string, grant access.Grant) string {
 }
 
 // warnOfVersion logs at most once a minute, because the other node tries again all the time.
-func (d *doors) warnOfVersion(why, from string) {
+func (d *listeners) warnOfVersion(why, from string) {
 	now, last := time.Now().Unix()/60, d.versionWarned.Load()
 	if now != last && d.versionWarned.CompareAndSwap(last, now) {
 		d.cfg.Logger.Warn("refusing a node of another version", "from", from, "reason", why)

@@ -36,7 +36,7 @@ import (
 	"github.com/cellstone/cellstone/internal/server/node"
 )
 
-// A caller is somebody at the door. What it may do is stated here, and not asked of package access.
+// A caller is somebody at the listener. What it may do is stated here, and not asked of package access.
 type caller struct {
 	token string
 	meets []adminapi.Need // Nil if its token should not even be recognised.
@@ -49,23 +49,23 @@ var (
 	aClaim = aTask.Encode() + ".0" // With the generation of its job.
 )
 
-// strangersPapers are sound, but from another fleet.
-func strangersPapers(t *testing.T) *ca.Papers {
+// strangersCredentials are sound, but from another fleet.
+func strangersCredentials(t *testing.T) *ca.Credentials {
 	authority, err := ca.New(time.Now())
 	must(t, err)
 	key := ca.NewKey()
 	public, _ := x509.MarshalPKIXPublicKey(key.Public())
 	chain, err := authority.Sign(ca.Request{Node: "east-1/b", Key: public}, 0, time.Now(), time.Hour)
 	must(t, err)
-	papers, err := ca.NewPapers(key, chain)
+	creds, err := ca.NewCredentials(key, chain)
 	must(t, err)
-	return papers
+	return creds
 }
 
 func (c *secureCell) callers() map[string]caller {
 	revoked := c.token("revoked", 0, "admin")
 	c.revoke("revoked")
-	stranger := strangersPapers(c.t)
+	stranger := strangersCredentials(c.t)
 	task := func(name, fields string) string { return startTask(c.t, c.at("a"), name, fields).token }
 	known := []adminapi.Need{adminapi.NeedKnown}
 	looks := []adminapi.Need{adminapi.NeedKnown, adminapi.NeedLook}
@@ -109,7 +109,7 @@ func (who caller) verdictOnKeys(writes bool) string {
 	return who.verdict(adminapi.NeedKnown)
 }
 
-func TestEveryDoorChecks(t *testing.T) {
+func TestEveryListenerChecks(t *testing.T) {
 	c := startSecureCell(t)
 	callers := c.callers()
 	t.Run("http", func(t *testing.T) { walkPaths(t, c, callers) })
@@ -155,7 +155,7 @@ var sensitive = map[string]adminapi.Need{
 	"/admin/v1/create-token": adminapi.NeedAdmin, "/debug/pprof/profile": adminapi.NeedAdmin, "/metrics": adminapi.NeedLook,
 	"/admin/v1/certify": adminapi.NeedJoin, "/admin/v1/keyring": adminapi.NeedNode, "/admin/v1/keeper/trade": adminapi.NeedNode,
 	"/console": adminapi.NeedLook, "/console/v1/fleet": adminapi.NeedLook, "/console/v1/job": adminapi.NeedJobs,
-	"/admin/v1/cell/x/steward/remove": adminapi.NeedNode, "/admin/v1/greet": adminapi.NeedNode, "/admin/v1/revoke-node": adminapi.NeedAdmin,
+	"/admin/v1/cell/x/controller/remove": adminapi.NeedNode, "/admin/v1/greet": adminapi.NeedNode, "/admin/v1/revoke-node": adminapi.NeedAdmin,
 }
 
 func walkPaths(t *testing.T, c *secureCell, callers map[string]caller) {
@@ -243,7 +243,7 @@ func publicMethods() (methods []protoreflect.MethodDescriptor) {
 // walkMethods trusts the node as any gRPC client would: by the authority, and the host's name.
 func walkMethods(t *testing.T, c *secureCell, callers map[string]caller) {
 	roots := x509.NewCertPool()
-	roots.AddCert(c.papers("b").Root)
+	roots.AddCert(c.creds("b").Root)
 	conn, err := grpc.NewClient(c.nodes["b"].addr, grpc.WithTransportCredentials(credentials.NewClientTLSFromCert(roots, "")))
 	must(t, err)
 	defer conn.Close()
@@ -311,11 +311,11 @@ func walkPurposes(t *testing.T, c *secureCell, callers map[string]caller) {
 		if got, _ := hello(t, wire.DialTCP, addr, wire.Hello{Purpose: purpose, Token: c.admin}); got != wire.RejectToken {
 			t.Errorf("as %s without TLS: got %q", purpose, got)
 		}
-		if got, _ := hello(t, c.dialAs(strangersPapers(t)), addr, wire.Hello{Purpose: purpose}); got != "hung up" {
+		if got, _ := hello(t, c.dialAs(strangersCredentials(t)), addr, wire.Hello{Purpose: purpose}); got != "hung up" {
 			t.Errorf("as %s with a stranger's certificate: got %q", purpose, got)
 		}
 	}
-	if got, _ := hello(t, c.dialAs(c.papers("b")), addr, wire.Hello{Purpose: wire.ForAgent}); got != "" {
+	if got, _ := hello(t, c.dialAs(c.creds("b")), addr, wire.Hello{Purpose: wire.ForAgent}); got != "" {
 		t.Errorf("as a node: got %q", got)
 	}
 	walkRelay(t, c, callers)
@@ -326,7 +326,7 @@ func walkRelay(t *testing.T, c *secureCell, callers map[string]caller) {
 	relay := c.nodes["a"].addr
 	target := c.nodes["c"].addr
 	secure := wire.Secured(wire.DialTCP, c.pin.Config())
-	asNode := c.dialAs(c.papers("b"))
+	asNode := c.dialAs(c.creds("b"))
 	for _, purpose := range []wire.Purpose{wire.ForClient, wire.ForAgent, wire.ForPeer} {
 		for name, who := range callers {
 			got, _ := hello(t, secure, relay, wire.Hello{Purpose: purpose, Token: who.token, RelayTo: target})

@@ -60,8 +60,8 @@ func TestANodeThatStartsWithAWrongClockRejoinsOverTLS(t *testing.T) {
 				c.restartWithClock(name, offset)
 				c.awaitOffset(name, offset)
 				eventually(t, func(context.Context) error {
-					papers := c.papers(name)
-					if papers.Provisional() || time.Until(papers.Expires()) > 90*24*time.Hour {
+					creds := c.creds(name)
+					if creds.Provisional() || time.Until(creds.Expires()) > 90*24*time.Hour {
 						return errors.New("its certificate is not dated by the cell time")
 					}
 					return nil
@@ -71,25 +71,25 @@ func TestANodeThatStartsWithAWrongClockRejoinsOverTLS(t *testing.T) {
 	}
 }
 
-// papersWithLifetime returns a new certificate for a node, which has expired if lifetime is negative.
-func (c *secureCell) papersWithLifetime(name string, lifetime time.Duration) *ca.Papers {
+// credentialsWithLifetime returns a new certificate for a node, which has expired if lifetime is negative.
+func (c *secureCell) credentialsWithLifetime(name string, lifetime time.Duration) *ca.Credentials {
 	authority, err := ca.Load(c.configs["a"].Access.Authority)
 	must(c.t, err)
 	key := ca.NewKey()
 	public, err := x509.MarshalPKIXPublicKey(key.Public())
 	must(c.t, err)
-	chain, err := authority.Sign(ca.Request{Node: c.papers(name).Identity().Name, Key: public}, 0, time.Now(), lifetime)
+	chain, err := authority.Sign(ca.Request{Node: c.creds(name).Identity().Name, Key: public}, 0, time.Now(), lifetime)
 	must(c.t, err)
-	papers, err := ca.NewPapers(key, chain)
+	creds, err := ca.NewCredentials(key, chain)
 	must(c.t, err)
-	return papers
+	return creds
 }
 
 func TestAnExpiredCertificateIsRefusedOnceTheTimeIsAgreed(t *testing.T) {
 	c := startSecureCell(t)
 	callWithLifetime := func(lifetime time.Duration) error {
-		papers := c.papersWithLifetime("c", lifetime)
-		conn, err := wire.Connect(t.Context(), c.dialAs(papers), c.nodes["b"].addr, wire.Hello{Purpose: wire.ForAgent})
+		creds := c.credentialsWithLifetime("c", lifetime)
+		conn, err := wire.Connect(t.Context(), c.dialAs(creds), c.nodes["b"].addr, wire.Hello{Purpose: wire.ForAgent})
 		if err == nil {
 			conn.Close()
 		}
@@ -173,7 +173,7 @@ func TestANodeWhoseCertificateHasReallyExpiredNeedsAJoinToken(t *testing.T) {
 	c.nodes["b"].stop()
 	c.nodes["c"].stop()
 	cfg := c.configWithClock("b", 0)
-	expired := c.papersWithLifetime("b", -time.Minute)
+	expired := c.credentialsWithLifetime("b", -time.Minute)
 	must(t, expired.Save(filepath.Join(cfg.DataDir, "node.pem")))
 
 	withoutToken := cfg
@@ -189,7 +189,7 @@ func TestANodeWhoseCertificateHasReallyExpiredNeedsAJoinToken(t *testing.T) {
 	}
 
 	c.start(cfg)
-	if end := c.papers("b").Expires(); end.Before(time.Now()) {
+	if end := c.creds("b").Expires(); end.Before(time.Now()) {
 		t.Errorf("with a join token, the node kept a certificate that ended at %v", end)
 	}
 }
@@ -222,7 +222,7 @@ func TestANodeWithoutTheCellTimeRefusesAnExpiredCertificate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startSecureCell(t)
-			expired := c.papersWithLifetime("c", -time.Minute)
+			expired := c.credentialsWithLifetime("c", -time.Minute)
 			c.stopAll()
 			c.start(c.configWithClock(first.node, first.offset))
 			hello := wire.Hello{Purpose: wire.ForAgent}
@@ -262,7 +262,7 @@ func TestANodeWithAnExpiredCertificateAndAJoinTokenNeedsOneStart(t *testing.T) {
 	c := startSecureCell(t)
 	c.stopAll()
 	cfg := c.configWithClock("b", 0)
-	must(t, c.papersWithLifetime("b", -time.Minute).Save(filepath.Join(cfg.DataDir, "node.pem")))
+	must(t, c.credentialsWithLifetime("b", -time.Minute).Save(filepath.Join(cfg.DataDir, "node.pem")))
 	cfg.Join = []string{c.nodes["a"].addr, c.nodes["c"].addr}
 	c.start(c.configWithClock("c", 0))
 	waiting, ended := c.launch(cfg)
@@ -275,7 +275,7 @@ func TestANodeWithAnExpiredCertificateAndAJoinTokenNeedsOneStart(t *testing.T) {
 	}
 	c.start(c.configWithClock("a", 0)) // The signer.
 	eventually(t, func(context.Context) error {
-		if end := c.papers("b").Expires(); end.Before(time.Now()) {
+		if end := c.creds("b").Expires(); end.Before(time.Now()) {
 			return fmt.Errorf("the signer is up, and b still has a certificate that ended at %v", end)
 		}
 		return nil

@@ -27,7 +27,7 @@ const (
 )
 
 // Arrivals reads from a socket, and works out how long ago the client may have sent what was read. It belongs beneath
-// TLS and all buffers. Until a Door serves the connection, it only reads.
+// TLS and all buffers. Until a Listener serves the connection, it only reads.
 //
 // The kernel does not say when a byte arrived, but it does say how many are waiting. If few are, then the client is
 // not being held back, so all later bytes are sent after that moment.

@@ -58,7 +58,7 @@ func (b batch) run(done func(trouble error)) {
 func (b batch) table() *client.Table { return b[0].call.login.table }
 
 // now returns the cell time.
-func (b batch) now() time.Time { return b[0].call.conn.door.cfg.Now() }
+func (b batch) now() time.Time { return b[0].call.conn.listener.cfg.Now() }
 
 func (b batch) end(err error) {
 	for _, u := range b {

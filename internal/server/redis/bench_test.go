@@ -28,19 +28,19 @@ func BenchmarkPipelinedSET(b *testing.B) {
 	for _, shape := range []struct{ depth, keys int }{{16, 1e6}, {64, 1e6}, {256, 1e6}, {64, 1}} {
 		b.Run(fmt.Sprintf("depth=%d/keys=%d", shape.depth, shape.keys), func(b *testing.B) {
 			const writes = 512_000
-			var door, direct []float64
+			var listener, direct []float64
 			for range rounds {
 				out := targetOf(fleet, nodes[0]).tool(b, "redis-benchmark", "", fmt.Sprintf("-q -t set -n %d -c %d -P %d -r %d", writes, connections, shape.depth, shape.keys))
 				perSecond, err := strconv.ParseFloat(rate.FindStringSubmatch(out)[1], 64)
 				must(b, err)
-				door, direct = append(door, perSecond), append(direct, putRate(b, c.Table("default"), writes, connections*shape.depth, shape.keys))
+				listener, direct = append(listener, perSecond), append(direct, putRate(b, c.Table("default"), writes, connections*shape.depth, shape.keys))
 			}
-			slices.Sort(door)
+			slices.Sort(listener)
 			slices.Sort(direct)
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(door[rounds/2], "redis-sets/s")
+			b.ReportMetric(listener[rounds/2], "redis-sets/s")
 			b.ReportMetric(direct[rounds/2], "go-puts/s")
-			b.ReportMetric(door[rounds/2]/direct[rounds/2], "ratio")
+			b.ReportMetric(listener[rounds/2]/direct[rounds/2], "ratio")
 		})
 	}
 }

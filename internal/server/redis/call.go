@@ -76,7 +76,7 @@ func (k *call) divide() {
 func (k *call) start(done func()) {
 	k.done = done
 	k.left.Store(int32(len(k.units)))
-	k.conn.door.lanes.enter(k.units)
+	k.conn.listener.lanes.enter(k.units)
 }
 
 // err returns the call's outcome. If only some units failed, a write has done part of its work.
@@ -144,7 +144,7 @@ func (u *unit) end(err error) {
 			k.held += k.units[i].held
 		}
 		if err := k.err(); err != nil {
-			k.conn.door.noteFailure(k.writes(), err)
+			k.conn.listener.noteFailure(k.writes(), err)
 		}
 		k.done()
 	}

@@ -34,7 +34,7 @@ func startFleet(t testing.TB, tls bool) (*localfleet.Fleet, []localfleet.Node) {
 	return fleet, all
 }
 
-// A target is a node's door.
+// A target is a node's listener.
 type target struct{ host, port, token string }
 
 func targetOf(fleet *localfleet.Fleet, node localfleet.Node) target {
@@ -188,7 +188,7 @@ func useGo(ctx context.Context, to target) (err error) {
 }
 
 // go-redis sends a whole pipeline again if its first command meets certain errors.
-func TestGoRedisDoesNotRepeatWhatTheDoorRefuses(t *testing.T) {
+func TestGoRedisDoesNotRepeatWhatTheListenerRefuses(t *testing.T) {
 	r, key := newRig(t, time.Nanosecond), unique()
 	c := goredis.NewClient(&goredis.Options{Addr: r.addr, Password: "admin", ReadTimeout: patience, DialTimeout: patience})
 	defer c.Close()

@@ -20,12 +20,12 @@ const maxCommandSize = 2 * client.MaxRequestSize
 
 // A conn is one client. One goroutine reads its commands, and owns all but its outbox and account.
 type conn struct {
-	door    *Door
-	socket  net.Conn
-	admit   func(access.Grant) bool
-	in      resp.Reader
-	out     *outbox
-	account account
+	listener *Listener
+	socket   net.Conn
+	admit    func(access.Grant) bool
+	in       resp.Reader
+	out      *outbox
+	account  account
 
 	id      int64
 	name    string
@@ -59,8 +59,8 @@ type conn struct {
 	entered int // How many units it has put in lanes. Their lock guards it.
 }
 
-func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, meter fairshare.Meter, admit func(access.Grant) bool) *conn {
-	c := &conn{door: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
+func newConn(d *Listener, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, meter fairshare.Meter, admit func(access.Grant) bool) *conn {
+	c := &conn{listener: d, socket: socket, admit: admit, id: d.serial.Add(1), version: 2, arrival: time.Now()}
 	c.arrivals = arrivals
 	c.deadlock = deadlockWatch{arrivals: arrivals, patience: d.cfg.Timeout / 4}
 	c.pipeline.timeout = d.cfg.Timeout
@@ -72,13 +72,13 @@ func newConn(d *Door, socket net.Conn, in *bufio.Reader, arrivals *Arrivals, met
 
 func (c *conn) serve() {
 	c.socket.SetReadDeadline(time.Now().Add(LoginTimeout))
-	defer context.AfterFunc(c.door.open, c.stopReading)()
+	defer context.AfterFunc(c.listener.open, c.stopReading)()
 	if reply := c.logIn(defaultTable, ""); c.leaving { // A fleet may need no token.
 		c.reply(reply)
 	}
 
 	var sender sync.WaitGroup
-	sender.Go(func() { c.out.send(c.socket, c.arrivals, c.door.cfg.Timeout) })
+	sender.Go(func() { c.out.send(c.socket, c.arrivals, c.listener.cfg.Timeout) })
 	for read := time.Now(); !c.leaving; {
 		var unread time.Duration
 		unread, c.shedding = c.out.awaitRoom(c.isDeadlocked)
@@ -129,7 +129,7 @@ func (c *conn) linger() {
 func (c *conn) commandDeadline(p *plan) *deadline {
 	from := c.pipeline.begin(c.sentAfter, c.arrival, !p.isRepeatable(), time.Now())
 	if !from.Equal(c.deadlineFrom) {
-		c.deadline = c.door.deadlines.from(from)
+		c.deadline = c.listener.deadlines.from(from)
 		c.deadlineFrom = from
 	}
 	return c.deadline
@@ -281,7 +281,7 @@ func (c *conn) start(p plan) {
 	}
 }
 
-// run is start for the door's own use. It waits, and sends no reply.
+// run is start for the listener's own use. It waits, and sends no reply.
 func (c *conn) run(p plan) *call {
 	k, done := newCall(c, p), make(chan struct{})
 	k.start(func() { close(done) })

@@ -68,7 +68,7 @@ func (c *conn) shed(name string) {
 	c.txn.doomed = c.txn.open
 	c.account.charge(-c.held)
 	c.held = 0
-	c.door.noteFailure(commands[name].needs == writing, errUnread)
+	c.listener.noteFailure(commands[name].needs == writing, errUnread)
 	c.out.addRepeated(unreadRefusal)
 }
 

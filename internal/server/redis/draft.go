@@ -42,7 +42,7 @@ func (b batch) redraft(ctx context.Context) error {
 
 // draftOnce is one try of redraft. It reports whether another client's write spoiled it.
 func (b batch) draftOnce(ctx context.Context, again bool) (spoiled bool, err error) {
-	hasCellTime := b[0].call.conn.door.cfg.HasCellTime() // Asked before read takes the time.
+	hasCellTime := b[0].call.conn.listener.cfg.HasCellTime() // Asked before read takes the time.
 	d, err := b.read(ctx)
 	if again && errors.Is(err, context.DeadlineExceeded) {
 		return false, errContended

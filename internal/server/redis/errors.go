@@ -25,7 +25,7 @@ var (
 	errNotOneTag = resp.Errorf("CROSSSLOT this must take effect as one, so it needs keys with one {tag}, and at most %d steps; nothing was changed", client.MaxOps)
 )
 
-// The door's own reasons, in the terms of the client's.
+// The listener's own reasons, in the terms of the client's.
 var (
 	errNoRoom    = &client.Error{Outcome: client.ErrRefused, Code: kv.Overloaded.String(), Message: "this node holds all the commands and replies that it can"}
 	errNoReply   = &client.Error{Outcome: client.ErrUnknown, Code: kv.Overloaded.String(), Message: "this node has no room for the reply"}
@@ -57,7 +57,7 @@ func reasonOf(err error) *client.Error {
 	return &client.Error{Outcome: client.ErrUnknown, Code: kv.Interrupted.String(), Message: err.Error()}
 }
 
-func (d *Door) noteFailure(writes bool, err error) {
+func (d *Listener) noteFailure(writes bool, err error) {
 	forwarded.Note(d.cfg.Traffic, writes, err, err == errNoRoom || err == errNoReply || err == errWaitedTooLong || err == errUnread)
 }
 

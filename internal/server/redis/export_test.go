@@ -7,10 +7,10 @@ import (
 
 const MaxPerConn = maxPerConn
 
-func (d *Door) Held() int64 { return d.budget.Held() }
+func (d *Listener) Held() int64 { return d.budget.Held() }
 
 // Waiting counts the units that are in a lane, behind its batch.
-func (d *Door) Waiting() (n int) {
+func (d *Listener) Waiting() (n int) {
 	d.lanes.mu.Lock()
 	defer d.lanes.mu.Unlock()
 	for _, units := range d.lanes.waiting {
@@ -21,8 +21,8 @@ func (d *Door) Waiting() (n int) {
 
 func Commands() []string { return slices.Sorted(maps.Keys(commands)) }
 
-// StopBeating keeps the door from seeing that its process runs, until the function that it returns is called.
-func (d *Door) StopBeating() (resume func()) {
+// StopBeating keeps the listener from seeing that its process runs, until the function that it returns is called.
+func (d *Listener) StopBeating() (resume func()) {
 	d.pauses.mu.Lock()
 	return d.pauses.mu.Unlock
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Every command here is invalid. Halving their batch down to single commands would take about 250 round trips.
-// Each round trip is far shorter than the door's timeout, and together they are longer.
+// Each round trip is far shorter than the listener's timeout, and together they are longer.
 func TestAPipelineOfFailingCountersIsAnsweredWithinItsTimeout(t *testing.T) {
 	const commands, roundTrip, timeout = 128, 50 * time.Millisecond, 8 * time.Second
 	r, key := newRig(t, timeout), unique()

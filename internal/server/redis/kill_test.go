@@ -153,7 +153,7 @@ func leaderOf(t *testing.T, fleet *localfleet.Fleet, addrs []string, key string)
 	return leader
 }
 
-// killUnderLoad kills a node that is both a key's leader and two shoppers' door.
+// killUnderLoad kills a node that is both a key's leader and two shoppers' listener.
 func killUnderLoad(t *testing.T, fleet *localfleet.Fleet, nodes []localfleet.Node) {
 	const shoppers, before, after = 6, 50, 100
 	var addrs []string

@@ -11,7 +11,7 @@ import (
 // so a lane has one batch at the store, and what arrives meanwhile makes up the next.
 //
 // All connections share them. Every tag then follows one and the same order, so the
-// door's clients get the answers that a server with a single thread would give.
+// listener's clients get the answers that a server with a single thread would give.
 // The connections' windows bound what waits here.
 type lanes struct {
 	mu      sync.Mutex

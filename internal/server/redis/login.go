@@ -48,7 +48,7 @@ func (l *login) allows(n need) bool {
 
 // logIn keeps any earlier login if it fails.
 func (c *conn) logIn(table, token string) resp.Reply {
-	grant, err := c.door.cfg.Gate.Check(token)
+	grant, err := c.listener.cfg.Gate.Check(token)
 	switch {
 	case errors.Is(err, access.ErrUninformed):
 		c.abandonLogin()
@@ -61,13 +61,13 @@ func (c *conn) logIn(table, token string) resp.Reply {
 		c.leaving = true
 		return resp.Errorf("ERR max number of clients reached") // Clients know these words.
 	}
-	store, release, err := c.door.cfg.ClientFor(token)
+	store, release, err := c.listener.cfg.ClientFor(token)
 	if err != nil {
 		c.abandonLogin()
 		return resp.Errorf("REFUSED %v", err)
 	}
 	c.logOut()
-	unwatch := c.door.cfg.Gate.Watch(grant, func() { c.socket.Close() })
+	unwatch := c.listener.cfg.Gate.Watch(grant, func() { c.socket.Close() })
 	c.login = &login{
 		client: store, table: store.Table(table), task: grant.Task != nil,
 		mayRead: grant.MayRead(table), mayWrite: grant.MayWrite(table),
@@ -75,7 +75,7 @@ func (c *conn) logIn(table, token string) resp.Reply {
 	}
 	c.arrivals.widen()
 	c.account.trust(grant.Caller())
-	if c.socket.SetReadDeadline(time.Time{}); c.door.open.Err() != nil {
+	if c.socket.SetReadDeadline(time.Time{}); c.listener.open.Err() != nil {
 		c.stopReading()
 	}
 	return resp.OK

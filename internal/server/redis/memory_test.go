@@ -29,7 +29,7 @@ func TestADraftStopsOnceItWouldWriteTooMuch(t *testing.T) {
 func TestDraftsAreChargedToTheirConnection(t *testing.T) {
 	r, key := newRig(t, patience), unique()
 	c := r.connect(t)
-	empty := fillDoor(t, r)
+	empty := fillListener(t, r)
 	if reply := c.do("SETRANGE " + key + " 1048575 x"); !strings.HasPrefix(reply, "-REFUSED") {
 		t.Errorf("with no room for its value, the command got %s", reply)
 	}
@@ -40,9 +40,9 @@ func TestDraftsAreChargedToTheirConnection(t *testing.T) {
 
 func TestOneTokensCommandsLeaveRoomForAnothers(t *testing.T) {
 	r := newRig(t, patience)
-	fillDoor(t, r)
+	fillListener(t, r)
 	if r.Held() <= redis.MaxMemory {
-		t.Fatal("the door is not full")
+		t.Fatal("the listener is not full")
 	}
 	other := connect(t, "tcp", r.addr)
 	other.expect("AUTH reader", "+OK")

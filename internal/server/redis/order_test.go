@@ -36,7 +36,7 @@ func TestPipelinesKeepTheirOrderAcrossTags(t *testing.T) {
 	})
 }
 
-func TestMGETSeesOneMomentOfAnotherDoorsWrites(t *testing.T) {
+func TestMGETSeesOneMomentOfAnotherListenersWrites(t *testing.T) {
 	r, first, second := newRig(t, patience), unique(), unique()
 	writer, reader, crowd := newRig(t, patience).connect(t), r.connect(t), r.connect(t)
 	race(func() {
@@ -58,14 +58,14 @@ func TestMGETSeesOneMomentOfAnotherDoorsWrites(t *testing.T) {
 	})
 }
 
-func TestNoUpdateIsLostBetweenDoors(t *testing.T) {
-	const doors, callers, rounds = 2, 3, 10
+func TestNoUpdateIsLostBetweenListeners(t *testing.T) {
+	const listeners, callers, rounds = 2, 3, 10
 	tag := "{" + unique() + "}"
 	var sold atomic.Int64
 	var all sync.WaitGroup
 	judge := newRig(t, patience).connect(t)
 	judge.expect("SET "+tag+"stock 25", "+OK")
-	for range doors {
+	for range listeners {
 		r := newRig(t, patience)
 		for range callers {
 			c := r.connect(t)
@@ -85,7 +85,7 @@ func TestNoUpdateIsLostBetweenDoors(t *testing.T) {
 		}
 	}
 	all.Wait()
-	const n = doors * callers * rounds
+	const n = listeners * callers * rounds
 	judge.expect(fmt.Sprintf("MGET %[1]scount %[1]swatched %[1]sstock %[1]slog", tag), fmt.Sprintf(`["%d", "%d", "0", "%s"]`, 2*n, n, strings.Repeat("x", n)))
 	if sold.Load() != 25 {
 		t.Errorf("sold %d of 25", sold.Load())

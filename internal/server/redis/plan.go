@@ -153,7 +153,7 @@ func (s *step) op() client.Op {
 		return client.Expire(s.key, s.expiry.option())
 	case add:
 		return client.Add(s.key, s.by, client.Canonical())
-	case take: // Just as the other doors would send it, so that a retry may go through any.
+	case take: // Just as the other listeners would send it, so that a retry may go through any.
 		return client.Add(s.key, s.by, client.Min(s.floor))
 	}
 	return client.Get(s.key)

@@ -64,16 +64,16 @@ func eventually(t testing.TB, what string, holds func() bool) {
 	}
 }
 
-// A rig is a door of the test's own before the shared cell. Its tokens are the names of roles.
+// A rig is a listener of the test's own before the shared cell. Its tokens are the names of roles.
 type rig struct {
-	*redis.Door
+	*redis.Listener
 	addr string
 
-	deafness sync.RWMutex // While it is held, the door hears nothing from the cell.
+	deafness sync.RWMutex // While it is held, the listener hears nothing from the cell.
 	revoked  context.Context
 	revoke   func()
 
-	// wrongClock, unless it is zero, says that the door has no cell time, and by how much its own clock is ahead.
+	// wrongClock, unless it is zero, says that the listener has no cell time, and by how much its own clock is ahead.
 	wrongClock atomic.Int64
 
 	pause atomic.Pointer[func()] // It is called in the next read from a client, once the bytes have come.
@@ -98,7 +98,7 @@ func newRig(t testing.TB, timeout time.Duration) *rig {
 	r.revoked, r.revoke = context.WithCancel(context.Background())
 	store, err := client.New(client.Config{Addrs: cellAddrs(t), Dial: r.dial})
 	must(t, err)
-	r.Door = redis.New(redis.Config{
+	r.Listener = redis.New(redis.Config{
 		Gate: r, Timeout: timeout,
 		ClientFor:   func(string) (*client.Client, func(), error) { return store, func() {}, nil },
 		Now:         func() time.Time { return time.Now().Add(time.Duration(r.wrongClock.Load())) },
@@ -121,7 +121,7 @@ func newRig(t testing.TB, timeout time.Duration) *rig {
 		listener.Close()
 		store.Close()
 		if conns.Wait(); r.Held() != 0 || r.Waiting() != 0 {
-			t.Errorf("with no connections, the door holds %d bytes and %d units", r.Held(), r.Waiting())
+			t.Errorf("with no connections, the listener holds %d bytes and %d units", r.Held(), r.Waiting())
 		}
 	})
 	return r
@@ -150,7 +150,7 @@ func (r *rig) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return deafConn{conn, &r.deafness}, nil
 }
 
-// deafen keeps the cell's answers from the door, though its requests still get through.
+// deafen keeps the cell's answers from the listener, though its requests still get through.
 func (r *rig) deafen(t testing.TB) (hear func()) {
 	r.deafness.Lock()
 	hear = sync.OnceFunc(r.deafness.Unlock)
@@ -176,7 +176,7 @@ func (r *rig) connect(t testing.TB) *caller {
 	return c
 }
 
-// A caller is a client that shares no code with the door. It gives a reply as one line:
+// A caller is a client that shares no code with the listener. It gives a reply as one line:
 // +OK, -ERR text, :1, "text", nil, or [those parted by commas].
 type caller struct {
 	t testing.TB

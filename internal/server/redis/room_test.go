@@ -7,28 +7,28 @@ import (
 	"testing"
 )
 
-// fillDoor takes all of the door's memory, as clients that are slow to send or to read do under load. Each connection
+// fillListener takes all of the listener's memory, as clients that are slow to send or to read do under load. Each connection
 // begins a command and does not finish it. The function that it returns closes them.
-func fillDoor(t *testing.T, r *rig) (empty func()) {
-	const doorLimit = 256 << 20
+func fillListener(t *testing.T, r *rig) (empty func()) {
+	const listenerLimit = 256 << 20
 	var others []*caller
-	for r.Held() <= doorLimit {
+	for r.Held() <= listenerLimit {
 		size := 1 << 20
-		if r.Held()+2<<20 > doorLimit {
+		if r.Held()+2<<20 > listenerLimit {
 			size = 60 << 10 // Any connection may hold this much.
 		}
 		other := r.connect(t)
 		eventually(t, "the reply to AUTH is released", func() bool { return other.do("PING") == "+PONG" })
 		before := r.Held()
 		io.WriteString(other, fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n", size))
-		eventually(t, "the door has reserved the argument", func() bool { return r.Held() >= before+int64(size)/2 })
+		eventually(t, "the listener has reserved the argument", func() bool { return r.Held() >= before+int64(size)/2 })
 		others = append(others, other)
 	}
 	return func() {
 		for _, other := range others {
 			other.Close()
 		}
-		eventually(t, "the door has room again", func() bool { return r.Held() < doorLimit/8 })
+		eventually(t, "the listener has room again", func() bool { return r.Held() < listenerLimit/8 })
 	}
 }
 
@@ -39,7 +39,7 @@ func TestARefusedEXECEndsItsTransaction(t *testing.T) {
 	c := r.connect(t)
 	c.expect("MULTI", "+OK")
 	c.expect("SET "+key+"cart "+strings.Repeat("x", 100<<10), "+QUEUED")
-	empty := fillDoor(t, r)
+	empty := fillListener(t, r)
 	t.Log("EXEC:", c.do("EXEC"))
 	empty()
 
@@ -58,15 +58,15 @@ func TestTheCommandsOfARefusedMULTIDoNotRun(t *testing.T) {
 	c.expect("WATCH "+key, "+OK")
 	rival.expect("DECR "+key, ":0")
 
-	// The client has a large command under way while the door fills up.
+	// The client has a large command under way while the listener fills up.
 	hear := r.deafen(t)
 	before := r.Held()
 	must(t, c.send("SET "+unique()+" "+strings.Repeat("x", 100<<10)))
-	eventually(t, "the door has read it", func() bool { return r.Held() > before+100<<10 })
-	fillDoor(t, r)
+	eventually(t, "the listener has read it", func() bool { return r.Held() > before+100<<10 })
+	fillListener(t, r)
 	before = r.Held()
 	must(t, c.send("MULTI", "DECR "+key, "EXEC"))
-	eventually(t, "the door has read the MULTI", func() bool { return r.Held() > before })
+	eventually(t, "the listener has read the MULTI", func() bool { return r.Held() > before })
 	hear()
 
 	replies, err := c.receiveAll(4)
@@ -100,7 +100,7 @@ func TestAWATCHThatIsNotUnderstoodAbortsItsTransaction(t *testing.T) {
 func TestTheCommandsBehindARefusedAUTHDoNotReachTheOldTable(t *testing.T) {
 	r, key := newRig(t, patience), unique()
 	c := r.connect(t)
-	empty := fillDoor(t, r)
+	empty := fillListener(t, r)
 	must(t, c.send("AUTH orders "+strings.Repeat("x", 100<<10), "SET "+key+" 1"))
 	if reply, err := c.receive(); !strings.HasPrefix(reply, "-REFUSED") {
 		t.Fatalf("AUTH got %s and %v", reply, err)

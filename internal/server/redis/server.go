@@ -34,7 +34,7 @@ func info(string, []string) plan {
 	}, "\r\n")))
 }
 
-// settings are those of the Redis that would be most like this door.
+// settings are those of the Redis that would be most like this listener.
 var settings = map[string]string{"appendonly": "yes", "appendfsync": "always", "databases": "1", "maxmemory-policy": "noeviction", "save": ""}
 
 func config(name string, args []string) plan {

@@ -23,7 +23,7 @@ func TestALostAnswerIsUnknownAndWhatWaitedIsRefused(t *testing.T) {
 	// On a slow machine the first write may not be sent in time, or the others not read.
 	eventually(t, "a write is applied and its answer lost", func() bool {
 		key := unique()
-		c.do("GET " + key) // The door finds the leader.
+		c.do("GET " + key) // The listener finds the leader.
 		hear := r.deafen(t)
 		replies := c.pipeline("INCR "+key, "INCRBY "+key+" 10", "GET "+key)
 		hear()
@@ -43,10 +43,10 @@ func TestClosingAnswersAllThatWasRead(t *testing.T) {
 	c := r.connect(t)
 	hear := r.deafen(t)
 	must(t, c.send(slices.Repeat([]string{"INCR " + key}, 3)...))
-	eventually(t, "the door has read them", func() bool { return r.Waiting() == 2 })
+	eventually(t, "the listener has read them", func() bool { return r.Waiting() == 2 })
 	var closer sync.WaitGroup
 	closer.Go(func() { r.Close(t.Context()) })
-	eventually(t, "the door is closed", func() bool { _, err := connect(t, "tcp", r.addr).try("PING"); return err != nil })
+	eventually(t, "the listener is closed", func() bool { _, err := connect(t, "tcp", r.addr).try("PING"); return err != nil })
 	hear()
 	closer.Wait()
 	if replies, err := c.receiveAll(3); err != nil || replies[2] != ":3" {
@@ -64,11 +64,11 @@ func TestClosingDeliversTheRepliesOfAClientThatIsStillSending(t *testing.T) {
 	must(t, c.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
 	hear := r.deafen(t)
 	must(t, c.send(slices.Repeat([]string{"GET " + tag + "page", "INCR " + tag}, pairs)...))
-	eventually(t, "the door has read them", func() bool { return r.Waiting() == 2*pairs-1 })
+	eventually(t, "the listener has read them", func() bool { return r.Waiting() == 2*pairs-1 })
 	var closer sync.WaitGroup
 	defer closer.Wait()
 	closer.Go(func() { r.Close(t.Context()) })
-	eventually(t, "the door is closed", func() bool { _, err := connect(t, "tcp", r.addr).try("PING"); return err != nil })
+	eventually(t, "the listener is closed", func() bool { _, err := connect(t, "tcp", r.addr).try("PING"); return err != nil })
 	must(t, c.send(slices.Repeat([]string{"PING"}, 1000)...))
 	hear()
 	time.Sleep(500 * time.Millisecond) // The replies fill the kernel's buffers meanwhile.
@@ -83,7 +83,7 @@ func TestDrainingWaitsForTheStoreOnlyForItsPatience(t *testing.T) {
 	hear := r.deafen(t)
 	defer hear()
 	must(t, c.send("INCR "+tag, "INCR "+tag))
-	eventually(t, "the door has read them", func() bool { return r.Waiting() == 1 })
+	eventually(t, "the listener has read them", func() bool { return r.Waiting() == 1 })
 	if err := r.Drain(t.Context(), time.Millisecond); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("draining ended in %v", err)
 	}
@@ -126,11 +126,11 @@ func TestAClientThatDoesNotReadHoldsBoundedMemory(t *testing.T) {
 	c.expect("SET "+key+" "+value, "+OK")
 	hear := r.deafen(t) // So that all are read before the first reply fills any room.
 	must(t, c.send(slices.Repeat([]string{"GET " + key}, gets)...))
-	eventually(t, "the door has read them", func() bool { return r.Waiting() == gets-1 })
+	eventually(t, "the listener has read them", func() bool { return r.Waiting() == gets-1 })
 	hear()
 	other.expect("STRLEN "+key, fmt.Sprint(":", size))
 	if held := r.Held(); held > redis.MaxPerConn+size {
-		t.Errorf("the door holds %d bytes", held)
+		t.Errorf("the listener holds %d bytes", held)
 	}
 	for range gets {
 		if reply, err := c.receive(); reply != `"`+value+`"` && !strings.HasPrefix(reply, "-REFUSED") {
@@ -140,7 +140,7 @@ func TestAClientThatDoesNotReadHoldsBoundedMemory(t *testing.T) {
 	c.expect("GET "+key, `"xxx`)
 }
 
-// Such a client would wait for ever, if the door read no more until it had taken its replies.
+// Such a client would wait for ever, if the listener read no more until it had taken its replies.
 func TestAWholePipelineMayBeSentBeforeAnyReplyIsRead(t *testing.T) {
 	c, text := newRig(t, patience).connect(t), strings.Repeat("x", 16<<10)
 	if replies := c.pipeline(slices.Repeat([]string{"ECHO " + text}, 1000)...); replies[999] != `"`+text+`"` {

@@ -61,7 +61,7 @@ func writeWithALostAttempt(t *testing.T, offset time.Duration) {
 		hasCellTime.Store(true)
 		return true
 	}
-	// As in a node, the door and its client have one clock.
+	// As in a node, the listener and its client have one clock.
 	store, err := client.New(client.Config{Addrs: cellAddrs(t), Now: now, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := wire.DialTCP(ctx, addr)
 		if err != nil {
@@ -73,7 +73,7 @@ func writeWithALostAttempt(t *testing.T, offset time.Duration) {
 	defer store.Close()
 
 	r := &rig{revoked: t.Context()}
-	r.Door = redis.New(redis.Config{
+	r.Listener = redis.New(redis.Config{
 		Gate: r, Timeout: patience, Now: now, HasCellTime: hasCellTime.Load,
 		ClientFor: func(string) (*client.Client, func(), error) { return store, func() {}, nil },
 	})

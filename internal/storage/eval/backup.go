@@ -118,7 +118,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	meta := &e.batch.Meta
 	bounds := keyspace.Bounds{Table: e.bounds.Table, First: s.Bounds.First, Last: min(s.Bounds.Last, e.bounds.Last)}
 	rows, bad := ParseBackedUp(in)
-	report := Report{Verdict: Done, Last: bounds.Last, Crowded: e.crowded || meta.Span.Outbox.Size() > e.limits.Backlog/4}
+	report := Report{Verdict: Done, Last: bounds.Last, Crowded: e.crowded || meta.Span.Backlog.Size() > e.limits.BacklogSize/4}
 	switch {
 	case bad != nil || bounds.First > bounds.Last || max(s.At, s.AtLeast) > kv.MaxTimestamp:
 		return nil, nil, nil
@@ -135,8 +135,8 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	case s.Verb == Await:
 		report.Verdict = e.passedCut(s)
 	case s.Verb == Confirm:
-		outbox := &meta.Span.Outbox
-		if outbox.protected() && !e.Copied(min(s.At, outbox.Last)) {
+		backlog := &meta.Span.Backlog
+		if backlog.protected() && !e.Copied(min(s.At, backlog.Last)) {
 			report.Verdict = Lagging
 		}
 	case s.Verb == Read:
@@ -151,7 +151,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 		return nil, nil, nil
 	}
 	report.Clock = meta.Clock
-	if slowest := meta.Span.Outbox.slowest(); slowest != nil {
+	if slowest := meta.Span.Backlog.slowest(); slowest != nil {
 		report.Copied = slowest.Copied
 	}
 	return report, out, err

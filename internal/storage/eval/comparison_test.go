@@ -7,7 +7,7 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
-// newColdHome returns a home that has restarted with one write in its outbox.
+// newColdHome returns a home that has restarted with one write in its backlog.
 func newColdHome(t *testing.T, followers ...keyspace.TableID) copyRig {
 	r := newHome(t, followers...)
 	r.write("k", "v")
@@ -20,7 +20,7 @@ func newColdHome(t *testing.T, followers ...keyspace.TableID) copyRig {
 func (r copyRig) compare(p eval.Pull) eval.Pulled {
 	p.CompareOnly = true
 	first, _ := r.pull(p)
-	p.Tenure = first.Tenure
+	p.Leadership = first.Leadership
 	second, _ := r.pull(p)
 	return second
 }
@@ -33,7 +33,7 @@ func (r copyRig) closure(followers ...keyspace.TableID) eval.Closure {
 func TestOnlyAComparisonThatNamesItsLeaderOpensAColdHome(t *testing.T) {
 	r := newColdHome(t, standbyCopy)
 	first, _ := r.pull(eval.Pull{Follower: standbyCopy, Close: true})
-	for _, late := range []eval.Pull{{CompareOnly: true}, {CompareOnly: true, Tenure: first.Tenure + 1}, {Close: true, Tenure: first.Tenure}} {
+	for _, late := range []eval.Pull{{CompareOnly: true}, {CompareOnly: true, Leadership: first.Leadership + 1}, {Close: true, Leadership: first.Leadership}} {
 		late.Follower = standbyCopy
 		if answer, values := r.pull(late); !answer.Uncompared || answer.Sent != 0 || len(values) > 0 || r.closure(standbyCopy).Follower == 0 {
 			t.Errorf("%+v was answered with %+v and %q", late, answer, values)

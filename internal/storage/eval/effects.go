@@ -78,8 +78,8 @@ type Meta struct {
 type Effects struct {
 	Meta      Meta // After the batch.
 	ClearSlot bool // Empty Meta.Window.Slot, which has just been reused.
-	Ship      bool // Keep these effects in the outbox, under Meta.Clock.
-	Trim      bool // Drop from the outbox all up to its floor.
+	Ship      bool // Keep these effects in the backlog, under Meta.Clock.
+	Trim      bool // Drop from the backlog all up to its floor.
 	Changes   []Change
 	Retries   []Retry // They go in Meta.Window.Slot.
 

@@ -24,7 +24,7 @@ type FirstWrites [MaxFirstWrites]FirstWrite
 // A FirstWrite is the first thing that a leader stored, which is a row or a dedup record.
 type FirstWrite struct {
 	Version kv.Version   // All that the leader has stored is stamped this or later, and all before it earlier.
-	After   kv.Timestamp // The clock of the outbox's last entry at the time.
+	After   kv.Timestamp // The clock of the backlog's last entry at the time.
 }
 
 func (w *FirstWrites) count() int {
@@ -63,7 +63,7 @@ func (e *Evaluator) noteFirstWrite() {
 	}
 	e.hasWritten = true
 	e.latestFirstWrite = max(meta.Clock, e.sealed+1) // A dedup record does not advance the clock.
-	o := &meta.Span.Outbox
+	o := &meta.Span.Backlog
 	if n := o.FirstWrites.count(); n < MaxFirstWrites {
 		o.FirstWrites[n] = FirstWrite{Version: e.latestFirstWrite, After: o.Last}
 	}
@@ -71,7 +71,7 @@ func (e *Evaluator) noteFirstWrite() {
 
 // dropCopiedFirstWrites forgets the leaders that every follower has seen.
 func (e *Evaluator) dropCopiedFirstWrites() {
-	o := &e.batch.Meta.Span.Outbox
+	o := &e.batch.Meta.Span.Backlog
 	w := &o.FirstWrites
 	copied := func(version kv.Version) bool {
 		lacks := func(f Follower) bool { return f.Copy != 0 && (!f.Reported || f.Copied < version) }
@@ -87,7 +87,7 @@ func (e *Evaluator) dropCopiedFirstWrites() {
 }
 
 // tail describes the entries that a follower has not acknowledged.
-func (o *Outbox) tail(f Follower) fleet.Tail {
+func (o *Backlog) tail(f Follower) fleet.Tail {
 	t := fleet.Tail{Copied: f.agreed(), Sent: f.Sent, LostEpoch: f.Ahead && f.Sent == 0}
 	current := 0
 	for i, write := range o.FirstWrites[:o.FirstWrites.count()] {
@@ -107,7 +107,7 @@ func (o *Outbox) tail(f Follower) fleet.Tail {
 }
 
 func (e *Evaluator) history(f Follower) fleet.History {
-	tail := e.batch.Meta.Span.Outbox.tail(f)
+	tail := e.batch.Meta.Span.Backlog.tail(f)
 	return fleet.NewHistory(e.bounds.First, e.bounds.Last, &tail)
 }
 

@@ -85,7 +85,7 @@ func (v *Evicted) mark(ofJobs bool) kv.Timestamp {
 // noteDropped lists the followers that are not among the next ones.
 func (e *Evaluator) noteDropped(next [2]keyspace.TableID) {
 	span := &e.batch.Meta.Span
-	for _, f := range span.Outbox.Followers {
+	for _, f := range span.Backlog.Followers {
 		if f.Copy != 0 && !slices.Contains(next[:], f.Copy) {
 			span.addFormer(FormerFollower{Copy: f.Copy, Sent: f.Sent, Unchecked: !e.hasAllOf(f) || f.returned()})
 		}
@@ -104,7 +104,7 @@ func (e *Evaluator) returningFollowers(last Role, a Assign) (returning [2]Follow
 	for i, id := range a.Followers {
 		joined := cmp.Or(a.Added[i], a.Handover)
 		overruled := joined != 0 && joined.Era() < last.Revision.Era()
-		if id == 0 || span.Outbox.follower(id) != nil || a.Role.Epoch > last.Epoch && !overruled {
+		if id == 0 || span.Backlog.follower(id) != nil || a.Role.Epoch > last.Epoch && !overruled {
 			continue
 		}
 		place := slices.IndexFunc(span.Former[:], func(f FormerFollower) bool { return f.Copy == id })
@@ -121,7 +121,7 @@ func (e *Evaluator) returningFollowers(last Role, a Assign) (returning [2]Follow
 // takeBack replaces a follower that has just been added with what returningFollowers knew of it. Its receiver compares
 // itself with what this leader has inherited, so the mark goes there too.
 func (e *Evaluator) takeBack(place int, f Follower) {
-	followers := &e.batch.Meta.Span.Outbox.Followers
+	followers := &e.batch.Meta.Span.Backlog.Followers
 	followers[place] = f
 	if other := followers[1-place].Copy; other != 0 && e.inherited[place].Copy == other {
 		e.inherited[1-place] = e.inherited[place]

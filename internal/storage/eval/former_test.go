@@ -183,7 +183,7 @@ func TestAFormerFollowerIsRememberedAcrossEpochs(t *testing.T) {
 	r.write("k", "v")
 	r.pull(eval.Pull{Follower: standbyCopy, Close: true})
 	r.assign(eval.Role{Epoch: 3, Revision: 5, Mode: eval.Home}, standbyCopy)
-	if f := r.state.Meta.Span.Outbox.Followers[0]; f.Lost || f.Sent != 0 {
+	if f := r.state.Meta.Span.Backlog.Followers[0]; f.Lost || f.Sent != 0 {
 		t.Errorf("a later epoch began with the standby %+v", f)
 	}
 

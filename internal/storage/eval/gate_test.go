@@ -20,8 +20,8 @@ func (r copyRig) restartCold() {
 	r.leader.SetCold(true)
 }
 
-func (r copyRig) confirmRole(role eval.Role, tenure time.Duration) eval.Assigned {
-	answer, _ := control[eval.Assigned](r, eval.Control{Assign: &eval.Assign{Bounds: wholeCopy, Role: role, Confirms: tenure}})
+func (r copyRig) confirmRole(role eval.Role, leadership time.Duration) eval.Assigned {
+	answer, _ := control[eval.Assigned](r, eval.Control{Assign: &eval.Assign{Bounds: wholeCopy, Role: role, Confirms: leadership}})
 	return answer
 }
 
@@ -36,15 +36,15 @@ func rigOver(t *testing.T, id keyspace.TableID) copyRig {
 func TestOnlyAConfirmationThatNamesTheLeaderClearsAColdRange(t *testing.T) {
 	r := newHome(t)
 	r.restartCold()
-	earlier := r.assign(firstHome).Tenure
+	earlier := r.assign(firstHome).Leadership
 	r.restartCold()
 	for _, stale := range []time.Duration{0, earlier} {
-		if answer := r.confirmRole(firstHome, stale); r.leader.Cleared() || answer.Tenure == 0 || answer.Tenure == earlier {
+		if answer := r.confirmRole(firstHome, stale); r.leader.Cleared() || answer.Leadership == 0 || answer.Leadership == earlier {
 			t.Fatalf("a confirmation for the leader %v cleared the range, or was answered %+v", stale, answer)
 		}
 	}
-	answer := r.confirmRole(firstHome, r.assign(firstHome).Tenure)
-	if !r.leader.Cleared() || answer.Tenure != 0 {
+	answer := r.confirmRole(firstHome, r.assign(firstHome).Leadership)
+	if !r.leader.Cleared() || answer.Leadership != 0 {
 		t.Errorf("the range was not cleared, and answered %+v", answer)
 	}
 	if !r.leader.Closed() || !answer.Cold {
@@ -57,13 +57,13 @@ func TestAConfirmationOfAnotherRoleClearsNothing(t *testing.T) {
 	r := newHome(t)
 	r.assign(later)
 	r.restartCold()
-	tenure := r.assign(later).Tenure
+	leadership := r.assign(later).Leadership
 	for _, role := range []eval.Role{firstHome, {}} {
-		if r.confirmRole(role, tenure); r.leader.Cleared() {
+		if r.confirmRole(role, leadership); r.leader.Cleared() {
 			t.Errorf("a confirmation of %+v cleared the range", role)
 		}
 	}
-	if control[eval.Warmth](r, eval.Control{Warmth: &eval.Warmth{Tenure: tenure}}); r.leader.Cleared() {
+	if control[eval.Warmth](r, eval.Control{Warmth: &eval.Warmth{Leadership: leadership}}); r.leader.Cleared() {
 		t.Error("a request for the metadata range cleared a home")
 	}
 }
@@ -74,7 +74,7 @@ func TestAColdHomeNamesTheStandbyThatItWaitsFor(t *testing.T) {
 		t.Errorf("a warm home waits for %+v", closure)
 	}
 	r.restartCold()
-	answer := r.confirmRole(firstHome, r.assign(firstHome).Tenure)
+	answer := r.confirmRole(firstHome, r.assign(firstHome).Leadership)
 	if r.leader.Cleared() || answer.Closure != (eval.Closure{Follower: standbyCopy}) {
 		t.Errorf("cleared: %v, with %+v", r.leader.Cleared(), answer.Closure)
 	}
@@ -89,11 +89,11 @@ func TestAColdMetadataRangeSaysSoUntilItsLeaderIsConfirmed(t *testing.T) {
 	r.restartCold()
 	earlier := ask(eval.Warmth{})
 	r.restartCold()
-	present := ask(eval.Warmth{Tenure: earlier.Tenure})
+	present := ask(eval.Warmth{Leadership: earlier.Leadership})
 	if !present.Cold || r.leader.Cleared() || !r.batch(command(get("k")))[0].Cold {
 		t.Fatalf("an earlier leader's confirmation was answered %+v", present)
 	}
-	if ask(eval.Warmth{Tenure: present.Tenure}); !r.leader.Cleared() {
+	if ask(eval.Warmth{Leadership: present.Leadership}); !r.leader.Cleared() {
 		t.Fatal("the range was not cleared")
 	}
 	if r.leader.SetCold(false); ask(eval.Warmth{}).Cold || r.batch(command(get("k")))[0].Cold {

@@ -40,9 +40,9 @@ func (e *Evaluator) checkLandmarks(f *Follower, p Pull) (err error) {
 		return nil // Nothing is known of what it has.
 	}
 	write := p.Landmarks.FirstWrite
-	differs := f.Copied < write && write <= f.Sent && !slices.Contains(e.batch.Meta.Span.Outbox.FirstWrites.list(), write)
+	differs := f.Copied < write && write <= f.Sent && !slices.Contains(e.batch.Meta.Span.Backlog.FirstWrites.list(), write)
 	seemsBehind := p.After <= f.Sent && !f.Ahead && !f.Lost
-	if !differs && seemsBehind && p.Tenure != e.opened { // A follower that knows this tenure has been checked in it.
+	if !differs && seemsBehind && p.Leadership != e.opened { // A follower that knows this leadership has been checked in it.
 		differs, err = e.hasOtherEntries(f, p)
 	}
 	if differs {
@@ -55,12 +55,12 @@ func (e *Evaluator) checkLandmarks(f *Follower, p Pull) (err error) {
 
 // hasOtherEntries reports whether the range lacks a follower's last entry, or has a later one that the follower has passed.
 func (e *Evaluator) hasOtherEntries(f *Follower, p Pull) (bool, error) {
-	last, agreed := p.Landmarks.Entry, max(f.Copied, e.batch.Meta.Span.Outbox.Floor)
+	last, agreed := p.Landmarks.Entry, max(f.Copied, e.batch.Meta.Span.Backlog.Floor)
 	if last == 0 || last > min(f.Sent, e.view.stored) || max(last, p.After) <= agreed {
 		return false, nil
 	}
 	lacksLast := last > agreed
-	for entry, err := range e.view.reader.Outbox(e.bounds, max(last-1, agreed)) {
+	for entry, err := range e.view.reader.Backlog(e.bounds, max(last-1, agreed)) {
 		if err != nil {
 			return false, err
 		}

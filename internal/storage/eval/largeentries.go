@@ -13,22 +13,22 @@ import "slices"
 type largeEntries []largeEntry
 
 type largeEntry struct {
-	end  uint64 // Outbox.Written, just after the entry was added.
+	end  uint64 // Backlog.Written, just after the entry was added.
 	size uint64 // At most MaxEntrySize.
 }
 
-// countedIn reports whether the outbox's size still includes the entry. That can outlast the entry itself, because a
+// countedIn reports whether the backlog's size still includes the entry. That can outlast the entry itself, because a
 // trim learns how many bytes it has freed only if the store has the next entry.
-func (e largeEntry) countedIn(o *Outbox) bool { return e.end > o.Trimmed }
+func (e largeEntry) countedIn(o *Backlog) bool { return e.end > o.Trimmed }
 
 // inheritedLargeEntries is the list of a new leader, which knows the size of the backlog but not of its entries. It
 // assumes that the newest entry is as large as it could be.
-func inheritedLargeEntries(o *Outbox) largeEntries {
+func inheritedLargeEntries(o *Backlog) largeEntries {
 	return largeEntries(nil).with(o, min(o.Size(), MaxEntrySize))
 }
 
 // with notes the size of the backlog's newest entry, and forgets the entries that have been trimmed.
-func (l largeEntries) with(o *Outbox, size uint64) largeEntries {
+func (l largeEntries) with(o *Backlog, size uint64) largeEntries {
 	if size <= BatchSize {
 		return l
 	}
@@ -37,7 +37,7 @@ func (l largeEntries) with(o *Outbox, size uint64) largeEntries {
 }
 
 // largest returns the size of the largest entry that the backlog still counts, or zero.
-func (l largeEntries) largest(o *Outbox) (size uint64) {
+func (l largeEntries) largest(o *Backlog) (size uint64) {
 	for _, entry := range l {
 		if entry.countedIn(o) {
 			size = max(size, entry.size)
@@ -49,8 +49,8 @@ func (l largeEntries) largest(o *Outbox) (size uint64) {
 // addToBacklog accounts for the entry that is being sealed.
 func (e *Evaluator) addToBacklog(size int) {
 	meta := &e.batch.Meta
-	o := &meta.Span.Outbox
-	limit := e.limits.Backlog
+	o := &meta.Span.Backlog
+	limit := e.limits.BacklogSize
 	if o.Size() > limit {
 		limit += e.largeEntries.largest(o)
 	}

@@ -16,11 +16,11 @@ import (
 // found, and the standby what is later than it has copied. A key from a leader that the standby does not know of is then
 // listed apart, as only possibly deleted (see FirstWrites). See journal/888, journal/949 and journal/1420.
 
-// ListKeys asks a home's range for a page of the keys that lie within a Straddle, and were last written no later than its At.
+// ListKeys asks a home's range for a page of the keys that lie within a BoundaryEntry, and were last written no later than its At.
 type ListKeys struct {
-	Bounds    keyspace.Bounds
-	Straddles []fleet.Straddle
-	Place     []byte // From the last page.
+	Bounds          keyspace.Bounds
+	BoundaryEntries []fleet.BoundaryEntry
+	Place           []byte // From the last page.
 }
 
 // FindKeys asks a retired range which of some keys it has deleted.
@@ -62,11 +62,11 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 		if c.Row.expiredAt(e.batch.Meta.Time) {
 			continue // The sweep may have deleted it.
 		}
-		i := slices.IndexFunc(l.Straddles, func(s fleet.Straddle) bool {
+		i := slices.IndexFunc(l.BoundaryEntries, func(s fleet.BoundaryEntry) bool {
 			return s.First <= c.Position && c.Position <= s.Last && c.Row.Version <= s.At
 		})
 		if i >= 0 {
-			key := ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, LostFrom: l.Straddles[i].From}
+			key := ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, LostFrom: l.BoundaryEntries[i].From}
 			answer.Keys = append(answer.Keys, key)
 		}
 	}

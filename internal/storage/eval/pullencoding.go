@@ -37,7 +37,7 @@ func (p *Pull) common() commonFields {
 		times: []*kv.Timestamp{
 			&p.Landmarks.FirstWrite, &p.Landmarks.Entry, &p.Copied, &p.Confirmed, &p.After, &p.AtLeast, &p.Now, &p.Expires,
 		},
-		durations: []*time.Duration{&p.Tenure},
+		durations: []*time.Duration{&p.Leadership},
 		sizes:     []*int{&p.Limit, &p.Room},
 	}
 }
@@ -47,7 +47,7 @@ func (p *Pulled) common() commonFields {
 		bounds:    &p.Bounds,
 		flags:     []*bool{&p.Ready, &p.Crowded},
 		times:     []*kv.Timestamp{&p.Inherited, &p.Copied, &p.From, &p.To, &p.Sent, &p.Last, &p.Time},
-		durations: []*time.Duration{&p.Tenure, &p.Round},
+		durations: []*time.Duration{&p.Leadership, &p.Round},
 		sizes:     []*int{&p.NextSize},
 	}
 }
@@ -131,14 +131,14 @@ func decodePull(r *codec.Reader, p *Pull) error {
 
 func encodePulled(p Pulled) []byte {
 	b := p.common().moveTo([]byte{binaryHeader})
-	b = codec.AppendUint(b, p.Census)
-	p.Census = 0
+	b = codec.AppendUint(b, p.EpochSum)
+	p.EpochSum = 0
 	return appendRareFields(b, &p)
 }
 
 func decodePulled(r *codec.Reader, p *Pulled) error {
 	p.common().read(r)
-	p.Census = fleet.Census(r.Uint())
+	p.EpochSum = fleet.EpochSum(r.Uint())
 	return readRareFields(r, p)
 }
 

@@ -62,11 +62,11 @@ func TestAPullThatFindsNothingIsSmall(t *testing.T) {
 	pull := encodeHeader(Control{Pull: &Pull{
 		Bounds: bounds, Epoch: 3, Follower: 1001, After: ago(time.Second), Limit: 64 << 10, Room: 1 << 20, Onward: true, Close: true,
 		Landmarks: Landmarks{Entry: ago(time.Hour), FirstWrite: ago(24 * time.Hour)}, Expires: ago(-time.Second),
-		AtLeast: ago(time.Millisecond), Copied: ago(3 * time.Second), Confirmed: ago(4 * time.Second), Tenure: time.Hour, Now: now,
+		AtLeast: ago(time.Millisecond), Copied: ago(3 * time.Second), Confirmed: ago(4 * time.Second), Leadership: time.Hour, Now: now,
 	}})
 	answer := encodeHeader(Pulled{
-		Bounds: bounds, Ready: true, Round: time.Millisecond, Census: 1 << 60, Sent: ago(time.Millisecond), Inherited: ago(24 * time.Hour),
-		Copied: ago(3 * time.Second), From: ago(time.Second), To: now, Last: ago(time.Hour), Time: now, Tenure: time.Hour,
+		Bounds: bounds, Ready: true, Round: time.Millisecond, EpochSum: 1 << 60, Sent: ago(time.Millisecond), Inherited: ago(24 * time.Hour),
+		Copied: ago(3 * time.Second), From: ago(time.Second), To: now, Last: ago(time.Hour), Time: now, Leadership: time.Hour,
 	})
 	if len(pull)+len(answer) > 180 {
 		t.Errorf("the pull has %d bytes, and its answer %d", len(pull), len(answer))

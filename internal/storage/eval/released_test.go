@@ -16,9 +16,9 @@ func TestAFigureThatFormat6StoredIsReadPastAndProvesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := eval.Span{
-		Role:   homeIn(1, 2),
-		Former: eval.Former{{Copy: standbyCopy, Sent: 300}},
-		Outbox: eval.Outbox{Followers: [2]eval.Follower{{Copy: incomingCopy, Copied: 280, Sent: 350, Reported: true}}, Last: 250},
+		Role:    homeIn(1, 2),
+		Former:  eval.Former{{Copy: standbyCopy, Sent: 300}},
+		Backlog: eval.Backlog{Followers: [2]eval.Follower{{Copy: incomingCopy, Copied: 280, Sent: 350, Reported: true}}, Last: 250},
 	}
 	if effects.Meta.Span != want {
 		t.Fatalf("it reads as %+v", effects.Meta.Span)

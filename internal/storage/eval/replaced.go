@@ -40,7 +40,7 @@ type Outgoing struct {
 func (e *Evaluator) noteReplaced(a Assign) {
 	meta := &e.batch.Meta
 	span := &meta.Span
-	standby, last := span.Outbox.Followers[0], span.Replaced
+	standby, last := span.Backlog.Followers[0], span.Replaced
 	if !slices.ContainsFunc(a.Outgoing, func(o Outgoing) bool { return last.covers(o.Copy) }) {
 		span.Replaced, last = Replaced{}, Replaced{}
 	}
@@ -48,13 +48,13 @@ func (e *Evaluator) noteReplaced(a Assign) {
 	if !isHome || !slices.Contains(a.Outgoing, Outgoing{Copy: standby.Copy, Epoch: span.Role.Epoch}) {
 		return
 	}
-	next := Replaced{Copy: standby.Copy, Tail: span.Outbox.tail(standby), Clock: meta.Clock, Named: meta.Clock}
+	next := Replaced{Copy: standby.Copy, Tail: span.Backlog.tail(standby), Clock: meta.Clock, Named: meta.Clock}
 	next.Compared = e.hasAllOf(standby) && !standby.returned()
 	if last.Compared {
 		next.Earlier = last.Copy
 		next.Sent = max(next.Sent, last.Sent)
 	}
-	if unnamed := span.Outbox.FirstWrites[MaxFirstWrites-1].Version; unnamed != 0 {
+	if unnamed := span.Backlog.FirstWrites[MaxFirstWrites-1].Version; unnamed != 0 {
 		next.Named = unnamed - 1
 	}
 	span.Replaced = next
@@ -70,10 +70,10 @@ func (e *Evaluator) finalFigures(a Assign) (figures []fleet.FinalFigure) {
 	replaced := &span.Replaced
 	for _, o := range a.Outgoing {
 		figure := fleet.FinalFigure{Copy: o.Copy, Unknown: !replaced.covers(o.Copy), AwaitsSuccessor: true}
-		if successor := span.Outbox.follower(a.Successor); successor != nil {
+		if successor := span.Backlog.follower(a.Successor); successor != nil {
 			// A follower that has acknowledged nothing may have been backfilled from other disks of this range.
 			follows := e.hasAllOf(*successor) || successor.Reported && !successor.behind()
-			figure.AwaitsSuccessor = !follows || successor.Copied < min(replaced.Sent, span.Outbox.Last)
+			figure.AwaitsSuccessor = !follows || successor.Copied < min(replaced.Sent, span.Backlog.Last)
 			figure.SentToSuccessor = successor.Sent
 		}
 		if o.Copy == replaced.Copy && !replaced.Compared {

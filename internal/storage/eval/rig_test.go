@@ -64,7 +64,7 @@ func (r *rig) close() {
 // elect starts a new term, in which the pending entries never committed.
 func (r *rig) elect() {
 	r.pending = nil
-	r.leader = eval.New(r.store, r.state.Range.Bounds, r.state.Meta, eval.Limits{RetryWindow: retryWindow, Backlog: 1 << 20, ClockKey: clockKey("ours")}, r.now)
+	r.leader = eval.New(r.store, r.state.Range.Bounds, r.state.Meta, eval.Limits{RetryWindow: retryWindow, BacklogSize: 1 << 20, ClockKey: clockKey("ours")}, r.now)
 }
 
 func (r *rig) wait(d time.Duration) { r.now = eval.Time{Wall: r.now.Wall.Add(d), Mono: r.now.Mono + d} }

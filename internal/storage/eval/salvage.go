@@ -12,15 +12,15 @@ import (
 
 // A Salvage asks a retired range for a page of what it wrote after a cut.
 type Salvage struct {
-	Bounds    keyspace.Bounds
-	Cut       kv.Timestamp
-	Straddles []fleet.Straddle
-	Stray     bool   // It may have had no follower to keep an outbox for.
-	Ahead     bool   // It was a follower, and only its rows within the Straddles are wanted.
-	Whole     bool   // The rows from before the cut are wanted too.
-	Place     []byte // From the last page.
+	Bounds          keyspace.Bounds
+	Cut             kv.Timestamp
+	BoundaryEntries []fleet.BoundaryEntry
+	Stray           bool   // It may have had no follower to keep a backlog for.
+	Ahead           bool   // It was a follower, and only its rows within the BoundaryEntries are wanted.
+	Whole           bool   // The rows from before the cut are wanted too.
+	Place           []byte // From the last page.
 
-	Heir keyspace.TableID `json:",omitempty"` // The follower that reported the cut, if a failover promoted one.
+	NewHome keyspace.TableID `json:"NewHome,omitempty"` // The follower that reported the cut, if a failover promoted one.
 }
 
 // Salvaged answers a Salvage. Its writes lack their table's name and epoch.
@@ -29,17 +29,17 @@ type Salvaged struct {
 	Retired bool
 	Writes  []fleet.DroppedWrite
 	Place   []byte // Empty after the range's last page.
-	Partial bool   // The outbox has lost entries, so rows stand in for them.
+	Partial bool   // The backlog has lost entries, so rows stand in for them.
 
 	Uncertain bool `json:",omitempty"` // The range has gone back, and also lists writes from before the cut.
 
-	LacksDeletes bool `json:",omitempty"` // It may also have deleted keys that the heir has, and kept no record of that.
+	LacksDeletes bool `json:",omitempty"` // It may also have deleted keys that the new home has, and kept no record of that.
 }
 
 // A place starts with what is being read.
 const (
-	inRows   byte = iota // The reader's own place follows.
-	inOutbox             // A clock follows, and how many changes of the next entry have been listed.
+	inRows    byte = iota // The reader's own place follows.
+	inBacklog             // A clock follows, and how many changes of the next entry have been listed.
 )
 
 const (
@@ -49,22 +49,22 @@ const (
 	listingOverhead = 256
 )
 
-// outboxPlace encodes a place within the first entry that comes after a clock.
-func outboxPlace(after kv.Timestamp, listed int) []byte {
-	return codec.AppendUint(codec.AppendInt([]byte{inOutbox}, after), listed)
+// backlogPlace encodes a place within the first entry that comes after a clock.
+func backlogPlace(after kv.Timestamp, listed int) []byte {
+	return codec.AppendUint(codec.AppendInt([]byte{inBacklog}, after), listed)
 }
 
-// salvage lists first the rows that stand in for lost entries, then the outbox.
+// salvage lists first the rows that stand in for lost entries, then the backlog.
 func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	span := &e.batch.Meta.Span
-	cut, floor := max(s.Cut, span.Outbox.Start), span.Outbox.Floor
-	unsent, wentBack := span.Outbox.unsentWithin(s.Heir, cut)
+	cut, floor := max(s.Cut, span.Backlog.Start), span.Backlog.Floor
+	unsent, wentBack := span.Backlog.unsentWithin(s.NewHome, cut)
 	if wentBack {
 		cut = unsent - 1
 	}
-	misdirected := s.Heir != 0 && span.mayHaveTrimmedWithout(s.Heir)
+	misdirected := s.NewHome != 0 && span.mayHaveTrimmedWithout(s.NewHome)
 	if misdirected {
-		cut = span.Outbox.Start
+		cut = span.Backlog.Start
 	}
 	if s.Stray {
 		floor = e.batch.Meta.Clock
@@ -82,34 +82,34 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	place := codec.NewReader(s.Place)
 	switch {
 	case !answer.Retired:
-	case place.More() && byte(place.Uint()) == inOutbox:
+	case place.More() && byte(place.Uint()) == inBacklog:
 		after := kv.Timestamp(place.Int())
 		listed := int(place.UintUpTo(math.MaxInt32))
-		err = e.salvageOutbox(&answer, s.Bounds, after, listed)
+		err = e.salvageBacklog(&answer, s.Bounds, after, listed)
 		if s.Stray && err == nil {
 			answer.Writes, err = e.lastingDeletes(answer.Writes)
 		}
 	case answer.Partial:
-		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, Straddles: s.Straddles}, floor, place.Rest())
-		if s.Stray && answer.Place[0] == inOutbox {
-			answer.Place = outboxPlace(max(cut, span.Outbox.Floor), 0) // Its rows do not show the deletes that are there.
+		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, BoundaryEntries: s.BoundaryEntries}, floor, place.Rest())
+		if s.Stray && answer.Place[0] == inBacklog {
+			answer.Place = backlogPlace(max(cut, span.Backlog.Floor), 0) // Its rows do not show the deletes that are there.
 		}
 	default:
-		err = e.salvageOutbox(&answer, s.Bounds, cut, 0)
+		err = e.salvageBacklog(&answer, s.Bounds, cut, 0)
 	}
 	return answer, err
 }
 
-// unsentWithin returns the earliest first write of a leader that lies within the heir's cut, although the heir was never
+// unsentWithin returns the earliest first write of a leader that lies within the new home's cut, although the new home was never
 // sent it. There is one only if the range has gone back, so that the cut is from a history that it has lost. That leader
-// may be from after the restore, with clocks that went back too, and the heir then lacks all that it wrote.
+// may be from after the restore, with clocks that went back too, and the new home then lacks all that it wrote.
 // See journal/2621-a-cut-off-from-a-lost-history.md.
-func (o *Outbox) unsentWithin(heir keyspace.TableID, cut kv.Timestamp) (_ kv.Version, found bool) {
-	if heir == 0 {
+func (o *Backlog) unsentWithin(newHome keyspace.TableID, cut kv.Timestamp) (_ kv.Version, found bool) {
+	if newHome == 0 {
 		return 0, false
 	}
 	var sent kv.Timestamp
-	if f := o.follower(heir); f != nil {
+	if f := o.follower(newHome); f != nil {
 		sent = f.Sent
 	}
 	for _, first := range o.FirstWrites[:o.FirstWrites.count()] {
@@ -123,19 +123,19 @@ func (o *Outbox) unsentWithin(heir keyspace.TableID, cut kv.Timestamp) (_ kv.Ver
 	return 0, false
 }
 
-// mayHaveTrimmedWithout reports whether a home has trimmed its outbox for other followers, and has never heard of the
-// heir. It has then gone back, and may since have sent writes to a former standby, and forgotten their entries and leaders.
-func (s *Span) mayHaveTrimmedWithout(heir keyspace.TableID) bool {
-	o := &s.Outbox
-	isHeir := func(f FormerFollower) bool { return f.Copy == heir }
+// mayHaveTrimmedWithout reports whether a home has trimmed its backlog for other followers, and has never heard of the
+// new home. It has then gone back, and may since have sent writes to a former standby, and forgotten their entries and leaders.
+func (s *Span) mayHaveTrimmedWithout(newHome keyspace.TableID) bool {
+	o := &s.Backlog
+	isNewHome := func(f FormerFollower) bool { return f.Copy == newHome }
 	hasTrimmed := slices.ContainsFunc(o.Followers[:], func(f Follower) bool { return f.Reported }) && o.Last > o.Start
-	return hasTrimmed && o.follower(heir) == nil && !slices.ContainsFunc(s.Former.list(), isHeir)
+	return hasTrimmed && o.follower(newHome) == nil && !slices.ContainsFunc(s.Former.list(), isNewHome)
 }
 
 func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte) (err error) {
 	var page Effects
 	if place, err = e.view.reader.Dump(e.bounds, place, salvagePage, &page); place == nil {
-		answer.Place = outboxPlace(floor, 0)
+		answer.Place = backlogPlace(floor, 0)
 	} else {
 		answer.Place = append([]byte{inRows}, place...)
 	}
@@ -147,11 +147,11 @@ func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fl
 	return err
 }
 
-// salvageOutbox lists a page of the changes in the entries after a clock, leaving out those of the first entry that
+// salvageBacklog lists a page of the changes in the entries after a clock, leaving out those of the first entry that
 // have been listed. A page may end within an entry, because as JSON a whole entry can be larger than a frame.
-func (e *Evaluator) salvageOutbox(answer *Salvaged, wanted keyspace.Bounds, after kv.Timestamp, listed int) error {
+func (e *Evaluator) salvageBacklog(answer *Salvaged, wanted keyspace.Bounds, after kv.Timestamp, listed int) error {
 	size := 0
-	for entry, err := range e.view.reader.Outbox(e.bounds, after) {
+	for entry, err := range e.view.reader.Backlog(e.bounds, after) {
 		var effects Effects
 		if err == nil {
 			err = effects.Parse(entry)
@@ -161,7 +161,7 @@ func (e *Evaluator) salvageOutbox(answer *Salvaged, wanted keyspace.Bounds, afte
 		}
 		for ; listed < len(effects.Changes); listed++ {
 			if size >= salvagePage {
-				answer.Place = outboxPlace(after, listed)
+				answer.Place = backlogPlace(after, listed)
 				return nil
 			}
 			c := effects.Changes[listed]
@@ -174,7 +174,7 @@ func (e *Evaluator) salvageOutbox(answer *Salvaged, wanted keyspace.Bounds, afte
 		// Dedup records and kept rows are not listed, but they take time to read.
 		size += len(entry)
 		if size >= salvagePage {
-			answer.Place = outboxPlace(after, 0)
+			answer.Place = backlogPlace(after, 0)
 			return nil
 		}
 	}

@@ -26,16 +26,16 @@ func largestKey(i int) string {
 }
 
 // noise returns a value that does not compress.
-func noise(seed, size int) string {
+func noise(backfill, size int) string {
 	value := make([]byte, size)
-	rand.NewChaCha8([32]byte{byte(seed)}).Read(value)
+	rand.NewChaCha8([32]byte{byte(backfill)}).Read(value)
 	return string(value)
 }
 
 // withLargestRows returns a home with a standby, and n rows of the largest size.
 func withLargestRows(t *testing.T, n int) copyRig {
 	r := newCopyRig(t)
-	limits := eval.Limits{RetryWindow: retryWindow, Backlog: 1 << 30}
+	limits := eval.Limits{RetryWindow: retryWindow, BacklogSize: 1 << 30}
 	r.leader = eval.New(r.store, wholeCopy, r.state.Meta, limits, r.now)
 	r.assign(eval.Role{Epoch: 1, Revision: 1, Mode: eval.Home}, standbyCopy)
 	for i := range n {
@@ -134,17 +134,17 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 				Epoch: math.MaxUint64, Revision: math.MaxUint64, Mode: eval.Home, Source: math.MaxUint32,
 				LagLimit: wide,
 			},
-			Reopenings: math.MaxUint32, Census: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
+			Reopenings: math.MaxUint32, EpochSum: math.MaxUint64, Cut: eval.Cut{At: wide, Until: wide}, Applied: math.MaxUint64, Through: wide,
 			KeptLead: wide,
 			Replaced: eval.Replaced{Copy: math.MaxUint32, Earlier: math.MaxUint32, Clock: wide},
-			Outbox: eval.Outbox{
+			Backlog: eval.Backlog{
 				Followers: [2]eval.Follower{follower, follower},
 				Start:     wide, Floor: wide, Last: wide, Since: wide, Written: math.MaxUint64, Trimmed: math.MaxUint64,
 			},
 		},
 	}
-	for i := range meta.Span.Outbox.FirstWrites {
-		meta.Span.Outbox.FirstWrites[i] = eval.FirstWrite{Version: wide}
+	for i := range meta.Span.Backlog.FirstWrites {
+		meta.Span.Backlog.FirstWrites[i] = eval.FirstWrite{Version: wide}
 		meta.Span.Replaced.Runs[i] = fleet.Run{FirstWrite: wide, LastEntry: wide}
 	}
 	meta.Span.Replaced.Sent = wide
@@ -368,7 +368,7 @@ func TestTheLargestEntryCanBeSalvaged(t *testing.T) {
 	r := withLargestRows(t, 4)
 	before := r.writeLargestEntry()
 	var entry eval.Effects
-	for encoded, err := range r.store.Outbox(wholeCopy, before) {
+	for encoded, err := range r.store.Backlog(wholeCopy, before) {
 		r.must(err)
 		r.must(entry.Parse(encoded))
 	}

@@ -39,7 +39,7 @@ func newHome(t testing.TB, followers ...keyspace.TableID) copyRig {
 	return r
 }
 
-// batch runs commands as a tenure would, and has the store take them in.
+// batch runs commands as a leadership would, and has the store take them in.
 func (r copyRig) batch(commands ...kv.Command) []kv.Result {
 	r.wait(time.Millisecond)
 	r.leader.Begin(r.now)
@@ -165,15 +165,15 @@ func TestNothingIsStampedWithinWhatAPullHasClosed(t *testing.T) {
 	}
 }
 
-func TestAFullOutboxGivesUpOnlyItsSlowestFollower(t *testing.T) {
+func TestAFullBacklogGivesUpOnlyItsSlowestFollower(t *testing.T) {
 	r := newHome(t, standbyCopy, incomingCopy)
 	for range 40 {
 		r.pull(eval.Pull{Follower: standbyCopy, Copied: r.write("k", strings.Repeat("x", 64<<10)).Clock})
 	}
 	standby, _ := r.pull(eval.Pull{Follower: standbyCopy})
 	incoming, _ := r.pull(eval.Pull{Follower: incomingCopy})
-	if standby.Lost || !incoming.Lost || r.state.Meta.Span.Outbox.Size() > 1<<20+65<<10 {
-		t.Errorf("the standby got %+v and the incoming copy %+v, with %+v", standby, incoming, r.state.Meta.Span.Outbox)
+	if standby.Lost || !incoming.Lost || r.state.Meta.Span.Backlog.Size() > 1<<20+65<<10 {
+		t.Errorf("the standby got %+v and the incoming copy %+v, with %+v", standby, incoming, r.state.Meta.Span.Backlog)
 	}
 }
 
@@ -183,7 +183,7 @@ func (r copyRig) writeLargeEntry() kv.Result {
 	return r.batch(command(put("{large}a", value), put("{large}b", value)))[0]
 }
 
-func (r copyRig) standbyIsLost() bool { return r.state.Meta.Span.Outbox.Followers[0].Lost }
+func (r copyRig) standbyIsLost() bool { return r.state.Meta.Span.Backlog.Followers[0].Lost }
 
 func TestOneEntryLargerThanTheBacklogLimitIsStreamed(t *testing.T) {
 	for name, meanwhile := range map[string]func(copyRig){
@@ -248,7 +248,7 @@ func TestALargeEntryDoesNotLiftTheBacklogLimit(t *testing.T) {
 				r.write("k", strings.Repeat("x", 64<<10))
 			}
 			if !r.standbyIsLost() {
-				t.Errorf("the home still keeps %d bytes", r.state.Meta.Span.Outbox.Size())
+				t.Errorf("the home still keeps %d bytes", r.state.Meta.Span.Backlog.Size())
 			}
 		})
 	}
@@ -258,7 +258,7 @@ func TestALargeEntryDoesNotLiftTheBacklogLimit(t *testing.T) {
 		r.writeLargeEntry()
 		r.write("k", "small")
 		if !r.standbyIsLost() {
-			t.Errorf("the home still keeps %d bytes", r.state.Meta.Span.Outbox.Size())
+			t.Errorf("the home still keeps %d bytes", r.state.Meta.Span.Backlog.Size())
 		}
 	})
 }
@@ -328,10 +328,10 @@ func TestARangeConfirmsOnlyWhatItsStandbyHas(t *testing.T) {
 	}
 }
 
-func TestAHomesLagRestsOnlyOnItsOwnTenure(t *testing.T) {
+func TestAHomesLagRestsOnlyOnItsOwnLeadership(t *testing.T) {
 	r := newHome(t, standbyCopy)
 	heard, _ := r.pull(eval.Pull{Follower: standbyCopy})
-	confirm := eval.Pull{Follower: standbyCopy, Confirmed: heard.Time, Tenure: heard.Tenure}
+	confirm := eval.Pull{Follower: standbyCopy, Confirmed: heard.Time, Leadership: heard.Leadership}
 	r.pull(confirm)
 	r.wait(time.Second)
 	if lag := r.write("k", "v").Lag; lag < time.Second || lag > 2*time.Second {
@@ -381,7 +381,7 @@ func FuzzControl(f *testing.F) {
 	})
 }
 
-func TestSalvageFromRowsListsAnEntryThatStraddlesTheCut(t *testing.T) {
+func TestSalvageFromRowsListsAnEntryThatBoundaryEntriesTheCut(t *testing.T) {
 	r := newHome(t, standbyCopy)
 	r.write("kept", "v")
 	first := r.write("straddler", "v").Items[0].Version
@@ -389,8 +389,8 @@ func TestSalvageFromRowsListsAnEntryThatStraddlesTheCut(t *testing.T) {
 		r.write("filler", strings.Repeat("x", 64<<10))
 	}
 	r.assign(eval.Role{Epoch: 2, Revision: 2, Mode: eval.Retired})
-	straddle := fleet.Straddle{Last: wholeCopy.Last, From: first, At: first + 1}
-	answer, _ := control[eval.Salvaged](r, eval.Control{Salvage: &eval.Salvage{Bounds: wholeCopy, Cut: first, Straddles: []fleet.Straddle{straddle}}})
+	boundaryEntry := fleet.BoundaryEntry{Last: wholeCopy.Last, From: first, At: first + 1}
+	answer, _ := control[eval.Salvaged](r, eval.Control{Salvage: &eval.Salvage{Bounds: wholeCopy, Cut: first, BoundaryEntries: []fleet.BoundaryEntry{boundaryEntry}}})
 	lists := func(key string) bool {
 		return slices.ContainsFunc(answer.Writes, func(w fleet.DroppedWrite) bool { return string(w.Key) == key })
 	}

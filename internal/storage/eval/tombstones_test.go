@@ -82,8 +82,8 @@ func TestASalvageListsATombstoneAsADelete(t *testing.T) {
 	}
 }
 
-// Only the cell's map has gone back to a time with no follower, so the range has an outbox.
-func TestASalvageOfAStrayListsTheDeletesInItsOutbox(t *testing.T) {
+// Only the cell's map has gone back to a time with no follower, so the range has a backlog.
+func TestASalvageOfAStrayListsTheDeletesInItsBacklog(t *testing.T) {
 	r := newHome(t, standbyCopy)
 	r.write("deleted", "v")
 	r.write("deleted before", "v")
@@ -97,14 +97,14 @@ func TestASalvageOfAStrayListsTheDeletesInItsOutbox(t *testing.T) {
 	}
 }
 
-func TestASalvageDoubtsOnlyACutThatReachesBeyondWhatTheHeirWasSent(t *testing.T) {
+func TestASalvageDoubtsOnlyACutThatReachesBeyondWhatTheNewHomeWasSent(t *testing.T) {
 	for _, sent := range []bool{true, false} {
 		r := newHome(t, standbyCopy)
 		cut := r.write("k", "v").Clock
 		if sent {
 			r.pull(eval.Pull{Follower: standbyCopy, Close: true, Limit: 1 << 10})
 		}
-		listed, uncertain := r.retireAndSalvage(eval.Salvage{Cut: cut, Heir: standbyCopy})
+		listed, uncertain := r.retireAndSalvage(eval.Salvage{Cut: cut, NewHome: standbyCopy})
 		if uncertain == sent || (len(listed) == 0) != sent {
 			t.Errorf("the write was sent: %v; the salvage lists %q, and is uncertain: %v", sent, listed, uncertain)
 		}

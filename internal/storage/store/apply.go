@@ -100,7 +100,7 @@ func (s *Store) reshape(u *Update) error {
 		writeApplied(batch, u.Right)
 		writeRange(batch, left)
 		writeRange(batch, right)
-		return errors.Join(s.cutPacks(batch, left.Bounds), copyOutbox(batch, left.Bounds, right.Bounds))
+		return errors.Join(s.cutPacks(batch, left.Bounds), copyBacklog(batch, left.Bounds, right.Bounds))
 	})
 	s.yield(SplitCommitted)
 	s.mu.Lock()
@@ -159,7 +159,7 @@ func (s *Store) carve(u *Update) error {
 				cutAt(bounds.Last + 1)
 			}
 			writeApplied(batch, &part)
-			err = errors.Join(err, writeRange(batch, part.Range), copyOutbox(batch, whole.Bounds, bounds))
+			err = errors.Join(err, writeRange(batch, part.Range), copyBacklog(batch, whole.Bounds, bounds))
 		}
 		if u.Revived[len(u.Revived)-1].Range.Bounds.Last < whole.Bounds.Last {
 			erased = append(erased, rest)

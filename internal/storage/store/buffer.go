@@ -27,8 +27,8 @@ type buffer struct {
 	kept    []eval.Change // For a backup. No key is kept twice for one cut.
 	dropped bool          // Those that were kept before these are void.
 
-	outbox  []shipped
-	floor   kv.Timestamp // Up to which the outbox was trimmed,
+	backlog []shipped
+	floor   kv.Timestamp // Up to which the backlog was trimmed,
 	trimmed bool         // if it was.
 }
 
@@ -66,10 +66,10 @@ func (b *buffer) add(e *eval.Effects, encoded []byte) {
 	}
 	b.kept = append(b.kept, e.Kept...)
 	if e.Trim {
-		b.trim(e.Meta.Span.Outbox.Floor)
+		b.trim(e.Meta.Span.Backlog.Floor)
 	}
 	if e.Ship {
-		b.outbox = append(b.outbox, shipped{e.Meta.Clock, encoded})
+		b.backlog = append(b.backlog, shipped{e.Meta.Clock, encoded})
 	}
 	b.size += len(encoded) + (b.changes.length+b.retries.length-items+len(e.Kept))*itemOverhead
 }
@@ -88,8 +88,8 @@ func (b *buffer) change(c eval.Change) {
 
 func (b *buffer) trim(floor kv.Timestamp) {
 	b.floor, b.trimmed = max(b.floor, floor), true
-	for len(b.outbox) > 0 && b.outbox[0].clock <= floor {
-		b.outbox = b.outbox[1:]
+	for len(b.backlog) > 0 && b.backlog[0].clock <= floor {
+		b.backlog = b.backlog[1:]
 	}
 }
 

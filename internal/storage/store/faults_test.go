@@ -338,7 +338,7 @@ func TestNoCommandWaitsForASpillThatIsStuck(t *testing.T) {
 	r.writing.Unlock()
 }
 
-// A seeded standby gets some records twice.
+// A backfilled standby gets some records twice.
 func TestRecordsThatCameTwiceSumUpAlikeWhereverTheSpillsFell(t *testing.T) {
 	for name, c := range map[string]struct {
 		record  string

@@ -27,8 +27,8 @@ type holding struct {
 	records records
 	scanned bool // A read in order has had to search the buffers, since the last Tend.
 
-	// The tree has no outbox entry of this replica below this clock. It is guarded by the store's writing.
-	outboxStart kv.Timestamp
+	// The tree has no backlog entry of this replica below this clock. It is guarded by the store's writing.
+	backlogStart kv.Timestamp
 
 	// Every key that the tree has is in filter or in file, unless filter is nil. The two are replaced together.
 	filter   filter

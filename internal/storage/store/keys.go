@@ -21,9 +21,9 @@ import (
 //	sectionKept        table, position, key → eval.Row, as it was at the range's eval.Cut
 //	sectionRetries + n table, position, id  → the retry record of an undated ID, in slot n
 //	sectionPacks + n   table, first position, … → those of dated IDs; see pack
-//	sectionOutbox      table, first position, clock → eval.Effects
+//	sectionBacklog      table, first position, clock → eval.Effects
 //
-// Data keys name no range, so a split moves nothing. It only copies the outbox, and cuts a few packs.
+// Data keys name no range, so a split moves nothing. It only copies the backlog, and cuts a few packs.
 type section byte
 
 const (
@@ -35,7 +35,7 @@ const (
 	sectionKept     section = 0x12
 	sectionRetries  section = 0x20
 	sectionPacks    section = 0x28
-	sectionOutbox   section = 0x30
+	sectionBacklog  section = 0x30
 )
 
 const dataPrefixSize = 1 + 4 + 8
@@ -84,5 +84,5 @@ func extentsOf(b keyspace.Bounds) []extent {
 	for slot := range eval.Slots {
 		extents = append(extents, extentOf(packSection(slot), b))
 	}
-	return append(extents, extentOf(sectionOutbox, b))
+	return append(extents, extentOf(sectionBacklog, b))
 }

@@ -28,7 +28,7 @@ type model struct {
 	rows    map[keyspace.Position]eval.Row
 	records map[recordName]int // To its slot.
 	issued  []recordName
-	outbox  map[cell.RangeID][]kv.Timestamp
+	backlog map[cell.RangeID][]kv.Timestamp
 }
 
 type recordName struct {
@@ -47,7 +47,7 @@ func TestAnyMixOfSpillsSplitsAndCopiesHoldsTheSame(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{
 			states: []State{stateOf(1, keyspace.Whole(1))},
-			rows:   map[keyspace.Position]eval.Row{}, records: map[recordName]int{}, outbox: map[cell.RangeID][]kv.Timestamp{},
+			rows:   map[keyspace.Position]eval.Row{}, records: map[recordName]int{}, backlog: map[cell.RangeID][]kv.Timestamp{},
 		}
 		for i := range m.nodes {
 			m.disks[i] = vfs.NewMem()
@@ -57,7 +57,7 @@ func TestAnyMixOfSpillsSplitsAndCopiesHoldsTheSame(t *testing.T) {
 		m.apply(Update{State: m.states[0], Reshaped: true})
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write more": m.write, "and more": m.write, "split": m.split, "spill": m.spill,
-			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.audit, "prefetch": m.prefetch, "filter": m.filter, "": m.read,
+			"restart": m.restart, "copy": m.copy, "scan": m.scan, "seed": m.seed, "audit": m.consistencyCheck, "prefetch": m.prefetch, "filter": m.filter, "": m.read,
 		})
 	})
 }
@@ -82,17 +82,17 @@ func (m *model) entry(t *rapid.T, state *State) Update {
 	bounds := state.Range.Bounds
 	m.clock++
 	e := eval.Effects{Meta: state.Meta, ClearSlot: seldom(t, "clear"), Trim: seldom(t, "trim"), Ship: !seldom(t, "keep")}
-	window, outbox := &e.Meta.Window, m.outbox[state.Range.ID]
+	window, backlog := &e.Meta.Window, m.backlog[state.Range.ID]
 	if e.Meta.Clock = m.clock; e.ClearSlot {
 		window.Slot = (window.Slot + 1) % eval.Slots
 		maps.DeleteFunc(m.records, func(n recordName, slot int) bool { return slot == window.Slot && bounds.Contains(1, n.position) })
 	}
 	if e.Meta.Span.Role.Mode = eval.Home; e.Trim {
-		e.Meta.Span.Outbox.Floor = m.clock - 2
-		outbox = slices.DeleteFunc(outbox, func(clock kv.Timestamp) bool { return clock <= m.clock-2 })
+		e.Meta.Span.Backlog.Floor = m.clock - 2
+		backlog = slices.DeleteFunc(backlog, func(clock kv.Timestamp) bool { return clock <= m.clock-2 })
 	}
-	if m.outbox[state.Range.ID] = outbox; e.Ship {
-		m.outbox[state.Range.ID] = append(outbox, m.clock)
+	if m.backlog[state.Range.ID] = backlog; e.Ship {
+		m.backlog[state.Range.ID] = append(backlog, m.clock)
 	}
 	for i, p := range rapid.SliceOfN(rapid.SampledFrom(places), 0, 12).Draw(t, "positions") {
 		if bounds.Contains(1, p) {
@@ -135,7 +135,7 @@ func (m *model) split(t *rapid.T) {
 	state.Range, right.Range = state.Range.SplitBy(cell.Split{At: at, Right: cell.RangeID(len(m.states) + 1)})
 	right.Meta, right.Index = state.Meta, 1
 	u.State, u.Right, u.Reshaped = *state, &right, true
-	m.outbox[right.Range.ID] = slices.Clone(m.outbox[state.Range.ID])
+	m.backlog[right.Range.ID] = slices.Clone(m.backlog[state.Range.ID])
 	m.states = append(m.states, right)
 	m.apply(u)
 }
@@ -180,12 +180,12 @@ func (m *model) read(t *rapid.T) {
 		}
 		for _, state := range m.states {
 			var clocks []kv.Timestamp
-			for entry, err := range n.Outbox(state.Range.Bounds, 0) {
+			for entry, err := range n.Backlog(state.Range.Bounds, 0) {
 				n.must(err)
 				clocks = append(clocks, eval.ClockOf(entry))
 			}
-			if want := m.outbox[state.Range.ID]; !slices.Equal(clocks, want) {
-				t.Fatalf("the outbox has %v, not %v", clocks, want)
+			if want := m.backlog[state.Range.ID]; !slices.Equal(clocks, want) {
+				t.Fatalf("the backlog has %v, not %v", clocks, want)
 			}
 		}
 	}
@@ -264,7 +264,7 @@ func (m *model) seed(t *rapid.T) {
 	}
 }
 
-func (m *model) audit(t *rapid.T) {
+func (m *model) consistencyCheck(t *rapid.T) {
 	id := m.anyRange(t).Range.ID
 	if m.nodes[0].contents(id) != m.nodes[1].contents(id) {
 		t.Fatal("the replicas differ")

@@ -72,7 +72,7 @@ func (s *Store) writePacks(batch *pebble.Batch, slot int, table keyspace.TableID
 	}
 }
 
-// packName tells apart packs whose keys would be equal. A seeded standby can get
+// packName tells apart packs whose keys would be equal. A backfilled standby can get
 // a record twice, and every replica must keep both, wherever its spills fell.
 func (s *Store) packName() uint64 {
 	s.packs++

@@ -140,7 +140,7 @@ func (r rig) export(id cell.RangeID) ([]byte, uint64) {
 	return chunk, export.Digest()
 }
 
-// contents returns what an audit would compare.
+// contents returns what a consistency check would compare.
 func (r rig) contents(id cell.RangeID) uint64 {
 	export, err := r.Export(id)
 	r.must(err)

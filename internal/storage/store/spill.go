@@ -90,7 +90,7 @@ func (s *Store) trySpill(h *holding, batch *pebble.Batch, also func(*pebble.Batc
 	s.writeChanges(batch, bounds.Table, b)
 	s.writeKept(batch, bounds, b)
 	s.writeRetries(batch, bounds, b)
-	s.writeOutbox(batch, h, bounds, b)
+	s.writeBacklog(batch, h, bounds, b)
 	if also != nil {
 		if err := also(batch); err != nil {
 			return err

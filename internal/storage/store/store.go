@@ -246,7 +246,7 @@ func policyFrom(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 	switch {
 	case len(start) == 0 || section(start[0]) < sectionPacks:
 		return policy, []byte{byte(sectionPacks)}, nil
-	case section(start[0]) < sectionOutbox:
+	case section(start[0]) < sectionBacklog:
 		return policy, []byte{start[0] + 1}, nil
 	}
 	// Pebble sees no gain in compacting away keys whose values are elsewhere, and a backlog would stay on the disk.

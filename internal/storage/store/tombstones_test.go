@@ -41,7 +41,7 @@ func TestAQuietRangeWithAStandbyCostsNoMoreAsTheHoursPass(t *testing.T) {
 		e := eval.Effects{Ship: true, Trim: true} // The standby has confirmed the last write.
 		e.Meta.Clock, e.Meta.Time = now, now
 		e.Meta.Span.Role = eval.Role{Mode: eval.Home, Epoch: 1}
-		e.Meta.Span.Outbox = eval.Outbox{Start: 1, Floor: now.Add(-time.Second), Last: now}
+		e.Meta.Span.Backlog = eval.Backlog{Start: 1, Floor: now.Add(-time.Second), Last: now}
 		e.Changes = []eval.Change{{Position: 7, Key: []byte("{cart}item"), Row: eval.Row{Value: fmt.Append(nil, second), Version: now}}}
 		e.Retries = []eval.Retry{{Position: 7, ID: kv.RequestID{Born: now, Session: 1, Seq: uint64(second)}, Record: make([]byte, 24)}}
 		r.must(r.Apply([]Update{quick(&state, e)}))
@@ -77,7 +77,7 @@ func TestAQuietStoreFlushesAMemtableThatHasGatheredManyRangeDeletions(t *testing
 	for clock := range kv.Timestamp(deletions) {
 		e := eval.Effects{Trim: true}
 		e.Meta.Span.Role = eval.Role{Mode: eval.Home, Epoch: 1}
-		e.Meta.Span.Outbox = eval.Outbox{Start: 1, Floor: clock + 1, Last: clock + 1}
+		e.Meta.Span.Backlog = eval.Backlog{Start: 1, Floor: clock + 1, Last: clock + 1}
 		r.must(r.Apply([]Update{quick(&state, e)}))
 		r.must(r.Settle(bounds))
 	}

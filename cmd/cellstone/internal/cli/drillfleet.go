@@ -18,9 +18,9 @@ const salvagePatience = 20 * time.Second
 
 // A fleetRecording is what `drill record` adds for a fleet of many cells.
 type fleetRecording struct {
-	failover adminapi.FailoverRequest // With no Cell, there is none.
-	after    time.Duration
-	doors    map[string][]adminapi.Client // By cell. Nil for a cell that stands alone.
+	failover  adminapi.FailoverRequest // With no Cell, there is none.
+	after     time.Duration
+	listeners map[string][]adminapi.Client // By cell. Nil for a cell that stands alone.
 }
 
 // learnCells turns the lists on if there is a directory, and otherwise the tallies.
@@ -33,9 +33,9 @@ func (r *recording) learnCells(ctx context.Context, node contact) error {
 	if err != nil {
 		return err
 	}
-	r.Lists, r.Ranges, r.doors = history.Lists, 0, map[string][]adminapi.Client{}
+	r.Lists, r.Ranges, r.listeners = history.Lists, 0, map[string][]adminapi.Client{}
 	for _, n := range status.Nodes {
-		r.doors[n.Cell] = append(r.doors[n.Cell], adminapi.Client{Addr: n.Addr, Token: node.Token})
+		r.listeners[n.Cell] = append(r.listeners[n.Cell], adminapi.Client{Addr: n.Addr, Token: node.Token})
 	}
 	tables, err := node.Tables(ctx)
 	if i := slices.IndexFunc(tables, func(t adminapi.TableSpec) bool { return t.Name == r.Table }); i >= 0 {
@@ -46,10 +46,10 @@ func (r *recording) learnCells(ctx context.Context, node contact) error {
 
 // pinCallers adds a caller for each cell, which keeps asking it whatever happens.
 func (r *recording) pinCallers(token string) (opened []*client.Client, err error) {
-	for name, doors := range r.doors {
+	for name, listeners := range r.listeners {
 		cfg := client.Config{Token: token}
-		for _, door := range doors {
-			cfg.Addrs = append(cfg.Addrs, door.Addr)
+		for _, listener := range listeners {
+			cfg.Addrs = append(cfg.Addrs, listener.Addr)
 		}
 		c, err := client.New(cfg)
 		if err != nil {
@@ -64,11 +64,11 @@ func (r *recording) pinCallers(token string) (opened []*client.Client, err error
 func (a *app) operate(ctx context.Context, r recording, recorder *history.Recorder, operators *sync.WaitGroup) {
 	var others []adminapi.Client
 	// The cells are taken in order of name, so that whoever schedules faults knows which node is asked first.
-	for _, name := range slices.Sorted(maps.Keys(r.doors)) {
-		doors := r.doors[name]
-		operators.Go(func() { recorder.Watch(ctx, doors) })
+	for _, name := range slices.Sorted(maps.Keys(r.listeners)) {
+		listeners := r.listeners[name]
+		operators.Go(func() { recorder.Watch(ctx, listeners) })
 		if name != r.failover.Cell {
-			others = append(others, doors...)
+			others = append(others, listeners...)
 		}
 	}
 	if r.failover.Cell == "" {
@@ -104,14 +104,14 @@ func (a *app) tryFailover(ctx context.Context, recorder *history.Recorder, node 
 func (a *app) recordSalvage(ctx context.Context, r recording, recorder *history.Recorder) {
 	var listing sync.WaitGroup
 	defer listing.Wait()
-	for name, doors := range r.doors {
+	for name, listeners := range r.listeners {
 		listing.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, salvagePatience)
 			defer cancel()
 			turn := 0
 			if err := adminapi.Retry(ctx, func(string) {}, func(ctx context.Context) error {
 				turn++
-				return recorder.Salvage(ctx, doors[turn%len(doors)], name)
+				return recorder.Salvage(ctx, listeners[turn%len(listeners)], name)
 			}); err != nil {
 				a.progress(fmt.Sprintf("the salvage of %s is not checked: %v", name, err))
 			}

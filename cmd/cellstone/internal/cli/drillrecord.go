@@ -86,7 +86,7 @@ func (a *app) record(ctx context.Context, r recording) error {
 	if err := checkWritable(r.out); err != nil {
 		return err
 	}
-	cfg, err := a.surveyFor(ctx, &r)
+	cfg, err := a.pollFor(ctx, &r)
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ func (r *recording) addExtraLoad(cfg client.Config) (closeAll func(), err error)
 
 // listenerAddrs returns one node of each cell, or the first few nodes of a cell that stands alone.
 func (r *recording) listenerAddrs(cfg client.Config) (addrs []string) {
-	for _, nodes := range r.doors {
+	for _, nodes := range r.listeners {
 		addrs = append(addrs, nodes[0].Addr)
 	}
 	if addrs == nil {
@@ -164,8 +164,8 @@ func (r *recording) listenerAddrs(cfg client.Config) (addrs []string) {
 	return addrs
 }
 
-// surveyFor counts the table's ranges, and returns the way to every node.
-func (a *app) surveyFor(ctx context.Context, r *recording) (cfg client.Config, err error) {
+// pollFor counts the table's ranges, and returns the way to every node.
+func (a *app) pollFor(ctx context.Context, r *recording) (cfg client.Config, err error) {
 	err = a.ask(ctx, func(ctx context.Context, node contact) error {
 		cfg = client.Config{Addrs: []string{node.Addr}, Token: node.Token}
 		for _, n := range node.status.Nodes {
@@ -180,7 +180,7 @@ func (a *app) surveyFor(ctx context.Context, r *recording) (cfg client.Config, e
 		if err == nil {
 			err = r.learnCells(ctx, node)
 		}
-		if name := r.failover.Cell; err == nil && name != "" && (r.doors[name] == nil || len(r.doors) < 2) {
+		if name := r.failover.Cell; err == nil && name != "" && (r.listeners[name] == nil || len(r.listeners) < 2) {
 			return adminapi.Errorf(adminapi.Invalid, "unknown_cell", "the fleet has no cell %s that another could take over from", brief(name))
 		}
 		if err == nil && r.Ranges == 0 {

@@ -67,7 +67,7 @@ func classify(err error) *failure {
 		return &failure{exit: exitOfOutcome[e.Outcome], code: e.Code, detail: e.Message, requestID: e.RequestID}
 	}
 	if e, ok := errors.AsType[*adminapi.Error](err); ok {
-		if e.Code == wire.RejectToken { // The same, whichever door said it.
+		if e.Code == wire.RejectToken { // The same, whichever listener said it.
 			return fail(exitRefused, e.Code, "%s", strings.Split(e.Message, ";")[0])
 		}
 		return &failure{exit: cmp.Or(exitOfKind[e.Kind], exitUnknown), action: e.Action, code: e.Code, detail: e.Message, advice: e.Advice}

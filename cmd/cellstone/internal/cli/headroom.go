@@ -21,7 +21,7 @@ func writeHeadroom(w io.Writer, status adminapi.Status) {
 	if len(status.Headroom) > 0 {
 		fmt.Fprintln(w)
 		columns(w, "IF-LOST REQUESTS/S LANDS-ON ROOM", status.Headroom, func(f adminapi.Forecast) []any {
-			return []any{f.Lost, lostLoad(f), heirs(f), room(f)}
+			return []any{f.Lost, lostLoad(f), newHomes(f), room(f)}
 		})
 	}
 }
@@ -45,10 +45,10 @@ func lostLoad(f adminapi.Forecast) string {
 	return fmt.Sprint(f.RequestsPerS)
 }
 
-func heirs(f adminapi.Forecast) string {
+func newHomes(f adminapi.Forecast) string {
 	const mostNamed = 4
 	var names []string
-	for _, h := range f.Heirs {
+	for _, h := range f.NewHomes {
 		names = append(names, fmt.Sprintf("%s +%d", h.Cell, h.Adopts))
 	}
 	if len(names) == 0 || len(names) > mostNamed {
@@ -78,7 +78,7 @@ func (a *app) forecast(ctx context.Context, cell string) (found *adminapi.Foreca
 
 func writeForecast(w io.Writer, f adminapi.Forecast) {
 	fmt.Fprintf(w, "\nIts load is %s requests/s. Room for it: %s.\n", lostLoad(f), room(f))
-	columns(w, "HEIR SPANS OWN ADOPTS CAPACITY ROOM", f.Heirs, func(h adminapi.Heir) []any {
+	columns(w, "NEW HOME SPANS OWN ADOPTS CAPACITY ROOM", f.NewHomes, func(h adminapi.NewHome) []any {
 		return []any{h.Cell, h.Spans, h.Own, h.Adopts, h.Capacity, h.Room}
 	})
 	fmt.Fprintf(w, "New standbys need %s of disk, and %s is free.\n", size(f.Bytes), size(f.FreeBytes))

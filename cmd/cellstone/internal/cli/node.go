@@ -66,7 +66,7 @@ func (a *app) awaitDrain(ctx context.Context, cellName, name string) error {
 func drained(cellName, name string) adminapi.Goal {
 	return func(status adminapi.Status) string {
 		if !status.HasQuorumIn(cellName) {
-			return "waiting for the cell group"
+			return "waiting for the metadata range"
 		}
 		node, _ := findNode(status, name)
 		if node.Replicas == 0 {

@@ -72,6 +72,6 @@ func writeRanges(w io.Writer, ranges []adminapi.RangeStatus) {
 		if len(r.Learners) > 0 {
 			replicas += " (learning: " + strings.Join(r.Learners, " ") + ")"
 		}
-		return []any{r.Cell, r.ID, cmp.Or(r.Table, "(cell group)"), r.First, r.Last, size(r.Bytes), cmp.Or(r.Leader, "none"), replicas}
+		return []any{r.Cell, r.ID, cmp.Or(r.Table, "(metadata range)"), r.First, r.Last, size(r.Bytes), cmp.Or(r.Leader, "none"), replicas}
 	})
 }

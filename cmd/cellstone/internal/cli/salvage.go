@@ -41,7 +41,7 @@ and only once the list is written out.`,
 		if err := a.stdout.Sync(); err != nil {
 			return err
 		}
-		_, err = a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], Remnants: all.Remnants})
+		_, err = a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], RetiredCopies: all.RetiredCopies})
 		if err != nil && classify(err).exit == exitUnknown {
 			return classify(err).
 				advise("Keep the list above, which is complete. If the writes were deleted, a repeat lists none.")
@@ -75,11 +75,11 @@ func (l *salvageListing) finish(ctx context.Context,
 		if err != nil {
 			return err
 		}
-		if l.complete && slices.Equal(page.Remnants, l.all.Remnants) {
+		if l.complete && slices.Equal(page.RetiredCopies, l.all.RetiredCopies) {
 			return nil
 		}
 		if l.request.Cursor == nil {
-			l.all = adminapi.SalvagePage{Remnants: page.Remnants}
+			l.all = adminapi.SalvagePage{RetiredCopies: page.RetiredCopies}
 		}
 		l.all.Writes = append(l.all.Writes, page.Writes...)
 		l.all.MaybeDeleted = append(l.all.MaybeDeleted, page.MaybeDeleted...)
@@ -184,7 +184,7 @@ those spans until it is reconnected. Then "cell salvage" lists their keys.`,
 				fmt.Fprintln(w, "These spans had no standby. They have lost all their keys, and start again in other cells:")
 				writeSpans(w, forgotten.GivenUp)
 			}
-			if slices.ContainsFunc(forgotten.GivenUp, func(s adminapi.SpanStatus) bool { return len(s.Remnants) > 0 }) {
+			if slices.ContainsFunc(forgotten.GivenUp, func(s adminapi.SpanStatus) bool { return len(s.RetiredCopies) > 0 }) {
 				fmt.Fprintln(w, "Other cells keep older copies of some. `cellstone cell salvage` lists all the keys of those.")
 			}
 		})

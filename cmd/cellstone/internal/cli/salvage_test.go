@@ -32,7 +32,7 @@ func TestASalvageListsExactlyTheRetiredCopiesThatItNames(t *testing.T) {
 			var left []int
 			for _, id := range copies {
 				if req.Cursor == nil {
-					page.Remnants = append(page.Remnants, adminapi.Remnant{Copy: id})
+					page.RetiredCopies = append(page.RetiredCopies, adminapi.RetiredCopy{Copy: id})
 				}
 				left = append(left, 2*int(id), 2*int(id)+1)
 			}
@@ -52,7 +52,7 @@ func TestASalvageListsExactlyTheRetiredCopiesThatItNames(t *testing.T) {
 		}
 		var named []uint32
 		var want, got []int64
-		for _, r := range listing.all.Remnants {
+		for _, r := range listing.all.RetiredCopies {
 			named = append(named, r.Copy)
 			want = append(want, 2*int64(r.Copy), 2*int64(r.Copy)+1)
 		}

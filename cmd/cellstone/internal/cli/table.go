@@ -109,10 +109,10 @@ func writeSpans(w io.Writer, spans []adminapi.SpanStatus) {
 	columns(w, "SPAN TABLE FIRST SHARE EPOCH HOME STANDBY STATE", spans, func(s adminapi.SpanStatus) []any {
 		state := s.Phase
 		if s.Incoming != "" {
-			state += ", seeding " + s.Incoming
+			state += ", backfilling " + s.Incoming
 		}
-		if len(s.Remnants) > 0 {
-			state += ", remnant in " + strings.Join(s.Remnants, " and ")
+		if len(s.RetiredCopies) > 0 {
+			state += ", retired copy in " + strings.Join(s.RetiredCopies, " and ")
 		}
 		return []any{s.ID, s.Table, s.First, fmt.Sprintf("%.1f%%", 100*s.Share), s.Epoch, s.Home, cmp.Or(s.Standby, "none"), state}
 	})

@@ -13,10 +13,10 @@ import (
 type Account struct {
 	Summary adminapi.JobSummary `json:"summary"` // Its counts are of the tasks that are there. It has a state only if it has ended.
 	IsHead  bool                `json:"is_head,omitempty"`
-	Shards  []DocketID          `json:"shards,omitempty"` // Those that it covers.
+	Shards  []ShardID           `json:"shards,omitempty"` // Those that it covers.
 
 	// Passed is the head's word on the tasks that it does not hold, by their shard.
-	Passed map[DocketID]PassedCounts `json:"passed,omitempty"`
+	Passed map[ShardID]PassedCounts `json:"passed,omitempty"`
 
 	// Returning are the tasks that have ended in a remote shard, and that the head has not yet acknowledged.
 	Returning adminapi.TaskCounts `json:"returning,omitzero"`
@@ -37,18 +37,18 @@ type PassedCounts struct {
 
 // A Reach says which shards could be asked for their accounts. In the zero Reach, all could.
 type Reach struct {
-	Home   func(DocketID) string // It is set if any cell is Silent.
+	Home   func(ShardID) string // It is set if any cell is Silent.
 	Silent []string
 }
 
-func (r Reach) home(id DocketID) string {
+func (r Reach) home(id ShardID) string {
 	if r.Home == nil {
 		return "another cell"
 	}
 	return r.Home(id)
 }
 
-func (r Reach) isSilent(id DocketID) bool {
+func (r Reach) isSilent(id ShardID) bool {
 	return len(r.Silent) > 0 && slices.Contains(r.Silent, r.Home(id))
 }
 
@@ -84,13 +84,13 @@ func (b *Board) Accounts(after string) (accounts []Account) {
 func (t *task) returning() bool { return t.Owed && t.State.ended() && !t.part.isHead() }
 
 func (p *part) account() Account {
-	a := Account{IsHead: p.isHead(), Shards: []DocketID{p.docket.ID}, EndCounts: p.EndCounts}
+	a := Account{IsHead: p.isHead(), Shards: []ShardID{p.shard.ID}, EndCounts: p.EndCounts}
 	a.Summary = adminapi.JobSummary{
 		Name: p.name(), Kind: p.Spec.Kind, Pool: p.Spec.Pool, Priority: p.Spec.Priority, Count: p.Spec.Count,
 		Submitted: time.UnixMicro(int64(p.Submitted)).UTC(), FirstEpoch: p.Serial,
 	}
 	if p.isHead() {
-		a.Summary.Home = p.docket.board.cell
+		a.Summary.Home = p.shard.board.cell
 	}
 	if p.Ended != 0 {
 		a.Summary.State, a.Summary.Ended = p.Outcome, time.UnixMicro(int64(p.Ended)).UTC()
@@ -121,7 +121,7 @@ func (t *task) counts() adminapi.TaskCounts {
 
 func (a *Account) notePassed(t *task) {
 	if a.Passed == nil {
-		a.Passed = map[DocketID]PassedCounts{}
+		a.Passed = map[ShardID]PassedCounts{}
 	}
 	c := a.Passed[t.In]
 	c.add(t)
@@ -160,7 +160,7 @@ func (a *Account) Merge(other Account) {
 }
 
 // unknown counts those of the tasks passed to a shard that may be running there, or have ended, unknown to the account.
-func (a *Account) unknown(id DocketID, passed PassedCounts, reach Reach) int {
+func (a *Account) unknown(id ShardID, passed PassedCounts, reach Reach) int {
 	switch {
 	case slices.Contains(a.Shards, id):
 		return 0

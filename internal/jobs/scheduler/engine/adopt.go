@@ -15,9 +15,9 @@ const (
 	minAdoptions     = 10
 )
 
-// adopt takes a docket into a new epoch of its span. The last home granted leases
+// adopt takes a shard into a new epoch of its span. The last home granted leases
 // only while it held the span, which it had ceased to before this one could open it.
-func (d *Docket) adopt(spanEpoch fleet.Epoch) {
+func (d *Shard) adopt(spanEpoch fleet.Epoch) {
 	h := &d.header
 	moves := reign(max(int64(spanEpoch)-int64(h.SpanEpoch), 1))
 	if max(spanEpoch, h.SpanEpoch) > 1 {
@@ -37,17 +37,17 @@ func (b *Board) paceAdoptions() {
 	b.adoptions = min(rate, b.adoptions+rate*(b.now-b.ticked).Seconds())
 }
 
-// Leave says that the docket's span has a new epoch. Its tasks get notice.
-func (d *Docket) Leave() {
+// Leave says that the shard's span has a new epoch. Its tasks get notice.
+func (d *Shard) Leave() {
 	d.left = true
 	for _, p := range d.inOrder() {
 		p.reconcile()
 	}
 }
 
-// A Release is a home's word to the next that none of a docket's tasks still runs.
+// A Release is a home's word to the next that none of a shard's tasks still runs.
 type Release struct {
-	Docket    DocketID      `json:"docket"`
+	Shard     ShardID       `json:"docket"`
 	SpanEpoch fleet.Epoch   `json:"span_epoch"`
 	Wait      time.Duration `json:"wait_ns,omitempty"` // For permits to run out.
 
@@ -60,10 +60,10 @@ type Success struct {
 	Epoch job.LeaseEpoch `json:"epoch"`
 }
 
-// Release is for a docket that has left and is no longer Busy. The caller must have
+// Release is for a shard that has left and is no longer Busy. The caller must have
 // confirmed since it left that it still leads the cell.
-func (d *Docket) Release() Release {
-	r := Release{Docket: d.ID, SpanEpoch: d.header.SpanEpoch, Wait: d.WaitLeft()}
+func (d *Shard) Release() Release {
+	r := Release{Shard: d.ID, SpanEpoch: d.header.SpanEpoch, Wait: d.WaitLeft()}
 	for _, p := range d.inOrder() {
 		for _, t := range p.tasks {
 			r.Wait = max(r.Wait, min(t.mustWait(), fence.Wait)) // The rest is only backoff.
@@ -76,7 +76,7 @@ func (d *Docket) Release() Release {
 }
 
 // TakeOver cuts the wait for the last home short, on its own word.
-func (d *Docket) TakeOver(r Release) {
+func (d *Shard) TakeOver(r Release) {
 	if d.header.Adopting == 0 || r.SpanEpoch+1 != d.header.SpanEpoch {
 		return
 	}

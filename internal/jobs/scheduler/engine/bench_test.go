@@ -10,12 +10,12 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// A rig is a board with one docket, whose nodes start whatever they are told to.
+// A rig is a board with one shard, whose nodes start whatever they are told to.
 type rig struct {
 	*Board
-	docket *Docket
-	calls  []job.CheckIn
-	jobs   int
+	shard *Shard
+	calls []job.CheckIn
+	jobs  int
 }
 
 func newRig(nodes int, capacity job.Resources) *rig {
@@ -26,7 +26,7 @@ func newRig(nodes int, capacity job.Resources) *rig {
 		r.calls = append(r.calls, job.CheckIn{Node: name, Fitness: job.Fitness{Boot: 1, Capacity: capacity}})
 	}
 	r.SetNodes(members)
-	r.docket, _ = r.Open(1, 0, 0, nil)
+	r.shard, _ = r.Open(1, 0, 0, nil)
 	for i := range r.calls {
 		r.CheckIn(r.calls[i])
 	}
@@ -41,7 +41,7 @@ func (r *rig) submit(tasks, perJob int) {
 		if spec.CPU, spec.Memory = job.CPU(1+n%8)*job.Core/4, job.Bytes(1+n/8%4)<<30; n%2 == 0 {
 			spec.Spread = job.List[job.Spread]{job.OverDomains}
 		}
-		r.docket.Submit(adminapi.SubmitRequest{Spec: spec})
+		r.shard.Submit(adminapi.SubmitRequest{Spec: spec})
 		r.jobs++
 	}
 }
@@ -66,9 +66,9 @@ func (r *rig) visit(calls []job.CheckIn) (started int) {
 }
 
 func (r *rig) store() {
-	_, through := r.docket.Changes()
-	r.docket.Saved(through)
-	r.docket.Confirm(r.now)
+	_, through := r.shard.Changes()
+	r.shard.Saved(through)
+	r.shard.Confirm(r.now)
 	r.Confirm(r.now)
 }
 

@@ -1,15 +1,15 @@
 // Package engine decides which node of a cell runs which task, and when a
 // lease may be granted again.
 //
-// A Board holds the cell's nodes and the dockets that the cell is home to. Every
+// A Board holds the cell's nodes and the shards that the cell is home to. Every
 // event ends in reconcile, which puts one task where it belongs: in the queue, at
 // rest, under notice, or on its way to another cell. Place then filters and ranks
 // nodes for the queue, and offers them tasks. An offer becomes a lease only when
 // its node checks in, so no time is lost in waiting out a node that was dead already.
 //
 // This package reads no clock and does no I/O. The caller's side of the deal: give
-// the time through At, store each docket's Changes in order, and say when the cell
-// and each docket were last confirmed to be the caller's own. No lease outlasts that
+// the time through At, store each shard's Changes in order, and say when the cell
+// and each shard were last confirmed to be the caller's own. No lease outlasts that
 // by more than job.LeaseTerm.
 package engine
 
@@ -40,7 +40,7 @@ type Board struct {
 	domains []string        // By domainID.
 	loans   map[string]Loan // By node.
 
-	dockets []*Docket          // Those that have left too, until their tasks are gone.
+	shards  []*Shard           // Those that have left too, until their tasks are gone.
 	parts   map[string][]*part // By the job's name.
 	permits *fence.Ledger
 
@@ -90,7 +90,7 @@ func (b *Board) Tick() {
 	}
 	b.wakeResting()
 	b.paceAdoptions()
-	for _, d := range b.dockets {
+	for _, d := range b.shards {
 		d.reviewWaits()
 	}
 	if b.ticked = b.now; b.now-b.swept >= sweepEvery {
@@ -129,7 +129,7 @@ func (b *Board) nudge(n *node) {
 
 // partsOf returns what the cell holds of the latest job that has a name.
 func (b *Board) partsOf(name string) []*part {
-	parts := slices.DeleteFunc(slices.Clone(b.parts[name]), func(p *part) bool { return p.docket.left })
+	parts := slices.DeleteFunc(slices.Clone(b.parts[name]), func(p *part) bool { return p.shard.left })
 	if len(parts) == 0 {
 		return nil
 	}

@@ -29,7 +29,7 @@ const (
 
 // held returns what the cell's jobs take, in records.
 func (b *Board) held() (records int) {
-	for _, d := range b.dockets {
+	for _, d := range b.shards {
 		records += d.held
 	}
 	return records
@@ -37,7 +37,7 @@ func (b *Board) held() (records int) {
 
 // heldByCheckout is held for the jobs of the checkout pool. It looks at every job.
 func (b *Board) heldByCheckout() (records int) {
-	for _, d := range b.dockets {
+	for _, d := range b.shards {
 		for _, p := range d.parts {
 			records += oneIf(p.Spec.Pool != cell.PoolBatch) * p.held
 		}
@@ -51,18 +51,18 @@ func weightOf(template *job.Template) int {
 	return len(text) / recordSize
 }
 
-// weigh brings the docket's count of records up to date, after a change to a part's versions or its number of tasks.
+// weigh brings the shard's count of records up to date, after a change to a part's versions or its number of tasks.
 func (p *part) weigh() {
 	held := len(p.tasks)
 	for _, v := range p.versions {
 		held += v.weight
 	}
-	p.docket.held += held - p.held
+	p.shard.held += held - p.held
 	p.held = held
 }
 
 // checkRoom refuses a spec that would take the cell beyond its limit. The part that it replaces may be nil.
-func (d *Docket) checkRoom(p *part, spec job.Spec) error {
+func (d *Shard) checkRoom(p *part, spec job.Spec) error {
 	more := spec.Count + weightOf(&spec.Template)
 	if p != nil {
 		more -= min(len(p.tasks), spec.Count)
@@ -89,7 +89,7 @@ func (d *Docket) checkRoom(p *part, spec job.Spec) error {
 func (b *Board) dropEndedTasks() {
 	var ended []*part
 	records := 0
-	for _, d := range b.dockets {
+	for _, d := range b.shards {
 		for name, p := range d.parts {
 			if p.Ended != 0 && len(p.tasks) > 0 && !d.owing[name] && !d.left {
 				ended = append(ended, p)
@@ -101,7 +101,7 @@ func (b *Board) dropEndedTasks() {
 		return
 	}
 	slices.SortFunc(ended, func(a, b *part) int {
-		return cmp.Or(cmp.Compare(a.Ended, b.Ended), cmp.Compare(a.name(), b.name()), cmp.Compare(a.docket.ID, b.docket.ID))
+		return cmp.Or(cmp.Compare(a.Ended, b.Ended), cmp.Compare(a.name(), b.name()), cmp.Compare(a.shard.ID, b.shard.ID))
 	})
 	for _, p := range ended {
 		if records <= maxEndedRecords || b.wall.Sub(p.Ended) < keepCrowded {
@@ -116,7 +116,7 @@ func (b *Board) dropEndedTasks() {
 func (p *part) dropTasks() {
 	p.Final = new(p.account().Summary.Counts)
 	for page := jobRow; page*pageSize < len(p.tasks); page++ {
-		p.docket.touch(row{p.name(), page})
+		p.shard.touch(row{p.name(), page})
 	}
 	p.tasks = nil
 	p.open = 0

@@ -22,25 +22,25 @@ func isTooManyTasks(err error) bool {
 
 func TestAFullQueueRefusesBatchWorkBeforeCheckouts(t *testing.T) {
 	r := newRig(0, job.Resources{})
-	r.docket.held = maxBatchRecords - 10 // To make so many tasks would only take time.
-	if _, err := r.docket.Submit(specOf("sweep", cell.PoolBatch, 11)); !isTooManyTasks(err) {
+	r.shard.held = maxBatchRecords - 10 // To make so many tasks would only take time.
+	if _, err := r.shard.Submit(specOf("sweep", cell.PoolBatch, 11)); !isTooManyTasks(err) {
 		t.Errorf("a batch job beyond the limit got %v", err)
 	}
 	bulky := specOf("bulky", cell.PoolBatch, 1)
 	bulky.Spec.Command = job.Command{strings.Repeat("x", 60<<10)}
-	if _, err := r.docket.Submit(bulky); !isTooManyTasks(err) {
+	if _, err := r.shard.Submit(bulky); !isTooManyTasks(err) {
 		t.Errorf("a job with a large template got %v", err)
 	}
 	shop := specOf("shop", cell.PoolCheckout, 100)
 	shop.Spec.Kind = job.Service
-	if _, err := r.docket.Submit(shop); err != nil {
+	if _, err := r.shard.Submit(shop); err != nil {
 		t.Fatalf("a service of checkout's got %v", err)
 	}
-	if err := r.docket.Scale("shop", 1000); err != nil {
+	if err := r.shard.Scale("shop", 1000); err != nil {
 		t.Errorf("scaling up within the limit got %v", err)
 	}
-	r.docket.held = maxRecords
-	if err := r.docket.Scale("shop", 5); err != nil {
+	r.shard.held = maxRecords
+	if err := r.shard.Scale("shop", 5); err != nil {
 		t.Errorf("scaling down at the limit got %v", err)
 	}
 }
@@ -50,14 +50,14 @@ func TestCheckoutScalesUpThoughAFailoverHasBroughtMuchBatchWork(t *testing.T) {
 	r := newRig(0, job.Resources{})
 	shop := specOf("shop", cell.PoolCheckout, 100)
 	shop.Spec.Kind = job.Service
-	if _, err := r.docket.Submit(shop); err != nil {
+	if _, err := r.shard.Submit(shop); err != nil {
 		t.Fatal(err)
 	}
-	r.docket.held += 2 * maxBatchRecords
-	if err := r.docket.Scale("shop", 1000); err != nil {
+	r.shard.held += 2 * maxBatchRecords
+	if err := r.shard.Scale("shop", 1000); err != nil {
 		t.Errorf("scaling up got %v", err)
 	}
-	if _, err := r.docket.Submit(specOf("more", cell.PoolCheckout, checkoutRecords)); !isTooManyTasks(err) {
+	if _, err := r.shard.Submit(specOf("more", cell.PoolCheckout, checkoutRecords)); !isTooManyTasks(err) {
 		t.Errorf("a job beyond what is kept for checkout got %v", err)
 	}
 }
@@ -67,23 +67,23 @@ func TestAnEndedJobKeepsItsCountsWhenItsTasksAreDropped(t *testing.T) {
 	wall := kv.TimestampOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
 	tickAt := func(now time.Duration) {
 		r.At(now, wall.Add(now)).Tick()
-		writes, through := r.docket.Changes()
+		writes, through := r.shard.Changes()
 		for _, op := range writes {
 			delete(rows, string(op.Key))
 			if op.Kind == kv.Put {
 				rows[string(op.Key)] = op.Value
 			}
 		}
-		r.docket.Saved(through)
+		r.shard.Saved(through)
 	}
 	counts := []int{2000, maxEndedRecords - 1000}
 	for i, count := range counts {
 		tickAt(time.Duration(i) * time.Minute)
-		r.docket.Submit(specOf(fmt.Sprint("job-", i), cell.PoolBatch, count))
-		r.docket.Stop(fmt.Sprint("job-", i))
+		r.shard.Submit(specOf(fmt.Sprint("job-", i), cell.PoolBatch, count))
+		r.shard.Stop(fmt.Sprint("job-", i))
 	}
 	tickAt(5 * time.Minute)
-	if s, _ := r.docket.Status(adminapi.JobRequest{Name: "job-0"}, nil, Reach{}); len(s.Tasks) == 0 {
+	if s, _ := r.shard.Status(adminapi.JobRequest{Name: "job-0"}, nil, Reach{}); len(s.Tasks) == 0 {
 		t.Error("a job lost its tasks within five minutes of its end")
 	}
 	tickAt(time.Hour)
@@ -98,7 +98,7 @@ func TestAnEndedJobKeepsItsCountsWhenItsTasksAreDropped(t *testing.T) {
 	if err != nil || len(stored) != 1 || r.held() > maxEndedRecords {
 		t.Fatalf("the older job has %d rows, and the cell %d records: %v", len(stored), r.held(), err)
 	}
-	for _, d := range []*Docket{r.docket, successor} {
+	for _, d := range []*Shard{r.shard, successor} {
 		s, err := d.Status(adminapi.JobRequest{Name: "job-0"}, nil, Reach{})
 		want := adminapi.TaskCounts{Stopped: counts[0]}
 		if err != nil || s.State != adminapi.Stopped || s.Counts != want || len(s.Tasks) > 0 || s.Next != 0 {
@@ -109,7 +109,7 @@ func TestAnEndedJobKeepsItsCountsWhenItsTasksAreDropped(t *testing.T) {
 			t.Errorf("a new job of its name has %+v, and lists %d tasks", s.Counts, len(s.Tasks))
 		}
 	}
-	if s, _ := r.docket.Status(adminapi.JobRequest{Name: "job-1"}, nil, Reach{}); len(s.Tasks) == 0 {
+	if s, _ := r.shard.Status(adminapi.JobRequest{Name: "job-1"}, nil, Reach{}); len(s.Tasks) == 0 {
 		t.Error("the later job lost its tasks too")
 	}
 }

@@ -99,7 +99,7 @@ func (b *Board) renew(l *lease) {
 	if l.notice != "" {
 		from = min(from, l.stopBy)
 	}
-	if !l.docket.left {
+	if !l.shard.left {
 		l.renewed = max(l.renewed, from)
 	}
 }
@@ -110,7 +110,7 @@ func (v *Visit) Stored() bool {
 }
 
 // early reports whether a lease would start a task beside one of another pool. It may
-// have been granted long ago, and lain in a docket that could not be read.
+// have been granted long ago, and lain in a shard that could not be read.
 func (l *lease) early() bool { return !l.listed && l.notice == "" && l.node.leaving() > 0 }
 
 // Orders answers a visit, unless another has come since. That one may have been
@@ -127,7 +127,7 @@ func (b *Board) Orders(v *Visit) job.Orders {
 		}
 	}
 	for _, l := range v.node.leases {
-		left := min(l.renewed, v.arrived, l.docket.horizon()) + job.LeaseTerm - v.arrived
+		left := min(l.renewed, v.arrived, l.shard.horizon()) + job.LeaseTerm - v.arrived
 		if l.offered || l.forgotten() || l.early() || !l.stored() || left <= 0 {
 			continue
 		}

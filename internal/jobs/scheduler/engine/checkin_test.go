@@ -11,7 +11,7 @@ import (
 // granted returns a board that has granted its first node a batch task.
 func granted(t *testing.T) (*rig, job.CheckIn) {
 	r := reopen(t, nil, 1, 0)
-	r.docket.Submit(specOf("report", cell.PoolBatch, 1))
+	r.shard.Submit(specOf("report", cell.PoolBatch, 1))
 	r.Place()
 	if !starts(r.answer(r.CheckIn(r.calls[0]))) {
 		t.Fatal("the task was not granted")
@@ -20,8 +20,8 @@ func granted(t *testing.T) (*rig, job.CheckIn) {
 }
 
 func (r *rig) answer(v *Visit) job.Orders {
-	r.docket.Saved(r.docket.changed)
-	r.docket.Confirm(r.now)
+	r.shard.Saved(r.shard.changed)
+	r.shard.Confirm(r.now)
 	r.Confirm(r.now)
 	return r.Orders(v)
 }
@@ -42,11 +42,11 @@ func TestALateCheckInFromBeforeARestartDoesNotSpeakForTheNode(t *testing.T) {
 	}
 }
 
-// The node never heard of its lease. While the docket could not be read, the node was
+// The node never heard of its lease. While the shard could not be read, the node was
 // lent and returned, and it still runs a task of the other pool.
 func TestAnOldGrantWaitsUntilTheNodeIsClearOfOtherWork(t *testing.T) {
 	last, c := granted(t)
-	r := reopen(t, rowsOf(last.docket), 1, 0)
+	r := reopen(t, rowsOf(last.shard), 1, 0)
 	c.Reports = []job.Report{{Task: job.TaskID{Job: "shop"}, Epoch: 1, State: job.Running}}
 	if starts(r.answer(r.CheckIn(c))) {
 		t.Error("it was told to start beside the other")
@@ -61,8 +61,8 @@ func TestARemoteLeaseThatNeverReachesItsNodeRunsOutThoughItsTaskHasFiles(t *test
 	r := reopen(t, nil, 1, 0)
 	req := specOf("report", cell.PoolBatch, 1)
 	req.Spec.Files = []job.File{{}}
-	r.docket.Submit(req)
-	report := r.docket.parts["report"].tasks[0]
+	r.shard.Submit(req)
+	report := r.shard.parts["report"].tasks[0]
 	r.OfferRemote("north", []Reservation{{Task: report.id(), Demand: report.demand(), Node: "n1"}})
 	relay := Relay{Cell: "north", Pool: cell.PoolBatch, CheckIn: job.CheckIn{Node: "n1", Fitness: r.calls[0].Fitness}}
 	if !starts(r.answer(r.CheckInRemote(relay))) {

@@ -40,21 +40,21 @@ func (r *rig) checkRoom(t *rapid.T, capacity job.Resources) {
 	for _, c := range r.calls {
 		free := capacity
 		for _, report := range c.Reports {
-			spec, _ := r.docket.Spec(report.Task.Job)
+			spec, _ := r.shard.Spec(report.Task.Job)
 			free.CPU, free.Memory = free.CPU-spec.CPU, free.Memory-spec.Memory
 		}
 		if free.CPU < 0 || free.Memory < 0 {
 			t.Fatalf("%s is left with %+v", c.Node, free)
 		}
 		for _, a := range r.Accounts("") {
-			if spec, _ := r.docket.Spec(a.Summary.Name); a.Summary.Counts.Queued > 0 && spec.CPU <= free.CPU && spec.Memory <= free.Memory {
+			if spec, _ := r.shard.Spec(a.Summary.Name); a.Summary.Counts.Queued > 0 && spec.CPU <= free.CPU && spec.Memory <= free.Memory {
 				t.Fatalf("%s is queued, though %s has %+v", spec.Name, c.Node, free)
 			}
 		}
 	}
 }
 
-func rowsOf(d *Docket) (rows []kv.Item) {
+func rowsOf(d *Shard) (rows []kv.Item) {
 	writes, _ := d.Changes()
 	for _, op := range writes {
 		rows = append(rows, kv.Item{Key: op.Key, Value: op.Value})
@@ -68,13 +68,13 @@ func specOf(name, pool string, count int) adminapi.SubmitRequest {
 	return adminapi.SubmitRequest{Spec: spec}
 }
 
-// reopen gives a docket's rows to a new board of two nodes, at some time after 2025.
+// reopen gives a shard's rows to a new board of two nodes, at some time after 2025.
 func reopen(t *testing.T, rows []kv.Item, spanEpoch fleet.Epoch, wall time.Duration) *rig {
 	r := newRig(2, largeNode)
-	r.docket.Close()
+	r.shard.Close()
 	r.SetLoans(map[string]Loan{"n1": {Name: "sale", Pool: cell.PoolCheckout}})
 	var err error
-	if r.docket, err = r.At(0, countFrom.Add(wall)).Open(1, spanEpoch, 0, rows); err != nil {
+	if r.shard, err = r.At(0, countFrom.Add(wall)).Open(1, spanEpoch, 0, rows); err != nil {
 		t.Fatal(err)
 	}
 	return r
@@ -89,8 +89,8 @@ func (r *rig) pass(d time.Duration) {
 
 func TestEpochsRiseThoughTheRecordOfThemIsLost(t *testing.T) {
 	first := reopen(t, nil, 1, time.Hour)
-	first.docket.Submit(specOf("report", cell.PoolBatch, 1))
-	backup := rowsOf(first.docket)
+	first.shard.Submit(specOf("report", cell.PoolBatch, 1))
+	backup := rowsOf(first.shard)
 	epochIn := func(r *rig) job.LeaseEpoch {
 		r.pass(job.LeaseWait + time.Second)
 		return r.calls[0].Reports[0].Epoch
@@ -101,7 +101,7 @@ func TestEpochsRiseThoughTheRecordOfThemIsLost(t *testing.T) {
 		"a cell restored from old disks":             reopen(t, backup, 1, time.Hour+time.Minute),
 		"a clock that is centuries ahead":            reopen(t, backup, 1, math.MaxInt64),
 	} {
-		if epoch := epochIn(r); epoch <= lost || reignOf(epoch) != reign(r.docket.header.SpanEpoch) {
+		if epoch := epochIn(r); epoch <= lost || reignOf(epoch) != reign(r.shard.header.SpanEpoch) {
 			t.Errorf("after %s, epoch %d follows %d", name, epoch, lost)
 		}
 	}
@@ -109,9 +109,9 @@ func TestEpochsRiseThoughTheRecordOfThemIsLost(t *testing.T) {
 
 func TestAdoptedTasksWaitAndThenStartAtAPaceCheckoutFirst(t *testing.T) {
 	home := reopen(t, nil, 1, 0)
-	home.docket.Submit(specOf("crunch", cell.PoolBatch, 30))
-	home.docket.Submit(specOf("shop", cell.PoolCheckout, 30))
-	r := reopen(t, rowsOf(home.docket), 2, 0)
+	home.shard.Submit(specOf("crunch", cell.PoolBatch, 30))
+	home.shard.Submit(specOf("shop", cell.PoolCheckout, 30))
+	r := reopen(t, rowsOf(home.shard), 2, 0)
 	var running [][2]int
 	for _, d := range []time.Duration{job.LeaseWait - TickEvery, time.Second, 2 * time.Second, 3 * time.Second} {
 		r.pass(d)
@@ -125,22 +125,22 @@ func TestAdoptedTasksWaitAndThenStartAtAPaceCheckoutFirst(t *testing.T) {
 func TestARepeatedRequestDoesNotRestartAJobThatWasStopped(t *testing.T) {
 	r, req := reopen(t, nil, 1, 0), specOf("report", cell.PoolBatch, 1)
 	req.RequestID = "first"
-	r.docket.Submit(req)
-	r.docket.Stop("report")
-	change, err := r.docket.Submit(req)
-	if status, _ := r.docket.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{}); change != adminapi.JobCreated || err != nil || status.State != adminapi.Stopped {
+	r.shard.Submit(req)
+	r.shard.Stop("report")
+	change, err := r.shard.Submit(req)
+	if status, _ := r.shard.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{}); change != adminapi.JobCreated || err != nil || status.State != adminapi.Stopped {
 		t.Errorf("it was answered %q, %v, and is %s", change, err, status.State)
 	}
 }
 
 // The tags are part of the disk format.
-func TestDocketsLieEvenly(t *testing.T) {
-	for id := DocketID(1); id <= Dockets; id++ {
-		if got := DocketID(id.Position()>>56) + 1; got != id {
-			t.Errorf("docket %d lies in slice %d", id, got)
+func TestShardsLieEvenly(t *testing.T) {
+	for id := ShardID(1); id <= Shards; id++ {
+		if got := ShardID(id.Position()>>56) + 1; got != id {
+			t.Errorf("shard %d lies in slice %d", id, got)
 		}
 	}
-	if tag := DocketOf("report").Tag(); tag != "{docket-6}" {
+	if tag := ShardOf("report").Tag(); tag != "{docket-6}" {
 		t.Errorf("the job named report is under %s", tag)
 	}
 }

@@ -30,14 +30,14 @@ func TestFinishedWorkDoesNotPileUpForTheNextScheduler(t *testing.T) {
 		for _, c := range r.calls {
 			visits = append(visits, r.CheckIn(c))
 		}
-		writes, through := r.docket.Changes()
+		writes, through := r.shard.Changes()
 		for _, op := range writes {
 			if delete(rows, string(op.Key)); op.Kind == kv.Put {
 				rows[string(op.Key)] = op.Value
 			}
 		}
-		r.docket.Saved(through)
-		r.docket.Confirm(r.now)
+		r.shard.Saved(through)
+		r.shard.Confirm(r.now)
 		r.Confirm(r.now)
 		for i, v := range visits {
 			r.calls[i].Reports = nil
@@ -58,7 +58,7 @@ func TestFinishedWorkDoesNotPileUpForTheNextScheduler(t *testing.T) {
 		for range nodes * 32 / perJob {
 			spec := job.Defaults()
 			spec.Name, spec.Count, spec.Command, spec.CPU = fmt.Sprint("job-", r.jobs), perJob, job.Command{"true"}, job.Core
-			if _, err := r.docket.Submit(adminapi.SubmitRequest{Spec: spec}); err != nil {
+			if _, err := r.shard.Submit(adminapi.SubmitRequest{Spec: spec}); err != nil {
 				t.Fatalf("after %v and %d finished tasks, a job was refused: %v", now, finished, err)
 			}
 			r.jobs++
@@ -89,15 +89,15 @@ func TestFinishedWorkDoesNotPileUpForTheNextScheduler(t *testing.T) {
 		return stats.HeapAlloc
 	}
 	before, began := heap(), time.Now()
-	docket, err := New("east-1", "east", nil, 0).Open(1, 0, 0, stored)
+	shard, err := New("east-1", "east", nil, 0).Open(1, 0, 0, stored)
 	if err != nil {
 		t.Fatal(err)
 	}
 	took, used := time.Since(began).Round(time.Millisecond), heap()-before
 	if used > mostHeap || took > job.LeaseTerm/2 {
-		t.Errorf("after %d hours and %d finished tasks, a new scheduler takes %v and %d MiB to open its docket, and a lease lasts %v",
+		t.Errorf("after %d hours and %d finished tasks, a new scheduler takes %v and %d MiB to open its shard, and a lease lasts %v",
 			*workHours, finished, took, used>>20, job.LeaseTerm)
 	}
-	runtime.KeepAlive(docket)
+	runtime.KeepAlive(shard)
 	runtime.KeepAlive(stored)
 }

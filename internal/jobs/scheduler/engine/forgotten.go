@@ -52,7 +52,7 @@ func (b *Board) Abandoned() map[string]time.Duration {
 	return ages
 }
 
-// InheritAbandoned takes what a predecessor's Abandoned returned. Call it before any docket is opened.
+// InheritAbandoned takes what a predecessor's Abandoned returned. Call it before any shard is opened.
 func (b *Board) InheritAbandoned(ages map[string]time.Duration) {
 	for id, age := range ages {
 		b.abandoned[id] = b.started - age

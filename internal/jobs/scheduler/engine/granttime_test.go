@@ -13,9 +13,9 @@ import (
 func TestALeaseHasItsTrueDateAfterItsCellsClocksWereAhead(t *testing.T) {
 	const trueTime, year = time.Hour, 365 * 24 * time.Hour
 	ahead := reopen(t, nil, 1, trueTime+year)
-	ahead.docket.Submit(specOf("report", cell.PoolBatch, 1))
+	ahead.shard.Submit(specOf("report", cell.PoolBatch, 1))
 
-	r := reopen(t, rowsOf(ahead.docket), 1, trueTime)
+	r := reopen(t, rowsOf(ahead.shard), 1, trueTime)
 	r.Place()
 	orders := r.answer(r.CheckIn(r.calls[0])).Orders
 	if len(orders) != 1 {
@@ -28,7 +28,7 @@ func TestALeaseHasItsTrueDateAfterItsCellsClocksWereAhead(t *testing.T) {
 
 	backdated := holder
 	backdated.Granted -= job.GrantTime(time.Minute.Microseconds())
-	successor := reopen(t, rowsOf(r.docket), 1, trueTime+time.Hour)
+	successor := reopen(t, rowsOf(r.shard), 1, trueTime+time.Hour)
 	successor.answer(successor.CheckIn(successor.calls[0]))
 	for _, scheduler := range []*rig{r, successor} {
 		if answer := scheduler.Permit(holder); answer.Left <= 0 {

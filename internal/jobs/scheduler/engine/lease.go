@@ -16,7 +16,7 @@ const startPatience = 8 * time.Second
 // A lease is a node's hold on a task, or the offer of one.
 type lease struct {
 	task    *task
-	docket  *Docket
+	shard   *Shard
 	node    *node
 	domain  domainID
 	pool    string
@@ -44,7 +44,7 @@ type leaseID struct {
 	epoch job.LeaseEpoch
 }
 
-func (l *lease) stored() bool { return l.change <= l.docket.saved }
+func (l *lease) stored() bool { return l.change <= l.shard.saved }
 
 // running gives a lease that this leader has no report of the benefit of the doubt.
 func (l *lease) running() bool {
@@ -56,7 +56,7 @@ func (l *lease) healthy() bool { return l.report.Healthy && l.notice == "" && l.
 // hold sets room aside for a task.
 func (b *Board) hold(t *task, n *node, needs job.Resources) *lease {
 	spec := &t.part.Spec
-	t.lease = &lease{task: t, docket: t.part.docket, node: n, domain: n.domainID, pool: spec.Pool, needs: needs, since: b.now, grace: time.Duration(spec.Grace)}
+	t.lease = &lease{task: t, shard: t.part.shard, node: n, domain: n.domainID, pool: spec.Pool, needs: needs, since: b.now, grace: time.Duration(spec.Grace)}
 	n.leases = append(n.leases, t.lease)
 	t.lease.count(+1)
 	b.nudge(n)
@@ -74,7 +74,7 @@ func (l *lease) count(by int) {
 	n, p := l.node, l.task.part
 	n.used.CPU += job.CPU(by) * l.needs.CPU
 	n.used.Memory += job.Bytes(by) * l.needs.Memory
-	l.docket.leases += by
+	l.shard.leases += by
 	n.foreign += by * oneIf(l.pool != n.pool)
 	for len(p.inDomain) <= int(l.domain) {
 		p.inDomain = append(p.inDomain, 0)
@@ -94,7 +94,7 @@ func (b *Board) grant(l *lease) {
 		t.passBy = 0
 	}
 	next := t.Task
-	next.State, next.Epoch, next.Runs = leased, t.part.docket.epochAfter(t.Epoch), t.Runs+1
+	next.State, next.Epoch, next.Runs = leased, t.part.shard.epochAfter(t.Epoch), t.Runs+1
 	next.Granted = b.grantTime(next.Epoch)
 	next.Cell, next.Node, next.Boot = cmp.Or(n.cell, b.cell), n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
@@ -123,7 +123,7 @@ func (l *lease) enter() {
 func (t *task) resume() {
 	switch b := t.board(); {
 	case t.State != leased:
-	case t.part.docket.header.Adopting > 0:
+	case t.part.shard.header.Adopting > 0:
 		next := t.Task
 		next.State, next.Reason, next.ExitCode = queued, "its job has left "+t.Cell, nil
 		t.set(next)
@@ -155,7 +155,7 @@ func (b *Board) review(l *lease) {
 		b.giveNotice(l, n.name+" now works for pool "+n.pool, loan.Grace)
 	case otherPool:
 		b.giveNotice(l, n.name+" has left pool "+l.pool, grace)
-	case t.part.docket.left:
+	case t.part.shard.left:
 		b.giveNotice(l, "its job has left "+b.cell, grace)
 	case !t.wanted():
 		b.giveNotice(l, cmp.Or(t.part.Reason, "its service was scaled down"), grace)
@@ -197,8 +197,8 @@ func (t *task) leaseAt(epoch job.LeaseEpoch) *lease {
 	return t.lease
 }
 
-// horizon is the last moment from which a docket's leases and permits may run.
-func (d *Docket) horizon() time.Duration { return min(d.board.confirmed, d.confirmed) }
+// horizon is the last moment from which a shard's leases and permits may run.
+func (d *Shard) horizon() time.Duration { return min(d.board.confirmed, d.confirmed) }
 
 // Permit says for how long a task will not be granted again.
 func (b *Board) Permit(h fence.Holder) fence.Answer {
@@ -208,14 +208,14 @@ func (b *Board) Permit(h fence.Holder) fence.Answer {
 			// An expired certificate could otherwise sign for a later lease, by stating an earlier time.
 			return fence.Answer{Superseded: true}
 		}
-		if l.predatesReopening() && !l.listed && (l.docket.Waiting() || l.abandoned) {
+		if l.predatesReopening() && !l.listed && (l.shard.Waiting() || l.abandoned) {
 			return fence.Answer{} // The shard may have forgotten a later lease.
 		}
 		if h.TokenDigest != "" && h.TokenDigest != l.report.TokenDigest {
 			// The token was signed by an expired certificate. Until the task's node has reported, it may be the true one.
 			return fence.Answer{Superseded: l.report.TokenDigest != ""}
 		}
-		return b.permits.Give(h.Task, min(l.docket.horizon()+fence.Term, l.renewed+job.LeaseTerm)-b.now, b.now)
+		return b.permits.Give(h.Task, min(l.shard.horizon()+fence.Term, l.renewed+job.LeaseTerm)-b.now, b.now)
 	}
 	return fence.Answer{Superseded: t != nil && t.saved()}
 }

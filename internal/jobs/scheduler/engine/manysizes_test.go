@@ -22,7 +22,7 @@ func TestAPassOverManyStuckSizesIsShort(t *testing.T) {
 		spec := job.Defaults()
 		spec.Name, spec.Command = fmt.Sprint("job-", i), job.Command{"true"}
 		spec.CPU, spec.Memory = job.CPU(100+i), job.Bytes(99+jobs-i)<<20
-		r.docket.Submit(adminapi.SubmitRequest{Spec: spec})
+		r.shard.Submit(adminapi.SubmitRequest{Spec: spec})
 	}
 	submitting := processorTime(t) - began
 	r.Place()

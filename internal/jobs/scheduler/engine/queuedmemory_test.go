@@ -23,7 +23,7 @@ func TestAcceptedJobsFitInTheSchedulersMemory(t *testing.T) {
 	}
 	r, before, accepted := newRig(1, largeNode), heap(), 0
 	for i := range 30 {
-		if _, err := r.docket.Submit(specOf(fmt.Sprint("sweep-", i), cell.PoolBatch, job.MaxCount)); err == nil {
+		if _, err := r.shard.Submit(specOf(fmt.Sprint("sweep-", i), cell.PoolBatch, job.MaxCount)); err == nil {
 			accepted++
 		}
 	}

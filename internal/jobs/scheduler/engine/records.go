@@ -22,7 +22,7 @@ const (
 
 // A RecordsQuery asks a cell what its other shards know of one shard's tasks.
 type RecordsQuery struct {
-	Shard DocketID `json:"shard"`
+	Shard ShardID `json:"shard"`
 
 	// Jobs are some of those that the shard shares with others, and has not seen end. Without any, the query is for the
 	// jobs that the other shards share with it, and have not seen end.
@@ -33,9 +33,9 @@ type RecordsQuery struct {
 
 // A RecordsCursor is a place in a cell's records, which are in order of shard, job and task.
 type RecordsCursor struct {
-	Shard DocketID `json:"shard"`
-	Job   string   `json:"job"`
-	Task  int      `json:"task"`
+	Shard ShardID `json:"shard"`
+	Job   string  `json:"job"`
+	Task  int     `json:"task"`
 }
 
 // Records are one page of the answer to a RecordsQuery.
@@ -47,7 +47,7 @@ type Records struct {
 // JobRecords are what one shard has of a job, with those tasks that have ever been passed on.
 type JobRecords struct {
 	Item
-	Shard DocketID       `json:"shard"`
+	Shard ShardID        `json:"shard"`
 	Last  job.LeaseEpoch `json:"last"`
 
 	// Undelivered says that the head has yet to deliver this revision of the job, which a failover could still undo.
@@ -55,7 +55,7 @@ type JobRecords struct {
 }
 
 // Queries returns what to ask each cell. It may return more after a Merge.
-func (d *Docket) Queries() []RecordsQuery {
+func (d *Shard) Queries() []RecordsQuery {
 	var names []string
 	for _, p := range d.inOrder() {
 		if len(p.peers()) > 0 && p.Ended == 0 {
@@ -82,8 +82,8 @@ func (b *Board) Records(q RecordsQuery) (page Records) {
 			page.Next = at
 			return page
 		}
-		records := JobRecords{Item: Item{Job: p.Job}, Shard: p.docket.ID, Last: p.docket.header.Last}
-		records.Undelivered = p.isHead() && !slices.Contains(p.Guests, guest{Docket: q.Shard, Told: p.Revision})
+		records := JobRecords{Item: Item{Job: p.Job}, Shard: p.shard.ID, Last: p.shard.header.Last}
+		records.Undelivered = p.isHead() && !slices.Contains(p.Guests, guest{Shard: q.Shard, Told: p.Revision})
 		for ; at.Task < len(p.tasks) && len(records.Tasks) < max(room, maxRecordsTasks/2); at.Task++ {
 			if passed := p.tasks[at.Task].recordFor(q.Shard); passed.Hops > 0 {
 				records.Tasks = append(records.Tasks, passed)
@@ -101,7 +101,7 @@ func (b *Board) Records(q RecordsQuery) (page Records) {
 // partsFor returns the parts that a query is about, in order, from its cursor on.
 func (b *Board) partsFor(q RecordsQuery) (parts []*part) {
 	consider := func(p *part) {
-		if p != nil && p.docket.ID != q.Shard && !p.docket.left && compareCursors(p.cursor(), q.From) >= 0 {
+		if p != nil && p.shard.ID != q.Shard && !p.shard.left && compareCursors(p.cursor(), q.From) >= 0 {
 			parts = append(parts, p)
 		}
 	}
@@ -111,7 +111,7 @@ func (b *Board) partsFor(q RecordsQuery) (parts []*part) {
 		}
 	}
 	if len(q.Jobs) == 0 {
-		for _, d := range b.dockets {
+		for _, d := range b.shards {
 			for name := range d.sharedWith[q.Shard] { // They are sorted below.
 				if p := d.parts[name]; p.Ended == 0 {
 					consider(p)
@@ -124,19 +124,19 @@ func (b *Board) partsFor(q RecordsQuery) (parts []*part) {
 }
 
 // peers returns the shards that a part exchanges tasks with.
-func (p *part) peers() (peers []DocketID) {
+func (p *part) peers() (peers []ShardID) {
 	if !p.isHead() {
-		return []DocketID{p.Head}
+		return []ShardID{p.Head}
 	}
 	for _, g := range p.Guests {
-		peers = append(peers, g.Docket)
+		peers = append(peers, g.Shard)
 	}
 	return peers
 }
 
-// notePeers keeps Docket.sharedWith up to date. A part only gains peers, until it is forgotten.
+// notePeers keeps Shard.sharedWith up to date. A part only gains peers, until it is forgotten.
 func (p *part) notePeers() {
-	shared := p.docket.sharedWith
+	shared := p.shard.sharedWith
 	for _, id := range p.peers() {
 		if shared[id] == nil {
 			shared[id] = map[string]bool{}
@@ -145,7 +145,7 @@ func (p *part) notePeers() {
 	}
 }
 
-func (p *part) cursor() RecordsCursor { return RecordsCursor{Shard: p.docket.ID, Job: p.name()} }
+func (p *part) cursor() RecordsCursor { return RecordsCursor{Shard: p.shard.ID, Job: p.name()} }
 
 // compareCursors leaves the tasks out.
 func compareCursors(a, b RecordsCursor) int {
@@ -153,7 +153,7 @@ func compareCursors(a, b RecordsCursor) int {
 }
 
 // recordFor returns a task as another shard may store it.
-func (t *task) recordFor(asker DocketID) Passed {
+func (t *task) recordFor(asker ShardID) Passed {
 	passed := Passed{Task: t.Task, Index: t.index}
 	if t.Owed { // It may yet be taken back, so it counts as here. Its delivery has more hops, and so overrules this.
 		passed.In, passed.Hops, passed.Owed, passed.Unsent = t.part.place(), t.Hops-1, false, UnsentMark{}
@@ -171,7 +171,7 @@ func (t *task) recordFor(asker DocketID) Passed {
 }
 
 // Merge takes whatever is later in a page than in the shard's own records, and reports whether anything was. The shard must be Waiting.
-func (d *Docket) Merge(page Records) (changed bool) {
+func (d *Shard) Merge(page Records) (changed bool) {
 	first := d.changed
 	for _, records := range page.Jobs {
 		before := d.changed
@@ -185,7 +185,7 @@ func (d *Docket) Merge(page Records) (changed bool) {
 	return d.changed != first
 }
 
-func (d *Docket) mergeJob(records JobRecords) *part {
+func (d *Shard) mergeJob(records JobRecords) *part {
 	j, p := records.Job, d.parts[records.Job.Spec.Name]
 	switch {
 	case records.Undelivered:

@@ -12,16 +12,16 @@ import (
 )
 
 // deliverAll takes all that one shard owes another there.
-func deliverAll(from, to *Docket) {
-	for parcel := from.ParcelFor(to.ID); len(parcel.Items) > 0; parcel = from.ParcelFor(to.ID) {
-		from.Sending(parcel)
-		to.Receive(parcel)
-		from.Delivered(parcel)
+func deliverAll(from, to *Shard) {
+	for handoff := from.HandoffFor(to.ID); len(handoff.Items) > 0; handoff = from.HandoffFor(to.ID) {
+		from.Sending(handoff)
+		to.Receive(handoff)
+		from.Delivered(handoff)
 	}
 }
 
 // newRemoteShard returns shard 2, in a cell with no room.
-func newRemoteShard(t *testing.T) *Docket {
+func newRemoteShard(t *testing.T) *Shard {
 	d, err := New("west-1", "west", nil, 0).Open(2, 1, 1, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -30,7 +30,7 @@ func newRemoteShard(t *testing.T) *Docket {
 }
 
 // mergeFrom merges all of a cell's records, as they come over the wire.
-func (d *Docket) mergeFrom(t *testing.T, b *Board) (pages int, changed bool) {
+func (d *Shard) mergeFrom(t *testing.T, b *Board) (pages int, changed bool) {
 	for _, q := range d.Queries() {
 		for more := true; more; pages++ {
 			var page Records
@@ -47,7 +47,7 @@ func (d *Docket) mergeFrom(t *testing.T, b *Board) (pages int, changed bool) {
 
 func TestARestoredHeadGetsBackEveryJobAndTaskInPagesThatFitAMessage(t *testing.T) {
 	head, remote := reopen(t, nil, 1, 0), newRemoteShard(t)
-	backup := rowsOf(head.docket)
+	backup := rowsOf(head.shard)
 	counts := map[string]int{}
 	for i := range 200 {
 		name := fmt.Sprint("job-", i)
@@ -55,13 +55,13 @@ func TestARestoredHeadGetsBackEveryJobAndTaskInPagesThatFitAMessage(t *testing.T
 		if i%4 == 0 {
 			req.Spec.Env = map[string]string{"PADDING": strings.Repeat("x", job.MaxSize-2000)}
 		}
-		if _, err := head.docket.Submit(req); err != nil {
+		if _, err := head.shard.Submit(req); err != nil {
 			t.Fatal(err)
 		}
-		head.docket.Deal(name, []string{"west-1"}, toDocket(2))
+		head.shard.Deal(name, []string{"west-1"}, toShard(2))
 		counts[name] = req.Spec.Count
 	}
-	deliverAll(head.docket, remote)
+	deliverAll(head.shard, remote)
 
 	restored, err := New("east-1", "east", nil, 0).Open(1, 1, 2, backup)
 	if err != nil || !restored.Waiting() {
@@ -80,11 +80,11 @@ func TestARestoredHeadGetsBackEveryJobAndTaskInPagesThatFitAMessage(t *testing.T
 
 func TestAMergeTakesNothingIfNothingHasGoneBack(t *testing.T) {
 	head, remote := reopen(t, nil, 1, 0), newRemoteShard(t)
-	head.docket.Submit(specOf("shop", cell.PoolBatch, 4))
-	head.docket.Deal("shop", []string{"west-1", "east-1"}, toDocket(2))
+	head.shard.Submit(specOf("shop", cell.PoolBatch, 4))
+	head.shard.Deal("shop", []string{"west-1", "east-1"}, toShard(2))
 	mustTakeNothing := func(when string) {
 		t.Helper()
-		if _, changed := head.docket.mergeFrom(t, remote.board); changed {
+		if _, changed := head.shard.mergeFrom(t, remote.board); changed {
 			t.Errorf("%s, the head took a record", when)
 		}
 		if _, changed := remote.mergeFrom(t, head.Board); changed {
@@ -92,24 +92,24 @@ func TestAMergeTakesNothingIfNothingHasGoneBack(t *testing.T) {
 		}
 	}
 	mustTakeNothing("before the delivery")
-	deliverAll(head.docket, remote)
+	deliverAll(head.shard, remote)
 	mustTakeNothing("after it")
 	remote.parts["shop"].tasks[0].pass(0)
-	head.docket.parts["shop"].tasks[1].pass(2)
+	head.shard.parts["shop"].tasks[1].pass(2)
 	mustTakeNothing("while each owes the other a task")
-	remote.Recall(remote.ParcelFor(1))
-	head.docket.Recall(head.docket.ParcelFor(2))
+	remote.Recall(remote.HandoffFor(1))
+	head.shard.Recall(head.shard.HandoffFor(2))
 	mustTakeNothing("after each has taken it back")
-	head.docket.Stop("shop")
+	head.shard.Stop("shop")
 	mustTakeNothing("before a stop is delivered")
 }
 
 func TestARestoredHeadLeavesATaskToARemoteShardThatMayYetTakeItBack(t *testing.T) {
 	head, remote := reopen(t, nil, 1, 0), newRemoteShard(t)
-	head.docket.Submit(specOf("shop", cell.PoolBatch, 1))
-	backup := rowsOf(head.docket)
-	head.docket.Deal("shop", []string{"west-1"}, toDocket(2))
-	deliverAll(head.docket, remote)
+	head.shard.Submit(specOf("shop", cell.PoolBatch, 1))
+	backup := rowsOf(head.shard)
+	head.shard.Deal("shop", []string{"west-1"}, toShard(2))
+	deliverAll(head.shard, remote)
 	remote.parts["shop"].tasks[0].pass(0)
 
 	restored, _ := New("east-1", "east", nil, 0).Open(1, 1, 2, backup)
@@ -124,13 +124,13 @@ func TestARestoredHeadLeavesATaskToARemoteShardThatMayYetTakeItBack(t *testing.T
 
 func TestARestoredHeadTakesATaskBackFromARemoteShardWhoseFailoverUndidARecall(t *testing.T) {
 	head, remote := reopen(t, nil, 1, 0), newRemoteShard(t)
-	head.docket.Submit(specOf("shop", cell.PoolBatch, 1))
-	backup := rowsOf(head.docket)
-	head.docket.Deal("shop", []string{"west-1"}, toDocket(2))
-	deliverAll(head.docket, remote)
+	head.shard.Submit(specOf("shop", cell.PoolBatch, 1))
+	backup := rowsOf(head.shard)
+	head.shard.Deal("shop", []string{"west-1"}, toShard(2))
+	deliverAll(head.shard, remote)
 	copied := rowsOf(remote)
 	remote.parts["shop"].tasks[0].pass(0)
-	remote.Recall(remote.ParcelFor(1))
+	remote.Recall(remote.HandoffFor(1))
 
 	restored, _ := New("east-1", "east", nil, 0).Open(1, 1, 2, backup)
 	restored.mergeFrom(t, remote.board)

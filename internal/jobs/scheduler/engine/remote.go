@@ -8,8 +8,8 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/fence"
 )
 
-// A task can be passed to another cell only once its docket's standby knows of that. A lost task cannot wait so long, so
-// it may get a remote lease instead: it stays in its docket, and runs on a node of another cell, the host. The host sets
+// A task can be passed to another cell only once its shard's standby knows of that. A lost task cannot wait so long, so
+// it may get a remote lease instead: it stays in its shard, and runs on a node of another cell, the host. The host sets
 // room aside, and relays the node's check-ins (see host.go). The lease is granted, renewed and waited out like any
 // other, so a failover needs to know nothing of it. See journal/1242-tasks-cannot-leave-a-cell-whose-standby-is-behind.md.
 
@@ -71,9 +71,9 @@ func (t *task) lost() bool { return t.State == queued && t.Runs > 0 && t.ExitCod
 
 func (t *task) overdue() bool { return t.lost() && t.passBy != 0 && t.board().now >= t.passBy }
 
-// HasLostTasks reports whether a parcel has a lost task that Recall would take back.
-func (d *Docket) HasLostTasks(parcel Parcel) bool {
-	for t := range d.passed(parcel) {
+// HasLostTasks reports whether a handoff has a lost task that Recall would take back.
+func (d *Shard) HasLostTasks(handoff Handoff) bool {
+	for t := range d.passed(handoff) {
 		if t.recallable() && t.lost() {
 			return true
 		}
@@ -81,9 +81,9 @@ func (d *Docket) HasLostTasks(parcel Parcel) bool {
 	return false
 }
 
-// NextOverdue returns the first moment after another at which a task of a parcel becomes overdue, if there is one.
-func (d *Docket) NextOverdue(parcel Parcel, after time.Duration) (at time.Duration, found bool) {
-	for t := range d.passed(parcel) {
+// NextOverdue returns the first moment after another at which a task of a handoff becomes overdue, if there is one.
+func (d *Shard) NextOverdue(handoff Handoff, after time.Duration) (at time.Duration, found bool) {
+	for t := range d.passed(handoff) {
 		if t.recallable() && t.lost() && t.passBy > after && (!found || t.passBy < at) {
 			at, found = t.passBy, true
 		}
@@ -91,9 +91,9 @@ func (d *Docket) NextOverdue(parcel Parcel, after time.Duration) (at time.Durati
 	return at, found
 }
 
-// WaitForPermits returns how long it is until every overdue task of a parcel may have another lease.
-func (d *Docket) WaitForPermits(parcel Parcel) (wait time.Duration) {
-	for t := range d.passed(parcel) {
+// WaitForPermits returns how long it is until every overdue task of a handoff may have another lease.
+func (d *Shard) WaitForPermits(handoff Handoff) (wait time.Duration) {
+	for t := range d.passed(handoff) {
 		if t.recallable() && t.overdue() {
 			wait = max(wait, min(t.mustWait(), fence.Wait))
 		}
@@ -112,9 +112,9 @@ func (b *Board) Overdue() []Reservation {
 	return b.requestsFor(tasks)
 }
 
-// OverdueIn is Overdue for the tasks that Recall would take back from a parcel.
-func (d *Docket) OverdueIn(parcel Parcel) []Reservation {
-	return d.board.requestsFor(slices.DeleteFunc(slices.Collect(d.passed(parcel)), func(t *task) bool { return !t.recallable() }))
+// OverdueIn is Overdue for the tasks that Recall would take back from a handoff.
+func (d *Shard) OverdueIn(handoff Handoff) []Reservation {
+	return d.board.requestsFor(slices.DeleteFunc(slices.Collect(d.passed(handoff)), func(t *task) bool { return !t.recallable() }))
 }
 
 func (b *Board) requestsFor(tasks []*task) (requests []Reservation) {
@@ -189,5 +189,5 @@ func (b *Board) CheckInRemote(r Relay) *Visit {
 // to forget the run. Otherwise it would miss the run in the next check-in, and order it to start again under the same epoch.
 func (t *task) mayRunForLastHome() bool {
 	_, remote := t.lastNode()
-	return remote && t.part.docket.header.Adopting > 0
+	return remote && t.part.shard.header.Adopting > 0
 }

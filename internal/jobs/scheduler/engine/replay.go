@@ -24,7 +24,7 @@ type Request struct {
 
 	// Guests are the shards to which that one was likely to pass the job's tasks. They end those tasks when they hear of a
 	// later job of the same name.
-	Guests []DocketID `json:"guests,omitempty"`
+	Guests []ShardID `json:"guests,omitempty"`
 }
 
 // IsStop reports whether the request is neither a submission nor a scaling.
@@ -40,7 +40,7 @@ type receipt struct {
 const maxReceipts = 32
 
 // DateRequest notes that the job shard has just taken a request, so that no replay of an earlier one undoes it.
-func (d *Docket) DateRequest(name string, isScaling bool) {
+func (d *Shard) DateRequest(name string, isScaling bool) {
 	p := d.parts[name]
 	p.date(isScaling, max(d.board.wall, p.Requested+1, p.Scaled+1))
 }
@@ -53,11 +53,11 @@ func (p *part) date(isScaling bool, at kv.Timestamp) {
 	} else {
 		p.Requested = at
 	}
-	p.docket.touch(row{p.name(), jobRow})
+	p.shard.touch(row{p.name(), jobRow})
 }
 
 // NoteReceipt records that the job shard has had a request, and all the earlier ones of its session.
-func (d *Docket) NoteReceipt(r Request) {
+func (d *Shard) NoteReceipt(r Request) {
 	if d.hasReceipt(r) {
 		return
 	}
@@ -71,7 +71,7 @@ func (d *Docket) NoteReceipt(r Request) {
 	d.touch(headerRow)
 }
 
-func (d *Docket) hasReceipt(r Request) bool {
+func (d *Shard) hasReceipt(r Request) bool {
 	return slices.ContainsFunc(d.header.Receipts, func(had receipt) bool { return had.Session == r.Session && had.Through >= r.At })
 }
 
@@ -89,7 +89,7 @@ const (
 // Replay carries out a request that another history of the job shard may have accepted. Of two requests that
 // contradict each other, the later one holds. Stopped says that the job was stopped after a submission, which then starts
 // no task. After an error the request must be kept, and replayed again.
-func (d *Docket) Replay(r Request, stopped bool) (Verdict, error) {
+func (d *Shard) Replay(r Request, stopped bool) (Verdict, error) {
 	p := d.parts[r.Name]
 	switch {
 	case d.hasReceipt(r) || p != nil && (p.Requested == r.At || p.Scaled == r.At):
@@ -116,7 +116,7 @@ func (d *Docket) Replay(r Request, stopped bool) (Verdict, error) {
 	return Applied, nil
 }
 
-func (d *Docket) replaySubmission(r Request, stopped bool) (Verdict, error) {
+func (d *Shard) replaySubmission(r Request, stopped bool) (Verdict, error) {
 	req := *r.Submit
 	old := d.parts[r.Name]
 	running := old != nil && old.Outcome == ""

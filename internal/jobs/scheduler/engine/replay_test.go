@@ -30,7 +30,7 @@ func scaleAt(second time.Duration, count int) Request {
 
 func (r *rig) mustReplay(t *testing.T, req Request, want Verdict) {
 	t.Helper()
-	if got, err := r.docket.Replay(req, false); got != want || err != nil {
+	if got, err := r.shard.Replay(req, false); got != want || err != nil {
 		t.Fatalf("the replay ended in %q and %v, want %q", got, err, want)
 	}
 }
@@ -53,8 +53,8 @@ func TestOfTwoRequestsThatContradictEachOtherTheLaterHolds(t *testing.T) {
 		r := reopen(t, nil, 1, 0)
 		r.mustReplay(t, submitAt(1, job.Service, 1), Applied)
 		r.mustReplay(t, c.held, Applied)
-		_, err := r.docket.Replay(c.replayed, false)
-		p := r.docket.parts["shop"]
+		_, err := r.shard.Replay(c.replayed, false)
+		p := r.shard.parts["shop"]
 		if err != nil || p.Spec.Count != c.count || (p.Outcome == adminapi.Stopped) != c.stopped {
 			t.Errorf("%s: the job has %d tasks and the outcome %q, and the error is %v", name, p.Spec.Count, p.Outcome, err)
 		}
@@ -63,9 +63,9 @@ func TestOfTwoRequestsThatContradictEachOtherTheLaterHolds(t *testing.T) {
 
 func TestAReplayStartsNoTaskOfAJobThatWasStoppedLater(t *testing.T) {
 	r := reopen(t, nil, 1, 0)
-	r.docket.Replay(submitAt(1, job.Service, 1), true)
+	r.shard.Replay(submitAt(1, job.Service, 1), true)
 	r.pass(time.Second)
-	if p := r.docket.parts["shop"]; p.Outcome != adminapi.Stopped || len(p.Nodes) > 0 {
+	if p := r.shard.parts["shop"]; p.Outcome != adminapi.Stopped || len(p.Nodes) > 0 {
 		t.Errorf("the job has the outcome %q, and ran on %v", p.Outcome, p.Nodes)
 	}
 }
@@ -73,33 +73,33 @@ func TestAReplayStartsNoTaskOfAJobThatWasStoppedLater(t *testing.T) {
 func TestAReplayWaitsForAnotherJobOfItsName(t *testing.T) {
 	r := reopen(t, nil, 1, 0)
 	r.mustReplay(t, submitAt(1, job.Batch, 1), Applied)
-	if verdict, err := r.docket.Replay(submitAt(2, job.Batch, 2), false); err == nil {
+	if verdict, err := r.shard.Replay(submitAt(2, job.Batch, 2), false); err == nil {
 		t.Errorf("the replay ended in %q, so the submission would not be kept", verdict)
 	}
 }
 
 func TestAReplayDoesNotBringBackAJobThatHasBeenForgotten(t *testing.T) {
 	r, req := reopen(t, nil, 1, 0), submitAt(0, job.Service, 0)
-	r.docket.Submit(*req.Submit)
-	r.docket.NoteReceipt(req)
-	r.docket.Stop("shop")
-	r = reopen(t, rowsOf(r.docket), 1, 2*keepEnded)
+	r.shard.Submit(*req.Submit)
+	r.shard.NoteReceipt(req)
+	r.shard.Stop("shop")
+	r = reopen(t, rowsOf(r.shard), 1, 2*keepEnded)
 	r.sweep()
-	if _, found := r.docket.Spec("shop"); found {
+	if _, found := r.shard.Spec("shop"); found {
 		t.Fatal("the job was not forgotten")
 	}
 	r.mustReplay(t, req, Known)
 	for session := range uint64(maxReceipts) {
-		r.docket.NoteReceipt(Request{Session: 100 + session, At: req.At + 1})
+		r.shard.NoteReceipt(Request{Session: 100 + session, At: req.At + 1})
 	}
 	r.mustReplay(t, req, TooOld)
 }
 
 func TestAReplayedJobIsAnnouncedWhereItsFirstTasksMayRun(t *testing.T) {
 	r, req := reopen(t, nil, 1, 0), submitAt(1, job.Service, 1)
-	req.Guests = []DocketID{2}
+	req.Guests = []ShardID{2}
 	r.mustReplay(t, req, Applied)
-	if parcel := r.docket.ParcelFor(2); len(parcel.Items) != 1 {
-		t.Errorf("the other job shard is sent %+v", parcel)
+	if handoff := r.shard.HandoffFor(2); len(handoff.Items) != 1 {
+		t.Errorf("the other job shard is sent %+v", handoff)
 	}
 }

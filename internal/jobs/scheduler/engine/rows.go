@@ -18,30 +18,30 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// A DocketID is from 1 to Dockets. A cell that stands alone has only the first.
-type DocketID int
+// A ShardID is from 1 to Shards. A cell that stands alone has only the first.
+type ShardID int
 
-// Dockets is how many a fleet has.
-const Dockets = fleet.Dockets
+// Shards is how many a fleet has.
+const Shards = fleet.JobShards
 
-// DocketOf returns the head of the jobs that have a name, in a fleet.
-func DocketOf(name string) DocketID { return 1 + DocketID(xxhash.Sum64String(name)%Dockets) }
+// ShardOf returns the head of the jobs that have a name, in a fleet.
+func ShardOf(name string) ShardID { return 1 + ShardID(xxhash.Sum64String(name)%Shards) }
 
-// Tag returns what all of a docket's keys start with.
-func (id DocketID) Tag() string { return fleet.DocketTag(int(id) - 1) }
+// Tag returns what all of a shard's keys start with.
+func (id ShardID) Tag() string { return fleet.JobShardTag(int(id) - 1) }
 
-// Position returns where a docket lies in the table of jobs.
-func (id DocketID) Position() keyspace.Position { return keyspace.PositionOf([]byte(id.Tag())) }
+// Position returns where a shard lies in the table of jobs.
+func (id ShardID) Position() keyspace.Position { return keyspace.PositionOf([]byte(id.Tag())) }
 
-// Prefix returns what the keys of a docket's rows start with.
-func (id DocketID) Prefix() []byte { return []byte(id.Tag() + "/") }
+// Prefix returns what the keys of a shard's rows start with.
+func (id ShardID) Prefix() []byte { return []byte(id.Tag() + "/") }
 
 const (
 	format   = 1
 	pageSize = 16 // Tasks in a row.
 )
 
-// A row is a docket's header, a job, or one page of a job's tasks. Each is JSON,
+// A row is a shard's header, a job, or one page of a job's tasks. Each is JSON,
 // compressed. A page that is absent, or is of another job, holds zero Tasks.
 type row struct {
 	job  string
@@ -57,19 +57,19 @@ type page struct {
 	Tasks  []Task         `json:"tasks"`
 }
 
-func (d *Docket) touch(r row) Change {
+func (d *Shard) touch(r row) Change {
 	d.dirty[r] = true
 	d.changed++
 	return d.changed
 }
 
-// Changed returns the docket's last change, and the last that is stored.
-func (d *Docket) Changed() (last, saved Change) { return d.changed, d.saved }
+// Changed returns the shard's last change, and the last that is stored.
+func (d *Shard) Changed() (last, saved Change) { return d.changed, d.saved }
 
-// Changes returns the writes that store the docket as of a change. They need not
+// Changes returns the writes that store the shard as of a change. They need not
 // be made at once, but must be made in order: a page may count on its job's row,
 // and a job on the header.
-func (d *Docket) Changes() (writes []kv.Op, through Change) {
+func (d *Shard) Changes() (writes []kv.Op, through Change) {
 	for _, r := range slices.SortedFunc(maps.Keys(d.dirty), compareRows) {
 		op := kv.Op{Kind: kv.Delete, Key: append(d.ID.Prefix(), r.job...)}
 		if r.page != jobRow {
@@ -90,9 +90,9 @@ func compareRows(a, b row) int {
 }
 
 // Saved says that what Changes returned is stored.
-func (d *Docket) Saved(through Change) { d.saved = through }
+func (d *Shard) Saved(through Change) { d.saved = through }
 
-func (d *Docket) value(r row) any {
+func (d *Shard) value(r row) any {
 	switch p := d.parts[r.job]; {
 	case r == headerRow:
 		d.header.Format = format
@@ -111,7 +111,7 @@ func (d *Docket) value(r row) any {
 }
 
 // decode takes rows in the order of their keys, in which a job comes before its pages.
-func (d *Docket) decode(rows []kv.Item) error {
+func (d *Shard) decode(rows []kv.Item) error {
 	for _, item := range rows {
 		text, err := snappy.Decode(nil, item.Value)
 		if err == nil {
@@ -124,7 +124,7 @@ func (d *Docket) decode(rows []kv.Item) error {
 	return nil
 }
 
-func (d *Docket) decodeRow(key string, text []byte) error {
+func (d *Shard) decodeRow(key string, text []byte) error {
 	name, number, isPage := strings.Cut(key, "/")
 	switch {
 	case isPage:
@@ -145,7 +145,7 @@ func (d *Docket) decodeRow(key string, text []byte) error {
 	return err
 }
 
-func (d *Docket) decodePage(name, number string, text []byte) error {
+func (d *Shard) decodePage(name, number string, text []byte) error {
 	var page page
 	n, err := strconv.Atoi(number)
 	if err = cmp.Or(err, json.Unmarshal(text, &page)); err != nil {

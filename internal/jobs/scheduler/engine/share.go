@@ -11,8 +11,8 @@ import (
 )
 
 // A cell passes a queued task to another that has room, when it has none itself.
-// The task then belongs to a docket there, and no longer depends on the cell that
-// it came from. Only a head gives tasks to other dockets, which give them back.
+// The task then belongs to a shard there, and no longer depends on the cell that
+// it came from. Only a head gives tasks to other shards, which give them back.
 
 const (
 	maxWants      = 64     // From the front of the queue.
@@ -112,7 +112,7 @@ func smallestOf(wants []Want) (smallest []Want) {
 // Rooms answers each want, as if those before it had been met.
 func (b *Board) Rooms(wants []Want) []Room {
 	rooms, pools := make([]Room, len(wants)), b.candidates(job.Resources{})
-	// A docket that is given one task of a job has records for all the tasks before that one too.
+	// A shard that is given one task of a job has records for all the tasks before that one too.
 	overfull := b.held() >= 2*maxRecords
 	closed := overfull || b.reopening()
 	for i, w := range wants {
@@ -146,12 +146,12 @@ func (b *Board) measure(d Demand) (r Room) {
 
 // Routes say where a cell's tasks can go.
 type Routes interface {
-	// Into returns the docket in a cell that takes another's tasks, or zero.
-	Into(cell string, from DocketID) DocketID
+	// Into returns the shard in a cell that takes another's tasks, or zero.
+	Into(cell string, from ShardID) ShardID
 
-	// Reachable reports whether a docket's home and standby have answered lately. A task
+	// Reachable reports whether a shard's home and standby have answered lately. A task
 	// that was passed on without them would wait for them, and not for room.
-	Reachable(DocketID) bool
+	Reachable(ShardID) bool
 
 	// RoundTrip returns how long a cell takes to answer.
 	RoundTrip(cell string) time.Duration
@@ -181,7 +181,7 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 
 func (t *task) passToward(cellName string, routes Routes) bool {
 	t.noteRoomElsewhere(routes.RoundTrip(cellName))
-	into := routes.Into(cellName, t.part.docket.ID)
+	into := routes.Into(cellName, t.part.shard.ID)
 	if into == 0 || !routes.Reachable(t.part.Head) {
 		return false
 	}
@@ -194,9 +194,9 @@ func (t *task) passToward(cellName string, routes Routes) bool {
 
 // Deal spreads the queued tasks of a job's head evenly over some cells, which may
 // include this one. Those that then find no room are shared like any others.
-func (d *Docket) Deal(name string, cells []string, routes Routes) {
-	p, held := d.parts[name], map[DocketID]int{}
-	var places []DocketID
+func (d *Shard) Deal(name string, cells []string, routes Routes) {
+	p, held := d.parts[name], map[ShardID]int{}
+	var places []ShardID
 	for _, c := range cells {
 		if into := routes.Into(c, d.ID); c == d.board.cell {
 			places = append(places, 0)
@@ -212,7 +212,7 @@ func (d *Docket) Deal(name string, cells []string, routes Routes) {
 	}
 	for _, t := range p.tasks {
 		if free(t) && len(places) > 0 {
-			to := slices.MinFunc(places, func(a, b DocketID) int { return cmp.Compare(held[a], held[b]) })
+			to := slices.MinFunc(places, func(a, b ShardID) int { return cmp.Compare(held[a], held[b]) })
 			if held[to]++; to != 0 {
 				t.pass(to)
 			}
@@ -220,8 +220,8 @@ func (d *Docket) Deal(name string, cells []string, routes Routes) {
 	}
 }
 
-// pass gives a task that has no lease to another docket.
-func (t *task) pass(to DocketID) {
+// pass gives a task that has no lease to another shard.
+func (t *task) pass(to ShardID) {
 	t.board().queue.remove(t)
 	if to != 0 {
 		t.part.addGuest(to)

@@ -68,7 +68,7 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 }
 
 func (t *task) waitsFor(explained map[Demand]string) string {
-	switch b, d := t.board(), t.part.docket; {
+	switch b, d := t.board(), t.part.shard; {
 	case d.Waiting():
 		return d.explainWait()
 	case !t.here():
@@ -83,18 +83,18 @@ func (t *task) waitsFor(explained map[Demand]string) string {
 	return explained[t.demand()]
 }
 
-// Guests returns the other dockets that have been given tasks of a job.
-func (d *Docket) Guests(name string) (dockets []DocketID) {
+// Guests returns the other shards that have been given tasks of a job.
+func (d *Shard) Guests(name string) (shards []ShardID) {
 	if p := d.parts[name]; p != nil {
 		for _, g := range p.Guests {
-			dockets = append(dockets, g.Docket)
+			shards = append(shards, g.Shard)
 		}
 	}
-	return dockets
+	return shards
 }
 
 // Status describes a job at its head, given the accounts of other cells.
-func (d *Docket) Status(req adminapi.JobRequest, others []Account, reach Reach) (s adminapi.JobStatus, err error) {
+func (d *Shard) Status(req adminapi.JobRequest, others []Account, reach Reach) (s adminapi.JobStatus, err error) {
 	p, err := d.head(req.Name)
 	if err != nil {
 		return s, err
@@ -163,8 +163,8 @@ func (p *part) reason(tasks []adminapi.TaskStatus) string {
 	switch stopping := p.Outcome != "" && p.Ended == 0; {
 	case stopping && unknown != "":
 		return "stopping: " + p.Reason + "; " + unknown
-	case stopping && p.docket.Waiting():
-		return "stopping: " + p.Reason + "; " + p.docket.explainWait()
+	case stopping && p.shard.Waiting():
+		return "stopping: " + p.Reason + "; " + p.shard.explainWait()
 	case stopping:
 		return "stopping: " + p.Reason
 	}

@@ -14,7 +14,7 @@ func TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts(t *testing.T) {
 	for name, ports := range map[string][]string{"renamed": {"web"}, "added": {"admin", "http"}, "removed": nil} {
 		r, req := reopen(t, nil, 1, 0), specOf("shop", cell.PoolBatch, 3)
 		req.Spec.Kind, req.Spec.Ports = job.Service, []string{"http"}
-		r.docket.Submit(req)
+		r.shard.Submit(req)
 		r.pass(2 * TickEvery)
 		for i := range r.calls[0].Reports {
 			report := &r.calls[0].Reports[i]
@@ -22,7 +22,7 @@ func TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts(t *testing.T) {
 		}
 		r.CheckIn(r.calls[0])
 		req.Spec.Ports = ports
-		if _, err := r.docket.Submit(req); err != nil {
+		if _, err := r.shard.Submit(req); err != nil {
 			t.Fatal(err)
 		}
 		for _, port := range []string{"", "http"} {
@@ -45,14 +45,14 @@ func TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts(t *testing.T) {
 func TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion(t *testing.T) {
 	r, req := reopen(t, nil, 1, 0), specOf("shop", cell.PoolBatch, 3)
 	req.Spec.Kind = job.Service
-	r.docket.Submit(req)
-	if err := r.docket.Scale("shop", 0); err != nil {
+	r.shard.Submit(req)
+	if err := r.shard.Scale("shop", 0); err != nil {
 		t.Fatal(err)
 	}
 	req.Spec.Command = job.Command{"corrected"}
-	r.docket.Submit(req)
+	r.shard.Submit(req)
 	r.pass(2 * TickEvery)
-	status, _ := r.docket.Status(adminapi.JobRequest{Name: "shop"}, nil, Reach{})
+	status, _ := r.shard.Status(adminapi.JobRequest{Name: "shop"}, nil, Reach{})
 	if status.Counts.Running != 3 {
 		t.Fatalf("the tasks are %+v", status.Tasks)
 	}
@@ -63,15 +63,15 @@ func TestAnUpdateOfAServiceWithNoTasksStartsOnlyTheNewVersion(t *testing.T) {
 	}
 }
 
-// The cell that runs the tasks hears of the scale to zero only with the corrected file, and then gets an old parcel again.
+// The cell that runs the tasks hears of the scale to zero only with the corrected file, and then gets an old handoff again.
 func TestACellThatMissedAScaleToZeroStartsOnlyTheNewVersion(t *testing.T) {
 	head, req := reopen(t, nil, 1, 0), specOf("shop", cell.PoolBatch, 3)
 	req.Spec.Kind = job.Service
-	head.docket.Submit(req)
-	head.docket.Deal("shop", []string{"west-1"}, toDocket(2))
-	first := head.docket.ParcelFor(2)
-	head.docket.Sending(first)
-	head.docket.Delivered(first)
+	head.shard.Submit(req)
+	head.shard.Deal("shop", []string{"west-1"}, toShard(2))
+	first := head.shard.HandoffFor(2)
+	head.shard.Sending(first)
+	head.shard.Delivered(first)
 
 	west := reopen(t, nil, 1, 0)
 	guest, err := west.Open(2, 1, 0, nil)
@@ -81,10 +81,10 @@ func TestACellThatMissedAScaleToZeroStartsOnlyTheNewVersion(t *testing.T) {
 	guest.Receive(first)
 	west.pass(2 * TickEvery)
 
-	head.docket.Scale("shop", 0)
+	head.shard.Scale("shop", 0)
 	req.Spec.Command = job.Command{"corrected"}
-	head.docket.Submit(req)
-	guest.Receive(head.docket.ParcelFor(2))
+	head.shard.Submit(req)
+	guest.Receive(head.shard.HandoffFor(2))
 	guest.Receive(first)
 	p := guest.parts["shop"]
 	if len(p.tasks) != 3 {

@@ -16,7 +16,7 @@ import (
 const maxStages = 8
 
 // Submit takes a valid job at its head, and says what that changed.
-func (d *Docket) Submit(req adminapi.SubmitRequest) (change string, err error) {
+func (d *Shard) Submit(req adminapi.SubmitRequest) (change string, err error) {
 	p, spec := d.parts[req.Spec.Name], req.Spec
 	switch {
 	case p.repeats(req):
@@ -48,7 +48,7 @@ func (d *Docket) Submit(req adminapi.SubmitRequest) (change string, err error) {
 }
 
 // Has reports whether a submission would change nothing.
-func (d *Docket) Has(req adminapi.SubmitRequest) bool {
+func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	p := d.parts[req.Spec.Name]
 	if p == nil {
 		return false
@@ -64,7 +64,7 @@ func (d *Docket) Has(req adminapi.SubmitRequest) bool {
 
 // Authorize refuses a caller who wants to update or scale a running service, and who lacks some of the table rights of
 // its tasks. Either change can start tasks of any version that is still running, with the rights of that version.
-func (d *Docket) Authorize(name string, callers job.TableAccess) error {
+func (d *Shard) Authorize(name string, callers job.TableAccess) error {
 	p := d.parts[name]
 	if p == nil || p.Outcome != "" || p.Spec.Kind != job.Service {
 		return nil
@@ -90,7 +90,7 @@ func sameSpec(a, b job.Spec) bool {
 	return bytes.Equal(textA, textB)
 }
 
-func (d *Docket) newJob(req adminapi.SubmitRequest) Job {
+func (d *Shard) newJob(req adminapi.SubmitRequest) Job {
 	return Job{
 		Spec: req.Spec, Head: d.ID, Serial: d.epochAfter(d.header.Last), Revision: 1,
 		RequestID: req.RequestID, Change: adminapi.JobCreated, Submitted: d.board.wall,
@@ -130,7 +130,7 @@ func (j *Job) roll(below int) {
 }
 
 // Updating returns the services whose rolling updates have not finished. None may go on while no task can start.
-func (d *Docket) Updating() []string {
+func (d *Shard) Updating() []string {
 	if d.Waiting() {
 		return nil
 	}
@@ -139,7 +139,7 @@ func (d *Docket) Updating() []string {
 
 // Roll takes an update as far as it may go, given the status of its tasks in order,
 // from the first. It returns false if it needs to see more of them.
-func (d *Docket) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
+func (d *Shard) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
 	p := d.parts[name]
 	if p == nil || len(p.Older) == 0 {
 		return true
@@ -174,7 +174,7 @@ func (p *part) settled(t adminapi.TaskStatus) bool {
 	return t.Version == p.versions[0].digest && t.Healthy && job.Duration(t.HealthyFor.Duration()) >= p.Spec.Update.Settle
 }
 
-func (d *Docket) head(name string) (*part, error) {
+func (d *Shard) head(name string) (*part, error) {
 	if p := d.parts[name]; p != nil && p.isHead() {
 		return p, nil
 	}
@@ -187,7 +187,7 @@ func UnknownJob(name string) error {
 }
 
 // Stop ends a job, unless it is ending already.
-func (d *Docket) Stop(name string) error {
+func (d *Shard) Stop(name string) error {
 	p, err := d.head(name)
 	if err == nil && p.Outcome == "" {
 		j := p.Job
@@ -198,7 +198,7 @@ func (d *Docket) Stop(name string) error {
 }
 
 // Scale sets the number of a service's tasks.
-func (d *Docket) Scale(name string, count int) error {
+func (d *Shard) Scale(name string, count int) error {
 	p, err := d.head(name)
 	switch {
 	case err != nil:
@@ -222,7 +222,7 @@ func (d *Docket) Scale(name string, count int) error {
 }
 
 // Spec returns what a job was last submitted as.
-func (d *Docket) Spec(name string) (spec job.Spec, ok bool) {
+func (d *Shard) Spec(name string) (spec job.Spec, ok bool) {
 	if p := d.parts[name]; p != nil {
 		return p.Spec, true
 	}

@@ -9,21 +9,21 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
-// A Task is a docket's record of one task. The zero Task has never run, and is
+// A Task is a shard's record of one task. The zero Task has never run, and is
 // queued at its job's head.
 type Task struct {
 	State state `json:"state,omitempty"`
 
-	// Only the docket that holds a task changes it. To pass it on, it sets In and
+	// Only the shard that holds a task changes it. To pass it on, it sets In and
 	// raises Hops. Of two records of a task, the one with more Hops is the later.
-	In   DocketID `json:"in,omitempty"` // Zero for the head.
-	Hops int      `json:"hops,omitempty"`
-	Owed bool     `json:"owed,omitempty"` // In has yet to say that it has this record.
+	In   ShardID `json:"in,omitempty"` // Zero for the head.
+	Hops int     `json:"hops,omitempty"`
+	Owed bool    `json:"owed,omitempty"` // In has yet to say that it has this record.
 
 	// Recalled is how many of the Hops its holder has added, since it arrived, by passing it on and taking it back.
 	Recalled int `json:"recalled,omitempty"`
 
-	// Unsent is set only on a lost task that is Owed, and is never sent to another docket. See unsent.go.
+	// Unsent is set only on a lost task that is Owed, and is never sent to another shard. See unsent.go.
 	Unsent UnsentMark `json:"unsent,omitzero"`
 
 	// These are of the last lease.
@@ -59,7 +59,7 @@ type task struct {
 	Task
 	part    *part
 	index   int
-	changed Change // The docket's change that last touched it.
+	changed Change // The shard's change that last touched it.
 
 	lease     *lease // Or an offer.
 	line      *line
@@ -68,16 +68,16 @@ type task struct {
 	resting   bool
 	unsent    bool // It has been passed on, and no leader has told anybody.
 	inherited bool // An earlier leader lost it, and it has been neither sent nor granted since.
-	adopted   bool // It came with its docket from another cell, and has not run here.
+	adopted   bool // It came with its shard from another cell, and has not run here.
 
 	passBy time.Duration // The end of its passPatience, or zero. See remote.go.
 }
 
 func (t *task) id() job.TaskID { return job.TaskID{Job: t.part.name(), Index: t.index} }
-func (t *task) board() *Board  { return t.part.docket.board }
+func (t *task) board() *Board  { return t.part.shard.board }
 func (t *task) here() bool     { return t.In == t.part.place() }
 func (t *task) wanted() bool   { return t.part.Outcome == "" && t.index < t.part.Spec.Count }
-func (t *task) saved() bool    { return t.changed <= t.part.docket.saved }
+func (t *task) saved() bool    { return t.changed <= t.part.shard.saved }
 
 func (t Task) over() bool { return t.State.ended() && t.In == 0 }
 
@@ -86,7 +86,7 @@ func (t *task) set(next Task) {
 	next.Unsent = UnsentMark{}
 	t.load(next)
 	t.unsent = false
-	t.changed = t.part.docket.touch(row{t.part.name(), t.index / pageSize})
+	t.changed = t.part.shard.touch(row{t.part.name(), t.index / pageSize})
 }
 
 func (t *task) load(next Task) {
@@ -97,7 +97,7 @@ func (t *task) load(next Task) {
 		t.part.open--
 	}
 	if t.Owed {
-		t.part.docket.owing[t.part.name()] = true
+		t.part.shard.owing[t.part.name()] = true
 	}
 }
 
@@ -118,7 +118,7 @@ func (t *task) reconcile() {
 	switch {
 	case t.lease != nil:
 		b.review(t.lease)
-	case !t.here() || !t.part.docket.active():
+	case !t.here() || !t.part.shard.active():
 	case t.State == queued && !t.wanted():
 		t.become(stopped)
 		t.reconcile()

@@ -2,24 +2,24 @@ package engine
 
 import "github.com/cellstone/cellstone/internal/model/fleet"
 
-// A task that is owed to another docket may be taken back only if it has never been sent. Otherwise it could run in
+// A task that is owed to another shard may be taken back only if it has never been sent. Otherwise it could run in
 // both cells. A lost task cannot wait for a standby that is behind, so its record says that it is unsent, and the next
 // scheduler may take it back too. See journal/2440-a-new-scheduler-cannot-take-a-lost-task-back.md.
 //
 // The mark is stored in the same row as the decision to pass the task on. The task is sent only once the removal of the
-// mark has been stored in the docket's own range, and a successor reads the docket only after it has fenced off such
+// mark has been stored in the shard's own range, and a successor reads the shard only after it has fenced off such
 // writes. So a mark that a successor reads is true, except in the cases that its fields guard against.
 
-// An UnsentMark says that a task has not been sent to the docket that it is owed to.
+// An UnsentMark says that a task has not been sent to the shard that it is owed to.
 type UnsentMark struct {
-	// SpanEpoch is the docket's. The removal does not wait for the standby, so a new home may have a mark that is false.
+	// SpanEpoch is the shard's. The removal does not wait for the standby, so a new home may have a mark that is false.
 	SpanEpoch fleet.Epoch `json:"span_epoch"`
 
 	// Reopenings is the count of the shard's range. Old disks, or a trusted replica, may have the mark but not its removal.
 	Reopenings uint32 `json:"reopenings"`
 }
 
-func (d *Docket) unsentMark() UnsentMark {
+func (d *Shard) unsentMark() UnsentMark {
 	return UnsentMark{SpanEpoch: d.header.SpanEpoch, Reopenings: d.header.Reopenings}
 }
 
@@ -27,13 +27,13 @@ func (d *Docket) unsentMark() UnsentMark {
 func (t *task) markUnsent() {
 	t.unsent = true
 	if t.lost() {
-		t.Unsent = t.part.docket.unsentMark()
+		t.Unsent = t.part.shard.unsentMark()
 	}
 }
 
 // resumeLost takes over a lost task that an earlier scheduler of this cell left waiting.
 func (t *task) resumeLost() {
-	d := t.part.docket
+	d := t.part.shard
 	if !t.lost() || !d.active() {
 		return
 	}

@@ -17,7 +17,7 @@ import (
 
 // noteReopenings takes the count of the range's reopenings, before the shard's epoch is brought up to date. Each copy
 // counts for itself, so a count from another epoch says nothing.
-func (d *Docket) noteReopenings(count uint32, sameEpoch bool) {
+func (d *Shard) noteReopenings(count uint32, sameEpoch bool) {
 	h := &d.header
 	if count == h.Reopenings {
 		return
@@ -31,19 +31,19 @@ func (d *Docket) noteReopenings(count uint32, sameEpoch bool) {
 }
 
 // Waiting reports whether the shard is waiting out leases that it may not know of.
-func (d *Docket) Waiting() bool { return d.header.Adopting > 0 || d.header.Reopening > 0 }
+func (d *Shard) Waiting() bool { return d.header.Adopting > 0 || d.header.Reopening > 0 }
 
 // WaitLeft returns the time until those leases have run out.
-func (d *Docket) WaitLeft() time.Duration { return max(0, max(d.adoptAt, d.reopenAt)-d.board.now) }
+func (d *Shard) WaitLeft() time.Duration { return max(0, max(d.adoptAt, d.reopenAt)-d.board.now) }
 
 // SetAsking says whether the shard's opener is asking the other shards. The wait does not end while it is.
-func (d *Docket) SetAsking(asking bool) {
+func (d *Shard) SetAsking(asking bool) {
 	d.asking = asking
 	d.reviewWaits()
 }
 
 // reviewWaits stores what is left of each wait, and lets the tasks start once both are over.
-func (d *Docket) reviewWaits() {
+func (d *Shard) reviewWaits() {
 	if !d.Waiting() || d.left {
 		return
 	}
@@ -61,7 +61,7 @@ func (d *Docket) reviewWaits() {
 }
 
 // countDown stores the time until a moment once a second, and reports whether that wait has just ended.
-func (d *Docket) countDown(stored *time.Duration, until time.Duration) (ended bool) {
+func (d *Shard) countDown(stored *time.Duration, until time.Duration) (ended bool) {
 	left := max(0, until-d.board.now)
 	if d.asking {
 		left = max(left, time.Nanosecond)
@@ -76,7 +76,7 @@ func (d *Docket) countDown(stored *time.Duration, until time.Duration) (ended bo
 
 // reopening reports whether any of the cell's shards is waiting after a cold start.
 func (b *Board) reopening() bool {
-	for _, d := range b.dockets {
+	for _, d := range b.shards {
 		if d.header.Reopening > 0 && !d.left {
 			return true
 		}
@@ -86,10 +86,10 @@ func (b *Board) reopening() bool {
 
 // predatesReopening reports whether a lease was granted before its shard last reopened. Its run may have ended since,
 // and the record of that been lost. So its node is never again told to start it.
-func (l *lease) predatesReopening() bool { return l.id.epoch <= l.docket.header.LastBeforeReopening }
+func (l *lease) predatesReopening() bool { return l.id.epoch <= l.shard.header.LastBeforeReopening }
 
 // explainWait is for a shard that is Waiting.
-func (d *Docket) explainWait() string {
+func (d *Shard) explainWait() string {
 	left := d.WaitLeft().Round(time.Second)
 	if d.header.Adopting > 0 {
 		return fmt.Sprintf("the leases of its last home may run for another %v", left)

@@ -15,12 +15,12 @@ import (
 func TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting(t *testing.T) {
 	small := job.Resources{CPU: job.Core, Memory: 1 << 30}
 	home, neighbor := newRig(1, small), newRig(1, small)
-	home.docket.Submit(specOf("report", cell.PoolBatch, 1))
+	home.shard.Submit(specOf("report", cell.PoolBatch, 1))
 	home.pass(time.Second)
 	for i := range maxWants {
 		large := specOf(fmt.Sprint("large-", i), cell.PoolBatch, 1)
 		large.Spec.Priority, large.Spec.Memory = 60, job.Bytes(2000+i)<<20
-		home.docket.Submit(large)
+		home.shard.Submit(large)
 	}
 
 	home.calls = nil // Its only node is lost.
@@ -28,10 +28,10 @@ func TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting(t *testing.T) {
 		home.pass(time.Second)
 		neighbor.pass(time.Second)
 		wants := home.Wants()
-		home.Share("east-2", wants, neighbor.Rooms(wants), toDocket(2))
+		home.Share("east-2", wants, neighbor.Rooms(wants), toShard(2))
 	}
-	if len(home.docket.ParcelFor(2).Items) == 0 {
-		status, _ := home.docket.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{})
+	if len(home.shard.HandoffFor(2).Items) == 0 {
+		status, _ := home.shard.Status(adminapi.JobRequest{Name: "report"}, nil, Reach{})
 		t.Errorf("after 30 s it has not been passed to the idle cell, and is %s: %s", status.State, status.Reason)
 	}
 }
@@ -41,7 +41,7 @@ func TestTheWantsIncludeTheSmallestOfManySizes(t *testing.T) {
 	submit := func(name, region string, cpu job.CPU, memory job.Bytes) Demand {
 		req := specOf(name, cell.PoolBatch, 1)
 		req.Spec.Region, req.Spec.CPU, req.Spec.Memory = region, cpu, memory
-		r.docket.Submit(req)
+		r.shard.Submit(req)
 		return DemandOf(req.Spec)
 	}
 	for i := range 1000 {

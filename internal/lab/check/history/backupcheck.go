@@ -44,7 +44,7 @@ func (c *checker) checkBackupFailure(b *Backup) {
 	case backup.CodeRunning: // Somebody else's, or one of ours that could not release every range.
 	case backup.CodeCutLost, backup.CodeUnavailable:
 		// In a fleet of many cells, any move of a span loses the cut. In one cell, only a long outage may.
-		if len(c.Surveys) == 0 && b.Returned-b.Sent < backup.Patience {
+		if len(c.Polls) == 0 && b.Returned-b.Sent < backup.Patience {
 			c.found.Add(BackupFailed, "%v gave up too soon: %s", b, b.Error)
 		}
 	default:

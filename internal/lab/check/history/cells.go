@@ -16,7 +16,7 @@ const (
 	AppliedTwice     Check = "applied_twice"          // A list is longer than its entries.
 	NotFenced        Check = "not_fenced"             // An old home answered a call that was sent after a new one had answered.
 	WrongCell        Check = "wrong_cell"             // A pinned call was answered elsewhere, or a home read by a standby.
-	NotAPrefix       Check = "not_a_prefix"           // A standby or an heir had a later write without an earlier one.
+	NotAPrefix       Check = "not_a_prefix"           // A standby or a new home had a later write without an earlier one.
 	WentBackward     Check = "remote_went_backward"   // A remote read lacked what an earlier one had shown.
 	LagUnderstated   Check = "lag_understated"        // A standby lacked a write that was older than a lag that was stated.
 	LagLimitIgnored  Check = "lag_limit_ignored"      // A reader or a table was served beyond its limit.
@@ -32,7 +32,7 @@ type CellCounts struct {
 	Appends     int `json:"appends"`
 	Waited      int `json:"waited"` // Appends that waited for the standby.
 	RemoteReads int `json:"remote_reads"`
-	Surveys     int `json:"surveys"`
+	Polls       int `json:"surveys"`
 	Moves       int `json:"moves"`    // New epochs, summed over the lists.
 	Dropped     int `json:"dropped"`  // Appends that somebody saw, and a failover dropped.
 	Salvaged    int `json:"salvaged"` // Those of them that were found in a salvage.
@@ -43,7 +43,7 @@ func (c CellCounts) String() string {
 		return ""
 	}
 	return fmt.Sprintf("; %d appends (%d waited), %d remote reads, %d statuses, %d new epochs of lists, %d appends dropped, %d salvaged",
-		c.Appends, c.Waited, c.RemoteReads, c.Surveys, c.Moves, c.Dropped, c.Salvaged)
+		c.Appends, c.Waited, c.RemoteReads, c.Polls, c.Moves, c.Dropped, c.Salvaged)
 }
 
 // ordinaryCalls leaves out the lists, and the tags that a failover may have set back,
@@ -120,10 +120,10 @@ func (c *checker) checkCells() ([]Loss, []LagSample) {
 		c.gatherClaims(l)
 		c.checkListInBackups(l)
 	}
-	c.checkSurveys()
+	c.checkPolls()
 	lags := c.checkRemoteReads(lists)
 	losses := c.checkLosses(lists)
-	if c.counts.Cells.Surveys = len(c.Surveys); c.counts.Cells.Appends == 0 || c.counts.Cells.RemoteReads == 0 {
+	if c.counts.Cells.Polls = len(c.Polls); c.counts.Cells.Appends == 0 || c.counts.Cells.RemoteReads == 0 {
 		c.found.Add(NoProgress, "%d appends and %d remote reads succeeded", c.counts.Cells.Appends, c.counts.Cells.RemoteReads)
 	}
 	return losses, lags

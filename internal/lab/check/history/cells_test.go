@@ -76,21 +76,21 @@ func stream(lag, loss, cutOff time.Duration) []adminapi.StreamStatus {
 	return []adminapi.StreamStatus{{Home: "east", Standby: "west", Lag: new(adminapi.MillisOf(lag)), Loss: new(adminapi.MillisOf(loss)), CutOff: time.Unix(0, 0).UTC().Add(cutOff)}}
 }
 
-func (s *saga) status(lag, cutOff time.Duration) *Survey {
+func (s *saga) status(lag, cutOff time.Duration) *Poll {
 	s.now += time.Second
 	span := adminapi.SpanStatus{Table: "t", First: "0", Last: "ffffffffffffffff", Epoch: s.epoch, Home: s.home, Standby: "west"}
-	s.Surveys = append(s.Surveys, Survey{Sent: s.now, Returned: s.now + 1, Spans: []adminapi.SpanStatus{span}, Streams: stream(lag, lag, cutOff)})
-	return &s.Surveys[len(s.Surveys)-1]
+	s.Polls = append(s.Polls, Poll{Sent: s.now, Returned: s.now + 1, Spans: []adminapi.SpanStatus{span}, Streams: stream(lag, lag, cutOff)})
+	return &s.Polls[len(s.Polls)-1]
 }
 
 // statusAfterReplacement shows that north has replaced west as the standby of list A. The stream to west, which has
 // the given cut-off, now carries only list B.
-func (s *saga) statusAfterReplacement(cutOff time.Duration) *Survey {
-	survey := s.status(time.Minute, cutOff)
-	survey.Spans = []adminapi.SpanStatus{spanOf(listA, s.home, s.epoch, "serving"), spanOf(listB, s.home, s.epoch, "serving")}
-	survey.Spans[0].Standby, survey.Spans[1].Standby = "north", "west"
-	survey.Streams[0].Spans = 1
-	return survey
+func (s *saga) statusAfterReplacement(cutOff time.Duration) *Poll {
+	poll := s.status(time.Minute, cutOff)
+	poll.Spans = []adminapi.SpanStatus{spanOf(listA, s.home, s.epoch, "serving"), spanOf(listB, s.home, s.epoch, "serving")}
+	poll.Spans[0].Standby, poll.Spans[1].Standby = "north", "west"
+	poll.Streams[0].Spans = 1
+	return poll
 }
 
 // move makes west the home, with so many entries of each list, and returns the rest.
@@ -212,23 +212,23 @@ func spanOf(list, home string, epoch uint64, phase string) adminapi.SpanStatus {
 
 func isOnListC(call Call) bool { return "{"+call.tag()+"}" == listC }
 
-func withRemnant(span adminapi.SpanStatus) adminapi.SpanStatus {
-	span.Remnants = []string{"east"}
+func withRetiredCopy(span adminapi.SpanStatus) adminapi.SpanStatus {
+	span.RetiredCopies = []string{"east"}
 	return span
 }
 
 func (s *saga) show(spans ...adminapi.SpanStatus) {
-	survey := s.status(0, 0)
-	survey.Spans, survey.Streams = spans, nil
+	poll := s.status(0, 0)
+	poll.Spans, poll.Streams = spans, nil
 }
 
 // A straggle is a failover with no reply that drops a write from A. East is
 // still C's home after that, and west takes C over only later.
 type straggle struct {
-	before  uint64 // C's epoch when the failover was asked for. At east it is 2.
-	phase   string // C's, once A has been promoted.
-	kept    int    // Of C's two entries.
-	remnant bool   // Whether C's move left one.
+	before      uint64 // C's epoch when the failover was asked for. At east it is 2.
+	phase       string // C's, once A has been promoted.
+	kept        int    // Of C's two entries.
+	retiredCopy bool   // Whether C's move left one.
 }
 
 func (g straggle) tell(s *saga) {
@@ -242,8 +242,8 @@ func (g straggle) tell(s *saga) {
 	s.show(spanOf(listA, "west", 2, "serving"), spanOf(listC, "east", 2, g.phase))
 	s.held[listC] = s.held[listC][:g.kept]
 	moved := spanOf(listC, "west", 3, "serving")
-	if g.remnant {
-		moved.Remnants = []string{"east"}
+	if g.retiredCopy {
+		moved.RetiredCopies = []string{"east"}
 	}
 	s.show(moved)
 	s.home, s.epoch = "west", 3
@@ -345,45 +345,45 @@ var sagas = map[string]struct {
 		s.SoleOperator = false
 		s.append(listA)
 		s.move(1, 1)
-		s.status(0, 0).Spans[0].Remnants = []string{"east"}
+		s.status(0, 0).Spans[0].RetiredCopies = []string{"east"}
 	}},
-	"a spared span that is failed back to the same heir": {tell: straggle{before: 1, phase: "serving", kept: 2}.tell},
+	"a spared span that is failed back to the same new home": {tell: straggle{before: 1, phase: "serving", kept: 2}.tell},
 	"a spared span that somebody else fails over afterward": {tell: func(s *saga) {
 		s.SoleOperator = false
-		straggle{before: 1, phase: "serving", kept: 1, remnant: true}.tell(s)
+		straggle{before: 1, phase: "serving", kept: 1, retiredCopy: true}.tell(s)
 	}},
 
-	"a newcomer that one request promotes later": {straggle{before: 1, phase: "serving", kept: 2, remnant: true}.tell, []Check{NotAPrefix}},
-	"a newcomer that loses a write in that way":  {straggle{before: 1, phase: "serving", kept: 1, remnant: true}.tell, []Check{NotAPrefix}},
+	"a newcomer that one request promotes later": {straggle{before: 1, phase: "serving", kept: 2, retiredCopy: true}.tell, []Check{NotAPrefix}},
+	"a newcomer that loses a write in that way":  {straggle{before: 1, phase: "serving", kept: 1, retiredCopy: true}.tell, []Check{NotAPrefix}},
 	"a span that no status shows to be a newcomer": {func(s *saga) {
 		straggle{before: 2, phase: "serving", kept: 2}.tell(s)
-		s.Surveys = s.Surveys[1:]
+		s.Polls = s.Polls[1:]
 	}, []Check{NotAPrefix}},
 
 	"a span that may be a late arrival loses a write as it is failed back": {func(s *saga) {
 		straggle{before: 1, phase: "serving", kept: 1}.tell(s)
-		s.Surveys = s.Surveys[1:]
+		s.Polls = s.Polls[1:]
 		s.Calls[slices.IndexFunc(s.Calls, isOnListC)].Caller = "other" // So that the cut is whole.
 	}, []Check{WriteLost}},
-	"a late arrival that is promoted late, and whose remnant is first shown two epochs on": {func(s *saga) {
+	"a late arrival that is promoted late, and whose retired copy is first shown two epochs on": {func(s *saga) {
 		straggle{before: 1, phase: "serving", kept: 2}.tell(s)
-		s.show(withRemnant(spanOf(listC, "north", 4, "serving")))
+		s.show(withRetiredCopy(spanOf(listC, "north", 4, "serving")))
 	}, []Check{NotAPrefix}},
-	"a late arrival that is promoted late, after an older remnant was forgotten": {func(s *saga) {
-		s.show(withRemnant(spanOf(listC, "east", 2, "serving")))
-		s.Surveys[0].Returned = time.Hour // It does not show that the epoch is older than the failover.
-		straggle{before: 1, phase: "serving", kept: 2, remnant: true}.tell(s)
+	"a late arrival that is promoted late, after an older retired copy was forgotten": {func(s *saga) {
+		s.show(withRetiredCopy(spanOf(listC, "east", 2, "serving")))
+		s.Polls[0].Returned = time.Hour // It does not show that the epoch is older than the failover.
+		straggle{before: 1, phase: "serving", kept: 2, retiredCopy: true}.tell(s)
 	}, []Check{NotAPrefix}},
 	"a spared span that is failed back, returns, and is then failed over": {tell: func(s *saga) {
 		straggle{before: 1, phase: "serving", kept: 2}.tell(s)
 		s.show(spanOf(listC, "east", 4, "serving"))
 		s.Failovers = append(s.Failovers, Failover{Request: s.Failovers[0].Request, Sent: s.now, Outcome: Unknown})
-		s.show(withRemnant(spanOf(listC, "north", 5, "serving")))
+		s.show(withRetiredCopy(spanOf(listC, "north", 5, "serving")))
 	}},
 
 	"a spared span that loses a write as it is failed back":       {straggle{before: 1, phase: "serving", kept: 1}.tell, []Check{WriteLost}},
-	"a fenced span that is promoted after the rest of its stream": {straggle{before: 1, phase: "fenced", kept: 2, remnant: true}.tell, []Check{NotAPrefix}},
-	"an old span with a young list that the fence misses":         {straggle{before: 2, phase: "serving", kept: 2, remnant: true}.tell, []Check{NotAPrefix}},
+	"a fenced span that is promoted after the rest of its stream": {straggle{before: 1, phase: "fenced", kept: 2, retiredCopy: true}.tell, []Check{NotAPrefix}},
+	"an old span with a young list that the fence misses":         {straggle{before: 2, phase: "serving", kept: 2, retiredCopy: true}.tell, []Check{NotAPrefix}},
 
 	"a planned move that loses a write": {func(s *saga) { s.append(listA); s.move(1, 1) }, []Check{WriteLost}},
 	"a loss in a span that the failover left behind": {func(s *saga) {
@@ -399,9 +399,9 @@ var sagas = map[string]struct {
 		s.append(listB)
 		f, _ := s.failOver(1, 2)
 		f.Reply.LeftBehind = []adminapi.SpanStatus{{Table: "t", First: "0", Last: "ffffffffffffffff", Epoch: 1}}
-		s.status(time.Hour, 0).Spans[0].Remnants = []string{"east"}
+		s.status(time.Hour, 0).Spans[0].RetiredCopies = []string{"east"}
 	}, []Check{NotAPrefix}},
-	"a torn failover whose old home answers after its heir has opened": {func(s *saga) {
+	"a torn failover whose old home answers after its new home has opened": {func(s *saga) {
 		s.append(listA)
 		s.append(listB)
 		s.failOver(1, 2)
@@ -411,7 +411,7 @@ var sagas = map[string]struct {
 	"a failover that nobody asked for": {func(s *saga) {
 		s.append(listA)
 		s.move(1, 1)
-		s.status(0, 0).Spans[0].Remnants = []string{"east"}
+		s.status(0, 0).Spans[0].RetiredCopies = []string{"east"}
 	}, []Check{WriteLost}},
 	"a refused failover that goes ahead": {func(s *saga) {
 		s.append(listA)
@@ -428,7 +428,7 @@ var sagas = map[string]struct {
 		s.append(listA)
 		s.append(listA).Items[0].Value = "2"
 	}, []Check{OrderForked}},
-	"a retry that the heir applies again": {func(s *saga) {
+	"a retry that the new home applies again": {func(s *saga) {
 		key := s.append(listA).Ops[1].Key
 		s.failOver(2, 1)
 		s.appendAs(listA, key)
@@ -479,7 +479,7 @@ var sagas = map[string]struct {
 	}, []Check{NotAPrefix}},
 	"another client's B without A, by unknown clocks": {tell: twoClients},
 	"another client's B without A, by close clocks":   {func(s *saga) { s.Skew = time.Millisecond; twoClients(s) }, []Check{NotAPrefix}},
-	"an heir with B and without A":                    {func(s *saga) { s.append(listA); s.append(listB); s.failOver(1, 2) }, []Check{NotAPrefix}},
+	"a new home with B and without A":                 {func(s *saga) { s.append(listA); s.append(listB); s.failOver(1, 2) }, []Check{NotAPrefix}},
 	"a client whose second standby is behind": {func(s *saga) {
 		s.remote(listA, 0, time.Minute).Cell = "north"
 	}, []Check{WentBackward}},
@@ -588,7 +588,7 @@ func TestAFailoverIsSummedUpAndSaved(t *testing.T) {
 		t.Fatalf("the record is judged otherwise once it is loaded: %v", err)
 	}
 	verdict := loaded.Check()
-	if want := (CellCounts{Appends: 5, Waited: 1, RemoteReads: 2, Surveys: 1, Moves: 2, Dropped: 2, Salvaged: 2}); verdict.Counts.Cells != want {
+	if want := (CellCounts{Appends: 5, Waited: 1, RemoteReads: 2, Polls: 1, Moves: 2, Dropped: 2, Salvaged: 2}); verdict.Counts.Cells != want {
 		t.Errorf("%+v", verdict.Counts.Cells)
 	}
 	if want := []Loss{{"east", "west", 2, 999 * time.Millisecond, time.Minute}}; !slices.Equal(verdict.Losses, want) {

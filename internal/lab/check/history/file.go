@@ -19,7 +19,7 @@ type line struct {
 	Fault  *Fault  `json:"fault,omitempty"`
 	Call   *Call   `json:"call,omitempty"`
 
-	Survey   *Survey   `json:"survey,omitempty"`
+	Poll     *Poll     `json:"survey,omitempty"`
 	Failover *Failover `json:"failover,omitempty"`
 	Salvage  *Salvage  `json:"salvage,omitempty"`
 	Backup   *Backup   `json:"backup,omitempty"`
@@ -46,8 +46,8 @@ func (r *Record) Save(path string) error {
 	for i := range r.Failovers {
 		_ = encoder.Encode(line{Failover: &r.Failovers[i]})
 	}
-	for i := range r.Surveys {
-		_ = encoder.Encode(line{Survey: &r.Surveys[i]})
+	for i := range r.Polls {
+		_ = encoder.Encode(line{Poll: &r.Polls[i]})
 	}
 	for i := range r.Salvages {
 		_ = encoder.Encode(line{Salvage: &r.Salvages[i]})
@@ -91,8 +91,8 @@ func (r *Record) take(l line) error {
 		r.Faults = append(r.Faults, *l.Fault)
 	case l.ClockShift != nil:
 		r.ClockShifts = append(r.ClockShifts, *l.ClockShift)
-	case l.Survey != nil:
-		r.Surveys = append(r.Surveys, *l.Survey)
+	case l.Poll != nil:
+		r.Polls = append(r.Polls, *l.Poll)
 	case l.Failover != nil:
 		r.Failovers = append(r.Failovers, *l.Failover)
 	case l.Salvage != nil:

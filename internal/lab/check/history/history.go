@@ -26,7 +26,7 @@ type Record struct {
 	ClockShifts []ClockShift // In the order of time.
 
 	// What operators asked of a fleet of many cells.
-	Surveys   []Survey
+	Polls     []Poll
 	Failovers []Failover
 	Salvages  []Salvage
 }

@@ -12,7 +12,7 @@ import (
 // A Loss sets what a failover dropped from one stream against what it had stated.
 type Loss struct {
 	Home    string `json:"home"`
-	Heir    string `json:"heir"`
+	NewHome string `json:"heir"`
 	Appends int    `json:"appends"` // That had been acknowledged.
 
 	// Run is from the first of their acknowledgments to the last of their sendings.
@@ -21,7 +21,7 @@ type Loss struct {
 }
 
 func (l Loss) String() string {
-	text := fmt.Sprintf("%s to %s: %d acknowledged appends were dropped, in a run of %.1f s", l.Home, cmp.Or(l.Heir, "an heir that was never heard from"), l.Appends, l.Run.Seconds())
+	text := fmt.Sprintf("%s to %s: %d acknowledged appends were dropped, in a run of %.1f s", l.Home, cmp.Or(l.NewHome, "a new home that was never heard from"), l.Appends, l.Run.Seconds())
 	if l.Stated >= 0 {
 		text += fmt.Sprintf("; the failover stated %.1f s", l.Stated.Seconds())
 	}
@@ -30,10 +30,10 @@ func (l Loss) String() string {
 
 // A promotion is the end of one stream in a failover.
 type promotion struct {
-	home, heir string
-	opened     time.Duration // When the heir first answered.
-	asked      []*Failover   // Empty if somebody else asked.
-	lost, kept []*entry      // That were acknowledged in the epochs that it ended.
+	home, newHome string
+	opened        time.Duration // When the new home first answered.
+	asked         []*Failover   // Empty if somebody else asked.
+	lost, kept    []*entry      // That were acknowledged in the epochs that it ended.
 
 	list  *list // With the first of those epochs.
 	reign *reign
@@ -79,7 +79,7 @@ func (c *checker) checkLossesAssuming(lists []*list, assumed assumption) (losses
 		c.checkCut(p)
 		loss := c.checkStatement(p)
 		c.checkRetriedReport(p, &loss)
-		if loss.Heir != "" || loss.Appends > 0 {
+		if loss.NewHome != "" || loss.Appends > 0 {
 			losses = append(losses, loss)
 		}
 	}
@@ -104,7 +104,7 @@ func (c *checker) promotions(lists []*list, assumed assumption) (all []*promotio
 		switch i := slices.IndexFunc(all, func(p *promotion) bool { return alike(p) && !c.spared(p, own, assumed) }); {
 		case i >= 0:
 			ends[r] = all[i]
-		case slices.ContainsFunc(all, alike) && len(own.asked) <= 1 && !c.remnantInNextEpoch(own):
+		case slices.ContainsFunc(all, alike) && len(own.asked) <= 1 && !c.retiredCopyInNextEpoch(own):
 			delete(ends, r) // It was a planned move, which may lose nothing.
 		default:
 			all = append(all, own)
@@ -118,7 +118,7 @@ func (c *checker) promotions(lists []*list, assumed assumption) (all []*promotio
 func (p *promotion) includes(r *reign, own *promotion) bool {
 	sameRequest := own.asked == nil && p.asked == nil || own.asked != nil && slices.Contains(p.asked, own.asked[0])
 	onlyRequest := len(own.asked) == 1 && len(p.asked) == 1
-	return sameRequest && own.home == p.home && own.heir == p.heir && (onlyRequest || r.lastSent < p.opened)
+	return sameRequest && own.home == p.home && own.newHome == p.newHome && (onlyRequest || r.lastSent < p.opened)
 }
 
 // spared reports whether the promotion p left alone the span whose epoch ended in own. That needs a span that may
@@ -128,12 +128,12 @@ func (c *checker) spared(p, own *promotion, assumed assumption) bool {
 		return false
 	}
 	if assumed == doubtfulSpansFailedOver {
-		promotedLate := c.remnantInAnyLaterEpoch(own) && !c.mayHaveFollowed(own)
+		promotedLate := c.retiredCopyInAnyLaterEpoch(own) && !c.mayHaveFollowed(own)
 		if promotedLate || !c.shownInEarlierEpoch(own) {
 			return false
 		}
 	}
-	return slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+	return slices.ContainsFunc(c.Polls, func(s Poll) bool {
 		span := c.spanOf(own.list, &s)
 		stillServing := span.Epoch == own.reign.epoch && span.Home == own.home && span.Phase == "serving"
 		return stillServing && c.spanOf(p.list, &s).Epoch > p.reign.epoch
@@ -143,43 +143,43 @@ func (c *checker) spared(p, own *promotion, assumed assumption) bool {
 // beganBy reports whether the epoch that p ended is known to have begun by then. A list may be younger than its
 // epoch, so a status counts as well as an answer.
 func (c *checker) beganBy(p *promotion, then time.Duration) bool {
-	return p.reign.opened <= then || slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+	return p.reign.opened <= then || slices.ContainsFunc(c.Polls, func(s Poll) bool {
 		return s.Returned <= then && c.spanOf(p.list, &s).Epoch == p.reign.epoch
 	})
 }
 
 // shownInEarlierEpoch reports whether a status shows the span before the epoch that p ended.
 func (c *checker) shownInEarlierEpoch(p *promotion) bool {
-	return slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+	return slices.ContainsFunc(c.Polls, func(s Poll) bool {
 		epoch := c.spanOf(p.list, &s).Epoch
 		return 0 < epoch && epoch < p.reign.epoch
 	})
 }
 
-// remnantCounts returns, for each epoch of p's span, how many remnants each status showed in the home that p replaced.
-func (c *checker) remnantCounts(p *promotion) map[uint64][]int {
+// retiredCopyCounts returns, for each epoch of p's span, how many retired copies each status showed in the home that p replaced.
+func (c *checker) retiredCopyCounts(p *promotion) map[uint64][]int {
 	counts := map[uint64][]int{}
-	for _, s := range c.Surveys {
+	for _, s := range c.Polls {
 		span := c.spanOf(p.list, &s)
-		inHome := slices.DeleteFunc(slices.Clone(span.Remnants), func(cell string) bool { return cell != p.home })
+		inHome := slices.DeleteFunc(slices.Clone(span.RetiredCopies), func(cell string) bool { return cell != p.home })
 		counts[span.Epoch] = append(counts[span.Epoch], len(inHome))
 	}
 	return counts
 }
 
-// remnantInNextEpoch reports whether status showed a new remnant in the old home right after the epoch that p ended.
+// retiredCopyInNextEpoch reports whether status showed a new retired copy in the old home right after the epoch that p ended.
 // Only this proves that a failover ended that epoch, so only this can excuse a loss.
-func (c *checker) remnantInNextEpoch(p *promotion) bool {
-	counts := c.remnantCounts(p)
+func (c *checker) retiredCopyInNextEpoch(p *promotion) bool {
+	counts := c.retiredCopyCounts(p)
 	before := slices.Max(append(counts[p.reign.epoch], 0))
 	return slices.ContainsFunc(counts[p.reign.epoch+1], func(n int) bool { return n > before })
 }
 
-// remnantInAnyLaterEpoch reports whether status showed a new remnant in the old home that the epoch which p ended
+// retiredCopyInAnyLaterEpoch reports whether status showed a new retired copy in the old home that the epoch which p ended
 // may have left. Status is sampled, so it can miss an epoch. The search stops where a later failover could have
-// left the remnant instead.
-func (c *checker) remnantInAnyLaterEpoch(p *promotion) bool {
-	counts := c.remnantCounts(p)
+// left the retired copy instead.
+func (c *checker) retiredCopyInAnyLaterEpoch(p *promotion) bool {
+	counts := c.retiredCopyCounts(p)
 	lastEpoch := c.nextEpochAtRisk(p)
 	fewest := math.MaxInt
 	for _, epoch := range slices.Sorted(maps.Keys(counts)) {
@@ -209,7 +209,7 @@ func (c *checker) nextEpochAtRisk(p *promotion) uint64 {
 			first = min(first, r.epoch)
 		}
 	}
-	for _, s := range c.Surveys {
+	for _, s := range c.Polls {
 		if span := c.spanOf(p.list, &s); span.Epoch > p.reign.epoch && span.Home == p.home {
 			first = min(first, span.Epoch)
 		}
@@ -219,7 +219,7 @@ func (c *checker) nextEpochAtRisk(p *promotion) uint64 {
 
 // mayHaveFollowed reports whether a span that one promotion spared may have had another.
 func (c *checker) mayHaveFollowed(own *promotion) bool {
-	return len(own.asked) > 1 || !c.SoleOperator && c.remnantInNextEpoch(own)
+	return len(own.asked) > 1 || !c.SoleOperator && c.retiredCopyInNextEpoch(own)
 }
 
 // endOf returns the time by which a failover was over. One that got no reply may
@@ -236,10 +236,10 @@ func (c *checker) endOf(f Failover) time.Duration {
 
 // failedByOthers returns the cells that status shows to have been failed over.
 func (c *checker) failedByOthers() (cells []string) {
-	for _, survey := range c.Surveys {
-		for _, span := range survey.Spans {
+	for _, poll := range c.Polls {
+		for _, span := range poll.Spans {
 			if !c.SoleOperator {
-				cells = append(cells, span.Remnants...)
+				cells = append(cells, span.RetiredCopies...)
 			}
 		}
 	}
@@ -254,7 +254,7 @@ func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
 	}
 	p := &promotion{home: r.home, opened: r.next.opened, list: l, reign: r}
 	if r.next.epoch == r.epoch+1 {
-		p.heir = r.next.home
+		p.newHome = r.next.home
 	}
 	for i, f := range c.Failovers {
 		if c.leftBehind(f, l, r) {
@@ -264,15 +264,15 @@ func (c *checker) promotionOf(l *list, r *reign) (*promotion, bool) {
 			p.asked = append(p.asked, &c.Failovers[i])
 		}
 	}
-	return p, p.asked != nil || !c.SoleOperator && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+	return p, p.asked != nil || !c.SoleOperator && slices.ContainsFunc(c.Polls, func(s Poll) bool {
 		span := c.spanOf(l, &s)
-		return span.Epoch == r.epoch+1 && slices.Contains(span.Remnants, r.home)
+		return span.Epoch == r.epoch+1 && slices.Contains(span.RetiredCopies, r.home)
 	})
 }
 
 // leftBehind reports whether a failover said that it spared a reign, and a later status bore that out.
 func (c *checker) leftBehind(f Failover, l *list, r *reign) bool {
-	return c.spanOf(l, &Survey{Spans: f.Reply.LeftBehind}).Epoch == r.epoch && slices.ContainsFunc(c.Surveys, func(s Survey) bool {
+	return c.spanOf(l, &Poll{Spans: f.Reply.LeftBehind}).Epoch == r.epoch && slices.ContainsFunc(c.Polls, func(s Poll) bool {
 		span := c.spanOf(l, &s)
 		return s.Sent > f.Returned && span.Epoch == r.epoch && span.Home == r.home
 	})
@@ -303,7 +303,7 @@ func (c *checker) checkFate(e *entry, p *promotion, salvaged map[Item]*Salvage) 
 	}
 }
 
-// checkDropped holds a dropped entry against all that was ever said of its heir.
+// checkDropped holds a dropped entry against all that was ever said of its new home.
 func (c *checker) checkDropped(e *entry, p *promotion) {
 	if c.counts.Cells.Dropped++; e.waited {
 		c.found.Add(WaitingWriteLost, "%v", e)
@@ -311,19 +311,19 @@ func (c *checker) checkDropped(e *entry, p *promotion) {
 	if e.ack != nil {
 		p.lost = append(p.lost, e)
 	}
-	if p.heir == "" {
+	if p.newHome == "" {
 		return
 	}
-	if claim := at(e.born.claims, p.heir).upTo.before(forever); e.version <= claim.level {
-		c.found.Add(CutOffBroken, "%v said that all up to %d was copied; but %s dropped %v", claim.by, claim.level, p.heir, e)
+	if claim := at(e.born.claims, p.newHome).upTo.before(forever); e.version <= claim.level {
+		c.found.Add(CutOffBroken, "%v said that all up to %d was copied; but %s dropped %v", claim.by, claim.level, p.newHome, e)
 	}
-	if claim := e.born.fresh(p.heir, forever); e.ack != nil && int64(e.ack.Returned) < claim.level {
-		c.found.Add(LagUnderstated, "%v put the standby at %.3f s or later; but %s dropped %v", claim.by, time.Duration(claim.level).Seconds(), p.heir, e)
+	if claim := e.born.fresh(p.newHome, forever); e.ack != nil && int64(e.ack.Returned) < claim.level {
+		c.found.Add(LagUnderstated, "%v put the standby at %.3f s or later; but %s dropped %v", claim.by, time.Duration(claim.level).Seconds(), p.newHome, e)
 	}
 	for i := range c.Failovers {
 		f := &c.Failovers[i]
 		about := slices.Contains(p.asked, f) || f.Request.DryRun && f.Returned < e.born.next.opened
-		stream, ok := streamOf(c.ownStreams(f, p), p.home, p.heir)
+		stream, ok := streamOf(c.ownStreams(f, p), p.home, p.newHome)
 		if about && ok && e.version <= stream.CutOff.UnixMicro() {
 			c.found.Add(CutOffBroken, "%v stated the cut-off %d; but it dropped %v", f, stream.CutOff.UnixMicro(), e)
 		}
@@ -353,7 +353,7 @@ func (c *checker) checkSalvaged(e *entry, p *promotion, listed bool) {
 	}
 }
 
-// checkCut demands that an heir start from a prefix of each client's writes,
+// checkCut demands that a new home start from a prefix of each client's writes,
 // across all the lists in its stream.
 func (c *checker) checkCut(p *promotion) {
 	latest := map[string]*entry{}
@@ -363,15 +363,15 @@ func (c *checker) checkCut(p *promotion) {
 		}
 	}
 	for _, e := range p.lost {
-		if kept := latest[e.ack.Caller]; kept != nil && e.ack.Returned < kept.asked && p.heir != "" && p.asked != nil {
-			c.found.Add(NotAPrefix, "%s dropped %v; but it kept %v", p.heir, e, kept)
+		if kept := latest[e.ack.Caller]; kept != nil && e.ack.Returned < kept.asked && p.newHome != "" && p.asked != nil {
+			c.found.Add(NotAPrefix, "%s dropped %v; but it kept %v", p.newHome, e, kept)
 		}
 	}
 }
 
 // checkStatement sets the run of lost writes against what was stated and allowed.
 func (c *checker) checkStatement(p *promotion) Loss {
-	loss := Loss{Home: p.home, Heir: p.heir, Appends: len(p.lost), Stated: -1}
+	loss := Loss{Home: p.home, NewHome: p.newHome, Appends: len(p.lost), Stated: -1}
 	first, last, allowed := forever, time.Duration(0), time.Duration(0)
 	for _, e := range p.lost {
 		first, last = min(first, e.ack.Returned), max(last, e.ack.Sent)
@@ -379,7 +379,7 @@ func (c *checker) checkStatement(p *promotion) Loss {
 	loss.Run = max(0, last-first)
 	for _, f := range p.asked {
 		allowed = max(allowed, f.Request.MaxLoss)
-		stream, bounded := streamOf(c.ownStreams(f, p), p.home, p.heir)
+		stream, bounded := streamOf(c.ownStreams(f, p), p.home, p.newHome)
 		unknown := stream.Home == p.home && stream.Loss == nil
 		switch {
 		case bounded:

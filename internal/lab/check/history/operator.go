@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	surveyEvery   = time.Second
-	surveyTimeout = 5 * time.Second
+	pollEvery   = time.Second
+	pollTimeout = 5 * time.Second
 )
 
-// A Survey is what one node said of the spans and their streams, in one answer.
-type Survey struct {
+// A Poll is what one node said of the spans and their streams, in one answer.
+type Poll struct {
 	Node     string                  `json:"node"`
 	Sent     time.Duration           `json:"sent_ns"`
 	Returned time.Duration           `json:"returned_ns"`
@@ -24,7 +24,7 @@ type Survey struct {
 	Streams  []adminapi.StreamStatus `json:"streams"`
 }
 
-func (s *Survey) String() string {
+func (s *Poll) String() string {
 	return fmt.Sprintf("the status from %s at %.3f-%.3f s", s.Node, s.Sent.Seconds(), s.Returned.Seconds())
 }
 
@@ -53,10 +53,10 @@ type Salvage struct {
 // Watch records the lags that status reports, from each of some nodes in turn,
 // until ctx ends.
 func (r *Recorder) Watch(ctx context.Context, nodes []adminapi.Client) {
-	ticker := time.NewTicker(surveyEvery)
+	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for turn := 0; ctx.Err() == nil; turn++ {
-		r.survey(ctx, nodes[turn%len(nodes)])
+		r.poll(ctx, nodes[turn%len(nodes)])
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -64,12 +64,12 @@ func (r *Recorder) Watch(ctx context.Context, nodes []adminapi.Client) {
 	}
 }
 
-// survey records nothing if the node does not answer, or if its cell stands alone, for it then claims nothing.
+// poll records nothing if the node does not answer, or if its cell stands alone, for it then claims nothing.
 //
 // The spans and the streams must come from one answer. If a span's standby were replaced between two calls, the
 // checker would hold the old standby to the cut-off of a stream that no longer carries the span. See journal/565.
-func (r *Recorder) survey(ctx context.Context, node adminapi.Client) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+func (r *Recorder) poll(ctx context.Context, node adminapi.Client) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	sent := r.now()
 	status, err := node.StatusWithSpans(ctx)
@@ -78,7 +78,7 @@ func (r *Recorder) survey(ctx context.Context, node adminapi.Client) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.record.Surveys = append(r.record.Surveys, Survey{
+	r.record.Polls = append(r.record.Polls, Poll{
 		Node: node.Addr, Sent: sent, Returned: r.now(), Spans: status.Spans, Streams: status.Streams,
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // The node in this test replaces a span's standby after every call that it answers.
-func TestASurveysSpansAndStreamsAreOfOneMoment(t *testing.T) {
+func TestAPollsSpansAndStreamsAreOfOneMoment(t *testing.T) {
 	standbys := []string{"west", "north"}
 	nextStatus := func() adminapi.Status {
 		standby := standbys[0]
@@ -41,12 +41,12 @@ func TestASurveysSpansAndStreamsAreOfOneMoment(t *testing.T) {
 	defer node.Close()
 
 	r := NewRecorder(Config{})
-	r.survey(t.Context(), adminapi.Client{Addr: node.Listener.Addr().String()})
-	if len(r.record.Surveys) != 1 {
-		t.Fatalf("%d surveys were recorded, want 1", len(r.record.Surveys))
+	r.poll(t.Context(), adminapi.Client{Addr: node.Listener.Addr().String()})
+	if len(r.record.Polls) != 1 {
+		t.Fatalf("%d polls were recorded, want 1", len(r.record.Polls))
 	}
-	if s := r.record.Surveys[0]; len(s.Spans) != 1 || s.Spans[0].Standby != s.Streams[0].Standby {
-		t.Errorf("the survey has the spans %+v, but the streams %+v", s.Spans, s.Streams)
+	if s := r.record.Polls[0]; len(s.Spans) != 1 || s.Spans[0].Standby != s.Streams[0].Standby {
+		t.Errorf("the poll has the spans %+v, but the streams %+v", s.Spans, s.Streams)
 	}
 }
 
@@ -55,7 +55,7 @@ func TestAStatusThatLeavesOutASpanIsNotTakenOnTrust(t *testing.T) {
 		s := newSaga()
 		s.status(time.Minute, time.Second).Streams[0].Spans = carried
 		c := checker{Record: &s.Record}
-		c.checkSurveys()
+		c.checkPolls()
 		if got := c.found.Has(Unverified); got != wantFinding {
 			t.Errorf("with one span listed and %d carried, the findings are %q", carried, c.found)
 		}

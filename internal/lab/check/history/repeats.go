@@ -33,7 +33,7 @@ func (c *checker) ownStreams(f *Failover, p *promotion) []adminapi.StreamStatus 
 // operator whose first request got no reply, a repeat is the only report.
 func (c *checker) checkRetriedReport(p *promotion, loss *Loss) {
 	// With other operators, a report may be of a later promotion between the same cells.
-	if !c.SoleOperator || p.heir == "" {
+	if !c.SoleOperator || p.newHome == "" {
 		return
 	}
 	for _, retry := range []*Failover{p.lastRequestBeforeOpening(), c.firstRequestAfterOpening(p)} {
@@ -83,7 +83,7 @@ func (c *checker) checkRepeat(retry *Failover, p *promotion, loss *Loss) {
 	}
 	var streams []adminapi.StreamStatus
 	for _, record := range records {
-		if stream, _ := streamOf(record.Streams, p.home, p.heir); stream.Home != "" {
+		if stream, _ := streamOf(record.Streams, p.home, p.newHome); stream.Home != "" {
 			streams = append(streams, stream)
 		}
 	}

@@ -35,39 +35,39 @@ func (c *checker) gatherClaims(l *list) {
 			v.reign.acks.fresh.add(v.Returned, fresh, v)
 		}
 	}
-	for i := range c.Surveys {
-		survey := &c.Surveys[i]
-		span := c.spanOf(l, survey)
+	for i := range c.Polls {
+		poll := &c.Polls[i]
+		span := c.spanOf(l, poll)
 		for _, r := range l.reigns {
 			// A node that cannot reach the directory goes by its own map, which may be of an epoch that is over.
-			if r.epoch == span.Epoch && span.Standby != "" && (r.next == nil || survey.Returned < r.next.opened) {
-				at(r.claims, span.Standby).enter(survey, span)
+			if r.epoch == span.Epoch && span.Standby != "" && (r.next == nil || poll.Returned < r.next.opened) {
+				at(r.claims, span.Standby).enter(poll, span)
 			}
 		}
 	}
 }
 
-// checkSurveys finds a status that lists fewer spans than its streams say that they carry. What such a status claims
+// checkPolls finds a status that lists fewer spans than its streams say that they carry. What such a status claims
 // of the missing spans could not be checked.
-func (c *checker) checkSurveys() {
+func (c *checker) checkPolls() {
 	type route struct{ home, standby string }
-	for i := range c.Surveys {
-		survey, unclaimed := &c.Surveys[i], map[route]int{}
-		for _, span := range survey.Spans {
+	for i := range c.Polls {
+		poll, unclaimed := &c.Polls[i], map[route]int{}
+		for _, span := range poll.Spans {
 			unclaimed[route{span.Home, span.Standby}]++
 		}
-		for _, stream := range survey.Streams {
+		for _, stream := range poll.Streams {
 			r := route{stream.Home, stream.Standby}
 			if unclaimed[r] -= stream.Spans; unclaimed[r] < 0 {
-				c.found.Add(Unverified, "%v lists fewer spans than its streams from %s to %s carry", survey, r.home, r.standby)
+				c.found.Add(Unverified, "%v lists fewer spans than its streams from %s to %s carry", poll, r.home, r.standby)
 			}
 		}
 	}
 }
 
-func (c *checker) spanOf(l *list, survey *Survey) adminapi.SpanStatus {
+func (c *checker) spanOf(l *list, poll *Poll) adminapi.SpanStatus {
 	p := uint64(keyspace.PositionOf([]byte(l.tag)))
-	for _, span := range survey.Spans {
+	for _, span := range poll.Spans {
 		first, _ := strconv.ParseUint(span.First, 16, 64)
 		last, _ := strconv.ParseUint(span.Last, 16, 64)
 		if len(l.views) > 0 && span.Table == l.views[0].Table && first <= p && p <= last {
@@ -77,10 +77,10 @@ func (c *checker) spanOf(l *list, survey *Survey) adminapi.SpanStatus {
 	return adminapi.SpanStatus{}
 }
 
-func (cl *claims) enter(survey *Survey, span adminapi.SpanStatus) {
-	if stream, ok := streamOf(survey.Streams, span.Home, span.Standby); ok {
-		cl.upTo.add(survey.Returned, stream.CutOff.UnixMicro(), survey)
-		cl.fresh.add(survey.Returned, int64(survey.Sent-stream.Lag.Duration()), survey)
+func (cl *claims) enter(poll *Poll, span adminapi.SpanStatus) {
+	if stream, ok := streamOf(poll.Streams, span.Home, span.Standby); ok {
+		cl.upTo.add(poll.Returned, stream.CutOff.UnixMicro(), poll)
+		cl.fresh.add(poll.Returned, int64(poll.Sent-stream.Lag.Duration()), poll)
 	}
 }
 

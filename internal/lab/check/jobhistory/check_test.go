@@ -18,8 +18,8 @@ const s = time.Second
 // 10 s and finishes on another, and then the first machine is lent to a service.
 type story struct {
 	*Record
-	batch, service           *Job
-	old, child, heir, server *Process
+	batch, service              *Job
+	old, child, newHome, server *Process
 }
 
 func newStory() *story {
@@ -33,11 +33,11 @@ func newStory() *story {
 	}
 	st.Jobs = []*Job{st.batch, st.service, {Name: "c", Submissions: []Submission{{Outcome: history.Refused}}, Looks: []Look{{State: Missing}}}}
 	st.old, st.child = st.process("a", 1, "n1", 3*s, 10*s), st.process("a", 1, "n1", 4*s, 10*s)
-	st.heir, st.server = st.process("a", 2, "n2", 25*s, 39*s), st.process("b", 1, "n1", 50*s, 60*s)
+	st.newHome, st.server = st.process("a", 2, "n2", 25*s, 39*s), st.process("b", 1, "n1", 50*s, 60*s)
 	st.child.Child = true
-	st.heir.Finished = 39 * s
+	st.newHome.Finished = 39 * s
 	st.batch.NoteSuccess(Success{Epoch: 2, Node: "n2", Returned: 41 * s})
-	st.Receipts = []canary.Receipt{{Identity: st.heir.Identity}}
+	st.Receipts = []canary.Receipt{{Identity: st.newHome.Identity}}
 	st.write(1, 5*s, history.OK, 0)
 	st.write(2, 26*s, history.OK, 1)
 	st.write(1, 27*s, history.Refused, 0)
@@ -93,16 +93,16 @@ func TestEachCheckOfJobsCanFail(t *testing.T) {
 		"a job is never seen":       {func(st *story) { st.batch.Looks = nil }, JobDropped},
 		"a lost machine is charged": {func(st *story) { st.batch.Looks[2].State = Failed }, JobDropped},
 		"nobody stopped it":         {func(st *story) { st.service.Stopped = 0 }, JobDropped},
-		"no proof":                  {func(st *story) { st.heir.Finished = 0; st.Receipts = nil }, FalseSuccess},
+		"no proof":                  {func(st *story) { st.newHome.Finished = 0; st.Receipts = nil }, FalseSuccess},
 		"a task never ran":          {func(st *story) { st.batch.Tasks = 2 }, FalseSuccess},
 		"a repeat makes a job":      {func(st *story) { st.process("a", 3, "n2", 44*s, 45*s) }, JobRepeated},
 		"a refused job runs":        {func(st *story) { st.process("c", 1, "n3", 44*s, 45*s) }, RefusedJobRan},
 		"a refused job is shown":    {func(st *story) { st.Jobs[2].Looks[0].State = "queued" }, RefusedJobRan},
 
-		"a failure is called a success": {func(st *story) { st.heir.Finished = 0; st.Receipts[0].Error = "no" }, FalseSuccess},
-		"a success is shown too early":  {func(st *story) { st.heir.Finished = 42 * s }, FalseSuccess},
+		"a failure is called a success": {func(st *story) { st.newHome.Finished = 0; st.Receipts[0].Error = "no" }, FalseSuccess},
+		"a success is shown too early":  {func(st *story) { st.newHome.Finished = 42 * s }, FalseSuccess},
 		"a killed lease is credited":    {func(st *story) { st.batch.NoteSuccess(Success{Epoch: 1, Returned: 41 * s}) }, FalseSuccess},
-		"a report is lost":              {func(st *story) { st.heir.Finished = 0 }, ReportLost},
+		"a report is lost":              {func(st *story) { st.newHome.Finished = 0 }, ReportLost},
 
 		"a minority accepts": {func(st *story) { st.period(NoMajority, 47*s, 50*s) }, history.MinorityAnswered},
 		"a job is rejected":  {func(st *story) { st.Jobs[2].Submissions[0].Outcome = history.Invalid }, history.RequestRejected},

@@ -26,8 +26,8 @@ func (c *checker) checkInstances() {
 		if twin := first(peers, func(q *Process) bool { return q.Epoch == p.Epoch }); twin.Instance != p.Instance {
 			c.Findings.Add(LeaseReused, "%v is not the same instance as %v", p, twin)
 		}
-		if heir := c.successor(p.task(), p.Epoch); heir != nil && p.Alive > heir.Began {
-			c.judgeOverlap(p, heir)
+		if newHome := c.successor(p.task(), p.Epoch); newHome != nil && p.Alive > newHome.Began {
+			c.judgeOverlap(p, newHome)
 		}
 		if p.Gone == 0 {
 			c.Findings.Add(TaskLingered, "%v was still running at the end", p)
@@ -40,12 +40,12 @@ func (c *checker) successor(task taskID, epoch uint64) *Process {
 	return first(c.byTask[task], func(p *Process) bool { return p.Epoch > epoch })
 }
 
-func (c *checker) judgeOverlap(old, heir *Process) {
+func (c *checker) judgeOverlap(old, newHome *Process) {
 	freeze := first(c.periods(Frozen), func(f *Period) bool {
-		return f.covers(old.Node) && f.Start < heir.Began && old.Alive < f.End+thawAllowance
+		return f.covers(old.Node) && f.Start < newHome.Began && old.Alive < f.End+thawAllowance
 	})
 	if freeze == nil {
-		c.Findings.Add(TwoInstances, "%v ran for %v after %v began", old, (old.Alive - heir.Began).Round(time.Millisecond), heir)
+		c.Findings.Add(TwoInstances, "%v ran for %v after %v began", old, (old.Alive - newHome.Began).Round(time.Millisecond), newHome)
 		return
 	}
 	if c.Counts.Overlap = max(c.Counts.Overlap, old.Gone-freeze.End); !old.Child {
@@ -59,10 +59,10 @@ func (c *checker) judgeOverlap(old, heir *Process) {
 func (c *checker) checkWrites() {
 	var accepted []Write
 	for _, w := range c.Writes {
-		heir := c.successor(taskID{w.Job, w.Task}, w.Epoch)
-		switch late := heir != nil && w.SentAfter >= heir.Began; {
+		newHome := c.successor(taskID{w.Job, w.Task}, w.Epoch)
+		switch late := newHome != nil && w.SentAfter >= newHome.Began; {
 		case w.Outcome == history.OK && late:
-			c.Findings.Add(UnfencedWrite, "%v was accepted, though %v had begun", w, heir)
+			c.Findings.Add(UnfencedWrite, "%v was accepted, though %v had begun", w, newHome)
 		case w.Outcome == history.OK:
 			accepted = append(accepted, w)
 		case late:
@@ -103,8 +103,8 @@ func (c *checker) checkCalm() {
 			if !covered || p.Child || p.MadeToFail || stopped {
 				continue
 			}
-			if heir := c.successor(p.task(), p.Epoch); heir != nil && calm.has(heir.Began) {
-				c.Findings.Add(NeedlessRestart, "%v was run again as %v", p, heir)
+			if newHome := c.successor(p.task(), p.Epoch); newHome != nil && calm.has(newHome.Began) {
+				c.Findings.Add(NeedlessRestart, "%v was run again as %v", p, newHome)
 			} else if calm.has(p.Gone) && !p.done() {
 				c.Findings.Add(NeedlessRestart, "%v was killed", p)
 			}

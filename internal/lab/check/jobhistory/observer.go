@@ -11,15 +11,15 @@ import (
 	"github.com/cellstone/cellstone/internal/lab/workload/jobload/canary"
 )
 
-// beatEvery is how finely an overlap can be seen.
-const beatEvery = 50 * time.Millisecond
+// heartbeatEvery is how finely an overlap can be seen.
+const heartbeatEvery = 50 * time.Millisecond
 
 // A Director tells probes what to do. Its methods are called concurrently.
 type Director interface {
 	// Greet is called for each process, once the record has it.
 	Greet(canary.Hello) canary.Orders
 
-	// Cue is called before each beat, for each process that is no child.
+	// Cue is called before each heartbeat, for each process that is no child.
 	Cue(canary.Identity) canary.Cue
 }
 
@@ -114,7 +114,7 @@ func (o *Observer) attend(ctx context.Context, conn net.Conn) {
 	}
 	p := &Process{Identity: hello.Identity}
 	o.With(func(r *Record) { p.Began, r.Processes = o.Now(), append(r.Processes, p) })
-	beating.Go(func() { o.beat(json.NewEncoder(conn), hello, p) })
+	beating.Go(func() { o.heartbeat(json.NewEncoder(conn), hello, p) })
 	for tick := (canary.Tick{}); ticks.Decode(&tick) == nil; tick = (canary.Tick{}) {
 		o.With(func(r *Record) { r.hear(p, tick, o.Now()) })
 	}
@@ -134,11 +134,11 @@ func (r *Record) hear(p *Process, tick canary.Tick, now time.Duration) {
 	}
 }
 
-func (o *Observer) beat(beats *json.Encoder, hello canary.Hello, p *Process) {
-	ticker := time.NewTicker(beatEvery)
+func (o *Observer) heartbeat(heartbeats *json.Encoder, hello canary.Hello, p *Process) {
+	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
-	for err := beats.Encode(o.director.Greet(hello)); err == nil; <-ticker.C {
-		err = beats.Encode(canary.Beat{Cue: o.cue(p), Now: o.Now()})
+	for err := heartbeats.Encode(o.director.Greet(hello)); err == nil; <-ticker.C {
+		err = heartbeats.Encode(canary.Heartbeat{Cue: o.cue(p), Now: o.Now()})
 	}
 }
 

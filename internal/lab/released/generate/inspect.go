@@ -99,7 +99,7 @@ func countRow(found map[state]int, key string, row eval.Row) {
 		Strays []json.RawMessage
 		Map    struct {
 			Spans []struct {
-				Remnants []struct{ Stray bool }
+				RetiredCopies []struct{ Stray bool } `json:"remnants"`
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func countRow(found map[state]int, key string, row eval.Row) {
 	case key == "{directory}ledger":
 		decode()
 		for _, span := range record.Map.Spans {
-			for _, kept := range span.Remnants {
+			for _, kept := range span.RetiredCopies {
 				if kept.Stray {
 					found[copiesSetAside]++
 				} else {

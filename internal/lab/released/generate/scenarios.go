@@ -195,7 +195,7 @@ func (r *recorder) jobIn(cell string) string {
 // sameShard returns a name for a job in the same job shard as another.
 func sameShard(other, prefix string) string {
 	for i := 0; ; i++ {
-		if name := fmt.Sprintf("%s-%d", prefix, i); engine.DocketOf(name) == engine.DocketOf(other) {
+		if name := fmt.Sprintf("%s-%d", prefix, i); engine.ShardOf(name) == engine.ShardOf(other) {
 			return name
 		}
 	}

@@ -71,7 +71,7 @@ func (c *Chronicle) Learn(m *fleet.Map) (news []fleet.Span) {
 func (c *Chronicle) recordOf(l *List, epoch fleet.Epoch, by fleet.Copy) (fleet.Span, bool) {
 	for _, s := range slices.Backward(c.records) {
 		// A standby that has been replaced answers by its last record as a follower, whether or not it is kept.
-		replaced := slices.ContainsFunc(s.Remnants, func(r fleet.Remnant) bool { return r.Ahead && r.Copy == by })
+		replaced := slices.ContainsFunc(s.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Ahead && r.Copy == by })
 		if l.In(s) && s.Epoch == epoch && slices.Contains(s.Copies(), by) && !replaced {
 			return s, true
 		}

@@ -99,8 +99,8 @@ func (t *tale) failOver(cut, cutOff kv.Timestamp, loss adminapi.Millis, salvaged
 	t.revise(fleet.Fenced)
 	streams := []adminapi.StreamStatus{{Standby: west.Cell, Loss: &loss, CutOff: time.UnixMicro(int64(cutOff))}}
 	t.Stated(adminapi.Failover{Records: []adminapi.FailoverRecord{{ID: "0000000000000001", Streams: streams}}})
-	t.span.Remnants = []fleet.Remnant{
-		{Copy: east, Epoch: 1, Heir: *t.span.Standby, Failover: 1, Cut: cut, CutKnown: true},
+	t.span.RetiredCopies = []fleet.RetiredCopy{
+		{Copy: east, Epoch: 1, NewHome: *t.span.Standby, Failover: 1, Cut: cut, CutKnown: true},
 	}
 	t.span.Epoch, t.span.Home, t.span.Standby = 2, west, nil
 	t.revise(fleet.Serving)
@@ -109,7 +109,7 @@ func (t *tale) failOver(cut, cutOff kv.Timestamp, loss adminapi.Millis, salvaged
 	}
 }
 
-// end reads both lists back from the heir.
+// end reads both lists back from the new home.
 func (t *tale) end(kept ...*Write) {
 	for _, l := range t.Lists {
 		t.read(l, west, slices.DeleteFunc(slices.Clone(kept), func(w *Write) bool { return w.List != l })...)
@@ -138,17 +138,17 @@ func TestVerdicts(t *testing.T) {
 			t.readRemote(t.a, time.Hour)
 			t.lose(x, y, z)
 		},
-		"two homes":            func(t *tale, x, y, z *Write) { t.lose(x, y, z); t.write(t.b, east, 2) },
-		"came back":            func(t *tale, x, y, z *Write) { t.failOver(10, 10, 1000); t.end(x); t.end(x, y, z) },
-		"does not list it":     func(t *tale, x, y, z *Write) { t.failOver(10, 10, 1000, y); t.end(x) },
-		"listed as dropped":    func(t *tale, x, y, z *Write) { t.failOver(30, 30, 0, z); t.end(x, y, z) },
-		"within the cut":       func(t *tale, x, y, z *Write) { t.failOver(20, 10, 1000, y, z); t.end(x) },
-		"within the stated":    func(t *tale, x, y, z *Write) { t.failOver(10, 20, 1000, y, z); t.end(x) },
-		"loss understated":     func(t *tale, x, y, z *Write) { t.failOver(10, 10, 999, y, z); t.end(x) },
-		"and kept the later":   func(t *tale, x, y, z *Write) { t.failOver(10, 10, 1000, y); t.end(x, z) },
-		"waited for":           func(t *tale, x, y, z *Write) { z.WaitRemote = true; t.lose(x, y, z) },
-		"the heir had shown":   func(t *tale, x, y, z *Write) { t.readRemote(t.b, time.Hour, y); t.lose(x, y, z) },
-		"reported a watermark": func(t *tale, x, y, z *Write) { t.Reported(west.Cell, report(time.Hour, 20), t.now); t.lose(x, y, z) },
+		"two homes":              func(t *tale, x, y, z *Write) { t.lose(x, y, z); t.write(t.b, east, 2) },
+		"came back":              func(t *tale, x, y, z *Write) { t.failOver(10, 10, 1000); t.end(x); t.end(x, y, z) },
+		"does not list it":       func(t *tale, x, y, z *Write) { t.failOver(10, 10, 1000, y); t.end(x) },
+		"listed as dropped":      func(t *tale, x, y, z *Write) { t.failOver(30, 30, 0, z); t.end(x, y, z) },
+		"within the cut":         func(t *tale, x, y, z *Write) { t.failOver(20, 10, 1000, y, z); t.end(x) },
+		"within the stated":      func(t *tale, x, y, z *Write) { t.failOver(10, 20, 1000, y, z); t.end(x) },
+		"loss understated":       func(t *tale, x, y, z *Write) { t.failOver(10, 10, 999, y, z); t.end(x) },
+		"and kept the later":     func(t *tale, x, y, z *Write) { t.failOver(10, 10, 1000, y); t.end(x, z) },
+		"waited for":             func(t *tale, x, y, z *Write) { z.WaitRemote = true; t.lose(x, y, z) },
+		"the new home had shown": func(t *tale, x, y, z *Write) { t.readRemote(t.b, time.Hour, y); t.lose(x, y, z) },
+		"reported a watermark":   func(t *tale, x, y, z *Write) { t.Reported(west.Cell, report(time.Hour, 20), t.now); t.lose(x, y, z) },
 		"no failover ended the": func(t *tale, x, y, z *Write) {
 			t.span.Epoch, t.span.Home = 2, west
 			t.revise(fleet.Serving)

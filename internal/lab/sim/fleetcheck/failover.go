@@ -64,8 +64,8 @@ func (c *Chronicle) Stated(f adminapi.Failover) {
 }
 
 // statementOf returns what was stated for the stream that a retired copy had, if anything.
-func (f *failovers) statementOf(r fleet.Remnant) adminapi.StreamStatus {
-	return f.statements[route{failover: fmt.Sprintf("%016x", uint64(r.Failover)), to: r.Heir.Cell}]
+func (f *failovers) statementOf(r fleet.RetiredCopy) adminapi.StreamStatus {
+	return f.statements[route{failover: fmt.Sprintf("%016x", uint64(r.Failover)), to: r.NewHome.Cell}]
 }
 
 // Salvaged notes the writes that an old home has listed.
@@ -80,22 +80,22 @@ func (c *Chronicle) Salvaged(writes []fleet.DroppedWrite) {
 // Destroyed excuses a cell from listing what was dropped.
 func (c *Chronicle) Destroyed(cell string) { c.failovers.unreadable[cell] = true }
 
-// remnantOf returns what a failover left of the reign in which a list was answered.
-func (c *Chronicle) remnantOf(a *answer) (remnant fleet.Remnant, found bool) {
+// retiredCopyOf returns what a failover left of the reign in which a list was answered.
+func (c *Chronicle) retiredCopyOf(a *answer) (retiredCopy fleet.RetiredCopy, found bool) {
 	for _, s := range c.records {
-		for _, r := range s.Remnants {
-			if a.List.In(s) && (reign{r.Copy, r.Epoch}) == reignOf(a.span) && !remnant.CutKnown {
-				remnant, found = r, true
+		for _, r := range s.RetiredCopies {
+			if a.List.In(s) && (reign{r.Copy, r.Epoch}) == reignOf(a.span) && !retiredCopy.CutKnown {
+				retiredCopy, found = r, true
 			}
 		}
 	}
-	return remnant, found
+	return retiredCopy, found
 }
 
 // checkLosses is P8.
 func (c *Chronicle) checkLosses() (loss Loss, err error) {
 	dropped := map[item]bool{}
-	firstLost := map[fleet.Follower]*answer{} // By heir.
+	firstLost := map[fleet.Follower]*answer{} // By new home.
 	for _, l := range c.Lists {
 		for _, a := range l.answers {
 			for i, it := range a.items {
@@ -114,8 +114,8 @@ func (c *Chronicle) checkLosses() (loss Loss, err error) {
 	}
 	for _, w := range c.writes {
 		for _, ack := range w.runs {
-			if r, _ := c.remnantOf(ack); dropped[ack.items[0]] && (firstLost[r.Heir] == nil || ack.at < firstLost[r.Heir].at) {
-				firstLost[r.Heir] = ack
+			if r, _ := c.retiredCopyOf(ack); dropped[ack.items[0]] && (firstLost[r.NewHome] == nil || ack.at < firstLost[r.NewHome].at) {
+				firstLost[r.NewHome] = ack
 			}
 		}
 		if len(w.runs) > 1 {
@@ -130,12 +130,12 @@ func (c *Chronicle) checkLosses() (loss Loss, err error) {
 // that an answer has shown.
 func (c *Chronicle) checkDropped(a *answer, it item) error {
 	f := &c.failovers
-	r, failed := c.remnantOf(a)
+	r, failed := c.retiredCopyOf(a)
 	switch {
 	case !failed || f.allowed[r.Cell] == 0:
 		return fmt.Errorf("no failover ended the epoch of %v", a)
-	case a.Remote && a.Copy == r.Heir.Copy:
-		return fmt.Errorf("the heir had shown it: %v", a)
+	case a.Remote && a.Copy == r.NewHome.Copy:
+		return fmt.Errorf("the new home had shown it: %v", a)
 	case !f.salvaged[it] && !f.unreadable[r.Cell]:
 		return fmt.Errorf("the salvage of %s does not list it: %v, cut at %d", r.Cell, a, r.Cut)
 	case a.Write == nil:
@@ -150,26 +150,26 @@ func (c *Chronicle) checkDropped(a *answer, it item) error {
 	}
 	var reported kv.Timestamp
 	for key, s := range f.watermarks {
-		if key.reign == reignOf(a.span) && key.copy == r.Heir.Copy && a.List.In(s) {
+		if key.reign == reignOf(a.span) && key.copy == r.NewHome.Copy && a.List.In(s) {
 			reported = max(reported, f.reported[key])
 		}
 	}
 	if a.clock <= reported {
-		return fmt.Errorf("the heir had reported a watermark of %d: %v", reported, a)
+		return fmt.Errorf("the new home had reported a watermark of %d: %v", reported, a)
 	}
 	return nil
 }
 
-// checkRuns checks that what each heir lacks is one run of writes, no longer than
+// checkRuns checks that what each new home lacks is one run of writes, no longer than
 // was stated.
 func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Follower]*answer) error {
 	gaps := map[chain]*answer{} // Each writer's first loss.
 	for _, w := range c.writes {
 		for _, ack := range w.runs {
-			r, failed := c.remnantOf(ack)
-			key, lost := chain{r.Heir.Stream, w.Writer}, dropped[ack.items[0]]
+			r, failed := c.retiredCopyOf(ack)
+			key, lost := chain{r.NewHome.Stream, w.Writer}, dropped[ack.items[0]]
 			if lost {
-				if err := c.checkLength(r, firstLost[r.Heir], ack); err != nil {
+				if err := c.checkLength(r, firstLost[r.NewHome], ack); err != nil {
 					return err
 				}
 			}
@@ -185,7 +185,7 @@ func (c *Chronicle) checkRuns(dropped map[item]bool, firstLost map[fleet.Followe
 	return nil
 }
 
-func (c *Chronicle) checkLength(r fleet.Remnant, first, last *answer) error {
+func (c *Chronicle) checkLength(r fleet.RetiredCopy, first, last *answer) error {
 	limit, bounded := c.failovers.allowed[r.Cell], !c.failovers.unbounded[r.Cell]
 	if stated := c.failovers.statementOf(r); stated.Loss != nil {
 		limit, bounded = min(limit, stated.Loss.Duration()), true

@@ -57,10 +57,10 @@ func (l *Load) Tell(p jobhistory.Process, cue canary.Cue) {
 
 // supersede tries the credentials of a task's earlier leases. A zombie is killed
 // too soon to test the fence well, and this is what it would do if it were not.
-func (l *Load) supersede(heir canary.Hello) {
-	id, current := task{heir.Job, heir.Task}, []canary.Hello{heir}
+func (l *Load) supersede(newHome canary.Hello) {
+	id, current := task{newHome.Job, newHome.Task}, []canary.Hello{newHome}
 	for _, old := range l.leases[id] {
-		if old.Epoch >= heir.Epoch {
+		if old.Epoch >= newHome.Epoch {
 			current = append(current, old)
 			continue
 		}
@@ -78,7 +78,7 @@ func (l *Load) haunt(old canary.Hello, by, tag string, put func(old canary.Hello
 }
 
 func (l *Load) putByClient(old canary.Hello, key string) canary.Write {
-	c, err := client.New(client.Config{Addrs: []string{l.door().Addr}, Token: old.Token})
+	c, err := client.New(client.Config{Addrs: []string{l.listener().Addr}, Token: old.Token})
 	if err != nil {
 		return canary.Write{Key: key, Outcome: history.Refused}
 	}
@@ -92,7 +92,7 @@ func (l *Load) putInJSON(old canary.Hello, key string) canary.Write {
 	defer cancel()
 	w := canary.Write{Key: key, SentAfter: l.Now(), Outcome: history.Unknown}
 	body := strings.NewReader(fmt.Sprintf(`{"table":%q, "key":%q, "value":"%d"}`, l.cfg.Table, key, old.Epoch))
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, adminapi.URL(l.door().Addr, old.Token)+"/cellstone.v1.StoreService/Put", body)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, adminapi.URL(l.listener().Addr, old.Token)+"/cellstone.v1.StoreService/Put", body)
 	if err != nil {
 		return w
 	}

@@ -125,16 +125,16 @@ func (j *Job) follow() {
 func (j *Job) call(do func(context.Context, adminapi.Client) error) (sent, returned time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(j.load.life, CallTimeout)
 	defer cancel()
-	door := j.load.door()
+	listener := j.load.listener()
 	sent = j.load.Now()
-	err = do(ctx, door)
+	err = do(ctx, listener)
 	return sent, j.load.Now(), err
 }
 
 func (j *Job) submit() history.Outcome {
 	var accepted adminapi.Acceptance
-	sent, returned, err := j.call(func(ctx context.Context, door adminapi.Client) (err error) {
-		accepted, err = door.SubmitJob(ctx, j.request)
+	sent, returned, err := j.call(func(ctx context.Context, listener adminapi.Client) (err error) {
+		accepted, err = listener.SubmitJob(ctx, j.request)
 		return err
 	})
 	s := jobhistory.Submission{Sent: sent, Returned: returned, Outcome: outcomeOf(err)}
@@ -163,8 +163,8 @@ func outcomeOf(err error) history.Outcome {
 // look returns no state if it got no answer.
 func (j *Job) look() jobhistory.State {
 	var status adminapi.JobStatus
-	sent, returned, err := j.call(func(ctx context.Context, door adminapi.Client) (err error) {
-		status, err = door.JobStatus(ctx, j.Name)
+	sent, returned, err := j.call(func(ctx context.Context, listener adminapi.Client) (err error) {
+		status, err = listener.JobStatus(ctx, j.Name)
 		return err
 	})
 	state := jobhistory.State(status.State)
@@ -202,7 +202,7 @@ func (j *Job) stopIfReleased() {
 		return
 	}
 	j.load.With(func(*jobhistory.Record) { j.record.Stopped = cmp.Or(j.record.Stopped, j.load.Now()) })
-	j.call(func(ctx context.Context, door adminapi.Client) error { return door.StopJob(ctx, j.Name) }) // The next look will tell.
+	j.call(func(ctx context.Context, listener adminapi.Client) error { return listener.StopJob(ctx, j.Name) }) // The next look will tell.
 }
 
 // Complete tells the tasks of batch jobs to finish, stops services, and waits until

@@ -36,8 +36,8 @@ const (
 
 // A Config describes a Load.
 type Config struct {
-	Binary string                   // The cellstone program; the default is the running one.
-	Doors  func() []adminapi.Client // The nodes that may be asked just now.
+	Binary    string                   // The cellstone program; the default is the running one.
+	Listeners func() []adminapi.Client // The nodes that may be asked just now.
 
 	// Tasks that write do so this often, to one key with each tag.
 	Table      string
@@ -132,12 +132,12 @@ func (l *Load) Jobs(test func(*Job) bool) (found []*Job) {
 	return found
 }
 
-func (l *Load) door() adminapi.Client {
-	doors := l.cfg.Doors()
-	if len(doors) == 0 {
+func (l *Load) listener() adminapi.Client {
+	listeners := l.cfg.Listeners()
+	if len(listeners) == 0 {
 		return adminapi.Client{} // Its calls fail.
 	}
-	return doors[rand.IntN(len(doors))]
+	return listeners[rand.IntN(len(listeners))]
 }
 
 // Await waits until a function says that there is nothing to wait for.

@@ -22,7 +22,7 @@ const StockKey = "{mug}/stock"
 func (j *Job) Order(ctx context.Context, nodes []string) (confirmed []string) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	found, _ := j.load.door().Lookup(ctx, adminapi.LookupRequest{Name: j.Name}) // With no address, nothing is confirmed.
+	found, _ := j.load.listener().Lookup(ctx, adminapi.LookupRequest{Name: j.Name}) // With no address, nothing is confirmed.
 	var mu sync.Mutex
 	var shoppers sync.WaitGroup
 	for _, p := range j.Running() {

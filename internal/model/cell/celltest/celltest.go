@@ -2,7 +2,7 @@
 // that gives them orders.
 //
 // The model knows who is up, so it needs no messages, but it keeps the rules
-// that matter to a steward: a range needs a majority, a move takes several
+// that matter to a controller: a range needs a majority, a move takes several
 // generations and some time, and an order is forgotten when its leader changes.
 // It has no clock and no goroutines, and is not safe for concurrent use.
 package celltest
@@ -57,7 +57,7 @@ func (c *Cell) Range(id cell.RangeID) *Range {
 	return nil
 }
 
-// Found creates the cell group of a founding map, unless it exists.
+// Found creates the metadata range of a founding map, unless it exists.
 func (c *Cell) Found(m *cell.Map) {
 	if c.Range(cell.GroupRange) == nil {
 		c.start(m.Group().Range)
@@ -114,22 +114,22 @@ func (c *Cell) split(left *Range, split cell.Split) {
 	c.Ranges = append(c.Ranges, right)
 }
 
-// Survey returns what a node would report.
-func (c *Cell) Survey(node cell.NodeID) cell.Survey {
-	survey := cell.Survey{DiskFull: c.Node(node).DiskFull, Sick: c.Node(node).Sick, Counters: c.Node(node).Counters}
-	survey.Use.FreeBytes = c.Node(node).FreeBytes
+// StatusReport returns what a node would report.
+func (c *Cell) StatusReport(node cell.NodeID) cell.StatusReport {
+	statusReport := cell.StatusReport{DiskFull: c.Node(node).DiskFull, Sick: c.Node(node).Sick, Counters: c.Node(node).Counters}
+	statusReport.Use.FreeBytes = c.Node(node).FreeBytes
 	for _, r := range c.Ranges {
 		if _, here := r.ReplicaOn(node); here && r.copying[node] > 0 && !c.fits(r, node) {
-			survey.NoRoomFor = append(survey.NoRoomFor, r.ID)
+			statusReport.NoRoomFor = append(statusReport.NoRoomFor, r.ID)
 		}
 		if _, here := r.ReplicaOn(node); !here || r.copying[node] > 0 {
 			continue
 		}
-		s := cell.ReplicaSurvey{Range: r.Range, Leader: r.Leader, Term: r.Term, Bytes: r.Bytes}
+		s := cell.ReplicaStatusReport{Range: r.Range, Leader: r.Leader, Term: r.Term, Bytes: r.Bytes}
 		for _, replica := range r.Replicas {
 			peer := replica.ID.Node()
-			if !c.up(peer) && !slices.Contains(survey.Silent, peer) {
-				survey.Silent = append(survey.Silent, peer)
+			if !c.up(peer) && !slices.Contains(statusReport.Silent, peer) {
+				statusReport.Silent = append(statusReport.Silent, peer)
 			}
 			if r.Leader == node && (!c.up(peer) || r.copying[peer] > 0 || slices.Contains(r.Slow, peer)) {
 				s.Behind = append(s.Behind, peer)
@@ -140,9 +140,9 @@ func (c *Cell) Survey(node cell.NodeID) cell.Survey {
 				s.LoadMiddle = r.Bounds.Middle()
 			}
 		}
-		survey.Replicas = append(survey.Replicas, s)
+		statusReport.Replicas = append(statusReport.Replicas, s)
 	}
-	return survey
+	return statusReport
 }
 
 // Advance lets time pass. Each range takes at most one step.

@@ -10,7 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// Exec runs a command on the cell group, if a node leads it. It knows Get, Scan
+// Exec runs a command on the metadata range, if a node leads it. It knows Get, Scan
 // and Put, and the conditions IfAbsent and IfValue.
 func (c *Cell) Exec(node cell.NodeID, cmd kv.Command) kv.Result {
 	if err := cmd.Validate(); err != nil {

@@ -60,7 +60,7 @@ func (w *World) Do(f func(*actor.Task)) {
 	}
 }
 
-// Exec implements agent.World.
+// Exec implements actor.World.
 func (w *World) Exec(name string, cmd kv.Command, timeout time.Duration, done func(kv.Result)) {
 	result, answered := kv.Result{Code: kv.Interrupted}, false
 	if c := w.Cells[name]; c != nil && !c.Down && !(c.Aloof && cmd.Ops[0].Kind == kv.Call) {
@@ -77,10 +77,10 @@ func (w *World) Exec(name string, cmd kv.Command, timeout time.Duration, done fu
 	})
 }
 
-// Ranges implements agent.World.
+// Ranges implements actor.World.
 func (w *World) Ranges(_ string, _ keyspace.TableID, done func([]keyspace.Bounds)) { done(nil) }
 
-// run knows as much of the store as an agent.Record needs.
+// run knows as much of the store as an actor.Record needs.
 func (c *Cell) run(t *actor.Task, cmd kv.Command) kv.Result {
 	op := cmd.Ops[0]
 	row := c.rows[string(op.Key)]

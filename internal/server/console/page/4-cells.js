@@ -52,7 +52,7 @@ function loadOf({ load, duty }) {
 function margin({ silent, quorum, can_lose }) {
   if (silent) return badge("bad", "no answer");
   if (can_lose < 0) return badge("bad", "majority lost");
-  if (!quorum) return badge("warn", "no steward");
+  if (!quorum) return badge("warn", "no controller");
   return can_lose === 0 ? badge("warn", "can lose no more") : badge("good", `can lose ${can_lose} more`);
 }
 

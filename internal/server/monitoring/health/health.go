@@ -28,10 +28,10 @@ const (
 
 // Vitals are what a node finds when it looks at itself.
 type Vitals struct {
-	Joined   bool
-	Stopping bool
-	Stuck    bool // It has joined, and gave no Survey in time.
-	Survey   cell.Survey
+	Joined       bool
+	Stopping     bool
+	Stuck        bool // It has joined, and gave no StatusReport in time.
+	StatusReport cell.StatusReport
 }
 
 type check struct {
@@ -47,23 +47,23 @@ var live = []check{
 var ready = slices.Concat(live, []check{
 	{"joined", func(v Vitals) bool { return !v.Joined }, "the node has not joined its cell"},
 	{"staying", func(v Vitals) bool { return v.Stopping }, "the node is stopping"},
-	{"disk", func(v Vitals) bool { return v.Survey.DiskHung && !v.Survey.SlowTogether }, "a write to the disk has not returned"},
-	{"space", func(v Vitals) bool { return v.Survey.DiskFull }, "the disk is nearly full"},
+	{"disk", func(v Vitals) bool { return v.StatusReport.DiskHung && !v.StatusReport.SlowTogether }, "a write to the disk has not returned"},
+	{"space", func(v Vitals) bool { return v.StatusReport.DiskFull }, "the disk is nearly full"},
 	{"not_sick", isSickAlone, "the node is far slower than its peers, or lately was"},
 	{"trusted", waitsForPeers, "a restarted replica waits for its peers"},
 	{"leaders", knowsNoLeader, "none of the node's ranges has a leader that it can hear"},
 })
 
 func waitsForPeers(v Vitals) bool {
-	return slices.ContainsFunc(v.Survey.Replicas, func(r cell.ReplicaSurvey) bool { return len(r.WaitsFor) > 0 })
+	return slices.ContainsFunc(v.StatusReport.Replicas, func(r cell.ReplicaStatusReport) bool { return len(r.WaitsFor) > 0 })
 }
 
 // knowsNoLeader asks for one leader, not all: one lost range must not take a whole
 // cell out of a load balancer. A leader counts only with a majority in earshot,
 // because an idle one may not have noticed that it is alone.
 func knowsNoLeader(v Vitals) bool {
-	hears := func(node cell.NodeID) bool { return node != 0 && !slices.Contains(v.Survey.Silent, node) }
-	return len(v.Survey.Replicas) > 0 && !slices.ContainsFunc(v.Survey.Replicas, func(r cell.ReplicaSurvey) bool {
+	hears := func(node cell.NodeID) bool { return node != 0 && !slices.Contains(v.StatusReport.Silent, node) }
+	return len(v.StatusReport.Replicas) > 0 && !slices.ContainsFunc(v.StatusReport.Replicas, func(r cell.ReplicaStatusReport) bool {
 		return hears(r.Leader) && r.Range.HasQuorum(hears)
 	})
 }
@@ -123,5 +123,5 @@ func (p *patient) probe(checks []check) http.Handler {
 // isSickAlone leaves out a node whose peers' disks are as slow as its own. Otherwise a load balancer would have no node
 // left, in a cell that serves.
 func isSickAlone(v Vitals) bool {
-	return v.Survey.Sick != "" && !(v.Survey.Sick == cell.SlowDisk && v.Survey.SlowTogether)
+	return v.StatusReport.Sick != "" && !(v.StatusReport.Sick == cell.SlowDisk && v.StatusReport.SlowTogether)
 }

@@ -30,11 +30,11 @@ func failures(t *testing.T, mux *http.ServeMux, path string) string {
 }
 
 func TestChecks(t *testing.T) {
-	holding := func(replicas ...cell.ReplicaSurvey) Vitals {
-		return Vitals{Joined: true, Survey: cell.Survey{Replicas: replicas, Silent: []cell.NodeID{8, 9}}}
+	holding := func(replicas ...cell.ReplicaStatusReport) Vitals {
+		return Vitals{Joined: true, StatusReport: cell.StatusReport{Replicas: replicas, Silent: []cell.NodeID{8, 9}}}
 	}
-	led := func(by cell.NodeID, on ...cell.NodeID) cell.ReplicaSurvey {
-		return cell.ReplicaSurvey{Leader: by, Range: cell.NewRange(2, keyspace.Whole(1), on)}
+	led := func(by cell.NodeID, on ...cell.NodeID) cell.ReplicaStatusReport {
+		return cell.ReplicaStatusReport{Leader: by, Range: cell.NewRange(2, keyspace.Whole(1), on)}
 	}
 	restarted := led(2, 1, 2, 3)
 	restarted.WaitsFor = []cell.NodeID{3}
@@ -48,9 +48,9 @@ func TestChecks(t *testing.T) {
 		"it has restarted":    {holding(restarted), "", "trusted"},
 		"it waits for a cell": {Vitals{}, "", "joined"},
 		"it is stopping":      {Vitals{Joined: true, Stopping: true}, "", "staying"},
-		"every disk is slow":  {Vitals{Joined: true, Survey: cell.Survey{DiskHung: true, Sick: cell.SlowDisk, SlowTogether: true}}, "", ""},
-		"its disk is ill":     {Vitals{Joined: true, Survey: cell.Survey{DiskFull: true, DiskHung: true}}, "", "disk space"},
-		"it is sick":          {Vitals{Joined: true, Survey: cell.Survey{Sick: cell.ShortOfCPU}}, "", "not_sick"},
+		"every disk is slow":  {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskHung: true, Sick: cell.SlowDisk, SlowTogether: true}}, "", ""},
+		"its disk is ill":     {Vitals{Joined: true, StatusReport: cell.StatusReport{DiskFull: true, DiskHung: true}}, "", "disk space"},
+		"it is sick":          {Vitals{Joined: true, StatusReport: cell.StatusReport{Sick: cell.ShortOfCPU}}, "", "not_sick"},
 		"it is stuck":         {Vitals{Joined: true, Stuck: true}, "loop", "loop"},
 	} {
 		mux := http.NewServeMux()

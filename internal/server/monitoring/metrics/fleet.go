@@ -23,7 +23,7 @@ var (
 
 	lag         = gauge("stream_lag_seconds", "A bound on how far the standby is behind; +Inf if unknown.", "home", "standby")
 	loss        = gauge("stream_possible_loss_seconds", "How long a run of writes a failover could drop; +Inf if unknown.", "home", "standby")
-	broken      = gauge("stream_broken", "1 if the standby must be seeded again.", "home", "standby")
+	broken      = gauge("stream_broken", "1 if the standby must be backfilled again.", "home", "standby")
 	streamBytes = counter("stream_received_bytes", "Compressed bytes that the standby has received.", "home", "standby")
 
 	jobs  = gauge("jobs", "Jobs that the fleet remembers.", "pool", "state")

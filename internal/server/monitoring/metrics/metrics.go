@@ -29,8 +29,8 @@ const (
 
 // Sources are where the numbers come from.
 type Sources struct {
-	// Node returns this node's ID and a survey of its replicas.
-	Node    func(context.Context) (cell.NodeID, cell.Survey, error)
+	// Node returns this node's ID and a status report of its replicas.
+	Node    func(context.Context) (cell.NodeID, cell.StatusReport, error)
 	Traffic *stats.Meter
 	Fleet   Fleet
 
@@ -44,7 +44,7 @@ type Sources struct {
 	Now func() time.Time
 }
 
-// A Fleet is what an admin.Client knows.
+// A Fleet is what an adminapi.Client knows.
 type Fleet interface {
 	Status(context.Context) (adminapi.Status, error)
 	Jobs(context.Context) (adminapi.JobList, error)

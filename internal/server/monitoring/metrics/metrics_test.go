@@ -49,8 +49,8 @@ func scrapeOf(path string) string {
 	mux, w := http.NewServeMux(), httptest.NewRecorder()
 	var iterations stats.Timer
 	iterations.Note(7 * time.Millisecond)
-	Handle(mux, Sources{Traffic: &meter, Iterations: &iterations, Expiry: time.Now, Now: time.Now, Fleet: troubledFleet{}, Node: func(context.Context) (cell.NodeID, cell.Survey, error) {
-		return 2, cell.Survey{Replicas: []cell.ReplicaSurvey{{Leader: 1}, {Leader: 2}, {}}, DiskFull: true, Counters: cell.Counters{RepairBytes: 7}}, nil
+	Handle(mux, Sources{Traffic: &meter, Iterations: &iterations, Expiry: time.Now, Now: time.Now, Fleet: troubledFleet{}, Node: func(context.Context) (cell.NodeID, cell.StatusReport, error) {
+		return 2, cell.StatusReport{Replicas: []cell.ReplicaStatusReport{{Leader: 1}, {Leader: 2}, {}}, DiskFull: true, Counters: cell.Counters{RepairBytes: 7}}, nil
 	}})
 	mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 	return w.Body.String()

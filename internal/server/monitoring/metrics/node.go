@@ -38,32 +38,32 @@ var (
 var outcomes = [...]string{kv.Answered: "answered", kv.Invalid: "invalid", kv.Refused: "refused", kv.Unknown: "unknown"}
 
 func (s Sources) collectNode(ctx context.Context, out scrape) {
-	self, survey, err := s.Node(ctx)
+	self, statusReport, err := s.Node(ctx)
 	if err != nil {
 		return
 	}
 	var led, mute, bytes float64
-	for _, r := range survey.Replicas {
+	for _, r := range statusReport.Replicas {
 		led, mute, bytes = led+oneIf(r.Leader == self), mute+oneIf(len(r.WaitsFor) > 0), bytes+float64(r.Bytes)
 	}
-	out.add(replicas, float64(len(survey.Replicas)))
+	out.add(replicas, float64(len(statusReport.Replicas)))
 	out.add(leaders, led)
 	out.add(waiting, mute)
 	out.add(stored, bytes)
-	out.add(silentPeers, float64(len(survey.Silent)))
-	out.add(diskFull, oneIf(survey.DiskFull))
-	if free := survey.Use.FreeBytes; free > 0 || survey.DiskFull { // Otherwise it has yet to be measured.
+	out.add(silentPeers, float64(len(statusReport.Silent)))
+	out.add(diskFull, oneIf(statusReport.DiskFull))
+	if free := statusReport.Use.FreeBytes; free > 0 || statusReport.DiskFull { // Otherwise it has yet to be measured.
 		out.add(diskFree, float64(free))
 	}
-	out.add(strain, float64(survey.Strain))
-	out.add(clockOffset, survey.ClockOffset.Seconds())
+	out.add(strain, float64(statusReport.Strain))
+	out.add(clockOffset, statusReport.ClockOffset.Seconds())
 	for _, reason := range cell.Sicknesses {
-		out.add(sick, oneIf(survey.Sick == reason), string(reason))
+		out.add(sick, oneIf(statusReport.Sick == reason), string(reason))
 	}
-	out.add(refused, float64(survey.Counters.Refused))
-	out.add(elections, float64(survey.Counters.Elections))
-	out.add(repairBytes, float64(survey.Counters.RepairBytes))
-	out.add(balanceBytes, float64(survey.Counters.BalanceBytes))
+	out.add(refused, float64(statusReport.Counters.Refused))
+	out.add(elections, float64(statusReport.Counters.Elections))
+	out.add(repairBytes, float64(statusReport.Counters.RepairBytes))
+	out.add(balanceBytes, float64(statusReport.Counters.BalanceBytes))
 }
 
 func (s Sources) collectCertificate(_ context.Context, out scrape) {

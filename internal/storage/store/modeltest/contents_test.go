@@ -66,7 +66,7 @@ func (c contents) after(e *eval.Effects) contents {
 		c.records[recordName{retry.Position, retry.ID}] = record{value: string(retry.Record), slot: slot}
 	}
 	if e.Trim {
-		floor := e.Meta.Span.Outbox.Floor
+		floor := e.Meta.Span.Backlog.Floor
 		c.backlog = slices.DeleteFunc(c.backlog, func(clock kv.Timestamp) bool { return clock <= floor })
 	}
 	if e.Ship {
@@ -121,7 +121,7 @@ func (n *node) check(l *rangeLog) {
 		}
 	}
 	var backlog []kv.Timestamp
-	for encoded, err := range s.Outbox(bounds, 0) {
+	for encoded, err := range s.Backlog(bounds, 0) {
 		r.must(err)
 		backlog = append(backlog, eval.ClockOf(encoded))
 	}

@@ -17,10 +17,10 @@ import (
 
 // A Target is one table of a fleet.
 type Target struct {
-	*survey
-	cfg      client.Config
-	table    string
-	surveyor *client.Client
+	*poll
+	cfg          client.Config
+	table        string
+	statusPoller *client.Client
 
 	mu      sync.Mutex
 	clients []*client.Client
@@ -30,22 +30,22 @@ var _ checkout.Redrawing = (*Target)(nil)
 
 // Dial returns once it has learned the fleet's nodes and the table's ranges.
 func Dial(ctx context.Context, cfg client.Config, table string) (*Target, error) {
-	// The survey has a client of its own, so that the load's find their way unaided.
-	surveyor, err := client.Dial(ctx, cfg)
+	// The poll has a client of its own, so that the load's find their way unaided.
+	statusPoller, err := client.Dial(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
-	survey, err := startSurvey(ctx, cfg, surveyor.Table(table))
+	poll, err := startPoll(ctx, cfg, statusPoller.Table(table))
 	if err != nil {
-		return nil, errors.Join(err, surveyor.Close())
+		return nil, errors.Join(err, statusPoller.Close())
 	}
-	return &Target{survey: survey, cfg: cfg, table: table, surveyor: surveyor}, nil
+	return &Target{poll: poll, cfg: cfg, table: table, statusPoller: statusPoller}, nil
 }
 
 // Close ends the requests that are still under way.
 func (t *Target) Close() (err error) {
-	t.survey.close()
-	err = t.surveyor.Close()
+	t.poll.close()
+	err = t.statusPoller.Close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.clients {
@@ -63,7 +63,7 @@ func (t *Target) Client(n int) checkout.Client {
 		cfg.Addrs = t.addrs() // The first ones may be gone by now.
 		c, err := client.New(cfg)
 		if err != nil {
-			c = t.surveyor // A node gave an address that is none.
+			c = t.statusPoller // A node gave an address that is none.
 		}
 		t.clients = append(t.clients, c)
 	}

@@ -67,7 +67,7 @@ func TestRangesOfTwoCellsAreToldApart(t *testing.T) {
 		left, right = right, left
 	}
 	p := uint64(keyspace.PositionOf(right))
-	s := &survey{table: fakeTable(func() []client.Range {
+	s := &poll{table: fakeTable(func() []client.Range {
 		return []client.Range{{ID: 2, Cell: "east-1", Last: p - 1}, {ID: 2, Cell: "west-1", First: p, Last: math.MaxUint64}}
 	})}
 	if err := s.learnRanges(t.Context()); err != nil || s.RangeOf(left) == s.RangeOf(right) {
@@ -75,7 +75,7 @@ func TestRangesOfTwoCellsAreToldApart(t *testing.T) {
 	}
 }
 
-func TestSurveyFollowsASplit(t *testing.T) {
+func TestPollFollowsASplit(t *testing.T) {
 	key := []byte("key")
 	var split atomic.Bool
 	shop := fakeTable(func() []client.Range {
@@ -86,7 +86,7 @@ func TestSurveyFollowsASplit(t *testing.T) {
 	})
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(adminapi.Status{}) }))
 	defer node.Close()
-	s, err := startSurvey(t.Context(), client.Config{Addrs: []string{"127.0.0.1:1", node.Listener.Addr().String()}}, shop)
+	s, err := startPoll(t.Context(), client.Config{Addrs: []string{"127.0.0.1:1", node.Listener.Addr().String()}}, shop)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -56,7 +56,7 @@ func BenchmarkLoad(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(checkout.GCPercent))
 	cfg.Rate, cfg.Duration, cfg.Duplicates = *loadRate, *loadDuration, 0
 	cfg.Mode = checkout.Mode(*loadMode)
-	target := &Target{survey: new(survey), table: "default", cfg: client.Config{Dial: dialCounted}}
+	target := &Target{poll: new(poll), table: "default", cfg: client.Config{Dial: dialCounted}}
 	target.seeds = startMock(b)
 	target.nodes.Store(new([]string))
 	target.ranges.Store(&[]client.Range{{Last: 1<<64 - 1}})

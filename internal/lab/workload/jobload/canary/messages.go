@@ -37,8 +37,8 @@ type Orders struct {
 	Shop     bool `json:"shop"`     // Serve the checkout example on the port named http.
 }
 
-// A Beat is the observer's time, which a probe sends straight back.
-type Beat struct {
+// A Heartbeat is the observer's time, which a probe sends straight back.
+type Heartbeat struct {
 	Now time.Duration `json:"now"`
 	Cue Cue           `json:"cue,omitempty"`
 }

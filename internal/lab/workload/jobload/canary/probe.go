@@ -1,7 +1,7 @@
 // Package canary is the task that drills run. It reports straight to the drill's
 // observer, so that nothing rests on what a scheduler or a node says of it.
 //
-// It sends back each beat of the observer's clock, writes to the store with its own
+// It sends back each heartbeat of the observer's clock, writes to the store with its own
 // credential, and works until the observer tells it to finish. It never stops for
 // a refused write or a lease that has run out: ending it is the fleet's job. It
 // does exit when the observer goes, so a drill leaves none behind.
@@ -34,9 +34,9 @@ const parentVariable = "PROBE_PARENT"
 // A probe is one process of a task.
 type probe struct {
 	Hello
-	orders Orders
-	beats  *json.Decoder
-	clock  atomic.Int64 // The last beat.
+	orders     Orders
+	heartbeats *json.Decoder
+	clock      atomic.Int64 // The last heartbeat.
 
 	mu    sync.Mutex
 	ticks *json.Encoder
@@ -62,8 +62,8 @@ func run(observer string, hello Hello) error {
 	if err != nil {
 		return err
 	}
-	p := &probe{Hello: hello, beats: json.NewDecoder(conn), ticks: json.NewEncoder(conn)}
-	if err := errors.Join(p.ticks.Encode(hello), p.beats.Decode(&p.orders)); err != nil {
+	p := &probe{Hello: hello, heartbeats: json.NewDecoder(conn), ticks: json.NewEncoder(conn)}
+	if err := errors.Join(p.ticks.Encode(hello), p.heartbeats.Decode(&p.orders)); err != nil {
 		return err
 	}
 	return p.work(notice)
@@ -139,18 +139,18 @@ func (p *probe) serve(ctx context.Context, table *client.Table) error {
 
 func (p *probe) echo() error {
 	for {
-		var beat Beat
-		if err := p.beats.Decode(&beat); err != nil {
+		var heartbeat Heartbeat
+		if err := p.heartbeats.Decode(&heartbeat); err != nil {
 			return fmt.Errorf("the observer has gone: %w", err)
 		}
-		p.clock.Store(int64(beat.Now))
-		switch beat.Cue {
+		p.clock.Store(int64(heartbeat.Now))
+		switch heartbeat.Cue {
 		case Leave:
 			return nil
 		case Fail:
 			return errors.New("told to fail")
 		}
-		p.tell(Tick{Done: beat.Cue == Finish})
+		p.tell(Tick{Done: heartbeat.Cue == Finish})
 	}
 }
 

@@ -27,12 +27,12 @@ type Client struct {
 	lost    chan struct{} // Tells the scout to ask for routes.
 	session uint64
 
-	mu       sync.Mutex
-	atlas    atlas
-	lines    map[string]*line
-	serial   uint64
-	retrying int
-	parked   []*call // They have nowhere to go until the scout has news.
+	mu         sync.Mutex
+	routeTable routeTable
+	lines      map[string]*line
+	serial     uint64
+	retrying   int
+	parked     []*call // They have nowhere to go until the scout has news.
 }
 
 // An Ending says what became of a request.
@@ -52,7 +52,7 @@ type call struct {
 
 // Dial returns a Client that finds its way from the addresses of all nodes.
 func Dial(addrs []string, token string, dial wire.DialFunc, table string) *Client {
-	c := &Client{lost: make(chan struct{}, 1), session: rand.Uint64(), atlas: newAtlas(), lines: map[string]*line{}}
+	c := &Client{lost: make(chan struct{}, 1), session: rand.Uint64(), routeTable: newRouteTable(), lines: map[string]*line{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.connect = func(ctx context.Context, addr string) (*line, error) { return connect(ctx, dial, addr, token) }
 	c.callScout()
@@ -81,7 +81,7 @@ func (c *Client) Start(op kv.Op, done func(Ending)) {
 
 func (c *Client) send(k *call) {
 	c.serial++
-	addr, table := c.atlas.find(k.cmd.Position())
+	addr, table := c.routeTable.find(k.cmd.Position())
 	if l := c.lines[addr]; l != nil {
 		k.cmd.Table = table
 		l.push(wire.CallID(c.serial), k)

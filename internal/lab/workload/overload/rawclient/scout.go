@@ -55,21 +55,21 @@ func (c *Client) ask(l *line, question []byte) {
 	case routes := <-l.routes:
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.atlas.learn(routes)
+		c.routeTable.learn(routes)
 	case <-time.After(askTimeout):
 	case <-c.ctx.Done():
 	}
 }
 
-// An atlas is the newest word on where each of a table's positions is led.
-type atlas struct {
+// A routeTable is the newest word on where each of a table's positions is led.
+type routeTable struct {
 	spans  []wire.Span // In order.
 	routes map[wire.Copy]routecache.Map
 }
 
-func newAtlas() atlas { return atlas{routes: map[wire.Copy]routecache.Map{}} }
+func newRouteTable() routeTable { return routeTable{routes: map[wire.Copy]routecache.Map{}} }
 
-func (a *atlas) learn(heard *wire.Routes) {
+func (a *routeTable) learn(heard *wire.Routes) {
 	for _, r := range heard.Ranges {
 		at := wire.Copy{Cell: heard.Cell, Table: r.Bounds.Table}
 		routes := a.routes[at]
@@ -90,12 +90,12 @@ func (a *atlas) learn(heard *wire.Routes) {
 	}
 }
 
-func (a *atlas) search(p keyspace.Position) (i int, startsThere bool) {
+func (a *routeTable) search(p keyspace.Position) (i int, startsThere bool) {
 	return slices.BinarySearchFunc(a.spans, p, func(s wire.Span, p keyspace.Position) int { return cmp.Compare(s.First, p) })
 }
 
 // find returns an empty address if it knows of no leader.
-func (a *atlas) find(p keyspace.Position) (addr string, table keyspace.TableID) {
+func (a *routeTable) find(p keyspace.Position) (addr string, table keyspace.TableID) {
 	i, startsThere := a.search(p)
 	if !startsThere {
 		i--

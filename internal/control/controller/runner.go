@@ -1,0 +1,214 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/control/placement"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// Config is what a Runner needs from its node.
+type Config struct {
+	Exec    Exec
+	Policy  placement.Policy
+	Logger  *slog.Logger
+	Seed    *cell.Map             // Written if the metadata range has no map. Only a founder has one.
+	Publish func(*cell.Map) error // Called with each version, starting in Open.
+
+	// CellTime returns the node's cell time, and whether that is agreed. See package celltime.
+	CellTime func() (now time.Time, agreed bool)
+}
+
+// A Runner runs a Core against the metadata range and the clock.
+type Runner struct {
+	cfg     Config
+	news    chan struct{}
+	deposed chan error
+	turn    chan struct{} // Held from deciding on a delta until its Commit.
+
+	mu        sync.Mutex // Never held across I/O, so reports never wait for a disk.
+	core      *Core
+	committed chan struct{} // Closed and replaced at each Commit.
+}
+
+const writeTimeout = 5 * time.Second
+
+// Open reads the map. The caller must then call Run.
+func Open(ctx context.Context, cfg Config) (*Runner, error) {
+	cfg.Policy = cfg.Policy.WithDefaults()
+	m, err := Load(ctx, cfg.Exec)
+	if err == nil && m == nil {
+		if m = cfg.Seed; m == nil {
+			return nil, errors.New("the metadata range holds no map")
+		}
+		err = Save(ctx, cfg.Exec, new(cell.Map), m.Since(0))
+	}
+	if err == nil {
+		err = cfg.Publish(m)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Runner{
+		cfg:       cfg,
+		news:      make(chan struct{}, 1),
+		deposed:   make(chan error, 1),
+		turn:      make(chan struct{}, 1),
+		core:      NewCore(time.Now(), m, cfg.Policy, cfg.Logger),
+		committed: make(chan struct{}),
+	}, nil
+}
+
+// Run steps the Core until ctx ends or the controller is deposed.
+func (s *Runner) Run(ctx context.Context) error {
+	tick := time.NewTimer(0)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-s.deposed:
+			return err
+		case <-tick.C:
+		case <-s.news:
+		}
+		tick.Reset(s.step(ctx))
+	}
+}
+
+// step returns how long the next may wait for news.
+func (s *Runner) step(ctx context.Context) time.Duration {
+	var cost, wait time.Duration
+	err := s.change(ctx, func(c *Core, now time.Time) (*cell.Delta, error) {
+		defer func() { cost, wait = time.Since(now), c.pace(now) }()
+		return c.Step(now), nil
+	})
+	if err != nil && ctx.Err() == nil {
+		s.cfg.Logger.Warn("the controller could not change the map", "error", err)
+	}
+	// However much news there is, leave most of the time for reports.
+	select {
+	case <-ctx.Done():
+	case <-time.After(min(max(4*cost, 10*time.Millisecond), s.cfg.Policy.ReportInterval/4)):
+	}
+	return wait
+}
+
+// change writes the delta that decide returns, if any.
+func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cell.Delta, error)) error {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return adminapi.Errorf(adminapi.Refused, "overloaded", "the controller is busy; nothing was changed")
+	}
+	s.mu.Lock()
+	m := s.core.Map()
+	d, err := decide(s.core, s.now())
+	s.mu.Unlock()
+	if d == nil {
+		return err
+	}
+	// A caller that gives up must not leave the controller unsure of its own map.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
+	defer cancel()
+	if err = Save(ctx, s.cfg.Exec, m, d); err == nil {
+		err = s.cfg.Publish(s.commit(d))
+	}
+	if errors.Is(err, ErrDeposed) {
+		offer(s.deposed, err)
+	}
+	return err
+}
+
+func (s *Runner) commit(d *cell.Delta) *cell.Map {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.core.Commit(time.Now(), d)
+	close(s.committed)
+	s.committed = make(chan struct{})
+	offer(s.news, struct{}{})
+	return s.core.Map()
+}
+
+// now returns the time for a call to the Core, and brings the Core's cell time up to date. The caller holds mu.
+func (s *Runner) now() time.Time {
+	now := time.Now()
+	cellTime, _ := s.cfg.CellTime()
+	s.core.SetCellTime(now, cellTime)
+	return now
+}
+
+func offer[T any](ch chan<- T, v T) {
+	select {
+	case ch <- v:
+	default:
+	}
+}
+
+// Report answers a node's report.
+func (s *Runner) Report(r Report) Reply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply, news := s.core.Report(time.Now(), r)
+	if cellTime, agreed := s.cfg.CellTime(); agreed {
+		reply.CellTime = kv.TimestampOf(cellTime)
+	}
+	if news {
+		offer(s.news, struct{}{})
+	}
+	return reply
+}
+
+// Inspect calls look with the Core, once a majority has confirmed that its map
+// holds everything committed before the call. Look must not keep the Core.
+func (s *Runner) Inspect(ctx context.Context, look func(*Core, time.Time)) error {
+	newest, err := version(ctx, s.cfg.Exec)
+	if err != nil {
+		return err
+	}
+	return s.await(ctx, func(c *Core) bool {
+		if c.Map().Version < newest {
+			return false // Our own write, on its way to Commit.
+		}
+		look(c, s.now())
+		return true
+	})
+}
+
+// await tries done now, and again after each Commit.
+func (s *Runner) await(ctx context.Context, done func(*Core) bool) error {
+	for {
+		s.mu.Lock()
+		ok, committed := done(s.core), s.committed
+		s.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-committed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Request carries out one of the Core's requests. It confirms the map first, so
+// that neither a refusal nor "done already" comes from a stale one.
+func (s *Runner) Request(ctx context.Context, decide func(*Core, time.Time) (*cell.Delta, error)) error {
+	if err := s.Inspect(ctx, func(*Core, time.Time) {}); err != nil {
+		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNoController, "the metadata range does not answer; nothing was changed")
+	}
+	return s.change(ctx, decide)
+}
+
+// AwaitTable returns once every range of a table has started.
+func (s *Runner) AwaitTable(ctx context.Context, name string) error {
+	return s.await(ctx, func(c *Core) bool { return c.Serves(name) })
+}

@@ -1,0 +1,101 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// A shedder is a standing queue as connections see it. It lets in what the queue
+// could serve within its target, so that the rest costs no more than decoding it.
+type shedder struct {
+	bounds keyspace.Bounds
+	room   [lanes]atomic.Int32 // Below zero, it counts those turned away.
+	hot    [256]atomic.Bool
+	full   atomic.Bool // See Queue.Full.
+}
+
+const unlimited = math.MaxInt32 / 2
+
+// fewestHot is how many requests for one tag must be waiting before it can be hot.
+const fewestHot = 8
+
+// Shedders are the shedders of a node's standing queues. Any goroutine may use them.
+type Shedders []*shedder
+
+// Shedders returns the present shedders. It alone of the Gate's methods is safe for concurrent use.
+func (g *Gate) Shedders() Shedders { return *g.shedders.Load() }
+
+// Admit reports whether a client's request is worth handing to its queue.
+func (ds Shedders) Admit(cmd *kv.Command, p keyspace.Position) bool {
+	for _, d := range ds {
+		if d.bounds.Contains(cmd.Table, p) {
+			return d.room[d.laneFor(cmd, p)].Add(-1) >= 0
+		}
+	}
+	return true
+}
+
+// laneFor takes a nil shedder too. Only a standing queue has a hot lane, or parts writes from reads, for that
+// may reorder one tag's requests.
+func (d *shedder) laneFor(cmd *kv.Command, p keyspace.Position) lane {
+	switch {
+	case cmd.Batch, d != nil && d.full.Load() && cmd.Writes():
+		return batch
+	case d != nil && d.hot[uint8(p)].Load():
+		return hot
+	}
+	return plain
+}
+
+// tendShedder puts up a shedder while the queue stands, and tells it how much room there is.
+func (q *Queue[T]) tendShedder() {
+	if !q.standing() {
+		q.removeShedder()
+		return
+	}
+	if q.shedder == nil || q.shedder.bounds != q.Bounds { // It has split.
+		q.removeShedder()
+		q.shedder = &shedder{bounds: q.Bounds}
+		q.gate.shedders.Store(new(append(slices.Clip(q.gate.Shedders()), q.shedder)))
+	}
+	q.shedder.full.Store(q.Full)
+	for l := plain; l < lanes; l++ {
+		room := unlimited
+		if q.gate.now < q.shedUntil[l] && q.gate.thronged() {
+			room = max(0, max(q.leastRoom(), q.tally.served[l]*int(target)/int(reviewEvery))-len(q.lanes[l]))
+		}
+		if left := q.shedder.room[l].Swap(int32(room)); left < 0 {
+			q.gate.noteRefusals(q.Class, int(-left))
+			q.shedUntil[l] = q.gate.now + grace
+		}
+	}
+}
+
+// leastRoom keeps a shedder from starving its range while the node's turns are long.
+func (q *Queue[T]) leastRoom() int {
+	if q.Class == Adopted {
+		return min(minBatch, 3*q.Allowance())
+	}
+	if w := &q.gate.window; w.patient {
+		// Requests then come in bursts, and a shedder that let in less than the range can begin would keep its batches small.
+		return max(2*min(w.size, patientBatch), q.sureBatch())
+	}
+	return max(minBatch, q.sureBatch())
+}
+
+func (q *Queue[T]) markHot() {
+	for tag, waiting := range q.tags {
+		q.shedder.hot[tag].Store(waiting >= fewestHot && int(waiting) > q.count/8)
+	}
+}
+
+func (q *Queue[T]) removeShedder() {
+	if q.shedder != nil {
+		q.gate.shedders.Store(new(slices.DeleteFunc(slices.Clone(q.gate.Shedders()), func(d *shedder) bool { return d == q.shedder })))
+		q.shedder = nil
+	}
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+// A range's backlog is under its first position.
+func backlogKey(b keyspace.Bounds, clock kv.Timestamp) []byte {
+	return codec.AppendWord(dataKey(nil, sectionBacklog, b.Table, b.First, nil), uint64(clock))
+}
+
+func backlogAfter(b keyspace.Bounds, after kv.Timestamp) extent {
+	return extent{backlogKey(b, after+1), backlogKey(b, -1)}
+}
+
+// Backlog implements eval.Reader.
+func (s *Store) Backlog(bounds keyspace.Bounds, after kv.Timestamp) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		after, buffered := s.bufferedBacklog(bounds, after)
+		s.yield(BuffersRead)
+		stored := backlogAfter(bounds, after)
+		if len(buffered) > 0 {
+			stored.end = backlogKey(bounds, buffered[0].clock) // They may be spilled meanwhile.
+		}
+		for pair, err := range s.pairs(stored) {
+			if !yield(pair.value, err) {
+				return
+			}
+		}
+		for _, entry := range buffered {
+			if !yield(entry.effects, nil) {
+				return
+			}
+		}
+	}
+}
+
+// bufferedBacklog returns the entries in memory, and raises after past any that have been trimmed.
+func (s *Store) bufferedBacklog(bounds keyspace.Bounds, after kv.Timestamp) (_ kv.Timestamp, entries []shipped) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.holdings.at(bounds.Table, bounds.First)
+	if h == nil {
+		return after, nil
+	}
+	for _, b := range h.buffers {
+		if b != nil {
+			after = max(after, b.floor)
+			from := sort.Search(len(b.backlog), func(i int) bool { return b.backlog[i].clock > after })
+			entries = slices.Concat(b.backlog[from:], entries)
+		}
+	}
+	return after, entries
+}
+
+// writeBacklog begins each deletion where the last one ended. Pebble cuts a memtable's range deletions wherever they
+// overlap, and does so again for the first read after each. If n of them all began at zero, they would make n*n/2
+// pieces. See journal/1082.
+func (s *Store) writeBacklog(batch *pebble.Batch, h *holding, bounds keyspace.Bounds, b *buffer) {
+	if b.trimmed && h.backlogStart <= b.floor {
+		s.deleteExtent(batch, extent{backlogKey(bounds, h.backlogStart), backlogKey(bounds, b.floor+1)})
+		h.backlogStart = b.floor + 1
+	}
+	for _, entry := range b.backlog {
+		h.backlogStart = min(h.backlogStart, entry.clock)
+		batch.Set(backlogKey(bounds, entry.clock), entry.effects, nil)
+	}
+}
+
+// copyBacklog gives the right side of a split its own. The batch must be indexed.
+func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds) error {
+	return walk(batch, backlogAfter(left, 0), func(_, entry []byte) bool {
+		batch.Set(backlogKey(right, eval.ClockOf(entry)), entry, nil)
+		return true
+	})
+}
