@@ -29,8 +29,11 @@ Clients of a span that waits get `not_home`, as during a move, and so do not see
 ## Tests
 
 `TestStoryTheWritesOfAForgottenAdoptionAreSetAside` required the second home to acknowledge two writes. `TestStoryAnAdoptionThatIsForgottenLeavesOneHome` has the same faults, and requires it to answer nothing while the promoted standby serves. It fails without the mark.
+An independent reading found that stricter, except that nothing then checked the salvage. So the old story is kept too, with a false `--others-stopped`.
 Two more stories cover the ways in which the wait ends.
 
 The first version of `cell adopt` waited 5 s for a home that could not open, which outlasted the simulated operator's call. It now answers at once if no other cell does.
 
 The model ([3093](3093-a-model-of-restarts-and-restores.md)) still adopts in one step, so it does not check this rule. The hole remains in a fleet of two, and after a false `--others-stopped`; [cells.md](../docs/cells.md#what-it-cannot-know) says so.
+
+By reading, a span also stays closed if the directory dies between an adoption and the second cell's answer, until the directory is back. That is like a move (suspects-10), and has no test.

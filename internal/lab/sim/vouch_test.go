@@ -201,6 +201,31 @@ func TestStoryAnAdoptionThatIsForgottenLeavesOneHome(t *testing.T) {
 	})
 }
 
+// After a false --others-stopped, a restored directory can still forget an adoption, and give the span two homes.
+// Each key that the adopted home has written must then be listed.
+func TestStoryTheWritesOfAForgottenAdoptionAreSetAside(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		mend, restoreDirectory := l.goBackAlone(home)
+		old := l.watched()
+		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name, OthersStopped: true})
+		l.mustRun(old.Home, "adopted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+
+		l.cutOff(home)
+		mend()
+		restoreDirectory()
+		l.wait(10 * time.Second)
+		l.failOverAtAnyLoss(home)
+		l.must(l.watched().Home.Cell == standby.name, "the scene is not set: %+v", l.watched())
+		l.mustRun(old.Home, "alone", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+
+		l.heal()
+		l.wait(20 * time.Second)
+		listed := l.salvageable()
+		l.must(listed[watchedOrder+"adopted"] && listed[watchedOrder+"alone"], "the salvage lists %v", listed)
+		l.mustBeAtHome(lateOrder)
+	})
+}
+
 func TestStoryAnAdoptedHomeWaitsForASecondCellOrAnOperatorsWord(t *testing.T) {
 	for name, end := range map[string]func(l *orderLog, home *site, mend func()){
 		"the cells return": func(_ *orderLog, _ *site, mend func()) { mend() },
