@@ -526,4 +526,5 @@ These entries are about the tests and the costs.
 | [3175](3175-two-cells-store-an-adoption.md) | Two cells store an adoption |
 | [3180](3180-a-review-of-jobs-and-trusts-after-a-restore.md) | A review of jobs and trusts after a restore |
 | [3190](3190-a-review-of-the-replaced-tests.md) | An independent review of the tests that were replaced |
+| [3200](3200-an-independent-check-of-the-rules-for-restores.md) | An independent check of the rules for restores |
 | [3210](3210-standard-names.md) | Standard names in place of private words |
