@@ -76,7 +76,11 @@ func (d *draft) move(s fleet.Span, to string) {
 	if !d.sound(s) || !backfilled && (!d.room(s, to) || d.broken(s, to)) {
 		return
 	}
-	d.amend(s, func(n *note) { n.To, n.Sent = to, d.wall })
+	// Only the present home can free a standby that an adoption set aside, and only once it has another. So the copy
+	// becomes that standby first, and the span moves to it afterwards.
+	if s.Standby != nil || !needsSuccessor(s) {
+		d.amend(s, func(n *note) { n.To, n.Sent = to, d.wall })
+	}
 	if backfilled {
 		d.touched[s.ID] = true
 		d.approach(s)
