@@ -122,6 +122,10 @@ func (r *rivalry) choose(node string) {
 func (r *rivalry) expectSalvage(node string, want ...string) {
 	advice := "cellstone node salvage " + node
 	r.eventually("status lists the checkpoint", func() bool { return strings.Contains(r.text("status").stdout, advice) })
+	r.eventually("the rival range has a checkpoint, and not only another range of the same nodes", func() bool {
+		checkpoints := r.insist("node", "salvage", node, "--all").list("checkpoints")
+		return slices.ContainsFunc(checkpoints, func(c object) bool { return fmt.Sprint(c["range"]) == r.id })
+	})
 	r.dev("kill "+node, "restart "+node)
 	for _, flags := range [][]string{nil, {"--forget"}} {
 		var listed []string
