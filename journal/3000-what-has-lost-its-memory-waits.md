@@ -58,3 +58,14 @@ The first trial also let a span manager call itself warm when its range had elec
 lost a campaign to the raised term, and backed off for up to a second. Only a witness that leads, or is a candidate, now causes that.
 
 **That stored tombstones would need code of their own.** They are expired rows, and a closed home sweeps nothing. So they last until their range reopens, and is known to be the home, or is retired, and has them listed.
+
+## New seeds, and the last finding
+
+At `3625db2d`, 1,040 new seeds passed: 130 from 7300000 of each of `TestGoingBackSeeds`, `TestRestoreSeeds`, `TestAdoptionInFleetSeeds`, `TestRecoverySeeds`, `TestRivalSeeds`,
+`TestWipedMajoritySeeds`, `TestOldFormerVoterSeeds` and `TestReunionSeeds`.
+
+Seed 1132 of `TestFleetSeeds`, which CI always runs, then failed. A span was adopted, and moved straight to a new home before it had a standby. That home could not vouch for the copy
+that the adoption had set aside, so the copy was kept, and its salvage listed a write that had not been dropped. Nothing was lost. Such a span now gets its standby first, as a span that is sent back already did.
+
+In the same run, `TestTheWritesOfALearnerThatIsNotAdoptedCanBeSalvaged` listed a salvage too early, because it took another range's checkpoint for its own. It now waits for its own.
+An independent review read both changes, and found the test as strict.

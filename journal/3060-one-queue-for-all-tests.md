@@ -1,7 +1,7 @@
 # One queue for all tests
 
-`.ci/run` took 40 to 50 minutes on 32 cores. The aim was 16, with no test dropped or weakened. **The recorded costs predict about 20,
-so the aim is probably missed.** Every figure here comes from a machine that other work kept at a load of 100 to 560. No quiet run had been made when this was written.
+`.ci/run` took 40 to 50 minutes on 32 cores. The aim was 16, with no test dropped or weakened. **It now takes 24, so the aim is missed by half.**
+[Two whole runs](#two-whole-runs) measured that. The other figures come from a machine that other work kept at a load of 100 to 560.
 
 ## The problem
 
@@ -19,7 +19,7 @@ each package made the run fail on two cores.
 | List the subtests to split in a file | A new drill would be missed, or would land in a catch-all job. |
 | **Subtests ask for a job** (`testjob.Separate`) | Taken. The parent's run finds them, so no list can go stale. `testjob.Alone` marks the three tests of speed in the same way. |
 
-Tests with real clocks may reserve 75% of the cores. Packages without real clocks run at idle priority beside them. Linux can share
+Tests with real clocks may reserve 60% of the cores. Packages without real clocks run at idle priority beside them. Linux can share
 processors among sessions before it looks at priorities, and each node has a session. So all idle jobs stay in one session, and each other job gets its own.
 
 These kinds of waste were removed. Their gains were not measured one by one.
@@ -48,6 +48,20 @@ takes 20.3, 18.7 and 18.7 minutes after the build if tests with real clocks get 
 
 A profile of one fleet seed showed no waste outside the code under test. Two savings remain, and both would change what is tested: running simulations during the tests
 of speed, and giving the drills' nodes fewer threads.
+
+## Two whole runs
+
+| Share for tests with real clocks | Machine | Minutes | Starved |
+| --- | --- | --- | --- |
+| 75% | Shared with other work | 30.5 | `zombie-task` failed, and `cell-chaos` took 498 s |
+| 60% | Quiet, but for three minutes of small tests | 24.1 | Nothing |
+
+The second run used 35,200 CPU seconds, which is 18.3 minutes of 32 full cores: 18,600 in drills, 5,700 in other tests with real clocks, and 10,900 in simulations.
+So no packing reaches 16 minutes. The tests of speed take another 2.8 minutes, in which most cores idle, and the build 37 s with a warm cache.
+A drill's nodes use more CPU the more they are given, so cheaper rounds in the product are what would shorten the run most.
+
+About two minutes are lost to packing. The four longest simulations hold the idle jobs' whole share while they get almost no time, so no other simulation starts for a quarter of an hour.
+Between minutes 10 and 17, samples showed 10 to 27% of the cores idle.
 
 ## Wrong guesses
 
