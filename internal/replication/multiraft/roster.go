@@ -32,6 +32,8 @@ type seat struct {
 	shed  shedding
 
 	checkpoint checkpointName // See hasCheckpoint.
+	obstructs  bool           // See noteObstacles.
+	allowedBy  mapCheck       // See mapForbidsServing.
 }
 
 // A forebear is a range whose replica this process has ended.

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -53,7 +52,7 @@ func (r reading) busySince(last reading) float64 {
 func processTime() time.Duration {
 	var used unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // It fails only for bad arguments.
-	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(workThreads())
 }
 
 // coreTime is zero where the kernel does not say.
