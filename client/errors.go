@@ -28,15 +28,6 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 )
 
-// Two kinds of ErrConditionFailed, from an [Inventory]. An error that matches one of these matches that too.
-var (
-	// ErrSoldOut means that the whole fleet had too few units of [Error.Item] that were in no cart.
-	ErrSoldOut = errors.New("sold out")
-
-	// ErrCartNotFound means that no cart has the id.
-	ErrCartNotFound = errors.New("cart not found")
-)
-
 // The codes that the client adds to those of the nodes.
 const (
 	codeTimeout     = "timeout"
@@ -45,8 +36,6 @@ const (
 	codeClientFull  = "client_full"
 	codeUnknownCell = "unknown_cell"
 	codeClosed      = "client_closed"
-
-	codeUnknownInventory = "unknown_inventory"
 )
 
 // An Error says why a call did not succeed, and whether anything changed.
@@ -54,22 +43,15 @@ type Error struct {
 	Outcome   error  // ErrConditionFailed, ErrInvalid, ErrRefused or ErrUnknown.
 	Code      string // For programs, such as "no_quorum". docs/api.md lists them.
 	Message   string // For people.
-	RequestID string // After ErrUnknown: the ID with which to retry. A cart has none, and is retried by its own id.
+	RequestID string // After ErrUnknown: the ID with which to retry.
 
 	// RetryAfter is set if the call was refused for load. A retry any sooner only adds to it.
 	RetryAfter time.Duration
 
-	// With ErrSoldOut, Item has only Available units that are in no cart. An unknown item is named here too.
-	Item      string
-	Available int64
-
-	cause error // The context's error, if that ended the call, or else a more exact outcome.
+	cause error // The context's error, if that ended the call.
 }
 
 func (e *Error) Error() string {
-	if e.Outcome == ErrUnknown && e.RequestID == "" {
-		return fmt.Sprintf("%s (%s); the write may take effect, once", e.Message, e.Code)
-	}
 	if e.Outcome == ErrUnknown {
 		return fmt.Sprintf("%s (%s); the write may take effect, once: retry with request id %s", e.Message, e.Code, e.RequestID)
 	}

@@ -51,7 +51,6 @@ type fakeNode struct {
 
 	commands             []kv.Command
 	dials, locates       int
-	routesSent           int
 	frames, largestFrame int
 }
 
@@ -270,13 +269,7 @@ func (f *fakeCell) locate(n *fakeNode, body []byte) []byte {
 			reply.Ranges = append(reply.Ranges, route)
 		}
 	}
-	for block := range slices.Chunk(reply.Ranges, wire.NearRoutes) {
-		if q.Near != nil && block[0].Bounds.First <= *q.Near {
-			reply.Ranges = block
-		}
-	}
 	reply.Paginate()
-	n.routesSent += len(reply.Ranges)
 	return wire.JSONFrame(wire.KindRoutes, reply)
 }
 

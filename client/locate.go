@@ -99,8 +99,6 @@ func (q *routeQuery) noteAnswer(n *node, code kv.Code) {
 func (q *routeQuery) run(ctx context.Context, step func([]target, time.Time) (done bool)) ([]Range, error) {
 	r := q.router
 	var ranges []Range
-	r.queries.Add(1)
-	defer r.queries.Add(-1)
 	err := r.poll(ctx, q.news, func(now time.Time) (done bool, err error) {
 		if q.firstAnswer.IsZero() {
 			if q.noTable {

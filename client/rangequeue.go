@@ -57,10 +57,6 @@ type rangeQueue struct {
 	// These identify the queue's lookups of its range and of its span. They are zero until the first lookup.
 	rangeLookup, spanLookup wire.CallID
 
-	// See router.search.
-	searched bool
-	searches []*conn
-
 	timer   *time.Timer // Nil until it is first needed.
 	timerAt time.Time   // Zero unless the timer is running, or has fired and onTimer has yet to finish.
 }
@@ -220,10 +216,6 @@ func (q *rangeQueue) appendCalls(frame []byte, conn *conn, expired *completions)
 			q.fail(c, q.whyWaiting(c).until(context.DeadlineExceeded), expired)
 			continue
 		}
-		if c.attempts.noID && c.attempts.inDoubt() {
-			q.fail(c, reasonOfResult(&kv.Result{Code: kv.Interrupted}), expired)
-			continue
-		}
 		if c.attempts.ownID && c.id.IsZero() {
 			if idDate == 0 {
 				idDate = ids.clock.date(q.cell.correction.Load())
@@ -274,9 +266,6 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 	awaited := c.list == &q.inFlight && c.latest == a.attempt
 	leaderRanIt := step == deliver || step == reject || result.Code == kv.Lagging || result.Code == kv.NoStandby
 	if awaited && leaderRanIt {
-		if q.watch.isSuspected() && q.kind == homeRequest {
-			q.cell.patience.suspectedNeedlessly(now.Sub(q.watch.progressAt))
-		}
 		q.watch.answered(now)
 		batch.quickest = min(batch.quickest, max(now.Sub(c.sentAt), 0))
 	}
@@ -482,7 +471,7 @@ func (q *rangeQueue) onTimer() {
 
 // nextLookup returns when next to ask who leads the range.
 func (q *rangeQueue) nextLookup() time.Time {
-	usualWait := q.usualWait() + q.cell.patience.load()
+	usualWait := q.usualWait()
 	if oldest := q.inFlight.front; oldest != nil {
 		return q.watch.nextLookup(oldest.sentAt, usualWait)
 	}

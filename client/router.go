@@ -1,10 +1,8 @@
 package client
 
 import (
-	"container/list"
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,15 +37,12 @@ const idleTimeout = 30 * time.Second
 // A router is the state that all of a client's calls share: its tables, its nodes and its connections.
 type router struct {
 	// These fields do not change.
-	addrs     []string // As configured.
-	dial      wire.DialFunc
-	token     string
-	timeout   time.Duration
-	maxBytes  int64
-	maxConns  int
-	maxRoutes int
-	ids       *idSource
-	created   time.Time
+	dial     wire.DialFunc
+	token    string
+	timeout  time.Duration
+	maxBytes int64
+	ids      *idSource
+	created  time.Time
 
 	watermarks *Watermarks
 
@@ -55,13 +50,12 @@ type router struct {
 	noteConnected func()
 
 	// Callers use these fields without the lock. Changing the first three needs it.
-	closed     atomic.Bool
-	tables     sync.Map // From tableKey to *tableState.
-	lookups    atomic.Uint64
-	queries    atomic.Int64 // The calls of Locate and Ranges that are under way, which need every route that they learn.
-	deadlines  deadlineGroups
-	runQueue   runQueueMonitor
-	spareCalls sync.Pool // See Table.wait.
+	closed    atomic.Bool
+	tables    sync.Map // From tableKey to *tableState.
+	lookups   atomic.Uint64
+	deadlines deadlineGroups
+	runQueue  runQueueMonitor
+	waiters   sync.Pool // Of *waiter.
 
 	congestedRanges atomic.Int64 // The queues that are congested and have calls. See congestion.go.
 
@@ -75,19 +69,15 @@ type router struct {
 
 	mu           sync.Mutex
 	nodes        *nodeSet
-	conns        list.List // Of *conn.
 	lastLookupID wire.CallID
 }
 
 func newRouter(cfg Config, ids *idSource) *router {
 	r := &router{
-		addrs:     slices.Clone(cfg.Addrs),
 		dial:      cfg.Dial,
 		token:     cfg.Token,
 		timeout:   cfg.Timeout,
 		maxBytes:  int64(cfg.MaxPendingBytes),
-		maxConns:  cfg.MaxConnections,
-		maxRoutes: maxRoutes,
 		ids:       ids,
 		created:   time.Now(),
 		connected: make(chan struct{}),
@@ -96,7 +86,7 @@ func newRouter(cfg Config, ids *idSource) *router {
 		watermarks: cfg.Watermarks,
 	}
 	r.runQueue.sample = sampleRunQueue
-	r.spareCalls.New = func() any { return new(call) }
+	r.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
 	r.noteConnected = sync.OnceFunc(func() { close(r.connected) })
 	return r
 }
@@ -186,7 +176,6 @@ func (r *router) connect(n *node, now time.Time) *conn {
 	if n.conn != nil || r.closed.Load() || now.Before(n.redialAt) {
 		return n.conn
 	}
-	r.makeRoom(now)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	c := &conn{
 		router:  r,
@@ -197,7 +186,6 @@ func (r *router) connect(n *node, now time.Time) *conn {
 		lookups: map[wire.CallID]lookup{},
 	}
 	c.idleTimer = time.AfterFunc(idleTimeout, func() { r.closeIfIdle(c) })
-	c.entry = r.conns.PushBack(c)
 	n.conn = c
 	hello := wire.Hello{Purpose: wire.ForClient, Token: r.token, CellID: n.cell.id}
 	r.goroutines.Go(func() { r.connFailed(c, c.run(ctx, n.addr, hello)) })
@@ -209,7 +197,6 @@ func (n *node) disconnect() {
 	if n.conn != nil {
 		n.conn.cancel(net.ErrClosed)
 		n.conn.idleTimer.Stop()
-		n.conn.router.conns.Remove(n.conn.entry)
 		n.conn = nil
 	}
 }
@@ -261,9 +248,20 @@ func (r *router) closeIfIdle(c *conn) {
 	c.pendingMu.Lock()
 	c.pending.trim()
 	c.unlockPending()
-	if c.wrote.Swap(false) || !c.closeUnlessNeeded() {
-		c.idleTimer.Reset(idleTimeout)
+	if !c.wrote.Swap(false) {
+		for q := range c.queues {
+			q.mu.Lock()
+			if q.idle() {
+				q.attach(nil)
+			}
+			q.mu.Unlock()
+		}
+		if len(c.queues) == 0 {
+			c.node.disconnect()
+			return
+		}
 	}
+	c.idleTimer.Reset(idleTimeout)
 }
 
 // failAll ends every pending call. Once the client is closed, it also retires the queues. It needs the lock.

@@ -62,8 +62,7 @@ func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (
 }
 
 // Scan reads one page of the keys that start with prefix, in order. If the
-// Result has More, pass its last key to [After] for the next page. The prefix
-// must hold a whole {tag}, unless the scan is [AcrossTags].
+// Result has More, pass its last key to [After] for the next page.
 func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
 	pageOpts := opts
 	for {
@@ -98,9 +97,6 @@ func (t *Table) ScanAll(ctx context.Context, prefix string, opts ...Option) iter
 			}
 			if !page.More {
 				return
-			}
-			if page.Cursor != "" {
-				after = AcrossTags(page.Cursor)
 			}
 		}
 	}

@@ -20,8 +20,8 @@ const (
 	maxDetail  = 256
 )
 
-// noise lists the fields of requests that would tell a reader nothing, or that a mistaken request could put a secret in.
-var noise = []string{"hash", "key", "request_id", "value", "base64"}
+// noise lists the fields of requests that would tell a reader nothing.
+var noise = []string{"hash", "key", "request_id"}
 
 // Serve passes a call to h, and records it.
 func (l *Log) Serve(rule adminapi.Rule, h http.Handler, w http.ResponseWriter, r *http.Request) {

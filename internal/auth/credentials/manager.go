@@ -76,10 +76,6 @@ type Manager struct {
 	tasks    taskCache
 
 	changing sync.Mutex // Keeps two requests from taking one name.
-
-	secretsKey atomic.Pointer[access.SecretsKey] // Nil until it is known.
-
-	handshakes handshakeGate
 }
 
 var _ access.Gate = (*Manager)(nil)
@@ -98,7 +94,6 @@ func Open(ctx context.Context, cfg Config, fleet Fleet) (w *Manager, err error) 
 		}
 		w.dial = w.mutualDial()
 	}
-	w.deriveSecretsKey()
 	w.caller = gossip.NewCaller(w.dial, cfg.NodeSecret).Within(cfg.Member)
 	return w, nil
 }
@@ -112,7 +107,6 @@ func (w *Manager) Run(ctx context.Context) error {
 	group.Go(func() error { return every(ctx, w.gossip) })
 	if w.SpeaksTLS() {
 		group.Go(func() error { return every(ctx, w.renew) })
-		group.Go(func() error { return every(ctx, w.keepSecretsKey) })
 		group.Go(func() error { return w.askForTime(ctx) })
 	}
 	return group.Wait()

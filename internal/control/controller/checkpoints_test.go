@@ -12,7 +12,7 @@ import (
 )
 
 func TestARunningNodeIsNotRemovedWithItsCheckpoints(t *testing.T) {
-	w := settledWorld(t, 3, 3, placement.Policy{RangesPerNode: 2})
+	w := settledWorld(t, 3, 3, placement.Policy{})
 	w.must(w.join("d1", cell.PoolBatch))
 	n := w.core.Map().Nodes[3]
 	kept := cell.Checkpoint{ID: "2-a", Range: w.core.Map().Ranges[1].Range}

@@ -47,12 +47,8 @@ func (c *Core) reviseCopies(holdings []fleet.Holding) *cell.Delta {
 		for _, wanted := range partsOf(holdings, t.ID) {
 			parts = append(parts, c.m.Kept(wanted)...)
 		}
-		replicas := t.Replicas
-		if i := slices.IndexFunc(holdings, func(h fleet.Holding) bool { return h.Bounds.Table == t.ID }); i >= 0 {
-			replicas = cmp.Or(holdings[i].Replicas, replicas)
-		}
-		if t.Copy && (!slices.Equal(parts, t.Parts) || replicas != t.Replicas) && d.Len() < maxRangeRows {
-			t.Parts, t.Replicas, t.Resized = parts, replicas, t.Resized || replicas != t.Replicas
+		if t.Copy && !slices.Equal(parts, t.Parts) && d.Len() < maxRangeRows {
+			t.Parts = parts
 			d.PutTable(t)
 		}
 	}
@@ -65,22 +61,17 @@ func (c *Core) reviseCopies(holdings []fleet.Holding) *cell.Delta {
 // addCopy adds the first missing copy that can be placed, so that one which cannot holds up no other. If there is none,
 // it returns the reason for the first.
 func (c *Core) addCopy(now time.Time, holdings []fleet.Holding) (_ *cell.Delta, first error) {
-	tried := map[fleet.Holding]bool{}
+	tried := map[int]bool{} // Whether a copy can be placed depends only on its number of replicas.
 	for _, h := range holdings {
-		kind := fleet.Holding{Replicas: h.Replicas, CanWait: h.CanWait} // Whether a copy can be placed depends only on these.
-		if _, exists := c.m.TableByID(h.Bounds.Table); exists || tried[kind] {
+		if _, exists := c.m.TableByID(h.Bounds.Table); exists || tried[h.Replicas] {
 			continue
 		}
 		if len(c.m.Tables) == 0 && now.Sub(c.lastJoin) < c.policy.ReportInterval {
 			return nil, errNotReady // A cell that starts all at once should have nothing to move.
 		}
-		tried[kind] = true
+		tried[h.Replicas] = true
 		table := cell.Table{ID: h.Bounds.Table, Name: h.Name, Replicas: h.Replicas, Copy: true, Parts: partsOf(holdings, h.Bounds.Table)}
-		ranges, err := placement.LayoutCopy(c.view(now), c.policy, table, shareOf(holdings, table), homeRanges(holdings, table.ID), c.lastRangeID()+1)
-		if err != nil && !h.CanWait {
-			ranges, err = placement.LayoutShortCopy(c.view(now), c.policy, table, homeRanges(holdings, table.ID), c.lastRangeID()+1)
-			table.Resized = !fleet.IsSystem(table.ID) // Those grow as the metadata range does.
-		}
+		ranges, err := placement.LayoutCopy(c.view(now), c.policy, table, shareOf(holdings, table), c.lastRangeID()+1)
 		d, err := c.addTable(now, table, ranges, err)
 		if err == nil {
 			return d, nil
@@ -106,14 +97,4 @@ func shareOf(holdings []fleet.Holding, table cell.Table) float64 {
 		}
 	}
 	return own / all
-}
-
-// homeRanges returns how many ranges the homes have from which a copy is being backfilled.
-func homeRanges(holdings []fleet.Holding, table keyspace.TableID) (n int) {
-	for _, h := range holdings {
-		if h.Bounds.Table == table {
-			n += h.Ranges
-		}
-	}
-	return n
 }

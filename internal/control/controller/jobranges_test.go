@@ -86,7 +86,7 @@ func TestRangesOfJobsMoveAtTheSameTimeAsTheMetadataRange(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := settledWorld(t, 15, 5, placement.Policy{RangesPerNode: 2, MovesPerCell: 1})
+			w := settledWorld(t, 15, 5, placement.Policy{MovesPerCell: 1})
 			w.holdJobs(4)
 			w.mustSettle()
 			w.model.CopyTime = 10 * time.Second
@@ -110,7 +110,7 @@ func TestRangesOfJobsMoveAtTheSameTimeAsTheMetadataRange(t *testing.T) {
 }
 
 func TestANewRangeOfJobsUsesAMetadataVoterWhoseDiskIsLow(t *testing.T) {
-	w := settledWorld(t, 10, 5, placement.Policy{RangesPerNode: 2})
+	w := settledWorld(t, 10, 5, placement.Policy{})
 	w.model.Node(w.metadataVoters()[1]).DiskFull = true
 	w.run(3 * time.Second)
 	w.holdJobs(2)
@@ -122,7 +122,7 @@ func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `the metadata range is on .*, and ranges of jobs are on`}) {
 		return
 	}
-	w := settledWorld(t, 10, 5, placement.Policy{RangesPerNode: 2})
+	w := settledWorld(t, 10, 5, placement.Policy{})
 	voters := slices.DeleteFunc(w.metadataVoters(), func(id cell.NodeID) bool { return id == w.cellController })
 	absent := w.model.Node(voters[0])
 	absent.Up = false

@@ -17,7 +17,8 @@ import (
 
 // repeatSplits replaces the planner's orders for such ranges.
 func (c *Core) repeatSplits(now time.Time) {
-	for _, w := range c.ranges.mapped {
+	for i := range c.m.Ranges {
+		w := c.ranges.byID[c.m.Ranges[i].ID]
 		if w.trusted == nil {
 			continue
 		}
@@ -57,8 +58,10 @@ func (c *Core) nextRepeat(now time.Time, w *watch) (cell.Order, bool) {
 // result is the range before the gap, with the gap's bounds and no ID.
 func (c *Core) lastPartOf(trusted *cell.Range) (part cell.Range, ok bool) {
 	var last cell.Placement
-	if parts := c.m.RangesIn(trusted.Bounds); len(parts) > 0 {
-		last = parts[len(parts)-1]
+	for _, p := range c.m.Ranges {
+		if p.Bounds.Overlaps(trusted.Bounds) {
+			last = p
+		}
 	}
 	if last.Bounds.Last < trusted.Bounds.Last {
 		part = last.Range
@@ -73,13 +76,13 @@ func (c *Core) lastPartOf(trusted *cell.Range) (part cell.Range, ok bool) {
 // findLaterCopy looks for a voter or a learner that holds the last part of a trusted range. A range between the
 // two may hold it too, if that has missed only the later splits. If there is none, it returns the voters that could not be asked.
 func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bool, unasked []cell.NodeID) {
-	for _, p := range c.m.RangesIn(w.trusted.Bounds) {
-		if p.ID == w.trusted.ID {
+	for _, p := range c.m.Ranges {
+		if p.ID == w.trusted.ID || !p.Bounds.Overlaps(w.trusted.Bounds) {
 			continue
 		}
 		source := c.ranges.byID[p.ID]
-		if p.ID != part.ID && source.trusted == nil && c.leaderHasSplitOff(now, source, part) {
-			continue // It will pass that split on to any replica that still holds the part.
+		if p.ID != part.ID && source.trusted == nil && c.ranges.leaderOf(now, source) != 0 {
+			continue // Its leader has the later splits, and will pass them on.
 		}
 		learnerHoldsPart := func(s survivingCopy) bool {
 			return isLearnerIn(&s.Range, s.node) && s.Range.Bounds.Overlaps(part.Bounds)
@@ -102,13 +105,6 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 	return false, unasked
 }
 
-// leaderHasSplitOff reports whether a range has a leader that no longer holds a part. A leader that has just been trusted
-// may hold it, and is reported before its trust is.
-func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) bool {
-	own := c.reportedReplica(c.ranges.leaderOf(now, source), source.newest.ID)
-	return own != nil && !own.Range.Bounds.Overlaps(part.Bounds)
-}
-
 // gaveUp reports whether the trust gave up whatever a missing node has of a split. It was a voter both before the split
 // and after it, so it is stopped if it returns with the split. Such nodes are too few to serve a part by themselves.
 func (w *watch) gaveUp(node cell.NodeID) bool {
@@ -123,13 +119,7 @@ func (c *Core) isPresent(now time.Time, node cell.NodeID) bool {
 	if r == nil || r.StatusReport.Replaying || !c.health.of(now, node).Live() {
 		return false
 	}
-	if present, known := c.presence[node]; known {
-		return present
-	}
 	givenUp, _ := c.checkHistory(&r.StatusReport)
-	if c.presence != nil {
-		c.presence[node] = givenUp == 0
-	}
 	return givenUp == 0
 }
 
@@ -166,11 +156,11 @@ func (c *Core) noteSplitsThatTheMapMissed() {
 func (c *Core) findLatePart(statusReport *cell.StatusReport) cell.RangeID {
 	for i := range statusReport.Replicas {
 		r := &statusReport.Replicas[i].Range
-		if r.Generation < 2 || c.isMapped(r.ID) {
+		if r.Generation < 2 || c.ranges.byID[r.ID] != nil && !c.ranges.unmapped[r.ID] {
 			continue
 		}
 		p, ok := c.m.RangeHolding(r.Bounds.Table, r.Bounds.First)
-		if !ok || r.TrustEpoch >= p.TrustEpoch || p.ShowsAbsorbed(*r) || !c.ranges.byID[p.ID].newest.Bounds.Overlaps(r.Bounds) {
+		if !ok || r.TrustEpoch >= p.TrustEpoch || !c.ranges.byID[p.ID].newest.Bounds.Overlaps(r.Bounds) {
 			continue
 		}
 		// A node that also has the other side of the split is judged by that, since it may have been trusted later.
@@ -183,9 +173,6 @@ func (c *Core) findLatePart(statusReport *cell.StatusReport) cell.RangeID {
 
 // checkHistory is watches.checkHistory, and covers the ranges that the map lacks too.
 func (c *Core) checkHistory(statusReport *cell.StatusReport) (id cell.RangeID, certain bool) {
-	if !c.ranges.sawTrust {
-		return 0, false
-	}
 	if id := c.findLatePart(statusReport); id != 0 {
 		return id, true
 	}
@@ -195,8 +182,7 @@ func (c *Core) checkHistory(statusReport *cell.StatusReport) (id cell.RangeID, c
 // nameLostPart returns a delta that gives a range to the last keys of a trusted range, if the map has none there. That
 // happens if a part was lost before any node had reported it. It began on the nodes of the range that it split from.
 func (c *Core) nameLostPart(now time.Time) *cell.Delta {
-	for i := range c.m.Ranges {
-		p := &c.m.Ranges[i]
+	for _, p := range c.m.Ranges {
 		if p.Trusted == nil {
 			continue
 		}
@@ -243,8 +229,9 @@ func (s *inspection) checkMissedSplit(r *placement.Range) {
 func (s *inspection) checkRestoredBeforeSplit(r *placement.Range) {
 	voters := nodesOf(r.Voters())
 	mayHaveSplit := func(node cell.NodeID) bool {
-		own := s.reportedReplica(node, r.ID)
-		return own == nil || own.Range.Bounds.Last <= r.Bounds.Last
+		return s.reports[node] == nil || !slices.ContainsFunc(s.reports[node].StatusReport.Replicas, func(own cell.ReplicaStatusReport) bool {
+			return own.Range.ID == r.ID && own.Range.Bounds.Last > r.Bounds.Last
+		})
 	}
 	if r.Leader != 0 && !slices.ContainsFunc(voters, mayHaveSplit) {
 		s.problems.add(codeMissedSplit, r.ID, s.names(voters),
@@ -260,13 +247,17 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 		return nil
 	}
 	for _, holder := range nodesOf(r.Voters()) {
-		own := s.reportedReplica(holder, r.ID)
-		if own == nil || own.Range.Bounds.Last <= r.Bounds.Last || cell.TrustEpochOf(own.Term) <= r.TrustEpoch {
+		if s.reports[holder] == nil {
 			continue
 		}
-		isFree := func(node cell.NodeID) bool { return !s.holdsPartOf(node, &own.Range) }
-		if !own.Range.HasQuorum(isFree) {
-			return s.drainableFirst(slices.DeleteFunc(nodesOf(own.Range.Voters()), isFree), &own.Range)
+		for _, own := range s.reports[holder].StatusReport.Replicas {
+			if own.Range.ID != r.ID || own.Range.Bounds.Last <= r.Bounds.Last || cell.TrustEpochOf(own.Term) <= r.TrustEpoch {
+				continue
+			}
+			isFree := func(node cell.NodeID) bool { return !s.holdsPartOf(node, &own.Range) }
+			if !own.Range.HasQuorum(isFree) {
+				return s.drainableFirst(slices.DeleteFunc(nodesOf(own.Range.Voters()), isFree), &own.Range)
+			}
 		}
 	}
 	return nil
@@ -301,8 +292,8 @@ func (c *Core) partsInTheWay(statusReport *cell.StatusReport) (parts []cell.Rang
 		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
 			continue
 		}
-		for _, p := range c.m.RangesIn(own.Bounds) {
-			if p.ID != own.ID {
+		for _, p := range c.m.Ranges {
+			if p.ID != own.ID && p.Bounds.Overlaps(own.Bounds) {
 				parts = append(parts, p.ID)
 			}
 		}

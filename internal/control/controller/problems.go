@@ -88,7 +88,7 @@ func (ps *problems) list() []adminapi.Problem {
 }
 
 // findProblems looks for everything that is stuck or at risk, the worst first.
-func (s *inspection) findProblems(nodes []adminapi.NodeStatus, quorum bool) {
+func (s *inspection) findProblems(quorum bool) {
 	if !quorum {
 		s.problems.add(adminapi.CodeNoController, 0, s.names(s.absent(s.m.Group().Range)),
 			"the metadata range does not answer, so this is one node's view; ranges that have a majority go on serving, "+
@@ -96,27 +96,22 @@ func (s *inspection) findProblems(nodes []adminapi.NodeStatus, quorum bool) {
 	}
 	s.adviseOnWaitingMetadata(quorum)
 	// These come first, because a trust that another range's problem advises would make the choice too.
-	hasRivals := make([]bool, len(s.troubled))
-	for i, r := range s.troubled {
-		hasRivals[i] = s.checkRivals(r)
+	hasRivals := make([]bool, len(s.View.Ranges))
+	for i := range s.View.Ranges {
+		hasRivals[i] = s.checkRivals(&s.View.Ranges[i])
 	}
 	s.checkLastCopies()
-	for i, r := range s.troubled {
-		s.checkMissedSplit(r)
-		s.checkService(r, hasRivals[i])
+	for i := range s.View.Ranges {
+		s.checkMissedSplit(&s.View.Ranges[i])
+		s.checkService(&s.View.Ranges[i], hasRivals[i])
 	}
-	s.countSkippedUnheard()
 	s.checkTables()
-	named := map[string]cell.Node{}
-	for _, n := range s.m.Nodes {
-		named[n.Name] = n
-	}
-	for _, status := range nodes {
-		s.checkNode(named[status.Name], status, quorum)
+	for _, n := range s.nodes() {
+		s.checkNode(n, quorum)
 	}
 	s.checkRepair()
-	for _, r := range s.troubled {
-		s.checkProgress(r)
+	for i := range s.View.Ranges {
+		s.checkProgress(&s.View.Ranges[i])
 	}
 	if m := s.m.Ledger.Maintenance; m.Active(s.date(s.now)) {
 		left := m.Until.Sub(s.date(s.now)).Round(time.Second)
@@ -149,7 +144,7 @@ func (s *inspection) yetToReport(r cell.Range) []cell.NodeID {
 
 // lacks reports whether a node's last status report had no replica of a range.
 func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
-	return s.reports[node] != nil && s.reportedReplica(node, id) == nil
+	return s.reports[node] != nil && !s.held[replicaKey{node, id}]
 }
 
 // lost reports whether a node has neither a replica of a range, nor one from which that has yet to be split.
@@ -304,7 +299,8 @@ func (s *inspection) checkTables() {
 	}
 }
 
-func (s *inspection) checkNode(n cell.Node, status adminapi.NodeStatus, quorum bool) {
+func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
+	n, _ := s.m.NodeNamed(status.Name)
 	pulse, self, replicas := s.health.pulses[n.ID], []string{n.Name}, counted(status.Replicas, "replica")
 	if !s.roomy(n.ID) && status.State == adminapi.Live {
 		s.problems.note(codeDiskFull, 0, self, "the disk of %s is nearly full; free some space, or drain it", n.Name)
@@ -375,7 +371,7 @@ func (s *inspection) explain(reason placement.Reason) string {
 }
 
 func (s *inspection) checkProgress(r *placement.Range) {
-	behind := slices.DeleteFunc(s.ranges.lagging(s.now, s.ranges.byID[r.ID], s.health, false), func(id cell.NodeID) bool { return !s.live(id) })
+	behind := slices.DeleteFunc(s.ranges.lagging(s.now, r.ID, s.health, false), func(id cell.NodeID) bool { return !s.live(id) })
 	for _, id := range nodesOf(r.Voters()) {
 		if r.Leader != 0 && s.live(id) && s.lost(id, r.Range) && !slices.Contains(behind, id) {
 			behind = append(behind, id)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -30,20 +31,13 @@ type Runner struct {
 	news    chan struct{}
 	deposed chan error
 	turn    chan struct{} // Held from deciding on a delta until its Commit.
-	inbox   *inbox
 
-	locked    chan struct{} // Guards the rest. It is never held across I/O.
+	mu        sync.Mutex // Never held across I/O, so reports never wait for a disk.
 	core      *Core
 	committed chan struct{} // Closed and replaced at each Commit.
-
-	status      adminapi.Status
-	statusUntil time.Time // When that is too old to give out.
 }
 
 const writeTimeout = 5 * time.Second
-
-// idleFactor is how many times as long as a step or a status took the Runner waits before it makes another.
-const idleFactor = 4
 
 // Open reads the map. The caller must then call Run.
 func Open(ctx context.Context, cfg Config) (*Runner, error) {
@@ -66,8 +60,6 @@ func Open(ctx context.Context, cfg Config) (*Runner, error) {
 		news:      make(chan struct{}, 1),
 		deposed:   make(chan error, 1),
 		turn:      make(chan struct{}, 1),
-		inbox:     newInbox(time.Now),
-		locked:    make(chan struct{}, 1),
 		core:      NewCore(time.Now(), m, cfg.Policy, cfg.Logger),
 		committed: make(chan struct{}),
 	}, nil
@@ -95,10 +87,7 @@ func (s *Runner) step(ctx context.Context) time.Duration {
 	var cost, wait time.Duration
 	err := s.change(ctx, func(c *Core, now time.Time) (*cell.Delta, error) {
 		defer func() { cost, wait = time.Since(now), c.pace(now) }()
-		p := c.beginStep(now)
-		s.unlock()
-		p.run()
-		return c.finishStep(s.lock(), p), nil
+		return c.Step(now), nil
 	})
 	if err != nil && ctx.Err() == nil {
 		s.cfg.Logger.Warn("the controller could not change the map", "error", err)
@@ -106,7 +95,7 @@ func (s *Runner) step(ctx context.Context) time.Duration {
 	// However much news there is, leave most of the time for reports.
 	select {
 	case <-ctx.Done():
-	case <-time.After(min(max(idleFactor*cost, 10*time.Millisecond), s.cfg.Policy.ReportInterval/4)):
+	case <-time.After(min(max(4*cost, 10*time.Millisecond), s.cfg.Policy.ReportInterval/4)):
 	}
 	return wait
 }
@@ -119,10 +108,10 @@ func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cel
 	case <-ctx.Done():
 		return adminapi.Errorf(adminapi.Refused, "overloaded", "the controller is busy; nothing was changed")
 	}
-	now := s.lock()
+	s.mu.Lock()
 	m := s.core.Map()
-	d, err := decide(s.core, now)
-	s.unlock()
+	d, err := decide(s.core, s.now())
+	s.mu.Unlock()
 	if d == nil {
 		return err
 	}
@@ -139,35 +128,20 @@ func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cel
 }
 
 func (s *Runner) commit(d *cell.Delta) *cell.Map {
-	now := s.lock()
-	defer s.unlock()
-	s.core.Commit(now, d)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.core.Commit(time.Now(), d)
 	close(s.committed)
 	s.committed = make(chan struct{})
 	offer(s.news, struct{}{})
 	return s.core.Map()
 }
 
-// lock waits for the Core, and returns the time for a call to it.
-func (s *Runner) lock() time.Time {
-	s.locked <- struct{}{}
-	return s.catchUp()
-}
-
-func (s *Runner) unlock() { <-s.locked }
-
-// catchUp gives the Core the reports that have arrived, and the cell time. The caller holds the lock.
-func (s *Runner) catchUp() time.Time {
-	arrivals, now := s.inbox.take()
+// now returns the time for a call to the Core, and brings the Core's cell time up to date. The caller holds mu.
+func (s *Runner) now() time.Time {
+	now := time.Now()
 	cellTime, _ := s.cfg.CellTime()
 	s.core.SetCellTime(now, cellTime)
-	for _, a := range arrivals {
-		reply, news := s.core.Report(a.at, a.report)
-		s.inbox.answer(a, reply)
-		if news {
-			offer(s.news, struct{}{})
-		}
-	}
 	return now
 }
 
@@ -178,22 +152,16 @@ func offer[T any](ch chan<- T, v T) {
 	}
 }
 
-// Report answers a node's report. If the Core is busy, the report is kept for it, and the node does not wait.
-func (s *Runner) Report(r Report) (reply Reply) {
-	interval := s.cfg.Policy.ReportInterval
-	a := s.inbox.add(r)
-	select {
-	case s.locked <- struct{}{}:
-		s.catchUp()
-		s.unlock()
-		reply = a.reply
-	case <-a.answered:
-		reply = a.reply
-	case <-time.After(interval / 4):
-		reply = s.inbox.stopWaiting(a, interval)
-	}
+// Report answers a node's report.
+func (s *Runner) Report(r Report) Reply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply, news := s.core.Report(time.Now(), r)
 	if cellTime, agreed := s.cfg.CellTime(); agreed {
 		reply.CellTime = kv.TimestampOf(cellTime)
+	}
+	if news {
+		offer(s.news, struct{}{})
 	}
 	return reply
 }
@@ -205,34 +173,21 @@ func (s *Runner) Inspect(ctx context.Context, look func(*Core, time.Time)) error
 	if err != nil {
 		return err
 	}
-	return s.await(ctx, func(c *Core, now time.Time) bool {
+	return s.await(ctx, func(c *Core) bool {
 		if c.Map().Version < newest {
 			return false // Our own write, on its way to Commit.
 		}
-		look(c, now)
+		look(c, s.now())
 		return true
 	})
 }
 
-// Status describes the cell. Callers share a status that was costly to make, so that no number of them can keep the
-// controller from its other work. They must not change it.
-func (s *Runner) Status(ctx context.Context) (status adminapi.Status, err error) {
-	err = s.Inspect(ctx, func(c *Core, now time.Time) {
-		if !now.Before(s.statusUntil) {
-			s.status = c.Status(now, true)
-			s.statusUntil = time.Now().Add(idleFactor * time.Since(now))
-		}
-		status = s.status
-	})
-	return status, err
-}
-
 // await tries done now, and again after each Commit.
-func (s *Runner) await(ctx context.Context, done func(*Core, time.Time) bool) error {
+func (s *Runner) await(ctx context.Context, done func(*Core) bool) error {
 	for {
-		now := s.lock()
-		ok, committed := ctx.Err() == nil && done(s.core, now), s.committed
-		s.unlock()
+		s.mu.Lock()
+		ok, committed := done(s.core), s.committed
+		s.mu.Unlock()
 		if ok {
 			return nil
 		}
@@ -250,21 +205,10 @@ func (s *Runner) Request(ctx context.Context, decide func(*Core, time.Time) (*ce
 	if err := s.Inspect(ctx, func(*Core, time.Time) {}); err != nil {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNoController, "the metadata range does not answer; nothing was changed")
 	}
-	changed := false
-	err := s.change(ctx, func(c *Core, now time.Time) (*cell.Delta, error) {
-		d, err := decide(c, now)
-		changed = d != nil
-		return d, err
-	})
-	if changed { // The caller's next status must show the change.
-		s.lock()
-		s.statusUntil = time.Time{}
-		s.unlock()
-	}
-	return err
+	return s.change(ctx, decide)
 }
 
 // AwaitTable returns once every range of a table has started.
 func (s *Runner) AwaitTable(ctx context.Context, name string) error {
-	return s.await(ctx, func(c *Core, _ time.Time) bool { return c.Serves(name) })
+	return s.await(ctx, func(c *Core) bool { return c.Serves(name) })
 }

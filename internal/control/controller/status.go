@@ -32,16 +32,13 @@ func Guess(now time.Time, m *cell.Map, policy placement.Policy, reports []Report
 // confirmed the map.
 func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 	c.health.wake(now, c.m)
-	c.presence = map[cell.NodeID]bool{}
-	defer func() { c.presence = nil }()
 	s := c.inspect(now)
 	s.confirmed = quorum
-	nodes := s.nodes()
-	s.findProblems(nodes, quorum)
+	s.findProblems(quorum)
 	status := adminapi.Status{
 		Settled:     quorum && s.settled(),
 		Cells:       []adminapi.CellStatus{{Name: c.m.Name, ID: c.m.CellID, Region: c.m.Region, Ranges: len(c.m.Ranges), Quorum: quorum, CanLose: s.canLose()}},
-		Nodes:       nodes,
+		Nodes:       s.nodes(),
 		RepairBytes: c.m.Ledger.Totals.RepairBytes,
 		Elections:   c.m.Ledger.Totals.Elections,
 		Problems:    s.problems.list(),
@@ -63,24 +60,36 @@ type inspection struct {
 	placement.View
 	now      time.Time
 	waiting  map[cell.RangeID]map[cell.NodeID][]cell.NodeID // Whom each restarted replica waits for.
+	held     map[replicaKey]bool                            // The replicas in each node's last status report.
 	problems problems
-
-	troubled       []*placement.Range // See findTroubled.
-	leastMargin    int                // Of the other ranges.
-	skippedUnheard int                // How many of those no node has reported yet.
 
 	// confirmed is set if the metadata range has just confirmed that this node is the controller.
 	confirmed bool
 }
 
+type replicaKey struct {
+	node cell.NodeID
+	rng  cell.RangeID
+}
+
 func (c *Core) inspect(now time.Time) *inspection {
-	c.fillView(now, &c.statusView)
-	s := &inspection{Core: c, View: c.statusView, now: now, leastMargin: math.MaxInt}
-	s.waiting = map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}
-	for i, w := range c.ranges.mapped {
-		s.View.Ranges[i].Range = w.newest
+	s := &inspection{Core: c, View: c.view(now), now: now, waiting: map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}}
+	for i := range s.View.Ranges {
+		s.View.Ranges[i].Range = c.ranges.byID[s.View.Ranges[i].ID].newest
 	}
-	s.findTroubled()
+	s.held = map[replicaKey]bool{}
+	for id, r := range c.reports {
+		for _, replica := range r.StatusReport.Replicas {
+			s.held[replicaKey{id, replica.Range.ID}] = true
+			if len(replica.WaitsFor) == 0 || !s.live(id) {
+				continue
+			}
+			if s.waiting[replica.Range.ID] == nil {
+				s.waiting[replica.Range.ID] = map[cell.NodeID][]cell.NodeID{}
+			}
+			s.waiting[replica.Range.ID][id] = replica.WaitsFor
+		}
+	}
 	return s
 }
 
@@ -130,9 +139,9 @@ func (s *inspection) marginAmong(r *placement.Range, counts func(cell.NodeID) bo
 }
 
 func (s *inspection) canLose() int {
-	least := s.leastMargin
-	for _, r := range s.troubled {
-		least = min(least, s.margin(r))
+	least := math.MaxInt
+	for i := range s.View.Ranges {
+		least = min(least, s.margin(&s.View.Ranges[i]))
 	}
 	return least
 }
@@ -141,29 +150,20 @@ func (s *inspection) canLose() int {
 func (s *inspection) hottest() (hot []adminapi.HotRange) {
 	const few = 5
 	tables := s.tableNames()
-	least := 0 // The load that a range must exceed to be listed.
-	for i, w := range s.ranges.mapped {
-		r := &s.View.Ranges[i]
-		table, load := r.Bounds.Table, w.glance.load
-		if load > least && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
+	for _, r := range s.View.Ranges {
+		table, load := r.Bounds.Table, s.ranges.byID[r.ID].glance.load
+		if load > 0 && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
 			hot = append(hot, adminapi.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: load, Bytes: r.Bytes})
-			slices.SortStableFunc(hot, func(a, b adminapi.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
-			if len(hot) >= few {
-				hot, least = hot[:few], hot[few-1].RequestsPerS
-			}
 		}
 	}
-	return hot
+	slices.SortStableFunc(hot, func(a, b adminapi.HotRange) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
+	return hot[:min(few, len(hot))]
 }
 
 func (s *inspection) settled() bool {
-	for i, w := range s.ranges.mapped {
-		if w.outdated(&s.m.Ranges[i]) {
-			return false
-		}
-	}
-	return !s.problems.unsettled && len(s.ranges.unmapped) == 0 && len(s.plan.Orders) == 0 &&
-		s.health.informed(s.now) && s.isEven()
+	recorded := !slices.ContainsFunc(s.m.Ranges, func(p cell.Placement) bool { return s.ranges.byID[p.ID].outdated(&p) })
+	return !s.problems.unsettled && recorded && len(s.ranges.unmapped) == 0 && len(s.plan.Orders) == 0 &&
+		s.health.informed(s.now) && placement.Even(s.View, s.policy)
 }
 
 func (s *inspection) nodes() []adminapi.NodeStatus {
@@ -176,13 +176,11 @@ func (s *inspection) nodes() []adminapi.NodeStatus {
 			nodes[i].Sick = r.StatusReport.Sick
 		}
 		if r := s.reports[n.ID]; r != nil {
-			nodes[i].Version, nodes[i].Protocols = r.StatusReport.Build, r.StatusReport.Protocols
 			nodes[i].Checkpoints = DescribeCheckpoints(s.m, r.StatusReport.Checkpoints...)
 		}
 		byID[n.ID] = &nodes[i]
 	}
-	for i := range s.View.Ranges {
-		r := &s.View.Ranges[i]
+	for _, r := range s.View.Ranges {
 		for _, replica := range r.Replicas {
 			if n := byID[replica.ID.Node()]; n != nil {
 				n.Replicas++
@@ -259,8 +257,8 @@ func (c *Core) tableNames() map[uint32]string {
 func (c *Core) Ranges(now time.Time) []adminapi.RangeStatus {
 	tables := c.tableNames()
 	var ranges []adminapi.RangeStatus
-	for i, w := range c.ranges.mapped {
-		r := c.ranges.view(now, w, c.m.Ranges[i].Range, c.health)
+	for _, p := range c.m.Ranges {
+		r := c.ranges.view(now, p.Range, c.health)
 		status := adminapi.RangeStatus{
 			ID: uint64(r.ID), Table: tables[uint32(r.Bounds.Table)], Bytes: r.Bytes,
 			First: fmt.Sprintf("%016x", uint64(r.Bounds.First)), Last: fmt.Sprintf("%016x", uint64(r.Bounds.Last)),

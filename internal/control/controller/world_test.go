@@ -45,11 +45,12 @@ type world struct {
 
 type node struct {
 	cell.Node
-	m        *cell.Map
-	due      time.Time
-	abridger controller.Abridger
-	cut      bool // From the controller alone.
-	leaving  bool
+	m       *cell.Map
+	due     time.Time
+	sent    controller.Report
+	has     uint64
+	cut     bool // From the controller alone.
+	leaving bool
 }
 
 func newWorld(fatalf func(string, ...any), policy placement.Policy) *world {
@@ -129,7 +130,7 @@ func (w *world) up(id cell.NodeID) bool { return w.model.Node(id).Up }
 // restart begins a new run of a node's process.
 func (w *world) restart(n *node) {
 	n.Boot++
-	n.leaving, n.due, n.abridger = false, w.now, controller.Abridger{}
+	n.leaving, n.due = false, w.now
 	*w.model.Node(n.ID) = celltest.Node{Up: true, DiskFull: w.model.Node(n.ID).DiskFull}
 }
 
@@ -158,17 +159,18 @@ func (w *world) report(n *node) {
 	if w.model.Node(n.ID).Stuck {
 		r.Stuck, r.StatusReport = "its disk hangs", cell.StatusReport{}
 	}
-	abridged := n.abridger.Abridge(r)
-	reply, news := w.core.Report(w.now, abridged)
-	if reply.Next == 0 && abridged.Base != abridged.Serial { // A change does not wait a tick for a new controller.
-		n.abridger.Acknowledge(0)
-		reply, news = w.core.Report(w.now, n.abridger.Abridge(r))
+	if !reflect.DeepEqual(r.StatusReport, n.sent.StatusReport) || n.Boot != n.sent.Boot {
+		n.sent.Serial++
 	}
-	n.abridger.Acknowledge(reply.Has)
+	r.Serial, r.Same = n.sent.Serial, r.Stuck == "" && n.has == n.sent.Serial
+	if n.sent = r; r.Same {
+		r.StatusReport = cell.StatusReport{}
+	}
+	reply, news := w.core.Report(w.now, r)
 	if news {
 		w.stepDue = w.now
 	}
-	n.m, n.due = n.m.Apply(reply.Delta), w.now.Add(reply.Next)
+	n.m, n.due, n.has = n.m.Apply(reply.Delta), w.now.Add(reply.Next), reply.Has
 	w.model.Learn(n.ID, n.m)
 	for _, order := range reply.Orders {
 		w.model.Order(n.ID, order)
@@ -179,11 +181,7 @@ func (w *world) status() adminapi.Status {
 	if w.appoint(); w.core == nil {
 		return adminapi.Status{}
 	}
-	status := w.core.Status(w.now, true)
-	if thorough := w.core.StatusOfEveryRange(w.now); !reflect.DeepEqual(status, thorough) {
-		w.fatalf("status is %+v, but an examination of every range gives %+v", status, thorough)
-	}
-	return status
+	return w.core.Status(w.now, true)
 }
 
 // settle runs until the cell is settled, and reports whether that came in time.

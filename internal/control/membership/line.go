@@ -14,6 +14,7 @@ import (
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // A line carries one node's reports to the controller and the replies back, as
@@ -62,8 +63,8 @@ func (l *line) exchange(report controller.Report, deadline time.Time) (reply con
 	return reply, err
 }
 
-// lineProtocol has a number, because a controller of protocol 11 would switch to its own without asking for ours.
-const lineProtocol = "cellstone-reports/12"
+// lineProtocol has the version, because a controller of protocol 11 would switch to its own without asking for ours.
+var lineProtocol = fmt.Sprintf("cellstone-reports/%d", wire.NodeVersion)
 
 // openLine connects to the node that is thought to be the controller.
 func (m *Member) openLine(ctx context.Context, to cell.NodeID, deadline time.Time) (*line, error) {

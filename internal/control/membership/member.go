@@ -19,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -142,7 +141,6 @@ type Member struct {
 	processes    processTable
 	fleet        fleetBinding
 	trusts       trustWatch
-	stage        stageKeeper
 
 	learning sync.Mutex // Keeps the maps that the plane is given in order.
 	identity identity   // Belongs to Run until joined, and then to learning.
@@ -159,7 +157,6 @@ type Member struct {
 
 	cellController atomic.Pointer[controller.Runner] // Nil unless it runs here.
 	finder         finder
-	guessing       singleflight.Group
 	statusPoller   statusPoller
 	farewell       signal // The controller knows that this node is leaving.
 	report         signal // Asks for an early report.
@@ -185,7 +182,6 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 
 		fleetMapUnsaved: newSignal(),
 		unconfirmed:     newSignal(),
-		stage:           stageKeeper{callers: map[*caller]bool{}},
 		trusts:          trustWatch{doubt: newSignal(), verdict: make(chan error, 1)},
 	}
 	m.processes.init()
@@ -195,9 +191,6 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	}
 	m.identity = id
 	if err := m.identity.check(cfg); err != nil {
-		return nil, err
-	}
-	if err := m.loadStage(); err != nil {
 		return nil, err
 	}
 	if err := m.folder.checkNotGivenUp(); err != nil {

@@ -21,40 +21,22 @@ func (m *Member) Status(ctx context.Context) (status adminapi.Status, _ error) {
 	if m.Map() == nil {
 		return status, m.errNotJoined()
 	}
-	if m.askController(ctx, m.patienceForEveryRange(), "status", nil, &status) != nil {
+	if m.askController(ctx, briefly, "status", nil, &status) != nil {
 		status = m.guess(ctx).Status(time.Now(), false)
 	}
 	return status, nil
 }
 
 func (m *Member) ranges(ctx context.Context, _ none) (ranges []adminapi.RangeStatus, _ error) {
-	if m.askController(ctx, m.patienceForEveryRange(), "ranges", nil, &ranges) != nil {
+	if m.askController(ctx, briefly, "ranges", nil, &ranges) != nil {
 		ranges = m.guess(ctx).Ranges(time.Now())
 	}
 	return ranges, nil
 }
 
-// patienceForEveryRange is for a question whose cost can grow with the map. To give up on the controller costs far more.
-func (m *Member) patienceForEveryRange() patience {
-	const perRange = 20 * time.Microsecond
-	return patience{attempt: briefly.attempt + time.Duration(len(m.Map().Ranges))*perRange, search: briefly.search}
-}
-
 // guess does without a controller, by asking the nodes themselves. Those that do
-// not answer in time are shown as suspect. Callers at the same time share the answers.
+// not answer in time are shown as suspect.
 func (m *Member) guess(ctx context.Context) *controller.Core {
-	var reports []controller.Report
-	if ctx.Err() == nil {
-		shared, _, _ := m.guessing.Do("", func() (any, error) { return m.askEveryNode(context.WithoutCancel(ctx)), nil })
-		reports = shared.([]controller.Report)
-	}
-	core := controller.Guess(time.Now(), m.Map(), m.cfg.Policy, reports)
-	cellTime, _ := m.plane.CellTime()
-	core.SetCellTime(time.Now(), cellTime)
-	return core
-}
-
-func (m *Member) askEveryNode(ctx context.Context) []controller.Report {
 	ctx, cancel := context.WithTimeout(ctx, 3*greetTimeout)
 	defer cancel()
 	current := m.Map()
@@ -62,10 +44,14 @@ func (m *Member) askEveryNode(ctx context.Context) []controller.Report {
 	for _, n := range current.Nodes {
 		addrs = append(addrs, n.Addr)
 	}
-	return slices.Collect(gather(ctx, addrs, func(ctx context.Context, addr string) (r controller.Report, err error) {
-		err = m.peers.call(ctx, greetTimeout, addr, inCell(current.CellID, "abridged-report"), nil, &r)
+	reports := slices.Collect(gather(ctx, addrs, func(ctx context.Context, addr string) (r controller.Report, err error) {
+		err = m.peers.call(ctx, greetTimeout, addr, inCell(current.CellID, "status-report"), nil, &r)
 		return r, err
 	}))
+	core := controller.Guess(time.Now(), current, m.cfg.Policy, reports)
+	cellTime, _ := m.plane.CellTime()
+	core.SetCellTime(time.Now(), cellTime)
+	return core
 }
 
 // tables answers from the cached map if the metadata range cannot confirm it.
@@ -74,35 +60,26 @@ func (m *Member) tables(ctx context.Context, _ none) ([]adminapi.TableSpec, erro
 	if err != nil {
 		current = m.Map()
 	}
-	return specsOf(current), nil
-}
-
-func specsOf(current *cell.Map) []adminapi.TableSpec {
 	tables := []adminapi.TableSpec{}
 	oldestFirst := func(a, b cell.Table) int { return cmp.Compare(a.Changed, b.Changed) }
 	for _, t := range slices.SortedStableFunc(slices.Values(current.Tables), oldestFirst) {
 		if !t.Copy {
-			tables = append(tables, adminapi.SpecOfCellTable(t))
+			tables = append(tables, adminapi.TableSpec{Name: t.Name, Replicas: t.Replicas})
 		}
 	}
-	return tables
+	return tables, nil
 }
 
 // createTable returns once the table serves.
 func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none, error) {
-	if err := spec.CheckForLoneCell(m.cfg.Cell); err != nil {
-		return nil, err
+	if len(spec.Regions) > 0 || spec.LagLimit != 0 {
+		return nil, adminapi.Errorf(adminapi.Invalid, adminapi.CodeStandsAlone, "cell %s stands alone, so its tables have no regions and no lag limit", m.cfg.Cell)
 	}
-	return m.provideTable(ctx, "create-table", spec)
-}
-
-// provideTable has a method of the controller make a table, and waits until that serves.
-func (m *Member) provideTable(ctx context.Context, method string, spec adminapi.TableSpec) (none, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	err := m.askController(ctx, patiently, method, spec, nil)
+	err := m.askController(ctx, patiently, "create-table", spec, nil)
 	for hasCode(err, adminapi.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
-		err = m.askController(ctx, patiently, method, spec, nil)
+		err = m.askController(ctx, patiently, "create-table", spec, nil)
 	}
 	if err != nil {
 		return nil, err

@@ -9,8 +9,8 @@ import (
 const (
 	maxSplits = 16 // Under way at once.
 
-	// Each range makes batches smaller, so load may split a table only up to
-	// this many times the ranges that Policy.RangesPerNode gives it, or this many for each node.
+	// Ranges never merge, and each makes batches smaller, so load may split a
+	// table only up to this many times the ranges that it would start with.
 	maxLoadFactor = 4
 )
 
@@ -30,8 +30,7 @@ func (r *round) split(table []Range) (growing bool) {
 		count += oneIf(splitting)
 		widest = max(widest, width(&table[i]))
 	}
-	enough := r.fewestRanges(table)
-	share := fairShare(table, enough)
+	enough := min(r.storageNodes()*r.policy.RangesPerNode, MaxNewRanges)
 	for i := range table {
 		rng := &table[i]
 		if at, ok := r.seam(rng); ok {
@@ -39,52 +38,16 @@ func (r *round) split(table []Range) (growing bool) {
 			count += r.orderSplit(rng, at, r.canChange(rng) && rng.Settled())
 			continue
 		}
-		wide := len(table) < enough && width(rng) > widest/4*3 && rng.holdsUserData()
-		unfair := rng.holdsUserData() && r.exceeds(rng.Bounds, share)
-		growing = growing || (wide || unfair) && r.calm(rng)
+		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable && !fleet.IsSystem(rng.Bounds.Table)
+		growing = growing || wide && r.calm(rng)
 		switch measured := rng.Age >= r.policy.SteadyAfter; {
-		case measured && r.needsSplitToFit(rng):
-			count += r.orderSplit(rng, rng.Bounds.Middle(), r.canChange(rng) && rng.Settled())
-		case unfair:
-			count += r.startSplit(rng, rng.Bounds.First+keyspace.Position(share))
-		case measured && r.isTooLarge(rng), wide && count < enough:
+		case measured && rng.Bytes > r.policy.SplitSize && !rng.Lopsided, wide && count < enough:
 			count += r.startSplit(rng, rng.Bounds.Middle())
-		case measured && rng.Load > r.policy.SplitLoad && !r.isLedByLoad(rng) && count < enough*maxLoadFactor:
+		case measured && rng.Load > r.policy.SplitLoad && count < enough*maxLoadFactor:
 			count += r.startSplit(rng, rng.LoadMiddle) // Zero, and so refused, if one tag has most of the load.
 		}
 	}
 	return growing
-}
-
-// fewestRanges returns how many ranges a table needs to go round the nodes.
-func (r *round) fewestRanges(table []Range) int {
-	if !r.policy.followsLoad() {
-		return min(r.storageNodes()*r.policy.RangesPerNode, MaxNewRanges)
-	}
-	replicas := len(table[len(table)-1].voters())
-	if _, ok := r.copysetCounts[replicas]; !ok {
-		r.copysetCounts[replicas] = len(r.deal(replicas, 0))
-	}
-	return min(r.copysetCounts[replicas], MaxNewRanges)
-}
-
-// fairShare returns the width that each of so many equal ranges of a table would have.
-func fairShare(table []Range, ranges int) (share float64) {
-	for i := range table {
-		if table[i].holdsUserData() {
-			share += widthOf(table[i].Bounds)
-		}
-	}
-	return share / float64(max(1, ranges))
-}
-
-// exceeds reports whether a range is so much wider than its fair share that no move could even its nodes out.
-func (b *board) exceeds(bounds keyspace.Bounds, share float64) bool {
-	return b.byWidth && widthOf(bounds) > 1.4*share
-}
-
-func (r *Range) holdsUserData() bool {
-	return r.ID != cell.GroupRange && r.Bounds.Table != fleet.StreamTable && !r.holdsJobs()
 }
 
 // seam returns where a range of a copy reaches out of one of the copy's parts.

@@ -45,12 +45,6 @@ type Node struct {
 	Resting  bool // About to stop, unfit to lead, or under maintenance.
 	DiskFull bool
 
-	// Refusing says that it has refused clients for load before each of its last two reports.
-	Refusing bool
-
-	// HalfSteady says that it has been well for half of Policy.SteadyAfter, which is enough to relieve a busy leader.
-	HalfSteady bool
-
 	// Room is how many more bytes its disk can take before it is nearly full, or zero if that is not known.
 	Room uint64
 
@@ -100,10 +94,6 @@ type Range struct {
 	Lopsided   bool
 	Load       int // Commands a second, sustained.
 	LoadMiddle keyspace.Position
-
-	// RecentLoad is like Load, but over the last few seconds. So it is known sooner after a split or a change of leader.
-	RecentLoad    int
-	HasRecentLoad bool
 }
 
 // A Link joins a voter and a node that is to receive a copy of its range.

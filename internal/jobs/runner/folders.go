@@ -18,9 +18,8 @@ import (
 
 // In the data folder, and in a run's folder.
 const (
-	tasksDir  = supervisor.RunsDir
-	cacheDir  = "files"
-	imagesDir = "images"
+	tasksDir = supervisor.RunsDir
+	cacheDir = "files"
 
 	recordFile = "run-v1.json"
 	workDir    = "work" // It is emptied when the run ends, and deleted once that has been passed on.
@@ -51,9 +50,6 @@ type record struct {
 	Tables job.TableAccess `json:"tables,omitzero"` // The task's rights, which a reader of its output must have too.
 
 	Threads int `json:"threads,omitempty"` // What the run has reserved of the threadBudget.
-
-	Layers     []string `json:"layers,omitempty"`      // The entries of the image cache that it uses.
-	SecretsDir string   `json:"secrets_dir,omitempty"` // In memoryFolder.
 
 	TokenDigest job.TokenDigest `json:"token_digest,omitempty"`
 }

@@ -3,12 +3,10 @@ package runner
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/jobs/image"
 	"github.com/cellstone/cellstone/internal/jobs/runner/fetch"
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
@@ -30,13 +28,7 @@ type run struct {
 	amended chan struct{}
 	exited  chan struct{} // Closed once its processes and its files are gone.
 
-	// These are set only for the launch.
-	threadLimit int
-	image       *image.Image // Nil unless the task is a container.
-	runtime     string
-	secretEnv   map[string]string
-
-	releaseImage func() // Nil unless the run holds layers in the cache.
+	threadLimit int // Set only for the launch.
 
 	// supervised is true from the start of the supervisor until the task's files have been deleted. Once it has been
 	// true, record and handle do not change, so other goroutines may read them.
@@ -65,7 +57,6 @@ func adoptRun(s *site, record record, handle *supervisor.Handle) *run {
 	r.record, r.handle, r.adopted, r.status.Ports = record, handle, true, record.Ports
 	r.status.TokenDigest = record.TokenDigest
 	s.threads.add(record.Threads)
-	r.releaseImage = s.images.Hold(record.Layers...)
 	if status := handle.Status(); status.PID != 0 {
 		r.status.State, r.status.PID, r.status.Healthy = job.Running, status.PID, record.Health == nil && status.Exit == nil
 	}
@@ -284,10 +275,6 @@ func (r *run) finish(exit supervisor.Exit) {
 	if hasFolder := r.record.runID == r.id; hasFolder {
 		r.site.folders.emptyWork(r.id)
 	}
-	if r.releaseImage != nil {
-		r.releaseImage()
-	}
-	os.RemoveAll(r.record.SecretsDir)
 	r.supervised.Store(false)
 	close(r.exited)
 	if outcome == job.Lost {

@@ -37,7 +37,6 @@ func cellsWithJobs(o Options) Options {
 
 func (s *stage) startJobs() {
 	cfg := jobload.Config{Binary: s.Binary, Listeners: s.openListeners, Table: s.table, WriteEvery: taskWritesEvery}
-	cfg.Image = s.publishImage()
 	homes := map[string]bool{}
 	for _, r := range s.ranges() {
 		if !homes[r.Cell] {
@@ -101,7 +100,7 @@ func (s *stage) complete(jobs ...*jobload.Job) {
 
 func (s *stage) beginWork() {
 	plan := jobload.Standing("standing", len(s.workers()))
-	plan.Stubborn, plan.PreferImage = true, true
+	plan.Stubborn = true
 	s.standing = s.employ(plan)
 }
 
@@ -122,7 +121,6 @@ func (s *stage) spreadWork() {
 
 func (s *stage) endWork() {
 	s.complete(s.jobs.Jobs(func(j *jobload.Job) bool { return !j.Brief() })...)
-	s.standing, s.loan = nil, nil
 }
 
 // excuseFailover covers the scene, since several may have been asked for at once.
@@ -163,7 +161,6 @@ func (s *stage) finishJobs() {
 func (s *stage) judgeJobs(r *Report) {
 	verdict := s.jobRecord.Check()
 	r.Jobs, r.jobRecord, r.Findings = &verdict.Counts, s.jobRecord, append(r.Findings, verdict.Findings...)
-	r.NoContainers = s.noContainers
 	if verdict.Counts.Zombies > 0 {
 		r.Figures = append(r.Figures, Figure{Name: "ms that a zombie outlived its machine's thaw, at most", Value: millis(verdict.Counts.Overlap)})
 	}

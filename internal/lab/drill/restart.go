@@ -25,11 +25,7 @@ var rollingRestart = Drill{
 // restartEveryNode does as docs/operations.md says.
 func restartEveryNode(s *stage) {
 	defer s.expectNoErrors()()
-	s.restartInTurn(shuffled(s.dice, s.nodes()))
-}
-
-func (s *stage) restartInTurn(nodes []string) {
-	for _, node := range nodes {
+	for _, node := range shuffled(s.dice, s.nodes()) {
 		s.awaitReady(node)
 		s.stop(node)
 		s.restart(node)

@@ -98,14 +98,6 @@ func (s *stage) run(scenes []Scene) (*Report, error) {
 	if s.jobs != nil {
 		s.finishJobs()
 	}
-	if s.cartShop != nil {
-		s.closeCartShop()
-	}
-	if s.feedLoad != nil {
-		if err := s.perform(s.closeFeed); err != nil {
-			s.fail(FeedWrong, "%v", err)
-		}
-	}
 	unload()
 	background.Wait()
 	record, result, err := s.readBack(shop)
@@ -124,40 +116,29 @@ func (s *stage) playAll(scenes []Scene) {
 	if s.drill.jobs {
 		s.startJobs()
 	}
-	if s.Feed {
-		s.openFeed()
-	}
-	if s.drill.carts {
-		s.openCartShop(len(scenes) * s.Rounds)
-	}
 	for number := 1; number <= s.Rounds; number++ {
-		for i, scene := range scenes {
+		for _, scene := range scenes {
 			s.say("%s, round %d of %d", scene.Name, number, s.Rounds)
-			s.play(scene, !s.drill.oneStory || i == len(scenes)-1)
+			s.play(scene)
 		}
 	}
 }
 
-func (s *stage) play(scene Scene, endsJobs bool) {
+func (s *stage) play(scene Scene) {
 	s.round = &round{scene: scene, ranges: s.ranges()}
 	s.rounds = append(s.rounds, s.round)
 	electionsBefore := s.elections
 	s.forgetDeaths()
 	if s.jobs != nil {
 		defer s.excuseFailover(s.jobs.Now())
-		if s.standing == nil {
-			s.beginWork()
-		}
-		if s.registry != nil {
-			s.takeRegistryDown()
-		}
+		s.beginWork()
 	}
 	scene.play(s)
 	s.round.lifted = time.Now()
 	s.liftAll()
 	s.expectServing()
 	s.round.served = time.Now()
-	if s.jobs != nil && endsJobs {
+	if s.jobs != nil {
 		s.endWork()
 	}
 	s.settle()

@@ -53,11 +53,10 @@ func (f *Fleet) AddCell(ctx context.Context, region string, progress func(string
 	}
 	ctx, stop := untilDeath(ctx, added)
 	defer stop()
-	startup, err := f.startup(added, progress)
-	if err != nil {
+	if err := f.found(ctx, added[0], progress); err != nil {
 		return nil, err
 	}
-	return added, startup.Form(ctx, startup.Cells...)
+	return added, f.awaitCell(ctx, added, progress)
 }
 
 // extend starts the nodes that grow appends.

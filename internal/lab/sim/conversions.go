@@ -41,18 +41,16 @@ type conversion struct {
 type conversions map[rowVersion][]conversion
 
 // pullIn returns the pull that a command carries, or nil.
-func pullIn(cmd *kv.Command) *eval.Pull { return controlIn(cmd).Pull }
-
-// controlIn returns the zero Control if a command carries none, or a malformed one.
-func controlIn(cmd *kv.Command) (control eval.Control) {
+func pullIn(cmd *kv.Command) *eval.Pull {
 	if len(cmd.Ops) != 1 || cmd.Ops[0].Kind != kv.Control {
-		return eval.Control{}
+		return nil
 	}
-	// A Control is encoded as its answer is.
+	// A Control is encoded as its answer is. One that is malformed is no pull.
+	var control eval.Control
 	if _, err := eval.ParseAnswer(kv.Result{Code: kv.OK, Items: []kv.Item{{Value: cmd.Ops[0].Value}}}, &control); err != nil {
-		return eval.Control{}
+		return nil
 	}
-	return control
+	return control.Pull
 }
 
 // watchPull is called as a command reaches a process. It returns the function to call with the answer.

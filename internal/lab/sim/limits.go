@@ -8,7 +8,6 @@ type nodeLimits struct {
 	requestMemory  int
 	unstoredMemory uint64
 	streamMemory   int
-	backfillRate   int
 	backlog        uint64
 }
 

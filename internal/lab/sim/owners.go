@@ -123,8 +123,7 @@ func (o *owners) submit(j *order) {
 	o.unanswered++
 	call(home, scheduler.MethodSubmit, req, jobTimeout, func(a adminapi.Acceptance, err error) {
 		o.unanswered--
-		answer, _ := json.Marshal(a) // It holds a pointer, whose address would differ from run to run.
-		o.tracef(nil, "%s was submitted to %s: %s %v", j.Spec.Name, home.name, answer, err)
+		o.tracef(nil, "%s was submitted to %s: %+v %v", j.Spec.Name, home.name, a, err)
 		switch {
 		case j.Accepted:
 		case err == nil && (a.Standby != "" || home.globe == nil || !o.running):

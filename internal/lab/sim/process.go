@@ -13,12 +13,9 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
-	"github.com/cellstone/cellstone/internal/replication/admission"
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/replication/replica"
-	"github.com/cellstone/cellstone/internal/replication/rounds"
-	"github.com/cellstone/cellstone/internal/replication/snapshot"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -33,7 +30,6 @@ type process struct {
 
 	store     *store.Store
 	host      *multiraft.Host
-	pacer     *rounds.Pacer
 	chores    chores
 	member    member
 	actorLoop *actorLoop
@@ -44,7 +40,6 @@ type process struct {
 
 	events, requests []func()      // Waiting for a turn.
 	nudged           bool          // One is on its way.
-	inTick           bool          // Requests are waiting for the pacer.
 	alarm            time.Duration // When the host wants one anyway.
 	turns            int
 	idleTurns        int // In a row, without a wait between them.
@@ -78,26 +73,16 @@ func (p *process) open() {
 		Logger:     slog.New(slog.DiscardHandler),                    // Pebble logs from goroutines of its own.
 		Failed:     func(err error) { panic(err) },
 
-		BulkSize:    bulkSpill,
 		Interleaver: &p.chores.runner,
 	})
 	p.check(err)
 	config := multiraft.Config{
 		Self: m.id, Log: log, Store: p.store, Shell: p, Rand: s.Rand, Logger: p.logger(),
-		Silence: silence, RetryWindow: cmp.Or(s.settings.retryWindow, retryWindow),
-		ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
+		Silence: silence, RetryWindow: retryWindow, ConsistencyCheckEvery: s.settings.consistencyCheckEvery, SnapshotRate: 4 << 20,
 		Checkpoints: m.drive.checkpoints(), CellTime: &p.cellTime, Stopwatch: func() time.Duration { return p.time().Mono },
-	}
-	config.Gate = admission.NewGate()
-	p.pacer = rounds.NewPacer(config.Gate)
-	if s.settings.background.maintenance {
-		config.KnownSize = func(keyspace.Bounds) uint64 { return 1 << 30 } // So consistency checks go in pieces.
 	}
 	config.SweepPause = s.settings.background.sweepPause
 	s.settings.limits.configure(&config)
-	if s.settings.copiesInPieces {
-		config.SizeOf = func(keyspace.Bounds) (uint64, error) { return 4 * snapshot.DefaultPieceSize, nil }
-	}
 	p.actorLoop = newActorLoop(p, &config)
 	p.host, err = multiraft.New(config, p.time())
 	p.check(err)
@@ -194,16 +179,11 @@ func (p *process) turn() {
 	if p.turns++; p.turns == mostTurns {
 		p.site.failf("%v has taken %d turns, which means a storm of messages", p.machine, mostTurns)
 	}
-	now := p.time()
-	p.host.Begin(now)
-	for _, f := range slices.Concat(p.take(&p.events), p.takeRequests(now)) {
+	p.host.Begin(p.time())
+	for _, f := range slices.Concat(p.take(&p.events), p.take(&p.requests)) {
 		f()
 	}
-	wake := p.host.End()
-	if next := p.pacer.Next(); next > now.Mono {
-		wake = min(wake, next)
-	}
-	p.setAlarm(wake, idle)
+	p.setAlarm(p.host.End(), idle)
 	if p.actorLoop.turn(p.changed); p.changed {
 		p.changed = false
 		statusReport := p.host.StatusReport()
@@ -213,25 +193,6 @@ func (p *process) turn() {
 		p.site.ranges.observe(p.machine, statusReport)
 		p.member.observe(statusReport)
 	}
-}
-
-// takeRequests takes none until the next round is due.
-func (p *process) takeRequests(now celltime.Reading) []func() {
-	if !p.pacer.Due(now.Mono, len(p.requests)) {
-		return nil
-	}
-	var taken []func()
-	if p.inTick { // A real loop waits for its connections at the end of a tick.
-		taken, p.requests = p.requests, nil
-	} else {
-		taken = p.take(&p.requests)
-	}
-	p.pacer.Took(now.Mono, p.cellTime.Now(now), len(taken))
-	p.inTick = p.pacer.Next() > now.Mono
-	if wait := p.pacer.Next() - now.Mono; wait > rounds.MaxTick {
-		p.site.failf("%v makes requests wait %v for a round", p.machine, wait)
-	}
-	return taken
 }
 
 // take empties a queue, or now and then only its front: many goroutines feed a

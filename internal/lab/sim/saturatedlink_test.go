@@ -75,7 +75,7 @@ func (sc *scene) saturateBothWays(multiple, valueSize int) (spans []fleet.Span, 
 // lagOf asks the receiver of a span's stream.
 func (sc *scene) lagOf(span fleet.Span) (lag time.Duration) {
 	sc.runActor(sc.site(span.Standby.Cell), func(t *actor.Task) {
-		report, err := stream.Report(t, span.Standby.Cell, span.Standby.Stream, 0, nil)
+		report, err := stream.Report(t, span.Standby.Cell, span.Standby.Stream, 0, nil, nil)
 		if err != nil || report.Lag == kv.LagUnknown {
 			sc.failf("the receiver gave the report %+v, %v", report, err)
 		}
@@ -136,10 +136,7 @@ func TestStoryAStreamOfManyRangesAdvancesOnASaturatedLink(t *testing.T) {
 	manyRanges.cell.policy.RangesPerNode = 160
 	for name, settings := range map[string]fleetSettings{"that split": plainFleet(), "that do not split": manyRanges} {
 		t.Run(name, func(t *testing.T) {
-			if name == "that do not split" && os.Getenv("CELLSTONE_SOAK") == "" {
-				t.Skip("it is too heavy for CI; set CELLSTONE_SOAK=1 to run it")
-			}
-			if name == "that split" && knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, ByChance: true, Soak: true}) {
+			if knownbug.Expect(t, knownbug.Bug{ID: "review-1045", Symptom: `advanced by`, ByChance: true, Soak: true}) {
 				return
 			}
 			tellOfFleet(t, settings, func(sc *scene) {

@@ -28,10 +28,7 @@ func (d *actorLoop) jobs() *actorhost.Jobs {
 	}
 	m.runner.Boot()
 	m.runner.OnNews(d.checkIn)
-	return &actorhost.Jobs{
-		Node: m.String(), Token: func(c fence.Claims) string { return c.Token(secret) }, Runner: m.runner, Cell: d, PostToHost: d.post,
-		PostToSchedulers: func(event func(*actorhost.Schedulers)) { d.post(func() { event(d.schedulers) }) },
-	}
+	return &actorhost.Jobs{Node: m.String(), Token: func(c fence.Claims) string { return c.Token(secret) }, Runner: m.runner, Cell: d}
 }
 
 func (d *actorLoop) checkIn() { d.post(func() { d.actorHost.CheckIn() }) }

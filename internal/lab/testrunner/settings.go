@@ -11,10 +11,10 @@ import (
 const (
 	// realTimeShare is the share of the cores that tests with real clocks may reserve. Each reserves its average use, and
 	// the rest is for their peaks. Lower it first if drills starve.
-	realTimeShare = 0.65
+	realTimeShare = 0.6
 
 	// leastFleetCores is reserved for each long test with real processes, however little it uses. It limits how many
-	// fleets share the disk: 13 on 32 cores.
+	// fleets share the disk: 12 on 32 cores.
 	leastFleetCores = 1.5
 
 	// leastCores is reserved for any other test with real clocks.
@@ -38,9 +38,6 @@ const (
 	memoryShare      = 0.7
 	mostMiBForOneCPU = 8 << 10
 
-	// Jobs that are shorter than this go before the others. They are nine in ten, so most failures show in the first minutes.
-	quickSeconds = 15
-
 	// timeout is for one job. There is none for a package, or for the whole run.
 	timeout = time.Hour
 )
@@ -60,6 +57,8 @@ var simulated = []string{
 	"internal/control/controller",
 	"internal/jobs/loan",
 	"internal/jobs/scheduler",
+	"internal/lab/inventorymodel",
+	"internal/lab/inventorysim",
 	"internal/lab/inventorymodel",
 	"internal/lab/inventorysim",
 	"internal/lab/mutants",

@@ -60,9 +60,6 @@ type Follower struct {
 	// further than this copy. Of the copies with Backfill, only the first of a new table is known not to.
 	Replaces bool `json:"replaces,omitempty"`
 
-	// HomeRanges is how many ranges the home had as the backfill began. See Holding.Ranges.
-	HomeRanges int `json:"home_ranges,omitempty"`
-
 	// Due says that an Incoming copy is about to replace a Standby in its own cell.
 	Due bool `json:"due,omitempty"`
 }
@@ -89,8 +86,6 @@ type Span struct {
 	Phase    Phase             `json:"phase"`
 	Began    kv.Timestamp      `json:"began,omitempty"` // The epoch, on the directory's wall clock.
 
-	Incarnation Incarnation `json:"incarnation,omitempty"` // Of its table.
-
 	// Handover is the revision in which the last epoch was frozen, if this one began with a move. Every range of
 	// the Home had that revision, and so had those of a Standby that is no Backfill.
 	Handover Revision `json:"handover,omitempty"`
@@ -102,9 +97,6 @@ type Span struct {
 	// LossEpoch is the latest epoch that began with anything but a move, and so may lack writes that had been acknowledged:
 	// after a failover, an adoption, or the loss of the only copy. It is zero if there has been none. See kv.IfLossEpoch.
 	LossEpoch Epoch `json:"loss_epoch,omitempty"`
-
-	// Lossless lists the latest adoptions of a shard's home that lost nothing, by the old standby's word or the directory's.
-	Lossless []Adoption `json:"lossless,omitempty"`
 
 	// Unwitnessed is an epoch that began with an adoption, and that two cells are not yet known to have stored. See AwaitsWitness.
 	Unwitnessed Epoch `json:"unwitnessed,omitempty"`
@@ -142,11 +134,6 @@ type RetiredCopy struct {
 
 	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero if none did.
 
-	// PriorLoss is the span's LossEpoch before that failover, or with ByAdoption before the adoption that retired this standby.
-	// Only the spans of inventories' shards record these.
-	PriorLoss  Epoch `json:"prior_loss,omitempty"`
-	ByAdoption bool  `json:"by_adoption,omitempty"`
-
 	// The writes after Cut were dropped. Until the new home has reported it, any
 	// write that the retired copy never saw copied may have been.
 	Cut      kv.Timestamp `json:"cut"`
@@ -154,8 +141,7 @@ type RetiredCopy struct {
 
 	BoundaryEntries []BoundaryEntry `json:"straddles,omitempty"`
 
-	// Uncertain says that the new home's copy had a gap, or could not be checked for one. Its Cut is then zero, so writes
-	// that were kept lie beyond it too.
+	// Uncertain says that the new home's copy had a gap. Its Cut is then zero, so writes that were kept lie beyond it too.
 	Uncertain bool `json:"uncertain,omitempty"`
 
 	// A Stray was the home in a history that the directory forgot or gave up, and has no new home.

@@ -44,8 +44,6 @@ type draft struct {
 	changed bool
 	events  []event // For the log, once the draft is stored.
 	touched map[fleet.SpanID]bool
-
-	allCellsInOrder bool // It is set only during plan, which changes no cell. See cellsAreInOrder.
 }
 
 type event struct {
@@ -162,9 +160,9 @@ func (d *draft) newStreamID() fleet.StreamID {
 }
 
 // streamBetween returns the one stream that a home's standbys in a cell share.
-// Each fleet.Lane has its own.
+// Jobs have another, so that no backlog of data holds them up.
 func (d *draft) streamBetween(of fleet.Span, home, to string) (stream fleet.StreamID) {
-	for _, s := range d.spans(func(s fleet.Span) bool { return s.Home.Cell == home && s.Lane() == of.Lane() }) {
+	for _, s := range d.spans(func(s fleet.Span) bool { return s.Home.Cell == home && s.System() == of.System() }) {
 		if standingByIn(to)(s) {
 			return s.Standby.Stream
 		}

@@ -31,7 +31,6 @@ type view struct {
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
 
 	reached map[fleet.StreamID]peak
-	written shardWrites
 }
 
 // A peak is the highest watermark that a stream has reported.
@@ -43,8 +42,8 @@ type peak struct {
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-		reached: map[fleet.StreamID]peak{}, written: shardWrites{},
-		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
+		reached: map[fleet.StreamID]peak{},
+		cells:   map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
 
@@ -59,7 +58,6 @@ func (v *view) since(earlier ...fleet.Reading) (elapsed time.Duration, known boo
 // A sighting is a cell's report, indexed.
 type sighting struct {
 	at      time.Duration
-	digest  fleet.Digest
 	spans   map[fleet.SpanID]fleet.SpanReport
 	streams map[fleet.StreamID]fleet.StreamReport
 	strays  []fleet.Span
@@ -78,7 +76,7 @@ type sighting struct {
 
 func sight(r fleet.Report, at time.Duration) sighting {
 	s := sighting{at: at, strays: r.Strays, spans: map[fleet.SpanID]fleet.SpanReport{}, streams: map[fleet.StreamID]fleet.StreamReport{}}
-	s.uptime, s.digest = r.Uptime, r.Digest
+	s.uptime = r.Uptime
 	s.slow = slices.Contains(r.Slow, fleet.DirectoryCell) && r.RoundTrip < SlowPollPatience
 	for _, span := range r.Spans {
 		s.spans[span.Span] = span

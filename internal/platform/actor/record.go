@@ -47,32 +47,20 @@ type Record[T any] struct {
 // T must be a struct. The row has its fields, and "format". Claim fails, and writes nothing, if the stored format is later than
 // the one given, because T may lack some of those fields. So raise the format when T gains a field that must not be dropped.
 func Claim[T any](t *Task, cell string, table keyspace.TableID, key string, format int, nonce uint64) (*Record[T], error) {
-	r := newRecord[T](cell, table, key, format, nonce)
+	r := &Record[T]{cell: cell, table: table, key: []byte(key), format: format, owner: codec.AppendWord(nil, nonce)}
 	item, err := r.exec(t, kv.Op{Kind: kv.Get, Key: r.key})
 	if err != nil {
 		return nil, err
 	}
-	if err := r.read(item, &r.Value); err != nil {
-		return nil, err
+	if r.version = item.Version; item.Found {
+		if err := r.decode(item.Value); err != nil {
+			return nil, fmt.Errorf("reading %s: %w", key, err)
+		}
 	}
 	return r, r.Save(t, r.Value)
 }
 
-func newRecord[T any](cell string, table keyspace.TableID, key string, format int, nonce uint64) *Record[T] {
-	return &Record[T]{cell: cell, table: table, key: []byte(key), format: format, owner: codec.AppendWord(nil, nonce)}
-}
-
-// read decodes the record's row, if there is one, into each of some values.
-func (r *Record[T]) read(item kv.Item, values ...any) error {
-	if r.version = item.Version; item.Found {
-		if err := r.decode(item.Value, values); err != nil {
-			return fmt.Errorf("reading %s: %w", r.key, err)
-		}
-	}
-	return nil
-}
-
-func (r *Record[T]) decode(row []byte, values []any) error {
+func (r *Record[T]) decode(row []byte) error {
 	text, err := snappy.Decode(nil, row[min(len(r.owner), len(row)):])
 	if err != nil {
 		return err
@@ -86,10 +74,7 @@ func (r *Record[T]) decode(row []byte, values []any) error {
 	if stored.Format > r.format {
 		return fmt.Errorf("it has format %d, and this version reads up to %d; nothing was changed", stored.Format, r.format)
 	}
-	for _, value := range values {
-		err = errors.Join(err, json.Unmarshal(text, value))
-	}
-	return err
+	return json.Unmarshal(text, &r.Value)
 }
 
 func (r *Record[T]) encode(value T) (row []byte) {

@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -63,8 +62,8 @@ type request struct {
 	Body   json.RawMessage `json:"body"`
 }
 
-type response[Body any] struct {
-	Body  Body            `json:"body"`
+type response struct {
+	Body  json.RawMessage `json:"body,omitempty"`
 	Error *adminapi.Error `json:"error,omitempty"`
 }
 
@@ -80,12 +79,6 @@ func CallCommand(to Address, method string, body any) kv.Command {
 	return kv.Internal(kv.Call, to.Table, to.Position, encode(request{Method: method, Body: encode(body)}))
 }
 
-// MethodOf returns the name of the method that a CallCommand calls, without reading its body.
-func MethodOf(cmd *kv.Command) string {
-	name, _, _ := bytes.Cut(bytes.TrimPrefix(cmd.Ops[0].Value, []byte(`{"method":"`)), []byte(`"`))
-	return string(name)
-}
-
 // ParseReply decodes the result of a CallCommand.
 func ParseReply(to Address, result kv.Result, reply any) error {
 	if result.Code != kv.OK || len(result.Items) != 1 {
@@ -95,7 +88,7 @@ func ParseReply(to Address, result kv.Result, reply any) error {
 		}
 		return adminapi.Errorf(kind, "unreachable", "%s did not answer: %v", to.Cell, result.Code)
 	}
-	var r response[json.RawMessage]
+	var r response
 	err := json.Unmarshal(result.Items[0].Value, &r)
 	if err == nil && r.Error != nil {
 		return r.Error
@@ -130,11 +123,11 @@ func (ms Methods) Serve(t *Task, cmd *kv.Command) kv.Result {
 		return kv.Failure(kv.BadRequest, "there is no method %q here", req.Method)
 	}
 	reply, err := ms[req.Method](t, req.Body)
-	r := response[any]{Body: reply}
+	r := response{Body: encode(reply)}
 	if failure, ok := err.(*adminapi.Error); ok {
-		r = response[any]{Error: failure}
+		r = response{Error: failure}
 	} else if err != nil {
-		r = response[any]{Error: adminapi.Errorf(adminapi.Unknown, "interrupted", "%v", err)}
+		r = response{Error: adminapi.Errorf(adminapi.Unknown, "interrupted", "%v", err)}
 	}
 	return kv.Result{Items: []kv.Item{{Value: encode(r)}}}
 }

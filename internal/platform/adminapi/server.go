@@ -26,7 +26,7 @@ func ServeUpTo[Request, Reply any](limit int64, f func(context.Context, Request)
 		if err == nil {
 			err = DecodeRequest(body, &request)
 		}
-		if err == nil && r.URL.RawQuery != "" && !isVersionQuery(r.URL.RawQuery) {
+		if err == nil && r.URL.RawQuery != "" && r.URL.RawQuery != versionQuery {
 			err = errors.New(queryRefusal + ", and every parameter belongs in the JSON body")
 		}
 		if err != nil {

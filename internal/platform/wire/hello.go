@@ -9,18 +9,22 @@ import (
 	"net"
 	"syscall"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/model/release"
 )
 
 // Magic opens every connection. No HTTP request or TLS record starts with its
 // first byte.
 const Magic = "\xceLLS"
 
-// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
-// a client nothing that the first client of this version cannot read. Package released tests that. The protocol
-// between nodes has numbers of its own: see package release.
-const ClientVersion = 11
+// The two protocols that this build speaks.
+const (
+	// ClientVersion is built into users' programs, which take any other for a permanent error. So it stays, and a node sends
+	// a client nothing that the first client of this version cannot read. Package released tests that.
+	ClientVersion = 11
+
+	// NodeVersion covers all that nodes say to each other, over HTTP too, and what the cellstone command asks of them
+	// beyond keys. Nodes of different versions refuse each other.
+	NodeVersion = 12
+)
 
 const maxHelloSize = 16 << 10
 
@@ -73,8 +77,13 @@ const (
 	ForPeer   Purpose = "peer"
 )
 
-// IsBetweenNodes reports whether only a node may dial for this purpose.
-func (p Purpose) IsBetweenNodes() bool { return p == ForAgent || p == ForPeer }
+// Version returns the version that a hello of this purpose must have.
+func (p Purpose) Version() int {
+	if p == ForAgent || p == ForPeer {
+		return NodeVersion
+	}
+	return ClientVersion
+}
 
 // Hello is the dialer's first frame.
 type Hello struct {
@@ -86,10 +95,6 @@ type Hello struct {
 	// and another cell's node must not answer for this one.
 	CellID string `json:"cell_id,omitempty"`
 	Cell   string `json:"cell,omitempty"` // Likewise, for a dialer that knows only the name.
-
-	// Between nodes, Version is the dialer's fence, and these are the rest of its release.Protocols.
-	Newest release.Protocol `json:"newest,omitempty"`
-	Active release.Protocol `json:"active,omitempty"`
 
 	// Between nodes only.
 	Fleet string `json:"fleet,omitempty"` // The dialer's, if it knows it. A node of any other fleet rejects the hello.
@@ -108,20 +113,6 @@ type Hello struct {
 
 	// Tunnel, with RelayTo, asks the node to say no hello to the target. The dialer then opens the connection itself.
 	Tunnel bool `json:"tunnel,omitempty"`
-}
-
-// Protocols describes a dialer that is a node.
-func (h Hello) Protocols() release.Protocols {
-	fenced := release.Protocol(h.Version)
-	return release.Protocols{Newest: max(h.Newest, fenced), Stage: release.Stage{Fenced: fenced, Active: h.Active}}
-}
-
-// IsCompatible reports whether this process and the dialer understand each other.
-func (h Hello) IsCompatible() bool {
-	if h.Purpose.IsBetweenNodes() {
-		return release.Own().CanTalkTo(h.Protocols())
-	}
-	return h.Version == ClientVersion
 }
 
 // A Rejection is why a node hung up.
@@ -186,10 +177,7 @@ func ConnectPeer(ctx context.Context, dial DialFunc, addr string, hello Hello) (
 }
 
 func greet(conn net.Conn, hello Hello) (boot int64, _ error) {
-	hello.Version = ClientVersion
-	if own := release.Own(); hello.Purpose.IsBetweenNodes() {
-		hello.Version, hello.Newest, hello.Active = int(own.Fenced), own.Newest, own.Active
-	}
+	hello.Version = hello.Purpose.Version()
 	if _, err := conn.Write(append([]byte(Magic), JSONFrame(KindHello, hello)...)); err != nil {
 		return 0, err
 	}
@@ -225,7 +213,7 @@ func ReadHello(r io.Reader) (Hello, error) {
 		return Hello{}, fmt.Errorf("%w: expected a hello", ErrMalformed)
 	}
 	// A hello of another version may have other fields. The caller rejects it, and names the version.
-	if err := DecodeStrictJSON(body, new(Hello)); err != nil && hello.IsCompatible() {
+	if err := DecodeStrictJSON(body, new(Hello)); err != nil && hello.Version == hello.Purpose.Version() {
 		return Hello{}, fmt.Errorf("%w: cannot read the hello: %v", ErrMalformed, err)
 	}
 	return hello, nil

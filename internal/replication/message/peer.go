@@ -140,8 +140,7 @@ func appendHeartbeat(b []byte, heartbeat *liveness.Heartbeat) []byte {
 		b = codec.AppendBool(b, flag)
 	}
 	b = codec.AppendUint(b, heartbeat.BacklogShare)
-	b = codec.AppendUint(codec.AppendUint(b, heartbeat.Strain), heartbeat.LoadLevel)
-	b = codec.AppendUint(codec.AppendUint(b, heartbeat.Crowd), len(heartbeat.Claims))
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, heartbeat.Strain), heartbeat.LoadLevel), len(heartbeat.Claims))
 	for _, claim := range heartbeat.Claims {
 		b = codec.AppendUint(codec.AppendUint(b, claim.Range), claim.Term)
 		b = codec.AppendUint(b, claim.Successor)
@@ -157,7 +156,6 @@ func readHeartbeat(r *codec.Reader) *liveness.Heartbeat {
 	heartbeat.BacklogShare = r.Uint()
 	heartbeat.Strain = admission.Strain(r.UintUpTo(uint64(admission.MaxStrain)))
 	heartbeat.LoadLevel = admission.LoadLevel(r.UintUpTo(uint64(admission.Hurt)))
-	heartbeat.Crowd = liveness.Crowd(r.UintUpTo(uint64(liveness.CrowdDelaying)))
 	for range r.Count(3) {
 		claim := liveness.Claim{Range: cell.RangeID(r.Uint()), Term: r.Uint()}
 		claim.Successor = cell.NodeID(r.UintUpTo(math.MaxUint32))
@@ -202,43 +200,23 @@ func readDelays(r *codec.Reader) *sickness.Message {
 	return m
 }
 
-// The flags of an offer or a fetch.
-const (
-	snapshotNeeded = 1 << iota
-	snapshotInPieces
-	snapshotRepairs
-	snapshotFlags = 1<<iota - 1
-)
-
 func appendSnapshot(b []byte, m *snapshot.Message) []byte {
 	b = codec.AppendUint(codec.AppendWord(codec.AppendUint(b, m.Step), m.Transfer), m.Seq)
-	if m.Step == snapshot.Offer || m.Step == snapshot.Fetch {
-		flags := codec.Flag(m.Needed, snapshotNeeded) | codec.Flag(m.Piece.Of != 0, snapshotInPieces) | codec.Flag(m.Repair, snapshotRepairs)
-		b = codec.AppendUint(codec.AppendUint(appendJSON(b, m.State), m.Size), flags)
-		if m.Piece.Of != 0 {
-			b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Piece.Number), m.Piece.Of), m.LogStart)
-		}
-		return b
+	if m.Step == snapshot.Offer {
+		return codec.AppendBool(codec.AppendUint(appendJSON(b, m.State), m.Size), m.Needed)
 	}
 	return codec.AppendBytes(codec.AppendWord(b, m.Digest), m.Data)
 }
 
 func readSnapshot(r *codec.Reader) *snapshot.Message {
-	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.LastStep))), Transfer: r.Word(), Seq: r.Uint()}
+	m := &snapshot.Message{Step: snapshot.Step(r.UintUpTo(uint64(snapshot.Declined))), Transfer: r.Word(), Seq: r.Uint()}
 	switch m.Step {
 	case 0:
 		r.Fail()
-	case snapshot.Offer, snapshot.Fetch:
+	case snapshot.Offer:
 		m.State = readJSON[store.State](r)
 		m.Size = r.Uint()
-		flags := r.UintUpTo(snapshotFlags)
-		m.Needed, m.Repair = flags&snapshotNeeded != 0, flags&snapshotRepairs != 0
-		if flags&snapshotInPieces != 0 {
-			m.Piece = store.Piece{Number: int(r.UintUpTo(snapshot.MaxPieces)), Of: int(r.UintUpTo(snapshot.MaxPieces))}
-			if m.LogStart = r.Uint(); m.Piece.Of == 0 {
-				r.Fail()
-			}
-		}
+		m.Needed = r.Bool()
 	default:
 		m.Digest, m.Data = r.Word(), r.Bytes()
 	}

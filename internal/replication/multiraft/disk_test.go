@@ -12,7 +12,6 @@ import (
 	"github.com/cellstone/cellstone/internal/replication/celltime"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
 	"github.com/cellstone/cellstone/internal/storage/checkpoint"
-	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -24,9 +23,6 @@ type scriptedNode struct {
 	host   *multiraft.Host
 	now    time.Duration
 	writes int // How many the host has started.
-
-	store      *store.Store
-	finishLast func() // It finishes the last write after all.
 }
 
 func newScriptedNode(t *testing.T) *scriptedNode {
@@ -37,7 +33,6 @@ func newScriptedNode(t *testing.T) *scriptedNode {
 	n.Halt(err)
 	rows, err := store.Open(store.Options{FS: fs, Dir: "store", Logger: logger})
 	n.Halt(err)
-	n.store = rows
 	t.Cleanup(func() { n.Halt(rows.Close()) })
 
 	n.host, err = multiraft.New(multiraft.Config{
@@ -50,16 +45,9 @@ func newScriptedNode(t *testing.T) *scriptedNode {
 	return n
 }
 
-func (n *scriptedNode) Send(cell.NodeID, []byte) {}
-func (n *scriptedNode) Changed()                 {}
-
-func (n *scriptedNode) Background(work func() error, then func()) {
-	n.writes++
-	n.finishLast = func() {
-		n.Halt(work())
-		then()
-	}
-}
+func (n *scriptedNode) Send(cell.NodeID, []byte)        {}
+func (n *scriptedNode) Changed()                        {}
+func (n *scriptedNode) Background(func() error, func()) { n.writes++ }
 
 func (n *scriptedNode) Halt(err error) {
 	if err != nil {
@@ -112,20 +100,4 @@ func TestAPauseIsNotBlamedOnTheDisk(t *testing.T) {
 	n.iterate(time.Millisecond)
 	n.now += 2 * time.Second
 	n.expectHungAfter(time.Second)
-}
-
-func TestALongSpillIsAHungDiskOnlyOnceTheBuffersFillBehindIt(t *testing.T) {
-	n := newScriptedNode(t)
-	n.iterate(time.Millisecond)
-	n.finishLast()
-	entry := eval.AppendEffects(nil, &eval.Effects{Changes: []eval.Change{{Row: eval.Row{Value: make([]byte, 10_000)}}}})
-	for _, fullness := range []float64{1, store.Pressed} {
-		for n.store.Fullness() < fullness {
-			n.Halt(n.store.Apply([]store.Update{{Effects: [][]byte{entry}}}))
-		}
-		n.runFor(2 * time.Second)
-		if hung := n.host.StatusReport().DiskHung; n.writes != 2 || hung != (fullness == store.Pressed) {
-			t.Errorf("at a fullness of %v, after %d writes, DiskHung is %v", fullness, n.writes, hung)
-		}
-	}
 }

@@ -32,8 +32,6 @@ type seat struct {
 	shed  shedding
 
 	checkpoint checkpointName // See hasCheckpoint.
-	obstructs  bool           // See noteObstacles.
-	allowedBy  mapCheck       // See mapForbidsServing.
 }
 
 // A forebear is a range whose replica this process has ended.

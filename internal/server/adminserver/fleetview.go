@@ -18,8 +18,6 @@ type fleetView struct {
 	directed bool   // The directory answered.
 	own      string // The cell that asked.
 	cells    map[string]cellAnswer
-
-	closedShards []adminapi.ShardStatus
 }
 
 // A silent cell's status is the last that it gave, if any.
@@ -30,7 +28,7 @@ type cellAnswer struct {
 
 // status sums a fleet view up.
 func (c *fleetView) status() adminapi.Status {
-	status := adminapi.Status{Settled: c.Unsettled == "", Streams: c.Streams, Backfills: c.Backfills, Directory: c.directory()}
+	status := adminapi.Status{Settled: c.Unsettled == "", Streams: c.Streams, Directory: c.directory()}
 	namesakes := c.setNamesakesAside()
 	status.Failovers = directory.DescribeFailovers(c.Map.Failovers)
 	switch {
@@ -43,8 +41,6 @@ func (c *fleetView) status() adminapi.Status {
 	for _, p := range c.Problems {
 		status.Problems = append(status.Problems, c.explain(p))
 	}
-	status.Policy, status.ClosedShards = c.Policy, c.closedShards
-	status.Problems = append(status.Problems, shardProblems(c.closedShards)...)
 	for _, member := range c.members() {
 		c.addCell(&status, member)
 	}

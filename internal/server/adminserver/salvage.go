@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/sharedtable"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -59,7 +58,6 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 
 func describeDropped(writes []fleet.DroppedWrite) (described []adminapi.DroppedWrite) {
 	for _, w := range writes {
-		w.Table, w.Key = sharedtable.Unwrap(w.Table, w.Key)
 		described = append(described, adminapi.DroppedWrite{
 			Table: w.Table, Key: w.Key, Value: w.Value, Deleted: w.Deleted, Version: int64(w.Version), Epoch: uint64(w.Epoch),
 		})

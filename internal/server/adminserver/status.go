@@ -86,7 +86,6 @@ func (d *Server) fleetView(ctx context.Context) *fleetView {
 	for _, named := range c.Map.Cells {
 		ask(named.Name)
 	}
-	c.closedShards = d.closedShards(ctx, c.Map)
 	asking.Wait()
 	return c
 }
@@ -122,6 +121,7 @@ func (d *Server) bestOverview(ctx context.Context, p *patience) (o directory.Ove
 	defer reckoning.stop()
 	o, err := d.overview(ctx, p)
 	if err == nil {
+		d.hear(o.Map)
 		return o, true
 	}
 	reckoning.finish()
@@ -133,20 +133,15 @@ func (d *Server) overview(ctx context.Context, p *patience) (directory.Overview,
 	defer close(p.overviewDone)
 	ctx, cancel := p.limit(ctx, fleet.DirectoryCell, overviewPatience, nil)
 	defer cancel()
-	base := d.lastHeard()
-	req := directory.MapRequest{Have: base.Digest}
 	// The directory may be near, and itself be waiting for a slow cell.
 	probing := startAfter(ctx, statusPatience, func(ctx context.Context) {
-		if _, err := call[json.RawMessage](ctx, d, overviewPatience, fleet.DirectoryCell, directory.MethodMap, req); err == nil {
+		if _, err := call[json.RawMessage](ctx, d, overviewPatience, fleet.DirectoryCell, directory.MethodMap, nil); err == nil {
 			p.extend(fleet.DirectoryCell)
 		}
 	})
 	defer probing.stop()
 	began := time.Now()
-	o, err := call[directory.Overview](ctx, d, slowPatience, fleet.DirectoryCell, directory.MethodOverview, req)
-	if err == nil {
-		o.Map, err = d.hear(base, directory.MapReply{Map: o.Map, Delta: o.Delta})
-	}
+	o, err := call[directory.Overview](ctx, d, slowPatience, fleet.DirectoryCell, directory.MethodOverview, nil)
 	if err == nil && time.Since(began) > statusPatience {
 		p.extend(fleet.DirectoryCell)
 		p.extend(o.Answered...)

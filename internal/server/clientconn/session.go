@@ -16,7 +16,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/model/stats"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
@@ -58,9 +57,6 @@ type Node interface {
 	// Frames returns the memory for arriving frames that all the node's sessions share.
 	Frames() *FrameMemory
 
-	// ResolveAlias is fleet.Aliases.Resolve, by the node's map.
-	ResolveAlias(alias keyspace.TableID, p keyspace.Position) (table fleet.Resolved, groupCopy keyspace.TableID, found bool)
-
 	// Locate asks other nodes, or holds a question, only if it may wait.
 	Locate(ctx context.Context, q wire.Locate, mayWait bool) (wire.Routes, error)
 
@@ -91,8 +87,7 @@ type session struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	queue   net.Buffers
-	queued  int // The bytes that the queue keeps in memory.
-	unsent  int // Those, and the bytes that are being written.
+	unsent  int
 	closed  bool
 
 	unsentSince time.Time // When the present write began, or the first frame for the next was queued.
@@ -137,8 +132,8 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	case err != nil:
 		return err
 	case kind == wire.KindCommands:
-		if err = s.submit(ctx, body); len(s.refused) > 0 {
-			pauseWhenEmpty(ctx)
+		if err = s.submit(ctx, body); len(s.refused) > 0 && reader.Buffered() == 0 {
+			time.Sleep(readDelay)
 		}
 		return err
 	case kind == wire.KindPing:
@@ -176,7 +171,7 @@ func (s *session) admitLocate() bool { return !s.meter.IsCrowded() && s.replies.
 func (s *session) locate(ctx context.Context, q wire.Locate, mayWait bool) {
 	if routes, err := s.node.Locate(ctx, q, mayWait); err == nil {
 		routes.Paginate()
-		s.send(routes.Frame())
+		s.send(wire.JSONFrame(wire.KindRoutes, routes))
 	}
 }
 
@@ -184,11 +179,9 @@ func (s *session) check(cmd *kv.Command) error {
 	switch {
 	case s.purpose == wire.ForAgent && cmd.IsInternal():
 		return nil
-	case s.purpose == wire.ForAgent:
-		return cmd.ValidateStored()
-	case cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable || fleet.IsSystem(cmd.Table) && !fleet.MayBeAlias(cmd.Table):
+	case s.purpose != wire.ForAgent && (cmd.Table == cell.GroupTable || cmd.Table == fleet.StreamTable || fleet.IsSystem(cmd.Table)):
 		return errors.New("the cell's own tables are not open to clients")
-	case cmd.Vouched:
+	case s.purpose != wire.ForAgent && cmd.Vouched:
 		return errors.New("only a node can vouch for a standby")
 	}
 	return cmd.Validate()
@@ -219,27 +212,15 @@ func (s *session) flush() {
 func (s *session) send(frame []byte) {
 	s.mu.Lock()
 	if !s.closed {
-		s.writeOrQueue(frame)
+		if s.unsent == 0 {
+			s.unsentSince = time.Now()
+		}
+		s.queue = append(s.queue, frame)
+		s.addUnsent(len(frame))
+		s.changed.Broadcast()
 	}
 	s.mu.Unlock()
 	s.replies.disconnectSlowest()
-}
-
-// writeOrQueue wakes the writing goroutine only for what the socket does not take at once. It needs s.mu.
-func (s *session) writeOrQueue(frame []byte) {
-	rest := frame
-	if s.unsent == 0 {
-		if len(frame) <= wire.MaxTryWrite {
-			var done bool
-			if rest, done = wire.TryWriteFrames(s.conn, frame); done {
-				return
-			}
-		}
-		s.unsentSince = time.Now()
-	}
-	s.queue, s.queued = append(s.queue, rest), s.queued+len(frame)
-	s.addUnsent(len(frame))
-	s.changed.Broadcast()
 }
 
 // addUnsent needs s.mu.
@@ -282,9 +263,14 @@ func (s *session) close() {
 
 func (s *session) write() {
 	defer s.close()
-	for frames, size := s.next(0); frames != nil; frames, size = s.next(size) {
-		s.conn.SetWriteDeadline(time.Now().Add(writeTimeout + time.Duration(size/minWriteRate)*time.Second))
-		if _, err := wire.WriteFrames(s.conn, frames); err != nil {
+	for sent := int64(0); ; {
+		frames := s.next(int(sent))
+		if frames == nil {
+			return
+		}
+		s.conn.SetWriteDeadline(time.Now().Add(timeToWrite(frames)))
+		var err error
+		if sent, err = wire.WriteFrames(s.conn, frames); err != nil {
 			if errors.Is(err, os.ErrDeadlineExceeded) {
 				s.conn.Close() // The reader may be waiting for a frame.
 			}
@@ -293,9 +279,17 @@ func (s *session) write() {
 	}
 }
 
+func timeToWrite(frames net.Buffers) time.Duration {
+	size := 0
+	for _, frame := range frames {
+		size += len(frame)
+	}
+	return writeTimeout + time.Duration(size/minWriteRate)*time.Second
+}
+
 // next accounts for the bytes just sent, and waits for more. It returns nil
 // once the session is closed.
-func (s *session) next(sent int) (frames net.Buffers, size int) {
+func (s *session) next(sent int) (frames net.Buffers) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.closed { // Closing has released everything.
@@ -306,7 +300,6 @@ func (s *session) next(sent int) (frames net.Buffers, size int) {
 		s.changed.Wait()
 	}
 	s.unsentSince = time.Now()
-	frames, size = s.queue, s.queued
-	s.queue, s.queued = nil, 0
-	return frames, size
+	frames, s.queue = s.queue, nil
+	return frames
 }

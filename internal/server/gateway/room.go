@@ -51,11 +51,7 @@ func HeaderSize(r *http.Request) int {
 	return size
 }
 
-var readProcedures = []string{
-	cellstonev1connect.StoreServiceGetProcedure, cellstonev1connect.StoreServiceScanProcedure,
-	cellstonev1connect.InventoryServiceNewCartIdProcedure, cellstonev1connect.InventoryServiceGetCartProcedure,
-	cellstonev1connect.InventoryServiceGetStockProcedure,
-}
+var readProcedures = []string{cellstonev1connect.StoreServiceGetProcedure, cellstonev1connect.StoreServiceScanProcedure}
 
 // admit refuses a call before reading it, or as soon as its message does not fit.
 func admit(budget *fairshare.Budget, traffic *stats.Meter, next http.Handler) http.Handler {

@@ -58,15 +58,10 @@ func noRoomForReply(req request, applied bool) error {
 	if !ok || !applied || !writes(req) {
 		return errNoRoom
 	}
-	return replyDropped(txn.RequestId)
-}
-
-// replyDropped is the error of a write that has taken effect, but whose reply does not fit.
-func replyDropped(requestID string) error {
 	failure := *errNoRoom
 	failure.Outcome = client.ErrUnknown
 	failure.Message = "this node has no room for the reply"
-	failure.RequestID = requestID
+	failure.RequestID = txn.RequestId
 	return &failure
 }
 
@@ -141,11 +136,7 @@ func (s service) Scan(ctx context.Context, req *pb.ScanRequest) (*pb.ScanRespons
 		return nil, err
 	}
 	items := itemsOf(res, func(int) bool { return true })
-	resp := &pb.ScanResponse{Items: items, More: res.More, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res)}
-	if res.Cursor != "" {
-		resp.Cursor = new(string(res.Cursor))
-	}
-	return resp, nil
+	return &pb.ScanResponse{Items: items, More: res.More, Cell: res.Cell, Epoch: res.Epoch, Standby: standbyOfRead(res)}, nil
 }
 
 func (s service) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {

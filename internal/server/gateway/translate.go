@@ -60,11 +60,6 @@ func (t *translator) scan(req *pb.ScanRequest) client.Op {
 	if req.Limit != 0 {
 		opts = append(opts, client.Limit(int(req.Limit)))
 	}
-	if req.All {
-		opts = append(opts, client.AcrossTags(client.Cursor(req.Cursor)))
-	} else if req.Cursor != "" {
-		t.fail("only a scan with all takes a cursor")
-	}
 	return client.Scan(t.either("prefix", req.Prefix, req.PrefixBytes), opts...)
 }
 

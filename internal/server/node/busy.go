@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -52,7 +53,7 @@ func (r reading) busySince(last reading) float64 {
 func processTime() time.Duration {
 	var used unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // It fails only for bad arguments.
-	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(workThreads())
+	return time.Duration(used.Utime.Nano()+used.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
 }
 
 // coreTime is zero where the kernel does not say.

@@ -59,14 +59,14 @@ func holdsData(fs vfs.FS, dir string) bool {
 func cachedFiles(files int) int { return min(files/8, 1<<15) }
 
 func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.Store, error) {
-	log, err := raftlog.Open(raftlog.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, logDir), Size: int64(cfg.LogSize), Extends: true, Logger: cfg.Logger})
+	log, err := raftlog.Open(raftlog.Options{FS: fs, Dir: fs.PathJoin(cfg.DataDir, logDir), Size: int64(cfg.LogSize), Logger: cfg.Logger})
 	if err != nil {
 		return nil, nil, err
 	}
 	s, err := store.Open(store.Options{
 		FS: fs, Dir: fs.PathJoin(cfg.DataDir, storeDir), Logger: cfg.Logger, Failed: failed, Sleep: time.Sleep,
-		CompactionFloor: cfg.storeFloor(),
-		CacheSize:       int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
+		CompactionFloor: cfg.storeFloor(), FilterFileFloor: cfg.filterFileFloor(),
+		CacheSize: int64(cfg.cacheSize()), MemTableSize: uint64(cfg.memTableSize()), MaxOpenFiles: cachedFiles(fileLimit()),
 		FetchMemory: int(cfg.fetchMemory()),
 	})
 	if err != nil {

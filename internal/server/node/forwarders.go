@@ -92,9 +92,7 @@ func (g *forwarders) release(f *forwarder) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	f.calls, f.used = f.calls-1, time.Now()
-	if f.calls == 0 {
-		f.expiry.Reset(forwarderIdle)
-	}
+	f.expiry.Reset(forwarderIdle)
 }
 
 func (g *forwarders) open(token string) (*forwarder, error) {
@@ -112,7 +110,7 @@ func (g *forwarders) open(token string) (*forwarder, error) {
 		return nil, err
 	}
 	f := &forwarder{client: c}
-	f.handler = gateway.New(c, room, g.traffic)
+	_, f.handler = gateway.New(c, room, g.traffic)
 	f.expiry = time.AfterFunc(forwarderIdle, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()

@@ -47,7 +47,7 @@ func (l *loop) handOn(ctx context.Context, requests []replica.Request, room hand
 		}
 	}
 	if batch.size <= smallHandOff {
-		l.enqueue(ctx, batch)
+		put(ctx, l, l.requests, batch)
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -58,5 +58,9 @@ func (l *loop) handOn(ctx context.Context, requests []replica.Request, room hand
 	if room.Acquire(ctx, batch.size) != nil {
 		return
 	}
-	l.enqueue(ctx, batch)
+	select {
+	case l.requests <- batch:
+	case <-ctx.Done():
+		batch.take()
+	}
 }

@@ -18,11 +18,9 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/fairshare"
 	"github.com/cellstone/cellstone/internal/platform/pacing"
-	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/server/adminserver"
 	"github.com/cellstone/cellstone/internal/server/clientconn"
-	"github.com/cellstone/cellstone/internal/server/discovery"
 	"github.com/cellstone/cellstone/internal/server/gateway"
 	"github.com/cellstone/cellstone/internal/server/redis"
 )
@@ -44,7 +42,6 @@ type listeners struct {
 	credentialManager *credentials.Manager
 	events            *auditlog.Log
 	redis             *redis.Listener
-	dns               *discovery.Sockets
 
 	versionWarned atomic.Int64 // See warnOfVersion.
 
@@ -69,7 +66,6 @@ func serve(ctx context.Context, listener net.Listener, d *listeners) error {
 	var conns sync.WaitGroup
 	conns.Go(func() { server.Serve(web) })
 	conns.Go(func() { d.events.Run(ctx) })
-	conns.Go(func() { d.serveDNS(ctx) })
 	conns.Go(func() {
 		if err := d.credentialManager.Run(ctx); err != nil {
 			d.plane.fail(err)
@@ -84,7 +80,6 @@ func serve(ctx context.Context, listener net.Listener, d *listeners) error {
 func (d *listeners) accept(ctx context.Context, listener net.Listener, conns *sync.WaitGroup, web *handoff) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	connLimiter := newConnLimiter(d.cfg)
-	connLimiter.clients = &d.plane.clients
 	for {
 		connLimiter.ledger.slowDownAccepting()
 		conn, err := listener.Accept()
@@ -96,26 +91,21 @@ func (d *listeners) accept(ctx context.Context, listener net.Listener, conns *sy
 			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
 			continue
 		}
-		socket := poller.NewSocket(conn.(*net.TCPConn))
-		v := connLimiter.enter(socket)
+		v := connLimiter.enter(conn)
 		conns.Go(func() {
 			defer v.leave()
-			d.admit(ctx, v, socket, web)
+			d.admit(ctx, v, web)
 		})
 	}
 }
 
 // admit serves a connection until it ends. It tells our protocol from HTTP and
 // Redis's by the first bytes.
-func (d *listeners) admit(ctx context.Context, v *trackedConn, socket *poller.Socket, web *handoff) {
+func (d *listeners) admit(ctx context.Context, v *trackedConn, web *handoff) {
 	defer context.AfterFunc(ctx, func() { v.conn.Close() })()
 	v.conn.SetReadDeadline(time.Now().Add(redis.LoginTimeout))
 	arrivals := redis.NewArrivals(v.conn)
-	shaking, endHandshake := context.WithCancel(ctx)
-	disarm := context.AfterFunc(v.stay, endHandshake) // One that waits for its turn does not notice that it was closed.
-	conn, reader, from, err := d.unwrap(shaking, v.conn, meteredInput{arrivals, v})
-	disarm()
-	endHandshake()
+	conn, reader, from, err := d.unwrap(ctx, v.conn, meteredInput{arrivals, v})
 	if from.trackedConn = v; err != nil {
 		return
 	}
@@ -125,11 +115,10 @@ func (d *listeners) admit(ctx context.Context, v *trackedConn, socket *poller.So
 	}
 	conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	if first[0] != wire.Magic[0] {
-		switch isRedis := redis.Opens(reader); {
-		case d.plane.poller.AdoptCaller(socket) != nil:
-		case isRedis:
+		if redis.Opens(reader) {
 			d.serveRedis(conn, reader, arrivals, from)
-		default:
+		} else {
+			conn.SetReadDeadline(time.Time{})
 			web.lend(conn, reader, from)
 		}
 		return
@@ -150,26 +139,16 @@ func (d *listeners) admit(ctx context.Context, v *trackedConn, socket *poller.So
 		wire.Reject(conn, code, why)
 		return
 	}
-	if hello.Purpose.IsBetweenNodes() {
-		stop, err := d.followDialer(hello, v.conn)
-		defer stop()
-		if err != nil {
-			wire.Reject(conn, wire.RejectNotReady, err.Error())
-			return
-		}
-	}
 	defer d.credentialManager.Watch(grant, func() { conn.Close() })()
 	switch {
 	case hello.RelayTo != "":
 		d.relay(ctx, conn, reader, hello)
 	case hello.Purpose == wire.ForPeer:
-		if d.plane.poller.AdoptPeer(socket) == nil {
-			d.plane.mesh.Serve(conn, reader, hello, socket.Lend)
-		}
+		d.plane.mesh.Serve(conn, reader, hello)
 	case hello.Purpose == wire.ForAgent: // Its answers may cross a link between regions.
 		clientconn.Serve(ctx, pacing.Wrap(conn, v.conn), reader, hello.Purpose, d.listenerFor(grant))
-	case d.plane.poller.AdoptClient(socket) == nil:
-		ctx, cancel := context.WithCancel(clientconn.WithSocket(fairshare.WithMeter(ctx, v), socket))
+	default:
+		ctx, cancel := context.WithCancel(fairshare.WithMeter(ctx, v))
 		defer cancel()
 		defer context.AfterFunc(v.stay, cancel)() // A session that is waiting for memory does not notice that it was closed.
 		clientconn.Serve(ctx, conn, reader, hello.Purpose, d.listenerFor(grant))
@@ -180,7 +159,7 @@ func (d *listeners) admit(ctx context.Context, v *trackedConn, socket *poller.So
 func (d *listeners) check(hello wire.Hello, grant access.Grant, unproven error) (code, why string) {
 	isPeer := hello.Purpose == wire.ForPeer
 	switch {
-	case !hello.IsCompatible():
+	case hello.Version != hello.Purpose.Version():
 		return wire.RejectVersion, d.refuseHello(hello, grant)
 	case unproven != nil:
 		return codeOf(unproven), unproven.Error()
@@ -220,6 +199,7 @@ func (d *listeners) isForeign(fleetID string) bool {
 func (d *listeners) httpServer(ctx context.Context) *http.Server {
 	mux := http.NewServeMux()
 	d.handleOperators(ctx, mux)
+	mux.Handle(gatewayPath, d.forwarders)
 	for path, handler := range gateway.Reflection() {
 		mux.Handle(path, handler)
 	}

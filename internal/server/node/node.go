@@ -17,7 +17,6 @@ import (
 	"github.com/cellstone/cellstone/internal/control/membership"
 	"github.com/cellstone/cellstone/internal/jobs/runner"
 	"github.com/cellstone/cellstone/internal/lab/fault"
-	"github.com/cellstone/cellstone/internal/platform/poller"
 	"github.com/cellstone/cellstone/internal/platform/proc/exithelper"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 	"github.com/cellstone/cellstone/internal/replication/transport"
@@ -60,24 +59,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	cfg.Policy.InFleet = cfg.inFleet()
 	listeners := &listeners{cfg: cfg, bareDial: dial}
-	closeDNS, err := listeners.openDNS()
-	if err != nil {
-		return err
-	}
-	defer closeDNS()
-	sockets, err := poller.New()
-	if err != nil {
-		return err
-	}
-	plane := newPlane(life, end, cfg, fs, listeners.dial, sockets)
-	var parts sync.WaitGroup
-	defer func() {
-		go func() { // A loop that waits for a failed disk must not keep Run from returning.
-			parts.Wait()
-			plane.running.Wait()
-			sockets.Close()
-		}()
-	}()
+	plane := newPlane(life, end, cfg, fs, listeners.dial)
 	plane.wall = wall
 	member, err := membership.Open(membership.Config{
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
@@ -93,7 +75,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%w: %s holds data, but does not say whose; nothing was changed. Give the node an empty folder", ErrBadConfig, cfg.DataDir)
 	}
 
-	if plane.runner, err = listeners.openRunner(cfg, fs, plane.compactionRoom.Load); err != nil {
+	if plane.runner, err = openRunner(cfg, fs, plane.compactionRoom.Load); err != nil {
 		return classify(err)
 	}
 	defer plane.runner.Close()
@@ -118,6 +100,7 @@ func Run(ctx context.Context, cfg Config) error {
 	plane.expiry = listeners.credentialManager.Expiry
 	listeners.openRedis()
 
+	var parts sync.WaitGroup
 	plane.fleet = newActorLoop(plane, member, listeners.credentialManager.TaskToken)
 	plane.fleet.auditLog = listeners.events
 	parts.Go(plane.fleet.run)

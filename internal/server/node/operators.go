@@ -19,7 +19,7 @@ func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	var carrier *rangeclient.Client
 	listener := adminserver.New(adminserver.Config{
 		Name: d.cfg.Cell, Addr: d.cfg.Advertise, Cell: d.member, Directory: d.directoryAddrs(), Dial: d.dial, Token: d.cfg.Access.NodeSecret,
-		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member, PinImage: d.pinImage,
+		Map: d.plane.fleet.Map, Waits: d.plane.fleet.Waits, Now: d.plane.date, Member: d.member,
 		Do: func(ctx context.Context, cell string, cmd kv.Command) kv.Result { return carrier.Do(ctx, cell, cmd) },
 		Transfer: func(ctx context.Context, cell string, cmd kv.Command, timeout time.Duration) kv.Result {
 			return carrier.Transfer(ctx, cell, cmd, timeout)
@@ -41,11 +41,9 @@ func (d *listeners) handleOperators(ctx context.Context, mux *http.ServeMux) {
 	})
 	context.AfterFunc(ctx, listener.Close)
 	d.operator = listener
-	d.plane.fleet.admin.Store(new(listener.Self()))
 
 	mux.Handle(adminapi.PathPrefix, listener.Handler())
 	adminapi.Handle(mux, adminapi.MethodOutput.Serve(d.taskOutput), methodNudge.Serve(d.plane.fleet.nudged))
-	d.handleImages(mux)
 	d.events.Handle(mux)
 	d.credentialManager.Handle(mux)
 	d.handleWatchers(ctx, mux, listener.Self())
@@ -57,20 +55,4 @@ func (d *listeners) directoryAddrs() []string {
 		return []string{d.cfg.Advertise}
 	}
 	return d.cfg.Directory
-}
-
-// headroomTimeout outlasts a status that waits for a slow cell.
-const headroomTimeout = 15 * time.Second
-
-// headroom is actorhost.Config.Headroom.
-func (d *actorLoop) headroom(done func([]adminapi.Forecast)) {
-	go func() {
-		ctx, cancel := context.WithTimeout(d.plane.ctx, headroomTimeout)
-		defer cancel()
-		var status adminapi.Status
-		if self := d.admin.Load(); self != nil {
-			status, _ = self.Status(ctx) // Without forecasts, the standing order says that it does not know the room.
-		}
-		later(d, done)(status.Headroom)
-	}()
 }

@@ -14,7 +14,7 @@ import (
 func (d *listeners) openRedis() {
 	d.redis = redis.New(redis.Config{
 		Gate: d.credentialManager, Timeout: d.cfg.RedisTimeout, Now: d.plane.date, HasCellTime: d.plane.cellTime.Known,
-		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic, Calls: d.plane.poller,
+		Memory: int64(d.cfg.redisMemory()), Traffic: &d.plane.traffic,
 		ClientFor: func(token string) (*client.Client, func(), error) { return d.forwarders.clientFor(token) },
 	})
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -131,9 +130,6 @@ func (f Folder) write(path string, c cell.Checkpoint, rows iter.Seq2[eval.Change
 	defer func() { err = errors.Join(err, table.Close()) }() // That syncs the file.
 
 	for row, err := range rows {
-		if err == nil && kv.IsFeedKey(row.Position, row.Key) {
-			continue
-		}
 		if err == nil {
 			err = table.Set(rowKey(row), rowValue(row))
 		}

@@ -59,7 +59,7 @@ func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
 	var page Effects
 	answer.Place, err = e.view.reader.Dump(bounds, l.Place, salvagePage/4, &page) // The keys must fit in one FindKeys.
 	for _, c := range page.Changes {
-		if c.Row.expiredAt(e.batch.Meta.Time) || kv.IsFeedKey(c.Position, c.Key) {
+		if c.Row.expiredAt(e.batch.Meta.Time) {
 			continue // The sweep may have deleted it.
 		}
 		i := slices.IndexFunc(l.BoundaryEntries, func(s fleet.BoundaryEntry) bool {

@@ -96,7 +96,7 @@ func (e *Evaluator) fingerprint(cmd *kv.Command) fingerprint {
 // recall settles a request that has been answered before, or might have been.
 func (e *Evaluator) recall(id kv.RequestID, p keyspace.Position, print fingerprint) (_ kv.Result, settled bool, err error) {
 	if !e.fresh.surelyNew(id) {
-		record, found := e.view.retry(p, id)
+		record, found := e.view.retries[retryKey{p, id}]
 		if !found {
 			record, found, err = e.view.reader.Retry(e.bounds.Table, p, id)
 		}

@@ -35,11 +35,11 @@ const (
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the
 // encodings, with the widest possible numbers.
 const (
-	maxHeaderSize  = 1120 + maxPlaceSize // Meta, the flags, and the lengths of the lists.
+	maxHeaderSize  = 960 // Meta, the flags, and the lengths of the lists.
 	changeOverhead = 32
 	retryOverhead  = 40
 
-	maxRowSize = kv.MaxStoredKeySize + kv.MaxValueSize + changeOverhead
+	maxRowSize = kv.MaxKeySize + kv.MaxValueSize + changeOverhead
 )
 
 // changeSize bounds the encoding of a row that is written, deleted, or kept for a backup.
@@ -74,7 +74,6 @@ type writeSize struct {
 	written int // The rows that it puts, deletes or gives a new expiry.
 	kept    int // The rows that those replace, if a backup still needs them.
 	answer  int // Its dedup record.
-	feed    int // The copy of its changes in the table's change feed.
 }
 
 // newWriteSize begins the sum for a command, which is recorded if it will have a dedup record.
@@ -94,7 +93,7 @@ func (w *writeSize) addItem(item kv.Item) {
 	}
 }
 
-func (w *writeSize) fits() bool { return w.written+w.kept+w.answer+w.feed <= kv.MaxWriteSize }
+func (w *writeSize) fits() bool { return w.written+w.kept+w.answer <= kv.MaxWriteSize }
 
 // refusal explains that the command passed the limit at the operation with an index.
 func (w *writeSize) refusal(index int) kv.Result {
@@ -103,9 +102,6 @@ func (w *writeSize) refusal(index int) kv.Result {
 	if w.kept > 0 {
 		parts = append(parts, fmt.Sprintf("%d in old rows that a running backup needs", w.kept))
 		advice += ", or send it with a new request id after the backup"
-	}
-	if w.feed > 0 {
-		parts = append(parts, fmt.Sprintf("%d in the change feed", w.feed))
 	}
 	if w.answer > 0 {
 		parts = append(parts, fmt.Sprintf("%d in the answer that is kept for a retry", w.answer))

@@ -68,21 +68,12 @@ func (s *Store) bufferedBacklog(bounds keyspace.Bounds, after kv.Timestamp) (_ k
 func (s *Store) writeBacklog(batch *pebble.Batch, h *holding, bounds keyspace.Bounds, b *buffer) {
 	if b.trimmed && h.backlogStart <= b.floor {
 		s.deleteExtent(batch, extent{backlogKey(bounds, h.backlogStart), backlogKey(bounds, b.floor+1)})
+		h.backlogStart = b.floor + 1
 	}
 	for _, entry := range b.backlog {
+		h.backlogStart = min(h.backlogStart, entry.clock)
 		batch.Set(backlogKey(bounds, entry.clock), entry.effects, nil)
 	}
-}
-
-// backlogStartAfter returns what a holding's backlogStart becomes once the tree has the buffer.
-func (b *buffer) backlogStartAfter(start kv.Timestamp) kv.Timestamp {
-	if b.trimmed {
-		start = max(start, b.floor+1)
-	}
-	for _, entry := range b.backlog {
-		start = min(start, entry.clock)
-	}
-	return start
 }
 
 // copyBacklog gives the right side of a split its own. The batch must be indexed.

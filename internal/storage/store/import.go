@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 
@@ -36,8 +37,6 @@ type Import struct {
 	paths  []string
 	digest *xxhash.Digest
 
-	isPiece bool // See pieces.go.
-
 	category vfs.DiskWriteCategory // Of the next file. It is stagingCategory until Install, which cannot be given up.
 }
 
@@ -54,7 +53,7 @@ func (im *Import) Add(chunk []byte) error {
 	im.digest.Write(chunk)
 	for r := codec.NewReader(chunk); r.More(); {
 		key, value := r.Bytes(), r.Bytes()
-		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= dataPrefixSize || section(key[0]).holdsSortedPacks() {
+		if r.Err() != nil || bytes.Compare(key, im.last) <= 0 || len(key) <= dataPrefixSize {
 			return ErrBadImport
 		}
 		if err := im.advanceTo(key); err != nil {
@@ -134,13 +133,6 @@ func (im *Import) Finish(digest uint64) error {
 			return err
 		}
 	}
-	if im.isPiece {
-		return nil
-	}
-	return im.writeState()
-}
-
-func (im *Import) writeState() error {
 	if err := im.openFile(); err != nil {
 		return err
 	}
@@ -170,12 +162,13 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 		return err
 	}
 	im.store.writing.Lock()
-	defer im.store.writing.Unlock()
 	im.store.forget(replaces)
 	im.store.forget(im.state.Range.Bounds)
-	im.store.packsDeleted.Store(true)
+	im.store.writing.Unlock()
 	im.store.yield(ReplicaDropped)
-	return im.store.ingest(im.paths, SnapshotAdded)
+	err := classify(im.store.db.Ingest(context.Background(), im.paths))
+	im.store.yield(SnapshotAdded)
+	return errors.Join(err, im.store.changed())
 }
 
 // Discard deletes the files of an import that will not be installed.

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/storage/eval"
-	"github.com/cellstone/cellstone/internal/storage/store/cpucache"
 )
 
 // A rowCache holds small rows as Pebble has them. It is safe for concurrent use.
@@ -18,11 +17,16 @@ type cacheShard struct {
 	rows counters
 }
 
-// cacheShardSize is small enough that a shard grows in a fraction of a millisecond.
-const cacheShardSize = 512 << 10
+const (
+	// With maxCacheShards, a flush holds the lock that a reader wants about one time in a hundred.
+	maxCacheShards = 64
+
+	// A cache that is smaller than minCacheShardSize is not divided.
+	minCacheShardSize = 256 << 10
+)
 
 func newRowCache(size int64) rowCache {
-	shards := 1 + size/cacheShardSize
+	shards := min(1+size/minCacheShardSize, maxCacheShards)
 	cache := make(rowCache, shards)
 	for i := range cache {
 		cache[i].rows = newCounters(size / shards)
@@ -37,18 +41,10 @@ func (c rowCache) lock(name counterName) *cacheShard {
 	return shard
 }
 
-// prefetch starts to fetch the memory in which a row would be.
-func (c rowCache) prefetch(name counterName) {
-	shard := c.lock(name)
-	sets := shard.rows.sets
-	shard.mu.Unlock()
-	cpucache.Prefetch(setOf(sets, name))
-}
-
 func (c rowCache) has(name counterName) bool {
 	shard := c.lock(name)
 	defer shard.mu.Unlock()
-	return shard.rows.has(name)
+	return shard.rows.find(name) != nil
 }
 
 func (c rowCache) get(name counterName) (eval.Row, bool) {

@@ -10,8 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
 )
 
 // A compaction frees nothing until it has written all its output. One that waited for space would keep that output, and
@@ -33,8 +31,7 @@ const (
 // Expendable reports whether the store can give a new file up if the disk has no space for it. The output of a blob file's
 // rewrite is not expendable, and is given its space in advance instead.
 func Expendable(_ string, category vfs.DiskWriteCategory) bool {
-	return category == stagingCategory || category == compactionCategory || category == CheckpointCategory ||
-		category == retryfile.Category
+	return category == stagingCategory || category == compactionCategory || category == CheckpointCategory
 }
 
 // IsNoSpace reports whether an expendable file has failed for lack of blocks, inodes or quota.
@@ -97,15 +94,10 @@ func (g *spaceGuard) attach(options *pebble.Options) {
 	options.AddEventListener(pebble.EventListener{CompactionEnd: func(pebble.CompactionInfo) { g.written.Store(0) }})
 }
 
-// hasRoom reports whether the disk has room for so many bytes. A disk that cannot tell has room for anything.
-func (g *spaceGuard) hasRoom(size uint64) bool {
-	usage, err := g.fs.GetDiskUsage(g.dir)
-	return err != nil || usage.AvailBytes >= g.floor+size
-}
-
-// check returns errNoRoom unless the disk has room for so many bytes.
+// check returns errNoRoom unless the disk has room for so many bytes. A disk that cannot tell has room for anything.
 func (g *spaceGuard) check(size uint64) error {
-	if g.hasRoom(size) {
+	usage, err := g.fs.GetDiskUsage(g.dir)
+	if err != nil || usage.AvailBytes >= g.floor+size {
 		return nil
 	}
 	return g.cancel()

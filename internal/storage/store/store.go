@@ -15,22 +15,19 @@ import (
 	"fmt"
 	iofs "io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/storage/eval"
-	"github.com/cellstone/cellstone/internal/storage/store/idindex"
-	"github.com/cellstone/cellstone/internal/storage/store/retryfile"
-	"github.com/cellstone/cellstone/internal/storage/store/tablefilter"
 )
 
 var (
@@ -51,7 +48,6 @@ type Options struct {
 	CacheSize    int64
 	MemTableSize uint64
 	BufferSize   int // Zero for half a memtable.
-	BulkSize     int // Spills of so many bytes write files of their own. Zero for defaultBulkSize. It is for tests.
 	FetchMemory  int // Zero for DefaultFetchMemory.
 	MaxOpenFiles int
 	Logger       *slog.Logger
@@ -67,71 +63,67 @@ type Options struct {
 	// cancelled. Otherwise Sleep must be set. See space.go.
 	CompactionFloor uint64
 
+	// FilterFileFloor is the free space that Bloom filters on the disk must leave, beyond what compactions may need.
+	FilterFileFloor uint64
+
+	// AlwaysFilterFiles has the store keep its Bloom filters on the disk however few its keys are. It is for tests.
+	AlwaysFilterFiles bool
+
 	// Interleaver is nil except in tests and in the simulation.
 	Interleaver Interleaver
 }
-
-// The rest of CacheSize is for Pebble's blocks and memtables.
-func (o Options) rowCacheMemory() int64 { return o.CacheSize / 5 }
-func (o Options) filterMemory() int64   { return o.CacheSize / 5 }
 
 // A Store is safe for concurrent use, but calls to Apply must not overlap.
 type Store struct {
 	db      *pebble.DB
 	options *pebble.Options
-	staging string // Where snapshots gather before they are installed.
+	staging string // Where snapshots gather before they are installed, and where filter files are.
 	sleep   func(time.Duration)
 	guard   *spaceGuard
 
-	writing  Interleaver   // Held to write to the tree. It comes before mu.
-	batch    *pebble.Batch // Kept for its memory.
-	key      []byte        // Scratch.
-	value    []byte
-	filing   *retryfile.Writer // Where the packs of the spill under way go, or nil for the batch.
-	filedIDs []place           // The hash and the slot of each undated ID in that file.
-	spilled  uint64            // The index of the last entry in the batch,
-	packs    uint64            // and how many packs it has.
-	broken   error             // Once a spill has failed, the tree has a gap.
-
-	bulkSize     int
-	retryFiles   *retryfile.Folder
-	ids          *idindex.Index
-	packsDeleted atomic.Bool              // Since the last collection began.
-	sparse       map[retryfile.Number]int // For how many collections each file has been so.
-	maxSparse    int
+	writing Interleaver   // Held to write to the tree. It comes before mu.
+	batch   *pebble.Batch // Kept for its memory.
+	key     []byte        // Scratch.
+	value   []byte
+	spilled uint64 // The index of the last entry in the batch,
+	packs   uint64 // and how many packs it has.
+	broken  error  // Once a spill has failed, the tree has a gap.
 
 	tended  int   // Only Tend touches these two.
 	flushes int64 // As of its last look for garbage.
 
-	filters      *tablefilter.Set
-	filterMemory int64        // For those, and for the filters of ids.
-	vainSearches atomic.Int64 // Of Pebble, for keys that the filters let through.
-	warmingUp    atomic.Bool
+	// Only Tend and BuildFilter touch these.
+	filterFiles     []*filterFile // All that exist.
+	filterFilesMade int
+	maxFilterFiles  int // Each is kept open.
+	noFilesUntil    int // The count of calls of Tend, after a file could not be written.
 
-	rangeDeletions atomic.Int64 // Since startFlush last began one.
+	alwaysFilterFiles bool
+	filterFileFloor   uint64
+
+	warmingUp atomic.Bool
+
+	rangeDeletions atomic.Int64 // Since flushRangeDeletions last began a flush.
 
 	// The event loop needs these all the time, so they do not depend on mu.
 	buffered   atomic.Int64 // The size of all write buffers.
 	bufferSize int
-	spillSize  int
 	cache      rowCache
-	sessions   sessions
-	absent     absences
 
-	mu       sync.Mutex // The event loop waits for this, so nothing may hold it for long.
-	holdings holdings
-	lives    uint64
-	seeker   seeker
-	erased   []keyspace.Bounds // The latest few, until they are reclaimed.
-	parsed   []parsedEntry     // Scratch.
-	group    [prefetchGroup]lookup
+	mu         sync.Mutex // The event loop waits for this, so nothing may hold it for long.
+	holdings   holdings
+	lives      uint64
+	filterRoom int // In words.
+	seeker     seeker
+	erased     []keyspace.Bounds // The latest few, until they are reclaimed.
+	parsed     []eval.Effects    // Scratch.
 
 	// A new leader with a cold cache has dozens of prefetches under way, so they have a lock of their own.
 	prefetching    sync.Mutex // It comes after mu.
 	spareSeekers   []*seeker
 	retiredSeekers []*seeker // They may be out of date, so they are never used again.
 	fetched        fetched
-	commits        uint64 // Changing it needs mu too.
+	commits        uint64
 
 	fetching   atomic.Int64 // The bytes of the values that all calls of Fetch under way have read.
 	maxFetched int
@@ -154,15 +146,12 @@ func Open(o Options) (*Store, error) {
 	}
 	s.writing = cmp.Or[Interleaver](o.Interleaver, new(goroutines))
 	s.bufferSize = cmp.Or(o.BufferSize, int(s.options.MemTableSize/2))
-	s.spillSize = min(s.bufferSize, s.bufferSize/4+4<<20+rand.N(24<<20))
-	s.bulkSize, s.maxSparse = defaultBulkSize, maxSparse
-	if o.BulkSize > 0 {
-		s.bulkSize, s.maxSparse = o.BulkSize, 0 // A test is too short to wait.
-	}
-	s.packsDeleted.Store(true)
 	s.maxFetched = cmp.Or(o.FetchMemory, DefaultFetchMemory)
-	s.cache, s.filterMemory = newRowCache(o.rowCacheMemory()), o.filterMemory()
-	s.sessions = make(sessions, 1+o.CacheSize/256/8)
+	s.cache = newRowCache(o.CacheSize / 5)
+	s.filterRoom = int(o.CacheSize / 8 / 8)
+	s.maxFilterFiles = cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles) / 4
+	s.alwaysFilterFiles = o.AlwaysFilterFiles
+	s.filterFileFloor = o.FilterFileFloor
 	names, err := o.FS.List(o.Dir)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return nil, err
@@ -174,14 +163,7 @@ func Open(o Options) (*Store, error) {
 		return nil, classifyOpen(err)
 	}
 	s.batch = s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize / 4))
-	s.filters, err = tablefilter.New(tablefilter.Config{DB: s.db, FS: o.FS, Dir: o.Dir, Memory: o.filterMemory(), Priority: filterPriority})
-	if err == nil {
-		s.retryFiles, err = retryfile.Open(o.FS, o.FS.PathJoin(o.Dir, "retries"))
-	}
-	if err == nil {
-		err = s.openIDIndex()
-	}
-	if err := errors.Join(err, checkBlobCount(s.db, names), emptyFolder(o.FS, s.staging)); err != nil {
+	if err := errors.Join(checkBlobCount(s.db, names), emptyFolder(o.FS, s.staging)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -202,7 +184,7 @@ func pebbleOptions(o Options) *pebble.Options {
 		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   o.CacheSize - o.rowCacheMemory() - o.filterMemory(),
+		CacheSize:                   o.CacheSize - o.CacheSize/5 - o.CacheSize/8,
 		MemTableSize:                o.MemTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       10, // Which is five layers.
@@ -223,11 +205,7 @@ func pebbleOptions(o Options) *pebble.Options {
 	limitOpenFiles(options, cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles))
 	options.Experimental.LevelMultiplier = 5
 	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
-	// A new key must pass a dozen filters. Only one is of the last level, which has most of the keys.
-	options.Levels[0].FilterPolicy = tablefilter.Policy(32)
-	options.Levels[len(options.Levels)-1].FilterPolicy = tablefilter.Policy(44)
-	options.Filters = map[string]pebble.FilterPolicy{tablefilter.Format6Policy.Name(): tablefilter.Format6Policy}
-	options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{tablefilter.NewNamer}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// An order is written once, and only its key is rewritten by compactions.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
@@ -281,15 +259,15 @@ func (s *Store) Close() error {
 	if s.guard != nil {
 		s.guard.closing.Store(true)
 	}
-	if s.ids != nil {
-		s.ids.Close()
+	for _, f := range s.filterFiles {
+		f.close()
 	}
 	return errors.Join(s.changed(), s.db.Close())
 }
 
 // Flush makes every update applied so far durable.
 func (s *Store) Flush() error {
-	if err := s.Spill(); err != nil {
+	if err := s.settleAll(); err != nil {
 		return err
 	}
 	return s.flushMemtable()
@@ -310,22 +288,7 @@ func (s *Store) flushMemtable() error {
 	if err := s.awaitReusableMemtable(); err != nil {
 		return err
 	}
-	flushed, err := s.filters.Flush()
-	if err != nil {
-		return classify(err)
-	}
-	<-flushed
-	s.yield(MemtableFlushed)
-	return classify(s.filters.Refresh())
-}
-
-// startFlush begins a flush, unless one is under way. A second would take a third memtable; see awaitReusableMemtable.
-func (s *Store) startFlush() (err error) {
-	if s.db.Metrics().Flush.NumInProgress == 0 {
-		s.rangeDeletions.Store(0)
-		_, err = s.filters.Flush()
-	}
-	return classify(err)
+	return classify(s.db.Flush())
 }
 
 // awaitReusableMemtable waits for the end of the flush that Pebble is running, if there is one.
@@ -359,13 +322,13 @@ func (s *Store) Debt() float64 {
 	m, o := s.db.Metrics(), s.options
 	between := func(now, easy, hard float64) float64 { return (now - easy) / (hard - easy) }
 	layers := between(float64(m.Levels[0].Sublevels)/float64(o.L0StopWritesThreshold), 0.25, 0.75)
-	return max(layers, between(s.Fullness(), Pressed, Brimful))
+	return max(layers, between(s.Fullness(), 1.5, Brimful))
 }
 
 // Replicas returns the state of every replica, and for each range that has
 // left this node, the generation that dropped it.
 func (s *Store) Replicas() (states []State, tombstones []cell.Range, err error) {
-	if err := s.Spill(); err != nil {
+	if err := s.settleAll(); err != nil {
 		return nil, nil, err
 	}
 	for pair, err := range s.pairs(extent{[]byte{byte(sectionRange)}, []byte{byte(sectionRange + 1)}}) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cellstone/cellstone/internal/deploy"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -19,7 +18,7 @@ const (
 
 func (a *app) cellCommand() *cobra.Command {
 	return noun("cell", "Found, drain and fail over cells", a.cellInitCommand(), a.failoverCommand(), a.salvageCommand(), a.forgetCommand(),
-		a.cellDrainCommand(), a.failbackCommand(), a.adoptCommand(), a.vouchCommand(), a.policyCommand())
+		a.cellDrainCommand(), a.failbackCommand(), a.adoptCommand(), a.vouchCommand())
 }
 
 func (a *app) cellInitCommand() *cobra.Command {
@@ -50,7 +49,7 @@ func (a *app) initCell(ctx context.Context, nodes int) error {
 	defer cancel()
 	tried := attempts{changes: true}
 	err = adminapi.Retry(ctx, a.progress, func(ctx context.Context) error {
-		err := deploy.FoundOnce(ctx, finder)
+		err := foundOnce(ctx, finder)
 		if err != nil && !neverSent(err) {
 			tried.note(ctx, unanswered(exitUnknown, err))
 		}
@@ -68,6 +67,15 @@ func (a *app) initCell(ctx context.Context, nodes int) error {
 	}
 	name := status.Cells[0].Name
 	return a.say(fields{"cell": name, "nodes": status.Live()}, "Cell %s is ready, with %s.", name, count(status.Live(), "node"))
+}
+
+// foundOnce founds a cell unless some node knows of one. It always asks the
+// first node, since asking another after a lost reply could found two.
+func foundOnce(ctx context.Context, finder adminapi.Finder) error {
+	if _, _, err := finder.Find(ctx); err == nil {
+		return nil
+	}
+	return adminapi.Client{Addr: finder.Addrs[0], Token: finder.Token}.Init(ctx)
 }
 
 func (a *app) maintenanceCommand() *cobra.Command {

@@ -43,7 +43,6 @@ func guard(p post) Exit {
 	exit := p.stand(children, readTerms(io.TeeReader(p.terms, relay)))
 	children.kill()
 	plan.Group.Remove()
-	os.RemoveAll(plan.SecretsDir)
 	return exit
 }
 

@@ -34,8 +34,6 @@ type lease struct {
 	abandoned bool       // No leader renews it again: see forgotten.go.
 	healthyAt time.Duration
 
-	hasSettled bool // It has been healthy for its job's Settle.
-
 	notice string // Why the task must stop, if it must.
 	grace  time.Duration
 	stopBy time.Duration // It is not renewed beyond this.
@@ -100,9 +98,6 @@ func (b *Board) grant(l *lease) {
 	next.Granted = b.grantTime(next.Epoch)
 	next.Cell, next.Node, next.Boot = cmp.Or(n.cell, b.cell), n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
-	if next.Version != t.Version {
-		next.FailedStarts = 0
-	}
 	t.set(next)
 	t.part.noteNode(n.ownName())
 	l.enter()

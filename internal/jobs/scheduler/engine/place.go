@@ -34,7 +34,7 @@ func (b *Board) Place() (offers int) {
 				b.stirred = true
 				return offers
 			}
-			if c := best(pools[l.Pool], l.tasks[0].part, l.Demand); c != nil {
+			if c := best(pools[l.Pool], l.tasks[0].part, l.Needs); c != nil {
 				b.offer(l.tasks[0], c.node)
 				c.free = c.node.free()
 				offers++
@@ -57,7 +57,7 @@ func (b *Board) offer(t *task, n *node) {
 func (b *Board) inRegion(d Demand) bool { return d.Region == "" || d.Region == b.region }
 
 func (d Demand) exceeds(other Demand) bool {
-	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Image || !other.Image)
+	return d.Pool == other.Pool && covers(d.Needs, other.Needs)
 }
 
 func covers(have, needs job.Resources) bool {
@@ -75,7 +75,6 @@ const (
 	unfit
 	shunned
 	clearing
-	noImages
 	tooSmall
 	shortOfCPU
 	shortOfMemory
@@ -83,8 +82,7 @@ const (
 
 var rejections = [...]string{
 	otherPool: "in another pool", silent: "silent", draining: "draining", unfit: "unfit", shunned: "failing to start tasks",
-	clearing: "still stopping other work", noImages: "unable to run images",
-	tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
+	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
 }
 
 // rejection filters a node by all but its room.
@@ -106,10 +104,8 @@ func (b *Board) rejection(n *node, pool string) rejection {
 	return accepted
 }
 
-func (n *node) shortage(d Demand) rejection {
-	switch free, needs := n.free(), d.Needs; {
-	case d.Image && n.fitness.NoImages != "":
-		return noImages
+func (n *node) shortage(needs job.Resources) rejection {
+	switch free := n.free(); {
 	case !covers(n.fitness.Capacity, needs):
 		return tooSmall
 	case free.CPU < needs.CPU:
@@ -151,12 +147,10 @@ func (b *Board) explain(d Demand) string {
 	for _, n := range b.nodes {
 		r := b.rejection(n, d.Pool)
 		if r == accepted {
-			r = n.shortage(d)
+			r = n.shortage(d.Needs)
 		}
 		if counts[r] += oneIf(n.ownPool != ""); r == unfit {
 			example = fmt.Sprintf(" (%s: %s)", n.name, n.fitness.Problem)
-		} else if r == noImages {
-			example = fmt.Sprintf(" (%s: %s)", n.name, n.fitness.NoImages)
 		}
 	}
 	if counts[accepted] > 0 {

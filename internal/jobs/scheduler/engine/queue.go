@@ -16,17 +16,13 @@ type Demand struct {
 	Pool   string        `json:"pool"`
 	Region string        `json:"region,omitempty"`
 	Needs  job.Resources `json:"needs"`
-	Image  bool          `json:"image,omitempty"` // The node must be able to run images.
 }
 
 // DemandOf returns the demand of a job's tasks.
-func DemandOf(spec job.Spec) Demand {
-	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Image != ""}
-}
+func DemandOf(spec job.Spec) Demand { return Demand{spec.Pool, spec.Region, spec.Needs()} }
 
 func (t *task) demand() Demand {
-	v := t.part.versionFor(t.index)
-	return Demand{t.part.Spec.Pool, t.part.Spec.Region, v.needs, v.Image != ""}
+	return Demand{t.part.Spec.Pool, t.part.Spec.Region, t.part.versionFor(t.index).needs}
 }
 
 // A queue is the tasks that could start now, in lines of those that ask the same.

@@ -129,9 +129,6 @@ func (d *Shard) replaySubmission(r Request, stopped bool) (Verdict, error) {
 	if err := d.Authorize(r.Name, r.Caller); err != nil {
 		return "", err
 	}
-	if running {
-		old.FileCount = nil // The request was accepted when a file's count replaced that of an earlier scaling.
-	}
 	isNew := !running && !d.Has(req)
 	if _, err := d.Submit(req); err != nil {
 		return "", err

@@ -90,7 +90,7 @@ func (b *Board) WithExpected(wants []Want, within time.Duration) []Want {
 // front of those that are left, and so on, until it has maxWants, so that tasks of many sizes need not leave one by one.
 func smallestOf(wants []Want) (smallest []Want) {
 	left := slices.SortedFunc(slices.Values(wants), func(a, b Want) int {
-		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Image)-oneIf(b.Image),
+		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region),
 			cmp.Compare(a.Needs.CPU, b.Needs.CPU), cmp.Compare(a.Needs.Memory, b.Needs.Memory))
 	})
 	for len(left) > 0 && len(smallest) < maxWants {
@@ -124,9 +124,6 @@ func (b *Board) Rooms(wants []Want) []Room {
 			continue
 		}
 		for j := range pools[w.Pool] {
-			if !pools[w.Pool][j].meets(w.Demand) {
-				continue
-			}
 			free := &pools[w.Pool][j].free
 			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
 			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory

@@ -40,9 +40,6 @@ type Task struct {
 	Streak   int    `json:"streak,omitempty"` // Failures since it last ran well.
 	ExitCode *int   `json:"exit_code,omitempty"`
 	Reason   string `json:"reason,omitempty"` // Why the last run ended.
-
-	// FailedStarts counts the runs of Version in a row that failed before they had been healthy for the job's Settle.
-	FailedStarts int `json:"failed_starts,omitempty"`
 }
 
 type state string
@@ -187,14 +184,10 @@ func (t *task) finish(r job.Report) {
 		if b.now-l.since >= ranWell {
 			next.Streak = 0
 		}
-		next.FailedStarts += oneIf(!isBatch)
 		t.notBefore = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
 		if next.Streak, next.Failures = next.Streak+1, next.Failures+1; isBatch && next.Failures > t.part.Spec.Retries {
 			next.State, t.notBefore = failed, 0
 		}
-	}
-	if l.hasSettled {
-		next.FailedStarts = 0
 	}
 	t.set(next)
 	t.reconcile()

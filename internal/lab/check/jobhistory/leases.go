@@ -18,7 +18,10 @@ func (c *checker) checkInstances() {
 	for _, p := range c.Processes {
 		peers := c.byTask[p.task()]
 		if !p.Child {
-			c.Counts.addInstance(p, peers[0].Instance != p.Instance)
+			c.Counts.Instances++
+			if peers[0].Instance != p.Instance {
+				c.Counts.Reruns++
+			}
 		}
 		if twin := first(peers, func(q *Process) bool { return q.Epoch == p.Epoch }); twin.Instance != p.Instance {
 			c.Findings.Add(LeaseReused, "%v is not the same instance as %v", p, twin)

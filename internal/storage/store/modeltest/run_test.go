@@ -33,9 +33,8 @@ const (
 // heldPoints are the points at which the runs must, between them, have held some work while a batch was evaluated.
 var heldPoints = []store.Point{
 	store.BufferFrozen, store.BatchCommitted, store.IteratorsClosed, store.CacheUpdated, store.BuffersFlushed,
-	store.SplitCommitted, store.ReplicaDropped, store.SnapshotAdded, store.ExportBegun, store.MemtableFlushed,
-	store.PrefetchBegun, store.PrefetchRead, store.PartCompacted,
-	store.RetryFilesCounted,
+	store.SplitCommitted, store.ReplicaDropped, store.SnapshotAdded, store.ExportBegun, store.FilterSized,
+	store.FilterBegun, store.FilterFilled, store.PrefetchBegun, store.PrefetchRead, store.PartCompacted,
 }
 
 func TestTheStoreAndEvaluatorAgreeWithAMap(t *testing.T) {
@@ -75,7 +74,7 @@ func TestTheStoreAgreesWithAMapWhenItsFiltersAreOnTheDisk(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*seedCount+1)/2; seed++ {
 		runs.Go(func() error {
 			r := newRun(seed)
-			r.cacheSize = 64 // No filter fits.
+			r.filterFiles = true
 			if failure := r.play(); failure != "" {
 				t.Errorf("seed %d failed: %s\nreplay it with: go test ./internal/storage/store/modeltest -run OnTheDisk -seed %d -seeds 1",
 					seed, failure, seed)
@@ -96,7 +95,7 @@ type run struct {
 	ranges []*rangeLog // In the order of their IDs, from 1.
 	nodes  [2]*node
 
-	cacheSize int64
+	filterFiles bool // The stores keep their Bloom filters on the disk.
 
 	steps []string
 	held  map[store.Point]int
@@ -104,7 +103,7 @@ type run struct {
 
 func newRun(seed uint64) *run {
 	const start kv.Timestamp = 1_800_000_000_000_000
-	return &run{Rand: rand.New(rand.NewPCG(seed, 0)), now: eval.Time{Wall: start}, held: map[store.Point]int{}, cacheSize: 1 << 20}
+	return &run{Rand: rand.New(rand.NewPCG(seed, 0)), now: eval.Time{Wall: start}, held: map[store.Point]int{}}
 }
 
 // An action is one kind of step. Its weight says how often it is taken.
@@ -128,9 +127,8 @@ func (r *run) actions() []action {
 		{optional(6), r.checkSomeReplica},
 		{optional(5), r.scan},
 		{optional(6), r.startPrefetch},
-		{optional(3), r.startFilterLoad},
+		{optional(3), r.startFilterBuild},
 		{optional(4), r.backUp},
-		{optional(4), r.startCollection},
 		{optional(2), r.pull},
 		{optional(2), r.changeLeader},
 		{optional(2), r.startSnapshot},

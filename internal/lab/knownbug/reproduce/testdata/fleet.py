@@ -50,7 +50,7 @@ def start_fleet(*node_flags, cells, reserve=False, tls=False, **options):
     if not reserve:
         node_flags += ("--no-disk-reserve",)
     cellstone("dev", "up", "--detach", "--netem=false", "--cells", cells, "--nodes", 3, "--batch", 0,
-              *(["--tls"] if tls else []), *(f"--node-flag={flag}" for flag in ["--ranges-per-node=2", *node_flags]), **options)
+              *(["--tls"] if tls else []), *(f"--node-flag={flag}" for flag in node_flags), **options)
     return list_nodes()
 
 
