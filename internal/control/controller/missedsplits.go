@@ -81,8 +81,8 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 			continue
 		}
 		source := c.ranges.byID[p.ID]
-		if p.ID != part.ID && source.trusted == nil && c.ranges.leaderOf(now, source) != 0 {
-			continue // Its leader has the later splits, and will pass them on.
+		if p.ID != part.ID && source.trusted == nil && c.leaderHasSplitOff(now, source, part) {
+			continue // It will pass that split on to any replica that still holds the part.
 		}
 		learnerHoldsPart := func(s survivingCopy) bool {
 			return isLearnerIn(&s.Range, s.node) && s.Range.Bounds.Overlaps(part.Bounds)
@@ -103,6 +103,27 @@ func (c *Core) findLaterCopy(now time.Time, w *watch, part cell.Range) (found bo
 		}
 	}
 	return false, unasked
+}
+
+// leaderHasSplitOff reports whether a range has a leader that no longer holds a part. A leader from restored disks may
+// still hold it. So may one that has just been trusted, which is reported before its trust is.
+func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) bool {
+	leader := c.leadersCopy(now, source)
+	return leader != nil && !leader.Range.Bounds.Overlaps(part.Bounds)
+}
+
+// leadersCopy returns a range's leader as it has reported itself, or nil.
+func (c *Core) leadersCopy(now time.Time, w *watch) *cell.ReplicaStatusReport {
+	report := c.reports[c.ranges.leaderOf(now, w)]
+	if report == nil {
+		return nil
+	}
+	for i := range report.StatusReport.Replicas {
+		if own := &report.StatusReport.Replicas[i]; own.Range.ID == w.newest.ID {
+			return own
+		}
+	}
+	return nil
 }
 
 // gaveUp reports whether the trust gave up whatever a missing node has of a split. It was a voter both before the split
