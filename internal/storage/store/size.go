@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"reflect"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -11,7 +12,7 @@ import (
 // Size estimates the bytes that a range's flushed data takes on disk.
 func (s *Store) Size(bounds keyspace.Bounds) (total uint64, err error) {
 	for _, e := range extentsOf(bounds) {
-		size, err := s.db.EstimateDiskUsage(e.start, e.end)
+		size, err := s.estimateDiskUsage(e.start, e.end)
 		if err == nil && size > 0 {
 			size, err = s.atMost(size, e)
 		}
@@ -53,4 +54,29 @@ func (s *Store) atMost(estimate uint64, e extent) (uint64, error) {
 		estimate = min(estimate, size)
 	}
 	return estimate, it.Close()
+}
+
+// estimateDiskUsage sums the parts of tables that lie between two keys, with the same share of their values in blob files.
+//
+// Pebble 2.1's EstimateDiskUsage gives the same sum, but must not be used. It adds to a cache without Pebble's lock,
+// and so races with the choice of compactions (journal 5120).
+func (s *Store) estimateDiskUsage(start, end []byte) (total uint64, _ error) {
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithApproximateSpanBytes())
+	for _, tables := range levels {
+		for i := range tables {
+			table := &tables[i]
+			share := float64(table.ApproximateSpanBytes) / float64(table.Size)
+			total += table.ApproximateSpanBytes + uint64(share*float64(blobBytes(&table.TableInfo)))
+		}
+	}
+	return total, err
+}
+
+// blobBytes is the space that a table's values take in blob files. Pebble returns it, but in a field with no accessor.
+func blobBytes(table *pebble.TableInfo) (total uint64) {
+	references := reflect.ValueOf(table).Elem().FieldByName("blobReferences")
+	for i := range references.Len() {
+		total += references.Index(i).FieldByName("EstimatedPhysicalSize").Uint()
+	}
+	return total
 }
