@@ -19,6 +19,8 @@ type Check struct {
 	Args []string `json:"args"`
 	Exit int      `json:"exit,omitempty"`
 
+	Stdin string `json:"stdin,omitempty"`
+
 	// Want is JSON. The answer's objects may have more fields, and its lists may be in another order.
 	Want json.RawMessage `json:"want"`
 
@@ -43,10 +45,15 @@ func (a Answer) IsFinal() bool { return a.Exit != 3 && a.Exit != 4 }
 
 // Run runs one command. It fails only if the command printed no JSON.
 func (s Shell) Run(ctx context.Context, args ...string) (Answer, error) {
+	return s.RunWithInput(ctx, "", args...)
+}
+
+// RunWithInput is Run for a command that reads its standard input.
+func (s Shell) RunWithInput(ctx context.Context, stdin string, args ...string) (Answer, error) {
 	cmd := exec.CommandContext(ctx, s.Program, append([]string{"--json", "--dir", s.Dir}, args...)...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CELLSTONE_") })
 	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
+	cmd.Stdin, cmd.Stderr = strings.NewReader(stdin), &stderr
 	out, err := cmd.Output()
 	if !json.Valid(out) {
 		return Answer{}, fmt.Errorf("%s printed no JSON (%v): %s%s", strings.Join(args, " "), err, out, &stderr)
@@ -69,7 +76,7 @@ func (s Shell) Check(ctx context.Context, checks []Check) (failures error) {
 
 func (s Shell) check(ctx context.Context, c Check) (failure error) {
 	for {
-		got, err := s.Run(ctx, c.Args...)
+		got, err := s.RunWithInput(ctx, c.Stdin, c.Args...)
 		switch {
 		case err != nil:
 			return errors.Join(failure, err)

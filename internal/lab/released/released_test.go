@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/cellstone/cellstone/internal/lab/localfleet"
@@ -36,17 +37,21 @@ func patient(t *testing.T) context.Context {
 
 // The nodes have no race detector, because there are 21 in each fleet and other tests run the same code with it.
 func TestReleasedFoldersOpenWhole(t *testing.T) {
-	for _, name := range []string{"cell", "fleet", "restored", "set-aside", "lost-cell"} {
-		t.Run(name, func(t *testing.T) {
+	for _, name := range []string{
+		"4cc6361b/cell", "4cc6361b/fleet", "4cc6361b/restored", "4cc6361b/set-aside", "4cc6361b/lost-cell",
+		"8ccf7e51/cell", "8ccf7e51/fleet", "8ccf7e51/restored", "8ccf7e51/set-aside", "8ccf7e51/lost-cell",
+		"8ccf7e51/checkpoints", "8ccf7e51/adopted", "8ccf7e51/unchecked", "8ccf7e51/given-up",
+	} {
+		t.Run(strings.ReplaceAll(name, "/", "-"), func(t *testing.T) {
 			testjob.Separate(t)
 			t.Parallel()
 			program, dir := fleettest.PlainBinary(t), fleettest.Dir(t)
-			fixture := load(t, "4cc6361b/"+name, dir)
+			fixture := load(t, name, dir)
 			running, err := fixture.Start(patient(t), program, dir)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if name == "fleet" {
+			if filepath.Base(name) == "fleet" {
 				t.Run("the released client", func(t *testing.T) { replay(t, running.Fleet, fixture.Frames) })
 			}
 			if err := running.Finish(patient(t)); err != nil {
@@ -57,7 +62,7 @@ func TestReleasedFoldersOpenWhole(t *testing.T) {
 }
 
 func TestOldBackupsAreRestored(t *testing.T) {
-	for _, commit := range []string{"4cc6361b", "9fe74d7"} {
+	for _, commit := range []string{"8ccf7e51", "4cc6361b", "9fe74d7"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			program, backup := fleettest.PlainBinary(t), filepath.Join(t.TempDir(), "backup")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"log"
 	"os"
@@ -100,6 +101,31 @@ func (r *recorder) addRequestIDs(name string) {
 		r.do("add %s --by=1", key)
 		r.record("a key after a repeated request", "value version", "get %s", key)
 	}
+	if r.commit != firstRelease {
+		r.addAnswers(name+"-own", name+"-failed", name+"-large")
+		r.addAnswers(name+"-dated", ids.NewRequestID(), ids.NewRequestID())
+	}
+}
+
+// addAnswers leaves the retry records of a failed condition and of a transaction, each of which holds a large value. The
+// value is then deleted, so the condition would hold if it were evaluated again.
+func (r *recorder) addAnswers(tag, failedID, largeID string) {
+	key := fmt.Sprintf("{%s}large", tag)
+	r.do("put %s %s", key, strings.Repeat("0123456789", 500))
+	failed := now("a repeated request whose condition failed", 1, nil, command("put %s small --if-absent --request-id %s", key, failedID))
+	large := now("a repeated request with a large answer", 0, nil, command("txn - --request-id %s", largeID))
+	large.Stdin = fmt.Sprintf(`{"ops": [{"op": "get", "key": %q}, {"op": "add", "key": "{%s}count", "by": 1}]}`, key, tag)
+	for _, c := range []released.Check{failed, large} {
+		answer := must(r.RunWithInput(background, c.Stdin, c.Args...))
+		if answer.Exit != c.Exit {
+			log.Panicf("%s: exit %d, %s", c.What, answer.Exit, answer.JSON)
+		}
+		c.Want = must(json.Marshal(parse(answer.JSON).only("applied version value results")))
+		r.expect(c)
+	}
+	r.do("delete %s", key)
+	r.expect(now("a key after a repeated condition", 1, object{"found": false}, command("get %s", key)))
+	r.record("a key after a repeated transaction", "value version", "get {%s}count", tag)
 }
 
 func (r *recorder) addTokens() {
@@ -172,7 +198,11 @@ grace: 0s
 
 func (r *recorder) addJobSpecs() {
 	file := filepath.Join(r.work, "job.yaml")
-	check(os.WriteFile(file, []byte(everyField), 0o600))
+	spec := everyField
+	if r.commit != firstRelease {
+		spec = strings.Replace(spec, "0457", "0754", 1)
+	}
+	check(os.WriteFile(file, []byte(spec), 0o600))
 	r.do("job run %s", file)
 	r.record("a job with every field", jobFields+" tables", "job status every-field")
 	const submit = "job run --name repeated --service --count 0 --cpu 0.1 --memory 64MiB --port web -- sleep 1000000"

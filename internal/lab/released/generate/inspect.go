@@ -31,6 +31,11 @@ const (
 	copiesSetAside      state = "copies that the directory lists as set aside"
 	droppedCopies       state = "copies that the directory keeps after a failover"
 	unreportedCopies    state = "copies that a span manager has set aside"
+	streamedCopies      state = "copies set aside that had a standby"
+	copiesAhead         state = "standbys that were ahead of their homes"
+	uncheckedCopies     state = "replaced standbys that have yet to be checked"
+	wholeCopies         state = "copies of spans that were given up"
+	checkpoints         state = "checkpoints"
 )
 
 // inspect counts the states in a fleet's folder. It works on a copy, since to open a store changes it.
@@ -40,6 +45,7 @@ func inspect(dir string) map[state]int {
 	for _, path := range must(filepath.Glob(filepath.Join(scratch, "data/*/store"))) {
 		inspectNode(found, filepath.Dir(path))
 	}
+	found[checkpoints] = len(must(filepath.Glob(filepath.Join(dir, "data/*/checkpoints/*.sst"))))
 	return found
 }
 
@@ -99,7 +105,10 @@ func countRow(found map[state]int, key string, row eval.Row) {
 		Strays []json.RawMessage
 		Map    struct {
 			Spans []struct {
-				RetiredCopies []struct{ Stray bool } `json:"remnants"`
+				RetiredCopies []struct {
+					Stray, Streamed, Ahead, Whole bool
+					Unchecked                     json.RawMessage
+				} `json:"remnants"`
 			}
 		}
 	}
@@ -116,10 +125,14 @@ func countRow(found map[state]int, key string, row eval.Row) {
 		decode()
 		for _, span := range record.Map.Spans {
 			for _, kept := range span.RetiredCopies {
-				if kept.Stray {
-					found[copiesSetAside]++
-				} else {
-					found[droppedCopies]++
+				unchecked := kept.Unchecked != nil
+				for kind, is := range map[state]bool{
+					copiesSetAside: kept.Stray, streamedCopies: kept.Streamed, wholeCopies: kept.Whole, uncheckedCopies: unchecked,
+					copiesAhead: kept.Ahead && !unchecked, droppedCopies: !kept.Stray && !kept.Ahead,
+				} {
+					if is {
+						found[kind]++
+					}
 				}
 			}
 		}

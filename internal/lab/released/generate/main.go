@@ -1,8 +1,8 @@
 // Generate makes the fixtures of package released. It builds the old programs from this repository's history, and has
 // them do all the writing. It stops unless each state that a fixture is meant to hold is on its disks, and unless the old
-// program itself passes the fixture's checks. It takes about ten minutes. From the repository's root:
+// program itself passes the fixture's checks. Each release takes about ten minutes. From the repository's root:
 //
-//	go run ./internal/lab/released/generate [SCENARIO...]
+//	go run ./internal/lab/released/generate [COMMIT/SCENARIO...]
 package main
 
 import (
@@ -15,21 +15,30 @@ import (
 )
 
 const (
-	release    = "4cc6361b"
-	preRelease = "9fe74d7"
-	testdata   = "internal/lab/released/testdata"
+	firstRelease = "4cc6361b"
+	testdata     = "internal/lab/released/testdata"
 )
 
+// A scenario's name begins with the commit whose program plays it.
 var scenarios = map[string]struct {
-	commit string
 	subnet int // Its nodes listen in 127.46.SUBNET.0/24.
 	run    func(*recorder)
 }{
-	"cell":        {release, 1, loneCell},
-	"fleet":       {release, 2, busyFleet},
-	"restored":    {release, 3, restoredCell},
-	"lost-cell":   {release, 5, lostCell},
-	"pre-release": {preRelease, 4, preReleaseCell},
+	"9fe74d7/pre-release": {4, preReleaseCell},
+
+	"4cc6361b/cell":      {1, loneCell},
+	"4cc6361b/fleet":     {2, busyFleet},
+	"4cc6361b/restored":  {3, restoredCell},
+	"4cc6361b/lost-cell": {5, lostCell},
+
+	"8ccf7e51/cell":        {11, loneCell},
+	"8ccf7e51/fleet":       {12, busyFleet},
+	"8ccf7e51/restored":    {13, strayCell},
+	"8ccf7e51/lost-cell":   {14, lostCell},
+	"8ccf7e51/checkpoints": {15, trustedCell},
+	"8ccf7e51/adopted":     {16, adoptedCell},
+	"8ccf7e51/unchecked":   {17, uncheckedStandby},
+	"8ccf7e51/given-up":    {18, forgottenCell},
 }
 
 func main() {
@@ -49,9 +58,10 @@ func main() {
 func generate(name string) {
 	scenario, work := scenarios[name], must(os.MkdirTemp("", "released-"))
 	log.Printf("%s: working in %s", name, work)
-	r := &recorder{commit: scenario.commit, work: work, out: filepath.Join(testdata, scenario.commit), subnet: scenario.subnet}
+	commit := filepath.Dir(name)
+	r := &recorder{commit: commit, work: work, out: filepath.Join(testdata, commit), subnet: scenario.subnet}
 	r.Program, r.Dir = filepath.Join(work, "cellstone"), filepath.Join(work, "fleet")
-	check(os.Symlink(build(scenario.commit, "./cmd/cellstone"), r.Program)) // The fleet's folder records this path.
+	check(os.Symlink(build(commit, "./cmd/cellstone"), r.Program)) // The fleet's folder records this path.
 	check(os.MkdirAll(r.out, 0o755))
 	defer r.takeDown()
 	scenario.run(r)

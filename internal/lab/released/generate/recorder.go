@@ -154,13 +154,13 @@ func (r *recorder) save(name string, states ...state) {
 	}
 	check(copyModes(kept, r.Dir))
 	found := inspect(kept)
+	log.Printf("%s has %v", name, found)
 	for _, s := range states {
 		if found[s] == 0 {
 			log.Panicf("%s has no %s", name, s)
 		}
 		r.fixture.Holds = append(r.fixture.Holds, fmt.Sprintf("%s: %d", s, found[s]))
 	}
-	log.Printf("%s holds %q", name, r.fixture.Holds)
 	check(r.fixture.Save(path, kept))
 
 	trial := kept + "-trial"

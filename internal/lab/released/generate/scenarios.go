@@ -57,7 +57,11 @@ func busyFleet(r *recorder) {
 	r.addTokens()
 	r.settle()
 	r.saveBackup(tables...)
-	setCopyAside(r)
+	states := []state{storedRows, unappliedEntries, backlogEntries, droppedCopies}
+	if r.commit == firstRelease { // Only its cells serve after a restore, or after a restart without their directory.
+		states = append(states, tombstones, provisionalRequests, copiesSetAside)
+		setCopyAside(r)
+	}
 	dropWrites(r)
 	r.addRequestIDs("stored")
 	r.addLoans()
@@ -72,9 +76,10 @@ func busyFleet(r *recorder) {
 	}
 	r.expect(now("the spans", 0, object{"spans": spans}, command("spans")))
 
-	// Cells that restart without their directory keep tombstones, and store job requests as provisional.
 	r.do("dev kill directory")
-	r.do("dev restart %s", allCells)
+	if r.commit == firstRelease {
+		r.do("dev restart %s", allCells) // They then keep tombstones, and store job requests as provisional.
+	}
 	r.fill("scratch", 2)
 	r.fill("default", 2)
 	r.addRequestIDs("logged")
@@ -91,7 +96,7 @@ func busyFleet(r *recorder) {
 	}
 	r.expect(eventually("the fleet settles", 0, object{"settled": true}, command("status")))
 	r.recordsClient = true
-	r.save("fleet", storedRows, unappliedEntries, backlogEntries, tombstones, provisionalRequests, copiesSetAside, droppedCopies)
+	r.save("fleet", states...)
 }
 
 // setCopyAside restores west-1 to before it was drained, and has it write to a span that has left.
@@ -219,9 +224,10 @@ func lostCell(r *recorder) {
 	r.await(settled)
 	r.fill("default", 2)
 
-	// The released version did not record that a cell was forgotten, so docs/upgrade.md has the operator say it again.
 	r.fixture.Checks = nil
-	r.expect(now("the step of the upgrade", 0, object{}, command("cell forget north-1 --accept-loss")))
+	if r.commit == firstRelease { // It did not record that a cell was forgotten, so docs/upgrade.md has the operator say it again.
+		r.expect(now("the step of the upgrade", 0, object{}, command("cell forget north-1 --accept-loss")))
+	}
 	r.recordKeys(keyFields, "default")
 	r.addJobSpecs()
 	r.record("a job that has succeeded, and must not run again", jobFields, "job status succeeded")
