@@ -51,14 +51,20 @@ func (f *fleet) setFormat(n *node, format string) (files map[string]string) {
 }
 
 func isUpgraded(files map[string]string) bool {
-	return strings.HasPrefix(files["identity.json"], `{"format":7,`)
+	return strings.HasPrefix(files["identity.json"], `{"format":8,`)
 }
 
 func TestAnUpgradeSurvivesAPowerCutAtAnyStep(t *testing.T) {
+	for _, format := range []string{"6", "7"} {
+		t.Run(format, func(t *testing.T) { cutPowerDuringUpgrade(t, format) })
+	}
+}
+
+func cutPowerDuringUpgrade(t *testing.T, format string) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(3)
 		n := f.nodes[2]
-		id, released := n.id, f.setFormat(n, "6")
+		id, released := n.id, f.setFormat(n, format)
 
 		var mu sync.Mutex
 		var afterCuts []*vfs.MemFS
@@ -115,7 +121,7 @@ func TestAStartThatIsRefusedUpgradesNothing(t *testing.T) {
 		is     error
 	}{
 		"cellstone backup restore":      {"5", func(*node) {}, membership.ErrMisconfigured},
-		"run the version that wrote it": {"8", func(*node) {}, membership.ErrMisconfigured},
+		"run the version that wrote it": {"9", func(*node) {}, membership.ErrMisconfigured},
 		"belongs to node n1":            {"6", func(n *node) { n.Name = "other" }, membership.ErrForeignFolder},
 		"free space":                    {"6", func(n *node) { n.wrapDisk = fullDisk }, syscall.ENOSPC},
 	} {

@@ -26,7 +26,7 @@ func TestAHelloFromANodeOfAnotherVersionIsRejected(t *testing.T) {
 		{Purpose: wire.ForAgent, RelayTo: n.addr},
 		{Purpose: wire.ForAgent, RelayTo: n.addr, Tunnel: true},
 	} {
-		for _, version := range []int{releasedVersion, wire.NodeVersion + 1} {
+		for _, version := range []int{releasedVersion, wire.NodeVersion - 1, wire.NodeVersion + 1} {
 			hello.Version, hello.Token = version, nodeSecret
 			if code := n.knock(t, opening(hello)); code != wire.RejectVersion {
 				t.Errorf("%+v got %q", hello, code)
