@@ -123,9 +123,10 @@ func compareResults(gotBody, wantBody []byte) (final bool, _ error) {
 	return false, nil
 }
 
-// withoutTimes keeps, of each time and version, only whether there is one.
+// withoutTimes keeps, of each time and version, only whether there is one. A lag that is still unknown counts as one,
+// because a range that has just restarted says so until its standby has pulled.
 func withoutTimes(r kv.Result) kv.Result {
-	r.Clock, r.ClockSignature, r.Lag, r.Detail = min(r.Clock, 1), min(r.ClockSignature, 1), min(r.Lag, 1), ""
+	r.Clock, r.ClockSignature, r.Lag, r.Detail = min(r.Clock, 1), min(r.ClockSignature, 1), min(r.Lag.Abs(), 1), ""
 	r.Items = append([]kv.Item(nil), r.Items...)
 	for i := range r.Items {
 		item := &r.Items[i]
