@@ -36,6 +36,7 @@ const (
 	codeClientFull  = "client_full"
 	codeUnknownCell = "unknown_cell"
 	codeClosed      = "client_closed"
+	codeApplied     = "already_applied" // The range knows that much of a request, and no longer has its answer.
 )
 
 // An Error says why a call did not succeed, and whether anything changed.
@@ -52,6 +53,9 @@ type Error struct {
 }
 
 func (e *Error) Error() string {
+	if e.Code == codeApplied {
+		return fmt.Sprintf("%s (%s); do not send it again", e.Message, e.Code)
+	}
 	if e.Outcome == ErrUnknown {
 		return fmt.Sprintf("%s (%s); the write may take effect, once: retry with request id %s", e.Message, e.Code, e.RequestID)
 	}
@@ -137,6 +141,9 @@ func reasonOfResult(res *kv.Result) reason {
 	message := res.Detail
 	if message == "" {
 		message = usualDetail[res.Code]
+	}
+	if res.Code == kv.TooOld && res.Duplicate {
+		return reason{code: codeApplied, message: message}
 	}
 	return reason{code: res.Code.String(), message: message}
 }

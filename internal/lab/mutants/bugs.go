@@ -37,7 +37,7 @@ var Bugs = []Bug{
 		Story: "retry records never reach the store, so a retry is applied again",
 		edits: []edit{{
 			file: "internal/storage/store/buffer.go",
-			old:  "b.retries.add(slotted{retry, slot})\n\t\tb.byID.add(hashOfID(retry.Position, retry.ID))",
+			old:  "b.retries.add(slotted{retry, window.SlotFor(retry.Lasting)})\n\t\tb.byID.add(hashOfID(retry.Position, retry.ID))",
 			new:  "_ = retry",
 		}},
 	},
@@ -141,7 +141,7 @@ var Bugs = []Bug{
 		Name:  "client-clock",
 		Story: "a client whose clock is ahead makes the request IDs of other clients too old",
 		edits: []edit{{
-			file: "internal/storage/eval/retry.go",
+			file: "internal/storage/eval/window.go",
 			old:  "return newestToDrop <= now.Add(-window) ||",
 			new:  "return newestToDrop >= 0 ||",
 		}},

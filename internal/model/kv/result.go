@@ -26,7 +26,7 @@ const (
 	ClockSkew  // The request ID was born in the future; see Result.Now.
 
 	Interrupted // The command was proposed, and this node lost sight of it.
-	TooOld      // The request ID's record, if it had one, is gone; see Result.Now.
+	TooOld      // The request ID's record, if it had one, is gone; see Result.Now. With Duplicate, it was applied and only its answer is gone.
 
 	NotHome   // This copy does not serve that kind of request; ask for the spans again.
 	NoLease   // The cell cannot be sure that it is still the home.

@@ -18,6 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/replication/liveness"
 	"github.com/cellstone/cellstone/internal/server/redis"
+	"github.com/cellstone/cellstone/internal/storage/eval"
 )
 
 // ErrBadConfig is wrapped by every error that a person must put right, by
@@ -43,6 +44,7 @@ type Config struct {
 	StopTimeout           time.Duration
 	RedisTimeout          time.Duration
 	RetryWindow           time.Duration
+	OwnIDWindow           time.Duration
 	ConsistencyCheckEvery time.Duration
 	StreamInterval        time.Duration
 
@@ -74,6 +76,7 @@ func (c Config) withDefaults() Config {
 	c.StopTimeout = cmp.Or(c.StopTimeout, 2*time.Second)
 	c.RedisTimeout = cmp.Or(c.RedisTimeout, redis.DefaultTimeout)
 	c.RetryWindow = cmp.Or(c.RetryWindow, 10*time.Minute)
+	c.OwnIDWindow = cmp.Or(c.OwnIDWindow, eval.DefaultOwnIDWindow)
 	c.ConsistencyCheckEvery = cmp.Or(c.ConsistencyCheckEvery, 6*time.Hour)
 	c.LogSize = cmp.Or(c.LogSize, 512<<20)
 	c.Memory = cmp.Or(c.Memory, 2<<30)
@@ -104,6 +107,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.StopTimeout, "stop-timeout", c.StopTimeout, "how long a planned stop waits to hand its leaderships over, then for gRPC and JSON calls to end, and then for Redis commands")
 	flags.DurationVar(&c.RedisTimeout, "redis-timeout", c.RedisTimeout, "how long a Redis command may take from its arrival; keep it under the clients' own timeout, after which they send it again")
 	flags.DurationVar(&c.RetryWindow, "retry-window", c.RetryWindow, "how long a request id gets its first answer")
+	flags.DurationVar(&c.OwnIDWindow, "own-id-window", c.OwnIDWindow, "how long a caller's own request id is remembered, if that is longer than --retry-window")
 	flags.DurationVar(&c.ConsistencyCheckEvery, "audit-every", c.ConsistencyCheckEvery, "how often a range's replicas compare their contents")
 	flags.Var(&c.LogSize, "log-size", "how much log to keep; a replica that falls further behind needs a snapshot")
 	flags.Var(&c.Memory, "memory", "how much memory the node keeps within, apart from its tasks")
@@ -140,8 +144,10 @@ func (c Config) validate() error {
 		return errors.New("a node that listens on every address needs --advertise, to say which one others should use")
 	case c.Silence < 15*time.Millisecond:
 		return fmt.Errorf("--silence is at least 15ms, not %v", c.Silence)
-	case min(c.StopTimeout, c.RedisTimeout, c.RetryWindow, c.ConsistencyCheckEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
+	case min(c.StopTimeout, c.RedisTimeout, c.RetryWindow, c.OwnIDWindow, c.ConsistencyCheckEvery, c.StreamInterval) < 0 || c.MaxConnections < 0:
 		return errors.New("no duration or limit may be negative")
+	case max(c.RetryWindow, c.OwnIDWindow) > 100_000*time.Hour:
+		return errors.New("--retry-window and --own-id-window are at most 100000h")
 	case c.Memory < 256<<20: // With less, the limits that must hold one largest request do not fit together.
 		return errors.New("--memory is at least 256MiB")
 	case c.MaxConnections > int(c.connectionMemory()/connectionCost):

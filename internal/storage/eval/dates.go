@@ -1,6 +1,10 @@
 package eval
 
-import "github.com/cellstone/cellstone/internal/model/kv"
+import (
+	"cmp"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
 
 // A range's time never goes back, so that an expired key stays expired. If most of a cell's clocks were ahead and are
 // put right, the range's time therefore stays ahead of the cell time. Rows store their expiries in the range's time,
@@ -52,24 +56,36 @@ func (e *Evaluator) leadSeenByBoth(receiversClock kv.Timestamp) kv.Timestamp {
 	return e.leadOver(max(e.now.Wall, receiversClock))
 }
 
-// subtractLead converts the expiries of effects that go to a standby.
-func (e *Effects) subtractLead(lead kv.Timestamp) {
-	for i := range e.Changes {
-		row := &e.Changes[i].Row
-		row.Expires = shiftExpiry(row.Expires, -lead)
+// A conversion takes the dates in effects from a range's clocks to the cell time of a standby.
+type conversion struct {
+	rows, records kv.Timestamp // What to add to their expiries.
+}
+
+func (e *Evaluator) conversionFor(receiversClock kv.Timestamp) conversion {
+	return conversion{rows: -e.leadSeenByBoth(receiversClock), records: dateShift(e.recordTime(), cmp.Or(receiversClock, e.now.Wall))}
+}
+
+func (c conversion) apply(effects *Effects) {
+	for i := range effects.Changes {
+		row := &effects.Changes[i].Row
+		row.Expires = shiftExpiry(row.Expires, c.rows)
+	}
+	for i := range effects.Retries {
+		retry := &effects.Retries[i]
+		retry.Record = redated(retry.Record, c.records)
 	}
 }
 
-// entryWithoutLead is subtractLead for an encoded entry. The result is no longer than the entry.
-func entryWithoutLead(entry []byte, lead kv.Timestamp) ([]byte, error) {
-	if lead == 0 {
+// applyToEntry is apply for an encoded entry. The result is no longer than the entry.
+func (c conversion) applyToEntry(entry []byte) ([]byte, error) {
+	if c == (conversion{}) {
 		return entry, nil
 	}
 	var effects Effects
 	if err := effects.Parse(entry); err != nil {
 		return nil, err
 	}
-	effects.subtractLead(lead)
+	c.apply(&effects)
 	return AppendEffects(nil, &effects), nil
 }
 
@@ -97,6 +113,7 @@ func (e *Evaluator) dropStandbyLead() {
 	rowsTime := e.now.Wall + meta.Span.KeptLead
 	switch {
 	case e.leadOver(rowsTime) != 0:
+		e.noteStep(meta.Time, rowsTime)
 		meta.Time = rowsTime
 		e.vouched = confirmation{} // It was measured on the time that has just been given up.
 	case rowsTime.Sub(meta.Time) > maxSlowedLead:

@@ -1,7 +1,7 @@
 package eval
 
 import (
-	"time"
+	"slices"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -51,7 +51,9 @@ const (
 	effectsTrim
 	effectsDropKept
 	effectsHaveKept
-	effectsFlags = 1<<iota - 1
+	effectsClearOwnIDSlot
+	effectsHaveLasting // Each record of an undated ID is followed by whether it is Lasting.
+	effectsFlags       = 1<<iota - 1
 )
 
 // A Retry is the record of one answered write.
@@ -59,6 +61,7 @@ type Retry struct {
 	Position keyspace.Position
 	ID       kv.RequestID
 	Record   []byte
+	Lasting  bool // It is kept for Limits.OwnIDWindow. Its ID is undated.
 }
 
 // Meta is a range's replicated state, other than its rows and retry records.
@@ -74,14 +77,16 @@ type Meta struct {
 }
 
 // Effects are what one batch of commands did. They are the body of a log
-// entry, and a replica applies them blindly: first ClearSlot and DropKept, then the rest.
+// entry, and a replica applies them blindly: first what they clear or drop, then the rest.
 type Effects struct {
 	Meta      Meta // After the batch.
 	ClearSlot bool // Empty Meta.Window.Slot, which has just been reused.
 	Ship      bool // Keep these effects in the backlog, under Meta.Clock.
 	Trim      bool // Drop from the backlog all up to its floor.
 	Changes   []Change
-	Retries   []Retry // They go in Meta.Window.Slot.
+	Retries   []Retry // Meta.Window.SlotFor says where they go.
+
+	ClearOwnIDSlot bool // As ClearSlot, for the records that are Lasting.
 
 	DropKept bool     // The cut has ended.
 	Kept     []Change // Rows as they were at Meta.Span.Cut.
@@ -112,32 +117,31 @@ func ReadRetry(r *codec.Reader) Retry {
 // AppendMeta appends the encoding of m.
 func AppendMeta(b []byte, m Meta) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, m.Clock), m.Clock-m.Time), m.NextExpiry)
-	b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, m.Window.Slot), m.Window.Age), m.Window.Forgotten)
-	for _, born := range m.Window.Newest {
-		b = codec.AppendInt(b, born)
-	}
-	return appendSpan(b, &m.Span)
+	return appendSpan(appendWindow(b, &m.Window), &m.Span)
 }
 
 // ReadMeta decodes a Meta. Encoded effects start with theirs.
 func ReadMeta(r *codec.Reader) Meta {
 	m := Meta{Clock: kv.Timestamp(r.Int())}
 	m.Time, m.NextExpiry = m.Clock-kv.Timestamp(r.Int()), kv.Timestamp(r.Int())
-	m.Window = Window{Slot: int(r.UintUpTo(Slots - 1)), Age: time.Duration(r.Int()), Forgotten: kv.Timestamp(r.Int())}
-	for i := range m.Window.Newest {
-		m.Window.Newest[i] = kv.Timestamp(r.Int())
-	}
+	m.Window = readWindow(r)
 	m.Span = readSpan(r)
 	return m
 }
 
 // AppendEffects appends the encoding of e.
 func AppendEffects(b []byte, e *Effects) []byte {
+	haveLasting := slices.ContainsFunc(e.Retries, func(r Retry) bool { return r.Lasting })
 	b = codec.AppendUint(AppendMeta(b, e.Meta), codec.Flag(e.ClearSlot, effectsClearSlot)|codec.Flag(e.Ship, effectsShip)|codec.Flag(e.Trim, effectsTrim)|
-		codec.Flag(e.DropKept, effectsDropKept)|codec.Flag(len(e.Kept) > 0, effectsHaveKept))
+		codec.Flag(e.DropKept, effectsDropKept)|codec.Flag(len(e.Kept) > 0, effectsHaveKept)|
+		codec.Flag(e.ClearOwnIDSlot, effectsClearOwnIDSlot)|codec.Flag(haveLasting, effectsHaveLasting))
 	b = codec.AppendUint(e.appendChanges(b, e.Changes), len(e.Retries))
 	for i := range e.Retries {
-		b = AppendRetry(b, &e.Retries[i])
+		retry := &e.Retries[i]
+		b = AppendRetry(b, retry)
+		if haveLasting && !retry.ID.Dated() {
+			b = codec.AppendBool(b, retry.Lasting)
+		}
 	}
 	if len(e.Kept) > 0 {
 		b = e.appendChanges(b, e.Kept)
@@ -168,8 +172,11 @@ func (e *Effects) Parse(b []byte) error {
 	e.ClearSlot, e.Ship, e.Trim = flags&effectsClearSlot != 0, flags&effectsShip != 0, flags&effectsTrim != 0
 	e.Changes, e.Retries = e.readChanges(r, e.Changes[:0]), e.Retries[:0]
 	for range r.Count(smallestItem) {
-		e.Retries = append(e.Retries, ReadRetry(r))
+		retry := ReadRetry(r)
+		retry.Lasting = flags&effectsHaveLasting != 0 && !retry.ID.Dated() && r.Bool()
+		e.Retries = append(e.Retries, retry)
 	}
+	e.ClearOwnIDSlot = flags&effectsClearOwnIDSlot != 0
 	if e.DropKept, e.Kept = flags&effectsDropKept != 0, nil; flags&effectsHaveKept != 0 {
 		e.Kept = e.readChanges(r, nil)
 	}

@@ -93,8 +93,8 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 	return answer, nil
 }
 
-// take makes another range's effects this one's. Its retry records start their
-// life again here, so they last at least as long as they do at home.
+// take makes another range's effects this one's. Its retry records go in this range's newest slots, so
+// they stay at least as long as they do at home.
 //
 // It keeps no rows for a backup. Only a home is given a backup's snapshot time, and a range loses that with its epoch.
 func (e *Evaluator) take(effects *Effects) {
@@ -109,7 +109,7 @@ func (e *Evaluator) take(effects *Effects) {
 	}
 	for _, retry := range effects.Retries {
 		if e.bounds.Contains(e.bounds.Table, retry.Position) {
-			e.keep(retry)
+			e.takeRecord(retry)
 		}
 	}
 }

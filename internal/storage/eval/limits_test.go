@@ -11,15 +11,25 @@ import (
 )
 
 func TestRetryRecordsTakeBoundedSpace(t *testing.T) {
+	t.Run("dated", func(t *testing.T) {
+		expectBoundedRecords(t, time.Minute, 16, func(r *rig) kv.RequestID { return kv.RequestID{Born: r.now.Wall, Session: 1} })
+	})
+	t.Run("own", func(t *testing.T) {
+		expectBoundedRecords(t, time.Hour, 22, func(r *rig) kv.RequestID { return kv.ParseRequestID(fmt.Sprint("request ", r.now.Wall)) })
+	})
+}
+
+// expectBoundedRecords makes one request in each interval.
+func expectBoundedRecords(t *testing.T, interval time.Duration, most int, newID func(*rig) kv.RequestID) {
 	r := newRig(t)
 	defer r.close()
 	var sizes []int
-	for minute := range 120 {
+	for i := range 120 {
 		cmd := command(put("k", "v"))
-		cmd.ID = kv.ParseRequestID(fmt.Sprint("request ", minute))
+		cmd.ID = newID(r)
 		r.run(cmd)
 		r.catchUp()
-		if r.wait(time.Minute); minute%7 == 0 {
+		if r.wait(interval); i%7 == 0 {
 			r.run(command(put("k", "v")))
 			r.catchUp()
 			r.elect()
@@ -27,9 +37,9 @@ func TestRetryRecordsTakeBoundedSpace(t *testing.T) {
 		sizes = append(sizes, r.storedBytes())
 	}
 	perRecord := sizes[1] - sizes[0]
-	for minute, size := range sizes {
-		if size > sizes[0]+16*perRecord {
-			t.Fatalf("after %d minutes the range holds about %d minutes of records", minute, size/perRecord)
+	for i, size := range sizes {
+		if size > sizes[0]+most*perRecord {
+			t.Fatalf("after %d requests the range holds about %d records", i, size/perRecord)
 		}
 	}
 }

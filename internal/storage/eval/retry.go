@@ -1,55 +1,19 @@
 package eval
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
-// Slots is how many sets of retry records a range keeps. One fills while the
-// others age, and the oldest is dropped whole, so a record lives for between
-// one retry window and one and a half.
-const Slots = 3
-
 // maxSkew is how far ahead of a leader's clock a request ID may be born.
 const maxSkew = time.Minute
-
-// A Window says which retry records a range still has.
-//
-// Safety rests on no wall clock. Slots age by time that a leader has watched
-// pass, and Forgotten comes from the IDs themselves.
-type Window struct {
-	Slot      int                 // The one that is filling.
-	Age       time.Duration       // For how long it has been.
-	Newest    [Slots]kv.Timestamp // The latest birth in each slot.
-	Forgotten kv.Timestamp        // The latest birth among the records dropped.
-}
-
-// dueToTurn reports whether the oldest slot should be dropped.
-//
-// Dropping it makes every ID that is no newer than the slot's newest too old. That newest ID may come from a client
-// whose clock is up to maxSkew ahead, and would then take that much off the window of every other client. So the slot
-// is kept until its newest ID is a whole window old, though never for more than maxSkew longer.
-func (w *Window) dueToTurn(now kv.Timestamp, window time.Duration) bool {
-	period := window / (Slots - 1)
-	if w.Age < period {
-		return false
-	}
-	newestToDrop := w.Newest[(w.Slot+1)%Slots]
-	return newestToDrop <= now.Add(-window) || w.Age >= period+maxSkew
-}
-
-func (w *Window) turn() {
-	w.Slot, w.Age = (w.Slot+1)%Slots, 0
-	w.Forgotten, w.Newest[w.Slot] = max(w.Forgotten, w.Newest[w.Slot]), 0
-}
-
-func (w *Window) note(id kv.RequestID) { w.Newest[w.Slot] = max(w.Newest[w.Slot], id.Born) }
 
 // freshness proves most IDs new without reading the store: an ID is new if it
 // was born after every record from earlier terms, and is the highest of its
@@ -94,21 +58,21 @@ func (e *Evaluator) fingerprint(cmd *kv.Command) fingerprint {
 }
 
 // recall settles a request that has been answered before, or might have been.
-func (e *Evaluator) recall(id kv.RequestID, p keyspace.Position, print fingerprint) (_ kv.Result, settled bool, err error) {
-	if !e.fresh.surelyNew(id) {
-		record, found := e.view.retries[retryKey{p, id}]
-		if !found {
-			record, found, err = e.view.reader.Retry(e.bounds.Table, p, id)
-		}
+func (e *Evaluator) recall(cmd *kv.Command, p keyspace.Position, print fingerprint) (_ kv.Result, settled bool, err error) {
+	if !e.fresh.surelyNew(cmd.ID) {
+		first, found, err := e.findRecord(p, cmd.ID)
 		if err != nil {
 			return kv.Result{}, false, err
 		}
+		if found && first.print != print {
+			return kv.Failure(kv.IDReused, "the request id was first used for a different request"), true, nil
+		}
 		if found {
-			result, err := firstAnswer(record, print)
+			result, err := e.answerAgain(first, cmd.Ops, p)
 			return result, true, err
 		}
 	}
-	result := e.checkBirth(id)
+	result := e.checkBirth(cmd.ID)
 	return result, result.Code != kv.OK, nil
 }
 
@@ -118,7 +82,7 @@ func (e *Evaluator) Refuse(cmd *kv.Command, p keyspace.Position, code kv.Code) (
 	result.Code = e.refusal(cmd)
 	settled := result.Code != kv.OK
 	if !settled && !cmd.ID.IsZero() {
-		result, settled, err = e.recall(cmd.ID, p, e.fingerprint(cmd))
+		result, settled, err = e.recall(cmd, p, e.fingerprint(cmd))
 	}
 	if !settled {
 		result.Code = code
@@ -127,14 +91,61 @@ func (e *Evaluator) Refuse(cmd *kv.Command, p keyspace.Position, code kv.Code) (
 	return result, err
 }
 
-func firstAnswer(record []byte, print fingerprint) (kv.Result, error) {
-	r := codec.NewReader(record)
-	first, result := fingerprint(r.Word()), kv.ReadResult(r)
-	if first != print {
-		return kv.Failure(kv.IDReused, "the request id was first used for a different request"), r.Finish()
+func (e *Evaluator) findRecord(p keyspace.Position, id kv.RequestID) (_ record, found bool, err error) {
+	encoded, found, err := e.view.retry(p, id)
+	if !found || err != nil {
+		return record{}, false, err
 	}
-	result.Duplicate = true
-	return result, r.Finish()
+	rec, err := parseRecord(encoded)
+	return rec, !e.hasExpired(rec.recordHeader), err
+}
+
+// answerAgain answers a repeat of ops, and changes nothing.
+func (e *Evaluator) answerAgain(first record, ops []kv.Op, p keyspace.Position) (kv.Result, error) {
+	answer := first.answer
+	if answer.Code == kv.TooOld {
+		return first.outcomeOnly(), nil
+	}
+	for i := range answer.Items {
+		if err := e.restoreValue(&answer.Items[i], ops[:answer.FailedOp+i+1], p); err != nil {
+			return kv.Result{}, err
+		}
+	}
+	if slices.ContainsFunc(answer.Items, isAbridged) {
+		return e.answerAfresh(first, ops, p)
+	}
+	answer.Duplicate = true
+	return answer, nil
+}
+
+// restoreValue looks for the value that the last of ops found, if its item is abridged. An earlier one may have put it.
+func (e *Evaluator) restoreValue(item *kv.Item, ops []kv.Op, p keyspace.Position) error {
+	if !isAbridged(*item) {
+		return nil
+	}
+	key := ops[len(ops)-1].Key
+	row, _, err := e.view.row(p, key)
+	restore(item, row.Value)
+	for i := range ops {
+		if bytes.Equal(ops[i].Key, key) {
+			restore(item, ops[i].Value)
+		}
+	}
+	return err
+}
+
+// answerAfresh answers a repeat after a value of its first answer has been replaced. If the write changed nothing then,
+// and would end in the same way now, then what it finds now is as true an answer as the first.
+func (e *Evaluator) answerAfresh(first record, ops []kv.Op, p keyspace.Position) (kv.Result, error) {
+	if first.changed {
+		return first.outcomeOnly(), nil
+	}
+	answer, err := e.stage(ops, p, true)
+	if answer.Code != first.answer.Code || e.changes(&answer) {
+		return first.outcomeOnly(), err
+	}
+	answer.Duplicate = true
+	return answer, err
 }
 
 // checkBirth turns away an ID without a record that is too old to be sure of,
@@ -156,8 +167,23 @@ func (e *Evaluator) checkBirth(id kv.RequestID) (result kv.Result) {
 	return result
 }
 
+// remember records the result of the write that has just been run.
 func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerprint, result *kv.Result) {
-	e.keep(Retry{Position: p, ID: id, Record: kv.AppendResult(codec.AppendWord(make([]byte, 0, 32), print), result)})
+	rec := record{recordHeader{print: print, changed: e.changes(result)}, *result}
+	if !rec.changed && valueBytes(result.Items) > maxUnchangedValues {
+		rec.abridge()
+	}
+	if id.Dated() || fleet.IsSystem(e.bounds.Table) { // The scheduler's writes are undated, and guard themselves.
+		e.keep(Retry{Position: p, ID: id, Record: rec.encode()})
+		return
+	}
+	rec.expires = e.recordTime().Add(e.limits.ownIDLife())
+	encoded := rec.encode()
+	if len(encoded) > maxShortRecord {
+		e.keep(Retry{Position: p, ID: id, Record: encoded})
+		encoded = rec.shortened()
+	}
+	e.keep(Retry{Position: p, ID: id, Record: encoded, Lasting: true})
 }
 
 func (e *Evaluator) keep(retry Retry) {

@@ -29,13 +29,14 @@ const (
 	// MaxEntrySize bounds the encoded Effects of one batch.
 	MaxEntrySize = maxHeaderSize + maxBatchContents
 
-	maxBatchContents = BatchSize + kv.MaxWriteSize
+	// The last term is the short record that a caller's own ID gets beside a large one.
+	maxBatchContents = BatchSize + kv.MaxWriteSize + (maxShortRecord + retryOverhead)
 )
 
 // These bound what the encodings in effects.go add to keys, values and records. A test checks them against the
 // encodings, with the widest possible numbers.
 const (
-	maxHeaderSize  = 960 // Meta, the flags, and the lengths of the lists.
+	maxHeaderSize  = 1000 // Meta, the flags, and the lengths of the lists.
 	changeOverhead = 32
 	retryOverhead  = 40
 

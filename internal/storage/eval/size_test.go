@@ -128,7 +128,10 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 	follower := eval.Follower{Copy: math.MaxUint32, Copied: wide, Confirmed: wide}
 	meta := eval.Meta{
 		Clock: wide, Time: 1, NextExpiry: wide,
-		Window: eval.Window{Age: wide, Forgotten: wide, Newest: [eval.Slots]kv.Timestamp{wide, wide, wide}},
+		Window: eval.Window{
+			Age: wide, Forgotten: wide, Newest: [eval.Slots]kv.Timestamp{wide, wide, wide},
+			Extended: true, OwnIDAge: wide, Steps: wide, Bytes: [eval.AllSlots]uint32{1 << 14, 1 << 14, 1 << 14, 1 << 14, 1 << 14, 1 << 14},
+		},
 		Span: eval.Span{
 			Role: eval.Role{
 				Epoch: math.MaxUint64, Revision: math.MaxUint64, Mode: eval.Home, Source: math.MaxUint32,

@@ -16,7 +16,7 @@ type view struct {
 	reader  Reader
 	table   keyspace.TableID
 	changes map[string]pendingChange
-	retries map[retryKey][]byte
+	retries map[retryKey]pendingRetry
 
 	stored    kv.Timestamp // The clock of the last entry that the store has.
 	lastWrite kv.Timestamp // And of the last that holds more than a clock.
@@ -29,6 +29,11 @@ type pendingChange struct {
 	Change
 	layer uint64 // The number of the last layer that wrote the key.
 	place int    // Where in that layer's batch.
+}
+
+type pendingRetry struct {
+	record []byte
+	layer  uint64
 }
 
 type retryKey struct {
@@ -46,7 +51,7 @@ type layer struct {
 }
 
 func newView(reader Reader, table keyspace.TableID, clock kv.Timestamp) view {
-	return view{reader: reader, table: table, stored: clock, changes: map[string]pendingChange{}, retries: map[retryKey][]byte{}}
+	return view{reader: reader, table: table, stored: clock, changes: map[string]pendingChange{}, retries: map[retryKey]pendingRetry{}}
 }
 
 // place returns where the open batch has changed a key, if it has.
@@ -63,8 +68,11 @@ func (v *view) write(c Change, place int) {
 }
 
 func (v *view) remember(retry Retry) {
-	key := retryKey{retry.Position, retry.ID}
-	v.retries[key] = retry.Record
+	key, record := retryKey{retry.Position, retry.ID}, retry.Record
+	if !retry.ID.Dated() {
+		record = BetterRecord(record, v.retries[key].record)
+	}
+	v.retries[key] = pendingRetry{record, v.open.number}
 	v.open.retries = append(v.open.retries, key)
 }
 
@@ -91,7 +99,9 @@ func (v *view) release(stored uint64) {
 			}
 		}
 		for _, key := range oldest.retries {
-			delete(v.retries, key)
+			if key.id.Dated() || v.retries[key].layer == oldest.number { // Only an undated ID can be used again.
+				delete(v.retries, key)
+			}
 		}
 	}
 	// A change that outlived its layer would hide the store's row for the rest of the term.
@@ -105,6 +115,13 @@ func (v *view) row(p keyspace.Position, key []byte) (Row, bool, error) {
 		return c.Row, !c.Deleted, nil
 	}
 	return v.reader.Row(v.table, p, key)
+}
+
+func (v *view) retry(p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
+	if pending, ok := v.retries[retryKey{p, id}]; ok {
+		return pending.record, true, nil
+	}
+	return v.reader.Retry(v.table, p, id)
 }
 
 // rows merges the pending changes at p with the stored rows, from start on.

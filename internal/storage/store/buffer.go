@@ -20,9 +20,9 @@ type buffer struct {
 	byKey    index
 	expiring bool // Some change bears on the index of expiries.
 
-	retries   list[slotted]   // Every one, so that replicas agree wherever their buffers end.
-	byID      index           // Followers keep it too, or a new leader would begin by indexing a whole buffer.
-	clearedAt [eval.Slots]int // One more than the retries before the slot's last clearing; zero for none.
+	retries   list[slotted]      // Every one, so that replicas agree wherever their buffers end.
+	byID      index              // Followers keep it too, or a new leader would begin by indexing a whole buffer.
+	clearedAt [eval.AllSlots]int // One more than the retries before the slot's last clearing; zero for none.
 
 	kept    []eval.Change // For a backup. No key is kept twice for one cut.
 	dropped bool          // Those that were kept before these are void.
@@ -48,9 +48,12 @@ const itemOverhead = 112
 // add takes an entry, both parsed and as it was.
 func (b *buffer) add(e *eval.Effects, encoded []byte) {
 	items := b.changes.length + b.retries.length
-	slot := e.Meta.Window.Slot
+	window := &e.Meta.Window
 	if e.ClearSlot {
-		b.clearedAt[slot] = b.retries.length + 1
+		b.clearedAt[window.SlotFor(false)] = b.retries.length + 1
+	}
+	if e.ClearOwnIDSlot {
+		b.clearedAt[window.SlotFor(true)] = b.retries.length + 1
 	}
 	for i := range e.Changes {
 		if !e.Changes[i].Superseded {
@@ -58,7 +61,7 @@ func (b *buffer) add(e *eval.Effects, encoded []byte) {
 		}
 	}
 	for _, retry := range e.Retries {
-		b.retries.add(slotted{retry, slot})
+		b.retries.add(slotted{retry, window.SlotFor(retry.Lasting)})
 		b.byID.add(hashOfID(retry.Position, retry.ID))
 	}
 	if e.DropKept {
@@ -108,14 +111,14 @@ func (b *buffer) findChange(hash uint64, p keyspace.Position, key []byte) *eval.
 	return nil
 }
 
-// findRetry returns an ID's record, from a slot that has not been cleared since.
-func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.Slots]bool) ([]byte, bool) {
+// findRetry returns an ID's best record, from a slot that has not been cleared since, or nil.
+func (b *buffer) findRetry(p keyspace.Position, id kv.RequestID, cleared [eval.AllSlots]bool) (best []byte) {
 	for i := range b.byID.candidates(hashOfID(p, id)) {
 		if r := b.retries.at(i); r.Position == p && r.ID == id && b.keeps(i) && !cleared[r.slot] {
-			return r.Record, true
+			best = eval.BetterRecord(best, r.Record)
 		}
 	}
-	return nil, false
+	return best
 }
 
 // keeps reports whether a retry record has outlived every clearing of its slot.

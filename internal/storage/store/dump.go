@@ -73,7 +73,8 @@ func (d *dump) pair(pair pair) error {
 		return err
 	}
 	r := codec.NewReader(key)
-	d.into.Retries = append(d.into.Retries, eval.Retry{Position: p, ID: kv.ReadRequestID(r), Record: pair.value})
+	lasting := section(pair.key[0]) >= retrySection(eval.Slots)
+	d.into.Retries = append(d.into.Retries, eval.Retry{Position: p, ID: kv.ReadRequestID(r), Record: pair.value, Lasting: lasting})
 	return r.Finish()
 }
 

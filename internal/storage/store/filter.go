@@ -286,7 +286,7 @@ func (s *Store) installFilter(h *holding, built filter, file *filterFile, count 
 // eachKey lends visit every key within bounds that belongs in a filter. It reads no large value.
 func (s *Store) eachKey(ctx context.Context, bounds keyspace.Bounds, visit func([]byte)) error {
 	sections := []section{sectionRows}
-	for slot := range eval.Slots {
+	for slot := range eval.AllSlots {
 		sections = append(sections, retrySection(slot))
 	}
 	for _, sec := range sections {

@@ -78,7 +78,7 @@ func extentOf(s section, b keyspace.Bounds) extent {
 // extentsOf returns all the data within bounds, in key order.
 func extentsOf(b keyspace.Bounds) []extent {
 	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b)}
-	for slot := range eval.Slots {
+	for slot := range eval.AllSlots {
 		extents = append(extents, extentOf(retrySection(slot), b))
 	}
 	for slot := range eval.Slots {

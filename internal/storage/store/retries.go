@@ -82,57 +82,77 @@ func (h *holding) lacksRecord(p keyspace.Position, id kv.RequestID) bool {
 func (s *Store) Retry(table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var cleared [eval.Slots]bool
+	var best []byte
+	var cleared [eval.AllSlots]bool
 	h := s.holdings.at(table, p)
 	if h != nil {
 		for _, b := range h.buffers {
 			if b == nil {
 				continue
 			}
-			if record, found := b.findRetry(p, id, cleared); found {
-				return record, true, nil
-			}
+			best = eval.BetterRecord(best, b.findRetry(p, id, cleared))
 			for slot, at := range b.clearedAt {
 				cleared[slot] = cleared[slot] || at > 0
 			}
 		}
-		if h.lacksRecord(p, id) {
-			return nil, false, nil
+		if best != nil && id.Dated() || h.lacksRecord(p, id) {
+			return best, best != nil, nil
 		}
 	}
-	var file *filterFile
-	if h != nil && !id.Dated() {
-		file = h.fileToAsk(hashOfUndated(p, id))
+	if id.Dated() {
+		return s.datedRetry(table, p, id, cleared)
 	}
-	searched := false
+	stored, err := s.undatedRetry(h, table, p, id, cleared)
+	best = eval.BetterRecord(best, stored)
+	return best, best != nil && err == nil, err
+}
+
+// datedRetry looks in Pebble. A dated ID is used only once, so any of its records will do.
+func (s *Store) datedRetry(table keyspace.TableID, p keyspace.Position, id kv.RequestID, cleared [eval.AllSlots]bool) ([]byte, bool, error) {
 	for slot := range eval.Slots {
-		if cleared[slot] || file != nil && file.lacks(retryKey(nil, slot, table, p, id)) {
+		if cleared[slot] {
 			continue
 		}
-		searched = true
-		if record, found, err := s.storedRetry(slot, table, p, id); found || err != nil {
+		if record, found, err := s.packedRetry(slot, table, p, id); found || err != nil {
 			return record, found, err
 		}
-	}
-	if h != nil && !id.Dated() && searched {
-		h.wasted.Add(1)
 	}
 	return nil, false, nil
 }
 
-func (s *Store) storedRetry(slot int, table keyspace.TableID, p keyspace.Position, id kv.RequestID) ([]byte, bool, error) {
-	if id.Dated() {
-		return s.packedRetry(slot, table, p, id)
+// undatedRetry returns the best record that Pebble has, or nil. The holding may be nil.
+func (s *Store) undatedRetry(h *holding, table keyspace.TableID, p keyspace.Position, id kv.RequestID, cleared [eval.AllSlots]bool) (best []byte, _ error) {
+	var file *filterFile
+	if h != nil {
+		file = h.fileToAsk(hashOfUndated(p, id))
 	}
-	return s.seeker.get(s.db, retrySection(slot), table, p, kv.AppendRequestID(nil, id))
+	key := kv.AppendRequestID(nil, id)
+	searched := false
+	for slot := range eval.AllSlots {
+		if cleared[slot] || file != nil && file.lacks(retryKey(nil, slot, table, p, id)) {
+			continue
+		}
+		searched = true
+		record, _, err := s.seeker.get(s.db, retrySection(slot), table, p, key)
+		if err != nil {
+			return nil, err
+		}
+		best = eval.BetterRecord(best, record)
+	}
+	if h != nil && searched {
+		h.wasted.Add(1)
+	}
+	return best, nil
 }
 
 func (s *Store) writeRetries(batch *pebble.Batch, bounds keyspace.Bounds, b *buffer) {
 	for slot, at := range b.clearedAt {
-		for _, sec := range [...]section{retrySection(slot), packSection(slot)} {
-			if e := extentOf(sec, bounds); at > 0 {
-				s.deleteExtent(batch, e)
-			}
+		if at == 0 {
+			continue
+		}
+		s.deleteExtent(batch, extentOf(retrySection(slot), bounds))
+		if slot < eval.Slots {
+			s.deleteExtent(batch, extentOf(packSection(slot), bounds))
 		}
 	}
 	places := make([]place, 0, b.retries.length)

@@ -121,7 +121,7 @@ func TestABadImportChangesNothing(t *testing.T) {
 		"after the bounds":   slices.Concat(rowAt(1, 20), rowAt(1, 21)),
 		"another table":      rowAt(2, 15),
 		"a replica's state":  pairOf(append(rangeKey(sectionApplied, 7), "padding"...)),
-		"an unknown section": pairOf(dataKey(nil, retrySection(eval.Slots), 1, 15, []byte("k"))),
+		"an unknown section": pairOf(dataKey(nil, retrySection(eval.AllSlots), 1, 15, []byte("k"))),
 		"out of order":       slices.Concat(rowAt(1, 12), rowAt(1, 11)),
 		"repeated":           slices.Concat(rowAt(1, 12), rowAt(1, 12)),
 		"cut short":          rowAt(1, 12)[:10],

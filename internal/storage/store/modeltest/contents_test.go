@@ -1,6 +1,7 @@
 package modeltest
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -25,12 +26,9 @@ type recordName struct {
 	id       kv.RequestID
 }
 
-// A record is a dedup record. Once its slot has been cleared it stays in the map, so that its absence is checked too.
-type record struct {
-	value   string
-	slot    int
-	cleared bool
-}
+// A record is what each slot has for a request ID. It stays in the map once they have been cleared, so that its absence
+// is checked too. No ID is used twice, so there are two only if one is short, and that is in the later slot.
+type record [eval.AllSlots]string
 
 func newContents() contents {
 	return contents{rows: map[string]eval.Row{}, kept: map[string]eval.Row{}, records: map[recordName]record{}}
@@ -56,14 +54,21 @@ func (c contents) after(e *eval.Effects) contents {
 	for _, change := range e.Kept {
 		c.kept[string(change.Key)] = change.Row
 	}
-	slot := e.Meta.Window.Slot
+	window := &e.Meta.Window
 	for name, old := range c.records {
-		if e.ClearSlot && old.slot == slot {
-			c.records[name] = record{cleared: true}
+		if e.ClearSlot {
+			old[window.SlotFor(false)] = ""
 		}
+		if e.ClearOwnIDSlot {
+			old[window.SlotFor(true)] = ""
+		}
+		c.records[name] = old
 	}
 	for _, retry := range e.Retries {
-		c.records[recordName{retry.Position, retry.ID}] = record{value: string(retry.Record), slot: slot}
+		name := recordName{retry.Position, retry.ID}
+		slots := c.records[name]
+		slots[window.SlotFor(retry.Lasting)] = string(retry.Record)
+		c.records[name] = slots
 	}
 	if e.Trim {
 		floor := e.Meta.Span.Backlog.Floor
@@ -113,11 +118,12 @@ func (n *node) check(l *rangeLog) {
 			n.checkLookups(tag, want)
 		}
 	}
-	for name, want := range want.records {
+	for name, slots := range want.records {
+		want := cmp.Or(slots[:]...)
 		got, found, err := s.Retry(r.table, name.position, name.id)
 		r.must(err)
-		if found == want.cleared || string(got) != want.value {
-			r.failf("a wrong read: the dedup record of %+v is %q, and not %q", name.id, got, want.value)
+		if found != (want != "") || string(got) != want {
+			r.failf("a wrong read: the dedup record of %+v is %q, and not %q", name.id, got, want)
 		}
 	}
 	var backlog []kv.Timestamp

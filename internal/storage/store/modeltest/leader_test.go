@@ -72,7 +72,7 @@ func (r *run) begin() {
 func (r *run) elect(l *rangeLog, n *node) {
 	n.catchUp(l)
 	r.log("%s leads range %d", n.name, l.id())
-	limits := eval.Limits{RetryWindow: retryWindow, BacklogSize: 1 << 30, SweepPause: pick(r, time.Millisecond, 0)}
+	limits := eval.Limits{RetryWindow: retryWindow, OwnIDWindow: 2 * retryWindow, BacklogSize: 1 << 30, SweepPause: pick(r, time.Millisecond, 0)}
 	l.leader = n
 	l.evaluator = eval.New(n.store, l.bounds(), l.last().State.Meta, limits, r.now)
 }

@@ -1,0 +1,249 @@
+package eval_test
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/storage/eval"
+)
+
+func withOwnID(id string, ops ...kv.Op) kv.Command {
+	return kv.Command{ID: kv.ParseRequestID(id), Ops: ops}
+}
+
+var restock = withOwnID("daily-restock", kv.Op{Kind: kv.Add, Key: []byte("{t}stock"), By: 100})
+
+// answer runs one command, and has the store take it in.
+func (r *rig) answer(cmd kv.Command) kv.Result {
+	results, _ := r.run(cmd)
+	r.catchUp()
+	return results[0]
+}
+
+// idle lets time pass with no requests, and counts the entries that the range makes by itself.
+func (r *rig) idle(d time.Duration) (entries int) {
+	for range d / time.Minute {
+		r.wait(time.Minute)
+		if _, effects := r.sweep(); effects != nil {
+			entries++
+		}
+		r.catchUp()
+	}
+	return entries
+}
+
+func expectStock(t *testing.T, got kv.Result, stock string, duplicate bool) {
+	t.Helper()
+	if got.Code != kv.OK || string(got.Items[0].Value) != stock || got.Duplicate != duplicate {
+		t.Fatalf("got %+v; want a stock of %s, and duplicate to be %v", got, stock, duplicate)
+	}
+}
+
+func expectFirstAnswer(t *testing.T, got, first kv.Result) {
+	t.Helper()
+	if first.Duplicate = true; !reflect.DeepEqual(got, first) {
+		t.Fatalf("a repeat got %.300s; want %.300s", fmt.Sprint(got), fmt.Sprint(first))
+	}
+}
+
+func TestAnOwnIDIsRememberedFor12HoursAndIsFreeTheNextDay(t *testing.T) {
+	for name, passAnHour := range map[string]func(*rig){
+		"quiet":       func(r *rig) { r.idle(time.Hour) },
+		"new leaders": func(r *rig) { r.wait(time.Hour); r.elect() },
+		"busy": func(r *rig) {
+			for range 12 {
+				r.wait(5 * time.Minute)
+				r.answer(command(put("other", "v")))
+			}
+			r.must(r.store.Spill())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			defer r.close()
+			for _, stock := range []string{"100", "200", "300"} {
+				expectStock(t, r.answer(restock), stock, false)
+				for hour := 1; hour <= 14; hour++ {
+					if passAnHour(r); hour <= 12 {
+						expectStock(t, r.answer(restock), stock, true)
+					}
+				}
+			}
+		})
+	}
+}
+
+// A copyPair is a home and its standby, between which the test is the stream.
+type copyPair struct {
+	home, standby copyRig
+	shipped       uint64
+	after         kv.Timestamp
+}
+
+var followingEpoch1 = eval.Role{Epoch: 1, Revision: 1, Mode: eval.Following, Source: 1}
+
+func newCopyPair(t *testing.T, standbyAhead time.Duration) *copyPair {
+	p := &copyPair{home: newHome(t, standbyCopy), standby: newCopyRig(t)}
+	p.standby.now.Wall = p.standby.now.Wall.Add(standbyAhead)
+	p.standby.elect()
+	p.standby.assign(followingEpoch1)
+	return p
+}
+
+func (p *copyPair) wait(d time.Duration) {
+	p.home.wait(d)
+	p.standby.wait(d)
+}
+
+// ship sends the home's new entries, and then a backfill if one is wanted.
+func (p *copyPair) ship(backfill bool) {
+	pull := eval.Pull{Bounds: wholeCopy, Epoch: 1, Follower: standbyCopy, After: p.after, Limit: 1 << 20, Now: p.standby.now.Wall}
+	if backfill {
+		pull.Page = &wholeCopy
+	}
+	answer, deflated := control[eval.Pulled](p.home, eval.Control{Pull: &pull})
+	entries, err := eval.Inflate(deflated)
+	p.home.must(err)
+	p.after = answer.To
+	for reader := codec.NewReader(entries); reader.More(); {
+		var effects eval.Effects
+		p.home.must(effects.Parse(reader.Bytes()))
+		p.shipped++
+		shipment := eval.AppendShipment(nil, p.shipped, effects.Meta.Clock, &effects)
+		p.standby.batch(eval.Control{Apply: &eval.Apply{Bounds: wholeCopy, Epoch: 1, Stream: 1}}.Command(wholeCopy, shipment))
+	}
+	p.standby.must(p.standby.store.Spill())
+}
+
+func (p *copyPair) promote() {
+	home := eval.Role{Epoch: 2, Revision: 2, Mode: eval.Home}
+	control[eval.Assigned](p.standby, eval.Control{Assign: &eval.Assign{Bounds: wholeCopy, Role: home, Released: followingEpoch1}})
+}
+
+func TestAStandbyForgetsAnOwnIDWhenItsHomeDoes(t *testing.T) {
+	for _, standbyAhead := range []time.Duration{0, day, -day} {
+		t.Run(standbyAhead.String(), func(t *testing.T) {
+			p := newCopyPair(t, standbyAhead)
+			p.home.batch(restock)
+			p.wait(5 * time.Hour)
+			p.ship(false)
+			p.promote()
+			for hour := 5; hour < 24; hour++ {
+				atHome := p.home.batch(restock)[0]
+				expectStock(t, p.standby.batch(restock)[0], string(atHome.Items[0].Value), atHome.Duplicate)
+				p.wait(time.Hour + time.Second)
+			}
+		})
+	}
+}
+
+func TestAStandbyAnswersForTheLatestUseOfAnOwnID(t *testing.T) {
+	for _, backfill := range []bool{false, true} {
+		// The hour of the first use decides in which slots the two records are.
+		for firstUse := range 24 {
+			p := newCopyPair(t, 0)
+			for hour := range firstUse + 15 {
+				p.wait(time.Hour)
+				p.home.write("other", "v")
+				if hour == firstUse || hour == firstUse+14 {
+					p.home.batch(restock)
+				}
+			}
+			p.ship(backfill)
+			p.promote()
+			expectStock(t, p.standby.batch(restock)[0], "200", true)
+		}
+	}
+}
+
+func TestALargeAnswerLeavesOnlyAShortRecord(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	r.answer(command(put("{t}page", strings.Repeat("x", 100<<10))))
+	before := r.storedBytes()
+	visit := withOwnID("visit", get("{t}page"), restock.Ops[0])
+	cart := withOwnID("cart")
+	for i := range 60 {
+		cart.Ops = append(cart.Ops, put("{t}cart", fmt.Sprint(i)))
+	}
+	visited, filled := r.answer(visit), r.answer(cart)
+	r.idle(retryWindow)
+	expectFirstAnswer(t, r.answer(cart), filled)
+
+	r.idle(retryWindow)
+	if grown := r.storedBytes() - before; grown > 512 {
+		t.Fatalf("two records and two small rows still take %d bytes", grown)
+	}
+	if entries := r.idle(11 * time.Hour); entries > 0 {
+		t.Errorf("a range with next to no records made %d entries while it was idle", entries)
+	}
+	expectFirstAnswer(t, r.answer(visit), visited)
+	r.answer(command(put("{t}page", "another")))
+	for _, cmd := range []kv.Command{visit, cart} {
+		if results, effects := r.run(cmd); results[0].Code != kv.TooOld || !results[0].Duplicate || effects != nil {
+			t.Errorf("a repeat whose answer is gone got %+v, with the effects %+v", results[0], effects)
+		}
+	}
+}
+
+func TestAQuietStandbyDropsItsLargeRecords(t *testing.T) {
+	p := newCopyPair(t, 0)
+	p.home.write("{t}page", strings.Repeat("x", 100<<10))
+	p.home.batch(withOwnID("visit", get("{t}page"), put("{t}page", "small")))
+	p.ship(false)
+	held := p.standby.storedBytes()
+	p.standby.idle(2 * retryWindow)
+	if left := p.standby.storedBytes(); held < 100<<10 || left > 512 {
+		t.Errorf("the standby had %d bytes, and still has %d", held, left)
+	}
+}
+
+func TestAWriteThatChangesNothingStoresNoLargeValue(t *testing.T) {
+	large, other := strings.Repeat("x", 100<<10), strings.Repeat("y", 100<<10)
+	ifAbsent := kv.Op{Kind: kv.Put, Key: []byte("{t}big"), If: kv.Condition{Test: kv.IfAbsent}}
+	remove := func(key string) kv.Op { return kv.Op{Kind: kv.Delete, Key: []byte(key)} }
+	for name, c := range map[string]struct {
+		ops     []kv.Op
+		unblock kv.Op // After this, they would change something.
+	}{
+		"a failed condition":  {[]kv.Op{ifAbsent}, remove("{t}big")},
+		"a delete of nothing": {[]kv.Op{get("{t}big"), remove("{t}none")}, put("{t}none", "v")},
+	} {
+		for _, id := range []kv.RequestID{kv.ParseRequestID("mine"), {Born: start, Session: 1, Seq: 1}} {
+			t.Run(name, func(t *testing.T) {
+				r, cmd := newRig(t), kv.Command{ID: id, Ops: c.ops}
+				defer r.close()
+				r.answer(command(put("{t}big", large)))
+				before := r.storedBytes()
+				first := r.answer(cmd)
+				if grown := r.storedBytes() - before; grown > 256 || string(first.Items[0].Value) != large {
+					t.Fatalf("it stored %d bytes, and answered with %d", grown, len(first.Items[0].Value))
+				}
+				expectFirstAnswer(t, r.answer(cmd), first)
+
+				replaced := r.answer(command(put("{t}big", other))).Items[0]
+				first.Items[0].Value, first.Items[0].Version = []byte(other), replaced.Version
+				expectFirstAnswer(t, r.answer(cmd), first)
+
+				r.answer(command(c.unblock))
+				if results, effects := r.run(cmd); results[0].Code != kv.TooOld || results[0].Duplicate || effects != nil {
+					t.Errorf("once it could take effect, a repeat got %+v, with the effects %+v", results[0], effects)
+				}
+			})
+		}
+	}
+}
+
+func TestARepeatShowsTheLargeValueThatOnlyItsOwnRequestHad(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	cmd := withOwnID("mine", put("k", strings.Repeat("x", 4096)), kv.Op{Kind: kv.Check, Key: []byte("k"), If: kv.Condition{Test: kv.IfAbsent}})
+	first := r.answer(cmd)
+	r.answer(command(put("k", strings.Repeat("y", 4096))))
+	expectFirstAnswer(t, r.answer(cmd), first)
+}
