@@ -197,12 +197,7 @@ func TestStoryALeaderThatHasJustWokenDatesATTLByTheTrueTime(t *testing.T) {
 		sc.freezeHomesLeader(3 * time.Second)
 
 		due := kv.TimestampOf(epoch.Add(sc.now + ttl))
-		var answer *kv.Result
-		leader.post(func() {
-			then := caller(func(result *kv.Result) { answer = new(*result) })
-			leader.host.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: then})
-		})
-		sc.expect("the write was answered", func() bool { return answer != nil })
+		answer := sc.submitTo(leader, cmd)
 		// Its followers may have given up on it, and a write that it does not take has no ttl to get wrong.
 		if answer.Code == kv.OK {
 			early := due.Sub(answer.Items[0].Expires)
@@ -210,6 +205,37 @@ func TestStoryALeaderThatHasJustWokenDatesATTLByTheTrueTime(t *testing.T) {
 		}
 		sc.wait(2 * ttl)
 	})
+}
+
+// submitTo hands a command to a node at once, with no network between.
+func (sc *scene) submitTo(p *process, cmd kv.Command) (answer *kv.Result) {
+	p.post(func() {
+		then := caller(func(result *kv.Result) { answer = new(*result) })
+		p.host.Submit(&replica.Request{Command: cmd, Position: cmd.Position(), Caller: then})
+	})
+	sc.expect("the command was answered", func() bool { return answer != nil })
+	return answer
+}
+
+func TestStoryALeaderThatHasJustWokenFindsNoExpiredKey(t *testing.T) {
+	for name, kind := range map[string]kv.OpKind{"a read": kv.Get, "a removal of the ttl": kv.Expire} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleet(t, plainFleet(), func(sc *scene) {
+				sc.shoppers.running = false
+				sc.expect("the shoppers had finished", func() bool { return sc.shoppers.busy == 0 })
+				sc.serve(sc.write())
+				key := []byte(sc.list.Prefix + "cart")
+				cmd := kv.Command{Table: sc.span().Home.Table, Ops: []kv.Op{{Kind: kv.Put, Key: key, TTL: time.Second}}}
+				leader := sc.home.leaderOf(sc.home.rangeAt(cmd.Table, cmd.Position())).process
+				sc.must(sc.submitTo(leader, cmd).Code == kv.OK, "the key was not put")
+				sc.freezeHomesLeader(3 * time.Second)
+
+				cmd.Ops = []kv.Op{{Kind: kind, Key: key}}
+				answer := sc.submitTo(leader, cmd)
+				sc.must(answer.Code != kv.OK || !answer.Items[0].Found, "the key was found 2s after it had expired")
+			})
+		})
+	}
 }
 
 func TestStoryAHomeThatHasJustWokenKeepsItsLagLimit(t *testing.T) {

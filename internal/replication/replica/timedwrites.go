@@ -9,7 +9,8 @@ import (
 )
 
 // This file makes a timed write wait for one round trip to a majority of its range, before it joins the queue. A write
-// is timed if the leader's clock decides what it does: it has a task's permit, it sets a ttl, or its table has a lag limit.
+// is timed if the leader's clock decides what it does: it has a task's permit, it sets a ttl or depends on one, or its
+// table has a lag limit.
 //
 // A machine that was frozen with all its clocks believes in its old time until a peer shows it better, and an entry that
 // it has proposed by then cannot be taken back. So the leader first has a majority answer a ReadIndex that it began after
@@ -36,7 +37,25 @@ func (t *leaderState) mustWait(req *Request) bool {
 	if t.replica.state.Meta.Span.Role.LagLimit > 0 && cmd.Writes() {
 		return true
 	}
-	return slices.ContainsFunc(cmd.Ops, func(op kv.Op) bool { return op.TTL != 0 })
+	if t.replica.state.Meta.NextExpiry != 0 && !cmd.IsInternal() && t.replica.env.Host.CellTimeIsBehind() {
+		return true // It could find a key that has expired.
+	}
+	return slices.ContainsFunc(cmd.Ops, func(op kv.Op) bool { return op.TTL != 0 }) || t.mayWriteByExpiry(req)
+}
+
+// mayWriteByExpiry reports whether what a request writes may depend on whether some key has expired.
+func (t *leaderState) mayWriteByExpiry(req *Request) bool {
+	if t.eval == nil { // The leader has yet to apply its log.
+		return t.replica.state.Meta.NextExpiry != 0 && req.Command.Writes()
+	}
+	return t.eval.WritesByExpiry(&req.Command, req.Position)
+}
+
+// mayShowExpiredKey reports whether a read has found a key with a ttl by a clock that has since proved to be behind. Unlike
+// a write, a read can be taken back, so it need not wait for a round trip beforehand.
+func (r *Replica) mayShowExpiredKey(req *Request) bool {
+	return slices.ContainsFunc(req.result.Items, func(item kv.Item) bool { return item.Expires != 0 }) && !req.Command.Writes() &&
+		(r.env.Host.CellTimeIsBehind() || r.env.Host.MissedSince(req.begun) > 0)
 }
 
 func (w *timedWrites) add(req *Request) {
