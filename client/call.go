@@ -162,6 +162,7 @@ func (done *completion) result() (Result, error) {
 		return Result{}, done.failure()
 	}
 	result := resultOf(done.answer, done.call.queue.Load())
+	result.id = done.call.sentID()
 	if done.call.attempts.ownID {
 		result.Duplicate = false // The client's own retries do not concern the caller.
 	}
@@ -170,6 +171,8 @@ func (done *completion) result() (Result, error) {
 	}
 	return result, nil
 }
+
+func (c *call) sentID() sentID { return sentID{callers: c.callerID, made: c.id} }
 
 // failure returns the error of a call that ended without an answer.
 func (done *completion) failure() *Error {
@@ -182,10 +185,7 @@ func (done *completion) failure() *Error {
 		}
 	}
 	if err.Outcome == ErrUnknown {
-		err.RequestID = c.callerID
-		if c.attempts.ownID {
-			err.RequestID = c.id.String()
-		}
+		err.RequestID = c.sentID().String()
 	}
 	return err
 }

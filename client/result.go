@@ -70,6 +70,25 @@ type Result struct {
 	// Watermark is a Remote read's position in the home's log: it saw every write
 	// of Epoch with a version up to this.
 	Watermark Version
+
+	id sentID
+}
+
+// RequestID returns the ID with which a write was sent: the caller's, or the one that the client made. It is for a caller
+// that cannot pass the result on, and must tell its own caller how to ask again. It is empty for a read.
+func (r *Result) RequestID() string { return r.id.String() }
+
+// A sentID is a call's request ID. Few callers want its text, so that is made only on demand.
+type sentID struct {
+	callers string
+	made    kv.RequestID
+}
+
+func (id sentID) String() string {
+	if id.callers != "" || id.made.IsZero() {
+		return id.callers
+	}
+	return id.made.String()
 }
 
 // LagUnknown is the Lag of a standby that cannot tell.

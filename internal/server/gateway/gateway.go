@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -130,7 +131,7 @@ func toStatus(err error) error {
 			code = connect.CodePermissionDenied
 		}
 	}
-	status := connect.NewError(code, errors.New(failure.Error()))
+	status := connect.NewError(code, errors.New(messageOf(*failure)))
 	status.Meta().Set(outcomeHeader, outcome)
 	status.Meta().Set(codeHeader, failure.Code)
 	if isPrintable(failure.RequestID) {
@@ -143,9 +144,27 @@ func toStatus(err error) error {
 	return status
 }
 
+// messageOf describes a failure in few enough bytes for gRPC, which sends that as metadata. A library that finds its
+// metadata too large reports RESOURCE_EXHAUSTED, and drops the outcome.
+func messageOf(failure client.Error) string {
+	failure.Message = shortened(failure.Message)
+	if !isPrintable(failure.RequestID) {
+		failure.RequestID = "as before"
+	}
+	return failure.Error()
+}
+
+func shortened(message string) string {
+	const longest = 1500 // Escaping can triple it, and some libraries take only 8 KiB.
+	if len(message) <= longest {
+		return message
+	}
+	return strings.ToValidUTF8(message[:longest], "") + "..."
+}
+
 // Refuse answers a call that was turned away before it reached the API, with the same metadata as the API's own errors.
 func Refuse(w http.ResponseWriter, r *http.Request, status connect.Code, code, why string) {
-	refusal := connect.NewError(status, errors.New(why))
+	refusal := connect.NewError(status, errors.New(shortened(why)))
 	refusal.Meta().Set(outcomeHeader, "refused")
 	refusal.Meta().Set(codeHeader, code)
 	_ = connect.NewErrorWriter().Write(w, r, refusal) // The caller may have gone.

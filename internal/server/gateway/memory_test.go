@@ -71,6 +71,33 @@ func TestAReplyThatDoesNotFitIsRefusedUnlessItsCallWrote(t *testing.T) {
 	}
 }
 
+func TestAnAppliedWriteWhoseReplyDoesNotFitNamesItsRequestID(t *testing.T) {
+	d := openListener(t, kv.Result{Items: []kv.Item{{Found: true, Value: make([]byte, 100<<10)}}})
+	d.budget.Open("").Charge(gateway.MaxHeld - 512<<10)
+	resp, _ := d.post(t, "Txn", `{"ops":[{"add":{"key":"k","by":1}}]}`)
+	if got, want := resp.Header.Get("Cellstone-Request-Id"), d.received()[0].ID.String(); got != want {
+		t.Errorf("the request id is given as %q, want %q", got, want)
+	}
+}
+
+func TestAFailureFitsInTheMetadataOfAnyGRPCLibrary(t *testing.T) {
+	long := strings.Repeat("é", 10_000)
+	d := openListener(t, kv.Result{Code: kv.TooOld, Detail: long})
+	resp, body := d.post(t, "Add", `{"key":"k","by":1,"request_id":"`+long+`"}`)
+	message, _ := body["message"].(string)
+	if resp.Header.Get("Cellstone-Outcome") != "unknown" || !strings.Contains(message, "retry with") || 3*len(message) > 6<<10 {
+		t.Errorf("got %v, with a message of %d bytes", resp.Header, len(message))
+	}
+}
+
+func TestARepeatWhoseAnswerIsGoneSaysThatItWasApplied(t *testing.T) {
+	d := openListener(t, kv.Result{Code: kv.TooOld, Duplicate: true})
+	resp, _ := d.post(t, "Add", `{"key":"k","by":1,"request_id":"r"}`)
+	if resp.Header.Get("Cellstone-Outcome") != "unknown" || resp.Header.Get("Cellstone-Code") != "already_applied" {
+		t.Errorf("got %v", resp.Header)
+	}
+}
+
 func TestOneCallersCallsLeaveRoomForAnothers(t *testing.T) {
 	d := openListener(t, kv.Result{Items: []kv.Item{{}}})
 	for other := d.budget.Open("another token"); other.Take(gateway.CallCost); {

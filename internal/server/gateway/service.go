@@ -39,7 +39,7 @@ func (s service) run(ctx context.Context, t *translator, req request, ops ...cli
 		return res, false, err
 	}
 	if !memory.takeForReply(res.Items) {
-		return client.Result{}, false, noRoomForReply(req, applied)
+		return client.Result{}, false, noRoomForReply(&res, applied && writes(req))
 	}
 	return res, applied, nil
 }
@@ -53,15 +53,14 @@ func writes(req request) bool {
 }
 
 // noRoomForReply refuses a call whose reply does not fit, unless it has written something.
-func noRoomForReply(req request, applied bool) error {
-	txn, ok := req.(*pb.TxnRequest)
-	if !ok || !applied || !writes(req) {
+func noRoomForReply(res *client.Result, wrote bool) error {
+	if !wrote {
 		return errNoRoom
 	}
 	failure := *errNoRoom
 	failure.Outcome = client.ErrUnknown
 	failure.Message = "this node has no room for the reply"
-	failure.RequestID = txn.RequestId
+	failure.RequestID = res.RequestID()
 	return &failure
 }
 
