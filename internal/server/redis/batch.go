@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -212,14 +213,15 @@ func (b batch) runTakes(ctx context.Context, done func(error)) {
 	var outcomes []error
 	for _, u := range b {
 		u.take(ctx, func(err error) {
+			if errors.Is(err, client.ErrRefused) && reasonOf(err).Code == kv.ClockSkew.String() {
+				err = nil // The date of one caller's ID says nothing of the range.
+			}
 			mu.Lock()
 			outcomes = append(outcomes, troubleIn(err))
 			all := len(outcomes) == len(b)
 			mu.Unlock()
-			if all && slices.Contains(outcomes, nil) { // One ID that is too old says nothing of the range.
-				done(nil)
-			} else if all {
-				done(outcomes[0])
+			if all {
+				done(cmp.Or(outcomes...))
 			}
 		})
 	}

@@ -95,8 +95,13 @@ func (c pausingConn) Read(b []byte) (int, error) {
 
 func newRig(t testing.TB, timeout time.Duration) *rig {
 	r := new(rig)
+	r.listen(t, timeout, client.Config{Addrs: cellAddrs(t), Dial: r.dial})
+	return r
+}
+
+func (r *rig) listen(t testing.TB, timeout time.Duration, cell client.Config) {
 	r.revoked, r.revoke = context.WithCancel(context.Background())
-	store, err := client.New(client.Config{Addrs: cellAddrs(t), Dial: r.dial})
+	store, err := client.New(cell)
 	must(t, err)
 	r.Listener = redis.New(redis.Config{
 		Gate: r, Timeout: timeout,
@@ -124,7 +129,6 @@ func newRig(t testing.TB, timeout time.Duration) *rig {
 			t.Errorf("with no connections, the listener holds %d bytes and %d units", r.Held(), r.Waiting())
 		}
 	})
-	return r
 }
 
 func (r *rig) Check(token string) (access.Grant, error) {

@@ -1,0 +1,76 @@
+package redis_test
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cellstone/cellstone/client"
+	"github.com/cellstone/cellstone/internal/model/codec"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/platform/wire"
+)
+
+// scriptedCell configures a client for a cell of one node, which gives the test's answers.
+func scriptedCell(answer func(*kv.Command) kv.Result) client.Config {
+	serve := func(conn net.Conn) {
+		wire.ReadHello(conn)
+		wire.Welcome(conn)
+		for kind, body, err := wire.ReadFrame(conn); err == nil; kind, body, err = wire.ReadFrame(conn) {
+			switch kind {
+			case wire.KindLocate:
+				var q wire.Locate
+				json.Unmarshal(body, &q)
+				conn.Write(wire.JSONFrame(wire.KindRoutes, wire.Routes{
+					Call: q.Call, Cell: "east-1", Cells: []wire.Cell{{Name: "east-1"}},
+					Ranges: []wire.Route{{Bounds: keyspace.Whole(1), Leader: "n", Replicas: []wire.Endpoint{{Name: "n", Addr: "node"}}}},
+					Spans:  []wire.Span{{Last: math.MaxUint64, Epoch: 1, Home: wire.Copy{Cell: "east-1", Table: 1}}},
+				}))
+			case wire.KindCommands:
+				for r := codec.NewReader(body); r.More(); {
+					call, cmd := wire.ReadCall(r)
+					conn.Write(wire.Frame(wire.KindResults, wire.AppendAnswer(nil, call, new(answer(&cmd)))))
+				}
+			}
+		}
+	}
+	return client.Config{Addrs: []string{"node"}, Dial: func(context.Context, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go serve(ours)
+		return theirs, nil
+	}}
+}
+
+func TestWhatWaitedBehindAnUnknownTakeIsRefusedThoughAnotherTakeWasAnswered(t *testing.T) {
+	var held sync.RWMutex
+	var interrupted atomic.Bool
+	r := new(rig)
+	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) kv.Result {
+		held.RLock()
+		defer held.RUnlock()
+		switch {
+		case cmd.ID != kv.ParseRequestID("unlucky"):
+			return kv.Result{Items: []kv.Item{{Found: true, Value: []byte("5")}}}
+		case !interrupted.Swap(true):
+			return kv.Result{Code: kv.Interrupted}
+		}
+		return kv.Result{Code: kv.NoStandby} // The client gives up, with the first attempt in doubt.
+	}))
+	other, c := r.connect(t), r.connect(t)
+	held.Lock()
+	must(t, other.send("GET stock", "CELLSTONE.TAKE stock 1 lucky"))
+	eventually(t, "a take waits behind the GET", func() bool { return r.Waiting() == 1 })
+	must(t, c.send("CELLSTONE.TAKE stock 1 unlucky", "SET stock 9"))
+	eventually(t, "the others wait behind the GET", func() bool { return r.Waiting() == 3 })
+	held.Unlock()
+	replies, err := c.receiveAll(2)
+	if err != nil || !strings.HasPrefix(replies[0], "-UNKNOWN") || !strings.HasPrefix(replies[1], "-REFUSED") {
+		t.Errorf("got %q and %v", replies, err)
+	}
+}
