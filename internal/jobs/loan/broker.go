@@ -134,6 +134,7 @@ func (b *Broker) create(t *actor.Task, req adminapi.LoanRequest) (adminapi.Loan,
 	if err := Check(req); err != nil {
 		return adminapi.Loan{}, err
 	}
+	repeatable := req.ID != ""
 	req.ID = cmp.Or(req.ID, fmt.Sprintf("%016x", b.cfg.Rand.Uint64()))
 	b.canvass(t, true)
 	var l loan
@@ -141,6 +142,9 @@ func (b *Broker) create(t *actor.Task, req adminapi.LoanRequest) (adminapi.Loan,
 		var found bool
 		if l, found, err = loans.answered(req); !found && err == nil {
 			l, err = v.grant(loans, req)
+		}
+		if found && repeatable && !l.answers(req.ID) {
+			return loans.revise(l.withRepeat(req.ID)), nil
 		}
 		return loans.merge(l), err
 	})

@@ -32,6 +32,7 @@ const (
 
 	maxOpen      = 32  // Beyond it, new loans are refused.
 	keptReturned = 100 // So that a cell which was away learns that they have ended.
+	maxRepeats   = 64  // Of one loan. The whole list is one row, and goes to every cell.
 )
 
 // A stage only ever rises.
@@ -67,6 +68,19 @@ type loan struct {
 	// Shares add up to Nodes. A cell that has lost its share stays, with zero,
 	// because it may still have nodes to give back.
 	Shares map[string]int `json:"shares"`
+
+	// Repeats are the hashes of the IDs of the last requests that found the loan open, oldest first.
+	Repeats []uint64 `json:"repeats,omitempty"`
+}
+
+// answers reports whether a request with this ID made the loan, or found it.
+func (l loan) answers(id string) bool {
+	return l.ID == id || slices.Contains(l.Repeats, xxhash.Sum64String(id))
+}
+
+func (l loan) withRepeat(id string) loan {
+	l.Repeats = slices.Concat(l.Repeats[max(0, len(l.Repeats)+1-maxRepeats):], []uint64{xxhash.Sum64String(id)})
+	return l
 }
 
 func (l loan) ends() kv.Timestamp { return l.Began.Add(l.For) }
@@ -81,7 +95,7 @@ func (l loan) compareAge(other loan) int {
 		return order
 	}
 	if maps.Equal(l.Shares, other.Shares) {
-		return 0
+		return slices.Compare(l.Repeats, other.Repeats)
 	}
 	return cmp.Compare(fmt.Sprint(l.Shares), fmt.Sprint(other.Shares))
 }

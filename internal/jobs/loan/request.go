@@ -53,7 +53,8 @@ func (ls list) answered(req adminapi.LoanRequest) (l loan, found bool, err error
 	same := func(l loan) bool {
 		return l.Name == req.Name && l.Nodes == req.Nodes && l.For == req.For.Duration() && l.Grace == req.Grace.Duration()
 	}
-	if l, found = ls.find(req.ID); found && !same(l) {
+	l, found = ls.last(func(l loan) bool { return l.answers(req.ID) })
+	if found && !same(l) {
 		return l, false, adminapi.Errorf(adminapi.Invalid, "request_id_reused", "the request id was first used for a different loan")
 	} else if found {
 		return l, true, nil

@@ -49,8 +49,8 @@ func (s JobState) Ended() bool { return s == Succeeded || s == Failed || s == St
 // SubmitRequest asks for a job to be run, or a service to be updated.
 //
 // The same Spec again changes nothing, even once the job has succeeded or failed,
-// unless Again is set. It does start a job that was stopped. A RequestID that the
-// job was last submitted with changes nothing in any case, and gets the first answer.
+// unless Again is set. It does start a job that was stopped. A RequestID that the job was last
+// changed with, or was recently submitted with, changes nothing in any case, and gets the first answer.
 type SubmitRequest struct {
 	Spec      job.Spec `json:"spec"`
 	RequestID string   `json:"request_id,omitempty"`

@@ -17,10 +17,21 @@ const maxStages = 8
 
 // Submit takes a valid job at its head, and says what that changed.
 func (d *Shard) Submit(req adminapi.SubmitRequest) (change string, err error) {
+	if first, repeated := d.parts[req.Spec.Name].firstAnswer(req); repeated {
+		if first.Spec != specHash(req.Spec) {
+			return "", adminapi.Errorf(adminapi.Invalid, "request_id_reused", "the request id was first used for a different job named %s", req.Spec.Name)
+		}
+		return first.Change, nil
+	}
+	if change, err = d.submit(req); err == nil {
+		d.parts[req.Spec.Name].noteAnswer(req, change)
+	}
+	return change, err
+}
+
+func (d *Shard) submit(req adminapi.SubmitRequest) (change string, err error) {
 	p, spec := d.parts[req.Spec.Name], req.Spec
 	switch {
-	case p.repeats(req):
-		return p.Change, nil
 	case d.Has(req):
 		return adminapi.JobUnchanged, nil
 	case p == nil && len(d.parts) >= maxJobs:
@@ -59,7 +70,8 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 		// update, which is how its submitter's token is replaced.
 		spec.Delegation = p.Spec.Delegation
 	}
-	return p.repeats(req) || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
+	_, repeated := p.firstAnswer(req)
+	return repeated || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
 }
 
 // Authorize refuses a caller who wants to update or scale a running service, and who lacks some of the table rights of
@@ -77,11 +89,6 @@ func (d *Shard) Authorize(name string, callers job.TableAccess) error {
 		}
 	}
 	return nil
-}
-
-// repeats reports whether a request is the job's last one again. The part may be nil.
-func (p *part) repeats(req adminapi.SubmitRequest) bool {
-	return p != nil && req.RequestID != "" && req.RequestID == p.RequestID
 }
 
 func sameSpec(a, b job.Spec) bool {
