@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -210,6 +212,32 @@ var (
 // askController calls the controller, wherever it is. Every method is safe to repeat.
 // The error is an *adminapi.Error.
 func (m *Member) askController(ctx context.Context, p patience, method string, request, reply any) error {
+	return m.askControllerNoting(ctx, p, method, request, reply, new(bool))
+}
+
+// askForChange is askController for an operator's request that changes the cell. It asks again for as long as the
+// controller refuses it with one of the passing codes.
+//
+// Once an attempt may have taken effect, no later failure may say that nothing was changed. That attempt may even be
+// the reason for the failure.
+func (m *Member) askForChange(ctx context.Context, method string, request any, passing ...string) error {
+	inDoubt := false
+	for {
+		err := m.askControllerNoting(ctx, patiently, method, request, nil, &inDoubt)
+		failure, ok := errors.AsType[*adminapi.Error](err)
+		if ok && slices.Contains(passing, failure.Code) && sleep(ctx, 100*time.Millisecond) {
+			continue
+		}
+		if !ok || !inDoubt || failure.Kind == adminapi.Unknown {
+			return err
+		}
+		return adminapi.Errorf(adminapi.Unknown, failure.Code, "an attempt got no answer, and the next was refused: %s",
+			strings.Replace(failure.Message, "; nothing was changed", "", 1))
+	}
+}
+
+// askControllerNoting sets inDoubt if any attempt may have taken effect without an answer.
+func (m *Member) askControllerNoting(ctx context.Context, p patience, method string, request, reply any, inDoubt *bool) error {
 	var failure error = errNoController
 	began := time.Now()
 	for attempt := 0; ; attempt++ {
@@ -219,6 +247,7 @@ func (m *Member) askController(ctx context.Context, p patience, method string, r
 				return err
 			}
 			if kindOf(err) == adminapi.Unknown {
+				*inDoubt = true
 				failure = adminapi.Errorf(adminapi.Unknown, adminapi.CodeNoController, "the controller was asked, but did not answer; it is safe to ask again")
 			}
 		}

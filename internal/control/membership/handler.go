@@ -86,6 +86,6 @@ func (m *Member) errNotJoined() error {
 // forward serves a method by passing it to the cell controller under the same name.
 func forward[Request any](m *Member, method adminapi.Method[Request, none]) adminapi.Route {
 	return method.Serve(func(ctx context.Context, request Request) (none, error) {
-		return nil, m.askController(ctx, patiently, method.Name, request, nil)
+		return nil, m.askForChange(ctx, method.Name, request)
 	})
 }

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -35,6 +37,8 @@ type fleet struct {
 	listeners map[string]*process
 	processes []*process
 	cut       map[string]string // A node at the first address cannot dial the second.
+
+	unanswered atomic.Pointer[string] // The next request that has this text gets no answer, though it arrives.
 }
 
 type node struct {
@@ -352,6 +356,7 @@ func (f *fleet) connect() {
 type freezable struct {
 	net.Conn
 	process *process
+	deaf    atomic.Bool
 }
 
 func (c *freezable) frozen() bool {
@@ -364,12 +369,16 @@ func (c *freezable) Write(b []byte) (int, error) {
 	if c.frozen() {
 		return len(b), nil
 	}
+	unanswered := &c.process.fleet.unanswered
+	if text := unanswered.Load(); text != nil && bytes.Contains(b, []byte(*text)) && unanswered.CompareAndSwap(text, nil) {
+		c.deaf.Store(true)
+	}
 	return c.Conn.Write(b)
 }
 
 func (c *freezable) Read(b []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(b); err != nil || !c.frozen() {
+		if n, err := c.Conn.Read(b); err != nil || !c.frozen() && !c.deaf.Load() {
 			return n, err
 		}
 	}

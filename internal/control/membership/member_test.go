@@ -345,6 +345,22 @@ func TestRemovedNodeStopsAndItsNameIsFree(t *testing.T) {
 	})
 }
 
+func TestAChangeWhoseAnswerWasLostIsNeverDenied(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(7)
+		operator, leaver := f.admin(f.nodes[1]), f.nodes[6]
+		remove := func() error {
+			f.unanswered.Store(new("controller/remove"))
+			return operator.Remove(t.Context(), adminapi.RemoveRequest{Node: leaver.Name})
+		}
+		f.wantCode(remove(), adminapi.Unknown, "node_has_replicas")
+		f.must(operator.Drain(t.Context(), adminapi.DrainRequest{Node: leaver.Name}))
+		f.settle(f.nodes[1])
+		f.must(remove())
+		f.wantCode(operator.Remove(t.Context(), adminapi.RemoveRequest{Node: leaver.Name}), adminapi.NotFound, "unknown_node")
+	})
+}
+
 func TestCallsFindTheNextController(t *testing.T) {
 	story(t, func(t *testing.T, f *fleet) {
 		f.up(9)

@@ -77,11 +77,7 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	err := m.askController(ctx, patiently, "create-table", spec, nil)
-	for hasCode(err, adminapi.CodeNotReady) && sleep(ctx, 100*time.Millisecond) {
-		err = m.askController(ctx, patiently, "create-table", spec, nil)
-	}
-	if err != nil {
+	if err := m.askForChange(ctx, "create-table", spec, adminapi.CodeNotReady); err != nil {
 		return nil, err
 	}
 	for m.askController(ctx, patiently, "await-table", spec.Name, nil) != nil {
@@ -93,7 +89,10 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 }
 
 func (m *Member) remove(ctx context.Context, req adminapi.RemoveRequest) (none, error) {
-	if err := m.askController(ctx, patiently, "remove", req, nil); err != nil {
+	_, wasMember := m.Map().NodeNamed(req.Node)
+	err := m.askForChange(ctx, "remove", req)
+	removedUnanswered := wasMember && hasCode(err, "unknown_node") && kindOf(err) == adminapi.Unknown
+	if err != nil && !removedUnanswered {
 		return nil, err
 	}
 	if _, err := m.Refresh(ctx); err == nil && m.cfg.Removed != nil {
