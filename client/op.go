@@ -177,7 +177,7 @@ func After(key string) Option { return Option{kind: optionAfter, text: key} }
 func Limit(n int) Option { return Option{kind: optionLimit, number: int64(n)} }
 
 // RequestID names a write, so that repeating the call gets the first answer and
-// changes nothing. Any string protects for at least 10 minutes, after which a
+// changes nothing. Any string protects for at least 12 hours, after which a
 // repeat may be applied again. One from [Client.NewRequestID] never is.
 //
 // An ID belongs to a whole request: give it to a method of [Table], not to an

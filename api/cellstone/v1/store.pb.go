@@ -498,7 +498,7 @@ type PutRequest struct {
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes []byte                 `protobuf:"bytes,3,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	// A repeat with the same request_id gets the first answer and changes nothing.
-	// Any string will do. It protects for at least 10 minutes.
+	// Any string will do. It protects for at least 12 hours.
 	RequestId  string     `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Condition  *Condition `protobuf:"bytes,5,opt,name=condition,proto3" json:"condition,omitempty"`
 	Value      string     `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`

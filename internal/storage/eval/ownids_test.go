@@ -130,7 +130,10 @@ func TestAStandbyForgetsAnOwnIDWhenItsHomeDoes(t *testing.T) {
 		t.Run(standbyAhead.String(), func(t *testing.T) {
 			p := newCopyPair(t, standbyAhead)
 			p.home.batch(restock)
-			p.wait(5 * time.Hour)
+			for range 5 {
+				p.wait(time.Hour)
+				p.home.write("other", "v")
+			}
 			p.ship(false)
 			p.promote()
 			for hour := 5; hour < 24; hour++ {
@@ -152,6 +155,9 @@ func TestAStandbyAnswersForTheLatestUseOfAnOwnID(t *testing.T) {
 				p.home.write("other", "v")
 				if hour == firstUse || hour == firstUse+14 {
 					p.home.batch(restock)
+				}
+				if hour == firstUse && !backfill {
+					p.ship(false)
 				}
 			}
 			p.ship(backfill)

@@ -61,7 +61,7 @@ func optionFlag(cmd *cobra.Command, name string) func() client.Option {
 		cell := cmd.Flags().String(name, "", "ask only the cell with this `name`, and follow no redirect")
 		return func() client.Option { return client.InCell(*cell) }
 	case "request-id":
-		id := cmd.Flags().String(name, "", "any `text`; for 10 minutes, a repeat gets the first answer and changes nothing")
+		id := cmd.Flags().String(name, "", "any `text`; for 12 hours, a repeat gets the first answer and changes nothing")
 		return func() client.Option { return client.RequestID(*id) }
 	}
 	panic("cli: no option is called " + name)
