@@ -18,6 +18,7 @@ type call struct {
 	units []unit
 
 	deadline *deadline
+	inBulk   bool // It is part of a typed bulk load, so its time in a lane does not count.
 
 	left atomic.Int32 // Units.
 	done func()
@@ -44,6 +45,7 @@ func positionOf(key string) keyspace.Position { return keyspace.PositionOf([]byt
 
 func newCall(c *conn, p plan) *call {
 	k := &call{plan: p, conn: c, login: c.login, deadline: c.commandDeadline(&p), replies: make([]resp.Reply, len(p.steps))}
+	k.inBulk = c.pipeline.isTypedLoad
 	if p.has(func(kind stepKind) bool { return kind == watch }) {
 		k.marks = make([]mark, len(p.steps))
 	}

@@ -54,6 +54,9 @@ func (b batch) dropLate() (timely batch, earliest *deadline) {
 	timely = b[:0]
 	for _, u := range b {
 		due := u.call.deadline
+		if u.call.inBulk {
+			due = u.call.conn.listener.deadlines.from(now)
+		}
 		if now.After(due.lastStart) {
 			u.end(errWaitedTooLong)
 			continue

@@ -72,6 +72,7 @@ func (c *conn) watch(keys []string) {
 }
 
 func (c *conn) mark(watches plan) resp.Reply {
+	before := c.txn
 	switch {
 	case len(watches.steps) == 0:
 		return resp.OK
@@ -83,6 +84,8 @@ func (c *conn) mark(watches plan) resp.Reply {
 	k := c.run(watches)
 	if k.err() == nil {
 		c.txn.watches = append(c.txn.watches, k.marks...)
+	} else {
+		c.txn = before // Libraries send no UNWATCH after a failure, so the connection would stay bound to this tag.
 	}
 	return k.reply()
 }

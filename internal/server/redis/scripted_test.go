@@ -3,12 +3,15 @@ package redis_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/client"
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -73,4 +76,41 @@ func TestWhatWaitedBehindAnUnknownTakeIsRefusedThoughAnotherTakeWasAnswered(t *t
 	if err != nil || !strings.HasPrefix(replies[0], "-UNKNOWN") || !strings.HasPrefix(replies[1], "-REFUSED") {
 		t.Errorf("got %q and %v", replies, err)
 	}
+}
+
+// The takes of one connection go one at a time, so together they take far longer than the timeout.
+func TestATypedLoadOfTakesOnOneTagOutlastsTheTimeout(t *testing.T) {
+	const reads, takes, timeout = 200, 100, 2 * time.Second
+	r := new(rig)
+	r.listen(t, timeout, scriptedCell(func(cmd *kv.Command) kv.Result {
+		if cmd.Writes() {
+			time.Sleep(timeout / takes)
+		}
+		return kv.Result{Items: slices.Repeat([]kv.Item{{Found: true, Value: []byte("5")}}, len(cmd.Ops))}
+	}))
+	c := r.connect(t)
+	load := []byte(strings.Repeat("GET stock\r\n", reads))
+	for i := range takes {
+		load = fmt.Appendf(load, "CELLSTONE.TAKE stock 1 order-%d\r\n", i)
+	}
+	_, err := c.Write(load)
+	must(t, err)
+	replies, err := c.receiveAll(reads + takes)
+	must(t, err)
+	if i := slices.IndexFunc(replies, func(reply string) bool { return reply[0] == '-' }); i >= 0 {
+		t.Errorf("command %d got %s", i, replies[i])
+	}
+}
+
+func TestARefusedWatchBindsItsConnectionToNoTag(t *testing.T) {
+	r := new(rig)
+	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) kv.Result {
+		if string(cmd.Ops[0].Key) == "cart-1" {
+			return kv.Result{Code: kv.DiskFull}
+		}
+		return kv.Result{Items: []kv.Item{{}}}
+	}))
+	c := r.connect(t)
+	c.expect("WATCH cart-1", "-REFUSED")
+	c.expect("WATCH cart-2", "+OK")
 }

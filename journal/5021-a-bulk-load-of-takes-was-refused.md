@@ -1,0 +1,8 @@
+# An idle cell refused most of a bulk load of takes (clients-24)
+
+An independent test of the clients piped 3,000 lines of `CELLSTONE.TAKE` for one item, with syncs of 3 ms. About 1,900 were refused as `overloaded`.
+
+A typed load's command had its timeout from when it entered its lane. That relied on many commands sharing a round trip, and one connection's takes never do. Its time now starts with its batch.
+Trouble in the lane still refuses what waits.
+
+The test is `TestATypedLoadOfTakesOnOneTagOutlastsTheTimeout`.
