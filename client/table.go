@@ -64,18 +64,28 @@ func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (
 // Scan reads one page of the keys that start with prefix, in order. If the
 // Result has More, pass its last key to [After] for the next page.
 func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
-	pageOpts := opts
-	for {
+	const maxSetbacks = 1000 // A new leader, or a write among the keys that were skipped, makes a scan start over.
+	pageOpts, furthest := opts, ""
+	for setbacks := 0; setbacks < maxSetbacks; {
 		c, err := t.prepareOne(ctx, kv.Scan, prefix, nil, 0, pageOpts)
 		var page Result
 		if err == nil {
 			err = t.wait(ctx, c, &page)
 		}
-		if err != nil || len(page.Items) != 1 || page.Items[0].Found {
+		if err != nil || !page.More || len(page.Items) != 1 || page.Items[0].Found {
 			return page, err
 		}
-		pageOpts = append(slices.Clip(opts), After(page.Items[0].Key)) // The node found only expired or deleted keys so far.
+		// The node found only expired or deleted keys so far.
+		reached := page.Items[0]
+		if reached.Version != Version(kv.ScanAgain) {
+			pageOpts = append(slices.Clip(opts), After(reached.Key))
+		}
+		if reached.Key <= furthest {
+			setbacks++
+		}
+		furthest = max(furthest, reached.Key)
 	}
+	return Result{}, reason{code: reasonOverloaded.code, message: "the scan could not get past expired or deleted keys that keep changing"}.as(ErrRefused)
 }
 
 // ScanAll yields every key that starts with prefix, in order, and stops after

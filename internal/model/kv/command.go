@@ -114,6 +114,8 @@ type Command struct {
 	// Seen is the highest Result.Clock that the sender has had from this cell. A
 	// write is stamped later, so no standby shows it without those before it.
 	// It is ignored unless SeenSignature is that result's ClockSignature.
+	//
+	// With Vouched, it is the cell time up to which the standby has every write, or zero if that is unknown.
 	Seen          Timestamp
 	SeenSignature ClockSignature
 

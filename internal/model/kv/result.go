@@ -96,7 +96,7 @@ func (c Code) Outcome() Outcome { return codes[c].outcome }
 //	Add         the new version, and the sum as Value
 //	Delete      whether the key was there
 //	Scan        one Item, with its Key, for each key in the page; or, after
-//	            many expired keys, one that is not Found, to go on from
+//	            many expired keys, one that is not Found; see ScanAgain
 type Item struct {
 	Found   bool
 	Key     []byte
@@ -104,6 +104,10 @@ type Item struct {
 	Version Version
 	Expires Timestamp // Zero for never.
 }
+
+// ScanAgain is the Version of the item with which a scan says how far it has got among expired or deleted keys. The same
+// scan, sent again, goes on from there. A scan from After that key would not show the same moment as the part before it.
+const ScanAgain Version = 1
 
 // A Result answers a command.
 type Result struct {

@@ -27,6 +27,7 @@ func (l *Host) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 		l.Hurry(nil)
 		return kv.Result{Code: kv.NotHome}
 	}
+	asked := t.Wall()
 	fresh, err := stream.Fresh(t, *span.Standby, span.Epoch, cmd.Position(), cmd.MaxLag)
 	switch {
 	case err != nil:
@@ -37,7 +38,10 @@ func (l *Host) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	case cmd.MaxLag > 0 && fresh.Lag > cmd.MaxLag:
 		return kv.Failure(kv.Lagging, "the standby may be %v behind, and the reader allows %v", fresh.Lag.Round(time.Millisecond), cmd.MaxLag)
 	}
-	cmd.Vouched = true
+	cmd.Vouched, cmd.Seen = true, 0
+	if fresh.Lag != kv.LagUnknown {
+		cmd.Seen = asked.Add(-fresh.Lag)
+	}
 	result := t.Exec(l.config.Cell, cmd, actor.Timeout)
 	if result.Code.Outcome() != kv.Answered {
 		return result

@@ -30,3 +30,12 @@ func TestAScanGoesOnPastExpiredKeysAndListsNoneOfThem(t *testing.T) {
 		t.Errorf("the node was asked for the keys after %q, and not after %q", after, want)
 	}
 }
+
+func TestAScanIsSentAgainUnchangedToANodeThatRemembersItsPlace(t *testing.T) {
+	d := openListener(t, kv.Result{Items: []kv.Item{{Key: []byte("{t}live"), Found: true}}})
+	d.first = []kv.Result{{More: true, Items: []kv.Item{{Key: []byte("{t}b"), Version: kv.ScanAgain}}}}
+	d.post(t, "Scan", `{"prefix":"{t}","after":"{t}a"}`)
+	if sent := d.received(); len(sent) != 2 || string(sent[1].Ops[0].After) != "{t}a" {
+		t.Errorf("the node was sent %+v", sent)
+	}
+}

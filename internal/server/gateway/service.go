@@ -23,6 +23,15 @@ type service struct {
 
 // run sends the ops that t has translated. A failed condition is no error.
 func (s service) run(ctx context.Context, t *translator, req request, ops ...client.Op) (res client.Result, applied bool, err error) {
+	return s.call(ctx, t, req, len(ops), func(table *client.Table, opts []client.Option) (client.Result, error) {
+		return table.Txn(ctx, ops, opts...)
+	})
+}
+
+// call is run for a request of so many ops that send makes.
+func (s service) call(
+	ctx context.Context, t *translator, req request, ops int, send func(*client.Table, []client.Option) (client.Result, error),
+) (res client.Result, applied bool, err error) {
 	opts := t.terms(req)
 	if t.err != nil {
 		return res, false, t.err
@@ -31,8 +40,8 @@ func (s service) run(ctx context.Context, t *translator, req request, ops ...cli
 		opts = append(opts, client.Batch())
 	}
 	memory := memoryOf(ctx)
-	memory.settle(proto.Size(req.(proto.Message)), len(ops))
-	res, err = s.client.Table(cmp.Or(req.GetTable(), defaultTable)).Txn(ctx, ops, opts...)
+	memory.settle(proto.Size(req.(proto.Message)), ops)
+	res, err = send(s.client.Table(cmp.Or(req.GetTable(), defaultTable)), opts)
 	applied = err == nil
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 		forwarded.Note(s.traffic, writes(req), err, false)
@@ -125,12 +134,10 @@ func (s service) Add(ctx context.Context, req *pb.AddRequest) (*pb.AddResponse, 
 
 func (s service) Scan(ctx context.Context, req *pb.ScanRequest) (*pb.ScanResponse, error) {
 	t := new(translator)
-	res, _, err := s.run(ctx, t, req, t.scan(req))
-	// After many expired or deleted keys in a row, a node answers with one that is not found, as the place to go on from.
-	for err == nil && res.More && len(res.Items) == 1 && !res.Items[0].Found {
-		req.After, req.AfterBytes = "", []byte(res.Items[0].Key)
-		res, _, err = s.run(ctx, t, req, t.scan(req))
-	}
+	prefix, page := t.scan(req)
+	res, _, err := s.call(ctx, t, req, 1, func(table *client.Table, opts []client.Option) (client.Result, error) {
+		return table.Scan(ctx, prefix, append(opts, page...)...)
+	})
 	if err != nil {
 		return nil, err
 	}

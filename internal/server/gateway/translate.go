@@ -55,12 +55,12 @@ func (t *translator) add(req *pb.AddRequest) client.Op {
 	return client.Add(t.either("key", req.Key, req.KeyBytes), req.By, opts...)
 }
 
-func (t *translator) scan(req *pb.ScanRequest) client.Op {
-	opts := []client.Option{client.After(t.either("after", req.After, req.AfterBytes))}
+func (t *translator) scan(req *pb.ScanRequest) (prefix string, opts []client.Option) {
+	opts = []client.Option{client.After(t.either("after", req.After, req.AfterBytes))}
 	if req.Limit != 0 {
 		opts = append(opts, client.Limit(int(req.Limit)))
 	}
-	return client.Scan(t.either("prefix", req.Prefix, req.PrefixBytes), opts...)
+	return t.either("prefix", req.Prefix, req.PrefixBytes), opts
 }
 
 func (t *translator) steps(ops []*pb.Op) (steps []client.Op) {

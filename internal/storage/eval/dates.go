@@ -49,6 +49,18 @@ func (e *Evaluator) inCellTime(item kv.Item) kv.Item {
 	return item
 }
 
+// readTimeFor returns the time by which a command judges expiries. A standby's rows are as old as its lag, and the home may
+// have renewed a ttl since, so a remote read goes by the time up to which they are known to be complete.
+func (e *Evaluator) readTimeFor(cmd *kv.Command) kv.Timestamp {
+	meta := &e.batch.Meta
+	if !cmd.Remote || !cmd.Vouched {
+		return meta.Time
+	}
+	complete := cmp.Or(cmd.Seen, meta.Span.Through) + meta.Span.KeptLead
+	e.remoteTime = min(max(e.remoteTime, complete), meta.Time)
+	return e.remoteTime
+}
+
 // leadSeenByBoth returns what to subtract from the expiries that go to a standby or a backup. The receiver keeps those
 // dates, so its clock must agree that the range is ahead. If this cell's clocks are behind, the range's time is the
 // right one.
@@ -114,7 +126,7 @@ func (e *Evaluator) dropStandbyLead() {
 	switch {
 	case e.leadOver(rowsTime) != 0:
 		e.noteStep(meta.Time, rowsTime)
-		meta.Time = rowsTime
+		meta.Time, e.deadStretches = rowsTime, nil
 		e.vouched = confirmation{} // It was measured on the time that has just been given up.
 	case rowsTime.Sub(meta.Time) > maxSlowedLead:
 		// The cell time has stepped forward, so the lead may have come from clocks that were behind.

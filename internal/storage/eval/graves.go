@@ -13,7 +13,7 @@ import (
 // the store, so without them a key that came and went would look untouched.
 //
 // They are the leader's own, and err only toward too late. Every time in them is
-// in the log before a result shows it, so any later write has a later one.
+// in the log before a result shows it, so any later write at this home has a later one.
 type graves struct {
 	floor  kv.Version // Covers all that this Evaluator did not see.
 	latest *[graveSlots]kv.Version

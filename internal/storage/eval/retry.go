@@ -79,6 +79,7 @@ func (e *Evaluator) recall(cmd *kv.Command, p keyspace.Position, print fingerpri
 // Refuse is Run for a write that may no longer take effect. If it already has, the
 // retry still gets the first answer. An error is as from Run.
 func (e *Evaluator) Refuse(cmd *kv.Command, p keyspace.Position, code kv.Code) (result kv.Result, err error) {
+	e.readTime = e.readTimeFor(cmd)
 	result.Code = e.refusal(cmd)
 	settled := result.Code != kv.OK
 	if !settled && !cmd.ID.IsZero() {

@@ -104,12 +104,12 @@ func (l *List) checkExpiry(clocksRight bool) error {
 			continue
 		}
 		f := expected(a, clocksRight)
-		f.passTime(a.Arrived, a.at, clocksRight)
+		f.passTime(a.earliestMoment(), a.at, clocksRight)
 		if err := f.explain(a.fleeting, clocksRight); err != nil {
 			return fmt.Errorf("%w: %v", err, a)
 		}
 		if a.Remote || f.put.write == nil {
-			continue // A standby may show a key as expired, and then get the write that had removed its ttl in time.
+			continue // A standby whose clock is ahead may show a key as expired, and then get the write that had removed its ttl in time.
 		}
 		if !a.fleeting.Found {
 			missed = append(missed, a)
@@ -122,6 +122,17 @@ func (l *List) checkExpiry(clocksRight bool) error {
 		}
 	}
 	return nil
+}
+
+// earliestMoment returns the earliest time that a read may show. A standby's is as long ago as the lag that it states.
+func (a *answer) earliestMoment() time.Duration {
+	switch {
+	case !a.Remote:
+		return a.Arrived
+	case a.lag == kv.LagUnknown:
+		return 0
+	}
+	return a.Arrived - a.lag
 }
 
 // explain returns an error unless a read could have found this row.

@@ -1,0 +1,83 @@
+package eval
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+)
+
+// A deadStretch is a run of expired or deleted keys that a scan has stepped over without finding a row.
+//
+// One page must show one moment, and one evaluation may take only so long. So a caller whose scan has ended in such a run
+// sends the same scan again. That looks only at the keys that have been written in the stretch since, and goes on behind it.
+type deadStretch struct {
+	position  keyspace.Position
+	from, end []byte // The end is not part of it.
+	written   [][]byte
+	usedAt    time.Duration
+}
+
+// deadStretches are in order of their last use.
+type deadStretches []deadStretch
+
+const (
+	maxDeadStretches    = 64
+	maxWrittenInStretch = 64
+	deadStretchLife     = 10 * time.Second // Every write looks at them all, so they do not stay for long.
+)
+
+// note accounts for a row that has been written.
+func (all deadStretches) note(c *Change) {
+	for i := range all {
+		s := &all[i]
+		if s.position != c.Position || bytes.Compare(c.Key, s.from) < 0 || bytes.Compare(c.Key, s.end) >= 0 {
+			continue
+		}
+		if !slices.ContainsFunc(s.written, func(key []byte) bool { return bytes.Equal(key, c.Key) }) {
+			s.written = append(s.written, bytes.Clone(c.Key))
+		}
+		if len(s.written) > maxWrittenInStretch {
+			s.end, s.written = slices.MinFunc(s.written, bytes.Compare), nil
+		}
+	}
+}
+
+func (all deadStretches) index(p keyspace.Position, from []byte) int {
+	return slices.IndexFunc(all, func(s deadStretch) bool { return s.position == p && bytes.Equal(s.from, from) })
+}
+
+// add records that no key from from up to end has a live row.
+func (all *deadStretches) add(p keyspace.Position, from, end []byte, now time.Duration) {
+	if i := all.index(p, from); i >= 0 {
+		*all = slices.Delete(*all, i, i+1)
+	} else if len(*all) == maxDeadStretches {
+		*all = slices.Delete(*all, 0, 1)
+	}
+	*all = append(*all, deadStretch{position: p, from: bytes.Clone(from), end: bytes.Clone(end), usedAt: now})
+}
+
+func (all *deadStretches) dropUnused(now time.Duration) {
+	*all = slices.DeleteFunc(*all, func(s deadStretch) bool { return now-s.usedAt > deadStretchLife })
+}
+
+// skipDead returns a key before which, from start on, no row is live.
+func (e *Evaluator) skipDead(p keyspace.Position, start []byte) ([]byte, error) {
+	i := e.deadStretches.index(p, start)
+	if i < 0 {
+		return start, nil
+	}
+	s := &e.deadStretches[i]
+	for _, key := range s.written {
+		row, found, err := e.view.row(p, key)
+		if err != nil {
+			return nil, err
+		}
+		if found && e.live(row) && bytes.Compare(key, s.end) < 0 {
+			s.end = key
+		}
+	}
+	s.written = nil
+	return s.end, nil
+}

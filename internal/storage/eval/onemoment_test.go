@@ -1,0 +1,67 @@
+package eval_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+func TestAScanThatIsSentAgainPastExpiredKeysShowsOneMoment(t *testing.T) {
+	for _, movedTo := range []string{"{q}active", "{q}hold-3000", "{q}hold-9000", "{q}ready"} {
+		r := newRig(t)
+		defer r.close()
+		for first := 0; first < 10_000; first += 100 {
+			var holds kv.Command
+			for i := range 100 {
+				holds.Ops = append(holds.Ops, kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "{q}hold-%04d", first+i), TTL: time.Second})
+			}
+			r.answer(holds)
+		}
+		r.answer(command(put("{q}waiting", "order")))
+		r.wait(2 * time.Second)
+
+		scan := command(kv.Op{Kind: kv.Scan, Key: []byte("{q}"), Limit: 10})
+		page, reads := r.answer(scan), 1
+		for ; !page.Items[0].Found && reads < 10; reads++ {
+			if reads == 2 {
+				r.answer(command(kv.Op{Kind: kv.Delete, Key: []byte("{q}waiting")}, put(movedTo, "order")))
+			}
+			page = r.answer(scan)
+		}
+		if item := page.Items[0]; !item.Found || string(item.Key) != movedTo {
+			t.Errorf("the order is in %s, and after %d reads the page has %s, found: %v", movedTo, reads, item.Key, item.Found)
+		}
+	}
+}
+
+func TestAStandbyExpiresNoKeyThatItsHomeMayHaveRenewed(t *testing.T) {
+	p := newCopyPair(t, 0)
+	p.home.batch(command(kv.Op{Kind: kv.Put, Key: []byte("{t}hold"), TTL: 5 * time.Second}))
+	p.ship(false)
+	p.wait(time.Minute)
+	for _, c := range []struct {
+		completeUntil kv.Timestamp
+		found         bool
+	}{{0, true}, {start.Add(4 * time.Second), true}, {start.Add(6 * time.Second), false}, {start.Add(4 * time.Second), false}, {0, false}} {
+		for _, op := range []kv.Op{get("{t}hold"), {Kind: kv.Scan, Key: []byte("{t}"), Limit: 1}} {
+			items := p.standby.batch(kv.Command{Ops: []kv.Op{op}, Remote: true, Vouched: true, Seen: c.completeUntil})[0].Items
+			if found := len(items) == 1 && items[0].Found; found != c.found {
+				t.Errorf("with a stream that is complete until %d, a read got %+v", c.completeUntil, items)
+			}
+		}
+	}
+}
+
+func TestAWatchOfAMissingKeyFailsAtANewHomeWhoseClockIsBehind(t *testing.T) {
+	p := newCopyPair(t, -50*time.Second)
+	watched := p.home.batch(command(kv.Op{Kind: kv.Watch, Key: []byte("k")}))[0].Items[0]
+	p.promote()
+	p.standby.batch(command(put("k", "v")), command(kv.Op{Kind: kv.Delete, Key: []byte("k")}))
+	write := put("k", "watcher's")
+	write.If = kv.Condition{Test: kv.IfAbsentSince, Version: watched.Version}
+	if got := p.standby.batch(command(write))[0]; got.Code != kv.ConditionFailed {
+		t.Errorf("the key came and went, and the watcher's write got %v", got.Code)
+	}
+}
