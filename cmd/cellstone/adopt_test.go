@@ -231,3 +231,76 @@ func TestAMajorityThatWasGivenUpSavesCheckpointsBeforeItStops(t *testing.T) {
 	}
 	sh.eventually("a salvage lists the write", func() bool { return slices.ContainsFunc(names, lists) })
 }
+
+// goBackOnTwoNodes restores two saved disks, stops every other node, and trusts the two.
+func (sh shell) goBackOnTwoNodes() {
+	sh.dev("kill east-1", "restore-disk east-1-n1 east-1-n2", "restart east-1-n1 east-1-n2")
+	sh.eventually("the trusted nodes take a write", func() bool {
+		sh.run("node", "trust", "east-1-n1", "--accept-loss")
+		sh.run("node", "trust", "east-1-n2", "--accept-loss")
+		return sh.run("put", "probe", "after", "--timeout=2s").exit == 0
+	})
+}
+
+// awaitLastWords starts a node that must stop, and waits until it has exited with a phrase.
+func (sh shell) awaitLastWords(name, phrase string) {
+	sh.run("dev", "restart", name) // It may exit before the command sees it run.
+	sh.eventually("the node has exited with "+phrase, func() bool {
+		node := sh.ok("dev", "list", name).list("nodes")[0]
+		log, _ := os.ReadFile(node["log"].(string))
+		return node["process"] == "exited" && strings.Contains(string(log), phrase)
+	})
+}
+
+// The node has no room for checkpoints when it first learns that it must stop.
+func TestANodeThatJoinedInWritesThatWereGivenUpSavesThem(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	sh.awaitSettled()
+	sh.dev("save-disk east-1-n1 east-1-n2", "add --nodes=1 --domain=rack-3")
+	sh.insist("put", "k", "given up")
+	sh.ok("node", "drain", "east-1-n3")
+	folder := sh.node("east-1-n4")["data_dir"].(string)
+	sh.goBackOnTwoNodes()
+
+	sh.dev("disk east-1-n4 --free=32MiB")
+	sh.awaitLastWords("east-1-n4", "Do not empty")
+	sh.dev("heal")
+	sh.awaitLastWords("east-1-n4", "all but `checkpoints`")
+	sh.emptyAllButCheckpoints(folder)
+	sh.ok("dev", "restart", "east-1-n4")
+	isGivenUp := func(w object) bool { return w["table"] == "default" && w["key"] == "k" && w["value"] == "given up" }
+	if salvage := sh.insist("node", "salvage", "east-1-n4", "--all"); !slices.ContainsFunc(salvage.list("writes"), isGivenUp) {
+		t.Errorf("the salvage lacks the write: %v", salvage)
+	}
+}
+
+func TestATableThatATrustForgotIsSalvagedWithItsNameAndExpiries(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--steady-after=1s", "--node-flag=--ranges-per-node=1")
+	sh.awaitSettled()
+	sh.dev("save-disk east-1-n1 east-1-n2")
+	sh.awaitSettled()
+	sh.insist("table", "create", "holds")
+	sh.awaitSettled()
+	savedMap := filepath.Join(sh.node("east-1-n3")["data_dir"].(string), "map.json")
+	sh.eventually("n3 has saved the table's name", func() bool {
+		content, _ := os.ReadFile(savedMap)
+		return strings.Contains(string(content), `"holds"`)
+	})
+	sh.dev("kill east-1-n1") // So n3 must acknowledge the write.
+	sh.insist("put", "k", "held", "--table=holds", "--ttl=1h")
+	expires := sh.insist("get", "k", "--table=holds").object()["expires"]
+	sh.goBackOnTwoNodes()
+
+	sh.dev("restart east-1-n3")
+	lists := func(flags ...string) bool {
+		salvage := sh.run(append([]string{"node", "salvage", "east-1-n3"}, flags...)...)
+		return salvage.exit == 0 && slices.ContainsFunc(salvage.list("writes"), func(w object) bool {
+			return w["table"] == "holds" && w["key"] == "k" && w["value"] == "held" && w["expires"] == expires
+		})
+	}
+	sh.eventually("a salvage lists the row", func() bool { return lists() })
+	sh.dev("kill east-1", "clock east-1-n3 24h", "restart east-1-n3")
+	sh.eventually("a node whose clock is ahead lists it too", func() bool { return lists("--all") })
+}

@@ -41,6 +41,10 @@ type Core struct {
 
 	hearings map[cell.NodeID]hearing // Of the nodes in reports.
 
+	floors      idFloors
+	kept        map[cell.NodeID]keptWrites
+	latestTrust cell.TrustEpoch // Of the map.
+
 	cellTimeOffset time.Duration // See SetCellTime.
 
 	opened     time.Time
@@ -64,6 +68,10 @@ func NewCore(now time.Time, m *cell.Map, policy placement.Policy, log *slog.Logg
 		opened:  now, lastJoin: now, lastChange: now,
 
 		hearings: map[cell.NodeID]hearing{},
+		kept:     map[cell.NodeID]keptWrites{},
+
+		floors:      drawIDFloors(now, m),
+		latestTrust: m.LatestTrustEpoch(),
 	}
 }
 
@@ -120,9 +128,11 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 		c.health.forget(removal.Node)
 		delete(c.reports, removal.Node)
 		delete(c.hearings, removal.Node)
+		delete(c.kept, removal.Node)
 	}
 	c.ranges.commit(d)
 	c.m, c.lastChange, c.lastCommit = c.m.Apply(d), now, now
+	c.latestTrust = c.m.LatestTrustEpoch()
 	if after.Holdings != 0 {
 		c.ranges.forget(c.m)
 	}

@@ -48,8 +48,7 @@ func (c *Core) reviseCopies(holdings []fleet.Holding) *cell.Delta {
 			parts = append(parts, c.m.Kept(wanted)...)
 		}
 		if t.Copy && !slices.Equal(parts, t.Parts) && d.Len() < maxRangeRows {
-			t.Parts = parts
-			d.PutTable(t)
+			d.PutTable(c.m.KeepingOnly(t, parts))
 		}
 	}
 	if d.Len() == 0 {

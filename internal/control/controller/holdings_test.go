@@ -88,3 +88,26 @@ func groupStatusReport(m *cell.Map, node cell.NodeID) (statusReport cell.StatusR
 	}
 	return statusReport
 }
+
+func TestATableKeepsTheTrustsOfItsFreedRanges(t *testing.T) {
+	core, now := threeNodesInAFleet()
+	d, err := core.Hold(now, 1, []fleet.Holding{{Bounds: keyspace.Whole(fleet.FirstCopy), Name: "orders", Replicas: 3}})
+	if d == nil {
+		t.Fatalf("no copy was placed: %v", err)
+	}
+	ranges := d.Rows.Ranges
+	ranges[0].TrustEpoch, ranges[1].TrustEpoch, ranges[3].TrustEpoch = 5, 5, 5
+	core.Commit(now, d)
+	d, _ = core.Hold(now, 2, nil)
+	core.Commit(now, d)
+
+	table, _ := core.Map().TableByID(fleet.FirstCopy)
+	for _, r := range ranges {
+		if epoch := table.FreedEpoch(r.Bounds); epoch != r.TrustEpoch {
+			t.Errorf("range %d was freed in epoch %d, and its table has %d", r.ID, r.TrustEpoch, epoch)
+		}
+	}
+	if latest := core.Map().LatestTrustEpoch(); len(table.FreedTrusts) != 2 || latest != 5 {
+		t.Errorf("the table keeps %+v, and the cell's latest epoch is %d", table.FreedTrusts, latest)
+	}
+}

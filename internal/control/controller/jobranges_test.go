@@ -81,7 +81,7 @@ func TestRangesOfJobsMoveAtTheSameTimeAsTheMetadataRange(t *testing.T) {
 	for name, lose := range map[string]func(*world, cell.NodeID){
 		"a death": func(w *world, id cell.NodeID) { w.model.Node(id).Up = false },
 		"a drain": func(w *world, id cell.NodeID) {
-			request := adminapi.DrainRequest{Node: w.nodes[id-1].Name}
+			request := adminapi.DrainRequest{Node: w.node(id).Name}
 			w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Drain(request) }))
 		},
 	} {
@@ -129,7 +129,7 @@ func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
 	w.run(10 * time.Second)
 	w.holdJobs(2)
 	absent.DiskFull = true
-	w.restart(w.nodes[voters[0]-1])
+	w.restart(w.node(voters[0]))
 	w.run(10 * time.Minute)
 	w.checkJobsAreWithTheMetadata()
 }

@@ -123,7 +123,7 @@ func (w *world) checkMapIsTrue() {
 	w.must(err)
 	copies := []*cell.Map{stored}
 	for _, n := range m.Nodes {
-		copies = append(copies, w.nodes[n.ID-1].m)
+		copies = append(copies, w.node(n.ID).m)
 	}
 	for _, c := range copies {
 		if fmt.Sprint(c) != fmt.Sprint(m) {

@@ -35,7 +35,7 @@ func (c *Core) recordNodes(now time.Time, d *cell.Delta) {
 		if len(d.Rows.Nodes) == maxNodeRows {
 			return
 		}
-		n := was
+		n := c.withKeptWrites(was)
 		n.Silence = c.health.silence(now, n.ID)
 		if r := c.reports[n.ID]; r != nil && r.Boot >= n.Boot {
 			if r.Boot > n.Boot {
@@ -70,23 +70,9 @@ func (w *watch) outdated(p *cell.Placement) bool {
 	return w.newest.Generation > p.Generation || w.started && !p.Started || w.newest.TrustEpoch > p.TrustEpoch
 }
 
-// idsPerEpoch is far more range IDs than a cell gives out in a second, and keeps them all below 2^53.
-const idsPerEpoch = 100_000
-
-// lastRangeID returns the ID above which none has been given out. A trusted map has forgotten some IDs, and nodes that are
-// away may have replicas or tombstones under them. A trust epoch is drawn from the clock, so the IDs that it yields are
-// new. It counts as soon as it has been reported. See journal/1409.
-func (c *Core) lastRangeID() cell.RangeID {
-	group := c.ranges.byID[cell.GroupRange]
-	return max(c.m.Ledger.LastRange, cell.RangeID(max(group.newest.TrustEpoch, group.termEpoch))*idsPerEpoch)
-}
-
-// knowsOwnTerm reports whether a leader of the metadata range has been reported. Until then, a trust may have gone unnoticed.
-func (c *Core) knowsOwnTerm() bool { return !c.ranges.byID[cell.GroupRange].confirmed.IsZero() }
-
 func (c *Core) putRange(now time.Time, d *cell.Delta, w *watch) {
 	if w.newest.ID == cell.GroupRange {
-		d.Rows.Ledger.LastRange = c.lastRangeID()
+		d.Rows.Ledger.LastRange = c.lastRangeIDSinceTrust()
 	}
 	d.PutRange(cell.Placement{Range: w.newest, Started: w.started, Leader: c.ranges.leaderOf(now, w), Trusted: w.trusted})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 )
 
@@ -40,11 +41,8 @@ type Reply struct {
 	Next   time.Duration `json:"next"`          // Until the next report is due.
 	Has    uint64        `json:"has,omitempty"` // The Serial of the status report that the controller holds.
 
-	// Stop says why the node must not run with its present data folder.
+	// Stop says why the node must not run with its present data folder. It saves checkpoints of all that it holds.
 	Stop string `json:"stop,omitempty"`
-
-	// Save lists the ranges of which it must first save checkpoints.
-	Save []cell.RangeID `json:"save,omitempty"`
 
 	// CellTime is the controller's, if that is agreed. It is the only source for a node that holds no replica.
 	CellTime kv.Timestamp `json:"cell_time,omitempty"`
@@ -69,13 +67,15 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		}
 		r.StatusReport = last.StatusReport
 	}
+	if r.Stuck == "" {
+		c.noteKeptWrites(now, &r)
+	}
 	discards, setAside := c.setAsideLostLearners(now, &r)
 	givenUp, certain := c.checkHistory(&r.StatusReport)
 	if certain {
-		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up; "+
-			"empty its data folder, all but `checkpoints`, and start it again", givenUp)
-		reply.Save = c.copiesToSave(now, &r, givenUp)
-		r.Stuck = reply.Stop
+		reply.Stop = fmt.Sprintf("its copy of range %d has moved or split in writes that `cellstone node trust` gave up", givenUp)
+		r.Stuck = reply.Stop + "; once it has exited, saying that its writes are saved, " +
+			"empty its data folder, all but `checkpoints`, and start it again"
 	}
 	period := c.policy.ReportInterval
 	if c.mayRest(now, &r) {
@@ -95,11 +95,18 @@ func (c *Core) Report(now time.Time, r Report) (reply Reply, news bool) {
 		return reply, news // What it says of ranges is not recorded until that is known either way.
 	}
 	for i := range r.StatusReport.Replicas {
-		if s := &r.StatusReport.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || !c.m.Abandons(s.Range.Bounds) {
+		if s := &r.StatusReport.Replicas[i]; c.ranges.byID[s.Range.ID] != nil || c.hasUseFor(s.Range.Bounds) {
 			news = c.ranges.observe(now, r.Node, s) || news
 		}
 	}
 	return reply, news
+}
+
+// hasUseFor reports whether the map could take a range that it lacks. It has no place for one that it has freed, or whose
+// table it has lost.
+func (c *Core) hasUseFor(bounds keyspace.Bounds) bool {
+	_, known := c.m.TableByID(bounds.Table)
+	return known && !c.m.Abandons(bounds)
 }
 
 // News is for a node whose map has a version.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/fleet"
-	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -25,7 +23,7 @@ func (c *Core) Admit(n cell.Node) (*cell.Delta, error) {
 		return nil, nil
 	}
 	d := c.m.Next()
-	d.Rows.Ledger.LastNode++
+	d.Rows.Ledger.LastNode = c.lastNodeID() + 1
 	d.PutNode(cell.Node{ID: d.Rows.Ledger.LastNode, Name: n.Name, Addr: n.Addr, Domain: n.Domain, Pool: n.Pool, Boot: n.Boot})
 	return d, nil
 }
@@ -78,24 +76,6 @@ func (c *Core) layOut(now time.Time, view placement.View, spec adminapi.TableSpe
 	return c.addTable(now, table, ranges, err)
 }
 
-// newTableID draws an ID from the clock. A counter would go back if the cell's disks were restored, and a client or a
-// node that still knew a lost table would then write to the table that took its ID. See journal/722.
-func (c *Core) newTableID(now time.Time, name string) keyspace.TableID {
-	const (
-		defaultID = 1
-		choices   = uint64(fleet.StreamTable) - defaultID - 1
-	)
-	if _, taken := c.m.TableByID(defaultID); name == cell.DefaultTable && !taken {
-		return defaultID
-	}
-	for draw := uint64(now.UnixMicro()); ; draw++ {
-		id := keyspace.TableID(defaultID + 1 + draw%choices)
-		if _, taken := c.m.TableByID(id); !taken {
-			return id
-		}
-	}
-}
-
 func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, err error) (*cell.Delta, error) {
 	if err != nil {
 		return nil, adminapi.Errorf(adminapi.Refused, "too_few_domains", "%d replicas need %[1]d live checkout nodes in at least 3 domains, with no majority in one; add nodes and try again", table.Replicas)
@@ -105,6 +85,7 @@ func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, er
 		return nil, errNotReady
 	}
 	d := c.m.Next()
+	table.FirstRange = c.lastRangeID() + 1
 	d.PutTable(table)
 	for _, r := range ranges {
 		d.PutRange(cell.Placement{Range: r, Leader: r.Replicas[0].ID.Node()})
@@ -160,7 +141,7 @@ func (c *Core) Remove(now time.Time, req adminapi.RemoveRequest) (*cell.Delta, e
 	if held > 0 || c.planner.Receiving(n.ID) {
 		return nil, adminapi.Errorf(adminapi.Refused, "node_has_replicas", "%s holds %s; run `cellstone node drain %[1]s` first", n.Name, counted(max(held, 1), "replica"))
 	}
-	if err := c.checkNothingIsKept(now, n); err != nil {
+	if err := c.checkNothingIsKept(now, n, req.AcceptLoss); err != nil {
 		return nil, err
 	}
 	d := c.m.Next()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
-	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -152,7 +151,7 @@ func (s *inspection) hottest() (hot []adminapi.HotRange) {
 	tables := s.tableNames()
 	for _, r := range s.View.Ranges {
 		table, load := r.Bounds.Table, s.ranges.byID[r.ID].glance.load
-		if load > 0 && r.Leader != 0 && table != cell.GroupTable && table != fleet.StreamTable && !fleet.IsSystem(table) {
+		if load > 0 && r.Leader != 0 && !isInternal(table) {
 			hot = append(hot, adminapi.HotRange{ID: uint64(r.ID), Table: tables[uint32(table)], Leader: s.name(r.Leader), RequestsPerS: load, Bytes: r.Bytes})
 		}
 	}

@@ -29,7 +29,7 @@ type world struct {
 	policy placement.Policy
 	now    time.Time
 	model  celltest.Cell
-	nodes  []*node // By ID, from 1.
+	nodes  []*node // In order of ID.
 	log    strings.Builder
 
 	core            *controller.Core // Nil between controllers.
@@ -73,8 +73,8 @@ func (w *world) exec(_ context.Context, cmd kv.Command) kv.Result {
 func (w *world) join(domain, pool string) error {
 	id := cell.NodeID(len(w.nodes) + 1)
 	n := &node{Node: cell.Node{ID: id, Name: fmt.Sprint("n", id), Addr: fmt.Sprint("host", id), Domain: domain, Pool: pool, Boot: 1}}
-	w.model.Node(id).Up = true
 	if id == 1 {
+		w.model.Node(id).Up = true
 		n.m, w.cellController = cell.Founding("cell-id", "east-1", "east", n.Node), 1
 		w.model.Found(n.m)
 		w.must(controller.Save(context.Background(), w.exec, new(cell.Map), n.m.Since(0)))
@@ -83,7 +83,13 @@ func (w *world) join(domain, pool string) error {
 		return err
 	}
 	n.m, w.nodes = w.core.Map(), append(w.nodes, n)
+	n.ID = n.m.Ledger.LastNode
+	w.model.Node(n.ID).Up = true
 	return nil
+}
+
+func (w *world) node(id cell.NodeID) *node {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.ID == id })]
 }
 
 // request has the controller decide on a change, and writes it.
@@ -224,9 +230,9 @@ func (w *world) checkVoters(r *celltest.Range, voters []cell.ReplicaID) {
 		w.fatalf("range %d has %d voters: %v", r.ID, len(voters), r.Replicas)
 	}
 	for _, id := range voters {
-		n, together := w.nodes[id.Node()-1], 0
+		n, together := w.node(id.Node()), 0
 		for _, other := range voters {
-			if w.nodes[other.Node()-1].Domain == n.Domain {
+			if w.node(other.Node()).Domain == n.Domain {
 				together++
 			}
 		}

@@ -3,9 +3,9 @@ package membership
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
-	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 )
@@ -35,14 +35,13 @@ func (m *Member) readCheckpoint(_ context.Context, req adminapi.CheckpointReques
 		return page, m.checkpointError(req.ID, err)
 	}
 	table := controller.DescribeCheckpoints(m.Map(), described)[0].Table
-	now, _ := m.plane.CellTime()
 	page.Next = next
 	for _, c := range rows {
-		if expired := c.Row.Expires != 0 && c.Row.Expires <= kv.TimestampOf(now); !expired {
-			page.Rows = append(page.Rows, adminapi.DroppedWrite{
-				Table: table, Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted, Version: int64(c.Row.Version),
-			})
+		row := adminapi.DroppedWrite{Table: table, Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted, Version: int64(c.Row.Version)}
+		if c.Row.Expires != 0 { // No clock decides whether it is listed, because any clock may be wrong.
+			row.Expires = time.UnixMicro(int64(c.Row.Expires)).UTC()
 		}
+		page.Rows = append(page.Rows, row)
 	}
 	return page, nil
 }

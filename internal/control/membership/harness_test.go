@@ -245,6 +245,8 @@ type process struct {
 	err    error // From Run, once it has ended.
 
 	lostAddress bool // See node.
+	withdrawn   bool // Before its plane started.
+	saved       bool // It has made its final checkpoints.
 
 	// Guarded by fleet.mu.
 	id        cell.NodeID
@@ -442,9 +444,19 @@ func (p *process) Exec(_ context.Context, cmd kv.Command) (res kv.Result) {
 	return res
 }
 
-func (p *process) Changed() <-chan struct{}                                   { return nil }
-func (p *process) ForgetCheckpoint(string)                                    {}
-func (p *process) SaveAndStop(context.Context, []cell.RangeID) []cell.RangeID { return nil }
+func (p *process) Changed() <-chan struct{} { return nil }
+func (p *process) ForgetCheckpoint(string)  {}
+func (p *process) Withdraw()                { p.withdrawn = p.id == 0 }
+
+func (p *process) SaveAndStop(context.Context) (err error) {
+	p.model(func(c *celltest.Cell) {
+		if c.Node(p.id).DiskFull {
+			err = errors.New("its disk is full")
+		}
+	})
+	p.saved = err == nil
+	return err
+}
 
 func (p *process) Trust([]cell.RangeID)                   {}
 func (p *process) CellTime() (time.Time, bool)            { return time.Now(), true }

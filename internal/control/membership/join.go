@@ -19,7 +19,13 @@ import (
 // enter returns once the plane has started: as the node that the folder names,
 // as one that a cell has let in, or as a founder.
 func (m *Member) enter(ctx context.Context) error {
+	if m.givenUp != nil {
+		return m.startOnlyToSave(*m.givenUp)
+	}
 	if cached, err := m.folder.cachedMap(); m.identity.Node != 0 && err == nil && cached.CellID == m.identity.CellID {
+		if _, ok := cached.Node(m.identity.Node); !ok && !cached.WasRemoved(m.identity.Node) {
+			return m.startOnlyToSave(m.errJoinWasLost()) // It takes such a map only from the controller.
+		}
 		return m.resume(ctx, cached)
 	}
 	began, logged := time.Now(), ""
@@ -46,6 +52,9 @@ func (n notYet) Error() string { return string(n) }
 // resume starts as the node that the folder names.
 func (m *Member) resume(ctx context.Context, found *cell.Map) error {
 	n, err := m.ownRow(found, m.identity.Node)
+	if errors.Is(err, errLostHistory) {
+		return m.startOnlyToSave(err)
+	}
 	if err != nil {
 		return err
 	}
@@ -74,9 +83,13 @@ func (m *Member) ownRow(found *cell.Map, id cell.NodeID) (cell.Node, error) {
 	case !ok && m.Map() == nil:
 		return n, notYet("the map that was found is older than this node")
 	case n.Name != m.cfg.Name:
-		return n, fmt.Errorf("%w: the cell has gone back to before %s joined; to bring it in as a new node, empty %s", ErrMisconfigured, m.cfg.Name, m.cfg.Dir)
+		return n, m.errJoinWasLost()
 	}
 	return n, nil
+}
+
+func (m *Member) errJoinWasLost() error {
+	return fmt.Errorf("%w: the cell has gone back to before %s joined", errLostHistory, m.cfg.Name)
 }
 
 func (m *Member) start(n cell.Node, found *cell.Map) error {
@@ -155,6 +168,9 @@ func (m *Member) findMembers(ctx context.Context) (members []greeting, otherVers
 // accept takes on the identity that a map gives this node's name.
 func (m *Member) accept(ctx context.Context, found *cell.Map, waited time.Duration) error {
 	if m.identity.Node != 0 { // Only the copy of the map was lost.
+		if _, err := m.ownRow(found, m.identity.Node); errors.As(err, new(notYet)) {
+			return err
+		}
 		if err := m.folder.saveMap(found); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 )
 
-// A Plane is a node's replicas. No other method is called before Start returns.
+// A Plane is a node's replicas. No other method but Withdraw is called before Start returns.
 type Plane interface {
 	// Start is called once, when the node knows who it is. If founder is set, m
 	// is a cell.Founding map, and the plane creates the metadata range unless it has
@@ -65,8 +65,11 @@ type Plane interface {
 	// Trust tells waiting replicas to trust their disk, and the learners of some ranges to offer their copies.
 	Trust(adopt []cell.RangeID)
 
-	// SaveAndStop ends the plane's part in its ranges, and saves checkpoints of some. It returns those that it could not.
-	SaveAndStop(ctx context.Context, ranges []cell.RangeID) (unsaved []cell.RangeID)
+	// Withdraw is called before Start, if at all. The replicas then take no part in their ranges.
+	Withdraw()
+
+	// SaveAndStop ends the plane's part in its ranges, and saves a checkpoint of each copy. It fails unless all have one.
+	SaveAndStop(ctx context.Context) error
 
 	// ForgetCheckpoint says that the file of a checkpoint has been deleted.
 	ForgetCheckpoint(id string)
@@ -141,6 +144,7 @@ type Member struct {
 	processes    processTable
 	fleet        fleetBinding
 	trusts       trustWatch
+	givenUp      *givenUp // The folder's mark when the process began, or nil.
 
 	learning sync.Mutex // Keeps the maps that the plane is given in order.
 	identity identity   // Belongs to Run until joined, and then to learning.
@@ -193,8 +197,11 @@ func Open(cfg Config, plane Plane) (*Member, error) {
 	if err := m.identity.check(cfg); err != nil {
 		return nil, err
 	}
-	if err := m.folder.checkNotGivenUp(); err != nil {
+	if m.givenUp, err = m.folder.givenUpMark(); err != nil {
 		return nil, err
+	}
+	if m.givenUp != nil && m.givenUp.Saved {
+		return nil, m.adviseEmptying(*m.givenUp)
 	}
 	if err := m.upgradeFolder(format); err != nil {
 		return nil, err
@@ -239,24 +246,32 @@ func (m *Member) Run(ctx context.Context) error {
 	defer m.peers.close()
 	err := m.enter(ctx)
 	if err == nil {
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return m.keepReporting(ctx) })
-		group.Go(func() error { return m.keepController(ctx) })
-		group.Go(func() error { return m.keepMapSaved(ctx) })
-		group.Go(func() error { return m.keepMapConfirmed(ctx) })
-		group.Go(func() error { return m.keepFleetMapSaved(ctx) })
-		group.Go(func() error { return m.keepProcessesSaved(ctx) })
-		group.Go(func() error { return m.watchForTrusts(ctx) })
-		group.Go(func() error { return m.settleFleet(ctx) })
-		group.Go(func() error { return m.settleClockSecret(ctx) })
-		group.Go(func() error { return m.checkDirectory(ctx) })
-		group.Go(func() error { return m.resumeFounding(ctx) })
-		err = group.Wait()
+		err = m.takePart(ctx)
+	} else {
+		err = m.saveIfGivenUp(ctx, err)
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
+}
+
+func (m *Member) takePart(life context.Context) error {
+	group, ctx := errgroup.WithContext(life)
+	group.Go(func() error { return m.keepReporting(ctx) })
+	group.Go(func() error { return m.keepController(ctx) })
+	group.Go(func() error { return m.keepMapSaved(ctx) })
+	group.Go(func() error { return m.keepMapConfirmed(ctx) })
+	group.Go(func() error { return m.keepFleetMapSaved(ctx) })
+	group.Go(func() error { return m.keepProcessesSaved(ctx) })
+	group.Go(func() error { return m.watchForTrusts(ctx) })
+	group.Go(func() error { return m.settleFleet(ctx) })
+	group.Go(func() error { return m.settleClockSecret(ctx) })
+	group.Go(func() error { return m.checkDirectory(ctx) })
+	group.Go(func() error { return m.resumeFounding(ctx) })
+	defer group.Wait() // Its error is the cause below. The replicas must fall silent without waiting for the rest.
+	<-ctx.Done()
+	return m.saveIfGivenUp(life, context.Cause(ctx))
 }
 
 // Map returns this node's copy of the map, or nil until the plane has started.

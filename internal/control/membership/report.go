@@ -21,9 +21,6 @@ type reporter struct {
 	slow   int    // How often the time that a reply is given has been doubled.
 }
 
-// errLostHistory ends a node that would send clients and peers to replicas that the cell never had. See cell.TrustEpoch.
-var errLostHistory = fmt.Errorf("%w: the cell has gone on without it", ErrMisconfigured)
-
 // keepReporting reports when the controller asks, and early if something changes.
 // It ends with an error only if the map or the controller says that this process must stop.
 func (m *Member) keepReporting(ctx context.Context) error {
@@ -74,9 +71,6 @@ func (r *reporter) send(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	if reply.Stop != "" {
-		if unsaved := r.plane.SaveAndStop(ctx, reply.Save); len(unsaved) > 0 {
-			reply.Stop += fmt.Sprintf(". But first free some space and start it as it is, because ranges %v have no checkpoint", unsaved)
-		}
 		return 0, fmt.Errorf("%w: %s", errLostHistory, reply.Stop)
 	}
 	if reply.CellTime != 0 {

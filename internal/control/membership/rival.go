@@ -3,8 +3,6 @@ package membership
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,12 +20,9 @@ import (
 // proves that there are two histories, and that this is the earlier one. A node that merely missed the trust is never
 // stopped.
 //
-// The controller and its followers then note that in their folders, save checkpoints, and do not start again. The other nodes that
+// The controller and its followers then note that in their folders, save checkpoints, and never take part again. The other nodes that
 // followed it only exit. When they restart, their replicas wait for the trusted controller, which checks them one by
 // one. Nothing is erased. See journal/935.
-
-// givenUpFile is in the folder of a node whose replica of the metadata range is from a history that was given up.
-const givenUpFile = "given-up.json"
 
 var errFollowedRival = errors.New("this node followed a cell controller that `cellstone node trust` had given up; " +
 	"start it again, and it will look for the trusted one")
@@ -37,14 +32,6 @@ type rivalry struct {
 	Controller cell.NodeID     `json:"controller"`
 	Term       uint64          `json:"term"`
 	Trusted    cell.TrustEpoch `json:"trusted"`
-}
-
-// givenUp is the content of givenUpFile. It is also the error with which such a node ends.
-type givenUp struct {
-	rivalry
-	Saved bool `json:"saved,omitempty"` // Every replica has a checkpoint.
-
-	dir string
 }
 
 // trustWatch is what a process knows of trusts of the metadata range.
@@ -127,7 +114,7 @@ func (m *Member) watchForTrusts(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case err := <-m.trusts.verdict:
-			return m.saveIfGivenUp(ctx, err)
+			return err
 		case <-m.trusts.doubt:
 		case <-retry:
 		}
@@ -143,7 +130,7 @@ func (m *Member) watchForTrusts(ctx context.Context) error {
 			continue
 		case leader == m.self:
 			if proof, ok := m.proveRivalry(ctx, latest); ok {
-				return m.saveIfGivenUp(ctx, m.stopRivals(ctx, proof))
+				return m.stopRivals(ctx, proof)
 			}
 		default:
 			_ = m.askController(ctx, briefly, "note-trust", latest, nil) // It is repeated until this node has caught up.
@@ -166,7 +153,7 @@ func (m *Member) proveRivalry(ctx context.Context, trusted cell.TrustEpoch) (_ r
 
 // stopRivals tells every node of the proof, and returns the error with which this one ends.
 func (m *Member) stopRivals(ctx context.Context, proof rivalry) error {
-	err := m.markGivenUp(proof)
+	err := m.markGivenUp(givenUp{rivalry: proof})
 	current := m.Map()
 	var addrs []string
 	for _, n := range current.Nodes {
@@ -184,7 +171,7 @@ func (m *Member) answerRivalry(_ context.Context, proof rivalry) (none, error) {
 	switch {
 	case m.self == proof.Controller:
 	case leader == proof.Controller && term == proof.Term:
-		m.trusts.end(m.markGivenUp(proof))
+		m.trusts.end(m.markGivenUp(givenUp{rivalry: proof}))
 	case m.storesData() && m.whereIsController() == proof.Controller && m.sharedEpoch() < proof.Trusted:
 		m.trusts.end(errFollowedRival)
 	}
@@ -196,60 +183,4 @@ func (w *trustWatch) end(err error) {
 	case w.verdict <- err:
 	default:
 	}
-}
-
-// markGivenUp keeps this folder from being started again, and returns the error that says so.
-func (m *Member) markGivenUp(proof rivalry) error {
-	mark := givenUp{rivalry: proof, dir: m.folder.dir}
-	if err := m.folder.write(givenUpFile, mark); err != nil {
-		m.log.Warn("cannot note in the data folder that it was given up", "error", err)
-	}
-	return mark
-}
-
-// saveIfGivenUp takes the error with which the node ends, and returns the one to report. A node that was given up has
-// served in a history of its own, and cannot tell which of its ranges differ. So it saves a checkpoint of each.
-func (m *Member) saveIfGivenUp(ctx context.Context, verdict error) error {
-	mark, ok := errors.AsType[givenUp](verdict)
-	if !ok {
-		return verdict
-	}
-	statusReport, err := m.plane.StatusReport(ctx)
-	var ranges []cell.RangeID
-	for _, own := range slices.Concat(statusReport.Replicas, statusReport.FormerVoters) {
-		ranges = append(ranges, own.Range.ID)
-	}
-	if err != nil || len(m.plane.SaveAndStop(ctx, ranges)) > 0 {
-		return verdict
-	}
-	mark.Saved = true
-	if err := m.folder.write(givenUpFile, mark); err != nil {
-		return verdict
-	}
-	return mark
-}
-
-// checkNotGivenUp fails if an earlier process has marked the folder.
-func (f folder) checkNotGivenUp() error {
-	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, givenUpFile))
-	switch {
-	case err == nil:
-		var mark givenUp
-		readErr := f.read(givenUpFile, &mark) // A damaged mark still counts.
-		return givenUp{Saved: readErr == nil && mark.Saved, dir: f.dir}
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	}
-	return err
-}
-
-func (g givenUp) Unwrap() error { return errLostHistory }
-
-func (g givenUp) Error() string {
-	advice := "it may have acknowledged writes that are in no checkpoint, so keep a copy. Then empty that folder"
-	if g.Saved {
-		advice = "its writes are saved for `cellstone node salvage`, so empty that folder, all but `checkpoints`"
-	}
-	return fmt.Sprintf("%v: %s is from a history that `cellstone node trust` gave up, and nothing in it was erased; "+
-		"%s, and start the node again. If you restored it on purpose, see the runbook on restored disks", errLostHistory, g.dir, advice)
 }

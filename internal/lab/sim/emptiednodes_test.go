@@ -93,3 +93,22 @@ func TestStoryANodeIsNotRemovedWhileItHasNoRoomForACheckpoint(t *testing.T) {
 		r.mustHaveKeptTheVoters()
 	})
 }
+
+// The node starts only to save its checkpoints. Its store is from before a split, so it must first replay the parent's log.
+func TestStoryANodeThatStartsOnlyToSaveFindsTheRangesInItsLog(t *testing.T) {
+	tellSeeds(t, *firstSeed, seedsToRun(2), threeNodes(), func(st *stage) {
+		st.splitOff()
+		st.wait(time.Second)
+		st.write()
+		st.wait(100 * ms)
+		_, node, _ := st.cast()
+		last, saved := st.storedCount(node), false
+		node.kill()
+		node.start()
+		p := node.process
+		p.host.SaveAndStop(func(unsaved []cell.RangeID) { saved = len(unsaved) == 0 })
+		st.expect("the node had saved its replicas", func() bool { return saved })
+		st.mustHaveSaved(node, last)
+		node.kill()
+	})
+}

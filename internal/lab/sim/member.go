@@ -131,7 +131,7 @@ func (m *member) report() {
 			reply := to.report(report)
 			s.network.call(to.process, p, func() {
 				if reply.Stop != "" {
-					p.host.SaveAndStop(reply.Save, func([]cell.RangeID) {
+					p.host.SaveAndStop(func([]cell.RangeID) {
 						p.site.after(0, func() { p.ifAlive(func() { p.machine.exit(reply.Stop) }) })
 					})
 					return

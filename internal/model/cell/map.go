@@ -43,6 +43,11 @@ type Node struct {
 	// down. Without it, controllers that came and went would never find it dead.
 	Silence time.Duration `json:"silence,omitempty"`
 
+	// KeepsWrites says that the node last reported a checkpoint, or a copy that may need one. TrustEpoch is the latest
+	// that the map had at that time. Together they tell whether a node that is down may have writes that the cell lacks.
+	KeepsWrites bool       `json:"keeps_writes,omitempty"`
+	TrustEpoch  TrustEpoch `json:"trust_epoch,omitempty"`
+
 	Changed uint64 `json:"changed,omitempty"` // The version that last changed this row.
 }
 
@@ -65,6 +70,13 @@ type Table struct {
 	// the row stays when all have gone, to tell the nodes so.
 	Copy  bool              `json:"copy,omitempty"`
 	Parts []keyspace.Bounds `json:"parts,omitempty"`
+
+	// FreedTrusts outlast the ranges of the parts that have gone. A node that was away may have writes that they gave up.
+	FreedTrusts []FreedTrust `json:"freed_trusts,omitempty"`
+
+	// FirstRange is the ID of the first range that the table was given. If the map loses a copy, the fleet has it made
+	// again under the same table ID, and this tells the two apart.
+	FirstRange RangeID `json:"first_range,omitempty"`
 }
 
 // Abandons reports whether the map shows that a range is of no more use.

@@ -49,6 +49,9 @@ type StatusReport struct {
 	// Some may have been learners. They neither vote nor serve, unless an operator trusts the node.
 	FormerVoters []ReplicaStatusReport `json:"former_voters,omitempty"`
 
+	// Orphans lists the replicas that the node has stopped because the cell's map has lost their table.
+	Orphans []RangeID `json:"orphans,omitempty"`
+
 	// Shrinking lists the replicas that have missed a split, and have lately been offered a snapshot from after it.
 	Shrinking []Shrinking `json:"shrinking,omitempty"`
 

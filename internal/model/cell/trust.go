@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -43,4 +44,57 @@ func (m *Map) TrustEpochOfTable(table keyspace.TableID) (latest TrustEpoch) {
 		}
 	}
 	return latest
+}
+
+// LatestTrustEpoch returns the latest epoch of any range that the cell has or had.
+func (m *Map) LatestTrustEpoch() (latest TrustEpoch) {
+	for i := range m.Ranges {
+		latest = max(latest, m.Ranges[i].latestEpoch())
+	}
+	for _, t := range m.Tables {
+		latest = max(latest, t.FreedEpoch(keyspace.Whole(t.ID)))
+	}
+	return latest
+}
+
+func (p *Placement) latestEpoch() TrustEpoch {
+	if p.Trusted != nil {
+		return max(p.TrustEpoch, p.Trusted.TrustEpoch)
+	}
+	return p.TrustEpoch
+}
+
+// A FreedTrust is the epoch in which some ranges were when their cell freed them.
+type FreedTrust struct {
+	Bounds keyspace.Bounds `json:"bounds"`
+	Epoch  TrustEpoch      `json:"epoch"`
+}
+
+// FreedEpoch returns the latest epoch of the freed ranges that overlap bounds.
+func (t Table) FreedEpoch(bounds keyspace.Bounds) (latest TrustEpoch) {
+	for _, freed := range t.FreedTrusts {
+		if freed.Bounds.Overlaps(bounds) {
+			latest = max(latest, freed.Epoch)
+		}
+	}
+	return latest
+}
+
+// KeepingOnly returns the row of a copy that is to keep only some parts, with the trusts of the ranges that this frees.
+func (m *Map) KeepingOnly(t Table, parts []keyspace.Bounds) Table {
+	t.Parts, t.FreedTrusts = parts, slices.Clone(t.FreedTrusts)
+	for i := range m.Ranges {
+		bounds, epoch := m.Ranges[i].Bounds, m.Ranges[i].latestEpoch()
+		if bounds.Table != t.ID || epoch == 0 || slices.ContainsFunc(parts, bounds.Overlaps) {
+			continue
+		}
+		if n := len(t.FreedTrusts); n > 0 && bounds.First > 0 {
+			if last := &t.FreedTrusts[n-1]; last.Epoch == epoch && last.Bounds.Last == bounds.First-1 {
+				last.Bounds.Last = bounds.Last
+				continue
+			}
+		}
+		t.FreedTrusts = append(t.FreedTrusts, FreedTrust{Bounds: bounds, Epoch: epoch})
+	}
+	return t
 }

@@ -174,6 +174,9 @@ func (c Client) Drain(ctx context.Context, req DrainRequest) error {
 // RemoveRequest names a node to forget.
 type RemoveRequest struct {
 	Node string `json:"node"`
+
+	// AcceptLoss removes a node that is down even if it may have writes that the cell lacks.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
 }
 
 // Remove forgets a node for good. It is refused while the node has replicas.

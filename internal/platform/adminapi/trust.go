@@ -36,6 +36,12 @@ type Checkpoint struct {
 	// Internal says that the table is Cellstone's own, which clients cannot read.
 	Internal bool `json:"internal,omitempty"`
 
+	// TableLost says that the cell's map lacks the table, which was made in writes that were lost.
+	TableLost bool `json:"table_lost,omitempty"`
+
+	// Pending says that the replica has yet to be replaced. Its table may have a row one moment, and lack it the next.
+	Pending bool `json:"pending,omitempty"`
+
 	Rows      uint64    `json:"rows"`
 	Bytes     uint64    `json:"bytes"`
 	Saved     time.Time `json:"saved,omitzero"`
@@ -51,7 +57,7 @@ type CheckpointRequest struct {
 	Cursor []byte `json:"cursor,omitempty"` // The last page's Next.
 }
 
-// A CheckpointPage has some of a checkpoint's rows, without those that have expired. They have no epoch.
+// A CheckpointPage has some of a checkpoint's rows, even those that have expired. They have no epoch.
 type CheckpointPage struct {
 	Rows []DroppedWrite `json:"rows"`
 	Next []byte         `json:"next,omitempty"`

@@ -40,7 +40,7 @@ func (h *Host) noteCandidacy(from cell.NodeID, id cell.RangeID, candidacy messag
 	if _, reserved := h.roster.reserved[id]; reserved || h.replaying {
 		return
 	}
-	if member, _ := candidacy.Range.ReplicaOn(h.config.Self); h.awaitsAdoptedCopy(id) && (s == nil || h.hasCheckpoint(s)) {
+	if member, _ := candidacy.Range.ReplicaOn(h.config.Self); h.awaitsAdoptedCopy(id) && (s == nil || h.mayErase(s, noSuccessor)) {
 		h.notify(from, id, message.Notice{Missing: member.ID})
 	}
 }

@@ -16,11 +16,6 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 )
 
-// After a trust, nothing proves that the range's new history has a replica's writes. So whatever would overwrite or
-// discard the replica first asks hasCheckpoint, and does nothing until that is true. Each such step is the answer to a
-// message that is repeated, so none needs to be remembered, and a crash at any point leaves the replica or its
-// checkpoint. See journal/3021.
-
 const (
 	// retryCheckpointAfter is the pause after a checkpoint has found no room.
 	retryCheckpointAfter = 10 * time.Second
@@ -31,7 +26,7 @@ const (
 
 // checkpoints is what a host knows of its folder of checkpoints.
 type checkpoints struct {
-	saved  []cell.Checkpoint // Status reports share it, so it is copied to be changed.
+	saved  []cell.Checkpoint
 	saving bool
 	noRoom map[cell.RangeID]time.Duration // When each last failed for that reason.
 }
@@ -42,26 +37,32 @@ type checkpointName struct {
 	id   string
 }
 
-// wouldGiveUp reports whether a trust lies between a replica's log and what is to replace it, whose last entry has a term.
-func wouldGiveUp(s *seat, term uint64) bool {
-	_, ownTerm := s.Leader()
-	return cell.TrustEpochOf(max(term, ownTerm)) > cell.TrustEpochOf(s.LastEntry().Term)
-}
-
-// hasCheckpoint reports whether all that a replica holds is in a durable checkpoint. If not, it starts to save one.
-func (h *Host) hasCheckpoint(s *seat) bool {
-	own, last := s.Range(), s.LastEntry()
-	if s.checkpoint.last != last {
+// checkpointID names the checkpoint of a replica as it is now.
+func (s *seat) checkpointID() string {
+	if last := s.LastEntry(); s.checkpoint.last != last {
 		// Restored disks use the same terms and indexes again, but not with the same clock.
 		_, clock := s.LoggedChanges()
 		sum := xxhash.Sum64String(fmt.Sprint(s.ID(), last, clock))
-		s.checkpoint = checkpointName{last: last, id: fmt.Sprintf("%d-%012x", own.ID, sum>>16)}
+		s.checkpoint = checkpointName{last: last, id: fmt.Sprintf("%d-%012x", s.Range().ID, sum>>16)}
 	}
+	return s.checkpoint.id
+}
+
+// has reports whether all that a replica holds is in a durable checkpoint.
+func (c *checkpoints) has(s *seat) bool {
+	id := s.checkpointID()
+	return slices.ContainsFunc(c.saved, func(saved cell.Checkpoint) bool { return saved.ID == id && !saved.Damaged })
+}
+
+// ensureCheckpoint reports whether a replica has a checkpoint. If not, it starts to save one.
+func (h *Host) ensureCheckpoint(s *seat) bool {
 	c := &h.checkpoints
-	if slices.ContainsFunc(c.saved, func(saved cell.Checkpoint) bool { return saved.ID == s.checkpoint.id && !saved.Damaged }) {
+	if c.has(s) {
 		return true
 	}
-	if failedAt, failed := c.noRoom[own.ID]; !c.saving && (!failed || h.now.Mono >= failedAt+retryCheckpointAfter) {
+	failedAt, failed := c.noRoom[s.Range().ID]
+	mayRetry := h.now.Mono >= failedAt+retryCheckpointAfter && h.finalSave == nil // A node that is stopping tries each once.
+	if !c.saving && (!failed || mayRetry) {
 		h.saveCheckpoint(s)
 	}
 	return false
@@ -70,7 +71,10 @@ func (h *Host) hasCheckpoint(s *seat) bool {
 func (h *Host) saveCheckpoint(s *seat) {
 	c, id := &h.checkpoints, s.Range().ID
 	logged, clock := s.LoggedChanges()
-	described := cell.Checkpoint{ID: s.checkpoint.id, Range: s.Range(), Saved: time.UnixMicro(int64(h.now.Wall)).UTC(), LastWrite: int64(clock)}
+	described := cell.Checkpoint{
+		ID: s.checkpointID(), Range: s.Range(), Table: h.tables[s.start.Table].Name,
+		Saved: time.UnixMicro(int64(h.now.Wall)).UTC(), LastWrite: int64(clock),
+	}
 	room := services{h}.Room(false) // A checkpoint never makes a disk so full that it refuses writes.
 	if id == cell.GroupRange {
 		room = math.MaxUint64 // It is small, and it is how replicas get moved off a full disk.
@@ -92,8 +96,10 @@ func (h *Host) saveCheckpoint(s *seat) {
 			c.noRoom[id] = h.now.Mono
 		} else if saved {
 			h.config.Logger.Warn("saved a checkpoint of a replica that is to be given up", "range", id, "checkpoint", described.ID)
-			h.ForgetCheckpoint(described.ID) // It may replace one that was damaged.
+			c.remove(described.ID) // It may replace one that was damaged.
 			c.saved = append(c.saved, described)
+			h.reviewOrphans() // Nothing asks again for these, and the chores would save only one in each round.
+			h.dropAbandoned()
 		}
 	}
 	h.disk.afterApplied(func() { h.config.Shell.Background(work, then) })
@@ -109,10 +115,25 @@ func (h *Host) writeCheckpoint(c cell.Checkpoint, logged []eval.Change, room uin
 	return c, err == nil, errors.Join(err, export.Close())
 }
 
-// ForgetCheckpoint says that the file of a checkpoint has been deleted.
+func (c *checkpoints) remove(id string) {
+	c.saved = slices.DeleteFunc(c.saved, func(saved cell.Checkpoint) bool { return saved.ID == id })
+}
+
+// ForgetCheckpoint says that an operator has had the file of a checkpoint deleted.
 func (h *Host) ForgetCheckpoint(id string) {
-	h.checkpoints.saved = slices.DeleteFunc(slices.Clone(h.checkpoints.saved), func(c cell.Checkpoint) bool { return c.ID == id })
+	h.releaseOrphan(id)
+	h.checkpoints.remove(id)
 	h.changed = true
+}
+
+// describeCheckpoints is for cell.StatusReport.Checkpoints.
+func (h *Host) describeCheckpoints() []cell.Checkpoint {
+	described := slices.Clone(h.checkpoints.saved)
+	for i, c := range described {
+		s := h.roster.byID[c.Range.ID]
+		described[i].Pending = s != nil && s.checkpointID() == c.ID
+	}
+	return described
 }
 
 // noRoomToCheckpoint is for cell.StatusReport.NoRoomToCheckpoint.

@@ -30,7 +30,8 @@ type disk struct {
 	queue    []pendingUpdate
 	applied  map[cell.RangeID]uint64 // How far the store has each range.
 	trimming bool
-	mustTrim bool // Some erased replica's log is in the way.
+	mustTrim bool     // Some erased replica's log is in the way.
+	trimmed  []func() // See afterTrim.
 
 	// An erased replica's log stays until the erasure is on disk: it may hold a
 	// split that is not. The value says whether the store shows the erasure yet.
@@ -196,14 +197,22 @@ func (d *disk) write(p pendingUpdate) error {
 	}
 }
 
+// afterTrim calls then once the logs have gone of the replicas that the store now shows to be erased.
+func (d *disk) afterTrim(then func()) { d.mustTrim, d.trimmed = true, append(d.trimmed, then) }
+
 // trim flushes the store, after which the log need not keep what that holds.
 func (d *disk) trim() {
 	d.trimming, d.mustTrim = true, false
 	durable, erased := maps.Clone(d.applied), maps.Clone(d.erased)
+	waiting := d.trimmed
+	d.trimmed = nil
 	d.shell.Background(d.store.Flush, func() {
 		d.trimming = false
 		d.log.Prune(func(id cell.RangeID) bool { return !erased[id] || !d.erased[id] })
 		maps.DeleteFunc(d.erased, func(id cell.RangeID, shown bool) bool { return shown && erased[id] })
+		for _, then := range waiting {
+			then()
+		}
 		if !d.log.Overgrown() {
 			return // It was asked only to forget erased replicas.
 		}

@@ -34,15 +34,19 @@ func newScriptedNode(t *testing.T) *scriptedNode {
 	rows, err := store.Open(store.Options{FS: fs, Dir: "store", Logger: logger})
 	n.Halt(err)
 	t.Cleanup(func() { n.Halt(rows.Close()) })
+	n.startHost(n, fs, log, rows)
+	return n
+}
 
+func (n *scriptedNode) startHost(shell multiraft.Shell, fs vfs.FS, log *raftlog.Log, rows *store.Store) {
+	var err error
 	n.host, err = multiraft.New(multiraft.Config{
-		Self: 1, Log: log, Store: rows, Shell: n, Logger: logger, Rand: rand.New(rand.NewPCG(1, 2)),
+		Self: 1, Log: log, Store: rows, Shell: shell, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 		Checkpoints: checkpoint.Folder{FS: fs, Dir: "checkpoints"},
 		Stopwatch:   func() time.Duration { return n.now },
 		Silence:     150 * time.Millisecond,
-	}, celltime.Reading{})
+	}, celltime.Reading{Mono: n.now})
 	n.Halt(err)
-	return n
 }
 
 func (n *scriptedNode) Send(cell.NodeID, []byte)        {}

@@ -107,7 +107,7 @@ func (h *Host) noteCopy(holder cell.NodeID, other *cell.Range, term uint64) {
 	}
 	hasMove := other.Generation > old.Range().Generation && other.Dropped(old.ID())
 	isLater := hasMove || cell.TrustEpochOf(term) > old.statusReport.LoggedEpoch
-	if !isLater || !h.mayShrink(old.seat, other.Bounds) || wouldGiveUp(old.seat, term) && !h.hasCheckpoint(old.seat) {
+	if !isLater || !h.mayShrink(old.seat, other.Bounds) || !h.mayErase(old.seat, cell.TrustEpochOf(term)) {
 		return
 	}
 	if parts := h.partsToRevive(old.seat, other.Bounds); len(parts) > 0 {

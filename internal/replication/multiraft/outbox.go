@@ -23,6 +23,7 @@ type outbox struct {
 	shell  Shell
 	now    time.Duration
 	frames []openFrame
+	closed bool // It takes no more messages.
 
 	trusted *uint64 // If not nil, it is the first message of each frame.
 }
@@ -34,6 +35,9 @@ type openFrame struct {
 }
 
 func (o *outbox) add(to cell.NodeID, m message.Message) {
+	if o.closed {
+		return
+	}
 	i := slices.IndexFunc(o.frames, func(f openFrame) bool { return f.to == to })
 	if i < 0 {
 		i = len(o.frames)

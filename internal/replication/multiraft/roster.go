@@ -15,11 +15,12 @@ import (
 type roster struct {
 	seats      []*seat // In order of table and position.
 	byID       map[cell.RangeID]*seat
-	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed.
+	reserved   map[cell.RangeID]keyspace.Bounds // Being created or installed, or orphans.
 	tombstones map[cell.RangeID]cell.Range
 	former     map[cell.RangeID]*formerVoter // Each has a tombstone, but its keys are still in the store.
 	placed     map[cell.RangeID]cell.Range   // What the cell's map says it holds.
 	givenUp    map[cell.RangeID]bool         // Those of them that it lacked when an operator trusted it, until they arrive.
+	orphans    []*seat                       // Their replicas have stopped. See orphans.go.
 	ended      map[cell.RangeID]forebear
 	whole      bool // This disk has held all of that, at some time.
 }
@@ -31,7 +32,8 @@ type seat struct {
 	wake  time.Duration
 	shed  shedding
 
-	checkpoint checkpointName // See hasCheckpoint.
+	checkpoint checkpointName // See checkpointID.
+	lostTable  cell.Table     // If it is an orphan.
 }
 
 // A forebear is a range whose replica this process has ended.
@@ -146,6 +148,18 @@ func (r *roster) vacant(id cell.RangeID, bounds keyspace.Bounds) bool {
 	}
 	return !slices.ContainsFunc(r.seats, func(s *seat) bool { return s.Range().ID != id && s.Range().Bounds.Overlaps(bounds) })
 }
+
+// isOtherRange reports whether this node has other keys under a range's ID, which must then have been given out twice.
+func (r *roster) isOtherRange(arriving cell.Range) bool {
+	own, held := r.reserved[arriving.ID]
+	if s := r.byID[arriving.ID]; s != nil {
+		own, held = s.start, true
+	}
+	return held && !startsWith(own, arriving.Bounds)
+}
+
+// startsWith reports whether two bounds could be those of one range.
+func startsWith(a, b keyspace.Bounds) bool { return a.Table == b.Table && a.First == b.First }
 
 // work gives a turn to each replica that is due one.
 func (r *roster) work(now time.Duration) {

@@ -124,7 +124,7 @@ func (h *Host) isNamedAgain(id cell.RangeID) bool {
 func (h *Host) discardLostLearner(s *seat, order cell.Order) {
 	own := s.Range()
 	isLost := own.Generation == order.Generation && s.StatusReport().LoggedEpoch < order.DiscardBefore
-	if h.replaying || !isLost || slices.Contains(own.Voters(), s.ID()) || !h.hasCheckpoint(s) {
+	if h.replaying || !isLost || slices.Contains(own.Voters(), s.ID()) || !h.mayErase(s, noSuccessor) {
 		return
 	}
 	h.config.Logger.Warn("discarding a learner from writes that `node trust` gave up", "range", own.ID)

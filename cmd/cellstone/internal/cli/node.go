@@ -115,18 +115,23 @@ func findNode(status adminapi.Status, name string) (adminapi.NodeStatus, bool) {
 }
 
 func (a *app) removeCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use: "remove NODE", Short: "Forget a node that holds no replicas", Args: cobra.ExactArgs(1),
-		Long: "Forget a node for good. Drain it first. In a local fleet, this also ends its process.",
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return cannot("remove "+args[0], a.remove(cmd.Context(), args[0]))
-		},
+		Long: `Forget a node for good. Drain it first. In a local fleet, this also ends its process.
+
+A node that is down may have writes that a trust gave up, if it had checkpoints
+or there has been a trust since it last ran. Its removal then needs --accept-loss.`,
 	}
+	accept := cmd.Flags().Bool("accept-loss", false, "remove a node that is down, even if it may have writes that the cell lacks")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return cannot("remove "+args[0], a.remove(cmd.Context(), args[0], *accept))
+	}
+	return cmd
 }
 
-func (a *app) remove(ctx context.Context, name string) error {
+func (a *app) remove(ctx context.Context, name string, acceptLoss bool) error {
 	err := a.askAbout(ctx, name, func(ctx context.Context, node contact) error {
-		return node.otherThan(ctx, name).Remove(ctx, adminapi.RemoveRequest{Node: name})
+		return node.otherThan(ctx, name).Remove(ctx, adminapi.RemoveRequest{Node: name, AcceptLoss: acceptLoss})
 	})
 	if err != nil {
 		return err

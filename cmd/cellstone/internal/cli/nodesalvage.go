@@ -29,7 +29,8 @@ func (a *app) nodeSalvageCommand() *cobra.Command {
 		Long: `Before a trust overwrites or discards a replica, its node saves a checkpoint of it.
 This lists the rows in those checkpoints that their tables now lack, or have
 with another value or version. A key that was written again since is listed too,
-so check each one. A delete is listed only if the replica had yet to apply it.
+so check each one. A row with a ttl is listed with its expiry, even if that has
+passed. A delete is listed only if the replica had yet to apply it.
 
 The node keeps its checkpoints until --forget. That deletes only what this run
 has listed, and only once the list is written out.`,
@@ -79,6 +80,11 @@ func (s *nodeSalvage) run(ctx context.Context) error {
 
 	var listing adminapi.SalvagePage
 	for _, c := range checkpoints {
+		if s.forget && c.Pending && s.compares(c) {
+			return fail(exitRefused, adminapi.CodeNotReady, "range %d may still be serving the rows of checkpoint %s, "+
+				"so a list would leave out what a trust is about to drop; nothing was changed", c.Range, c.ID).
+				advise("Run this again once the range has gone on, or add --all.")
+		}
 		rows, err := s.droppedRows(ctx, c)
 		if err != nil {
 			return err
@@ -107,6 +113,11 @@ func (s *nodeSalvage) forgetAll(ctx context.Context, checkpoints []adminapi.Chec
 	return nil
 }
 
+// compares reports whether the list leaves out the rows of a checkpoint that its table has.
+func (s *nodeSalvage) compares(c adminapi.Checkpoint) bool {
+	return !s.all && !c.Internal && !c.TableLost
+}
+
 // droppedRows reads a checkpoint. It compares the rows as a client would, so it finds their home wherever that is now.
 func (s *nodeSalvage) droppedRows(ctx context.Context, c adminapi.Checkpoint) (dropped []adminapi.DroppedWrite, _ error) {
 	store, err := s.app.connect()
@@ -121,7 +132,7 @@ func (s *nodeSalvage) droppedRows(ctx context.Context, c adminapi.Checkpoint) (d
 		if err != nil {
 			return nil, err
 		}
-		if !s.all && !c.Internal {
+		if s.compares(c) {
 			if page.Rows, err = withoutKept(ctx, store.Table(c.Table), page.Rows); err != nil {
 				return nil, classify(err).advise("Table %s could not be read. --all lists the rows without comparing them.", c.Table)
 			}

@@ -120,7 +120,11 @@ func (a *app) printDropped(all adminapi.SalvagePage, result fields) error {
 			if w.Deleted {
 				w.Value = []byte("(deleted)")
 			}
-			fmt.Fprintf(out, "%s\t%s\t%s\n", w.Table, w.Key, w.Value)
+			fmt.Fprintf(out, "%s\t%s\t%s", w.Table, w.Key, w.Value)
+			if !w.Expires.IsZero() {
+				fmt.Fprintf(out, "\t(expires %s)", w.Expires.Format(time.RFC3339))
+			}
+			fmt.Fprintln(out)
 		}
 		for _, w := range all.MaybeDeleted {
 			fmt.Fprintf(out, "%s\t%s\t(maybe deleted)\n", w.Table, w.Key)
@@ -139,6 +143,9 @@ func droppedFields(dropped []adminapi.DroppedWrite) []fields {
 		writes[i] = fields{"table": w.Table, "deleted": w.Deleted, "version": w.Version, "epoch": w.Epoch}
 		setText(writes[i], "key", w.Key)
 		setText(writes[i], "value", w.Value)
+		if !w.Expires.IsZero() {
+			writes[i]["expires"] = w.Expires
+		}
 	}
 	return writes
 }

@@ -1,0 +1,85 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+)
+
+// A node must stop if its folder is from a history that the cell has lost. It learns so from the controller, from a map that
+// lacks it, or from a trust that its own controller missed. It then saves checkpoints of all that it holds, and only after
+// that tells the operator to empty the folder. If it is started again before, it finishes the save. See journal/5083.
+
+// errLostHistory ends a node that would send clients and peers to replicas that the cell never had. See cell.TrustEpoch.
+var errLostHistory = fmt.Errorf("%w: the cell has gone on without it", ErrMisconfigured)
+
+// givenUpFile is in the folder of a node whose replica of the metadata range is from a history that was given up.
+const givenUpFile = "given-up.json"
+
+// givenUp is the content of givenUpFile. It is also the reason for which such a node ends.
+type givenUp struct {
+	rivalry
+	Saved bool `json:"saved,omitempty"` // Every replica has a checkpoint.
+}
+
+func (g givenUp) Unwrap() error { return errLostHistory }
+
+func (g givenUp) Error() string {
+	return fmt.Sprintf("%v: its folder is from a history that `cellstone node trust` gave up "+
+		"(if you restored it on purpose, see the runbook on restored disks)", errLostHistory)
+}
+
+// markGivenUp keeps this folder from ever taking part again, and returns the error that says so.
+func (m *Member) markGivenUp(mark givenUp) error {
+	if err := m.folder.write(givenUpFile, mark); err != nil {
+		m.log.Warn("cannot note in the data folder that it was given up", "error", err)
+	}
+	return mark
+}
+
+// givenUpMark returns the mark of an earlier process, or nil.
+func (f folder) givenUpMark() (*givenUp, error) {
+	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, givenUpFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var mark givenUp
+	if f.read(givenUpFile, &mark) != nil {
+		mark = givenUp{} // A damaged mark still counts.
+	}
+	return &mark, err
+}
+
+// startOnlyToSave is for a process whose folder shows that it must stop. It returns that verdict.
+func (m *Member) startOnlyToSave(verdict error) error {
+	m.plane.Withdraw()
+	if err := m.plane.Start(m.identity.Node, &cell.Map{CellID: m.identity.CellID}, false); err != nil {
+		return err
+	}
+	return verdict
+}
+
+// saveIfGivenUp takes the error with which the node ends, and returns the one to report.
+func (m *Member) saveIfGivenUp(ctx context.Context, verdict error) error {
+	if !errors.Is(verdict, errLostHistory) {
+		return verdict
+	}
+	m.log.Warn("this node must stop, and first saves a checkpoint of each replica", "reason", verdict)
+	if err := m.plane.SaveAndStop(ctx); err != nil {
+		return fmt.Errorf("%w. It may have the only copy of some writes, and %v. Do not empty %s: free some space, "+
+			"and start the node again to save them", verdict, err, m.cfg.Dir)
+	}
+	if mark, ok := errors.AsType[givenUp](verdict); ok {
+		mark.Saved = true
+		verdict = m.markGivenUp(mark)
+	}
+	return m.adviseEmptying(verdict)
+}
+
+func (m *Member) adviseEmptying(verdict error) error {
+	return fmt.Errorf("%w. Its writes are saved for `cellstone node salvage`, so empty %s, all but `checkpoints`, "+
+		"and start the node again", verdict, m.cfg.Dir)
+}
