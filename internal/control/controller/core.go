@@ -142,6 +142,7 @@ func (c *Core) Commit(now time.Time, d *cell.Delta) {
 func (c *Core) view(now time.Time) placement.View {
 	v := placement.View{Tables: c.m.Tables, Nodes: make([]placement.Node, len(c.m.Nodes)), Ranges: make([]placement.Range, len(c.m.Ranges))}
 	v.Directory = c.m.Name == fleet.DirectoryCell
+	partsInTheWay := c.partsInTheWay(now)
 	for i, n := range c.m.Nodes {
 		resting := c.m.Ledger.Maintenance.Covers(n, c.date(now))
 		node := placement.Node{Node: n, Health: c.health.of(now, n.ID), Resting: resting}
@@ -149,7 +150,7 @@ func (c *Core) view(now time.Time) placement.View {
 			node.Resting = resting || r.Leaving || r.StatusReport.Unfit
 			node.DiskFull = r.StatusReport.DiskFull
 			node.Room = r.StatusReport.Use.Room()
-			node.NoRoomFor = slices.Concat(r.StatusReport.NoRoomFor, c.partsInTheWay(&r.StatusReport), c.formerVotersInTheWay(&r.StatusReport))
+			node.NoRoomFor = slices.Concat(r.StatusReport.NoRoomFor, partsInTheWay[n.ID], c.formerVotersInTheWay(&r.StatusReport))
 			node.WrongClock = r.StatusReport.WrongClock
 			node.Sick = r.StatusReport.Sick != ""
 		}

@@ -302,21 +302,43 @@ func (s *inspection) drainableFirst(nodes []cell.NodeID, trusted *cell.Range) []
 	return append(drainable, stuck...)
 }
 
-// partsInTheWay returns the ranges that a node cannot take, because it has a trusted replica from before they split off.
-// A move to that node would never end, and would hold up the drain that the trusted replica may need. See journal/1405.
-func (c *Core) partsInTheWay(statusReport *cell.StatusReport) (parts []cell.RangeID) {
-	for i := range statusReport.Replicas {
-		own := &statusReport.Replicas[i].Range
-		if cell.TrustEpochOf(statusReport.Replicas[i].Term) == 0 {
+// partsInTheWay returns the ranges that each node must not be given, because a trusted replica is from before they split off.
+//
+// A move to that replica's node would never end, and would hold up the drain that the replica may need. See journal/1405.
+// A move to one of its voters would keep that voter from taking its copy, and so from electing it. See journal/5088.
+func (c *Core) partsInTheWay(now time.Time) map[cell.NodeID][]cell.RangeID {
+	parts := map[cell.NodeID][]cell.RangeID{}
+	for _, n := range c.m.Nodes {
+		report := c.reports[n.ID]
+		if report == nil || !c.health.of(now, n.ID).Live() {
 			continue
 		}
-		if p, ok := c.m.RangeAt(own.Bounds); !ok || p.Bounds.Last >= own.Bounds.Last {
-			continue
-		}
-		for _, p := range c.m.Ranges {
-			if p.ID != own.ID && p.Bounds.Overlaps(own.Bounds) {
-				parts = append(parts, p.ID)
+		for i := range report.StatusReport.Replicas {
+			own := &report.StatusReport.Replicas[i]
+			for _, part := range c.partsMissedBy(own) {
+				parts[n.ID] = append(parts[n.ID], part.ID)
+				for _, voter := range nodesOf(own.Range.Voters()) {
+					if _, hasPart := part.ReplicaOn(voter); !hasPart && own.Leader == 0 {
+						parts[voter] = append(parts[voter], part.ID)
+					}
+				}
 			}
+		}
+	}
+	return parts
+}
+
+// partsMissedBy returns the ranges in the map that have split off from a replica's keys, if that replica has been trusted.
+func (c *Core) partsMissedBy(own *cell.ReplicaStatusReport) (parts []cell.Range) {
+	if cell.TrustEpochOf(own.Term) == 0 {
+		return nil
+	}
+	if p, ok := c.m.RangeAt(own.Range.Bounds); !ok || p.Bounds.Last >= own.Range.Bounds.Last {
+		return nil
+	}
+	for _, p := range c.m.Ranges {
+		if p.ID != own.Range.ID && p.Bounds.Overlaps(own.Range.Bounds) {
+			parts = append(parts, p.Range)
 		}
 	}
 	return parts
