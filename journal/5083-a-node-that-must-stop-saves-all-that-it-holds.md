@@ -28,12 +28,15 @@ Six places answered whether a copy may be erased, and there were three ways for 
 Every way to stop ends in `saveIfGivenUp`. The node saves each copy, trying each once, and advises emptying its folder only if all were saved. A folder that shows that it must stop
 is started with no address and a closed outbox, only to finish. It replays its log first, because a range that split off lately is not yet in its store.
 
+A folder that another had replaced gave the same advice with no save, although the runbook has operators start an empty one before a trust. It now saves too, unless a member says that the cell has had no trust
+(`TestAReplacedFolderIsSavedUnlessAMemberSaysThatThereWasNoTrust`).
+
 [3180](3180-a-review-of-jobs-and-trusts-after-a-restore.md) had chosen to save less, to leave the node room. But its proof took a leader from restored disks to have a copy's writes, and it missed learners.
 
 ## What is left
 
 - A replica that fails a consistency check is erased with no checkpoint, since it must not serve while one is saved.
-- A folder that was removed or replaced saves nothing. In an ordinary repair it has nothing that the cell lacks, and [a removal now asks](5086-a-node-that-was-down-was-removed-with-its-checkpoints.md).
+- A node that was removed saves nothing. In an ordinary repair it has nothing that the cell lacks, and [a removal now asks](5086-a-node-that-was-down-was-removed-with-its-checkpoints.md).
 - A restore with no trust begins no epoch. A later disk is then saved only if a leader contradicts an entry that it knows to be committed.
 
 ## The cost

@@ -53,13 +53,32 @@ func (f folder) givenUpMark() (*givenUp, error) {
 	return &mark, err
 }
 
-// startOnlyToSave is for a process whose folder shows that it must stop. It returns that verdict.
-func (m *Member) startOnlyToSave(verdict error) error {
+// replacedAfterTrust is the error of a folder that another has replaced, in a cell that may have given up its writes.
+type replacedAfterTrust struct{ error }
+
+func (r replacedAfterTrust) Unwrap() []error { return []error{r.error, errLostHistory} }
+
+// errReplacedAt ends a process whose node has a later folder. That was filled from peers, which had all that this one has
+// unless there has been a trust. So the process saves nothing if a member says that there has been none.
+func (m *Member) errReplacedAt(ctx context.Context, found *cell.Map, addr string) error {
+	own, _ := found.NodeNamed(m.cfg.Name)
+	answered, trusted := false, found.LatestTrustEpoch() > 0
+	for answer := range m.askPeersAbout(ctx, found, own.ID) {
+		answered, trusted = answered || answer.Running, trusted || answer.Trusted
+	}
+	if answered && !trusted {
+		return fmt.Errorf("%w, at %s; to make this machine %s again, stop that one and empty %s", ErrReplaced, addr, m.cfg.Name, m.cfg.Dir)
+	}
+	return replacedAfterTrust{fmt.Errorf("%w, at %s, and this machine can be %s again only once that one has stopped", ErrReplaced, addr, m.cfg.Name)}
+}
+
+// startOnlyToSave is for a process that learns that it must stop before its plane has started.
+func (m *Member) startOnlyToSave(ctx context.Context, verdict error) error {
 	m.plane.Withdraw()
 	if err := m.plane.Start(m.identity.Node, &cell.Map{CellID: m.identity.CellID}, false); err != nil {
 		return err
 	}
-	return verdict
+	return m.saveIfGivenUp(ctx, verdict)
 }
 
 // saveIfGivenUp takes the error with which the node ends, and returns the one to report.

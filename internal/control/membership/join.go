@@ -20,11 +20,11 @@ import (
 // as one that a cell has let in, or as a founder.
 func (m *Member) enter(ctx context.Context) error {
 	if m.givenUp != nil {
-		return m.startOnlyToSave(*m.givenUp)
+		return *m.givenUp
 	}
 	if cached, err := m.folder.cachedMap(); m.identity.Node != 0 && err == nil && cached.CellID == m.identity.CellID {
 		if _, ok := cached.Node(m.identity.Node); !ok && !cached.WasRemoved(m.identity.Node) {
-			return m.startOnlyToSave(m.errJoinWasLost()) // It takes such a map only from the controller.
+			return m.errJoinWasLost() // It takes such a map only from the controller.
 		}
 		return m.resume(ctx, cached)
 	}
@@ -52,9 +52,6 @@ func (n notYet) Error() string { return string(n) }
 // resume starts as the node that the folder names.
 func (m *Member) resume(ctx context.Context, found *cell.Map) error {
 	n, err := m.ownRow(found, m.identity.Node)
-	if errors.Is(err, errLostHistory) {
-		return m.startOnlyToSave(err)
-	}
 	if err != nil {
 		return err
 	}

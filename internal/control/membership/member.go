@@ -247,8 +247,8 @@ func (m *Member) Run(ctx context.Context) error {
 	err := m.enter(ctx)
 	if err == nil {
 		err = m.takePart(ctx)
-	} else {
-		err = m.saveIfGivenUp(ctx, err)
+	} else if errors.Is(err, errLostHistory) {
+		err = m.startOnlyToSave(ctx, err)
 	}
 	if ctx.Err() != nil {
 		return nil

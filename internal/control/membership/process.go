@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -38,14 +39,7 @@ func (m *Member) askAboutProcess(ctx context.Context, found *cell.Map, id cell.N
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m.processes.noteMap(found)
-	question := processQuestion{CellID: found.CellID, Node: id}
-	ask := func(ctx context.Context, addr string) (answer processAnswer, err error) {
-		if addr != m.cfg.Addr {
-			err = m.peers.call(ctx, greetTimeout, addr, "latest-process", question, &answer)
-		}
-		return answer, err
-	}
-	for answer := range gather(ctx, m.whomToAsk(found), ask) {
+	for answer := range m.askPeersAbout(ctx, found, id) {
 		m.processes.note(id, answer.Latest)
 		if hurry && answer.Running {
 			hurry = false
@@ -53,6 +47,16 @@ func (m *Member) askAboutProcess(ctx context.Context, found *cell.Map, id cell.N
 		}
 	}
 	return m.processes.of(id)
+}
+
+func (m *Member) askPeersAbout(ctx context.Context, found *cell.Map, id cell.NodeID) iter.Seq[processAnswer] {
+	question := processQuestion{CellID: found.CellID, Node: id}
+	return gather(ctx, m.whomToAsk(found), func(ctx context.Context, addr string) (answer processAnswer, err error) {
+		if addr != m.cfg.Addr {
+			err = m.peers.call(ctx, greetTimeout, addr, "latest-process", question, &answer)
+		}
+		return answer, err
+	})
 }
 
 type processQuestion struct {
@@ -63,6 +67,7 @@ type processQuestion struct {
 type processAnswer struct {
 	Latest  cell.Process `json:"latest,omitzero"`
 	Running bool         `json:"running,omitempty"` // The answer is from another member, and not only from its disk.
+	Trusted bool         `json:"trusted,omitempty"` // Its map shows a trust.
 }
 
 func (m *Member) answerAboutProcess(_ context.Context, q processQuestion) (processAnswer, error) {
@@ -73,7 +78,8 @@ func (m *Member) answerAboutProcess(_ context.Context, q processQuestion) (proce
 	if cellID != q.CellID {
 		return processAnswer{}, nil
 	}
-	return processAnswer{Latest: m.processes.of(q.Node), Running: current != nil && m.self != q.Node}, nil
+	running := current != nil && m.self != q.Node
+	return processAnswer{Latest: m.processes.of(q.Node), Running: running, Trusted: running && current.LatestTrustEpoch() > 0}, nil
 }
 
 // checkSuccession says whether a process on this disk may follow the latest one. The error is ErrNameInUse if it may
@@ -90,8 +96,7 @@ func (m *Member) checkSuccession(ctx context.Context, found *cell.Map, latest ce
 			return err
 		}
 	}
-	return fmt.Errorf("%w, at %s; to make this machine %s again, stop that one and empty %s",
-		ErrReplaced, latest.Addr, m.cfg.Name, m.cfg.Dir)
+	return m.errReplacedAt(ctx, found, latest.Addr)
 }
 
 // probeTimeout allows for a new TLS connection to another region, where a directory's nodes are.
