@@ -17,17 +17,21 @@ Nodes and the controller ignored a replica whose table the map lacked.
 
 Such a replica stops, and gets a checkpoint with its table's name. It answers `moved`, so clients look the name up again. The controller no longer records its range as a split that it has missed.
 
-Two simpler rules were rejected.
+It is not erased once it is saved. An operator who has restored too few disks can put the later ones back, and the table is then whole. An erased voter would also have forgotten its votes.
+So it stays until its checkpoint is forgotten, or the map gives its keys or its ID to another range.
 
-- **To stop any replica whose table the confirmed map lacks.** A node that cannot reach the controller may get a snapshot of a new table before the news of it. So the table must have been in an earlier map of that node's, or on its disk when it started.
-- **To erase the replica once it is saved.** An operator who has restored too few disks can put the later ones back, and the table is then whole. An erased voter would also have forgotten its votes.
-  So it stays until its checkpoint is forgotten, or the map gives its keys or its ID to another range.
+In a fleet, a lost copy is soon made again under the same table ID. An old replica shows itself if it cannot have split from the range that now has its keys. The table's row also has the ID of its first range,
+which the node compares with that in its earlier map.
 
-In a fleet, a lost copy is soon made again under the same table ID. The table's row has the ID of its first range, by which a node tells the two apart.
+## A first attempt
+
+A node that cannot reach the controller could get a snapshot of a new table before the news of it. So at first a replica was an orphan only if its node had known the table, or had it on disk at its start.
+That passed every script. But when five of nine nodes were restored in a fleet, a new range never started: the restored nodes take snapshots of the lost copy before their maps are confirmed.
+Now any such replica is an orphan, and a node with a confirmed map takes no snapshot of a table that it has not heard of.
 
 ## What is left
 
-A node compares that ID with the one in its earlier map. If it is killed after it has saved the new map, and before it has erased the old copy's replicas, it no longer knows them for orphans.
+An old copy's replica is taken for a split that the map has missed if it has moved or split, begins inside one of the new ranges, and its node no longer has the earlier map.
 A node that was killed within a second of the table's making may not have saved its name, and lists it as `(table N)`.
 
 ## The cost

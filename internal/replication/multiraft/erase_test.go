@@ -171,11 +171,30 @@ func TestTheReplicasOfALostTableMakeWayForRangesWithTheirIDs(t *testing.T) {
 	n.expect(ids{3, 4}, ids{2, 3, 4}, ids{2, 3})
 }
 
-func TestAReplicaThatComesBeforeTheNewsOfItsTableRunsOn(t *testing.T) {
-	stale := new(cell.Map)
-	n := newLoneNode(t, stale)
-	n.run(func() { n.host.Create(mapWithOrders(2).Ranges[0].Range) })
-	n.confirm(stale)
+// A restored node takes snapshots from the other nodes' ranges until its map is confirmed.
+func TestAReplicaIsAnOrphanThoughItsNodeNeverKnewItsTable(t *testing.T) {
+	for name, confirmed := range map[string]*cell.Map{"lost": {}, "made again": mapWithOrders(10)} {
+		t.Run(name, func(t *testing.T) {
+			n := newLoneNode(t, new(cell.Map))
+			n.stop()
+			n.start(new(cell.Map))
+			n.run(func() { n.host.Create(mapWithOrders(2).Ranges[0].Range) })
+			n.expect(ids{2}, ids{2}, nil)
+			if n.confirm(confirmed); name == "lost" {
+				n.expect(nil, ids{2}, ids{2})
+			} else {
+				n.expect(ids{10, 11}, ids{10, 11}, ids{2})
+			}
+		})
+	}
+}
+
+func TestAReplicaRunsOnIfOnlyTheConfirmedMapIsTooOldForItsTable(t *testing.T) {
+	n, later := newLoneNode(t, new(cell.Map)), mapWithOrders(2)
+	n.run(func() {
+		n.host.Learn(later)
+		n.host.Create(later.Ranges[0].Range)
+	})
 	n.expect(ids{2}, ids{2}, nil)
 }
 

@@ -13,53 +13,57 @@ import (
 // has forgotten its checkpoint, or the map has given its keys or its ID to another range. Nothing of this is on disk, so after a
 // restart it waits for a confirmed map like any replica, and is then found again. See journal/5085.
 
-// noteTables remembers the tables of a map that no later confirmed map can precede. Within one history a map loses no table.
-// The tables of the replicas that were on disk count too, though their names are unknown.
-//
-// A table that is merely absent from the confirmed map proves nothing: its replica may have come before the news of it.
+// noteTables remembers the rows under which the replicas here were made. A map that is not confirmed replaces none.
 func (h *Host) noteTables(m *cell.Map) {
 	for _, t := range m.Tables {
-		h.tables[t.ID] = t
+		if _, noted := h.tables[t.ID]; !noted || m == h.confirmed {
+			h.tables[t.ID] = t
+		}
 	}
 }
 
-// hasLost reports whether a map lacks a table, or has made it anew without a range.
-func hasLost(m *cell.Map, was cell.Table, own cell.Range) bool {
-	now, exists := m.TableByID(was.ID)
-	return !exists || was.Name != "" && now.FirstRange != was.FirstRange && mapped(m, own.ID, own.Bounds) == nil
+// isOrphaned reports whether a range has no place in the confirmed map, nor in any later one that the node has heard of.
+// The node takes no snapshot of such a range, so a replica does not come before the news of its table.
+func (h *Host) isOrphaned(r cell.Range) bool {
+	was := h.tables[r.Bounds.Table]
+	return h.confirmed != nil && r.ID != cell.GroupRange && hasLost(h.confirmed, was, r) && hasLost(h.known, was, r)
 }
 
-func (h *Host) isOrphaned(s *seat) bool {
-	own := s.Range()
-	was, noted := h.tables[own.Bounds.Table]
-	return noted && own.ID != cell.GroupRange && hasLost(h.confirmed, was, own) && hasLost(h.known, was, own)
+// hasLost reports whether a map lacks a range's table, or has made a fleet's copy anew without that range. Was is the
+// table's earlier row, or zero.
+func hasLost(m *cell.Map, was cell.Table, r cell.Range) bool {
+	table, exists := m.TableByID(r.Bounds.Table)
+	if !exists || !table.Copy {
+		return !exists
+	}
+	holder, held := m.RangeHolding(table.ID, r.Bounds.First)
+	if !held || holder.ID == r.ID {
+		return false
+	}
+	mayHaveSplitOff := r.Generation > 1 && r.Bounds.First > holder.Bounds.First
+	return !mayHaveSplitOff || was.ID == table.ID && was.FirstRange != table.FirstRange
 }
 
 // reviewOrphans follows each confirmed map, and is also a chore.
 func (h *Host) reviewOrphans() {
-	if h.confirmed == nil || h.known == nil || h.replaying {
+	if h.confirmed == nil || h.replaying {
 		return
 	}
 	for _, s := range h.seatsWithData() {
-		if h.isOrphaned(s) {
+		if h.isOrphaned(s.Range()) {
 			h.orphan(s)
 		}
 	}
 	h.noteTables(h.confirmed)
 	for _, s := range slices.Clone(h.roster.orphans) {
 		own := s.Range()
-		if hasRegained(h.confirmed, s.lostTable, own) {
+		if !hasLost(h.confirmed, s.lostTable, own) {
 			h.removeOrphan(s)
 			h.disk.afterApplied(func() { h.start(s.State(), nil) })
 		} else if h.mayErase(s, noSuccessor) && isInTheWay(h.confirmed, own) {
 			h.eraseOrphan(s)
 		}
 	}
-}
-
-func hasRegained(m *cell.Map, lost cell.Table, own cell.Range) bool {
-	now, exists := m.TableByID(lost.ID)
-	return exists && (now.FirstRange == lost.FirstRange || mapped(m, own.ID, own.Bounds) != nil)
 }
 
 func isInTheWay(m *cell.Map, orphan cell.Range) bool {
