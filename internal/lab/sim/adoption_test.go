@@ -141,8 +141,16 @@ func anyFork(d dice) fork {
 func (r *rivalry) settle() {
 	r.must(r.until(time.Minute, func() bool { return r.hasGoneOn(r.h.ID) }), "the range did not go on; status says %+v", r.problems())
 	r.wait(5 * time.Second)
+	if !r.hasLeader() { // One voter has the adopted copy, but the others may yet elect one of themselves.
+		r.must(r.until(time.Minute, r.hasLeader), "the range has no leader; status says %+v", r.problems())
+		r.wait(5 * time.Second)
+	}
 	r.forgetHistory()
 	r.doAsStatusSays()
+}
+
+func (r *rivalry) hasLeader() bool {
+	return slices.ContainsFunc(r.machines, func(node *machine) bool { return node.replicas()[r.h.ID].Leader == node.id })
 }
 
 func (r *rivalry) mustHaveGoneOnFrom(count string) {
