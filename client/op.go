@@ -151,11 +151,12 @@ func IfUnchanged(watched Item) Option {
 func TTL(d time.Duration) Option { return Option{kind: optionTTL, number: int64(d)} }
 
 // Until is [TTL] with a time, by the cell's clock, such as an [Item]'s Expires. The zero time does nothing.
+// A time after June 2255 is invalid, so leave the option out for a key that never expires.
 func Until(t time.Time) Option {
 	if t.IsZero() {
 		return Option{}
 	}
-	return Option{kind: optionUntil, number: max(t.UnixMicro(), 1)}
+	return Option{kind: optionUntil, number: int64(max(kv.TimestampOf(t), 1))}
 }
 
 // AllowEmpty lets a put store an empty value, which is otherwise taken for a mistake.

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/codec"
@@ -40,8 +41,17 @@ const MaxTimestamp = 1 << 52
 
 const maxExpiry = 1<<53 - 1
 
-// TimestampOf converts a wall time.
-func TimestampOf(t time.Time) Timestamp { return Timestamp(t.UnixMicro()) }
+// TimestampOf converts a wall time. One that is beyond the range of a Timestamp becomes the nearest end of that range.
+func TimestampOf(t time.Time) Timestamp {
+	const mostSeconds = math.MaxInt64 / 1_000_000
+	switch seconds := t.Unix(); {
+	case seconds >= mostSeconds:
+		return math.MaxInt64
+	case seconds < -mostSeconds:
+		return math.MinInt64
+	}
+	return Timestamp(t.UnixMicro())
+}
 
 // Add returns t moved by d.
 func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d.Microseconds()) }
