@@ -27,8 +27,25 @@ func Unready(m *cell.Map, node cell.NodeID, reports map[cell.NodeID]Report) stri
 		} else if why != "" {
 			return fmt.Sprintf("range %d %s", p.ID, why)
 		}
+		if listener, silent, found := cutBesides(p.Range, node, reports); found {
+			return fmt.Sprintf("range %d: %s cannot hear %s", p.ID, name(listener), name(silent))
+		}
 	}
 	return ""
+}
+
+// cutBesides finds two of a range's other voters of which one does not hear the other. Both keep up for as long as the
+// node that is asked about leads, and they cannot go on without it.
+func cutBesides(r cell.Range, asked cell.NodeID, reports map[cell.NodeID]Report) (listener, silent cell.NodeID, found bool) {
+	others := slices.DeleteFunc(nodesOf(r.Voters()), func(node cell.NodeID) bool { return node == asked })
+	for _, listener := range others {
+		for _, peer := range others {
+			if slices.Contains(reports[listener].StatusReport.Silent, peer) {
+				return listener, peer, true
+			}
+		}
+	}
+	return 0, 0, false
 }
 
 func absence(reports map[cell.NodeID]Report, node cell.NodeID) string {

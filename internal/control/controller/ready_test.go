@@ -21,6 +21,7 @@ func TestANodeIsReadyOnlyWhenAllItsRangesAreWhole(t *testing.T) {
 		"range 7: b has no copy yet":     func(b *Report) { b.StatusReport.Replicas = nil },
 		"range 7 is moving or splitting": func(b *Report) { b.StatusReport.Replicas[0].Range.Generation++ },
 		"range 7: c is catching up":      func(b *Report) { b.StatusReport.Replicas[0].Behind = []cell.NodeID{3} },
+		"range 7: b cannot hear c":       func(b *Report) { b.StatusReport.Silent = []cell.NodeID{1, 3} },
 		"range 7 has no leader":          func(b *Report) { b.StatusReport.Replicas[0].Leader = 0 },
 
 		"range 7: b could not take over as leader":                                    func(b *Report) { b.StatusReport.Unfit = true },
