@@ -71,9 +71,7 @@ func (e *Evaluator) finalFigures(a Assign) (figures []fleet.FinalFigure) {
 	for _, o := range a.Outgoing {
 		figure := fleet.FinalFigure{Copy: o.Copy, Unknown: !replaced.covers(o.Copy), AwaitsSuccessor: true}
 		if successor := span.Backlog.follower(a.Successor); successor != nil {
-			// A follower that has acknowledged nothing may have been backfilled from other disks of this range.
-			follows := e.hasAllOf(*successor) || successor.Reported && !successor.behind()
-			figure.AwaitsSuccessor = !follows || successor.Copied < min(replaced.Sent, span.Backlog.Last)
+			figure.AwaitsSuccessor = !e.isFollowedBy(*successor) || successor.Copied < min(replaced.Sent, span.Backlog.Last)
 			figure.SentToSuccessor = successor.Sent
 		}
 		if o.Copy == replaced.Copy && !replaced.Compared {
@@ -83,6 +81,17 @@ func (e *Evaluator) finalFigures(a Assign) (figures []fleet.FinalFigure) {
 		figures = append(figures, figure)
 	}
 	return figures
+}
+
+// isFollowedBy reports whether a follower is known to have this range's history as far as Copied. One that has acknowledged
+// nothing may have been backfilled from other disks of the range. A comparison would then have found it Ahead, but a
+// retired range becomes warm without one.
+func (e *Evaluator) isFollowedBy(f Follower) bool {
+	if f.Reported {
+		return !f.behind()
+	}
+	mode := e.batch.Meta.Span.Role.Mode
+	return (mode == Home || mode == Frozen) && !f.Ahead && !e.awaits(f)
 }
 
 func appendReplaced(b []byte, r *Replaced) []byte {

@@ -127,3 +127,15 @@ func TestARetiredHomeStillGivesItsFigure(t *testing.T) {
 		}
 	}
 }
+
+// These disks never hear from the successor, which has been backfilled from older ones that lack the write.
+func TestARetiredHomeCountsNoSuccessorThatHasAcknowledgedNothing(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	r.write("k", "v")
+	r.copyAll(standbyCopy)
+	backfill := &eval.Assign{Bounds: wholeCopy, Role: homeIn(1, 5), Followers: [2]keyspace.TableID{standbyCopy, incomingCopy}}
+	control[eval.Assigned](r, eval.Control{Assign: backfill})
+	if f := r.figures(eval.Role{Epoch: 2, Revision: 9, Mode: eval.Retired}, incomingCopy, standbyCopy)[0]; !f.AwaitsSuccessor {
+		t.Errorf("the figure is %+v", f)
+	}
+}
