@@ -106,7 +106,7 @@ type Span struct {
 	HomeBehind bool `json:"home_behind,omitempty"`
 
 	// AwaitsStandby says that a span of a table with a lag limit has no standby, and refuses writes until it has one. It is
-	// not set if the fleet has no cell for a standby, or once an operator has given up the last such cell.
+	// cleared once an operator has given up the last cell that could hold one.
 	AwaitsStandby bool `json:"awaits_standby,omitempty"`
 
 	Home Copy `json:"home"`

@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +17,13 @@ type closure struct {
 	standbys map[keyspace.TableID]bool
 	behind   bool
 	since    time.Duration
+
+	uncompared string // The standbys in this cell never compare, even if the others have found more.
 }
 
-func (c *closure) hasLost(f fleet.Follower) bool { return c != nil && c.behind && c.standbys[f.Table] }
+func (c *closure) hasLost(f fleet.Follower) bool {
+	return c != nil && c.behind && c.standbys[f.Table] && f.Cell != c.uncompared
+}
 
 // close has a cell's homes wait for their present standbys, which either have more, or never compare.
 func (c *modelCell) close(behind bool) {
@@ -111,5 +116,19 @@ func TestAColdHomeIsAdoptedOnceItsStandbyIsFailedOver(t *testing.T) {
 		if s.Epoch != before.Epoch+1 || s.Home != before.Home || s.Standby != nil || !slices.Contains(s.Copies(), before.Standby.Copy) {
 			t.Errorf("%s: the span is %+v", name, s)
 		}
+	}
+}
+
+func TestNothingIsAdoptedWhileOneOfTheCellsStandbysHasYetToCompare(t *testing.T) {
+	w := settledWorld(t, 1)
+	home, dead := w.cell("east-1"), w.cell("west-1")
+	home.close(true)
+	home.closed.uncompared, dead.down = dead.name, true
+	w.run(10 * time.Second)
+	before := w.stored.Digest()
+	reply, err := w.adopt(home.name)
+	refusal, _ := errors.AsType[*adminapi.Error](err)
+	if refusal == nil || refusal.Code != adminapi.CodeNotReady || !strings.Contains(refusal.Advice, dead.name) || w.stored.Digest() != before {
+		t.Errorf("the reply is %+v: %v", reply, err)
 	}
 }

@@ -208,7 +208,7 @@ func (c *modelCell) report() fleet.Report {
 			}
 		}
 		if c.closed != nil && s.Home.Cell == c.name && s.Standby != nil && c.closed.standbys[s.Standby.Table] {
-			account.WaitsFor, account.Behind, account.Waited = s.Standby.Table, c.closed.behind, c.w.now-c.closed.since
+			account.WaitsFor, account.Behind, account.Waited = s.Standby.Table, c.closed.hasLost(*s.Standby), c.w.now-c.closed.since
 		}
 		r.Spans = append(r.Spans, account)
 		for _, f := range s.Followers() {

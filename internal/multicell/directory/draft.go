@@ -65,6 +65,9 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 		s.LossEpoch = s.Epoch // Only a move hands over every write.
 	}
 	s.Holders = d.Map.HoldersOf(s)
+	if old := d.Map.Spans[i]; old.Standby != nil || old.Epoch != s.Epoch {
+		s.AwaitsStandby = d.tableOf(s).LagLimit > 0 // Only waiveLagLimits lifts it, until the next standby or epoch.
+	}
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
 	s.HomeBehind = s.HomeBehind && s.Phase == fleet.Frozen
 	s.Revision = d.nextRevision(s)

@@ -38,7 +38,6 @@ func (d *draft) giveUpFreedCopies(s fleet.Span) {
 	case s.Incoming != nil && (uneven || partly(s.Incoming.Copy) || d.freed(s, s.Incoming.Copy)):
 		d.giveUp(s)
 	case s.Standby != nil && d.freed(s, s.Standby.Copy):
-		s.AwaitsStandby = d.tableOf(s).LagLimit > 0
 		d.amend(s, func(n *note) { n.To = "" })
 		d.dropStandby(s)
 	case uneven:
@@ -95,7 +94,6 @@ func (d *draft) finishReinstatement(s fleet.Span) {
 	s.Phase = fleet.Serving
 	s.Handover = 0
 	s.Home = later.Copy
-	s.AwaitsStandby = d.tableOf(s).LagLimit > 0
 	d.put(s, "given back to its later home")
 }
 

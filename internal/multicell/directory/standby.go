@@ -53,14 +53,15 @@ func (d *draft) dropStandby(s fleet.Span) {
 
 // protectors returns the cells that may stand by for a span that has no standby.
 // A drained one is better than none.
-func (d *draft) protectors(s fleet.Span) []string {
-	table := d.tableOf(s)
-	names := d.standbys(table, s.Home.Cell)
+func (d *draft) protectors(s fleet.Span) []string { return d.protectorsOf(d.tableOf(s), s.Home.Cell) }
+
+func (d *draft) protectorsOf(table fleet.Table, home string) []string {
+	names := d.standbys(table, home)
 	if len(names) > 0 || table.NoStandby {
 		return names
 	}
 	for _, c := range d.Map.Cells {
-		if c.Duty == fleet.Draining && c.Name != s.Home.Cell && d.fits(table, c) {
+		if c.Duty == fleet.Draining && c.Name != home && d.fits(table, c) {
 			names = append(names, c.Name)
 		}
 	}

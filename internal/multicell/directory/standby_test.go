@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"errors"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -168,5 +170,52 @@ func TestASpanWithALagLimitWaitsForAStandbyAfterItWasGivenUp(t *testing.T) {
 	}
 	if s, _ := w.stored.Span(lost.ID); s.Epoch == lost.Epoch || !s.AwaitsStandby {
 		t.Errorf("the span is now %+v", s)
+	}
+}
+
+func TestATableWithALagLimitIsRefusedIfNoCellMayStandBy(t *testing.T) {
+	w, _, west := newPair(t)
+	mustRefuse := func(regions ...string) {
+		spec := adminapi.TableSpec{Name: "orders", Replicas: 3, LagLimit: 3000, Regions: regions}
+		_, err := perform[adminapi.Progress](w, MethodCreateTable, spec)
+		if refusal, _ := errors.AsType[*adminapi.Error](err); refusal == nil || refusal.Code != "no_cell" {
+			t.Fatalf("in the regions %q, it ended in %v", regions, err)
+		}
+	}
+	mustRefuse("east")
+	w.loseAndFailOver(t, west)
+	mustRefuse()
+}
+
+func (w *world) loseAndFailOver(t *testing.T, c *modelCell) {
+	c.down = true
+	w.run(10 * time.Second)
+	req := adminapi.FailoverRequest{Cell: c.name, MaxLoss: time.Hour, Partial: true, OthersStopped: true}
+	if _, err := perform[adminapi.Failover](w, MethodFailover, req); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestALagLimitHoldsWhileAForgottenStandbyCanBeReplaced(t *testing.T) {
+	w := settledWorld(t, 1)
+	spec := adminapi.TableSpec{Name: "orders", Replicas: 3, LagLimit: 3000}
+	if _, err := perform[adminapi.Progress](w, MethodCreateTable, spec); err != nil {
+		t.Fatal(err)
+	}
+	w.mustSettle(time.Minute)
+	watched := ledger{Map: w.stored}.spans(func(s fleet.Span) bool {
+		return s.Table == spec.Name && s.Home.Cell == "east-1" && s.Standby.Cell == "west-1"
+	})[0].ID
+	w.cell("north-1").down = true
+	for _, lost := range []string{"west-1", "north-1"} {
+		w.loseAndFailOver(t, w.cell(lost))
+		if _, err := perform[adminapi.Forgotten](w, MethodForget, adminapi.ForgetRequest{Cell: lost, All: true}); err != nil {
+			t.Fatal(err)
+		}
+		lone, err := perform[[]fleet.SpanID](w, MethodUnprotectable, nil)
+		s, last := w.span(watched), lost == "north-1"
+		if err != nil || s.Standby != nil || s.AwaitsStandby == last || slices.Contains(lone, watched) != last {
+			t.Errorf("without %s, the span is %+v, and those that can have no standby are %v: %v", lost, s, lone, err)
+		}
 	}
 }

@@ -51,15 +51,19 @@ func (d *draft) ensureTable(table fleet.Table) error {
 		return nil
 	}
 	homes := d.onlyLive(d.homes(table))
+	unwritable := table.LagLimit > 0 && slices.ContainsFunc(homes, func(home string) bool { return len(d.protectorsOf(table, home)) == 0 })
 	switch {
 	case !d.informed() || len(d.Map.Cells) == 0 || d.now-d.grown < min(d.pace.Settle, 3*fleet.RenewEvery/2): // More may be on their way.
 		return errUninformed
 	case !d.warm():
 		return d.checkHeard("")
-	case len(homes) == 0 && len(d.witnesses()) < len(d.Map.Members()):
+	case (len(homes) == 0 || unwritable) && len(d.witnesses()) < len(d.Map.Members()):
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "no cell may hold table %s yet, and one is still joining", table.Name)
 	case len(homes) == 0:
 		return adminapi.Errorf(adminapi.Refused, "no_cell", "no live, active cell with %d checkout nodes may hold table %s", table.Replicas, table.Name)
+	case unwritable:
+		return adminapi.Errorf(adminapi.Refused, "no_cell", "no second cell may hold a standby of table %s, so its lag limit would refuse every write", table.Name).
+			Advise("Add a cell with %d checkout nodes in the table's regions, or run `cellstone table create %s` with more regions or no lag limit.", table.Replicas, table.Name)
 	case table.Name != jobsTable.Name && d.storedSize() > maxLedgerForNewTable:
 		return adminapi.Errorf(adminapi.Refused, "too_many_tables", "the directory has no room for another table; it holds %d, in %d spans", len(d.Map.Tables), len(d.Map.Spans))
 	}
@@ -144,7 +148,7 @@ func (d *draft) layOut(table fleet.Table, homes []string) {
 func (d *draft) addSpan(table fleet.Table, s fleet.Span, home string, withStandby bool) {
 	s.Table = table.Name
 	s.Home = d.newCopy(s, home)
-	s.AwaitsStandby = table.LagLimit > 0 && len(d.standbys(table, home)) > 0
+	s.AwaitsStandby = table.LagLimit > 0
 	s.ID, s.Epoch, s.Phase, s.Began = d.newSpanID(), 1, fleet.Serving, d.wall
 	d.Map.Spans, d.Notes[s.ID] = append(d.Map.Spans, s), note{Began: d.reading()}
 	if standbys := d.onlyLive(d.standbys(table, home)); len(standbys) > 0 && withStandby {
