@@ -274,6 +274,30 @@ func (sh shell) moveUnderABackup() {
 	}
 }
 
+func TestOfTwoRestoresThatFoundTheFleetEmptyOnlyOneGoesAhead(t *testing.T) {
+	t.Parallel()
+	defer fleettest.Room(t, 3)()
+	sh, monday, tuesday := smallFleet(t), t.TempDir(), t.TempDir()
+	fleet := sh.tapped(func(*eval.Step) {})
+	for dir, stock := range map[string]string{monday: "10", tuesday: "9"} {
+		sh.ok("put", "stock", stock)
+		sh.must(backUp(t.Context(), fleet, dir))
+	}
+	sh.ok("delete", "stock")
+
+	late, err := backup.Plan(t.Context(), fleet, monday, backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+	sh.must(err)
+	sh.ok("backup", "restore", tuesday)
+	if err := late.Run(t.Context()); codeOf(err) != "restore_overtaken" {
+		t.Fatalf("the restore that was overtaken ended in %v", err)
+	}
+	sh.ok("get", "stock").has(`{"value": "9"}`)
+
+	sh.ok("delete", "stock") // The refusal has left no claim behind.
+	sh.ok("backup", "restore", monday).has(`{"resumed": false}`)
+	sh.ok("get", "stock").has(`{"value": "10"}`)
+}
+
 func TestADryRunRefusesARestoreThatLacksNodes(t *testing.T) {
 	t.Parallel()
 	defer fleettest.Room(t, 15)()

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,8 @@ type failingFleet struct {
 	mu            sync.Mutex
 	failedOver    bool
 	standbyFailed bool
+	hasThirdCell  bool // It may hold a standby after the failover, and never gets one.
+	noStandby     bool // The policy of the table.
 	home, standby map[string]bool
 	copied        kv.Timestamp
 	restoring     string
@@ -47,7 +50,7 @@ func (f *failingFleet) failOver() {
 
 func (f *failingFleet) part() Part {
 	if f.failedOver {
-		return Part{Table: "t", Cell: "west-1", Bounds: keyspace.Whole(fleet.FirstCopy + 1)}
+		return Part{Table: "t", Cell: "west-1", Bounds: keyspace.Whole(fleet.FirstCopy + 1), NoStandbyCell: !f.hasThirdCell}
 	}
 	return Part{Table: "t", Cell: "east-1", Bounds: keyspace.Whole(fleet.FirstCopy), StandbyFailed: f.standbyFailed}
 }
@@ -59,9 +62,9 @@ func (f *failingFleet) Call(_ context.Context, method string, request, reply any
 	f.before(method, req.Step.Verb)
 	switch method {
 	case MethodLayout.Name:
-		*reply.(*Layout) = Layout{Tables: []adminapi.TableSpec{{Name: "t"}}, Parts: []Part{f.part()}, Restoring: f.restoring}
+		*reply.(*Layout) = Layout{Tables: []adminapi.TableSpec{{Name: "t", NoStandby: f.noStandby}}, Parts: []Part{f.part()}, Restoring: f.restoring}
 	case MethodBeginRestore.Name:
-		f.restoring = request.(Named).Backup
+		f.restoring = request.(Claim).Backup
 	case MethodEndRestore.Name:
 		f.restoring = ""
 	case MethodStep.Name:
@@ -81,7 +84,7 @@ func (f *failingFleet) Call(_ context.Context, method string, request, reply any
 			report.Lacks = report.Lacks || !f.home[string(row.Key)]
 		}
 		report.HasRows = len(f.home) > 0
-		if req.Step.Verb == eval.Confirm && !f.failedOver && len(f.standby) < len(f.home) {
+		if req.Step.Verb == eval.Confirm && (f.failedOver || len(f.standby) < len(f.home)) {
 			report.Verdict = eval.Lagging
 		}
 		reply.(*StepReply).Report = report
@@ -216,6 +219,32 @@ func TestARestoreDoesNotWaitForAStandbyWhoseCellIsFailedOver(t *testing.T) {
 		f.before = func(string, eval.Verb) { f.standbyFailed = time.Since(began) > patience/2 }
 		must(t, restoreInto(t, f, dir))
 	})
+}
+
+func TestARestoreLeavesKeysWithNoStandbyOnlyIfTheyCanHaveNone(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasThirdCell, noStandby, notice bool
+		err                             error
+	}{
+		"a cell may hold one":  {hasThirdCell: true, err: ErrInterrupted},
+		"no cell may":          {notice: true},
+		"the table wants none": {noStandby: true},
+	} {
+		dir, _ := smallBackup(t, adminapi.TableSpec{Name: "t", NoStandby: c.noStandby})
+		bubble.Test(t, func(t *testing.T) {
+			f := newFailingFleet()
+			f.hasThirdCell, f.noStandby = c.hasThirdCell, c.noStandby
+			f.before = func(string, eval.Verb) { f.failOver() }
+			var noticed atomic.Bool
+			o := quiet
+			o.Notice = func(text string) { noticed.CompareAndSwap(false, strings.Contains(text, "only in their home")) }
+			r, err := Plan(t.Context(), f, dir, o)
+			must(t, err)
+			if err := r.Run(t.Context()); !errors.Is(err, c.err) || noticed.Load() != c.notice {
+				t.Errorf("%s: the restore ended in %v, and gave notice: %t", name, err, noticed.Load())
+			}
+		})
+	}
 }
 
 // A busyFleet refuses every other call, as a node does that is at its limit of requests.

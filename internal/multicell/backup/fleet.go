@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
 )
@@ -26,7 +27,7 @@ type Fleet = adminapi.Caller
 var (
 	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
 	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
-	MethodBeginRestore = adminapi.Declare[Named, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
+	MethodBeginRestore = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
 	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
 
 	// These two only tell the event log. The second is called once the backup is whole.
@@ -41,6 +42,9 @@ type Layout struct {
 	Tables    []adminapi.TableSpec `json:"tables"`
 	Parts     []Part               `json:"parts"`               // They cover each table, in order.
 	Restoring string               `json:"restoring,omitempty"` // The backup whose restore has begun, and not ended.
+
+	// LastRestored is when a restore last ended, or zero. It and Restoring are read before the other fields.
+	LastRestored kv.Version `json:"last_restored,omitempty"`
 }
 
 // A Part is a run of a table's positions in their home. It is one range, unless that has split.
@@ -49,7 +53,8 @@ type Part struct {
 	Cell   string          `json:"cell"`
 	Bounds keyspace.Bounds `json:"bounds"`
 
-	StandbyFailed bool `json:"standby_failed,omitempty"` // Its standby is in a cell that has been failed over.
+	StandbyFailed bool `json:"standby_failed,omitempty"`  // Its standby is in a cell that has been failed over.
+	NoStandbyCell bool `json:"no_standby_cell,omitempty"` // It has no standby, and no cell may hold one.
 }
 
 func (p Part) String() string {
@@ -83,6 +88,13 @@ type Named struct {
 	Backup string `json:"name"`
 }
 
+// A Claim reserves the fleet for the restore of one backup. It is refused if another restore is under way, or has ended
+// since the Layout on which this one was planned. So the plan's checks still hold once it is granted.
+type Claim struct {
+	Backup       string     `json:"name"`
+	LastRestored kv.Version `json:"last_restored,omitempty"` // From that Layout.
+}
+
 // The codes of this package's errors, which are all *adminapi.Error.
 const (
 	CodeDamaged       = "backup_damaged"
@@ -95,6 +107,7 @@ const (
 	CodeNotEmpty      = "table_not_empty"
 	CodePolicy        = "policy_does_not_fit"
 	CodeRestoring     = "restore_unfinished"
+	CodeOvertaken     = "restore_overtaken"
 )
 
 const (

@@ -42,7 +42,7 @@ type loading struct {
 	lost    bool // A sample is gone.
 }
 
-// loadAll returns once every row is in its present home, and in that home's standby unless that is written off.
+// loadAll returns once every row is in its present home, and in that home's standby if it can have one.
 //
 // A failover drops rows that the old home had acknowledged. So after each pass, the files that went to a copy which is no
 // longer a home are loaded again. That is safe, because a load never replaces a key. The standbys are waited for first:
@@ -188,7 +188,9 @@ func (r *Restore) awaitStandbys(ctx context.Context, files []*loading) error {
 	}
 	var parts []Part
 	for _, f := range files {
-		parts = append(parts, f.homes...)
+		if i := indexOf(r.layout.Tables, f.Table); i < 0 || !r.layout.Tables[i].NoStandby {
+			parts = append(parts, f.homes...)
+		}
 	}
 	slow := time.AfterFunc(mentionStandbysAfter, func() {
 		r.options.Notice("The keys are loaded, and the restore is waiting for the standbys to have them.")
@@ -229,18 +231,23 @@ func (r *Restore) awaitStandby(ctx context.Context, table string, at keyspace.Po
 		case err != nil:
 			return 0, err
 		case p.StandbyFailed && stalled > failedStandbyPatience:
-			r.mentionFailedStandby.Do(func() {
-				r.options.Notice("Some restored keys are only in their home, because its standby's cell has been failed over.")
-			})
+			r.noteLoneKeys("its standby's cell has been failed over")
+			return last, nil
+		case p.NoStandbyCell:
+			r.noteLoneKeys("no other cell may hold a standby for them")
 			return last, nil
 		case stalled > patience:
 			return 0, adminapi.Errorf(adminapi.Refused, CodeUnavailable,
-				"the standby of %v, lacks restored keys, and has not advanced for %v", p, patience)
+				"%v, has no standby with the restored keys, and none has advanced for %v", p, patience)
 		}
 		if err := sleep(ctx, retryAfter); err != nil {
 			return 0, err
 		}
 	}
+}
+
+func (r *Restore) noteLoneKeys(why string) {
+	r.mentionLoneKeys.Do(func() { r.options.Notice("Some restored keys are only in their home, because " + why + ".") })
 }
 
 // stepAt takes a step wherever a position's home is by now.

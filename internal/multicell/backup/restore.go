@@ -22,8 +22,9 @@ type Restore struct {
 	fleet   Fleet
 	dir     string
 	options Options
+	claim   Claim
 
-	mentionFailedStandby sync.Once
+	mentionLoneKeys sync.Once
 
 	mu      sync.Mutex
 	layout  Layout
@@ -39,6 +40,7 @@ func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err 
 	if r.layout, err = call(ctx, f, MethodLayout, nil); err != nil {
 		return nil, err
 	}
+	r.claim = Claim{Backup: r.Manifest.ID, LastRestored: r.layout.LastRestored}
 	switch r.layout.Restoring {
 	case "":
 		err = r.checkEmpty(ctx)
@@ -61,6 +63,10 @@ func Plan(ctx context.Context, f Fleet, dir string, o Options) (_ *Restore, err 
 func ErrRestoring(other string) error {
 	return adminapi.Errorf(adminapi.Refused, CodeRestoring, "the restore of another backup, %s, has not finished", other).Advise("Finish that one, or use a new fleet.")
 }
+
+// ErrOvertaken refuses a Claim whose checks are out of date.
+var ErrOvertaken = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another restore has finished since this one checked the fleet").
+	Advise("Run the command again, to check the fleet as it is now.")
 
 func (r *Restore) checkEmpty(ctx context.Context) error {
 	parts := slices.DeleteFunc(slices.Clone(r.layout.Parts), func(p Part) bool { return indexOf(r.Manifest.Tables, p.Table) < 0 })
@@ -135,21 +141,15 @@ func change(ctx context.Context, f Fleet, method string, request any) (refused b
 	return !inDoubt && isFinal(err) && !hasCode(err, CodeUnavailable), err
 }
 
-// Run makes the tables, and fills them. If it fails, it can be planned and run again.
+// Run claims the fleet, makes the tables, and fills them. If it fails, it can be planned and run again.
 func (r *Restore) Run(ctx context.Context) error {
-	for i, spec := range r.Creates {
-		refused, err := change(ctx, r.fleet, "create-table", spec)
-		if i == 0 && refused {
-			return err
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInterrupted, err)
-		}
-	}
-	// From here on, the fleet knows that the keys in those tables are this backup's.
-	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, Named{r.Manifest.ID})
-	if len(r.Creates) == 0 && refused {
+	// From here on, the fleet knows that the keys in the backup's tables are this backup's.
+	refused, err := change(ctx, r.fleet, MethodBeginRestore.Name, r.claim)
+	if refused {
 		return err
+	}
+	for i := 0; i < len(r.Creates) && err == nil; i++ {
+		_, err = change(ctx, r.fleet, "create-table", r.Creates[i])
 	}
 	if err == nil {
 		err = r.loadAll(ctx)

@@ -11,6 +11,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/model/kv"
 	"github.com/cellstone/cellstone/internal/multicell/backup"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/storage/eval"
@@ -33,18 +34,16 @@ func (d *Server) backupRoutes() []adminapi.Route {
 
 // layout never makes do with a cached map, which could lack a table.
 func (d *Server) layout(ctx context.Context, _ adminapi.None) (l backup.Layout, err error) {
+	restores, err := d.readRestores(ctx)
+	if err != nil {
+		return l, err
+	}
 	if d.alone() {
 		l, err = d.cellLayout(ctx)
 	} else {
 		l, err = d.fleetLayout(ctx)
 	}
-	if err != nil {
-		return l, err
-	}
-	result, err := d.onRestoreRow(ctx, kv.Op{Kind: kv.Get})
-	if err == nil {
-		l.Restoring = string(result.Items[0].Value)
-	}
+	l.Restoring, l.LastRestored = restores.Backup, restores.LastRestored
 	return l, err
 }
 
@@ -69,6 +68,10 @@ func (d *Server) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 	if err := d.refresh(ctx, actor.Timeout); err != nil {
 		return l, err
 	}
+	lone, err := call[[]fleet.SpanID](ctx, d, actor.Timeout, fleet.DirectoryCell, directory.MethodUnprotectable, nil)
+	if err != nil {
+		return l, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the directory has not said which spans can have a standby: %v", err)
+	}
 	m := d.knownMap()
 	for _, c := range m.Cells {
 		if c.Duty == fleet.Active && !slices.Contains(l.Regions, c.Region) {
@@ -79,7 +82,7 @@ func (d *Server) fleetLayout(ctx context.Context) (l backup.Layout, _ error) {
 	parts := make([][]backup.Part, len(spans))
 	var asking sync.WaitGroup
 	for i, s := range spans {
-		whole := backup.Part{Table: s.Table, Cell: s.Home.Cell, Bounds: s.Bounds(s.Home)}
+		whole := backup.Part{Table: s.Table, Cell: s.Home.Cell, Bounds: s.Bounds(s.Home), NoStandbyCell: slices.Contains(lone, s.ID)}
 		if s.Standby != nil {
 			c, _ := m.Cell(s.Standby.Cell)
 			whole.StandbyFailed = c.Duty == fleet.Failed
@@ -132,34 +135,4 @@ func failureOf(result kv.Result) error {
 		return adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "%v %s", result.Code, result.Detail)
 	}
 	return adminapi.Errorf(adminapi.Unknown, result.Code.String(), "%s", result.Detail)
-}
-
-// onRestoreRow runs an operation on the row that names the backup being restored.
-func (d *Server) onRestoreRow(ctx context.Context, op kv.Op) (kv.Result, error) {
-	keeper := fleet.DirectoryCell
-	if d.alone() {
-		keeper = d.cfg.Name
-	}
-	op.Key = []byte("{restore}backup")
-	result := d.cfg.Do(ctx, keeper, kv.Command{Table: cell.GroupTable, Ops: []kv.Op{op}})
-	return result, failureOf(result)
-}
-
-func (d *Server) beginRestore(ctx context.Context, req backup.Named) (none adminapi.None, _ error) {
-	if req.Backup == "" {
-		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "the request names no backup")
-	}
-	result, err := d.onRestoreRow(ctx, kv.Op{Kind: kv.Put, Value: []byte(req.Backup), If: kv.Condition{Test: kv.IfAbsent}})
-	if err != nil || result.Code == kv.OK {
-		return none, err
-	}
-	if result, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Get}); err == nil && string(result.Items[0].Value) != req.Backup {
-		err = backup.ErrRestoring(string(result.Items[0].Value))
-	}
-	return none, err
-}
-
-func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
-	_, err = d.onRestoreRow(ctx, kv.Op{Kind: kv.Delete, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}})
-	return none, err
 }

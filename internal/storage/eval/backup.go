@@ -70,7 +70,7 @@ type Report struct {
 	Clock   kv.Timestamp
 	Crowded bool `json:",omitempty"` // Clients or the standby are feeling the load.
 
-	// Copied is the clock up to which the standby and any incoming copy have the range's writes.
+	// Copied is the clock up to which the standby and any incoming copy have reported the range's writes, or zero.
 	Copied kv.Timestamp `json:",omitempty"`
 
 	HasRows bool   `json:",omitempty"` // Look.
@@ -135,8 +135,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	case s.Verb == Await:
 		report.Verdict = e.passedCut(s)
 	case s.Verb == Confirm:
-		backlog := &meta.Span.Backlog
-		if backlog.protected() && !e.Copied(min(s.At, backlog.Last)) {
+		if !e.Copied(min(s.At, meta.Span.Backlog.Last)) {
 			report.Verdict = Lagging
 		}
 	case s.Verb == Read:
@@ -151,7 +150,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 		return nil, nil, nil
 	}
 	report.Clock = meta.Clock
-	if slowest := meta.Span.Backlog.slowest(); slowest != nil {
+	if slowest := meta.Span.Backlog.slowest(); slowest != nil && slowest.Reported {
 		report.Copied = slowest.Copied
 	}
 	return report, out, err

@@ -313,7 +313,7 @@ func TestARangeConfirmsOnlyWhatItsStandbyHas(t *testing.T) {
 		return report.Verdict
 	}
 	alone := newHome(t)
-	if verdict := confirm(alone, alone.write("k", "v").Clock); verdict != eval.Done {
+	if verdict := confirm(alone, alone.write("k", "v").Clock); verdict != eval.Lagging {
 		t.Errorf("with no standby: %s", verdict)
 	}
 	r := newHome(t, standbyCopy)

@@ -1,0 +1,71 @@
+package adminserver
+
+import (
+	"context"
+
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/backup"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// These rows name the backup that is being restored, and the last one that was. They share a tag, so one transaction can
+// check and change both.
+var (
+	restoringKey = []byte("{restore}backup")
+	restoredKey  = []byte("{restore}last")
+)
+
+func (d *Server) onRestoreRows(ctx context.Context, ops ...kv.Op) (kv.Result, error) {
+	keeper := fleet.DirectoryCell
+	if d.alone() {
+		keeper = d.cfg.Name
+	}
+	result := d.cfg.Do(ctx, keeper, kv.Command{Table: cell.GroupTable, Ops: ops})
+	return result, failureOf(result)
+}
+
+// readRestores returns the claim that is in force. If there is none, it names no backup.
+func (d *Server) readRestores(ctx context.Context) (held backup.Claim, _ error) {
+	result, err := d.onRestoreRows(ctx, kv.Op{Kind: kv.Get, Key: restoringKey}, kv.Op{Kind: kv.Get, Key: restoredKey})
+	if err != nil {
+		return held, err
+	}
+	held.Backup = string(result.Items[0].Value)
+	if last := result.Items[1]; last.Found {
+		held.LastRestored = last.Version
+	}
+	return held, nil
+}
+
+func (d *Server) beginRestore(ctx context.Context, req backup.Claim) (none adminapi.None, _ error) {
+	if req.Backup == "" {
+		return none, adminapi.Errorf(adminapi.Invalid, "bad_request", "the request names no backup")
+	}
+	unchanged := kv.Condition{Test: kv.IfAbsent}
+	if req.LastRestored != 0 {
+		unchanged = kv.Condition{Test: kv.IfVersion, Version: req.LastRestored}
+	}
+	result, err := d.onRestoreRows(ctx,
+		kv.Op{Kind: kv.Check, Key: restoredKey, If: unchanged},
+		kv.Op{Kind: kv.Put, Key: restoringKey, Value: []byte(req.Backup), If: kv.Condition{Test: kv.IfAbsent}})
+	if err != nil || result.Code == kv.OK {
+		return none, err
+	}
+	switch held, err := d.readRestores(ctx); {
+	case err != nil || held == req:
+		return none, err
+	case held.Backup != "" && held.Backup != req.Backup:
+		return none, backup.ErrRestoring(held.Backup)
+	}
+	return none, backup.ErrOvertaken
+}
+
+// endRestore changes nothing if the claim has ended already, so it can be repeated.
+func (d *Server) endRestore(ctx context.Context, req backup.Named) (none adminapi.None, err error) {
+	_, err = d.onRestoreRows(ctx,
+		kv.Op{Kind: kv.Delete, Key: restoringKey, If: kv.Condition{Test: kv.IfValue, Value: []byte(req.Backup)}},
+		kv.Op{Kind: kv.Put, Key: restoredKey, Value: []byte(req.Backup)})
+	return none, err
+}
