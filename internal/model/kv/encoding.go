@@ -192,6 +192,7 @@ const (
 	resultDisksExhausted
 	resultCold
 	resultHasReopenings
+	resultServing
 	resultFlags = 1<<iota - 1
 )
 
@@ -202,7 +203,7 @@ func AppendResult(b []byte, res *Result) []byte {
 		codec.Flag(res.Detail != "", resultHasDetail) | codec.Flag(res.Epoch != 0, resultHasEpoch) |
 		codec.Flag(res.RetryAfter != 0, resultHasRetryAfter) | codec.Flag(res.Epoch == 0 && res.Clock != 0, resultHasClock) |
 		codec.Flag(res.ClockSignature != 0, resultHasSignature) | codec.Flag(res.DisksExhausted, resultDisksExhausted) |
-		codec.Flag(res.Cold, resultCold) | codec.Flag(res.Reopenings != 0, resultHasReopenings)
+		codec.Flag(res.Cold, resultCold) | codec.Flag(res.Serving, resultServing) | codec.Flag(res.Reopenings != 0, resultHasReopenings)
 	b = codec.AppendUint(codec.AppendUint(b, flags), res.Code)
 	if flags&resultHasFailedOp != 0 {
 		b = codec.AppendUint(b, res.FailedOp)
@@ -245,6 +246,7 @@ func ReadResult(r *codec.Reader) Result {
 
 		DisksExhausted: flags&resultDisksExhausted != 0,
 		Cold:           flags&resultCold != 0,
+		Serving:        flags&resultServing != 0,
 	}
 	if flags&resultHasFailedOp != 0 {
 		res.FailedOp = int(r.UintUpTo(MaxOps))

@@ -134,6 +134,10 @@ type Result struct {
 	// Cold says that the range may be on old disks, and has not been confirmed. Only the metadata range says so.
 	Cold bool
 
+	// Serving says that the range is a home with followers, is not frozen, and has its lease. No other cell had then become
+	// the home when the command was sent. Only the answer to an internal command says so.
+	Serving bool
+
 	// Reopenings counts the times that the range has gone from cold to warm. Only the ranges of the table of jobs give it.
 	Reopenings uint32
 

@@ -236,6 +236,7 @@ func (d *ReceiverSet) fresh(t *actor.Task, req request) (Freshness, error) {
 		}) {
 			return Freshness{}, errNotReady
 		}
-		return Freshness{Watermark: done.Complete, Lag: r.lag(t), Through: held.Through}, nil
+		lag := r.lagForReaders(t, r.memberAt(req.Epoch, req.Copy, req.Position))
+		return Freshness{Watermark: done.Complete, Lag: lag, Through: held.Through}, nil
 	})
 }

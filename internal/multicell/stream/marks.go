@@ -87,6 +87,9 @@ func (r *receiver) mark(t *actor.Task, next *head) {
 	own := r.receiverSet.config.Origin.Add(moment).Dated(t.Wall().Add(-t.AgeOf(moment)))
 	next.Marks = r.witnesses.mark(next.Marks, moment).With(own)
 	r.marked = moment
+	for _, m := range r.members {
+		m.markServed(t, moment)
+	}
 }
 
 // noteLeap takes it for a freeze of this machine if a home's time has advanced by more than delays and drift can explain.

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/multicell/stream"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// These stories are about answers that claim more than their range can know.
+
+// answerTo sends a command once. If no answer comes, the result is kv.Interrupted.
+func (l *orderLog) answerTo(to fleet.Copy, cmd kv.Command) kv.Result {
+	result, answered := kv.Result{Code: kv.Interrupted}, false
+	l.send(to, cmd, func(r kv.Result) { result, answered = r, true })
+	l.until(10*time.Second, func() bool { return answered })
+	return result
+}
+
+func TestStoryARepeatThatWaitsForAStandbyIsNotConfirmedWithoutOne(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		home.each((*machine).cutPower)
+		l.failOverAtAnyLoss(home)
+		cmd := kv.Command{ID: kv.ParseRequestID("order-7"), Ops: []kv.Op{{Kind: kv.Put, Key: []byte(watchedOrder), Value: []byte("paid")}}}
+		l.must(l.answerTo(l.watched().Home, cmd).Code == kv.OK, "the new home refused the order")
+		cmd.WaitRemote = true
+		alone := l.answerTo(l.watched().Home, cmd)
+		l.must(alone.Code == kv.Interrupted, "with no standby, the repeat ended in %v", alone.Code)
+
+		l.heal()
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Standby != nil }), "the span got no standby")
+		l.wait(3 * time.Second)
+		copied := l.answerTo(l.watched().Home, cmd)
+		l.must(copied.Code == kv.OK && copied.Duplicate, "with a standby, the repeat ended in %+v", copied)
+	})
+}
+
+// The old home and the standby never hear that the move has ended.
+func TestStoryAStandbyTakesNoFreshnessFromAFrozenHome(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.drain(home)
+		l.awaitReplacement(home)
+		l.placeAndWait("early")
+		old := l.watched()
+		frozen, standby := l.site(old.Home.Cell), l.site(old.Standby.Cell)
+		l.insist(directory.MethodFailback, adminapi.CellRequest{Cell: home.name})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Phase == fleet.Frozen }), "the span was not frozen")
+		uninformed := []*site{frozen, standby}
+		l.routes.cut(l.routes.linking([]*site{l.directory}, uninformed))
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Epoch > old.Epoch }), "the span did not move back")
+		l.routes.cut(l.routes.linking([]*site{home}, uninformed))
+		l.wait(3 * time.Second)
+		key := []byte(watchedOrder + "late")
+		l.must(l.answersWithin(5*time.Second, l.watched().Home, kv.Op{Kind: kv.Put, Key: key, Value: key}), "the new home took no order")
+		acked := l.now
+		mustStateItsLag := func() {
+			l.wait(5 * time.Second)
+			age := l.now - acked
+			read := l.answerTo(old.Standby.Copy, kv.Command{Ops: []kv.Op{{Kind: kv.Get, Key: key}}, Remote: true})
+			l.must(read.Code == kv.OK && !read.Items[0].Found, "the scene is not set: %+v", read)
+			l.must(read.Lag != kv.LagUnknown && read.Lag >= age, "the standby lacks an order that is %v old, and states a lag of %v", age, read.Lag)
+		}
+		mustStateItsLag()
+		restart(standby.leaderOf(standby.rangeAt(fleet.StreamTable, stream.Address(standby.name, old.Standby.Stream).Position)))
+		mustStateItsLag()
+	})
+}
