@@ -132,3 +132,13 @@ func TestNothingIsAdoptedWhileOneOfTheCellsStandbysHasYetToCompare(t *testing.T)
 		t.Errorf("the reply is %+v: %v", reply, err)
 	}
 }
+
+func TestAFailbackIsNotDoneWhileItsCellIsClosed(t *testing.T) {
+	w, home, _ := newPair(t)
+	home.close(true)
+	w.run(5 * time.Second)
+	p, err := perform[adminapi.Progress](w, MethodFailback, adminapi.CellRequest{Cell: home.name})
+	if err != nil || !strings.Contains(p.WaitsFor, "is closed") {
+		t.Errorf("the failback says %+v: %v", p, err)
+	}
+}

@@ -219,3 +219,28 @@ func TestALagLimitHoldsWhileAForgottenStandbyCanBeReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestANewTableIsNotReadyIfAHomeFallsSilentBeforeItHasMadeItsPart(t *testing.T) {
+	w, _, west := newPair(t)
+	west.down = true
+	create := func() adminapi.Progress {
+		p, err := perform[adminapi.Progress](w, MethodCreateTable, adminapi.TableSpec{Name: "orders", Replicas: 3})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p
+	}
+	for range 70 {
+		if create().Done() {
+			t.Fatal("the table is ready without one of its homes")
+		}
+		w.run(time.Second)
+	}
+	west.down = false
+	w.mustSettle(time.Minute)
+	west.down = true
+	w.run(5 * time.Second)
+	if p := create(); !p.Done() {
+		t.Errorf("a repeat waits for a part that has been made: %s", p.WaitsFor)
+	}
+}

@@ -179,12 +179,18 @@ func (d *draft) nearlyEmpty(s fleet.Span) bool {
 	return firstBackfill(s) && d.wall.Sub(s.Began) < newFor
 }
 
-// maker returns a live cell that has yet to make its copy of a new span, or "".
+// unmadeFor is how long a home that has not reported a new span is taken to lack it. That outlasts `table create`. A repeat
+// for an older table must not wait for a lost cell only because the directory has a new leader.
+const unmadeFor = 2 * time.Minute
+
+// maker returns a cell that has yet to make its copy of a new span, or "". Only a home is waited for while it is silent.
 func (d *draft) maker(s fleet.Span) string {
 	cellName := d.laggard(s)
 	switch {
 	case s.Revision.Count() > revisionBackfilled || s.Epoch > 1 || s.Phase != fleet.Serving:
 		return ""
+	case d.cells[s.Home.Cell].enacted[s.ID] == 0 && d.wall.Sub(s.Began) < unmadeFor:
+		return s.Home.Cell
 	case cellName != "" || !firstBackfill(s):
 	case s.Incoming != nil:
 		cellName = s.Incoming.Cell
