@@ -4,8 +4,10 @@
 
 **Cause.** The check for a standby that has yet to compare ran only if there was nothing to adopt. And `serving` looked only at the adopted spans.
 
-**Fix.** That check comes with every adoption, as the documents said. `serving` needs the home's word that every one of its spans is open.
+**Fix.** `serving` needs the home's word that every one of its spans is open. Otherwise the command exits 4, and names a span and the cell that it waits for.
 
-**Test.** `TestNothingIsAdoptedWhileOneOfTheCellsStandbysHasYetToCompare`.
+We first refused the whole adoption. `TestStoryAnOldHomeThatNeverPulledKeepsWhatTheNewHomeHasLost` then failed: one cut link kept every span closed, even those that were known to be behind.
 
-**Cost.** No span of the cell can be adopted until that standby is back, or has been failed over.
+**Test.** `TestAnAdoptedCellIsNotServingWhileAStandbyHasYetToCompare`.
+
+**Cost.** None.

@@ -119,16 +119,14 @@ func TestAColdHomeIsAdoptedOnceItsStandbyIsFailedOver(t *testing.T) {
 	}
 }
 
-func TestNothingIsAdoptedWhileOneOfTheCellsStandbysHasYetToCompare(t *testing.T) {
+func TestAnAdoptedCellIsNotServingWhileAStandbyHasYetToCompare(t *testing.T) {
 	w := settledWorld(t, 1)
 	home, dead := w.cell("east-1"), w.cell("west-1")
 	home.close(true)
 	home.closed.uncompared, dead.down = dead.name, true
 	w.run(10 * time.Second)
-	before := w.stored.Digest()
 	reply, err := w.adopt(home.name)
-	refusal, _ := errors.AsType[*adminapi.Error](err)
-	if refusal == nil || refusal.Code != adminapi.CodeNotReady || !strings.Contains(refusal.Advice, dead.name) || w.stored.Digest() != before {
+	if err != nil || reply.Serving || len(reply.Spans) == 0 || !strings.Contains(reply.WaitsFor, dead.name) {
 		t.Errorf("the reply is %+v: %v", reply, err)
 	}
 }

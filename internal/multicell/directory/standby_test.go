@@ -2,8 +2,8 @@ package directory
 
 import (
 	"errors"
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -207,15 +207,21 @@ func TestALagLimitHoldsWhileAForgottenStandbyCanBeReplaced(t *testing.T) {
 		return s.Table == spec.Name && s.Home.Cell == "east-1" && s.Standby.Cell == "west-1"
 	})[0].ID
 	w.cell("north-1").down = true
-	for _, lost := range []string{"west-1", "north-1"} {
-		w.loseAndFailOver(t, w.cell(lost))
-		if _, err := perform[adminapi.Forgotten](w, MethodForget, adminapi.ForgetRequest{Cell: lost, All: true}); err != nil {
+	for _, step := range []struct {
+		failed, forgotten string
+		lone, awaits      bool
+	}{
+		{failed: "west-1", forgotten: "west-1", awaits: true},
+		{failed: "north-1", forgotten: "west-1", lone: true, awaits: true},
+		{failed: "north-1", forgotten: "north-1", lone: true},
+	} {
+		w.loseAndFailOver(t, w.cell(step.failed))
+		if _, err := perform[adminapi.Forgotten](w, MethodForget, adminapi.ForgetRequest{Cell: step.forgotten, All: true}); err != nil {
 			t.Fatal(err)
 		}
 		lone, err := perform[[]fleet.SpanID](w, MethodUnprotectable, nil)
-		s, last := w.span(watched), lost == "north-1"
-		if err != nil || s.Standby != nil || s.AwaitsStandby == last || slices.Contains(lone, watched) != last {
-			t.Errorf("without %s, the span is %+v, and those that can have no standby are %v: %v", lost, s, lone, err)
+		if s := w.span(watched); err != nil || s.Standby != nil || s.AwaitsStandby != step.awaits || slices.Contains(lone, watched) != step.lone {
+			t.Errorf("at %+v, the span is %+v, and those that can have no standby are %v: %v", step, s, lone, err)
 		}
 	}
 }

@@ -40,7 +40,10 @@ This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 			if err != nil {
 				return cannot("adopt "+args[0], err)
 			}
-			if !outcome.Serving {
+			if !outcome.Serving && outcome.WaitsFor != "" {
+				err = fail(exitUnknown, "not_serving", "the spans that are known to be behind are adopted, but %s", outcome.WaitsFor).
+					advise("`cellstone status` says what ends that wait. Then run this again.")
+			} else if !outcome.Serving {
 				err = fail(exitUnknown, "not_serving", "the spans are adopted, but not yet served by %s", args[0]).
 					advise("They open by themselves once that cell can; `cellstone status` shows what they wait for.")
 			}
