@@ -395,18 +395,10 @@ func (l *orderLog) check() {
 func (l *orderLog) salvageable() map[string]bool {
 	keys := map[string]bool{}
 	for _, s := range l.cells {
-		for cursor := new(fleet.SalvageCursor); cursor != nil; {
-			l.await("the salvage of "+s.name, func() error {
-				page, err := ask[fleet.SalvagePage](s, fleet.MethodSalvage, cursor)
-				if err != nil {
-					return err
-				}
-				for _, w := range page.Writes {
-					keys[string(w.Key)] = true
-				}
-				cursor = page.Next
-				return nil
-			})
+		for _, page := range l.salvagePages(s) {
+			for _, w := range page.Writes {
+				keys[string(w.Key)] = true
+			}
 		}
 	}
 	return keys
@@ -418,11 +410,15 @@ func tellOfGoingBack(t *testing.T, nodes int, story func(l *orderLog, home, stan
 }
 
 func tellOfFleetGoingBack(t *testing.T, cells, nodes int, story func(l *orderLog, home, standby *site)) {
-	leaveToFullRun(t)
-	t.Parallel()
 	settings := plainFleet()
 	settings.cells = cells
 	settings.cell.nodes = nodes
+	tellOfOrders(t, settings, story)
+}
+
+func tellOfOrders(t *testing.T, settings fleetSettings, story func(l *orderLog, home, standby *site)) {
+	leaveToFullRun(t)
+	t.Parallel()
 	first, count := *firstSeed, seedsToRun(fleetTellings)
 	for seed := first; seed < first+count; seed++ {
 		outcome := playFleet(newWorld(seed, openTrace(t)), settings, func(g *globe) {

@@ -181,20 +181,12 @@ func TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked(t *testing.
 // possibleDeletes returns the keys that any cell's salvage lists as deleted, or as maybe deleted.
 func (l *orderLog) possibleDeletes() (keys []string) {
 	for _, s := range l.cells {
-		for cursor := new(fleet.SalvageCursor); cursor != nil; {
-			l.await("the salvage of "+s.name, func() error {
-				page, err := ask[fleet.SalvagePage](s, fleet.MethodSalvage, cursor)
-				if err != nil {
-					return err
+		for _, page := range l.salvagePages(s) {
+			for _, w := range slices.Concat(page.Writes, page.MaybeDeleted) {
+				if w.Deleted {
+					keys = append(keys, string(w.Key))
 				}
-				for _, w := range slices.Concat(page.Writes, page.MaybeDeleted) {
-					if w.Deleted {
-						keys = append(keys, string(w.Key))
-					}
-				}
-				cursor = page.Next
-				return nil
-			})
+			}
 		}
 	}
 	return keys

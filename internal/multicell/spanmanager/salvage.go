@@ -17,7 +17,9 @@ type retiredPart struct {
 	fleet.RetiredCopy
 	name   string
 	bounds keyspace.Bounds
-	home   fleet.Copy // The span's present one.
+
+	home      fleet.Copy // The span's present one.
+	homeEpoch fleet.Epoch
 
 	followed string // For an old standby, the cell that was its home.
 
@@ -51,7 +53,7 @@ func (e *Manager) retiredPartsFrom(cursor fleet.SalvageCursor) (retiredParts []r
 			followed, _ := s.FormerHome(r)
 			for _, part := range e.keptOf(s, r.Copy) {
 				if r.Cell == e.config.Name && cmp.Or(cmp.Compare(r.Table, cursor.Table), cmp.Compare(part.Last, cursor.From)) >= 0 {
-					retiredParts = append(retiredParts, retiredPart{r, s.Table, part, s.Home, followed.Cell, mayLackTombstones(s, r, e.fleet.Era)})
+					retiredParts = append(retiredParts, retiredPart{r, s.Table, part, s.Home, s.Epoch, followed.Cell, mayLackTombstones(s, r, e.fleet.Era)})
 				}
 			}
 		}
@@ -91,7 +93,7 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 					"--allow-uncertain lists now all that %[1]s may have lost.", w.followed)
 		}
 		if w.Unchecked != 0 && !cursor.AllowUncertain {
-			return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
+			return page, w.errNotRetired()
 		}
 		// Without its cut-off, a retired copy would list all that was written in its epoch.
 		if !w.CutKnown && !cursor.AllowUncertain {
@@ -102,10 +104,9 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 	w := retiredParts[0]
 	if w.Table == cursor.Table {
 		w.bounds.First = max(w.bounds.First, cursor.From)
-		w.unrecordedDeletes = w.unrecordedDeletes || cursor.LacksDeletes
 	}
-	if (w.Ahead || w.unrecordedDeletes) && w.Table == cursor.Table && cursor.Home != 0 {
-		page, err = e.salvageDeletes(t, w, cursor)
+	if w.Table == cursor.Table && cursor.Home != 0 {
+		page, err = salvageDeletes(t, w, cursor)
 		if page.Next == nil && len(retiredParts) > 1 {
 			page.Next = &fleet.SalvageCursor{Table: retiredParts[1].Table, From: retiredParts[1].bounds.First}
 		}
@@ -119,20 +120,26 @@ func (e *Manager) salvage(t *actor.Task, cursor fleet.SalvageCursor) (page fleet
 	req.Stray, req.Ahead, req.Whole = w.Stray, w.Ahead, w.Whole || w.newHomeMayLackEarlierEpochs()
 	cmd := eval.Control{Salvage: &req}.Command(w.bounds, nil)
 	if _, err := eval.ParseAnswer(t.Exec(e.config.Name, cmd, actor.Timeout), &answer); err != nil || !answer.Retired {
-		return page, adminapi.Errorf(adminapi.Refused, "not_retired", "the old copy of %s is not ready to be read yet", w.name)
+		return page, w.errNotRetired()
+	}
+	compares := w.CutKnown && !w.Whole && !(w.Table == cursor.Table && cursor.NoHome)
+	if w.Ahead && compares {
+		if answer.Writes, compares = withoutKept(t, w, answer.Writes); !compares && !cursor.AllowUncertain {
+			return page, w.errNoHome()
+		}
 	}
 	page = fleet.SalvagePage{Writes: answer.Writes, Partial: answer.Partial}
 	page.Uncertain = !w.CutKnown || w.Uncertain || w.Ahead || req.Whole || answer.Uncertain
 	for i := range page.Writes {
 		page.Writes[i].Table, page.Writes[i].Epoch = w.name, w.Epoch
 	}
-	lacks := w.unrecordedDeletes || answer.LacksDeletes
+	lacks := w.unrecordedDeletes || answer.LacksDeletes || w.Table == cursor.Table && cursor.LacksDeletes
 	switch {
 	case len(answer.Place) > 0:
-		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place, LacksDeletes: lacks}
+		page.Next = &fleet.SalvageCursor{Table: w.Table, From: w.bounds.First, Place: answer.Place, LacksDeletes: lacks, NoHome: !compares}
 	case answer.Bounds.Last < w.bounds.Last:
-		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1, LacksDeletes: lacks}
-	case (w.Ahead || lacks) && !w.Whole:
+		page.Next = &fleet.SalvageCursor{Table: w.Table, From: answer.Bounds.Last + 1, LacksDeletes: lacks, NoHome: !compares}
+	case lacks && compares:
 		page.Next = &fleet.SalvageCursor{Table: w.Table, From: retiredParts[0].bounds.First, Home: w.home.Table, LacksDeletes: lacks}
 	case len(retiredParts) > 1:
 		page.Next = &fleet.SalvageCursor{Table: retiredParts[1].Table, From: retiredParts[1].bounds.First}

@@ -16,7 +16,7 @@ type Salvage struct {
 	Cut             kv.Timestamp
 	BoundaryEntries []fleet.BoundaryEntry
 	Stray           bool   // It may have had no follower to keep a backlog for.
-	Ahead           bool   // It was a follower, and only its rows within the BoundaryEntries are wanted.
+	Ahead           bool   // It was a follower, and has no backlog. All its rows are wanted, for a comparison.
 	Whole           bool   // The rows from before the cut are wanted too.
 	Place           []byte // From the last page.
 
@@ -69,16 +69,18 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	if s.Stray {
 		floor = e.batch.Meta.Clock
 	}
+	size := salvagePage
 	if s.Ahead {
-		cut, floor = kv.MaxTimestamp, kv.MaxTimestamp
+		cut, floor, size = 0, kv.MaxTimestamp, comparedPage
 	}
 	// A stray that has since begun an epoch as a follower no longer knows where its epoch as a home began.
 	if s.Whole || s.Stray && span.Incomplete {
 		cut, floor = 0, max(cut, floor)
 	}
-	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut || s.Ahead}
+	answer = Salvaged{Bounds: e.bounds, Retired: span.Role.Mode == Retired && e.view.lastWrite <= e.view.stored, Partial: floor > cut}
 	answer.Uncertain = wentBack || misdirected
-	answer.LacksDeletes = misdirected
+	trimmedBeyondCut := min(span.Backlog.Floor, span.Backlog.Last) > cut
+	answer.LacksDeletes = trimmedBeyondCut || misdirected || s.Ahead || s.Whole
 	place := codec.NewReader(s.Place)
 	switch {
 	case !answer.Retired:
@@ -90,7 +92,7 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 			answer.Writes, err = e.lastingDeletes(answer.Writes)
 		}
 	case answer.Partial:
-		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, BoundaryEntries: s.BoundaryEntries}, floor, place.Rest())
+		err = e.salvageRows(&answer, s.Bounds, fleet.Cut{At: cut, BoundaryEntries: s.BoundaryEntries}, floor, place.Rest(), size)
 		if s.Stray && answer.Place[0] == inBacklog {
 			answer.Place = backlogPlace(max(cut, span.Backlog.Floor), 0) // Its rows do not show the deletes that are there.
 		}
@@ -132,9 +134,9 @@ func (s *Span) mayHaveTrimmedWithout(newHome keyspace.TableID) bool {
 	return hasTrimmed && o.follower(newHome) == nil && !slices.ContainsFunc(s.Former.list(), isNewHome)
 }
 
-func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte) (err error) {
+func (e *Evaluator) salvageRows(answer *Salvaged, wanted keyspace.Bounds, cut fleet.Cut, floor kv.Timestamp, place []byte, size int) (err error) {
 	var page Effects
-	if place, err = e.view.reader.Dump(e.bounds, place, salvagePage, &page); place == nil {
+	if place, err = e.view.reader.Dump(e.bounds, place, size, &page); place == nil {
 		answer.Place = backlogPlace(floor, 0)
 	} else {
 		answer.Place = append([]byte{inRows}, place...)

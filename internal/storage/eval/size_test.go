@@ -154,6 +154,9 @@ func TestTheWidestNumbersAreWithinTheCountedOverheads(t *testing.T) {
 	for i := range meta.Span.Former {
 		meta.Span.Former[i] = eval.FormerFollower{Copy: math.MaxUint32, Sent: wide, Unchecked: true}
 	}
+	for i := range meta.Span.Gaps {
+		meta.Span.Gaps[i] = eval.Gap{Left: math.MaxUint64, After: wide, Until: wide}
+	}
 	meta.Span.Evicted = eval.Evicted{Greatest: wide, LeastUnchecked: wide}
 	header := eval.MaxEntrySize - eval.BatchSize - kv.MaxWriteSize
 	if size := len(eval.AppendEffects(nil, &eval.Effects{Meta: meta})); size+16 > header {

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/kv"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// In these stories the map's record of a loss is wrong or incomplete, so only a comparison of the copies gives the right list.
+
+// A salvageList has the names of the watched orders that a salvage lists, in order.
+type salvageList struct{ written, deleted, maybeDeleted []string }
+
+func (s salvageList) possibleDeletes() []string { return slices.Concat(s.deleted, s.maybeDeleted) }
+
+func (l *orderLog) salvageOf(s *site) (list salvageList) {
+	add := func(names *[]string, w fleet.DroppedWrite) {
+		if name, watched := strings.CutPrefix(string(w.Key), watchedOrder); watched {
+			*names = append(*names, name)
+			slices.Sort(*names)
+		}
+	}
+	for _, page := range l.salvagePages(s) {
+		for _, w := range page.Writes {
+			if w.Deleted {
+				add(&list.deleted, w)
+			} else {
+				add(&list.written, w)
+			}
+		}
+		for _, w := range page.MaybeDeleted {
+			add(&list.maybeDeleted, w)
+		}
+	}
+	return list
+}
+
+func (l *orderLog) salvagePages(s *site) (pages []fleet.SalvagePage) {
+	for cursor := new(fleet.SalvageCursor); cursor != nil; {
+		l.await("the salvage of "+s.name, func() error {
+			page, err := ask[fleet.SalvagePage](s, fleet.MethodSalvage, cursor)
+			if err == nil {
+				pages, cursor = append(pages, page), page.Next
+			}
+			return err
+		})
+	}
+	return pages
+}
+
+// adoptWithEarlierDisks has the directory adopt a home for what one copy of its disks has lost, and then puts back another.
+// A report that is out of date, or a comparison that has missed a range, leaves the same record in the map.
+func (l *orderLog) adoptWithEarlierDisks(home *site, compared, served func()) {
+	compared()
+	l.mustStayClosed(l.watched().Home)
+	l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
+	l.adopt(home)
+	served()
+	l.routes.detained = nil
+	l.wait(10 * time.Second)
+}
+
+func TestStoryASalvageListsWhatTheServingDisksLackWhicheverWereAdopted(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("kept")
+		l.placeAndWait("kept-and-rewritten")
+		early := home.prepareRestore()
+		l.placeAndWait("between")
+		l.placeAndWait("between-and-rewritten")
+		late := home.prepareRestore()
+		l.placeAndWait("last")
+		l.adoptWithEarlierDisks(home, late, early)
+		l.placeAndWait("kept-and-rewritten")
+		l.placeAndWait("between-and-rewritten")
+		l.settle()
+		list := l.salvageOf(standby)
+		l.must(slices.Equal(list.written, []string{"between", "between-and-rewritten", "last"}), "the salvage lists %+v", list)
+	})
+}
+
+func TestStoryASalvageListsALostDeleteAfterTwoRestores(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("before")
+		early := home.prepareRestore()
+		l.wait(5 * time.Second)
+		l.placeAndWait("between")
+		late := home.prepareRestore()
+		l.deleteAndWait(watchedOrder + "before")
+		l.deleteAndWait(watchedOrder + "between")
+		early()
+		l.mustStayClosed(l.watched().Home)
+		late()
+		l.mustNeedAdoption(home)
+		l.placeAndWait("new")
+		l.settle()
+		list := l.salvageOf(standby)
+		l.must(slices.Equal(list.possibleDeletes(), []string{"before", "between"}), "the salvage lists %+v", list)
+	})
+}
+
+func TestStoryASalvageListsNoFalseDeleteAfterTwoAdoptions(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, _ *site) {
+		l.victim = home
+		early := home.prepareRestore()
+		l.placeAndWait("never-deleted")
+		late := home.prepareRestore()
+		early()
+		l.mustNeedAdoption(home)
+		l.placeAndWait("adopted")
+		l.settle()
+		standby := l.site(l.watched().Standby.Cell)
+		late()
+		l.mustNeedAdoption(home)
+		l.settle()
+		list := l.salvageOf(standby)
+		l.must(len(list.deleted) == 0 && slices.Contains(list.written, "adopted"), "the salvage lists %+v", list)
+	})
+}
+
+// The old home's backlog has let go of the delete, because the standby had confirmed it.
+func TestStoryASalvageListsADeleteThatAPromotedStandbyHasLost(t *testing.T) {
+	for _, when := range []string{"before", "after"} {
+		t.Run("it is restored "+when+" the failover", func(t *testing.T) {
+			tellOfFleetGoingBack(t, 2, 3, func(l *orderLog, home, standby *site) {
+				l.victim = standby
+				l.placeAndWait("canceled")
+				l.placeAndWait("kept")
+				goBack := standby.prepareRestore()
+				l.deleteAndWait(watchedOrder + "canceled")
+				away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+				if when == "before" {
+					goBack()
+				}
+				l.failOverAtAnyLoss(home)
+				l.wait(10 * time.Second)
+				if when == "after" {
+					goBack()
+				}
+				l.routes.mend(away)
+				if when == "after" {
+					l.wait(20 * time.Second)
+					l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: standby.name})
+				}
+				l.placeAndWait("new")
+				list := l.salvageOf(home)
+				l.must(slices.Equal(list.possibleDeletes(), []string{"canceled"}), "the salvage lists %+v", list)
+			})
+		})
+	}
+}
+
+func TestStoryASalvageListsADeleteThatAnOverflowDropped(t *testing.T) {
+	tellOfOrders(t, withShortBacklog(), func(l *orderLog, home, _ *site) {
+		l.victim = home
+		l.placeAndWait("canceled")
+		l.placeAndWait("kept")
+		l.routes.detained = func(p *rangeCall) bool { return pullIn(&p.cmd) != nil }
+		l.wait(5 * time.Second)
+		l.mustRun(l.watched().Home, "canceled", kv.Op{Kind: kv.Delete})
+		for i := range 8 {
+			l.mustRun(l.watched().Home, fmt.Sprint("filler-", i), kv.Op{Kind: kv.Put, Value: make([]byte, l.settings.backlog/4)})
+		}
+		away := l.routes.cut(l.routes.bothWays(home, l.sites()...))
+		l.routes.detained = nil
+		l.failOverAtAnyLoss(home)
+		l.routes.mend(away)
+		l.placeAndWait("new")
+		list := l.salvageOf(home)
+		l.must(len(list.written) == 8 && slices.Equal(list.maybeDeleted, []string{"canceled"}), "the salvage lists %+v", list)
+	})
+}

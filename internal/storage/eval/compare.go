@@ -1,0 +1,127 @@
+package eval
+
+import (
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/model/kv"
+)
+
+// Where no backlog says what was dropped, a salvage compares the retired copy with the home, in both directions.
+// The home says which of the copy's rows it may never have had (FindRows). A delete leaves no row, so the home also
+// lists its older keys (ListKeys), and the copy says which of those it lacks (FindKeys).
+
+// A Comparison names the two copies that a salvage compares, by their epochs.
+type Comparison struct {
+	Retired fleet.Epoch
+	Home    fleet.Epoch // A range that has yet to begin it is not Ready.
+}
+
+// FindRows asks a home's range which of a retired copy's rows it cannot be shown to have had.
+type FindRows struct {
+	Comparison
+	Rows []ListedKey
+}
+
+// ListKeys asks a home's range for a page of its keys, without those that it has written in a later epoch than the
+// retired copy's.
+type ListKeys struct {
+	Comparison
+	Bounds keyspace.Bounds
+	Place  []byte // From the last page.
+}
+
+// FindKeys asks a retired range which of some keys it has deleted.
+type FindKeys struct {
+	Keys []ListedKey
+
+	// AnyVersion asks for all the keys that the range has no row for, including those that it may never have had.
+	AnyVersion bool `json:",omitempty"`
+}
+
+// A ListedKey is a row without its value.
+type ListedKey struct {
+	Position keyspace.Position
+	Key      []byte
+	Version  kv.Version
+
+	// Inherited, from ListKeys, says that the retired copy may have followed other disks than those which had this version.
+	Inherited bool `json:",omitempty"`
+}
+
+// KeyList answers FindRows, ListKeys and FindKeys.
+type KeyList struct {
+	Bounds keyspace.Bounds // The range's.
+	Ready  bool            // It has the role that the request needs.
+	Keys   []ListedKey
+	Place  []byte // Empty after the range's last page.
+}
+
+// comparedPage is the size of a page whose keys must fit in one FindRows or FindKeys.
+const comparedPage = salvagePage / 4
+
+func (e *Evaluator) beginComparison(c Comparison) KeyList {
+	role := e.batch.Meta.Span.Role
+	return KeyList{Bounds: e.bounds, Ready: (role.Mode == Home || role.Mode == Frozen) && role.Epoch >= c.Home}
+}
+
+func (e *Evaluator) findRows(f FindRows) (KeyList, error) {
+	span := &e.batch.Meta.Span
+	answer := e.beginComparison(f.Comparison)
+	knowsGaps := span.Gaps.covers(f.Retired, span.Role.LossEpoch)
+	for _, k := range f.Rows {
+		had := knowsGaps && !span.Gaps.mayLack(k.Version, f.Retired) && k.Version <= span.lastEntry()
+		if had || !e.bounds.Contains(e.bounds.Table, k.Position) {
+			continue
+		}
+		row, found, err := e.view.row(k.Position, k.Key)
+		if err != nil {
+			return answer, err
+		}
+		if !found || row.Version != k.Version {
+			answer.Keys = append(answer.Keys, k)
+		}
+	}
+	return answer, nil
+}
+
+func (e *Evaluator) listKeys(l ListKeys) (answer KeyList, err error) {
+	span := &e.batch.Meta.Span
+	answer = e.beginComparison(l.Comparison)
+	bounds := e.bounds
+	bounds.First = max(bounds.First, l.Bounds.First)
+	bounds.Last = min(bounds.Last, l.Bounds.Last)
+	if !answer.Ready || bounds.First > bounds.Last {
+		return answer, nil
+	}
+	mayBeAdopted := l.Retired > 1 && !span.Gaps.covers(l.Retired, span.Role.LossEpoch) // No adoption begins the first epoch.
+	var page Effects
+	answer.Place, err = e.view.reader.Dump(bounds, l.Place, comparedPage, &page)
+	for _, c := range page.Changes {
+		writtenSince := span.Role.Epoch > l.Retired && c.Row.Version > span.Backlog.Start
+		if writtenSince || c.Row.expiredAt(e.batch.Meta.Time) { // The copy's sweep may have deleted an expired one.
+			continue
+		}
+		inherited := mayBeAdopted || span.Gaps.inherited(c.Row.Version, l.Retired)
+		answer.Keys = append(answer.Keys, ListedKey{Position: c.Position, Key: c.Key, Version: c.Row.Version, Inherited: inherited})
+	}
+	return answer, err
+}
+
+func (e *Evaluator) findKeys(f FindKeys) (KeyList, error) {
+	span := &e.batch.Meta.Span
+	answer := KeyList{Bounds: e.bounds, Ready: span.Role.Mode == Retired}
+	for _, k := range f.Keys {
+		// A range that has gone back takes no more shipments, so it has had every version up to its own Through.
+		if !e.bounds.Contains(e.bounds.Table, k.Position) || k.Version > span.Through && !f.AnyVersion {
+			continue
+		}
+		_, found, err := e.view.row(k.Position, k.Key)
+		if err != nil {
+			return answer, err
+		}
+		if !found {
+			answer.Keys = append(answer.Keys, k)
+		}
+	}
+	return answer, nil
+}
