@@ -76,6 +76,7 @@ func (l *salvageListing) finish(ctx context.Context,
 			return err
 		}
 		if l.complete && slices.Equal(page.RetiredCopies, l.all.RetiredCopies) {
+			l.dropRepeats()
 			return nil
 		}
 		if l.request.Cursor == nil {
@@ -88,6 +89,29 @@ func (l *salvageListing) finish(ctx context.Context,
 		l.request.Cursor = page.Next
 		l.complete = page.Next == nil
 	}
+}
+
+// dropRepeats leaves each write once. If a range splits between two pages, its second half is listed from the start
+// again. And a delete that a backlog has listed is found again when the copies are compared.
+func (l *salvageListing) dropRepeats() {
+	type key struct {
+		table, name string
+		epoch       uint64
+	}
+	type write struct {
+		key
+		version int64
+	}
+	seen, deleted := map[write]bool{}, map[key]bool{}
+	isRepeat := func(w adminapi.DroppedWrite, possible bool) bool {
+		id := write{key{w.Table, string(w.Key), w.Epoch}, w.Version}
+		repeat := seen[id] || possible && deleted[id.key]
+		seen[id] = true
+		deleted[id.key] = deleted[id.key] || w.Deleted
+		return repeat
+	}
+	l.all.Writes = slices.DeleteFunc(l.all.Writes, func(w adminapi.DroppedWrite) bool { return isRepeat(w, false) })
+	l.all.MaybeDeleted = slices.DeleteFunc(l.all.MaybeDeleted, func(w adminapi.DroppedWrite) bool { return isRepeat(w, true) })
 }
 
 func (a *app) printSalvage(all adminapi.SalvagePage) error {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,6 +63,29 @@ func TestASalvageListsExactlyTheRetiredCopiesThatItNames(t *testing.T) {
 		if !slices.Equal(named, later) || !slices.Equal(got, want) {
 			t.Errorf("%s: it names the copies %v, and lists the writes %v", name, named, got)
 		}
+	}
+}
+
+// The range splits after the first page, so the second has one of its writes again.
+func TestASalvageListsEachWriteOnce(t *testing.T) {
+	write := func(key string, version int64, deleted bool) adminapi.DroppedWrite {
+		return adminapi.DroppedWrite{Key: []byte(key), Version: version, Deleted: deleted}
+	}
+	want := adminapi.SalvagePage{
+		Writes:       []adminapi.DroppedWrite{write("stock", 1, false), write("order", 1, false), write("order", 2, true)},
+		MaybeDeleted: []adminapi.DroppedWrite{write("hold", 0, true)},
+	}
+	pages := map[string]adminapi.SalvagePage{
+		"":  {Writes: want.Writes[:2], Next: []byte("2")},
+		"2": {Writes: want.Writes[1:], Next: []byte("3")},
+		"3": {MaybeDeleted: []adminapi.DroppedWrite{write("order", 0, true), write("hold", 0, true)}},
+	}
+	var listing salvageListing
+	err := listing.finish(t.Context(), func(_ context.Context, req adminapi.SalvageRequest) (adminapi.SalvagePage, error) {
+		return pages[string(req.Cursor)], nil
+	})
+	if err != nil || !reflect.DeepEqual(listing.all, want) {
+		t.Errorf("it lists %+v, %v", listing.all, err)
 	}
 }
 

@@ -1,0 +1,9 @@
+# A salvage listed writes twice
+
+**Bug:** leads-15, found by an independent test of failovers. A retired range split while `cell salvage` read it, and 28 of 600 writes were listed twice.
+
+The cursor has a range's first position and a place in its backlog. After a split, the second half has a copy of that backlog, and is read from its start.
+
+The command now drops repeats of the same table, key, epoch and version. The cursor could have kept a place for each half instead, but a half can split again, and so can a span. The command holds the whole list in memory anyway, and now also its keys once more.
+
+`TestASalvageListsEachWriteOnce` shows it.
