@@ -74,6 +74,10 @@ func (k *call) divide() {
 	}
 }
 
+func (k *call) isOnOneTag() bool {
+	return !slices.ContainsFunc(k.units, func(u unit) bool { return u.position != k.units[0].position })
+}
+
 // start calls done once every unit has ended. It must not block.
 func (k *call) start(done func()) {
 	k.done = done

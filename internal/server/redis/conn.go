@@ -267,7 +267,7 @@ func (c *conn) start(p plan) {
 		return
 	}
 	switch k := newCall(c, p); {
-	case len(k.units) > 1 && !p.divisible:
+	case len(k.units) > 1 && (!p.divisible || p.writes() && k.isOnOneTag()):
 		c.reply(errNotOneTag)
 	case len(k.units) > 1 && !p.writes():
 		c.answer(c.snapshot(p))

@@ -75,35 +75,53 @@ func (l *lanes) advance(key laneKey, trouble error) {
 		}
 		return
 	}
-	n := together(waiting)
-	next := append(batch(nil), waiting[:n]...)
-	clear(waiting[:n])
-	l.waiting[key] = waiting[n:]
+	next, rest := nextBatch(waiting)
+	l.waiting[key] = rest
 	l.mu.Unlock()
 	l.send(next)
 }
 
-// together returns how many of the first units can be one batch.
-func together(waiting []*unit) int {
+// maxPassed bounds the units that one batch leaves behind it.
+const maxPassed = 1024
+
+// nextBatch takes the first unit, and the later ones that can go with it. It passes over those that can wait, or a lane
+// that is used in several ways would carry only one or two units in each round trip.
+func nextBatch(waiting []*unit) (next batch, rest []*unit) {
+	var passed []*unit
 	steps, bytes := 0, 0
-	for n, u := range waiting {
+	for _, u := range waiting {
+		if len(next) > 0 && !u.mayJoin(next[len(next)-1]) {
+			if !u.mayRunLater() || len(passed) == maxPassed {
+				break
+			}
+			passed = append(passed, u)
+			continue
+		}
 		for _, s := range u.all {
 			steps, bytes = steps+1, bytes+len(s.key)+len(s.value)
 		}
 		fits := u.way() == taken || steps <= client.MaxOps && bytes <= client.MaxRequestSize
-		if n > 0 && (!fits || !u.mayJoin(waiting[n-1])) {
-			return n
+		if len(next) > 0 && !fits {
+			break
 		}
+		next = append(next, u)
 	}
-	return len(waiting)
+	rest = waiting[len(next):]
+	copy(rest, passed)
+	clear(waiting[:len(next)])
+	return next, rest
 }
+
+// mayRunLater reports whether nobody could tell if the unit ran after those that came behind it. Only the rest of its
+// command could, or a later command of its client.
+func (u *unit) mayRunLater() bool { return len(u.call.units) == 1 && u.serial == u.call.conn.entered }
 
 func (u *unit) mayJoin(before *unit) bool {
 	switch {
 	case u.way() != before.way() || u.call.login.client != before.call.login.client:
 		return false
-	case u.way() == taken: // They may run in any order, which only a later command of the same client could tell.
-		return before.serial == before.call.conn.entered
+	case u.way() == taken: // They may run in any order.
+		return before.mayRunLater()
 	}
 	return len(u.call.watches)+len(before.call.watches) == 0
 }

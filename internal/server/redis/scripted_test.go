@@ -114,3 +114,56 @@ func TestARefusedWatchBindsItsConnectionToNoTag(t *testing.T) {
 	c.expect("WATCH cart-1", "-REFUSED")
 	c.expect("WATCH cart-2", "+OK")
 }
+
+func TestADelOfOneTagIsNeverDivided(t *testing.T) {
+	var requests atomic.Int64
+	r := new(rig)
+	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) kv.Result {
+		requests.Add(1)
+		return kv.Result{Items: make([]kv.Item, len(cmd.Ops))}
+	}))
+	c, del := r.connect(t), "DEL"
+	for i := range client.MaxOps {
+		del += fmt.Sprint(" {cart}", i)
+	}
+	c.expect(del+" {cart}last", "-CROSSSLOT")
+	if n := requests.Load(); n != 0 {
+		t.Errorf("the DEL was refused after %d requests", n)
+	}
+	c.expect(del, ":0")
+	c.expect(del+" {cart}last elsewhere", ":0")
+}
+
+func TestGetsOfManyClientsShareARequestThoughTakesCameBetweenThem(t *testing.T) {
+	const clients = 20
+	var held sync.RWMutex
+	var longest atomic.Int64
+	r := new(rig)
+	r.listen(t, patience, scriptedCell(func(cmd *kv.Command) kv.Result {
+		held.RLock()
+		defer held.RUnlock()
+		longest.Store(max(longest.Load(), int64(len(cmd.Ops))))
+		return kv.Result{Items: make([]kv.Item, len(cmd.Ops))}
+	}))
+	callers := make([]*caller, 1+clients)
+	for i := range callers {
+		callers[i] = r.connect(t)
+	}
+	held.Lock()
+	for i, c := range callers {
+		command := "GET stock"
+		if i%2 == 0 && i > 0 {
+			command = fmt.Sprint("CELLSTONE.TAKE stock 1 order-", i)
+		}
+		must(t, c.send(command))
+		eventually(t, "it waits behind the first GET", func() bool { return r.Waiting() == i })
+	}
+	held.Unlock()
+	for _, c := range callers {
+		_, err := c.receive()
+		must(t, err)
+	}
+	if got := longest.Load(); got != clients/2 {
+		t.Errorf("%d GETs waited together, and the longest request had %d", clients/2, got)
+	}
+}
