@@ -73,6 +73,10 @@ func (g guard) serve(w http.ResponseWriter, r *http.Request, rule adminapi.Rule,
 	case !speaksOurVersion(r):
 		deny(w, r, wire.RejectVersion, g.refuseCall(r, grant))
 		return
+	case rule.Action != "" && hasHungUp(from.trackedConn.conn):
+		// The request may have waited out a pause of this node. Its caller has then repeated it elsewhere, and gone on.
+		deny(w, r, wire.RejectNotReady, "the caller had closed its connection before the request was read; nothing was changed")
+		return
 	case g.isForeign(callersFleet):
 		deny(w, r, wire.RejectWrongNode, inAnotherFleet)
 		return
