@@ -93,6 +93,29 @@ func TestDamageToWhatIsAppliedCostsNothingNeeded(t *testing.T) {
 	}
 }
 
+func TestALogKnowsWhenItHasLostCommittedEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		removed    int // Of the oldest segments.
+		applied    Position
+		gap, empty bool
+	}{
+		"nothing is lost":          {0, first, false, false},
+		"applied entries are lost": {1, Position{Term: 3, Index: 10}, false, false},
+		"needed entries are lost":  {1, first, true, false},
+		"every file is lost":       {segmentsKept, first, false, true},
+	} {
+		fs := vfs.NewMem()
+		segments := overwritten(t, fs).files(segmentSuffix)
+		for _, path := range segments[:min(c.removed, len(segments))] {
+			fs.Remove(path)
+		}
+		log := open(t, fs, smallLog).log
+		if gap := log.NoteGap(1, replica, c.applied); gap != c.gap || log.WasEmpty() != c.empty {
+			t.Errorf("when %s, a gap is %v and an empty log is %v", name, gap, log.WasEmpty())
+		}
+	}
+}
+
 // logOf returns a disk whose log is a single intact batch.
 func logOf(t *testing.T, records []byte) (*vfs.MemFS, string) {
 	fs := vfs.NewMem()

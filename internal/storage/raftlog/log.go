@@ -7,7 +7,8 @@
 //
 // Damage never stops a node from starting. A torn tail and a flipped bit both
 // come back as a log that has forgotten something, which is also how an old
-// disk looks, and package rejoin makes all three safe.
+// disk looks, and package rejoin makes all three safe. Where the log can tell
+// that it has forgotten, it says so: see WasEmpty and NoteGap.
 package raftlog
 
 import (
@@ -58,6 +59,8 @@ type Log struct {
 	files   *files
 	readers map[segment]vfs.File
 
+	wasEmpty bool
+
 	oldest segment
 	head   location // Where the buffer will go.
 	synced location // All before it is on disk.
@@ -88,6 +91,9 @@ func (l *Log) Close() error {
 	}
 	return err
 }
+
+// WasEmpty reports whether Open found no record of any range.
+func (l *Log) WasEmpty() bool { return l.wasEmpty }
 
 // Dirty reports whether anything has been appended since the last Take.
 func (l *Log) Dirty() bool { return len(l.buffer) > 0 }

@@ -69,14 +69,33 @@ func (l *Log) rangeLog(id cell.RangeID, replica cell.ReplicaID) *RangeLog {
 // Has reports whether the log holds any record of a range.
 func (l *Log) Has(id cell.RangeID) bool { return l.ranges[id] != nil }
 
+// NoteGap reports whether a replica's log has lost committed entries that its state has yet to apply. If so, it clears the
+// vote, so that the caller can store a mark in its place. It must come before Attach.
+func (l *Log) NoteGap(id cell.RangeID, replica cell.ReplicaID, applied Position) bool {
+	r := l.ranges[id]
+	if r == nil || r.replica != replica || r.state.commit <= applied.Index || r.leadsOnFrom(applied) {
+		return false
+	}
+	r.state.vote = raft.None
+	return true
+}
+
+func (r *RangeLog) startsAfter(p Position) bool {
+	return len(r.slots) > 0 && r.base.Index == p.Index && (r.base.Term == 0 || r.base == p)
+}
+
+func (r *RangeLog) leadsOnFrom(p Position) bool {
+	return r.startsAfter(p) || len(r.slots) > 0 && r.Contains(p)
+}
+
 // Attach returns a replica's log, made to agree with the last entry that its
 // state has applied. A log that does not lead on from that entry is emptied.
 func (l *Log) Attach(id cell.RangeID, replica cell.ReplicaID, applied Position) *RangeLog {
 	r := l.rangeLog(id, replica)
 	switch {
-	case len(r.slots) > 0 && r.base.Index == applied.Index && (r.base.Term == 0 || r.base == applied):
+	case r.startsAfter(applied):
 		r.base = applied
-	case len(r.slots) == 0 || !r.Contains(applied):
+	case !r.leadsOnFrom(applied):
 		r.base, r.slots, r.state.commit = applied, nil, applied.Index
 		r.begin(recordReset)
 	case r.base.Term == 0:

@@ -29,6 +29,7 @@ func Open(o Options) (*Log, error) {
 	if err := errors.Join(syncDir(o.FS, o.FS.PathDir(o.Dir)), l.replay()); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
+	l.wasEmpty = len(l.ranges) == 0
 	return l, nil
 }
 
