@@ -3,6 +3,7 @@ package fault
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -49,16 +50,30 @@ func (d *disk) beforeSync(name string, written int64) error {
 	if rule.WriteRate > 0 {
 		delay += time.Duration(float64(written) / float64(rule.WriteRate) * float64(time.Second))
 	}
+	d.sleep(delay)
+	if rule.FailSyncs {
+		return &fs.PathError{Op: "sync", Path: name, Err: syscall.EIO}
+	}
+	return nil
+}
+
+// checkRead fails if the rules say that a file cannot be read.
+func (d *disk) checkRead(rule Disk, name string) error {
+	if bad, _ := filepath.Match(rule.FailReads, d.PathBase(name)); bad {
+		return &fs.PathError{Op: "read", Path: name, Err: syscall.EIO}
+	}
+	return nil
+}
+
+func (d *disk) rule() Disk { return d.injector.current().Disks[d.self] }
+
+func (d *disk) sleep(delay time.Duration) {
 	if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-d.injector.done:
 		}
 	}
-	if rule.FailSyncs {
-		return &fs.PathError{Op: "sync", Path: name, Err: syscall.EIO}
-	}
-	return nil
 }
 
 func (d *disk) limited(e *edition) bool {
@@ -115,7 +130,7 @@ func SizeOf(files vfs.FS, path string) (total uint64) {
 }
 
 func (d *disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	rule := d.injector.current().Disks[d.self]
+	rule := d.rule()
 	if rule.Capacity > 0 && !rule.Full {
 		used := min(SizeOf(d.FS, rule.Dir), rule.Capacity)
 		return vfs.DiskUsage{TotalBytes: rule.Capacity, UsedBytes: used, AvailBytes: rule.Capacity - used}, nil
@@ -132,6 +147,11 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 		return nil, err
 	}
 	f, err := d.FS.Create(name, category)
+	return d.wrap(name, f, err)
+}
+
+func (d *disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(name, opts...)
 	return d.wrap(name, f, err)
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A file is a folder, or a file that is open for writing, on a faulty disk.
+// A file is an open file or folder on a faulty disk.
 type file struct {
 	vfs.File
 	disk   *disk
@@ -17,9 +17,21 @@ type file struct {
 }
 
 func (f *file) Read(p []byte) (int, error) {
+	if err := f.disk.checkRead(f.disk.rule(), f.name); err != nil {
+		return 0, err
+	}
 	n, err := f.File.Read(p)
 	f.offset += int64(n)
 	return n, err
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	rule := f.disk.rule()
+	f.disk.sleep(rule.ReadDelay)
+	if err := f.disk.checkRead(rule, f.name); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, offset)
 }
 
 func (f *file) Write(p []byte) (int, error) {

@@ -60,12 +60,17 @@ func (c Cut) separates(near, far string) bool {
 	return slices.Contains(c.From, far)
 }
 
-// A Disk is what is wrong with one node's disk. Reads always work, as if they
-// came from the page cache.
+// A Disk is what is wrong with one node's disk.
 type Disk struct {
 	Hang      bool          `json:"hang,omitempty"`          // Writes and syncs wait until this is lifted.
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"` // Added to every sync.
 	FailSyncs bool          `json:"fail_syncs,omitempty"`    // Syncs return EIO.
+
+	// ReadDelay is added to every read at an offset, which is how the log and the store read once they are open.
+	ReadDelay time.Duration `json:"read_delay_ns,omitempty"`
+
+	// FailReads is a pattern for filepath.Match. Reads return EIO in the files whose base names match it.
+	FailReads string `json:"fail_reads,omitempty"`
 
 	// WriteRate makes each sync last as long as its file's new bytes would take, at so many bytes a second. Each file
 	// has that rate to itself.

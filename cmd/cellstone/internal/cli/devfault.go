@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -112,6 +113,9 @@ func (a *app) diskCommand() *cobra.Command {
 	var free bytesize.Size
 	var cmd *cobra.Command
 	cmd = a.targetCommand("disk", "Make disks hang, crawl, fail or fill", "Set the disk faults of", func(fleet *localfleet.Fleet, targets ...string) error {
+		if _, err := filepath.Match(disk.FailReads, ""); err != nil {
+			return badUsage("--fail-reads %q: %v", disk.FailReads, err)
+		}
 		if cmd.Flags().Changed("free") {
 			return leaveFree(fleet, disk, uint64(free), targets)
 		}
@@ -123,6 +127,8 @@ flag they work again. Faults outlast restarts, until "dev heal".`
 	cmd.Flags().BoolVar(&disk.Hang, "hang", false, "writes and syncs never return")
 	cmd.Flags().DurationVar(&disk.SyncDelay, "sync-delay", 0, "every sync takes this much longer")
 	cmd.Flags().BoolVar(&disk.FailSyncs, "fail-syncs", false, "every sync fails")
+	cmd.Flags().DurationVar(&disk.ReadDelay, "read-delay", 0, "every read of the log and the store takes this much longer")
+	cmd.Flags().StringVar(&disk.FailReads, "fail-reads", "", "reads fail in the files whose names match this `pattern`, as in '*.sst'")
 	cmd.Flags().BoolVar(&disk.Full, "full", false, "no space is free, whatever is deleted")
 	cmd.Flags().Var((*bytesize.Size)(&disk.Capacity), "capacity", "the disk holds this much in all, as in 2GiB")
 	cmd.Flags().Var(&free, "free", "the disk has room for this much more")
