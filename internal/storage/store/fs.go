@@ -18,7 +18,8 @@ type orderedFS struct {
 	vfs.FS
 	failed    func(error)
 	rewriting atomic.Pointer[string] // The name of the blob file that Pebble last set out to rewrite.
-	guard     *spaceGuard            // Nil if compactions may use all the space.
+	jobFailed atomic.Bool
+	guard     *spaceGuard // Nil if compactions may use all the space.
 }
 
 func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -32,6 +33,9 @@ func (fs *orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		}
 	}
 	if category == rewriteCategory {
+		if fs.jobFailed.Load() {
+			return nil, ErrFailed // Pebble repeats a rewrite at once, and leaves the output of each one that fails.
+		}
 		if err := fs.admitRewrite(fs.PathDir(name)); err != nil {
 			return nil, err
 		}

@@ -167,6 +167,7 @@ func (im *Import) Install(replaces keyspace.Bounds) error {
 	im.store.writing.Unlock()
 	im.store.yield(ReplicaDropped)
 	err := classify(im.store.db.Ingest(context.Background(), im.paths))
+	im.store.noteErased(replaces)
 	im.store.yield(SnapshotAdded)
 	return errors.Join(err, im.store.changed())
 }

@@ -48,8 +48,8 @@ func Padding(name string) byte {
 	return 0
 }
 
-// CompactionRoom estimates the free space that compactions may yet need. The largest usual one rewrites all of level 0
-// and the level below it.
+// CompactionRoom estimates the free space that flushes and compactions may yet need. The largest usual compaction
+// rewrites all of level 0 and the level below it.
 func (s *Store) CompactionRoom() uint64 {
 	m := s.db.Metrics()
 	room := m.Levels[0].TablesSize
@@ -59,7 +59,15 @@ func (s *Store) CompactionRoom() uint64 {
 			break
 		}
 	}
-	return uint64(max(0, room-m.Compact.InProgressBytes))
+	return uint64(max(0, room-m.Compact.InProgressBytes)) + s.unflushed()
+}
+
+// unflushed estimates the space that a flush would take.
+func (s *Store) unflushed() uint64 { return uint64(s.buffered.Load() + s.inMemtables.Load()) }
+
+// noteFlush stops at zero, because Pebble's count includes the memtable's own index.
+func (s *Store) noteFlush(info pebble.FlushInfo) {
+	s.inMemtables.Add(-min(int64(info.InputBytes), s.inMemtables.Load()))
 }
 
 const (

@@ -132,10 +132,18 @@ func (s *Store) addToFilters(h *holding, current filter, b *buffer) {
 func (s *Store) deleteExtent(batch *pebble.Batch, e extent) {
 	batch.DeleteRange(e.start, e.end, nil)
 	s.rangeDeletions.Add(1)
+	s.deletes = true
 }
 
 func (s *Store) commit(batch *pebble.Batch) error {
+	size := int64(batch.Len())
+	s.inMemtables.Add(size)
 	err := classify(batch.Commit(pebble.NoSync))
+	s.garbage.written.Add(size)
+	if s.deletes {
+		s.deletes = false
+		s.garbage.clean.Store(false)
+	}
 	s.yield(BatchCommitted)
 	return errors.Join(err, s.changed())
 }
@@ -188,6 +196,7 @@ func (s *Store) writeChange(batch *pebble.Batch, table keyspace.TableID, c *eval
 	s.key = dataKey(s.key[:0], sectionRows, table, c.Position, c.Key)
 	if c.Deleted {
 		batch.Delete(s.key, nil)
+		s.deletes = true
 	} else {
 		s.value = eval.AppendRow(s.value[:0], c.Row)
 		batch.Set(s.key, s.value, nil)

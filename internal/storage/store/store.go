@@ -52,7 +52,7 @@ type Options struct {
 	MaxOpenFiles int
 	Logger       *slog.Logger
 
-	// Failed is called, on any goroutine, when a flush or a compaction fails or
+	// Failed is called, on any goroutine, when a flush, a compaction or a rewrite fails or
 	// finds corruption. The node must stop: Pebble would only try again.
 	Failed func(error)
 
@@ -87,6 +87,7 @@ type Store struct {
 	value   []byte
 	spilled uint64 // The index of the last entry in the batch,
 	packs   uint64 // and how many packs it has.
+	deletes bool   // Whether it deletes anything.
 	broken  error  // Once a spill has failed, the tree has a gap.
 
 	tended  int   // Only Tend touches these two.
@@ -102,7 +103,9 @@ type Store struct {
 	filterFileFloor   uint64
 
 	warmingUp atomic.Bool
+	garbage   garbage
 
+	inMemtables    atomic.Int64 // About how many bytes Pebble has yet to flush.
 	rangeDeletions atomic.Int64 // Since flushRangeDeletions last began a flush.
 
 	// The event loop needs these all the time, so they do not depend on mu.
@@ -140,6 +143,8 @@ type State struct {
 // Open opens the store in a folder, or creates it.
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging"), sleep: o.Sleep}
+	s.options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separateValues(s.garbage.limit()) }
+	s.options.AddEventListener(pebble.EventListener{FlushEnd: s.noteFlush})
 	if o.CompactionFloor > 0 {
 		s.guard = &spaceGuard{fs: o.FS, dir: o.Dir, floor: o.CompactionFloor, sleep: o.Sleep}
 		s.guard.attach(s.options)
@@ -178,8 +183,25 @@ const maxGarbage = 0.3
 // not in minutes. With no limit, a node that writes few large values would gather small files for ever. See journal/670.
 const maxBlobDepth = 1000
 
+// separateValues puts large values in blob files. An order is written once, and only its key is rewritten by compactions.
+func separateValues(garbageLimit float64) pebble.ValueSeparationPolicy {
+	return pebble.ValueSeparationPolicy{
+		Enabled:               true,
+		MinimumSize:           128,
+		MaxBlobReferenceDepth: maxBlobDepth,
+		RewriteMinimumAge:     30 * time.Second,
+		TargetGarbageRatio:    garbageLimit,
+	}
+}
+
 func pebbleOptions(o Options) *pebble.Options {
 	fs := &orderedFS{FS: o.FS, failed: o.Failed}
+	jobEnded := func(err error) {
+		if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
+			fs.jobFailed.Store(true)
+			o.Failed(classify(err))
+		}
+	}
 	options := &pebble.Options{
 		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -193,11 +215,8 @@ func pebbleOptions(o Options) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/3) },
 		Logger:                      pebbleLogger{o.Logger, o.Failed},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					o.Failed(classify(err))
-				}
-			},
+			BackgroundError:      jobEnded,
+			BlobFileRewriteEnd:   func(info pebble.BlobFileRewriteInfo) { jobEnded(info.Err) }, // It is no BackgroundError.
 			BlobFileRewriteBegin: fs.noteRewrite,
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { o.Failed(corrupt(info.Details)) },
 		},
@@ -207,16 +226,7 @@ func pebbleOptions(o Options) *pebble.Options {
 	options.TargetFileSizes = [...]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	// An order is written once, and only its key is rewritten by compactions.
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           128,
-			MaxBlobReferenceDepth: maxBlobDepth,
-			RewriteMinimumAge:     30 * time.Second,
-			TargetGarbageRatio:    maxGarbage,
-		}
-	}
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separateValues(maxGarbage) }
 	options.Experimental.SpanPolicyFunc = policyFrom
 	options.FlushSplitBytes = 64 << 20
 	// A flushable ingest relies on the log that we have turned off.

@@ -50,16 +50,15 @@ func (s *Store) reclaim(ctx context.Context) error {
 	if s.flushes = m.Flush.Count; !quiet {
 		return nil
 	}
-	if float64(m.BlobFiles.ReferencedValueSize) < (1-maxGarbage)*float64(m.BlobFiles.ValueSize) {
-		if _, err := s.db.AsyncFlush(); err != nil {
-			return classify(err)
-		}
+	if err := s.startBlobRewrites(m); err != nil {
+		return err
 	}
 	return s.compactErased(ctx)
 }
 
 func (s *Store) noteErased(bounds keyspace.Bounds) {
 	const most = 1024 // A node too busy to get to them is compacting anyway.
+	s.garbage.clean.Store(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.erased = append(s.erased[max(0, len(s.erased)-most):], bounds)
