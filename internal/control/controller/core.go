@@ -154,6 +154,9 @@ func (c *Core) view(now time.Time) placement.View {
 			node.WrongClock = r.StatusReport.WrongClock
 			node.Sick = r.StatusReport.Sick != ""
 		}
+		if p := c.health.pulses[n.ID]; p != nil {
+			node.Restarting, node.Failing = p.restarts.looping(), p.restarts.failing(c.policy)
+		}
 		v.Nodes[i] = node
 	}
 	for i := range c.m.Ranges {

@@ -32,6 +32,7 @@ type pulse struct {
 	faltered time.Time
 	known    bool // It has reported since the judge began to listen, or was missing before.
 	boot     cell.Boot
+	restarts restarts
 	stuck    string
 	sick     bool
 
@@ -115,7 +116,9 @@ func (h *health) observe(now time.Time, r *Report, period time.Duration) (news b
 		p.faltered = now
 		return false
 	}
-	back := now.After(p.due) || p.boot != 0 && p.boot != r.Boot
+	restarted := p.boot != 0 && p.boot != r.Boot
+	p.restarts.observe(now, restarted, h.policy)
+	back := now.After(p.due) || restarted
 	if back {
 		clear(p.accusers) // They spoke of its absence, and will say so again if they still cannot hear it.
 	}

@@ -27,6 +27,7 @@ const (
 	codeNodeAway    = "node_away"
 	codeNodeStuck   = "node_stuck"
 	codeNodeSick    = "node_sick"
+	codeRestarting  = "node_restarting"
 	codeDiskFull    = "disk_full"
 	codeClock       = "clock_offset"
 	codeCertificate = "certificate_expired"
@@ -317,6 +318,10 @@ func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
 		s.problems.note(codeNodeSick, 0, self,
 			"%s is sick: %s; until it has been well for a while, it leads only where no other node can",
 			n.Name, describeSickness(status.Sick))
+	}
+	if s.restarting(n.ID) && status.State != adminapi.Dead {
+		s.problems.note(codeRestarting, 0, self,
+			"%s keeps restarting, and its log says why; after %v of that, the cell rebuilds its replicas elsewhere", n.Name, s.policy.DeadAfter)
 	}
 	if pulse.stuck != "" {
 		s.problems.note(codeNodeStuck, 0, self, "%s is running, but stuck: %s", n.Name, pulse.stuck)

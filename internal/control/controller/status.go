@@ -114,7 +114,7 @@ func (s *inspection) margin(r *placement.Range) int {
 	holds := func(id cell.NodeID) bool { return !s.lost(id, r.Range) }
 	mayBeLate := r.Leader != 0 || !s.ranges.byID[r.ID].started
 	votes := s.votesIn(r)
-	spare := s.marginAmong(r, func(id cell.NodeID) bool { return s.live(id) && holds(id) && !s.stranded(id, r) })
+	spare := s.marginAmong(r, func(id cell.NodeID) bool { return s.live(id) && !s.restarting(id) && holds(id) && !s.stranded(id, r) })
 	bare := s.marginAmong(r, func(id cell.NodeID) bool { return votes(id) && (mayBeLate || holds(id)) })
 	if s.stalledFor(r) != nil {
 		bare = min(bare, -1)
@@ -122,6 +122,9 @@ func (s *inspection) margin(r *placement.Range) int {
 	}
 	return max(spare, min(0, bare))
 }
+
+// restarting reports whether a node is in a crash loop. It is no spare either.
+func (s *inspection) restarting(id cell.NodeID) bool { return s.health.pulses[id].restarts.looping() }
 
 func (s *inspection) marginAmong(r *placement.Range, counts func(cell.NodeID) bool) int {
 	margin := math.MaxInt

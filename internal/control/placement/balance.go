@@ -14,17 +14,25 @@ const movesPerPlan = 4
 // balance starts moves that even out a table's replicas. It leaves half the
 // budget for repair, and yields to any repair that waits.
 func (r *round) balance(table []Range) {
-	queued := slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
+	queued := r.repairIsQueued()
 	movable := func(rng *Range) bool { return r.calm(rng) && !r.busy(rng) && r.free(r.node(rng.Leader)) }
-	receives := func(n *Node) bool { return n.Health == Steady && !n.Sick && r.free(n) && r.hasNoCutLink(n) }
 	limit := min((r.budget+1)/2, r.running+movesPerPlan)
 	for !queued && r.plan.Brake.Level != Stopped && r.running < limit {
-		rng, to := r.evenReplicas(table, movable, receives)
+		rng, to := r.evenReplicas(table, movable, r.receivesUnhurried)
 		if rng == nil {
 			return
 		}
 		r.startMove(rng, to)
 	}
+}
+
+func (r *round) repairIsQueued() bool {
+	return slices.ContainsFunc(r.plan.Waits, func(w Wait) bool { return w.Reason == Queued })
+}
+
+// receivesUnhurried reports whether a node is well enough for a replica that could also stay where it is.
+func (r *round) receivesUnhurried(n *Node) bool {
+	return n.Health == Steady && !n.Sick && r.free(n) && r.hasNoCutLink(n)
 }
 
 // evenReplicas finds a range, and new voters for it, that take one replica from
@@ -49,7 +57,7 @@ func (b *board) evenReplicas(table []Range, movable func(*Range) bool, receives 
 // emptiest first. Suspects keep their place, so a pause changes no choice.
 func (b *board) emptiest(table keyspace.TableID) (nodes []*Node) {
 	for i := range b.Nodes {
-		if n := &b.Nodes[i]; n.Stores() && n.Health != Dead && !n.DiskFull {
+		if n := &b.Nodes[i]; n.Stores() && n.Health != Dead && !n.Failing && !n.DiskFull {
 			nodes = append(nodes, n)
 		}
 	}

@@ -141,8 +141,8 @@ func (r *round) resume(rng *Range) []cell.NodeID {
 			wanted := r.plannedMetadataVoters()
 			improves = slices.Contains(wanted, learners[0]) && !slices.Contains(wanted, id)
 		}
-		if n := r.node(id); r.spread(to) && (!n.Health.Live() || !n.Stores() || improves) {
-			choice.offer(to, cost{oneIf(n.Health != Dead), oneIf(n.Stores()), int(n.Health), -gain})
+		if n := r.node(id); r.spread(to) && (!n.Health.Live() || !n.Stores() || n.Failing || n.DiskFull || improves) {
+			choice.offer(to, cost{oneIf(n.Health != Dead), oneIf(n.Stores() && !n.Failing), int(n.Health), -gain})
 		}
 	}
 	return choice.value

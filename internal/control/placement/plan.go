@@ -37,12 +37,13 @@ const (
 // the budget before any status report shows it. That memory is only a convenience: a
 // new Planner works out what to do with whatever it finds half done.
 type Planner struct {
-	policy    Policy
-	moves     map[cell.RangeID]move
-	splits    map[cell.RangeID]cell.Order
-	handovers map[cell.RangeID]handover
-	cutLinks  map[Link]time.Time // When a move was last called off because of each.
-	spareIDs  []cell.RangeID
+	policy     Policy
+	moves      map[cell.RangeID]move
+	splits     map[cell.RangeID]cell.Order
+	handovers  map[cell.RangeID]handover
+	cutLinks   map[Link]time.Time        // When a move was last called off because of each.
+	shortSince map[cell.NodeID]time.Time // See noteShortages.
+	spareIDs   []cell.RangeID
 }
 
 // NewPlanner returns a Planner that has ordered nothing.
@@ -81,6 +82,7 @@ type round struct {
 func (p *Planner) Plan(now time.Time, v View) Plan {
 	r := &round{Planner: p, board: newBoard(v), now: now, shaken: map[cell.NodeID]bool{}}
 	p.forget(now, v)
+	p.noteShortages(now, v)
 	r.setBudget()
 	for i := range v.Ranges {
 		r.followMove(&v.Ranges[i])
@@ -90,6 +92,11 @@ func (p *Planner) Plan(now time.Time, v View) Plan {
 	r.replace()
 	r.resizeGroups()
 	r.colocateJobs()
+	for _, table := range r.tables {
+		if !table[0].holdsJobs() {
+			r.relieve(table)
+		}
+	}
 	for _, table := range r.tables {
 		if !r.split(table) && !table[0].holdsJobs() {
 			r.balance(table)

@@ -45,7 +45,7 @@ func (r *round) setBudget() {
 	}
 }
 
-// A need is a range with voters on nodes that are dead, or meant to be empty.
+// A need is a range with voters on nodes that are dead, failing, or meant to be empty.
 type need struct {
 	*Range
 	leaving []*Node // The dead first.
@@ -76,7 +76,7 @@ func (r *round) needOf(rng *Range) need {
 	for _, replica := range rng.Replicas {
 		node := r.node(replica.ID.Node())
 		n.margin += oneIf(node.Health.Live())
-		if node.Health == Dead || !node.Stores() {
+		if node.Health == Dead || node.Failing || !node.Stores() {
 			n.leaving = append(n.leaving, node)
 		}
 	}

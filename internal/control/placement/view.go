@@ -57,13 +57,19 @@ type Node struct {
 
 	// Sick keeps the node from leading too. It gets replicas for a repair, or for a table that cannot do without it.
 	Sick bool
+
+	// Restarting says that the node's last few processes each ended soon after they began. It is given nothing.
+	// Once that has gone on for DeadAfter it is Failing too, and its replicas are rebuilt elsewhere.
+	Restarting, Failing bool
 }
 
 // Stores reports whether the node is meant to hold replicas.
 func (n *Node) Stores() bool { return n.Pool == cell.PoolCheckout && !n.Draining }
 
 // available reports whether the node can be given a replica.
-func (n *Node) available() bool { return n.Stores() && n.Health.Live() && !n.Resting && !n.DiskFull }
+func (n *Node) available() bool {
+	return n.Stores() && n.Health.Live() && !n.Resting && !n.DiskFull && !n.Restarting
+}
 
 // fits reports whether the node's disk has room for so many copies of a range.
 func (n *Node) fits(r *Range, copies int) bool {
@@ -78,7 +84,7 @@ func (n *Node) mayLead() bool { return n.available() && !n.WrongClock && !n.Sick
 
 // worthFilling reports whether a copy that the node has begun to receive should go on.
 func (n *Node) worthFilling(r *Range) bool {
-	return n.Stores() && n.Health != Dead && !n.DiskFull && !n.declined(r)
+	return n.Stores() && n.Health != Dead && !n.Failing && !n.DiskFull && !n.declined(r)
 }
 
 // A Range is a range and its condition.
