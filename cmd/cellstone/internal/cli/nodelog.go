@@ -25,6 +25,7 @@ func (s logSettings) apply(w io.Writer, node, cell string) (*slog.Logger, error)
 	switch s.format {
 	case "text":
 		log.SetFlags(log.LstdFlags | log.Lmicroseconds) // A failover is over within a second.
+		log.SetOutput(w)
 		slog.SetLogLoggerLevel(s.level)
 	case "json":
 		handler := slog.NewJSONHandler(w, &slog.HandlerOptions{Level: s.level, ReplaceAttr: spellDurations})

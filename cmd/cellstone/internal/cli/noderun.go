@@ -50,7 +50,7 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 			err = checkPathFlags(settings) // Variables and the config file have set more of them.
 		}
 		if err == nil {
-			cfg.Logger, err = logging.apply(a.stderr, cfg.Name, cfg.Cell)
+			cfg.Logger, err = logging.apply(a.unblockOutput(), cfg.Name, cfg.Cell)
 		}
 		if err == nil {
 			cfg.Access.AdminToken = a.token
