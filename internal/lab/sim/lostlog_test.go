@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/replication/multiraft"
 )
 
 // A cleanup deletes the log on every node. The stores lack the last writes, and each node can tell.
@@ -32,5 +34,24 @@ func TestStoryReplicasThatHaveAllLostTheirLogsDoNotServe(t *testing.T) {
 		for i, m := range all {
 			m.restore(kept[i])
 		}
+	})
+}
+
+// A node that is short of space deletes the store that it has set aside, but only while its ranges can do without that.
+func TestStoryStoresThatWereSetAsideAreKeptWhileARangeHasNoLeader(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		_, a, b := st.cast()
+		a.loseStore()
+		a.setSpace(multiraft.Low)
+		a.start()
+		st.expect("a knew that its ranges are led", a.process.host.AllRangesAreLed)
+		_, holds := a.replicas()[st.watched().ID]
+		st.must(!holds, "a had room for a snapshot")
+
+		b.kill()
+		st.wait(15 * time.Second)
+		_, holds = a.replicas()[st.watched().ID]
+		st.must(holds || !a.process.host.AllRangesAreLed(), "a would delete what may be its range's second copy")
+		a.setSpace(multiraft.Roomy)
 	})
 }

@@ -80,16 +80,21 @@ func (h *Host) reviewSickness() {
 // disk look hung.
 const longPause = 500 * time.Millisecond
 
-// diskWaits returns how long the writes that are under way have taken, and how far the store has fallen behind the log.
+// diskWaits returns how long the writes and reads that are under way have taken, and how far the store has fallen behind the log.
 //
 // A store can fall behind though each of its writes is quick. Clients do not notice, because a leader answers from its
 // evaluator. But a stream reads the leader's store, so it is as far behind, and writes that wait for it time out.
 func (h *Host) diskWaits() sickness.DiskWaits {
 	d := &h.disk
 	waitSince := func(began time.Duration) time.Duration { return max(0, h.now.Mono-max(began, h.resumedAt)) }
+	var read time.Duration
+	if h.config.ReadWait != nil {
+		read = waitSince(h.now.Mono - h.config.ReadWait())
+	}
 	return sickness.DiskWaits{
 		Log:   waitSince(d.syncing),
-		Store: waitSince(min(d.applying, d.spilling, d.behindSince())),
+		Store: max(read, waitSince(min(d.applying, d.spilling, d.behindSince()))),
+		Read:  read,
 	}
 }
 
@@ -106,4 +111,9 @@ func (f *fitness) advertised() liveness.Fitness {
 		Strain:       f.strain,
 		BacklogShare: f.backlogShare,
 	}
+}
+
+// ShortOfSpace reports whether the node refuses writes or snapshots for lack of space.
+func (h *Host) ShortOfSpace() bool {
+	return h.fitness.space != Roomy || len(h.receiver.NoRoomFor()) > 0
 }

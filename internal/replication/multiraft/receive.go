@@ -87,6 +87,7 @@ func (h *Host) receiveRaft(from cell.NodeID, id cell.RangeID, m *pb.Message) {
 		// A sender that knows of a later replica here is not behind. Its range has gone on after a trust. See journal/1406.
 		h.notify(from, id, message.Notice{Dropped: &tombstone})
 	case m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat:
+		h.ledAt[id] = h.now.Mono
 		h.notify(from, id, message.Notice{Missing: to})
 	case m.GetType() == pb.MsgPreVote && h.roster.awaits(id, h.config.Self) == to:
 		// A candidate's word alone will not do. It may be the last trace of a

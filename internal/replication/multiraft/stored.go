@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
@@ -34,4 +36,24 @@ func (h *Host) hasLostLog(state store.State, wasWhole bool) bool {
 		return log.WasEmpty() // Otherwise a crash came before the first sync of a new replica.
 	}
 	return state.Index > 1 // A crash between the installing of a snapshot and the next sync has lost the mark.
+}
+
+// leaderMemory is how long a leader's message to a missing replica shows that its range is led.
+const leaderMemory = 10 * time.Second
+
+// AllRangesAreLed reports whether every range that belongs on this node has a leader, even those that it has no replica
+// of. A leader has every committed write, so a store that the node has set aside is then no range's last copy.
+func (h *Host) AllRangesAreLed() bool {
+	for id := range h.roster.placed {
+		at, heard := h.ledAt[id]
+		led := heard && h.now.Mono-at < leaderMemory
+		if s := h.roster.byID[id]; s != nil {
+			leader, _ := s.Leader()
+			led = leader != 0 && s.Sound()
+		}
+		if !led {
+			return false
+		}
+	}
+	return h.confirmed != nil && !h.replaying
 }

@@ -22,13 +22,15 @@ var longestExcused = [resourceCount]time.Duration{LogWait: hungAfter, StoreWait:
 // DiskWaits says for how long the node has been waiting for its disk, at one moment.
 type DiskWaits struct {
 	Log   time.Duration // For the sync that is under way.
-	Store time.Duration // For the oldest write that is under way, or for room in the write buffers.
+	Store time.Duration // For the oldest write or read that is under way, or for room in the write buffers.
+	Read  time.Duration // For that read alone.
 }
 
 // NoteDiskWaits takes the present waits. Leeway is the part of them that a wait for a processor may explain.
 func (d *Detector) NoteDiskWaits(now time.Duration, waits DiskWaits, leeway time.Duration) {
 	d.noteWait(now, LogWait, waits.Log-leeway)
 	d.noteWait(now, StoreWait, waits.Store-leeway)
+	d.window.longestRead = max(d.window.longestRead, waits.Read-leeway)
 }
 
 // Hung reports whether either wait shows a hung disk, whatever the peers' disks are doing.

@@ -101,6 +101,7 @@ type Detector struct {
 	history   [resourceCount]history
 	peaks     [resourceCount]peak // Only for the disk, whose slow spells come seconds apart.
 	buckets   [resourceCount]int
+	slowReads int       // A bucket too; see judgeReads.
 	stalls    recentMax // The longest waits of this node's event loop and timers.
 	peers     []*peer
 	probation probation
@@ -118,6 +119,7 @@ type window struct {
 
 	longestTimerDelay time.Duration
 	longestRoundTrip  time.Duration // On any link.
+	longestRead       time.Duration
 
 	// These are the sums of the same fields of its CPUSamples.
 	elapsed, used    time.Duration
@@ -183,6 +185,7 @@ func (d *Detector) Advance(now, usualRTT time.Duration) {
 	for _, m := range d.measurements(now) {
 		d.judge(now, m)
 	}
+	d.judgeReads(now)
 
 	d.windowEnd = now + windowLength
 	d.previous = d.window

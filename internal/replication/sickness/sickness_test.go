@@ -26,6 +26,7 @@ type machine struct {
 	waitPerRun float64 // The time that its threads spend in the run queue, over the time that they run.
 	syncTime   time.Duration
 	syncBytes  int
+	readTime   time.Duration // Of each read. One follows another.
 	paused     bool
 
 	wasSick cell.Sickness // At any time.
@@ -107,6 +108,10 @@ func (r *rig) sample(m *machine) {
 	used := time.Duration(m.cpuShare * float64(step))
 	waiting := time.Duration(m.waitPerRun * float64(used))
 	m.NoteCPU(CPUSample{TimerDelay: m.cpuDelay, Running: used, Waiting: waiting, Elapsed: step, Used: used})
+	if m.readTime > 0 {
+		wait := r.now % m.readTime
+		m.NoteDiskWaits(r.now, DiskWaits{Store: wait, Read: wait}, 0)
+	}
 	if m.syncTime > 0 {
 		m.NoteSync(m.syncTime+m.cpuDelay, m.syncBytes)
 	}

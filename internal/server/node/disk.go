@@ -23,7 +23,6 @@ const (
 	logDir        = "log"
 	storeDir      = "store"
 	reserveDir    = "reserve"
-	damagedDir    = "store.damaged"
 	checkpointDir = "checkpoints"
 )
 
@@ -73,27 +72,4 @@ func openDisk(fs vfs.FS, cfg Config, failed func(error)) (*raftlog.Log, *store.S
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	return log, s, nil
-}
-
-func isDiskFailure(err error) bool {
-	for _, failure := range []error{syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, store.ErrCorrupt, store.ErrFailed, raftlog.ErrDamaged} {
-		if errors.Is(err, failure) {
-			return true
-		}
-	}
-	return false
-}
-
-// setAsideIfCorrupt lets the next process start as if with an empty disk, and
-// be sent every replica afresh. The last corrupt store is kept for a person.
-func setAsideIfCorrupt(fs vfs.FS, cfg Config, err error) error {
-	if !errors.Is(err, store.ErrCorrupt) {
-		return nil
-	}
-	damaged := fs.PathJoin(cfg.DataDir, damagedDir)
-	cfg.Logger.Error("setting the corrupt store aside; peers will rebuild this node's replicas", "to", damaged)
-	if err := fs.RemoveAll(damaged); err != nil {
-		return err
-	}
-	return fs.Rename(fs.PathJoin(cfg.DataDir, storeDir), damaged)
 }

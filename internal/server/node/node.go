@@ -30,6 +30,9 @@ import (
 // a corrupt store has been set aside, and the fault may have passed.
 var ErrDisk = errors.New("the disk failed")
 
+// closeTimeout limits the wait for a node's goroutines and files once it has stopped. No data depends on closing them.
+const closeTimeout = 30 * time.Second
+
 // Run runs a node until ctx ends, when it hands over its leaderships and
 // returns nil.
 func Run(ctx context.Context, cfg Config) error {
@@ -117,7 +120,8 @@ func Run(ctx context.Context, cfg Config) error {
 		end(nil)
 	}
 	if err := classify(context.Cause(life)); errors.Is(err, ErrDisk) {
-		return errors.Join(err, setAsideIfCorrupt(fs, cfg, err))
+		cfg.Logger.Error("stopping at once", "error", err)
+		return errors.Join(err, plane.setAsideIfDamaged(err))
 	}
 	closed := make(chan error, 1)
 	go func() {
@@ -126,6 +130,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}()
 	select {
 	case err = <-closed:
+	case err = <-plane.diskFailed: // Pebble would try again for ever.
+	case <-time.After(closeTimeout):
+		err = fmt.Errorf("the node's files were still in use %v after it had stopped; its disk may hang", closeTimeout)
 	case <-plane.reserve.Abandoned():
 		cfg.Logger.Warn("stopping without closing the store, because a write is waiting for disk space")
 	}
@@ -157,6 +164,8 @@ func leave(life context.Context, cfg Config, plane *plane, member *membership.Me
 
 func classify(err error) error {
 	switch {
+	case errors.Is(err, ErrDisk):
+		return err
 	case errors.Is(err, context.Canceled):
 		return nil
 	case errors.Is(err, membership.ErrMisconfigured), errors.Is(err, runner.ErrBadSettings), errors.Is(err, credentials.ErrMisconfigured):

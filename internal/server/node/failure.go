@@ -1,0 +1,115 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cellstone/cellstone/internal/storage/raftlog"
+	"github.com/cellstone/cellstone/internal/storage/store"
+)
+
+// This file has the one path that every error of the log and the store takes. The process ends without closing either,
+// and first sets aside whichever would only fail the next process too. See journal/5125.
+
+const (
+	damagedSuffix = ".damaged"
+	probeFile     = "probe.tmp"
+
+	// A read counts as damage if it fails again so many times, after such pauses.
+	rereads     = 3
+	rereadPause = time.Second
+
+	// lastFlushTimeout limits the flush of a node whose log has failed.
+	lastFlushTimeout = 5 * time.Second
+)
+
+// noteFailure takes an error of the running log or store. Whatever the system has refused them is the disk's failure.
+func (p *plane) noteFailure(err error) error {
+	if _, fromSystem := errors.AsType[syscall.Errno](err); !fromSystem && !isDiskFailure(err) {
+		return err
+	}
+	err = fmt.Errorf("%w: %w", ErrDisk, err)
+	select {
+	case p.diskFailed <- err:
+	default:
+	}
+	return err
+}
+
+// isDiskFailure knows the errors that mean a disk's failure wherever they come from.
+func isDiskFailure(err error) bool {
+	for _, failure := range []error{
+		syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EUCLEAN, syscall.EBADMSG,
+		store.ErrCorrupt, store.ErrFailed, raftlog.ErrDamaged,
+	} {
+		if errors.Is(err, failure) {
+			return true
+		}
+	}
+	return false
+}
+
+// setAsideIfDamaged lets the next process start without a store that is corrupt, or a store or a log that cannot be read.
+// Peers then send what it lacks. The last such folder is kept for a person, until its space is needed.
+func (p *plane) setAsideIfDamaged(cause error) error {
+	if errors.Is(cause, raftlog.ErrDamaged) {
+		p.flushIfPossible() // The log may have been the only other place that has the store's latest writes.
+	}
+	dir := filepath.Join(p.cfg.DataDir, storeDir)
+	if !errors.Is(cause, store.ErrCorrupt) {
+		if dir = p.unreadableFolder(); dir == "" {
+			return nil
+		}
+	}
+	p.cfg.Logger.Error(fmt.Sprintf("setting the corrupt %s aside; peers will rebuild this node's replicas", filepath.Base(dir)), "to", dir+damagedSuffix)
+	if err := p.fs.RemoveAll(dir + damagedSuffix); err != nil {
+		return err
+	}
+	return p.fs.Rename(dir, dir+damagedSuffix)
+}
+
+func (p *plane) flushIfPossible() {
+	done := make(chan error, 1)
+	go func() { done <- p.store.Flush() }()
+	select {
+	case <-done:
+	case <-time.After(lastFlushTimeout):
+	}
+}
+
+// unreadableFolder returns the folder of the log or the store, if a read there keeps failing on a disk that otherwise works.
+// A disk that fails as a whole may come back with all its data, and its peers' disks may be failing with it.
+func (p *plane) unreadableFolder() string {
+	read := p.reads.failed.Load()
+	if read == nil {
+		return ""
+	}
+	dir := filepath.Dir(read.path)
+	if dir != filepath.Join(p.cfg.DataDir, storeDir) && dir != filepath.Join(p.cfg.DataDir, logDir) {
+		return ""
+	}
+	for range rereads {
+		time.Sleep(rereadPause)
+		if !read.failsAgain(p.fs) || probe(p.fs, filepath.Join(p.cfg.DataDir, probeFile)) != nil {
+			return ""
+		}
+	}
+	return dir
+}
+
+// probe writes, syncs and reads a small file.
+func probe(fs vfs.FS, path string) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, writeErr := file.Write([]byte{1})
+	syncErr := file.Sync()
+	_, readErr := file.ReadAt(make([]byte, 1), 0)
+	return errors.Join(writeErr, syncErr, readErr, file.Close(), fs.Remove(path))
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"errors"
+	"io"
+	iofs "io/fs"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A readWatcher is a file system that times reads, and remembers the first that failed. It sees those of Pebble's
+// background jobs too, whatever Pebble makes of their errors.
+type readWatcher struct {
+	vfs.FS
+	epoch time.Time
+
+	// began holds the starts of some reads that are under way, since epoch. A read whose slot is taken is not timed,
+	// because the one in that slot is older.
+	began [8]atomic.Int64
+
+	failed atomic.Pointer[failedRead]
+}
+
+// A failedRead is a part of a file that could not be read. Its size is zero if the file could not be opened.
+type failedRead struct {
+	path   string
+	offset int64
+	size   int
+}
+
+func newReadWatcher(fs vfs.FS) *readWatcher { return &readWatcher{FS: fs, epoch: time.Now()} }
+
+func (w *readWatcher) Unwrap() vfs.FS { return w.FS }
+
+func (w *readWatcher) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := w.FS.Open(path, options...)
+	if err != nil {
+		w.note(failedRead{path: path}, err)
+		return nil, err
+	}
+	return &watchedFile{File: file, watcher: w, path: path}, nil
+}
+
+func (w *readWatcher) note(read failedRead, err error) {
+	if isUnreadable(err) {
+		w.failed.CompareAndSwap(nil, new(read))
+	}
+}
+
+func isUnreadable(err error) bool {
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, iofs.ErrNotExist) && !errors.Is(err, iofs.ErrPermission)
+}
+
+// longestWait returns how long the oldest read that is under way has taken.
+func (w *readWatcher) longestWait() (longest time.Duration) {
+	for i := range w.began {
+		if began := w.began[i].Load(); began != 0 {
+			longest = max(longest, time.Since(w.epoch)-time.Duration(began))
+		}
+	}
+	return longest
+}
+
+// failsAgain repeats the read.
+func (r *failedRead) failsAgain(fs vfs.FS) bool {
+	file, err := fs.Open(r.path)
+	if err == nil {
+		defer file.Close()
+		_, err = file.ReadAt(make([]byte, r.size), r.offset)
+	}
+	return isUnreadable(err)
+}
+
+type watchedFile struct {
+	vfs.File
+	watcher *readWatcher
+	path    string
+	offset  int64 // Of the next Read.
+}
+
+// Read is not timed, because only a start uses it.
+func (f *watchedFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	f.watcher.note(failedRead{f.path, f.offset, len(p)}, err)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	w := f.watcher
+	if slot := &w.began[rand.N(len(w.began))]; slot.CompareAndSwap(0, int64(time.Since(w.epoch))) {
+		defer slot.Store(0)
+	}
+	n, err := f.File.ReadAt(p, offset)
+	w.note(failedRead{f.path, offset, len(p)}, err)
+	return n, err
+}
