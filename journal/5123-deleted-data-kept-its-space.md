@@ -9,7 +9,7 @@ never caught up. A node that had set its store aside had no room for new copies.
 
 **The fix.** While a node refuses writes or snapshots for space, it calls `Store.Reclaim`. That flushes, compacts each table to the last level, one at a time,
 and has blob files rewritten at 5% garbage and not 30%. It does nothing unless something was deleted or a mebibyte was written since, and rests three times as long
-as it works. The node deletes a damaged folder once all its ranges have had leaders for 30 s, because a leader has every committed write.
+as it works, unless a whole replica has gone. The node deletes a damaged folder once all its ranges have had leaders for 30 s, because a leader has every committed write.
 
 | Option | Why it lost |
 | --- | --- |
@@ -18,6 +18,9 @@ as it works. The node deletes a damaged folder once all its ranges have had lead
 
 **A wrong guess.** The first version assumed that the flush was small. In its first test 64 MiB were in memory and 30 MiB were free, so a flush filled the disk and
 deletes were refused too. With 4 GiB of `--memory`, the default limits allow the same. The room that is kept above the line for writes now includes what is not flushed.
+
+That was still too slow for core-7. A compaction that did not fit then slept for 11 s in Pebble's only slot, and so did each rewrite that would have made room
+for it. Now a paused compaction is cancelled again before it writes, and rewrites have a pause of their own.
 
 **Tests.** `TestSpaceComesBackWithNoFurtherWrite`, `TestRoomIsKeptForWhatIsNotFlushed`, `TestDeletesMakeRoomOnFullDisks`,
 `TestAStoreWithABadSectorIsRebuiltAndDeletedOnceItsSpaceIsNeeded` and `TestStoryStoresThatWereSetAsideAreKeptWhileARangeHasNoLeader`.

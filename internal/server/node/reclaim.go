@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// The store rests for three times as long as it has worked, within these limits.
-	minReclaimRest = 2 * time.Second
+	reclaimEvery = 2 * time.Second
+
+	// The store rests for three times as long as it has worked, up to this, unless it has a whole replica to free.
 	maxReclaimRest = 2 * time.Minute
 
 	// ledFor is how long all the node's ranges must have had leaders before it deletes a damaged store. A deposed leader has
@@ -18,24 +19,26 @@ const (
 
 // reclaimSpace frees what it can while the disk is short of space.
 func (p *plane) reclaimSpace() {
-	unledAt := time.Now()
-	for rest := minReclaimRest; ; {
-		if _, err := await(p.ctx, p.loop, time.After(rest)); err != nil {
+	unledAt, restedAt := time.Now(), time.Now()
+	for {
+		now, err := await(p.ctx, p.loop, time.After(reclaimEvery))
+		if err != nil {
 			return
 		}
-		began := time.Now()
 		if led, _ := ask(p.ctx, p.loop, (*multiraft.Host).AllRangesAreLed); !led {
-			unledAt = began
+			unledAt = now
 		}
 		short, _ := ask(p.ctx, p.loop, (*multiraft.Host).ShortOfSpace)
-		p.store.SetShortOfSpace(short)
-		if short && began.Sub(unledAt) >= ledFor {
+		if p.store.SetShortOfSpace(short); !short {
+			continue
+		}
+		if now.Sub(unledAt) >= ledFor {
 			p.deleteDamaged()
 		}
-		if short {
+		if now.After(restedAt) || p.store.HasErasedReplicas() {
 			p.reclaimStore()
+			restedAt = time.Now().Add(min(3*time.Since(now), maxReclaimRest))
 		}
-		rest = min(max(3*time.Since(began), minReclaimRest), maxReclaimRest)
 	}
 }
 

@@ -69,10 +69,10 @@ func (fs *orderedFS) create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 // admitRewrite checks that the disk has room for a copy of the blob file that Pebble has set out to rewrite.
 func (fs *orderedFS) admitRewrite(dir string) error {
-	if fs.guard == nil {
+	if fs.guard == nil || fs.guard.hasRoom(uint64(fs.rewrittenSize(dir))) {
 		return nil
 	}
-	return fs.guard.admit(uint64(fs.rewrittenSize(dir)))
+	return fs.guard.cancelRewrite()
 }
 
 // rewrittenSize returns the size of the blob file that Pebble has set out to rewrite.

@@ -29,6 +29,7 @@ const (
 type garbage struct {
 	short   atomic.Bool  // See SetShortOfSpace.
 	clean   atomic.Bool  // Nothing has been deleted since Reclaim last compacted. That is unknown after a start.
+	erased  atomic.Bool  // A whole replica has been erased or replaced since then.
 	written atomic.Int64 // The bytes that Pebble has been given since then.
 }
 
@@ -42,6 +43,9 @@ func (g *garbage) limit() float64 {
 // SetShortOfSpace says whether blob files should be rewritten for less gain than usual.
 func (s *Store) SetShortOfSpace(short bool) { s.garbage.short.Store(short) }
 
+// HasErasedReplicas reports whether the next Reclaim would free the space of a whole replica.
+func (s *Store) HasErasedReplicas() bool { return s.garbage.erased.Load() }
+
 // Reclaim frees the space of all that has been deleted or replaced. It may take minutes, and Pebble goes on rewriting blob
 // files afterwards. It begins with a flush, so it does nothing unless that fits in room bytes.
 func (s *Store) Reclaim(ctx context.Context, room uint64) error {
@@ -53,6 +57,7 @@ func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 	}
 	if wasClean := s.garbage.clean.Swap(true); !wasClean || s.garbage.written.Load() >= worthReclaiming {
 		s.garbage.written.Store(0)
+		s.garbage.erased.Store(false)
 		if err := s.flushMemtable(); err != nil {
 			return err
 		}

@@ -102,10 +102,15 @@ func (g *spaceGuard) attach(options *pebble.Options) {
 	options.AddEventListener(pebble.EventListener{CompactionEnd: func(pebble.CompactionInfo) { g.written.Store(0) }})
 }
 
-// check returns errNoRoom unless the disk has room for so many bytes. A disk that cannot tell has room for anything.
-func (g *spaceGuard) check(size uint64) error {
+// hasRoom reports whether the disk has room for so many bytes. A disk that cannot tell has room for anything.
+func (g *spaceGuard) hasRoom(size uint64) bool {
 	usage, err := g.fs.GetDiskUsage(g.dir)
-	if err != nil || usage.AvailBytes >= g.floor+size {
+	return err != nil || usage.AvailBytes >= g.floor+size
+}
+
+// check cancels a compaction unless the disk has room for so many bytes.
+func (g *spaceGuard) check(size uint64) error {
+	if g.hasRoom(size) {
 		return nil
 	}
 	return g.cancel()
@@ -117,14 +122,24 @@ func (g *spaceGuard) cancel() error {
 	return errNoRoom
 }
 
-// admit waits out any pause, and then checks that there is room for a new file of a compaction.
-func (g *spaceGuard) admit(size uint64) error {
-	const step = 100 * time.Millisecond
-	for g.pause.Load() > 0 && !g.closing.Load() {
+// admit checks that there is room for a new table of a compaction. During a pause it cancels the compaction, before that
+// has written anything. To wait here would hold up the rewrites of blob files, which may make the room.
+func (g *spaceGuard) admit() error {
+	const step = 200 * time.Millisecond
+	if g.pause.Load() > 0 && !g.closing.Load() {
 		g.sleep(step)
 		g.pause.Add(-int64(step))
+		return errNoRoom
 	}
-	return g.check(size)
+	return g.check(0)
+}
+
+// cancelRewrite pauses only the rewrite, which has wasted nothing.
+func (g *spaceGuard) cancelRewrite() error {
+	if !g.closing.Load() {
+		g.sleep(minPause)
+	}
+	return errNoRoom
 }
 
 // translate makes a lack of space cancel a compaction. Any other error stops the node.
@@ -137,7 +152,7 @@ func (g *spaceGuard) translate(err error) error {
 
 // createTable creates a table for a compaction.
 func (g *spaceGuard) createTable(name string) (vfs.File, error) {
-	if err := g.admit(0); err != nil {
+	if err := g.admit(); err != nil {
 		return nil, err
 	}
 	file, err := g.create(name)
@@ -170,7 +185,7 @@ func (g *spaceGuard) createRewritten(name string, size int64) (vfs.File, error) 
 	if err := file.Preallocate(0, size); IsNoSpace(err) {
 		file.Close()
 		g.fs.Remove(name) // If this fails, Pebble deletes the file when it next opens.
-		return nil, g.cancel()
+		return nil, g.cancelRewrite()
 	}
 	return preallocatedFile{file}, nil
 }

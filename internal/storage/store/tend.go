@@ -58,6 +58,7 @@ func (s *Store) reclaim(ctx context.Context) error {
 
 func (s *Store) noteErased(bounds keyspace.Bounds) {
 	const most = 1024 // A node too busy to get to them is compacting anyway.
+	s.garbage.erased.Store(true)
 	s.garbage.clean.Store(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
