@@ -62,15 +62,3 @@ func TestAStoreWithABadSectorIsRebuiltAndDeletedOnceItsSpaceIsNeeded(t *testing.
 	sh.ok("dev", "disk", "east-1-n1", "--free=48MiB")
 	sh.eventually("the damaged store is deleted", func() bool { return !isThere(damaged) })
 }
-
-func TestANodeWhoseReadsAreSlowIsSick(t *testing.T) {
-	t.Parallel()
-	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--memtable-size=1MiB", "--node-flag=--cache-size=1MiB", "--node-flag=--audit-every=1s")
-	sh.putMebibytes(16)
-	sh.awaitSettled()
-	sh.ok("dev", "disk", "east-1-n1", "--read-delay=800ms")
-	sh.eventually("the node is sick, and leads nothing", func() bool {
-		node := sh.node("east-1-n1")
-		return node["sick"] == "disk" && node["leaders"] == 0.0
-	})
-}

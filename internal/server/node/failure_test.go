@@ -86,3 +86,22 @@ func TestOnlyALastingFailureOfOneFileIsSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadIsTimedUntilItReturns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := planeOn(t, nil, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		})
+		time.Sleep(time.Minute)
+		go p.readByteOf("/data/store/1.sst")
+		for _, want := range []time.Duration{2 * time.Second, 0} {
+			time.Sleep(2 * time.Second)
+			if got := p.reads.longestWait(); got != want {
+				t.Errorf("the oldest read has taken %v, not %v", got, want)
+			}
+		}
+	})
+}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -69,9 +70,10 @@ func TestACallFromAnotherVersionIsRefused(t *testing.T) {
 				t.Errorf("%s, from %s, got %q", path, why, code)
 			}
 		}
-		refused("a later node", nodeSecret, path+"?protocol=13")
+		later := fmt.Sprint(path, "?protocol=", wire.NodeVersion+1)
+		refused("a later node", nodeSecret, later)
 		refused("a released node in a fleet", nodeSecret, path, adminapi.FleetHeader)
-		if n.codeFor(t, token, path+"?protocol=13") == wire.RejectForbidden {
+		if n.codeFor(t, token, later) == wire.RejectForbidden {
 			onlyForNodes++
 			refused("a released node", nodeSecret, path)
 		}
