@@ -66,6 +66,9 @@ func (m *meddler) move(h *history) {
 
 // order sends an order for the range as it is now to its last known leader.
 func (m *meddler) order(h *history, order cell.Order) {
+	if present := m.ranges.byID[h.ID]; present != nil {
+		h = present // After forgetHistory, nothing keeps the old one up to date.
+	}
 	if h.leader == 0 || !m.machine(h.leader).up() {
 		return
 	}
