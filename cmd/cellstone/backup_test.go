@@ -298,6 +298,30 @@ func TestOfTwoRestoresThatFoundTheFleetEmptyOnlyOneGoesAhead(t *testing.T) {
 	sh.ok("get", "stock").has(`{"value": "10"}`)
 }
 
+func TestARunThatOutlastsItsRestoreUndoesNoDelete(t *testing.T) {
+	t.Parallel()
+	defer fleettest.Room(t, 3)()
+	sh, dir := smallFleet(t), t.TempDir()
+	sh.ok("put", "order", "paid")
+	sh.ok("backup", "create", dir)
+	sh.ok("delete", "order")
+
+	overtaken := false
+	slow := sh.tapped(func(s *eval.Step) {
+		if s.Verb == eval.Load && s.Fence != (eval.Fence{}) && !overtaken {
+			overtaken = true
+			sh.ok("backup", "restore", dir).has(`{"resumed": true}`)
+			sh.ok("delete", "order").has(`{"found": true}`)
+		}
+	})
+	first, err := backup.Plan(t.Context(), slow, dir, backup.Options{Progress: func(backup.Progress) {}, Notice: func(string) {}})
+	sh.must(err)
+	if err := first.Run(t.Context()); codeOf(err) != "restore_overtaken" {
+		t.Errorf("the first run ended in %v", err)
+	}
+	sh.ok("put", "order", "new", "--if-absent")
+}
+
 func TestADryRunRefusesARestoreThatLacksNodes(t *testing.T) {
 	t.Parallel()
 	defer fleettest.Room(t, 15)()

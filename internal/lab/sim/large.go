@@ -331,9 +331,10 @@ func (b *sizeBackup) step(t *actor.Task, s eval.Step, rows []byte) (report eval.
 		var err error
 		report = eval.Report{}
 		data, err = eval.ParseAnswer(b.client.send(t, b.copy, s.Command(rows)), &report)
-		if err != nil || report.Verdict != eval.Early {
+		if err != nil || report.Verdict != eval.Early && report.Verdict != eval.Fenced {
 			break
 		}
+		s.Fence = report.Fence
 		t.Sleep(100 * ms)
 	}
 	return report, data, report.Verdict == eval.Done

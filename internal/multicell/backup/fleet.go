@@ -28,6 +28,7 @@ var (
 	MethodLayout       = adminapi.Declare[adminapi.None, Layout]("backup-layout", adminapi.NeedAdmin).Internal()
 	MethodStep         = adminapi.Declare[StepRequest, StepReply]("backup-step", adminapi.NeedAdmin).Internal()
 	MethodBeginRestore = adminapi.Declare[Claim, adminapi.None]("restore-begin", adminapi.NeedAdmin).Internal().Begins("backup restore")
+	MethodClaim        = adminapi.Declare[adminapi.None, Claim]("restore-claim", adminapi.NeedAdmin).Internal() // The one in force.
 	MethodEndRestore   = adminapi.Declare[Named, adminapi.None]("restore-end", adminapi.NeedAdmin).Internal().Logged("backup restored")
 
 	// These two only tell the event log. The second is called once the backup is whole.
@@ -170,7 +171,7 @@ func step(ctx context.Context, f Fleet, p Part, s eval.Step, rows []byte) (reply
 		return reply, err
 	}
 	switch reply.Verdict {
-	case eval.Done, eval.Missed, eval.Taken:
+	case eval.Done, eval.Missed, eval.Taken, eval.Fenced:
 		return reply, nil
 	case eval.Lagging:
 		if s.Verb == eval.Confirm {

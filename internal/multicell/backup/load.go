@@ -34,7 +34,8 @@ const (
 // A loading is one file, and where its rows have been stored.
 type loading struct {
 	File
-	homes []Part // Each begins at the first row that went there.
+	homes []Part     // Each begins at the first row that went there.
+	fence eval.Fence // Of the range that it is filling.
 
 	// samples has one row, without its value, from each log entry that has stored some. A range has lost either all the
 	// rows of an entry or none.
@@ -124,13 +125,23 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 		var encoded []byte
 		for _, row := range rows {
 			encoded = eval.AppendBackedUp(encoded, row)
+			if row.Position > f.fence.Last {
+				break // It only asks for a fence.
+			}
 		}
-		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut}, encoded)
+		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut, Fence: f.fence}, encoded)
 		if err == nil {
 			err = sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded))
 		}
 		if err != nil {
 			return err
+		}
+		if reply.Verdict == eval.Fenced {
+			if err := r.checkUnderWay(ctx); err != nil {
+				return err
+			}
+			f.fence = reply.Fence
+			continue
 		}
 		f.noteHome(p)
 		first := 0
@@ -141,6 +152,15 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 		rows = rows[reply.Rows:]
 	}
 	return nil
+}
+
+// checkUnderWay fails if another run has ended the restore. Clients may have deleted keys since.
+func (r *Restore) checkUnderWay(ctx context.Context) error {
+	held, err := call(ctx, r.fleet, MethodClaim, nil)
+	if err == nil && held.LastRestored > r.claim.LastRestored {
+		return errEnded
+	}
+	return err
 }
 
 func (f *loading) noteHome(p Part) {

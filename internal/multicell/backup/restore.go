@@ -68,6 +68,10 @@ func ErrRestoring(other string) error {
 var ErrOvertaken = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another restore has finished since this one checked the fleet").
 	Advise("Run the command again, to check the fleet as it is now.")
 
+// errEnded stops a run that has been overtaken after it began.
+var errEnded = adminapi.Errorf(adminapi.Refused, CodeOvertaken, "another run has finished this restore, so this one has stopped").
+	Advise("Nothing more is needed.")
+
 func (r *Restore) checkEmpty(ctx context.Context) error {
 	parts := slices.DeleteFunc(slices.Clone(r.layout.Parts), func(p Part) bool { return indexOf(r.Manifest.Tables, p.Table) < 0 })
 	return inEachCell(ctx, parts, visitsAtOnce, func(ctx context.Context, i int) error {
@@ -154,7 +158,9 @@ func (r *Restore) Run(ctx context.Context) error {
 	if err == nil {
 		err = r.loadAll(ctx)
 	}
-	if err != nil {
+	if errors.Is(err, errEnded) {
+		return errEnded
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	if _, err := call(ctx, r.fleet, MethodEndRestore, Named{r.Manifest.ID}); err != nil {

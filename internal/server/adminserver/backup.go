@@ -28,6 +28,7 @@ func (d *Server) backupRoutes() []adminapi.Route {
 		backup.MethodBegin.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
 		backup.MethodEnd.Serve(func(context.Context, backup.Named) (none adminapi.None, _ error) { return }),
 		backup.MethodBeginRestore.Serve(d.beginRestore),
+		backup.MethodClaim.Serve(func(ctx context.Context, _ adminapi.None) (backup.Claim, error) { return d.readRestores(ctx) }),
 		backup.MethodEndRestore.Serve(d.endRestore),
 	}
 }

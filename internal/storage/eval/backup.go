@@ -25,6 +25,16 @@ type Step struct {
 
 	// Now is the time on the machine that takes the backup. See leadSeenByBoth.
 	Now kv.Timestamp `json:",omitempty"`
+
+	Fence Fence `json:",omitzero"` // Load.
+}
+
+// A Fence is a moment in a range's log. A Load stores no key that may have been deleted since its fence, so however late it
+// arrives, it cannot undo a later delete. The sender must know that its restore was still under way at that moment.
+type Fence struct {
+	Epoch fleet.Epoch       // Another home has another clock.
+	Last  keyspace.Position // So has the next range.
+	Clock kv.Timestamp
 }
 
 // A Verb says what a Step does.
@@ -61,6 +71,7 @@ const (
 	NotHome Verdict = "not_home" // It does not serve these keys, or not just now.
 	Full    Verdict = "full"     // Its disks have no room.
 	Lagging Verdict = "lagging"  // Its standby is further behind than its table allows, or than Confirm asks.
+	Fenced  Verdict = "fenced"   // Load needs a later fence for its first row. The report has one.
 )
 
 // A Report answers a Step.
@@ -81,6 +92,8 @@ type Report struct {
 	// Breaks divides the rows that Load has dealt with into runs that are each stored by one log entry. It has the
 	// index at which each run but the first begins. There are several only if some rows were stored already.
 	Breaks []int `json:",omitempty"`
+
+	Fence Fence `json:",omitzero"` // With Fenced.
 }
 
 // A Place is where a row is, or would be.
@@ -145,7 +158,7 @@ func (e *Evaluator) takeStep(s Step, in []byte, full bool) (_ any, out []byte, e
 	case s.Verb == Load && full:
 		report.Verdict = Full
 	case s.Verb == Load:
-		err = e.load(rows, s.AtLeast, bounds, &report)
+		err = e.load(rows, s, bounds, &report)
 	default:
 		return nil, nil, nil
 	}
@@ -174,15 +187,15 @@ func (e *Evaluator) hasRows(bounds keyspace.Bounds, start []byte) (found bool, n
 	return false, nil, nil
 }
 
-// load takes rows until it comes to one that is out of bounds, or the batch is full. They get new versions,
+// load takes rows until it comes to one that is out of bounds or fenced off, or the batch is full. They get new versions,
 // because a stream copies by version. None is replaced, so a repeat undoes nothing.
-func (e *Evaluator) load(rows []Keyed, after kv.Timestamp, bounds keyspace.Bounds, report *Report) error {
+func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *Report) error {
 	if e.writeRefusal(new(kv.Command)).Code != kv.OK {
 		report.Verdict = Lagging
 		return nil
 	}
 	meta := &e.batch.Meta
-	e.observe(after)
+	e.observe(s.AtLeast)
 	meta.Clock++
 	var runVersion kv.Version
 	for ; report.Rows < len(rows); report.Rows++ {
@@ -200,6 +213,12 @@ func (e *Evaluator) load(rows []Keyed, after kv.Timestamp, bounds keyspace.Bound
 			continue
 		case exists && e.live(old):
 			row.Version = old.Version
+		case !e.absentSince(s.Fence, row, old):
+			if report.Rows == 0 {
+				report.Verdict, report.Fence = Fenced, Fence{Epoch: meta.Span.Role.Epoch, Last: bounds.Last, Clock: meta.Clock}
+				e.stamp = true // The next leader's deletes must come after it too.
+			}
+			return nil
 		default:
 			row.Version = meta.Clock
 			e.write(Change{Position: row.Position, Key: row.Key, Row: row.Row, WasExpiring: exists})
@@ -210,6 +229,11 @@ func (e *Evaluator) load(rows []Keyed, after kv.Timestamp, bounds keyspace.Bound
 		runVersion = row.Version
 	}
 	return nil
+}
+
+// absentSince reports whether a missing key has not been written or deleted since a fence. Expired is its row, if it has one.
+func (e *Evaluator) absentSince(f Fence, key Keyed, expired Row) bool {
+	return f.Epoch == e.batch.Meta.Span.Role.Epoch && key.Position <= f.Last && max(expired.Version, e.graves.of(key.Key)) <= f.Clock
 }
 
 // findLoaded looks for the keys of rows that were loaded, until it comes to one that is out of bounds.

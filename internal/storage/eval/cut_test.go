@@ -3,6 +3,7 @@ package eval_test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +18,13 @@ import (
 	"github.com/cellstone/cellstone/internal/storage/store"
 )
 
+// step takes a step, with a fence that holds no load back.
 func (r *rig) step(s eval.Step, in ...eval.Keyed) (report eval.Report, out []eval.Keyed) {
+	s.Fence = eval.Fence{Last: math.MaxUint64, Clock: kv.MaxTimestamp}
+	return r.stepAsGiven(s, in...)
+}
+
+func (r *rig) stepAsGiven(s eval.Step, in ...eval.Keyed) (report eval.Report, out []eval.Keyed) {
 	var encoded []byte
 	for _, row := range in {
 		encoded = eval.AppendBackedUp(encoded, row)
@@ -273,5 +280,34 @@ func TestALoadSaysWhichOfItsRowsWereStoredTogether(t *testing.T) {
 	r.step(eval.Step{Verb: eval.Load}, rows[2])
 	if report, _ := r.step(eval.Step{Verb: eval.Load}, rows...); !slices.Equal(report.Breaks, []int{2, 3}) {
 		t.Errorf("the repeat reported %+v", report)
+	}
+}
+
+func TestALateLoadUndoesNoDelete(t *testing.T) {
+	order := eval.Keyed{Key: []byte("order")}
+	remove := func(r *rig) { r.run(command(kv.Op{Kind: kv.Delete, Key: order.Key})) }
+	for name, meanwhile := range map[string]func(*rig){
+		"a delete":                  remove,
+		"a delete and a new leader": func(r *rig) { remove(r); r.catchUp(); r.elect() },
+		"an expiry": func(r *rig) {
+			r.run(command(kv.Op{Kind: kv.Expire, Key: order.Key, TTL: time.Second}))
+			r.wait(time.Minute)
+		},
+	} {
+		r := newRig(t)
+		r.run(command(put("other", "v")))
+		r.catchUp()
+		r.elect()
+		first, _ := r.stepAsGiven(eval.Step{Verb: eval.Load}, order)
+		load := eval.Step{Verb: eval.Load, Fence: first.Fence}
+		if report, _ := r.stepAsGiven(load, order); report.Rows != 1 {
+			t.Fatalf("the load reported %+v", report)
+		}
+		meanwhile(r)
+		late, _ := r.stepAsGiven(load, order)
+		if got, _ := r.run(command(get("order"))); late.Verdict != eval.Fenced || got[0].Items[0].Found {
+			t.Errorf("after %s, the same load reported %+v, and left %+v", name, late, got)
+		}
+		r.close()
 	}
 }
