@@ -28,3 +28,5 @@
 `TestStoryASalvageListsADeleteThatAnOverflowDropped`, `TestStoryASalvageListsADeleteThatAPromotedStandbyHasLost`, `TestStoryASalvageListsALostDeleteAfterTwoRestores` and `TestStoryASalvageListsNoFalseDeleteAfterTwoAdoptions`.
 
 After an overflow, a salvage now reads the new home's keys, and is refused while that cell is down, unless it has `--allow-uncertain`.
+
+Each listed write now has its expiry too, which a design review had found missing (`TestSalvageGivesEachWritesExpiryThoughItHasPassed`).

@@ -58,9 +58,13 @@ func (d *Server) salvage(ctx context.Context, req adminapi.SalvageRequest) (page
 
 func describeDropped(writes []fleet.DroppedWrite) (described []adminapi.DroppedWrite) {
 	for _, w := range writes {
-		described = append(described, adminapi.DroppedWrite{
+		dropped := adminapi.DroppedWrite{
 			Table: w.Table, Key: w.Key, Value: w.Value, Deleted: w.Deleted, Version: int64(w.Version), Epoch: uint64(w.Epoch),
-		})
+		}
+		if w.Expires != 0 {
+			dropped.Expires = time.UnixMicro(int64(w.Expires)).UTC()
+		}
+		described = append(described, dropped)
 	}
 	return described
 }

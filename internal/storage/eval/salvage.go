@@ -99,6 +99,9 @@ func (e *Evaluator) salvage(s Salvage) (answer Salvaged, err error) {
 	default:
 		err = e.salvageBacklog(&answer, s.Bounds, cut, 0)
 	}
+	for i, w := range answer.Writes {
+		answer.Writes[i].Expires = shiftExpiry(w.Expires, -e.lead())
+	}
 	return answer, err
 }
 
@@ -206,7 +209,10 @@ func (s *Salvaged) add(wanted keyspace.Bounds, c Change) {
 		return
 	}
 	if wanted.Contains(s.Bounds.Table, c.Position) && s.Bounds.Contains(s.Bounds.Table, c.Position) {
-		deleted := c.Deleted || c.Row.isTombstone()
-		s.Writes = append(s.Writes, fleet.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: deleted, Version: c.Row.Version})
+		w := fleet.DroppedWrite{Key: c.Key, Value: c.Row.Value, Deleted: c.Deleted || c.Row.isTombstone(), Version: c.Row.Version}
+		if !w.Deleted {
+			w.Expires = c.Row.Expires
+		}
+		s.Writes = append(s.Writes, w)
 	}
 }

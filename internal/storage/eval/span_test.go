@@ -278,6 +278,18 @@ func TestSalvageListsEveryWriteAfterTheCut(t *testing.T) {
 	}
 }
 
+// A hold that an operator writes back without its expiry would never end.
+func TestSalvageGivesEachWritesExpiryThoughItHasPassed(t *testing.T) {
+	r := newHome(t, standbyCopy)
+	want := r.batch(command(putFor("hold", "v", time.Second)))[0].Items[0].Expires
+	r.assign(eval.Role{Epoch: 2, Revision: 2, Mode: eval.Retired})
+	r.wait(time.Minute)
+	answer, _ := control[eval.Salvaged](r, eval.Control{Salvage: &eval.Salvage{Bounds: wholeCopy}})
+	if want == 0 || len(answer.Writes) != 1 || answer.Writes[0].Expires != want {
+		t.Errorf("a write that expired at %d is listed as %+v", want, answer.Writes)
+	}
+}
+
 // A home goes on sweeping until it learns that it was failed over, which may be long after its last client.
 func TestSalvageListsAClientsDeletesAndNotTheSweeps(t *testing.T) {
 	r := newHome(t, standbyCopy)
