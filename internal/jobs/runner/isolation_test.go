@@ -112,7 +112,8 @@ func TestTasksThatAreToldToShareAUserDoAndTheNodeSaysSo(t *testing.T) {
 func TestRootInAContainerKeepsTasksApartAndMeasuresTheirFiles(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	const tests = "^(TestATaskCannotReachAnotherUnlessItsNodeSaysSo|TestTheTaskWithTheMostFilesIsEvictedFromAFullDisk)$"
+	const tests = "^(TestATaskCannotReachAnotherUnlessItsNodeSaysSo|TestTheTaskWithTheMostFilesIsEvictedFromAFullDisk|" +
+		"TestSharedMemoryEndsWithItsTask)$"
 	done := make(chan struct{})
 	sandbox.OnOwnThread(func() {
 		defer close(done)

@@ -121,7 +121,7 @@ func (r *run) plan(dir string, order job.Assignment) supervisor.Plan {
 	return supervisor.Plan{
 		Sandbox: sandbox.Spec{
 			Command: order.Spec.Command, Env: r.environment(order), Dir: filepath.Join(dir, workDir),
-			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit,
+			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit, Memory: int64(r.record.Memory),
 		},
 		Group:      s.cgroups.Child(supervisor.GroupName(dir)),
 		Limits:     cgroup.Limits{MilliCores: int64(order.Spec.CPU), Bytes: int64(r.record.Memory)},

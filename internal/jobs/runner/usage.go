@@ -129,18 +129,29 @@ func lookInto(p proc.Process, look func()) {
 
 // residentMemory is an upper bound on ownMemory, apart from swap.
 func (r *run) residentMemory() (used job.Bytes) {
-	for _, p := range r.handle.Processes() {
+	processes := r.handle.Processes()
+	for _, p := range processes {
 		used += job.Bytes(p.Usage().Resident)
 	}
-	return used
+	return max(used, sharedMemoryFiles(processes))
+}
+
+// sharedMemoryFiles returns what a task keeps in a /dev/shm of its own. Its processes may have mapped those files, and
+// then count them too, so the sum of the two could be too high.
+func sharedMemoryFiles(processes []proc.Process) job.Bytes {
+	if len(processes) == 0 {
+		return 0
+	}
+	return job.Bytes(sandbox.SharedMemoryFiles(processes[0].Path("root")))
 }
 
 // ownMemory returns the memory that ending the task would free.
 func (r *run) ownMemory() (used job.Bytes) {
-	for _, p := range r.handle.Processes() {
+	processes := r.handle.Processes()
+	for _, p := range processes {
 		if !p.SharesParentsMemory() {
 			used += job.Bytes(p.OwnMemory())
 		}
 	}
-	return used
+	return max(used, sharedMemoryFiles(processes))
 }

@@ -19,9 +19,16 @@ func SignalNamespace(signal unix.Signal) {
 
 // KillAll kills every process of a user whose ID belongs to one run alone. For any other user it does nothing.
 func (u *User) KillAll() {
-	if u == nil || u.SpareUID == 0 || u.UID == 0 {
-		return
+	if u.belongsToOneRun() {
+		u.impersonate(func() { unix.Kill(-1, unix.SIGKILL) })
 	}
+}
+
+func (u *User) belongsToOneRun() bool { return u != nil && u.SpareUID != 0 && u.UID != 0 }
+
+// impersonate calls f on a thread that has the effective ID of a run's own user, and no capability. If it cannot make
+// such a thread, it does not call f.
+func (u *User) impersonate(f func()) {
 	done := make(chan struct{})
 	OnOwnThread(func() {
 		defer close(done)
@@ -32,7 +39,7 @@ func (u *User) KillAll() {
 		var none [2]unix.CapUserData
 		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
 		if err == nil && unix.Getuid() == u.SpareUID && unix.Geteuid() == u.UID {
-			unix.Kill(-1, unix.SIGKILL)
+			f()
 		}
 	})
 	<-done

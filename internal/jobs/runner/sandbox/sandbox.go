@@ -37,6 +37,9 @@ type Spec struct {
 	// Threads limits the processes and threads of the task's user. Zero is no limit.
 	Threads int
 
+	// Memory is the size of the task's own /dev/shm, in bytes. Zero is no limit.
+	Memory int64
+
 	// PIDNamespace is set if the caller of Start is the first process of a PID namespace that was made for this task.
 	PIDNamespace bool
 }
@@ -45,13 +48,13 @@ type Spec struct {
 // the process is killed when that thread ends.
 func Start(spec Spec, group cgroup.Group, stdout, stderr *os.File) (pid int, err error) {
 	_, missing := os.Stat(spec.Command[0])
-	tmpFillsDisk := fillsStoresDisk("/tmp", spec.Dir)
+	tmpCompetes := competesWithNode("/tmp", spec.Dir)
 	home, ownTmp, err := enter(spec)
 	if err != nil {
 		return 0, err
 	}
 	defaults := map[string]string{"HOME": home}
-	if tmpFillsDisk && !ownTmp {
+	if tmpCompetes && !ownTmp {
 		defaults["TMPDIR"] = home
 	}
 	stdin, err := os.Open(os.DevNull)
@@ -103,6 +106,9 @@ func enter(spec Spec) (home string, ownTmp bool, err error) {
 	}
 	if err == nil && spec.User != nil {
 		err = openPath(spec)
+	}
+	if err == nil {
+		err = ownSharedMemory(spec)
 	}
 	if err == nil && spec.User != nil {
 		ownTmp, err = coverTemporaryFolders(spec)

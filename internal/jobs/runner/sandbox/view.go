@@ -99,19 +99,28 @@ func tunnel(barrier, dir string) error {
 // temporaryFolders are where any user may leave files.
 var temporaryFolders = []string{"/tmp", "/var/tmp"}
 
-// fillsStoresDisk reports whether a folder is on the same file system as the work folder, and so as the store.
-func fillsStoresDisk(folder, work string) bool {
+// coverable returns the real path of a folder, unless it is missing or holds the work folder, as a local fleet's may.
+func coverable(folder, work string) (path string, ok bool) {
+	path, err := filepath.EvalSymlinks(folder)
+	return path, err == nil && !strings.HasPrefix(work, path+"/")
+}
+
+// competesWithNode reports whether a folder is in memory, or on the same file system as the work folder, and so as the store.
+func competesWithNode(folder, work string) bool {
+	if isInMemory(folder) {
+		return true
+	}
 	var theirs, ours unix.Stat_t
 	return unix.Stat(folder, &theirs) == nil && unix.Stat(work, &ours) == nil && theirs.Dev == ours.Dev
 }
 
 // coverTemporaryFolders gives the task a /tmp and a /var/tmp inside its work folder, where files are counted and deleted.
-// It leaves one that cannot take the store's space, and one that holds the work folder, as a local fleet's may.
+// It leaves one that can take neither the store's space nor the machine's memory.
 // Call ownMounts first. It reports whether it has covered /tmp.
 func coverTemporaryFolders(spec Spec) (coveredTmp bool, err error) {
 	for _, name := range temporaryFolders {
-		shared, err := filepath.EvalSymlinks(name)
-		if err != nil || !fillsStoresDisk(shared, spec.Dir) || strings.HasPrefix(spec.Dir, shared+"/") {
+		shared, ok := coverable(name, spec.Dir)
+		if !ok || !competesWithNode(shared, spec.Dir) {
 			continue
 		}
 		own, err := os.MkdirTemp(spec.Dir, ".tmp-") // No file of the job's can be in the way of a random name.

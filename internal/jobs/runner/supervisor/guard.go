@@ -42,6 +42,9 @@ func guard(p post) Exit {
 	go children.reap(pid)
 	exit := p.stand(children, readTerms(io.TeeReader(p.terms, relay)))
 	children.kill()
+	if exit != (Exit{}) { // Otherwise the supervisor has done it.
+		plan.Sandbox.User.FreeSharedMemory()
+	}
 	plan.Group.Remove()
 	return exit
 }

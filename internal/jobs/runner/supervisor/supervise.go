@@ -166,6 +166,7 @@ func (w *ward) watch(alarm *alarm, terms Terms, news <-chan Terms) Exit {
 func (w *ward) end(exit Exit) Exit {
 	w.plan.Group.Kill()
 	w.family.kill()
+	w.plan.Sandbox.User.FreeSharedMemory()
 	if exit.Code = w.family.code; exit.Cause == Finished && w.plan.Group.OutOfMemory() {
 		exit.Cause = OutOfMemory
 	}
