@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 const (
@@ -23,6 +24,9 @@ const (
 // noise lists the fields of requests that would tell a reader nothing.
 var noise = []string{"hash", "key", "request_id"}
 
+var errSecretAsName = adminapi.Errorf(adminapi.Invalid, "bad_request", "a secret was given in place of a name").
+	Advise("Give the name. `cellstone token list` shows the names and IDs of tokens.")
+
 // Serve passes a call to h, and records it.
 func (l *Log) Serve(rule adminapi.Rule, h http.Handler, w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(io.LimitReader(r.Body, adminapi.MaxRequestSize)) // If this fails, so will h.
@@ -31,11 +35,15 @@ func (l *Log) Serve(rule adminapi.Rule, h http.Handler, w http.ResponseWriter, r
 		h.ServeHTTP(w, r)
 		return
 	}
-	subject, detail := describe(body)
+	subject, detail := describe([]byte(l.cfg.Redact(string(body))))
 	reply := &witness{ResponseWriter: w, end: l.Begin(r.Context(), adminapi.Event{Action: rule.Action, Subject: subject, Detail: detail, From: r.RemoteAddr})}
 	reply.success = adminapi.OutcomeDone
 	if rule.Begins {
 		reply.success = adminapi.OutcomeAccepted
+	}
+	if strings.Contains(subject, wire.Redacted) { // As the name of a table, say, it would be shown to all.
+		adminapi.Respond(reply, nil, errSecretAsName)
+		return
 	}
 	h.ServeHTTP(reply, r)
 	reply.Write(nil)

@@ -12,6 +12,7 @@ import (
 	"github.com/cellstone/cellstone/internal/auth/access"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/gossip"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // diskPatience is how long an action waits for its event to reach the disk. A disk that
@@ -24,6 +25,9 @@ type Config struct {
 	Dir    string // The node's data folder.
 	Logger *slog.Logger
 	Now    func() time.Time // Dates the events. Nil for the machine's clock.
+
+	// Redact takes the secrets out of what a caller has typed. Nil for wire.Redact.
+	Redact func(string) string
 
 	Caller *gossip.Caller
 	Circle func() gossip.Circle
@@ -43,6 +47,9 @@ type Log struct {
 func Open(cfg Config) (*Log, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.Redact == nil {
+		cfg.Redact = func(text string) string { return wire.Redact(text) }
 	}
 	b, err := openBook(filepath.Join(cfg.Dir, "events.jsonl"))
 	if err != nil {

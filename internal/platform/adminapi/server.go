@@ -8,6 +8,8 @@ import (
 	"net/http"
 
 	strictjson "sigs.k8s.io/json"
+
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // MaxRequestSize bounds a request's body.
@@ -71,7 +73,9 @@ func Respond(w http.ResponseWriter, reply any, err error) {
 		failure := Errorf(Unknown, "interrupted", "%v", err)
 		errors.As(err, &failure)
 		w.WriteHeader(httpStatus[failure.Kind])
-		reply = failure
+		shown := *failure // It may quote the request.
+		shown.Message, shown.Advice = wire.Redact(shown.Message), wire.Redact(shown.Advice)
+		reply = &shown
 	}
 	json.NewEncoder(w).Encode(reply)
 }

@@ -32,7 +32,7 @@ func (d *listeners) openAccess(ctx context.Context) (err error) {
 	}
 	d.events, err = auditlog.Open(auditlog.Config{
 		Node: cfg.Name, Dir: cfg.DataDir, Logger: cfg.Logger, Caller: d.credentialManager.Caller(), Circle: d.Circle,
-		Now: d.plane.date,
+		Now: d.plane.date, Redact: d.credentialManager.Redact,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadConfig, err)

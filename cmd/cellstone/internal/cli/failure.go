@@ -119,8 +119,9 @@ var usualAdvice = map[string]string{
 // report prints a failure and returns its exit code. A command that has printed
 // its answer, such as "not applied", keeps that as its one JSON object.
 func (a *app) report(err error) int {
-	f := classify(err)
-	advice := cmp.Or(f.advice, usualAdvice[f.code])
+	f := *classify(err)
+	f.action, f.detail = a.redact(f.action), a.redact(f.detail)
+	advice := a.redact(cmp.Or(f.advice, usualAdvice[f.code]))
 	if f.requestID != "" {
 		advice = "To learn the answer, run it again with --request-id=" + f.requestID
 	}

@@ -6,12 +6,16 @@ import (
 	"log/slog"
 
 	"github.com/spf13/pflag"
+
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // logSettings say how a node writes its log.
 type logSettings struct {
 	format string
 	level  slog.Level
+
+	secrets []string // Kept out of the log, as all tokens are.
 }
 
 func (s *logSettings) addFlags(flags *pflag.FlagSet) {
@@ -25,15 +29,28 @@ func (s logSettings) apply(w io.Writer, node, cell string) (*slog.Logger, error)
 	switch s.format {
 	case "text":
 		log.SetFlags(log.LstdFlags | log.Lmicroseconds) // A failover is over within a second.
-		log.SetOutput(w)
+		log.SetOutput(redactingWriter{w, s.secrets})
 		slog.SetLogLoggerLevel(s.level)
 	case "json":
-		handler := slog.NewJSONHandler(w, &slog.HandlerOptions{Level: s.level, ReplaceAttr: spellDurations})
+		handler := slog.NewJSONHandler(redactingWriter{w, s.secrets}, &slog.HandlerOptions{Level: s.level, ReplaceAttr: spellDurations})
 		slog.SetDefault(slog.New(handler).With(slog.Group("from", "node", node, "cell", cell)))
 	default:
 		return nil, fail(exitInvalid, "bad_config", "--log-format is text or json, not %q", s.format)
 	}
 	return slog.Default(), nil
+}
+
+// A redactingWriter takes the secrets out of a log, which writes each line in one call.
+type redactingWriter struct {
+	to      io.Writer
+	secrets []string
+}
+
+func (w redactingWriter) Write(line []byte) (int, error) {
+	if _, err := io.WriteString(w.to, wire.Redact(string(line), w.secrets...)); err != nil {
+		return 0, err
+	}
+	return len(line), nil
 }
 
 // spellDurations gives "1.5s", since a bare number of nanoseconds has no unit.

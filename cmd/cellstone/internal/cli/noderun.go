@@ -50,6 +50,7 @@ Nodes speak TLS. A new one needs a --join-token, or the --authority that
 			err = checkPathFlags(settings) // Variables and the config file have set more of them.
 		}
 		if err == nil {
+			logging.secrets = []string{a.token, cfg.Access.NodeSecret}
 			cfg.Logger, err = logging.apply(a.unblockOutput(), cfg.Name, cfg.Cell)
 		}
 		if err == nil {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"text/tabwriter"
+
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 // A checkedWriter is the standard output of every command. It remembers the first write that failed, so that code which
@@ -79,7 +81,12 @@ func (a *app) say(object any, format string, args ...any) error {
 }
 
 // progress tells whoever is watching what is going on.
-func (a *app) progress(line string) { fmt.Fprintln(a.stderr, line) }
+func (a *app) progress(line string) { fmt.Fprintln(a.stderr, a.redact(line)) }
+
+// redact takes the secrets out of a message, which may quote a token that was typed in the wrong place.
+func (a *app) redact(message string) string {
+	return wire.Redact(message, a.token, os.Getenv("CELLSTONE_TOKEN"), os.Getenv("CELLSTONE_NODE_SECRET"))
+}
 
 // fields is a JSON object that needs no type of its own.
 type fields map[string]any

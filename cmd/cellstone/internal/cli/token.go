@@ -67,7 +67,7 @@ func (a *app) createToken(ctx context.Context, node contact, req adminapi.TokenR
 	}
 	if slices.Contains(req.Roles, string(access.RoleJoin)) {
 		made.JoinCommand = joinCommand(made.Secret, made.Signers, node.directoryAddrs(ctx))
-		a.progress(fmt.Sprintf("Until %s, or until a node is removed, a node joins with:\n  %s", made.Expires.Format(time.RFC3339), made.JoinCommand))
+		fmt.Fprintf(a.stderr, "Until %s, or until a node is removed, a node joins with:\n  %s\n", made.Expires.Format(time.RFC3339), made.JoinCommand)
 	}
 	a.warnUnreached(made.Unreached, "will accept it")
 	return a.say(made, "%s", made.Secret)
@@ -90,19 +90,21 @@ func (a *app) warnUnreached(names []string, then string) {
 }
 
 func (a *app) revokeTokenCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "revoke NAME|ID", Short: "End a token, and the connections that use it", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "revoke NAME|ID|TOKEN", Short: "End a token, and the connections that use it", Args: cobra.ExactArgs(1)}
 	ofJob := cmd.Flags().Bool("job", false, "NAME is a job's: end the tokens that its tasks have been given so far, even if they still run")
 	ofNode := cmd.Flags().Bool("node", false, `NAME is CELL/NODE: end its certificates, for a node that "node remove" cannot find; one that runs exits`)
 	cmd.MarkFlagsMutuallyExclusive("job", "node")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		revoke, what := adminapi.Client.RevokeToken, "the token "
+		revoke, what, name := adminapi.Client.RevokeToken, "the token ", strings.TrimSpace(args[0])
 		if *ofJob {
 			revoke, what = adminapi.Client.RevokeTasks, "the tokens of job "
 		} else if *ofNode {
 			revoke, what = adminapi.Client.RevokeNode, "the certificates of "
+		} else if access.IsToken(name) && wire.Redact(name) != name { // A name may begin as a token does.
+			name = access.Record{Hash: access.Hash(name)}.ID()
 		}
-		return cannot("revoke "+what+brief(args[0]), a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
-			change, err := revoke(node.Client, ctx, args[0])
+		return cannot("revoke "+what+brief(name), a.ask(cmd.Context(), func(ctx context.Context, node contact) error {
+			change, err := revoke(node.Client, ctx, name)
 			if err != nil {
 				return err
 			}
