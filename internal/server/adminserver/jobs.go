@@ -31,7 +31,8 @@ func (d *Server) jobRoutes() []adminapi.Route {
 		adminapi.MethodJobs.Serve(d.jobs),
 		adminapi.MethodLookup.Serve(d.lookup),
 		adminapi.MethodStopJob.Serve(func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
-			return askHome[adminapi.None](ctx, d, changeTimeout, req.Name, scheduler.MethodStop, req)
+			stop := scheduler.Stop{JobRequest: req, Caller: access.From(ctx).Tables()}
+			return askHome[adminapi.None](ctx, d, changeTimeout, req.Name, scheduler.MethodStop, stop)
 		}),
 		adminapi.MethodScaleJob.Serve(func(ctx context.Context, req adminapi.ScaleRequest) (adminapi.None, error) {
 			scaling := scheduler.Scaling{ScaleRequest: req, Caller: access.From(ctx).Tables()}

@@ -275,3 +275,24 @@ func TestAWeakerTokenCannotBorrowTheRightsOfAJob(t *testing.T) {
 		t.Errorf("a weaker token sees %s", seen)
 	}
 }
+
+func TestAWeakerTokenCannotStopAJobOrTakeItsName(t *testing.T) {
+	c := startSecureCell(t)
+	weak, equal := c.as(c.token("weak", 0, "jobs")), c.as(c.token("equal", 0, "jobs", "write:default"))
+	for _, kind := range []string{"service", "batch"} {
+		parse := func(tables string) job.Spec {
+			spec, err := job.Parse(fmt.Appendf(nil, "{name: %s, kind: %[1]s, pool: checkout, grace: 0s, command: sleep 600, tables: %s}", kind, tables))
+			must(t, err)
+			return spec
+		}
+		stop := func(caller adminapi.Client) error {
+			return decided(t, func(ctx context.Context) error { return caller.StopJob(ctx, kind) })
+		}
+		must(t, submit(t, c.at("a"), parse("{write: default}")))
+		wantCode(t, stop(weak), wire.RejectForbidden)
+		must(t, stop(equal))
+		wantCode(t, submit(t, weak, parse("{}")), wire.RejectForbidden)
+		must(t, submit(t, equal, parse("{}")))
+		must(t, stop(weak))
+	}
+}

@@ -106,7 +106,7 @@ func (d *Shard) Replay(r Request, stopped bool) (Verdict, error) {
 	case p.Scaled > r.At || p.Outcome != "" || p.Spec.Kind != job.Service:
 		return Obsolete, nil
 	}
-	if err := d.Authorize(r.Name, r.Caller); err != nil {
+	if err := d.authorizeReplay(r); err != nil {
 		return "", err
 	}
 	if err := d.Scale(r.Name, *r.Count); err != nil {
@@ -114,6 +114,14 @@ func (d *Shard) Replay(r Request, stopped bool) (Verdict, error) {
 	}
 	p.noteRequest(r)
 	return Applied, nil
+}
+
+// authorizeReplay guards only a running service. The request has been accepted, so an ended job must not hold it up.
+func (d *Shard) authorizeReplay(r Request) error {
+	if p := d.parts[r.Name]; p == nil || p.Outcome != "" || p.Spec.Kind != job.Service {
+		return nil
+	}
+	return d.Authorize(r.Name, r.Caller)
 }
 
 func (d *Shard) replaySubmission(r Request, stopped bool) (Verdict, error) {
@@ -126,7 +134,7 @@ func (d *Shard) replaySubmission(r Request, stopped bool) (Verdict, error) {
 	if running && old.Scaled > r.At && req.Spec.Kind == job.Service {
 		req.Spec.Count = old.Spec.Count
 	}
-	if err := d.Authorize(r.Name, r.Caller); err != nil {
+	if err := d.authorizeReplay(r); err != nil {
 		return "", err
 	}
 	isNew := !running && !d.Has(req)

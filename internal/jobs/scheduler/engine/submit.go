@@ -74,17 +74,18 @@ func (d *Shard) Has(req adminapi.SubmitRequest) bool {
 	return repeated || sameSpec(p.Spec, spec) && p.Outcome != adminapi.Stopped && (p.Outcome == "" || !req.Again)
 }
 
-// Authorize refuses a caller who wants to update or scale a running service, and who lacks some of the table rights of
-// its tasks. Either change can start tasks of any version that is still running, with the rights of that version.
+// Authorize refuses a caller who wants to update, scale or stop a job, or to reuse its name, and who lacks some of the
+// table rights of its tasks. An update or a scaling can start tasks of any version that is still running, with the
+// rights of that version. And whoever takes a name gets the callers that look it up.
 func (d *Shard) Authorize(name string, callers job.TableAccess) error {
 	p := d.parts[name]
-	if p == nil || p.Outcome != "" || p.Spec.Kind != job.Service {
+	if p == nil {
 		return nil
 	}
 	for _, v := range p.versions {
 		if lacking := callers.Lacks(v.Delegation.Tables); len(lacking) > 0 {
 			return adminapi.Errorf(adminapi.Refused, wire.RejectForbidden,
-				"the tasks of %s have %s, so only a token that has the same may change the service",
+				"the tasks of %s have %s, so only a token that has the same may change or stop that job, or reuse its name",
 				name, strings.Join(lacking, ", "))
 		}
 	}
