@@ -24,6 +24,9 @@ type Settings struct {
 	User      string // If it is empty, each run gets a user ID of its own.
 	Ports     PortRange
 
+	// TrustTasks has the node run anybody's tasks even if it cannot hide its credentials from them.
+	TrustTasks bool
+
 	OutputSize job.Bytes
 	CacheSize  job.Bytes
 
@@ -85,6 +88,8 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 		"do not use cgroups; the CPU of tasks is then not limited, and their memory is only polled")
 	flags.StringVar(&s.User, "task-user", s.User,
 		"a user that all tasks share, if the node runs as root: a `name` or a number (default: an ID for each run)")
+	flags.BoolVar(&s.TrustTasks, "trust-tasks", s.TrustTasks,
+		"if it cannot hide its keys from tasks, still run those of tokens other than an admin's; that gives the role jobs the whole fleet")
 	flags.Var(&s.Ports, "task-ports", "the ports that it may give to tasks")
 	flags.Var(&s.OutputSize, "task-output-size", "how much of its latest output each task keeps")
 	flags.Var(&s.CacheSize, "file-cache-size", "how much of the files that tasks fetched it keeps")

@@ -29,6 +29,9 @@ type isolation struct {
 
 	// warning says what tasks can reach that they should not. It is empty if they are kept apart.
 	warning string
+
+	// exposesCredentials is set if tasks can read the node's secrets, or each other's tokens though no setting asked for that.
+	exposesCredentials bool
 }
 
 // An idRange is some consecutive user IDs.
@@ -46,7 +49,7 @@ const nobodyID = 65534 // Of the user and the group, on a machine that has no li
 func chooseIsolation(settings Settings) (isolation, error) {
 	const unprotected = "so each can read the node's keys and the other tasks' tokens, and can outlive its lease"
 	if os.Geteuid() != 0 {
-		return isolation{warning: "the node is not root, and its tasks run as its own user, " + unprotected}, nil
+		return isolation{warning: "the node is not root, and its tasks run as its own user, " + unprotected, exposesCredentials: true}, nil
 	}
 	chosen := isolation{pidNamespace: !settings.noPIDNamespaces && sandbox.CanMakePIDNamespace()}
 	name := settings.User
@@ -65,6 +68,7 @@ func chooseIsolation(settings Settings) (isolation, error) {
 	switch {
 	case found.UID == 0:
 		chosen.warning = "tasks run as root, " + unprotected
+		chosen.exposesCredentials = true
 		return chosen, nil
 	case chosen.userIDs.count > 0:
 		found.Name = "of a task"
@@ -75,6 +79,7 @@ func chooseIsolation(settings Settings) (isolation, error) {
 	default:
 		chosen.warning = fmt.Sprintf("tasks share the user %s, so each can read the other tasks' tokens and files, "+
 			"and can outlive its lease", name)
+		chosen.exposesCredentials = settings.User == ""
 	}
 	chosen.user = found
 	return chosen, nil
@@ -193,6 +198,9 @@ func (s *site) openSource(path string) (*os.File, error) {
 	return file, nil
 }
 
+// trustedOnly is job.Fitness.TrustedOnly.
+func (s *site) trustedOnly() bool { return s.exposesCredentials && !s.TrustTasks }
+
 // isolate chooses the site's isolation, closes the node's files to tasks, and logs what stays open to them.
 func (s *site) isolate() (err error) {
 	s.isolation, err = chooseIsolation(s.Settings)
@@ -207,10 +215,11 @@ func (s *site) isolate() (err error) {
 		if len(readable) > 0 && !sandbox.CanMount() {
 			exposed := "tasks can read " + strings.Join(readable, " and ") + ", which the node cannot hide"
 			s.warning = strings.TrimPrefix(s.warning+"; "+exposed, "; ")
+			s.exposesCredentials = true
 		}
 	}
 	if s.warning != "" {
-		s.Logger.Warn("this node does not keep its tasks apart; see docs/security.md", "why", s.warning)
+		s.Logger.Warn("this node does not keep its tasks apart; see docs/security.md", "why", s.warning, "runs_only_admins_jobs", s.trustedOnly())
 	} else if !s.pidNamespace {
 		s.Logger.Info("the node may not make PID namespaces, so tasks can see the command lines of other processes")
 	}

@@ -363,3 +363,27 @@ func TestNoReasonShowsWhatARestrictedCallerMayNotSee(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUntrustedTaskCannotReadItsNodesKeyUnlessTheOperatorSaysSo(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []Settings{{}, {User: "root"}, {User: "root", TrustTasks: true}} {
+		r := newRig(t, settings)
+		key := filepath.Join(r.site.Dir, "node.pem")
+		r.check(os.WriteFile(key, []byte("private"), 0o600))
+		probe := shell("cat " + key)
+		probe.Delegation.Untrusted = true
+		hidden := os.Geteuid() == 0 && settings.User == ""
+		switch {
+		case hidden:
+			r.ends(r.start(probe), job.Failed, "code 1")
+		case settings.TrustTasks:
+			r.run(probe)
+		default:
+			r.ends(r.start(probe), job.Lost, "only the jobs of admins")
+			r.run(shell("true"))
+		}
+		if got := r.Fitness().TrustedOnly; got != (!hidden && !settings.TrustTasks) {
+			t.Errorf("with %+v, the node says that it takes only trusted tasks: %v", settings, got)
+		}
+	}
+}

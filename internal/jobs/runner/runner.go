@@ -100,7 +100,7 @@ func (r *Runner) Fitness() job.Fitness {
 	defer r.mu.Unlock()
 	return job.Fitness{
 		Boot: r.boot, Capacity: r.site.Capacity, Problem: r.site.problem(), Exposure: r.site.warning,
-		DiskHangs: r.site.disk.hangs(supervisor.Now()),
+		TrustedOnly: r.site.trustedOnly(), DiskHangs: r.site.disk.hangs(supervisor.Now()),
 	}
 }
 
@@ -147,6 +147,8 @@ func (r *Runner) admit(id runID, lease job.Lease) {
 		return // Saying that it is not running could be a lie.
 	case lease.Boot != r.boot:
 		refusal = "its node restarted, and does not have it"
+	case lease.Spec.Delegation.Untrusted && r.site.trustedOnly(): // It was offered before a restart with other settings.
+		refusal = "its node cannot hide its keys, and so runs only the jobs of admins"
 	default:
 		refusal = r.site.problem()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/wire"
 )
 
 const (
@@ -150,6 +151,11 @@ func (s *Scheduler) cellsIn(region string) (names []string) {
 func neverFits(spec job.Spec, rooms map[string]engine.Room) error {
 	var largest job.Resources
 	for _, r := range rooms {
+		if r.TrustedOnly {
+			return adminapi.Errorf(adminapi.Refused, wire.RejectForbidden,
+				"the nodes that could run the job cannot hide their keys from a task, so they run only the jobs of admins").
+				Advise("Submit it with an admin's token, or run the nodes as root. `cellstone status` says what they expose, and their flag --trust-tasks accepts that.")
+		}
 		largest = job.Resources{CPU: max(largest.CPU, r.Largest.CPU), Memory: max(largest.Memory, r.Largest.Memory)}
 	}
 	if largest == (job.Resources{}) {

@@ -80,4 +80,8 @@ type Delegation struct {
 
 	// Tables is what the tasks may do. It never exceeds the submitter's own rights, or the Tables of the job's file.
 	Tables TableAccess `json:"tables,omitzero"`
+
+	// Untrusted is set unless the submitter is an admin, who could get a node's certificate anyway. The tasks then run on
+	// no node whose Fitness is TrustedOnly.
+	Untrusted bool `json:"untrusted,omitempty"`
 }

@@ -153,6 +153,9 @@ type Fitness struct {
 	// Exposure says what its tasks can reach that they should not. It is empty if the node keeps them apart.
 	Exposure string `json:"exposure,omitempty"`
 
+	// TrustedOnly is set if a task could take the node's credentials, and the operator has not accepted that.
+	TrustedOnly bool `json:"trusted_only,omitempty"`
+
 	// While its disk hangs, a node can neither start a task nor learn that one has ended. It then does not check in, so
 	// that its leases run out.
 	DiskHangs bool `json:"-"`

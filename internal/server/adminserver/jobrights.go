@@ -13,6 +13,7 @@ import (
 // file does not mention tables, they get the submitter's, as a program gets the rights of the user who starts it.
 func delegate(submitter access.Grant, asked *job.TableAccess) (job.Delegation, error) {
 	delegation := job.Delegation{Submitter: submitter.Name, TokenHash: submitter.Basis.Token, Tables: submitter.Tables()}
+	delegation.Untrusted = !submitter.May(adminapi.NeedAdmin)
 	if asked == nil {
 		return delegation, nil
 	}

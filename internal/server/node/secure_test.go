@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -87,6 +88,7 @@ func (c *secureCell) joiner(name, token string) node.Config {
 }
 
 func (c *secureCell) start(cfg node.Config) {
+	cfg.Tasks.TrustTasks = os.Geteuid() != 0 // Or only an admin could run jobs.
 	c.nodes[cfg.Name], c.configs[cfg.Name] = start(c.t, cfg), cfg
 }
 

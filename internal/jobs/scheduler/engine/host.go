@@ -51,7 +51,7 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 				pools[pool] = slices.DeleteFunc(candidates, func(c candidate) bool { return slices.Contains(shunned, c.node.name) })
 			}
 		}
-		if c := best(pools[r.Pool], new(part), r.Needs); c != nil {
+		if c := best(pools[r.Pool], new(part), r.Demand); c != nil {
 			b.reserve(c.node, grantor, r, reservationTerm+roundTrip)
 			b.nudge(c.node)
 			c.free, r.Node = c.node.free(), c.node.name

@@ -34,7 +34,7 @@ func (b *Board) Place() (offers int) {
 				b.stirred = true
 				return offers
 			}
-			if c := best(pools[l.Pool], l.tasks[0].part, l.Needs); c != nil {
+			if c := best(pools[l.Pool], l.tasks[0].part, l.Demand); c != nil {
 				b.offer(l.tasks[0], c.node)
 				c.free = c.node.free()
 				offers++
@@ -57,7 +57,7 @@ func (b *Board) offer(t *task, n *node) {
 func (b *Board) inRegion(d Demand) bool { return d.Region == "" || d.Region == b.region }
 
 func (d Demand) exceeds(other Demand) bool {
-	return d.Pool == other.Pool && covers(d.Needs, other.Needs)
+	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Untrusted || !other.Untrusted)
 }
 
 func covers(have, needs job.Resources) bool {
@@ -75,6 +75,7 @@ const (
 	unfit
 	shunned
 	clearing
+	trustedOnly
 	tooSmall
 	shortOfCPU
 	shortOfMemory
@@ -83,6 +84,7 @@ const (
 var rejections = [...]string{
 	otherPool: "in another pool", silent: "silent", draining: "draining", unfit: "unfit", shunned: "failing to start tasks",
 	clearing: "still stopping other work", tooSmall: "too small", shortOfCPU: "short of CPU", shortOfMemory: "short of memory",
+	trustedOnly: "unable to hide their keys and so only for the jobs of admins",
 }
 
 // rejection filters a node by all but its room.
@@ -104,8 +106,13 @@ func (b *Board) rejection(n *node, pool string) rejection {
 	return accepted
 }
 
-func (n *node) shortage(needs job.Resources) rejection {
-	switch free := n.free(); {
+// admits reports whether a task is trusted enough for the node.
+func (n *node) admits(d Demand) bool { return !d.Untrusted || !n.fitness.TrustedOnly }
+
+func (n *node) shortage(d Demand) rejection {
+	switch free, needs := n.free(), d.Needs; {
+	case !n.admits(d):
+		return trustedOnly
 	case !covers(n.fitness.Capacity, needs):
 		return tooSmall
 	case free.CPU < needs.CPU:
@@ -147,7 +154,7 @@ func (b *Board) explain(d Demand) string {
 	for _, n := range b.nodes {
 		r := b.rejection(n, d.Pool)
 		if r == accepted {
-			r = n.shortage(d.Needs)
+			r = n.shortage(d)
 		}
 		if counts[r] += oneIf(n.ownPool != ""); r == unfit {
 			example = fmt.Sprintf(" (%s: %s)", n.name, n.fitness.Problem)

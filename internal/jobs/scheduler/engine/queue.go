@@ -16,13 +16,18 @@ type Demand struct {
 	Pool   string        `json:"pool"`
 	Region string        `json:"region,omitempty"`
 	Needs  job.Resources `json:"needs"`
+
+	Untrusted bool `json:"untrusted,omitempty"` // See job.Delegation.
 }
 
 // DemandOf returns the demand of a job's tasks.
-func DemandOf(spec job.Spec) Demand { return Demand{spec.Pool, spec.Region, spec.Needs()} }
+func DemandOf(spec job.Spec) Demand {
+	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Delegation.Untrusted}
+}
 
 func (t *task) demand() Demand {
-	return Demand{t.part.Spec.Pool, t.part.Spec.Region, t.part.versionFor(t.index).needs}
+	v := t.part.versionFor(t.index)
+	return Demand{t.part.Spec.Pool, t.part.Spec.Region, v.needs, v.Delegation.Untrusted}
 }
 
 // A queue is the tasks that could start now, in lines of those that ask the same.

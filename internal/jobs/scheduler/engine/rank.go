@@ -41,12 +41,13 @@ func (r rank) beats(other rank) bool {
 
 // best picks the node that has the most to spare. The copies of a service, and the
 // tasks of a job that asks for it, first keep away from each other.
-func best(candidates []candidate, p *part, needs job.Resources) (chosen *candidate) {
+func best(candidates []candidate, p *part, d Demand) (chosen *candidate) {
+	needs := d.Needs
 	apart := len(p.onNode) > 0 && (p.Spec.Kind == job.Service || slices.Contains(p.Spec.Spread, job.OverDomains))
 	var top rank
 	for i := range candidates {
 		c := &candidates[i]
-		if !covers(c.free, needs) {
+		if !covers(c.free, needs) || !c.node.admits(d) {
 			continue
 		}
 		r := rank{spare: min(float64(c.free.CPU-needs.CPU)*c.perCPU, float64(c.free.Memory-needs.Memory)*c.perMemory)}

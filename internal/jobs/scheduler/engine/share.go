@@ -32,6 +32,9 @@ type Room struct {
 	Count   int           `json:"count"`   // How many it could start now.
 	Fits    bool          `json:"fits"`    // Some node is, or may be, large enough.
 	Largest job.Resources `json:"largest"` // Of the nodes that could serve the pool, by CPU and by memory.
+
+	// TrustedOnly is set if some node is large enough, but runs only the jobs of admins.
+	TrustedOnly bool `json:"trusted_only,omitempty"`
 }
 
 // Jams counts the times that Place has found a new want.
@@ -90,7 +93,7 @@ func (b *Board) WithExpected(wants []Want, within time.Duration) []Want {
 // front of those that are left, and so on, until it has maxWants, so that tasks of many sizes need not leave one by one.
 func smallestOf(wants []Want) (smallest []Want) {
 	left := slices.SortedFunc(slices.Values(wants), func(a, b Want) int {
-		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region),
+		return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Region, b.Region), oneIf(a.Untrusted)-oneIf(b.Untrusted),
 			cmp.Compare(a.Needs.CPU, b.Needs.CPU), cmp.Compare(a.Needs.Memory, b.Needs.Memory))
 	})
 	for len(left) > 0 && len(smallest) < maxWants {
@@ -124,6 +127,9 @@ func (b *Board) Rooms(wants []Want) []Room {
 			continue
 		}
 		for j := range pools[w.Pool] {
+			if !pools[w.Pool][j].node.admits(w.Demand) {
+				continue
+			}
 			free := &pools[w.Pool][j].free
 			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
 			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory
@@ -137,7 +143,8 @@ func (b *Board) Rooms(wants []Want) []Room {
 func (b *Board) measure(d Demand) (r Room) {
 	for _, n := range b.nodes {
 		if all := n.fitness.Capacity; !n.remote() && (n.ownPool == d.Pool || n.pool == d.Pool || n.ownPool == cell.PoolBatch) {
-			r.Fits = r.Fits || covers(all, d.Needs) || n.fitness == job.Fitness{}
+			r.Fits = r.Fits || covers(all, d.Needs) && n.admits(d) || n.fitness == job.Fitness{}
+			r.TrustedOnly = r.TrustedOnly || covers(all, d.Needs) && !n.admits(d)
 			r.Largest = job.Resources{CPU: max(r.Largest.CPU, all.CPU), Memory: max(r.Largest.Memory, all.Memory)}
 		}
 	}
