@@ -39,11 +39,33 @@ type Signer struct {
 // Merge returns a keyring with all that either knows.
 func (k Keyring) Merge(other Keyring) Keyring {
 	return Keyring{
-		Tokens:   union(k.Tokens, other.Tokens, byHash, revokedFirst),
+		Tokens:   revokeNamesakes(union(k.Tokens, other.Tokens, byHash, revokedFirst)),
 		Removals: union(k.Removals, other.Removals, byName, byName),
 		Jobs:     union(k.Jobs, other.Jobs, byName, byName),
 		Signers:  union(k.Signers, other.Signers, byNode, latestFirst),
 	}
+}
+
+// revokeNamesakes applies each Record.NameRevoked. It spares the tokens of admins, because one could be the last.
+func revokeNamesakes(tokens []Record) []Record {
+	revoked := Keyring{Tokens: tokens}.NamesRevoked()
+	for i, r := range tokens {
+		if r.Created.Before(revoked[r.Name]) && !r.Has(RoleAdmin) {
+			tokens[i].Revoked = true
+		}
+	}
+	return tokens
+}
+
+// NamesRevoked returns when each name was last revoked.
+func (k Keyring) NamesRevoked() map[string]time.Time {
+	revoked := map[string]time.Time{}
+	for _, r := range k.Tokens {
+		if r.NameRevoked.After(revoked[r.Name]) {
+			revoked[r.Name] = r.NameRevoked
+		}
+	}
+	return revoked
 }
 
 func byHash(a, b Record) int { return strings.Compare(a.Hash, b.Hash) }
@@ -61,7 +83,8 @@ func latestFirst(a, b Signer) int {
 func revokedFirst(a, b Record) int {
 	switch {
 	case a.Revoked == b.Revoked:
-		return cmp.Or(a.Created.Compare(b.Created), a.Expires.Compare(b.Expires), cmp.Compare(a.Removals, b.Removals),
+		return cmp.Or(b.NameRevoked.Compare(a.NameRevoked), cmp.Compare(b.Ballot, a.Ballot),
+			a.Created.Compare(b.Created), a.Expires.Compare(b.Expires), cmp.Compare(a.Removals, b.Removals),
 			strings.Compare(a.Name, b.Name), slices.Compare(a.Roles, b.Roles))
 	case a.Revoked:
 		return -1

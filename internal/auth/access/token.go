@@ -29,7 +29,7 @@ func Hash(token string) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// A Record describes a token. Only Revoked ever changes.
+// A Record describes a token. Only Revoked, NameRevoked and Ballot ever change, and they only rise.
 type Record struct {
 	Hash    string    `json:"hash"`
 	Name    string    `json:"name"`
@@ -37,6 +37,13 @@ type Record struct {
 	Created time.Time `json:"created"`
 	Expires time.Time `json:"expires,omitzero"`
 	Revoked bool      `json:"revoked,omitempty"`
+
+	// NameRevoked is when the token was last revoked by its name. That ends every older token of the name, which the
+	// revoking node may not have heard of, unless it is an admin's. See Keyring.Merge.
+	NameRevoked time.Time `json:"name_revoked,omitzero"`
+
+	// Ballot is set on an admin's token by each attempt to revoke it that has to ask every node. See lastadmin.go.
+	Ballot int `json:"ballot,omitempty"`
 
 	// Removals is how many nodes had been removed when it was made. A join token
 	// ends with the next, because that node may have kept a copy.

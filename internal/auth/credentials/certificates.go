@@ -21,7 +21,10 @@ import (
 
 // MethodCertify is how a node gets a certificate: its first with a join token, and
 // each later one with the last.
-var MethodCertify = adminapi.Declare[ca.Request, certification]("certify", adminapi.NeedJoin).Logged("node join")
+var MethodCertify = adminapi.Declare[ca.Request, certification]("certify", adminapi.NeedJoin).Logged(ActionJoin)
+
+// ActionJoin is MethodCertify's name in the event log.
+const ActionJoin = "node join"
 
 // signingPatience leaves a signer that has just started the time to catch up.
 const signingPatience = 3 * gossip.Patience

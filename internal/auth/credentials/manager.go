@@ -51,6 +51,10 @@ type Fleet interface {
 
 	// Removals returns the other nodes that the cell's map shows to be removed.
 	Removals() []access.Removal
+
+	// FindJob and FindNode return an adminapi.NotFound error if nothing has the name, and another if they cannot tell.
+	FindJob(ctx context.Context, name string) error
+	FindNode(ctx context.Context, identity string) error
 }
 
 // A Manager is safe for concurrent use.
@@ -76,6 +80,10 @@ type Manager struct {
 	tasks    taskCache
 
 	changing sync.Mutex // Keeps two requests from taking one name.
+
+	// deciding is held from the check for a last admin to the revocation, and while the keyring is read for another node.
+	// So an answer shows every revocation that was decided without the news in its question. No holder waits for the disk.
+	deciding sync.Mutex
 }
 
 var _ access.Gate = (*Manager)(nil)

@@ -68,7 +68,19 @@ func (r *ring) get() *edition { return r.current.Load() }
 
 // learn returns what was news. That holds at once, even if it cannot be saved.
 func (r *ring) learn(k access.Keyring) (news access.Keyring, err error) {
+	return r.merge(k), r.settle()
+}
+
+// settle hangs up on those whom the keyring no longer upholds, and saves it.
+func (r *ring) settle() error {
+	r.sweep()
+	return r.save()
+}
+
+// merge is the part of learn that never waits. Call settle after it.
+func (r *ring) merge(k access.Keyring) (news access.Keyring) {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	old := r.get()
 	news = k.Since(old.Keyring)
 	kept := old.Keyring
@@ -80,9 +92,7 @@ func (r *ring) learn(k access.Keyring) (news access.Keyring, err error) {
 	if !news.Empty() || len(kept.Tokens) < len(old.Tokens) {
 		r.current.Store(editionOf(kept.Merge(news)))
 	}
-	r.mu.Unlock()
-	r.sweep()
-	return news, r.save()
+	return news
 }
 
 // keepExpired is how long the record of a token is kept after its expiry, at least.

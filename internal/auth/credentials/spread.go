@@ -23,7 +23,7 @@ const firstPartners = 5
 type telling struct {
 	News   access.Keyring `json:"news,omitzero"`
 	Digest string         `json:"digest,omitempty"` // If set, a hearer with another answers with its whole keyring.
-	Relay  bool           `json:"relay,omitempty"`  // The hearer tells its whole cell.
+	Relay  bool           `json:"relay,omitempty"`  // The hearer tells its whole cell, and with a Digest asks it too.
 }
 
 type hearing struct {
@@ -41,16 +41,26 @@ func (w *Manager) learn(k access.Keyring) access.Keyring {
 	return news
 }
 
+// settle is ring.settle. The next round saves what this one could not.
+func (w *Manager) settle() {
+	if err := w.ring.settle(); err != nil {
+		w.cfg.Logger.Warn("cannot save the keyring", "error", err)
+	}
+}
+
 // hear answers MethodTell.
 func (w *Manager) hear(ctx context.Context, t telling) (h hearing, err error) {
 	if !t.News.Empty() {
 		_, err = w.ring.learn(t.News)
 	}
-	if own := w.ring.get(); t.Digest != "" && t.Digest != own.Sum {
-		h.Keyring = &own.Keyring
-	}
 	if t.Relay {
-		h.Unreached = w.tellCell(ctx, t.News)
+		h.Unreached = w.tellCell(ctx, message{t.News, t.Digest != ""})
+	}
+	w.deciding.Lock()
+	own := w.ring.get()
+	w.deciding.Unlock()
+	if t.Digest != "" && t.Digest != own.Sum {
+		h.Keyring = &own.Keyring
 	}
 	h.Now = w.timeToReport()
 	return h, err
@@ -113,7 +123,7 @@ func (w *Manager) gossip(ctx context.Context) error {
 	gossip.Each(append(gossip.Pick(circle.Cell, 1), abroad...), func(addr string) error {
 		news, err := w.swap(ctx, addr)
 		if !news.Empty() && slices.Contains(abroad, addr) {
-			w.tellCell(ctx, news)
+			w.tellCell(ctx, message{news: news})
 		}
 		return err
 	})
@@ -137,6 +147,21 @@ func (w *Manager) ShutOut(ctx context.Context) {
 
 // announce tells every node, through one of each cell, and names those that it could not.
 func (w *Manager) announce(ctx context.Context, news access.Keyring) []string {
+	return w.tellFleet(ctx, message{news: news})
+}
+
+// exchange is announce, and also learns all that the nodes which answer know.
+func (w *Manager) exchange(ctx context.Context, news access.Keyring) []string {
+	return w.tellFleet(ctx, message{news: news, asks: true})
+}
+
+// A message is news for many nodes. If it asks, each answers with what it knows.
+type message struct {
+	news access.Keyring
+	asks bool
+}
+
+func (w *Manager) tellFleet(ctx context.Context, m message) []string {
 	ctx = context.WithoutCancel(ctx) // The caller's own token may be the news.
 	circle := w.fleet.Circle()
 	cells := map[string][]string{}
@@ -146,35 +171,50 @@ func (w *Manager) announce(ctx context.Context, news access.Keyring) []string {
 	var telling sync.WaitGroup
 	unreached := make([][]string, 1+len(cells))
 	for i, name := range slices.Sorted(maps.Keys(cells)) {
-		telling.Go(func() { unreached[1+i] = w.tellAbroad(ctx, name, cells[name], news) })
+		telling.Go(func() { unreached[1+i] = w.tellAbroad(ctx, name, cells[name], m) })
 	}
-	unreached[0] = w.tellCell(ctx, news)
+	unreached[0] = w.tellCell(ctx, m)
 	telling.Wait()
 	return append([]string{}, slices.Concat(unreached...)...)
 }
 
-func (w *Manager) tellAll(ctx context.Context, addrs []string, news access.Keyring) (reached, missed []string) {
+func (w *Manager) deliver(ctx context.Context, addr string, m message, relay bool) (hearing, error) {
+	t := telling{News: m.news, Relay: relay}
+	if m.asks {
+		t.Digest = w.ring.get().Sum
+	}
+	h, err := w.tell(ctx, addr, t)
+	if h.Keyring != nil {
+		w.learn(*h.Keyring)
+	}
+	return h, err
+}
+
+func (w *Manager) tellAll(ctx context.Context, addrs []string, m message) (reached, missed []string) {
 	ctx, cancel := context.WithTimeout(ctx, gossip.Patience)
 	defer cancel()
 	return gossip.Each(addrs, func(addr string) error {
-		_, err := w.tell(ctx, addr, telling{News: news})
+		_, err := w.deliver(ctx, addr, m, false)
 		return err
 	})
 }
 
-func (w *Manager) tellCell(ctx context.Context, news access.Keyring) (unreached []string) {
+func (w *Manager) tellCell(ctx context.Context, m message) (unreached []string) {
 	circle := w.fleet.Circle()
-	_, missed := w.tellAll(ctx, circle.Cell, news)
+	_, missed := w.tellAll(ctx, circle.Cell, m)
 	for _, addr := range missed {
 		unreached = append(unreached, circle.NameOf(addr))
+	}
+	if circle.UnmappedCell != "" {
+		unreached = append(unreached, circle.UnmappedCell)
 	}
 	return unreached
 }
 
 // tellAbroad first finds a node that answers, so that it waits for the dead only once.
-func (w *Manager) tellAbroad(ctx context.Context, name string, addrs []string, news access.Keyring) (unreached []string) {
-	if reached, _ := w.tellAll(ctx, addrs, news); len(reached) > 0 {
-		if h, err := w.tell(ctx, reached[0], telling{News: news, Relay: true}); err == nil {
+func (w *Manager) tellAbroad(ctx context.Context, name string, addrs []string, m message) (unreached []string) {
+	if reached, _ := w.tellAll(ctx, addrs, m); len(reached) > 0 {
+		if h, err := w.deliver(ctx, reached[0], m, true); err == nil {
 			return h.Unreached
 		}
 	}

@@ -2,7 +2,6 @@ package credentials
 
 import (
 	"context"
-	"crypto/rand"
 	"net/http"
 	"slices"
 
@@ -70,6 +69,9 @@ func (w *Manager) recordFor(req adminapi.TokenRequest) (r access.Record, err err
 	if r.Roles, err = access.ParseRoles(req.Roles); err != nil {
 		return r, err
 	}
+	if revoked := w.ring.get().NamesRevoked()[r.Name]; r.Created.Before(revoked) && !r.Has(access.RoleAdmin) {
+		r.Created = revoked // The clock that dated that revocation was ahead, and it must not end a later token.
+	}
 	return r, r.Validate()
 }
 
@@ -77,60 +79,6 @@ func (w *Manager) valid() []access.Record {
 	ring, now := w.ring.get(), w.cfg.Now()
 	return slices.DeleteFunc(slices.Clone(ring.Tokens), func(r access.Record) bool { return ring.StateOf(r, now) != access.Valid })
 }
-
-// revokeToken revokes all that have the name: two nodes that were out of touch may each have made one.
-func (w *Manager) revokeToken(ctx context.Context, req adminapi.TokenName) (adminapi.TokenChange, error) {
-	named := func(r access.Record) bool { return r.Name == req.Name || r.ID() == req.Name }
-	var news access.Keyring
-	for _, r := range w.byAge() {
-		if r.Revoked = true; named(r) {
-			news.Tokens = append(news.Tokens, r)
-		}
-	}
-	if news.Empty() {
-		return adminapi.TokenChange{}, adminapi.Errorf(adminapi.NotFound, "unknown_token", "there is no token %q", req.Name).Advise("`cellstone token list` shows them.")
-	}
-	admins := slices.DeleteFunc(w.valid(), func(r access.Record) bool { return !r.Has(access.RoleAdmin) })
-	if w.SpeaksTLS() && len(admins) > 0 && len(slices.DeleteFunc(slices.Clone(admins), named)) == 0 {
-		if len(admins) > 1 {
-			return adminapi.TokenChange{}, adminapi.Errorf(adminapi.Refused, "last_admin", "all %d tokens with the role admin are named %s", len(admins), req.Name).
-				Advise("Revoke one by its ID, which `cellstone token list` shows.")
-		}
-		return adminapi.TokenChange{}, adminapi.Errorf(adminapi.Refused, "last_admin", "%s is the only token with the role admin", req.Name).Advise("Create another first.")
-	}
-	w.learn(news)
-	return adminapi.TokenChange{Token: w.describe(news.Tokens[len(news.Tokens)-1]), Unreached: w.announce(ctx, news)}, nil
-}
-
-// revokeTasks ends the tokens that a job's tasks have been given so far.
-func (w *Manager) revokeTasks(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
-	switch {
-	case !w.SpeaksTLS():
-		return change, adminapi.Errorf(adminapi.Invalid, "no_tls", "without TLS, the tokens of tasks end only when --node-secret is changed")
-	case !access.IsName(req.Name):
-		return change, adminapi.Errorf(adminapi.Invalid, "bad_request", "that is not the name of a job")
-	case len(w.ring.get().Jobs) >= maxTokens:
-		return change, errTooMany
-	}
-	news := w.learn(access.Keyring{Jobs: []access.Removal{{Name: req.Name, ID: rand.Text()[:8]}}})
-	return adminapi.TokenChange{Token: adminapi.Token{Name: req.Name, State: string(access.Revoked)}, Unreached: w.announce(ctx, news)}, nil
-}
-
-// revokeNode shuts out a node that no cell can remove: its own is lost, or it never joined one.
-func (w *Manager) revokeNode(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
-	switch {
-	case !w.SpeaksTLS():
-		return change, errNoTLS
-	case !access.IsNodeName(req.Name):
-		return change, errNodeName
-	case req.Name == w.cfg.Node:
-		return change, adminapi.Errorf(adminapi.Refused, "in_cell", "%s is the node that answers", req.Name).Advise("Use `cellstone node remove`.")
-	}
-	news := w.learn(access.Keyring{Removals: []access.Removal{{Name: req.Name, ID: rand.Text()[:8]}}})
-	return adminapi.TokenChange{Token: adminapi.Token{Name: req.Name, State: string(access.Revoked)}, Unreached: w.announce(ctx, news)}, nil
-}
-
-var errNodeName = adminapi.Errorf(adminapi.Invalid, "bad_request", "a node is named as CELL/NODE, in at most 128 bytes and with no spaces")
 
 func (w *Manager) listTokens(context.Context, adminapi.None) ([]adminapi.Token, error) {
 	tokens := []adminapi.Token{}

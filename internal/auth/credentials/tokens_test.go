@@ -20,7 +20,7 @@ import (
 	"github.com/cellstone/cellstone/internal/platform/gossip"
 )
 
-type noPeers struct{}
+type noPeers struct{ Fleet }
 
 func (noPeers) Circle() gossip.Circle      { return gossip.Circle{} }
 func (noPeers) Removals() []access.Removal { return nil }

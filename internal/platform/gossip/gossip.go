@@ -39,6 +39,10 @@ type Circle struct {
 	Directory []string
 	Cells     map[string][]string // A few nodes of each other cell.
 
+	// A node that has just started may not know whom it is missing.
+	UnmappedCell string // The name of its own cell, if it has no map of that.
+	CellsUnknown bool   // It is in a fleet, and has no map of that.
+
 	NameOf func(addr string) string // For people.
 }
 

@@ -159,6 +159,16 @@ func (d *Server) Cells() []fleet.Cell {
 	return cells.Cells
 }
 
+// KnowsCells reports whether the node has heard which cells there are.
+func (d *Server) KnowsCells() bool {
+	if d.alone() || len(d.Cells()) > 0 {
+		return true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.heard != nil || d.cfg.Map() != nil
+}
+
 // Resolve returns a cell's ID, if it is known, and the addresses of some of its nodes.
 func (d *Server) Resolve(cellName string) (cellID string, addrs []string) {
 	if cellName == fleet.DirectoryCell {

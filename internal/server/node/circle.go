@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/auth/credentials"
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/gossip"
 )
 
@@ -18,15 +22,17 @@ func (c Config) identity(node string) string { return c.Cell + "/" + node }
 func (d *listeners) Circle() gossip.Circle {
 	c := gossip.Circle{Directory: d.cfg.Directory, Cells: map[string][]string{}, NameOf: d.nameAt}
 	for _, other := range d.operator.Cells() {
-		if other.Name != d.cfg.Cell && other.Name != fleet.DirectoryCell {
+		if other.Name != d.cfg.Cell && other.Name != fleet.DirectoryCell && !other.Retired {
 			c.Cells[other.Name] = other.Addrs
 		}
 	}
+	c.CellsUnknown = !d.operator.KnowsCells()
 	if d.cfg.Cell == fleet.DirectoryCell {
 		c.Directory = nil
 	}
 	m := d.member.Map()
 	if m == nil {
+		c.UnmappedCell = d.cfg.Cell
 		c.Cell = slices.DeleteFunc(slices.Clone(d.cfg.Join), func(addr string) bool { return addr == d.cfg.Advertise })
 		return c
 	}
@@ -65,4 +71,27 @@ func (d *listeners) Removals() (removals []access.Removal) {
 		}
 	}
 	return removals
+}
+
+// FindJob implements credentials.Fleet.
+func (d *listeners) FindJob(ctx context.Context, name string) error {
+	_, err := d.operator.Self().JobPage(ctx, adminapi.JobRequest{Name: name})
+	return err
+}
+
+// FindNode implements credentials.Fleet. Nothing lists all certificates, so it never rules a name out.
+func (d *listeners) FindNode(ctx context.Context, identity string) error {
+	log, _ := d.events.List(ctx, adminapi.EventsRequest{})
+	joined := func(e adminapi.Event) bool { return e.Action == credentials.ActionJoin && e.Subject == identity }
+	if slices.ContainsFunc(log.Events, joined) {
+		return nil
+	}
+	status, _ := d.operator.Self().Status(ctx)
+	if status.Directory != nil {
+		status.Nodes = append(status.Nodes, status.Directory.Nodes...)
+	}
+	if slices.ContainsFunc(status.Nodes, func(n adminapi.NodeStatus) bool { return n.Cell+"/"+n.Name == identity }) {
+		return nil
+	}
+	return errors.New("neither `cellstone status` nor `cellstone events` shows such a node")
 }

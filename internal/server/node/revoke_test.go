@@ -78,6 +78,21 @@ func TestARevocationEndsConnectionsAndReachesANodeThatWasDown(t *testing.T) {
 	wantCode(t, err, "last_admin")
 }
 
+func TestARevocationOfAMistypedJobOrNodeFails(t *testing.T) {
+	c := startSecureCell(t)
+	eventually(t, func(ctx context.Context) error {
+		_, err := c.at("a").RevokeTasks(ctx, "shpo")
+		if err == nil {
+			t.Error("the tokens of a job that does not exist were revoked")
+		} else if e, ok := errors.AsType[*adminapi.Error](err); !ok || e.Code != adminapi.CodeUnknownJob {
+			return err
+		}
+		return nil
+	})
+	_, err := c.at("a").RevokeNode(deadline(t), "nowhere/nobody")
+	wantCode(t, err, "revocation_unconfirmed")
+}
+
 func TestARemovedNodeIsShutOut(t *testing.T) {
 	c := startSecureCell(t)
 	cfg := c.joiner("d", c.join)

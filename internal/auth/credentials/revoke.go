@@ -1,0 +1,202 @@
+package credentials
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// maxRounds bounds how often one revocation asks the fleet again because the last answers brought news.
+const maxRounds = 4
+
+// A tokenName is the name or the ID of a token. Two nodes that were out of touch may each have made a token of one name.
+type tokenName string
+
+func (n tokenName) matches(r access.Record) bool { return r.Name == string(n) || r.ID() == string(n) }
+
+// named returns the records that a name matches, oldest first.
+func (w *Manager) named(name tokenName) []access.Record {
+	return slices.DeleteFunc(w.byAge(), func(r access.Record) bool { return !name.matches(r) })
+}
+
+// revokeToken revokes all that have the name, including those that only other nodes have heard of.
+func (w *Manager) revokeToken(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
+	name := tokenName(req.Name)
+	if len(w.named(name)) == 0 {
+		if unreached := w.exchange(ctx, access.Keyring{}); len(w.named(name)) == 0 {
+			return change, w.unknownToken(name, unreached)
+		}
+	}
+	for round := range maxRounds {
+		revoked, err := w.revokeHere(ctx, name)
+		if err != nil && round > 0 {
+			break // Others of the name have been revoked, so this is no plain refusal.
+		} else if err != nil {
+			return change, err
+		}
+		change.Unreached = w.exchange(ctx, revoked)
+		if all := w.named(name); !slices.ContainsFunc(all, func(r access.Record) bool { return !r.Revoked }) {
+			last := revoked.Tokens[len(revoked.Tokens)-1]
+			if len(all) > 0 { // A full keyring may have just forgotten them.
+				last = all[len(all)-1]
+			}
+			change.Token = w.describe(last)
+			if len(change.Unreached) > 0 && last.Name == req.Name && last.Has(access.RoleAdmin) {
+				return change, adminapi.Errorf(adminapi.Unknown, codeUnconfirmed,
+					"the token %s is revoked, but %s did not answer, and may know another admin's token named %s",
+					last.ID(), strings.Join(change.Unreached, ", "), name).
+					Advise("If that is the token that you meant, nothing more is needed. A revocation by ID leaves no such doubt.")
+			}
+			return change, w.checkCellsAreKnown()
+		}
+	}
+	return change, adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "some tokens named %s are revoked, but not all", name).
+		Advise("Revoke the others by their IDs, which `cellstone token list` shows.")
+}
+
+// codeUnconfirmed says that a revocation is stored, but may not have ended what was meant.
+const codeUnconfirmed = "revocation_unconfirmed"
+
+func (w *Manager) unknownToken(name tokenName, unreached []string) error {
+	if unreached = w.withUnknownCells(unreached); len(unreached) > 0 {
+		return adminapi.Errorf(adminapi.NotFound, "unknown_token", "no node that answered knows a token %q; no answer came from %s",
+			name, strings.Join(unreached, ", ")).Advise("If the name is right, run the command at the node that made the token.")
+	}
+	return adminapi.Errorf(adminapi.NotFound, "unknown_token", "there is no token %q", name).Advise("`cellstone token list` shows them.")
+}
+
+func (w *Manager) withUnknownCells(unreached []string) []string {
+	if w.fleet.Circle().CellsUnknown {
+		return append(unreached, "the other cells")
+	}
+	return unreached
+}
+
+// checkCellsAreKnown fails a revocation that can neither reach the other cells nor name them.
+func (w *Manager) checkCellsAreKnown() error {
+	if !w.fleet.Circle().CellsUnknown {
+		return nil
+	}
+	return adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "%s has stored the revocation, but does not know the fleet's cells, and so has told none", w.cfg.Node).
+		Advise("Run the command again with the --addr of a node in a cell that is serving.")
+}
+
+// revokeHere revokes the tokens of a name in this node's keyring, unless the fleet could then be left with no admin. It
+// returns their records, oldest first.
+func (w *Manager) revokeHere(ctx context.Context, name tokenName) (access.Keyring, error) {
+	var shared access.Keyring // The records of admins that every node is known to have.
+	for round := range maxRounds {
+		revoked, admins, err := w.tryRevoke(name, shared, round == 0)
+		if err != nil || !revoked.Empty() {
+			return revoked, err
+		}
+		if unreached := w.withUnknownCells(w.exchange(ctx, admins)); len(unreached) > 0 {
+			return revoked, adminapi.Errorf(adminapi.Refused, codeLastAdmin, "%s did not answer, and may have revoked the other tokens with the role admin",
+				strings.Join(unreached, ", ")).Advise("Create another admin's token first. Revoking an older one then needs no other node.")
+		}
+		shared = admins
+	}
+	return access.Keyring{}, adminapi.Errorf(adminapi.Refused, codeLastAdmin, "the other tokens with the role admin are being revoked too").
+		Advise("See `cellstone token list`, and try again.")
+}
+
+const codeLastAdmin = "last_admin"
+
+// tryRevoke either revokes, or returns the records of admins that every node must have first.
+func (w *Manager) tryRevoke(name tokenName, shared access.Keyring, isFirstTry bool) (revoked, admins access.Keyring, err error) {
+	w.deciding.Lock()
+	defer w.settle()
+	defer w.deciding.Unlock()
+	ring, now := w.ring.get(), w.cfg.Now().UTC()
+	succession := ring.Succession(name.matches, now)
+	switch {
+	case !w.SpeaksTLS(), succession.SafeAlone(): // Without TLS, the --token is an admin's for ever.
+	case succession.SafeIfAllKnow() && ring.Admins().Since(shared).Empty():
+	case len(succession.Staying) == 0:
+		return revoked, admins, lastAdmin(name, len(succession.Leaving))
+	default:
+		for i, r := range succession.Leaving {
+			if isFirstTry || r.Ballot == 0 {
+				succession.Leaving[i].Ballot = ring.NextBallot()
+			}
+		}
+		w.ring.merge(access.Keyring{Tokens: succession.Leaving})
+		return revoked, w.ring.get().Admins(), nil
+	}
+	for _, r := range w.named(name) {
+		if r.Revoked = true; r.Name == string(name) && now.After(r.NameRevoked) {
+			r.NameRevoked = now
+		}
+		revoked.Tokens = append(revoked.Tokens, r)
+	}
+	if revoked.Empty() {
+		return revoked, admins, w.unknownToken(name, nil)
+	}
+	w.ring.merge(revoked)
+	return revoked, admins, nil
+}
+
+func lastAdmin(name tokenName, tokens int) error {
+	if tokens > 1 {
+		return adminapi.Errorf(adminapi.Refused, codeLastAdmin, "all %d tokens with the role admin are named %s", tokens, name).
+			Advise("Revoke one by its ID, which `cellstone token list` shows.")
+	}
+	return adminapi.Errorf(adminapi.Refused, codeLastAdmin, "%s is the only token with the role admin, apart from any that expire within an hour", name).
+		Advise("Create another first.")
+}
+
+// revokeTasks ends the tokens that a job's tasks have been given so far.
+func (w *Manager) revokeTasks(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
+	switch {
+	case !w.SpeaksTLS():
+		return change, adminapi.Errorf(adminapi.Invalid, "no_tls", "without TLS, the tokens of tasks end only when --node-secret is changed")
+	case !access.IsName(req.Name):
+		return change, adminapi.Errorf(adminapi.Invalid, "bad_request", "that is not the name of a job")
+	case len(w.ring.get().Jobs) >= maxTokens:
+		return change, errTooMany
+	}
+	return w.remove(ctx, req.Name, access.Keyring{Jobs: newRemoval(req.Name)}, w.fleet.FindJob)
+}
+
+// revokeNode shuts out a node that no cell can remove: its own is lost, or it never joined one.
+func (w *Manager) revokeNode(ctx context.Context, req adminapi.TokenName) (change adminapi.TokenChange, err error) {
+	switch {
+	case !w.SpeaksTLS():
+		return change, errNoTLS
+	case !access.IsNodeName(req.Name):
+		return change, errNodeName
+	case req.Name == w.cfg.Node:
+		return change, adminapi.Errorf(adminapi.Refused, "in_cell", "%s is the node that answers", req.Name).Advise("Use `cellstone node remove`.")
+	}
+	return w.remove(ctx, req.Name, access.Keyring{Removals: newRemoval(req.Name)}, w.fleet.FindNode)
+}
+
+var errNodeName = adminapi.Errorf(adminapi.Invalid, "bad_request", "a node is named as CELL/NODE, in at most 128 bytes and with no spaces")
+
+func newRemoval(name string) []access.Removal {
+	return []access.Removal{{Name: name, ID: rand.Text()[:8]}}
+}
+
+// remove announces the removal of a job or a node, and fails unless there is one of that name. It looks for that
+// meanwhile, and not first, because whoever knows may be down, and a revocation must not wait for anybody.
+func (w *Manager) remove(ctx context.Context, name string, removal access.Keyring, find func(context.Context, string) error) (adminapi.TokenChange, error) {
+	found := make(chan error, 1)
+	go func() { found <- find(ctx, name) }()
+	w.learn(removal)
+	change := adminapi.TokenChange{Token: adminapi.Token{Name: name, State: string(access.Revoked)}, Unreached: w.announce(ctx, removal)}
+	err := <-found
+	if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Kind == adminapi.NotFound {
+		return change, err
+	} else if err != nil {
+		unreached := cmp.Or(strings.Join(w.withUnknownCells(change.Unreached), ", "), "none")
+		return change, adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "whatever is named %s is revoked (unreached: %s), but the name could not be checked: %v",
+			name, unreached, err).Advise("If it is spelled right, nothing more is needed.")
+	}
+	return change, w.checkCellsAreKnown()
+}

@@ -1,0 +1,193 @@
+package credentials
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/auth/access"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+	"github.com/cellstone/cellstone/internal/platform/gossip"
+)
+
+// A peer is a node of a cell that has no rounds of gossip, so it hears only what requests tell it.
+type peer struct {
+	noPeers
+	*Manager
+	t      *testing.T
+	others []string
+	cutOff atomic.Bool
+}
+
+func (p *peer) Circle() gossip.Circle {
+	return gossip.Circle{Cell: p.others, NameOf: func(addr string) string { return addr }}
+}
+
+func startPeers(t *testing.T, count int) (peers []*peer) {
+	_, dir := newAuthority(t)
+	var addrs []string
+	for range count {
+		p := &peer{t: t, Manager: openSigner(t, dir, t.TempDir(), &testClock{agreed: true})}
+		p.fleet = p
+		p.ring.close() // A slow disk must not pass for a silent node.
+		close(p.caughtUp)
+		p.caller = gossip.NewCaller(func(ctx context.Context, addr string) (net.Conn, error) {
+			if p.cutOff.Load() || peers[slices.Index(addrs, addr)].cutOff.Load() {
+				return nil, errors.New("cut off")
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}, "")
+		mux := http.NewServeMux()
+		p.Handle(mux)
+		server := httptest.NewServer(mux)
+		server.Config.SetKeepAlivesEnabled(false)
+		t.Cleanup(server.Close)
+		peers, addrs = append(peers, p), append(addrs, server.Listener.Addr().String())
+	}
+	for i, p := range peers {
+		p.others = slices.Delete(slices.Clone(addrs), i, i+1)
+	}
+	return peers
+}
+
+var tokensMade atomic.Int64
+
+func (p *peer) create(name, role string, ttl time.Duration) (token string) {
+	token = access.Mint(fmt.Sprint(tokensMade.Add(1)), "")
+	req := adminapi.TokenRequest{Name: name, Roles: []string{role}, TTL: ttl, Hash: access.Hash(token)}
+	if _, err := p.createToken(p.t.Context(), req); err != nil {
+		p.t.Fatal(err)
+	}
+	return token
+}
+
+// revoke returns the code of the error, or "ok".
+func (p *peer) revoke(name string) string {
+	_, err := p.revokeToken(p.t.Context(), adminapi.TokenName{Name: name})
+	if failure, ok := errors.AsType[*adminapi.Error](err); ok {
+		return failure.Code
+	}
+	return "ok"
+}
+
+func (p *peer) wantRevoke(name, want string) {
+	p.t.Helper()
+	if got := p.revoke(name); got != want {
+		p.t.Errorf("the revocation of %s: got %s, want %s", name, got, want)
+	}
+}
+
+func (p *peer) accepts(token string) bool {
+	_, err := p.Check(token)
+	return err == nil
+}
+
+// heal ends a cut, and swaps keyrings as gossip would.
+func (p *peer) heal() {
+	p.cutOff.Store(false)
+	for _, addr := range p.others {
+		if _, err := p.swap(p.t.Context(), addr); err != nil {
+			p.t.Fatal(err)
+		}
+	}
+}
+
+func TestARevocationByNameEndsATokenThatItsNodeHadNotHeardOf(t *testing.T) {
+	for _, known := range []string{"none", "a valid one", "a revoked one"} {
+		for _, stillCutOff := range []bool{false, true} {
+			peers := startPeers(t, 2)
+			stale, other := peers[0], peers[1]
+			stale.cutOff.Store(known == "none")
+			other.create("shop", "look", 0)
+			stale.cutOff.Store(known != "a revoked one")
+			other.wantRevoke("shop", "ok")
+			stale.cutOff.Store(true)
+			token := other.create("shop", "look", 0)
+
+			if stale.cutOff.Store(stillCutOff); stillCutOff && known == "none" {
+				stale.wantRevoke("shop", "unknown_token")
+				continue
+			}
+			if stale.wantRevoke("shop", "ok"); stillCutOff {
+				stale.heal()
+			}
+			if other.accepts(token) {
+				t.Errorf("the node knew %s of that name (still cut off: %v), and the token is valid", known, stillCutOff)
+			}
+			if !stale.accepts(other.create("shop", "look", 0)) {
+				t.Error("the name cannot be used again")
+			}
+		}
+	}
+}
+
+func TestARevocationByAClockThatIsAheadEndsNoLaterToken(t *testing.T) {
+	peers := startPeers(t, 2)
+	peers[0].cfg.Now = func() time.Time { return time.Now().Add(year) }
+	peers[1].create("shop", "look", 0)
+	peers[0].wantRevoke("shop", "ok")
+	token := peers[1].create("shop", "look", 0)
+	if !peers[1].accepts(token) {
+		t.Error("the new token is refused")
+	}
+	if peers[1].wantRevoke("shop", "ok"); peers[1].accepts(token) {
+		t.Error("the new token cannot be revoked")
+	}
+}
+
+func TestRevocationsAtOnceLeaveAnAdmin(t *testing.T) {
+	for range 30 {
+		peers := startPeers(t, 3)
+		var tokens []string
+		var revoking sync.WaitGroup
+		for i, p := range peers {
+			tokens = append(tokens, p.create(fmt.Sprint("admin-", i), "admin", 0))
+		}
+		for i, p := range peers {
+			revoking.Go(func() {
+				if code := p.revoke(fmt.Sprint("admin-", i)); (code == codeLastAdmin) != p.accepts(tokens[i]) {
+					t.Errorf("the answer was %s, and the token is valid: %v", code, p.accepts(tokens[i]))
+				}
+			})
+		}
+		revoking.Wait()
+		if !slices.ContainsFunc(tokens, peers[0].accepts) {
+			t.Fatal("no admin is left")
+		}
+	}
+}
+
+func TestRevocationsOnBothSidesOfACutLeaveAnAdmin(t *testing.T) {
+	peers := startPeers(t, 2)
+	older, newer := peers[0].create("older", "admin", 0), peers[0].create("newer", "admin", 0)
+	idOf := func(token string) string { return access.Record{Hash: access.Hash(token)}.ID() }
+	peers[0].cutOff.Store(true)
+	peers[0].wantRevoke("older", codeUnconfirmed)
+	peers[0].wantRevoke(idOf(older), "ok")
+	peers[1].wantRevoke(idOf(newer), codeLastAdmin)
+
+	// The advice needs no other node.
+	newest := peers[1].create("newest", "admin", 0)
+	peers[1].wantRevoke(idOf(newer), "ok")
+	peers[0].heal()
+	if p := peers[0]; p.accepts(older) || p.accepts(newer) || !p.accepts(newest) {
+		t.Errorf("the tokens are %+v", p.byAge())
+	}
+}
+
+func TestAnAdminThatIsAboutToExpireIsNoSuccessor(t *testing.T) {
+	p := startPeers(t, 1)[0]
+	p.create("lasting", "admin", 0)
+	p.create("brief", "admin", 10*time.Minute)
+	p.wantRevoke("lasting", codeLastAdmin)
+	p.create("quarterly", "admin", 90*24*time.Hour)
+	p.wantRevoke("lasting", "ok")
+}
