@@ -41,7 +41,7 @@ func (l *Log) Serve(rule adminapi.Rule, h http.Handler, w http.ResponseWriter, r
 	if rule.Begins {
 		reply.success = adminapi.OutcomeAccepted
 	}
-	if strings.Contains(subject, wire.Redacted) { // As the name of a table, say, it would be shown to all.
+	if slices.Contains(strings.Fields(subject), wire.Redacted) { // As the name of a table, say, it would be shown to all.
 		adminapi.Respond(reply, nil, errSecretAsName)
 		return
 	}
