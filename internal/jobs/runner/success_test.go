@@ -74,6 +74,26 @@ func TestATaskThatIsKilledNeverSucceeds(t *testing.T) {
 	}
 }
 
+// At a reboot, systemd pauses all processes, sends them SIGTERM, and lets them go on.
+func TestATaskThatEndsInAShutdownIsLost(t *testing.T) {
+	withAndWithoutPIDNamespaces(t, Settings{}, func(r *rig) {
+		for range 20 { // A supervisor's signal races with the news of its task's end.
+			lease := r.start(shell(eagerToSucceed))
+			r.awaitLine(lease, "up")
+			r.await("its ID", func() bool { return r.reportOf(lease).PID != 0 })
+			tree := r.treeOf(lease)
+			task := proc.Of(r.reportOf(lease).PID)
+			r.pause(tree.Guard, tree.Supervisor)
+			r.signal(syscall.SIGTERM, tree.Guard, tree.Supervisor, task)
+			r.awaitDeath(task)
+			r.signal(syscall.SIGCONT, tree.Supervisor)
+			r.awaitDeath(tree.Supervisor)
+			r.signal(syscall.SIGCONT, tree.Guard)
+			r.ends(lease, job.Lost, "shut down")
+		}
+	})
+}
+
 // signalLiving leaves out a process that had already exited when its tree was listed.
 func (r *rig) signalLiving(signal syscall.Signal, processes ...proc.Process) {
 	r.signal(signal, slices.DeleteFunc(processes, func(p proc.Process) bool { return p.PID == 0 })...)

@@ -7,7 +7,9 @@ import (
 	"io"
 	"math"
 	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
@@ -19,6 +21,15 @@ import (
 // drainPatience bounds the wait for output once the task is dead. Only a
 // stranger to whom it passed its stdout can hold that up.
 const drainPatience = 5 * time.Second
+
+// shutdownPatience is how long the end of a task is held back, in case the machine is shutting down. Every process then
+// gets SIGTERM, at which a task may exit with 0, and the supervisor may learn of that before its own signal arrives.
+const shutdownPatience = 100 * time.Millisecond
+
+var (
+	errShutdown    = errors.New("its machine was shut down, or its supervisor was told to end")
+	errGuardKilled = errors.New("its supervisor's guard was killed")
+)
 
 // A Plan is all that a supervisor needs to start a task. It holds the task's
 // credential, so it is never on a disk or a command line.
@@ -36,6 +47,8 @@ type ward struct {
 	nodePID int // The same process, in the node's.
 	family  *family
 	copying sync.WaitGroup
+
+	shutdown chan os.Signal
 }
 
 // readPlan leaves the descriptor's offset alone, because the guard and the supervisor share it.
@@ -54,6 +67,8 @@ func supervise(p post) Exit {
 		return broken(err)
 	}
 	w := &ward{plan: plan, family: newFamily(plan.Sandbox.User, plan.Sandbox.PIDNamespace)}
+	w.shutdown = make(chan os.Signal, 1)
+	signal.Notify(w.shutdown, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGINT)
 	defer w.plan.Group.Remove()
 	if err := w.plan.Group.Create(w.plan.Limits); err != nil {
 		return broken(fmt.Errorf("cannot set its limits: %w", err))
@@ -139,18 +154,20 @@ func (w *ward) watch(alarm *alarm, terms Terms, news <-chan Terms) Exit {
 		alarm.set(terms.Deadline())
 		select {
 		case <-alarm.rings:
+		case <-w.shutdown:
+			return broken(errShutdown)
 		case <-oomChecks:
 			if w.plan.Group.OutOfMemory() {
 				return Exit{Cause: OutOfMemory}
 			}
 		case <-ended:
 			if terms.Cause == "" && Now() < terms.Deadline() {
-				return Exit{Cause: Finished}
+				return w.confirmFinished(min(shutdownPatience, terms.Deadline()-Now()), news)
 			}
 			return terms.Exit()
 		case next, open := <-news:
 			if !open {
-				return broken(errors.New("its supervisor's guard was killed"))
+				return broken(errGuardKilled)
 			}
 			was := terms
 			if terms = terms.Amend(next, Now()); terms.Cause != was.Cause && Now() < terms.Deadline() {
@@ -160,6 +177,24 @@ func (w *ward) watch(alarm *alarm, terms Terms, news <-chan Terms) Exit {
 		}
 	}
 	return terms.Exit()
+}
+
+// confirmFinished returns the end of a task that has exited unasked, unless it turns out to have been ended with its keepers.
+func (w *ward) confirmFinished(patience time.Duration, news <-chan Terms) Exit {
+	for timeout := time.After(patience); ; {
+		select {
+		case <-w.shutdown:
+			return broken(errShutdown)
+		case _, open := <-news:
+			if !open {
+				return broken(errGuardKilled)
+			}
+		case <-timeout:
+			if signal.Stop(w.shutdown); len(w.shutdown) == 0 { // Stop waits for a signal that is being delivered.
+				return Exit{Cause: Finished}
+			}
+		}
+	}
 }
 
 // end kills what is left, and completes the Exit.
