@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 )
@@ -58,6 +59,11 @@ func require(ok bool, field, format string, args ...any) error {
 	return &FieldError{Field: field, Problem: fmt.Sprintf(format, args...)}
 }
 
+// requireUTF8 refuses the bytes that JSON would replace in silence.
+func requireUTF8(field string, texts ...string) error {
+	return require(utf8.ValidString(strings.Join(texts, " ")), field, "it is not valid UTF-8")
+}
+
 func between[T cmp.Ordered](field string, value, least, most T) error {
 	return require(least <= value && value <= most, field, "it is from %v to %v, not %v", least, most, value)
 }
@@ -100,6 +106,7 @@ func (t Template) validate() error {
 	return cmp.Or(
 		require(len(t.Command) > 0 && t.Command[0] != "", "command", "a job needs one"),
 		require(!strings.Contains(strings.Join(t.Command, ""), "\x00"), "command", "it cannot hold a NUL"),
+		requireUTF8("command", t.Command...),
 		t.validateEnv(),
 		t.validateFiles(),
 		require(t.CPU == 0 || t.CPU >= Core/100, "cpu", "it is at least 0.01, not %v", t.CPU),
@@ -115,6 +122,7 @@ func (t Template) validateEnv() (err error) {
 		err = cmp.Or(err,
 			require(name != "" && !strings.ContainsAny(name, "=\x00"), "env."+name, "%q cannot name a variable", name),
 			require(!strings.Contains(t.Env[name], "\x00"), "env."+name, "it cannot hold a NUL"),
+			requireUTF8("env."+name, name, t.Env[name]),
 			require(!isReserved(name), "env."+name, "the fleet sets it"))
 	}
 	return err
@@ -131,6 +139,8 @@ func (t Template) validateFiles() error {
 		}
 		err = cmp.Or(
 			require(f.IsURL() || path.IsAbs(f.Source), field+"source", "it is an http or https URL, or a full path; %q is neither", f.Source),
+			requireUTF8(field+"source", f.Source),
+			requireUTF8(field+"to", f.To),
 			require(checksum.MatchString(f.SHA256), field+"sha256", "it is the 64 hex digits that sha256sum prints"),
 			require(filepath.IsLocal(to) && to != ".", field+"to", "it is a path inside the task's work folder; %q is not", to),
 			require(len(to) <= 255 && !strings.Contains(to, "\x00"), field+"to", "it is at most 255 bytes, with no NUL"),
@@ -159,6 +169,7 @@ func (t Template) validateHealth() error {
 	return cmp.Or(
 		require(slices.Contains(t.Ports, h.Port), "health.port", "%q is not under ports", h.Port),
 		require(h.HTTP == "" || h.HTTP[0] == '/' && unparsed == nil, "health.http", "it is a path, such as /health; %q is not", h.HTTP),
+		requireUTF8("health.http", h.HTTP),
 		between("health.interval", h.Interval, Duration(50*time.Millisecond), Duration(time.Hour)),
 		between("health.timeout", h.Timeout, Duration(10*time.Millisecond), Duration(time.Hour)),
 		between("health.startup", h.Startup, Duration(100*time.Millisecond), Duration(24*time.Hour)),

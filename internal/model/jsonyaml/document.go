@@ -2,6 +2,7 @@ package jsonyaml
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 // Document returns the one YAML or JSON document of a file that a person wrote, or nil if the file has none.
 //
 // It refuses a tag, because YAML would drop the first word of a value such as "! grep x" or "!secret x" in silence.
+// It refuses an unused anchor before an unquoted value, such as "&copy Shop", for the same reason.
 func Document(text []byte) (*yaml.Node, error) {
 	text, err := Normalize(text)
 	if err != nil {
@@ -25,7 +27,7 @@ func Document(text []byte) (*yaml.Node, error) {
 		case err == io.EOF && root == nil:
 			return nil, nil
 		case err == io.EOF:
-			return root, rejectTags(root, exclamationsIn(text))
+			return root, cmp.Or(rejectTags(root, exclamationsIn(text)), rejectUnusedAnchors(root))
 		case err != nil:
 			return nil, errors.New(hints.Replace(strings.TrimPrefix(err.Error(), "yaml: ")))
 		case IsNull(document.Content[0]): // As after a last "---".
@@ -75,6 +77,19 @@ func rejectTags(node *yaml.Node, exclamations map[position]bool) error {
 	for _, child := range node.Content {
 		if err := rejectTags(child, exclamations); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+func rejectUnusedAnchors(root *yaml.Node) error {
+	nodes, used := []*yaml.Node{root}, map[*yaml.Node]bool{}
+	for i := 0; i < len(nodes); i++ {
+		nodes, used[nodes[i].Alias] = append(nodes, nodes[i].Content...), true
+	}
+	for _, node := range nodes {
+		if node.Anchor != "" && node.Kind == yaml.ScalarNode && node.Style == 0 && !used[node] {
+			return fmt.Errorf("line %d: YAML takes a & at the start of a value for an anchor; put the value in quotes", node.Line)
 		}
 	}
 	return nil

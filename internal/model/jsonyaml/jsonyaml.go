@@ -6,17 +6,23 @@ package jsonyaml
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
 )
 
 // Normalize respells the strings of a JSON document so that YAML gives them the same values. Lines keep their
-// numbers. Any other text is returned as it is.
+// numbers. Any other text is returned as it is, but in UTF-8 if it was in UTF-16.
 func Normalize(text []byte) ([]byte, error) {
+	text, err := fromUTF16(text)
+	if err != nil {
+		return nil, err
+	}
 	rest := bytes.TrimPrefix(text, []byte("\ufeff"))
 	if !json.Valid(rest) {
 		return text, nil
@@ -51,6 +57,26 @@ func Normalize(text []byte) ([]byte, error) {
 		rest = rest[size:]
 	}
 	return out, nil
+}
+
+// fromUTF16 converts a text that begins with a byte order mark of UTF-16, as Windows PowerShell saves it.
+func fromUTF16(text []byte) ([]byte, error) {
+	var order binary.ByteOrder
+	switch {
+	case bytes.HasPrefix(text, []byte{0xff, 0xfe}):
+		order = binary.LittleEndian
+	case bytes.HasPrefix(text, []byte{0xfe, 0xff}):
+		order = binary.BigEndian
+	default:
+		return text, nil
+	}
+	units := make([]uint16, len(text)/2)
+	binary.Decode(text, order, units) // The text is long enough.
+	runes := utf16.Decode(units)
+	if len(text)%2 != 0 || !slices.Equal(utf16.Encode(runes), units) {
+		return nil, errors.New("the file is not valid UTF-16")
+	}
+	return []byte(string(runes[1:])), nil
 }
 
 const escapeSize = len(`\u0000`)

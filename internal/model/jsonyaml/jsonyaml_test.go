@@ -1,8 +1,10 @@
 package jsonyaml_test
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"testing"
+	"unicode/utf16"
 
 	"go.yaml.in/yaml/v3"
 	"pgregory.net/rapid"
@@ -42,6 +44,30 @@ func TestAStringThatIsNoUnicodeIsAnError(t *testing.T) {
 	for _, text := range []string{"\"\xff\"", `"\ud83d"`, `"\ude00\ud83d"`, `"\ud83d\n"`} {
 		if _, err := jsonyaml.Normalize([]byte(text)); err == nil {
 			t.Errorf("%q was accepted", text)
+		}
+	}
+}
+
+func TestADocumentIsReadAlikeInEveryEncodingAndLosesNoWord(t *testing.T) {
+	const refused = ""
+	for text, want := range map[string]string{
+		"a: ! test -d /":      refused,
+		"a: &copy Shop":       refused,
+		"a: '&copy Shop'":     "&copy Shop",
+		"a: &x café 😀\nb: *x": "café 😀",
+		`{"a": "\/"}`:         "/",
+	} {
+		units := utf16.Encode([]rune("\ufeff" + text))
+		little, _ := binary.Append(nil, binary.LittleEndian, units)
+		big, _ := binary.Append(nil, binary.BigEndian, units)
+		for _, file := range [][]byte{[]byte(text), little, big} {
+			got := refused
+			if root, err := jsonyaml.Document(file); err == nil {
+				got = root.Content[1].Value
+			}
+			if got != want {
+				t.Errorf("%q was read as %q, and want %q", file, got, want)
+			}
 		}
 	}
 }
