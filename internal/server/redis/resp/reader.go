@@ -145,36 +145,44 @@ func (r *Reader) inline(line string) error {
 
 const blanks = " \t"
 
+// cutWord reads a word by Redis's rules. A quote may open anywhere in it, and must close at its end.
 func cutWord(line string) (word, rest string, ok bool) {
-	switch line[0] {
-	case '\'':
-		word, rest, ok = strings.Cut(line[1:], "'")
-	case '"':
-		word, rest, ok = unescape(line[1:])
-	default:
-		end := strings.IndexAny(line, blanks)
-		if end < 0 {
-			end = len(line)
-		}
-		word, rest, ok = line[:end], line[end:], true
+	end := strings.IndexAny(line, blanks+`'"`)
+	if end < 0 {
+		return line, "", true
+	}
+	word, rest, ok = line[:end], line[end:], true
+	if quote := rest[0]; quote == '\'' || quote == '"' {
+		var quoted string
+		quoted, rest, ok = unquote(rest[1:], quote)
+		word += quoted
 	}
 	return word, rest, ok && (rest == "" || strings.Contains(blanks, rest[:1]))
 }
 
-// unescape reads up to a closing double quote.
-func unescape(text string) (word, rest string, ok bool) {
+// unquote reads up to a closing quote. Between single quotes, only such a quote can be escaped.
+func unquote(text string, quote byte) (word, rest string, ok bool) {
 	var out []byte
-	for text != "" && text[0] != '"' {
+	for text != "" && text[0] != quote {
 		b, tail := text[0], text[1:]
-		if b == '\\' {
-			value, wide, after, err := strconv.UnquoteChar(text, '"')
-			if err != nil || wide {
-				return "", "", false
-			}
-			b, tail = byte(value), after
+		if b == '\\' && tail != "" && (quote == '"' || tail[0] == quote) {
+			b, tail = unescape(tail)
 		}
 		out, text = append(out, b), tail
 	}
-	rest, ok = strings.CutPrefix(text, `"`)
+	rest, ok = strings.CutPrefix(text, string(quote))
 	return string(out), rest, ok
+}
+
+// unescape reads what follows a backslash. A character that has no meaning there stands for itself.
+func unescape(text string) (b byte, rest string) {
+	if text[0] == 'x' && len(text) >= 3 {
+		if value, err := strconv.ParseUint(text[1:3], 16, 8); err == nil {
+			return byte(value), text[3:]
+		}
+	}
+	if i := strings.IndexByte("nrtba", text[0]); i >= 0 {
+		return "\n\r\t\b\a"[i], text[1:]
+	}
+	return text[0], text[1:]
 }

@@ -36,6 +36,10 @@ var inputs = map[string]string{
 	`set  "a\x00 \"b" 'c d'` + "\r\n":                   `["set" "a\x00 \"b" "c d"]`,
 	"*2\r\n$41\r\n" + long + "y\r\n$1\r\nz\r\nPING\r\n": `skipped ["PING"]`,
 
+	// Quotes and escapes are Redis's, and not Go's.
+	`'men\'s' "men\'s" 'a\n'` + "\n": `["men's" "men's" "a\\n"]`,
+	`"\/\f\101\xZ\t" s="X L"` + "\n": `["/f101xZ\t" "s=X L"]`,
+
 	// A command that is cut short is no command.
 	"*2\r\n$3\r\nDEL\r\n$2\r\na": "",
 	"*1\r\n$4\r\nPING":           "",
