@@ -3,7 +3,7 @@
 - Bug: operator-4
 - Status: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestATaskThatEndsInAShutdownIsLost`
+- Tests: `TestATaskThatIsSignaledJustBeforeItsKeepersIsLost`, and `TestATaskThatEndsInAShutdownIsLost`, whose race the old code did not lose in 60 tries
 
 At a shutdown every process gets SIGTERM. A few tasks in a hundred were then recorded as succeeded, with their work undone, or were charged a retry.
 

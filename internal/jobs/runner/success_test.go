@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -91,6 +92,23 @@ func TestATaskThatEndsInAShutdownIsLost(t *testing.T) {
 			r.signal(syscall.SIGCONT, tree.Guard)
 			r.ends(lease, job.Lost, "shut down")
 		}
+	})
+}
+
+func TestATaskThatIsSignaledJustBeforeItsKeepersIsLost(t *testing.T) {
+	withAndWithoutPIDNamespaces(t, Settings{}, func(r *rig) {
+		var lease job.Lease
+		r.await("a shutdown whose signals come close together", func() bool {
+			lease = r.start(shell(eagerToSucceed))
+			r.awaitLine(lease, "up")
+			r.await("its ID", func() bool { return r.reportOf(lease).PID != 0 })
+			tree, began := r.treeOf(lease), time.Now()
+			r.signal(syscall.SIGTERM, proc.Of(r.reportOf(lease).PID))
+			time.Sleep(10 * time.Millisecond)
+			proc.Signal([]proc.Process{tree.Supervisor, tree.Guard}, syscall.SIGTERM)
+			return time.Since(began) < 30*time.Millisecond
+		})
+		r.ends(lease, job.Lost, "")
 	})
 }
 
