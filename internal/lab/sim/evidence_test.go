@@ -71,3 +71,39 @@ func TestStoryAStandbyTakesNoFreshnessFromAFrozenHome(t *testing.T) {
 		mustStateItsLag()
 	})
 }
+
+// The home and its old standby never hear that another has taken that one's place.
+func TestStoryAnAcknowledgmentStatesTheLagOfAStandbyThatItsHomeHasNotHeardOf(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming != nil }), "no backfill began")
+		successor, uninformed := l.site(l.watched().Incoming.Cell), []*site{home, standby}
+		l.routes.cut(l.routes.linking([]*site{l.directory}, uninformed))
+		l.awaitReplacement(standby)
+		l.routes.cut(l.routes.linking([]*site{successor}, uninformed))
+
+		put := kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: []byte(watchedOrder), Value: []byte("paid")}}}
+		l.wait(200 * ms)
+		l.must(l.answerTo(l.watched().Home, put).Code == kv.OK, "the home took no order")
+		const age = 3 * time.Second
+		l.wait(age)
+		late := l.answerTo(l.watched().Home, put)
+		l.must(late.Code == kv.OK && late.Lag >= age, "the new standby lacks an order that is %v old, and the next is answered %v, with a lag of %v", age, late.Code, late.Lag)
+	})
+}
+
+func TestStoryAWriteDoesNotWaitForACopyThatCannotReachItsHome(t *testing.T) {
+	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		l.routes.cut(l.routes.bothWays(home, l.cellBesides(home, standby)))
+		l.insist(directory.MethodDrain, adminapi.CellRequest{Cell: standby.name})
+		l.must(l.until(fleetPatience, func() bool { return l.watched().Incoming != nil }), "no backfill began")
+		l.wait(2 * time.Second)
+		put := kv.Command{Ops: []kv.Op{{Kind: kv.Put, Key: []byte(watchedOrder), Value: []byte("paid")}}, WaitRemote: true}
+		result := l.answerTo(l.watched().Home, put)
+		l.must(result.Code == kv.OK, "a write that waits for the standby ended in %v", result.Code)
+	})
+}

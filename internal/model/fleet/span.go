@@ -112,9 +112,9 @@ type Span struct {
 	Home Copy `json:"home"`
 
 	// Standby can be promoted at any moment. Incoming is being backfilled, to take
-	// over as the standby or as the home. The home treats the two alike from the
-	// start: it needs both for its lease and for a write that waits. So once
-	// Incoming is backfilled, it can become the Standby without the home's knowing.
+	// over as the standby or as the home. The home needs both for its lease and for
+	// a write that waits. So once Incoming is backfilled, and MemberReport.Counted,
+	// it can become the Standby without the home's knowing.
 	Standby  *Follower `json:"standby,omitempty"`
 	Incoming *Follower `json:"incoming,omitempty"`
 

@@ -28,6 +28,8 @@ type modelCell struct {
 	rangesCutOff                         bool          // The span manager reports, but can give its ranges no role.
 	behind                               time.Duration // Added to the lag of every stream that ends here.
 
+	uncounted bool // No home has said that it counts this cell's incoming copies.
+
 	closed *closure // Set once it has restarted, and some standbys keep its homes closed.
 
 	known  *fleet.Map
@@ -236,7 +238,7 @@ func (c *modelCell) addMember(streams []fleet.StreamReport, s fleet.Span, f flee
 		})
 	}
 	ready := c.flowed[f.Stream] > 0 && (!f.Backfill || c.backfilled(f.Table))
-	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready}
+	member := fleet.MemberReport{Span: s.ID, Epoch: s.Epoch, Copy: f.Table, Ready: ready, Counted: ready && !c.uncounted}
 	if c.w.cell(s.Home.Cell).closed.hasLost(f) {
 		member.Ahead = []fleet.BoundaryEntry{{First: s.First, Last: s.Last, From: wallStart}}
 	}

@@ -232,6 +232,9 @@ func (d *draft) replacementLags(s fleet.Span) bool {
 	if s.Standby == nil || backfillingAgain(s) {
 		return false
 	}
+	if !d.standing(s, *s.Incoming).Counted {
+		return true
+	}
 	present := d.standing(s, *s.Standby)
 	allowed := replacementSlack
 	switch {

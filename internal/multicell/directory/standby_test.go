@@ -250,3 +250,16 @@ func TestANewTableIsNotReadyIfAHomeFallsSilentBeforeItHasMadeItsPart(t *testing.
 		t.Errorf("a repeat waits for a part that has been made: %s", p.WaitsFor)
 	}
 }
+
+func TestAStandbyIsNotReplacedByACopyThatItsHomeDoesNotCount(t *testing.T) {
+	w := settledWorld(t, 1)
+	watched := ledger{Map: w.stored}.spans(func(s fleet.Span) bool { return s.Home.Cell == "east-1" && s.Standby.Cell == "west-1" })[0].ID
+	perform[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: "west-1"})
+	for _, uncounted := range []bool{true, false} {
+		w.cell("north-1").uncounted = uncounted
+		w.run(time.Minute)
+		if s := w.span(watched); standingByIn("west-1")(s) != uncounted {
+			t.Errorf("the copy is counted: %t, and the standby is in %s", !uncounted, s.Standby.Cell)
+		}
+	}
+}

@@ -32,6 +32,7 @@ type Follower struct {
 	Copied    kv.Timestamp     // It needs no entry up to this.
 	Confirmed kv.Timestamp     // It has all that its stream's home acknowledged before this Time.
 	Lost      bool             // Entries that it needed are gone.
+	Counted   bool             // As an incoming copy, it has come close enough to replace the standby. See successor.go.
 
 	// These let the two ends of a stream notice that one of them has lost data; see stream/history.go.
 	Sent     kv.Timestamp // No answer to its pulls has reached beyond this. It is stored before the answer leaves.
@@ -61,6 +62,7 @@ const (
 	followerReported
 	followerAhead
 	followerHarmless
+	followerCounted
 	followerFlags = 1<<iota - 1
 )
 
@@ -140,7 +142,7 @@ func (o *Backlog) add(meta *Meta, size int, limit uint64) (trimmed bool) {
 	if o.Size() > limit {
 		trimmed = o.dropSlowest(meta.Clock)
 	}
-	if o.Followers[0].Copied >= o.Last {
+	if incoming := &o.Followers[1]; o.Followers[0].Copied >= o.Last && (!incoming.Counted || incoming.Copied >= o.Last) {
 		o.Since = meta.Time
 	}
 	o.Last, o.Written = meta.Clock, o.Written+uint64(size)
@@ -184,19 +186,22 @@ func (e *Evaluator) Shipped() kv.Timestamp { return e.batch.Meta.Span.Backlog.La
 
 // Copied reports whether the entries up to a clock would survive the loss of
 // the cell. The incoming copy counts too, for it may become the standby
-// without this range's knowing.
+// without this range's knowing; see successor.go.
 func (e *Evaluator) Copied(clock kv.Timestamp) bool {
 	o := &e.batch.Meta.Span.Backlog
-	return o.protected() && !slices.ContainsFunc(o.Followers[:], func(f Follower) bool { return f.Copy != 0 && f.Copied < clock })
+	standby, incoming := &o.Followers[0], &o.Followers[1]
+	return o.protected() && standby.Copied >= clock && (incoming.Copy == 0 || incoming.unanswered() || incoming.Copied >= clock)
 }
 
-// backlogAge bounds the age of this range's oldest write that the standby lacks.
-func (e *Evaluator) backlogAge() time.Duration {
+// backlogAge bounds the age of this range's oldest write that a failover could drop.
+func (e *Evaluator) backlogAge() (age time.Duration) {
 	o := &e.batch.Meta.Span.Backlog
-	if standby := o.Followers[0]; o.protected() && standby.Copied < o.Last {
-		return e.elapsedSince(max(o.Since, standby.Confirmed))
+	for _, f := range o.promotable() {
+		if f.Copied < o.Last {
+			age = max(age, e.elapsedSince(max(o.Since, f.Confirmed)))
+		}
 	}
-	return 0
+	return age
 }
 
 // maxBrake is the delay that writers meet just before the table's lag limit.
@@ -216,7 +221,7 @@ func appendBacklog(b []byte, o *Backlog) []byte {
 	for _, f := range o.Followers {
 		b = codec.AppendInt(codec.AppendInt(codec.AppendUint(b, f.Copy), f.Copied), f.Confirmed)
 		b = codec.AppendUint(b, codec.Flag(f.Lost, followerLost)|codec.Flag(f.Reported, followerReported)|
-			codec.Flag(f.Ahead, followerAhead)|codec.Flag(f.Harmless, followerHarmless))
+			codec.Flag(f.Ahead, followerAhead)|codec.Flag(f.Harmless, followerHarmless)|codec.Flag(f.Counted, followerCounted))
 		b = codec.AppendInt(b, f.Sent-f.Copied) // The two are close, so the difference is short.
 	}
 	for _, t := range [...]kv.Timestamp{o.Start, o.Floor, o.Last, o.Since} {
@@ -236,6 +241,7 @@ func readBacklog(r *codec.Reader) (o Backlog) {
 		f.Reported = flags&followerReported != 0
 		f.Ahead = flags&followerAhead != 0
 		f.Harmless = flags&followerHarmless != 0
+		f.Counted = flags&followerCounted != 0
 		f.Sent = f.Copied + kv.Timestamp(r.Int())
 	}
 	for _, t := range [...]*kv.Timestamp{&o.Start, &o.Floor, &o.Last, &o.Since} {

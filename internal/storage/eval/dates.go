@@ -127,7 +127,7 @@ func (e *Evaluator) dropStandbyLead() {
 	case e.leadOver(rowsTime) != 0:
 		e.noteStep(meta.Time, rowsTime)
 		meta.Time, e.deadStretches = rowsTime, nil
-		e.vouched = confirmation{} // It was measured on the time that has just been given up.
+		e.vouched = confirmations{} // They were measured on the time that has just been given up.
 	case rowsTime.Sub(meta.Time) > maxSlowedLead:
 		// The cell time has stepped forward, so the lead may have come from clocks that were behind.
 		meta.Span.KeptLead = e.lead()
