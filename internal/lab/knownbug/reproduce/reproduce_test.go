@@ -15,11 +15,15 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
-	"github.com/cellstone/cellstone/internal/platform/wire"
+	"github.com/cellstone/cellstone/internal/lab/testjob"
 )
 
 // programVariable passes the program that this process built to the processes in which its marked tests run.
 const programVariable = "CELLSTONE_REPRODUCE_PROGRAM"
+
+// playsToPass is how many times in a row a marked script must pass before its bug counts as gone. Real processes can
+// miss a bug by their timing.
+const playsToPass = 3
 
 // A script in testdata exits with 1 while its bug is there, and with 0 once it is gone. Any other exit code means that
 // it could not set its scene, which proves nothing.
@@ -37,19 +41,22 @@ type script struct {
 
 func TestMain(m *testing.M) { fleettest.Main(m) }
 
-// The scripts run side by side, except for those of the soak test. Many of those need much memory, much disk or a quiet
-// machine, so they run one at a time, before the others.
+// Under a plain `go test`, the scripts run side by side, except for those of the soak test. Many of those need much memory,
+// much disk or a quiet machine, so they run one at a time, before the others.
 func TestScripts(t *testing.T) {
 	buildProgram(t)
 	for _, s := range scripts {
-		t.Run(s.bug.ID+" "+s.command, func(t *testing.T) {
+		t.Run(s.bug.ID, func(t *testing.T) {
 			if !s.bug.Soak {
+				testjob.Separate(t)
 				t.Parallel()
 			}
 			if knownbug.Expect(t, s.bug) {
 				return
 			}
-			s.run(t)
+			for range playsToPass {
+				s.run(t)
+			}
 		})
 	}
 }
@@ -137,6 +144,5 @@ func environment(work string) []string {
 		"PYTHONUNBUFFERED=1",
 		"CELLSTONE_WORK=" + work,
 		"CELLSTONE_DIR=" + filepath.Join(work, "fleet"),
-		fmt.Sprint("CELLSTONE_WIRE_VERSION=", wire.ClientVersion),
 	}
 }

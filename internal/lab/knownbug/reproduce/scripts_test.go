@@ -4,8 +4,75 @@ package reproduce
 
 import "github.com/cellstone/cellstone/internal/lab/knownbug"
 
+// verdict matches the last line of a script that has seen its bug.
+const verdict = `BUG: .+`
+
 // When a bug is fixed, remove its entries here, and the files in testdata that no other entry names.
 var scripts = []script{
+	// Lost data.
+	{command: "recorded-1-acknowledged-lag-is-the-replaced-standbys.sh", bug: knownbug.Bug{ID: "recorded-1", Symptom: verdict}},
+	{command: "records-1-restored-home-is-adopted-unasked.sh", bug: knownbug.Bug{ID: "records-1", Symptom: verdict}},
+	{command: "records-4-restore-without-a-standby-is-silent.sh", bug: knownbug.Bug{ID: "records-4", Symptom: verdict}},
+	{command: "leads-13-promoted-home-goes-back-unnoticed.py", bug: knownbug.Bug{ID: "leads-13", Symptom: verdict}},
+	{command: "leads-12-failover-drops-more-than-it-states.py", bug: knownbug.Bug{ID: "leads-12", Symptom: verdict}},
+	{command: "recovery-1-failover-to-a-restored-standby-understates-the-loss.py", bug: knownbug.Bug{ID: "recovery-1", Symptom: verdict}},
+	{command: "history-1-adopt-drops-accepted-jobs.py", bug: knownbug.Bug{ID: "history-1", Symptom: verdict}},
+	{command: "history-5-newer-disks-back-erases-writes.py", bug: knownbug.Bug{ID: "history-5", Symptom: verdict}},
+	{command: "records-5-two-homes-after-an-adoption.sh", bug: knownbug.Bug{ID: "records-5", Symptom: verdict}},
+	{command: "records-14-last-copy-in-a-forgotten-standby-is-erased.sh", bug: knownbug.Bug{ID: "records-14", Symptom: verdict}},
+
+	// Crashes, hangs and outages.
+	{command: "callers-9-wait-remote-starves.py", bug: knownbug.Bug{ID: "callers-9", Symptom: verdict, Soak: true}},
+	{command: "leads-8-slow-commits-starve-a-steady-flow.py", bug: knownbug.Bug{ID: "leads-8", Symptom: verdict, Soak: true}},
+	{command: "stress-2-wait-remote-holds-up-other-calls.py", bug: knownbug.Bug{ID: "stress-2, leads-7", Symptom: verdict, Soak: true}},
+	{command: "recorded-3-a-backfill-over-a-cut-link-stops-waited-writes.sh", bug: knownbug.Bug{ID: "recorded-3", Symptom: verdict, Soak: true}},
+	{command: "fleet-6-home-stops-beside-its-standby.py", bug: knownbug.Bug{ID: "fleet-6", Symptom: verdict}},
+	{command: "records-8-restart-beside-a-dead-node.sh", bug: knownbug.Bug{ID: "records-8", Symptom: verdict, Soak: true}},
+	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
+	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
+	{command: "records-9-power-cut-after-an-old-failover.sh", bug: knownbug.Bug{ID: "records-9", Symptom: verdict, Soak: true}},
+	{command: "records-7-dark-rack-stops-a-new-table.sh", bug: knownbug.Bug{ID: "records-7", Symptom: verdict, Soak: true}},
+	{command: "callers-2-large-value-on-a-slow-link.py", bug: knownbug.Bug{ID: "callers-2", Symptom: verdict, Soak: true}},
+	{command: "callers-6-connect-limit-on-a-long-link.py", bug: knownbug.Bug{ID: "callers-6", Symptom: verdict}},
+	{command: "callers-4-dial-learns-no-nodes.py", needs: "go", bug: knownbug.Bug{ID: "callers-4", Symptom: verdict}},
+	{command: "fleet-1-span-splits-over-a-backlog.py", bug: knownbug.Bug{ID: "fleet-1", Symptom: verdict, Soak: true}},
+	{command: "fleet-2-salvage-refused-for-ever.py", bug: knownbug.Bug{ID: "fleet-2", Symptom: verdict, Soak: true}},
+	{command: "shop-4-retiring-a-cell-as-documented-stops-writes.py", bug: knownbug.Bug{ID: "shop-4", Symptom: verdict, Soak: true}},
+	{command: "shop-3-rebuilt-cell-is-never-admitted.py", bug: knownbug.Bug{ID: "shop-3", Symptom: verdict, Soak: true}},
+	{command: "tools-2-two-lost-cells-cannot-be-forgotten.py", bug: knownbug.Bug{ID: "tools-2", Symptom: verdict, Soak: true}},
+	{command: "fleet-7-named-command-does-nothing.py", bug: knownbug.Bug{ID: "fleet-7", Symptom: verdict}},
+	{command: "stress-1-status-stops-the-controller.py", bug: knownbug.Bug{ID: "stress-1", Symptom: verdict, Soak: true}},
+	{command: "shop-7-last-signer-is-removed-in-silence.py", bug: knownbug.Bug{ID: "shop-7", Symptom: verdict, Soak: true}},
+	{command: "shop-1-two-signers-cannot-reuse-their-names.py", bug: knownbug.Bug{ID: "shop-1", Symptom: verdict, ByChance: true}},
+	{command: "callers-5-typed-mget-has-no-deadline.py", bug: knownbug.Bug{ID: "callers-5", Symptom: verdict, ByChance: true}},
+
+	// Jobs.
+	{command: "compute-9-update-gives-its-room-away.py", bug: knownbug.Bug{ID: "compute-9", Symptom: verdict}},
+	{command: "public-4-going-back-stops-the-last-healthy-task.py", needs: "perl", bug: knownbug.Bug{ID: "public-4", Symptom: verdict}},
+	{command: "public-7-corrected-job-waits-out-the-backoff.sh", bug: knownbug.Bug{ID: "public-7", Symptom: verdict, Soak: true}},
+	{command: "compute-1-lost-task-waits-beside-an-idle-cell.py", bug: knownbug.Bug{ID: "compute-1", Symptom: verdict, Soak: true}},
+	{command: "compute-2-priority-counts-only-within-a-cell.py", bug: knownbug.Bug{ID: "compute-2", Symptom: verdict, Soak: true}},
+	{command: "compute-12-cell-drain-cuts-the-grace-to-a-lease.py", bug: knownbug.Bug{ID: "compute-12", Symptom: verdict}},
+	{command: "compute-3-drain-ignores-a-tasks-grace.py", bug: knownbug.Bug{ID: "compute-3", Symptom: verdict}},
+	{command: "compute-8-health-checks-cut-the-grace-short.py", bug: knownbug.Bug{ID: "compute-8", Symptom: verdict}},
+	{command: "public-3-shared-memory-kills-a-task-in-a-container.py", needs: "setpriv perl", bug: knownbug.Bug{ID: "public-3", Symptom: verdict}},
+	{command: "tools-1-removed-node-kills-successors-tasks.py", needs: "pgrep taskset", bug: knownbug.Bug{ID: "tools-1", Symptom: verdict, ByChance: true}},
+	{command: "compute-5-loan-sticks-to-a-name.py", bug: knownbug.Bug{ID: "compute-5", Symptom: verdict, ByChance: true}},
+	{command: "shop-6-lookup-gives-an-address-that-nobody-has.py", bug: knownbug.Bug{ID: "shop-6", Symptom: verdict}},
+
+	// False reports and other broken promises.
+	{command: "public-5-finished-backup-is-deleted.py", needs: "setpriv", bug: knownbug.Bug{ID: "public-5", Symptom: verdict}},
+	{command: "tools-4-restore-after-directory-replaced.py", bug: knownbug.Bug{ID: "tools-4", Symptom: verdict, Soak: true}},
+	{command: "tools-3-restore-policy-does-not-fit.py", bug: knownbug.Bug{ID: "tools-3", Symptom: verdict, Soak: true}},
+	{command: "shop-5-one-name-in-two-cells.py", bug: knownbug.Bug{ID: "shop-5", Symptom: verdict, Soak: true}},
+	{command: "shop-8-status-advises-giving-up-a-healthy-cell.py", bug: knownbug.Bug{ID: "shop-8", Symptom: verdict}},
+	{command: "public-6-stopped-node-is-called-stuck.sh", bug: knownbug.Bug{ID: "public-6", Symptom: verdict, ByChance: true}},
+	{command: "console-5-dead-cell-is-called-reachable.sh", bug: knownbug.Bug{ID: "console-5", Symptom: verdict, ByChance: true}},
+	{command: "public-8-fresh-start-leaves-zombies.py", needs: "ps", bug: knownbug.Bug{ID: "public-8", Symptom: verdict}},
+	{command: "callers-8-mget-of-untouched-keys-is-contended.py", bug: knownbug.Bug{ID: "callers-8", Symptom: verdict}},
+	{command: "recovery-7-adopt-refuses-a-repeat.py", bug: knownbug.Bug{ID: "recovery-7", Symptom: verdict}},
+
+	// These print figures, and no verdict.
 	{
 		command: "directory-dies-during-a-move.sh",
 		bug:     knownbug.Bug{ID: "suspects-10", Symptom: `[1-9]\d* of 20 keys cannot be read`, ByChance: true, Soak: true},

@@ -5,18 +5,20 @@ Nothing but ordinary writes fills three disks here. --memory, --log-size and --m
 It exits 1 if, once writes are refused and the load has ended, a disk has no space left at all, or deletes are refused.
 It writes 3.6 GB, and takes about three minutes.
 """
+
 import os
 import socket
 import threading
 import time
 import urllib.request
 
-from fleet import NoScene, admin_token, attempt, cellstone, run, start_cell
+from lib.devfleet import Fleet, nodes
+from lib.scene import Json, NoScene, Verdict, judge
 
 stored, last_stored, stop = 0, time.monotonic(), False
 
 
-def load(addr, token):
+def load(addr: str, token: str) -> None:
     global stored, last_stored
     host, port = addr.split(":")
     conn = socket.create_connection((host, int(port)))
@@ -38,21 +40,22 @@ def load(addr, token):
             time.sleep(0.2)
 
 
-def free_mib(node, token):
+def free_mib(node: Json, token: str) -> int:
     request = urllib.request.Request(f"http://{node['addr']}/metrics", headers={"Authorization": "Bearer " + token})
     lines = urllib.request.urlopen(request, timeout=10).read().decode().splitlines()
     return next(int(float(line.split()[-1])) >> 20 for line in lines if line.startswith("cellstone_disk_free"))
 
 
-def main():
+def scene() -> Verdict:
     global stop
-    nodes = start_cell("--memory=512MiB", "--log-size=128MiB", "--min-free-space=128MiB", reserve=True)
-    token = admin_token()
+    f = Fleet()
+    f.up(1, "--memory=512MiB", "--log-size=128MiB", "--min-free-space=128MiB", "--no-disk-reserve=false", small=False)
+    cell, token = list(nodes(f).values()), f.admin_token()
     keys = [f"old-{i}" for i in range(24)]
     for key in keys:
-        cellstone("put", key, "v")
-    cellstone("dev", "disk", "east-1", "--capacity=1200MiB")
-    for node in nodes[:2]:
+        f.must("put", key, "v")
+    f.must("dev", "disk", "east-1", "--capacity=1200MiB")
+    for node in cell[:2]:
         threading.Thread(target=load, args=(node["addr"], token), daemon=True).start()
     deadline = time.monotonic() + 400
     while time.monotonic() - last_stored < 15:
@@ -61,10 +64,10 @@ def main():
         time.sleep(1)
     stop = True
     time.sleep(20)
-    free = [free_mib(node, token) for node in nodes]
-    refused = sum(attempt("delete", key, "--timeout=3s").returncode != 0 for key in keys)
-    print(f"{stored} keys were stored. 20 s after the load ended, the disks have {free} MiB free, and {refused} of {len(keys)} deletes are refused.")
-    return 0 in free or refused > 0
+    free = [free_mib(node, token) for node in cell]
+    refused = sum(f.run("delete", key, "--timeout=3s")[0] != 0 for key in keys)
+    seen = f"{stored} keys were stored. 20 s after the load ended, the disks have {free} MiB free, and {refused} of {len(keys)} deletes are refused."
+    return 0 in free or refused > 0, seen
 
 
-run(main)
+judge(scene)

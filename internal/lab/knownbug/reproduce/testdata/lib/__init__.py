@@ -1,0 +1,1 @@
+"""What the Python scripts share. ../../reproduce_test.go says how they are run."""
