@@ -22,7 +22,11 @@ deletes were refused too. With 4 GiB of `--memory`, the default limits allow the
 That was still too slow for core-7. A compaction that did not fit then slept for 11 s in Pebble's only slot, and so did each rewrite that would have made room
 for it. Now a paused compaction is cancelled again before it writes, and rewrites have a pause of their own.
 
-**Tests.** `TestSpaceComesBackWithNoFurtherWrite`, `TestRoomIsKeptForWhatIsNotFlushed`, `TestDeletesMakeRoomOnFullDisks`,
+The node then caught up in about two minutes. The guess that Pebble's wait of 30 s for young blob files was to blame was wrong: with 2 s it took 114 s.
+A trickle of writes made small tables that each overlapped several large ones, and those compactions did not fit. `Reclaim` now has new tables end where
+large ones begin, with at most 64 cuts at a time, and it took 55 s. On a store of many gigabytes a table can still overlap ten others.
+
+**Tests.** `TestScatteredDeletesAreReclaimedWithLittleRoom`, `TestSpaceComesBackWithNoFurtherWrite`, `TestRoomIsKeptForWhatIsNotFlushed`, `TestDeletesMakeRoomOnFullDisks`,
 `TestAStoreWithABadSectorIsRebuiltAndDeletedOnceItsSpaceIsNeeded` and `TestStoryStoresThatWereSetAsideAreKeptWhileARangeHasNoLeader`.
 
 **Cost.** Writes stop earlier, by up to about 300 MiB at the default `--memory`. A node that is short of space compacts for up to a quarter of the time, or more if a pass takes over 40 s.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,11 @@ const (
 
 	// compactionPatience is how long Reclaim waits for one table. Pebble repeats for ever a compaction that does not fit,
 	// and the next table's may make room for it.
-	compactionPatience = time.Minute
+	compactionPatience = 20 * time.Second
+
+	// While Reclaim moves a table, new tables end where the nearest large ones begin: so many on either side.
+	nearbyCuts = 32
+	largeTable = 1 << 20
 )
 
 // garbage tells whether Reclaim has anything to do.
@@ -31,6 +36,8 @@ type garbage struct {
 	clean   atomic.Bool  // Nothing has been deleted since Reclaim last compacted. That is unknown after a start.
 	erased  atomic.Bool  // A whole replica has been erased or replaced since then.
 	written atomic.Int64 // The bytes that Pebble has been given since then.
+
+	cuts atomic.Pointer[[][]byte] // In order. See cutPolicy.
 }
 
 func (g *garbage) limit() float64 {
@@ -58,7 +65,7 @@ func (s *Store) Reclaim(ctx context.Context, room uint64) error {
 	if wasClean := s.garbage.clean.Swap(true); !wasClean || s.garbage.written.Load() >= worthReclaiming {
 		s.garbage.written.Store(0)
 		s.garbage.erased.Store(false)
-		if err := s.flushMemtable(); err != nil {
+		if err := s.flushInPieces(); err != nil {
 			return err
 		}
 		if err := s.compactToBottom(ctx); err != nil {
@@ -79,23 +86,67 @@ func (s *Store) startBlobRewrites(m *pebble.Metrics) error {
 	return classify(err)
 }
 
+// flushInPieces spreads its cuts over the whole store.
+func (s *Store) flushInPieces() error {
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return classify(err)
+	}
+	var cuts [][]byte
+	starts := startsOfLargeTables(levels)
+	for group := range slices.Chunk(starts, 1+len(starts)/(2*nearbyCuts)) {
+		cuts = append(cuts, group[0])
+	}
+	s.garbage.cuts.Store(&cuts)
+	defer s.garbage.cuts.Store(nil)
+	return s.flushMemtable()
+}
+
 // compactToBottom moves every table to the last level, where nothing is hidden beneath it. It moves one at a time, because
 // a compaction needs room for all of its output. Each round takes each table down by at least one level.
 func (s *Store) compactToBottom(ctx context.Context) error {
+	defer s.garbage.cuts.Store(nil)
 	for range len(s.options.Levels) - 1 {
 		levels, err := s.db.SSTables()
 		if err != nil {
 			return classify(err)
 		}
+		starts := startsOfLargeTables(levels)
 		for _, tables := range levels[:len(levels)-1] {
 			for i := range tables {
-				if err := s.compactTableAt(ctx, tables[i].Smallest.UserKey); err != nil {
+				key := tables[i].Smallest.UserKey
+				at, _ := slices.BinarySearchFunc(starts, key, bytes.Compare)
+				s.garbage.cuts.Store(new(starts[max(0, at-nearbyCuts):min(at+nearbyCuts, len(starts))]))
+				if err := s.compactTableAt(ctx, key); err != nil {
 					return err
 				}
 			}
 		}
 	}
 	return nil
+}
+
+func startsOfLargeTables(levels [][]pebble.SSTableInfo) (starts [][]byte) {
+	for _, table := range slices.Concat(levels...) {
+		if table.Size >= largeTable {
+			starts = append(starts, table.Smallest.UserKey)
+		}
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	return starts
+}
+
+// cutPolicy is policyFrom, with Reclaim's cuts. Without them, a few scattered writes make one small table that overlaps
+// many large ones, and its compaction needs room for a copy of them all.
+func (g *garbage) cutPolicy(start []byte) (pebble.SpanPolicy, []byte, error) {
+	policy, end, err := policyFrom(start)
+	if cuts := g.cuts.Load(); cuts != nil {
+		i := slices.IndexFunc(*cuts, func(cut []byte) bool { return bytes.Compare(cut, start) > 0 })
+		if i >= 0 && (end == nil || bytes.Compare((*cuts)[i], end) < 0) {
+			end = (*cuts)[i]
+		}
+	}
+	return policy, end, err
 }
 
 func (s *Store) compactTableAt(ctx context.Context, key []byte) error {

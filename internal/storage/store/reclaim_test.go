@@ -2,10 +2,12 @@ package store
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cellstone/cellstone/internal/lab/bubble"
@@ -93,4 +95,34 @@ func TestRoomIsKeptForWhatIsNotFlushed(t *testing.T) {
 	if flushed := r.CompactionRoom(); buffered < size || flushed > size/10 {
 		t.Errorf("for %d bytes, the room is %d before their flush and %d after it", size, buffered, flushed)
 	}
+}
+
+func TestScatteredDeletesAreReclaimedWithLittleRoom(t *testing.T) {
+	const tables, rows = 6, 12_000 // Each table takes over a mebibyte.
+	bubble.Test(t, func(t *testing.T) {
+		disk := &smallDisk{FS: vfs.NewMem()}
+		disk.capacity.Store(math.MaxInt64)
+		o := options(disk)
+		o.CompactionFloor, o.Sleep, o.MemTableSize = 1, time.Sleep, 16<<20
+		r, state := openWith(t, o), stateOf(1, keyspace.Whole(1))
+		defer r.close()
+		var deletes eval.Effects
+		for changes := range slices.Chunk(rowsOf(tables*rows, 100).Changes, rows) {
+			for _, c := range changes {
+				r.must(r.db.Set(dataKey(nil, sectionRows, 1, c.Position, c.Key), eval.AppendRow(nil, c.Row), pebble.NoSync))
+			}
+			r.must(r.Compact(t.Context(), state.Range.Bounds))
+			for _, c := range changes[:rows/2] {
+				deletes.Changes = append(deletes.Changes, eval.Change{Position: c.Position, Key: c.Key, Deleted: true})
+			}
+		}
+		r.apply(&state, deletes)
+		synctest.Wait()
+		full := disk.used()
+		disk.capacity.Store(full + full/3)
+		r.must(r.Reclaim(t.Context(), math.MaxInt64))
+		if synctest.Wait(); disk.used() > full*2/3 {
+			t.Errorf("%d of %d bytes are still in use", disk.used(), full)
+		}
+	})
 }

@@ -144,6 +144,7 @@ type State struct {
 func Open(o Options) (*Store, error) {
 	s := &Store{options: pebbleOptions(o), staging: o.FS.PathJoin(o.Dir, "staging"), sleep: o.Sleep}
 	s.options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separateValues(s.garbage.limit()) }
+	s.options.Experimental.SpanPolicyFunc = s.garbage.cutPolicy
 	s.options.AddEventListener(pebble.EventListener{FlushEnd: s.noteFlush})
 	if o.CompactionFloor > 0 {
 		s.guard = &spaceGuard{fs: o.FS, dir: o.Dir, floor: o.CompactionFloor, sleep: o.Sleep}
