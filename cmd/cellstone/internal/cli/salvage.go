@@ -102,16 +102,21 @@ func (l *salvageListing) dropRepeats() {
 		key
 		version int64
 	}
-	seen, deleted := map[write]bool{}, map[key]bool{}
-	isRepeat := func(w adminapi.DroppedWrite, possible bool) bool {
+	var writes []adminapi.DroppedWrite
+	index, deleted := map[write]int{}, map[key]bool{}
+	for _, w := range l.all.Writes {
 		id := write{key{w.Table, string(w.Key), w.Epoch}, w.Version}
-		repeat := seen[id] || possible && deleted[id.key]
-		seen[id] = true
-		deleted[id.key] = deleted[id.key] || w.Deleted
-		return repeat
+		if i, listed := index[id]; listed {
+			writes[i] = w // A transaction's changes share a version, and only its last of a key was ever visible.
+		} else {
+			index[id], writes = len(writes), append(writes, w)
+		}
+		deleted[id.key] = w.Deleted
 	}
-	l.all.Writes = slices.DeleteFunc(l.all.Writes, func(w adminapi.DroppedWrite) bool { return isRepeat(w, false) })
-	l.all.MaybeDeleted = slices.DeleteFunc(l.all.MaybeDeleted, func(w adminapi.DroppedWrite) bool { return isRepeat(w, true) })
+	l.all.Writes = writes
+	l.all.MaybeDeleted = slices.DeleteFunc(l.all.MaybeDeleted, func(w adminapi.DroppedWrite) bool {
+		return deleted[key{w.Table, string(w.Key), w.Epoch}]
+	})
 }
 
 func (a *app) printSalvage(all adminapi.SalvagePage) error {

@@ -66,7 +66,8 @@ func TestASalvageListsExactlyTheRetiredCopiesThatItNames(t *testing.T) {
 	}
 }
 
-// The range splits after the first page, so the second has one of its writes again.
+// The range splits after the first page, so the second has one of its writes again. One transaction deletes the
+// stock and then puts it.
 func TestASalvageListsEachWriteOnce(t *testing.T) {
 	write := func(key string, version int64, deleted bool) adminapi.DroppedWrite {
 		return adminapi.DroppedWrite{Key: []byte(key), Version: version, Deleted: deleted}
@@ -76,7 +77,7 @@ func TestASalvageListsEachWriteOnce(t *testing.T) {
 		MaybeDeleted: []adminapi.DroppedWrite{write("hold", 0, true)},
 	}
 	pages := map[string]adminapi.SalvagePage{
-		"":  {Writes: want.Writes[:2], Next: []byte("2")},
+		"":  {Writes: append([]adminapi.DroppedWrite{write("stock", 1, true)}, want.Writes[:2]...), Next: []byte("2")},
 		"2": {Writes: want.Writes[1:], Next: []byte("3")},
 		"3": {MaybeDeleted: []adminapi.DroppedWrite{write("order", 0, true), write("hold", 0, true)}},
 	}
