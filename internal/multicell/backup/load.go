@@ -130,9 +130,6 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 			}
 		}
 		p, reply, err := r.stepAt(ctx, f.Table, rows[0].Position, eval.Step{Verb: eval.Load, AtLeast: r.Manifest.Cut, Fence: f.fence}, encoded)
-		if err == nil {
-			err = sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded))
-		}
 		if err != nil {
 			return err
 		}
@@ -142,6 +139,9 @@ func (r *Restore) load(ctx context.Context, f *loading, rows []eval.Keyed, pacer
 			}
 			f.fence = reply.Fence
 			continue
+		}
+		if err := sleep(ctx, pacer.charge(time.Now(), p.Cell, len(encoded), reply.Crowded)); err != nil {
+			return err
 		}
 		f.noteHome(p)
 		first := 0
