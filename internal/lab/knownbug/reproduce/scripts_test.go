@@ -10,7 +10,6 @@ const verdict = `BUG: .+`
 // When a bug is fixed, remove its entries here, and the files in testdata that no other entry names.
 var scripts = []script{
 	// Lost data.
-	{command: "recorded-1-acknowledged-lag-is-the-replaced-standbys.sh", bug: knownbug.Bug{ID: "recorded-1", Symptom: verdict}},
 	{command: "records-1-restored-home-is-adopted-unasked.sh", bug: knownbug.Bug{ID: "records-1", Symptom: verdict}},
 	{command: "records-4-restore-without-a-standby-is-silent.sh", bug: knownbug.Bug{ID: "records-4", Symptom: verdict}},
 	{command: "leads-13-promoted-home-goes-back-unnoticed.py", bug: knownbug.Bug{ID: "leads-13", Symptom: verdict}},
