@@ -168,6 +168,10 @@ var Bugs = []Bug{
 			file: "internal/multicell/stream/receiver.go",
 			old:  "return t.AgeOf(r.fresh.at)",
 			new:  "return time.Microsecond",
+		}, {
+			file: "internal/multicell/stream/vouched.go",
+			old:  "return t.AgeOf(min(r.fresh.at, m.served.at))",
+			new:  "return time.Microsecond",
 		}},
 	},
 	{
