@@ -125,7 +125,7 @@ type Command struct {
 	// write is stamped later, so no standby shows it without those before it.
 	// It is ignored unless SeenSignature is that result's ClockSignature.
 	//
-	// With Vouched, it is the cell time up to which the standby has every write, or zero if that is unknown.
+	// With Vouched, it is the cell time up to which the standby is known to have every write.
 	Seen          Timestamp
 	SeenSignature ClockSignature
 

@@ -38,9 +38,9 @@ func (l *Host) readRemote(t *actor.Task, cmd kv.Command) kv.Result {
 	case cmd.MaxLag > 0 && fresh.Lag > cmd.MaxLag:
 		return kv.Failure(kv.Lagging, "the standby may be %v behind, and the reader allows %v", fresh.Lag.Round(time.Millisecond), cmd.MaxLag)
 	}
-	cmd.Vouched, cmd.Seen = true, 0
+	cmd.Vouched, cmd.Seen = true, fresh.Watermark
 	if fresh.Lag != kv.LagUnknown {
-		cmd.Seen = asked.Add(-fresh.Lag)
+		cmd.Seen = max(cmd.Seen, asked.Add(-fresh.Lag))
 	}
 	result := t.Exec(l.config.Cell, cmd, actor.Timeout)
 	if result.Code.Outcome() != kv.Answered {

@@ -56,9 +56,8 @@ func (e *Evaluator) readTimeFor(cmd *kv.Command) kv.Timestamp {
 	if !cmd.Remote || !cmd.Vouched {
 		return meta.Time
 	}
-	complete := cmp.Or(cmd.Seen, meta.Span.Through) + meta.Span.KeptLead
-	e.remoteTime = min(max(e.remoteTime, complete), meta.Time)
-	return e.remoteTime
+	complete := max(cmd.Seen, meta.Span.Through) + meta.Span.KeptLead
+	return min(max(complete, meta.Span.ShownExpired), meta.Time)
 }
 
 // leadSeenByBoth returns what to subtract from the expiries that go to a standby or a backup. The receiver keeps those

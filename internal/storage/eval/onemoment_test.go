@@ -45,12 +45,25 @@ func TestAStandbyExpiresNoKeyThatItsHomeMayHaveRenewed(t *testing.T) {
 		completeUntil kv.Timestamp
 		found         bool
 	}{{0, true}, {start.Add(4 * time.Second), true}, {start.Add(6 * time.Second), false}, {start.Add(4 * time.Second), false}, {0, false}} {
+		p.standby.elect()
 		for _, op := range []kv.Op{get("{t}hold"), {Kind: kv.Scan, Key: []byte("{t}"), Limit: 1}} {
 			items := p.standby.batch(kv.Command{Ops: []kv.Op{op}, Remote: true, Vouched: true, Seen: c.completeUntil})[0].Items
 			if found := len(items) == 1 && items[0].Found; found != c.found {
 				t.Errorf("with a stream that is complete until %d, a read got %+v", c.completeUntil, items)
 			}
 		}
+	}
+}
+
+func TestAStandbyShowsNoExpiredKeyBesideALaterWrite(t *testing.T) {
+	p := newCopyPair(t, 0)
+	p.home.batch(command(kv.Op{Kind: kv.Put, Key: []byte("{t}hold-1"), TTL: time.Second}))
+	p.wait(2 * time.Second)
+	p.home.write("{t}hold-2", "v")
+	p.ship(false)
+	read := kv.Command{Ops: []kv.Op{get("{t}hold-1"), get("{t}hold-2")}, Remote: true, Vouched: true, Seen: start}
+	if items := p.standby.batch(read)[0].Items; items[0].Found || !items[1].Found {
+		t.Errorf("the standby shows %+v", items)
 	}
 }
 
