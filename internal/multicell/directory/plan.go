@@ -107,7 +107,7 @@ func (d *draft) advance(s fleet.Span) {
 		d.beginReinstatement(s)
 	case d.needsRescue(s):
 		d.beginRescue(s)
-	case d.outlivedStandby(s):
+	case d.opensUnasked(s):
 		d.adoptHome(s, d.Notes[s.ID].OthersStopped, "adopted as it is, because its standby was failed over")
 	case s.Incoming != nil && d.hopeless(s):
 		d.giveUp(s)

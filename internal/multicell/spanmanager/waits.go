@@ -95,11 +95,17 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure) (_ fleet.Wait,
 		return fleet.Wait{}, false
 	}
 	home, follower := s.Home.Cell, followers[i].Cell
+	followerCell, _ := m.Cell(follower)
+	failedOver := followerCell.Duty == fleet.Failed
 	switch {
+	case closure.Behind && s.System() && failedOver:
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to older data, and lacks accepted jobs that only %s has; bring %[2]s back, "+
+				"or run `cellstone cell adopt %[1]s` to give those jobs up", home, follower)}, true
 	case closure.Behind && s.System():
 		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
-			"%s has gone back to older data, and its jobs are moving to %s, which needs no command "+
-				"unless that copy is damaged too; then run `cellstone cell adopt %[1]s`", home, follower)}, true
+			"%s has gone back to older data, and its jobs are moving to %s, which needs no command; if that copy is damaged too, "+
+				"run `cellstone cell adopt %[1]s`, and if %[2]s is lost, first run %s", home, follower, commandsToDoWithout(m, follower))}, true
 	case closure.Behind:
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to older data, and its standby in %s has writes that it lacks; run `cellstone cell failover %[1]s` "+

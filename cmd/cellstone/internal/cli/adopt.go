@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -61,5 +63,8 @@ func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
 	fmt.Fprintf(w, "%s goes on from its own copy of %s, in a new epoch.\n", outcome.Cell, count(len(outcome.Spans), "span"))
 	for _, name := range outcome.KeptIn {
 		fmt.Fprintf(w, "%s keeps the writes that it lacks. List them with `cellstone cell salvage %[1]s`.\n", name)
+	}
+	if slices.ContainsFunc(outcome.Spans, func(s adminapi.SpanStatus) bool { return s.Table == fleet.JobsTable }) {
+		fmt.Fprintln(w, "It may lack accepted jobs, which no salvage lists. Submit again any that `cellstone job list` lacks.")
 	}
 }
