@@ -91,7 +91,7 @@ type Span struct {
 	Handover Revision `json:"handover,omitempty"`
 
 	// Emptied is the latest epoch that began with no keys, because an operator had given up the span's only copy. If an
-	// earlier home turns up after all, it is kept as a Stray.
+	// earlier copy turns up after all, it is kept as a Stray.
 	Emptied Epoch `json:"emptied,omitempty"`
 
 	// LossEpoch is the latest epoch that began with anything but a move, and so may lack writes that had been acknowledged:

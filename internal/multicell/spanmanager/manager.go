@@ -174,7 +174,7 @@ func (e *Manager) learn(t *actor.Task, m *fleet.Map, from string) error {
 		return nil
 	}
 	loneHomes, replaced := e.reviewLoneHomes(merged)
-	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced), func(old fleet.Span) bool {
+	strays := slices.DeleteFunc(slices.Concat(e.record.Value.Strays, e.homes(), replaced, e.lastCopies(merged)), func(old fleet.Span) bool {
 		return !slices.ContainsFunc(merged.Spans, func(s fleet.Span) bool {
 			return s.Strands(old) || s.AwaitsCutFrom(old)
 		})
@@ -192,6 +192,19 @@ func (e *Manager) learn(t *actor.Task, m *fleet.Map, from string) error {
 	}
 	e.adopt()
 	return nil
+}
+
+// lastCopies returns the fleet.Span.LastCopies that a new map leaves in this cell.
+func (e *Manager) lastCopies(m *fleet.Map) (strays []fleet.Span) {
+	for _, s := range m.Spans {
+		if s.Emptied == 0 {
+			continue
+		}
+		for _, old := range e.spans {
+			strays = append(strays, s.LastCopies(old, e.config.Name)...)
+		}
+	}
+	return strays
 }
 
 func (e *Manager) adopt() {
