@@ -134,6 +134,10 @@ type RetiredCopy struct {
 
 	Failover FailoverID `json:"failover,omitempty"` // The one that replaced it. Zero if none did.
 
+	// Stated is the watermark of NewHome on which that failover's cut-off and possible loss rest, or zero if they rest on none.
+	// A new home that has less stays closed.
+	Stated kv.Timestamp `json:"stated,omitempty"`
+
 	// The writes after Cut were dropped. Until the new home has reported it, any
 	// write that the retired copy never saw copied may have been.
 	Cut      kv.Timestamp `json:"cut"`

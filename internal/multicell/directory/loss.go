@@ -50,7 +50,7 @@ func (d *draft) describeStream(spans []fleet.Span, seen sighting) adminapi.Strea
 		status.Lag = new(adminapi.MillisOf(lag))
 	}
 	status.WentBack = report.WentBack
-	status.Damaged = slices.ContainsFunc(spans, func(s fleet.Span) bool { return seen.standing(s, *s.Standby).Damaged })
+	status.Damaged = slices.ContainsFunc(spans, func(s fleet.Span) bool { return showsGap(seen, s) })
 	if status.Damaged {
 		status.Loss = nil // Not even a bound that a failover has stored still holds.
 		status.CutOff = time.Time{}
@@ -88,7 +88,7 @@ func (d *draft) exposure(spans []fleet.Span, seen sighting) (lag time.Duration, 
 		st := seen.standing(s, *s.Standby)
 		behind, known, upTo := st.stream.Lag, true, st.stream.Watermark
 		switch {
-		case st.Damaged: // It may lack any write, however old.
+		case showsGap(seen, s): // It may lack any write, however old.
 			behind, known, upTo = 0, false, 0
 		case !st.Ready: // It may have nothing of this epoch.
 			behind, known = d.since(d.Notes[s.ID].Began)
@@ -131,7 +131,7 @@ func (d *draft) assess(cellName string, spans []fleet.Span, t terms, sightings m
 		}
 	}
 	a.Spans, a.Streams = len(fleet.OfUsers(a.promoted)), d.describeStreams(a.promoted, sightings)
-	a.noteGaps(func(s fleet.Span) bool { return sightings[s.Standby.Cell].standing(s, *s.Standby).Damaged })
+	a.noteGaps(func(s fleet.Span) bool { return showsGap(sightings[s.Standby.Cell], s) })
 	a.Loss, err = t.allow(a.Streams)
 	return a, err
 }
