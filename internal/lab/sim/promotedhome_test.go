@@ -71,3 +71,23 @@ func TestStoryAPromotedHomeReopensWhenItsNewerDisksArePutBack(t *testing.T) {
 		l.must(l.watched().Epoch == promoted.Epoch, "the span is now %+v", l.watched())
 	})
 }
+
+// The cell's own span has lost its standby too, and only the promoted one shows that the disks are old.
+// See journal/5203-status-advised-a-change-of-disks.md.
+func TestStoryACellThatWentBackToBeforeItsPromotionOpensNoSpanUnasked(t *testing.T) {
+	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+		l.victim = home
+		l.placeAndWait("early")
+		own := l.watched().Home
+		goBack := home.prepareRestore()
+		l.placeAndWait("late")
+		standby.each((*machine).cutPower)
+		l.failOverAtAnyLoss(standby)
+		goBack()
+		l.mustStayClosed(own)
+		l.mustWaitFor(own, fleet.CodeWentBack, "`cellstone cell adopt "+home.name+"`")
+		reply, err := ask[adminapi.Adopted](l.directory, directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+		l.must(err == nil && reply.Serving, "the adoption says %+v: %v", reply, err)
+		l.mustRun(own, "early", kv.Op{Kind: kv.Get})
+	})
+}

@@ -27,12 +27,13 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 		}
 		return []fleet.Wait{waitForDirectory(e.config.Name, standIns)}
 	}
+	lostPromotion := slices.ContainsFunc(e.spans, func(s fleet.Span) bool { return e.duties[s.ID].isFor(s) && e.duties[s.ID].closure.Incomplete })
 	for _, s := range e.spans {
 		d := e.duties[s.ID]
 		if !d.isFor(s) {
 			continue
 		}
-		wait, closed := waitOfHome(e.fleet, s, d.closure)
+		wait, closed := waitOfHome(e.fleet, s, d.closure, lostPromotion)
 		if !closed {
 			continue
 		}
@@ -74,7 +75,10 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 }
 
 // waitOfHome returns the Wait for what a home's ranges have answered, if they wait for another cell or an operator.
-func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure) (_ fleet.Wait, closed bool) {
+// LostPromotion says that some home in the cell has gone back to before its failover.
+//
+// No message advises a change of disks. They hold all the cell's spans, and some may have taken writes since the restore.
+func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostPromotion bool) (_ fleet.Wait, closed bool) {
 	if s.AwaitsWitness() {
 		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
 			"%s has been adopted, and waits for the directory to store that in a second cell; bring another cell back, or if "+
@@ -86,8 +90,7 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure) (_ fleet.Wait,
 			lacks = "accepted jobs, which no salvage lists"
 		}
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
-			"%s has gone back to before a failover made it the home, and may lack %s; "+
-				"put its newer disks back, or run `cellstone cell adopt %[1]s` to go on from the older copy", s.Home.Cell, lacks)}, true
+			"%s has gone back to before a failover made it the home, and may lack %s; %s", s.Home.Cell, lacks, adviseAdoption(s.Home.Cell))}, true
 	}
 	followers := s.Followers()
 	i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Table == closure.Follower })
@@ -110,10 +113,17 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure) (_ fleet.Wait,
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to older data, and its standby in %s has writes that it lacks; run `cellstone cell failover %[1]s` "+
 				"to go on from the standby's copy, or `cellstone cell adopt %[1]s` to go on from the older one", home, follower)}, true
+	case lostPromotion && failedOver:
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to older data, and may lack writes that its standby in %s has; %s", home, follower, adviseAdoption(home))}, true
 	}
 	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
 		"ranges of %s have restarted or are new, and wait for their standby in %s to confirm that they lack nothing; "+
 			"if %[2]s is lost, run %s", home, follower, commandsToDoWithout(m, follower))}, true
+}
+
+func adviseAdoption(home string) string {
+	return "see the runbook's section on a cell that went back, or run `cellstone cell adopt " + home + "` to go on from the older copy"
 }
 
 // commandsToDoWithout names what opens the homes that wait for a lost standby. A restarted directory changes no span that
