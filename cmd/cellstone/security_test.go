@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/cellstone/cellstone/internal/lab/localfleet/fleettest"
 )
+
+// runAnybodysJobs lets a test submit jobs with a token that is no admin's, even if the test does not run as root.
+var runAnybodysJobs = fmt.Sprint("--node-flag=--trust-tasks=", os.Geteuid() != 0)
 
 func (r reply) field(name string) string {
 	r.t.Helper()
@@ -102,7 +106,7 @@ func TestASecureCellByHand(t *testing.T) {
 
 func TestAFleetWithTLSNeedsNoDirectoryForTokens(t *testing.T) {
 	t.Parallel()
-	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", "--tls")
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", "--tls", runAnybodysJobs)
 	sh.insist("endpoints").says("https://")
 	carol := sh.newToken("carol", "jobs", "write:default")
 	const script = `until "$0" put by-task "$CELLSTONE_TOKEN"; do sleep 1; done; exec sleep 3600`
@@ -128,10 +132,70 @@ func TestAFleetWithTLSNeedsNoDirectoryForTokens(t *testing.T) {
 	west.awaitEvent(carol.field("name") + ": job run writer")
 }
 
+func TestARevocationAtANodeThatKnowsNoCellDoesNotClaimSuccess(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", "--tls")
+	made := sh.newToken("shop", "look")
+	lone := sh.ok("dev", "list", "directory").list("nodes")[0]
+	there := sh.withEnv("CELLSTONE_ADDR="+lone["addr"].(string), "CELLSTONE_TOKEN="+sh.insist("endpoints").field("token"))
+	there.insist("events", "--token", made.field("token"))
+	sh.ok("dev", "kill", "directory")
+	sh.ok("dev", "restart", lone["name"].(string))
+	there.insist("token", "list")
+	there.run("token", "revoke", made.field("name"), "--timeout=1m").fails(4, "revocation_unconfirmed")
+}
+
+func TestTheNodesOfAForgottenCellAreShutOut(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=1", "--tls")
+	sh.ok("dev", "kill", "west-1")
+	sh.insist("cell", "failover", "west-1", "--max-loss=10m")
+	sh.insist("cell", "forget", "west-1", "--accept-loss")
+	sh.run("dev", "restart", "west-1") // It fails if a node has exited already.
+	for _, node := range sh.ok("dev", "list", "west-1").list("nodes") {
+		sh.eventually(fmt.Sprint(node["name"], " is shut out"), func() bool {
+			return strings.Contains(sh.logOf(node), "it was removed from the fleet")
+		})
+	}
+}
+
+func TestATokenThatIsTypedInTheWrongPlaceIsShownNowhere(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=1", "--nodes=3", "--tls", "--batch=0")
+	made := sh.newToken("alice", "write:default")
+	token := made.field("token")
+	secret := strings.Split(token, ".")[1]
+	var shown string
+	for _, typed := range []string{
+		"token revoke --job TOKEN", "token revoke --node TOKEN", "token create TOKEN --role look", "token create bob --role TOKEN",
+		"table create TOKEN", "job stop TOKEN", "node remove TOKEN", "status --timeout TOKEN", "TOKEN",
+	} {
+		r := sh.run(strings.Fields(strings.Replace(typed, "TOKEN", token, 1))...)
+		if shown += r.stdout + r.stderr; r.exit == 0 {
+			t.Errorf("%s succeeded", typed)
+		}
+	}
+	if sh.run("token", "revoke", secret).exit == 0 {
+		t.Error("a part of a token was taken for its name")
+	}
+	sh.insist("token", "revoke", token)
+	sh.awaitFailure("unauthenticated", "status", "--token", token)
+	sh.awaitEvent("admin: token revoke " + made.field("id"))
+	shown += sh.insist("events").stdout
+	for _, node := range sh.ok("dev", "list").list("nodes") {
+		shown += sh.logOf(node)
+	}
+	for line := range strings.Lines(shown) {
+		if strings.Contains(line, secret) {
+			t.Errorf("the secret is in %s", line)
+		}
+	}
+}
+
 // The task runs in one cell, and its token is tried on keys that live in each of the two.
 func TestATasksTokenIsLimitedInEveryCell(t *testing.T) {
 	t.Parallel()
-	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0")
+	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=0", runAnybodysJobs)
 	for _, region := range []string{"east", "west"} {
 		sh.insist("table", "create", "open-"+region, "--regions="+region)
 		sh.insist("table", "create", "closed-"+region, "--regions="+region)
@@ -170,6 +234,23 @@ func TestATasksTokenIsLimitedInEveryCell(t *testing.T) {
 	}
 }
 
+func TestNodesThatCannotHideTheirKeysRunOnlyTheJobsOfAdmins(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--cells=1", "--nodes=3", "--batch=1", "--node-flag=--task-user=root")
+	sh.insist("job", "run", "--name=trusted", "--wait", "--", "true")
+	carol := sh.newToken("carol", "jobs").field("token")
+	sh.insist("job", "list", "--token", carol)
+	sh.awaitFailure("forbidden", "job", "run", "--name=untrusted", "--token", carol, "--", "true")
+}
+
 func (sh shell) addrOf(name string) string {
 	return sh.ok("dev", "list", name).list("nodes")[0]["addr"].(string)
+}
+
+func (sh shell) logOf(node object) string {
+	log, err := os.ReadFile(filepath.Join(sh.dir, "logs", fmt.Sprint(node["name"], ".log")))
+	if err != nil {
+		sh.t.Fatal(err)
+	}
+	return string(log)
 }
