@@ -34,3 +34,6 @@ large ones begin, with at most 64 cuts at a time, and it took 55 s. On a store o
 **What stays.** Below half of `--min-free-space`, deletes and sweeps are still refused. Cellstone's own writes should no longer bring a disk there, but other programs' files can.
 Letting deletes through would spend the reserve that a node needs to vote and to start. The limits that docs/operations.md lists for a disk with no space at all stay for the same reason.
 Among them is the refused read of a key that has just expired: to answer it with no entry would let a later leader with a slower clock bring the key back.
+
+A standby's nodes reclaim space in the same way. But a standby that is full of live rows stops pulling, so deletes at its home do not reach it. That was only read,
+and no fix was tried. It needs more space or more nodes.

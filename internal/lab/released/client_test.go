@@ -5,6 +5,7 @@ package released
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"reflect"
@@ -30,6 +31,9 @@ func TestNoCodeIsNewToTheReleasedClient(t *testing.T) {
 	}
 }
 
+// errLagUnknown is for an answer that is otherwise right. A range that has just restarted gives it until its standby has pulled.
+var errLagUnknown = errors.New("the standby's lag is unknown")
+
 // replay sends each frame of the released client to today's nodes, until one answers as the released nodes did.
 func replay(t *testing.T, fleet *localfleet.Fleet, frames []Exchange) {
 	addrs, err := fleet.Addrs()
@@ -38,8 +42,9 @@ func replay(t *testing.T, fleet *localfleet.Fleet, frames []Exchange) {
 	}
 	ctx := patient(t)
 	for _, e := range frames {
-		for attempt := 0; ; attempt++ {
-			final, err := exchange(addrs[attempt%len(addrs)], e)
+		for attempt, answered := 0, false; ; attempt++ {
+			final, err := exchange(addrs[attempt%len(addrs)], e, answered)
+			answered = answered || errors.Is(err, errLagUnknown)
 			if err == nil {
 				break
 			}
@@ -52,7 +57,8 @@ func replay(t *testing.T, fleet *localfleet.Fleet, frames []Exchange) {
 }
 
 // exchange fails unless a node answers as recorded. The failure is final unless another node, or a later try, may do better.
-func exchange(addr string, e Exchange) (final bool, _ error) {
+// If the request has been answered before, this answer may be a duplicate.
+func exchange(addr string, e Exchange, answered bool) (final bool, _ error) {
 	conn, err := net.Dial("tcp", addr)
 	if err != nil {
 		return true, err
@@ -73,7 +79,7 @@ func exchange(addr string, e Exchange) (final bool, _ error) {
 	case err != nil || kind != wantKind:
 		return true, fmt.Errorf("got a frame of kind %d, %q, and the error %v", kind, got, err)
 	case kind == wire.KindResults:
-		return compareResults(got, want)
+		return compareResults(got, want, answered)
 	case kind == wire.KindRoutes && !(Check{Want: withoutNews(want)}).accepts(withoutNews(got)):
 		return false, fmt.Errorf("got the routes %s, want %s", got, want)
 	}
@@ -95,7 +101,7 @@ func withoutNews(routes []byte) json.RawMessage {
 	})
 }
 
-func compareResults(gotBody, wantBody []byte) (final bool, _ error) {
+func compareResults(gotBody, wantBody []byte, answered bool) (final bool, _ error) {
 	reader := codec.NewReader(gotBody)
 	reader.Uint() // The call.
 	if flags := reader.Uint(); flags > releasedResultFlags {
@@ -116,17 +122,24 @@ func compareResults(gotBody, wantBody []byte) (final bool, _ error) {
 	if want.Code == kv.ConditionFailed && want.Items[0].Found && want.Items[0].Value == nil {
 		want.Items[0].Value = []byte("v")
 	}
+	want.Duplicate = want.Duplicate || answered && got.Duplicate
+	lagUnknown := got.Lag < 0 && want.Lag > 0
+	if lagUnknown {
+		got.Lag = want.Lag
+	}
 	if !reflect.DeepEqual(withoutTimes(got), withoutTimes(want)) {
 		outcome := got.Code.Outcome()
 		return outcome == kv.Answered || outcome == kv.Invalid, fmt.Errorf("got %+v, want %+v", got, want)
 	}
+	if lagUnknown {
+		return false, errLagUnknown
+	}
 	return false, nil
 }
 
-// withoutTimes keeps, of each time and version, only whether there is one. A lag that is still unknown counts as one,
-// because a range that has just restarted says so until its standby has pulled.
+// withoutTimes keeps, of each time and version, only whether there is one.
 func withoutTimes(r kv.Result) kv.Result {
-	r.Clock, r.ClockSignature, r.Lag, r.Detail = min(r.Clock, 1), min(r.ClockSignature, 1), min(r.Lag.Abs(), 1), ""
+	r.Clock, r.ClockSignature, r.Lag, r.Detail = min(r.Clock, 1), min(r.ClockSignature, 1), min(r.Lag, 1), ""
 	r.Items = append([]kv.Item(nil), r.Items...)
 	for i := range r.Items {
 		item := &r.Items[i]
