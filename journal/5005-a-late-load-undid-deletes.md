@@ -22,6 +22,7 @@ A load stored a row wherever its key was absent. That is safe to repeat only unt
 The range gives out the fence, and the run then checks that no restore has ended. So every fence in use is from before the end, and every client's delete is after it.
 
 Our first version charged a request for a fence to `--rate`. At a very low rate nothing was then loaded, which `TestBackupsGoBetweenACellAndAFleet` caught.
+It also gave out a fence only for a row that was absent, so a resumed restore sent its stored rows one at a time. An independent test of the fix found that (copies-2), and `TestALoadOfStoredRowsIsGivenAFence` shows it.
 
 ## Tests and cost
 

@@ -208,17 +208,18 @@ func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *R
 			return err
 		}
 		row.Expires = shiftExpiry(row.Expires, e.lead())
+		present := exists && e.live(old)
 		switch {
-		case row.expiredAt(meta.Time):
-			continue
-		case exists && e.live(old):
-			row.Version = old.Version
-		case !e.absentSince(s.Fence, row, old):
+		case !e.isWithin(s.Fence, row) || !present && max(old.Version, e.graves.of(row.Key)) > s.Fence.Clock:
 			if report.Rows == 0 {
 				report.Verdict, report.Fence = Fenced, Fence{Epoch: meta.Span.Role.Epoch, Last: bounds.Last, Clock: meta.Clock}
 				e.stamp = true // The next leader's deletes must come after it too.
 			}
 			return nil
+		case row.expiredAt(meta.Time):
+			continue
+		case present:
+			row.Version = old.Version
 		default:
 			row.Version = meta.Clock
 			e.write(Change{Position: row.Position, Key: row.Key, Row: row.Row, WasExpiring: exists})
@@ -231,9 +232,9 @@ func (e *Evaluator) load(rows []Keyed, s Step, bounds keyspace.Bounds, report *R
 	return nil
 }
 
-// absentSince reports whether a missing key has not been written or deleted since a fence. Expired is its row, if it has one.
-func (e *Evaluator) absentSince(f Fence, key Keyed, expired Row) bool {
-	return f.Epoch == e.batch.Meta.Span.Role.Epoch && key.Position <= f.Last && max(expired.Version, e.graves.of(key.Key)) <= f.Clock
+// isWithin reports whether a fence is from the log that has a row's writes.
+func (e *Evaluator) isWithin(f Fence, row Keyed) bool {
+	return f.Epoch == e.batch.Meta.Span.Role.Epoch && row.Position <= f.Last
 }
 
 // findLoaded looks for the keys of rows that were loaded, until it comes to one that is out of bounds.

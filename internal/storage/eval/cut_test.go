@@ -311,3 +311,13 @@ func TestALateLoadUndoesNoDelete(t *testing.T) {
 		r.close()
 	}
 }
+
+// A restore sends one row at a time until it has a fence, and one that is resumed finds many rows stored.
+func TestALoadOfStoredRowsIsGivenAFence(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	r.run(command(put("order", "v")))
+	if report, _ := r.stepAsGiven(eval.Step{Verb: eval.Load}, eval.Keyed{Key: []byte("order")}); report.Verdict != eval.Fenced {
+		t.Errorf("with no fence, it reported %+v", report)
+	}
+}
