@@ -6,3 +6,5 @@ A typed load's command had its timeout from when it entered its lane. That relie
 Trouble in the lane still refuses what waits.
 
 The test is `TestATypedLoadOfTakesOnOneTagOutlastsTheTimeout`.
+
+At first, other clients of the tag then waited for the load's whole window (retries-4, from an independent test). A load now has only about four such commands in a lane, and what is late behind it is refused at once.

@@ -276,6 +276,9 @@ func (c *conn) start(p plan) {
 		if c.pipeline.isTypedLoad && !p.isRepeatable() {
 			weight = max(weight, typedLoadWeight)
 		}
+		if k.inBulk && c.pipeline.needsOwnRound(&k.units[0]) {
+			weight = max(weight, ownRoundWeight)
+		}
 		s := c.newSlot(weight)
 		k.start(func() { c.out.fill(s, k.reply(), k.held) })
 	}

@@ -2,6 +2,7 @@ package redis
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -67,4 +68,17 @@ func (b batch) dropLate() (timely batch, earliest *deadline) {
 		}
 	}
 	return timely, earliest
+}
+
+// withoutLate takes out the units that have waited too long behind a bulk load, whose own units never have.
+func withoutLate(waiting []*unit) (timely []*unit, late batch) {
+	now := time.Now()
+	timely = slices.DeleteFunc(waiting, func(u *unit) bool {
+		isLate := !u.call.inBulk && now.After(u.call.deadline.lastStart)
+		if isLate {
+			late = append(late, u)
+		}
+		return isLate
+	})
+	return timely, late
 }

@@ -76,8 +76,13 @@ func (l *lanes) advance(key laneKey, trouble error) {
 		return
 	}
 	next, rest := nextBatch(waiting)
+	var late batch
+	if next[0].call.inBulk {
+		rest, late = withoutLate(rest)
+	}
 	l.waiting[key] = rest
 	l.mu.Unlock()
+	late.end(errWaitedTooLong)
 	l.send(next)
 }
 

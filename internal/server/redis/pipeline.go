@@ -13,6 +13,10 @@ const (
 	// typedLoadWeight is the part of a window that such a load's counter takes. They are often all on one tag, where a
 	// whole window takes eight round trips, and the last would be refused on a slow link.
 	typedLoadWeight = 4
+
+	// ownRoundWeight is that of such a load's command that takes a whole round trip of its tag. Other clients of the tag
+	// then wait behind only a few.
+	ownRoundWeight = window / 4
 )
 
 // A pipeline decides when the time of a connection's commands begins: when they were sent, or when they were read.
@@ -38,6 +42,10 @@ type pipeline struct {
 
 	isTyped     bool // It has sent an inline command.
 	isTypedLoad bool // It has since been taken for a bulk load.
+
+	// Of the last command of that load.
+	lastLane laneKey
+	lastWay  way
 
 	lastUnrepeatable time.Time // When a command that is unsafe to repeat was last begun.
 	stallEnd         time.Time
@@ -86,4 +94,11 @@ func (p *pipeline) begin(sentAfter, read time.Time, unrepeatable bool, now time.
 		}
 	}
 	return from
+}
+
+// needsOwnRound notes a load's next unit, and reports whether it waits for the last one and cannot share its batch.
+func (p *pipeline) needsOwnRound(u *unit) bool {
+	lastLane, lastWay := p.lastLane, p.lastWay
+	p.lastLane, p.lastWay = u.lane(), u.way()
+	return p.lastLane == lastLane && (p.lastWay == taken || p.lastWay != lastWay)
 }

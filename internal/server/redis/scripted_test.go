@@ -85,6 +85,9 @@ func TestATypedLoadOfTakesOnOneTagOutlastsTheTimeout(t *testing.T) {
 	r.listen(t, timeout, scriptedCell(func(cmd *kv.Command) kv.Result {
 		if cmd.Writes() {
 			time.Sleep(timeout / takes)
+			if n := r.Waiting(); n > 8 {
+				t.Errorf("another client would wait behind %d takes", n)
+			}
 		}
 		return kv.Result{Items: slices.Repeat([]kv.Item{{Found: true, Value: []byte("5")}}, len(cmd.Ops))}
 	}))
