@@ -8,3 +8,5 @@ That is now `request_id_reused`, as for loans and writes. A loan keeps the last 
 
 The tests are `TestEveryRecentSubmissionGetsItsFirstAnswerAndChangesNothing`, `TestARequestIDThatComesWithAnotherSpecIsInvalid`, and the loans' story `repeats`.
 The cost is a new field in each stored record, about 100 bytes for each submission, and a write for a `loan create` that finds its loan.
+
+An independent test then found that a job's last id was not compared with its spec after 13 hours (retries-7). It is now, apart from a service's count.

@@ -49,7 +49,11 @@ func (p *part) firstAnswer(req adminapi.SubmitRequest) (answer, bool) {
 		}
 	}
 	if req.RequestID == p.RequestID { // The request that made the job what it is never lapses.
-		return answer{Spec: specHash(req.Spec), Change: p.Change}, true
+		spec := p.Spec
+		if spec.Kind == job.Service {
+			spec.Count = req.Spec.Count // It may have been scaled since.
+		}
+		return answer{Spec: specHash(spec), Change: p.Change}, true
 	}
 	return answer{}, false
 }

@@ -44,8 +44,13 @@ func TestEveryRecentSubmissionGetsItsFirstAnswerAndChangesNothing(t *testing.T) 
 func TestARequestIDThatComesWithAnotherSpecIsInvalid(t *testing.T) {
 	r := reopen(t, nil, 1, 0)
 	r.expectChange(t, serviceRequest("deploy", 1), adminapi.JobCreated)
-	change, err := r.shard.Submit(serviceRequest("deploy", 2))
-	if failure, ok := errors.AsType[*adminapi.Error](err); !ok || failure.Code != "request_id_reused" {
-		t.Errorf("it was answered %q and %v", change, err)
+	other := serviceRequest("deploy", 1)
+	other.Spec.Priority++
+	for range 2 {
+		change, err := r.shard.Submit(other)
+		if failure, ok := errors.AsType[*adminapi.Error](err); !ok || failure.Code != "request_id_reused" {
+			t.Errorf("it was answered %q and %v", change, err)
+		}
+		r.shard.board.wall = r.shard.board.wall.Add(answerLife)
 	}
 }
