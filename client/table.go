@@ -64,7 +64,7 @@ func (t *Table) Add(ctx context.Context, key string, by int64, opts ...Option) (
 // Scan reads one page of the keys that start with prefix, in order. If the
 // Result has More, pass its last key to [After] for the next page.
 func (t *Table) Scan(ctx context.Context, prefix string, opts ...Option) (Result, error) {
-	const maxSetbacks = 1000 // A new leader, or a write among the keys that were skipped, makes a scan start over.
+	const maxSetbacks = 200 // A new leader, or a write among the keys that were skipped, makes a scan start over.
 	pageOpts, furthest := opts, ""
 	for setbacks := 0; setbacks < maxSetbacks; {
 		c, err := t.prepareOne(ctx, kv.Scan, prefix, nil, 0, pageOpts)

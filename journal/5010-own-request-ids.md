@@ -42,3 +42,16 @@ The first drafts of the two about standbys passed on the old code, because their
 ## Cost
 
 The formats of entries, records and the store's keys grew (folder format 8). Records from before have no expiry, and last for the retry window as they did.
+
+`cellstone bench checkout --clients 64 --depth 32` ran on three nodes that shared 32 cores, three times for each commit, with every answer correct. For own ids, the load put a prefix before each id, and ran for 40 s with `--retry-window=10s`.
+
+| Median, and range | 8ccf7e51 | 779a9e0a |
+| --- | --- | --- |
+| Writes/s, own ids | 128,120 (120,129 to 136,999) | 129,199 (127,870 to 129,633) |
+| A node's store after that | 518 MiB | 626 MiB |
+| A node's peak memory | 1.54 GB | 1.55 GB |
+| Writes/s, dated ids | 144,733 (107,529 to 147,051) | 141,892 (139,652 to 143,482) |
+| Their p99.9 | 20 ms (18 to 25) | 35 ms (21 to 43) |
+
+The later commit has other fixes too, and the cause of the last row was not traced. Half a million ids of adds took 42 bytes each in a compacted store. So 1,000 such writes a second take 2 to 3 GB on each replica.
+Each id also counts as a key in the store's Bloom filters, whose memory is bounded. No run lasted for a whole window.

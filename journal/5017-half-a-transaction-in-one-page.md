@@ -11,3 +11,5 @@ An empty page with a place to go on from would be simpler, but callers are told 
 
 The tests are `TestAScanThatIsSentAgainPastExpiredKeysShowsOneMoment` and `TestAScanIsSentAgainUnchangedToANodeThatRemembersItsPlace`.
 Each write compares its position with up to 64 stretches, for 10 s after such a scan. A released Go client still reads on from the place, and so needs its upgrade.
+
+The first fix remembered only 64 written keys, deleted or not, so a scan of a busy tag never ended (retries-5, from an independent test). It now keeps a few thousand, and drops those that are deleted.

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,8 +15,9 @@ import (
 // sends the same scan again. That looks only at the keys that have been written in the stretch since, and goes on behind it.
 type deadStretch struct {
 	position  keyspace.Position
-	from, end []byte // The end is not part of it.
-	written   [][]byte
+	from, end []byte          // The end is not part of it.
+	written   map[string]bool // The keys that have been put in it since, and not deleted.
+	size      int             // Of those keys, with keyOverhead.
 	usedAt    time.Duration
 }
 
@@ -23,26 +25,39 @@ type deadStretch struct {
 type deadStretches []deadStretch
 
 const (
-	maxDeadStretches    = 64
-	maxWrittenInStretch = 64
-	deadStretchLife     = 10 * time.Second // Every write looks at them all, so they do not stay for long.
+	maxDeadStretches = 64
+	keyOverhead      = 64
+	maxWrittenSize   = 2 * maxSkipped * keyOverhead
+	deadStretchLife  = 10 * time.Second // Every write looks at them all, so they do not stay for long.
 )
 
-// note accounts for a row that has been written.
+// note accounts for a change.
 func (all deadStretches) note(c *Change) {
 	for i := range all {
 		s := &all[i]
 		if s.position != c.Position || bytes.Compare(c.Key, s.from) < 0 || bytes.Compare(c.Key, s.end) >= 0 {
 			continue
 		}
-		if !slices.ContainsFunc(s.written, func(key []byte) bool { return bytes.Equal(key, c.Key) }) {
-			s.written = append(s.written, bytes.Clone(c.Key))
-		}
-		if len(s.written) > maxWrittenInStretch {
-			s.end, s.written = slices.MinFunc(s.written, bytes.Compare), nil
-		}
+		s.note(string(c.Key), c.Deleted)
 	}
 }
+
+func (s *deadStretch) note(key string, deleted bool) {
+	switch {
+	case deleted && s.written[key]:
+		delete(s.written, key)
+		s.size -= len(key) + keyOverhead
+	case !deleted && !s.written[key]:
+		s.written[key] = true
+		s.size += len(key) + keyOverhead
+	}
+	if s.size > maxWrittenSize {
+		s.endAt([]byte(slices.Min(slices.Collect(maps.Keys(s.written)))))
+	}
+}
+
+// endAt is for a key before which no row is live.
+func (s *deadStretch) endAt(key []byte) { s.end, s.written, s.size = key, map[string]bool{}, 0 }
 
 func (all deadStretches) index(p keyspace.Position, from []byte) int {
 	return slices.IndexFunc(all, func(s deadStretch) bool { return s.position == p && bytes.Equal(s.from, from) })
@@ -55,7 +70,7 @@ func (all *deadStretches) add(p keyspace.Position, from, end []byte, now time.Du
 	} else if len(*all) == maxDeadStretches {
 		*all = slices.Delete(*all, 0, 1)
 	}
-	*all = append(*all, deadStretch{position: p, from: bytes.Clone(from), end: bytes.Clone(end), usedAt: now})
+	*all = append(*all, deadStretch{position: p, from: bytes.Clone(from), end: bytes.Clone(end), written: map[string]bool{}, usedAt: now})
 }
 
 func (all *deadStretches) dropUnused(now time.Duration) {
@@ -69,15 +84,16 @@ func (e *Evaluator) skipDead(p keyspace.Position, start []byte) ([]byte, error) 
 		return start, nil
 	}
 	s := &e.deadStretches[i]
-	for _, key := range s.written {
-		row, found, err := e.view.row(p, key)
+	for _, key := range slices.Sorted(maps.Keys(s.written)) {
+		row, found, err := e.view.row(p, []byte(key))
 		if err != nil {
 			return nil, err
 		}
-		if found && e.live(row) && bytes.Compare(key, s.end) < 0 {
-			s.end = key
+		if found && e.live(row) {
+			s.end = []byte(key)
+			break
 		}
 	}
-	s.written = nil
+	s.endAt(s.end)
 	return s.end, nil
 }

@@ -28,6 +28,12 @@ func TestAScanThatIsSentAgainPastExpiredKeysShowsOneMoment(t *testing.T) {
 			if reads == 2 {
 				r.answer(command(kv.Op{Kind: kv.Delete, Key: []byte("{q}waiting")}, put(movedTo, "order")))
 			}
+			var churn []kv.Command
+			for i := range 200 {
+				key := fmt.Sprint("{q}brief-", i)
+				churn = append(churn, command(put(key, "v")), command(kv.Op{Kind: kv.Delete, Key: []byte(key)}))
+			}
+			r.run(churn...)
 			page = r.answer(scan)
 		}
 		if item := page.Items[0]; !item.Found || string(item.Key) != movedTo {

@@ -209,7 +209,7 @@ func TestAQuietStandbyDropsItsLargeRecords(t *testing.T) {
 	}
 }
 
-func TestAWriteThatChangesNothingStoresNoLargeValue(t *testing.T) {
+func TestWritesThatChangeNothingShareOneCopyOfALargeValue(t *testing.T) {
 	large, other := strings.Repeat("x", 100<<10), strings.Repeat("y", 100<<10)
 	ifAbsent := kv.Op{Kind: kv.Put, Key: []byte("{t}big"), If: kv.Condition{Test: kv.IfAbsent}}
 	remove := func(key string) kv.Op { return kv.Op{Kind: kv.Delete, Key: []byte(key)} }
@@ -225,20 +225,21 @@ func TestAWriteThatChangesNothingStoresNoLargeValue(t *testing.T) {
 				r, cmd := newRig(t), kv.Command{ID: id, Ops: c.ops}
 				defer r.close()
 				r.answer(command(put("{t}big", large)))
+				r.answer(withOwnID("earlier", c.ops...))
 				before := r.storedBytes()
+				r.idle(4 * time.Minute)
 				first := r.answer(cmd)
 				if grown := r.storedBytes() - before; grown > 256 || string(first.Items[0].Value) != large {
 					t.Fatalf("it stored %d bytes, and answered with %d", grown, len(first.Items[0].Value))
 				}
+				r.answer(command(put("{t}big", other), c.unblock))
+				r.idle(retryWindow)
+				r.elect()
 				expectFirstAnswer(t, r.answer(cmd), first)
 
-				replaced := r.answer(command(put("{t}big", other))).Items[0]
-				first.Items[0].Value, first.Items[0].Version = []byte(other), replaced.Version
-				expectFirstAnswer(t, r.answer(cmd), first)
-
-				r.answer(command(c.unblock))
-				if results, effects := r.run(cmd); results[0].Code != kv.TooOld || results[0].Duplicate || effects != nil {
-					t.Errorf("once it could take effect, a repeat got %+v, with the effects %+v", results[0], effects)
+				r.idle(retryWindow)
+				if results, effects := r.run(cmd); results[0].Code.Outcome() == kv.Answered || results[0].Duplicate || effects != nil {
+					t.Errorf("once the value was gone, a repeat got %+v, with the effects %+v", results[0], effects)
 				}
 			})
 		}

@@ -142,7 +142,7 @@ func (rec record) shortened() []byte {
 // values would be a false answer.
 func (h recordHeader) outcomeOnly() kv.Result {
 	if !h.changed {
-		return kv.Failure(kv.TooOld, "the first request with this id changed nothing, and its answer is no longer kept; use a new id")
+		return kv.Failure(kv.IDReused, "the first request with this id changed nothing, and its answer is no longer kept; use a new id")
 	}
 	result := kv.Failure(kv.TooOld, "the first request with this id was applied, and its answer is no longer kept")
 	result.Duplicate = true

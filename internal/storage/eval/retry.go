@@ -79,7 +79,6 @@ func (e *Evaluator) recall(cmd *kv.Command, p keyspace.Position, print fingerpri
 // Refuse is Run for a write that may no longer take effect. If it already has, the
 // retry still gets the first answer. An error is as from Run.
 func (e *Evaluator) Refuse(cmd *kv.Command, p keyspace.Position, code kv.Code) (result kv.Result, err error) {
-	e.readTime = e.readTimeFor(cmd)
 	result.Code = e.refusal(cmd)
 	settled := result.Code != kv.OK
 	if !settled && !cmd.ID.IsZero() {
@@ -113,7 +112,7 @@ func (e *Evaluator) answerAgain(first record, ops []kv.Op, p keyspace.Position) 
 		}
 	}
 	if slices.ContainsFunc(answer.Items, isAbridged) {
-		return e.answerAfresh(first, ops, p)
+		return first.outcomeOnly(), nil
 	}
 	answer.Duplicate = true
 	return answer, nil
@@ -124,6 +123,9 @@ func (e *Evaluator) restoreValue(item *kv.Item, ops []kv.Op, p keyspace.Position
 	if !isAbridged(*item) {
 		return nil
 	}
+	if err := e.restoreShared(item, p); err != nil {
+		return err
+	}
 	key := ops[len(ops)-1].Key
 	row, _, err := e.view.row(p, key)
 	restore(item, row.Value)
@@ -133,20 +135,6 @@ func (e *Evaluator) restoreValue(item *kv.Item, ops []kv.Op, p keyspace.Position
 		}
 	}
 	return err
-}
-
-// answerAfresh answers a repeat after a value of its first answer has been replaced. If the write changed nothing then,
-// and would end in the same way now, then what it finds now is as true an answer as the first.
-func (e *Evaluator) answerAfresh(first record, ops []kv.Op, p keyspace.Position) (kv.Result, error) {
-	if first.changed {
-		return first.outcomeOnly(), nil
-	}
-	answer, err := e.stage(ops, p, true)
-	if answer.Code != first.answer.Code || e.changes(&answer) {
-		return first.outcomeOnly(), err
-	}
-	answer.Duplicate = true
-	return answer, err
 }
 
 // checkBirth turns away an ID without a record that is too old to be sure of,
@@ -172,7 +160,7 @@ func (e *Evaluator) checkBirth(id kv.RequestID) (result kv.Result) {
 func (e *Evaluator) remember(id kv.RequestID, p keyspace.Position, print fingerprint, result *kv.Result) {
 	rec := record{recordHeader{print: print, changed: e.changes(result)}, *result}
 	if !rec.changed && valueBytes(result.Items) > maxUnchangedValues {
-		rec.abridge()
+		e.shareValues(&rec, p)
 	}
 	if id.Dated() || fleet.IsSystem(e.bounds.Table) { // The scheduler's writes are undated, and guard themselves.
 		e.keep(Retry{Position: p, ID: id, Record: rec.encode()})

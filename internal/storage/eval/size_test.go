@@ -347,7 +347,7 @@ func TestABackfillPagesThroughLargeDedupRecordsOfOneMoment(t *testing.T) {
 	const requests = 5
 	r := withLargestRows(t, 2)
 	for seq := range uint64(requests) {
-		cmd := onLargestRows(kv.Get, kv.Get, kv.Delete)
+		cmd := onLargestRows(kv.Get, kv.Get, kv.Put)
 		cmd.ID = kv.RequestID{Born: start, Session: 1, Seq: seq}
 		r.batch(cmd)
 	}

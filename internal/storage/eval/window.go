@@ -119,6 +119,7 @@ func (e *Evaluator) sealWindow() {
 	e.batch.ClearSlot, e.batch.ClearOwnIDSlot = e.ringsDue()
 	if e.batch.ClearSlot {
 		w.turn()
+		e.sharedValues = nil
 	}
 	if e.batch.ClearOwnIDSlot {
 		w.turnOwnIDs()

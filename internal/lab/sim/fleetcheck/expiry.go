@@ -98,7 +98,7 @@ func (f *fleeting) passTime(from, to time.Duration, clocksRight bool) {
 // checkExpiry checks every read of a list's fleeting key. A key without a ttl never vanishes, whatever the clocks say.
 // If the clocks are right, a key with a ttl is there until that has passed, and is gone afterwards.
 func (l *List) checkExpiry(clocksRight bool) error {
-	var missed []*answer // The reads at home that found the key gone.
+	var missed []*answer // The reads that found the key gone.
 	for _, a := range l.answers {
 		if a.Write != nil {
 			continue
@@ -108,8 +108,11 @@ func (l *List) checkExpiry(clocksRight bool) error {
 		if err := f.explain(a.fleeting, clocksRight); err != nil {
 			return fmt.Errorf("%w: %v", err, a)
 		}
-		if a.Remote || f.put.write == nil {
-			continue // A standby whose clock is ahead may show a key as expired, and then get the write that had removed its ttl in time.
+		if expires := a.fleeting.Expires; a.Remote && clocksRight && expires != 0 && expires.Add(clockSlack) <= a.clock {
+			return fmt.Errorf("a key outlived its ttl: it had expired before the watermark of %v", a)
+		}
+		if f.put.write == nil {
+			continue
 		}
 		if !a.fleeting.Found {
 			missed = append(missed, a)
@@ -158,6 +161,11 @@ func (f *fleeting) explain(found kv.Item, clocksRight bool) error {
 // rulesOut reports whether a read that found the key gone forbids a later read to find the value of a put. Within an
 // epoch that holds whatever the clocks say. A new home has its own time, and may have lost the write that set the ttl.
 func (a *answer) rulesOut(later *answer, put item, clocksRight bool) bool {
+	// A standby whose clock is ahead may show a key as expired, and then get the write that had removed its ttl in time.
+	sameStandby := a.Remote && later.Remote && a.Copy == later.Copy && a.span.Epoch == later.span.Epoch
+	if (a.Remote || later.Remote) && !(sameStandby && clocksRight && len(a.items) == len(later.items)) {
+		return false
+	}
 	return a.at < later.Arrived && (clocksRight || a.span.Epoch == later.span.Epoch) && slices.Contains(a.items, put) &&
 		len(a.items) <= len(later.items) && slices.Equal(a.items, later.items[:len(a.items)])
 }
