@@ -201,29 +201,57 @@ func TestStoryAnAdoptionThatIsForgottenLeavesOneHome(t *testing.T) {
 	})
 }
 
-// After a false --others-stopped, a restored directory can still forget an adoption, and give the span two homes.
-// Each key that the adopted home has written must then be listed.
+// In a fleet of two, or after a false --others-stopped, a restored directory can forget an adoption whose home has served.
+// That home must stop before its standby is promoted, and each key that it has written must be listed.
+// See journal/5205-two-homes-after-an-adoption.md.
 func TestStoryTheWritesOfAForgottenAdoptionAreSetAside(t *testing.T) {
-	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
-		mend, restoreDirectory := l.goBackAlone(home)
-		old := l.watched()
-		l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name, OthersStopped: true})
-		l.mustRun(old.Home, "adopted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+	for name, cells := range map[string]int{"in a fleet of two": 2, "after a false word that the others have stopped": 3} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, cells, 3, func(l *orderLog, home, standby *site) {
+				mend, restoreDirectory := l.goBackAlone(home)
+				old := l.watched()
+				l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name, OthersStopped: cells > 2})
+				l.mustRun(old.Home, "adopted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
 
-		l.cutOff(home)
-		mend()
-		restoreDirectory()
-		l.wait(10 * time.Second)
-		l.failOverAtAnyLoss(home)
-		l.must(l.watched().Home.Cell == standby.name, "the scene is not set: %+v", l.watched())
-		l.mustRun(old.Home, "alone", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+				l.cutOff(home)
+				mend()
+				restoreDirectory()
+				l.wait(10 * time.Second)
+				l.failOverAtAnyLoss(home)
+				l.must(l.watched().Home.Cell == standby.name, "the scene is not set: %+v", l.watched())
+				l.mustStayClosed(old.Home)
 
-		l.heal()
-		l.wait(20 * time.Second)
-		listed := l.salvageable()
-		l.must(listed[watchedOrder+"adopted"] && listed[watchedOrder+"alone"], "the salvage lists %v", listed)
-		l.mustBeAtHome(lateOrder)
-	})
+				l.heal()
+				l.wait(20 * time.Second)
+				listed := l.salvageable()
+				l.must(listed[watchedOrder+"adopted"], "the salvage lists %v", listed)
+				l.mustBeUntouched()
+				l.mustBeAtHome(lateOrder)
+			})
+		})
+	}
+}
+
+func TestStoryAnAdoptedHomeDoesWithoutTheDirectoryOnceNoCellCanReplaceItUnawares(t *testing.T) {
+	for name, forgotten := range map[string]bool{"the other cell returns": false, "the other cell is forgotten": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
+				mend, _ := l.goBackAlone(home)
+				l.insist(directory.MethodAdopt, adminapi.AdoptRequest{Cell: home.name})
+				if forgotten {
+					l.giveUp(standby)
+				} else {
+					mend()
+					l.must(l.until(fleetPatience, func() bool { return l.watched().Standby != nil }), "the span got no standby")
+				}
+				l.wait(5 * time.Second)
+				l.directory.each((*machine).cutPower)
+				l.wait(2 * fleet.LeaseTerm)
+				l.mustRun(l.watched().Home, "adopted", kv.Op{Kind: kv.Put, Value: []byte("paid")})
+				l.placed = nil // The late order may have been given up with its cell.
+			})
+		})
+	}
 }
 
 func TestStoryAnAdoptedHomeWaitsForASecondCellOrAnOperatorsWord(t *testing.T) {

@@ -101,6 +101,9 @@ type Span struct {
 	// Unwitnessed is an epoch that began with an adoption, and that two cells are not yet known to have stored. See AwaitsWitness.
 	Unwitnessed Epoch `json:"unwitnessed,omitempty"`
 
+	// Unshared is an epoch that began with an adoption, and that no second cell is known to have stored. See NeedsDirectory.
+	Unshared Epoch `json:"unshared,omitempty"`
+
 	// HomeBehind says that a span of jobs is Frozen because its home has lost changes that its standby has. The standby
 	// becomes the home as it is, and whatever the home has written since is dropped.
 	HomeBehind bool `json:"home_behind,omitempty"`
@@ -235,6 +238,10 @@ func (c Cut) Drops(p keyspace.Position, version kv.Version) bool {
 
 // AwaitsWitness reports whether the home has been adopted, and must stay closed until two cells have stored that.
 func (s Span) AwaitsWitness() bool { return s.Unwitnessed != 0 && s.Unwitnessed == s.Epoch }
+
+// NeedsDirectory reports whether the home needs a lease even with no follower, which only the directory can then grant. A
+// restored directory could forget its adoption, and promote the standby that it had before.
+func (s Span) NeedsDirectory() bool { return s.Unshared != 0 && s.Unshared == s.Epoch }
 
 // System reports whether the span is of the fleet's own table.
 func (s Span) System() bool { return s.Table == JobsTable }

@@ -69,6 +69,9 @@ func (d *draft) revise(s fleet.Span) fleet.Span {
 		s.AwaitsStandby = d.tableOf(s).LagLimit > 0 // Only waiveLagLimits lifts it, until the next standby or epoch.
 	}
 	s.AwaitsStandby = s.AwaitsStandby && s.Standby == nil
+	if s.Standby != nil {
+		s.Unshared = 0
+	}
 	s.HomeBehind = s.HomeBehind && s.Phase == fleet.Frozen
 	s.Revision = d.nextRevision(s)
 	d.Map.Spans[i] = s

@@ -22,6 +22,7 @@ func (d *draft) plan() {
 	d.eachIdle(d.sendBack)
 	d.eachIdle(d.protect)
 	d.eachIdle(d.dismissStandby)
+	d.eachIdle(d.releaseLastCell)
 	d.eachIdle(d.reseed)
 	d.eachIdle(d.evacuate)
 	d.eachIdle(d.replaceStandby)

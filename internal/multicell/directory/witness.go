@@ -144,6 +144,7 @@ func (d *Directory) keepWitnessingAdoptions(t *actor.Task) {
 			for _, stored := range adopted {
 				s, _ := next.Map.Span(stored.ID)
 				if s.AwaitsWitness() && s.Epoch == stored.Epoch && s.Home == stored.Home && next.Map.Era == era && next.mayChange(s) {
+					s.Unshared = 0
 					next.openAdopted(s)
 				}
 			}
@@ -166,6 +167,14 @@ func (d *draft) openAdopted(s fleet.Span) {
 	s.Unwitnessed = 0
 	d.amend(s, func(n *note) { n.OthersStopped = false })
 	d.put(s, "opened after its adoption")
+}
+
+// releaseLastCell lets an adopted home do without the directory once every other cell has been forgotten.
+func (d *draft) releaseLastCell(s fleet.Span) {
+	if s.NeedsDirectory() && len(d.Map.Members()) == 1 {
+		s.Unshared = 0
+		d.put(s, "needs no lease, because no other cell is left")
+	}
 }
 
 // noteOthersStopped applies what an operator has said in failing a cell over to the adoptions that wait, or that may follow.
