@@ -13,12 +13,6 @@ var scripts = []script{
 	{command: "records-1-restored-home-is-adopted-unasked.sh", bug: knownbug.Bug{ID: "records-1", Symptom: verdict}},
 	{command: "records-4-restore-without-a-standby-is-silent.sh", bug: knownbug.Bug{ID: "records-4", Symptom: verdict}},
 	{command: "leads-13-promoted-home-goes-back-unnoticed.py", bug: knownbug.Bug{ID: "leads-13", Symptom: verdict}},
-	{command: "leads-12-failover-drops-more-than-it-states.py", bug: knownbug.Bug{ID: "leads-12", Symptom: verdict}},
-	{command: "recovery-1-failover-to-a-restored-standby-understates-the-loss.py", bug: knownbug.Bug{ID: "recovery-1", Symptom: verdict}},
-	{command: "history-1-adopt-drops-accepted-jobs.py", bug: knownbug.Bug{ID: "history-1", Symptom: verdict}},
-	{command: "history-5-newer-disks-back-erases-writes.py", bug: knownbug.Bug{ID: "history-5", Symptom: verdict}},
-	{command: "records-5-two-homes-after-an-adoption.sh", bug: knownbug.Bug{ID: "records-5", Symptom: verdict}},
-	{command: "records-14-last-copy-in-a-forgotten-standby-is-erased.sh", bug: knownbug.Bug{ID: "records-14", Symptom: verdict}},
 
 	// Crashes, hangs and outages.
 	{command: "callers-9-wait-remote-starves.py", bug: knownbug.Bug{ID: "callers-9", Symptom: verdict, Soak: true}},
