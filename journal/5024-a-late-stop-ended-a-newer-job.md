@@ -4,5 +4,6 @@ An independent test of the operator's tools sent `stop-job` to a paused node, ga
 
 A node now begins no operator's change whose caller has already closed the connection. The test is `TestAChangeWhoseCallerLeftBeforeItWasReadIsNotBegun`. The cost is one system call for each such request.
 
-**The cause remains (retries-6).** A stop or a scaling names only the job's name. One that was forwarded over a slow or cut link can still arrive after its caller has gone on.
-The first node should learn the job's serial and send that along, and both requests should take an id, which the job's `answers` can keep. Neither was tried, for lack of time.
+That left the cause, as another independent test showed with a slow link (retries-6): a stop or a scaling named only the job's name. The node that takes one now first reads the job's serial and the date of its last request,
+and sends those as a precondition. If that fails, it starts again, but only while its caller waits. The test is `TestALateStopOrScalingUndoesNoLaterRequest`.
+The cost is a second round trip to the job's home, and a new method between nodes. A late `loan return` probably has the same fault, and was not tried.

@@ -1,11 +1,15 @@
 package scheduler
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
+	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/actor"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
 // A request that changes nothing takes over an earlier request's seal, whose write is answered from its dedup record.
@@ -53,4 +57,33 @@ func TestADeposedSchedulerConfirmsNothingWithAnEarlierSeal(t *testing.T) {
 	if confirms() {
 		t.Error("a scheduler confirmed a request after its successor had claimed the job shard")
 	}
+}
+
+func TestALateStopOrScalingUndoesNoLaterRequest(t *testing.T) {
+	s := new(story)
+	s.world = newWorld(1, t.Errorf, s.event)
+	defer s.close()
+	s.found([]string{"east", "west"}, 3)
+	s.pass(2 * time.Second)
+	home, web := s.homeOf("web"), adminapi.JobRequest{Name: "web"}
+	expect := func(method string, request any, code string) {
+		t.Helper()
+		if _, err := call[struct{}](s.world, home, method, request); (err == nil) != (code == "") || !strings.Contains(fmt.Sprint(err), code) {
+			t.Fatalf("%s ended with %v, want %q", method, err, code)
+		}
+	}
+	spec := job.Defaults()
+	spec.Name, spec.Kind, spec.Count = "web", job.Service, 0
+	expect(MethodSubmit, adminapi.SubmitRequest{Spec: spec}, "")
+	began, err := call[*engine.Precondition](s.world, home, MethodPrecondition, web)
+	if err != nil {
+		t.Fatal(err)
+	}
+	scaling, stop := Scaling{ScaleRequest: adminapi.ScaleRequest{Name: "web"}, If: began}, Stop{JobRequest: web, If: began}
+	expect(MethodScale, scaling, "")
+	expect(MethodScale, scaling, engine.CodeJobChanged)
+	expect(MethodStop, stop, "")
+	s.pass(time.Second)
+	expect(MethodSubmit, adminapi.SubmitRequest{Spec: spec}, "")
+	expect(MethodStop, stop, engine.CodeJobChanged)
 }

@@ -32,12 +32,28 @@ func (d *Server) jobRoutes() []adminapi.Route {
 		adminapi.MethodLookup.Serve(d.lookup),
 		adminapi.MethodStopJob.Serve(func(ctx context.Context, req adminapi.JobRequest) (adminapi.None, error) {
 			stop := scheduler.Stop{JobRequest: req, Caller: access.From(ctx).Tables()}
-			return askHome[adminapi.None](ctx, d, changeTimeout, req.Name, scheduler.MethodStop, stop)
+			return nil, d.changeJob(ctx, req.Name, scheduler.MethodStop, &stop, &stop.If)
 		}),
 		adminapi.MethodScaleJob.Serve(func(ctx context.Context, req adminapi.ScaleRequest) (adminapi.None, error) {
 			scaling := scheduler.Scaling{ScaleRequest: req, Caller: access.From(ctx).Tables()}
-			return askHome[adminapi.None](ctx, d, changeTimeout, req.Name, scheduler.MethodScale, scaling)
+			return nil, d.changeJob(ctx, req.Name, scheduler.MethodScale, &scaling, &scaling.If)
 		}),
+	}
+}
+
+// changeJob fills in a request's precondition, and sends it. It tries again while others keep changing the job, but only
+// for as long as its caller waits.
+func (d *Server) changeJob(ctx context.Context, name, method string, request any, precondition **engine.Precondition) (err error) {
+	for began := time.Now(); ; {
+		*precondition, err = askHome[*engine.Precondition](ctx, d, changeTimeout, name, scheduler.MethodPrecondition, adminapi.JobRequest{Name: name})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		_, err = askHome[adminapi.None](ctx, d, changeTimeout, name, method, request)
+		failure, ok := errors.AsType[*adminapi.Error](err)
+		if !ok || failure.Code != engine.CodeJobChanged || time.Since(began) > changeTimeout {
+			return err
+		}
 	}
 }
 
