@@ -14,6 +14,9 @@ var scripts = []script{
 	{command: "records-4-restore-without-a-standby-is-silent.sh", bug: knownbug.Bug{ID: "records-4", Symptom: verdict}},
 	{command: "leads-13-promoted-home-goes-back-unnoticed.py", bug: knownbug.Bug{ID: "leads-13", Symptom: verdict}},
 
+	// Wrong answers.
+	{command: "copies-3-a-salvage-omits-a-delete-once-the-key-is-used.sh", bug: knownbug.Bug{ID: "copies-3", Symptom: verdict}},
+
 	// Crashes, hangs and outages.
 	{command: "callers-9-wait-remote-starves.py", bug: knownbug.Bug{ID: "callers-9", Symptom: verdict, Soak: true}},
 	{command: "leads-8-slow-commits-starve-a-steady-flow.py", bug: knownbug.Bug{ID: "leads-8", Symptom: verdict, Soak: true}},

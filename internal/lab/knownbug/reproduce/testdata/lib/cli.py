@@ -77,9 +77,5 @@ def show_problems(f: Cli) -> None:
         say("status:", line)
 
 
-def await_problem(f: Cli, code: str, seconds: float = 40) -> None:
-    until(seconds, "status to report " + code, lambda: any(p.startswith(code + ":") for p in problems(f)))
-
-
 def settle(f: Cli, seconds: float = 120) -> None:
     until(seconds, "the fleet to settle", lambda: f.run("status")[1].get("settled"), 0.5)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from lib.cli import insist
 from lib.devfleet import Fleet
-from lib.scene import Json, NoScene, within
+from lib.scene import Json, NoScene
 
 
 def find_key(f: Fleet, wanted: Callable[[Json], bool], table: str = "default", prefix: str = "k") -> tuple[str, Json]:
@@ -14,16 +14,6 @@ def find_key(f: Fleet, wanted: Callable[[Json], bool], table: str = "default", p
         if wanted(place):
             return f"{prefix}{i}", place
     raise NoScene("no key is where the scene needs one")
-
-
-def tag_at(f: Fleet, home: str, standby: str | None = None) -> str:
-    """Returns a tag whose keys have this home and standby."""
-    for i in range(400):
-        tag = f"{{t{i}}}"
-        place = insist(f, "locate", tag)
-        if place["home"] == home and standby in (None, place.get("standby")):
-            return tag
-    raise NoScene("no tag is where the scene needs one")
 
 
 def middle_key(f: Fleet, home: str, table: str = "default") -> str:
@@ -59,14 +49,3 @@ def read(f: Fleet, key: str, table: str = "default", timeout: str = "5s") -> tup
     if "error" in answer:
         return "error", answer["error"]["code"]
     return ("found", answer["value"]) if answer["found"] else ("missing", None)
-
-
-def exists(f: Fleet, key: str, seconds: float = 40) -> bool | None:
-    """Returns None if the key's home does not answer."""
-
-    def answered() -> str | None:
-        state = read(f, key, timeout="2s")[0]
-        return None if state == "error" else state
-
-    state = within(seconds, answered)
-    return None if state is None else state == "found"
