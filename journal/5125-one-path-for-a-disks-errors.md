@@ -4,7 +4,7 @@ These are core-4 (also contracts-1), contracts-2 and contracts-3, found by indep
 
 | How it showed | The cause | The fix |
 | --- | --- | --- |
-| One bad sector restarted a node every 3 s for ever. | Every EIO was taken to pass. | The node repeats the failed read three times, a second apart. If it always fails while a new file can be written, synced and read, the store or the log is set aside. |
+| One bad sector restarted a node every 3 s for ever. | Every EIO was taken to pass. | The node repeats the failed read three times, a second apart. If it always fails while a new file can be written, synced and read, the store is set aside. |
 | Status called that node live, counted it in `can_lose`, and never replaced it. | The controller went only by silence. | After three short runs in a row the node is `node_restarting`, and no spare. After `--dead-after` of that, its replicas are rebuilt elsewhere. |
 | A failed rewrite of a blob file was never reported, and its retries filled the disk. | Pebble gives that error only to `BlobFileRewriteEnd`. | The store listens there too, and allows no further rewrite. |
 | A node whose disk turned read-only hung. | EROFS was not on the list of a disk's errors, so the node waited for a flush that Pebble repeated for ever. | Every errno from the running log or store counts, also during a stop. No stop waits for its files for more than 30 s. |

@@ -53,7 +53,12 @@ func TestAStoreWithABadSectorIsRebuiltAndDeletedOnceItsSpaceIsNeeded(t *testing.
 	sh.dev("kill east-1-n1", "disk east-1-n1 --fail-reads=*.sst")
 	sh.run("dev", "restart", "east-1-n1", "--timeout=1s") // It cannot come up yet.
 	sh.eventually("the store is set aside", func() bool { return isThere(damaged) })
-	sh.ok("dev", "disk", "east-1-n1")
+	sh.dev("kill east-1-n1")
+	tables, _ := filepath.Glob(filepath.Join(damaged, "*.sst"))
+	for _, table := range tables {
+		sh.must(os.Remove(table)) // They stay unreadable, while the new store's are not.
+	}
+	sh.dev("disk east-1-n1", "restart east-1-n1")
 	sh.awaitSettled()
 	sh.insist("get", "k").has(`{"value": "v"}`)
 	if !isThere(damaged) {
@@ -61,4 +66,17 @@ func TestAStoreWithABadSectorIsRebuiltAndDeletedOnceItsSpaceIsNeeded(t *testing.
 	}
 	sh.ok("dev", "disk", "east-1-n1", "--free=48MiB")
 	sh.eventually("the damaged store is deleted", func() bool { return !isThere(damaged) })
+}
+
+func TestACellServesAgainOnceAReadFaultHasPassed(t *testing.T) {
+	t.Parallel()
+	sh := newFleet(t, "--nodes=3", "--batch=0")
+	sh.ok("put", "k", "v")
+	sh.awaitSettled()
+	first, second := sh.damagedStoreOf("east-1-n1"), sh.damagedStoreOf("east-1-n2")
+	sh.dev("kill east-1-n1 east-1-n2", "disk east-1-n1 east-1-n2 --fail-reads=*.sst")
+	sh.run("dev", "restart", "east-1-n1", "east-1-n2", "--timeout=1s")
+	sh.eventually("both stores are set aside", func() bool { return isThere(first) && isThere(second) })
+	sh.ok("dev", "heal")
+	sh.insist("get", "k").has(`{"value": "v"}`)
 }

@@ -14,11 +14,10 @@ import (
 )
 
 // This file has the one path that every error of the log and the store takes. The process ends without closing either,
-// and first sets aside whichever would only fail the next process too. See journal/5125.
+// and first sets aside a store that would only fail the next process too. See journal/5125.
 
 const (
-	damagedSuffix = ".damaged"
-	probeFile     = "probe.tmp"
+	probeFile = "probe.tmp"
 
 	// A read counts as damage if it fails again so many times, after such pauses.
 	rereads     = 3
@@ -54,23 +53,17 @@ func isDiskFailure(err error) bool {
 	return false
 }
 
-// setAsideIfDamaged lets the next process start without a store that is corrupt, or a store or a log that cannot be read.
-// Peers then send what it lacks. The last such folder is kept for a person, until its space is needed.
+// setAsideIfDamaged lets the next process start without a store that is corrupt or cannot be read.
 func (p *plane) setAsideIfDamaged(cause error) error {
-	if errors.Is(cause, raftlog.ErrDamaged) {
+	switch read := p.reads.failed.Load(); {
+	case errors.Is(cause, store.ErrCorrupt):
+		return p.setStoreAside(nil)
+	case errors.Is(cause, raftlog.ErrDamaged):
 		p.flushIfPossible() // The log may have been the only other place that has the store's latest writes.
+	case read != nil && p.isBadSectorOfStore(read):
+		return p.setStoreAside(read)
 	}
-	dir := filepath.Join(p.cfg.DataDir, storeDir)
-	if !errors.Is(cause, store.ErrCorrupt) {
-		if dir = p.unreadableFolder(); dir == "" {
-			return nil
-		}
-	}
-	p.cfg.Logger.Error(fmt.Sprintf("setting the corrupt %s aside; peers will rebuild this node's replicas", filepath.Base(dir)), "to", dir+damagedSuffix)
-	if err := p.fs.RemoveAll(dir + damagedSuffix); err != nil {
-		return err
-	}
-	return p.fs.Rename(dir, dir+damagedSuffix)
+	return nil
 }
 
 func (p *plane) flushIfPossible() {
@@ -82,24 +75,18 @@ func (p *plane) flushIfPossible() {
 	}
 }
 
-// unreadableFolder returns the folder of the log or the store, if a read there keeps failing on a disk that otherwise works.
-// A disk that fails as a whole may come back with all its data, and its peers' disks may be failing with it.
-func (p *plane) unreadableFolder() string {
-	read := p.reads.failed.Load()
-	if read == nil {
-		return ""
-	}
-	dir := filepath.Dir(read.path)
-	if dir != filepath.Join(p.cfg.DataDir, storeDir) && dir != filepath.Join(p.cfg.DataDir, logDir) {
-		return ""
+// isBadSectorOfStore reports whether a read of the store keeps failing on a disk that otherwise works.
+func (p *plane) isBadSectorOfStore(read *failedRead) bool {
+	if filepath.Dir(read.Path) != p.pathOf(storeDir) {
+		return false
 	}
 	for range rereads {
 		time.Sleep(rereadPause)
-		if !read.failsAgain(p.fs) || probe(p.fs, filepath.Join(p.cfg.DataDir, probeFile)) != nil {
-			return ""
+		if !isUnreadable(read.repeat(p.fs)) || probe(p.fs, p.pathOf(probeFile)) != nil {
+			return false
 		}
 	}
-	return dir
+	return true
 }
 
 // probe writes, syncs and reads a small file.

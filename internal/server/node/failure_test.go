@@ -63,8 +63,8 @@ func TestOnlyALastingFailureOfOneFileIsSetAside(t *testing.T) {
 		lasts time.Duration
 		want  string
 	}{
-		"a bad sector of the store":    {"store/1.sst", badSector, time.Hour, "log store.damaged"},
-		"a bad sector of the log":      {"log/1.log", badSector, time.Hour, "log.damaged store"},
+		"a bad sector of the store":    {"store/1.sst", badSector, time.Hour, "log store.damaged unreadable.json"},
+		"a bad sector of the log":      {"log/1.log", badSector, time.Hour, "log store"},
 		"a fault that passes":          {"store/1.sst", badSector, 2 * time.Second, "log store"},
 		"a disk that fails every read": {"store/1.sst", isRead, time.Hour, "log store"},
 		"a disk that fails syncs too":  {"store/1.sst", deadDisk, time.Hour, "log store"},
@@ -104,4 +104,14 @@ func TestAReadIsTimedUntilItReturns(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAStoreThatIsSetAsideReplacesNoEarlierOne(t *testing.T) {
+	p := planeOn(t, nil, func(errorfs.Op) error { return nil })
+	if err := errors.Join(p.setStoreAside(nil), p.fs.MkdirAll("/data/store", 0o700), p.setStoreAside(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if err := p.readByteOf("/data/store.damaged/1.sst"); err != nil {
+		t.Errorf("the first store is gone: %v", err)
+	}
 }

@@ -26,9 +26,9 @@ type readWatcher struct {
 
 // A failedRead is a part of a file that could not be read. Its size is zero if the file could not be opened.
 type failedRead struct {
-	path   string
-	offset int64
-	size   int
+	Path   string `json:"path"`
+	Offset int64  `json:"offset"`
+	Size   int    `json:"size"`
 }
 
 func newReadWatcher(fs vfs.FS) *readWatcher { return &readWatcher{FS: fs, epoch: time.Now()} }
@@ -38,7 +38,7 @@ func (w *readWatcher) Unwrap() vfs.FS { return w.FS }
 func (w *readWatcher) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := w.FS.Open(path, options...)
 	if err != nil {
-		w.note(failedRead{path: path}, err)
+		w.note(failedRead{Path: path}, err)
 		return nil, err
 	}
 	return &watchedFile{File: file, watcher: w, path: path}, nil
@@ -64,14 +64,16 @@ func (w *readWatcher) longestWait() (longest time.Duration) {
 	return longest
 }
 
-// failsAgain repeats the read.
-func (r *failedRead) failsAgain(fs vfs.FS) bool {
-	file, err := fs.Open(r.path)
-	if err == nil {
-		defer file.Close()
-		_, err = file.ReadAt(make([]byte, r.size), r.offset)
+func (r *failedRead) repeat(fs vfs.FS) error {
+	file, err := fs.Open(r.Path)
+	if err != nil {
+		return err
 	}
-	return isUnreadable(err)
+	defer file.Close()
+	if _, err = file.ReadAt(make([]byte, r.Size), r.Offset); errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 type watchedFile struct {

@@ -25,6 +25,9 @@ func (p *plane) reclaimSpace() {
 		if err != nil {
 			return
 		}
+		if p.storeToTakeBack() != "" {
+			p.fail(errReadableAgain)
+		}
 		if led, _ := ask(p.ctx, p.loop, (*multiraft.Host).AllRangesAreLed); !led {
 			unledAt = now
 		}
@@ -50,19 +53,5 @@ func (p *plane) reclaimStore() {
 	room := usage.AvailBytes - min(usage.AvailBytes, p.cfg.storeFloor())
 	if err := p.store.Reclaim(p.ctx, room); err != nil {
 		p.fail(err)
-	}
-}
-
-// deleteDamaged deletes what setAsideIfDamaged has kept.
-func (p *plane) deleteDamaged() {
-	for _, dir := range []string{storeDir, logDir} {
-		path := p.fs.PathJoin(p.cfg.DataDir, dir+damagedSuffix)
-		if _, err := p.fs.Stat(path); err != nil {
-			continue
-		}
-		p.cfg.Logger.Warn("deleting damaged files, because the disk is short of space and their ranges are served without them", "folder", path)
-		if err := p.fs.RemoveAll(path); err != nil {
-			p.cfg.Logger.Error("cannot delete the damaged files", "error", err)
-		}
 	}
 }
