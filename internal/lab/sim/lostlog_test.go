@@ -48,8 +48,13 @@ func TestStoryStoresThatWereSetAsideAreKeptWhileARangeHasNoLeader(t *testing.T) 
 		_, holds := a.replicas()[st.watched().ID]
 		st.must(!holds, "a had room for a snapshot")
 
-		leader.kill()
 		b.kill()
+		if st.telling%2 == 1 { // The leader may have had time to send a snapshot that its range needs.
+			st.wait(15 * time.Second)
+			_, holds = a.replicas()[st.watched().ID]
+			st.must(holds || !a.process.host.AllRangesAreLed(), "a would delete what may be its range's second copy")
+		}
+		leader.kill()
 		st.wait(15 * time.Second)
 		st.must(!a.process.host.AllRangesAreLed(), "a would delete what may be its ranges' last copy")
 		a.setSpace(multiraft.Roomy)
