@@ -2,7 +2,9 @@ package controller_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,8 +43,12 @@ func (r *removal) record(node cell.NodeID, statusReport cell.StatusReport) {
 func (r *removal) expect(core *controller.Core, now time.Time, acceptLoss bool, code string) {
 	r.t.Helper()
 	_, err := core.Remove(now, adminapi.RemoveRequest{Node: r.drained.Name, AcceptLoss: acceptLoss})
-	if refusal, _ := errors.AsType[*adminapi.Error](err); (err == nil) != (code == "") || err != nil && refusal.Code != code {
+	refusal, refused := errors.AsType[*adminapi.Error](err)
+	if (err == nil) != (code == "") || err != nil && refusal.Code != code {
 		r.t.Errorf("the removal gives %v, and should give the code %q", err, code)
+	}
+	if refused && code != "node_has_replicas" && !strings.Contains(fmt.Sprint(*refusal), "node salvage "+r.drained.Name) {
+		r.t.Errorf("the refusal does not advise a salvage: %+v", *refusal)
 	}
 }
 
