@@ -9,5 +9,6 @@ Each failed once other changes had shifted the simulation's timing. The fault wa
 | `TestStoryAWriteThatReachedAStandbyWithAGapSurvivesItsReplacement` | 6 of 24 | The story stalls the successor. If the old standby pulled on for the 3 s until it found its gap, it had the smaller lag, and the directory rightly kept it. | The old standby is stalled too, until it has found the gap. |
 
 Our first try stalled the old standby for good, and 92 of 100 seeds failed. The directory then waited for ever for that standby to compare its copy with the home.
+A second story lets it pull on, and requires an adoption if it is kept. On 1 of 100 seeds, their scene puts a majority in one rack before any fault.
 
 `TestStoryAReplacedCopyServesNoReadsThoughItsCellHasNotHeard` failed on 3 of 132 runs, and is unchanged. In the one that was traced, its very short backlog overflowed during two more backfills, so its last remote read came before the standby was ready.
