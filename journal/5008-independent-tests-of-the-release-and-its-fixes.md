@@ -17,11 +17,16 @@ Each was made by a model that had written none of the code, on real processes, o
 | Request ids, scans, remote expiry and Redis loads | retries-1 to 5 | retries-6 and 7 |
 | Trusts, lag, restores of backups, and salvages | copies-1 and 2 | copies-3 |
 | Disks, roles and tokens | machines-1 to 5, and 7 | machines-6 |
+| Replaced standbys and old disks. This test had only 12 minutes, and ran drains and failovers but no restore. | | |
 
 So the fixes brought 13 bugs that their own tests had missed, each found within half an hour. The entries from 5001 on say what became of each.
 
-The same reviews read the tests that the fixes changed. They found five that had become less strict, and those were sent back to be restored.
-Two changes stand with a caveat: the story of a drain beside a restored home would now pass a needless closure of that home, and the rivals' seeds allow up to 65 s more for a leader.
+The same reviews read the tests that the fixes changed. They found seven that had become less strict, and those were restored. Four changes stand with a caveat:
+
+- The story of a drain beside a restored home would now pass a needless closure of that home.
+- The rivals' seeds allow up to 65 s more for a leader.
+- A log with a bad sector is no longer set aside, and no test with real processes shows that its node is then replaced.
+- The test of a store with a bad sector restarts the node itself, so it does not show an unaided rebuild.
 
 ## Leads that nobody has tried
 

@@ -13,7 +13,8 @@ Reads of over 250 ms fill a leaky bucket like the other delays, unless the peers
 Timing the prefetcher was simpler, but it would count waits for a processor, and would miss scans and compactions. A delay of its own in the heartbeats was not needed.
 
 **Tests.** `TestOnlyReadsThatAreFarSlowerThanThePeersMakeANodeSick`, `TestAReadThatHangsMakesItsNodeUnfitToLead` and `TestAReadIsTimedUntilItReturns`.
-They replaced a test with real processes, which needed a tiny cache. The event loop itself then waited for reads, so the node was often reported as stuck and not as sick.
+`TestANodeWhoseReadsAreSlowIsSick` has real processes, and needs a tiny cache. The event loop itself then waits for reads, so the node is often reported as stuck and not as sick.
+We first removed that test. A review objected, so it is back, marked as the open bug core-9.
 
 **Cost.** One reading of the clock and two atomic operations for each read that misses Pebble's cache, which was not measured. A follower reads little, so such a node
 may lead again for a moment after each probation.

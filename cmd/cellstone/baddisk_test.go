@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 // putMebibytes writes so many keys of nearly a mebibyte each, and returns them.
@@ -79,4 +81,19 @@ func TestACellServesAgainOnceAReadFaultHasPassed(t *testing.T) {
 	sh.eventually("both stores are set aside", func() bool { return isThere(first) && isThere(second) })
 	sh.ok("dev", "heal")
 	sh.insist("get", "k").has(`{"value": "v"}`)
+}
+
+func TestANodeWhoseReadsAreSlowIsSick(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, knownbug.Bug{ID: "core-9", Symptom: `waited in vain until the node is sick`, ByChance: true}) {
+		return
+	}
+	sh := newFleet(t, "--nodes=3", "--batch=0", "--node-flag=--memtable-size=1MiB", "--node-flag=--cache-size=1MiB", "--node-flag=--audit-every=1s")
+	sh.putMebibytes(16)
+	sh.awaitSettled()
+	sh.ok("dev", "disk", "east-1-n1", "--read-delay=800ms")
+	sh.eventually("the node is sick, and leads nothing", func() bool {
+		node := sh.node("east-1-n1")
+		return node["sick"] == "disk" && node["leaders"] == 0.0
+	})
 }

@@ -238,7 +238,7 @@ func TestWritesThatChangeNothingShareOneCopyOfALargeValue(t *testing.T) {
 				expectFirstAnswer(t, r.answer(cmd), first)
 
 				r.idle(retryWindow)
-				if results, effects := r.run(cmd); results[0].Code.Outcome() == kv.Answered || results[0].Duplicate || effects != nil {
+				if results, effects := r.run(cmd); results[0].Code != kv.TooOld && results[0].Code != kv.IDReused || results[0].Duplicate || effects != nil {
 					t.Errorf("once the value was gone, a repeat got %+v, with the effects %+v", results[0], effects)
 				}
 			})
