@@ -145,20 +145,6 @@ func TestARevocationAtANodeThatKnowsNoCellDoesNotClaimSuccess(t *testing.T) {
 	there.run("token", "revoke", made.field("name"), "--timeout=1m").fails(4, "revocation_unconfirmed")
 }
 
-func TestTheNodesOfAForgottenCellAreShutOut(t *testing.T) {
-	t.Parallel()
-	sh := newFleet(t, "--cells=2", "--nodes=3", "--batch=1", "--tls")
-	sh.ok("dev", "kill", "west-1")
-	sh.insist("cell", "failover", "west-1", "--max-loss=10m")
-	sh.insist("cell", "forget", "west-1", "--accept-loss")
-	sh.run("dev", "restart", "west-1") // It fails if a node has exited already.
-	for _, node := range sh.ok("dev", "list", "west-1").list("nodes") {
-		sh.eventually(fmt.Sprint(node["name"], " is shut out"), func() bool {
-			return strings.Contains(sh.logOf(node), "it was removed from the fleet")
-		})
-	}
-}
-
 func TestATokenThatIsTypedInTheWrongPlaceIsShownNowhere(t *testing.T) {
 	t.Parallel()
 	sh := newFleet(t, "--cells=1", "--nodes=3", "--tls", "--batch=0")

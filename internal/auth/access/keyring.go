@@ -175,16 +175,7 @@ func (k Keyring) Upholds(b Basis, now time.Time) bool {
 }
 
 // Newcomer returns the identity of a node that joins now.
-func (k Keyring) Newcomer(name string) Identity {
-	id := after(k.Removals, name)
-	if cell, _, ok := strings.Cut(name, "/"); ok {
-		id.Generation += after(k.Removals, CellRemoval(cell, "").Name).Generation
-	}
-	return id
-}
-
-// CellRemoval returns the removal of every node of a cell, whatever its name. No node's identity lacks a slash.
-func CellRemoval(cell, id string) Removal { return Removal{Name: cell, ID: id} }
+func (k Keyring) Newcomer(name string) Identity { return after(k.Removals, name) }
 
 // JobNow returns the identity of a job whose task starts now.
 func (k Keyring) JobNow(name string) Identity { return after(k.Jobs, name) }

@@ -214,7 +214,7 @@ func (w *Manager) renew(ctx context.Context) error {
 		err = w.signOwn(generation)
 	case removed:
 		return fmt.Errorf("%w: it was removed from the fleet; to bring it back as a new node, empty %s; "+
-			"but if its cell was forgotten, or has been restored to before the removal, delete only %s, and give it a new --join-token",
+			"but if its cell has been restored to before the removal, delete only %s, and give it a new --join-token",
 			ErrMisconfigured, w.cfg.Dir, w.credentialsPath())
 	case !w.due(creds):
 	case w.signer != nil:

@@ -120,18 +120,13 @@ func (w *Manager) gossip(ctx context.Context) error {
 	w.learn(w.removals())
 	circle := w.fleet.Circle()
 	abroad := circle.Abroad()
-	reached, _ := gossip.Each(append(gossip.Pick(circle.Cell, 1), abroad...), func(addr string) error {
+	gossip.Each(append(gossip.Pick(circle.Cell, 1), abroad...), func(addr string) error {
 		news, err := w.swap(ctx, addr)
 		if !news.Empty() && slices.Contains(abroad, addr) {
 			w.tellCell(ctx, message{news: news})
 		}
 		return err
 	})
-	if len(reached) == 0 && len(abroad) == 0 { // Its whole cell may have been shut out, and those who heard of that have exited.
-		for _, addr := range gossip.Pick(circle.Directory, 1) {
-			w.swap(ctx, addr)
-		}
-	}
 	return nil
 }
 
@@ -147,15 +142,6 @@ func (w *Manager) ShutOut(ctx context.Context) {
 	if removals := w.removals(); !removals.Empty() {
 		w.learn(removals)
 		w.announce(ctx, removals)
-	}
-}
-
-// ShutOutCell ends the certificates that a cell's nodes have had so far. A repeat with the same id changes nothing.
-func (w *Manager) ShutOutCell(ctx context.Context, cell, id string) {
-	if w.SpeaksTLS() {
-		removal := access.Keyring{Removals: []access.Removal{access.CellRemoval(cell, id)}}
-		w.learn(removal)
-		w.announce(ctx, removal)
 	}
 }
 

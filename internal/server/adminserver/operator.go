@@ -59,9 +59,6 @@ type Config struct {
 	// Now returns the cell time. Nil for the machine's clock.
 	Now func() time.Time
 
-	// ShutOutCell ends the certificates of a cell's nodes, once for each id. It may be nil.
-	ShutOutCell func(ctx context.Context, cell, id string)
-
 	Dial  wire.DialFunc
 	Token string
 
@@ -134,7 +131,7 @@ func (d *Server) fleetRoutes() []adminapi.Route {
 		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
 		relay(d, adminapi.MethodFailback, directory.MethodFailback),
 		relay(d, adminapi.MethodAdopt, directory.MethodAdopt),
-		adminapi.MethodForget.Serve(d.forget),
+		relay(d, adminapi.MethodForget, directory.MethodForget),
 		relay(d, adminapi.MethodVouch, directory.MethodVouch),
 	}
 }

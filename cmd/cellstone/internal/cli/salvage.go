@@ -195,7 +195,6 @@ take its name. For a cell that has returned, use "cell salvage --forget".
 
 A cell that has been failed over and is silent is also retired. A restarted
 directory, a restarted cell and a new cell then no longer wait for it.
-With TLS, its nodes' certificates end, and so does every join token.
 
 This also gives up the spans that a failover left behind because they have no
 standby. ALL THEIR KEYS ARE LOST, and they start again, empty, in other cells.
