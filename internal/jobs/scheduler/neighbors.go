@@ -110,8 +110,8 @@ func (s *Scheduler) rooms(t *actor.Task, wants []engine.Want) ([]engine.Room, er
 }
 
 // poll returns the cells that have a node large enough for a job, those with the
-// most room first. It fails only if it is sure that there is none. Unless the job is
-// to be spread over cells, it asks no further than it must.
+// most room first. It fails if it is sure that there is none, or if all that it knows of
+// refuse the job's submitter. Unless the job is to be spread over cells, it asks no further than it must.
 func (s *Scheduler) poll(t *actor.Task, spec job.Spec) (cells []string, err error) {
 	wants := []engine.Want{{Demand: engine.DemandOf(spec), Count: spec.Count}}
 	rooms := map[string]engine.Room{s.config.Name: s.board(t).Rooms(wants)[0]}
@@ -129,8 +129,14 @@ func (s *Scheduler) poll(t *actor.Task, spec job.Spec) (cells []string, err erro
 	})
 	cells = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !rooms[name].Fits })
 	slices.SortStableFunc(cells, func(a, b string) int { return cmp.Compare(rooms[b].Count, rooms[a].Count) })
-	if len(cells) > 0 || slices.ContainsFunc(names, func(name string) bool { _, answered := rooms[name]; return !answered }) {
+	unsure := slices.ContainsFunc(names, func(name string) bool { r, answered := rooms[name]; return !answered || r.Unreported })
+	switch {
+	case len(cells) > 0:
 		return cells, nil
+	case slices.ContainsFunc(names, func(name string) bool { return rooms[name].TrustedOnly }):
+		return nil, onlyForAdmins(unsure)
+	case unsure:
+		return nil, nil
 	}
 	return nil, neverFits(spec, rooms)
 }
@@ -148,14 +154,20 @@ func (s *Scheduler) cellsIn(region string) (names []string) {
 	return names
 }
 
+// onlyForAdmins refuses a job even if a silent node might take it. That node is probably set up like the rest, and an
+// update would then stop a service's tasks for a version that can never start.
+func onlyForAdmins(unsure bool) error {
+	code, nodes := wire.RejectForbidden, "the nodes"
+	if unsure {
+		code, nodes = adminapi.CodeNotReady, "some nodes are silent, and the others"
+	}
+	return adminapi.Errorf(adminapi.Refused, code, "%s that could run the job cannot hide their keys from a task, so they run only the jobs of admins", nodes).
+		Advise("Submit it with an admin's token, or run the nodes as root. `cellstone status` says what they expose, and their flag --trust-tasks accepts that.")
+}
+
 func neverFits(spec job.Spec, rooms map[string]engine.Room) error {
 	var largest job.Resources
 	for _, r := range rooms {
-		if r.TrustedOnly {
-			return adminapi.Errorf(adminapi.Refused, wire.RejectForbidden,
-				"the nodes that could run the job cannot hide their keys from a task, so they run only the jobs of admins").
-				Advise("Submit it with an admin's token, or run the nodes as root. `cellstone status` says what they expose, and their flag --trust-tasks accepts that.")
-		}
 		largest = job.Resources{CPU: max(largest.CPU, r.Largest.CPU), Memory: max(largest.Memory, r.Largest.Memory)}
 	}
 	if largest == (job.Resources{}) {

@@ -35,6 +35,9 @@ type Room struct {
 
 	// TrustedOnly is set if some node is large enough, but runs only the jobs of admins.
 	TrustedOnly bool `json:"trusted_only,omitempty"`
+
+	// Unreported is set if some node that could serve the pool has not been heard from.
+	Unreported bool `json:"unreported,omitempty"`
 }
 
 // Jams counts the times that Place has found a new want.
@@ -139,15 +142,17 @@ func (b *Board) Rooms(wants []Want) []Room {
 	return rooms
 }
 
-// measure counts the nodes that could be lent, and those not yet heard from.
+// measure counts the nodes that could be lent, and those not yet heard from, unless their peers refuse the job's submitter.
 func (b *Board) measure(d Demand) (r Room) {
 	for _, n := range b.nodes {
 		if all := n.fitness.Capacity; !n.remote() && (n.ownPool == d.Pool || n.pool == d.Pool || n.ownPool == cell.PoolBatch) {
-			r.Fits = r.Fits || covers(all, d.Needs) && n.admits(d) || n.fitness == job.Fitness{}
+			r.Fits = r.Fits || covers(all, d.Needs) && n.admits(d)
+			r.Unreported = r.Unreported || n.fitness == job.Fitness{}
 			r.TrustedOnly = r.TrustedOnly || covers(all, d.Needs) && !n.admits(d)
 			r.Largest = job.Resources{CPU: max(r.Largest.CPU, all.CPU), Memory: max(r.Largest.Memory, all.Memory)}
 		}
 	}
+	r.Fits = r.Fits || r.Unreported && !r.TrustedOnly
 	return r
 }
 
