@@ -74,6 +74,19 @@ func TestWhatACallLeavesInTheLog(t *testing.T) {
 	}
 }
 
+func TestATokenIsRefusedAsEitherHalfOfANodesName(t *testing.T) {
+	token := access.Mint(strings.Repeat("A", 26), "")
+	for name, want := range map[string]bool{"east-1/n1": true, token: false, "east-1/" + token: false, token + "/n1": false} {
+		l, served := open(t, t.TempDir()), false
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(fmt.Sprintf(`{"name": %q}`, name)))
+		l.Serve(adminapi.Rule{Action: "act"}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served = true }), httptest.NewRecorder(), request)
+		if served != want {
+			t.Errorf("the name %s was passed on: %v, want %v", name, served, want)
+		}
+		l.book.sync(t.Context())
+	}
+}
+
 func event(id int, action, outcome string) adminapi.Event {
 	return adminapi.Event{ID: fmt.Sprint(id), Time: time.Unix(int64(id), 0).UTC(), Action: action, Outcome: outcome}
 }

@@ -41,12 +41,18 @@ func (l *Log) Serve(rule adminapi.Rule, h http.Handler, w http.ResponseWriter, r
 	if rule.Begins {
 		reply.success = adminapi.OutcomeAccepted
 	}
-	if slices.Contains(strings.Fields(subject), wire.Redacted) { // As the name of a table, say, it would be shown to all.
+	if namesSecret(subject) { // As the name of a table, say, it would be shown to all.
 		adminapi.Respond(reply, nil, errSecretAsName)
 		return
 	}
 	h.ServeHTTP(reply, r)
 	reply.Write(nil)
+}
+
+// namesSecret reports whether a name in a redacted subject, or either half of a CELL/NODE, was a secret. A mere part of a
+// name does not count, since a chosen --token may happen to be one.
+func namesSecret(subject string) bool {
+	return slices.Contains(strings.Fields(strings.ReplaceAll(subject, "/", " ")), wire.Redacted)
 }
 
 // describe sums a request up. It leaves out nested objects, since a job's spec may hold secrets.
