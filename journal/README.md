@@ -528,3 +528,75 @@ These entries are about the tests and the costs.
 | [3190](3190-a-review-of-the-replaced-tests.md) | An independent review of the tests that were replaced |
 | [3200](3200-an-independent-check-of-the-rules-for-restores.md) | An independent check of the rules for restores |
 | [3210](3210-standard-names.md) | Standard names in place of private words |
+| [5000](5000-the-work-that-is-set-aside.md) | The work that is set aside |
+| [5001](5001-a-salvage-trusted-an-old-record-of-the-loss.md) | A salvage trusted an old record of the loss |
+| [5002](5002-a-salvage-omitted-deletes.md) | A salvage omitted deletes, or made them up |
+| [5003](5003-a-salvage-listed-writes-twice.md) | A salvage listed writes twice |
+| [5005](5005-a-late-load-undid-deletes.md) | A late load undid deletes |
+| [5008](5008-independent-tests-of-the-release-and-its-fixes.md) | Independent tests of 8ccf7e51 and of the first fixes |
+| [5009](5009-what-the-first-fixes-cost-a-write.md) | What the first fixes cost a write |
+| [5010](5010-own-request-ids.md) | A caller's own request id has an expiry (leads-1, fleet-3, records-2) |
+| [5011](5011-records-that-filled-the-disk.md) | Retry records that filled the disk (records-10, core-6) |
+| [5012](5012-unknown-outcomes-in-the-gateway.md) | Unknown outcomes that a gateway's caller could not retry (callers-7, callers-10) |
+| [5013](5013-behind-an-unknown-take.md) | Redis ran a command that waited behind an unknown take (leads-5) |
+| [5014](5014-ids-of-requests-that-changed-nothing.md) | Jobs and loans forgot the ids of requests that changed nothing (compute-6, compute-13) |
+| [5015](5015-a-removal-that-denied-itself.md) | `node remove` denied its own removal (leads-9) |
+| [5016](5016-an-expired-key-came-back.md) | An expired key came back |
+| [5017](5017-half-a-transaction-in-one-page.md) | One page of a scan showed half a transaction (clients-21) |
+| [5018](5018-a-standby-expired-a-renewed-key.md) | A lagging standby expired a key that its home had renewed (clients-22) |
+| [5019](5019-a-watch-across-a-move.md) | A watch missed a key that came and went after a move (recorded-2) |
+| [5020](5020-a-refused-watch-spoiled-its-connection.md) | A refused WATCH spoiled its Redis connection (clients-23) |
+| [5021](5021-a-bulk-load-of-takes-was-refused.md) | An idle cell refused most of a bulk load of takes (clients-24) |
+| [5022](5022-half-a-del.md) | A long DEL of one tag was seen half done (clients-27) |
+| [5023](5023-gets-beside-takes.md) | An idle fleet refused GETs beside takes (clients-28) |
+| [5024](5024-a-late-stop-ended-a-newer-job.md) | A late stop ended a newer job (operator-3, retries-6) |
+| [5040](5040-a-late-expiry-wrapped-around.md) | A late expiry wrapped around (callers-3) |
+| [5041](5041-two-restores-were-mixed.md) | Two restores were mixed (leads-2) |
+| [5042](5042-a-restore-ended-before-it-had-standbys.md) | A restore ended before it had standbys (tools-5) |
+| [5043](5043-a-repeat-waited-for-no-standby.md) | A repeat waited for no standby (callers-1, fleet-4) |
+| [5044](5044-a-frozen-home-vouched-for-its-standby.md) | A frozen home vouched for its standby (fleet-5) |
+| [5045](5045-a-lag-limit-lapsed-without-a-standby.md) | A lag limit lapsed without a standby (shop-2, recorded-4) |
+| [5046](5046-an-adoption-left-spans-closed.md) | An adoption left spans closed (checked-1) |
+| [5047](5047-node-wait-ignored-a-cut-link.md) | `node wait` ignored a cut link (leads-10) |
+| [5048](5048-other-commands-that-exit-0.md) | Other commands that exit 0 |
+| [5049](5049-acknowledgments-stated-a-replaced-standbys-lag.md) | Acknowledgments stated a replaced standby's lag (recorded-1) |
+| [5050](5050-writes-waited-for-a-copy-that-had-nothing.md) | Writes waited for a copy that had nothing (recorded-3) |
+| [5080](5080-a-part-came-back-from-the-older-of-two-copies.md) | A lost part came back from the older of two copies |
+| [5081](5081-a-clock-hid-rows-from-a-nodes-salvage.md) | A clock hid rows from a node's salvage |
+| [5082](5082-a-nodes-salvage-compared-with-the-wrong-table.md) | A node's salvage compared checkpoints with tables that could not vouch for them |
+| [5083](5083-a-node-that-must-stop-saves-all-that-it-holds.md) | A node that must stop saves all that it holds |
+| [5084](5084-a-freed-range-took-the-last-copy-with-it.md) | A freed range took the last copy of some writes with it |
+| [5085](5085-a-table-that-the-map-lost-served-on.md) | A table that the map had lost served on, and was in no salvage |
+| [5086](5086-a-node-that-was-down-was-removed-with-its-checkpoints.md) | A node that was down was removed with its checkpoints |
+| [5087](5087-ids-were-given-out-again-after-a-restore.md) | Range IDs and node IDs were given out again |
+| [5088](5088-the-planner-blocked-a-trusted-replica.md) | The planner moved a part into the way of a trusted replica |
+| [5089](5089-three-stories-passed-by-the-luck-of-their-seed.md) | Three stories passed by the luck of their seed |
+| [5090](5090-a-learner-inherited-a-trust.md) | A learner inherited a trust, and took a minute to leave |
+| [5120](5120-a-race-in-pebbles-estimates-of-size.md) | A race in Pebble's estimates of size |
+| [5121](5121-fixtures-of-the-second-release.md) | Fixtures of the second release |
+| [5122](5122-missing-logs-passed-for-old-disks.md) | Missing logs passed for old disks |
+| [5123](5123-deleted-data-kept-its-space.md) | Deleted data kept its space |
+| [5124](5124-replicas-never-left-a-full-disk.md) | Replicas never left a full disk |
+| [5125](5125-one-path-for-a-disks-errors.md) | One path for a disk's errors |
+| [5126](5126-slow-reads-were-no-sickness.md) | Slow reads were no sickness |
+| [5127](5127-a-stalled-reader-of-the-log-hung-the-node.md) | A stalled reader of the log hung the node |
+| [5128](5128-a-passing-read-fault-was-taken-for-damage.md) | A passing read fault was taken for damage |
+| [5160](5160-the-role-jobs-read-a-nodes-key.md) | The role jobs read a node's key |
+| [5161](5161-any-jobs-token-took-over-a-service.md) | Any jobs token could take over a service |
+| [5162](5162-a-token-reached-the-event-log.md) | A token reached the event log |
+| [5163](5163-a-revoke-claimed-too-much.md) | A revocation claimed too much |
+| [5164](5164-two-revokes-left-no-admin.md) | Two revocations left no admin |
+| [5165](5165-tasks-left-shared-memory-behind.md) | Tasks left shared memory behind |
+| [5166](5166-a-forgotten-cell-kept-its-certificates.md) | A forgotten cell keeps its certificates |
+| [5167](5167-a-reboot-counted-tasks-as-done.md) | An orderly reboot counted unfinished tasks as done |
+| [5168](5168-a-jobs-text-was-changed-in-silence.md) | A job's text was changed in silence |
+| [5169](5169-inline-redis-commands-used-gos-escapes.md) | Inline Redis commands were read with Go's escapes |
+| [5170](5170-an-update-that-could-not-run-stopped-a-service.md) | An update that could not run stopped a service |
+| [5171](5171-a-dead-machine-blocks-a-revocation.md) | A dead machine blocks a revocation |
+| [5172](5172-a-token-was-stored-as-a-nodes-name.md) | A token was stored as a node's name |
+| [5200](5200-an-adoption-dropped-jobs-that-a-standby-had.md) | An adoption dropped jobs that a standby had |
+| [5201](5201-a-forgotten-standby-erased-the-last-copy.md) | A forgotten standby erased the last copy of a span |
+| [5202](5202-a-failover-dropped-more-than-it-stated.md) | A failover dropped more than it stated |
+| [5203](5203-status-advised-a-change-of-disks.md) | Status advised a change of disks that erased writes |
+| [5204](5204-marks-in-the-directory.md) | Marks in the directory: a design that is not built |
+| [5205](5205-two-homes-after-an-adoption.md) | Two homes after an adoption |

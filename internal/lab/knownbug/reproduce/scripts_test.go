@@ -41,6 +41,9 @@ var scripts = []script{
 	{command: "shop-1-two-signers-cannot-reuse-their-names.py", bug: knownbug.Bug{ID: "shop-1", Symptom: verdict, ByChance: true}},
 	{command: "callers-5-typed-mget-has-no-deadline.py", bug: knownbug.Bug{ID: "callers-5", Symptom: verdict, ByChance: true}},
 
+	// Security.
+	{command: "machines-4-one-dead-machine-blocks-a-revocation.sh", bug: knownbug.Bug{ID: "machines-4", Symptom: verdict}},
+
 	// Jobs.
 	{command: "compute-9-update-gives-its-room-away.py", bug: knownbug.Bug{ID: "compute-9", Symptom: verdict}},
 	{command: "public-4-going-back-stops-the-last-healthy-task.py", needs: "perl", bug: knownbug.Bug{ID: "public-4", Symptom: verdict}},
