@@ -31,6 +31,7 @@ type view struct {
 	revised map[fleet.SpanID]time.Duration // When each span's record last changed.
 
 	reached map[fleet.StreamID]peak
+	known   map[string]*fleet.Map // By cell: the last map that it reported having while that was the present one.
 }
 
 // A peak is the highest watermark that a stream has reported.
@@ -42,8 +43,8 @@ type peak struct {
 func newView(now time.Duration, origin fleet.Reading, boot cell.Boot) *view {
 	return &view{
 		origin: origin, boot: boot, now: now, started: now, grown: now,
-		reached: map[fleet.StreamID]peak{},
-		cells:   map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
+		reached: map[fleet.StreamID]peak{}, known: map[string]*fleet.Map{},
+		cells: map[string]sighting{}, renewed: map[string]time.Duration{}, revised: map[fleet.SpanID]time.Duration{},
 	}
 }
 
