@@ -534,6 +534,7 @@ These entries are about the tests and the costs.
 | [5003](5003-a-salvage-listed-writes-twice.md) | A salvage listed writes twice |
 | [5005](5005-a-late-load-undid-deletes.md) | A late load undid deletes |
 | [5006](5006-a-dead-home-was-adopted.md) | A dead home was adopted |
+| [5007](5007-a-planted-bug-showed-in-another-way.md) | A planted bug showed in another way |
 | [5008](5008-independent-tests-of-the-release-and-its-fixes.md) | Independent tests of 8ccf7e51 and of the first fixes |
 | [5009](5009-what-the-first-fixes-cost-a-write.md) | What the first fixes cost a write |
 | [5010](5010-own-request-ids.md) | A caller's own request id has an expiry (leads-1, fleet-3, records-2) |

@@ -78,6 +78,9 @@ var symptoms = map[string]string{
 // as catching the bug, nor uses up one of the failures within which the symptom must show.
 var sideEffects = map[string]string{
 	"unfenced-node": `loss understated`, // No client reached the old home after the new one had answered.
+
+	// The scheduler's clock jumped by over a day, so it forgot a job that had just ended.
+	"own-clock-for-jobs": `an accepted job is dropped`,
 }
 
 // allowedFailures is how many seeds may fail before one must have shown the symptom.
