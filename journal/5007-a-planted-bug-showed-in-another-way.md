@@ -6,3 +6,4 @@ That is the planted bug too. In each trace the scheduler's machine had its clock
 In the first 90 seeds, 8ccf7e51 shows four wrong dates and no dropped job. The present code shows two and three.
 
 The test now treats a dropped job as a side effect, as it does for `unfenced-node`. It still fails unless some seed shows a wrong date or an early end.
+An independent review read the traces, and accepted this. It noted that such seeds no longer count toward the three failures.

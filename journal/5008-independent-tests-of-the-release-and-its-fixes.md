@@ -28,6 +28,8 @@ The same reviews read the tests that the fixes changed. They found seven that ha
 - A log with a bad sector is no longer set aside, and no test with real processes shows that its node is then replaced.
 - The test of a store with a bad sector restarts the node itself, so it does not show an unaided rebuild.
 
+At 90b9de72, 68 of the 71 scripts for the known losses, wrong answers, faults of disks and security bugs showed their bug gone. The others are records-1, records-4 and leads-13.
+
 ## Leads that nobody has tried
 
 - `bury` drops a standby without setting `AwaitsStandby`. `dropSlowest` resets `Trimmed`, so a backlog may reach twice its limit.

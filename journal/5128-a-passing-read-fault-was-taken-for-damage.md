@@ -11,6 +11,8 @@ If the fault lasted over another restart, each node deleted that intact store to
 the node takes the old store back, which is the same as having been down. A longer wait would only have moved the limit.
 An unreadable log is no longer set aside, because a log cannot be taken back like that. Its node keeps failing, and the cell replaces it.
 
+A review of that fix found by reading that the empty store could trim the log that the old one needs. A node with no replica now keeps its log (`TestANodeWithAnEmptyStoreKeepsItsLog`).
+
 **What stays.** In a larger cell, a node may get copies of some ranges while others have lost their majority to the same fault. It then keeps its new store, and those ranges wait
 for an operator. The old store is kept meanwhile.
 

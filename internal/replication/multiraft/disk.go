@@ -107,6 +107,7 @@ func (d *disk) flush(keepLog bool) {
 	if d.spilling == replica.Never && d.store.Fullness() >= 1 {
 		d.spill(now)
 	}
+	keepLog = keepLog || len(d.applied) == 0 // A store that was set aside may yet be taken back, and needs its log.
 	if !d.trimming && (d.mustTrim || d.log.Overgrown() && !keepLog || d.log.Overstretched()) {
 		d.trim()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
@@ -228,4 +229,21 @@ func TestAStoppingNodeTriesEachCheckpointOnceAndFinishesAfterARestart(t *testing
 		t.Errorf("with room, the unsaved ranges are %v", unsaved)
 	}
 	n.expect(ids{2, 3}, ids{2, 3}, ids{2, 3})
+}
+
+// The node's own store was set aside, and needs that log if it is taken back.
+func TestANodeWithAnEmptyStoreKeepsItsLog(t *testing.T) {
+	n := newLoneNode(t, new(cell.Map))
+	old := n.log.Attach(2, cell.NewReplicaID(1, 1), raftlog.Position{Term: 1, Index: 1})
+	for index := uint64(2); !n.log.Overgrown(); index++ {
+		old.Save(&pb.Message{Entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(index), Data: make([]byte, 16<<10)}}})
+		write := n.log.Take()
+		n.Halt(write.Perform())
+		n.log.Synced(write)
+	}
+	n.stop()
+	n.start(new(cell.Map))
+	if !n.log.Overgrown() {
+		t.Error("the log has lost its oldest segments")
+	}
 }
