@@ -33,6 +33,14 @@ const (
 	// A write that waits for a standby is not late until it has had this long.
 	standbyWait = 250 * time.Millisecond
 
+	// A node that interrupts an attempt after longAttempt was waiting for a disk or a standby. It does so after 2 s at the
+	// earliest, so the call is sent again at once, and holds up no other.
+	longAttempt = time.Second
+
+	// A node that cannot serve a range says so at once. So a probe that has not been refused for probeTakenAfter is
+	// waiting for a disk or a standby, and the other calls must begin their own waits.
+	probeTakenAfter = 250 * time.Millisecond
+
 	minPause = 2 * time.Millisecond
 	maxPause = 100 * time.Millisecond
 )
@@ -51,6 +59,7 @@ type leaderWatch struct {
 	newRouteAt     time.Time // When the range last got a new route.
 
 	failingSince  time.Time // The first failed attempt since the last answer. Zero if there was none.
+	failedAt      time.Time // And the latest.
 	pausedUntil   time.Time // Nothing is sent until then. Zero if the range is not paused.
 	probing       bool      // Only one call may be in flight.
 	refusedByCell bool      // The last failure was not for lack of a leader: the cell does not serve the span.
@@ -83,9 +92,9 @@ func (w *leaderWatch) answered(now time.Time) {
 	w.clearFailure()
 }
 
-// refusedForLoad records that the node acts as the leader. That is not progress, because a node that refuses
-// everything may have been replaced without knowing it.
-func (w *leaderWatch) refusedForLoad() { w.clearFailure() }
+// actsAsLeader records that the node refused a call for load, or is still waiting for one. That is no failure. But the
+// lookups go on, because a node that finishes nothing may have been replaced without knowing it.
+func (w *leaderWatch) actsAsLeader() { w.clearFailure() }
 
 func (w *leaderWatch) clearFailure() {
 	w.failingSince = time.Time{}
@@ -97,6 +106,7 @@ func (w *leaderWatch) clearFailure() {
 // whether that has passed.
 func (w *leaderWatch) failed(now time.Time) {
 	w.probing = true
+	w.failedAt = now
 	if w.failingSince.IsZero() {
 		w.failingSince = now
 	}
@@ -127,6 +137,13 @@ func (w *leaderWatch) hasMisledFor(d time.Duration, now time.Time) bool {
 func (w *leaderWatch) resumeIfDue(now time.Time) {
 	if !now.Before(w.pausedUntil) {
 		w.pausedUntil = time.Time{}
+	}
+}
+
+// endProbeIfTaken lets all calls be sent again, if nothing has failed for a while since the latest call in flight was sent.
+func (w *leaderWatch) endProbeIfTaken(sentAt time.Time, roundTrip time.Duration, now time.Time) {
+	if now.Sub(later(sentAt, w.failedAt)) >= roundTrip+probeTakenAfter {
+		w.probing = false
 	}
 }
 

@@ -61,7 +61,7 @@ func (b *backoff) delay() time.Duration {
 
 // backOff handles a refusal for load. It either sets the call aside for a retry, or ends it.
 func (q *rangeQueue) backOff(c *call, refusal *kv.Result, now time.Time, done *completions) {
-	q.watch.refusedForLoad()
+	q.watch.actsAsLeader()
 	if c.backoff == nil {
 		c.backoff = new(backoff)
 	}

@@ -284,6 +284,9 @@ func (q *rangeQueue) handleAnswer(a *answer, batch *answerBatch) {
 		}
 		if awaited && result.Code == kv.Overloaded {
 			q.backOff(c, result, now, &batch.done)
+		} else if awaited && result.Code == kv.Interrupted && now.Sub(c.sentAt) >= longAttempt {
+			q.watch.actsAsLeader()
+			q.resend.push(c)
 		} else if awaited {
 			q.resendLater(c, result, now)
 		}
@@ -450,6 +453,9 @@ func (q *rangeQueue) onTimer() {
 	now := time.Now()
 	q.retryDueCalls(now, &done)
 	q.watch.resumeIfDue(now)
+	if probe := q.inFlight.back; probe != nil {
+		q.watch.endProbeIfTaken(probe.sentAt, q.cell.roundTrip.load(), now)
+	}
 	needsRouter := !q.idle() && (q.conn == nil || !now.Before(q.nextLookup()))
 	if !needsRouter {
 		q.timerAt = time.Time{}
