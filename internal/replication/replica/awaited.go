@@ -10,7 +10,7 @@ import (
 
 // awaitedEntries remembers which entry each write waits for its standby to have, so that a retry waits for the same one.
 //
-// An attempt is answered within giveUp, and its dedup record does not name its entry. If each retry waited for the
+// An attempt may be ended after giveUp, and its dedup record does not name its entry. If each retry waited for the
 // range's latest entry, none could succeed in a busy range whose standby is more than giveUp behind. Forgetting a write
 // is safe, because its next retry then waits for the latest entry, and is remembered again. That is what a new leader
 // does. See journal/1041-writes-that-wait-for-a-standby-that-is-behind.md.

@@ -39,6 +39,7 @@ type leaderState struct {
 	load        load
 	round       time.Duration // From a batch's arrival to its answer, at worst, lately.
 	held        []*Request    // Committed; see answer.go.
+	parked      int           // The bytes of its parked requests; see parked.go.
 	unleased    time.Duration // Since when requests have found no lease, or zero.
 	yielding    bool          // It has long been without a lease.
 
@@ -105,7 +106,7 @@ func (r *Replica) resign() {
 		reading.batch.end(kv.Moved)
 	}
 	if t.diskIsSlow() {
-		r.proposals.abandon(Never) // This disk will not show their fate soon.
+		r.proposals.abandon() // This disk will not show their fate soon.
 	}
 }
 

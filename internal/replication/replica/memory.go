@@ -6,10 +6,13 @@ import "github.com/cellstone/cellstone/internal/replication/admission"
 // answered: in a queue, in a batch that waits for its majority, or in an answer that waits for a standby.
 //
 // At Limit, the node refuses clients as Overloaded. The fleet's own requests have as much again, because they are how
-// streams, leases and repairs go on. It is not safe for concurrent use.
+// streams, leases and repairs go on. Parked requests are counted apart, and have half of Limit; see parked.go.
+// It is not safe for concurrent use.
 type RequestMemory struct {
 	Limit int
-	used  int // The sum of Request.charged. Every request is answered, so it returns to zero.
+
+	// Together these are the sum of Request.charged. Every request is answered, so they return to zero.
+	used, parked int
 }
 
 // requestOverhead is about what a Request and one operation take in memory, and operationOverhead each further one.
@@ -19,7 +22,9 @@ const (
 )
 
 // Used returns the bytes that are held now.
-func (m *RequestMemory) Used() int { return m.used }
+func (m *RequestMemory) Used() int { return m.used + m.parked }
+
+func (m *RequestMemory) freeForParked() int { return m.Limit/2 - m.parked }
 
 // admit charges for a request that has just arrived, unless the node is at its limit.
 func (m *RequestMemory) admit(req *Request) bool {
@@ -31,13 +36,18 @@ func (m *RequestMemory) admit(req *Request) bool {
 		return false
 	}
 	req.memory = m
-	req.charge(requestOverhead + operationOverhead*(len(req.Command.Ops)-1) + req.Command.Size())
+	req.charge(req.size())
 	return true
+}
+
+// size is about the memory of a request without its result.
+func (req *Request) size() int {
+	return requestOverhead + operationOverhead*(len(req.Command.Ops)-1) + req.Command.Size()
 }
 
 // allowsBatch reports whether a range may evaluate more requests. Evaluating can turn a small request into a large
 // answer or entry, so admitting few bytes is not enough. The margin above what admit allows means that queued requests
-// alone never stop evaluation, and whatever has been evaluated is answered within giveUp.
+// alone never stop evaluation, and whatever has been evaluated is answered or parked within giveUp.
 func (m *RequestMemory) allowsBatch(class admission.Class) bool {
 	return class == admission.System || m.used < 2*m.Limit+m.Limit/2
 }
@@ -45,14 +55,18 @@ func (m *RequestMemory) allowsBatch(class admission.Class) bool {
 // charge adds to what the request holds until it is answered.
 func (req *Request) charge(size int) {
 	req.charged += size
-	req.memory.used += size
+	if req.parkedIn == nil {
+		req.memory.used += size
+		return
+	}
+	req.memory.parked += size
+	*req.parkedIn += size
 }
 
 // reply gives the caller the request's result, and releases its memory. Every answer goes through here.
 func (req *Request) reply() {
 	if req.memory != nil {
-		req.memory.used -= req.charged
-		req.charged = 0
+		req.charge(-req.charged)
 	}
 	req.Caller.Answer(req.Call, &req.result)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -29,8 +30,9 @@ type Request struct {
 	lease   fleet.LeaseNeed // As the range had it when the request ran. Zero if it needs no lease.
 	hold    hold
 
-	memory  *RequestMemory // Nil until a range has taken it.
-	charged int
+	memory   *RequestMemory // Nil until a range has taken it.
+	charged  int
+	parkedIn *int // The leaderState.parked that counts it. Nil unless it is parked.
 }
 
 // A Caller receives answers, on the replica's goroutine. It must not block.
@@ -63,8 +65,13 @@ func (b batch) end(code kv.Code) {
 	}
 }
 
-// giveUp is how long a request waits for its entry to commit.
-const giveUp = 2 * time.Second
+const (
+	// giveUp is how long a request waits for its entry to commit, or for its standby, unless it is parked.
+	giveUp = 2 * time.Second
+
+	// reviewEvery is how often a batch is looked at again after that.
+	reviewEvery = 100 * time.Millisecond
+)
 
 // proposals are the batches that wait for their entries, oldest first. They
 // outlive a leadership, because the next leader may yet commit those entries.
@@ -94,17 +101,30 @@ func (ps *proposals) decide(index, term uint64, release func(batch)) {
 	}
 }
 
-// abandon gives up on the batches that are overdue, and returns the next deadline.
-func (ps *proposals) abandon(now time.Duration) time.Duration {
-	for len(*ps) > 0 {
-		p := (*ps)[0]
-		if now < p.deadline {
-			return p.deadline
+// review has keep choose which requests of the overdue batches go on waiting, and returns the next deadline.
+func (ps *proposals) review(now time.Duration, keep func(batch) batch) time.Duration {
+	next := Never
+	for i := range *ps {
+		p := &(*ps)[i]
+		if now >= p.deadline {
+			p.batch = keep(p.batch)
+			if len(p.batch) == 0 {
+				continue
+			}
+			p.deadline = now + reviewEvery
 		}
-		p.batch.end(kv.Interrupted)
+		next = min(next, p.deadline)
+	}
+	*ps = slices.DeleteFunc(*ps, func(p proposal) bool { return now >= p.deadline })
+	return next
+}
+
+// abandon gives up on every batch.
+func (ps *proposals) abandon() {
+	for len(*ps) > 0 {
+		(*ps)[0].batch.end(kv.Interrupted)
 		ps.pop()
 	}
-	return Never
 }
 
 func (ps *proposals) pop() {
