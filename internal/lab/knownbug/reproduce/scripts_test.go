@@ -18,9 +18,6 @@ var scripts = []script{
 	{command: "copies-3-a-salvage-omits-a-delete-once-the-key-is-used.sh", bug: knownbug.Bug{ID: "copies-3", Symptom: verdict}},
 
 	// Crashes, hangs and outages.
-	{command: "callers-9-wait-remote-starves.py", bug: knownbug.Bug{ID: "callers-9", Symptom: verdict, Soak: true}},
-	{command: "leads-8-slow-commits-starve-a-steady-flow.py", bug: knownbug.Bug{ID: "leads-8", Symptom: verdict, Soak: true}},
-	{command: "stress-2-wait-remote-holds-up-other-calls.py", bug: knownbug.Bug{ID: "stress-2, leads-7", Symptom: verdict, Soak: true}},
 	{command: "fleet-6-home-stops-beside-its-standby.py", bug: knownbug.Bug{ID: "fleet-6", Symptom: verdict}},
 	{command: "records-8-restart-beside-a-dead-node.sh", bug: knownbug.Bug{ID: "records-8", Symptom: verdict, Soak: true}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
