@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/fleet"
@@ -122,10 +121,15 @@ func (o *operator) awaitFailover(req adminapi.FailoverRequest) (f adminapi.Failo
 
 // salvage has a cell list all that was dropped from it, and then forget that.
 func (o *operator) salvage(s *site) {
-	req := adminapi.ForgetRequest{Cell: s.name, All: true}
-	if !slices.ContainsFunc(o.chronicle.Map.Spans, func(span fleet.Span) bool {
-		return slices.ContainsFunc(span.RetiredCopies, func(r fleet.RetiredCopy) bool { return r.Cell == s.name })
-	}) {
+	req := adminapi.ForgetRequest{Cell: s.name, All: s.destroyed}
+	for _, span := range o.chronicle.Map.Spans {
+		for _, r := range span.RetiredCopies {
+			if r.Cell == s.name {
+				req.RetiredCopies = append(req.RetiredCopies, adminapi.NameRetiredCopy(span, r))
+			}
+		}
+	}
+	if len(req.RetiredCopies) == 0 {
 		return
 	}
 	for cursor := new(fleet.SalvageCursor); cursor != nil && !s.destroyed; {

@@ -140,3 +140,35 @@ func TestAFailbackIsNotDoneWhileItsCellIsClosed(t *testing.T) {
 		t.Errorf("the failback says %+v: %v", p, err)
 	}
 }
+
+func TestASecondFailoverWritesOffOnlyTheStandbysThatCannotReachTheirHomes(t *testing.T) {
+	for name, coldFirst := range map[string]bool{"the home is cold first": true, "the home is cold afterwards": false} {
+		w, home, standby := newPair(t)
+		failOver := func() {
+			if _, err := perform[adminapi.Failover](w, MethodFailover, adminapi.FailoverRequest{Cell: standby.name, MaxLoss: time.Hour}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		id := home.homes[0].ID
+		failOver()
+		w.run(time.Minute)
+		id = w.current.record.Value.spans(func(s fleet.Span) bool { return s.ID != id })[0].ID // It was promoted.
+		before, digest := w.span(id), w.stored.Digest()
+		if failOver(); w.stored.Digest() != digest || w.current.record.Value.Notes[id].Condemned {
+			t.Errorf("%s: a mere repeat wrote off a standby that works", name)
+		}
+
+		standby.cutFromCells = true
+		if coldFirst {
+			home.close(false)
+		}
+		w.run(5 * time.Second)
+		if failOver(); !coldFirst {
+			home.close(false)
+		}
+		w.run(10 * time.Second)
+		if s := w.span(id); s.Epoch != before.Epoch+1 || !slices.Contains(s.Copies(), before.Standby.Copy) {
+			t.Errorf("%s: the span is %+v", name, s)
+		}
+	}
+}

@@ -148,8 +148,11 @@ func (s *story) command(verb string, args []string) {
 	case "await-failovers":
 		s.awaitFailovers()
 	case "forget":
-		_, err := perform[struct{}](s.world, MethodForget, adminapi.ForgetRequest{Cell: args[0], All: true})
+		reply, err := perform[adminapi.Forgotten](s.world, MethodForget, adminapi.ForgetRequest{Cell: args[0], All: true})
 		s.printError(err)
+		for _, left := range reply.LeftBehind {
+			s.printf("left behind: table=%s home=%s", left.Table, left.Home)
+		}
 	default:
 		progress, err := perform[adminapi.Progress](s.world, verb, adminapi.CellRequest{Cell: args[0], Watch: slices.Contains(args, "watch")})
 		if s.printError(err); err == nil && verb != MethodVouch {

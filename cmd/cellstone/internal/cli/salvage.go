@@ -184,8 +184,15 @@ func (a *app) forget(ctx context.Context, req adminapi.ForgetRequest) (forgotten
 		forgotten, err = node.Forget(ctx, req)
 		return err
 	})
+	if req.All {
+		return forgotten, cannot("forget "+req.Cell, err)
+	}
 	return forgotten, cannot("forget the dropped writes of "+req.Cell, err)
 }
+
+const leftBehindAdvice = `One with no standby waits for a cell that may hold its table: found %s again, or add another cell and run this again.
+For any other, fail %[1]s over again once the span's other cell answers, or forget that cell too. Then run this again.
+`
 
 func (a *app) forgetCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -193,8 +200,9 @@ func (a *app) forgetCommand() *cobra.Command {
 		Long: `Give up the dropped writes of a cell that is gone for good. A new cell can then
 take its name. For a cell that has returned, use "cell salvage --forget".
 
-A cell that has been failed over and is silent is also retired. A restarted
-directory, a restarted cell and a new cell then no longer wait for it.
+The cell is also retired. A restarted directory, a restarted cell and a new cell
+then no longer wait for it. Stop it and fail it over first, or this is refused.
+A cell that is active and running only loses its dropped writes.
 
 This also gives up the spans that a failover left behind because they have no
 standby. ALL THEIR KEYS ARE LOST, and they start again, empty, in other cells.
@@ -214,14 +222,26 @@ those spans until it is reconnected. Then "cell salvage" lists their keys.`,
 		if err != nil {
 			return err
 		}
-		return a.print(fields{"cell": args[0], "forgotten": true, "given_up": list(forgotten.GivenUp)}, func(w io.Writer) {
+		result := fields{
+			"cell": args[0], "forgotten": true, "retired": forgotten.Retired,
+			"given_up": list(forgotten.GivenUp), "left_behind": list(forgotten.LeftBehind),
+		}
+		return a.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Nothing is kept for salvage in %s.\n", args[0])
+			if !forgotten.Retired {
+				fmt.Fprintln(w, "It is active and running, so it stays in the fleet. Do not switch it off.")
+			}
 			if len(forgotten.GivenUp) > 0 {
 				fmt.Fprintln(w, "These spans had no standby. They have lost all their keys, and start again in other cells:")
 				writeSpans(w, forgotten.GivenUp)
 			}
 			if slices.ContainsFunc(forgotten.GivenUp, func(s adminapi.SpanStatus) bool { return len(s.RetiredCopies) > 0 }) {
 				fmt.Fprintln(w, "Other cells keep older copies of some. `cellstone cell salvage` lists all the keys of those.")
+			}
+			if len(forgotten.LeftBehind) > 0 {
+				fmt.Fprintf(w, "These spans still have their home or their standby in %s:\n", args[0])
+				writeSpans(w, forgotten.LeftBehind)
+				fmt.Fprintf(w, leftBehindAdvice, args[0])
 			}
 		})
 	}
