@@ -119,16 +119,23 @@ func (o *operator) awaitFailover(req adminapi.FailoverRequest) (f adminapi.Failo
 	return f, err
 }
 
-// salvage has a cell list all that was dropped from it, and then forget that.
-func (o *operator) salvage(s *site) {
-	req := adminapi.ForgetRequest{Cell: s.name, All: s.destroyed}
-	for _, span := range o.chronicle.Map.Spans {
+// salvagedFrom returns the request with which `cell salvage --forget` ends.
+func (g *globe) salvagedFrom(s *site) adminapi.ForgetRequest {
+	req := adminapi.ForgetRequest{Cell: s.name}
+	for _, span := range g.chronicle.Map.Spans {
 		for _, r := range span.RetiredCopies {
 			if r.Cell == s.name {
 				req.RetiredCopies = append(req.RetiredCopies, adminapi.NameRetiredCopy(span, r))
 			}
 		}
 	}
+	return req
+}
+
+// salvage has a cell list all that was dropped from it, and then forget that.
+func (o *operator) salvage(s *site) {
+	req := o.salvagedFrom(s)
+	req.All = s.destroyed
 	if len(req.RetiredCopies) == 0 {
 		return
 	}
