@@ -208,7 +208,7 @@ func (s *inspection) checkService(r *placement.Range, hasRivals bool) {
 	absent := s.names(s.absent(r.Range))
 	switch {
 	case !s.ranges.byID[r.ID].started:
-		s.problems.add(codeNotStarted, r.ID, absent, "range %d is new, and starts once all its nodes are up", r.ID)
+		s.problems.add(codeNotStarted, r.ID, absent, "range %d is new, and has yet to start", r.ID)
 	case !r.HasQuorum(s.votesIn(r)) && r.HasQuorum(s.cutOff):
 		// Those nodes may have elected a leader, and no node that reports would know of it.
 		s.problems.cutOff++

@@ -78,7 +78,7 @@ func (c *Core) layOut(now time.Time, view placement.View, spec adminapi.TableSpe
 
 func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, err error) (*cell.Delta, error) {
 	if err != nil {
-		return nil, adminapi.Errorf(adminapi.Refused, "too_few_domains", "%d replicas need %[1]d live checkout nodes in at least 3 domains, with no majority in one; add nodes and try again", table.Replicas)
+		return nil, adminapi.Errorf(adminapi.Refused, "too_few_domains", "%d replicas need %[1]d checkout nodes in at least 3 domains, with no majority in one, and most of them live; add nodes and try again", table.Replicas)
 	}
 	// Until then, one lost disk could take with it the only record of the table.
 	if len(c.m.Group().With(cell.Voter)) < 3 || !c.health.informed(now) || !c.knowsOwnTerm() {

@@ -15,6 +15,7 @@ type board struct {
 	View
 	byID    map[cell.NodeID]*Node
 	domains [][]*Node // The nodes that can receive a replica.
+	absent  [][]*Node // Those that are used if these are too few. See newLayoutBoard.
 	tables  [][]Range // Each table's ranges, without the metadata range.
 
 	replicas map[holding]int
@@ -45,19 +46,27 @@ func newBoard(v View) *board {
 }
 
 func (b *board) indexNodes() {
-	domains := map[string]int{}
+	for i := range b.Nodes {
+		b.byID[b.Nodes[i].ID] = &b.Nodes[i]
+	}
+	b.domains = b.byDomain((*Node).available)
+}
+
+// byDomain groups the nodes that pass a test.
+func (b *board) byDomain(test func(*Node) bool) (groups [][]*Node) {
+	index := map[string]int{}
 	for i := range b.Nodes {
 		n := &b.Nodes[i]
-		b.byID[n.ID] = n
-		if !n.available() {
+		if !test(n) {
 			continue
 		}
-		if _, ok := domains[n.Domain]; !ok {
-			domains[n.Domain] = len(b.domains)
-			b.domains = append(b.domains, nil)
+		if _, ok := index[n.Domain]; !ok {
+			index[n.Domain] = len(groups)
+			groups = append(groups, nil)
 		}
-		b.domains[domains[n.Domain]] = append(b.domains[domains[n.Domain]], n)
+		groups[index[n.Domain]] = append(groups[index[n.Domain]], n)
 	}
+	return groups
 }
 
 func (b *board) indexRanges() {
@@ -169,17 +178,9 @@ func (b *board) introduce(nodes []cell.NodeID) {
 // returns nil if the nodes that pass the test do not allow that.
 func (b *board) complete(table keyspace.TableID, voters []cell.NodeID, size int, test func(*Node) bool) []cell.NodeID {
 	for voters = slices.Clone(voters); len(voters) < size; {
-		var choice best[*Node]
-		for _, nodes := range b.domains {
-			crowd := b.inDomain(voters, nodes[0].Domain)
-			if crowd >= domainLimit(size) {
-				continue
-			}
-			for _, n := range nodes {
-				if test(n) && !slices.Contains(voters, n.ID) {
-					choice.offer(n, cost{-int(n.Health), b.replicas[holding{n.ID, table}], crowd, b.strangers(n.ID, voters), b.total[n.ID]})
-				}
-			}
+		choice := b.nextVoter(b.domains, table, voters, size, test)
+		if !choice.found {
+			choice = b.nextVoter(b.absent, table, voters, size, test)
 		}
 		if !choice.found {
 			return nil
@@ -187,6 +188,22 @@ func (b *board) complete(table keyspace.TableID, voters []cell.NodeID, size int,
 		voters = append(voters, choice.value.ID)
 	}
 	return voters
+}
+
+// nextVoter chooses one node for complete.
+func (b *board) nextVoter(domains [][]*Node, table keyspace.TableID, voters []cell.NodeID, size int, test func(*Node) bool) (choice best[*Node]) {
+	for _, nodes := range domains {
+		crowd := b.inDomain(voters, nodes[0].Domain)
+		if crowd >= domainLimit(size) {
+			continue
+		}
+		for _, n := range nodes {
+			if test(n) && !slices.Contains(voters, n.ID) {
+				choice.offer(n, cost{-int(n.Health), b.replicas[holding{n.ID, table}], crowd, b.strangers(n.ID, voters), b.total[n.ID]})
+			}
+		}
+	}
+	return choice
 }
 
 func anyNode(*Node) bool { return true }

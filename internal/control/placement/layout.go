@@ -15,7 +15,7 @@ import (
 // MaxNewRanges bounds a new table, which the metadata range records in one write.
 const MaxNewRanges = 1536
 
-// ErrTooFewDomains reports that any placement would put a majority in one domain.
+// ErrTooFewDomains reports that any placement would put a majority in one domain, or on nodes that are not available.
 var ErrTooFewDomains = errors.New("too few domains")
 
 // Layout returns the ranges of a new table, with IDs from first upward.
@@ -23,11 +23,10 @@ var ErrTooFewDomains = errors.New("too few domains")
 // The nodes are dealt into disjoint copysets, and each node leads an equal
 // share of its set's ranges. The result is even enough that no plan moves it.
 func Layout(v View, p Policy, table cell.Table, first cell.RangeID) ([]cell.Range, error) {
-	v = v.withoutSickNodesIfPossible(table.Replicas)
-	if !v.Fits(table.Replicas, (*Node).available) {
+	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
-	b := newBoard(v)
+	b := newLayoutBoard(v, table.Replicas)
 	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
 	seeds = seeds[:min(len(seeds), MaxNewRanges)]
 	for _, seed := range seeds {
@@ -51,11 +50,10 @@ func LayoutCopy(v View, p Policy, table cell.Table, share float64, first cell.Ra
 	if fleet.IsSystem(table.ID) {
 		return layOutJobs(v, table, first)
 	}
-	v = v.withoutSickNodesIfPossible(table.Replicas)
-	if !v.Fits(table.Replicas, (*Node).available) {
+	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
-	b := newBoard(v)
+	b := newLayoutBoard(v, table.Replicas)
 	seeds := b.deal(table.Replicas, p.WithDefaults().RangesPerNode)
 	group, turn := groupOf(table.ID), 0
 	for i := range v.Ranges {
@@ -75,13 +73,16 @@ func LayoutCopy(v View, p Policy, table cell.Table, share float64, first cell.Ra
 
 // layOutJobs gives a copy of the table of jobs one range for each part, on the metadata range's voters. See jobs.go.
 func layOutJobs(v View, table cell.Table, first cell.RangeID) (ranges []cell.Range, err error) {
-	if !v.Fits(table.Replicas, (*Node).available) {
+	if !v.canStart(table.Replicas) {
 		return nil, ErrTooFewDomains
 	}
-	b := newBoard(v.withoutSickNodesIfPossible(mostMetadataVoters))
+	b := newLayoutBoard(v, mostMetadataVoters)
+	if v.Fits(table.Replicas, (*Node).available) {
+		b.absent = nil // The plan adds the other voters once it can.
+	}
 	group := groupOf(table.ID)
 	voters := b.complete(group, b.seedForJobs(mostMetadataVoters), mostMetadataVoters, anyNode)
-	if voters == nil {
+	if voters == nil || b.absent != nil && !v.canStart(mostMetadataVoters) {
 		voters = b.complete(group, b.seedForJobs(table.Replicas), table.Replicas, anyNode)
 	}
 	if voters == nil {
@@ -95,6 +96,19 @@ func layOutJobs(v View, table cell.Table, first cell.RangeID) (ranges []cell.Ran
 		ranges = append(ranges, cell.NewRange(first+cell.RangeID(i), part, leaderFirst))
 	}
 	return ranges, nil
+}
+
+// canStart reports whether a new range can have so many replicas, with a majority of them on available nodes.
+func (v View) canStart(replicas int) bool {
+	return v.Fits(replicas, (*Node).usable) && v.room(replicas, (*Node).available) > replicas/2
+}
+
+// newLayoutBoard returns a board on which a range that the available nodes cannot hold gets absent ones too. It is then
+// like any range that has lost a minority, and those replicas are filled when their nodes return. See journal/5360.
+func newLayoutBoard(v View, replicas int) *board {
+	b := newBoard(v.withoutSickNodesIfPossible(replicas))
+	b.absent = b.byDomain(func(n *Node) bool { return n.usable() && !n.available() })
+	return b
 }
 
 // withoutSickNodesIfPossible returns a view in which sick nodes are not available, if the other nodes can hold a table

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellstone/cellstone/internal/control/placement"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 )
 
@@ -136,8 +137,39 @@ func TestANodeWithASlowDiskGetsANewTableOnlyIfItIsNeeded(t *testing.T) {
 		if ranges, err := layOut(firstNodeUnwell(true, 0, 0, 1, 2)); err != nil || slices.ContainsFunc(ranges, usesFirstNode) {
 			t.Errorf("%s on four nodes, one of them slow: %v, %v", name, ranges, err)
 		}
-		if _, err := layOut(firstNodeUnwell(false, 0, 1, 2)); !errors.Is(err, placement.ErrTooFewDomains) {
-			t.Errorf("%s on three nodes, one of them stopping: %v", name, err)
+		if ranges, err := layOut(firstNodeUnwell(false, 0, 0, 1, 2)); err != nil || slices.ContainsFunc(ranges, usesFirstNode) {
+			t.Errorf("%s on four nodes, one of them stopping: %v, %v", name, ranges, err)
 		}
 	}
+}
+
+func TestANewRangeHasAMinorityOnAbsentNodesOnlyIfItMust(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		domains := rapid.SliceOfN(rapid.IntRange(0, 3), 3, 12).Draw(t, "domains")
+		v, dark := viewOf(domains), rapid.IntRange(0, 3).Draw(t, "dark domain")
+		onlyOneDomain := rapid.Bool().Draw(t, "only that domain is away")
+		for i := range v.Nodes {
+			if domains[i] == dark {
+				v.Nodes[i].Health = placement.Dead
+			}
+			v.Nodes[i].Resting = !onlyOneDomain && rapid.Bool().Draw(t, "resting")
+		}
+		isHere := func(n *placement.Node) bool { return n.Health.Live() && !n.Resting }
+		isAway := func(id cell.ReplicaID) bool { return !isHere(&v.Nodes[id.Node()-1]) }
+		id := rapid.SampledFrom([]keyspace.TableID{fleet.FirstCopy, fleet.FirstSystemCopy}).Draw(t, "table")
+		table := cell.Table{ID: id, Replicas: rapid.SampledFrom([]int{3, 5}).Draw(t, "replicas"), Parts: []keyspace.Bounds{keyspace.Whole(id)}}
+
+		whole, wholeErr := placement.Layout(v, placement.Policy{}, table, 2)
+		copied, err := placement.LayoutCopy(v, placement.Policy{}, table, 1, 2)
+		if err != wholeErr || err != nil && onlyOneDomain && v.Fits(table.Replicas, (*placement.Node).Stores) {
+			t.Fatalf("a table gets %v, and a copy %v", wholeErr, err)
+		}
+		for _, r := range slices.Concat(whole, copied) {
+			checkSpread(t, r, max(table.Replicas, len(r.Replicas)), domains)
+			canStart := r.HasQuorum(func(id cell.NodeID) bool { return isHere(&v.Nodes[id-1]) }) && !isAway(r.Voters()[0])
+			if !canStart || v.Fits(table.Replicas, isHere) && slices.ContainsFunc(r.Voters(), isAway) {
+				t.Fatalf("range %d is on %v", r.ID, r.Voters())
+			}
+		}
+	})
 }

@@ -66,9 +66,12 @@ type Node struct {
 // Stores reports whether the node is meant to hold replicas.
 func (n *Node) Stores() bool { return n.Pool == cell.PoolCheckout && !n.Draining }
 
+// usable reports whether the node can hold a new replica, now or once it is back.
+func (n *Node) usable() bool { return n.Stores() && !n.DiskFull }
+
 // available reports whether the node can be given a replica.
 func (n *Node) available() bool {
-	return n.Stores() && n.Health.Live() && !n.Resting && !n.DiskFull && !n.Restarting
+	return n.usable() && n.Health.Live() && !n.Resting && !n.Restarting
 }
 
 // fits reports whether the node's disk has room for so many copies of a range.
@@ -149,6 +152,11 @@ func domainLimit(voters int) int {
 // Fits reports whether the nodes that pass a test can hold that many replicas
 // of a range with no majority in one domain.
 func (v View) Fits(replicas int, test func(*Node) bool) bool {
+	return v.room(replicas, test) >= replicas
+}
+
+// room returns how many of the nodes that pass a test can be in one range of that many replicas.
+func (v View) room(replicas int, test func(*Node) bool) int {
 	room, used := 0, map[string]int{}
 	for i := range v.Nodes {
 		if n := &v.Nodes[i]; test(n) && used[n.Domain] < domainLimit(replicas) {
@@ -156,5 +164,5 @@ func (v View) Fits(replicas int, test func(*Node) bool) bool {
 			room++
 		}
 	}
-	return room >= replicas
+	return room
 }

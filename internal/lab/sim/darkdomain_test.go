@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/adminapi"
+)
+
+// darkenADomain cuts the power of one that does not have the controller.
+func (st *stage) darkenADomain() (dark []*machine) {
+	lit := st.cellLeader().domain
+	domain := st.those(func(m *machine) bool { return m.domain != lit })[0].domain
+	dark = st.those(func(m *machine) bool { return m.domain == domain })
+	for _, m := range dark {
+		m.cutPower()
+	}
+	return dark
+}
+
+// watchNewTable creates a table, and puts the family there. It does not wait for the ranges to start.
+func (st *stage) watchNewTable(replicas int) {
+	st.operate(func(core *controller.Core, now time.Time) (*cell.Delta, error) {
+		return core.CreateTable(now, adminapi.TableSpec{Name: "new", Replicas: replicas})
+	})
+	st.expect("the table was made", func() bool { return len(st.latest.Tables) == 2 })
+	table, _ := st.latest.Table("new")
+	st.family = st.clients.workload.within(keyspace.Whole(table.ID))
+}
+
+// In every other telling, the controller has yet to miss the domain.
+func TestStoryANewTableServesWhileADomainIsDark(t *testing.T) {
+	for name, c := range map[string]struct{ nodes, replicas int }{"three replicas": {3, 3}, "five replicas": {6, 5}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, plainSettings(c.nodes, 3), func(st *stage) {
+				st.darkenADomain()
+				st.wait(time.Duration(st.telling%2) * 5 * time.Second)
+				st.watchNewTable(c.replicas)
+				st.expect("the table started", func() bool { return st.cellControllers[0].core.Serves("new") })
+				st.serveEverywhere()
+			})
+		})
+	}
+}
+
+func TestStoryATableThatBeganWithoutADomainOutlivesTheLossOfADisk(t *testing.T) {
+	tell(t, threeNodes(), func(st *stage) {
+		lit := st.besides(st.darkenADomain()...)
+		st.wait(5 * time.Second)
+		st.watchNewTable(3)
+		st.write()
+		wiped := lit[st.telling%2]
+		wiped.wipe()
+		wiped.start()
+		st.mustNotServe(lit...)
+	})
+}
+
+// The map never hears that the range has started, so the empty disk creates it again, beside a replica that lacks its write.
+func TestStoryAnEmptyDiskDoesNotStartANewRangeAgain(t *testing.T) {
+	tell(t, sixNodes(), func(st *stage) {
+		st.watchNewTable(3)
+		placed, _ := st.latest.RangeHolding(st.family.Table, st.position())
+		voters := placed.Voters()
+		a, b, c := st.machine(voters[0].Node()), st.machine(voters[1].Node()), st.machine(voters[2].Node())
+		st.network.part([]*machine{c}, []*machine{a, b})
+		for _, m := range []*machine{a, b, c} {
+			m.confirmLatestMap()
+			m.process.member.reportAt = -1
+		}
+		st.write()
+		a.cutPower()
+		b.wipe()
+		st.network.reconnect(st.network.all)
+		b.start()
+		st.expect("the empty disk created the range", func() bool { return b.replicas()[placed.ID].Applied > 0 })
+		st.mustNotServe(b, c)
+		c.kill() // So that it reports again.
+	})
+}
