@@ -95,7 +95,7 @@ func (s *inspection) findProblems(quorum bool) {
 			"the metadata range does not answer, so this is one node's view; ranges that have a majority go on serving, "+
 				"unless most of their nodes restart together, but the cell runs no jobs, and repairs, splits and moves wait")
 	}
-	s.adviseOnWaitingMetadata(quorum)
+	s.adviseOnWaitsForAbsentNodes(quorum)
 	// These come first, because a trust that another range's problem advises would make the choice too.
 	hasRivals := make([]bool, len(s.View.Ranges))
 	for i := range s.View.Ranges {
@@ -120,18 +120,38 @@ func (s *inspection) findProblems(quorum bool) {
 	}
 }
 
-// adviseOnWaitingMetadata says how to end the outage that follows a power cut from which a voter of the metadata range
-// has not returned. Every range then waits, and that one node is easily missed among their problems.
-func (s *inspection) adviseOnWaitingMetadata(quorum bool) {
-	absent := s.names(s.absent(s.m.Group().Range))
-	waiting := s.names(slices.Sorted(maps.Keys(s.waiting[cell.GroupRange])))
-	if quorum || len(absent) == 0 || len(waiting) == 0 {
+// adviseOnWaitsForAbsentNodes says how to end the outage that follows a crash beside a dead node, or a power cut from which
+// a node has not returned. If that is a voter of the metadata range, every range waits, and it is easily missed among their problems.
+func (s *inspection) adviseOnWaitsForAbsentNodes(quorum bool) {
+	waiting, awaited := map[cell.NodeID]bool{}, map[cell.NodeID]bool{}
+	subject, about := "ranges have restarted, and wait", cell.RangeID(0)
+	for i := range s.View.Ranges {
+		r := &s.View.Ranges[i]
+		for node, peers := range s.waiting[r.ID] {
+			absent := slices.DeleteFunc(slices.Clone(peers), s.live)
+			isStopped := r.Leader == 0 || r.ID == cell.GroupRange && !quorum
+			if len(absent) == 0 || !isStopped || !r.HasQuorum(s.live) && r.ID != cell.GroupRange {
+				continue
+			}
+			waiting[node] = true
+			for _, id := range absent {
+				awaited[id] = true
+			}
+			if r.ID == cell.GroupRange {
+				subject, about = "the metadata range has restarted, and waits", r.ID
+			}
+		}
+	}
+	if len(waiting) == 0 {
 		return
 	}
-	s.problems.add(codeDistrusted, cell.GroupRange, absent,
-		"the metadata range has restarted, and waits for %s; start what is missing, even with an empty disk, "+
-			"or if it is gone for good, see `cellstone node trust --dry-run` for each of %s",
-		strings.Join(absent, " and "), strings.Join(waiting, ", "))
+	nodes, absent := s.names(slices.Sorted(maps.Keys(waiting))), s.names(slices.Sorted(maps.Keys(awaited)))
+	way := fmt.Sprintf("if no disk was restored, run `cellstone node vouch %s --not-restored`, which gives nothing up", strings.Join(nodes, " "))
+	if about == cell.GroupRange && !s.m.Group().HasQuorum(s.live) {
+		way = "if it is gone for good, see `cellstone node trust --dry-run` for each of " + strings.Join(nodes, ", ")
+	}
+	s.problems.add(codeDistrusted, about, absent, "%s for %s; start what is missing, even with an empty disk, or %s",
+		subject, strings.Join(absent, " and "), way)
 }
 
 func (s *inspection) absent(r cell.Range) []cell.NodeID {

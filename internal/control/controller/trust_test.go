@@ -123,7 +123,7 @@ func TestStatusNamesTheWayOutOfAPowerCutThatLostAMetadataVoter(t *testing.T) {
 	}
 	problems := controller.Guess(w.now, w.core.Map(), w.policy, reports).Status(w.now, false).Problems
 	advises := func(p adminapi.Problem) bool {
-		return strings.Contains(p.Message, "waits for n1; start") && strings.HasSuffix(p.Message, "n2, n3")
+		return strings.Contains(p.Message, "waits for n1; start") && strings.Contains(p.Message, "`cellstone node vouch n2 n3 --not-restored`")
 	}
 	if !slices.ContainsFunc(problems, advises) {
 		t.Errorf("status does not say what to do: %+v", problems)

@@ -20,6 +20,7 @@ const (
 	mapFile      = "map.json"
 	fleetMapFile = "fleet-map.json"
 	fleetIDFile  = "fleet-id.json"
+	sealFile     = "seal.json"
 )
 
 // An identity says whose data a folder holds. It is on disk before any of that

@@ -44,6 +44,7 @@ func (m *Member) Handler() http.Handler {
 		forward(m, adminapi.MethodMaintain),
 		adminapi.MethodWaits.Serve(m.waits),
 		adminapi.MethodTrust.Serve(m.trust),
+		adminapi.MethodVouchForDisk.Serve(m.vouchForDisk),
 		adminapi.MethodCheckpoints.Serve(m.listCheckpoints),
 		adminapi.MethodReadCheckpoint.Serve(m.readCheckpoint),
 		adminapi.MethodForgetCheckpoint.Serve(m.forgetCheckpoint),

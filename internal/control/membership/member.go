@@ -65,6 +65,9 @@ type Plane interface {
 	// Trust tells waiting replicas to trust their disk, and the learners of some ranges to offer their copies.
 	Trust(adopt []cell.RangeID)
 
+	// VouchForDisk says that the node has the disk that its last process had.
+	VouchForDisk()
+
 	// Withdraw is called before Start, if at all. The replicas then take no part in their ranges.
 	Withdraw()
 

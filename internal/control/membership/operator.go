@@ -139,6 +139,15 @@ func (m *Member) trust(_ context.Context, req adminapi.TrustRequest) (none, erro
 	return nil, nil
 }
 
+func (m *Member) vouchForDisk(_ context.Context, req adminapi.TrustRequest) (none, error) {
+	if err := m.checkAddressee(req.Node, req.CellID); err != nil {
+		return nil, err
+	}
+	m.log.Info("an operator has vouched that this node's disk was not restored")
+	m.plane.VouchForDisk()
+	return nil, nil
+}
+
 func (m *Member) usage(context.Context, none) (adminapi.Usage, error) {
 	var used syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &used); err != nil {

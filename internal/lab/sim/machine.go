@@ -15,6 +15,7 @@ import (
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/replication/multiraft"
+	"github.com/cellstone/cellstone/internal/replication/rejoin"
 	"github.com/cellstone/cellstone/internal/storage/checkpoint"
 	"github.com/cellstone/cellstone/internal/storage/raftlog"
 )
@@ -67,6 +68,7 @@ type drive struct {
 
 	fleetMap  *fleet.Map // Nil until the node has saved one.
 	processes cell.Processes
+	seal      *rejoin.Seal
 }
 
 func newDrive(d dice, known *cell.Map) *drive {
@@ -83,7 +85,7 @@ func (d *drive) checkpoints() checkpoint.Folder {
 func (d *drive) image() *drive {
 	return &drive{
 		log: d.log.AfterPowerLoss(), store: d.store.CrashClone(vfs.CrashCloneCfg{}),
-		known: d.known, fleetMap: d.fleetMap, processes: d.processes,
+		known: d.known, fleetMap: d.fleetMap, processes: d.processes, seal: d.seal,
 	}
 }
 
@@ -182,11 +184,30 @@ func (m *machine) stop(then func()) {
 		}
 		p.post(func() {
 			if p.host.Leave(); !p.host.Busy() || m.site.now > deadline {
-				m.site.after(ms, func() { p.ifAlive(m.kill) })
+				m.site.after(ms, p.sealAndExit)
 			}
 		})
 		p.leaving = true
 		return true
+	})
+}
+
+// sealAndExit ends a planned stop, with a seal unless the disk is too slow for that.
+func (p *process) sealAndExit() {
+	m := p.machine
+	exit := func() { p.ifAlive(m.kill) }
+	p.site.after(2*time.Second, exit)
+	p.post(func() {
+		heard := cell.Processes{}
+		for _, l := range p.site.network.all {
+			if l.to == m {
+				heard.Note(l.from.id, cell.Process{Boot: cell.Boot(l.heardRun)})
+			}
+		}
+		p.host.Seal(heard, func(seal *rejoin.Seal) {
+			m.drive.seal = seal
+			p.site.after(0, exit)
+		})
 	})
 }
 

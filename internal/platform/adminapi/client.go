@@ -84,6 +84,8 @@ var (
 	MethodMaintain    = Declare[MaintenanceRequest, None]("maintain", NeedAdmin).Logged("maintenance")
 	MethodTrust       = Declare[TrustRequest, None]("trust", NeedAdmin).Logged("node trust")
 	MethodWaits       = Declare[TrustRequest, []Problem]("waits", NeedLook)
+
+	MethodVouchForDisk = Declare[TrustRequest, None]("vouch-for-disk", NeedAdmin).Logged("node vouch")
 )
 
 // Init founds a cell on this node, unless the node is already in one.

@@ -110,7 +110,8 @@ func (h *Host) receiveNotice(from cell.NodeID, id cell.RangeID, n *message.Notic
 	case n.Question != nil && abandoned(h.known, n.Question.Bounds):
 		// It has erased its votes, and would pass for a node that never had any.
 	case n.Question != nil:
-		testimony := rejoin.Testimony{Nonce: n.Question.Nonce, Awaits: h.roster.awaits(id, h.config.Self)}
+		testimony := rejoin.Testimony{Awaits: h.roster.awaits(id, h.config.Self)}
+		h.env.Witness.Sign(&testimony, from, *n.Question)
 		testimony.Mapped = mapped(h.known, id, n.Question.Bounds)
 		testimony.Unconfirmed = h.unconfirmed(id)
 		if tombstone, ok := h.roster.tombstones[id]; ok {

@@ -32,6 +32,8 @@ type seat struct {
 	wake  time.Duration
 	shed  shedding
 
+	fromDisk bool // The process found it in its store or its log.
+
 	checkpoint checkpointName // See checkpointID.
 	lostTable  cell.Table     // If it is an orphan.
 }

@@ -35,6 +35,15 @@ const (
 	snapshotsAreWeak                  // See Testimony.Refilled.
 	restartsConfirm                   // No restarted node's word counts until its map is confirmed.
 
+	seals            // One node may stop in a planned way. See Seal.
+	sealsEarly       // It runs on after it has made the seal, as it must if a seal is to cover a crash.
+	anyWitnessWillDo // The witnesses that are silent are struck off.
+	witnessesForget  // They do not say who has asked before.
+
+	fiveVoters        // The range begins with five, and not three.
+	rejoinsWithoutOne // A replica goes on once all other voters but one have answered.
+	commitsWithoutOne // An entry needs all voters but one.
+
 	forGroup = allShowMaps | obeysConfirmed | swapsWait | snapshotsAreWeak
 	forRange = forGroup | newDisksConfirm | restartsConfirm
 )
@@ -65,6 +74,13 @@ func TestModel(t *testing.T) {
 		{"a range waits if most of its disks are wiped", forRange, wipedTogether, true},
 		{"but not if it obeys any map", forRange &^ obeysConfirmed, wipedTogether, false},
 		{"nor if a snapshot passes for a disk", forRange &^ snapshotsAreWeak, wipedTogether, false},
+		{"a range is safe with seals", forRange | seals, presentVoters, true},
+		{"and so is the metadata range", forGroup | seals, everyGeneration, true},
+		{"but not if a running node has one", forRange | seals | sealsEarly, everyGeneration, false},
+		{"nor if any of its witnesses will do", forRange | seals | anyWitnessWillDo, everyGeneration, false},
+		{"nor if they forget who has asked", forRange | seals | witnessesForget, everyGeneration, false},
+		{"four voters of five cannot do without the fifth", forGroup | fiveVoters | rejoinsWithoutOne, everyGeneration, false},
+		{"unless every entry needs four", forGroup | fiveVoters | rejoinsWithoutOne | commitsWithoutOne, everyGeneration, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.safe && testing.Short() {
@@ -119,6 +135,7 @@ const (
 	confirmed           // The controller has confirmed the map to this process.
 	whole
 	bad
+	sealed // The process began with the disk that the seal describes.
 )
 
 func (n node) is(f nodeFlags) bool { return n.flags&f != 0 }
@@ -193,6 +210,23 @@ type state struct {
 	last   int8
 	known  int8 // The controller's map.
 	faults int8
+	seal   seal
+}
+
+// A seal is the only one that any node makes. It has no witnesses until then.
+type seal struct {
+	node      int8
+	witnesses set
+	asked     set // The witnesses that have answered the node's present process.
+	spoiled   set // Those that have answered another since the seal was made, or have restarted.
+	at        int8
+}
+
+// restarted follows the start of a new process on a node.
+func (s *seal) restarted(n int) {
+	if s.spoiled |= s.witnesses & (1 << n); n == int(s.node) {
+		s.spoiled, s.asked = s.spoiled|s.asked, 0
+	}
 }
 
 // votes reports whether a node would vote for, or take entries from, a replica whose log ends at an entry.
@@ -231,6 +265,9 @@ func (m *model) settle(s *state) bool {
 		if v.holds == replica && m.obeys(*v) && s.dropped(n, s.id(n, v.at), v.known) {
 			v.holds, v.at, v.floor, v.flags = tombstone, v.known, 0, v.flags&^(mute|unchecked)
 		}
+		if !v.is(mute) {
+			v.flags &^= sealed
+		}
 		if v.floor <= v.at {
 			v.floor = 0
 		}
@@ -242,6 +279,7 @@ func (m *model) settle(s *state) bool {
 			v.flags &^= bad // It has caught up.
 		}
 	}
+	s.seal.asked &^= s.seal.spoiled
 	bad, first := m.those(func(n int) bool { return s.nodes[n].is(bad) }), int8(0)
 	if m.assumption == presentVoters {
 		first = s.last
@@ -267,6 +305,7 @@ func (m *model) successors(s state, yield attempt) {
 		m.inquire(s, n, try)
 		m.copy(s, n, try)
 		m.restart(s, n, try)
+		m.stop(s, n, try)
 	}
 	for next := s; next.known < s.last; {
 		if next.known++; s.generation(next.known) == next.known {
@@ -296,7 +335,7 @@ func (m *model) commit(s state, try attempt) {
 	following := m.those(func(n int) bool { return has(now.all(), n) && s.votes(n, s.last) })
 	for _, c := range choices {
 		for q := following; q > 0; q = (q - 1) & following {
-			if !now.quorum(q) {
+			if !now.quorum(q) || m.does(commitsWithoutOne) && bits.OnesCount8(now.all()&^q) > 1 {
 				continue
 			}
 			next, takers := s, q|c.all()&^now.all()
@@ -333,6 +372,7 @@ type hearing struct {
 	nodes [5]node // Zero for those that are not heard.
 	asker int8
 	heard set
+	seal  seal // Zero unless the asker has it.
 }
 
 const staysMute = -1
@@ -345,6 +385,9 @@ func (m *model) inquire(s state, n int, try attempt) {
 	others := s.used() &^ (1 << n)
 	for heard := others; heard > 0; heard = (heard - 1) & others {
 		h := hearing{history: s.history, asker: int8(n), heard: heard}
+		if s.nodes[n].is(sealed) {
+			h.seal = seal{witnesses: s.seal.witnesses, spoiled: s.seal.spoiled}
+		}
 		for w, v := range s.nodes {
 			if v.flags &^= bad; has(heard|1<<n, w) {
 				h.nodes[w] = v
@@ -358,6 +401,9 @@ func (m *model) inquire(s state, n int, try attempt) {
 		if next := s; floor != staysMute {
 			next.nodes[n].flags &^= mute | unchecked
 			next.nodes[n].floor = floor
+			if n == int(s.seal.node) {
+				next.seal.asked |= heard & s.seal.witnesses
+			}
 			try(next, "n%d rejoins on the word of %05b", n, int(heard))
 		}
 	}
@@ -384,6 +430,12 @@ func (m *model) judge(h hearing) int8 {
 	asker := int(h.asker)
 	own, self := m.testimony(&h, asker), h.id(asker, h.nodes[asker].at)
 	q := Start(self, 0, 0, 0)
+	if h.seal.witnesses != 0 {
+		q.Unseal(m.sealOf(h, own), own)
+	}
+	if m.does(rejoinsWithoutOne) && bits.OnesCount8(h.history[0].all()&^h.heard) <= 2 {
+		q.SetIntact()
+	}
 	for range 4 { // Enough rounds for unsound witnesses, and for a fence.
 		question := q.Question()
 		for n := range m.nodes {
@@ -392,6 +444,9 @@ func (m *model) judge(h hearing) int8 {
 					return staysMute
 				}
 				t.Nonce, t.Term = question.Nonce, max(t.Term, question.Fence)
+				if t.Boot = sealedBoot; has(h.seal.spoiled, n) && !m.does(witnessesForget) {
+					t.OtherAsker = sealedBoot + 1
+				}
 				q.Hear(cell.NodeID(n+1), t)
 			}
 		}
@@ -400,6 +455,35 @@ func (m *model) judge(h hearing) int8 {
 		}
 	}
 	return staysMute
+}
+
+// sealedBoot is that of every process at the time of the seal.
+const sealedBoot = 1
+
+func (m *model) sealOf(h hearing, own Testimony) *Seal {
+	s := &Seal{Boot: sealedBoot, Witnesses: map[cell.NodeID]cell.Boot{}, Replicas: map[cell.RangeID]SealedReplica{}}
+	new(Inquiry).AddTo(s, own)
+	for n := range m.nodes {
+		if has(h.seal.witnesses, n) && (has(h.heard, n) || !m.does(anyWitnessWillDo)) {
+			s.Witnesses[cell.NodeID(n+1)] = sealedBoot
+		}
+	}
+	return s
+}
+
+// stop has a sound replica make a seal, with any nodes for its witnesses, and start again.
+func (m *model) stop(s state, n int, try attempt) {
+	if !m.does(seals) || s.seal.witnesses != 0 || !s.nodes[n].sound() {
+		return
+	}
+	others := s.used() &^ (1 << n)
+	for up := others; up > 0; up = (up - 1) & others {
+		next := s
+		if next.seal = (seal{node: int8(n), at: s.nodes[n].at, witnesses: up}); !m.does(sealsEarly) {
+			next.nodes[n].flags = s.nodes[n].flags&^confirmed | mute | sealed
+		}
+		try(next, "n%d makes a seal with the witnesses %05b", n, int(up))
+	}
 }
 
 // copy brings a node up to the log of any sound replica, which may be a leader that does not know that it was deposed.
@@ -429,6 +513,7 @@ func (m *model) copy(s state, n int, try attempt) {
 func (m *model) restart(s state, n int, try attempt) {
 	next := s
 	v := &next.nodes[n]
+	next.seal.restarted(n)
 	if v.holds != replica { // A replica that restarts with its own disk could only add reasons to wait.
 		v.flags &^= confirmed
 		try(next, "n%d restarts%.0d", n, 0)
@@ -452,6 +537,9 @@ func (m *model) restart(s state, n int, try attempt) {
 	for at := range s.last + 1 {
 		if s.id(n, at) != 0 {
 			*v = node{holds: replica, at: at, flags: mute | whole | bad}
+			if s.seal.witnesses != 0 && n == int(s.seal.node) && at == s.seal.at {
+				v.flags |= sealed
+			}
 			try(next, "n%d gets an old disk that ends at entry %d", n, int(at))
 		}
 	}
@@ -460,6 +548,9 @@ func (m *model) restart(s state, n int, try attempt) {
 // search returns the number of states, and the shortest way to a leader that lacks a committed entry.
 func (m *model) search() (int, []string) {
 	first := state{history: history{{0b111, 0b111}}}
+	if m.does(fiveVoters) {
+		first.history[0], m.nodes = config{0b11111, 0b11111}, 5
+	}
 	for n := range m.nodes {
 		if first.nodes[n] = (node{flags: whole}); m.does(obeysConfirmed | newDisksConfirm) {
 			first.nodes[n].flags |= confirmed

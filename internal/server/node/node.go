@@ -117,6 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 		leave(life, cfg, plane, member)
 		listeners.finishCalls(life)
 		listeners.closeRedis(life)
+		plane.seal(life)
 		end(nil)
 	}
 	if err := classify(context.Cause(life)); errors.Is(err, ErrDisk) {
