@@ -41,6 +41,8 @@ type Core struct {
 
 	hearings map[cell.NodeID]hearing // Of the nodes in reports.
 
+	present map[cell.NodeID]bool // The results of isPresent. Only an inspection's copy of the Core has them.
+
 	floors      idFloors
 	kept        map[cell.NodeID]keptWrites
 	latestTrust cell.TrustEpoch // Of the map.

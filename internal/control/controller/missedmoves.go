@@ -100,23 +100,20 @@ func (c *Core) latestCopy(now time.Time, r *cell.Range) (latest *survivingCopy) 
 		return nil
 	}
 	voters := nodesOf(r.Voters())
-	consider := func(node cell.NodeID, replicas []cell.ReplicaStatusReport, stopped bool) {
-		i := slices.IndexFunc(replicas, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == r.ID })
-		if i < 0 || latest != nil && compareCopies(&replicas[i], latest.ReplicaStatusReport) <= 0 {
+	consider := func(node cell.NodeID, own *cell.ReplicaStatusReport, stopped bool) {
+		if own == nil || latest != nil && compareCopies(own, latest.ReplicaStatusReport) <= 0 {
 			return
 		}
-		if votesIn(&replicas[i].Range, node) && c.isPresent(now, node) {
-			latest = &survivingCopy{ReplicaStatusReport: &replicas[i], node: node, stopped: stopped}
+		if votesIn(&own.Range, node) && c.isPresent(now, node) {
+			latest = &survivingCopy{ReplicaStatusReport: own, node: node, stopped: stopped}
 		}
 	}
 	for _, node := range voters {
-		consider(node, c.reports[node].StatusReport.Replicas, false)
+		consider(node, c.replicaOn(node, r.ID), false)
 	}
 	for _, n := range c.m.Nodes {
-		if report := c.reports[n.ID]; report != nil {
-			consider(n.ID, report.StatusReport.Replicas, false)
-			consider(n.ID, report.StatusReport.FormerVoters, true)
-		}
+		consider(n.ID, c.replicaOn(n.ID, r.ID), false)
+		consider(n.ID, c.formerVoterOn(n.ID, r.ID), true)
 	}
 	return latest
 }

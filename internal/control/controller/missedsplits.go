@@ -114,16 +114,7 @@ func (c *Core) leaderHasSplitOff(now time.Time, source *watch, part cell.Range) 
 
 // leadersCopy returns a range's leader as it has reported itself, or nil.
 func (c *Core) leadersCopy(now time.Time, w *watch) *cell.ReplicaStatusReport {
-	report := c.reports[c.ranges.leaderOf(now, w)]
-	if report == nil {
-		return nil
-	}
-	for i := range report.StatusReport.Replicas {
-		if own := &report.StatusReport.Replicas[i]; own.Range.ID == w.newest.ID {
-			return own
-		}
-	}
-	return nil
+	return c.replicaOn(c.ranges.leaderOf(now, w), w.newest.ID)
 }
 
 // gaveUp reports whether the trust gave up whatever a missing node has of a split. It was a voter both before the split
@@ -136,6 +127,9 @@ func votesIn(r *cell.Range, node cell.NodeID) bool { return slices.Contains(node
 
 // isPresent reports whether a node is reporting all that it has, and is not about to be stopped for writes that were given up.
 func (c *Core) isPresent(now time.Time, node cell.NodeID) bool {
+	if c.present != nil {
+		return c.present[node]
+	}
 	r := c.reports[node]
 	if r == nil || r.StatusReport.Replaying || !c.health.of(now, node).Live() {
 		return false
@@ -250,9 +244,8 @@ func (s *inspection) checkMissedSplit(r *placement.Range) {
 func (s *inspection) checkRestoredBeforeSplit(r *placement.Range) {
 	voters := nodesOf(r.Voters())
 	mayHaveSplit := func(node cell.NodeID) bool {
-		return s.reports[node] == nil || !slices.ContainsFunc(s.reports[node].StatusReport.Replicas, func(own cell.ReplicaStatusReport) bool {
-			return own.Range.ID == r.ID && own.Range.Bounds.Last > r.Bounds.Last
-		})
+		own := s.replicaOn(node, r.ID)
+		return own == nil || own.Range.Bounds.Last <= r.Bounds.Last
 	}
 	if r.Leader != 0 && !slices.ContainsFunc(voters, mayHaveSplit) {
 		s.problems.add(codeMissedSplit, r.ID, s.names(voters),
@@ -268,17 +261,13 @@ func (s *inspection) blockedByParts(r *placement.Range) (blocked []cell.NodeID) 
 		return nil
 	}
 	for _, holder := range nodesOf(r.Voters()) {
-		if s.reports[holder] == nil {
+		own := s.replicaOn(holder, r.ID)
+		if own == nil || own.Range.Bounds.Last <= r.Bounds.Last || cell.TrustEpochOf(own.Term) <= r.TrustEpoch {
 			continue
 		}
-		for _, own := range s.reports[holder].StatusReport.Replicas {
-			if own.Range.ID != r.ID || own.Range.Bounds.Last <= r.Bounds.Last || cell.TrustEpochOf(own.Term) <= r.TrustEpoch {
-				continue
-			}
-			isFree := func(node cell.NodeID) bool { return !s.holdsPartOf(node, &own.Range) }
-			if !own.Range.HasQuorum(isFree) {
-				return s.drainableFirst(slices.DeleteFunc(nodesOf(own.Range.Voters()), isFree), &own.Range)
-			}
+		isFree := func(node cell.NodeID) bool { return !s.holdsPartOf(node, &own.Range) }
+		if !own.Range.HasQuorum(isFree) {
+			return s.drainableFirst(slices.DeleteFunc(nodesOf(own.Range.Voters()), isFree), &own.Range)
 		}
 	}
 	return nil

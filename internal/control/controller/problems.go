@@ -18,6 +18,7 @@ import (
 // what to do about each.
 const (
 	codeNoQuorum    = adminapi.CodeNoQuorum
+	codeBusy        = "controller_busy"
 	codeNoLeader    = "no_leader"
 	codeUnreachable = "leader_unreachable"
 	codeNotStarted  = "not_started"
@@ -165,7 +166,7 @@ func (s *inspection) yetToReport(r cell.Range) []cell.NodeID {
 
 // lacks reports whether a node's last status report had no replica of a range.
 func (s *inspection) lacks(node cell.NodeID, id cell.RangeID) bool {
-	return s.reports[node] != nil && !s.held[replicaKey{node, id}]
+	return s.reports[node] != nil && s.replicaOn(node, id) == nil
 }
 
 // lost reports whether a node has neither a replica of a range, nor one from which that has yet to be split.

@@ -26,6 +26,33 @@ type Report struct {
 	// out because the controller has it: reading it is much of an idle controller's work.
 	Serial uint64 `json:"serial,omitempty"`
 	Same   bool   `json:"same,omitempty"`
+
+	byRange map[cell.RangeID]*cell.ReplicaStatusReport // See replicaOn.
+}
+
+// replicaOn returns a replica as its node last reported it, or nil. A node may have thousands, so they are indexed.
+func (c *Core) replicaOn(node cell.NodeID, id cell.RangeID) *cell.ReplicaStatusReport {
+	r := c.reports[node]
+	if r == nil {
+		return nil
+	}
+	if replicas := r.StatusReport.Replicas; r.byRange == nil {
+		r.byRange = make(map[cell.RangeID]*cell.ReplicaStatusReport, len(replicas))
+		for i := range replicas {
+			r.byRange[replicas[i].Range.ID] = &replicas[i]
+		}
+	}
+	return r.byRange[id]
+}
+
+// formerVoterOn is replicaOn for cell.StatusReport.FormerVoters, which are few.
+func (c *Core) formerVoterOn(node cell.NodeID, id cell.RangeID) *cell.ReplicaStatusReport {
+	if r := c.reports[node]; r != nil {
+		if i := slices.IndexFunc(r.StatusReport.FormerVoters, func(s cell.ReplicaStatusReport) bool { return s.Range.ID == id }); i >= 0 {
+			return &r.StatusReport.FormerVoters[i]
+		}
+	}
+	return nil
 }
 
 // News brings a node's map up to the controller's, and lets the node check that the two are then the same.

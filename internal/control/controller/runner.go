@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/placement"
@@ -35,6 +36,12 @@ type Runner struct {
 	mu        sync.Mutex // Never held across I/O, so reports never wait for a disk.
 	core      *Core
 	committed chan struct{} // Closed and replaced at each Commit.
+
+	callers    atomic.Uint64 // How many have asked for a description.
+	describing chan struct{} // Held by the one whose turn it is. It guards the fields below.
+	restUntil  time.Time
+	status     description[adminapi.Status]
+	ranges     description[[]adminapi.RangeStatus]
 }
 
 const writeTimeout = 5 * time.Second
@@ -62,6 +69,8 @@ func Open(ctx context.Context, cfg Config) (*Runner, error) {
 		turn:      make(chan struct{}, 1),
 		core:      NewCore(time.Now(), m, cfg.Policy, cfg.Logger),
 		committed: make(chan struct{}),
+
+		describing: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -100,15 +109,29 @@ func (s *Runner) step(ctx context.Context) time.Duration {
 	return wait
 }
 
+var errBusy = adminapi.Errorf(adminapi.Refused, "overloaded", "the controller is busy; nothing was changed")
+
+// lockFor takes mu, unless the caller has left by the time that it is free.
+func (s *Runner) lockFor(ctx context.Context) error {
+	s.mu.Lock()
+	err := ctx.Err()
+	if err != nil {
+		s.mu.Unlock()
+	}
+	return err
+}
+
 // change writes the delta that decide returns, if any.
 func (s *Runner) change(ctx context.Context, decide func(*Core, time.Time) (*cell.Delta, error)) error {
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
 	case <-ctx.Done():
-		return adminapi.Errorf(adminapi.Refused, "overloaded", "the controller is busy; nothing was changed")
+		return errBusy
 	}
-	s.mu.Lock()
+	if s.lockFor(ctx) != nil {
+		return errBusy
+	}
 	m := s.core.Map()
 	d, err := decide(s.core, s.now())
 	s.mu.Unlock()
@@ -166,6 +189,12 @@ func (s *Runner) Report(r Report) Reply {
 	return reply
 }
 
+// CheckMajority fails unless a majority of the metadata range follows this node. It answers however busy the Core is.
+func (s *Runner) CheckMajority(ctx context.Context) error {
+	_, err := version(ctx, s.cfg.Exec)
+	return err
+}
+
 // Inspect calls look with the Core, once a majority has confirmed that its map
 // holds everything committed before the call. Look must not keep the Core.
 func (s *Runner) Inspect(ctx context.Context, look func(*Core, time.Time)) error {
@@ -185,7 +214,9 @@ func (s *Runner) Inspect(ctx context.Context, look func(*Core, time.Time)) error
 // await tries done now, and again after each Commit.
 func (s *Runner) await(ctx context.Context, done func(*Core) bool) error {
 	for {
-		s.mu.Lock()
+		if err := s.lockFor(ctx); err != nil {
+			return err
+		}
 		ok, committed := done(s.core), s.committed
 		s.mu.Unlock()
 		if ok {

@@ -53,33 +53,41 @@ func (c *Core) Status(now time.Time, quorum bool) adminapi.Status {
 	return status
 }
 
+// BusyStatus is Status for a Guess that stands in for a controller which has its majority, but is slow to answer.
+func (c *Core) BusyStatus(now time.Time) adminapi.Status {
+	status := c.Status(now, true)
+	status.Settled = false
+	status.Verdict = fmt.Sprintf("Cell %s has its majority, but its controller is too busy to describe it.", c.m.Name)
+	status.Problems = slices.Insert(status.Problems, 0, adminapi.Problem{
+		Code: codeBusy, Message: "the controller did not answer in time, so this is one node's view; ask again",
+	})
+	return status
+}
+
 // An inspection is the making of one status.
 type inspection struct {
 	*Core
 	placement.View
 	now      time.Time
 	waiting  map[cell.RangeID]map[cell.NodeID][]cell.NodeID // Whom each restarted replica waits for.
-	held     map[replicaKey]bool                            // The replicas in each node's last status report.
 	problems problems
 
 	// confirmed is set if the metadata range has just confirmed that this node is the controller.
 	confirmed bool
 }
 
-type replicaKey struct {
-	node cell.NodeID
-	rng  cell.RangeID
-}
-
 func (c *Core) inspect(now time.Time) *inspection {
-	s := &inspection{Core: c, View: c.view(now), now: now, waiting: map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}}
+	frozen := *c
+	frozen.present = map[cell.NodeID]bool{}
+	for id := range c.reports {
+		frozen.present[id] = c.isPresent(now, id)
+	}
+	s := &inspection{Core: &frozen, View: c.view(now), now: now, waiting: map[cell.RangeID]map[cell.NodeID][]cell.NodeID{}}
 	for i := range s.View.Ranges {
 		s.View.Ranges[i].Range = c.ranges.byID[s.View.Ranges[i].ID].newest
 	}
-	s.held = map[replicaKey]bool{}
 	for id, r := range c.reports {
 		for _, replica := range r.StatusReport.Replicas {
-			s.held[replicaKey{id, replica.Range.ID}] = true
 			if len(replica.WaitsFor) == 0 || !s.live(id) {
 				continue
 			}

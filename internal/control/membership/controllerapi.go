@@ -36,8 +36,10 @@ func (m *Member) controllerMethods() map[string]http.Handler {
 		"confirm": look(m, func(c core, _ time.Time, since uint64) controller.News { return c.News(since) }),
 
 		"map":    look(m, func(c core, _ time.Time, since uint64) *cell.Delta { return c.Since(since) }),
-		"status": look(m, func(c core, now time.Time, _ none) adminapi.Status { return c.Status(now, true) }),
-		"ranges": look(m, func(c core, now time.Time, _ none) []adminapi.RangeStatus { return c.Ranges(now) }),
+		"status": describe(m, (*controller.Runner).Status),
+		"ranges": describe(m, (*controller.Runner).Ranges),
+
+		"majority": describe(m, func(s *controller.Runner, ctx context.Context) (none, error) { return nil, s.CheckMajority(ctx) }),
 
 		adminapi.MethodCheckTables.Name: change(m, func(c core, now time.Time, req adminapi.CheckTablesRequest) (*cell.Delta, error) {
 			for _, spec := range req.Tables {
@@ -67,6 +69,16 @@ func atController[Request, Reply any](m *Member, f func(context.Context, *contro
 func look[Request, Reply any](m *Member, f func(*controller.Core, time.Time, Request) Reply) http.Handler {
 	return atController(m, func(ctx context.Context, s *controller.Runner, request Request) (reply Reply, err error) {
 		if s.Inspect(ctx, func(c *controller.Core, now time.Time) { reply = f(c, now, request) }) != nil {
+			return reply, errNoController
+		}
+		return reply, nil
+	})
+}
+
+func describe[Reply any](m *Member, f func(*controller.Runner, context.Context) (Reply, error)) http.Handler {
+	return atController(m, func(ctx context.Context, s *controller.Runner, _ none) (Reply, error) {
+		reply, err := f(s, ctx)
+		if err != nil {
 			return reply, errNoController
 		}
 		return reply, nil

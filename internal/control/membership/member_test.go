@@ -404,3 +404,18 @@ func TestANodeWhoseStatusReportsAreSlowIsNotDead(t *testing.T) {
 		}
 	})
 }
+
+func TestAControllerThatIsSlowToDescribeItsCellIsNotCalledALostMajority(t *testing.T) {
+	story(t, func(t *testing.T, f *fleet) {
+		f.up(3)
+		for i := range 50 {
+			defer time.AfterFunc(time.Duration(i)*100*time.Millisecond, func() { f.unanswered.Store(new("controller/status")) }).Stop()
+		}
+		time.Sleep(time.Millisecond)
+		status, err := f.admin(f.nodes[1]).Status(t.Context())
+		f.must(err)
+		if !status.HasQuorum() || status.Settled || len(status.Problems) != 1 || status.Problems[0].Code != "controller_busy" {
+			t.Errorf("status is %+v", status)
+		}
+	})
+}

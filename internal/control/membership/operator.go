@@ -21,10 +21,24 @@ func (m *Member) Status(ctx context.Context) (status adminapi.Status, _ error) {
 	if m.Map() == nil {
 		return status, m.errNotJoined()
 	}
-	if m.askController(ctx, briefly, "status", nil, &status) != nil {
-		status = m.guess(ctx).Status(time.Now(), false)
+	err := m.askController(ctx, briefly, "status", nil, &status)
+	if err == nil {
+		return status, nil
 	}
-	return status, nil
+	if ctx.Err() != nil {
+		return status, err // No node could be asked, so a guess would show them all as silent.
+	}
+	isBusy := make(chan bool, 1)
+	go func() { isBusy <- kindOf(err) == adminapi.Unknown && m.controllerHasMajority(ctx) }()
+	guess := m.guess(ctx)
+	if <-isBusy {
+		return guess.BusyStatus(time.Now()), nil
+	}
+	return guess.Status(time.Now(), false), nil
+}
+
+func (m *Member) controllerHasMajority(ctx context.Context) bool {
+	return m.callController(ctx, greetTimeout, m.whereIsController(), "majority", nil, nil) == nil
 }
 
 func (m *Member) ranges(ctx context.Context, _ none) (ranges []adminapi.RangeStatus, _ error) {
