@@ -104,3 +104,22 @@ func TestStoryALaggardInAJointConfigurationDoesNotRefillTwoEmptyDisks(t *testing
 		incoming.restore(kept[1])
 	})
 }
+
+// The leader still has both majorities when the voter says that it is empty. The outgoing voter is then the only margin.
+func TestStoryALeaderLetsNoVoterGoWhileAnotherIsKnownToBeEmpty(t *testing.T) {
+	tell(t, sixNodes(), func(st *stage) {
+		leader, voter, _ := st.cast()
+		incoming := st.outsiders()[0]
+		stopLosing := st.loseSnapshots(voter)
+		st.beginMove(1, leader, voter, incoming)
+		voter.wipe()
+		voter.start()
+		st.wait(3 * time.Second)
+		st.write()
+		incoming.wipe()
+		st.wait(3 * time.Second)
+		stopLosing()
+		st.heal()
+		st.write()
+	})
+}

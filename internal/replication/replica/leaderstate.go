@@ -60,6 +60,8 @@ type leaderState struct {
 
 	preferredSuccessor cell.NodeID // See PreferSuccessor.
 
+	emptySince map[cell.ReplicaID]time.Duration // See awaitsRefill.
+
 	// barrierFor is the generation that was applied when the latest barrier was proposed; see proposeBarrier. The
 	// term's opening entry is the first barrier.
 	barrierFor cell.Generation

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -90,10 +91,36 @@ func (r *Replica) noteMissingReplica(id cell.ReplicaID) {
 		r.noteLostReplica(id)
 		return
 	}
+	if r.leaderState != nil {
+		r.leaderState.noteEmpty(id)
+	}
 	if answers := &r.election.answers; !slices.Contains(answers.asking, id.Node()) {
 		answers.asking = append(answers.asking, id.Node())
 	}
 	r.sendSnapshot(id)
+}
+
+// noteEmpty records that a replica is missing from its node. That holds until it acknowledges an entry.
+func (t *leaderState) noteEmpty(id cell.ReplicaID) {
+	if t.emptySince == nil {
+		t.emptySince = map[cell.ReplicaID]time.Duration{}
+	}
+	if _, known := t.emptySince[id]; !known {
+		t.emptySince[id] = t.replica.now()
+	}
+}
+
+// refillPatience limits awaitsRefill, because only a settled range can move off a node that never takes its snapshot.
+const refillPatience = 5 * time.Minute
+
+// awaitsRefill reports whether a voter that is to stay is empty, and can be sent a snapshot. If the outgoing voter left
+// meanwhile, one more lost disk would stop the range, where refill could have saved it. See journal/5364.
+func (t *leaderState) awaitsRefill() bool {
+	r := t.replica
+	return slices.ContainsFunc(r.state.Range.With(cell.Voter, cell.Incoming), func(id cell.ReplicaID) bool {
+		since, empty := t.emptySince[id]
+		return empty && r.env.Peers.HasSpace(id.Node()) && r.now()-since < refillPatience
+	})
 }
 
 // refill lets a candidate in a joint configuration send snapshots to voters that have lost their replicas.

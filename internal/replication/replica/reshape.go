@@ -82,6 +82,9 @@ func (t *leaderState) move() {
 	if current.Joint() && !r.env.Host.Recorded(current) {
 		return // The old voters are let go only once the map names the new. Package rejoin relies on that.
 	}
+	if current.Joint() && t.awaitsRefill() {
+		return
+	}
 	var goal []cell.NodeID
 	if t.goal != nil {
 		goal = t.goal.Voters
