@@ -89,6 +89,9 @@ func TestModel(t *testing.T) {
 			t.Parallel()
 			m := &model{rule: c.rule, assumption: c.assumption, verdicts: map[hearing]int8{}}
 			fmt.Sscanf(*modelSize, "%d,%d,%d", &m.nodes, &m.entries, &m.faults)
+			if m.does(seals) {
+				m.nodes-- // So a move is searched only with -model, because it takes many minutes.
+			}
 			states, way := m.search()
 			t.Logf("%s: %d states\n%s", c.name, states, strings.Join(way, "\n"))
 			if safe := way == nil; safe != c.safe {
