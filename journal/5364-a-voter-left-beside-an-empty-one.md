@@ -20,7 +20,7 @@ A leader does not leave a joint configuration while a staying voter has said tha
 
 It does not wait for a node that is down or full, nor for over five minutes. Only a settled range can move off a node, so a wait with no limit could itself last for good.
 
-The seed no longer showed the bug, since schedules had shifted. The story sets the scene directly, and takes the place of the seed's test.
+The seed no longer showed the bug, since schedules had shifted. On 8ccf7e51, where it does, it passes with only this change. The story sets the scene directly, and takes the place of the seed's test.
 
 ## The cost
 
