@@ -29,7 +29,7 @@ The absent node later gets a snapshot, like any node that slept through a range'
 | A range serves only once the map shows that it has started | Every new table would wait for another round of reports, and Raft could still elect two leaders in a term. |
 | **The process knows that it is the range's first on its node** | Chosen. Nothing is stored or sent. |
 
-`TestStoryATableThatBeganWithoutADomainOutlivesTheLossOfADisk` and the second case of the failover story play review-4451.
+`TestStoryATableThatBeganWithoutADomainOutlivesTheLossOfADisk` and the end of the failover story play review-4451.
 `TestStoryAnEmptyDiskDoesNotStartANewRangeAgain` fails if every new replica counts as intact.
 
 ## The cost
