@@ -67,7 +67,7 @@ var impure = strings.Fields(`net net/http os os/exec os/signal crypto/rand math/
 	time.Now time.Since time.Until time.Sleep time.After time.AfterFunc time.NewTimer time.NewTicker time.Tick`)
 
 // shells are the files of pure packages that give their core a real clock.
-var shells = []string{"internal/control/controller/runner.go"}
+var shells = []string{"internal/control/controller/runner.go", "internal/control/controller/descriptions.go"}
 
 func layerOf(dir string) (layer, bool) {
 	for ; dir != "."; dir = path.Dir(dir) {
