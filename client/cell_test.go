@@ -136,6 +136,17 @@ func TestEachAddCountsOnceWhileTheSeedStops(t *testing.T) {
 	awaitProgress()
 }
 
+func TestAClientThatHasOnlyDialedOutlastsItsSeed(t *testing.T) {
+	cell := testcell.New(t)
+	table := dialTable(t, cell.Addrs[0])
+	if err := cell.Stop("n1"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := table.Add(t.Context(), "k", 1); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestScanFindsTheKeyBehindManyExpiredOnes(t *testing.T) {
 	table, ctx := dialTable(t, cellAddrs()...), t.Context()
 	prefix := "{" + rand.Text() + "}"

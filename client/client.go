@@ -143,13 +143,13 @@ func New(cfg Config) (*Client, error) {
 	return &Client{router: newRouter(cfg, newIDSource(clock)), ids: newIDSource(clock)}, nil
 }
 
-// Dial is New, but returns only once some node has accepted a connection.
+// Dial is New, but returns only once some node has accepted a connection, and has told the client of other nodes.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	c, err := New(cfg)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.router.awaitConnection(ctx); err != nil {
+	if err := c.router.awaitContacts(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}

@@ -22,8 +22,6 @@ const (
 	// readBufferSize is small because a client may have a thousand connections. It holds about a hundred answers, and
 	// the rest of a larger frame is read without passing through it.
 	readBufferSize = 4 << 10
-
-	connectTimeout = 2 * time.Second
 )
 
 // Connections borrow their larger buffers for one frame at a time, so an idle connection holds none.
@@ -43,7 +41,8 @@ type conn struct {
 	batcher *batcher
 
 	wrote     atomic.Bool  // Something was sent since the last check for idleness.
-	lastHeard atomic.Int64 // When the last frame arrived, as the time since router.created.
+	lastHeard atomic.Int64 // When bytes last arrived, as the time since router.created.
+	roundTrip atomic.Int64 // The quickest of the dial and the lookups, as a time.Duration.
 
 	// The router's lock guards these fields.
 	node        *node // A seed's conn is handed to another node, by its own reader, once its cell is known.
@@ -65,15 +64,15 @@ type conn struct {
 }
 
 // run dials the node, serves the connection, and returns why it ended.
-func (c *conn) run(ctx context.Context, addr string, hello wire.Hello) error {
+func (c *conn) run(ctx context.Context, n *node, hello wire.Hello) error {
 	r := c.router
-	dialCtx, cancelDial := context.WithTimeout(ctx, connectTimeout)
-	socket, err := wire.Connect(wire.WithClock(dialCtx, r.ids.clock.wall), r.dial, addr, hello)
-	cancelDial()
-	if err != nil {
-		return err
+	dialed := r.open(ctx, n, hello)
+	if dialed.err != nil {
+		return dialed.err
 	}
-	r.noteConnected()
+	c.roundTrip.Store(int64(dialed.took))
+	c.noteHeard()
+	socket := dialed.socket
 	defer socket.Close()
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
 	defer stop()
@@ -169,19 +168,20 @@ func (c *conn) unlockPending() {
 	c.pendingMu.Unlock()
 }
 
+func (c *conn) noteHeard() { c.lastHeard.Store(int64(time.Since(c.router.created))) }
+
 func (c *conn) readLoop(socket net.Conn) error {
-	reader := bufio.NewReaderSize(socket, readBufferSize)
+	reader := wire.WatchArrivals(socket, bufio.NewReaderSize(socket, readBufferSize), c.noteHeard)
 	healthy := false
 	for {
 		kind, body, err := wire.ReadFrame(reader)
 		if err != nil {
 			return err
 		}
-		now := time.Now()
-		c.lastHeard.Store(int64(now.Sub(c.router.created)))
+		c.noteHeard() // Callbacks may have kept this goroutine from the socket.
 		switch kind {
 		case wire.KindResults:
-			err = c.receiveAnswers(body, now)
+			err = c.receiveAnswers(body, time.Now())
 		case wire.KindRoutes:
 			err = c.receiveRoutes(body)
 		case wire.KindError:

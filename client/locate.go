@@ -189,16 +189,19 @@ func rangesOf(targets []target) (ranges []Range) {
 	return ranges
 }
 
-// awaitConnection dials one node after another, and returns once any has accepted a connection.
-func (r *router) awaitConnection(ctx context.Context) error {
-	return r.poll(ctx, r.connected, func(now time.Time) (done bool, err error) {
-		select {
-		case <-r.connected:
+// awaitContacts asks one seed after another for the addresses of other nodes, and returns once any has answered.
+func (r *router) awaitContacts(ctx context.Context) error {
+	answered, noteAnswer := context.WithCancel(context.Background())
+	defer noteAnswer()
+	r.mu.Lock()
+	l := lookup{locate: wire.LocateContacts(r.newLookupID()), answered: func(*node, kv.Code) { noteAnswer() }}
+	r.mu.Unlock()
+	return r.poll(ctx, answered.Done(), func(now time.Time) (done bool, err error) {
+		if answered.Err() != nil {
 			return true, nil
-		default:
-			r.connect(r.nodes.nextInAnyCell(nil, now), now)
-			return false, nil
 		}
+		r.ask(r.nodes.nextInAnyCell(nil, now), l, now)
+		return false, nil
 	})
 }
 

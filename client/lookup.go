@@ -12,7 +12,7 @@ import (
 // handleRoutes needs the router's lock, and a function that is given a queue needs that queue's lock too.
 
 // A node answers a lookup within wire.MaxHold. So a connection is taken for dead if it has an unanswered lookup and
-// brings nothing at all for lookupTimeout. TCP could need minutes to find that out.
+// brings no byte for lookupTimeout and a round trip. TCP could need minutes to find that out.
 const lookupTimeout = 3 * time.Second
 
 var errSilent = errors.New("it has stopped answering")
@@ -127,7 +127,7 @@ func (r *router) ask(n *node, l lookup, now time.Time) {
 		c.lookupsFrom = now
 	}
 	silentSince := later(c.lookupsFrom, r.created.Add(time.Duration(c.lastHeard.Load())))
-	if now.Sub(silentSince) > lookupTimeout {
+	if now.Sub(silentSince) > lookupTimeout+time.Duration(c.roundTrip.Load()) {
 		c.cancel(errSilent)
 	}
 	if _, unanswered := c.lookups[l.locate.Call]; unanswered {
@@ -152,11 +152,16 @@ func (r *router) handleRoutes(c *conn, routes *wire.Routes) error {
 	}
 	delete(c.lookups, routes.Call)
 	now := time.Now()
+	c.roundTrip.Store(min(c.roundTrip.Load(), int64(now.Sub(l.sentAt))))
 
 	switch routes.Code {
 	case kv.OK:
 		if r.nodes.isFromOtherFleet(routes) {
 			return errOtherFleet
+		}
+		if l.locate.AsksForContacts() {
+			r.learnContacts(c, &l, routes, now)
+			break
 		}
 		r.learnRoutes(c, &l, routes, now, &done)
 		if next, more := routes.NextPage(l.locate); more && c.node.conn == c {
@@ -177,8 +182,16 @@ func (r *router) handleRoutes(c *conn, routes *wire.Routes) error {
 	return nil
 }
 
-// learnRoutes takes in an answer that says where a table is.
-func (r *router) learnRoutes(c *conn, l *lookup, routes *wire.Routes, now time.Time, done *completions) {
+// learnContacts takes in the addresses that a node gives to a client that has just dialed. The next lookup goes to that
+// node too, since it is connected and the others may be far away.
+func (r *router) learnContacts(c *conn, l *lookup, routes *wire.Routes, now time.Time) {
+	if len(routes.Cells) > 0 { // Otherwise the node does not know its fleet, whose other cells would seem to be strangers.
+		r.nodes.makeNext(r.learnCells(c, l, routes, now).node(c.node.addr))
+	}
+}
+
+// learnCells takes in the cells that an answer names, and returns the one that it came from.
+func (r *router) learnCells(c *conn, l *lookup, routes *wire.Routes, now time.Time) *cellState {
 	from := r.nodes.addCells(routes)
 	if l.locate.Have == nil { // Otherwise the node may have held the lookup.
 		from.roundTrip.observe(now.Sub(l.sentAt), now)
@@ -186,6 +199,12 @@ func (r *router) learnRoutes(c *conn, l *lookup, routes *wire.Routes, now time.T
 	if c.node.cell == r.nodes.seeds {
 		r.nodes.moveSeed(c.node, from)
 	}
+	return from
+}
+
+// learnRoutes takes in an answer that says where a table is.
+func (r *router) learnRoutes(c *conn, l *lookup, routes *wire.Routes, now time.Time, done *completions) {
+	from := r.learnCells(c, l, routes, now)
 	t := r.table(l.table)
 	t.learn(from, routes, now)
 	t.endUnserved(from, l, now, done)

@@ -16,6 +16,8 @@ type node struct {
 	addr string
 	cell *cellState
 
+	overdue overdueDial
+
 	// tookOverAt is when the client last learned that the node had become a range's leader. It is nil before that.
 	tookOverAt atomic.Pointer[time.Time]
 
@@ -112,7 +114,7 @@ func (c *cellState) node(addr string) *node {
 	}
 	n := c.byAddr[addr]
 	if n == nil {
-		n = &node{addr: addr, cell: c}
+		n = &node{addr: addr, cell: c, overdue: overdueDial{result: make(chan dialResult)}}
 		c.byAddr[addr] = n
 		c.nodes = append(c.nodes, n)
 	}
@@ -237,6 +239,12 @@ func (s *nodeSet) nextInAnyCell(except *cellState, now time.Time) *node {
 		}
 	}
 	return nil
+}
+
+// makeNext has nextInAnyCell go on with a node.
+func (s *nodeSet) makeNext(n *node) {
+	s.turn = slices.Index(s.cells, n.cell) - 1
+	n.cell.turn = slices.Index(n.cell.nodes, n) - 1
 }
 
 // nextIn returns the next node of a cell. The seeds stand for any cell.

@@ -46,8 +46,8 @@ type router struct {
 
 	watermarks *Watermarks
 
-	connected     chan struct{} // Closed once some node has accepted a connection.
-	noteConnected func()
+	lifetime    context.Context // It ends when the client is closed.
+	endLifetime context.CancelFunc
 
 	// Callers use these fields without the lock. Changing the first three needs it.
 	closed    atomic.Bool
@@ -74,20 +74,19 @@ type router struct {
 
 func newRouter(cfg Config, ids *idSource) *router {
 	r := &router{
-		dial:      cfg.Dial,
-		token:     cfg.Token,
-		timeout:   cfg.Timeout,
-		maxBytes:  int64(cfg.MaxPendingBytes),
-		ids:       ids,
-		created:   time.Now(),
-		connected: make(chan struct{}),
-		nodes:     newNodeSet(cfg.Addrs, cfg.Watermarks),
+		dial:     cfg.Dial,
+		token:    cfg.Token,
+		timeout:  cfg.Timeout,
+		maxBytes: int64(cfg.MaxPendingBytes),
+		ids:      ids,
+		created:  time.Now(),
+		nodes:    newNodeSet(cfg.Addrs, cfg.Watermarks),
 
 		watermarks: cfg.Watermarks,
 	}
 	r.runQueue.sample = sampleRunQueue
 	r.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
-	r.noteConnected = sync.OnceFunc(func() { close(r.connected) })
+	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	return r
 }
 
@@ -188,7 +187,7 @@ func (r *router) connect(n *node, now time.Time) *conn {
 	c.idleTimer = time.AfterFunc(idleTimeout, func() { r.closeIfIdle(c) })
 	n.conn = c
 	hello := wire.Hello{Purpose: wire.ForClient, Token: r.token, CellID: n.cell.id}
-	r.goroutines.Go(func() { r.connFailed(c, c.run(ctx, n.addr, hello)) })
+	r.goroutines.Go(func() { r.connFailed(c, c.run(ctx, n, hello)) })
 	return c
 }
 
@@ -290,6 +289,7 @@ func (r *router) close() {
 		n.disconnect()
 	}
 	r.mu.Unlock()
+	r.endLifetime()
 	done.deliver()
 	r.goroutines.Wait()
 }

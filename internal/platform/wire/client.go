@@ -57,6 +57,17 @@ type Locate struct {
 	Have *Have `json:"have,omitempty"`
 }
 
+// LocateContacts returns the question with which a client that knows no table yet learns of other nodes. It asks for fresh
+// routes of the metadata table, which nodes of every release answer at once. The answer has all the Cells that the node knows of.
+func LocateContacts(call CallID) Locate {
+	return Locate{Call: call, Local: new(keyspace.TableID(0)), Fresh: true}
+}
+
+// AsksForContacts reports whether q is a LocateContacts.
+func (q *Locate) AsksForContacts() bool {
+	return q.Local != nil && *q.Local == 0 && q.Fresh
+}
+
 // MaxHold is the longest that a node holds a Locate.
 const MaxHold = time.Second
 
@@ -83,7 +94,7 @@ type Routes struct {
 	CellID string  `json:"cell_id"`
 	Cell   string  `json:"cell"`
 
-	// A cell that stands alone sends neither of these: it is the home of every key.
+	// A cell that stands alone sends neither of these for a table: it is the home of every key.
 	Spans []Span `json:"spans,omitempty"`
 	Cells []Cell `json:"cells,omitempty"` // Those that Spans name; all of them if no Position was given.
 

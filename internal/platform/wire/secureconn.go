@@ -72,6 +72,7 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // A gatherer joins TLS records, each of which would otherwise be a write of its own.
 type gatherer struct {
 	net.Conn
+	arrived func() // See WatchArrivals. It may be nil.
 
 	mu        sync.Mutex // TLS can also write while it reads.
 	gathering bool

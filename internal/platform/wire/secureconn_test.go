@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"io"
@@ -44,5 +45,30 @@ func TestFramesLeaveTogetherUnderTLS(t *testing.T) {
 	}
 	if conn.Close(); !bytes.Equal(<-received, want) {
 		t.Error("other bytes arrived")
+	}
+}
+
+// A packetConn reads at most one packet at a time.
+type packetConn struct{ net.Conn }
+
+const packetSize = 1000
+
+func (c packetConn) Read(p []byte) (int, error) { return c.Conn.Read(p[:min(len(p), packetSize)]) }
+
+func TestEachPartOfATLSRecordIsAnArrival(t *testing.T) {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	near, far := net.Pipe()
+	defer far.Close()
+	const packets = 200
+	go tls.Client(far, &tls.Config{InsecureSkipVerify: true}).Write(Frame(KindResults, make([]byte, packets*packetSize)))
+	conn, err := Accept(t.Context(), packetConn{near}, &tls.Config{Certificates: lender.TLS.Certificates, SessionTicketsDisabled: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	arrivals := 0
+	_, _, err = ReadFrame(WatchArrivals(conn, bufio.NewReader(conn), func() { arrivals++ }))
+	if err != nil || arrivals < packets {
+		t.Errorf("%d packets made %d arrivals, with the error %v", packets, arrivals, err)
 	}
 }

@@ -9,9 +9,11 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/model/cell"
@@ -77,7 +79,12 @@ type session struct {
 
 	refusals refusals
 
-	refused []wire.CallID // Of the last hand-off. Only the reading goroutine touches it.
+	spoke atomic.Bool // Something has been sent since bytes last arrived.
+
+	// Only the reading goroutine touches these.
+	input      io.Reader
+	refused    []wire.CallID // Of the last hand-off.
+	quietSince time.Time     // When bytes first arrived after the session last spoke.
 
 	// Only the node's goroutine touches these.
 	open   []byte // The frame being filled.
@@ -100,7 +107,10 @@ func Serve(ctx context.Context, conn net.Conn, reader *bufio.Reader, purpose wir
 	s.changed.L, s.refusals.send, s.traffic = &s.mu, s.send, node.Traffic()
 	s.replies = node.Replies()
 	s.meter = fairshare.MeterOf(ctx)
+	s.input = reader
 	if purpose != wire.ForAgent {
+		s.spoke.Store(true) // The welcome.
+		s.input = wire.WatchArrivals(conn, reader, s.keepAlive)
 		s.replies.addClient(s)
 		defer s.replies.removeClient(s)
 	}
@@ -125,7 +135,7 @@ func (s *session) read(ctx context.Context, reader *bufio.Reader, helpers *sync.
 	if !s.waitForRoom() {
 		return net.ErrClosed
 	}
-	kind, body, reservation, err := s.node.Frames().of(s.purpose).ReadChargedFrame(ctx, s.conn, reader, s.meter.Charge)
+	kind, body, reservation, err := s.node.Frames().of(s.purpose).ReadChargedFrame(ctx, s.conn, s.input, s.meter.Charge)
 	defer reservation.Release()
 	var q wire.Locate
 	switch {

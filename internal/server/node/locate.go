@@ -62,12 +62,31 @@ func (d sessionNode) Locate(ctx context.Context, q wire.Locate, mayWait bool) (w
 	}
 	m := d.member.Map()
 	routes.CellID, routes.Cell = m.CellID, m.Name
+	if q.AsksForContacts() {
+		routes.Cells = d.contacts(m)
+	}
 	for _, bounds := range held {
 		for _, lead := range freshest(m, bounds, d.plane.leads(bounds)) {
 			routes.Ranges = append(routes.Ranges, route(m, lead))
 		}
 	}
 	return routes, cmp.Or(ctx.Err(), d.plane.ctx.Err())
+}
+
+// contacts returns a few addresses of each cell, or none if the node has yet to learn of its fleet's cells.
+func (d sessionNode) contacts(own *cell.Map) (cells []wire.Cell) {
+	if d.plane.cfg.inFleet() {
+		m := d.plane.fleet.Map()
+		if m == nil || len(m.Cells) == 0 {
+			return nil
+		}
+		for _, c := range m.Cells {
+			if c.CellID != own.CellID {
+				cells = append(cells, wire.Cell{Name: c.Name, ID: c.CellID, Addrs: c.Addrs})
+			}
+		}
+	}
+	return append(cells, wire.Cell{Name: own.Name, ID: own.CellID, Addrs: own.Contacts()})
 }
 
 // findTable calls a table unknown only on the metadata range's word.
