@@ -43,8 +43,8 @@ type unit struct {
 
 func positionOf(key string) keyspace.Position { return keyspace.PositionOf([]byte(key)) }
 
-func newCall(c *conn, p plan) *call {
-	k := &call{plan: p, conn: c, login: c.login, deadline: c.commandDeadline(&p), replies: make([]resp.Reply, len(p.steps))}
+func newCall(c *conn, p plan, due *deadline) *call {
+	k := &call{plan: p, conn: c, login: c.login, deadline: due, replies: make([]resp.Reply, len(p.steps))}
 	k.inBulk = c.pipeline.isTypedLoad
 	if p.has(func(kind stepKind) bool { return kind == watch }) {
 		k.marks = make([]mark, len(p.steps))

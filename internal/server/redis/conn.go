@@ -125,7 +125,7 @@ func (c *conn) linger() {
 	}
 }
 
-// commandDeadline returns the deadline of the present command.
+// commandDeadline returns the deadline of the present command. It counts the command, so it is called once for each.
 func (c *conn) commandDeadline(p *plan) *deadline {
 	from := c.pipeline.begin(c.sentAfter, c.arrival, !p.isRepeatable(), time.Now())
 	if !from.Equal(c.deadlineFrom) {
@@ -266,11 +266,11 @@ func (c *conn) start(p plan) {
 		c.reply(p.answer(nil))
 		return
 	}
-	switch k := newCall(c, p); {
+	switch k := newCall(c, p, c.commandDeadline(&p)); {
 	case len(k.units) > 1 && (!p.divisible || p.writes() && k.isOnOneTag()):
 		c.reply(errNotOneTag)
 	case len(k.units) > 1 && !p.writes():
-		c.answer(c.snapshot(p))
+		c.answer(c.snapshot(p, k.deadline))
 	default:
 		weight := max(1, len(p.steps), c.held>>12)
 		if c.pipeline.isTypedLoad && !p.isRepeatable() {
@@ -285,8 +285,8 @@ func (c *conn) start(p plan) {
 }
 
 // run is start for the listener's own use. It waits, and sends no reply.
-func (c *conn) run(p plan) *call {
-	k, done := newCall(c, p), make(chan struct{})
+func (c *conn) run(p plan, due *deadline) *call {
+	k, done := newCall(c, p, due), make(chan struct{})
 	k.start(func() { close(done) })
 	<-done
 	return k

@@ -81,7 +81,7 @@ func (c *conn) mark(watches plan) resp.Reply {
 	case !c.txn.admit(watches.steps):
 		return errNotOneTag
 	}
-	k := c.run(watches)
+	k := c.run(watches, c.commandDeadline(&watches))
 	if k.err() == nil {
 		c.txn.watches = append(c.txn.watches, k.marks...)
 	} else {
