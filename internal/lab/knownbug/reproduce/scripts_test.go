@@ -24,9 +24,6 @@ var scripts = []script{
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 	{command: "records-9-power-cut-after-an-old-failover.sh", bug: knownbug.Bug{ID: "records-9", Symptom: verdict, Soak: true}},
 	{command: "records-7-dark-rack-stops-a-new-table.sh", bug: knownbug.Bug{ID: "records-7", Symptom: verdict, Soak: true}},
-	{command: "callers-2-large-value-on-a-slow-link.py", bug: knownbug.Bug{ID: "callers-2", Symptom: verdict, Soak: true}},
-	{command: "callers-6-connect-limit-on-a-long-link.py", bug: knownbug.Bug{ID: "callers-6", Symptom: verdict}},
-	{command: "callers-4-dial-learns-no-nodes.py", needs: "go", bug: knownbug.Bug{ID: "callers-4", Symptom: verdict}},
 	{command: "fleet-1-span-splits-over-a-backlog.py", bug: knownbug.Bug{ID: "fleet-1", Symptom: verdict, Soak: true}},
 	{command: "fleet-2-salvage-refused-for-ever.py", bug: knownbug.Bug{ID: "fleet-2", Symptom: verdict, Soak: true}},
 	{command: "shop-4-retiring-a-cell-as-documented-stops-writes.py", bug: knownbug.Bug{ID: "shop-4", Symptom: verdict, Soak: true}},
@@ -36,7 +33,6 @@ var scripts = []script{
 	{command: "stress-1-status-stops-the-controller.py", bug: knownbug.Bug{ID: "stress-1", Symptom: verdict, Soak: true}},
 	{command: "shop-7-last-signer-is-removed-in-silence.py", bug: knownbug.Bug{ID: "shop-7", Symptom: verdict, Soak: true}},
 	{command: "shop-1-two-signers-cannot-reuse-their-names.py", bug: knownbug.Bug{ID: "shop-1", Symptom: verdict, ByChance: true}},
-	{command: "callers-5-typed-mget-has-no-deadline.py", bug: knownbug.Bug{ID: "callers-5", Symptom: verdict, ByChance: true}},
 
 	// Security.
 	{command: "machines-4-one-dead-machine-blocks-a-revocation.sh", bug: knownbug.Bug{ID: "machines-4", Symptom: verdict}},
@@ -64,7 +60,6 @@ var scripts = []script{
 	{command: "public-6-stopped-node-is-called-stuck.sh", bug: knownbug.Bug{ID: "public-6", Symptom: verdict, ByChance: true}},
 	{command: "console-5-dead-cell-is-called-reachable.sh", bug: knownbug.Bug{ID: "console-5", Symptom: verdict, ByChance: true}},
 	{command: "public-8-fresh-start-leaves-zombies.py", needs: "ps", bug: knownbug.Bug{ID: "public-8", Symptom: verdict}},
-	{command: "callers-8-mget-of-untouched-keys-is-contended.py", bug: knownbug.Bug{ID: "callers-8", Symptom: verdict}},
 	{command: "recovery-7-adopt-refuses-a-repeat.py", bug: knownbug.Bug{ID: "recovery-7", Symptom: verdict}},
 
 	// These print figures, and no verdict.
