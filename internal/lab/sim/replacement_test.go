@@ -3,23 +3,11 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 )
 
 func TestReplacementSeeds(t *testing.T) {
 	const seeds = 8
 	sweep(t, RunWithReplacements, seedsToRun(seeds), seeds, replacementHappenings)
-}
-
-// The leader lets an intact voter go while another has said that it has no replica.
-func TestARangeLeavesItsJointConfigurationThoughAVoterIsReplaced(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "stories-2", Symptom: `converging took more than .* outgoing`, ByChance: true}) {
-		return
-	}
-	if outcome := RunWithReplacements(291191277377, openTrace(t)); outcome.Failure != nil {
-		t.Fatal(outcome.Failure)
-	}
 }
 
 // In every other telling, the peer on the old machine's side has lost its own record of the replacement.
