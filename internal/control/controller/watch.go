@@ -39,6 +39,7 @@ type watch struct {
 	meter    meter
 	glance   meter // Over a short window, for people to watch. Nothing is decided from it.
 
+	largeBacklog  bool
 	refusesWrites bool
 	stalled       bool
 }
@@ -195,6 +196,7 @@ func (w *watch) follow(now time.Time, from cell.NodeID, s *cell.ReplicaStatusRep
 
 func (w *watch) measure(now time.Time, s *cell.ReplicaStatusReport, policy placement.Policy) {
 	w.bytes, w.lopsided = s.Bytes, s.Lopsided
+	w.largeBacklog = s.LargeBacklog
 	w.refusesWrites = s.RefusesWrites
 	w.stalled = s.Stalled
 	w.meter.read(now, s, policy.SteadyAfter)
@@ -246,6 +248,7 @@ func (ws *watches) leaderOf(now time.Time, w *watch) cell.NodeID {
 func (ws *watches) view(now time.Time, r cell.Range, h *health) placement.Range {
 	w := ws.byID[r.ID]
 	view := placement.Range{Range: r, Leader: ws.leaderOf(now, w), Lagging: ws.lagging(now, r.ID, h, true), Bytes: w.bytes, Lopsided: w.lopsided}
+	view.LargeBacklog = w.largeBacklog
 	if w.meter.bounds == r.Bounds && w.meter.term == w.term {
 		view.Age, view.Load, view.LoadMiddle = w.meter.age, w.meter.load, w.meter.middle
 	}

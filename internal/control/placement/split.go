@@ -34,8 +34,12 @@ func (r *round) split(table []Range) (growing bool) {
 	for i := range table {
 		rng := &table[i]
 		if at, ok := r.seam(rng); ok {
-			// A span waits for this, perhaps to be promoted, so a dead node must not stop it.
+			// A span waits for this, perhaps to be promoted, so a dead node must not stop it. Nor must a large backlog,
+			// because the range takes no acknowledgment from its standby until it lies within one span.
 			count += r.orderSplit(rng, at, r.canChange(rng) && rng.Settled())
+			continue
+		}
+		if rng.LargeBacklog {
 			continue
 		}
 		wide := len(table) < enough && width(rng) > widest/4*3 && rng.Bounds.Table != fleet.StreamTable && !fleet.IsSystem(rng.Bounds.Table)

@@ -103,6 +103,8 @@ type Range struct {
 	Lopsided   bool
 	Load       int // Commands a second, sustained.
 	LoadMiddle keyspace.Position
+
+	LargeBacklog bool // See cell.ReplicaStatusReport.
 }
 
 // A Link joins a voter and a node that is to receive a copy of its range.

@@ -14,9 +14,9 @@ import (
 // handOverLimit is how long a leader holds its requests for a successor.
 var handOverLimit = liveness.Wait{InRoom: 150 * time.Millisecond, RoundTrips: 3}
 
-// maxSplitBacklog is the largest backlog that a split will copy. Beyond it, the
-// split waits, unless it is a repeated one: that range serves no stream meanwhile, so its backlog would never shrink.
-const maxSplitBacklog = 32 << 20
+// largeBacklog is the size beyond which a backlog is costly for a split to copy. The leader only reports that. It never
+// puts a split off, because some backlogs cannot shrink until the range has split.
+const largeBacklog = 32 << 20
 
 // Order takes an order from the controller, if it is still current.
 func (r *Replica) Order(order cell.Order) {
@@ -32,8 +32,7 @@ func (r *Replica) Order(order cell.Order) {
 	case !t.mayReshape():
 	case order.Split != nil && order.Split.Right == 0 && !r.env.Host.HasCheckpoint(r):
 		// The split discards keys, which restored disks may have served since the part's own copy split off.
-	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At) &&
-		(order.Split.Generation != 0 || r.state.Meta.Span.Backlog.Size() <= maxSplitBacklog):
+	case order.Split != nil && current.Settled() && current.Bounds.CanSplitAt(order.Split.At):
 		// Evaluation waits for the split, so no effect lands on the wrong side.
 		t.proposed(r.raft.Propose(encodeSplit(*order.Split)))
 		t.reshaping, t.splitting, t.goal = t.last, t.last, nil

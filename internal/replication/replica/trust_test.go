@@ -314,24 +314,21 @@ func TestATrustedReplicaWithNoLeaderIsDroppedOnlyIfItsPeersKeepSayingSo(t *testi
 }
 
 // A range that missed a split answers no pull until it has repeated that, so its backlog cannot shrink first.
-func TestALargeBacklogDoesNotHoldUpARepeatedSplit(t *testing.T) {
-	r := newRig(t)
-	var meta eval.Meta
-	meta.Span.Backlog.Written = 1 << 30
-	state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1}), meta)
-	leader := replica.New(r.env, state, new(rejoin.Inquiry))
-	r.replicas = append(r.replicas, leader)
-	r.settle()
-	splits := func(split cell.Split) bool {
+func TestALargeBacklogHoldsUpNoSplitThatIsOrdered(t *testing.T) {
+	for name, split := range map[string]cell.Split{"new": {At: 1000, Right: 3}, "repeated": {At: 1000, Right: 3, Generation: 5}} {
+		r := newRig(t)
+		var meta eval.Meta
+		meta.Span.Backlog.Written = 1 << 30
+		state := replica.Initial(cell.NewRange(2, keyspace.Whole(2), []cell.NodeID{1}), meta)
+		leader := replica.New(r.env, state, new(rejoin.Inquiry))
+		r.replicas = append(r.replicas, leader)
+		if r.settle(); !leader.StatusReport().LargeBacklog {
+			t.Error("the controller is not told of the backlog")
+		}
 		leader.Order(cell.Order{Range: 2, Generation: leader.Range().Generation, Split: &split})
-		r.settle()
-		return r.splitOff != nil
-	}
-	if splits(cell.Split{At: 1000, Right: 3}) {
-		t.Fatal("an ordinary split has copied the backlog")
-	}
-	if !splits(cell.Split{At: 1000, Right: 3, Generation: 5}) {
-		t.Error("the range has not repeated the split")
+		if r.settle(); r.splitOff == nil {
+			t.Errorf("a %s split is put off", name)
+		}
 	}
 }
 

@@ -85,6 +85,9 @@ func (s *Store) buffer(u *Update) (*holding, error) {
 func (s *Store) reshape(u *Update) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if u.Right != nil {
+		return s.split(u)
+	}
 	h, err := s.buffer(u)
 	if err != nil {
 		return err
@@ -92,15 +95,25 @@ func (s *Store) reshape(u *Update) error {
 	if u.Discarded != nil {
 		return s.shorten(h, u.State.Range, *u.Discarded)
 	}
-	if u.Right == nil {
-		return s.spill(h, s.batch, func(batch *pebble.Batch) error { return writeRange(batch, u.State.Range) })
-	}
+	return s.spill(h, s.batch, func(batch *pebble.Batch) error { return writeRange(batch, u.State.Range) })
+}
+
+// split makes two replicas of one. The caller has s.writing.
+func (s *Store) split(u *Update) error {
 	left, right := u.State.Range, u.Right.Range
+	copied, err := s.copyBacklogAhead(left.Bounds, u.Right)
+	if err != nil {
+		return err
+	}
+	h, err := s.buffer(u)
+	if err != nil {
+		return err
+	}
 	err = s.spill(h, s.db.NewIndexedBatch(), func(batch *pebble.Batch) error {
 		writeApplied(batch, u.Right)
 		writeRange(batch, left)
 		writeRange(batch, right)
-		return errors.Join(s.cutPacks(batch, left.Bounds), copyBacklog(batch, left.Bounds, right.Bounds))
+		return errors.Join(s.cutPacks(batch, left.Bounds), copyBacklog(batch, left.Bounds, right.Bounds, copied))
 	})
 	s.yield(SplitCommitted)
 	s.mu.Lock()
@@ -159,7 +172,7 @@ func (s *Store) carve(u *Update) error {
 				cutAt(bounds.Last + 1)
 			}
 			writeApplied(batch, &part)
-			err = errors.Join(err, writeRange(batch, part.Range), copyBacklog(batch, whole.Bounds, bounds))
+			err = errors.Join(err, writeRange(batch, part.Range), copyBacklog(batch, whole.Bounds, bounds, stretch{}))
 		}
 		if u.Revived[len(u.Revived)-1].Range.Bounds.Last < whole.Bounds.Last {
 			erased = append(erased, rest)

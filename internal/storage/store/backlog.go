@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"sort"
@@ -76,10 +77,41 @@ func (s *Store) writeBacklog(batch *pebble.Batch, h *holding, bounds keyspace.Bo
 	}
 }
 
-// copyBacklog gives the right side of a split its own. The batch must be indexed.
-func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds) error {
-	return walk(batch, backlogAfter(left, 0), func(_, entry []byte) bool {
+// backlogBatchSize is how much of a backlog a split copies in one batch.
+const backlogBatchSize = 8 << 20
+
+// A stretch is the entries of a backlog with clocks in (after, last].
+type stretch struct{ after, last kv.Timestamp }
+
+// copyBacklogAhead copies most of a large backlog before its range splits, since one batch might not fit in memory. It
+// takes only stored entries that the split will keep. Nothing reads the copies until then, and after a crash the split
+// is applied again. The caller has s.writing.
+func (s *Store) copyBacklogAhead(left keyspace.Bounds, right *State) (copied stretch, err error) {
+	backlog := &right.Meta.Span.Backlog
+	if s.broken != nil || backlog.Size() < backlogBatchSize {
+		return copied, s.broken
+	}
+	copied = stretch{backlog.Floor, backlog.Floor}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	unread := walk(s.db, backlogAfter(left, copied.after), func(_, entry []byte) bool {
+		batch.Set(backlogKey(right.Range.Bounds, eval.ClockOf(entry)), entry, nil)
+		if batch.Len() >= backlogBatchSize {
+			copied.last, err = eval.ClockOf(entry), s.commit(batch)
+			batch.Reset()
+		}
+		return err == nil
+	})
+	s.broken = errors.Join(err, unread)
+	return copied, s.broken
+}
+
+// copyBacklog gives the right side of a split its own, apart from what is copied already. The batch must be indexed.
+func copyBacklog(batch *pebble.Batch, left, right keyspace.Bounds, copied stretch) error {
+	add := func(_, entry []byte) bool {
 		batch.Set(backlogKey(right, eval.ClockOf(entry)), entry, nil)
 		return true
-	})
+	}
+	earlier := extent{backlogKey(left, 1), backlogKey(left, copied.after+1)}
+	return errors.Join(walk(batch, earlier, add), walk(batch, backlogAfter(left, copied.last), add))
 }

@@ -33,7 +33,7 @@ func (s *Store) Export(id cell.RangeID) (*Export, error) {
 	if !held || err != nil {
 		return nil, errors.Join(err, snapshot.Close())
 	}
-	return &Export{State: state, snapshot: snapshot, left: extentsOf(state.Range.Bounds), digest: xxhash.New()}, nil
+	return &Export{State: state, snapshot: snapshot, left: exportedExtents(state.Range.Bounds), digest: xxhash.New()}, nil
 }
 
 // Next returns the next keys and values: at least size bytes, or all the rest.

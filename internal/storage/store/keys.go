@@ -77,6 +77,15 @@ func extentOf(s section, b keyspace.Bounds) extent {
 
 // extentsOf returns all the data within bounds, in key order.
 func extentsOf(b keyspace.Bounds) []extent {
+	return append(extentsBeforeBacklog(b), extentOf(sectionBacklog, b))
+}
+
+// exportedExtents leaves out of extentsOf what copyBacklogAhead may have put there, which other replicas need not have.
+func exportedExtents(b keyspace.Bounds) []extent {
+	return append(extentsBeforeBacklog(b), extent{backlogKey(b, 0), backlogKey(b, -1)})
+}
+
+func extentsBeforeBacklog(b keyspace.Bounds) []extent {
 	extents := []extent{extentOf(sectionRows, b), extentOf(sectionExpiries, b), extentOf(sectionKept, b)}
 	for slot := range eval.AllSlots {
 		extents = append(extents, extentOf(retrySection(slot), b))
@@ -84,5 +93,5 @@ func extentsOf(b keyspace.Bounds) []extent {
 	for slot := range eval.Slots {
 		extents = append(extents, extentOf(packSection(slot), b))
 	}
-	return append(extents, extentOf(sectionBacklog, b))
+	return extents
 }
