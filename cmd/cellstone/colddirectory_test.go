@@ -3,6 +3,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -59,5 +60,36 @@ func TestARestartedFleetWaitsForALostCellUntilItIsForgotten(t *testing.T) {
 	sh.ok("cell", "forget", "north-1", "--accept-loss")
 	mustServe()
 	restart()
+	mustServe()
+}
+
+func TestAFailoverOpensARestartedFleetOnlyIfItsCellHasStopped(t *testing.T) {
+	sh := newCells(t)
+	keys := sh.keysIn("east-1", 20)
+	followed := keys[slices.IndexFunc(keys, func(key string) bool { return sh.ok("locate", key).object()["standby"] == "north-1" })]
+	keys = []string{followed, sh.keysIn("west-1", 1)[0], sh.keysIn("north-1", 1)[0]}
+	for _, key := range keys {
+		sh.ok("put", key, "kept", "--wait-remote")
+	}
+	mustServe := func() {
+		for _, key := range keys {
+			sh.eventually("the key is served", func() bool { return sh.run("get", key).object()["value"] == "kept" })
+		}
+	}
+	sh.ok("dev", "kill", "directory", "east-1", "west-1", "north-1")
+	sh.ok("dev", "restart", "directory", "east-1", "west-1")
+	sh.eventually("the directory waits only for north-1", func() bool {
+		status := sh.run("status").stdout
+		return strings.Contains(status, "east-1 and the directory have restarted, and wait for north-1 to") &&
+			strings.Contains(status, "west-1 and the directory have restarted, and wait for north-1 to")
+	})
+
+	sh.run("cell", "failover", "north-1", "--max-loss=1h", "--accept-unknown-loss").exits(4).has(`{"awaited": true}`)
+	sh.run("get", followed, "--timeout=2s").exits(3)
+	sh.ok("cell", "failover", "north-1", "--max-loss=0", "--stopped").has(`{"retired": true}`)
+	mustServe()
+
+	sh.ok("dev", "kill", "directory", "east-1", "west-1")
+	sh.ok("dev", "restart", "directory", "east-1", "west-1")
 	mustServe()
 }

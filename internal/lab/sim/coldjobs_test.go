@@ -113,6 +113,7 @@ func TestStoryAHomeRestoredWithItsStandbyDoesNotRunTheTasksThatItPassedOn(t *tes
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+				sc.holdMarksBack()
 				j := sc.owners.place(service)
 				sc.owners.expectReruns(j, sc.now)
 				goBack, standbyGoesBack := sc.home.prepareRestore(), sc.standby.prepareRestore()

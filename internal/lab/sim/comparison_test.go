@@ -133,6 +133,7 @@ func TestStoryAColdHomeIsAdoptedWheneverItsStandbyIsFailedOver(t *testing.T) {
 			t.Run(fault+" "+order+" the failover", func(t *testing.T) {
 				tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 					l.victim = home
+					l.holdMarksBack()
 					old := l.watched()
 					l.fill(old, 400, 8<<10)
 					l.placeAndWait("early")
@@ -179,6 +180,7 @@ func TestStoryAColdHomeIsAdoptedWheneverItsStandbyIsFailedOver(t *testing.T) {
 func TestStoryAnAdoptedHomeIsRestoredBeforeItHasAnotherStandby(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
+		l.holdMarksBack()
 		old := l.watched()
 		goBack := home.prepareRestore()
 		l.placeAndWait("late")

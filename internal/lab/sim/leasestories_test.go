@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -344,12 +343,6 @@ func TestStoryOneCutLinkEndsNoLease(t *testing.T) {
 			})
 		})
 	}
-}
-
-// callsMethod reports whether a command is a call of an actor's method.
-func (p *rangeCall) callsMethod(method string) bool {
-	op := p.cmd.Ops[0]
-	return op.Kind == kv.Call && bytes.Contains(op.Value, []byte(`"method":"`+method+`"`))
 }
 
 func isRelayedRenewRequest(p *rangeCall) bool { return p.callsMethod(fleet.MethodRenewVia) }

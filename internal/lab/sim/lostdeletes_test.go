@@ -138,6 +138,7 @@ func TestStoryASalvageListsALostDeleteOfAKeyFromALeaderThatTheHomeLeftOut(t *tes
 func TestStoryASalvageListsNoFalseDeleteBeforeTheOldStandbyIsChecked(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
+		l.holdMarksBack()
 		l.placeAndWait("1")
 		goBack := home.prepareRestore()
 		l.wait(30 * time.Second)

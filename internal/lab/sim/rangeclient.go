@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"time"
@@ -149,6 +150,12 @@ func (p *rangeCall) linked(a, b *machine) bool {
 	return !p.site.network.link(a, b).cut && !p.site.network.link(b, a).cut
 }
 
+// callsMethod reports whether a command is a call of an actor's method.
+func (p *rangeCall) callsMethod(method string) bool {
+	op := p.cmd.Ops[0]
+	return op.Kind == kv.Call && bytes.Contains(op.Value, []byte(`"method":"`+method+`"`))
+}
+
 func (p *rangeCall) dispatch() {
 	if p.over() {
 		return
@@ -159,7 +166,7 @@ func (p *rangeCall) dispatch() {
 			leader = p.to.machine(p.within.leader)
 		}
 	}
-	if detained := p.site.routes.detained; leader == nil || !leader.up() || p.parted(leader.process) || detained != nil && detained(p) {
+	if leader == nil || !leader.up() || p.parted(leader.process) || p.site.routes.detains(p) {
 		delete(p.leaders, p.within)
 		p.site.after(p.site.between(10*ms, 100*ms), p.dispatch)
 		return

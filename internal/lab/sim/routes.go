@@ -2,6 +2,8 @@ package sim
 
 import (
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
 )
 
 // routes carry commands and answers between cells, and within one.
@@ -12,6 +14,7 @@ type routes struct {
 	all        []*route
 	unruliness float64
 	detained   func(*rangeCall) bool // If it is set, these commands wait where they are.
+	marksHeld  bool                  // No cell's marks reach the directory, even after a heal.
 
 	cutLinks [][2]*machine // Pairs of machines, in different cells, that cannot reach each other.
 }
@@ -180,6 +183,11 @@ func (rs *routes) drop(routes []*route) {
 		}
 		r.held = nil
 	}
+}
+
+// detains reports whether a command must wait where it is.
+func (rs *routes) detains(p *rangeCall) bool {
+	return rs.marksHeld && p.callsMethod(fleet.MethodStoreMarks) || rs.detained != nil && rs.detained(p)
 }
 
 func (rs *routes) heal() {

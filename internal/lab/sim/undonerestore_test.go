@@ -66,6 +66,7 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAndThenRepeated(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			tellOfUndoneRestore(t, "2", "3", func(l *orderLog, home, standby *site) (repeat func()) {
 				l.victim = home
+				l.holdMarksBack()
 				l.placeAndWait("1")
 				l.routes.cut(l.routes.bothWays(home, standby))
 				l.wait(time.Second)
@@ -102,6 +103,7 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAfterManyElections(t *testing.
 		t.Run(name, func(t *testing.T) {
 			tellOfUndoneRestore(t, "3", "2", func(l *orderLog, home, standby *site) (undo func()) {
 				l.victim = home
+				l.holdMarksBack()
 				l.placeAndWait("1")
 				l.routes.cut(l.routes.bothWays(home, standby))
 				l.writeUnderNewLeaders(eval.MaxFirstWrites)
@@ -133,6 +135,7 @@ func TestStoryAStandbyIsKeptThoughARestoreIsUndoneAfterManyElections(t *testing.
 func TestStoryASalvageListsNoDeleteOfAKeyThatTheStandbySkippedDuringARestore(t *testing.T) {
 	tellOfUndoneRestore(t, "3", "2", func(l *orderLog, home, standby *site) (undo func()) {
 		l.victim = home
+		l.holdMarksBack()
 		l.placeAndWait("1")
 		l.routes.cut(l.routes.bothWays(home, standby))
 		l.wait(time.Second)
@@ -214,6 +217,7 @@ func (l *orderLog) writeUnderNewLeaders(count int) {
 func TestStoryAReplacedStandbyIsKeptThoughTheReturningDisksHadAnsweredItsSuccessor(t *testing.T) {
 	tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
 		l.victim = home
+		l.holdMarksBack()
 		span := func() fleet.Span { return l.spanOf([]byte(watchedOrder)) }
 		l.placeAndWait("1")
 		l.routes.cut(l.routes.bothWays(standby, l.directory))

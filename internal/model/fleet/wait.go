@@ -9,7 +9,7 @@ import (
 // The codes of a Wait, which are also those of its problem in a status.
 const (
 	CodeCold     = "cold"      // The disks may be old, and somebody has yet to confirm that they are not.
-	CodeWentBack = "went_back" // A standby has writes that its home has lost.
+	CodeWentBack = "went_back" // A home has lost writes.
 )
 
 // A Wait says why some of a cell's homes are closed.
@@ -26,6 +26,11 @@ type Wait struct {
 // VouchCommand returns the command that ends a restarted directory's wait for a cell.
 func VouchCommand(cellName string) string {
 	return "cellstone cell vouch " + cellName + " --accept-loss"
+}
+
+// RetireCommand returns the command that ends every wait for a cell that has been failed over, and keeps its copies.
+func RetireCommand(cellName string) string {
+	return "cellstone cell failover " + cellName + " --stopped --max-loss 0"
 }
 
 // Covers reports whether a range of the cell is among those that wait.

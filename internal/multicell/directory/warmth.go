@@ -14,8 +14,9 @@ import (
 // directory grants no lease, confirms no cell's map and changes no span. The wait has no timeout.
 //
 // Only an operator ends the wait for a silent cell. A vouch or a failover does so for one era, since a restore could
-// otherwise bring the excuse back after the cell had returned. To forget a cell retires it, which lasts: a retired cell that
-// returns must be admitted again, like a new one. See journal/3090-whom-a-cold-directory-waits-for.md.
+// otherwise bring the excuse back after the cell had returned. To forget a cell, or to say in a failover that it has stopped,
+// retires it. That lasts: a retired cell that returns must be admitted again, like a new one.
+// See journal/3090-whom-a-cold-directory-waits-for.md.
 
 // CodeUnconfirmed is the problem, and the refusal, of a directory that has yet to hear from some cell.
 const CodeUnconfirmed = "unconfirmed"
@@ -109,7 +110,8 @@ func (d *draft) unconfirmedProblem(c fleet.Cell) (_ adminapi.Problem, waits bool
 	p := problem(CodeUnconfirmed, "the directory was restarted, and until it hears from %s it %s; if that cell has stopped, run `%s`",
 		c.Name, what, fleet.VouchCommand(c.Name))
 	if c.Duty == fleet.Failed {
-		p.Message += fmt.Sprintf(", or if it is gone for good, `cellstone cell forget %s --accept-loss`", c.Name)
+		p.Message += fmt.Sprintf(", or so that no later restart waits either, `%s`, or if it is gone for good, `cellstone cell forget %s --accept-loss`",
+			fleet.RetireCommand(c.Name), c.Name)
 	}
 	return p, true
 }

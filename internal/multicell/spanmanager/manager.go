@@ -91,6 +91,7 @@ type Manager struct {
 	spans  []fleet.Span // Those with a copy here.
 
 	warmth warmth
+	marks  marks
 
 	leases   leases
 	renewed  map[string]time.Duration // When each home was last given a grant.
@@ -151,6 +152,7 @@ func (e *Manager) Run(t *actor.Task) error {
 	}
 	t.Go(e.keepHolding)
 	t.Go(e.keepSweeping)
+	t.Go(e.keepStoringMarks)
 	for !e.record.Lost() {
 		serial := e.serial
 		e.reviewGrantors(t)

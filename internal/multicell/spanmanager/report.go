@@ -49,6 +49,7 @@ func (e *Manager) keepReporting(t *actor.Task) {
 func (e *Manager) report(t *actor.Task, renewRequest fleet.RenewRequest) fleet.Report {
 	report := fleet.Report{RenewRequest: renewRequest, Region: e.config.Region, Run: e.run, Strays: e.record.Value.Strays}
 	report.Uptime = t.Now() - e.upSince
+	report.WantsMarks = !e.marks.fetched
 	if epoch := e.config.Cell.StreamsTrustEpoch(); epoch != 0 {
 		if epoch != e.trust {
 			e.trust, e.trustSeen = epoch, t.Now()

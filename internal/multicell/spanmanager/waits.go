@@ -27,13 +27,16 @@ func (e *Manager) waits(t *actor.Task) (waits []fleet.Wait) {
 		}
 		return []fleet.Wait{waitForDirectory(e.config.Name, standIns)}
 	}
-	lostPromotion := slices.ContainsFunc(e.spans, func(s fleet.Span) bool { return e.duties[s.ID].isFor(s) && e.duties[s.ID].closure.Incomplete })
+	lostWrites := slices.ContainsFunc(e.spans, func(s fleet.Span) bool {
+		d := e.duties[s.ID]
+		return d.isFor(s) && (d.closure.Incomplete || d.closure.BelowMark)
+	})
 	for _, s := range e.spans {
 		d := e.duties[s.ID]
 		if !d.isFor(s) {
 			continue
 		}
-		wait, closed := waitOfHome(e.fleet, s, d.closure, lostPromotion)
+		wait, closed := waitOfHome(e.fleet, s, d.closure, lostWrites)
 		if !closed {
 			continue
 		}
@@ -68,6 +71,9 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 			command = fleet.VouchCommand(name)
 		}
 		advice = append(advice, fmt.Sprintf("if %s is lost, run `%s`", name, command))
+		if c, _ := m.Cell(name); c.Duty == fleet.Failed {
+			advice[len(advice)-1] += ", or for good, `" + fleet.RetireCommand(name) + "`"
+		}
 	}
 	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
 		"%s and the directory have restarted, and wait for %s to confirm that their disks are not old; %s",
@@ -75,10 +81,10 @@ func waitBehindDirectory(m *fleet.Map, cellName string, awaited []string) fleet.
 }
 
 // waitOfHome returns the Wait for what a home's ranges have answered, if they wait for another cell or an operator.
-// LostPromotion says that some home in the cell has gone back to before its failover.
+// LostWrites says that some home in the cell has gone back to before its failover, or is below a mark.
 //
 // No message advises a change of disks. They hold all the cell's spans, and some may have taken writes since the restore.
-func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostPromotion bool) (_ fleet.Wait, closed bool) {
+func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostWrites bool) (_ fleet.Wait, closed bool) {
 	if s.AwaitsWitness() {
 		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
 			"%s has been adopted, and waits for the directory to store that in a second cell; bring another cell back, or if "+
@@ -94,6 +100,14 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostPromotion 
 	}
 	followers := s.Followers()
 	i := slices.IndexFunc(followers, func(f fleet.Follower) bool { return f.Table == closure.Follower })
+	if i < 0 && closure.BelowMark {
+		lacks := "lacks writes that it had acknowledged"
+		if s.System() {
+			lacks = "may lack accepted jobs, which no salvage lists"
+		}
+		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
+			"%s has gone back to older data, and %s; %s", s.Home.Cell, lacks, adviseAdoption(s.Home.Cell))}, true
+	}
 	if i < 0 {
 		return fleet.Wait{}, false
 	}
@@ -101,7 +115,7 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostPromotion 
 	followerCell, _ := m.Cell(follower)
 	failedOver := followerCell.Duty == fleet.Failed
 	switch {
-	case closure.Behind && s.System() && failedOver:
+	case (closure.Behind || closure.BelowMark) && s.System() && failedOver:
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to older data, and lacks accepted jobs that only %s has; bring %[2]s back, "+
 				"or run `cellstone cell adopt %[1]s` to give those jobs up", home, follower)}, true
@@ -113,13 +127,18 @@ func waitOfHome(m *fleet.Map, s fleet.Span, closure eval.Closure, lostPromotion 
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to older data, and its standby in %s has writes that it lacks; run `cellstone cell failover %[1]s` "+
 				"to go on from the standby's copy, or `cellstone cell adopt %[1]s` to go on from the older one", home, follower)}, true
-	case lostPromotion && failedOver:
+	case lostWrites && failedOver:
 		return fleet.Wait{Code: fleet.CodeWentBack, Message: fmt.Sprintf(
 			"%s has gone back to older data, and may lack writes that its standby in %s has; %s", home, follower, adviseAdoption(home))}, true
+	case closure.BelowMark:
+		return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
+			"%s has gone back to older data, and waits for its standby in %s, which may have what it lacks; if %[2]s is lost, run %s, "+
+				"and then `cellstone cell adopt %[1]s` to go on from the older copy", home, follower, commandsToDoWithout(m, follower))}, true
 	}
 	return fleet.Wait{Code: fleet.CodeCold, Message: fmt.Sprintf(
 		"ranges of %s have restarted or are new, and wait for their standby in %s to confirm that they lack nothing; "+
-			"if %[2]s is lost, run %s", home, follower, commandsToDoWithout(m, follower))}, true
+			"if %[2]s is lost, run %s, or if it will return and these disks were not restored, `cellstone cell adopt %[1]s --not-restored`",
+		home, follower, commandsToDoWithout(m, follower))}, true
 }
 
 func adviseAdoption(home string) string {

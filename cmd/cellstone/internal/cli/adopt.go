@@ -14,10 +14,10 @@ import (
 )
 
 func (a *app) adoptCommand() *cobra.Command {
-	var othersStopped bool
+	var req adminapi.AdoptRequest
 	cmd := &cobra.Command{
 		Use: "adopt CELL", Short: "Let a cell that went back to older data serve from that data", Args: cobra.ExactArgs(1),
-		Long: `A cell that was restored from old disks may lack writes that its standbys have.
+		Long: `A cell that was restored from old disks may lack writes that it had confirmed.
 It then answers no client for those spans, and status reports "went_back".
 
 This command begins a new epoch from the cell's own, older copy. The writes that
@@ -27,16 +27,20 @@ backfilled.
 
 To keep those writes, use "cell failover", which goes on from the standbys' copies.
 Adopt a cell if you restored it on purpose, for example to undo bad writes, or if
-it went back to before a failover promoted it. The old home then lists the writes.
+its spans have no standby to go on from.
+
+With --not-restored, it opens a cell that has only restarted, and that waits for a
+standby that is down. That loses nothing, and the standby is not failed over.
 
 This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 		Example: "  cellstone cell adopt east-1\n  cellstone cell salvage west-1",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, cancel := a.within(cmd.Context(), failoverTimeout)
 			defer cancel()
+			req.Cell = args[0]
 			var outcome adminapi.Adopted
 			err := a.insist(ctx, true, func(ctx context.Context, node contact) (err error) {
-				outcome, err = adminapi.MethodAdopt.Call(ctx, node, adminapi.AdoptRequest{Cell: args[0], OthersStopped: othersStopped})
+				outcome, err = adminapi.MethodAdopt.Call(ctx, node, req)
 				return err
 			})
 			if err != nil {
@@ -52,7 +56,8 @@ This is safe to repeat, and exits 0 only once the cell serves the spans.`,
 			return errors.Join(err, a.print(outcome, func(w io.Writer) { writeAdoption(w, outcome) }))
 		},
 	}
-	cmd.Flags().BoolVar(&othersStopped, "others-stopped", false, "open the spans although no other cell answers; some silent cell must really have stopped")
+	cmd.Flags().BoolVar(&req.NotRestored, "not-restored", false, "the cell has only restarted; open the spans that wait for a standby that is down")
+	cmd.Flags().BoolVar(&req.OthersStopped, "others-stopped", false, "open the spans although no other cell answers; some silent cell must really have stopped")
 	return cmd
 }
 
@@ -62,7 +67,7 @@ func writeAdoption(w io.Writer, outcome adminapi.Adopted) {
 	}
 	fmt.Fprintf(w, "%s goes on from its own copy of %s, in a new epoch.\n", outcome.Cell, count(len(outcome.Spans), "span"))
 	for _, name := range outcome.KeptIn {
-		fmt.Fprintf(w, "%s keeps the writes that it lacks. List them with `cellstone cell salvage %[1]s`.\n", name)
+		fmt.Fprintf(w, "%s keeps any writes that it lacks. List them with `cellstone cell salvage %[1]s`.\n", name)
 	}
 	if slices.ContainsFunc(outcome.Spans, func(s adminapi.SpanStatus) bool { return s.Table == fleet.JobsTable }) {
 		fmt.Fprintln(w, "It may lack accepted jobs, which no salvage lists. Submit again any that `cellstone job list` lacks.")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -221,6 +222,11 @@ those spans until it is reconnected. Then "cell salvage" lists their keys.`,
 		forgotten, err := a.forget(ctx, adminapi.ForgetRequest{Cell: args[0], All: true})
 		if err != nil {
 			return err
+		}
+		if awaited := forgotten.WaitsFor; len(awaited) > 0 {
+			return fail(exitUnknown, "unconfirmed", "%s is retired, so nothing waits for it, but the restarted directory frees no copy until it has heard from %s",
+				args[0], strings.Join(awaited, ", ")).
+				advise("Bring %s back, or if it is gone for good, forget it too. Then run this again.", awaited[0])
 		}
 		result := fields{
 			"cell": args[0], "forgotten": true, "retired": forgotten.Retired,

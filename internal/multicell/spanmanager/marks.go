@@ -1,0 +1,121 @@
+package spanmanager
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/keyspace"
+	"github.com/cellstone/cellstone/internal/platform/actor"
+)
+
+// A span manager begins with the marks that the directory has stored for its cell. Each assignment of a home has its ranges
+// check those, and their answers are the next marks, which go back to the directory. See fleet.Mark.
+
+const (
+	// marksPatience leaves the time to get the directory's marks by way of another cell.
+	marksPatience = 2 * overdue
+
+	// exactMarks is shared among a cell's homes. See fleet.Condense.
+	exactMarks = 256
+
+	// timePerMark bounds the ranges that a large cell asks for their marks in a second.
+	timePerMark = 2 * time.Millisecond
+)
+
+type marks struct {
+	all     []fleet.Mark
+	fetched bool // They include the directory's.
+
+	directoryUpUntil time.Duration // Another cell has said that the directory answers it.
+}
+
+// of returns the marks of a span's home.
+func (m *marks) of(s fleet.Span) []fleet.Mark {
+	return selectMarks(m.all, func(mark fleet.Mark) bool { return mark.IsOf(s) })
+}
+
+func marksWithin(all []fleet.Mark, bounds keyspace.Bounds) []fleet.Mark {
+	return selectMarks(all, func(mark fleet.Mark) bool { return mark.Bounds.Overlaps(bounds) })
+}
+
+func selectMarks(all []fleet.Mark, match func(fleet.Mark) bool) (selected []fleet.Mark) {
+	for _, mark := range all {
+		if match(mark) {
+			selected = append(selected, mark)
+		}
+	}
+	return selected
+}
+
+// takeStoredMarks takes the first marks that come with an answer of the directory's, and has them checked at once.
+func (e *Manager) takeStoredMarks(t *actor.Task, answer fleet.Renewal) {
+	if answer.HearsDirectory {
+		e.marks.directoryUpUntil = t.Now() + overdue
+	}
+	if answer.Marks == nil || e.marks.fetched {
+		return
+	}
+	decoded, err := answer.Marks.Decode()
+	if err != nil {
+		e.config.Logger.Error("the directory's marks cannot be read, so a restore of this cell may go unnoticed", "error", err)
+	}
+	e.marks = marks{all: append(e.marks.all, decoded...), fetched: true}
+	for _, d := range e.duties {
+		d.hurried = true
+	}
+}
+
+// awaitsMarks reports whether cold homes should still wait for the directory's marks. They then open without, or a power
+// cut would need the directory. Marks that come later are still checked.
+func (e *Manager) awaitsMarks(t *actor.Task) bool {
+	patience := fleet.SlowRoundTrip
+	if t.Now() < e.marks.directoryUpUntil {
+		patience = marksPatience
+	}
+	return !e.marks.fetched && t.Now()-e.started < patience
+}
+
+// assignHome is assignAll for a span's home. It replaces the span's marks only if every range has passed them, and is open.
+func (e *Manager) assignHome(t *actor.Task, s fleet.Span, d *duty) *copySummary {
+	a, fetched := e.assignment(s, s.Home), e.marks.fetched
+	a.Marks, a.AwaitsMarks = e.marks.of(s), e.awaitsMarks(t)
+	if d.short {
+		a.Promoted = s.Epoch
+	}
+	sum := e.assignAll(t, a, &joinBarrier{span: s})
+	e.noteClosure(t, s, d, sum.closure)
+	d.report.MarksUnchecked = !fetched
+	if fetched == e.marks.fetched && !sum.cold && !sum.closure.BelowMark {
+		next := fleet.Condense(sum.marks, max(1, exactMarks/max(1, len(e.spans))))
+		isOfOtherEpoch := func(mark fleet.Mark) bool { return mark.Epoch != s.Epoch }
+		if !slices.Equal(next, a.Marks) && !slices.ContainsFunc(sum.marks, isOfOtherEpoch) {
+			e.marks.all = append(slices.DeleteFunc(e.marks.all, func(mark fleet.Mark) bool { return mark.IsOf(s) }), next...)
+		}
+	}
+	return sum
+}
+
+// markEvery returns the pause between two assignments of a home. The writes of that time can be lost unnoticed.
+func (e *Manager) markEvery() time.Duration {
+	return min(max(fleet.RenewEvery, time.Duration(len(e.config.Cell.CellMap().Ranges))*timePerMark), reassignEvery)
+}
+
+// keepStoringMarks gives the directory the marks of the cell's present homes whenever they have changed, or it may have lost them.
+func (e *Manager) keepStoringMarks(t *actor.Task) {
+	var stored []byte
+	var era fleet.Era
+	for ; ; t.Sleep(fleet.RenewEvery / 2) {
+		homes := e.homes()
+		e.marks.all = slices.DeleteFunc(e.marks.all, func(mark fleet.Mark) bool { return !slices.ContainsFunc(homes, mark.IsOf) })
+		next, nextEra := fleet.CellMarks{Cell: e.config.Name, Encoded: fleet.EncodeMarks(e.marks.all)}, e.fleet.Era
+		if !e.marks.fetched || len(e.marks.all) == 0 || nextEra == era && bytes.Equal(next.Encoded, stored) {
+			continue
+		}
+		if _, err := actor.Call[struct{}](t, actor.CellLeader(fleet.DirectoryCell), fleet.MethodStoreMarks, next, fleet.LeaseTerm); err == nil {
+			stored, era = next.Encoded, nextEra
+		}
+		t.Sleep(fleet.RenewEvery / 2)
+	}
+}

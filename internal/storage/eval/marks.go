@@ -1,0 +1,38 @@
+package eval
+
+import (
+	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
+)
+
+// This file is a range's part in a fleet.Mark.
+
+// SetTrustEpoch gives the evaluator that of its Raft term.
+func (e *Evaluator) SetTrustEpoch(epoch cell.TrustEpoch) { e.trustEpoch = epoch }
+
+// noteLastWrite leaves out the sweep, which takes nothing from any client.
+func (s *Span) noteLastWrite(c *Change) {
+	if s.Role.Mode != Unassigned && !c.Swept {
+		s.LastWrite = max(s.LastWrite, c.Row.Version)
+	}
+}
+
+// ownMark is true once the batch has committed, which is before any answer is released.
+func (e *Evaluator) ownMark() fleet.Mark {
+	span := &e.batch.Meta.Span
+	return fleet.Mark{Bounds: e.bounds, Version: span.LastWrite, Epoch: span.Role.Epoch, TrustEpoch: e.trustEpoch}
+}
+
+// checkMarks closes a home that has lost a write.
+func (e *Evaluator) checkMarks(marks []fleet.Mark) {
+	span := &e.batch.Meta.Span
+	for _, m := range marks {
+		switch {
+		case span.BelowMark || m.Epoch != span.Role.Epoch || !m.Bounds.Overlaps(e.bounds) || m.Version <= span.LastWrite:
+		case m.TrustEpoch < e.trustEpoch:
+			e.gate.trustedBelowMark = true
+		default:
+			span.BelowMark, e.stamp = true, true
+		}
+	}
+}
