@@ -9,11 +9,6 @@ const verdict = `BUG: .+`
 
 // When a bug is fixed, remove its entries here, and the files in testdata that no other entry names.
 var scripts = []script{
-	// Lost data.
-	{command: "records-1-restored-home-is-adopted-unasked.sh", bug: knownbug.Bug{ID: "records-1", Symptom: verdict}},
-	{command: "records-4-restore-without-a-standby-is-silent.sh", bug: knownbug.Bug{ID: "records-4", Symptom: verdict}},
-	{command: "leads-13-promoted-home-goes-back-unnoticed.py", bug: knownbug.Bug{ID: "leads-13", Symptom: verdict}},
-
 	// Wrong answers.
 	{command: "copies-3-a-salvage-omits-a-delete-once-the-key-is-used.sh", bug: knownbug.Bug{ID: "copies-3", Symptom: verdict}},
 
@@ -21,12 +16,10 @@ var scripts = []script{
 	{command: "fleet-6-home-stops-beside-its-standby.py", bug: knownbug.Bug{ID: "fleet-6", Symptom: verdict}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
-	{command: "records-9-power-cut-after-an-old-failover.sh", bug: knownbug.Bug{ID: "records-9", Symptom: verdict, Soak: true}},
 	{command: "fleet-1-span-splits-over-a-backlog.py", bug: knownbug.Bug{ID: "fleet-1", Symptom: verdict, Soak: true}},
 	{command: "fleet-2-salvage-refused-for-ever.py", bug: knownbug.Bug{ID: "fleet-2", Symptom: verdict, Soak: true}},
 	{command: "shop-4-retiring-a-cell-as-documented-stops-writes.py", bug: knownbug.Bug{ID: "shop-4", Symptom: verdict, Soak: true}},
 	{command: "shop-3-rebuilt-cell-is-never-admitted.py", bug: knownbug.Bug{ID: "shop-3", Symptom: verdict, Soak: true}},
-	{command: "tools-2-two-lost-cells-cannot-be-forgotten.py", bug: knownbug.Bug{ID: "tools-2", Symptom: verdict, Soak: true}},
 	{command: "fleet-7-named-command-does-nothing.py", bug: knownbug.Bug{ID: "fleet-7", Symptom: verdict}},
 	{command: "shop-7-last-signer-is-removed-in-silence.py", bug: knownbug.Bug{ID: "shop-7", Symptom: verdict, Soak: true}},
 	{command: "shop-1-two-signers-cannot-reuse-their-names.py", bug: knownbug.Bug{ID: "shop-1", Symptom: verdict, ByChance: true}},
