@@ -53,14 +53,14 @@ func (w *Manager) revokeToken(ctx context.Context, req adminapi.TokenName) (chan
 					last.ID(), strings.Join(change.Unreached, ", "), name).
 					Advise("If that is the token that you meant, nothing more is needed. A revocation by ID leaves no such doubt.")
 			}
-			return change, w.checkCellsAreKnown()
+			return change, w.checkLasting()
 		}
 	}
 	return change, adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "some tokens named %s are revoked, but not all", name).
 		Advise("Revoke the others by their IDs, which `cellstone token list` shows.")
 }
 
-// codeUnconfirmed says that a revocation is stored, but may not have ended what was meant.
+// codeUnconfirmed says that a revocation is in force, but may not last, or may not have ended what was meant.
 const codeUnconfirmed = "revocation_unconfirmed"
 
 func (w *Manager) unknownToken(name tokenName, unreached []string) error {
@@ -78,8 +78,12 @@ func (w *Manager) withUnknownCells(unreached []string) []string {
 	return unreached
 }
 
-// checkCellsAreKnown fails a revocation that can neither reach the other cells nor name them.
-func (w *Manager) checkCellsAreKnown() error {
+// checkLasting fails a revocation that a restart could undo, or that can neither reach the other cells nor name them.
+func (w *Manager) checkLasting() error {
+	if err := w.ring.save(); err != nil {
+		return adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "the revocation is in force, but %s cannot save it, so a restart could undo it: %v", w.cfg.Node, err).
+			Advise("Run the command again with the --addr of another node, or once that disk takes writes.")
+	}
 	if !w.fleet.Circle().CellsUnknown {
 		return nil
 	}
@@ -198,5 +202,5 @@ func (w *Manager) remove(ctx context.Context, name string, removal access.Keyrin
 		return change, adminapi.Errorf(adminapi.Unknown, codeUnconfirmed, "whatever is named %s is revoked (unreached: %s), but the name could not be checked: %v",
 			name, unreached, err).Advise("If it is spelled right, nothing more is needed.")
 	}
-	return change, w.checkCellsAreKnown()
+	return change, w.checkLasting()
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -94,7 +95,7 @@ func (p *peer) accepts(token string) bool {
 func (p *peer) heal() {
 	p.cutOff.Store(false)
 	for _, addr := range p.others {
-		if _, err := p.swap(p.t.Context(), addr); err != nil {
+		if _, _, err := p.swap(p.t.Context(), addr); err != nil {
 			p.t.Fatal(err)
 		}
 	}
@@ -190,4 +191,38 @@ func TestAnAdminThatIsAboutToExpireIsNoSuccessor(t *testing.T) {
 	p.wantRevoke("lasting", codeLastAdmin)
 	p.create("quarterly", "admin", 90*24*time.Hour)
 	p.wantRevoke("lasting", "ok")
+}
+
+// Two nodes were down together. The only node that knows of the revocation is in another cell, and answers last.
+func TestARestartedNodeDoesNotCatchUpFromANeighborThatWasDownToo(t *testing.T) {
+	peers := startPeers(t, 3)
+	restarted, neighbor, abroad := peers[0], peers[1], peers[2]
+	token := abroad.create("shop", "look", 0)
+	abroad.cutOff.Store(true)
+	abroad.wantRevoke("shop", "ok")
+	abroad.cutOff.Store(false)
+
+	restarted.saveContacts(gossip.Circle{Cells: map[string][]string{"west-1": restarted.others[1:]}})
+	restarted.others = restarted.others[:1]
+	restarted.caughtUp, neighbor.caughtUp = make(chan struct{}), make(chan struct{})
+	abroad.deciding.Lock()
+	time.AfterFunc(200*time.Millisecond, abroad.deciding.Unlock)
+	var starting sync.WaitGroup
+	defer starting.Wait()
+	starting.Go(func() { restarted.catchUp(t.Context()) })
+	if restarted.accepts(token) {
+		t.Error("the revoked token was accepted")
+	}
+}
+
+func TestARevocationThatCannotBeSavedIsNotConfirmed(t *testing.T) {
+	p := startPeers(t, 1)[0]
+	token := p.create("shop", "look", 0)
+	path := p.ring.path
+	p.ring.closed, p.ring.path = false, filepath.Join(t.TempDir(), "missing", "keyring.json")
+	if p.wantRevoke("shop", codeUnconfirmed); p.accepts(token) {
+		t.Error("the token is still accepted")
+	}
+	p.ring.path = path
+	p.wantRevoke("shop", "ok")
 }

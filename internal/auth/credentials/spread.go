@@ -30,6 +30,8 @@ type hearing struct {
 	Keyring   *access.Keyring `json:"keyring,omitempty"`
 	Unreached []string        `json:"unreached,omitempty"`
 	Now       time.Time       `json:"now,omitzero"` // See timeToReport.
+
+	Starting bool `json:"starting,omitempty"` // The hearer has yet to catch up itself.
 }
 
 // learn returns what was news. The next round saves what this one could not.
@@ -56,6 +58,11 @@ func (w *Manager) hear(ctx context.Context, t telling) (h hearing, err error) {
 	if t.Relay {
 		h.Unreached = w.tellCell(ctx, message{t.News, t.Digest != ""})
 	}
+	select {
+	case <-w.caughtUp:
+	default:
+		h.Starting = true
+	}
 	w.deciding.Lock()
 	own := w.ring.get()
 	w.deciding.Unlock()
@@ -80,25 +87,24 @@ func (w *Manager) tell(ctx context.Context, addr string, t telling) (h hearing, 
 	return h, err
 }
 
-// swap leaves both nodes with all that either knew, and returns what was news here.
-func (w *Manager) swap(ctx context.Context, addr string) (news access.Keyring, err error) {
+// swap leaves both nodes with all that either knew. It returns what was news here, and whether the other had caught up.
+func (w *Manager) swap(ctx context.Context, addr string) (news access.Keyring, caughtUp bool, err error) {
 	h, err := w.tell(ctx, addr, telling{Digest: w.ring.get().Sum})
 	if err != nil {
-		return news, err
+		return news, false, err
 	}
 	defer w.informed.Store(true)
-	if h.Keyring == nil {
-		return news, nil
+	if h.Keyring != nil {
+		news = w.learn(*h.Keyring)
+		if lacking := w.ring.get().Since(*h.Keyring); !lacking.Empty() {
+			w.tell(ctx, addr, telling{News: lacking})
+		}
 	}
-	news = w.learn(*h.Keyring)
-	if lacking := w.ring.get().Since(*h.Keyring); !lacking.Empty() {
-		w.tell(ctx, addr, telling{News: lacking})
-	}
-	return news, nil
+	return news, !h.Starting, nil
 }
 
-// catchUp lets tokens in once one node has said what was revoked while this one was
-// down. If none answers, the node goes by its disk.
+// catchUp lets tokens in once a node that has itself caught up has said what was revoked while this one was down. A
+// neighbor that was down too cannot say. With no such answer, the node goes by its disk and by what the others know.
 func (w *Manager) catchUp(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, gossip.Patience)
 	defer cancel()
@@ -106,9 +112,10 @@ func (w *Manager) catchUp(ctx context.Context) {
 	defer done()
 	defer context.AfterFunc(ctx, done)() // Even if the disk hangs.
 	circle := w.fleet.Circle()
-	gossip.Each(append(gossip.Pick(circle.Cell, firstPartners), circle.Directory...), func(addr string) error {
-		_, err := w.swap(ctx, addr)
-		if err == nil {
+	partners := slices.Concat(gossip.Pick(circle.Cell, firstPartners), circle.Directory, gossip.Pick(w.loadContacts(), 2*firstPartners))
+	gossip.Each(partners, func(addr string) error {
+		_, caughtUp, err := w.swap(ctx, addr)
+		if caughtUp {
 			done()
 		}
 		return err
@@ -119,9 +126,10 @@ func (w *Manager) catchUp(ctx context.Context) {
 func (w *Manager) gossip(ctx context.Context) error {
 	w.learn(w.removals())
 	circle := w.fleet.Circle()
+	defer w.saveContacts(circle)
 	abroad := circle.Abroad()
 	gossip.Each(append(gossip.Pick(circle.Cell, 1), abroad...), func(addr string) error {
-		news, err := w.swap(ctx, addr)
+		news, _, err := w.swap(ctx, addr)
 		if !news.Empty() && slices.Contains(abroad, addr) {
 			w.tellCell(ctx, message{news: news})
 		}
