@@ -19,6 +19,7 @@ type deadStretch struct {
 	written   map[string]bool // The keys that have been put in it since, and not deleted.
 	size      int             // Of those keys, with keyOverhead.
 	usedAt    time.Duration
+	awaited   bool // Its scan has yet to be sent again.
 }
 
 // deadStretches are in order of their last use.
@@ -63,14 +64,18 @@ func (all deadStretches) index(p keyspace.Position, from []byte) int {
 	return slices.IndexFunc(all, func(s deadStretch) bool { return s.position == p && bytes.Equal(s.from, from) })
 }
 
-// add records that no key from from up to end has a live row.
+// add records that no key from from up to end has a live row. If every place is taken by an unfinished scan, it records
+// nothing, and this scan waits its turn. Otherwise each scan could push out the next one's stretch, and none would end.
 func (all *deadStretches) add(p keyspace.Position, from, end []byte, now time.Duration) {
 	if i := all.index(p, from); i >= 0 {
 		*all = slices.Delete(*all, i, i+1)
 	} else if len(*all) == maxDeadStretches {
-		*all = slices.Delete(*all, 0, 1)
+		if i = slices.IndexFunc(*all, func(s deadStretch) bool { return !s.awaited }); i < 0 {
+			return
+		}
+		*all = slices.Delete(*all, i, i+1)
 	}
-	*all = append(*all, deadStretch{position: p, from: bytes.Clone(from), end: bytes.Clone(end), written: map[string]bool{}, usedAt: now})
+	*all = append(*all, deadStretch{position: p, from: bytes.Clone(from), end: bytes.Clone(end), written: map[string]bool{}, usedAt: now, awaited: true})
 }
 
 func (all *deadStretches) dropUnused(now time.Duration) {
@@ -84,6 +89,7 @@ func (e *Evaluator) skipDead(p keyspace.Position, start []byte) ([]byte, error) 
 		return start, nil
 	}
 	s := &e.deadStretches[i]
+	s.awaited = false
 	for _, key := range slices.Sorted(maps.Keys(s.written)) {
 		row, found, err := e.view.row(p, []byte(key))
 		if err != nil {

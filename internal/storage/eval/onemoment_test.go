@@ -84,3 +84,36 @@ func TestAWatchOfAMissingKeyFailsAtANewHomeWhoseClockIsBehind(t *testing.T) {
 		t.Errorf("the key came and went, and the watcher's write got %v", got.Code)
 	}
 }
+
+func TestManyScansPastExpiredKeysAllEnd(t *testing.T) {
+	r := newRig(t)
+	defer r.close()
+	for first := 0; first < 3000; first += 100 {
+		var holds kv.Command
+		for i := range 100 {
+			holds.Ops = append(holds.Ops, kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "{q}hold-%04d", first+i), TTL: time.Second})
+		}
+		r.answer(holds)
+	}
+	r.answer(command(put("{q}waiting", "order")))
+	r.wait(2 * time.Second)
+
+	var scans []kv.Command
+	for i := range 150 {
+		scans = append(scans, command(kv.Op{Kind: kv.Scan, Key: []byte("{q}"), After: fmt.Appendf(nil, "{q}a%d", i), Limit: 10}))
+	}
+	var batch []kv.Command // One batch, so that no sweep comes between the rounds.
+	for range 6 {
+		batch = append(batch, scans...)
+	}
+	results, _ := r.run(batch...)
+	ended := map[int]bool{}
+	for i, page := range results {
+		if page.Items[0].Found {
+			ended[i%len(scans)] = true
+		}
+	}
+	if len(ended) < len(scans) {
+		t.Errorf("after six rounds, %d of %d scans have ended", len(ended), len(scans))
+	}
+}
