@@ -78,8 +78,14 @@ func (e *Evaluator) apply(a Apply, encoded []byte) (Applied, error) {
 		if !answer.Done || s.number <= span.Applied {
 			continue
 		}
-		if e.thrift == Refusing && !a.Needed || !e.hasRoomFor(contentsSize(&s.effects)) {
-			answer.Done = false
+		if answer.Done = e.thrift != Refusing || a.Needed; !answer.Done {
+			break
+		}
+		renewed, err := e.renewShared(s.effects.Retries)
+		if err != nil {
+			return Applied{}, err
+		}
+		if answer.Done = renewed && e.hasRoomFor(contentsSize(&s.effects)); !answer.Done {
 			break
 		}
 		e.take(&s.effects)

@@ -254,3 +254,32 @@ func TestARepeatShowsTheLargeValueThatOnlyItsOwnRequestHad(t *testing.T) {
 	r.answer(command(put("k", strings.Repeat("y", 4096))))
 	expectFirstAnswer(t, r.answer(cmd), first)
 }
+
+func TestAStandbyKeepsALargeValueForAsLongAsTheRecordsThatShareIt(t *testing.T) {
+	for ahead := time.Duration(0); ahead < retryWindow/2; ahead += time.Minute {
+		p := newCopyPair(t, 0)
+		p.home.write("{t}big", strings.Repeat("x", 100<<10))
+		p.ship(false)
+		p.standby.idle(ahead) // Its slots turn at other times than the home's.
+		p.home.wait(ahead)
+		p.home.elect()
+		ifAbsent := kv.Op{Kind: kv.Put, Key: []byte("{t}big"), If: kv.Condition{Test: kv.IfAbsent}}
+		pass := func(d time.Duration) {
+			for ; d > 0; d -= time.Minute {
+				p.home.idle(time.Minute)
+				p.standby.idle(time.Minute)
+				p.home.write("{t}other", "v")
+				p.ship(false)
+			}
+		}
+		p.home.batch(withOwnID("first", ifAbsent))
+		pass(4 * time.Minute)
+		p.home.batch(withOwnID("last", ifAbsent))
+		p.home.write("{t}big", "replaced")
+		pass(retryWindow - time.Minute)
+		p.promote()
+		if again := p.standby.batch(withOwnID("last", ifAbsent))[0]; !again.Duplicate || len(again.Items[0].Value) != 100<<10 {
+			t.Errorf("a standby whose slots were %v older answered the repeat with %v: %s", ahead, again.Code, again.Detail)
+		}
+	}
+}
