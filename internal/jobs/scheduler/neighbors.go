@@ -46,7 +46,7 @@ func (s *Scheduler) keepSharing(t *actor.Task, with string) {
 		offered := idle()
 		if offered {
 			offering = t.Go(func(t *actor.Task) {
-				wants := s.board(t).Wants()
+				wants := s.board(t).Wants(with, s.shardRoutes)
 				if roundTrip := s.shardRoutes.RoundTrip(with); roundTrip > quickAnswer {
 					wants = s.core.WithExpected(wants, roundTrip+shareEvery)
 				}
@@ -106,7 +106,8 @@ func (s *Scheduler) rooms(t *actor.Task, wants []engine.Want) ([]engine.Room, er
 	if len(wants) == 0 {
 		return nil, nil
 	}
-	return s.board(t).Rooms(wants), nil
+	s.board(t).NoteClaims(wants)
+	return s.core.Rooms(wants), nil
 }
 
 // poll returns the cells that have a node large enough for a job, those with the

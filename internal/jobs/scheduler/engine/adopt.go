@@ -86,6 +86,7 @@ func (d *Shard) TakeOver(r Release) {
 				next := t.Task
 				next.State, next.Reason, next.ExitCode = succeeded, "", new(0)
 				t.set(next)
+				t.reconcile()
 			}
 		}
 	}

@@ -48,8 +48,9 @@ type Board struct {
 
 	queue   queue
 	resting []*task // Queued, but not before some time.
-	stirred bool    // Place may have something to do.
-	jams    int     // Counts the lines that have become stuck.
+	claims  []claim
+	stirred bool // Place may have something to do.
+	jams    int  // Counts the lines that have become stuck.
 	nudges  []string
 
 	adoptions float64 // How many adopted tasks may start now.
@@ -90,6 +91,7 @@ func (b *Board) Tick() {
 	}
 	b.wakeResting()
 	b.paceAdoptions()
+	b.expireClaims()
 	for _, d := range b.shards {
 		d.reviewWaits()
 	}
@@ -103,7 +105,7 @@ func (b *Board) wakeResting() {
 	resting := b.resting
 	b.resting = nil
 	for _, t := range resting {
-		if t.notBefore > b.now {
+		if t.wakeAt > b.now {
 			b.resting = append(b.resting, t)
 		} else {
 			t.resting = false

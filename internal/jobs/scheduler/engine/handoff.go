@@ -134,6 +134,7 @@ func (d *Shard) passed(handoff Handoff) iter.Seq[*task] {
 
 // Sending must be called before a handoff is sent. The handoff may leave once the change that it returns is stored.
 func (d *Shard) Sending(handoff Handoff) (through Change) {
+	d.sendBy = 0
 	for t := range d.passed(handoff) {
 		t.unsent = false
 		t.inherited = false
@@ -149,6 +150,7 @@ func (d *Shard) Sending(handoff Handoff) (through Change) {
 // Recall takes back the queued tasks of a handoff that cannot be sent, unless their
 // new shard may have heard of them.
 func (d *Shard) Recall(handoff Handoff) {
+	d.sendBy = 0
 	for t := range d.passed(handoff) {
 		if next := t.Task; t.recallable() {
 			next.In, next.Hops, next.Owed = t.part.place(), t.Hops+1, false
@@ -235,6 +237,9 @@ func (p *part) receive(tasks []Passed) {
 			// The wait is not stored, and the ledger outlasts a shard that is closed and opened again.
 			t.board().permits.Note(t.id(), passed.Wait, t.board().now)
 			t.set(passed.Task)
+			if t.State == queued {
+				t.board().meetClaim(t.demand())
+			}
 			t.reconcile()
 		}
 	}

@@ -34,7 +34,7 @@ type reservation struct {
 // Reserve keeps the reservations that name a node, and finds room for the others, on any node but the shunned ones.
 // It returns those that it has added a node to. The round trip is to the grantor.
 func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []string, roundTrip time.Duration) (placed []Reservation) {
-	var pools map[string][]candidate
+	var room *spareRoom
 	for _, r := range reservations {
 		if r.Needs.CPU <= 0 || r.Needs.Memory <= 0 {
 			continue
@@ -45,16 +45,21 @@ func (b *Board) Reserve(grantor string, reservations []Reservation, shunned []st
 		if r.Node != "" || !b.inRegion(r.Demand) {
 			continue
 		}
-		if pools == nil {
-			pools = b.candidates(job.Resources{})
-			for pool, candidates := range pools {
-				pools[pool] = slices.DeleteFunc(candidates, func(c candidate) bool { return slices.Contains(shunned, c.node.name) })
+		if room == nil {
+			room = b.roomForGuests()
+			room.dropClaims(func(d Demand) bool {
+				return slices.ContainsFunc(reservations, func(r Reservation) bool { return r.Demand == d })
+			})
+			for pool, candidates := range room.pools {
+				room.pools[pool] = slices.DeleteFunc(candidates, func(c candidate) bool { return slices.Contains(shunned, c.node.name) })
 			}
 		}
-		if c := best(pools[r.Pool], new(part), r.Demand); c != nil {
+		if c := best(room.openTo(r.Demand), new(part), r.Demand); c != nil {
 			b.reserve(c.node, grantor, r, reservationTerm+roundTrip)
 			b.nudge(c.node)
-			c.free, r.Node = c.node.free(), c.node.name
+			b.meetClaim(r.Demand)
+			c.take(r.Needs, 1)
+			r.Node = c.node.name
 			placed = append(placed, r)
 		}
 	}

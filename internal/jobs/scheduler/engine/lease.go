@@ -89,7 +89,7 @@ func (l *lease) count(by int) {
 func (b *Board) grant(l *lease) {
 	t, n := l.task, l.node
 	l.offered, l.since, l.renewed, t.adopted = false, b.now, b.now, false
-	t.inherited = false
+	t.inherited, t.retryAt = false, 0
 	if !n.remote() { // Otherwise the task stays overdue until it is seen to start.
 		t.passBy = 0
 	}
@@ -98,6 +98,9 @@ func (b *Board) grant(l *lease) {
 	next.Granted = b.grantTime(next.Epoch)
 	next.Cell, next.Node, next.Boot = cmp.Or(n.cell, b.cell), n.name, n.fitness.Boot
 	next.Version, next.Needs = t.part.versionFor(t.index).digest, l.needs
+	if next.Version != t.Version {
+		next.Streak = 0
+	}
 	t.set(next)
 	t.part.noteNode(n.ownName())
 	l.enter()

@@ -24,24 +24,27 @@ func (b *Board) Place() (offers int) {
 		return 0
 	}
 	lines := b.queue.inOrder()
-	pools := b.candidates(leastOf(lines))
+	room := b.spareRoom(leastOf(lines))
 	var unmet []Demand
 	for _, l := range lines {
-		was := l.stuck
-		l.stuck = !b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds)
-		for !l.stuck && len(l.tasks) > 0 && (!l.adopted || b.adoptions >= 1) {
+		was, open := l.stuck, room.openTo(l.Demand)
+		l.stuck = !l.resting && (!b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds))
+		for !l.stuck && !l.resting && len(l.tasks) > 0 && (!l.adopted || b.adoptions >= 1) {
 			if offers == maxOffers {
 				b.stirred = true
 				return offers
 			}
-			if c := best(pools[l.Pool], l.tasks[0].part, l.Demand); c != nil {
+			if c := best(open, l.tasks[0].part, l.Demand); c != nil {
 				b.offer(l.tasks[0], c.node)
-				c.free = c.node.free()
+				c.take(l.Needs, 1)
 				offers++
 			} else {
 				l.stuck = true
 				unmet = append(unmet[max(0, len(unmet)+1-maxUnmet):], l.Demand)
 			}
+		}
+		if !l.stuck && b.inRegion(l.Demand) { // Those that are left wait for a timer.
+			fill(open, l.Demand, len(l.tasks))
 		}
 		b.jams += oneIf(l.stuck && !was)
 	}
@@ -55,6 +58,11 @@ func (b *Board) offer(t *task, n *node) {
 }
 
 func (b *Board) inRegion(d Demand) bool { return d.Region == "" || d.Region == b.region }
+
+// couldServe checks a demand that has come from another cell.
+func (b *Board) couldServe(d Demand) bool {
+	return b.inRegion(d) && d.Needs.CPU > 0 && d.Needs.Memory > 0
+}
 
 func (d Demand) exceeds(other Demand) bool {
 	return d.Pool == other.Pool && covers(d.Needs, other.Needs) && (d.Untrusted || !other.Untrusted)
@@ -143,8 +151,9 @@ func leastOf(lines []*line) job.Resources {
 	return least
 }
 
-// explain says why no node takes a task that is in line.
-func (b *Board) explain(d Demand) string {
+// explain says why no node takes a line's tasks.
+func (b *Board) explain(l *line) string {
+	d := l.Demand
 	if !b.inRegion(d) {
 		return fmt.Sprintf("no cell in region %s has room for it", d.Region)
 	}
@@ -159,6 +168,9 @@ func (b *Board) explain(d Demand) string {
 		if counts[r] += oneIf(n.ownPool != ""); r == unfit {
 			example = fmt.Sprintf(" (%s: %s)", n.name, n.fitness.Problem)
 		}
+	}
+	if counts[accepted] > 0 && l.stuck && !b.stirred {
+		return "the free room is kept for tasks that are ahead of it"
 	}
 	if counts[accepted] > 0 {
 		return "it is about to be placed"

@@ -11,26 +11,27 @@ import (
 	"github.com/cellstone/cellstone/internal/model/job"
 )
 
-// A Demand is what a task asks of a node.
+// A Demand is what a task asks of a node, and how urgently.
 type Demand struct {
 	Pool   string        `json:"pool"`
 	Region string        `json:"region,omitempty"`
 	Needs  job.Resources `json:"needs"`
 
+	Priority  int  `json:"priority,omitempty"`
 	Untrusted bool `json:"untrusted,omitempty"` // See job.Delegation.
 }
 
 // DemandOf returns the demand of a job's tasks.
 func DemandOf(spec job.Spec) Demand {
-	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Delegation.Untrusted}
+	return Demand{spec.Pool, spec.Region, spec.Needs(), spec.Priority, spec.Delegation.Untrusted}
 }
 
 func (t *task) demand() Demand {
 	v := t.part.versionFor(t.index)
-	return Demand{t.part.Spec.Pool, t.part.Spec.Region, v.needs, v.Delegation.Untrusted}
+	return Demand{t.part.Spec.Pool, t.part.Spec.Region, v.needs, t.part.Spec.Priority, v.Delegation.Untrusted}
 }
 
-// A queue is the tasks that could start now, in lines of those that ask the same.
+// A queue is the tasks that wait for room or for a timer, in lines of those that ask the same.
 // When there is no room for the first of a line, the rest need not be looked at,
 // and no other line waits for it.
 type queue struct {
@@ -39,9 +40,15 @@ type queue struct {
 
 type lineKey struct {
 	Demand
-	priority int
-	adopted  bool
+	adopted bool
+	resting bool // Its tasks wait for a timer.
 }
+
+// keepsRoom reports whether a line's tasks may have to wait although there is room for them.
+func (k lineKey) keepsRoom() bool { return k.resting || k.adopted }
+
+// ready reports whether a task waits only for room.
+func (t *task) ready() bool { return t.line != nil && !t.line.resting }
 
 // A line is a heap, whose first task is the next to start.
 type line struct {
@@ -52,8 +59,8 @@ type line struct {
 
 func newQueue() queue { return queue{lines: map[lineKey]*line{}} }
 
-func (q queue) add(t *task) {
-	key := lineKey{t.demand(), t.part.Spec.Priority, t.adopted}
+func (q queue) add(t *task, resting bool) {
+	key := lineKey{t.demand(), t.adopted, resting}
 	if q.lines[key] == nil {
 		q.lines[key] = &line{lineKey: key}
 	}
@@ -68,10 +75,16 @@ func (q queue) remove(t *task) {
 	}
 }
 
+// dequeue takes a task out of its line, and frees any room that was kept for it.
+func (b *Board) dequeue(t *task) {
+	b.stirred = b.stirred || t.line != nil && t.line.keepsRoom()
+	b.queue.remove(t)
+}
+
 // inOrder returns the lines: checkout before batch, then by priority, then by age.
 func (q queue) inOrder() []*line {
 	return slices.SortedFunc(maps.Values(q.lines), func(a, b *line) int {
-		if order := cmp.Or(oneIf(b.Pool == cell.PoolCheckout)-oneIf(a.Pool == cell.PoolCheckout), b.priority-a.priority); order != 0 {
+		if order := cmp.Or(oneIf(b.Pool == cell.PoolCheckout)-oneIf(a.Pool == cell.PoolCheckout), b.Priority-a.Priority); order != 0 {
 			return order
 		}
 		return compareTurns(a.tasks[0], b.tasks[0])

@@ -23,6 +23,11 @@ func newCandidate(n *node) candidate {
 	return candidate{node: n, free: n.free(), perCPU: 1 / float64(all.CPU), perMemory: 1 / float64(all.Memory), domain: n.domainID}
 }
 
+func (c *candidate) take(needs job.Resources, tasks int) {
+	c.free.CPU -= job.CPU(tasks) * needs.CPU
+	c.free.Memory -= job.Bytes(tasks) * needs.Memory
+}
+
 // A rank says how well a node suits a task.
 type rank struct {
 	inDomain, onNode int     // Tasks of the same job.

@@ -137,7 +137,7 @@ func (b *Board) OfferRemote(host string, reserved []Reservation) {
 			if r.Task.Index < 0 || r.Task.Index >= len(p.tasks) {
 				continue
 			}
-			if t := p.tasks[r.Task.Index]; t.line != nil && t.line.Demand == r.Demand {
+			if t := p.tasks[r.Task.Index]; t.ready() && t.line.Demand == r.Demand {
 				n := b.remoteNode(host, r.Node)
 				n.heard, n.live = b.now, true // The host has just heard from it.
 				b.offer(t, n)

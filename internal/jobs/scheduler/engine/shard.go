@@ -28,6 +28,7 @@ type Shard struct {
 	dirty          map[row]bool
 	changed, saved Change
 	confirmed      time.Duration // Its range last answered as the home no earlier than this.
+	sendBy         time.Duration // When the tasks that it has passed on should have been sent, or zero.
 
 	adoptAt    time.Duration  // When Adopting is over.
 	reopenAt   time.Duration  // When Reopening is over.
@@ -162,7 +163,7 @@ func (d *Shard) Close() {
 func (d *Shard) forget(p *part) {
 	b, name := d.board, p.name()
 	for _, t := range p.tasks {
-		if b.queue.remove(t); t.lease != nil {
+		if b.dequeue(t); t.lease != nil {
 			b.release(t.lease)
 		}
 	}

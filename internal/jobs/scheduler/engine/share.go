@@ -16,7 +16,7 @@ import (
 
 const (
 	maxWants      = 64     // From the front of the queue.
-	maxSmallWants = 2048   // From the rest of it. That keeps a question under about 200 KB.
+	maxSmallWants = 2048   // From the rest of it. That keeps a question under about 500 KB.
 	maxPassed     = 10_000 // At one offer of room.
 	maxKept       = 1000   // Tasks of a line that cannot go, before the rest are not tried.
 )
@@ -24,7 +24,8 @@ const (
 // A Want is some tasks that have found no room.
 type Want struct {
 	Demand
-	Count int `json:"count"`
+	Count int  `json:"count"`
+	Ready bool `json:"ready,omitempty"` // They could take the room at once.
 }
 
 // Room is a cell's answer to a Want.
@@ -43,20 +44,49 @@ type Room struct {
 // Jams counts the times that Place has found a new want.
 func (b *Board) Jams() int { return b.jams }
 
-// Wants returns what some lines are stuck for, in the order of the queue. Those are the first few, and the smallest of
+// Wants returns what to ask another cell for. The tasks that could go there at once come first, so that its room is
+// not counted for those that must wait for a standby.
+func (b *Board) Wants(to string, routes Routes) []Want {
+	var ready, delayed []Want
+	for _, l := range b.queue.inOrder() {
+		if l.stuck {
+			count := l.readyFor(to, routes)
+			ready = append(ready, Want{Demand: l.Demand, Count: count, Ready: true})
+			delayed = append(delayed, Want{Demand: l.Demand, Count: len(l.tasks) - count})
+		}
+	}
+	return append(b.chooseWants(ready), b.chooseWants(delayed)...)
+}
+
+// readyFor counts the tasks that could go to a cell at once. A lost task can, on a remote lease.
+// A long line is judged by its front.
+func (l *line) readyFor(to string, routes Routes) (count int) {
+	front, passable := l.tasks[:min(len(l.tasks), maxKept)], map[*part]bool{}
+	for _, t := range front {
+		if _, known := passable[t.part]; !known {
+			d := t.part.shard
+			passable[t.part] = (d.sendBy == 0 || d.board.now < d.sendBy) && t.part.routeTo(to, routes) != 0
+		}
+		count += oneIf(t.lost() || passable[t.part])
+	}
+	if count == len(front) {
+		return len(l.tasks)
+	}
+	return count
+}
+
+// chooseWants sums up wants by demand, and returns some in the same order. Those are the first few, and the smallest of
 // the rest. So if another cell has room for any task here, it has room for a want, whatever larger jobs are waiting.
-func (b *Board) Wants() []Want {
+func (b *Board) chooseWants(wants []Want) []Want {
 	var all []Want
 	places := map[Demand]int{}
-	for _, l := range b.queue.inOrder() {
-		if !l.stuck {
-			continue
+	for _, w := range wants {
+		if i, listed := places[w.Demand]; listed {
+			all[i].Count += w.Count
+		} else if w.Count > 0 {
+			places[w.Demand] = len(all)
+			all = append(all, w)
 		}
-		if _, listed := places[l.Demand]; !listed {
-			places[l.Demand] = len(all)
-			all = append(all, Want{Demand: l.Demand})
-		}
-		all[places[l.Demand]].Count += len(l.tasks)
 	}
 	if len(all) <= maxWants {
 		return all
@@ -117,26 +147,18 @@ func smallestOf(wants []Want) (smallest []Want) {
 
 // Rooms answers each want, as if those before it had been met.
 func (b *Board) Rooms(wants []Want) []Room {
-	rooms, pools := make([]Room, len(wants)), b.candidates(job.Resources{})
+	rooms, room := make([]Room, len(wants)), b.roomForGuests()
+	room.dropClaims(func(d Demand) bool { return slices.ContainsFunc(wants, func(w Want) bool { return w.Demand == d }) })
 	// A shard that is given one task of a job has records for all the tasks before that one too.
 	overfull := b.held() >= 2*maxRecords
 	closed := overfull || b.reopening()
 	for i, w := range wants {
-		if !b.inRegion(w.Demand) || w.Needs.CPU <= 0 || w.Needs.Memory <= 0 {
+		if !b.couldServe(w.Demand) {
 			continue
 		}
 		rooms[i] = b.measure(w.Demand)
-		if closed {
-			continue
-		}
-		for j := range pools[w.Pool] {
-			if !pools[w.Pool][j].node.admits(w.Demand) {
-				continue
-			}
-			free := &pools[w.Pool][j].free
-			count := min(int(free.CPU/w.Needs.CPU), int(free.Memory/w.Needs.Memory), w.Count-rooms[i].Count)
-			free.CPU, free.Memory = free.CPU-job.CPU(count)*w.Needs.CPU, free.Memory-job.Bytes(count)*w.Needs.Memory
-			rooms[i].Count += count
+		if !closed {
+			rooms[i].Count = fill(room.openTo(w.Demand), w.Demand, w.Count)
 		}
 	}
 	return rooms
@@ -173,7 +195,7 @@ type Routes interface {
 func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 	left := map[Demand]int{}
 	for i, w := range wants[:min(len(wants), len(rooms))] {
-		left[w.Demand] = min(rooms[i].Count, maxPassed)
+		left[w.Demand] = min(left[w.Demand]+rooms[i].Count, maxPassed)
 	}
 	for _, l := range b.queue.inOrder() {
 		var kept []*task
@@ -191,10 +213,18 @@ func (b *Board) Share(to string, wants []Want, rooms []Room, routes Routes) {
 	}
 }
 
+// routeTo returns the shard in a cell that a part's tasks can be passed to, or zero.
+func (p *part) routeTo(cellName string, routes Routes) ShardID {
+	if !routes.Reachable(p.Head) {
+		return 0
+	}
+	return routes.Into(cellName, p.shard.ID)
+}
+
 func (t *task) passToward(cellName string, routes Routes) bool {
 	t.noteRoomElsewhere(routes.RoundTrip(cellName))
-	into := routes.Into(cellName, t.part.shard.ID)
-	if into == 0 || !routes.Reachable(t.part.Head) {
+	into := t.part.routeTo(cellName, routes)
+	if into == 0 {
 		return false
 	}
 	if !t.part.isHead() {
@@ -218,7 +248,7 @@ func (d *Shard) Deal(name string, cells []string, routes Routes) {
 	}
 	// A shard that is waiting has no task in line. Those of a new job can be dealt all the same, and are sent after the wait.
 	isNew := d.Waiting() && p.Serial > d.lastAtOpen
-	free := func(t *task) bool { return t.line != nil || isNew && t.here() && t.State == queued && t.wanted() }
+	free := func(t *task) bool { return t.ready() || isNew && t.here() && t.State == queued && t.wanted() }
 	for _, t := range p.tasks {
 		held[t.In] += oneIf(!free(t) && !t.State.ended())
 	}
@@ -234,7 +264,7 @@ func (d *Shard) Deal(name string, cells []string, routes Routes) {
 
 // pass gives a task that has no lease to another shard.
 func (t *task) pass(to ShardID) {
-	t.board().queue.remove(t)
+	t.board().dequeue(t)
 	if to != 0 {
 		t.part.addGuest(to)
 	}

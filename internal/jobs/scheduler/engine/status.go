@@ -75,10 +75,10 @@ func (t *task) waitsFor(explained map[Demand]string) string {
 		return "it is on its way to another cell"
 	case t.lease != nil:
 		return "it is offered to " + t.lease.node.name
-	case t.line == nil:
-		return fmt.Sprintf("it may run again in %v", max(0, t.notBefore-b.now).Round(100*time.Millisecond))
+	case !t.ready():
+		return fmt.Sprintf("it may run again in %v", max(0, t.wakeAt-b.now).Round(100*time.Millisecond))
 	case explained[t.demand()] == "":
-		explained[t.demand()] = b.explain(t.demand())
+		explained[t.demand()] = b.explain(t.line)
 	}
 	return explained[t.demand()]
 }

@@ -63,8 +63,10 @@ type task struct {
 
 	lease     *lease // Or an offer.
 	line      *line
-	slot      int // In line.
-	notBefore time.Duration
+	slot      int           // In line.
+	notBefore time.Duration // Its last holder's permits have run out by then.
+	retryAt   time.Duration // The end of its backoff, which binds only the version that failed.
+	wakeAt    time.Duration // When it is next looked at, if it is resting.
 	resting   bool
 	unsent    bool // It has been passed on, and no leader has told anybody.
 	inherited bool // An earlier leader lost it, and it has been neither sent nor granted since.
@@ -111,14 +113,18 @@ func (t *task) become(s state) {
 // at any time.
 func (t *task) reconcile() {
 	b := t.board()
-	b.queue.remove(t)
+	b.dequeue(t)
 	if l := t.lease; l != nil && l.offered {
 		b.release(l)
 	}
 	switch {
 	case t.lease != nil:
 		b.review(t.lease)
-	case !t.here() || !t.part.shard.active():
+	case !t.here() || t.part.shard.left:
+	case t.part.shard.Waiting():
+		if t.State == queued && t.wanted() {
+			b.queue.add(t, true)
+		}
 	case t.State == queued && !t.wanted():
 		t.become(stopped)
 		t.reconcile()
@@ -137,11 +143,19 @@ func (t *task) reconcile() {
 }
 
 func (t *task) enqueue() {
-	b := t.board()
-	if wait := t.mustWait(); wait == 0 {
-		b.queue.add(t)
+	b, wait := t.board(), t.mustWait()
+	b.queue.add(t, wait > 0)
+	if wait > 0 {
+		t.restUntil(b.now + wait)
+	} else {
 		b.stirred = true
-	} else if t.notBefore = b.now + wait; !t.resting {
+	}
+}
+
+// restUntil has a task reconciled again at some time.
+func (t *task) restUntil(at time.Duration) {
+	t.wakeAt = at
+	if b := t.board(); !t.resting {
 		t.resting, b.resting = true, append(b.resting, t)
 	}
 }
@@ -150,6 +164,9 @@ func (t *task) enqueue() {
 func (t *task) mustWait() time.Duration {
 	b := t.board()
 	wait := max(0, t.notBefore-b.now)
+	if t.retryAt > b.now && t.Version == t.part.versionFor(t.index).digest {
+		wait = max(wait, t.retryAt-b.now)
+	}
 	if t.Epoch != 0 || t.part.Reused {
 		wait = max(wait, b.permits.Outstanding(t.id(), b.now))
 	}
@@ -184,9 +201,9 @@ func (t *task) finish(r job.Report) {
 		if b.now-l.since >= ranWell {
 			next.Streak = 0
 		}
-		t.notBefore = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
+		t.retryAt = b.now + min(firstBackoff<<min(next.Streak, 10), maxBackoff)
 		if next.Streak, next.Failures = next.Streak+1, next.Failures+1; isBatch && next.Failures > t.part.Spec.Retries {
-			next.State, t.notBefore = failed, 0
+			next.State, t.retryAt = failed, 0
 		}
 	}
 	t.set(next)

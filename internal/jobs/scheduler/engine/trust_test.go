@@ -19,7 +19,7 @@ func TestAnUntrustedTaskWaitsForANodeThatHidesItsKeysAndHoldsUpNoOther(t *testin
 	if offers := r.Place(); offers != 1 || waiting.line == nil {
 		t.Errorf("%d tasks were offered, and want only the admin's", offers)
 	}
-	if room := r.Rooms([]Want{{waiting.demand(), 1}})[0]; room.Count > 0 {
+	if room := r.Rooms([]Want{{Demand: waiting.demand(), Count: 1}})[0]; room.Count > 0 {
 		t.Errorf("another cell is told of %+v", room)
 	}
 	if placed := r.Reserve("north", []Reservation{{Task: waiting.id(), Demand: waiting.demand()}}, nil, 0); len(placed) > 0 {

@@ -26,6 +26,9 @@ func (d *Shard) unsentMark() UnsentMark {
 // markUnsent must follow the change that passes a task on, before that change is stored.
 func (t *task) markUnsent() {
 	t.unsent = true
+	if d := t.part.shard; d.sendBy == 0 {
+		d.sendBy = d.board.now + ShortPassPatience
+	}
 	if t.lost() {
 		t.Unsent = t.part.shard.unsentMark()
 	}

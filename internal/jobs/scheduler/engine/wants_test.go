@@ -27,7 +27,7 @@ func TestALostTaskGoesToAnotherCellWhateverLargerJobsAreWaiting(t *testing.T) {
 	for range 30 {
 		home.pass(time.Second)
 		neighbor.pass(time.Second)
-		wants := home.Wants()
+		wants := home.Wants("east-2", toShard(2))
 		home.Share("east-2", wants, neighbor.Rooms(wants), toShard(2))
 	}
 	if len(home.shard.HandoffFor(2).Items) == 0 {
@@ -53,9 +53,9 @@ func TestTheWantsIncludeTheSmallestOfManySizes(t *testing.T) {
 		submit("one-region", "west", 64*job.Core, 64<<30),
 	}
 	r.Place()
-	wants := r.Wants()
+	wants := r.Wants("east-2", toShard(2))
 	for _, d := range smallest {
-		if !slices.Contains(wants, Want{d, 1}) {
+		if !slices.Contains(wants, Want{d, 1, true}) {
 			t.Errorf("no room is asked for %+v", d)
 		}
 	}
