@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // A machine is a job.Runner whose tasks outlive its node's process, as real ones do.
-// Their commands are "work D", "fail", "serve" and "ail", which is never healthy.
+// Their commands are "work D", "fail", "break tN", which fails task N, "serve" and "ail", which is never healthy.
 type machine struct {
 	*site
 	name      string
@@ -144,10 +145,10 @@ func (r *run) start(command job.Command) {
 	m.runs[r.Task] = append(m.runs[r.Task], r)
 	m.tell("%v starts on %s", r.Task, m.name)
 	r.State, r.Healthy, r.Ports = job.Running, command[0] != "ail", map[string]int{"http": 8000 + r.Task.Index}
-	switch m.hurry(); command[0] {
-	case "work":
+	switch m.hurry(); {
+	case command[0] == "work":
 		m.after(duration(command[1]), func() { r.end(job.Succeeded, 0, "") })
-	case "fail":
+	case command[0] == "fail", command[0] == "break" && command[1] == fmt.Sprint("t", r.Task.Index):
 		m.after(step, func() { r.end(job.Failed, 1, "it exited with 1") })
 	}
 }

@@ -168,10 +168,10 @@ func (p *part) reason(tasks []adminapi.TaskStatus) string {
 	case stopping:
 		return "stopping: " + p.Reason
 	}
+	if t, found := p.awaitedByUpdate(tasks); found {
+		return fmt.Sprintf("the update waits for task %d: %s", t.Index, cmp.Or(t.Reason, fmt.Sprint("it has yet to be healthy for ", p.Spec.Update.Settle)))
+	}
 	for _, t := range tasks {
-		if len(p.Older) > 0 && !p.settled(t) {
-			return fmt.Sprintf("the update waits for task %d: %s", t.Index, cmp.Or(t.Reason, fmt.Sprint("it has yet to be healthy for ", p.Spec.Update.Settle)))
-		}
 		if t.State == adminapi.Queued && t.Node == "" {
 			return t.Reason
 		}

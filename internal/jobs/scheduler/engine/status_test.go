@@ -25,6 +25,7 @@ func TestALookupFindsTheOldTasksWhileAnUpdateChangesThePorts(t *testing.T) {
 		if _, err := r.shard.Submit(req); err != nil {
 			t.Fatal(err)
 		}
+		r.shard.Roll("shop", r.Account("shop", 0).Tasks)
 		for _, port := range []string{"", "http"} {
 			found, err := r.Lookup(adminapi.LookupRequest{Name: "shop", Port: port})
 			var addrs []string

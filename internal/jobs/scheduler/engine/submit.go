@@ -3,17 +3,12 @@ package engine
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 	"github.com/cellstone/cellstone/internal/platform/wire"
 )
-
-// maxStages bounds the templates of a service whose updates keep being interrupted.
-const maxStages = 8
 
 // Submit takes a valid job at its head, and says what that changed.
 func (d *Shard) Submit(req adminapi.SubmitRequest) (change string, err error) {
@@ -103,83 +98,6 @@ func (d *Shard) newJob(req adminapi.SubmitRequest) Job {
 		Spec: req.Spec, Head: d.ID, Serial: d.epochAfter(d.header.Last), Revision: 1,
 		RequestID: req.RequestID, Change: adminapi.JobCreated, Submitted: d.board.wall,
 	}
-}
-
-// update changes a service. A new template reaches only the first few tasks, and
-// the rest as Roll finds those well.
-func (p *part) update(req adminapi.SubmitRequest) error {
-	j, spec := p.Job, req.Spec
-	if spec.Pool != j.Spec.Pool || spec.Region != j.Spec.Region {
-		return adminapi.Errorf(adminapi.Refused, adminapi.CodeJobExists, "a running service cannot change its pool or its region").
-			Advise("Run it under another name, and then stop %s.", spec.Name)
-	}
-	if j.Spec.Count == 0 {
-		j.Updated, j.Older = 0, nil // There is no task to keep in service, so no old version is started again.
-	} else if spec.Digest() != p.versions[0].digest {
-		last := Stage{Template: j.Spec.Template, Below: job.MaxCount}
-		if len(j.Older) > 0 {
-			last.Below = j.Updated
-		}
-		j.Older = slices.Concat([]Stage{last}, j.Older)
-		j.roll(spec.Update.Parallel)
-	}
-	if len(j.Older) > maxStages {
-		return adminapi.Errorf(adminapi.Refused, "too_many_updates", "%s is running %d versions already", spec.Name, maxStages)
-	}
-	j.Spec, j.RequestID, j.Change = spec, req.RequestID, adminapi.JobUpdated
-	p.revise(j)
-	return nil
-}
-
-// roll has the tasks below an index run the newest template.
-func (j *Job) roll(below int) {
-	j.Updated = below
-	j.Older = slices.DeleteFunc(slices.Clone(j.Older), func(s Stage) bool { return s.Below <= below && s.Below < job.MaxCount })
-}
-
-// Updating returns the services whose rolling updates have not finished. None may go on while no task can start.
-func (d *Shard) Updating() []string {
-	if d.Waiting() {
-		return nil
-	}
-	return slices.Sorted(maps.Keys(d.updating))
-}
-
-// Roll takes an update as far as it may go, given the status of its tasks in order,
-// from the first. It returns false if it needs to see more of them.
-func (d *Shard) Roll(name string, tasks []adminapi.TaskStatus) (enough bool) {
-	p := d.parts[name]
-	if p == nil || len(p.Older) == 0 {
-		return true
-	}
-	j, unsettled := p.Job, 0
-	for _, t := range tasks[:min(len(tasks), j.Spec.Count)] {
-		if unsettled += oneIf(!p.settled(t)); unsettled > j.Spec.Update.Parallel {
-			p.rollTo(t.Index)
-			return true
-		}
-	}
-	switch {
-	case len(tasks) < j.Spec.Count:
-		return false
-	case unsettled > 0:
-		p.rollTo(j.Spec.Count)
-	default:
-		j.Updated, j.Older = 0, nil
-		p.revise(j)
-	}
-	return true
-}
-
-func (p *part) rollTo(below int) {
-	if j := p.Job; below > j.Updated {
-		j.roll(below)
-		p.revise(j)
-	}
-}
-
-func (p *part) settled(t adminapi.TaskStatus) bool {
-	return t.Version == p.versions[0].digest && t.Healthy && job.Duration(t.HealthyFor.Duration()) >= p.Spec.Update.Settle
 }
 
 func (d *Shard) head(name string) (*part, error) {

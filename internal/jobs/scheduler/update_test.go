@@ -1,0 +1,70 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cellstone/cellstone/internal/model/job"
+)
+
+func release(count, parallel int, command string) string {
+	return fmt.Sprintf("run name: web, kind: service, count: %d, update: {parallel: %d}, command: [%s]", count, parallel, command)
+}
+
+// leastHealthy lets time pass, and returns the fewest tasks that were healthy at any moment.
+func (s *story) leastHealthy(d time.Duration) int {
+	least := job.MaxCount
+	s.until(d, func() bool {
+		healthy := 0
+		for _, runs := range s.runs {
+			if runs[len(runs)-1].Healthy {
+				healthy++
+			}
+		}
+		least = min(least, healthy)
+		return false
+	})
+	return least
+}
+
+func (s *story) expectUpdated(t *testing.T) {
+	t.Helper()
+	if status, err := s.status("web"); err != nil || status.Updating || status.Counts.Healthy != status.Count {
+		t.Fatalf("the update has not finished: %+v, %v", status, err)
+	}
+}
+
+func TestAnUpdateReplacesWhatIsDownFirst(t *testing.T) {
+	for _, next := range []string{"serve, v1", "serve, v3"} {
+		for broken := range 4 {
+			for parallel := 1; parallel <= 2; parallel++ {
+				s := newStory(t, "found 2 east", release(4, parallel, "serve, v1"), "pass 5s", release(4, parallel, fmt.Sprint("break, t", broken)), "pass 40s")
+				s.play(release(4, parallel, next), "kill-leader east")
+				if least := s.leastHealthy(30 * time.Second); least < 4-parallel {
+					t.Errorf("with task %d broken, an update to %q, %d at a time, left %d tasks healthy", broken, next, parallel, least)
+				}
+				s.expectUpdated(t)
+			}
+		}
+	}
+}
+
+func TestBadUpdatesInARowTakeDownOneTask(t *testing.T) {
+	s := newStory(t, "found 2 east", release(4, 1, "break, t2"), "pass 5s")
+	for i := range 12 {
+		s.expect(t, "web: updated", release(4, 1, fmt.Sprint("ail, v", i)))
+		if least := s.leastHealthy(5 * time.Second); least != 3 {
+			t.Fatalf("update %d left %d tasks healthy", i, least)
+		}
+		s.expect(t, "the update waits for task 2", "kill-leader east", "pass 3s", "status web")
+	}
+	s.play(release(4, 1, "serve"), "pass 20s")
+	s.expectUpdated(t)
+}
+
+func TestAnUpdateMakesRoomForTasksThatHaveNeverRun(t *testing.T) {
+	const web = "run name: web, kind: service, command: [serve], "
+	s := newStory(t, "found 1 east", web+"count: 2, cpu: 0.5", "pass 5s", web+"count: 4, cpu: 0.25", "pass 30s")
+	s.expectUpdated(t)
+}
