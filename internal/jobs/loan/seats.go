@@ -48,6 +48,9 @@ func (ms machines) orders(loans list, cellName string, wall kv.Timestamp) (order
 			share = 0
 		}
 		seated := ms.where(func(m machine) bool { return m.Loan == l.ID && m.lent() })
+		if l.runs(wall) { // A return would cut short the stops that a drain has begun.
+			seated = seated.where(func(m machine) bool { return !m.Draining || m.Tasks == 0 })
+		}
 		added := spares.pick(share, seated.where(machine.sound))
 		order(scheduler.Lend{Loan: l.ID, Nodes: added.names(), Grace: l.Grace, Pool: cell.PoolCheckout})
 		order(scheduler.Lend{Loan: l.ID, Nodes: append(seated, added...).surplus(share).names(), Grace: l.Grace, Return: true})

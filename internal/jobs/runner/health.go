@@ -43,14 +43,14 @@ func (v *vitals) pause() time.Duration {
 	return time.Duration(v.check.Interval)
 }
 
-// checkHealth gives the task notice if it is hopeless.
+// checkHealth gives the task notice if it is hopeless. Checks end at any notice, since a task may then close its ports.
 func (r *run) checkHealth(ctx context.Context) {
 	v := vitals{check: *r.record.Health}
 	addr := net.JoinHostPort(r.site.host, strconv.Itoa(r.record.Ports[v.check.Port]))
 	for first := time.Now(); ; {
 		age := time.Since(first)
 		err := probe(ctx, addr, v.check)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || r.currentTerms().Cause != "" {
 			return
 		}
 		healthy, hopeless := v.note(err == nil, age)
@@ -60,7 +60,7 @@ func (r *run) checkHealth(ctx context.Context) {
 		}
 		r.update(func(report *job.Report) { report.Healthy, report.Reason = healthy, reason })
 		if hopeless {
-			r.amend(supervisor.Terms{Cause: supervisor.Unhealthy, Detail: reason, KillAt: supervisor.Now() + r.record.Grace})
+			r.giveNotice(supervisor.Unhealthy, reason)
 			return
 		}
 		select {

@@ -41,6 +41,7 @@ type run struct {
 
 	mu       sync.Mutex
 	terms    supervisor.Terms // Until is zero while only an adopted supervisor knows it.
+	grace    time.Duration    // The latest that the scheduler has given.
 	assigned bool
 	status   job.Report
 }
@@ -55,7 +56,7 @@ func newRun(s *site, id runID, terms supervisor.Terms) *run {
 func adoptRun(s *site, record record, handle *supervisor.Handle) *run {
 	r := newRun(s, record.runID, supervisor.Terms{})
 	r.record, r.handle, r.adopted, r.status.Ports = record, handle, true, record.Ports
-	r.status.TokenDigest = record.TokenDigest
+	r.status.TokenDigest, r.grace = record.TokenDigest, record.Grace
 	s.threads.add(record.Threads)
 	if status := handle.Status(); status.PID != 0 {
 		r.status.State, r.status.PID, r.status.Healthy = job.Running, status.PID, record.Health == nil && status.Exit == nil
@@ -98,6 +99,23 @@ func (r *run) renew(lease job.Lease) {
 	}
 	r.amend(terms)
 	r.setAssigned(true)
+	if lease.Until != 0 { // Otherwise no scheduler has spoken of it.
+		r.setGrace(lease.Grace)
+	}
+}
+
+func (r *run) setGrace(grace time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.grace = grace
+}
+
+// giveNotice is for a stop that the node decides on.
+func (r *run) giveNotice(cause supervisor.Cause, why string) {
+	r.mu.Lock()
+	killAt := supervisor.Now() + r.grace
+	r.mu.Unlock()
+	r.amend(supervisor.Terms{Cause: cause, Detail: why, KillAt: killAt})
 }
 
 func (r *run) revoke() {
@@ -154,6 +172,7 @@ func background(ctx context.Context, f func(context.Context)) (stop func()) {
 
 // begin takes a new run from its preparation to its end.
 func (r *run) begin(ctx context.Context, order job.Assignment, earlier []*run) {
+	r.setGrace(order.Grace)
 	preparing, abandon := context.WithCancel(ctx)
 	defer abandon()
 	stop := r.heed(ctx, func(_ context.Context, terms supervisor.Terms) {

@@ -238,6 +238,28 @@ func TestHealth(t *testing.T) {
 	r.ends(r.start(service), job.Failed, "connection refused")
 }
 
+// The task needs a second after its notice, and fails every check once the test stops listening in its place.
+func TestHealthChecksLeaveATaskItsGrace(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Settings{})
+	service := shell(`trap 'echo notice; sleep 1; exit 7' TERM; echo ready; while :; do sleep 0.1; done`)
+	service.Ports = []string{"http"}
+	service.Health = &job.Health{Interval: job.Duration(50 * time.Millisecond), Timeout: job.Duration(patience), Startup: job.Duration(forever), Failures: 2}
+	for stop, outcome := range map[bool]job.Outcome{true: job.Stopped, false: job.Failed} {
+		lease := r.start(service)
+		r.await("its trap", func() bool { return slices.Contains(r.printed(lease), "ready") })
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", r.reportOf(lease).Ports["http"]))
+		r.check(err)
+		r.await("health", func() bool { return r.reportOf(lease).Healthy })
+		lease.Stop, lease.Grace = stop, forever
+		r.assign(lease)
+		listener.Close()
+		if report := r.ends(lease, outcome, ""); report.ExitCode != 7 {
+			t.Errorf("it was killed within its grace: %+v", report)
+		}
+	}
+}
+
 func TestOutputIsBounded(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Settings{OutputSize: 2 << 20})

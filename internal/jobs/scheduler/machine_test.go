@@ -14,7 +14,8 @@ import (
 )
 
 // A machine is a job.Runner whose tasks outlive its node's process, as real ones do.
-// Their commands are "work D", "fail", "break tN", which fails task N, "serve" and "ail", which is never healthy.
+// Their commands are "work D", "fail", "break tN", which fails task N, "linger D", which needs that long to exit,
+// "serve" and "ail", which is never healthy.
 type machine struct {
 	*site
 	name      string
@@ -33,6 +34,7 @@ type run struct {
 	holder  fence.Holder
 	pool    string
 	until   time.Duration
+	needs   time.Duration // To exit after notice.
 	noticed bool
 	listed  bool
 }
@@ -99,7 +101,7 @@ func (m *machine) Assign(leases []job.Lease) {
 		r := m.runOf(l)
 		if r.listed, r.until = true, max(r.until, l.Until); l.Stop && !r.noticed {
 			r.noticed, r.Healthy = true, false
-			m.after(min(l.Grace, 300*time.Millisecond), r.stop)
+			m.after(min(l.Grace, cmp.Or(r.needs, 300*time.Millisecond)), r.stop)
 		}
 	}
 	m.running = slices.DeleteFunc(m.running, func(r *run) bool {
@@ -148,6 +150,8 @@ func (r *run) start(command job.Command) {
 	switch m.hurry(); {
 	case command[0] == "work":
 		m.after(duration(command[1]), func() { r.end(job.Succeeded, 0, "") })
+	case command[0] == "linger":
+		r.needs = duration(command[1])
 	case command[0] == "fail", command[0] == "break" && command[1] == fmt.Sprint("t", r.Task.Index):
 		m.after(step, func() { r.end(job.Failed, 1, "it exited with 1") })
 	}

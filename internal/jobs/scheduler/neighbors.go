@@ -202,13 +202,15 @@ func (s *Scheduler) deliver(t *actor.Task, handoff engine.Handoff) (none struct{
 	return none, nil
 }
 
-func (s *Scheduler) release(t *actor.Task, r engine.Release) (none struct{}, err error) {
+// release accepts only once every later owner of the shard is sure to wait too.
+func (s *Scheduler) release(t *actor.Task, r engine.Release) (accepted bool, err error) {
 	f, err := s.fileOf(t, r.Shard)
 	if err != nil {
-		return none, err
+		return false, err
 	}
-	if f.TakeOver(r); !f.stored(t, actor.Timeout) {
-		return none, s.unavailable()
+	accepted = f.TakeOver(r)
+	if !f.stored(t, actor.Timeout) || len(r.Stopping) > 0 && f.confirm(t) != nil {
+		return false, s.unavailable()
 	}
-	return none, nil
+	return accepted, nil
 }

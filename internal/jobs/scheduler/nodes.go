@@ -115,6 +115,8 @@ func (s *Scheduler) Nodes(t *actor.Task, _ struct{}) ([]engine.NodeStatus, error
 	return s.board(t).Nodes(), nil
 }
 
+func (s *Scheduler) leases(t *actor.Task, _ struct{}) (int, error) { return s.board(t).Leases(), nil }
+
 // Lend has some of a cell's nodes work for a pool, or with Return, for their own
 // again. The tasks that are in the way get notice, and are queued at no cost in retries.
 type Lend struct {

@@ -148,15 +148,35 @@ func (c *shardWriter) handOver(t *actor.Task, f *file) {
 	defer f.Close()
 	c.board(t)
 	f.lost = true
-	for f.Leave(); f.Busy(); {
-		t.Sleep(retryAfter)
+	f.Leave()
+	planned := c.shardRoutes.spans[c.id].Handover != 0 // A failover waits for no grace.
+	for !t.Until(confirmEvery, func() bool { return !f.Busy() }) {
+		if planned {
+			c.extendLeases(t, f)
+		}
 	}
 	for giveUp := t.Now() + job.LeaseWait; t.Now() < giveUp && c.record.Confirm(t) == nil; t.Sleep(2 * retryAfter) {
 		c.board(t)
-		if _, err := actor.Call[struct{}](t, actor.CellLeader(c.shardRoutes.home(c.id)), methodRelease, f.Release(), actor.Timeout); err == nil {
+		if _, err := c.callRelease(t, f.Release()); err == nil {
 			return
 		}
 	}
+}
+
+// extendLeases asks a shard's new home to go on waiting for the tasks that are still stopping here.
+func (c *shardWriter) extendLeases(t *actor.Task, f *file) {
+	askedAt := t.Now()
+	if !f.MayExtend() || c.record.Confirm(t) != nil {
+		return
+	}
+	c.board(t)
+	if accepted, err := c.callRelease(t, f.Release()); err == nil && accepted {
+		f.Confirm(askedAt)
+	}
+}
+
+func (c *shardWriter) callRelease(t *actor.Task, r engine.Release) (accepted bool, err error) {
+	return actor.Call[bool](t, actor.CellLeader(c.shardRoutes.home(c.id)), methodRelease, r, actor.Timeout)
 }
 
 // fileOf waits a little for a shard to be open here.

@@ -166,6 +166,7 @@ func (sp *span) promote(w *world, lossy bool) {
 			sp.rows.apply(write)
 		}
 	}
+	sp.Handover = map[bool]fleet.Revision{false: 1}[lossy]
 	old := w.siteNamed(sp.Home.Cell)
 	sp.Home.Cell, sp.Epoch, sp.Phase, sp.copied = sp.Standby.Cell, sp.Epoch+1, fleet.Serving, len(sp.log)
 	next := w.cells[slices.IndexFunc(w.cells, func(s *site) bool { return s.name != sp.Home.Cell && s != old })]

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,8 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/scheduler/engine"
 	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/multicell/directory"
+	"github.com/cellstone/cellstone/internal/platform/actor"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
 
@@ -198,4 +201,16 @@ func (d *Server) lookup(ctx context.Context, req adminapi.LookupRequest) (admina
 	found := adminapi.Lookup{Endpoints: append([]adminapi.Endpoint{}, slices.Concat(lists...)...), Silent: silent}
 	slices.SortFunc(found.Endpoints, func(a, b adminapi.Endpoint) int { return cmp.Compare(a.Task, b.Task) })
 	return found, err
+}
+
+// drainCell is done only once the cell's tasks have exited, which can be a whole grace after its last span has left.
+// A scheduler that does not answer renews no lease, so it is not waited for.
+func (d *Server) drainCell(ctx context.Context, req adminapi.CellRequest) (adminapi.Progress, error) {
+	progress, err := direct[adminapi.Progress](ctx, d, actor.Timeout, directory.MethodDrain, req)
+	if err == nil && progress.Done() {
+		if leases, _ := call[int](ctx, d, cellPatience, req.Cell, scheduler.MethodLeases, nil); leases > 0 {
+			progress.WaitsFor = fmt.Sprintf("%d of its tasks are still stopping", leases)
+		}
+	}
+	return progress, err
 }

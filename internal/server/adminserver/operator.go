@@ -128,7 +128,7 @@ func (d *Server) fleetRoutes() []adminapi.Route {
 		adminapi.MethodSpans.Serve(d.spans),
 		adminapi.MethodFailover.Serve(d.failover),
 		adminapi.MethodSalvage.Serve(d.salvage),
-		relay(d, adminapi.MethodDrainCell, directory.MethodDrain),
+		adminapi.MethodDrainCell.Serve(d.drainCell),
 		relay(d, adminapi.MethodFailback, directory.MethodFailback),
 		relay(d, adminapi.MethodAdopt, directory.MethodAdopt),
 		relay(d, adminapi.MethodForget, directory.MethodForget),

@@ -99,9 +99,10 @@ func (b *Board) renew(l *lease) {
 	if l.notice != "" {
 		from = min(from, l.stopBy)
 	}
-	if !l.shard.left {
-		l.renewed = max(l.renewed, from)
+	if l.shard.left {
+		from = min(from, l.shard.confirmed)
 	}
+	l.renewed = max(l.renewed, from)
 }
 
 // Stored reports whether the leases that a visit was granted are on record.
@@ -142,6 +143,9 @@ func (b *Board) Orders(v *Visit) job.Orders {
 
 func (l *lease) order(left time.Duration) job.Order {
 	order := job.Order{Task: l.id.task, Epoch: l.id.epoch, Left: left, Stop: l.notice != "", Grace: l.grace}
+	if !order.Stop { // The node needs it if the task fails its health checks.
+		order.Grace = time.Duration(l.task.part.Spec.Grace)
+	}
 	if t := l.task; !l.listed {
 		order.Spec, order.Boot, order.Pool = t.part.versionFor(t.index).Template, t.Boot, l.pool
 		order.Granted = t.Granted

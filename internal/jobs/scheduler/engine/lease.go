@@ -55,8 +55,7 @@ func (l *lease) healthy() bool { return l.report.Healthy && l.notice == "" && l.
 
 // hold sets room aside for a task.
 func (b *Board) hold(t *task, n *node, needs job.Resources) *lease {
-	spec := &t.part.Spec
-	t.lease = &lease{task: t, shard: t.part.shard, node: n, domain: n.domainID, pool: spec.Pool, needs: needs, since: b.now, grace: time.Duration(spec.Grace)}
+	t.lease = &lease{task: t, shard: t.part.shard, node: n, domain: n.domainID, pool: t.part.Spec.Pool, needs: needs, since: b.now}
 	n.leases = append(n.leases, t.lease)
 	t.lease.count(+1)
 	b.nudge(n)
@@ -125,6 +124,8 @@ func (l *lease) enter() {
 // resume takes over a lease that is on record.
 func (t *task) resume() {
 	switch b := t.board(); {
+	case t.Stopping:
+		t.stoppedAt = b.now + job.LeaseWait
 	case t.State != leased:
 	case t.part.shard.header.Adopting > 0:
 		next := t.Task
@@ -144,7 +145,7 @@ func (t *task) resume() {
 	}
 }
 
-// review gives notice to a task that should no longer run where it does.
+// review gives notice to a task that should no longer run where it does. It alone decides the grace of a planned stop.
 func (b *Board) review(l *lease) {
 	t, n, spec := l.task, l.node, &l.task.part.Spec
 	grace := time.Duration(spec.Grace)

@@ -155,6 +155,7 @@ func compareCursors(a, b RecordsCursor) int {
 // recordFor returns a task as another shard may store it.
 func (t *task) recordFor(asker ShardID) Passed {
 	passed := Passed{Task: t.Task, Index: t.index}
+	passed.Stopping = false
 	if t.Owed { // It may yet be taken back, so it counts as here. Its delivery has more hops, and so overrules this.
 		passed.In, passed.Hops, passed.Owed, passed.Unsent = t.part.place(), t.Hops-1, false, UnsentMark{}
 	}

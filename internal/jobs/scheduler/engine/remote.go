@@ -189,5 +189,5 @@ func (b *Board) CheckInRemote(r Relay) *Visit {
 // to forget the run. Otherwise it would miss the run in the next check-in, and order it to start again under the same epoch.
 func (t *task) mayRunForLastHome() bool {
 	_, remote := t.lastNode()
-	return remote && t.part.shard.header.Adopting > 0
+	return remote && (t.part.shard.header.Adopting > 0 || t.Stopping)
 }

@@ -35,6 +35,7 @@ type Shard struct {
 	asking     bool           // See SetAsking.
 	lastAtOpen job.LeaseEpoch // Jobs with a higher Serial were submitted to this opener.
 	left       bool           // Its span has another home now.
+	announced  []Run          // That home may have been told that these are stopping.
 }
 
 // A Change counts the changes to a shard since it was opened.
@@ -142,7 +143,7 @@ func (d *Shard) add(j Job) *part {
 }
 
 // Confirm says that the shard was still this leader's, and its span this cell's,
-// at some moment after at.
+// at some moment after at. For a shard that has left, it says that the new home has accepted a Release since.
 func (d *Shard) Confirm(at time.Duration) { d.confirmed = max(d.confirmed, at) }
 
 // active reports whether no other cell may be running the shard's tasks.

@@ -39,7 +39,7 @@ func (t *task) status(explained map[Demand]string) adminapi.TaskStatus {
 		t.lease.describe(&s)
 	case queued:
 		s.Cell, s.Node, s.Reason = t.board().cell, "", t.waitsFor(explained)
-		if t.Reason != "" {
+		if t.Reason != "" && !t.Stopping {
 			s.Reason += "; its last run ended: " + t.Reason
 		}
 	}
@@ -71,6 +71,8 @@ func (t *task) waitsFor(explained map[Demand]string) string {
 	switch b, d := t.board(), t.part.shard; {
 	case d.Waiting():
 		return d.explainWait()
+	case t.Stopping:
+		return "it is still stopping in " + t.Cell
 	case !t.here():
 		return "it is on its way to another cell"
 	case t.lease != nil:

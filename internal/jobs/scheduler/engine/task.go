@@ -26,6 +26,9 @@ type Task struct {
 	// Unsent is set only on a lost task that is Owed, and is never sent to another shard. See unsent.go.
 	Unsent UnsentMark `json:"unsent,omitzero"`
 
+	// Stopping says that the shard's last home may still be renewing the last lease. See release.go.
+	Stopping bool `json:"stopping,omitempty"`
+
 	// These are of the last lease.
 	Epoch   job.LeaseEpoch `json:"epoch,omitempty"`
 	Granted job.GrantTime  `json:"granted,omitempty"`
@@ -66,6 +69,7 @@ type task struct {
 	slot      int           // In line.
 	notBefore time.Duration // Its last holder's permits have run out by then.
 	retryAt   time.Duration // The end of its backoff, which binds only the version that failed.
+	stoppedAt time.Duration // When Stopping is over.
 	wakeAt    time.Duration // When it is next looked at, if it is resting.
 	resting   bool
 	unsent    bool // It has been passed on, and no leader has told anybody.
@@ -122,9 +126,9 @@ func (t *task) reconcile() {
 		b.review(t.lease)
 	case !t.here() || t.part.shard.left:
 	case t.part.shard.Waiting():
-		if t.State == queued && t.wanted() {
-			b.queue.add(t, true)
-		}
+		t.keepPlace()
+	case t.Stopping:
+		t.awaitLastRun()
 	case t.State == queued && !t.wanted():
 		t.become(stopped)
 		t.reconcile()
@@ -149,6 +153,13 @@ func (t *task) enqueue() {
 		t.restUntil(b.now + wait)
 	} else {
 		b.stirred = true
+	}
+}
+
+// keepPlace is for a task that may not start yet, whatever room there is.
+func (t *task) keepPlace() {
+	if t.State == queued && t.wanted() {
+		t.board().queue.add(t, true)
 	}
 }
 
