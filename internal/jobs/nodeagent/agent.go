@@ -33,6 +33,7 @@ const (
 // Config is what an Agent is made from.
 type Config struct {
 	Cell, Node string
+	NodeID     cell.NodeID
 	Token      func(fence.Claims) string // Makes a task's.
 	Runner     job.Runner
 }
@@ -77,7 +78,7 @@ func (tn *Agent) Run(t *actor.Task) {
 func (tn *Agent) checkIn(t *actor.Task) error {
 	runner := tn.config.Runner
 	askedAt := runner.Now()
-	c := job.CheckIn{Node: tn.config.Node, Fitness: runner.Fitness(), Reports: runner.Reports(), AskedAt: askedAt}
+	c := job.CheckIn{Node: tn.config.Node, NodeID: tn.config.NodeID, Fitness: runner.Fitness(), Reports: runner.Reports(), AskedAt: askedAt}
 	if c.Fitness.DiskHangs {
 		return errors.New("the node's disk hangs")
 	}

@@ -39,6 +39,7 @@ type record struct {
 	runID
 	Origin origin `json:"origin"`
 
+	Addr   string         `json:"addr,omitempty"` // The node's, as the task was told it. Folder format 7 did not store it.
 	Ports  map[string]int `json:"ports,omitempty"`
 	Health *job.Health    `json:"health,omitempty"`
 	Grace  time.Duration  `json:"grace_ns"`

@@ -27,7 +27,7 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 		return err
 	}
 	r.record = record{runID: r.id, Grace: order.Grace, Memory: cmp.Or(order.Spec.Memory, r.site.Capacity.Memory), Ports: map[string]int{}}
-	r.record.Origin = r.site.origin
+	r.record.Origin, r.record.Addr = r.site.origin, r.site.Addr
 	r.record.SetAside = order.Spec.Needs().Memory
 	r.record.Tables = order.Spec.Delegation.Tables
 	r.record.TokenDigest = job.DigestOfToken(order.Env[job.EnvToken])

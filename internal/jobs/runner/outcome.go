@@ -32,7 +32,7 @@ func judge(exit supervisor.Exit, memory job.Bytes) (job.Outcome, string) {
 	case supervisor.OutOfMemory:
 		return job.Failed, cmp.Or(exit.Detail, describeMemoryLimit(memory))
 	case supervisor.Dismissed:
-		return job.Stopped, "it was given notice"
+		return job.Stopped, cmp.Or(exit.Detail, "it was given notice")
 	case supervisor.Expired:
 		return job.Lost, "its lease ran out"
 	case supervisor.Revoked:

@@ -260,6 +260,19 @@ func TestHealthChecksLeaveATaskItsGrace(t *testing.T) {
 	}
 }
 
+func TestATaskIsStoppedIfItsNodeChangesItsAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Settings{})
+	lease := r.start(shell("sleep 3000"))
+	r.await("health", func() bool { return r.reportOf(lease).Healthy })
+	r.Close()
+	r.config.Addr = "127.0.0.2:7400"
+	if r.open(); r.reportOf(lease).Healthy {
+		t.Fatal("it is healthy at an address that it knows nothing of")
+	}
+	r.ends(lease, job.Stopped, "changed its address")
+}
+
 func TestOutputIsBounded(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Settings{OutputSize: 2 << 20})

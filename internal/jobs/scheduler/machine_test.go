@@ -19,6 +19,7 @@ import (
 type machine struct {
 	*site
 	name      string
+	id        cell.NodeID
 	process   *process // Nil while it is dead.
 	nodeAgent *nodeagent.Agent
 	fitness   job.Fitness
@@ -40,8 +41,8 @@ type run struct {
 }
 
 func (s *site) addMachine(name, domain string) {
-	m := &machine{site: s, name: name, rate: 1, fitness: job.Fitness{Capacity: job.Resources{CPU: job.Core, Memory: 1 << 30}}}
-	s.members.Nodes = append(s.members.Nodes, cell.Node{ID: cell.NodeID(len(s.machines) + 1), Name: name, Addr: name + ":1", Domain: domain, Pool: cell.PoolBatch})
+	m := &machine{site: s, name: name, id: cell.NodeID(len(s.machines) + 1), rate: 1, fitness: job.Fitness{Capacity: job.Resources{CPU: job.Core, Memory: 1 << 30}}}
+	s.members.Nodes = append(s.members.Nodes, cell.Node{ID: m.id, Name: name, Addr: name + ":1", Domain: domain, Pool: cell.PoolBatch})
 	s.machines = append(s.machines, m)
 	m.boot()
 }
@@ -58,7 +59,7 @@ func (w *world) machineNamed(name string) *machine {
 func (m *machine) boot() {
 	m.kill()
 	m.fitness.Boot++
-	m.process, m.nodeAgent = m.spawn(m.site), nodeagent.New(nodeagent.Config{Cell: m.site.name, Node: m.name, Runner: m, Token: func(c fence.Claims) string { return c.Token("") }})
+	m.process, m.nodeAgent = m.spawn(m.site), nodeagent.New(nodeagent.Config{Cell: m.site.name, Node: m.name, NodeID: m.id, Runner: m, Token: func(c fence.Claims) string { return c.Token("") }})
 	m.process.rate = m.rate
 	m.process.tasks.Go(m.nodeAgent.Run)
 }

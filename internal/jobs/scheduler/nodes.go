@@ -18,6 +18,9 @@ import (
 const confirmEvery = 500 * time.Millisecond
 
 func (s *Scheduler) checkIn(t *actor.Task, c job.CheckIn) (job.Orders, error) {
+	if member, ok := s.members.NodeNamed(c.Node); ok && member.ID != c.NodeID {
+		return job.Orders{}, adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the name %s belongs to another node", c.Node)
+	}
 	visit := s.board(t).CheckIn(c)
 	return s.answer(t, c.Node, visit, s.core.Relays(c))
 }
@@ -153,7 +156,7 @@ func (s *Scheduler) storeLoan(t *actor.Task, req Lend) error {
 func (req Lend) applyTo(before map[string]engine.Loan, members *cell.Map) (map[string]engine.Loan, error) {
 	loans := map[string]engine.Loan{}
 	for _, n := range members.Nodes {
-		loan, named := before[n.Name], slices.Contains(req.Nodes, n.Name)
+		loan, named := before[n.Name].For(n.ID), slices.Contains(req.Nodes, n.Name)
 		switch {
 		case !named || req.Return && loan.Name != req.Loan:
 		case req.Return:
@@ -164,6 +167,7 @@ func (req Lend) applyTo(before map[string]engine.Loan, members *cell.Map) (map[s
 			loan = engine.Loan{Name: req.Loan, Pool: req.Pool, Grace: req.Grace}
 		}
 		if loan.Name != "" {
+			loan.Node = n.ID
 			loans[n.Name] = loan
 		}
 	}

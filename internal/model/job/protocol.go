@@ -23,9 +23,10 @@ const MethodCheckIn = "check-in"
 // A CheckIn is all that a node has to say. It is sent every CheckInEvery, and at
 // once when the node has news or has been nudged.
 type CheckIn struct {
-	Node    string   `json:"node"`
-	Fitness Fitness  `json:"fitness"`
-	Reports []Report `json:"reports,omitempty"`
+	Node    string      `json:"node"`
+	NodeID  cell.NodeID `json:"node_id"` // A removed node may have the name of a member.
+	Fitness Fitness     `json:"fitness"`
+	Reports []Report    `json:"reports,omitempty"`
 
 	// AskedAt is when the node asked, on its runner's clock. It is compared only with others of the same Boot.
 	AskedAt time.Duration `json:"asked_at_ns,omitempty"`

@@ -86,7 +86,8 @@ type Config struct {
 
 // Jobs is what a node needs in order to schedule and to run tasks.
 type Jobs struct {
-	Node   string                    // Its name.
+	Node   string // Its name.
+	NodeID cell.NodeID
 	Token  func(fence.Claims) string // Makes a task's.
 	Runner job.Runner
 	Cell   scheduler.Cell
@@ -136,7 +137,7 @@ func New(config Config) *Host {
 		l.root.Go(l.leases.run)
 	}
 	if jobs := config.Jobs; jobs != nil && config.Cell != fleet.DirectoryCell {
-		l.nodeAgent = nodeagent.New(nodeagent.Config{Cell: config.Cell, Node: jobs.Node, Token: jobs.Token, Runner: jobs.Runner})
+		l.nodeAgent = nodeagent.New(nodeagent.Config{Cell: config.Cell, Node: jobs.Node, NodeID: jobs.NodeID, Token: jobs.Token, Runner: jobs.Runner})
 		l.root.Go(l.nodeAgent.Run)
 	}
 	return l

@@ -127,7 +127,7 @@ func (b *Board) Relays(c job.CheckIn) (relays []Relay) {
 		if i < 0 {
 			i, relays = len(relays), append(relays, Relay{
 				Grantor: r.grantor, Cell: b.cell, CheckIn: c,
-				Host: n.host, Pool: n.pool, Loan: b.loans[n.name], Draining: n.draining, Paused: n.paused, Leaving: n.leaving(),
+				Host: n.host, Pool: n.pool, Loan: b.loanOf(n), Draining: n.draining, Paused: n.paused, Leaving: n.leaving(),
 			})
 		}
 		relays[i].CheckIn.Fitness.Capacity.CPU += r.needs.CPU

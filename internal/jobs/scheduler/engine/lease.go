@@ -149,13 +149,10 @@ func (t *task) resume() {
 func (b *Board) review(l *lease) {
 	t, n, spec := l.task, l.node, &l.task.part.Spec
 	grace := time.Duration(spec.Grace)
-	loan, lent := b.loans[n.name]
-	if n.remote() {
-		loan, lent = n.hostLoan, n.hostLoan != Loan{}
-	}
+	loan := b.loanOf(n)
 	otherPool := l.pool != n.pool && (!n.remote() || n.pool != "") // A host names the pool in its first relay.
 	switch {
-	case otherPool && lent:
+	case otherPool && loan != Loan{}:
 		b.giveNotice(l, n.name+" now works for pool "+n.pool, loan.Grace)
 	case otherPool:
 		b.giveNotice(l, n.name+" has left pool "+l.pool, grace)

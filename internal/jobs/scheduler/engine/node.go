@@ -21,6 +21,7 @@ const (
 // A node is what this leader knows of one. A node that is not in the cell's map
 // has no pool.
 type node struct {
+	id                 cell.NodeID
 	name, domain, host string
 	domainID           domainID
 	ownPool, pool      string // As it was started, and with any loan.
@@ -73,8 +74,8 @@ func (b *Board) SetNodes(m *cell.Map) {
 		member := members[n]
 		n.paused = m.Ledger.Maintenance.Covers(member, time.UnixMicro(int64(b.wall)))
 		n.host = member.Addr[:max(strings.LastIndexByte(member.Addr, ':'), 0)]
-		if n.domain != member.Domain || n.ownPool != member.Pool || n.draining != member.Draining {
-			n.domain, n.ownPool, n.draining = member.Domain, member.Pool, member.Draining
+		if n.id != member.ID || n.domain != member.Domain || n.ownPool != member.Pool || n.draining != member.Draining {
+			n.id, n.domain, n.ownPool, n.draining = member.ID, member.Domain, member.Pool, member.Draining
 			n.domainID = b.domainID(n.domain)
 			b.reassign(n)
 		}
@@ -93,13 +94,37 @@ func (b *Board) domainID(domain string) domainID {
 type Loan struct {
 	Name  string        `json:"name,omitempty"`
 	Pool  string        `json:"pool,omitempty"`
-	Grace time.Duration `json:"grace_ns"` // For the tasks that must make way.
+	Grace time.Duration `json:"grace_ns"`       // For the tasks that must make way.
+	Node  cell.NodeID   `json:"node,omitempty"` // Folder format 7 did not store it.
+}
+
+// For returns the loan, or none if it was made of an earlier node of the same name.
+func (l Loan) For(id cell.NodeID) Loan {
+	if l.Node != 0 && l.Node != id {
+		return Loan{}
+	}
+	return l
+}
+
+func (b *Board) loanOf(n *node) Loan {
+	if n.remote() {
+		return n.hostLoan
+	}
+	return b.loans[n.name].For(n.id)
 }
 
 // SetLoans gives the loans, by node, once they are stored.
 func (b *Board) SetLoans(loans map[string]Loan) {
 	before := b.loans
-	b.loans = loans
+	b.loans = map[string]Loan{}
+	for name, loan := range loans {
+		if n := b.byName[name]; n != nil && n.ownPool != "" {
+			loan.Node = cmp.Or(loan.Node, n.id)
+		} else if loan.Node == 0 {
+			continue
+		}
+		b.loans[name] = loan
+	}
 	for _, n := range b.nodes {
 		if before[n.name] != loans[n.name] {
 			b.reassign(n)
@@ -110,7 +135,7 @@ func (b *Board) SetLoans(loans map[string]Loan) {
 // reassign acts on a change in whom a node works for.
 func (b *Board) reassign(n *node) {
 	if n.pool = n.ownPool; n.ownPool != "" {
-		n.pool = cmp.Or(b.loans[n.name].Pool, n.ownPool)
+		n.pool = cmp.Or(b.loanOf(n).Pool, n.ownPool)
 	}
 	n.foreign = 0
 	for _, l := range n.leases {
@@ -198,7 +223,7 @@ func (b *Board) Nodes() (nodes []NodeStatus) {
 			Leaving: n.leaving(), Live: n.live, Draining: n.draining, Problem: n.fitness.Problem,
 			Used: n.used, Offers: n.fitness.Capacity, Exposure: n.fitness.Exposure,
 		}
-		if loan := b.loans[n.name]; loan.Pool != "" || status.Leaving > 0 {
+		if loan := b.loanOf(n); loan.Pool != "" || status.Leaving > 0 {
 			status.Loan = loan.Name
 		}
 		status.Tasks = len(n.reservations) - n.reservedForOtherPools()
