@@ -18,6 +18,7 @@ import (
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
+	"github.com/cellstone/cellstone/internal/platform/proc"
 )
 
 // holdMemory returns a task that fills a buffer, and then waits for ever to write it to a pipe.
@@ -248,6 +249,27 @@ os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0,
 		t.Errorf("a task that holds 160 MiB would be evicted: %s", evictions[0].reason)
 	}
 	r.mustRun(task)
+}
+
+func TestMemoryThatWorkersShareIsCountedOnce(t *testing.T) {
+	t.Parallel()
+	const perl, fill, fork = "/usr/bin/perl", `my $kept = "x"; $kept x= 20 << 20; `, `fork; fork; fork; `
+	if _, err := os.Stat(perl); err != nil {
+		t.Skip(err)
+	}
+	r := newRig(t, Settings{NoCgroups: true})
+	start := func(script string) job.Lease {
+		return r.start(job.Template{Command: job.Command{perl, "-e", script + `syswrite STDOUT, "ready\n"; sleep 3000`}, Memory: 100 << 20})
+	}
+	task := start(fill + fork)
+	r.await("the workers", func() bool { return len(r.printed(task)) == 8 || r.reportOf(task).State == job.Exited })
+	if evictions := r.memoryEvictions(); len(evictions) > 0 {
+		t.Errorf("a task that holds 20 MiB would be evicted: %s", evictions[0].reason)
+	}
+	r.mustRun(task)
+	if _, known := proc.Of(os.Getpid()).OwnMemory(); known {
+		r.ends(start(fork+fill), job.Failed, "out of memory")
+	}
 }
 
 // The kernel kills only the child, and the shell then exits with 0 at once. No poll can see so short a peak, so this is

@@ -113,7 +113,7 @@ func TestRootInAContainerKeepsTasksApartAndMeasuresTheirFiles(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	const tests = "^(TestATaskCannotReachAnotherUnlessItsNodeSaysSo|TestTheTaskWithTheMostFilesIsEvictedFromAFullDisk|" +
-		"TestSharedMemoryEndsWithItsTask)$"
+		"TestSharedMemoryEndsWithItsTask|TestMemoryThatWorkersShareIsCountedOnce|TestAChildThatSharesItsParentsMemoryIsNotCountedAgain)$"
 	done := make(chan struct{})
 	sandbox.OnOwnThread(func() {
 		defer close(done)

@@ -145,13 +145,23 @@ func sharedMemoryFiles(processes []proc.Process) job.Bytes {
 	return job.Bytes(sandbox.SharedMemoryFiles(processes[0].Path("root")))
 }
 
-// ownMemory returns the memory that ending the task would free.
-func (r *run) ownMemory() (used job.Bytes) {
+// ownMemory returns the memory that ending the task would free. A task is killed on this figure, so where the kernel
+// hides what a process shares, it errs low: the task has at least as much as any one of its processes.
+func (r *run) ownMemory() job.Bytes {
 	processes := r.handle.Processes()
+	var sum, largest int
 	for _, p := range processes {
-		if !p.SharesParentsMemory() {
-			used += job.Bytes(p.OwnMemory())
+		if p.SharesParentsMemory() {
+			continue
+		}
+		var own int
+		var known bool
+		lookInto(p, func() { own, known = p.OwnMemory() })
+		if known {
+			sum += own
+		} else {
+			largest = max(largest, p.UndividedMemory())
 		}
 	}
-	return max(used, sharedMemoryFiles(processes))
+	return max(job.Bytes(sum), job.Bytes(largest), sharedMemoryFiles(processes))
 }

@@ -41,6 +41,7 @@ type stat struct {
 	state   string
 	parent  int
 	group   int
+	flags   int
 	threads string
 	started string
 	usage   Usage
@@ -69,7 +70,7 @@ func readStat(dir string) (s stat, ok bool) {
 	const clockTick = 10 * time.Millisecond // In /proc, whatever the kernel's own is.
 	number := func(i int) int { n, _ := strconv.Atoi(fields[i]); return n }
 	return stat{
-		state: fields[0], parent: number(1), group: number(2), threads: fields[17], started: bootID() + "+" + fields[19],
+		state: fields[0], parent: number(1), group: number(2), flags: number(6), threads: fields[17], started: bootID() + "+" + fields[19],
 		usage: Usage{time.Duration(number(11)+number(12)) * clockTick, number(21) * os.Getpagesize()},
 	}, true
 }

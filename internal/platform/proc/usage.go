@@ -4,37 +4,53 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 // SharesParentsMemory reports whether the process has the same address space as its parent. A child of vfork or
-// posix_spawn has, until it runs another program, and /proc then shows all the parent's memory in both. It returns
-// false if the kernel lacks kcmp(2), or does not let the caller use it.
+// posix_spawn has, until it runs another program, and /proc then shows all the parent's memory in both.
 func (p Process) SharesParentsMemory() bool {
 	const compareAddressSpaces = 1 // KCMP_VM
 	order, _, errno := unix.Syscall(unix.SYS_KCMP, uintptr(p.PID), uintptr(p.Parent()), compareAddressSpaces)
-	return errno == 0 && order == 0
+	if errno == 0 {
+		return order == 0
+	}
+	// Containers often forbid kcmp(2). A thread of the parent sleeps in the kernel until a child of vfork has run a program.
+	const hasRunNoProgram = 0x40 // PF_FORKNOEXEC
+	s, _ := p.stat()
+	return s.flags&hasRunNoProgram != 0 && !Of(s.parent).allThreads("RSTtZX")
 }
 
 // OwnMemory returns the bytes of the process's memory that no file backs. A page that several processes share is
-// divided among them. If the kernel does not let the caller see that, it returns the resident size.
-func (p Process) OwnMemory() int {
-	text, _ := os.ReadFile(p.Path("smaps_rollup"))
-	if !strings.Contains(string(text), "Pss_Anon:") {
-		return p.Usage().Resident
+// divided among them. It returns false if the kernel does not let the caller see that.
+func (p Process) OwnMemory() (bytes int, known bool) {
+	return p.sumSizes("smaps_rollup", "Pss_Anon:", "Pss_Shmem:", "SwapPss:")
+}
+
+// UndividedMemory is OwnMemory with each shared page counted in full, which anybody may see. A kernel that does not tell
+// such pages from those of files gives the resident size.
+func (p Process) UndividedMemory() int {
+	if bytes, known := p.sumSizes("status", "RssAnon:", "RssShmem:", "VmSwap:"); known {
+		return bytes
 	}
-	total := 0
+	return p.Usage().Resident
+}
+
+// sumSizes adds up some lines of a file in /proc, and reports whether it has the first.
+func (p Process) sumSizes(file string, fields ...string) (bytes int, found bool) {
+	text, _ := os.ReadFile(p.Path(file))
 	for line := range strings.Lines(string(text)) {
 		var field string
 		var kib int
 		fmt.Sscan(line, &field, &kib)
-		if field == "Pss_Anon:" || field == "Pss_Shmem:" || field == "SwapPss:" {
-			total += kib << 10
+		if slices.Contains(fields, field) {
+			bytes, found = bytes+kib<<10, found || field == fields[0]
 		}
 	}
-	return total
+	return bytes, found
 }
 
 // FilesOpenForWriting describes the regular files that the process can write to, including deleted ones.
