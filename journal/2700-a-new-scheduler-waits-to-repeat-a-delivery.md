@@ -1,7 +1,7 @@
 # A new scheduler waits for the standby to repeat a delivery
 
 - Bug: review-2700
-- Status: open
+- Status: fixed in [5386](5386-any-scheduler-repeats-a-delivery.md)
 - What happened: In the scheduler's test world, a lost task was sent to a cell that had just been cut off. The home's standby then fell ten minutes behind, the home's scheduler died, and the cut healed. The task had not run again 30 s after the fault.
 - Test: `TestALostTaskWhoseDeliveryFailedIsSentAgainByTheNextScheduler` in `internal/jobs/scheduler`
 - Found by a random generator: no

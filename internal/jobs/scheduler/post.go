@@ -50,6 +50,8 @@ type carrier struct {
 // post returns once nothing is owed to a shard.
 func (c *shardWriter) post(t *actor.Task, f *file, to engine.ShardID) {
 	k := &carrier{shardWriter: c, from: f}
+	repeating := t.Go(func(t *actor.Task) { k.keepRepeating(t, to) })
+	defer repeating.Stop()
 	for {
 		c.board(t)
 		owed := f.HandoffFor(to)
@@ -73,6 +75,20 @@ func (c *shardWriter) post(t *actor.Task, f *file, to engine.ShardID) {
 			k.send(t, k.sent.Handoff)
 		} else {
 			k.considerRecall(t, owed)
+		}
+	}
+}
+
+// keepRepeating sends lost tasks again while the handoffs that have them wait for the standby.
+func (k *carrier) keepRepeating(t *actor.Task, to engine.ShardID) {
+	for {
+		t.Sleep(repackEvery)
+		if len(k.waiting) == 0 {
+			continue
+		}
+		k.board(t)
+		if repeat := k.from.RepeatFor(to); len(repeat.Items) > 0 {
+			k.send(t, repeat)
 		}
 	}
 }

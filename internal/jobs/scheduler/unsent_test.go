@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cellstone/cellstone/internal/lab/knownbug"
 	"github.com/cellstone/cellstone/internal/model/job"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -61,9 +60,6 @@ func TestALostTaskRunsAgainThoughItsSchedulersNodeRestartsAndLeadsAgain(t *testi
 
 // The standby has the record, and the task is sent, but the message is lost. Then the standby falls behind.
 func TestALostTaskWhoseDeliveryFailedIsSentAgainByTheNextScheduler(t *testing.T) {
-	if knownbug.Expect(t, knownbug.Bug{ID: "review-2700", Symptom: `"web/0 starts on n1" has not happened`}) {
-		return
-	}
 	s := newSlowHostStory(t, 0)
 	s.spans[0].lag = 2 * time.Second
 	s.play("pass 5s", "kill e1", "pass 15s", "cut north", "pass 3s")

@@ -92,20 +92,29 @@ func (t *task) owedTo() ShardID {
 }
 
 // HandoffFor returns some of what is owed to a shard. It has no items if nothing is.
-func (d *Shard) HandoffFor(to ShardID) Handoff {
-	handoff, room := Handoff{To: to, Last: d.header.Last}, maxHandoffTasks
+func (d *Shard) HandoffFor(to ShardID) Handoff { return d.pack(to, false) }
+
+// RepeatFor returns the lost tasks that may be sent to a shard again without a wait for the standby.
+func (d *Shard) RepeatFor(to ShardID) Handoff { return d.pack(to, true) }
+
+func (d *Shard) pack(to ShardID, onlyRepeats bool) Handoff {
+	handoff, room := Handoff{To: to}, maxHandoffTasks
+	if !onlyRepeats {
+		handoff.Last = d.header.Last
+	}
 	for _, name := range slices.Sorted(maps.Keys(d.owing)) {
 		p := d.parts[name]
 		item := Item{Job: p.Job}
 		for _, t := range p.tasks {
-			if t.owedTo() == to && room > 0 {
+			if t.owedTo() == to && room > 0 && (!onlyRepeats || t.Sent.Revision == p.Revision) {
+				handoff.Last = max(handoff.Last, t.Sent.Last)
 				passed := Passed{t.Task, t.index, min(t.mustWait(), fence.Wait)}
-				passed.Unsent = UnsentMark{}
+				passed.clearMarks()
 				item.Tasks = append(item.Tasks, passed)
 				room--
 			}
 		}
-		if len(item.Tasks) > 0 || slices.ContainsFunc(p.Guests, func(g guest) bool { return g.Shard == to && g.Told != p.Revision }) {
+		if len(item.Tasks) > 0 || !onlyRepeats && slices.ContainsFunc(p.Guests, func(g guest) bool { return g.Shard == to && g.Told != p.Revision }) {
 			handoff.Items = append(handoff.Items, item)
 		}
 		if len(handoff.Items) == maxHandoffJobs {
@@ -140,7 +149,7 @@ func (d *Shard) Sending(handoff Handoff) (through Change) {
 		t.inherited = false
 		t.passBy = 0
 		if t.Unsent != (UnsentMark{}) {
-			t.set(t.Task)
+			t.markSent(handoff)
 		}
 		through = max(through, t.changed)
 	}

@@ -157,7 +157,8 @@ func (t *task) recordFor(asker ShardID) Passed {
 	passed := Passed{Task: t.Task, Index: t.index}
 	passed.Stopping = false
 	if t.Owed { // It may yet be taken back, so it counts as here. Its delivery has more hops, and so overrules this.
-		passed.In, passed.Hops, passed.Owed, passed.Unsent = t.part.place(), t.Hops-1, false, UnsentMark{}
+		passed.In, passed.Hops, passed.Owed = t.part.place(), t.Hops-1, false
+		passed.clearMarks()
 	}
 	if passed.In == t.part.place() { // A failover may undo its recalls, and the asker would then ignore its next delivery.
 		passed.Hops -= t.Recalled

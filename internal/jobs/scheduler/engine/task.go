@@ -25,6 +25,7 @@ type Task struct {
 
 	// Unsent is set only on a lost task that is Owed, and is never sent to another shard. See unsent.go.
 	Unsent UnsentMark `json:"unsent,omitzero"`
+	Sent   SentMark   `json:"sent,omitzero"` // It takes the place of Unsent.
 
 	// Stopping says that the shard's last home may still be renewing the last lease. See release.go.
 	Stopping bool `json:"stopping,omitempty"`
@@ -87,9 +88,9 @@ func (t *task) saved() bool    { return t.changed <= t.part.shard.saved }
 
 func (t Task) over() bool { return t.State.ended() && t.In == 0 }
 
-// set is the only way to change a Task, apart from markUnsent.
+// set is the only way to change a Task, apart from its marks.
 func (t *task) set(next Task) {
-	next.Unsent = UnsentMark{}
+	next.clearMarks()
 	t.load(next)
 	t.unsent = false
 	t.changed = t.part.shard.touch(row{t.part.name(), t.index / pageSize})

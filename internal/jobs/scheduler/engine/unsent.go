@@ -1,6 +1,11 @@
 package engine
 
-import "github.com/cellstone/cellstone/internal/model/fleet"
+import (
+	"slices"
+
+	"github.com/cellstone/cellstone/internal/model/fleet"
+	"github.com/cellstone/cellstone/internal/model/job"
+)
 
 // A task that is owed to another shard may be taken back only if it has never been sent. Otherwise it could run in
 // both cells. A lost task cannot wait for a standby that is behind, so its record says that it is unsent, and the next
@@ -33,6 +38,21 @@ func (t *task) markUnsent() {
 		t.Unsent = t.part.shard.unsentMark()
 	}
 }
+
+// A SentMark says what went with a task when it was sent. The standby had all of that, so any scheduler may repeat it.
+type SentMark struct {
+	Revision int            `json:"revision"` // Of the job.
+	Last     job.LeaseEpoch `json:"last"`     // Of the handoff.
+}
+
+// markSent is for a task of a handoff that is about to leave.
+func (t *task) markSent(handoff Handoff) {
+	i := slices.IndexFunc(handoff.Items, func(item Item) bool { return item.Job.Spec.Name == t.part.name() })
+	t.set(t.Task)
+	t.Sent = SentMark{Revision: handoff.Items[i].Job.Revision, Last: handoff.Last}
+}
+
+func (t *Task) clearMarks() { t.Unsent, t.Sent = UnsentMark{}, SentMark{} }
 
 // resumeLost takes over a lost task that an earlier scheduler of this cell left waiting.
 func (t *task) resumeLost() {
