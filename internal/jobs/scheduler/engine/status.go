@@ -62,6 +62,8 @@ func (l *lease) describe(s *adminapi.TaskStatus) {
 		s.Reason = fmt.Sprintf("%s is silent; the task is queued again in %v", n.name, (l.renewed + job.LeaseWait - now).Round(time.Second))
 	case l.notice != "":
 		s.Reason = "stopping: " + l.notice
+	case l.forgotten() && l.shard.Waiting():
+		s.Reason = l.whyForgotten() + "; " + l.shard.explainWait()
 	case !l.running():
 		s.Reason = cmp.Or(s.Reason, "starting")
 	}
