@@ -117,19 +117,32 @@ func TestANewRangeOfJobsUsesAMetadataVoterWhoseDiskIsLow(t *testing.T) {
 	w.checkJobsAreWithTheMetadata()
 }
 
-// The ranges of jobs are laid out while a voter of the metadata range is down, and that voter returns with a low disk.
+// worldWithStrayJobs lays ranges of jobs out while a voter of the metadata range is down, and returns that voter too.
+func worldWithStrayJobs(t *testing.T) (*world, cell.NodeID) {
+	w := settledWorld(t, 10, 5, placement.Policy{})
+	voters := slices.DeleteFunc(w.metadataVoters(), func(id cell.NodeID) bool { return id == w.cellController })
+	w.model.Node(voters[0]).Up = false
+	w.run(10 * time.Second)
+	w.holdJobs(2)
+	return w, voters[0]
+}
+
 func TestRangesOfJobsJoinAMetadataVoterWhoseDiskIsLow(t *testing.T) {
+	w, absent := worldWithStrayJobs(t)
+	w.model.Node(absent).DiskFull = true
+	w.restart(w.node(absent))
+	w.run(10 * time.Minute)
+	w.checkJobsAreWithTheMetadata()
+}
+
+func TestRangesOfJobsJoinAMetadataVoterThatIsUnderMaintenance(t *testing.T) {
 	if knownbug.Expect(t, knownbug.Bug{ID: "review-1780", Symptom: `the metadata range is on .*, and ranges of jobs are on`}) {
 		return
 	}
-	w := settledWorld(t, 10, 5, placement.Policy{})
-	voters := slices.DeleteFunc(w.metadataVoters(), func(id cell.NodeID) bool { return id == w.cellController })
-	absent := w.model.Node(voters[0])
-	absent.Up = false
-	w.run(10 * time.Second)
-	w.holdJobs(2)
-	absent.DiskFull = true
-	w.restart(w.node(voters[0]))
+	w, absent := worldWithStrayJobs(t)
+	request := adminapi.MaintenanceRequest{Domain: w.node(absent).Domain, For: time.Hour}
+	w.must(w.request(func(c *controller.Core) (*cell.Delta, error) { return c.Maintain(w.now, request) }))
+	w.restart(w.node(absent))
 	w.run(10 * time.Minute)
 	w.checkJobsAreWithTheMetadata()
 }

@@ -60,8 +60,31 @@ func (r *round) colocateJobs() {
 		if !rng.holdsJobs() || r.busy(rng) {
 			continue
 		}
-		if _, mustSplit := r.seam(rng); !mustSplit { // A promotion may be waiting for that split.
-			r.colocate(rng)
+		if _, mustSplit := r.seam(rng); !mustSplit && !r.colocate(rng) { // A promotion may be waiting for that split.
+			r.fetchMetadata(rng)
+		}
+	}
+}
+
+// fetchMetadata moves the metadata range to a voter of a range of jobs, from a node that has long had no space for that range.
+func (r *round) fetchMetadata(rng *Range) {
+	i := slices.IndexFunc(r.Ranges, func(other Range) bool { return other.ID == cell.GroupRange })
+	if i < 0 || !rng.Settled() || r.plan.Brake.Level == Stopped {
+		return
+	}
+	group := &r.Ranges[i]
+	for _, id := range without(group.voters(), rng.voters()...) {
+		leaving := r.node(id)
+		cramped := leaving.DiskFull || leaving.declined(rng)
+		if !cramped || r.now.Sub(r.shortSince[id]) < r.policy.DeadAfter || !r.canRelieve(group, leaving) {
+			continue
+		}
+		for _, other := range without(rng.voters(), group.voters()...) {
+			n, to := r.node(other), append(without(group.voters(), id), other)
+			if n.available() && r.receivesUnhurried(n) && r.reaches(group, n) && r.spread(to) {
+				r.startMove(group, to)
+				return
+			}
 		}
 	}
 }
