@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cellstone/cellstone/internal/jobs/runner/cgroup"
 	"github.com/cellstone/cellstone/internal/jobs/runner/sandbox"
 	"github.com/cellstone/cellstone/internal/jobs/runner/supervisor"
 	"github.com/cellstone/cellstone/internal/model/job"
@@ -57,6 +58,27 @@ func TestTasksTogetherStayWithinWhatTheNodeOffers(t *testing.T) {
 		r.awaitLine(spared, "held")
 		r.ends(r.start(holdMemory("128M")), job.Failed, "the tasks on its node used more than the 256 MiB")
 		r.mustRun(spared)
+	}
+}
+
+func TestARestartedNodeSetsItsTasksLimitsAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Settings{})
+	if r.site.cgroups.String() == "none" {
+		t.Skip("there are no cgroups")
+	}
+	lease := r.start(job.Template{Command: job.Command{"sleep", "3000"}, CPU: job.Core / 2})
+	r.await("its start", func() bool { return r.reportOf(lease).Healthy })
+	group := r.supervisedRuns()[0].group()
+	r.Close()
+	r.check(group.SetLimits(cgroup.Limits{MilliCores: 900}))
+	r.open()
+	file := filepath.Join(group.CPU, "cpu.cfs_quota_us")
+	if group.Unified != "" {
+		file = filepath.Join(group.Unified, "cpu.max")
+	}
+	if quota, err := os.ReadFile(file); !strings.HasPrefix(string(quota), "50000") {
+		t.Errorf("the quota of a task of half a core is %q, %v", quota, err)
 	}
 }
 

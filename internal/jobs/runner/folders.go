@@ -44,6 +44,7 @@ type record struct {
 	Health *job.Health    `json:"health,omitempty"`
 	Grace  time.Duration  `json:"grace_ns"`
 	Memory job.Bytes      `json:"memory"`
+	CPU    job.CPU        `json:"cpu,omitempty"`
 
 	// SetAside is the memory that the scheduler counted the task for, while Memory is its limit.
 	SetAside job.Bytes `json:"set_aside,omitempty"`

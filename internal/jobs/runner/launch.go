@@ -28,6 +28,7 @@ func (r *run) launch(ctx context.Context, order job.Assignment, earlier []*run) 
 	}
 	r.record = record{runID: r.id, Grace: order.Grace, Memory: cmp.Or(order.Spec.Memory, r.site.Capacity.Memory), Ports: map[string]int{}}
 	r.record.Origin, r.record.Addr = r.site.origin, r.site.Addr
+	r.record.CPU = order.Spec.CPU
 	r.record.SetAside = order.Spec.Needs().Memory
 	r.record.Tables = order.Spec.Delegation.Tables
 	r.record.TokenDigest = job.DigestOfToken(order.Env[job.EnvToken])
@@ -123,9 +124,24 @@ func (r *run) plan(dir string, order job.Assignment) supervisor.Plan {
 			Command: order.Spec.Command, Env: r.environment(order), Dir: filepath.Join(dir, workDir),
 			User: r.user, Hide: s.Secrets, PIDNamespace: s.pidNamespace, Threads: r.threadLimit, Memory: int64(r.record.Memory),
 		},
-		Group:      s.cgroups.Child(supervisor.GroupName(dir)),
-		Limits:     cgroup.Limits{MilliCores: int64(order.Spec.CPU), Bytes: int64(r.record.Memory)},
+		Group:      r.group(),
+		Limits:     r.limits(),
 		OutputSize: int64(s.OutputSize),
+	}
+}
+
+func (r *run) group() cgroup.Group {
+	return r.site.cgroups.Child(supervisor.GroupName(r.site.folders.path(r.id)))
+}
+
+func (r *run) limits() cgroup.Limits {
+	return cgroup.Limits{MilliCores: int64(r.record.CPU), Bytes: int64(r.record.Memory)}
+}
+
+// restoreLimits is for an adopted run. A service manager may turn a unit's controllers off before it starts the node again.
+func (r *run) restoreLimits() {
+	if err := r.group().SetLimits(r.limits()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.site.Logger.Warn("cannot set a task's limits again", "task", r.id.Task, "epoch", r.id.Epoch, "error", err)
 	}
 }
 

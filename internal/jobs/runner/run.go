@@ -61,6 +61,7 @@ func adoptRun(s *site, record record, handle *supervisor.Handle) *run {
 	if status := handle.Status(); status.PID != 0 {
 		r.status.State, r.status.PID, r.status.Healthy = job.Running, status.PID, record.Health == nil && status.Exit == nil
 	}
+	r.restoreLimits()
 	if record.Addr != "" && record.Addr != s.Addr {
 		r.giveNotice(supervisor.Dismissed, "its node has changed its address")
 	}

@@ -73,12 +73,19 @@ func (g Group) Sibling(name string) Group {
 	return parent.Child(name)
 }
 
-// Create makes the group. Swap is no way round the limit on memory.
-func (g Group) Create(limits Limits) (err error) {
+// Create makes the group.
+func (g Group) Create(limits Limits) error {
 	for _, dir := range g.dirs() {
-		err = cmp.Or(err, os.MkdirAll(dir, 0o755))
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		}
 	}
-	if quota := limits.MilliCores * cpuPeriod / 1000; quota > 0 && err == nil {
+	return g.SetLimits(limits)
+}
+
+// SetLimits limits a group that exists. Swap is no way round the limit on memory.
+func (g Group) SetLimits(limits Limits) (err error) {
+	if quota := limits.MilliCores * cpuPeriod / 1000; quota > 0 {
 		err = errors.Join(
 			write(g.Unified, "cpu.max", fmt.Sprint(quota, " ", cpuPeriod)),
 			write(g.CPU, "cpu.cfs_period_us", cpuPeriod),
