@@ -27,7 +27,7 @@ const (
 	Patience = 3 * actor.Timeout
 )
 
-// The methods of a Broker, which take and return what adminapi.Client's do.
+// The methods of a Broker, which take and return what adminapi.Client's do, but for a Recall.
 const (
 	MethodCreate = "create-loan"
 	MethodReturn = "return-loan"
@@ -151,12 +151,30 @@ func (b *Broker) create(t *actor.Task, req adminapi.LoanRequest) (adminapi.Loan,
 	return b.view(t).describe(l), cmp.Or(b.record.Confirm(t), err)
 }
 
+// A Recall is the request of MethodReturn. It may be delayed for so long that its caller has repeated it elsewhere, and
+// made another loan of that name.
+type Recall struct {
+	adminapi.LoanName
+	IDs []string `json:"ids"` // Of the loans that it may end. If it is nil, it may end any.
+}
+
+// RecallOf returns a Recall that ends no later loan than those of a list.
+func RecallOf(name adminapi.LoanName, loans []adminapi.Loan) Recall {
+	r := Recall{LoanName: name, IDs: []string{}}
+	for _, l := range loans {
+		if l.Name == name.Name {
+			r.IDs = append(r.IDs, l.ID)
+		}
+	}
+	return r
+}
+
 // recall takes every open loan of the name: a restored broker may have made two.
-func (b *Broker) recall(t *actor.Task, req adminapi.LoanName) (adminapi.Loan, error) {
+func (b *Broker) recall(t *actor.Task, req Recall) (adminapi.Loan, error) {
 	b.canvass(t, false)
 	err := b.change(t, func(_ view, loans list) (list, error) {
 		for _, l := range loans {
-			if l.Name == req.Name && l.Stage == granted {
+			if l.Name == req.Name && l.Stage == granted && (req.IDs == nil || slices.Contains(req.IDs, l.ID)) {
 				l.Stage = recalled
 				loans = loans.revise(l)
 			}
@@ -166,7 +184,7 @@ func (b *Broker) recall(t *actor.Task, req adminapi.LoanName) (adminapi.Loan, er
 	if err != nil {
 		return adminapi.Loan{}, err
 	}
-	return b.show(t, req)
+	return b.show(t, req.LoanName)
 }
 
 func (b *Broker) show(t *actor.Task, req adminapi.LoanName) (adminapi.Loan, error) {

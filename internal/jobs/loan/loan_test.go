@@ -282,3 +282,18 @@ func TestOnlyTheLatestReturnedLoansAreKept(t *testing.T) {
 		t.Errorf("%d loans are kept; the open one: %v; the last to end: %v", len(loans), open, long)
 	}
 }
+
+func TestALateReturnDoesNotEndANewerLoan(t *testing.T) {
+	r := newRig(t)
+	r.addCell("a", 2)
+	r.tell(t, "create", []string{"sale", "1", "1h"})
+	loans, _ := call[[]adminapi.Loan](r, MethodList, nil)
+	recall := RecallOf(adminapi.LoanName{Name: "sale"}, loans)
+	for want := range 2 {
+		call[adminapi.Loan](r, MethodReturn, recall)
+		if r.Pass(30 * time.Second); len(r.lent()) != want {
+			t.Fatalf("%v are lent, and %d should be", r.lent(), want)
+		}
+		r.tell(t, "create", []string{"sale", "1", "6h"})
+	}
+}

@@ -1,7 +1,9 @@
 package adminserver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/cellstone/cellstone/internal/jobs/loan"
@@ -13,7 +15,7 @@ import (
 func (d *Server) loanRoutes() []adminapi.Route {
 	return []adminapi.Route{
 		toBroker(d, adminapi.MethodCreateLoan, loan.MethodCreate),
-		toBroker(d, adminapi.MethodReturnLoan, loan.MethodReturn),
+		adminapi.MethodReturnLoan.Serve(d.returnLoan),
 		toBroker(d, adminapi.MethodLoan, loan.MethodShow),
 		toBroker(d, adminapi.MethodLoans, loan.MethodList),
 	}
@@ -21,11 +23,27 @@ func (d *Server) loanRoutes() []adminapi.Route {
 
 func toBroker[Request, Reply any](d *Server, from adminapi.Method[Request, Reply], method string) adminapi.Route {
 	return from.Serve(func(ctx context.Context, req Request) (Reply, error) {
-		if d.alone() {
-			return call[Reply](ctx, d, loan.Patience, d.cfg.Name, method, req)
-		}
-		return direct[Reply](ctx, d, loan.Patience, method, req)
+		return askBroker[Reply](ctx, d, method, req)
 	})
+}
+
+func askBroker[Reply any](ctx context.Context, d *Server, method string, req any) (Reply, error) {
+	if d.alone() {
+		return call[Reply](ctx, d, loan.Patience, d.cfg.Name, method, req)
+	}
+	return direct[Reply](ctx, d, loan.Patience, method, req)
+}
+
+// returnLoan ends only the loans that there were while its caller still waited.
+func (d *Server) returnLoan(ctx context.Context, req adminapi.LoanName) (adminapi.Loan, error) {
+	loans, err := askBroker[[]adminapi.Loan](ctx, d, loan.MethodList, nil)
+	if failure, ok := errors.AsType[*adminapi.Error](err); ok && failure.Kind == adminapi.Unknown {
+		failure.Kind = adminapi.Refused // Nothing has been ordered yet.
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return adminapi.Loan{}, err
+	}
+	return askBroker[adminapi.Loan](ctx, d, loan.MethodReturn, loan.RecallOf(req, loans))
 }
 
 // ownStatus is the status of the node's cell, with each node in the pool that it
