@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cellstone/cellstone/internal/model/job"
 )
 
 func newStory(t *testing.T, steps ...string) *story {
@@ -103,4 +105,26 @@ func TestABackoffBindsOnlyTheVersionThatFailed(t *testing.T) {
 			s.expect(t, "web/0 starts", "pass 2s")
 		})
 	}
+}
+
+func TestLostTasksGoFirstWhateverTheirSizes(t *testing.T) {
+	for _, machine := range []string{"e1", "w1"} {
+		s := newStory(t, "found 1 east west", "kill w1", "pass 10s")
+		older, web := s.nameIn("east", "older"), s.nameIn("east", "web")
+		s.play("run name: "+older+", kind: service, count: 3, cpu: 0.25, command: [serve]",
+			"run name: "+web+", kind: service, cpu: 0.25, memory: 100MiB, command: [serve]", "pass 1s", "scale "+older+" 9")
+		s.expect(t, web+"/0 starts", "kill e1", "pass 20s", "restart "+machine, "pass 5s")
+	}
+}
+
+func TestJobsStartByAgeWhateverTheirSizes(t *testing.T) {
+	s := newStory(t, "found 1 east", "kill e1", "pass 3s", "run name: first, cpu: 0.5, command: [serve]",
+		"run name: second, cpu: 0.4, command: [serve]", "run name: third, cpu: 0.5, command: [serve]")
+	s.expect(t, "second/0 starts", "restart e1", "pass 2s")
+}
+
+func TestATaskThatEndsWithItsMachineGetsARemoteLease(t *testing.T) {
+	s := newStory(t, "found 1 east west north", "kill w1", "pass 10s", "run name: web, kind: service, cpu: 1, command: [serve]", "cut west", "pass 5s", "fill e1")
+	s.runsOfWeb()[0].end(job.Lost, 143, "its machine is shutting down")
+	s.expect(t, "web/0 starts on n1", "pass 500ms", "kill e1", "pass 29s")
 }

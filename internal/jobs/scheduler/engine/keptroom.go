@@ -26,10 +26,13 @@ type claim struct {
 
 // NoteClaims takes in the wants that another cell has asked about.
 func (b *Board) NoteClaims(wants []Want) {
+	counts := map[Demand]int{}
 	for _, w := range wants[:min(len(wants), maxWants)] {
 		if !w.Ready || !b.couldServe(w.Demand) {
 			continue
 		}
+		counts[w.Demand] += w.Count
+		w.Count = counts[w.Demand]
 		if i := b.claimOf(w.Demand); i >= 0 {
 			b.claims[i] = claim{w, b.now + claimTerm}
 		} else if len(b.claims) < maxClaims {

@@ -26,10 +26,11 @@ func (b *Board) Place() (offers int) {
 	lines := b.queue.inOrder()
 	room := b.spareRoom(leastOf(lines))
 	var unmet []Demand
-	for _, l := range lines {
-		was, open := l.stuck, room.openTo(l.Demand)
-		l.stuck = !l.resting && (!b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds))
-		for !l.stuck && !l.resting && len(l.tasks) > 0 && (!l.adopted || b.adoptions >= 1) {
+	for len(lines) > 0 {
+		l := lines[0]
+		open := room.openTo(l.Demand)
+		stuck := !l.resting && (!b.inRegion(l.Demand) || slices.ContainsFunc(unmet, l.exceeds))
+		if !stuck && !l.resting && (!l.adopted || b.adoptions >= 1) {
 			if offers == maxOffers {
 				b.stirred = true
 				return offers
@@ -38,15 +39,17 @@ func (b *Board) Place() (offers int) {
 				b.offer(l.tasks[0], c.node)
 				c.take(l.Needs, 1)
 				offers++
-			} else {
-				l.stuck = true
-				unmet = append(unmet[max(0, len(unmet)+1-maxUnmet):], l.Demand)
+				lines = reorderFirst(lines)
+				continue
 			}
+			stuck = true
+			unmet = append(unmet[max(0, len(unmet)+1-maxUnmet):], l.Demand)
 		}
-		if !l.stuck && b.inRegion(l.Demand) { // Those that are left wait for a timer.
+		if !stuck && b.inRegion(l.Demand) { // Its tasks wait for a timer.
 			fill(open, l.Demand, len(l.tasks))
 		}
-		b.jams += oneIf(l.stuck && !was)
+		b.jams += oneIf(stuck && !l.stuck)
+		l.stuck, lines = stuck, lines[1:]
 	}
 	return offers
 }

@@ -40,6 +40,7 @@ type queue struct {
 
 type lineKey struct {
 	Demand
+	rerun   bool // Its tasks have run before.
 	adopted bool
 	resting bool // Its tasks wait for a timer.
 }
@@ -60,7 +61,7 @@ type line struct {
 func newQueue() queue { return queue{lines: map[lineKey]*line{}} }
 
 func (q queue) add(t *task, resting bool) {
-	key := lineKey{t.demand(), t.adopted, resting}
+	key := lineKey{t.demand(), t.Runs > 0, t.adopted, resting}
 	if q.lines[key] == nil {
 		q.lines[key] = &line{lineKey: key}
 	}
@@ -81,14 +82,27 @@ func (b *Board) dequeue(t *task) {
 	b.queue.remove(t)
 }
 
-// inOrder returns the lines: checkout before batch, then by priority, then by age.
-func (q queue) inOrder() []*line {
-	return slices.SortedFunc(maps.Values(q.lines), func(a, b *line) int {
-		if order := cmp.Or(oneIf(b.Pool == cell.PoolCheckout)-oneIf(a.Pool == cell.PoolCheckout), b.Priority-a.Priority); order != 0 {
-			return order
-		}
-		return compareTurns(a.tasks[0], b.tasks[0])
-	})
+// inOrder returns the lines in the order of their first tasks.
+func (q queue) inOrder() []*line { return slices.SortedFunc(maps.Values(q.lines), compareLines) }
+
+// compareLines puts checkout before batch, and then goes by priority.
+func compareLines(a, b *line) int {
+	if order := cmp.Or(oneIf(b.Pool == cell.PoolCheckout)-oneIf(a.Pool == cell.PoolCheckout), b.Priority-a.Priority); order != 0 {
+		return order
+	}
+	return compareTurns(a.tasks[0], b.tasks[0])
+}
+
+// reorderFirst puts some lines in order again, after a task has left the first.
+func reorderFirst(lines []*line) []*line {
+	first, rest := lines[0], lines[1:]
+	if len(first.tasks) == 0 {
+		return rest
+	}
+	ahead, _ := slices.BinarySearchFunc(rest, first, compareLines)
+	copy(lines, rest[:ahead])
+	lines[ahead] = first
+	return lines
 }
 
 // compareTurns puts a task that has lost its place before one that never had any.

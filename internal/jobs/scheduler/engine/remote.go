@@ -67,7 +67,9 @@ func (t *task) noteRoomElsewhere(roundTrip time.Duration) {
 }
 
 // lost reports whether a task is queued because its node, or its cell, lost it.
-func (t *task) lost() bool { return t.State == queued && t.Runs > 0 && t.ExitCode == nil && t.wanted() }
+func (t *task) lost() bool {
+	return t.State == queued && t.Runs > 0 && (t.Lost || t.ExitCode == nil) && t.wanted()
+}
 
 func (t *task) overdue() bool { return t.lost() && t.passBy != 0 && t.board().now >= t.passBy }
 

@@ -26,7 +26,12 @@ type Want struct {
 	Demand
 	Count int  `json:"count"`
 	Ready bool `json:"ready,omitempty"` // They could take the room at once.
+
+	rerun bool // See lineKey.
 }
+
+// kind is the same for wants that may be added up.
+func (w Want) kind() lineKey { return lineKey{Demand: w.Demand, rerun: w.rerun} }
 
 // Room is a cell's answer to a Want.
 type Room struct {
@@ -51,8 +56,8 @@ func (b *Board) Wants(to string, routes Routes) []Want {
 	for _, l := range b.queue.inOrder() {
 		if l.stuck {
 			count := l.readyFor(to, routes)
-			ready = append(ready, Want{Demand: l.Demand, Count: count, Ready: true})
-			delayed = append(delayed, Want{Demand: l.Demand, Count: len(l.tasks) - count})
+			ready = append(ready, Want{Demand: l.Demand, Count: count, Ready: true, rerun: l.rerun})
+			delayed = append(delayed, Want{Demand: l.Demand, Count: len(l.tasks) - count, rerun: l.rerun})
 		}
 	}
 	return append(b.chooseWants(ready), b.chooseWants(delayed)...)
@@ -79,12 +84,12 @@ func (l *line) readyFor(to string, routes Routes) (count int) {
 // the rest. So if another cell has room for any task here, it has room for a want, whatever larger jobs are waiting.
 func (b *Board) chooseWants(wants []Want) []Want {
 	var all []Want
-	places := map[Demand]int{}
+	places := map[lineKey]int{}
 	for _, w := range wants {
-		if i, listed := places[w.Demand]; listed {
+		if i, listed := places[w.kind()]; listed {
 			all[i].Count += w.Count
 		} else if w.Count > 0 {
-			places[w.Demand] = len(all)
+			places[w.kind()] = len(all)
 			all = append(all, w)
 		}
 	}
@@ -97,7 +102,7 @@ func (b *Board) chooseWants(wants []Want) []Want {
 		first := int(b.now/time.Second) % turns * maxSmallWants
 		small = small[first:min(first+maxSmallWants, len(small))]
 	}
-	slices.SortFunc(small, func(a, b Want) int { return places[a.Demand] - places[b.Demand] })
+	slices.SortFunc(small, func(a, b Want) int { return places[a.kind()] - places[b.kind()] })
 	return slices.Concat(all[:maxWants], small)
 }
 

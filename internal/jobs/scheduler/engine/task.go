@@ -43,6 +43,7 @@ type Task struct {
 	Failures int    `json:"failures,omitempty"`
 	Streak   int    `json:"streak,omitempty"` // Failures since it last ran well.
 	ExitCode *int   `json:"exit_code,omitempty"`
+	Lost     bool   `json:"lost,omitempty"`   // Its node lost the last run, whatever the ExitCode.
 	Reason   string `json:"reason,omitempty"` // Why the last run ended.
 }
 
@@ -200,6 +201,7 @@ func (t *task) finish(r job.Report) {
 	b, l, next := t.board(), t.lease, t.Task
 	b.release(l)
 	next.State, next.Reason, next.ExitCode = queued, r.Reason[:min(len(r.Reason), maxReason)], nil
+	next.Lost = r.Outcome == job.Lost
 	if r.ExitCode >= 0 {
 		next.ExitCode = &r.ExitCode
 	}

@@ -55,7 +55,7 @@ func TestTheWantsIncludeTheSmallestOfManySizes(t *testing.T) {
 	r.Place()
 	wants := r.Wants("east-2", toShard(2))
 	for _, d := range smallest {
-		if !slices.Contains(wants, Want{d, 1, true}) {
+		if !slices.Contains(wants, Want{Demand: d, Count: 1, Ready: true}) {
 			t.Errorf("no room is asked for %+v", d)
 		}
 	}
