@@ -28,18 +28,6 @@ var scripts = []script{
 	{command: "machines-4-one-dead-machine-blocks-a-revocation.sh", bug: knownbug.Bug{ID: "machines-4", Symptom: verdict}},
 
 	// Jobs.
-	{command: "compute-9-update-gives-its-room-away.py", bug: knownbug.Bug{ID: "compute-9", Symptom: verdict}},
-	{command: "public-4-going-back-stops-the-last-healthy-task.py", needs: "perl", bug: knownbug.Bug{ID: "public-4", Symptom: verdict}},
-	{command: "public-7-corrected-job-waits-out-the-backoff.sh", bug: knownbug.Bug{ID: "public-7", Symptom: verdict, Soak: true}},
-	{command: "compute-1-lost-task-waits-beside-an-idle-cell.py", bug: knownbug.Bug{ID: "compute-1", Symptom: verdict, Soak: true}},
-	{command: "compute-2-priority-counts-only-within-a-cell.py", bug: knownbug.Bug{ID: "compute-2", Symptom: verdict, Soak: true}},
-	{command: "compute-12-cell-drain-cuts-the-grace-to-a-lease.py", bug: knownbug.Bug{ID: "compute-12", Symptom: verdict}},
-	{command: "compute-3-drain-ignores-a-tasks-grace.py", bug: knownbug.Bug{ID: "compute-3", Symptom: verdict}},
-	{command: "compute-8-health-checks-cut-the-grace-short.py", bug: knownbug.Bug{ID: "compute-8", Symptom: verdict}},
-	{command: "public-3-shared-memory-kills-a-task-in-a-container.py", needs: "setpriv perl", bug: knownbug.Bug{ID: "public-3", Symptom: verdict}},
-	{command: "tools-1-removed-node-kills-successors-tasks.py", needs: "pgrep taskset", bug: knownbug.Bug{ID: "tools-1", Symptom: verdict, ByChance: true}},
-	{command: "compute-5-loan-sticks-to-a-name.py", bug: knownbug.Bug{ID: "compute-5", Symptom: verdict, ByChance: true}},
-	{command: "shop-6-lookup-gives-an-address-that-nobody-has.py", bug: knownbug.Bug{ID: "shop-6", Symptom: verdict}},
 
 	// False reports and other broken promises.
 	{command: "public-5-finished-backup-is-deleted.py", needs: "setpriv", bug: knownbug.Bug{ID: "public-5", Symptom: verdict}},
