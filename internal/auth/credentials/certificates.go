@@ -208,8 +208,8 @@ func (w *Manager) renew(ctx context.Context) error {
 	removed := w.rebuffed.Load() == creds || !w.ring.upholds(access.Basis{Node: creds.Identity()})
 	var err error
 	switch {
-	case removed && w.signer != nil && w.fresh && !w.informed.Load(): // It had an empty disk, and could not know that its name had been used.
-		generation := creds.Identity().Generation + 1
+	case removed && w.signer != nil && w.isNewcomer():
+		generation := max(creds.Identity().Generation+1, w.ring.get().Newcomer(w.cfg.Node).Generation)
 		w.learn(access.Keyring{Signers: w.signerEntry(w.cfg.Now().UTC(), generation)})
 		err = w.signOwn(generation)
 	case removed:
@@ -230,6 +230,10 @@ func (w *Manager) renew(ctx context.Context) error {
 	}
 	return nil
 }
+
+// isNewcomer reports whether a removal of this node's name must have been that of an earlier node. A signer with an
+// empty disk cannot know that its name has been used, and nor can another such signer that answers it first.
+func (w *Manager) isNewcomer() bool { return w.fresh && !w.informed.Load() || !w.fleet.HasJoined() }
 
 // certify answers MethodCertify.
 func (w *Manager) certify(ctx context.Context, req ca.Request) (reply certification, err error) {

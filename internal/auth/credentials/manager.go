@@ -49,6 +49,9 @@ type Config struct {
 type Fleet interface {
 	Circle() gossip.Circle
 
+	// HasJoined reports whether the node has ever been a member of its cell with its present disk.
+	HasJoined() bool
+
 	// Removals returns the other nodes that the cell's map shows to be removed.
 	Removals() []access.Removal
 

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -47,5 +48,27 @@ func TestTheJoinTokenOfARepeatedInitIsEndedOnlyByALaterRemoval(t *testing.T) {
 	w.learn(removal("2"))
 	if _, valid := restart().ring.get().Grant(token, time.Now()); valid {
 		t.Error("a restart brought back a join token that a removal had ended")
+	}
+}
+
+type membership struct {
+	noPeers
+	joined bool
+}
+
+func (m membership) HasJoined() bool { return m.joined }
+
+func TestASignerTakesARemovedNameUntilItHasJoined(t *testing.T) {
+	w, _ := openLoneSigner(t)
+	w.fleet = membership{joined: false}
+	w.informed.Store(true) // By another signer with an empty disk.
+	w.learn(access.Keyring{Removals: []access.Removal{{Name: w.cfg.Node, ID: "1"}, {Name: w.cfg.Node, ID: "2"}}})
+	if err := w.renew(t.Context()); err != nil || w.creds.Load().Identity().Generation != 2 {
+		t.Fatalf("it is %v: %v", w.creds.Load().Identity(), err)
+	}
+	w.fleet = membership{joined: true}
+	w.learn(access.Keyring{Removals: []access.Removal{{Name: w.cfg.Node, ID: "3"}}})
+	if err := w.renew(t.Context()); !errors.Is(err, ErrMisconfigured) {
+		t.Errorf("its own removal ended in %v", err)
 	}
 }

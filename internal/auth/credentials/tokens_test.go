@@ -24,6 +24,7 @@ type noPeers struct{ Fleet }
 
 func (noPeers) Circle() gossip.Circle      { return gossip.Circle{} }
 func (noPeers) Removals() []access.Removal { return nil }
+func (noPeers) HasJoined() bool            { return true }
 
 func openLoneSigner(t *testing.T) (*Manager, *ca.Authority) {
 	authority, dir := newAuthority(t)

@@ -58,6 +58,9 @@ func (d *listeners) nameAt(addr string) string {
 	return addr
 }
 
+// HasJoined implements credentials.Fleet.
+func (d *listeners) HasJoined() bool { return d.member.HasIdentity() || d.member.Map() != nil }
+
 // Removals implements credential manager.Fleet. A node leaves its own removal to the others, so that
 // it can still answer the operator who asked for it.
 func (d *listeners) Removals() (removals []access.Removal) {
