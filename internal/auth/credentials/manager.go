@@ -152,3 +152,8 @@ func (w *Manager) Expiry() time.Time {
 	}
 	return w.creds.Load().Expires()
 }
+
+// RenewalIsOverdue reports whether the node's certificate has waited for a signer for a third of its life.
+func (w *Manager) RenewalIsOverdue() bool {
+	return w.SpeaksTLS() && w.signer == nil && w.creds.Load().InLastThird(w.cfg.Now())
+}

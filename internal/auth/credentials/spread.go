@@ -145,6 +145,22 @@ func (w *Manager) removals() access.Keyring {
 	return access.Keyring{Removals: w.fleet.Removals()}
 }
 
+// CheckRemoval refuses to remove the fleet's only signer, without which every certificate would expire.
+func (w *Manager) CheckRemoval(ctx context.Context, identity string) error {
+	isLast := func() bool {
+		signers := w.ring.get().PresentSigners()
+		return len(signers) == 1 && signers[0].Node == identity
+	}
+	if w.learn(w.removals()); isLast() {
+		w.exchange(ctx, access.Keyring{}) // Another may just have started.
+	}
+	if isLast() {
+		return adminapi.Errorf(adminapi.Refused, "last_signer", "%s is the only signer, so no certificate could be renewed and no node could join", identity).
+			Advise("First restart another node with a copy of the authority's folder and --authority.")
+	}
+	return nil
+}
+
 // ShutOut tells the fleet of the nodes that this node's cell has removed.
 func (w *Manager) ShutOut(ctx context.Context) {
 	if removals := w.removals(); !removals.Empty() {

@@ -167,6 +167,20 @@ func TestACellWithAnExpiredCertificateIsNotCalledHealthy(t *testing.T) {
 	}
 }
 
+func TestStatusNamesACertificateThatNoSignerRenews(t *testing.T) {
+	m, reports := syntheticCell(3, 3)
+	core := controller.NewCore(epoch, m, placement.Policy{}, slog.New(slog.DiscardHandler))
+	m.Nodes[1].Name = "n2"
+	reports[1].StatusReport.RenewalOverdue = true
+	for _, r := range reports {
+		core.Report(epoch, r)
+	}
+	namesIt := func(p adminapi.Problem) bool { return p.Code == "renewal_overdue" && p.WaitsFor[0] == "n2" }
+	if status := core.Status(epoch, true); !slices.ContainsFunc(status.Problems, namesIt) {
+		t.Errorf("status is %+v", status)
+	}
+}
+
 func TestMaintenanceIsDatedByTheCellTime(t *testing.T) {
 	m, _ := syntheticCell(3, 3)
 	cellTime := time.Unix(1e9, 0)

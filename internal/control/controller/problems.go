@@ -32,6 +32,7 @@ const (
 	codeDiskFull    = "disk_full"
 	codeClock       = "clock_offset"
 	codeCertificate = "certificate_expired"
+	codeRenewal     = "renewal_overdue"
 	codeBraked      = "repair_braked"
 	codeDraining    = "draining"
 	codeMoving      = "moving"
@@ -334,6 +335,9 @@ func (s *inspection) checkNode(status adminapi.NodeStatus, quorum bool) {
 	if r, reported := s.reports[n.ID]; reported && r.StatusReport.CertificateExpired && status.State == adminapi.Live {
 		s.problems.add(codeCertificate, 0, self,
 			"the certificate of %s has expired, so no client can connect to it; start a signer, and restart %[1]s with a --join-token", n.Name)
+	} else if reported && r.StatusReport.RenewalOverdue && status.State == adminapi.Live {
+		s.problems.note(codeRenewal, 0, self,
+			"no signer has renewed the certificate of %s, and once it expires no client can connect; start a node with --authority", n.Name)
 	}
 	if status.Sick != "" {
 		s.problems.note(codeNodeSick, 0, self,

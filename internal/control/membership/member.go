@@ -98,6 +98,9 @@ type Config struct {
 
 	Checkpoints checkpoint.Folder // The plane saves them there.
 
+	// CheckRemoval, if set, may refuse an operator's request to remove a node.
+	CheckRemoval func(ctx context.Context, name string) error
+
 	// Removed, if set, is called once the map shows a removal that an operator has asked this node for.
 	Removed func(context.Context)
 

@@ -104,6 +104,11 @@ func (m *Member) createTable(ctx context.Context, spec adminapi.TableSpec) (none
 
 func (m *Member) remove(ctx context.Context, req adminapi.RemoveRequest) (none, error) {
 	_, wasMember := m.Map().NodeNamed(req.Node)
+	if m.cfg.CheckRemoval != nil {
+		if err := m.cfg.CheckRemoval(ctx, req.Node); err != nil {
+			return nil, err
+		}
+	}
 	err := m.askForChange(ctx, "remove", req)
 	removedUnanswered := wasMember && hasCode(err, "unknown_node") && kindOf(err) == adminapi.Unknown
 	if err != nil && !removedUnanswered {

@@ -32,6 +32,9 @@ type StatusReport struct {
 	// CertificateExpired says that nobody can open a new connection to the node, although its old ones still work.
 	CertificateExpired bool `json:"certificate_expired,omitempty"`
 
+	// RenewalOverdue says that the node's certificate is in the last third of its life.
+	RenewalOverdue bool `json:"renewal_overdue,omitempty"`
+
 	// ClockOffset is how far the node's wall clock is ahead of the cell time. It is zero if the two agree.
 	// WrongClock says that the offset is so large that the node would give away any leadership.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`

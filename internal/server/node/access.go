@@ -52,6 +52,10 @@ func (d *listeners) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return d.credentialManager.Dial(ctx, addr)
 }
 
+func (d *listeners) checkRemoval(ctx context.Context, name string) error {
+	return d.credentialManager.CheckRemoval(ctx, d.cfg.identity(name))
+}
+
 func (d *listeners) shutOut(ctx context.Context) { d.credentialManager.ShutOut(ctx) }
 
 // An origin is what a connection has proved before it gives any token.

@@ -68,7 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Name: cfg.Name, Cell: cfg.Cell, Region: cfg.Region, Domain: cfg.Domain, Pool: cfg.Pool,
 		Addr: cfg.Advertise, Join: cfg.Join, Directory: cfg.Directory, Token: cfg.Access.NodeSecret, Removed: listeners.shutOut,
 		Dir: cfg.DataDir, FS: fs, Dial: listeners.dial, Logger: cfg.Logger, Policy: cfg.Policy, Now: wall,
-		Checkpoints: checkpointsIn(fs, cfg),
+		Checkpoints: checkpointsIn(fs, cfg), CheckRemoval: listeners.checkRemoval,
 	}, plane)
 	if err != nil {
 		return classify(err)
@@ -100,7 +100,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := listeners.openAccess(ctx); err != nil {
 		return classify(err)
 	}
-	plane.expiry = listeners.credentialManager.Expiry
+	plane.expiry, plane.renewalIsOverdue = listeners.credentialManager.Expiry, listeners.credentialManager.RenewalIsOverdue
 	listeners.openRedis()
 
 	var parts sync.WaitGroup

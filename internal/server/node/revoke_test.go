@@ -172,6 +172,23 @@ func TestASignerWithAnEmptyDiskCanTakeTheNameOfARemovedNode(t *testing.T) {
 	}
 }
 
+func TestTheLastSignerCannotBeRemoved(t *testing.T) {
+	c := startSecureCell(t)
+	wantCode(t, c.at("b").Remove(deadline(t), adminapi.RemoveRequest{Node: "a"}), "last_signer")
+
+	c.nodes["c"].stop()
+	cfg := c.configs["c"]
+	cfg.Access = c.configs["a"].Access
+	c.start(cfg)
+	eventually(t, func(ctx context.Context) error {
+		err := c.at("b").Remove(ctx, adminapi.RemoveRequest{Node: "a"})
+		if e, ok := errors.AsType[*adminapi.Error](err); ok && e.Code == "node_has_replicas" {
+			return nil
+		}
+		return fmt.Errorf("with a second signer, the removal of a node that is not drained ends in %v", err)
+	})
+}
+
 func (c *secureCell) awaitLive(nodes int) {
 	_, err := adminapi.Finder{Addrs: []string{c.nodes["a"].addr}, Token: c.admin}.Await(deadline(c.t), adminapi.AllLive(nodes), func(string) {})
 	must(c.t, err)
