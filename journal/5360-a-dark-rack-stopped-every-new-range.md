@@ -27,10 +27,13 @@ The absent node later gets a snapshot, like any node that slept through a range'
 | Start with two voters, and add the third later | Tried in the work that was set aside ([5000](5000-the-work-that-is-set-aside.md)). One lost disk then stopped the range for good (review-4451), and five replicas still waited. |
 | The map lists the absent nodes, which may not create the range | It misses a domain that goes dark just before the layout, and it changes the format. |
 | A range serves only once the map shows that it has started | Every new table would wait for another round of reports, and Raft could still elect two leaders in a term. |
-| **The process knows that it is the range's first on its node** | Chosen. Nothing is stored or sent. |
+| **The process knows that it is the range's first on its node** | Chosen. A node's row says which version recorded its process. |
 
 `TestStoryATableThatBeganWithoutADomainOutlivesTheLossOfADisk` and the end of the failover story play review-4451.
 `TestStoryAnEmptyDiskDoesNotStartANewRangeAgain` fails if every new replica counts as intact.
+
+The first version stored nothing, and went by the first confirmed map that named the process. A table that was laid out just after a restart was in that map already, and waited for the dark domain.
+`TestStoryANewTableServesThoughANodeHasJustRestartedBesideADarkDomain` showed that. The controller now also records a restart before it lays out a range that needs that node.
 
 ## The cost
 

@@ -40,6 +40,7 @@ func (c *Core) recordNodes(now time.Time, d *cell.Delta) {
 		if r := c.reports[n.ID]; r != nil && r.Boot >= n.Boot {
 			if r.Boot > n.Boot {
 				n.Boot, n.Addr, n.Counted = r.Boot, r.Addr, cell.Counters{}
+				n.BootSince = d.Rows.Version
 			}
 			count(&d.Rows.Ledger.Totals, &n.Counted, r.StatusReport.Counters)
 		}

@@ -84,6 +84,9 @@ func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, er
 	if len(c.m.Group().With(cell.Voter)) < 3 || !c.health.informed(now) || !c.knowsOwnTerm() {
 		return nil, errNotReady
 	}
+	if slices.ContainsFunc(ranges, func(r cell.Range) bool { return c.needsUnrecordedProcess(now, r) }) {
+		return nil, errNotReady
+	}
 	d := c.m.Next()
 	table.FirstRange = c.lastRangeID() + 1
 	d.PutTable(table)
@@ -92,6 +95,18 @@ func (c *Core) addTable(now time.Time, table cell.Table, ranges []cell.Range, er
 	}
 	d.Rows.Ledger.LastRange = c.lastRangeID() + cell.RangeID(len(ranges))
 	return d, nil
+}
+
+// needsUnrecordedProcess reports whether a new range lacks a node, and has another whose restart the map has yet to
+// show. That one could not tell that it is the range's first holder, and would wait for the missing node.
+func (c *Core) needsUnrecordedProcess(now time.Time, r cell.Range) bool {
+	isAway := func(id cell.NodeID) bool { return !c.health.of(now, id).Live() }
+	isUnrecorded := func(id cell.NodeID) bool {
+		n, _ := c.m.Node(id)
+		return c.reports[id] != nil && c.reports[id].Boot > n.Boot
+	}
+	voters := nodesOf(r.Voters())
+	return slices.ContainsFunc(voters, isAway) && slices.ContainsFunc(voters, isUnrecorded)
 }
 
 var errNotReady = adminapi.Errorf(adminapi.Refused, adminapi.CodeNotReady, "the metadata range is still forming; try again in a moment")

@@ -21,11 +21,15 @@ func (st *stage) darkenADomain() (dark []*machine) {
 	return dark
 }
 
-// watchNewTable creates a table, and puts the family there. It does not wait for the ranges to start.
-func (st *stage) watchNewTable(replicas int) {
+func (st *stage) askForNewTable(replicas int) {
 	st.operate(func(core *controller.Core, now time.Time) (*cell.Delta, error) {
 		return core.CreateTable(now, adminapi.TableSpec{Name: "new", Replicas: replicas})
 	})
+}
+
+// watchNewTable creates a table, and puts the family there. It does not wait for the ranges to start.
+func (st *stage) watchNewTable(replicas int) {
+	st.askForNewTable(replicas)
 	st.expect("the table was made", func() bool { return len(st.latest.Tables) == 2 })
 	table, _ := st.latest.Table("new")
 	st.family = st.clients.workload.within(keyspace.Whole(table.ID))
@@ -79,5 +83,33 @@ func TestStoryAnEmptyDiskDoesNotStartANewRangeAgain(t *testing.T) {
 		st.expect("the empty disk created the range", func() bool { return b.replicas()[placed.ID].Applied > 0 })
 		st.mustNotServe(b, c)
 		c.kill() // So that it reports again.
+	})
+}
+
+// The table is asked for again and again, so it is laid out as soon as the controller hears that the node is back.
+// In every other telling the controller has missed the restart, and lays it out for the old process. That takes a vouch.
+func TestStoryANewTableServesThoughANodeHasJustRestartedBesideADarkDomain(t *testing.T) {
+	tell(t, plainSettings(5, 3), func(st *stage) {
+		inDomainOf := func(m *machine) []*machine { return st.those(func(o *machine) bool { return o.domain == m.domain }) }
+		alone := st.those(func(m *machine) bool { return len(inDomainOf(m)) == 1 })[0]
+		for _, m := range inDomainOf(st.besides(alone)[0]) {
+			m.cutPower()
+		}
+		st.wait(5 * time.Second)
+		if st.telling%2 == 1 {
+			st.stopInGoodOrder(alone)
+			st.wait(5 * time.Second)
+			alone.start()
+		} else {
+			alone.kill()
+			alone.start()
+			alone.vouchForDisk()
+		}
+		st.every(10*ms, func() bool {
+			st.askForNewTable(3)
+			return len(st.latest.Tables) < 2
+		})
+		st.watchNewTable(3)
+		st.expect("the table started", func() bool { return st.cellControllers[0].core.Serves("new") })
 	})
 }

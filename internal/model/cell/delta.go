@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -131,6 +132,7 @@ func (m *Map) WithAddress(id NodeID, addr string, boot Boot) *Map {
 		return m
 	}
 	n.Addr, n.Boot = addr, boot
+	n.BootSince = math.MaxInt64 // No version has recorded it.
 	next := *m
 	next.Nodes = merge(m.Nodes, []Node{n}, compareNodes)
 	return &next

@@ -39,6 +39,8 @@ type Node struct {
 	Boot    Boot     `json:"boot,omitempty"`
 	Counted Counters `json:"counted,omitzero"`
 
+	BootSince uint64 `json:"boot_since,omitempty"` // The version that recorded Boot, unless that is the run that joined.
+
 	// Silence is how long controllers have listened for the node in vain, rounded
 	// down. Without it, controllers that came and went would never find it dead.
 	Silence time.Duration `json:"silence,omitempty"`

@@ -7,18 +7,16 @@ import (
 
 // This file has the ways in which a node can know that a replica's disk is intact. See package rejoin.
 
-// namesThisProcess reports whether a map shows this process as its node's latest. Whoever has that map, or a later
-// one, reads nothing from the node's earlier processes.
-func (h *Host) namesThisProcess(m *cell.Map) bool {
-	own, ok := m.Node(h.config.Self)
-	return ok && own.Boot == h.config.Boot
-}
-
-// isFirstHolder reports whether no other process of this node can have taken part in a new range, and this one has
-// not either. The range was then laid out while the map named this process. See journal/5360.
-func (h *Host) isFirstHolder(id cell.RangeID) bool {
-	_, held := h.roster.ended[id]
-	return !held && h.firstNamedIn != nil && id > h.firstNamedIn.LastRange && h.namesThisProcess(h.confirmed)
+// isFirstHolder reports whether no process of this node can have taken part in a range that has yet to start. That is so
+// if it was laid out while the map named this process, because whoever has such a map reads nothing from the node's
+// earlier ones. See journal/5360.
+func (h *Host) isFirstHolder(r cell.Range) bool {
+	if _, held := h.roster.ended[r.ID]; held || h.confirmed == nil {
+		return false
+	}
+	own, _ := h.confirmed.Node(h.config.Self)
+	p, _ := h.confirmed.RangeAt(r.Bounds) // Its row does not change until it starts.
+	return p.ID == r.ID && !p.Started && own.Boot == h.config.Boot && own.BootSince < p.Changed
 }
 
 // Seal withdraws the node, at the end of a planned stop. Once the log is synced, it calls save with what the node's next
@@ -41,20 +39,28 @@ func (h *Host) Seal(processes cell.Processes, save func(*rejoin.Seal)) {
 // Unlike Trust it gives nothing up: each range still needs a majority.
 func (h *Host) VouchForDisk() {
 	h.diskVouched = true
-	if !h.replaying {
-		h.markIntactReplicas()
-	}
+	h.followVouch()
 }
 
-// markIntactReplicas must wait for the replay, which brings out the ranges that are hidden in their parents' logs.
-func (h *Host) markIntactReplicas() {
+// followVouch is also a chore, for the replicas that a split or a new table starts later.
+func (h *Host) followVouch() {
+	if !h.diskVouched || !h.roster.whole {
+		return
+	}
 	for _, s := range h.roster.seats {
-		if h.config.Seal != nil {
-			s.Unseal(h.config.Seal)
-		}
-		if h.diskVouched && s.fromDisk && h.roster.whole {
+		if _, hadAnother := h.roster.ended[s.Range().ID]; !s.Sound() && !s.installed && !hadAnother {
 			s.SetIntact()
 			s.wake = 0
 		}
+	}
+}
+
+// unseal must wait for the replay, which brings out the ranges that are hidden in their parents' logs.
+func (h *Host) unseal() {
+	if h.config.Seal == nil {
+		return
+	}
+	for _, s := range h.roster.seats {
+		s.Unseal(h.config.Seal)
 	}
 }

@@ -32,7 +32,7 @@ type seat struct {
 	wake  time.Duration
 	shed  shedding
 
-	fromDisk bool // The process found it in its store or its log.
+	installed bool // It came as a snapshot, perhaps in place of a replica that was erased.
 
 	checkpoint checkpointName // See checkpointID.
 	lostTable  cell.Table     // If it is an orphan.
