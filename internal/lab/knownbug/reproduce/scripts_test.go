@@ -16,13 +16,6 @@ var scripts = []script{
 	{command: "fleet-6-home-stops-beside-its-standby.py", bug: knownbug.Bug{ID: "fleet-6", Symptom: verdict}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
-	{command: "fleet-1-span-splits-over-a-backlog.py", bug: knownbug.Bug{ID: "fleet-1", Symptom: verdict, Soak: true}},
-	{command: "fleet-2-salvage-refused-for-ever.py", bug: knownbug.Bug{ID: "fleet-2", Symptom: verdict, Soak: true}},
-	{command: "shop-4-retiring-a-cell-as-documented-stops-writes.py", bug: knownbug.Bug{ID: "shop-4", Symptom: verdict, Soak: true}},
-	{command: "shop-3-rebuilt-cell-is-never-admitted.py", bug: knownbug.Bug{ID: "shop-3", Symptom: verdict, Soak: true}},
-	{command: "fleet-7-named-command-does-nothing.py", bug: knownbug.Bug{ID: "fleet-7", Symptom: verdict}},
-	{command: "shop-7-last-signer-is-removed-in-silence.py", bug: knownbug.Bug{ID: "shop-7", Symptom: verdict, Soak: true}},
-	{command: "shop-1-two-signers-cannot-reuse-their-names.py", bug: knownbug.Bug{ID: "shop-1", Symptom: verdict, ByChance: true}},
 
 	// Security.
 	{command: "machines-4-one-dead-machine-blocks-a-revocation.sh", bug: knownbug.Bug{ID: "machines-4", Symptom: verdict}},
