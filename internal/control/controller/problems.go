@@ -148,7 +148,7 @@ func (s *inspection) adviseOnWaitsForAbsentNodes(quorum bool) {
 		return
 	}
 	nodes, absent := s.names(slices.Sorted(maps.Keys(waiting))), s.names(slices.Sorted(maps.Keys(awaited)))
-	way := fmt.Sprintf("if no disk was restored or emptied, run `cellstone node vouch %s --not-restored`, which gives nothing up", strings.Join(nodes, " "))
+	way := fmt.Sprintf("if you cannot, and no disk was restored, emptied or damaged, run `cellstone node vouch %s --not-restored`", strings.Join(nodes, " "))
 	if about == cell.GroupRange && !s.m.Group().HasQuorum(s.live) {
 		way = "if it is gone for good, see `cellstone node trust --dry-run` for each of " + strings.Join(nodes, ", ")
 	}

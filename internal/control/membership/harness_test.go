@@ -458,7 +458,8 @@ func (p *process) SaveAndStop(context.Context) (err error) {
 	return err
 }
 
-func (p *process) VouchForDisk()                          {}
+func (p *process) VouchForDisk(context.Context) (bool, error) { return true, nil }
+
 func (p *process) Trust([]cell.RangeID)                   {}
 func (p *process) CellTime() (time.Time, bool)            { return time.Now(), true }
 func (p *process) FollowCellTime(kv.Timestamp, time.Time) {}

@@ -65,8 +65,8 @@ type Plane interface {
 	// Trust tells waiting replicas to trust their disk, and the learners of some ranges to offer their copies.
 	Trust(adopt []cell.RangeID)
 
-	// VouchForDisk says that the node has the disk that its last process had.
-	VouchForDisk()
+	// VouchForDisk says that the node has the disk that its last process had. It returns false if the plane knows better.
+	VouchForDisk(ctx context.Context) (bool, error)
 
 	// Withdraw is called before Start, if at all. The replicas then take no part in their ranges.
 	Withdraw()

@@ -158,12 +158,19 @@ func (m *Member) trust(_ context.Context, req adminapi.TrustRequest) (none, erro
 	return nil, nil
 }
 
-func (m *Member) vouchForDisk(_ context.Context, req adminapi.TrustRequest) (none, error) {
+func (m *Member) vouchForDisk(ctx context.Context, req adminapi.TrustRequest) (none, error) {
 	if err := m.checkAddressee(req.Node, req.CellID); err != nil {
 		return nil, err
 	}
+	taken, err := m.plane.VouchForDisk(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !taken {
+		return nil, adminapi.Errorf(adminapi.Refused, "disk_not_intact", "the disk of %s was emptied or damaged, and may lack acknowledged writes, "+
+			"so it takes no vouch; bring back the nodes that it waits for, or see `cellstone node trust %[1]s --dry-run`", m.cfg.Name)
+	}
 	m.log.Info("an operator has vouched that this node's disk was not restored")
-	m.plane.VouchForDisk()
 	return nil, nil
 }
 

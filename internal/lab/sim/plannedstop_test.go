@@ -12,7 +12,10 @@ func (st *stage) stopInGoodOrder(m *machine) {
 	st.expect("the node had stopped", func() bool { return !m.up() })
 }
 
-func (m *machine) vouchForDisk() { m.process.post(m.process.host.VouchForDisk) }
+func (m *machine) vouchForDisk() {
+	p := m.process
+	p.post(func() { p.host.VouchForDisk() })
+}
 
 // Each of the two that are left stops with a write under way, and its machine is switched off.
 func TestStoryNodesAreRestartedInTurnBesideADeadOne(t *testing.T) {

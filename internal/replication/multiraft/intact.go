@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"github.com/cellstone/cellstone/internal/model/cell"
 	"github.com/cellstone/cellstone/internal/replication/rejoin"
 )
@@ -36,15 +38,24 @@ func (h *Host) Seal(processes cell.Processes, save func(*rejoin.Seal)) {
 }
 
 // VouchForDisk takes an operator's word that this process began with the disk that the node's last one had.
-// Unlike Trust it gives nothing up: each range still needs a majority.
-func (h *Host) VouchForDisk() {
-	h.diskVouched = true
+// Unlike Trust it gives nothing up: each range still needs a majority. It returns false if the node knows better.
+func (h *Host) VouchForDisk() bool {
+	h.diskVouched = h.roster.whole && !h.config.Log.Damaged()
 	h.followVouch()
+	return h.diskVouched
+}
+
+// forgetLogDamage is a chore. Once every replica has caught up, the disk has all its promises again.
+func (h *Host) forgetLogDamage() {
+	isBehind := func(s *seat) bool { return !s.Sound() }
+	if h.config.Log.Damaged() && !h.replaying && h.roster.complete() && !slices.ContainsFunc(h.roster.seats, isBehind) {
+		h.disk.afterSync(func() { h.config.Shell.Background(h.config.Log.ForgetDamage(), func() {}) })
+	}
 }
 
 // followVouch is also a chore, for the replicas that a split or a new table starts later.
 func (h *Host) followVouch() {
-	if !h.diskVouched || !h.roster.whole {
+	if !h.diskVouched {
 		return
 	}
 	for _, s := range h.roster.seats {

@@ -173,3 +173,27 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+func TestDamageIsReportedUntilItIsForgotten(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		fs := vfs.NewMem()
+		r := open(t, fs, 1<<30)
+		r.attach(1, first)
+		r.grow(1, 9)
+		path := r.files(segmentSuffix)[0]
+		lastBatch := len(contents(t, fs, path))
+		r.grow(1, 10)
+		data := contents(t, fs, path)
+		at := rapid.IntRange(0, len(data)-1).Draw(t, "offset")
+		data[at] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		for range 2 {
+			if r.restart(first); r.log.Damaged() != (at < lastBatch) {
+				t.Fatalf("Damaged is %v after a flip at %d, and the last batch is at %d", r.log.Damaged(), at, lastBatch)
+			}
+		}
+		r.must(r.log.ForgetDamage()())
+		if r.restart(first); r.log.Damaged() {
+			t.Fatal("the damage was not forgotten")
+		}
+	})
+}

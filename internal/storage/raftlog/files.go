@@ -26,16 +26,19 @@ type files struct {
 	dir    string
 	head   vfs.File
 	spares []string
+
+	hadDamageMark bool
 }
 
 func (f *files) path(s segment) string {
 	return f.fs.PathJoin(f.dir, fmt.Sprintf("%010d%s", s, segmentSuffix))
 }
 
-// list returns the segments in order, and takes note of the spares.
+// list returns the segments in order, and takes note of the other files.
 func (f *files) list() (segments []segment, err error) {
 	names, err := f.fs.List(f.dir)
 	slices.Sort(names)
+	f.hadDamageMark = slices.Contains(names, damageMark)
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
 			f.spares = append(f.spares, f.fs.PathJoin(f.dir, name))

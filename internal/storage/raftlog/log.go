@@ -8,7 +8,7 @@
 // Damage never stops a node from starting. A torn tail and a flipped bit both
 // come back as a log that has forgotten something, which is also how an old
 // disk looks, and package rejoin makes all three safe. Where the log can tell
-// that it has forgotten, it says so: see WasEmpty and NoteGap.
+// that it has forgotten, it says so: see WasEmpty, NoteGap and Damaged.
 package raftlog
 
 import (
@@ -60,6 +60,7 @@ type Log struct {
 	readers map[segment]vfs.File
 
 	wasEmpty bool
+	damaged  bool
 
 	oldest segment
 	head   location // Where the buffer will go.

@@ -35,6 +35,7 @@ func Open(o Options) (*Log, error) {
 
 func (l *Log) replay() error {
 	segments, err := l.files.list()
+	l.damaged = l.files.hadDamageMark
 	if err != nil || len(segments) == 0 {
 		l.oldest = 1
 		l.startSegment(1)
@@ -56,6 +57,10 @@ func (l *Log) replay() error {
 			return err
 		}
 		intact = contents[:l.head.offset]
+		if i == len(segments)-1 && !sealed && hasBatchAfter(contents, l.head) {
+			l.options.Logger.Warn("dropping the end of the log because of damage", "file", l.files.path(s), "offset", l.head.offset)
+			l.noteDamage()
+		}
 	}
 	if err := l.files.rewrite(l.head.segment, intact); err != nil {
 		return err
@@ -75,6 +80,7 @@ func (l *Log) restartAt(s segment, earlier []segment) error {
 	for _, lost := range earlier {
 		if lost >= l.oldest {
 			l.options.Logger.Warn("dropping a log segment because of damage in or after it", "file", l.files.path(lost))
+			l.noteDamage()
 			if err := l.options.FS.Remove(l.files.path(lost)); err != nil {
 				return err
 			}
