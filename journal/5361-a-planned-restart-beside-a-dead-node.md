@@ -25,7 +25,7 @@ the process that the seal names, and must have been asked by no other process of
 
 | Rule | Result |
 | --- | --- |
-| The rule above | No lost entry, for a range or the metadata range. CI searches three nodes; `-model 5,2,2` adds a move. |
+| The rule above | No lost entry on three nodes, for a range or the metadata range. A search of four nodes, which has moves, found none in minutes of CPU, but did not finish. |
 | A running node keeps such a record, so that it covers a crash | An entry is lost in four steps. A copy that was taken during the run has the record too. |
 | Any witnesses that make a majority will do | Lost in five. The node rejoins through one witness, and a copy of the same seal through the other. |
 | Witnesses do not say who has asked | Lost in five. |
