@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cellstone/cellstone/internal/control/controller"
+	"github.com/cellstone/cellstone/internal/lab/sim/jobcheck"
 	"github.com/cellstone/cellstone/internal/model/cell"
+	"github.com/cellstone/cellstone/internal/model/fleet"
 	"github.com/cellstone/cellstone/internal/model/keyspace"
 	"github.com/cellstone/cellstone/internal/platform/adminapi"
 )
@@ -83,6 +86,28 @@ func TestStoryAnEmptyDiskDoesNotStartANewRangeAgain(t *testing.T) {
 		st.expect("the empty disk created the range", func() bool { return b.replicas()[placed.ID].Applied > 0 })
 		st.mustNotServe(b, c)
 		c.kill() // So that it reports again.
+	})
+}
+
+// The new standbys then lose a disk, and must be whole once the domain has returned.
+func TestStoryACellWithADarkDomainStandsByAfterAFailover(t *testing.T) {
+	tellOfFleetJobs(t, func(sc *scene, service *jobcheck.Order) {
+		service.Spec.Count = 0
+		sc.shoppers.start()
+		lost := sc.home
+		stores := sc.third.those(func(m *machine) bool { return m.pool == cell.PoolCheckout })
+		stores[0].cutPower()
+		sc.wait(3 * time.Second)
+		sc.isolate(lost)
+		sc.writeOff(lost)
+		sc.expect("every span had a standby again", func() bool {
+			return !slices.ContainsFunc(sc.chronicle.Map.Spans, func(s fleet.Span) bool { return s.Standby == nil || s.Standby.Cell == lost.name })
+		})
+		sc.acceptJob(service)
+		sc.wait(2 * time.Second)
+		stores[1].wipe()
+		stores[1].start()
+		sc.wait(3 * time.Second)
 	})
 }
 
