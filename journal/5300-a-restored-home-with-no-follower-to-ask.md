@@ -27,6 +27,8 @@ also lost four accepted jobs.
 A cold cell at first waited 2 s for its marks, and `TestStoryEverySpanTakesWritesSoonAfterAPowerCut` failed with the directory down. Now other cells say whether they
 hear the directory, and the wait is long only if they do.
 
+The first version refused `cell adopt` for ever if the standby was up and had no more. The stories that reached that state had been given held marks, which hid it.
+
 A power cut cannot put a range below a mark: the version is part of committed state, never falls, and both halves of a split inherit it.
 
 **Tests.** The stories in `internal/lab/sim/marks_test.go`, and `TestCondensedMarksKeepTheLatestWriteAndAccuseNoRange`. Many older stories need a restored home

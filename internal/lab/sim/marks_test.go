@@ -121,6 +121,36 @@ func TestStoryARestoredHomeClosesWhenTheDirectoryReturnsWithItsMarks(t *testing.
 	})
 }
 
+func TestStoryARestoredHomeWhoseStandbyHasNoMoreOpensByAdoption(t *testing.T) {
+	for name, loseLateOrder := range map[string]func(l *orderLog, home, standby *site){
+		"the standby never had the write": func(l *orderLog, home, standby *site) {
+			cut := l.routes.cut(l.routes.bothWays(home, standby))
+			goBack := home.prepareRestore()
+			l.placeAlone(l.watched().Home, "late")
+			l.wait(markTime)
+			goBack()
+			l.routes.drop(cut)
+			l.routes.mend(cut)
+		},
+		"the standby is restored too": func(l *orderLog, home, standby *site) {
+			goBack, standbyGoesBack := home.prepareRestore(), standby.prepareRestore()
+			l.placeAlone(l.watched().Home, "late")
+			l.wait(markTime)
+			goBack()
+			standbyGoesBack()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfFleetGoingBack(t, 3, 3, func(l *orderLog, home, standby *site) {
+				l.victim = home
+				l.placeAndWait("early")
+				loseLateOrder(l, home, standby)
+				l.mustOpenOnlyByAdoption()
+			})
+		})
+	}
+}
+
 func TestStoryATrustOpensAHomeWithNoStandby(t *testing.T) {
 	tellOfGoingBack(t, 3, func(l *orderLog, home, standby *site) {
 		l.loseStandbyForGood(home, standby)

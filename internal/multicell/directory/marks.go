@@ -18,8 +18,11 @@ func execOnMarks(t *actor.Task, op kv.Op) kv.Result {
 	return t.Exec(fleet.DirectoryCell, kv.Command{Table: cell.GroupTable, Ops: []kv.Op{op}}, actor.Timeout)
 }
 
-// storeMarks serves fleet.MethodStoreMarks.
-func storeMarks(t *actor.Task, marks fleet.CellMarks) (none struct{}, _ error) {
+// storeMarks serves fleet.MethodStoreMarks. It leaves the last of the disks' space to the ledger.
+func (d *Directory) storeMarks(t *actor.Task, marks fleet.CellMarks) (none struct{}, _ error) {
+	if d.record.DisksExhausted() {
+		return none, actor.ErrDiskFull
+	}
 	if result := execOnMarks(t, kv.Op{Kind: kv.Put, Key: marksKey(marks.Cell), Value: marks.Encoded}); result.Code != kv.OK {
 		return none, fmt.Errorf("storing the marks of %s: %v %s", marks.Cell, result.Code, result.Detail)
 	}
