@@ -41,8 +41,9 @@ func TestStoryACopyThatIsLostAsItBecomesTheStandbyIsReplaced(t *testing.T) {
 		// The copy's cell can say that it is ready, and cannot hear the outcome.
 		news := sc.routes.between(sc.directory, sc.third)
 		sc.expect("the copy's cell knew", func() bool { return sc.third.rangeAt(incoming.Table, sc.list.Position) != nil })
-		cut := sc.routes.cut(sc.routes.linking([]*site{sc.directory}, sc.cells))
-		sc.expect("the directory had made it the standby", func() bool { return len(news.held) > 0 && *sc.decided().Standby == incoming })
+		cut := sc.hideReplacement()
+		sc.expect("the directory had made it the standby", func() bool { return len(news.held) > 0 && sc.decided().Standby.Copy == incoming.Copy })
+		sc.must(sc.span().Incoming != nil, "a cell has heard the outcome")
 
 		stream := sc.routes.between(sc.home, sc.third)
 		stream.rate = 1
@@ -53,6 +54,16 @@ func TestStoryACopyThatIsLostAsItBecomesTheStandbyIsReplaced(t *testing.T) {
 		sc.wait(3 * time.Second)
 		sc.routes.mend(cut)
 	})
+}
+
+// hideReplacement stops the directory's news once the watched span's home knows that its incoming copy is nominated.
+// That is the least that any cell must know for the copy to become the standby.
+func (sc *scene) hideReplacement() []*route {
+	sc.expect("the home knew of the nomination", func() bool {
+		s, _ := spanOf(sc.home.stored, sc.list)
+		return s.Incoming != nil && s.Incoming.Candidacy == fleet.Nominee
+	})
+	return sc.routes.cut(sc.routes.linking([]*site{sc.directory}, sc.cells))
 }
 
 // decided returns the watched span as the directory has it.

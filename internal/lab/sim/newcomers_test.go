@@ -115,8 +115,9 @@ func TestStoryAStreamWaitsForALostCopyThatMayBeTheStandby(t *testing.T) {
 		sc.expect("a seed began", func() bool { return sc.span().Incoming != nil })
 		incoming := *sc.span().Incoming
 		sc.expect("the copy's cell knew", func() bool { return sc.third.rangeAt(incoming.Table, sc.list.Position) != nil })
-		sc.routes.cut(sc.routes.linking([]*site{sc.directory}, sc.cells))
-		sc.expect("the directory had made it the standby", func() bool { return *sc.decided().Standby == incoming })
+		sc.hideReplacement()
+		sc.expect("the directory had made it the standby", func() bool { return sc.decided().Standby.Copy == incoming.Copy })
+		sc.must(sc.span().Incoming != nil, "a cell has heard the outcome")
 
 		stream := sc.routes.between(sc.home, sc.third)
 		stream.rate = 1

@@ -37,6 +37,25 @@ func (m *Map) Grants(home string, may func(Span) bool) (grants []Grant) {
 	return grants
 }
 
+// A Candidacy says how near an incoming copy is to replacing the standby. A backfill can take hours, and its cell's
+// loss must not stop the home meanwhile.
+type Candidacy string
+
+const (
+	// Candidate is a copy that cannot become the standby, so no failover can promote it, and the home needs no grant from it.
+	// A move can still make it the home, because the old one is frozen first.
+	Candidate Candidacy = "candidate"
+
+	// Nominee is a copy that may become the standby once the home's cell has stored that, and so needs its grant.
+	Nominee Candidacy = "nominee"
+)
+
+// Grantors returns the followers that a failover could promote without the home's knowing. Unless the directory renews
+// the home's lease, all of them must.
+func (s Span) Grantors() []Follower {
+	return slices.DeleteFunc(s.Followers(), func(f Follower) bool { return f.Candidacy == Candidate && s.Standby != nil })
+}
+
 // A LeaseSource says whom a node has a lease from, which decides what the lease covers.
 type LeaseSource uint8
 

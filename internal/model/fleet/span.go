@@ -62,6 +62,9 @@ type Follower struct {
 
 	// Due says that an Incoming copy is about to replace a Standby in its own cell.
 	Due bool `json:"due,omitempty"`
+
+	// Candidacy is set for an Incoming copy that was added beside a working Standby in another cell.
+	Candidacy Candidacy `json:"candidacy,omitempty"`
 }
 
 // A Phase is what is happening to a span's home.
@@ -115,8 +118,8 @@ type Span struct {
 	Home Copy `json:"home"`
 
 	// Standby can be promoted at any moment. Incoming is being backfilled, to take
-	// over as the standby or as the home. The home needs both for its lease and for
-	// a write that waits. So once Incoming is backfilled, and MemberReport.Counted,
+	// over as the standby or as the home. The home needs both for a write that waits,
+	// and its Grantors for its lease. So once Incoming is among those, is backfilled, and is MemberReport.Counted,
 	// it can become the Standby without the home's knowing.
 	Standby  *Follower `json:"standby,omitempty"`
 	Incoming *Follower `json:"incoming,omitempty"`

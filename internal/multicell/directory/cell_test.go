@@ -135,7 +135,11 @@ func (c *modelCell) keepReporting(t *actor.Task) {
 func (c *modelCell) keepPetitioning(t *actor.Task) {
 	for ; ; t.Sleep(fleet.RenewEvery) {
 		for _, s := range c.homes {
-			if !c.down && !slices.ContainsFunc(s.Followers(), func(f fleet.Follower) bool { return !c.w.cell(f.Cell).renews(c, s) }) {
+			renewed := map[string]bool{}
+			for _, f := range s.Followers() {
+				renewed[f.Cell] = c.w.cell(f.Cell).renews(c, s)
+			}
+			if !c.down && !slices.ContainsFunc(s.Grantors(), func(f fleet.Follower) bool { return !renewed[f.Cell] }) {
 				c.hold(s, t.Now())
 			}
 		}

@@ -165,11 +165,14 @@ func (d *draft) room(of fleet.Span, to string) bool {
 func (d *draft) backfill(s fleet.Span, to string, stream fleet.StreamID) {
 	first := s.Standby == nil && s.Revision.Count() == revisionCreated
 	s.Incoming = &fleet.Follower{Copy: d.newCopy(s, to), Stream: stream, Backfill: true, Added: d.nextRevision(s), Replaces: !first}
+	if !d.exposed(s) && !backfillingAgain(s) {
+		s.Incoming.Candidacy = fleet.Candidate
+	}
 	d.put(s, "backfilling")
 }
 
 // hopeless reports whether an incoming copy should be given up. Until then the
-// home needs it for every write that waits, and for its standby's renewals.
+// home needs it for every write that waits, and perhaps for its standby's renewals.
 func (d *draft) hopeless(s fleet.Span) bool {
 	st := d.standing(s, *s.Incoming)
 	unlinked := min(st.stream.RenewedAgo, d.age(s)) >= d.pace.Silence // The home asks every follower, every second.
@@ -204,18 +207,34 @@ func (d *draft) upgrade(s fleet.Span) {
 	if slices.ContainsFunc(group, d.awaitsComparison) {
 		return
 	}
-	if backfillingAgain(s) && !d.relieve(group) {
+	if backfillingAgain(s) && !d.relieve(group) || !d.nominate(s) {
 		return
 	}
 	for _, member := range group {
 		member = d.keepReplaced(member)
 		member.Standby, member.Incoming = due(member.Incoming, false), nil
+		member.Standby.Candidacy = ""
 		if d.tableOf(member).NoStandby { // It was for a move that a restored directory knows nothing of.
 			member.Standby = nil
 		}
 		d.amend(member, func(n *note) { n.Condemned, n.Shunned, n.Setbacks = false, "", 0 })
 		d.put(member, "backfilled")
 	}
+}
+
+// nominate has a home depend on its incoming copy for its lease, and reports whether it does. Until then the old standby
+// alone may be renewing that lease, and a failover to the new one would not stop it.
+func (d *draft) nominate(s fleet.Span) (done bool) {
+	switch s.Incoming.Candidacy {
+	case fleet.Candidate:
+		s.Incoming = new(*s.Incoming)
+		s.Incoming.Candidacy = fleet.Nominee
+		d.put(s, "nominated its next standby")
+		return false
+	case fleet.Nominee:
+		return d.account(s, s.Home.Cell).Revision == s.Revision
+	}
+	return true
 }
 
 // replacementSlack is how much further behind than a standby its replacement may be. A stream with nothing to copy

@@ -263,3 +263,45 @@ func TestAStandbyIsNotReplacedByACopyThatItsHomeDoesNotCount(t *testing.T) {
 		}
 	}
 }
+
+// replacingAStandby drains a cell, and returns a span whose next standby has begun to be backfilled.
+func replacingAStandby(t *testing.T) (*world, fleet.Span) {
+	w := settledWorld(t, 1)
+	begin[adminapi.Progress](w, MethodDrain, adminapi.CellRequest{Cell: "west-1"})
+	replacing := func(s fleet.Span) bool { return standingByIn("west-1")(s) && s.Incoming != nil }
+	if !w.until(time.Minute, func() bool { return slices.ContainsFunc(w.stored.Spans, replacing) }) {
+		t.Fatal("no standby is being replaced")
+	}
+	s := w.stored.Spans[slices.IndexFunc(w.stored.Spans, replacing)]
+	w.run(5 * hop)
+	return w, s
+}
+
+func TestAHomeServesBesideItsStandbyThoughTheDirectoryAndTheNextStandbyAreDown(t *testing.T) {
+	w, s := replacingAStandby(t)
+	w.halt()
+	w.cell(s.Incoming.Cell).down = true
+	if w.run(time.Minute); !w.cell(s.Home.Cell).serves(s) {
+		t.Error("the home has stopped")
+	}
+}
+
+func TestAStandbyIsReplacedOnlyOnceTheHomeNeedsTheNextOneForItsLease(t *testing.T) {
+	w, s := replacingAStandby(t)
+	home := w.cell(s.Home.Cell)
+	nominated := func() bool {
+		next := w.span(s.ID).Incoming
+		return next != nil && next.Candidacy == fleet.Nominee
+	}
+	if !w.until(time.Minute, nominated) {
+		t.Fatal("the next standby was not nominated")
+	}
+	home.cutFromDirectory = true
+	if w.run(5 * time.Second); w.span(s.ID).Standby.Copy != s.Standby.Copy {
+		t.Fatal("the standby was replaced while, for all that the directory knew, it alone could renew the home's lease")
+	}
+	home.cutFromDirectory = false
+	if w.run(5 * time.Second); w.span(s.ID).Standby.Copy != s.Incoming.Copy {
+		t.Error("the standby was not replaced")
+	}
+}

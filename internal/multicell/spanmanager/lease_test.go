@@ -26,6 +26,8 @@ func TestWhoseWordMakesALease(t *testing.T) {
 	const none, directory = -fleet.LeaseTerm, fleet.DirectoryCell
 	fenced := followed("west")
 	fenced.Phase = fleet.Fenced
+	candidate, nominee := followed("west", "north"), followed("west", "north")
+	candidate.Incoming.Candidacy, nominee.Incoming.Candidacy = fleet.Candidate, fleet.Nominee
 	for name, c := range map[string]struct {
 		span     fleet.Span
 		renewals map[string]renewal
@@ -38,6 +40,9 @@ func TestWhoseWordMakesALease(t *testing.T) {
 		"the later of those two":           {followed("west"), map[string]renewal{directory: granted(3*second, 2, 5), "west": granted(4*second, 2, 5)}, 4 * second},
 		"not one follower of two":          {followed("west", "north"), map[string]renewal{"west": granted(4*second, 2, 5)}, none},
 		"the earlier of two followers":     {followed("west", "north"), map[string]renewal{"west": granted(4*second, 2, 5), "north": granted(2*second, 2, 5)}, 2 * second},
+		"the standby's beside a candidate": {candidate, map[string]renewal{"west": granted(4*second, 2, 5)}, 4 * second},
+		"not a candidate's":                {candidate, map[string]renewal{"north": granted(4*second, 2, 5)}, none},
+		"not without a nominee's":          {nominee, map[string]renewal{"west": granted(4*second, 2, 5)}, none},
 		"not a former standby's":           {followed("west"), map[string]renewal{"north": granted(4*second, 2, 5)}, none},
 		"not for another epoch":            {followed("west"), map[string]renewal{directory: granted(3*second, 3, 9), "west": granted(4*second, 1, 5)}, none},
 		"its own, with no follower":        {followed(), nil, 9 * second},
