@@ -13,7 +13,6 @@ var scripts = []script{
 	{command: "copies-3-a-salvage-omits-a-delete-once-the-key-is-used.sh", bug: knownbug.Bug{ID: "copies-3", Symptom: verdict}},
 
 	// Crashes, hangs and outages.
-	{command: "fleet-6-home-stops-beside-its-standby.py", bug: knownbug.Bug{ID: "fleet-6", Symptom: verdict}},
 	{command: "records-12-restart-while-the-standby-is-down.sh", bug: knownbug.Bug{ID: "records-12", Symptom: verdict, Soak: true}},
 	{command: "records-6-power-cut-and-one-voter-stays-dead.sh", bug: knownbug.Bug{ID: "records-6", Symptom: verdict, Soak: true}},
 

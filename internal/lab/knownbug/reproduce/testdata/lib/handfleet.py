@@ -64,19 +64,6 @@ class HandFleet(Cli):
         with open(os.path.join(self.dir, name + ".log")) as file:
             return "".join(file.readlines()[-lines:]).rstrip()
 
-    def nodes_of(self, cell: str) -> list[str]:
-        return [n for n, s in self.settings.items() if s["cell"] == cell]
-
-    def lone_cell(self, net: int = 10, **signer_settings: Json) -> None:
-        """Founds a cell of the three signers n1 to n3."""
-        self.init()
-        self.join = [f"127.{net}.{i}.1:7400" for i in (1, 2, 3)]
-        self.place: dict[str, Json] = {"cell": "east-1", "region": "east", "join": self.join}
-        for i, addr in enumerate(self.join, 1):
-            self.start(self.define(f"n{i}", signer=True, domain=f"rack-{i}", listen=addr, **self.place, **signer_settings))
-        self.env["CELLSTONE_ADDR"] = ",".join(self.join)
-        self.must("cell", "init", "--nodes", "3", "--timeout", "90s")
-
     def fleet(self, regions: Sequence[str] = ("east", "west"), directory: int = 3, batch: int = 0, net: int = 20, **signers: Json) -> None:
         """Founds a directory (d1, ...), and in each region a cell of three storage nodes (east-1-n1, ...) and batch nodes (east-1-b1)."""
         self.init()
